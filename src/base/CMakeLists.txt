@@ -1,0 +1,1 @@
+crossflow_add_module(base fmt::fmt tl::expected)

@@ -1,0 +1,23 @@
+// One entry of a node's contact plan.
+#pragma once
+
+#include <string>
+
+#include "base/identity.hpp"
+#include "base/time.hpp"
+
+namespace crossflow {
+
+/// What the operator expects of one of this node's ports. The actual link may start late, end early or be slower.
+struct PlannedContact {
+  PortIndex port = 0;
+  std::string peer_name;
+  WallTime start;
+  WallTime end;
+  BytesPerSecond send_rate = 0;
+  BytesPerSecond receive_rate = 0;
+
+  bool operator==(const PlannedContact&) const = default;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,38 @@
+// The operator's tenant policy.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/time.hpp"
+
+namespace crossflow {
+
+struct TenantTerms {
+  double weight = 1;                               ///< Bargaining power.
+  BytesPerSecond min_rate = 0;                     ///< Disagreement point.
+  std::optional<std::uint64_t> spool_quota_bytes;  ///< Per satellite; nullopt selects the spool's default quota.
+
+  bool operator==(const TenantTerms&) const = default;
+};
+
+struct TenantPolicy {
+  TenantTerms fleet_terms;
+  /// Replaces `fleet_terms` for the flows that start in the named domain.
+  std::map<std::string, TenantTerms, std::less<>> domain_terms;
+
+  [[nodiscard]] const TenantTerms& get_terms(std::string_view domain) const {
+    const auto entry = domain_terms.find(domain);
+    return entry == domain_terms.end() ? fleet_terms : entry->second;
+  }
+  bool operator==(const TenantPolicy&) const = default;
+};
+
+/// Keyed by tenant name. A satellite refuses new files of a tenant that is not listed.
+using FleetPolicy = std::map<std::string, TenantPolicy, std::less<>>;
+
+}  // namespace crossflow

@@ -1,0 +1,31 @@
+// How the forwarder pulls a satellite's own data.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+
+#include "base/time.hpp"
+#include "wire/symbol_batch.hpp"
+
+namespace crossflow {
+
+/// One tenant's data on this satellite.
+struct FlowBacklog {
+  std::string tenant;
+  std::uint64_t unsent_bytes = 0;  ///< Not yet taken, due repairs included and paused files excluded.
+  bool is_ready = false;           ///< The next batch is in memory, so take_batch() may be called.
+  bool is_next_express = false;    ///< The next batch belongs to a file within the express size limit, or is a repair.
+};
+
+class FlowSource {
+ public:
+  virtual ~FlowSource() = default;
+
+  /// Constant time. A flow keeps its index for the life of the source. Any non-const call invalidates the span.
+  [[nodiscard]] virtual std::span<const FlowBacklog> get_flows() const = 0;
+  /// Returns up to one generation of a ready flow, with header.block, header.row_mask and header.destination set.
+  virtual SymbolBatch take_batch(std::size_t flow_index, TimePoint now) = 0;
+};
+
+}  // namespace crossflow

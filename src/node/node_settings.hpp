@@ -1,0 +1,49 @@
+// The settings of a node's protocol logic, which are the same under the daemon and the simulator.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/contact.hpp"
+#include "base/modes.hpp"
+#include "base/policy.hpp"
+#include "wire/symbol.hpp"
+
+namespace crossflow {
+
+struct PortSettings {
+  /// The terminal's configured rates, in UDP payload bytes. They apply where no planned contact does.
+  BytesPerSecond send_rate = 0;
+  BytesPerSecond receive_rate = 0;
+};
+
+struct NodeSettings {
+  std::string domain;  ///< Satellites only.
+  /// Indexed by PortIndex. A satellite has one port per terminal. A station has one per antenna and one per ground
+  /// node, and a ground node one per station. A node learns each peer's role from the peer's certificate.
+  std::vector<PortSettings> ports;
+  /// The contact plan and the policy apply until a signed fleet document replaces them.
+  std::vector<PlannedContact> contacts;
+  std::shared_ptr<const FleetPolicy> policy = std::make_shared<FleetPolicy>();
+
+  SymbolFormat symbol_format;
+  std::size_t generation_size = 64;
+  RoutingMode routing = RoutingMode::Bargaining;
+  CodingMode coding = CodingMode::Recode;
+  Duration round_period = 200ms;
+
+  /// The driver may delay any deadline or received datagram until the next multiple of this interval.
+  Duration poll_interval = 1ms;
+  std::uint64_t relay_buffer_bytes = 128 << 20;
+  std::uint64_t spool_bytes = 512'000'000'000;
+  std::uint64_t express_file_bytes = 10'000'000;
+  /// The segments of a larger file are spread over the ground nodes.
+  std::uint64_t striped_file_bytes = 1'000'000'000;
+  /// A satellite accepts files, reports their demand and relays before this time, but sends none of its own data.
+  std::optional<WallTime> transmit_start;
+};
+
+}  // namespace crossflow

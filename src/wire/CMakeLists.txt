@@ -1,0 +1,1 @@
+crossflow_add_module(wire crossflow_base)

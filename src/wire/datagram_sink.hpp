@@ -1,0 +1,21 @@
+// Where protocol code writes the datagrams that it sends.
+#pragma once
+
+#include <cstddef>
+
+#include "base/bytes.hpp"
+#include "base/identity.hpp"
+
+namespace crossflow {
+
+class DatagramSink {
+ public:
+  virtual ~DatagramSink() = default;
+
+  /// Appends a datagram of `size` bytes for `port` and returns its buffer, which the caller must fill before the next
+  /// call. Consecutive datagrams of one port and one size, plus one shorter one, cost a single system call.
+  /// `omitted_bytes` is 0 unless SymbolFormat::has_payload is false; those bytes occupy link time without being stored.
+  virtual MutableByteView append_datagram(PortIndex port, std::size_t size, std::size_t omitted_bytes) = 0;
+};
+
+}  // namespace crossflow

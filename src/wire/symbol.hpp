@@ -1,0 +1,56 @@
+// The unit of coding: one packet's worth of a generation.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+
+#include "base/bytes.hpp"
+
+namespace crossflow {
+
+/// Header and authentication tag of a data packet.
+inline constexpr std::size_t kFramingBytes = 64;
+inline constexpr std::size_t kIpAndUdpHeaderBytes = 28;
+inline constexpr std::size_t kSymbolAlignment = 64;
+inline constexpr std::size_t kMinMtu = 576;
+inline constexpr std::size_t kMaxMtu = 9216;
+
+/// The same on every node of a fleet, because a relay cannot resize a mixture.
+struct SymbolFormat {
+  std::size_t mtu = 1500;
+  /// False only under `simulate --no-payload`: symbols are counted and occupy link time, but have no bytes.
+  bool has_payload = true;
+
+  /// A multiple of kSymbolAlignment: 1,408 at MTU 1500.
+  [[nodiscard]] constexpr std::size_t get_symbol_bytes() const {
+    return (mtu - kIpAndUdpHeaderBytes - kFramingBytes) / kSymbolAlignment * kSymbolAlignment;
+  }
+  /// The size of every data packet, and the maximum size of any other.
+  [[nodiscard]] constexpr std::size_t get_datagram_bytes() const { return get_symbol_bytes() + kFramingBytes; }
+};
+
+/// An aligned, pooled, uninitialized buffer. kHeadroomBytes before data() belong to it too, so that a link encrypts and
+/// decrypts a header and the symbol in one pass without a copy. Any thread may allocate or destroy a Symbol; the pool
+/// is per thread, so it is cheapest to do both on the same one.
+class Symbol {
+ public:
+  static constexpr std::size_t kHeadroomBytes = kSymbolAlignment;
+
+  Symbol() = default;
+  explicit Symbol(std::size_t size);
+
+  explicit operator bool() const { return block_ != nullptr; }
+  [[nodiscard]] std::uint8_t* data() const { return block_.get() + kHeadroomBytes; }
+  [[nodiscard]] std::size_t size() const { return block_.get_deleter().size; }
+  [[nodiscard]] MutableByteView get_bytes() const { return {data(), size()}; }
+
+ private:
+  struct Recycler {
+    std::size_t size;
+    void operator()(std::uint8_t* block) const;
+  };
+  std::unique_ptr<std::uint8_t, Recycler> block_{nullptr, Recycler{0}};
+};
+
+}  // namespace crossflow

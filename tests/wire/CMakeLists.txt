@@ -1,0 +1,1 @@
+crossflow_add_tests(wire crossflow_wire)
