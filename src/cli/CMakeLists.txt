@@ -1,0 +1,14 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(crossflow ${sources})
+set_source_files_properties(main.cpp PROPERTIES COMPILE_DEFINITIONS CROSSFLOW_VERSION="${PROJECT_VERSION}")
+# Nothing here is on a critical path, and optimizing CLI11 dominates the compile time of these files.
+target_compile_options(crossflow PRIVATE -Og)
+target_link_libraries(crossflow PRIVATE
+  crossflow_base
+  # Client.
+
+  # Operations.
+
+  # Testbed.
+
+)

@@ -1,0 +1,16 @@
+// Each function registers one group of subcommands, whose callbacks store their result in `exit_code`.
+#pragma once
+
+namespace CLI {
+class App;
+}
+
+namespace crossflow {
+
+// Client.
+
+// Operations.
+
+// Testbed.
+
+}  // namespace crossflow

@@ -1,0 +1,50 @@
+// A node's identity, and its trust in the identities of others.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <set>
+
+#include "crypto/handshake.hpp"
+
+namespace crossflow {
+
+/// A signature is valid only for the purpose that it was made for.
+enum class SignaturePurpose : std::uint8_t {
+  Receipt,       ///< Verifies only with the certificate of a ground node.
+  FleetDocument  ///< Verifies only with the certificate of an operator, whose identity has Role::Ground.
+};
+
+/// Thread-safe.
+class SignatureVerifier {
+ public:
+  virtual ~SignatureVerifier() = default;
+
+  /// Returns the signer. Fails with Unauthenticated unless the operator's CA issued `certificate`, it is not revoked,
+  /// it may sign for `purpose`, and `signature` matches. No clock is involved.
+  virtual Result<NodeIdentity> verify(SignaturePurpose purpose, ByteView message, ByteView signature,
+                                      ByteView certificate) const = 0;
+
+  /// Replaces the IDs whose handshakes and signatures are refused. Established sessions are the caller's to end.
+  void set_revoked(std::set<NodeId> revoked_ids);
+  [[nodiscard]] bool is_revoked(NodeId id) const;
+
+ private:
+  mutable std::mutex revoked_mutex_;
+  std::set<NodeId> revoked_ids_;
+};
+
+/// Thread-safe. Must outlive its handshakes. See x509_credentials.hpp.
+class Credentials : public SignatureVerifier {
+ public:
+  [[nodiscard]] virtual const NodeIdentity& get_identity() const = 0;
+  /// About 400 bytes.
+  [[nodiscard]] virtual ByteView get_certificate() const = 0;
+  /// `max_datagram_bytes` is at least 256. Only simulated credentials use `seed`, which differs for each attempt.
+  [[nodiscard]] virtual std::unique_ptr<Handshake> start_handshake(bool is_initiator, std::size_t max_datagram_bytes,
+                                                                   std::uint64_t seed, TimePoint now) const = 0;
+  /// Returns at most 72 bytes.
+  [[nodiscard]] virtual Bytes sign(SignaturePurpose purpose, ByteView message) const = 0;
+};
+
+}  // namespace crossflow

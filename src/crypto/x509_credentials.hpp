@@ -1,0 +1,31 @@
+// Credentials from P-256 certificates of the operator's CA.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "crypto/credentials.hpp"
+
+namespace crossflow {
+
+struct PemCredentials {
+  std::string ca_certificate;
+  std::string certificate;
+  std::string private_key;
+};
+
+struct CredentialFiles {
+  std::filesystem::path ca_certificate;
+  std::filesystem::path certificate;
+  std::filesystem::path private_key;
+};
+
+/// Fails unless the CA issued the certificate and the private key matches it.
+Result<std::unique_ptr<Credentials>> make_credentials(const PemCredentials& pem);
+/// As make_credentials(). Also refuses a private key file that all users can access.
+Result<std::unique_ptr<Credentials>> load_credentials(const CredentialFiles& files);
+/// For programs that check receipts and have no key.
+Result<std::unique_ptr<SignatureVerifier>> load_signature_verifier(const std::filesystem::path& ca_certificate);
+
+}  // namespace crossflow
