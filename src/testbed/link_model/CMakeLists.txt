@@ -1,0 +1,1 @@
+crossflow_add_module(link_model crossflow_base)

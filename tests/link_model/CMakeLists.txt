@@ -1,0 +1,1 @@
+crossflow_add_tests(link_model crossflow_link_model)
