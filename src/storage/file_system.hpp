@@ -1,0 +1,81 @@
+// The file operations that durable state is built from. The daemon uses POSIX files, the simulator a simulated disk.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "base/error.hpp"
+
+namespace crossflow {
+
+/// An open file. Calls block; several threads may access disjoint ranges concurrently.
+class File {
+ public:
+  virtual ~File() = default;
+
+  virtual Result<std::uint64_t> get_size() = 0;
+  /// Fills `buffers` in order, starting at `offset`. Fails with Corrupt if the file ends first.
+  virtual Result<> read_vectored(std::uint64_t offset, std::span<const MutableByteView> buffers) = 0;
+  /// Writes all of `buffers` in order, starting at `offset`. A gap before `offset` reads as zeros.
+  virtual Result<> write_vectored(std::uint64_t offset, std::span<const ByteView> buffers) = 0;
+  /// Added bytes read as zeros and occupy no space.
+  virtual Result<> set_size(std::uint64_t size) = 0;
+  /// Makes the contents and the size durable, but not the directory entry. After a failure, the data written since the
+  /// last successful call is not durable until it is written again, even if a later call succeeds.
+  virtual Result<> sync_data() = 0;
+
+  Result<> read_bytes(std::uint64_t offset, MutableByteView buffer) { return read_vectored(offset, {&buffer, 1}); }
+  Result<> write_bytes(std::uint64_t offset, ByteView buffer) { return write_vectored(offset, {&buffer, 1}); }
+};
+
+enum class OpenMode : std::uint8_t {
+  Read,
+  Write,            ///< Read and write; NotFound if the file is absent.
+  Create,           ///< As Write, but creates an absent file.
+  CreateExclusive,  ///< As Create, but AlreadyExists if the file is present.
+  Lock              ///< As Create, and holds an exclusive lock while open; Conflict if the lock is held elsewhere.
+};
+
+/// Blocking and thread-safe. A change to a directory is visible at once, and durable only after sync_directory().
+/// Errors: NotFound (ENOENT), AlreadyExists (EEXIST, ENOTEMPTY), NoSpace (ENOSPC, EDQUOT), otherwise Io.
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  virtual Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) = 0;
+  virtual Result<bool> has_path(const std::string& path) = 0;
+  /// Adds a hard link. Never replaces `new_path`.
+  virtual Result<> link_file(const std::string& path, const std::string& new_path) = 0;
+  /// Atomic. Replaces a file or an empty directory at `new_path`, but never a directory that has entries.
+  virtual Result<> rename_path(const std::string& path, const std::string& new_path) = 0;
+  /// Removes a file or an empty directory.
+  virtual Result<> remove_path(const std::string& path) = 0;
+  virtual Result<> create_directory(const std::string& path) = 0;
+  /// Returns the sorted names of the entries.
+  virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
+  virtual Result<> sync_directory(const std::string& path) = 0;
+  /// Returns the free space of the volume that holds `path`.
+  virtual Result<std::uint64_t> get_available_bytes(const std::string& path) = 0;
+};
+
+/// The operating system's file system. Large transfers bypass the page cache where the volume allows it.
+FileSystem& get_posix_file_system();
+
+/// Returns "." for a relative path with one component.
+std::string get_parent_path(const std::string& path);
+/// Converts an error with `code` into success.
+Result<> ignore_error(ErrorCode code, Result<> result);
+
+/// Creates `path` and its missing ancestors. On success the entry of `path` is durable, even if it existed before.
+Result<> create_directories(FileSystem& file_system, const std::string& path);
+/// Removes `path` recursively, without a sync. Succeeds if it is absent.
+Result<> remove_tree(FileSystem& file_system, const std::string& path);
+Result<Bytes> read_whole_file(FileSystem& file_system, const std::string& path);
+/// Atomically and durably creates or replaces a file, through `path`.tmp. Calls for one `path` must not overlap.
+Result<> replace_file(FileSystem& file_system, const std::string& path, ByteView contents);
+
+}  // namespace crossflow
