@@ -1,0 +1,62 @@
+// One hop: sessions, handoffs with coded repair, credits, messages, capacity estimation and liveness.
+#pragma once
+
+#include <memory>
+
+#include "link/link_types.hpp"
+#include "wire/datagram_sink.hpp"
+
+namespace crossflow {
+
+class Credentials;
+
+/// One for each port, for the life of the node. The peer behind the port changes over time and may restart. Performs no
+/// I/O; `now` must not decrease.
+class Link {
+ public:
+  Link(const LinkSettings& settings, Credentials& credentials, LinkObserver& observer, std::uint64_t seed,
+       TimePoint now);
+  Link(Link&& other) noexcept;
+  ~Link();
+
+  /// Call before the first poll, and whenever the plan changes or a planned contact ends.
+  void set_plan(const LinkPlan& plan, TimePoint now);
+
+  /// `arrival` is the receive timestamp, at or before `now`. Capacity estimation depends on its accuracy.
+  void handle_datagram(ByteView datagram, TimePoint arrival, TimePoint now);
+  /// Runs the timers and sends what pacing allows, repairs first. Cheap before get_deadline().
+  void poll_transmit(TimePoint now, DatagramSink& sink);
+  /// Does not include get_ready_time(): a caller that has data for this link must wake up at that time by itself.
+  [[nodiscard]] Deadline get_deadline() const;
+
+  /// The references stay valid and current for the life of the link.
+  [[nodiscard]] const LinkStatus& get_status() const;
+  [[nodiscard]] const LinkCounters& get_counters() const;
+
+  /// Add bulk handoffs while this time is at or before `now`, then call poll_transmit(). That keeps the link busy until
+  /// the next poll, and its own queue near one poll interval.
+  [[nodiscard]] TimePoint get_ready_time() const;
+  /// Starts a handoff. Requires a session and at most credit_symbols rows. Express batches overtake the others.
+  void send_batch(SymbolBatch batch, TimePoint now);
+
+  /// Limits the symbols of one session that the peer has sent and this node has not released. The limit starts at 0 and
+  /// persists across sessions. A lower limit takes effect after a round trip.
+  void set_receive_limit(std::size_t symbols);
+  /// Returns credit for symbols received in the current session. Any excess over the unreleased count is ignored.
+  void release_symbols(std::size_t count, TimePoint now);
+
+  /// Reliable and ordered for each channel within a session; needs no credit. Returns false if there is no session, the
+  /// channel's queue is full or `message` exceeds kMaxLinkMessageBytes.
+  bool send_message(MessageChannel channel, Bytes message, TimePoint now);
+  /// Returns the bytes of `channel` that the peer has not acknowledged.
+  [[nodiscard]] std::size_t get_queued_message_bytes(MessageChannel channel) const;
+
+  /// Ends the session, if any, so that the peer must authenticate again: for example after a revocation.
+  void close_session(TimePoint now);
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,84 @@
+// The settings, status, counters and events of a Link.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/bytes.hpp"
+#include "base/identity.hpp"
+#include "base/modes.hpp"
+#include "base/time.hpp"
+#include "wire/symbol_batch.hpp"
+
+namespace crossflow {
+
+struct LinkSettings {
+  PortIndex port = 0;
+  SymbolFormat symbol_format;
+  CodingMode coding = CodingMode::Recode;
+  /// The driver may delay any deadline or received datagram until the next multiple of this interval.
+  Duration poll_interval = 1ms;
+};
+
+/// The current or next planned contact of a port, or else the port's configured rates with no times. Rates are in UDP
+/// payload bytes. `send_rate` is an upper bound on what the link sends.
+struct LinkPlan {
+  BytesPerSecond send_rate = 0;
+  BytesPerSecond receive_rate = 0;
+  std::optional<TimePoint> start;
+  std::optional<TimePoint> end;
+
+  bool operator==(const LinkPlan&) const = default;
+};
+
+enum class MessageChannel : std::uint8_t { Control, Ground, Fleet };
+inline constexpr std::size_t kMessageChannelCount = 3;
+inline constexpr std::size_t kMaxLinkMessageBytes = 64 << 10;
+
+struct LinkStatus {
+  std::optional<NodeIdentity> peer;     ///< Set while a session is up.
+  bool is_usable = false;               ///< Up, not silent and not draining: new handoffs may start.
+  bool is_silent = false;               ///< Up, but feedback is overdue.
+  BytesPerSecond capacity = 0;          ///< Estimated symbol bytes a second, net of loss and framing.
+  double loss = 0;                      ///< Estimated fraction of sent packets that are lost.
+  Duration round_trip{};                ///< The minimum, without queueing.
+  std::size_t outstanding_symbols = 0;  ///< Handed to this link and not yet released by the peer.
+  std::size_t unconfirmed_symbols = 0;  ///< Held by this link until the peer confirms them.
+  std::size_t receiving_symbols = 0;    ///< Held by this link in handoffs that have partly arrived.
+  std::size_t credit_symbols = 0;       ///< What the peer's limit still allows.
+};
+
+/// Totals over all sessions. Byte counts are UDP payload bytes.
+struct LinkCounters {
+  std::uint64_t sessions_established = 0;
+  std::uint64_t handshakes_failed = 0;
+  std::uint64_t sent_packets = 0;
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t sent_control_bytes = 0;      ///< All but data packets: discovery, handshakes, feedback and messages.
+  std::uint64_t sent_data_packets = 0;       ///< Includes the next two.
+  std::uint64_t sent_repair_packets = 0;     ///< Sent because feedback reported a deficit.
+  std::uint64_t sent_proactive_packets = 0;  ///< Mixtures sent ahead of feedback.
+  std::uint64_t lost_packets = 0;            ///< Sent packets that feedback reported missing.
+  std::uint64_t returned_symbols = 0;        ///< Passed to LinkObserver::on_batch_returned().
+  std::uint64_t received_packets = 0;
+  std::uint64_t received_bytes = 0;
+  std::uint64_t received_data_packets = 0;   ///< Authentic and not replayed; includes the next one.
+  std::uint64_t non_innovative_packets = 0;  ///< Data packets that did not raise the rank of their handoff.
+  std::uint64_t rejected_packets = 0;        ///< Malformed, forged, corrupt, replayed or of another session.
+};
+
+/// No callback may call a non-const member of the Link that invoked it. Batches are received and returned before
+/// on_link_down().
+class LinkObserver {
+ public:
+  virtual ~LinkObserver() = default;
+  virtual void on_link_up(PortIndex port, const NodeIdentity& peer, TimePoint now) = 0;
+  virtual void on_link_down(PortIndex port, TimePoint now) = 0;
+  /// The batch counts against the receive limit until Link::release_symbols(). The link leaves hop_count unchanged.
+  virtual void on_batch_received(PortIndex port, SymbolBatch batch, TimePoint now) = 0;
+  /// Returns the rows that the peer had not confirmed when the session ended.
+  virtual void on_batch_returned(PortIndex port, SymbolBatch batch, TimePoint now) = 0;
+  virtual void on_message(PortIndex port, MessageChannel channel, Bytes message, TimePoint now) = 0;
+};
+
+}  // namespace crossflow
