@@ -1,0 +1,1 @@
+crossflow_add_module(forwarding crossflow_wire)

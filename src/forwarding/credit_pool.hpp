@@ -1,0 +1,51 @@
+// Divides a node's receive memory between its ports.
+#pragma once
+
+#include <vector>
+
+#include "forwarding/relay_queue.hpp"
+
+namespace crossflow {
+
+/// Every port keeps a reserve, so a link whose direction reverses can always start. The rest follows recent inflow.
+/// Credit that is withdrawn from one port goes to another only one rebalancing later, when the peer has seen the
+/// change.
+class CreditPool {
+ public:
+  CreditPool(std::size_t port_count, std::size_t capacity_symbols);
+
+  /// Starts a session whose peer may send data.
+  void open_session(PortIndex port);
+  /// The session's queued symbols stay charged to the pool until they are removed.
+  void close_session(PortIndex port);
+
+  CreditSource add_received(PortIndex port, std::size_t symbol_count);
+  void add_returned(std::size_t symbol_count);
+  /// Returns true if `source` is a live session, to which the caller must then release the credit.
+  bool remove_queued(const std::optional<CreditSource>& source, std::size_t symbol_count);
+
+  /// Recomputes the limits if that is due. Returns true if it did.
+  bool rebalance(TimePoint now);
+  [[nodiscard]] Deadline get_deadline() const;
+
+  [[nodiscard]] std::size_t get_limit(PortIndex port) const { return ports_[port].limit; }
+  [[nodiscard]] std::size_t get_queued_symbols() const { return queued_symbols_; }
+
+ private:
+  struct PortCredit {
+    bool is_open = false;
+    std::uint64_t session_number = 0;
+    std::size_t limit = 0;
+    std::size_t queued_symbols = 0;
+    double recent_symbols = 0;
+  };
+
+  std::vector<PortCredit> ports_;
+  std::size_t capacity_symbols_;
+  std::size_t reserve_symbols_;
+  std::size_t queued_symbols_ = 0;
+  bool needs_rebalancing_ = false;
+  TimePoint next_rebalance_time_;
+};
+
+}  // namespace crossflow

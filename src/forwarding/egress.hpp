@@ -1,0 +1,28 @@
+// What a forwarder needs of a node's links.
+#pragma once
+
+#include "forwarding/relay_queue.hpp"
+
+namespace crossflow {
+
+/// A link on which a handoff may start.
+struct EgressLink {
+  BytesPerSecond capacity = 0;
+  Duration round_trip{};
+  std::size_t outstanding_symbols = 0;  ///< Sent, and not yet forwarded by the peer.
+  std::size_t allowed_symbols = 0;      ///< What the peer's credit and this node's send memory allow.
+  TimePoint ready_time;
+};
+
+class Egress {
+ public:
+  virtual ~Egress() = default;
+
+  /// Returns nullopt unless the port's link is usable.
+  [[nodiscard]] virtual std::optional<EgressLink> get_egress_link(PortIndex port) const = 0;
+  virtual void send_batch(PortIndex port, SymbolBatch batch, TimePoint now) = 0;
+  /// Reports that `entry` has left the node's queue, which returns its credit.
+  virtual void release_credit(const RelayedBatch& entry, TimePoint now) = 0;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,27 @@
+// The virtual clock that turns a flow's bargained share into deadlines, and its express token bucket.
+#pragma once
+
+#include "base/time.hpp"
+
+namespace crossflow {
+
+/// A flow that sends above its share builds a lead, which postpones its deadlines, so the excess uses only capacity
+/// that no other flow needs. `now` must not decrease.
+class FlowClock {
+ public:
+  /// Accounts for the time since the last call at the rate `share`.
+  void advance(BytesPerSecond share, TimePoint now);
+  void record_sent(double byte_count, bool is_express);
+
+  /// The deadline of the next batch, as of the last advance().
+  [[nodiscard]] TimePoint get_deadline() const;
+  [[nodiscard]] bool has_express_tokens() const;
+
+ private:
+  TimePoint update_time_;
+  BytesPerSecond share_ = 1;
+  double lead_bytes_ = 0;
+  double express_debt_bytes_ = 0;
+};
+
+}  // namespace crossflow

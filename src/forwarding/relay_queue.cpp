@@ -1,0 +1,27 @@
+#include "forwarding/relay_queue.hpp"
+
+namespace crossflow {
+
+void RelayQueue::push(RelayedBatch entry) {
+  const TimePoint deadline = entry.batch.header.deadline;
+  entries_.emplace(deadline, std::move(entry));
+}
+
+RelayedBatch RelayQueue::pop(std::size_t max_symbol_count) {
+  RelayedBatch& first = entries_.begin()->second;
+  if (first.batch.get_symbol_count() > max_symbol_count) {
+    return {first.batch.extract_first_rows(max_symbol_count), first.credit_source, first.arrival_time};
+  }
+  return std::move(entries_.extract(entries_.begin()).mapped());
+}
+
+std::vector<RelayedBatch> RelayQueue::extract_arrived_before(TimePoint time) {
+  std::vector<RelayedBatch> extracted;
+  for (auto entry = entries_.begin(); entry != entries_.end();) {
+    const auto current = entry++;
+    if (current->second.arrival_time < time) extracted.push_back(std::move(entries_.extract(current).mapped()));
+  }
+  return extracted;
+}
+
+}  // namespace crossflow

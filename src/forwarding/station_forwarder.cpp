@@ -1,0 +1,38 @@
+#include "forwarding/station_forwarder.hpp"
+
+#include <utility>
+
+namespace crossflow {
+
+StationForwarder::StationForwarder(std::size_t port_count, Egress& egress, const GroundSelector& selector)
+    : egress_(egress), selector_(selector), queues_(port_count + 1) {}
+
+void StationForwarder::enqueue_batch(RelayedBatch entry) {
+  const std::optional<PortIndex> port = selector_.select_port(entry.batch.header.destination);
+  (port ? queues_[*port] : queues_.back()).push(std::move(entry));
+}
+
+void StationForwarder::reassign_batches() {
+  for (RelayQueue& queue : std::exchange(queues_, std::vector<RelayQueue>(queues_.size()))) {
+    while (!queue.empty()) enqueue_batch(queue.pop());
+  }
+}
+
+void StationForwarder::poll(TimePoint now) {
+  retry_time_.reset();
+  for (PortIndex port = 0; port + 1 < queues_.size(); ++port) {
+    while (!queues_[port].empty()) {
+      const std::optional<EgressLink> link = egress_.get_egress_link(port);
+      if (!link || link->allowed_symbols == 0) break;
+      if (link->ready_time > now) {
+        retry_time_ = get_earliest(retry_time_, link->ready_time);
+        break;
+      }
+      RelayedBatch entry = queues_[port].pop(link->allowed_symbols);
+      egress_.release_credit(entry, now);
+      egress_.send_batch(port, std::move(entry.batch), now);
+    }
+  }
+}
+
+}  // namespace crossflow

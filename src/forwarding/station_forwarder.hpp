@@ -1,0 +1,28 @@
+// Passes each batch that a station receives to its ground node.
+#pragma once
+
+#include "forwarding/egress.hpp"
+#include "forwarding/ground_selector.hpp"
+
+namespace crossflow {
+
+class StationForwarder {
+ public:
+  StationForwarder(std::size_t port_count, Egress& egress, const GroundSelector& selector);
+
+  /// Calls no link, so a link's callback may call it.
+  void enqueue_batch(RelayedBatch entry);
+  /// Call after the selector's set of ground nodes has changed. Calls no link.
+  void reassign_batches();
+  void poll(TimePoint now);
+  [[nodiscard]] Deadline get_deadline() const { return retry_time_; }
+
+ private:
+  Egress& egress_;
+  const GroundSelector& selector_;
+  /// One per port, and a last one for the batches that wait for any ground node to answer.
+  std::vector<RelayQueue> queues_;
+  Deadline retry_time_;
+};
+
+}  // namespace crossflow
