@@ -29,11 +29,14 @@ class KeyDirectory {
                                      Durability durability = Durability::Synced);
   static Result<KeyDirectory> open(const std::filesystem::path& directory);
 
+  /// Fails if `name` is invalid or already has a key or certificate file.
+  [[nodiscard]] Result<> check_new_name(std::string_view name) const;
   /// Writes a new key and certificate. An `identity.id` of 0 selects the next unused ID; node IDs start at 1.
   Result<NodeIdentity> issue_credentials(CertificateSubject subject);
 
  private:
   KeyDirectory(std::filesystem::path directory, CertificateAuthority authority, Durability durability);
+  NodeId& get_next_id(const CertificateSubject& subject);
 
   std::filesystem::path directory_;
   CertificateAuthority authority_;

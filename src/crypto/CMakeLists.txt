@@ -1,0 +1,6 @@
+crossflow_add_module(crypto crossflow_base OpenSSL::SSL OpenSSL::Crypto)
+
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  find_library(IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
+  target_link_libraries(crossflow_crypto PRIVATE ${IPSEC_MB_LIBRARY})
+endif()

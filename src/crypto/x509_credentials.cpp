@@ -1,0 +1,103 @@
+#include "crypto/x509_credentials.hpp"
+
+#include "crypto/dtls_key_exchange.hpp"
+#include "crypto/pem_file.hpp"
+#include "crypto/x509_verifier.hpp"
+
+namespace crossflow {
+namespace {
+
+/// Implements verify() for SignatureVerifier or for Credentials.
+template <typename Interface>
+class WithX509Verifier : public Interface {
+ public:
+  explicit WithX509Verifier(X509& ca_certificate) : verifier_(ca_certificate) {}
+
+  Result<NodeIdentity> verify(SignaturePurpose purpose, ByteView message, ByteView signature,
+                              ByteView certificate) const final {
+    ASSIGN_OR_RETURN(const auto subject, verifier_.verify_signature(purpose, message, signature, certificate));
+    return authorize_signer(subject, purpose, *this);
+  }
+
+ protected:
+  X509Verifier verifier_;
+};
+
+class X509Credentials final : public WithX509Verifier<Credentials> {
+ public:
+  X509Credentials(X509& ca_certificate, X509& certificate, OpensslPointer<EVP_PKEY> private_key, NodeIdentity identity)
+      : WithX509Verifier(ca_certificate),
+        identity_(std::move(identity)),
+        certificate_(i2d_X509(&certificate, nullptr)),
+        private_key_(std::move(private_key)),
+        dtls_context_(make_dtls_context(certificate, *private_key_)) {
+    std::uint8_t* position = certificate_.data();
+    CROSSFLOW_CHECK(i2d_X509(&certificate, &position) > 0);
+  }
+
+  const NodeIdentity& get_identity() const override { return identity_; }
+  ByteView get_certificate() const override { return certificate_; }
+
+  std::unique_ptr<Handshake> start_handshake(bool is_initiator, std::size_t max_datagram_bytes, std::uint64_t,
+                                             TimePoint now) const override {
+    const auto authorizer = [this](X509& certificate) -> Result<NodeIdentity> {
+      ASSIGN_OR_RETURN(const auto subject, verifier_.verify_certificate(certificate));
+      return authorize_peer(subject, *this);
+    };
+    return std::make_unique<FlightHandshake>(make_dtls_key_exchange(*dtls_context_, is_initiator, authorizer),
+                                             is_initiator, max_datagram_bytes, now);
+  }
+
+  Bytes sign(SignaturePurpose purpose, ByteView message) const override {
+    const Digest digest = compute_signed_digest(purpose, message);
+    const auto context = adopt_object(EVP_PKEY_CTX_new(private_key_.get(), nullptr));
+    Bytes signature(EVP_PKEY_get_size(private_key_.get()));
+    std::size_t size = signature.size();
+    CROSSFLOW_CHECK(EVP_PKEY_sign_init(context.get()) == 1);
+    CROSSFLOW_CHECK(EVP_PKEY_sign(context.get(), signature.data(), &size, digest.data(), digest.size()) == 1);
+    signature.resize(size);
+    return signature;
+  }
+
+ private:
+  NodeIdentity identity_;
+  Bytes certificate_;
+  OpensslPointer<EVP_PKEY> private_key_;
+  OpensslPointer<SSL_CTX> dtls_context_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Credentials>> make_credentials(const PemCredentials& pem) {
+  ASSIGN_OR_RETURN(const auto ca_certificate, parse_certificate_pem(pem.ca_certificate));
+  ASSIGN_OR_RETURN(const auto certificate, parse_certificate_pem(pem.certificate));
+  ASSIGN_OR_RETURN(auto private_key, parse_private_key_pem(pem.private_key));
+  ASSIGN_OR_RETURN(auto subject, X509Verifier(*ca_certificate).verify_certificate(*certificate));
+  RETURN_IF_ERROR(check_key_pair(*certificate, *private_key));
+  if (std::cmp_greater(i2d_X509(certificate.get(), nullptr), kMaxCertificateBytes)) {
+    return make_error(ErrorCode::InvalidArgument, "the certificate exceeds {} bytes", kMaxCertificateBytes);
+  }
+  return std::make_unique<X509Credentials>(*ca_certificate, *certificate, std::move(private_key),
+                                           std::move(subject.identity));
+}
+
+Result<std::unique_ptr<Credentials>> load_credentials(const CredentialFiles& files) {
+  PemCredentials pem;
+  ASSIGN_OR_RETURN(pem.ca_certificate, read_certificate_file(files.ca_certificate));
+  ASSIGN_OR_RETURN(pem.certificate, read_certificate_file(files.certificate));
+  ASSIGN_OR_RETURN(pem.private_key, read_private_key_file(files.private_key));
+  auto credentials = make_credentials(pem);
+  if (!credentials) {
+    return make_error(ErrorCode::InvalidArgument, "certificate {}, key {}, CA {}: {}", files.certificate.string(),
+                      files.private_key.string(), files.ca_certificate.string(), credentials.error().message);
+  }
+  return credentials;
+}
+
+Result<std::unique_ptr<SignatureVerifier>> load_signature_verifier(const std::filesystem::path& ca_certificate) {
+  ASSIGN_OR_RETURN(const std::string pem, read_certificate_file(ca_certificate));
+  ASSIGN_OR_RETURN(const auto certificate, parse_certificate_pem(pem));
+  return std::make_unique<WithX509Verifier<SignatureVerifier>>(*certificate);
+}
+
+}  // namespace crossflow
