@@ -62,7 +62,7 @@ Result<NodeIdentity> authorize_peer(const CertificateSubject& subject, const Sig
 Result<NodeIdentity> authorize_signer(const CertificateSubject& subject, SignaturePurpose purpose,
                                       const SignatureVerifier& verifier) {
   const std::string_view expected_role =
-      purpose == SignaturePurpose::Receipt ? to_string(Role::Ground) : kOperatorRoleName;
+      purpose == SignaturePurpose::FleetDocument ? kOperatorRoleName : to_string(Role::Ground);
   if (get_role_name(subject) != expected_role) {
     return make_error(ErrorCode::Unauthenticated, "signer {} has role {}, expected {}", subject.identity.name,
                       get_role_name(subject), expected_role);

@@ -12,6 +12,9 @@ namespace {
 using namespace std::string_view_literals;
 
 constexpr std::size_t kMaxCachedSignerCount = 256;
+/// Indexed by SignaturePurpose. The zero byte keeps any label from being a prefix of another.
+constexpr std::string_view kPurposeLabels[] = {"crossflow receipt 1\0"sv, "crossflow release 1\0"sv,
+                                               "crossflow fleet document 1\0"sv};
 
 std::string_view get_name_entry(const X509_NAME* name, int attribute) {
   const int index = X509_NAME_get_index_by_NID(name, attribute, -1);
@@ -41,8 +44,7 @@ Digest compute_signed_digest(SignaturePurpose purpose, ByteView message) {
   // in TLS 1.3, a constant 64-byte prefix keeps such a signature from being valid here.
   Sha256 hash;
   hash.update(as_byte_view(std::string(64, ' ')));
-  hash.update(as_byte_view(purpose == SignaturePurpose::Receipt ? "crossflow receipt 1\0"sv
-                                                                : "crossflow fleet document 1\0"sv));
+  hash.update(as_byte_view(kPurposeLabels[static_cast<std::size_t>(purpose)]));
   hash.update(message);
   return hash.finish();
 }
