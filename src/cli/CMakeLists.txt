@@ -8,6 +8,7 @@ target_link_libraries(crossflow PRIVATE
   # Client.
 
   # Operations.
+  crossflow_crypto
 
   # Testbed.
 

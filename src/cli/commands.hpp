@@ -10,6 +10,7 @@ namespace crossflow {
 // Client.
 
 // Operations.
+void add_keys_commands(CLI::App& app, int& exit_code);
 
 // Testbed.
 

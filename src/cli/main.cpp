@@ -17,6 +17,7 @@ int run_command(int argument_count, char** arguments) {
   // Client.
 
   // Operations.
+  add_keys_commands(app, exit_code);
 
   // Testbed.
 

@@ -1,0 +1,1 @@
+crossflow_add_benchmarks(crypto crossflow_crypto)

@@ -1,0 +1,10 @@
+#!/usr/bin/env bash
+# Installs missing packages, builds everything, and runs the unit tests and the tests of the real binary.
+source "$(dirname "$0")/common.sh"
+
+install_packages build test
+cmake --preset release --log-level=WARNING -DCROSSFLOW_BUILD_TESTS=ON
+cmake --build --preset release --parallel "$(get_job_count)"
+
+ctest --test-dir build/release --parallel "$(get_job_count)" --output-on-failure --no-tests=error --progress
+"$PYTHON" -m pytest
