@@ -21,8 +21,8 @@ class Egress {
   /// Returns nullopt unless the port's link is usable.
   [[nodiscard]] virtual std::optional<EgressLink> get_egress_link(PortIndex port) const = 0;
   virtual void send_batch(PortIndex port, SymbolBatch batch, TimePoint now) = 0;
-  /// Reports that `entry` has left the node's queue, which returns its credit.
-  virtual void release_credit(const RelayedBatch& entry, TimePoint now) = 0;
+  /// Reports that symbols have left the node's queue, which returns their credit to `source`.
+  virtual void release_credit(const std::optional<CreditSource>& source, std::size_t symbol_count, TimePoint now) = 0;
 };
 
 }  // namespace crossflow

@@ -5,6 +5,7 @@
 
 #include "base/modes.hpp"
 #include "forwarding/egress.hpp"
+#include "forwarding/routing_plan.hpp"
 
 namespace crossflow {
 
@@ -13,18 +14,6 @@ struct ForwardingSettings {
   std::size_t symbol_bytes = 0;
   RoutingMode routing = RoutingMode::Bargaining;
   Duration poll_interval{};
-};
-
-/// The control plane's current result.
-class RoutingPlan {
- public:
-  virtual ~RoutingPlan() = default;
-
-  /// Positive if bulk data should leave through `port`.
-  [[nodiscard]] virtual BytesPerSecond get_planned_rate(PortIndex port) const = 0;
-  /// True if the peer on `port` is fewer hops from a working station than this node.
-  [[nodiscard]] virtual bool is_closer_to_ground(PortIndex port) const = 0;
-  [[nodiscard]] virtual BytesPerSecond get_share(std::size_t flow_index) const = 0;
 };
 
 struct HandoffSlot {

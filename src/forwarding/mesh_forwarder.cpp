@@ -35,7 +35,7 @@ void MeshForwarder::drop_batches(TimePoint now) {
   const auto drop_all = [&](const std::vector<RelayedBatch>& entries, std::uint64_t& dropped_symbols) {
     for (const RelayedBatch& entry : entries) {
       dropped_symbols += entry.batch.get_symbol_count();
-      egress_.release_credit(entry, now);
+      egress_.release_credit(entry.credit_source, entry.batch.get_symbol_count(), now);
     }
   };
   drop_all(batches_over_hop_limit_, counters_.hop_limit_dropped_symbols);
@@ -59,7 +59,7 @@ bool MeshForwarder::start_handoff(bool is_express, bool may_send_own_data, TimeP
     batch = take_own_batch(*flow, is_express, slot->max_symbol_count, now);
   } else {
     RelayedBatch entry = queue.pop(slot->max_symbol_count);
-    egress_.release_credit(entry, now);
+    egress_.release_credit(entry.credit_source, entry.batch.get_symbol_count(), now);
     batch = std::move(entry.batch);
     counters_.relayed_symbols += batch.get_symbol_count();
   }

@@ -3,6 +3,7 @@
 
 #include "forwarding/flow_clock.hpp"
 #include "forwarding/flow_source.hpp"
+#include "forwarding/forwarder_counters.hpp"
 #include "forwarding/link_scheduler.hpp"
 
 namespace crossflow {
@@ -10,13 +11,6 @@ namespace crossflow {
 inline constexpr std::uint8_t kMaxHopCount = 200;
 /// A relay drops a batch that it could not forward for this long. The source repairs it.
 inline constexpr Duration kMaxRelayAge = 120s;
-
-struct ForwarderCounters {
-  std::uint64_t source_symbols = 0;
-  std::uint64_t relayed_symbols = 0;
-  std::uint64_t hop_limit_dropped_symbols = 0;
-  std::uint64_t age_limit_dropped_symbols = 0;
-};
 
 struct FlowTotals {
   std::uint64_t sent_bytes = 0;

@@ -29,7 +29,7 @@ void StationForwarder::poll(TimePoint now) {
         break;
       }
       RelayedBatch entry = queues_[port].pop(link->allowed_symbols);
-      egress_.release_credit(entry, now);
+      egress_.release_credit(entry.credit_source, entry.batch.get_symbol_count(), now);
       egress_.send_batch(port, std::move(entry.batch), now);
     }
   }

@@ -1,0 +1,20 @@
+// What a forwarder needs of the control plane.
+#pragma once
+
+#include "base/identity.hpp"
+#include "base/time.hpp"
+
+namespace crossflow {
+
+class RoutingPlan {
+ public:
+  virtual ~RoutingPlan() = default;
+
+  /// Positive if bulk data should leave through `port`.
+  [[nodiscard]] virtual BytesPerSecond get_planned_rate(PortIndex port) const = 0;
+  /// True if the peer on `port` is fewer hops from a working station than this node.
+  [[nodiscard]] virtual bool is_closer_to_ground(PortIndex port) const = 0;
+  [[nodiscard]] virtual BytesPerSecond get_share(std::size_t flow_index) const = 0;
+};
+
+}  // namespace crossflow

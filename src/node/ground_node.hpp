@@ -1,0 +1,38 @@
+// A ground node: decodes what the stations send, releases files to the delivery store and signs receipts.
+#pragma once
+
+#include "forwarding/relay_queue.hpp"
+#include "node/node.hpp"
+#include "transfer/receiver.hpp"
+
+namespace crossflow {
+
+class GroundNode final : public Node {
+ public:
+  /// `store` and `observer`, which may be null, must outlive the node.
+  static Result<std::unique_ptr<GroundNode>> open(const NodeSettings& settings, const NodeEnvironment& environment,
+                                                  DeliveryStore& store, ReceiverObserver* observer, TimePoint now);
+
+  [[nodiscard]] Deadline get_deadline() const override;
+  void set_wall_clock(WallClock wall_clock, TimePoint now) override;
+  [[nodiscard]] NodeStatistics get_statistics() const override;
+
+ private:
+  struct WithheldCredit {
+    std::optional<CreditSource> source;
+    std::size_t symbol_count;
+  };
+
+  GroundNode(const NodeSettings& settings, const NodeEnvironment& environment, DeliveryStore& store,
+             ReceiverObserver* observer, TimePoint now);
+
+  void poll_role(TimePoint now) override;
+  void handle_routed_message(RoutedMessage message, TimePoint now) override;
+  void on_batch(RelayedBatch entry, TimePoint now) override;
+
+  Receiver receiver_;
+  std::vector<WithheldCredit> withheld_credits_;
+  std::uint64_t received_symbol_hops_ = 0;
+};
+
+}  // namespace crossflow

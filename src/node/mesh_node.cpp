@@ -1,0 +1,61 @@
+#include "node/mesh_node.hpp"
+
+#include "crypto/credentials.hpp"
+#include "node/node_seeds.hpp"
+#include "node/node_statistics.hpp"
+#include "node/port_set.hpp"
+
+namespace crossflow {
+
+MeshNode::MeshNode(const NodeSettings& settings, const NodeEnvironment& environment, TimePoint now)
+    : Node(settings, environment, now),
+      controller_({.id = environment.credentials.get_identity().id,
+                   .role = environment.credentials.get_identity().role,
+                   .domain = settings.domain,
+                   .port_count = settings.ports.size(),
+                   .routing = settings.routing,
+                   .round_period = settings.round_period,
+                   .poll_interval = settings.poll_interval},
+                  *this, derive_seed(environment, SeedLabel::Control), now) {
+  controller_.set_policy(settings.policy);
+}
+
+Deadline MeshNode::get_deadline() const { return get_earliest(Node::get_deadline(), controller_.get_deadline()); }
+
+NodeStatistics MeshNode::get_statistics() const {
+  NodeStatistics statistics = Node::get_statistics();
+  statistics.hop_distance = controller_.get_hop_distance();
+  statistics.control = controller_.get_counters();
+  for (PortIndex port = 0; port < statistics.ports.size(); ++port) {
+    statistics.ports[port].planned_rate = controller_.get_planned_rate(port);
+  }
+  return statistics;
+}
+
+void MeshNode::on_session_change(PortIndex port, const NodeIdentity* /*peer*/, TimePoint now) {
+  controller_.handle_session_change(port, now);
+}
+
+void MeshNode::on_usability_change(PortIndex port, TimePoint now) { controller_.handle_link_change(port, now); }
+
+void MeshNode::on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) {
+  if (channel == MessageChannel::Control) {
+    controller_.handle_message(port, message, now);
+  } else {
+    Node::on_message(port, channel, message, now);
+  }
+}
+
+std::optional<NeighborLink> MeshNode::get_link(PortIndex port) {
+  const LinkStatus& status = get_ports().get_status(port);
+  if (!status.peer) return std::nullopt;
+  return NeighborLink{status.peer->id, status.peer->role, status.capacity, status.round_trip, status.is_usable};
+}
+
+std::uint64_t MeshNode::get_queued_bytes() { return get_ports().get_queued_bytes(); }
+
+bool MeshNode::send_message(PortIndex port, Bytes message, TimePoint now) {
+  return get_ports().get_link(port).send_message(MessageChannel::Control, std::move(message), now);
+}
+
+}  // namespace crossflow

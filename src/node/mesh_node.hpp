@@ -1,0 +1,34 @@
+// What satellites and stations have in common: they take part in the control plane.
+#pragma once
+
+#include "control/controller.hpp"
+#include "node/node.hpp"
+
+namespace crossflow {
+
+class MeshNode : public Node, private ControlInputs {
+ public:
+  [[nodiscard]] Deadline get_deadline() const override;
+  [[nodiscard]] NodeStatistics get_statistics() const override;
+
+ protected:
+  MeshNode(const NodeSettings& settings, const NodeEnvironment& environment, TimePoint now);
+
+  void on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) override;
+  void on_usability_change(PortIndex port, TimePoint now) override;
+  void on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) override;
+
+  [[nodiscard]] Controller& get_controller() { return controller_; }
+  [[nodiscard]] const Controller& get_controller() const { return controller_; }
+
+ private:
+  std::optional<NeighborLink> get_link(PortIndex port) override;
+  std::span<const FlowDemand> get_demands() override { return {}; }
+  std::uint64_t get_queued_bytes() override;
+  BytesPerSecond get_ground_capacity() override { return 0; }
+  bool send_message(PortIndex port, Bytes message, TimePoint now) override;
+
+  Controller controller_;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,66 @@
+#include "node/node.hpp"
+
+#include "forwarding/routed_message.hpp"
+#include "node/node_seeds.hpp"
+#include "node/node_statistics.hpp"
+#include "node/port_set.hpp"
+
+namespace crossflow {
+
+Node::Node(const NodeSettings& settings, const NodeEnvironment& environment, TimePoint now)
+    : ports_(std::make_unique<PortSet>(settings, environment.credentials, static_cast<PortObserver&>(*this),
+                                       derive_seed(environment, SeedLabel::Ports), now)) {
+  ports_->set_wall_clock(environment.wall_clock, now);
+}
+
+Node::~Node() = default;
+
+void Node::handle_datagram(PortIndex port, ByteView datagram, TimePoint arrival, TimePoint now) {
+  ports_->handle_datagram(port, datagram, arrival, now);
+}
+
+void Node::poll(TimePoint now, DatagramSink& sink) {
+  ports_->update_links(now);
+  poll_role(now);
+  ports_->transmit_datagrams(now, sink);
+}
+
+Deadline Node::get_deadline() const { return ports_->get_deadline(); }
+
+void Node::set_wall_clock(WallClock wall_clock, TimePoint now) { ports_->set_wall_clock(wall_clock, now); }
+
+NodeStatistics Node::get_statistics() const {
+  NodeStatistics statistics{.relay_buffer_bytes = ports_->get_buffered_bytes(),
+                            .max_relay_buffer_bytes = ports_->get_max_buffered_bytes(),
+                            .dropped_messages = dropped_message_count_};
+  for (PortIndex port = 0; port < ports_->size(); ++port) {
+    statistics.ports.push_back({ports_->get_status(port), ports_->get_link(port).get_counters()});
+  }
+  return statistics;
+}
+
+void Node::on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) {
+  if (channel != MessageChannel::Ground) return;
+  Result<RoutedMessage> routed = decode_routed_message(message, port);
+  if (!routed) {
+    ++dropped_message_count_;
+  } else if (routed->is_request() || routed->route.arrival_ports.empty()) {
+    handle_routed_message(std::move(*routed), now);
+  } else {
+    forward_reply(std::move(*routed), now);
+  }
+}
+
+void Node::send_routed_message(std::optional<PortIndex> port, const RoutedMessage& message, TimePoint now) {
+  if (!port || *port >= ports_->size() ||
+      !ports_->get_link(*port).send_message(MessageChannel::Ground, encode_routed_message(message), now)) {
+    ++dropped_message_count_;
+  }
+}
+
+void Node::forward_reply(RoutedMessage reply, TimePoint now) {
+  const std::optional<PortIndex> port = reply.pop_return_port();
+  send_routed_message(port, reply, now);
+}
+
+}  // namespace crossflow

@@ -1,0 +1,74 @@
+// A node's links, with the contact plan and the memory budget that they share.
+#pragma once
+
+#include <vector>
+
+#include "forwarding/credit_pool.hpp"
+#include "forwarding/egress.hpp"
+#include "link/link.hpp"
+#include "node/contact_schedule.hpp"
+#include "node/node_settings.hpp"
+#include "node/port_observer.hpp"
+
+namespace crossflow {
+
+class PortSet final : public Egress, private LinkObserver {
+ public:
+  /// Does not call `observer`. Call set_wall_clock() next.
+  PortSet(const NodeSettings& settings, Credentials& credentials, PortObserver& observer, std::uint64_t seed,
+          TimePoint now);
+
+  void set_wall_clock(WallClock wall_clock, TimePoint now);
+
+  void handle_datagram(PortIndex port, ByteView datagram, TimePoint arrival, TimePoint now);
+  /// Applies the contact plan and reports changes of usability. Call it before choosing links.
+  void update_links(TimePoint now);
+  void transmit_datagrams(TimePoint now, DatagramSink& sink);
+  [[nodiscard]] Deadline get_deadline() const;
+
+  [[nodiscard]] std::optional<EgressLink> get_egress_link(PortIndex port) const override;
+  void send_batch(PortIndex port, SymbolBatch batch, TimePoint now) override;
+  void release_credit(const std::optional<CreditSource>& source, std::size_t symbol_count, TimePoint now) override;
+
+  [[nodiscard]] std::size_t size() const { return ports_.size(); }
+  [[nodiscard]] Link& get_link(PortIndex port) { return ports_[port].link; }
+  [[nodiscard]] const LinkStatus& get_status(PortIndex port) const { return ports_[port].link.get_status(); }
+  [[nodiscard]] std::uint64_t get_queued_bytes() const { return credit_pool_.get_queued_symbols() * symbol_bytes_; }
+  [[nodiscard]] std::uint64_t get_buffered_bytes() const;
+  [[nodiscard]] std::uint64_t get_max_buffered_bytes() const { return max_buffered_bytes_; }
+
+ private:
+  struct Port {
+    Link link;
+    PortSettings settings;
+    bool was_usable = false;
+  };
+  struct ReceivedMessage {
+    PortIndex port;
+    MessageChannel channel;
+    Bytes bytes;
+  };
+
+  void on_link_up(PortIndex port, const NodeIdentity& peer, TimePoint now) override;
+  void on_link_down(PortIndex port, TimePoint now) override;
+  void on_batch_received(PortIndex port, SymbolBatch batch, TimePoint now) override;
+  void on_batch_returned(PortIndex port, SymbolBatch batch, TimePoint now) override;
+  void on_message(PortIndex port, MessageChannel channel, Bytes message, TimePoint now) override;
+
+  void apply_contact_plan(TimePoint now);
+
+  PortObserver& observer_;
+  Role role_;
+  std::size_t symbol_bytes_;
+  std::size_t max_unconfirmed_symbols_;
+  CreditPool credit_pool_;
+  ContactSchedule schedule_;
+  WallClock wall_clock_;
+  std::vector<Port> ports_;
+  std::vector<ReceivedMessage> received_messages_;
+  std::size_t unconfirmed_symbols_ = 0;
+  std::uint64_t max_buffered_bytes_ = 0;
+  Deadline plan_change_time_;
+};
+
+}  // namespace crossflow
