@@ -42,6 +42,12 @@ struct NodeSettings {
   std::uint64_t express_file_bytes = 10'000'000;
   /// The segments of a larger file are spread over the ground nodes.
   std::uint64_t striped_file_bytes = 1'000'000'000;
+  /// The S3 store needs at least 5 MiB. Smaller values let tests cover many segments with small files.
+  std::uint64_t min_segment_bytes = 8 << 20;
+  /// A ground node spills incomplete segments beyond this size to its scratch directory.
+  std::uint64_t max_assembly_bytes = 512 << 20;
+  /// Staged segments are collected once their source has not asked about them for this long.
+  Duration staging_lease = 72h;
   /// A satellite accepts files, reports their demand and relays before this time, but sends none of its own data.
   std::optional<WallTime> transmit_start;
 };

@@ -68,7 +68,7 @@ class PortSet final : public Egress, private LinkObserver {
   std::vector<ReceivedMessage> received_messages_;
   std::size_t unconfirmed_symbols_ = 0;
   std::uint64_t max_buffered_bytes_ = 0;
-  Deadline plan_change_time_;
+  Deadline update_time_;  ///< When a planned contact starts or ends, or a link has changed.
 };
 
 }  // namespace crossflow
