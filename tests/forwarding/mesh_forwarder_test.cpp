@@ -1,0 +1,151 @@
+#include "forwarding/mesh_forwarder.hpp"
+
+#include <gtest/gtest.h>
+
+#include <array>
+
+namespace crossflow {
+namespace {
+
+constexpr std::size_t kSymbolBytes = 1000;
+constexpr BytesPerSecond kCapacity = 1e6;
+
+/// Two links that transmit at kCapacity to peers that forward at once, and flows that never run out.
+class MeshForwarderTest : public testing::Test, public Egress, public RoutingPlan, public FlowSource {
+ protected:
+  struct FakeLink {
+    bool is_usable = true;
+    bool is_closer = false;
+    BytesPerSecond planned_rate = 0;
+    std::size_t allowed_symbols = 1000;
+    TimePoint ready_time;
+    double sent_bytes = 0;
+  };
+
+  std::optional<EgressLink> get_egress_link(PortIndex port) const override {
+    if (!links[port].is_usable) return std::nullopt;
+    return EgressLink{kCapacity, 10ms, 0, links[port].allowed_symbols, links[port].ready_time};
+  }
+  void send_batch(PortIndex port, SymbolBatch batch, TimePoint time) override {
+    const auto bytes = static_cast<double>(batch.get_symbol_count() * kSymbolBytes);
+    links[port].ready_time = std::max(links[port].ready_time, time - 1ms) + from_seconds(bytes / kCapacity);
+    links[port].sent_bytes += bytes;
+    stream_bytes[batch.header.block.stream_id] += bytes;
+    sent_headers.push_back(batch.header);
+  }
+  void release_credit(const std::optional<CreditSource>&, std::size_t count, TimePoint) override {
+    released_symbols += count;
+  }
+  BytesPerSecond get_planned_rate(PortIndex port) const override { return links[port].planned_rate; }
+  bool is_closer_to_ground(PortIndex port) const override { return links[port].is_closer; }
+  BytesPerSecond get_share(std::size_t flow_index) const override { return shares[flow_index]; }
+  std::span<const FlowBacklog> get_flows() const override { return flows; }
+  SymbolBatch take_batch(std::size_t flow_index, std::size_t max_symbol_count, TimePoint) override {
+    return {{.block = {.stream_id = flow_index}, .row_mask = make_low_mask(max_symbol_count)}};
+  }
+
+  MeshForwarder make_forwarder(RoutingMode routing = RoutingMode::Bargaining) {
+    return {{links.size(), kSymbolBytes, routing, 1ms}, *this, *this, *this};
+  }
+  void add_flow(BytesPerSecond share, bool is_express = false) {
+    flows.push_back({"tenant", 1 << 30, true, is_express});
+    shares.push_back(share);
+  }
+  RelayedBatch make_relayed(std::uint64_t stream_id, Duration time_remaining, std::uint8_t hop_count = 1) const {
+    return {
+        {{.block = {.stream_id = stream_id}, .row_mask = 1, .deadline = now + time_remaining, .hop_count = hop_count}},
+        {},
+        now};
+  }
+  void run_for(MeshForwarder& forwarder, Duration duration) {
+    for (const TimePoint end = now + duration; now < end; now += 1ms) forwarder.poll(now, /*may_send_own_data=*/true);
+  }
+
+  std::array<FakeLink, 2> links;
+  std::vector<FlowBacklog> flows;
+  std::vector<BytesPerSecond> shares;
+  std::map<std::uint64_t, double> stream_bytes;
+  std::vector<BatchHeader> sent_headers;
+  std::size_t released_symbols = 0;
+  TimePoint now{1h};
+};
+
+TEST_F(MeshForwarderTest, FlowsDivideASaturatedLinkByTheirShares) {
+  links[0].planned_rate = kCapacity;
+  add_flow(0.2 * kCapacity);
+  add_flow(0.8 * kCapacity);
+  MeshForwarder forwarder = make_forwarder();
+  run_for(forwarder, 20s);
+  EXPECT_NEAR(stream_bytes[0] / (20 * kCapacity), 0.2, 0.01);
+  EXPECT_NEAR(stream_bytes[1] / (20 * kCapacity), 0.8, 0.01);
+}
+
+TEST_F(MeshForwarderTest, SmallFilesDoNotBuyALargerShare) {
+  links[0] = {.is_closer = true, .planned_rate = kCapacity};
+  add_flow(0.5 * kCapacity, /*is_express=*/true);
+  add_flow(0.5 * kCapacity);
+  MeshForwarder forwarder = make_forwarder();
+  run_for(forwarder, 20s);
+  EXPECT_TRUE(sent_headers.front().is_express);
+  EXPECT_NEAR(stream_bytes[1] / (20 * kCapacity), 0.5, 0.02);
+}
+
+TEST_F(MeshForwarderTest, LinksCarryDataInProportionToThePlan) {
+  links[0].planned_rate = 0.2 * kCapacity;
+  links[1].planned_rate = 0.4 * kCapacity;
+  add_flow(kCapacity);
+  MeshForwarder forwarder = make_forwarder();
+  run_for(forwarder, 10s);
+  EXPECT_NEAR(links[1].sent_bytes / links[0].sent_bytes, 2, 0.2);
+}
+
+TEST_F(MeshForwarderTest, UsesFewestHopsWhenThePlannedLinkIsDown) {
+  links[0] = {.is_usable = false, .planned_rate = kCapacity};
+  links[1].is_closer = true;
+  add_flow(kCapacity);
+  MeshForwarder forwarder = make_forwarder();
+  run_for(forwarder, 1s);
+  EXPECT_EQ(links[0].sent_bytes, 0);
+  EXPECT_GT(links[1].sent_bytes, 0.9 * kCapacity);
+}
+
+TEST_F(MeshForwarderTest, ShortestPathUsesOneLinkAndEcmpBoth) {
+  links[0].is_closer = links[1].is_closer = true;
+  add_flow(kCapacity);
+  MeshForwarder shortest_path = make_forwarder(RoutingMode::ShortestPath);
+  run_for(shortest_path, 1s);
+  EXPECT_EQ(links[1].sent_bytes, 0);
+  MeshForwarder ecmp = make_forwarder(RoutingMode::Ecmp);
+  run_for(ecmp, 1s);
+  EXPECT_GT(links[1].sent_bytes, 0.9 * kCapacity);
+}
+
+TEST_F(MeshForwarderTest, KeepsBatchesWithoutCreditThenSendsTheEarliestDeadlineFirst) {
+  links[0] = {.planned_rate = kCapacity, .allowed_symbols = 0};
+  MeshForwarder forwarder = make_forwarder();
+  forwarder.enqueue_batch(make_relayed(1, 5s));
+  forwarder.enqueue_batch(make_relayed(2, 1s));
+  run_for(forwarder, 1s);
+  EXPECT_EQ(released_symbols, 0);
+  links[0].allowed_symbols = 10;
+  run_for(forwarder, 1s);
+  ASSERT_EQ(sent_headers.size(), 2);
+  EXPECT_EQ(sent_headers[0].block.stream_id, 2);
+  EXPECT_EQ(sent_headers[0].hop_count, 2);
+  EXPECT_EQ(released_symbols, 2);
+}
+
+TEST_F(MeshForwarderTest, CountsBatchesPastTheHopAndAgeLimitsAndReleasesTheirCredit) {
+  MeshForwarder forwarder = make_forwarder();
+  forwarder.enqueue_batch(make_relayed(1, 0s, kMaxHopCount));
+  forwarder.enqueue_batch(make_relayed(2, 0s));
+  run_for(forwarder, kMaxRelayAge);
+  EXPECT_EQ(forwarder.get_counters().hop_limit_dropped_symbols, 1);
+  EXPECT_EQ(forwarder.get_counters().age_limit_dropped_symbols, 0);
+  run_for(forwarder, kMaxRelayAge / 5);
+  EXPECT_EQ(forwarder.get_counters().age_limit_dropped_symbols, 1);
+  EXPECT_EQ(released_symbols, 2);
+}
+
+}  // namespace
+}  // namespace crossflow
