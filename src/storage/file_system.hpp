@@ -27,6 +27,8 @@ class File {
   /// Makes the contents and the size durable, but not the directory entry. After a failure, the data written since the
   /// last successful call is not durable until it is written again, even if a later call succeeds.
   virtual Result<> sync_data() = 0;
+  /// A hint that sync_data() follows, so that the writes of several files overlap.
+  virtual void start_writeback() {}
 
   Result<> read_bytes(std::uint64_t offset, MutableByteView buffer) { return read_vectored(offset, {&buffer, 1}); }
   Result<> write_bytes(std::uint64_t offset, ByteView buffer) { return write_vectored(offset, {&buffer, 1}); }
@@ -57,6 +59,7 @@ class FileSystem {
   virtual Result<> create_directory(const std::string& path) = 0;
   /// Returns the sorted names of the entries.
   virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
+  /// Fails with Unavailable if the process may not read the directory or the volume cannot sync it.
   virtual Result<> sync_directory(const std::string& path) = 0;
   /// Returns the free space of the volume that holds `path`.
   virtual Result<std::uint64_t> get_available_bytes(const std::string& path) = 0;
@@ -70,7 +73,9 @@ std::string get_parent_path(const std::string& path);
 /// Converts an error with `code` into success.
 Result<> ignore_error(ErrorCode code, Result<> result);
 
-/// Creates `path` and its missing ancestors. On success the entry of `path` is durable, even if it existed before.
+/// Creates `path` if it is absent. On success its entry is durable, even if it existed before.
+Result<> create_durable_directory(FileSystem& file_system, const std::string& path);
+/// As create_durable_directory(), for `path` and its ancestors.
 Result<> create_directories(FileSystem& file_system, const std::string& path);
 /// Removes `path` recursively, without a sync. Succeeds if it is absent.
 Result<> remove_tree(FileSystem& file_system, const std::string& path);

@@ -60,6 +60,10 @@ class SimulatedDisk {
   /// an old disk.
   [[nodiscard]] SimulatedDisk take_snapshot() const;
 
+  /// Returns whether `path` exists, and its content and every entry that leads to it would survive a power loss.
+  [[nodiscard]] bool is_durable(const std::string& path) const;
+  /// Returns the number of operations that DiskFaults have made fail.
+  [[nodiscard]] std::uint64_t get_fault_count() const;
   /// Returns the bytes of file content that occupy memory.
   [[nodiscard]] std::uint64_t get_resident_bytes() const;
 

@@ -1,0 +1,74 @@
+// The revocable state of the release protocol: attempts, their election, progress, leases and collection.
+#pragma once
+
+#include <map>
+
+#include "storage/ledger.hpp"
+
+namespace crossflow {
+
+/// The attempt that all ground nodes write one file's segments to.
+struct Election {
+  DeliveryKey key;
+  Upload upload;
+  std::uint64_t size = 0;
+  std::uint64_t segment_bytes = 0;
+};
+
+struct AttemptProgress {
+  std::map<std::uint32_t, std::string> segments;  ///< The hexadecimal hash of each stored segment.
+  bool has_manifest = false;
+  bool has_decision = false;
+  std::optional<std::int64_t> lease_seconds;  ///< Unix time of the latest renewal.
+};
+
+/// Commit and collection compete for one exclusive record of each elected attempt. Without it, an attempt that was
+/// collected just before its commit would look as if it had been published and taken by the tenant.
+enum class AttemptDecision : std::uint8_t { Commit, Collect };
+
+/// Blocking and thread-safe.
+class Staging {
+ public:
+  Staging(StoreBackend& backend, Ledger& ledger, const DeliveryStoreSettings& settings);
+
+  /// Returns an attempt that only the caller knows. It is never collected while its file ID has no ledger record.
+  Attempt make_private_attempt(const FileKey& key);
+  Result<std::optional<Election>> find_election(const DeliveryKey& key);
+  /// Returns the file's election, after starting an attempt if there is none.
+  Result<Election> elect_attempt(const StagedFile& file);
+
+  /// Fails with NotFound if the upload has ended, and with Conflict if `index` has been claimed for another hash.
+  Result<> write_segment(const Election& election, std::uint32_t index, const Digest& hash, ContentPieces content);
+  Result<> write_manifest(const Attempt& attempt, ByteView manifest);
+  Result<std::optional<std::string>> read_manifest(const Attempt& attempt);
+  /// Renews the lease. If the attempt has been collected or published, ends the election and returns no progress.
+  Result<AttemptProgress> refresh_progress(const Election& election, WallTime now);
+
+  /// Returns whether `decision` is the attempt's decision.
+  Result<bool> propose_decision(const Attempt& attempt, AttemptDecision decision);
+  /// Ends the election, so that the file starts again. The attempt is removed unless a node may be committing it.
+  Result<> abandon_election(const Election& election);
+  /// Removes what remains of `key` once `record` is finalized.
+  Result<> remove_remains(const DeliveryKey& key, const LedgerRecord& record);
+  /// Requires that no future ledger record can name `attempt`. Publishes it if the present one does, else discards it.
+  Result<> retire_attempt(const Attempt& attempt);
+
+  Result<std::size_t> collect_attempts(WallTime now);
+
+ private:
+  Result<AttemptProgress> read_progress(const Attempt& attempt);
+  Result<> renew_lease(const Attempt& attempt, const AttemptProgress& progress, WallTime now);
+  Result<> end_election(const Election& election);
+  Result<bool> collect_attempt(const Attempt& attempt, WallTime now);
+  Result<> collect_election(const FileKey& file, const std::string& manifest_hash_hex);
+  Result<> collect_temporary_records();
+
+  StoreBackend& backend_;
+  Ledger& ledger_;
+  const std::int64_t lease_duration_seconds_;
+  RandomNames attempt_ids_;
+  std::mutex mutex_;
+  std::vector<std::string> previous_temporary_names_;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,14 @@
+#include "storage/store_backend.hpp"
+
+namespace crossflow {
+
+Result<std::string> StoreBackend::elect_record(const std::string& key, const std::string& text) {
+  const Result<> result = create_record(key, text);
+  if (result) return text;
+  RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, result));
+  ASSIGN_OR_RETURN(auto elected_text, read_record(key));
+  if (!elected_text) return make_error(ErrorCode::Unavailable, "another ground node has just removed {}", key);
+  return std::move(*elected_text);
+}
+
+}  // namespace crossflow

@@ -1,0 +1,1 @@
+crossflow_add_module(simulated_disk crossflow_storage)
