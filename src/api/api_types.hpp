@@ -1,0 +1,36 @@
+// The values that a node's HTTP API exchanges (docs/api.md).
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "transfer/transfer_types.hpp"
+
+namespace crossflow {
+
+inline constexpr std::string_view kDefaultApiSocket = "/run/crossflow/api.sock";
+/// Limit on the transfers in one page of a list or of events.
+inline constexpr std::size_t kMaxPageSize = 1000;
+/// Limit on the timeout of a long poll.
+inline constexpr Duration kMaxLongPollTimeout = 300s;
+
+struct TransferReport {
+  TransferStatus status;
+  std::string wait_reason;  ///< The name of a WaitReason; empty if the transfer is final, paused or newly accepted.
+};
+
+struct SubmitResponse {
+  TransferStatus status;
+  bool is_duplicate = false;  ///< The node already had this file ID with the same contents. `status` may be final.
+};
+
+/// Transfers that have entered a final state, oldest first.
+struct EventPage {
+  std::vector<TransferStatus> events;
+  std::string cursor;  ///< Identifies the end of this page.
+  /// Events since the request's cursor are missing, because the node has restarted or has discarded them. The client
+  /// must query the status of each transfer that it waits for.
+  bool has_gap = false;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,18 @@
+// The response of GET /v1/node.
+#pragma once
+
+#include "api/driver_statistics.hpp"
+#include "node/node_statistics.hpp"
+
+namespace crossflow {
+
+struct NodeReport {
+  NodeIdentity identity;
+  NodeStatistics node;  ///< The API carries the members that api/statistic_fields.cpp lists.
+  ProcessStatistics process;
+  LoopStatistics loop;
+  NetworkCounters network;
+  IntakeCounters intake;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,50 @@
+// A client of a node's HTTP API (docs/api.md).
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "api/api_types.hpp"
+#include "transfer/intake.hpp"
+
+namespace crossflow {
+
+class HttpClient;
+struct NodeReport;
+
+/// Blocking, and for one thread at a time. It connects on first use, keeps the connection, and reconnects after the
+/// node restarts. Each call returns the node's own error, or Unavailable if the node does not answer.
+class ApiClient {
+ public:
+  /// A call fails once the node has made no progress for `timeout`, in addition to the time of a long poll.
+  explicit ApiClient(std::string socket_path, Duration timeout = 120s);
+  ApiClient(ApiClient&&) noexcept;
+  ~ApiClient();
+
+  /// Streams `contents`, and returns once the file is durable. NoSpace is a refusal; if request.size is set and above
+  /// 64 KiB, `contents` has then not been read. After Unavailable the file may have been accepted: retry with the same
+  /// request.file_id and a new reader.
+  Result<SubmitResponse> submit_file(const SubmitRequest& request, ContentReader& contents);
+
+  /// Waits up to `timeout` for the transfer to become final, and returns its status in either case.
+  Result<TransferReport> get_transfer(const TransferKey& key, Duration timeout = 0s);
+  Result<std::vector<TransferReport>> list_transfers(const TransferFilter& filter, const TransferPage& page);
+  /// Returns the events after `cursor`, waiting up to `timeout` for the first. An empty cursor selects the start of the
+  /// node's process, and "latest" the present.
+  Result<EventPage> poll_events(const std::string& cursor, Duration timeout);
+
+  Result<TransferReport> cancel_transfer(const TransferKey& key);
+  Result<TransferReport> pause_transfer(const TransferKey& key);
+  Result<TransferReport> resume_transfer(const TransferKey& key);
+  Result<TransferReport> set_priority(const TransferKey& key, Priority priority);
+
+  /// See api/node_report.hpp. Succeeds on every role, as soon as the node is ready.
+  Result<NodeReport> get_node_report();
+  /// Returns once the node has read its configuration file again and applied the reloadable keys.
+  Result<> reload_configuration();
+
+ private:
+  std::unique_ptr<HttpClient> http_;
+};
+
+}  // namespace crossflow
