@@ -1,0 +1,110 @@
+"""Tests of `crossflow scenario generate`."""
+
+import csv
+import json
+import math
+import subprocess
+from collections import defaultdict
+from pathlib import Path
+
+import pytest
+from sgp4.api import WGS72, Satrec
+from sgp4.exporter import export_tle
+
+BINARY = Path(__file__).parents[2] / "build/release/crossflow"
+OMM_HEADER = (
+    "OBJECT_ID,EPOCH,MEAN_MOTION,ECCENTRICITY,INCLINATION,RA_OF_ASC_NODE,ARG_OF_PERICENTER,MEAN_ANOMALY,EPHEMERIS_TYPE,"
+    "CLASSIFICATION_TYPE,NORAD_CAT_ID,ELEMENT_SET_NO,REV_AT_EPOCH,BSTAR,MEAN_MOTION_DOT,MEAN_MOTION_DDOT\n"
+)
+OMM_ROWS = "".join(
+    f"2000-001A,2000-01-01T12:00:00,13,0.0001,80,0,0,{30 * index},0,U,{index + 1},1,1,0,0,0\n" for index in range(12)
+)
+
+
+def make_tle_text():
+    """Returns the satellites of OMM_ROWS in the three-line format."""
+    lines = []
+    for index in range(12):
+        satellite = Satrec()
+        satellite.sgp4init(WGS72, "i", index + 1, 18263.5, 0, 0, 0, 0.0001, 0, math.radians(80),
+                           math.radians(30 * index), 13 * 2 * math.pi / 1440, 0)
+        satellite.classification, satellite.intldesg = "U", "00001A"
+        satellite.ephtype, satellite.elnum, satellite.revnum = 0, 1, 1
+        lines += [f"TEST-{index}", *export_tle(satellite)]
+    return "\n".join(lines) + "\n"
+
+
+def run_generator(output_directory, *arguments):
+    command = [BINARY, "scenario", "generate", "--output", output_directory, *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True, timeout=120)
+
+
+def generate_tables(output_directory, *arguments):
+    result = run_generator(output_directory, *arguments)
+    assert result.returncode == 0, result.stderr
+    return {path.stem: list(csv.DictReader(path.read_text().splitlines())) for path in output_directory.glob("*.csv")}
+
+
+def write_stations(path, coordinates):
+    feature = {"geometry": {"type": "Point", "coordinates": coordinates}, "properties": {"name": "=North/Site"}}
+    path.write_text(json.dumps({"type": "FeatureCollection", "features": [feature]}))
+    return path
+
+
+def test_terminals_are_in_one_link_at_a_time_and_more_stations_change_only_downlinks(tmp_path):
+    arguments = ["--walker", "70:120/8/1", "--duration", 900, "--random-stations"]
+    base = generate_tables(tmp_path / "base", *arguments, 5)
+    extended = generate_tables(tmp_path / "extended", *arguments, 15)
+    busy_until = defaultdict(float)
+    for link in extended["links"]:
+        for terminal in ((link["node_a"], link["terminal_a"]), (link["node_b"], link["terminal_b"])):
+            assert float(link["start_s"]) >= busy_until[terminal]
+            busy_until[terminal] = float(link["planned_end_s"])
+    crosslinks = [[link for link in tables["links"] if link["terminal_a"] != "4"] for tables in (base, extended)]
+    assert len(crosslinks[0]) > 500 and crosslinks[0] == crosslinks[1]
+    assert base["transfers"] == extended["transfers"]
+    assert len(extended["links"]) > len(base["links"])
+    assert {node["domain"] for node in base["nodes"]} == {"domain-00", "domain-01", ""}
+
+
+def test_station_sees_the_satellite_that_sidereal_time_puts_overhead(tmp_path):
+    # At J2000 the Greenwich sidereal angle is 280.46 degrees, so the equinox is over 79.54 degrees east.
+    (tmp_path / "orbits").write_text(make_tle_text())
+    stations = write_stations(tmp_path / "stations", [79.54, 0])
+    tables = generate_tables(
+        tmp_path / "output", "--orbits", tmp_path / "orbits", "--stations", stations, "--min-elevation-deg", 60
+    )
+    position = next(row for row in tables["positions"] if row["node"] == "sat-00001")
+    assert float(position["longitude_deg"]) == pytest.approx(79.54, abs=0.2)
+    downlinks = [link for link in tables["links"] if link["node_b"] == "gs-north-site"]
+    assert [(link["node_a"], float(link["start_s"])) for link in downlinks] == [("sat-00001", 0)]
+    assert float(downlinks[0]["delay_ms"]) == pytest.approx(4.4, abs=0.2)
+
+
+@pytest.mark.parametrize("contents", [
+    make_tle_text().encode(),
+    make_tle_text().replace("\n", "\r\n\r\n").encode("utf-16"),
+    ("Fleet;;\n" + (OMM_HEADER.lower() + ",,\n" + OMM_ROWS).replace(",", ";")).encode("utf-8-sig"),
+    json.dumps(list(csv.DictReader((OMM_HEADER + OMM_ROWS).splitlines()))).encode(),
+], ids=["tle", "windows_tle", "spreadsheet_omm", "json_omm"])
+def test_each_encoding_of_the_orbits_gives_the_same_scenario(tmp_path, contents):
+    (tmp_path / "clean").write_text(OMM_HEADER + OMM_ROWS)
+    (tmp_path / "variant").write_bytes(contents)
+    expected = generate_tables(tmp_path / "expected", "--orbits", tmp_path / "clean", "--random-stations", 9)
+    assert generate_tables(tmp_path / "actual", "--orbits", tmp_path / "variant", "--random-stations", 9) == expected
+
+
+@pytest.mark.parametrize("orbits, coordinates, expected_message", [
+    (make_tle_text().replace(" 80.0000", " 81.0000", 1), [0, 0], "line 2: TLE line gives its checksum"),
+    (make_tle_text().rsplit("\n", 2)[0], [0, 0], "line 35: expected a TLE line 1 followed by its line 2"),
+    (OMM_HEADER.replace("BSTAR", "DRAG") + OMM_ROWS, [0, 0], "the field 'BSTAR' is missing"),
+    ("", [0, 0], "no TLE and no OMM record"),
+    (make_tle_text(), [10, 140], "feature 1: invalid GeoJSON: the coordinates are [10.0, 140.0]"),
+], ids=["checksum", "truncated", "missing_field", "empty", "swapped_coordinates"])
+def test_bad_input_names_the_cause_and_writes_nothing(tmp_path, orbits, coordinates, expected_message):
+    (tmp_path / "orbits").write_text(orbits)
+    stations = write_stations(tmp_path / "stations", coordinates)
+    result = run_generator(tmp_path / "output", "--orbits", tmp_path / "orbits", "--stations", stations)
+    assert result.returncode == 2
+    assert expected_message in result.stderr
+    assert not (tmp_path / "output").exists()

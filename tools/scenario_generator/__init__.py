@@ -1,0 +1,1 @@
+"""Generates a scenario from orbits and station sites. `crossflow scenario generate` runs it."""

@@ -1,0 +1,23 @@
+"""Reads the files that users supply."""
+
+import codecs
+from pathlib import Path
+
+MAX_INPUT_BYTES = 64 << 20
+
+
+class InputError(Exception):
+    """An argument or input file is invalid. The message names the cause."""
+
+
+def read_text(path: Path) -> str:
+    """Returns the contents of a UTF-8 file, or of a UTF-16 file that has a byte order mark."""
+    with path.open("rb") as source:
+        contents = source.read(MAX_INPUT_BYTES + 1)
+    if len(contents) > MAX_INPUT_BYTES:
+        raise InputError(f"{path}: the file exceeds the limit of {MAX_INPUT_BYTES} bytes")
+    is_utf16 = contents.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
+    try:
+        return contents.decode("utf-16" if is_utf16 else "utf-8-sig")
+    except UnicodeDecodeError as error:
+        raise InputError(f"{path}: byte {error.start} is not valid {error.encoding}; save the file as UTF-8") from error
