@@ -13,3 +13,7 @@ target_link_libraries(crossflow PRIVATE
   # Testbed.
 
 )
+
+file(CREATE_LINK ${PROJECT_SOURCE_DIR}/tools ${PROJECT_BINARY_DIR}/tools SYMBOLIC)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/tools/scenario_generator DESTINATION share/crossflow/tools
+        PATTERN __pycache__ EXCLUDE)

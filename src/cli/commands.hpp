@@ -13,5 +13,6 @@ namespace crossflow {
 void add_keys_commands(CLI::App& app, int& exit_code);
 
 // Testbed.
+void add_scenario_commands(CLI::App& app, int& exit_code);
 
 }  // namespace crossflow

@@ -20,6 +20,7 @@ int run_command(int argument_count, char** arguments) {
   add_keys_commands(app, exit_code);
 
   // Testbed.
+  add_scenario_commands(app, exit_code);
 
   try {
     app.parse(argument_count, arguments);

@@ -19,7 +19,8 @@ Result<std::filesystem::path> find_tools_directory() {
   for (const char* relative_path : {"tools", "../share/crossflow/tools"}) {  // A build tree, then an installation.
     if (exists(binary_directory / relative_path / "scenario_generator")) return binary_directory / relative_path;
   }
-  return make_error(ErrorCode::NotFound, "{}/../share/crossflow/tools/scenario_generator is not installed", binary_directory.string());
+  return make_error(ErrorCode::NotFound, "{}/../share/crossflow/tools/scenario_generator is not installed",
+                    binary_directory.string());
 }
 
 /// Returns only on failure.
@@ -37,7 +38,8 @@ Result<> execute_generator(const std::vector<std::string>& arguments) {
 }  // namespace
 
 void add_scenario_commands(CLI::App& app, int& exit_code) {
-  CLI::App* scenario = app.add_subcommand("scenario", "Create scenarios for simulate and emulate")->require_subcommand(1);
+  CLI::App* scenario =
+      app.add_subcommand("scenario", "Create scenarios for simulate and emulate")->require_subcommand(1);
   CLI::App* generate = scenario->add_subcommand("generate", "Generate a scenario from orbits and station sites");
   generate->prefix_command()->set_help_flag();
   generate->callback([generate, &exit_code] { exit_code = report_result(execute_generator(generate->remaining())); });

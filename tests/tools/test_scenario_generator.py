@@ -72,7 +72,8 @@ def test_station_sees_the_satellite_that_sidereal_time_puts_overhead(tmp_path):
     (tmp_path / "orbits").write_text(make_tle_text())
     stations = write_stations(tmp_path / "stations", [79.54, 0])
     tables = generate_tables(
-        tmp_path / "output", "--orbits", tmp_path / "orbits", "--stations", stations, "--min-elevation-deg", 60
+        tmp_path / "output", "--orbits", tmp_path / "orbits", "--stations", stations, "--min-elevation-deg", 60,
+        "--failure-fraction", 0,
     )
     position = next(row for row in tables["positions"] if row["node"] == "sat-00001")
     assert float(position["longitude_deg"]) == pytest.approx(79.54, abs=0.2)
