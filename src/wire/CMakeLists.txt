@@ -1,1 +1,1 @@
-crossflow_add_module(wire crossflow_base)
+crossflow_add_module(wire crossflow_base protobuf::libprotobuf-lite)

@@ -1,0 +1,1 @@
+crossflow_add_module(link crossflow_coding crossflow_crypto crossflow_wire)

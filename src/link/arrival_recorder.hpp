@@ -1,0 +1,46 @@
+// Collects the arrival statistics from which the peer estimates loss, delay and capacity.
+#pragma once
+
+#include "base/time.hpp"
+#include "wire/control_packet.hpp"
+
+namespace crossflow {
+
+/// Returns the wire form of a time: microseconds modulo 2^32.
+constexpr std::uint32_t to_wire_microseconds(TimePoint time) {
+  return static_cast<std::uint32_t>(time.time_since_epoch() / 1us);
+}
+
+class ArrivalRecorder {
+ public:
+  /// Call once for each distinct, authentic packet.
+  void record_arrival(std::uint32_t number, bool is_back_to_back, TimePoint arrival) {
+    ++received_count_;
+    if (number < highest_number_) return;
+    if (is_back_to_back && number == highest_number_ + 1 && highest_number_ != 0) {
+      ++pair_count_;
+      pair_time_ += std::max(arrival - highest_arrival_, 0ns);
+    }
+    highest_number_ = number;
+    highest_arrival_ = arrival;
+  }
+
+  void fill_feedback(Feedback& feedback, TimePoint now) const {
+    if (highest_number_ == 0) return;
+    feedback.highest_packet_number = highest_number_;
+    feedback.missing_packet_count = highest_number_ - received_count_;
+    feedback.arrival_microseconds = to_wire_microseconds(highest_arrival_);
+    feedback.delay_microseconds = to_wire_microseconds(now) - feedback.arrival_microseconds;
+    feedback.pair_count = pair_count_;
+    feedback.pair_nanoseconds = static_cast<std::uint64_t>(pair_time_.count());
+  }
+
+ private:
+  std::uint32_t highest_number_ = 0;
+  std::uint32_t received_count_ = 0;
+  std::uint32_t pair_count_ = 0;
+  TimePoint highest_arrival_;
+  Duration pair_time_{};
+};
+
+}  // namespace crossflow

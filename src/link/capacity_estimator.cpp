@@ -1,0 +1,62 @@
+#include "link/capacity_estimator.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr std::uint32_t kMinPairsPerSample = 3;
+/// Timestamp noise can also spread a burst, so a lower rate is accepted only with this much excess delay.
+constexpr Duration kBottleneckDelay = 2ms;
+/// Excess delay above the tolerance drains with this time constant.
+constexpr Duration kDelayTolerance = 10ms;
+constexpr Duration kDrainTimeConstant = 400ms;
+constexpr double kMinPacingGain = 0.25;
+/// With more excess delay, missing packets may be queue overflows, which say nothing about the channel.
+constexpr Duration kOverflowDelay = 20ms;
+/// The loss estimate averages over at least this time and this many packets.
+constexpr Duration kLossTimeConstant = 5s;
+constexpr double kMinLossPackets = 500;
+
+}  // namespace
+
+void CapacityEstimator::set_planned_rate(BytesPerSecond rate) { planned_rate_ = std::clamp(rate, kMinRate, kMaxRate); }
+
+void CapacityEstimator::add_feedback(const Feedback& feedback, Duration excess_delay, bool follows_outage,
+                                     TimePoint now) {
+  update_rate(feedback, excess_delay);
+
+  const Duration standing_delay = std::min(excess_delay, previous_excess_delay_);
+  previous_excess_delay_ = excess_delay;
+  pacing_gain_ = std::clamp(1 - to_seconds(standing_delay - kDelayTolerance) / to_seconds(kDrainTimeConstant),
+                            kMinPacingGain, 1.0);
+
+  // The reported count decreases when a reordered packet arrives; later losses then make up the difference.
+  const std::uint32_t missing_count = std::max(feedback.missing_packet_count, missing_packet_count_);
+  if (!follows_outage && excess_delay < kOverflowDelay && feedback_time_) {
+    update_loss(feedback.highest_packet_number - highest_packet_number_, missing_count - missing_packet_count_,
+                now - *feedback_time_);
+  }
+  highest_packet_number_ = feedback.highest_packet_number;
+  missing_packet_count_ = missing_count;
+  feedback_time_ = now;
+}
+
+void CapacityEstimator::update_rate(const Feedback& feedback, Duration excess_delay) {
+  const std::uint32_t pair_count = feedback.pair_count - pair_count_;
+  if (pair_count >= kMinPairsPerSample) {
+    const double seconds = 1e-9 * std::max(1.0, static_cast<double>(feedback.pair_nanoseconds - pair_nanoseconds_));
+    rate_samples_[sample_count_++ % rate_samples_.size()] = std::max(pair_count * packet_bytes_ / seconds, kMinRate);
+    pair_count_ = feedback.pair_count;
+    pair_nanoseconds_ = feedback.pair_nanoseconds;
+  }
+  if (!has_rate_sample()) return;
+  const BytesPerSecond rate = std::ranges::max(rate_samples_);
+  if (rate > bottleneck_rate_ || excess_delay > kBottleneckDelay) bottleneck_rate_ = rate;
+}
+
+void CapacityEstimator::update_loss(double sent_count, double lost_count, Duration elapsed) {
+  const double decay = std::min(to_seconds(elapsed) / to_seconds(kLossTimeConstant), sent_count / kMinLossPackets);
+  sent_weight_ = (sent_weight_ + sent_count) / (1 + decay);
+  lost_weight_ = (lost_weight_ + lost_count) / (1 + decay);
+}
+
+}  // namespace crossflow

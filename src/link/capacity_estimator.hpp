@@ -1,0 +1,61 @@
+// Estimates the rate and the loss of the sending direction.
+#pragma once
+
+#include <array>
+
+#include "base/time.hpp"
+#include "wire/control_packet.hpp"
+
+namespace crossflow {
+
+/// Packets that are sent back to back arrive at the rate of the bottleneck, whatever the loss, pacing, credit or
+/// demand. Every burst is therefore a probe, in both directions of change (journal/capacity-estimation.md).
+class CapacityEstimator {
+ public:
+  /// `packet_bytes` is the size of a data packet.
+  explicit CapacityEstimator(std::size_t packet_bytes) : packet_bytes_(static_cast<double>(packet_bytes)) {}
+
+  /// The estimate never exceeds `rate`.
+  void set_planned_rate(BytesPerSecond rate);
+
+  /// `feedback` must report a higher packet than the previous one. `excess_delay` is DelayEstimator's value.
+  /// `follows_outage` excludes the reported packets from the loss estimate.
+  void add_feedback(const Feedback& feedback, Duration excess_delay, bool follows_outage, TimePoint now);
+
+  [[nodiscard]] bool has_rate_sample() const { return sample_count_ > 0; }
+  /// In UDP payload bytes, lost packets included. Always positive.
+  [[nodiscard]] BytesPerSecond get_link_rate() const { return std::min(planned_rate_, bottleneck_rate_); }
+  /// The link rate, reduced while an unintended queue drains.
+  [[nodiscard]] BytesPerSecond get_pacing_rate() const { return pacing_gain_ * get_link_rate(); }
+  [[nodiscard]] double get_loss() const { return std::min(lost_weight_ / std::max(sent_weight_, 32.0), 0.99); }
+  /// Like get_loss(), but assumes a few percent while there are too few packets to measure that.
+  [[nodiscard]] double get_loss_with_prior() const { return (lost_weight_ + 1) / (sent_weight_ + 32); }
+  /// The packets of the session that were reported missing.
+  [[nodiscard]] std::uint32_t get_lost_packet_count() const { return missing_packet_count_; }
+
+ private:
+  static constexpr BytesPerSecond kMinRate = 1e3;
+  static constexpr BytesPerSecond kMaxRate = 1e12;
+
+  void update_rate(const Feedback& feedback, Duration excess_delay);
+  void update_loss(double sent_count, double lost_count, Duration elapsed);
+
+  double packet_bytes_;
+  BytesPerSecond planned_rate_ = kMinRate;
+  BytesPerSecond bottleneck_rate_ = kMaxRate;
+  double pacing_gain_ = 1;
+  Duration previous_excess_delay_{};
+  std::array<BytesPerSecond, 3> rate_samples_{};
+  std::size_t sample_count_ = 0;
+  double sent_weight_ = 0;
+  double lost_weight_ = 0;
+
+  // The totals that earlier samples have consumed.
+  std::uint64_t pair_nanoseconds_ = 0;
+  std::uint32_t pair_count_ = 0;
+  std::uint32_t highest_packet_number_ = 0;
+  std::uint32_t missing_packet_count_ = 0;
+  Deadline feedback_time_;
+};
+
+}  // namespace crossflow

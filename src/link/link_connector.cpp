@@ -1,0 +1,151 @@
+#include "link/link_connector.hpp"
+
+#include "link/idle_interval.hpp"
+#include "wire/little_endian.hpp"
+
+namespace crossflow {
+namespace {
+
+/// Applies for kFastDiscoveryDuration after a start-up, the end of a session and a planned start.
+constexpr Duration kFastDiscoveryInterval = 100ms;
+constexpr Duration kFastDiscoveryDuration = 1s;
+/// An attempt ends after this long without a packet. That limits the round trip, and delays a retry after a failure.
+constexpr Duration kAttemptTimeout = 2s;
+/// No attempt is initiated for this long after a packet of the peer's attempt.
+constexpr Duration kResponderPriorityDuration = 300ms;
+/// These bound the memory and the public-key operations that unauthenticated packets can cause.
+constexpr std::size_t kMaxAttemptCount = 4;
+constexpr Duration kMinAttemptInterval = 20ms;
+
+}  // namespace
+
+LinkConnector::LinkConnector(const LinkSettings& settings, const Credentials& credentials, LinkCounters& counters,
+                             std::uint64_t seed)
+    : credentials_(credentials),
+      counters_(counters),
+      port_(settings.port),
+      max_payload_bytes_(settings.symbol_format.get_datagram_bytes() - kHandshakePrefixBytes),
+      random_(seed) {}
+
+void LinkConnector::start_discovery(TimePoint now) {
+  std::erase_if(attempts_,
+                [](const Attempt& attempt) { return attempt.handshake->get_state() == HandshakeState::Established; });
+  discovery_time_ = deadline_ = discovery_start_ = now;
+}
+
+void LinkConnector::set_planned_start(Deadline start, TimePoint now) {
+  planned_start_ = start;
+  if (!discovery_time_) return;
+  discovery_time_ = std::min(*discovery_time_, get_next_discovery_time(now));
+  deadline_ = std::min(deadline_, *discovery_time_);
+}
+
+void LinkConnector::cancel_attempts() {
+  if (attempts_.empty()) return;
+  attempts_.clear();
+  deadline_ = discovery_time_.value_or(TimePoint::max());
+}
+
+std::optional<SessionKeys> LinkConnector::handle_packet(PacketType type, ByteView datagram, bool can_start_attempt,
+                                                        TimePoint now) {
+  if (std::ranges::equal(datagram, kDiscoveryPacket)) {
+    if (can_start_attempt) handle_discovery(now);
+    return std::nullopt;
+  }
+  if (type != PacketType::Discovery && datagram.size() > kHandshakePrefixBytes) {
+    const auto id = load_little_endian<std::uint64_t>(&datagram[1]);
+    const ByteView payload = datagram.subspan(kHandshakePrefixBytes);
+    const bool is_initiator = type == PacketType::ResponderHandshake;
+    for (Attempt& attempt : attempts_) {
+      if (attempt.id == id && attempt.is_initiator == is_initiator) return continue_attempt(attempt, payload, now);
+    }
+    if (!is_initiator && can_start_attempt) {
+      const Attempt* own_attempt = find_pending_initiator();
+      if ((own_attempt != nullptr && own_attempt->id >= id) || now < next_attempt_time_) return std::nullopt;
+      next_attempt_time_ = now + kMinAttemptInterval;
+      return continue_attempt(start_attempt(id, /*is_initiator=*/false, now), payload, now);
+    }
+  }
+  ++counters_.rejected_packets;
+  return std::nullopt;
+}
+
+void LinkConnector::handle_discovery(TimePoint now) {
+  const bool is_busy = std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
+    return attempt.is_initiator || now < attempt.activity_time + kResponderPriorityDuration;
+  });
+  if (!is_busy) start_attempt(random_(), /*is_initiator=*/true, now);
+}
+
+LinkConnector::Attempt& LinkConnector::start_attempt(std::uint64_t id, bool is_initiator, TimePoint now) {
+  if (attempts_.size() == kMaxAttemptCount)
+    attempts_.erase(std::ranges::find(attempts_, false, &Attempt::is_initiator));
+  attempts_.push_back(
+      {id, is_initiator, now, credentials_.start_handshake(is_initiator, max_payload_bytes_, random_(), now)});
+  deadline_ = now;
+  return attempts_.back();
+}
+
+std::optional<SessionKeys> LinkConnector::continue_attempt(Attempt& attempt, ByteView payload, TimePoint now) {
+  const HandshakeState previous_state = attempt.handshake->get_state();
+  attempt.handshake->handle_datagram(payload, now);
+  deadline_ = now;
+  if (previous_state != HandshakeState::Pending) return std::nullopt;
+  attempt.activity_time = now;
+  if (attempt.handshake->get_state() == HandshakeState::Failed) ++counters_.handshakes_failed;
+  if (attempt.handshake->get_state() != HandshakeState::Established) return std::nullopt;
+
+  Attempt established = std::move(attempt);
+  SessionKeys keys = established.handshake->take_session_keys();
+  attempts_.clear();
+  if (!established.is_initiator) attempts_.push_back(std::move(established));
+  discovery_time_.reset();
+  return keys;
+}
+
+void LinkConnector::poll_transmit(TimePoint now, DatagramSink& sink) {
+  std::erase_if(attempts_, [&](const Attempt& attempt) { return now >= attempt.activity_time + kAttemptTimeout; });
+  if (discovery_time_ && now >= *discovery_time_) {
+    if (find_pending_initiator() == nullptr) {
+      std::ranges::copy(kDiscoveryPacket, append_datagram(kDiscoveryPacket.size(), sink).begin());
+    }
+    discovery_time_ = get_next_discovery_time(now);
+  }
+
+  Deadline deadline = discovery_time_;
+  for (const Attempt& attempt : attempts_) {
+    while (const std::optional<Bytes> payload = attempt.handshake->poll_datagram(now)) {
+      const MutableByteView datagram = append_datagram(kHandshakePrefixBytes + payload->size(), sink);
+      datagram[0] =
+          encode_packet_type(attempt.is_initiator ? PacketType::InitiatorHandshake : PacketType::ResponderHandshake);
+      store_little_endian<std::uint64_t>(&datagram[1], attempt.id);
+      std::ranges::copy(*payload, datagram.begin() + kHandshakePrefixBytes);
+    }
+    deadline = get_earliest(deadline,
+                            get_earliest(attempt.handshake->get_deadline(), attempt.activity_time + kAttemptTimeout));
+  }
+  deadline_ = deadline.value_or(TimePoint::max());
+}
+
+const LinkConnector::Attempt* LinkConnector::find_pending_initiator() const {
+  const auto attempt = std::ranges::find(attempts_, true, &Attempt::is_initiator);
+  return attempt != attempts_.end() && attempt->handshake->get_state() == HandshakeState::Pending ? &*attempt : nullptr;
+}
+
+TimePoint LinkConnector::get_next_discovery_time(TimePoint now) const {
+  const bool is_before_start = planned_start_ && now < *planned_start_;
+  const TimePoint event_time =
+      is_before_start ? discovery_start_ : std::max(discovery_start_, planned_start_.value_or(discovery_start_));
+  const TimePoint time =
+      now < event_time + kFastDiscoveryDuration ? now + kFastDiscoveryInterval : get_next_idle_time(now);
+  return is_before_start ? std::min(time, *planned_start_) : time;
+}
+
+MutableByteView LinkConnector::append_datagram(std::size_t size, DatagramSink& sink) {
+  ++counters_.sent_packets;
+  counters_.sent_bytes += size;
+  counters_.sent_control_bytes += size;
+  return sink.append_datagram(port_, size, /*omitted_bytes=*/0);
+}
+
+}  // namespace crossflow

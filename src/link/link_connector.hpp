@@ -1,0 +1,62 @@
+// Discovers the peer behind a port and runs handshakes until one yields session keys.
+#pragma once
+
+#include <vector>
+
+#include "base/random.hpp"
+#include "crypto/credentials.hpp"
+#include "link/link_types.hpp"
+#include "wire/datagram_sink.hpp"
+#include "wire/packet.hpp"
+
+namespace crossflow {
+
+/// The receiver of a discovery packet initiates a handshake. If both ends do, the higher attempt ID wins.
+class LinkConnector {
+ public:
+  LinkConnector(const LinkSettings& settings, const Credentials& credentials, LinkCounters& counters,
+                std::uint64_t seed);
+
+  /// Sends discovery packets until a handshake succeeds.
+  void start_discovery(TimePoint now);
+  /// Discovery packets are more frequent just after `start`.
+  void set_planned_start(Deadline start, TimePoint now);
+  /// Discards all attempts, including an established one that was kept to repeat its last flight.
+  void cancel_attempts();
+
+  /// Takes a discovery or handshake packet. Returns keys if it completes a handshake, which also stops discovery.
+  /// Unless `can_start_attempt`, the packet can only continue an existing attempt.
+  std::optional<SessionKeys> handle_packet(PacketType type, ByteView datagram, bool can_start_attempt, TimePoint now);
+  void poll_transmit(TimePoint now, DatagramSink& sink);
+  /// TimePoint::max() if there is nothing to do.
+  [[nodiscard]] TimePoint get_deadline() const { return deadline_; }
+
+ private:
+  struct Attempt {
+    std::uint64_t id;
+    bool is_initiator;
+    TimePoint activity_time;  // Of the creation or the last received packet.
+    std::unique_ptr<Handshake> handshake;
+  };
+
+  void handle_discovery(TimePoint now);
+  Attempt& start_attempt(std::uint64_t id, bool is_initiator, TimePoint now);
+  std::optional<SessionKeys> continue_attempt(Attempt& attempt, ByteView payload, TimePoint now);
+  [[nodiscard]] const Attempt* find_pending_initiator() const;
+  [[nodiscard]] TimePoint get_next_discovery_time(TimePoint now) const;
+  MutableByteView append_datagram(std::size_t size, DatagramSink& sink);
+
+  TimePoint deadline_ = TimePoint::max();
+  std::vector<Attempt> attempts_;  // Oldest first.
+  const Credentials& credentials_;
+  LinkCounters& counters_;
+  PortIndex port_;
+  std::size_t max_payload_bytes_;
+  Random random_;
+  Deadline discovery_time_;  // Of the next discovery packet; nullopt while there is a session.
+  TimePoint discovery_start_;
+  Deadline planned_start_;
+  TimePoint next_attempt_time_ = TimePoint::min();
+};
+
+}  // namespace crossflow
