@@ -171,6 +171,7 @@ void HandoffSender::send_symbol(Handoff& handoff, DataHeader& header, std::uint8
   sealer_.send_packet(PacketType::Data, {plaintext, kDataHeaderBytes + stored_bytes}, symbol_bytes_ - stored_bytes,
                       sink);
   header.is_back_to_back = true;
+  handoff.last_packet_number = sealer_.get_last_number();
 }
 
 std::vector<SymbolBatch> HandoffSender::take_unconfirmed_batches() {

@@ -129,10 +129,12 @@ void LinkSession::handle_feedback(const Feedback& feedback, TimePoint arrival, T
 }
 
 void LinkSession::update_estimates(const Feedback& feedback, TimePoint arrival, TimePoint now) {
+  if (liveness_.is_silent()) outage_packet_number_ = sealer_.get_last_number();
+  const bool follows_outage = sent_packets_.get_acknowledged().number < outage_packet_number_;
   const SentPacket& packet = sent_packets_.acknowledge_packet(feedback.highest_packet_number);
   delay_.add_sample(packet, feedback, arrival, now);
   const std::uint32_t previous_lost_count = capacity_.get_lost_packet_count();
-  capacity_.add_feedback(feedback, delay_.get_excess_delay(), liveness_.is_silent(), now);
+  capacity_.add_feedback(feedback, delay_.get_excess_delay(), follows_outage, now);
   counters_.lost_packets += capacity_.get_lost_packet_count() - previous_lost_count;
   apply_estimates();
 

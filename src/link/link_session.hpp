@@ -85,6 +85,7 @@ class LinkSession {
   CapacityEstimator capacity_;
   Duration peer_feedback_interval_{};
   std::uint32_t feedback_packet_number_ = 0;  // Of the peer's packet with the newest feedback.
+  std::uint32_t outage_packet_number_ = 0;    // Of the last packet that was sent while the link was silent.
   bool has_proactive_repair_;
 
   std::array<MessageSender, kMessageChannelCount> message_senders_;
