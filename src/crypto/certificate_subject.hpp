@@ -7,6 +7,10 @@
 
 namespace crossflow {
 
+/// The ID of the operator certificates that sign revocations. The CA issues one for each revocation and never stores
+/// its key, so a stolen operator key can revoke nothing, and revocations cannot cancel one another.
+inline constexpr NodeId kRevocationSignerId = 0xffff'ffff;
+
 struct CertificateSubject {
   NodeIdentity identity;
   /// An operator signs fleet documents and is not a node. Its `identity.role` is Role::Ground.

@@ -166,4 +166,10 @@ Result<NodeIdentity> KeyDirectory::issue_credentials(CertificateSubject subject)
   }
 }
 
+Result<std::unique_ptr<Credentials>> KeyDirectory::issue_revocation_signer() const {
+  const CertificateSubject subject{{kRevocationSignerId, Role::Ground, std::string(kAuthorityName)},
+                                   /*is_operator=*/true};
+  return authority_.issue_credentials(subject).and_then(make_credentials);
+}
+
 }  // namespace crossflow

@@ -33,6 +33,8 @@ class KeyDirectory {
   [[nodiscard]] Result<> check_new_name(std::string_view name) const;
   /// Writes a new key and certificate. An `identity.id` of 0 selects the next unused ID; node IDs start at 1.
   Result<NodeIdentity> issue_credentials(CertificateSubject subject);
+  /// Returns operator credentials with kRevocationSignerId, which exist only in memory.
+  [[nodiscard]] Result<std::unique_ptr<Credentials>> issue_revocation_signer() const;
 
  private:
   KeyDirectory(std::filesystem::path directory, CertificateAuthority authority, Durability durability);

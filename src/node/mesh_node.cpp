@@ -32,7 +32,10 @@ NodeStatistics MeshNode::get_statistics() const {
   return statistics;
 }
 
-void MeshNode::on_session_change(PortIndex port, const NodeIdentity* /*peer*/, TimePoint now) {
+void MeshNode::set_policy(const std::shared_ptr<const FleetPolicy>& policy) { controller_.set_policy(policy); }
+
+void MeshNode::on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) {
+  Node::on_session_change(port, peer, now);
   controller_.handle_session_change(port, now);
 }
 

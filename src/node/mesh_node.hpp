@@ -14,6 +14,7 @@ class MeshNode : public Node, private ControlInputs {
  protected:
   MeshNode(const NodeSettings& settings, const NodeEnvironment& environment, TimePoint now);
 
+  void set_policy(const std::shared_ptr<const FleetPolicy>& policy) override;
   void on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) override;
   void on_usability_change(PortIndex port, TimePoint now) override;
   void on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) override;

@@ -1,5 +1,6 @@
 #include "node/node.hpp"
 
+#include "fleet/fleet_agent.hpp"
 #include "forwarding/routed_message.hpp"
 #include "node/node_seeds.hpp"
 #include "node/node_statistics.hpp"
@@ -9,7 +10,11 @@ namespace crossflow {
 
 Node::Node(const NodeSettings& settings, const NodeEnvironment& environment, TimePoint now)
     : ports_(std::make_unique<PortSet>(settings, environment.credentials, static_cast<PortObserver&>(*this),
-                                       derive_seed(environment, SeedLabel::Ports), now)) {
+                                       derive_seed(environment, SeedLabel::Ports), now)),
+      fleet_agent_(std::make_unique<FleetAgent>(
+          FleetAgentSettings{environment.state_directory + "/fleet", settings.policy,
+                             derive_seed(environment, SeedLabel::Fleet)},
+          environment.credentials, environment.file_system, environment.executor, *ports_)) {
   ports_->set_wall_clock(environment.wall_clock, now);
 }
 
@@ -20,12 +25,20 @@ void Node::handle_datagram(PortIndex port, ByteView datagram, TimePoint arrival,
 }
 
 void Node::poll(TimePoint now, DatagramSink& sink) {
+  poll_fleet_agent(now);
   ports_->update_links(now);
   poll_role(now);
   ports_->transmit_datagrams(now, sink);
 }
 
-Deadline Node::get_deadline() const { return ports_->get_deadline(); }
+void Node::poll_fleet_agent(TimePoint now) {
+  FleetChanges changes = fleet_agent_->poll(now);
+  if (changes.policy) set_policy(changes.policy);
+  if (changes.contacts) ports_->set_contacts(std::move(*changes.contacts), now);
+  if (changes.has_new_revocations) ports_->close_revoked_sessions(now);
+}
+
+Deadline Node::get_deadline() const { return get_earliest(ports_->get_deadline(), fleet_agent_->get_deadline()); }
 
 void Node::set_wall_clock(WallClock wall_clock, TimePoint now) { ports_->set_wall_clock(wall_clock, now); }
 
@@ -39,7 +52,12 @@ NodeStatistics Node::get_statistics() const {
   return statistics;
 }
 
+void Node::on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint /*now*/) {
+  fleet_agent_->handle_session_change(port, /*is_up=*/peer != nullptr);
+}
+
 void Node::on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) {
+  if (channel == MessageChannel::Fleet) fleet_agent_->handle_message(port, message);
   if (channel != MessageChannel::Ground) return;
   Result<RoutedMessage> routed = decode_routed_message(message, port);
   if (!routed) {

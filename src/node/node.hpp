@@ -13,6 +13,7 @@ namespace crossflow {
 class Credentials;
 class Executor;
 class FileSystem;
+class FleetAgent;
 class PortSet;
 struct NodeStatistics;
 struct RoutedMessage;
@@ -22,7 +23,7 @@ struct NodeEnvironment {
   Credentials& credentials;
   Executor& executor;
   FileSystem& file_system;
-  std::string state_directory;  ///< Holds a satellite's spool/ and a ground node's scratch/.
+  std::string state_directory;  ///< Holds fleet/, a satellite's spool/ and a ground node's scratch/.
   std::uint64_t seed = 0;       ///< Must differ at each start.
   WallClock wall_clock;
 };
@@ -42,6 +43,8 @@ class Node : protected PortObserver {
 
   /// See node/node_statistics.hpp.
   [[nodiscard]] virtual NodeStatistics get_statistics() const;
+  /// Poll the node after each non-const call.
+  [[nodiscard]] FleetAgent& get_fleet_agent() { return *fleet_agent_; }
 
  protected:
   Node(const NodeSettings& settings, const NodeEnvironment& environment, TimePoint now);
@@ -50,6 +53,9 @@ class Node : protected PortObserver {
   virtual void poll_role(TimePoint now) = 0;
   /// Receives each request, and each reply at the end of its route.
   virtual void handle_routed_message(RoutedMessage message, TimePoint now) = 0;
+  /// Receives the tenant policy whenever a fleet document has changed it.
+  virtual void set_policy(const std::shared_ptr<const FleetPolicy>& /*policy*/) {}
+  void on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) override;
   void on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) override;
 
   /// These drop the message if its port has no session or a full queue; the source then asks again.
@@ -59,7 +65,10 @@ class Node : protected PortObserver {
   [[nodiscard]] PortSet& get_ports() const { return *ports_; }
 
  private:
+  void poll_fleet_agent(TimePoint now);
+
   std::unique_ptr<PortSet> ports_;
+  std::unique_ptr<FleetAgent> fleet_agent_;
   std::uint64_t dropped_message_count_ = 0;
 };
 

@@ -27,6 +27,7 @@ bool accepts_data(Role receiver, Role sender) {
 PortSet::PortSet(const NodeSettings& settings, Credentials& credentials, PortObserver& observer, std::uint64_t seed,
                  TimePoint now)
     : observer_(observer),
+      credentials_(credentials),
       role_(credentials.get_identity().role),
       symbol_bytes_(settings.symbol_format.get_symbol_bytes()),
       max_unconfirmed_symbols_(
@@ -43,6 +44,18 @@ PortSet::PortSet(const NodeSettings& settings, Credentials& credentials, PortObs
 void PortSet::set_wall_clock(WallClock wall_clock, TimePoint now) {
   wall_clock_ = wall_clock;
   apply_contact_plan(now);
+}
+
+void PortSet::set_contacts(std::vector<PlannedContact> contacts, TimePoint now) {
+  schedule_ = ContactSchedule(std::move(contacts));
+  apply_contact_plan(now);
+}
+
+void PortSet::close_revoked_sessions(TimePoint now) {
+  for (Port& port : ports_) {
+    const std::optional<NodeIdentity>& peer = port.link.get_status().peer;
+    if (peer && credentials_.is_revoked(peer->id)) port.link.close_session(now);
+  }
 }
 
 void PortSet::handle_datagram(PortIndex port, ByteView datagram, TimePoint arrival, TimePoint now) {
@@ -98,6 +111,14 @@ void PortSet::send_batch(PortIndex port, SymbolBatch batch, TimePoint now) {
 
 void PortSet::release_credit(const std::optional<CreditSource>& source, std::size_t symbol_count, TimePoint now) {
   if (credit_pool_.remove_queued(source, symbol_count)) ports_[source->port].link.release_symbols(symbol_count, now);
+}
+
+bool PortSet::send_fleet_message(PortIndex port, Bytes message, TimePoint now) {
+  return ports_[port].link.send_message(MessageChannel::Fleet, std::move(message), now);
+}
+
+std::size_t PortSet::get_queued_fleet_bytes(PortIndex port) const {
+  return ports_[port].link.get_queued_message_bytes(MessageChannel::Fleet);
 }
 
 std::uint64_t PortSet::get_buffered_bytes() const {

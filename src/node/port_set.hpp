@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "fleet/fleet_transport.hpp"
 #include "forwarding/credit_pool.hpp"
 #include "forwarding/egress.hpp"
 #include "link/link.hpp"
@@ -12,13 +13,16 @@
 
 namespace crossflow {
 
-class PortSet final : public Egress, private LinkObserver {
+class PortSet final : public Egress, public FleetTransport, private LinkObserver {
  public:
   /// Does not call `observer`. Call set_wall_clock() next.
   PortSet(const NodeSettings& settings, Credentials& credentials, PortObserver& observer, std::uint64_t seed,
           TimePoint now);
 
   void set_wall_clock(WallClock wall_clock, TimePoint now);
+  /// Replaces the contact plan. Sessions stay up, whether or not the new plan lists them.
+  void set_contacts(std::vector<PlannedContact> contacts, TimePoint now);
+  void close_revoked_sessions(TimePoint now);
 
   void handle_datagram(PortIndex port, ByteView datagram, TimePoint arrival, TimePoint now);
   /// Applies the contact plan and reports changes of usability. Call it before choosing links.
@@ -29,6 +33,9 @@ class PortSet final : public Egress, private LinkObserver {
   [[nodiscard]] std::optional<EgressLink> get_egress_link(PortIndex port) const override;
   void send_batch(PortIndex port, SymbolBatch batch, TimePoint now) override;
   void release_credit(const std::optional<CreditSource>& source, std::size_t symbol_count, TimePoint now) override;
+
+  bool send_fleet_message(PortIndex port, Bytes message, TimePoint now) override;
+  [[nodiscard]] std::size_t get_queued_fleet_bytes(PortIndex port) const override;
 
   [[nodiscard]] std::size_t size() const { return ports_.size(); }
   [[nodiscard]] Link& get_link(PortIndex port) { return ports_[port].link; }
@@ -58,6 +65,7 @@ class PortSet final : public Egress, private LinkObserver {
   void apply_contact_plan(TimePoint now);
 
   PortObserver& observer_;
+  const Credentials& credentials_;
   Role role_;
   std::size_t symbol_bytes_;
   std::size_t max_unconfirmed_symbols_;

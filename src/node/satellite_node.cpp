@@ -114,6 +114,11 @@ void SatelliteNode::handle_routed_message(RoutedMessage message, TimePoint now) 
   }
 }
 
+void SatelliteNode::set_policy(const std::shared_ptr<const FleetPolicy>& policy) {
+  MeshNode::set_policy(policy);
+  intake_.set_policy(policy);
+}
+
 void SatelliteNode::on_batch(RelayedBatch entry, TimePoint /*now*/) { forwarder_->enqueue_batch(std::move(entry)); }
 
 std::span<const FlowDemand> SatelliteNode::get_demands() {

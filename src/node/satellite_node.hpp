@@ -51,6 +51,7 @@ class SatelliteNode final : public MeshNode, private RoutingPlan {
 
   void poll_role(TimePoint now) override;
   void handle_routed_message(RoutedMessage message, TimePoint now) override;
+  void set_policy(const std::shared_ptr<const FleetPolicy>& policy) override;
   void on_batch(RelayedBatch entry, TimePoint now) override;
   std::span<const FlowDemand> get_demands() override;
   [[nodiscard]] BytesPerSecond get_planned_rate(PortIndex port) const override;

@@ -1,0 +1,19 @@
+// The node's fleet channel to each neighbor: reliable and ordered within a session.
+#pragma once
+
+#include "base/bytes.hpp"
+#include "base/identity.hpp"
+#include "base/time.hpp"
+
+namespace crossflow {
+
+class FleetTransport {
+ public:
+  virtual ~FleetTransport() = default;
+  /// Returns false if the port has no session or its queue is full.
+  virtual bool send_fleet_message(PortIndex port, Bytes message, TimePoint now) = 0;
+  /// Returns the bytes that the neighbor has not acknowledged.
+  [[nodiscard]] virtual std::size_t get_queued_fleet_bytes(PortIndex port) const = 0;
+};
+
+}  // namespace crossflow
