@@ -44,7 +44,7 @@ class Controller {
   void poll(TimePoint now);
   [[nodiscard]] Deadline get_deadline() const;
 
-  // The outputs take constant time and change only in poll().
+  // The outputs take constant time.
 
   /// Hops to a working station: 0 at one, nullopt without a path.
   [[nodiscard]] std::optional<unsigned> get_hop_distance() const;
@@ -56,8 +56,8 @@ class Controller {
   [[nodiscard]] const ControlCounters& get_counters() const;
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  struct State;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace crossflow

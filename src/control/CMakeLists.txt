@@ -1,0 +1,1 @@
+crossflow_add_module(control crossflow_bargaining)

@@ -1,0 +1,207 @@
+#include "control/bargaining_agent.hpp"
+
+#include "base/random.hpp"
+#include "control/message_codec.hpp"
+
+namespace crossflow {
+namespace {
+
+/// A satellite withdraws its flows after this time without a route to the ground. It outlasts a hold-down.
+constexpr Duration kIsolationTimeout = 600ms;
+/// Keeps a message under the link's size limit.
+constexpr int kMaxReportsPerMessage = 128;
+constexpr unsigned kIncarnationBits = 16;
+
+double find_min_weight(const FleetPolicy& policy) {
+  std::optional<double> min_weight;
+  for (const auto& [name, tenant] : policy) {
+    const double weight = tenant.fleet_terms.weight;
+    if (weight > 0) min_weight = std::min(weight, min_weight.value_or(weight));
+  }
+  return min_weight.value_or(1);
+}
+
+}  // namespace
+
+BargainingAgent::BargainingAgent(const ControlSettings& settings, ControlInputs& inputs, const NeighborTable& neighbors,
+                                 ControlCounters& counters, std::uint64_t seed, TimePoint now)
+    : settings_(settings),
+      inputs_(inputs),
+      neighbors_(neighbors),
+      counters_(counters),
+      domain_tree_(RouteScope::Domain, neighbors),
+      fleet_tree_(RouteScope::Fleet, neighbors),
+      fleet_(neighbors, fleet_tree_, 2 * settings.round_period, now),
+      flows_(settings.domain),
+      planner_(neighbors),
+      reporter_(settings, neighbors, planner_, now),
+      coordinator_(settings.id, settings.round_period, now),
+      level_(0, fleet_.get_reference_level()),
+      isolation_deadline_(now),
+      sample_time_(now),
+      next_sample_time_(now),
+      exchange_time_(now) {
+  // The lowest ID wins. The random bits make a restarted root a new root, to which every satellite reports again.
+  const std::uint64_t root_key =
+      std::uint64_t{settings.id} << kIncarnationBits | Random(seed).draw_below(1 << kIncarnationBits);
+  domain_tree_.set_root_key(root_key);
+  fleet_tree_.set_root_key(root_key);
+}
+
+void BargainingAgent::set_policy(std::shared_ptr<const FleetPolicy> policy) {
+  fleet_.set_min_weight(find_min_weight(*policy));
+  flows_.set_policy(std::move(policy));
+  invalidate_rates();
+}
+
+void BargainingAgent::reset_session(PortIndex port) {
+  domain_tree_.reset_session(port);
+  fleet_tree_.reset_session(port);
+  fleet_.reset_session(port);
+  planner_.reset_session(port);
+  reporter_.reset_session(port);
+  invalidate_rates();
+}
+
+void BargainingAgent::reset_sent_state(PortIndex port) {
+  domain_tree_.reset_sent_state(port);
+  fleet_tree_.reset_sent_state(port);
+  fleet_.reset_sent_state(port);
+  planner_.reset_sent_state(port);
+}
+
+void BargainingAgent::handle_message(PortIndex port, control::Message& message) {
+  if (message.has_domain_route()) domain_tree_.handle_route(port, message.domain_route());
+  if (message.has_fleet_route()) fleet_tree_.handle_route(port, message.fleet_route());
+  fleet_.handle_message(port, message);
+  if (message.has_capacity() || message.has_backhaul_ratio()) invalidate_rates();
+  if (message.has_boundary_price()) {
+    planner_.handle_boundary_price(port, decode_price(message.boundary_price()));
+    is_idle_ = false;
+  }
+  for (control::Report& report : *message.mutable_reports()) {
+    if (pending_reports_.size() < kMaxDomainMembers) pending_reports_[report.node()].Swap(&report);
+  }
+  if (!message.plan().empty() && message.plan(0).node() == settings_.id) pending_plan_.Swap(message.mutable_plan());
+}
+
+void BargainingAgent::poll(bool has_ground_route, ControlOutbox& outbox, TimePoint now) {
+  domain_tree_.poll(outbox, now);
+  fleet_tree_.poll(outbox, now);
+  update_reachability(has_ground_route, now);
+  follow_coordinator();
+  reporter_.expire_plan(now);
+
+  // A satellite adds its report to those that pass through it, so that one message collects a whole branch.
+  const Duration period = settings_.round_period;
+  const bool joins_reports = !pending_reports_.empty() && now - sample_time_ >= period * 3 / 4;
+  const bool is_sample_due = joins_reports || now >= next_sample_time_ || reporter_.has_urgent_report();
+  if (is_sample_due) {
+    sample_state(now);
+    next_sample_time_ = now + (joins_reports ? period * 5 / 4 : period);
+  }
+  forward_reports(outbox, now);
+  run_due_round(now);
+  const bool has_new_plan = distribute_plan(outbox, now);
+  if (has_new_plan || are_rates_outdated_) {
+    update_rates(now);
+    is_idle_ = false;
+  }
+  if (has_new_plan || (is_sample_due && (!reporter_.has_plan() || now - exchange_time_ >= period))) {
+    exchange_time_ = now;
+    if (planner_.send_boundary_prices(outbox)) is_idle_ = false;
+  }
+  fleet_.poll(outbox, now);
+}
+
+Deadline BargainingAgent::get_deadline() const {
+  Deadline deadline = get_earliest(domain_tree_.get_deadline(), fleet_tree_.get_deadline());
+  deadline = get_earliest(deadline, fleet_.get_deadline());
+  if (domain_tree_.is_root()) deadline = get_earliest(deadline, coordinator_.get_deadline());
+  return is_idle_ ? deadline : get_earliest(deadline, next_sample_time_);
+}
+
+void BargainingAgent::update_reachability(bool has_ground_route, TimePoint now) {
+  if (has_ground_route) {
+    isolation_deadline_.reset();
+  } else if (!isolation_deadline_) {
+    isolation_deadline_ = now + kIsolationTimeout;
+  }
+  const bool is_isolated = isolation_deadline_ && now >= *isolation_deadline_;
+  if (std::exchange(is_isolated_, is_isolated) != is_isolated) reporter_.request_full_report();
+}
+
+void BargainingAgent::follow_coordinator() {
+  const auto& route = domain_tree_.get_route();
+  const std::optional<std::uint64_t> key = route ? std::optional(route->root) : std::nullopt;
+  if (std::exchange(coordinator_key_, key) == key || !key) return;
+  ++counters_.coordinator_changes;
+  reporter_.request_full_report();
+}
+
+void BargainingAgent::update_rates(TimePoint now) {
+  are_rates_outdated_ = false;
+  flows_.update_flows(inputs_.get_demands(), fleet_, now);
+  if (is_isolated_) {
+    claims_.clear();
+    planner_.reset_prices();
+    return;
+  }
+  const BytesPerSecond reference_level = fleet_.get_reference_level();
+  claims_ = flows_.build_claims(level_);
+  planner_.solve_rates(claims_, reference_level, inputs_.get_queued_bytes());
+  level_ = ShareLevel(planner_.get_price(), reference_level);
+}
+
+void BargainingAgent::sample_state(TimePoint now) {
+  sample_time_ = now;
+  update_rates(now);
+  if (!reporter_.has_plan()) ++counters_.fallback_rounds;
+  fleet_.set_local_usage(is_isolated_ ? TenantUsageMap{} : flows_.compute_usage(level_));
+  if (auto report = reporter_.poll_report(claims_, now)) pending_reports_[settings_.id] = std::move(*report);
+  is_idle_ = claims_.empty() && inputs_.get_queued_bytes() == 0;
+}
+
+void BargainingAgent::forward_reports(ControlOutbox& outbox, TimePoint now) {
+  if (!domain_tree_.get_route()) return;
+  const std::optional<PortIndex> parent_port = domain_tree_.get_parent_port();
+  for (int count = 0; !pending_reports_.empty() && (!parent_port || count < kMaxReportsPerMessage); ++count) {
+    auto entry = pending_reports_.extract(pending_reports_.begin());
+    if (parent_port) {
+      outbox.get_message(*parent_port).add_reports()->Swap(&entry.mapped());
+    } else {
+      coordinator_.handle_report(entry.mapped(), now);
+    }
+  }
+}
+
+void BargainingAgent::run_due_round(TimePoint now) {
+  const Deadline round_time = coordinator_.get_deadline();
+  if (!domain_tree_.is_root() || !round_time || now < *round_time) return;
+  DomainCoordinator::Round round = coordinator_.run_round(fleet_.get_reference_level(), now);
+  ++counters_.coordinated_rounds;
+  counters_.newton_iterations += round.outcome.iteration_count;
+  pending_plan_ = std::move(round.plan);
+}
+
+// Forwards each child's subtree of the pending plan. Returns whether this node's own entry was applied.
+bool BargainingAgent::distribute_plan(ControlOutbox& outbox, TimePoint now) {
+  if (pending_plan_.empty()) return false;
+  DomainPlan plan;
+  plan.Swap(&pending_plan_);
+  const std::span<const ControlNeighbor> neighbors = neighbors_.get_neighbors();
+  for (int begin = 1, end = 0; begin < plan.size(); begin = end) {
+    end = begin + 1 + static_cast<int>(plan[begin].descendant_count());
+    const auto child = std::ranges::find_if(neighbors, [&](const ControlNeighbor& neighbor) {
+      return neighbor.is_active_crosslink() && neighbor.id == plan[begin].node();
+    });
+    if (child == neighbors.end()) continue;
+    control::Message& message = outbox.get_message(static_cast<PortIndex>(child - neighbors.begin()));
+    for (int index = begin; index < end; ++index) message.add_plan()->Swap(&plan[index]);
+  }
+  if (!reporter_.apply_plan(plan[0], now)) return false;
+  ++counters_.applied_plans;
+  return true;
+}
+
+}  // namespace crossflow

@@ -1,0 +1,63 @@
+// One satellite's part in bargaining. It samples demand, relays reports and plans, and coordinates when elected.
+#pragma once
+
+#include "control/domain_coordinator.hpp"
+#include "control/domain_reporter.hpp"
+#include "control/flow_table.hpp"
+
+namespace crossflow {
+
+class BargainingAgent {
+ public:
+  BargainingAgent(const ControlSettings& settings, ControlInputs& inputs, const NeighborTable& neighbors,
+                  ControlCounters& counters, std::uint64_t seed, TimePoint now);
+
+  void set_policy(std::shared_ptr<const FleetPolicy> policy);
+  void reset_session(PortIndex port);
+  void reset_sent_state(PortIndex port);
+  /// Makes the next poll solve the one-node problem again.
+  void invalidate_rates() { are_rates_outdated_ = true; }
+  /// Moves the reports and the plan out of `message`.
+  void handle_message(PortIndex port, control::Message& message);
+  void poll(bool has_ground_route, ControlOutbox& outbox, TimePoint now);
+  [[nodiscard]] Deadline get_deadline() const;
+
+  [[nodiscard]] BytesPerSecond get_planned_rate(PortIndex port) const { return planner_.get_rate(port); }
+  [[nodiscard]] BytesPerSecond get_share(std::size_t flow_index) const { return flows_.get_share(flow_index, level_); }
+
+ private:
+  void update_reachability(bool has_ground_route, TimePoint now);
+  void follow_coordinator();
+  void update_rates(TimePoint now);
+  void sample_state(TimePoint now);
+  void forward_reports(ControlOutbox& outbox, TimePoint now);
+  void run_due_round(TimePoint now);
+  bool distribute_plan(ControlOutbox& outbox, TimePoint now);
+
+  const ControlSettings& settings_;
+  ControlInputs& inputs_;
+  const NeighborTable& neighbors_;
+  ControlCounters& counters_;
+  DistanceVector domain_tree_;
+  DistanceVector fleet_tree_;
+  FleetAggregator fleet_;
+  FlowTable flows_;
+  LocalPlanner planner_;
+  DomainReporter reporter_;
+  DomainCoordinator coordinator_;
+
+  std::map<NodeId, control::Report> pending_reports_;
+  DomainPlan pending_plan_;
+  std::optional<std::uint64_t> coordinator_key_;
+  std::vector<FlowClaim> claims_;
+  ShareLevel level_;
+  Deadline isolation_deadline_;  ///< Set while there is no route to the ground.
+  bool is_isolated_ = true;
+  bool are_rates_outdated_ = true;
+  bool is_idle_ = false;  ///< Nothing can change without an input, so no round is scheduled.
+  TimePoint sample_time_;
+  TimePoint next_sample_time_;
+  TimePoint exchange_time_;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,93 @@
+#include "control/distance_vector.hpp"
+
+#include "control/message_codec.hpp"
+
+namespace crossflow {
+namespace {
+
+/// The detour around one failed link of a grid. A larger increase may be a routing loop.
+constexpr unsigned kMaxDistanceIncrease = 2;
+/// Long enough for a retraction that needs several retransmissions.
+constexpr int kHoldDownRoundTrips = 4;
+/// A route that has lasted this long is not part of a loop.
+constexpr int kStableRoundTrips = 20;
+
+control::Route& add_route(control::Message& message, RouteScope scope) {
+  if (scope == RouteScope::Ground) return *message.mutable_ground_route();
+  return scope == RouteScope::Domain ? *message.mutable_domain_route() : *message.mutable_fleet_route();
+}
+
+}  // namespace
+
+DistanceVector::DistanceVector(RouteScope scope, const NeighborTable& neighbors)
+    : scope_(scope), neighbors_(neighbors), ports_(neighbors.get_neighbors().size()) {}
+
+void DistanceVector::handle_route(PortIndex port, const control::Route& route) {
+  ports_[port].received = route.has_distance()
+                              ? Advertisement{Route{route.root(), route.distance()}, route.is_via_receiver()}
+                              : Advertisement{};
+}
+
+void DistanceVector::poll(ControlOutbox& outbox, TimePoint now) {
+  if (hold_down_end_ && now >= *hold_down_end_) hold_down_end_.reset();
+  if (!hold_down_end_) select_route(now);
+  advertise_route(outbox);
+}
+
+bool DistanceVector::is_child(PortIndex port) const {
+  return ports_[port].received.is_via_receiver && get_neighbor_route(port) && port != parent_port_;
+}
+
+std::optional<DistanceVector::Route> DistanceVector::get_neighbor_route(PortIndex port) const {
+  return is_in_scope(port) && neighbors_.get_neighbors()[port].is_active ? ports_[port].received.route : std::nullopt;
+}
+
+bool DistanceVector::is_in_scope(PortIndex port) const {
+  const ControlNeighbor& neighbor = neighbors_.get_neighbors()[port];
+  return neighbor.has_session && !neighbor.is_station ? scope_ != RouteScope::Domain || neighbor.is_in_domain
+                                                      : neighbor.has_session && scope_ == RouteScope::Ground;
+}
+
+void DistanceVector::select_route(TimePoint now) {
+  std::optional<Route> best_route;
+  std::optional<PortIndex> best_port;
+  if (root_key_) best_route = Route{*root_key_, 0};
+  for (PortIndex port = 0; port < ports_.size(); ++port) {
+    std::optional<Route> route = get_neighbor_route(port);
+    if (!route || ports_[port].received.is_via_receiver || ++route->distance > kMaxRouteDistance) continue;
+    if (!best_route || *route < *best_route || (*route == *best_route && port == parent_port_)) {
+      best_route = route;
+      best_port = port;
+    }
+  }
+
+  const Duration round_trip = neighbors_.get_max_round_trip();
+  if (route_) {
+    if (now - change_time_ > kStableRoundTrips * round_trip) best_recent_route_ = *route_;
+    if (!best_route ||
+        *best_route > Route{best_recent_route_.root, best_recent_route_.distance + kMaxDistanceIncrease}) {
+      hold_down_end_ = now + kHoldDownRoundTrips * round_trip;
+      best_route.reset();
+      best_port.reset();
+    }
+  }
+  if (best_route) best_recent_route_ = route_ ? std::min(best_recent_route_, *best_route) : *best_route;
+  if (std::exchange(route_, best_route) != best_route) change_time_ = now;
+  parent_port_ = best_port;
+}
+
+void DistanceVector::advertise_route(ControlOutbox& outbox) {
+  for (PortIndex port = 0; port < ports_.size(); ++port) {
+    // A station never routes through a satellite.
+    if (!is_in_scope(port) || neighbors_.get_neighbors()[port].is_station) continue;
+    const Advertisement advertisement{route_, port == parent_port_};
+    if (std::exchange(ports_[port].sent, advertisement) == advertisement) continue;
+    control::Route& encoded = add_route(outbox.get_message(port), scope_);
+    if (!route_) continue;
+    encoded.set_root(route_->root);
+    encoded.set_distance(route_->distance);
+    encoded.set_is_via_receiver(advertisement.is_via_receiver);
+  }
+}
+
+}  // namespace crossflow

@@ -1,0 +1,67 @@
+// A distance-vector protocol toward the lowest root key. It yields hop distances to the ground (all stations share one
+// key), the election of a coordinator with a tree toward it, and the fleet tree.
+#pragma once
+
+#include <vector>
+
+#include "control/neighbor_table.hpp"
+
+namespace crossflow {
+
+enum class RouteScope : std::uint8_t { Ground, Domain, Fleet };
+
+/// Counting to infinity is cut short by poisoned reverse, and by a hold-down: a node whose route vanishes or lengthens
+/// by more than a few hops retracts it, and selects none until the retraction has passed its neighbors.
+class DistanceVector {
+ public:
+  struct Route {
+    std::uint64_t root = 0;
+    unsigned distance = 0;
+
+    auto operator<=>(const Route&) const = default;
+  };
+
+  DistanceVector(RouteScope scope, const NeighborTable& neighbors);
+
+  /// Sets the key with which this node is a candidate root.
+  void set_root_key(std::optional<std::uint64_t> key) { root_key_ = key; }
+  void reset_session(PortIndex port) { ports_[port] = {}; }
+  void reset_sent_state(PortIndex port) { ports_[port].sent.reset(); }
+  void handle_route(PortIndex port, const control::Route& route);
+  void poll(ControlOutbox& outbox, TimePoint now);
+  [[nodiscard]] Deadline get_deadline() const { return hold_down_end_; }
+
+  [[nodiscard]] const std::optional<Route>& get_route() const { return route_; }
+  [[nodiscard]] bool is_root() const { return route_ && !parent_port_; }
+  [[nodiscard]] std::optional<PortIndex> get_parent_port() const { return parent_port_; }
+  [[nodiscard]] bool is_child(PortIndex port) const;
+  [[nodiscard]] std::optional<Route> get_neighbor_route(PortIndex port) const;
+
+ private:
+  struct Advertisement {
+    std::optional<Route> route;
+    bool is_via_receiver = false;
+
+    bool operator==(const Advertisement&) const = default;
+  };
+  struct Port {
+    Advertisement received;
+    std::optional<Advertisement> sent = Advertisement{};  ///< nullopt if the neighbor's view is unknown.
+  };
+
+  [[nodiscard]] bool is_in_scope(PortIndex port) const;
+  void select_route(TimePoint now);
+  void advertise_route(ControlOutbox& outbox);
+
+  RouteScope scope_;
+  const NeighborTable& neighbors_;
+  std::vector<Port> ports_;
+  std::optional<std::uint64_t> root_key_;
+  std::optional<Route> route_;
+  std::optional<PortIndex> parent_port_;
+  Route best_recent_route_;
+  TimePoint change_time_;
+  Deadline hold_down_end_;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,65 @@
+// The link-state database of one connected part of a domain, and the bargaining round that turns it into a plan.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "bargaining/price_solver.hpp"
+#include "base/identity.hpp"
+#include "control/control_message.pb.h"
+
+namespace crossflow {
+
+/// A tree of entries in preorder.
+using DomainPlan = google::protobuf::RepeatedPtrField<control::PlanEntry>;
+
+/// Holds only what the reports contain, prices included, so any satellite can take over with a warm start.
+class DomainCoordinator {
+ public:
+  struct Round {
+    DomainPlan plan;  ///< Its root is this node. Empty until this node's own report is in the database.
+    SolverOutcome outcome;
+  };
+
+  DomainCoordinator(NodeId id, Duration round_period, TimePoint now);
+
+  /// `report` must have passed parse_control_message().
+  void handle_report(const control::Report& report, TimePoint now);
+  /// Returns the time of the next round, or nullopt if no report has arrived since the last.
+  [[nodiscard]] Deadline get_deadline() const;
+  /// Plans for the satellites that are connected to this one by links that both ends report.
+  Round run_round(BytesPerSecond reference_level, TimePoint now);
+
+ private:
+  struct Member;
+  struct MemberLink {
+    PortIndex port = 0;
+    std::optional<NodeId> peer;  ///< nullopt for a downlink.
+    LinkCapacity capacity;
+    Member* interior_peer = nullptr;  ///< Valid during a round.
+  };
+  struct Member {
+    NodeId id = 0;
+    std::uint64_t sequence = 0;
+    std::uint64_t links_sequence = 0;
+    TimePoint report_time;
+    std::vector<MemberLink> links;
+    std::vector<std::int32_t> boundary_price_codes;
+    std::vector<FlowClaim> claims;
+    double price = 0;
+    std::optional<std::size_t> index;     ///< In the last round's problem.
+    std::vector<const Member*> children;  ///< Valid during a round.
+  };
+
+  std::vector<Member*> find_connected_members();
+  static PriceProblem build_problem(std::span<Member* const> members, BytesPerSecond reference_level);
+  static void append_subtree(const Member& member, DomainPlan& plan);
+
+  NodeId id_;
+  Duration round_period_;
+  std::map<NodeId, Member> members_;
+  TimePoint round_time_;
+  bool has_new_report_ = false;
+};
+
+}  // namespace crossflow

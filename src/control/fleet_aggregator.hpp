@@ -1,0 +1,62 @@
+// The only fleet-wide state: usage per tenant and downlink capacity are summed up a spanning tree, and its root sends
+// the tenants' fractions and the reference level down. No node waits for another: each uses the last values it has.
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+
+#include "bargaining/tenant_fraction.hpp"
+#include "control/distance_vector.hpp"
+
+namespace crossflow {
+
+/// A hash of the tenant's name, so that nodes with different policy versions agree on it.
+using TenantKey = std::uint32_t;
+using TenantUsageMap = boost::container::flat_map<TenantKey, TenantUsage>;
+
+class FleetAggregator {
+ public:
+  FleetAggregator(const NeighborTable& neighbors, const DistanceVector& tree, Duration period, TimePoint now);
+
+  /// Sets the lowest weight in the policy, which scales the reference level.
+  void set_min_weight(double weight) { min_weight_ = weight; }
+  void set_local_usage(TenantUsageMap usage) { local_usage_ = std::move(usage); }
+  void reset_session(PortIndex port);
+  void reset_sent_state(PortIndex port);
+  void handle_message(PortIndex port, const control::Message& message);
+  void poll(ControlOutbox& outbox, TimePoint now);
+  [[nodiscard]] Deadline get_deadline() const { return deadline_; }
+
+  [[nodiscard]] double get_fraction(TenantKey key) const;
+  /// About the level at which the tenant with the lowest weight would fill every downlink.
+  [[nodiscard]] BytesPerSecond get_reference_level() const;
+
+ private:
+  struct Port {
+    std::optional<control::Usage> usage;
+    bool has_current_fractions = false;
+  };
+
+  [[nodiscard]] std::optional<PortIndex> find_tallest_child() const;
+  [[nodiscard]] BytesPerSecond sum_downlink_capacity() const;
+  [[nodiscard]] TenantUsageMap sum_usage() const;
+  void publish_sums(ControlOutbox& outbox, TimePoint now);
+  void update_fractions(const TenantUsageMap& usage, BytesPerSecond downlink_capacity);
+  void set_fractions(const control::Fractions& fractions);
+
+  const NeighborTable& neighbors_;
+  const DistanceVector& tree_;
+  Duration period_;
+  double min_weight_ = 1;
+  std::vector<Port> ports_;
+  TenantUsageMap local_usage_;
+  control::Fractions fractions_;
+
+  TimePoint publish_time_;
+  std::optional<PortIndex> published_port_;
+  BytesPerSecond published_capacity_ = 0;
+  bool has_published_flows_ = false;
+  bool has_tallest_child_reported_ = false;
+  Deadline deadline_;
+};
+
+}  // namespace crossflow

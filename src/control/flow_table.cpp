@@ -1,0 +1,93 @@
+#include "control/flow_table.hpp"
+
+#include <array>
+#include <boost/crc.hpp>
+
+#include "control/message_codec.hpp"
+
+namespace crossflow {
+namespace {
+
+/// A flow demands the rate that would send its backlog in this time.
+constexpr double kDemandHorizonSeconds = 1;
+constexpr double kNegligibleExpressBytes = 100;
+/// The ratios of demand to share that separate the merged claims.
+constexpr std::array<double, kMaxReportedClaims - 1> kClaimRatioBounds = {0.3, 1, 3, 10};
+
+TenantKey hash_tenant_name(std::string_view name) {
+  boost::crc_32_type checksum;
+  checksum.process_bytes(name.data(), name.size());
+  return checksum.checksum();
+}
+
+}  // namespace
+
+void FlowTable::set_policy(std::shared_ptr<const FleetPolicy> policy) {
+  policy_ = std::move(policy);
+  for (Flow& flow : flows_) flow.tenant_key.reset();
+}
+
+void FlowTable::update_flows(std::span<const FlowDemand> demands, const FleetAggregator& fleet, TimePoint now) {
+  const double elapsed_seconds = to_seconds(now - std::exchange(update_time_, now).value_or(now));
+  const double retention = std::exp(-elapsed_seconds / kDemandHorizonSeconds);
+  flows_.resize(demands.size());
+  for (std::size_t index = 0; index < demands.size(); ++index) {
+    const FlowDemand& input = demands[index];
+    Flow& flow = flows_[index];
+    if (!flow.tenant_key) load_terms(flow, input.tenant);
+    flow.fraction = fleet.get_fraction(*flow.tenant_key);
+    // Express files come and go between two samples, so demand also covers what was sent recently.
+    flow.recent_express_bytes *= retention;
+    flow.recent_express_bytes += static_cast<double>(input.total_express_bytes - flow.total_express_bytes);
+    flow.total_express_bytes = input.total_express_bytes;
+    if (flow.recent_express_bytes < kNegligibleExpressBytes) flow.recent_express_bytes = 0;
+    flow.demand = std::max(static_cast<double>(input.unsent_bytes), flow.recent_express_bytes) / kDemandHorizonSeconds;
+  }
+}
+
+std::vector<FlowClaim> FlowTable::build_claims(const ShareLevel& level) const {
+  std::array<FlowClaim, kMaxReportedClaims> groups{};
+  for (std::size_t index = 0; index < flows_.size(); ++index) {
+    const Flow& flow = flows_[index];
+    if (flow.demand == 0) continue;
+    const auto bound = std::ranges::lower_bound(kClaimRatioBounds, flow.demand / get_share(index, level));
+    FlowClaim& group = groups[bound - kClaimRatioBounds.begin()];
+    group.weight += flow.fraction * flow.weight;
+    group.min_rate += flow.fraction * flow.min_rate;
+    group.demand += flow.demand;
+  }
+  std::vector<FlowClaim> claims;
+  std::ranges::copy_if(groups, std::back_inserter(claims), [](const FlowClaim& group) { return group.demand > 0; });
+  return claims;
+}
+
+TenantUsageMap FlowTable::compute_usage(const ShareLevel& level) const {
+  TenantUsageMap usage;
+  for (const Flow& flow : flows_) {
+    if (flow.demand == 0 || !flow.tenant_key) continue;
+    const double required_fraction = flow.demand / level.get_share(flow.weight, flow.min_rate);
+    usage[*flow.tenant_key] = required_fraction < flow.fraction ? TenantUsage{.satisfied_fraction = required_fraction}
+                                                                : TenantUsage{.backlogged_flow_count = 1};
+  }
+  return usage;
+}
+
+BytesPerSecond FlowTable::get_share(std::size_t flow_index, const ShareLevel& level) const {
+  if (flow_index >= flows_.size()) return level.get_share(1, 0);
+  const Flow& flow = flows_[flow_index];
+  return flow.fraction * level.get_share(flow.weight, flow.min_rate);
+}
+
+void FlowTable::load_terms(Flow& flow, std::string_view tenant) const {
+  const auto entry = policy_->find(tenant);
+  const TenantTerms terms = entry == policy_->end() ? TenantTerms{} : entry->second.get_terms(domain_);
+  flow.weight = terms.weight;
+  flow.min_rate = terms.min_rate;
+  // Tenants whose hashes collide get consecutive keys.
+  const TenantKey hash = hash_tenant_name(tenant);
+  flow.tenant_key = hash + static_cast<TenantKey>(std::count_if(policy_->begin(), entry, [&](const auto& other) {
+                      return hash_tenant_name(other.first) == hash;
+                    }));
+}
+
+}  // namespace crossflow

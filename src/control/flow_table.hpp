@@ -1,0 +1,43 @@
+// A satellite's flows as players: their terms, estimated demands and shares.
+#pragma once
+
+#include "bargaining/share_level.hpp"
+#include "control/fleet_aggregator.hpp"
+
+namespace crossflow {
+
+class FlowTable {
+ public:
+  explicit FlowTable(std::string_view domain) : domain_(domain) {}
+
+  void set_policy(std::shared_ptr<const FleetPolicy> policy);
+  /// Updates each flow's demand estimate, terms and fraction.
+  void update_flows(std::span<const FlowDemand> demands, const FleetAggregator& fleet, TimePoint now);
+
+  /// Returns at most kMaxReportedClaims claims. Flows with a similar ratio of demand to share are merged, which leaves
+  /// their total rate almost unchanged near `level`.
+  [[nodiscard]] std::vector<FlowClaim> build_claims(const ShareLevel& level) const;
+  [[nodiscard]] TenantUsageMap compute_usage(const ShareLevel& level) const;
+  /// A flow that update_flows() has not seen yet has default terms.
+  [[nodiscard]] BytesPerSecond get_share(std::size_t flow_index, const ShareLevel& level) const;
+
+ private:
+  struct Flow {
+    std::optional<TenantKey> tenant_key;  ///< nullopt until the terms are read from the current policy.
+    double weight = 1;
+    BytesPerSecond min_rate = 0;
+    double fraction = 1;
+    BytesPerSecond demand = 0;
+    double recent_express_bytes = 0;
+    std::uint64_t total_express_bytes = 0;
+  };
+
+  void load_terms(Flow& flow, std::string_view tenant) const;
+
+  std::string domain_;
+  std::shared_ptr<const FleetPolicy> policy_ = std::make_shared<FleetPolicy>();
+  std::vector<Flow> flows_;
+  std::optional<TimePoint> update_time_;
+};
+
+}  // namespace crossflow

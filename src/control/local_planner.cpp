@@ -1,0 +1,102 @@
+#include "control/local_planner.hpp"
+
+#include "bargaining/price_solver.hpp"
+#include "control/message_codec.hpp"
+
+namespace crossflow {
+namespace {
+
+/// Below 1, so that the exchange of boundary prices is damped.
+constexpr double kRelaxation = 0.8;
+/// A lower utilization is within the error of the solver and of the boundary prices.
+constexpr double kMinUtilization = 0.003;
+/// The planned rates suffice to empty the relay queue in this time.
+constexpr double kQueueDrainSeconds = 0.3;
+
+}  // namespace
+
+LocalPlanner::LocalPlanner(const NeighborTable& neighbors)
+    : neighbors_(neighbors), ports_(neighbors.get_neighbors().size()) {}
+
+void LocalPlanner::set_planned_price(PortIndex port, double price, bool is_interior) {
+  Port& state = ports_[port];
+  state.planned_price = price;
+  state.is_interior = is_interior;
+  if (!is_interior) return;
+  // If the link becomes a border, the exchange starts from the planned rate.
+  state.received_price = price;
+  state.sent_price.reset();
+}
+
+void LocalPlanner::discard_plan() {
+  for (Port& port : ports_) {
+    port.planned_price.reset();
+    port.is_interior = false;
+  }
+}
+
+void LocalPlanner::reset_prices() {
+  price_ = 0;
+  std::ranges::fill(ports_, Port{});
+}
+
+void LocalPlanner::solve_rates(std::span<const FlowClaim> claims, BytesPerSecond reference_level,
+                               std::uint64_t queued_bytes) {
+  PriceProblem problem{.reference_level = reference_level};
+  if (!claims.empty()) problem.sources.push_back({0, claims});
+  std::vector<Port*> boundary_ports;
+  boundary_ports.reserve(ports_.size());
+  problem.boundaries.reserve(ports_.size());
+  for (PortIndex port = 0; port < ports_.size(); ++port) {
+    const ControlNeighbor& neighbor = neighbors_.get_neighbors()[port];
+    Port& state = ports_[port];
+    state.rate = 0;
+    state.peer_price.reset();
+    if (!neighbor.is_active || !neighbor.is_usable) continue;
+    boundary_ports.push_back(&state);
+    if (neighbor.is_station) {
+      problem.boundaries.push_back({0, 0, LinkLaw::for_whole_link(neighbor.capacity)});
+    } else {
+      const double boundary_price = state.planned_price.value_or(get_border_price(port));
+      problem.boundaries.push_back({0, boundary_price, LinkLaw::for_half_link(neighbor.capacity)});
+    }
+  }
+  if (boundary_ports.empty()) return;
+  solve_prices(problem, {&price_, 1});
+
+  for (std::size_t index = 0; index < boundary_ports.size(); ++index) {
+    const PriceProblem::Boundary& boundary = problem.boundaries[index];
+    const BytesPerSecond rate = boundary.law.evaluate_drop(price_ - boundary.price).rate;
+    if (rate > kMinUtilization * boundary.law.get_capacity().outward) boundary_ports[index]->rate = rate;
+    boundary_ports[index]->peer_price = boundary.law.compute_peer_boundary_price(price_, boundary.price);
+  }
+  raise_rates_for_queue(queued_bytes);
+}
+
+bool LocalPlanner::send_boundary_prices(ControlOutbox& outbox) {
+  bool has_sent = false;
+  for (PortIndex port = 0; port < ports_.size(); ++port) {
+    Port& state = ports_[port];
+    if (state.is_interior || !state.peer_price || !neighbors_.get_neighbors()[port].is_active_crosslink()) continue;
+    if (state.sent_price && std::abs(*state.peer_price - *state.sent_price) < kBoundaryPriceTolerance) continue;
+    state.sent_price = std::lerp(state.sent_price.value_or(*state.peer_price), *state.peer_price, kRelaxation);
+    outbox.get_message(port).set_boundary_price(encode_price(*state.sent_price));
+    has_sent = true;
+  }
+  return has_sent;
+}
+
+// A plan covers only data that is still at its source. Without this, the end of a file would wait in relays whose
+// planned rates have already fallen.
+void LocalPlanner::raise_rates_for_queue(std::uint64_t queued_bytes) {
+  BytesPerSecond total_rate = 0;
+  for (const Port& port : ports_) total_rate += port.rate;
+  const BytesPerSecond required_rate = static_cast<double>(queued_bytes) / kQueueDrainSeconds;
+  if (total_rate == 0 || total_rate >= required_rate) return;
+  for (PortIndex port = 0; port < ports_.size(); ++port) {
+    const BytesPerSecond capacity = neighbors_.get_neighbors()[port].capacity.outward;
+    ports_[port].rate = std::min(capacity, ports_[port].rate * required_rate / total_rate);
+  }
+}
+
+}  // namespace crossflow

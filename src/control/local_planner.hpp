@@ -1,0 +1,54 @@
+// A satellite's one-node problem: its current links and demand, against one boundary price per crosslink.
+//
+// With the boundary prices of a plan, the solution is that plan, corrected for what has changed here since the report.
+// Without a plan the boundary prices come from the neighbors, and the satellites converge by ADMM among themselves.
+#pragma once
+
+#include "bargaining/share_level.hpp"
+#include "control/neighbor_table.hpp"
+
+namespace crossflow {
+
+/// A smaller change of a boundary price is not worth a message.
+inline constexpr double kBoundaryPriceTolerance = 0.003;
+
+class LocalPlanner {
+ public:
+  explicit LocalPlanner(const NeighborTable& neighbors);
+
+  void reset_session(PortIndex port) { ports_[port] = {}; }
+  void reset_sent_state(PortIndex port) { ports_[port].sent_price.reset(); }
+  void handle_boundary_price(PortIndex port, double price) { ports_[port].received_price = price; }
+  /// `is_interior` states that the same plan covers the peer, so that the two need no exchange.
+  void set_planned_price(PortIndex port, double price, bool is_interior);
+  void discard_plan();
+  /// Forgets every price. Prices grow without bound while there is no path to the ground.
+  void reset_prices();
+
+  void solve_rates(std::span<const FlowClaim> claims, BytesPerSecond reference_level, std::uint64_t queued_bytes);
+  /// Sends the last solution's boundary prices over the border links. Returns whether any had changed.
+  bool send_boundary_prices(ControlOutbox& outbox);
+
+  [[nodiscard]] double get_price() const { return price_; }
+  [[nodiscard]] BytesPerSecond get_rate(PortIndex port) const { return ports_[port].rate; }
+  /// Returns the boundary price that applies to `port` as a border link.
+  [[nodiscard]] double get_border_price(PortIndex port) const { return ports_[port].received_price.value_or(price_); }
+
+ private:
+  struct Port {
+    std::optional<double> received_price;
+    std::optional<double> planned_price;
+    std::optional<double> sent_price;
+    std::optional<double> peer_price;  ///< The boundary price that the last solution implies for the peer.
+    bool is_interior = false;
+    BytesPerSecond rate = 0;
+  };
+
+  void raise_rates_for_queue(std::uint64_t queued_bytes);
+
+  const NeighborTable& neighbors_;
+  std::vector<Port> ports_;
+  double price_ = 0;
+};
+
+}  // namespace crossflow

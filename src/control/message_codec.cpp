@@ -1,0 +1,109 @@
+#include "control/message_codec.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace crossflow {
+namespace {
+
+constexpr double kMagnitudeStepsPerOctave = 128;
+constexpr std::uint32_t kUnitMagnitudeCode = 8192;
+constexpr std::uint32_t kMaxMagnitudeCode = 16383;
+constexpr double kPriceStepsPerUnit = 2048;
+constexpr std::int32_t kMaxPriceCode = 64 * 2048;
+
+bool is_magnitude(std::uint32_t code) { return code <= kMaxMagnitudeCode; }
+bool is_positive_magnitude(std::uint32_t code) { return code > 0 && is_magnitude(code); }
+bool is_fraction(std::uint32_t code) { return code > 0 && code <= kUnitMagnitudeCode; }
+bool is_price(std::int32_t code) { return code >= -kMaxPriceCode && code <= kMaxPriceCode; }
+
+bool are_port_prices(const google::protobuf::RepeatedField<std::int32_t>& codes) {
+  return std::cmp_less_equal(codes.size(), kMaxPlannedPorts) && std::ranges::all_of(codes, is_price);
+}
+
+bool are_tenant_keys(const google::protobuf::RepeatedField<std::uint32_t>& keys) {
+  return std::cmp_less_equal(keys.size(), kMaxActiveTenants) &&
+         std::ranges::adjacent_find(keys, std::greater_equal()) == keys.end();
+}
+
+bool is_valid_report(const control::Report& report) {
+  if (!is_price(report.price()) || !are_port_prices(report.boundary_prices())) return false;
+  std::uint32_t min_port = 0;
+  for (const control::ReportedLink& link : report.links()) {
+    if (link.port() < min_port || std::cmp_greater_equal(link.port(), report.boundary_prices_size())) return false;
+    if (link.has_peer() && link.peer() == report.node()) return false;
+    if (!is_positive_magnitude(link.outward_capacity()) || !is_positive_magnitude(link.inward_capacity())) return false;
+    min_port = link.port() + 1;
+  }
+  return report.claims_size() % kMagnitudesPerClaim == 0 &&
+         std::cmp_less_equal(report.claims_size() / kMagnitudesPerClaim, kMaxReportedClaims) &&
+         std::ranges::all_of(report.claims(), is_magnitude);
+}
+
+bool is_valid_plan(const google::protobuf::RepeatedPtrField<control::PlanEntry>& plan) {
+  std::size_t following_count = plan.size();
+  if (following_count > kMaxDomainMembers) return false;
+  for (const control::PlanEntry& entry : plan) {
+    if (entry.descendant_count() > --following_count || !are_port_prices(entry.boundary_prices())) return false;
+  }
+  return true;
+}
+
+bool is_valid_usage(const control::Usage& usage) {
+  return are_tenant_keys(usage.tenant_keys()) && usage.backlogged_flow_counts_size() == usage.tenant_keys_size() &&
+         usage.satisfied_fractions_size() == usage.tenant_keys_size() &&
+         std::ranges::all_of(usage.backlogged_flow_counts(), [](auto count) { return count <= kMaxFlowCount; }) &&
+         std::ranges::all_of(usage.satisfied_fractions(), is_magnitude) && is_magnitude(usage.downlink_capacity()) &&
+         usage.height() <= kMaxRouteDistance;
+}
+
+bool are_valid_fractions(const control::Fractions& table) {
+  return are_tenant_keys(table.tenant_keys()) && table.fractions_size() == table.tenant_keys_size() &&
+         std::ranges::all_of(table.fractions(), is_fraction) && is_positive_magnitude(table.reference_level());
+}
+
+}  // namespace
+
+std::uint32_t encode_magnitude(double value) {
+  if (!(value > 0)) return 0;
+  const double code = kUnitMagnitudeCode + kMagnitudeStepsPerOctave * std::log2(value);
+  return static_cast<std::uint32_t>(std::lround(std::clamp<double>(code, 1, kMaxMagnitudeCode)));
+}
+
+double decode_magnitude(std::uint32_t code) {
+  return code == 0 ? 0 : std::exp2((static_cast<double>(code) - kUnitMagnitudeCode) / kMagnitudeStepsPerOctave);
+}
+
+std::int32_t encode_price(double price) {
+  return static_cast<std::int32_t>(
+      std::lround(std::clamp<double>(price * kPriceStepsPerUnit, -kMaxPriceCode, kMaxPriceCode)));
+}
+
+double decode_price(std::int32_t code) { return code / kPriceStepsPerUnit; }
+
+bool differs_relatively(double first, double second, double tolerance) {
+  return std::abs(first - second) > tolerance * std::max(first, second);
+}
+
+Result<> parse_control_message(ByteView bytes, control::Message& message) {
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return make_error(ErrorCode::Corrupt, "control message of {} bytes is not valid protobuf", bytes.size());
+  }
+  const std::pair<const char*, bool> checks[] = {
+      {"capacity", is_magnitude(message.capacity())},
+      {"backhaul_ratio", message.backhaul_ratio() <= kUnitMagnitudeCode},
+      {"boundary_price", is_price(message.boundary_price())},
+      {"ground_route", message.ground_route().distance() <= kMaxRouteDistance},
+      {"domain_route", message.domain_route().distance() <= kMaxRouteDistance},
+      {"fleet_route", message.fleet_route().distance() <= kMaxRouteDistance},
+      {"reports", std::all_of(message.reports().begin(), message.reports().end(), is_valid_report)},
+      {"plan", is_valid_plan(message.plan())},
+      {"usage", is_valid_usage(message.usage())},
+      {"fractions", !message.has_fractions() || are_valid_fractions(message.fractions())}};
+  for (const auto& [field, is_valid] : checks) {
+    if (!is_valid) return make_error(ErrorCode::Corrupt, "control message field '{}' is out of range", field);
+  }
+  return {};
+}
+
+}  // namespace crossflow
