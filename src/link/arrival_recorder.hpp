@@ -17,6 +17,7 @@ class ArrivalRecorder {
   void record_arrival(std::uint32_t number, bool is_back_to_back, TimePoint arrival) {
     ++received_count_;
     if (number < highest_number_) return;
+    if (number > highest_number_ + 1) ++gap_count_;
     if (is_back_to_back && number == highest_number_ + 1 && highest_number_ != 0) {
       ++pair_count_;
       pair_time_ += std::max(arrival - highest_arrival_, 0ns);
@@ -31,6 +32,7 @@ class ArrivalRecorder {
     feedback.missing_packet_count = highest_number_ - received_count_;
     feedback.arrival_microseconds = to_wire_microseconds(highest_arrival_);
     feedback.delay_microseconds = to_wire_microseconds(now) - feedback.arrival_microseconds;
+    feedback.gap_count = gap_count_;
     feedback.pair_count = pair_count_;
     feedback.pair_nanoseconds = static_cast<std::uint64_t>(pair_time_.count());
   }
@@ -38,6 +40,7 @@ class ArrivalRecorder {
  private:
   std::uint32_t highest_number_ = 0;
   std::uint32_t received_count_ = 0;
+  std::uint32_t gap_count_ = 0;
   std::uint32_t pair_count_ = 0;
   TimePoint highest_arrival_;
   Duration pair_time_{};

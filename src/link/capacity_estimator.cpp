@@ -33,10 +33,11 @@ void CapacityEstimator::add_feedback(const Feedback& feedback, Duration excess_d
   const std::uint32_t missing_count = std::max(feedback.missing_packet_count, missing_packet_count_);
   if (!follows_outage && excess_delay < kOverflowDelay && feedback_time_) {
     update_loss(feedback.highest_packet_number - highest_packet_number_, missing_count - missing_packet_count_,
-                now - *feedback_time_);
+                feedback.gap_count - gap_count_, now - *feedback_time_);
   }
   highest_packet_number_ = feedback.highest_packet_number;
   missing_packet_count_ = missing_count;
+  gap_count_ = feedback.gap_count;
   feedback_time_ = now;
 }
 
@@ -53,10 +54,11 @@ void CapacityEstimator::update_rate(const Feedback& feedback, Duration excess_de
   if (rate > bottleneck_rate_ || excess_delay > kBottleneckDelay) bottleneck_rate_ = rate;
 }
 
-void CapacityEstimator::update_loss(double sent_count, double lost_count, Duration elapsed) {
+void CapacityEstimator::update_loss(double sent_count, double lost_count, double gap_count, Duration elapsed) {
   const double decay = std::min(to_seconds(elapsed) / to_seconds(kLossTimeConstant), sent_count / kMinLossPackets);
   sent_weight_ = (sent_weight_ + sent_count) / (1 + decay);
   lost_weight_ = (lost_weight_ + lost_count) / (1 + decay);
+  gap_weight_ = (gap_weight_ + gap_count) / (1 + decay);
 }
 
 }  // namespace crossflow

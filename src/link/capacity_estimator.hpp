@@ -28,8 +28,9 @@ class CapacityEstimator {
   /// The link rate, reduced while an unintended queue drains.
   [[nodiscard]] BytesPerSecond get_pacing_rate() const { return pacing_gain_ * get_link_rate(); }
   [[nodiscard]] double get_loss() const { return std::min(lost_weight_ / std::max(sent_weight_, 32.0), 0.99); }
-  /// Like get_loss(), but assumes a few percent while there are too few packets to measure that.
-  [[nodiscard]] double get_loss_with_prior() const { return (lost_weight_ + 1) / (sent_weight_ + 32); }
+  /// Returns the runs of lost packets per sent packet: near get_loss() for independent loss, far below it for fades.
+  /// Assumes a few percent while there are too few packets to measure that.
+  [[nodiscard]] double get_loss_event_rate() const { return (gap_weight_ + 1) / (sent_weight_ + 32); }
   /// The packets of the session that were reported missing.
   [[nodiscard]] std::uint32_t get_lost_packet_count() const { return missing_packet_count_; }
 
@@ -38,7 +39,7 @@ class CapacityEstimator {
   static constexpr BytesPerSecond kMaxRate = 1e12;
 
   void update_rate(const Feedback& feedback, Duration excess_delay);
-  void update_loss(double sent_count, double lost_count, Duration elapsed);
+  void update_loss(double sent_count, double lost_count, double gap_count, Duration elapsed);
 
   double packet_bytes_;
   BytesPerSecond planned_rate_ = kMinRate;
@@ -49,12 +50,14 @@ class CapacityEstimator {
   std::size_t sample_count_ = 0;
   double sent_weight_ = 0;
   double lost_weight_ = 0;
+  double gap_weight_ = 0;
 
   // The totals that earlier samples have consumed.
   std::uint64_t pair_nanoseconds_ = 0;
   std::uint32_t pair_count_ = 0;
   std::uint32_t highest_packet_number_ = 0;
   std::uint32_t missing_packet_count_ = 0;
+  std::uint32_t gap_count_ = 0;
   Deadline feedback_time_;
 };
 

@@ -8,7 +8,8 @@ namespace {
 /// Short, because clock drift and a change of range look like queueing until the minimum expires.
 constexpr Duration kOneWayPeriod = 3s;
 constexpr Duration kRoundTripPeriod = 60s;
-constexpr Duration kMaxRoundTripStep = 100ms;
+/// A longer delay from arrival to processing is a pause of this node, which does not predict the next delay.
+constexpr Duration kMaxProcessingDelay = 100ms;
 
 }  // namespace
 
@@ -27,10 +28,9 @@ void DelayEstimator::add_sample(const SentPacket& packet, const Feedback& feedba
   const Duration peer_delay = feedback.delay_microseconds * 1us;
   min_round_trip_.add_sample(std::max(arrival - packet.send_time - peer_delay, 0ns), kRoundTripPeriod, now);
 
-  // An increase is followed faster than a decrease, because timeouts are derived from this value. The step is
-  // limited, so that one sample from before a pause of this node does not delay them.
+  // An increase is followed faster than a decrease, because timeouts are derived from this value.
   const Duration error =
-      std::min(now - packet.departure - peer_delay - smoothed_round_trip_, smoothed_round_trip_ + kMaxRoundTripStep);
+      std::min(now, arrival + kMaxProcessingDelay) - packet.departure - peer_delay - smoothed_round_trip_;
   smoothed_round_trip_ = std::max(smoothed_round_trip_ + error / (error > 0ns ? 2 : 8), get_min_round_trip());
 
   const std::uint32_t offset = feedback.arrival_microseconds - to_wire_microseconds(packet.send_time);

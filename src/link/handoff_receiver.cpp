@@ -9,9 +9,9 @@
 namespace crossflow {
 namespace {
 
-/// Coded repair needs only ranks. Masks spare the sender from returning delivered rows if the link fails, but cost 8
-/// bytes each, so one feedback has at most this many.
-constexpr std::size_t kMaxOptionalMasks = 4;
+/// Coded repair needs only ranks. Masks spare the sender from returning delivered rows if the link fails, but cost 2 to
+/// 9 bytes each, so one feedback has at most this many.
+constexpr std::size_t kMaxOptionalMasks = 8;
 
 }  // namespace
 
@@ -156,7 +156,7 @@ void HandoffReceiver::fill_feedback(Feedback& feedback, MutableByteView report_b
     if (handoff.decoder) {
       report.rank = static_cast<std::uint8_t>(handoff.decoder->get_rank());
       if (needs_original_masks_ || mask_count++ < kMaxOptionalMasks) {
-        report.original_mask = handoff.decoder->get_original_mask();
+        report.missing_mask = make_low_mask(handoff.batch.get_symbol_count()) & ~handoff.decoder->get_original_mask();
       }
     }
     feedback.is_truncated = !writer.append_report(report);

@@ -65,7 +65,7 @@ void HandoffSender::handle_feedback(const Feedback& feedback, std::uint32_t data
     if (handoff->is_confirmed) continue;
 
     const HandoffReport report = listed.value_or(HandoffReport{});
-    handoff->confirmed_originals |= report.original_mask;
+    if (report.missing_mask != 0) handoff->confirmed_originals |= ~report.missing_mask;
     const std::uint64_t missing_originals = make_low_mask(handoff->symbol_count) & ~handoff->confirmed_originals;
     if (report.is_complete || report.rank >= handoff->symbol_count || missing_originals == 0) {
       confirm_handoff(*handoff);

@@ -318,7 +318,7 @@ bool LinkSession::has_ended(TimePoint now) const {
 }
 
 ProactiveRepair LinkSession::get_proactive_repair() const {
-  return {has_proactive_repair_ ? capacity_.get_loss_with_prior() : 0, pacer_.get_utilization() < kSpareUtilization};
+  return {has_proactive_repair_ ? capacity_.get_loss_event_rate() : 0, pacer_.get_utilization() < kSpareUtilization};
 }
 
 std::size_t LinkSession::get_sendable_packets() const {

@@ -8,6 +8,7 @@ namespace {
 /// Tolerates the loss of one keepalive.
 constexpr Duration kIdleProbeDelay = IdleIntervals(2) + 150ms;
 constexpr Duration kMinPeriodicProbeDelay = 100ms;
+constexpr Duration kMaxFeedbackTimeout = 3s;
 constexpr Duration kProbeInterval = 40ms;
 /// Eight times the mean length of a long fade.
 constexpr Duration kFadeAllowance = 160ms;
@@ -19,7 +20,7 @@ constexpr unsigned kFailureProbeCount = 16;
 }  // namespace
 
 void LivenessMonitor::set_timing(Duration feedback_timeout, Duration packet_time) {
-  feedback_timeout_ = feedback_timeout;
+  feedback_timeout_ = std::min(feedback_timeout, kMaxFeedbackTimeout);
   packet_time_ = packet_time;
 }
 

@@ -8,14 +8,17 @@
 namespace crossflow {
 
 struct ProactiveRepair {
-  double loss = 0;  ///< 0 disables proactive mixtures.
+  /// 0 disables proactive mixtures. A fade counts as one event, because a few mixtures cannot cover it.
+  double loss_event_rate = 0;
   bool has_spare_capacity = false;
 
   /// Returns the mixtures, at most 64, to add to a round of `packet_count` packets. They save a round trip, but each
   /// one that was not needed displaces data on a full link.
   [[nodiscard]] std::size_t get_mixture_count(std::size_t packet_count, bool is_express) const {
     if (!has_spare_capacity && !is_express) return 0;
-    const double expected_losses = static_cast<double>(packet_count) * loss / std::max(1 - loss, 0.5);
+    // The divisor accounts for adjacent losses and for the loss of the mixtures themselves.
+    const double expected_losses =
+        static_cast<double>(packet_count) * loss_event_rate / std::max(1 - 2 * loss_event_rate, 0.5);
     const double standard_deviations = is_express ? 2.5 : 1;
     const double margin = has_spare_capacity ? standard_deviations * std::sqrt(expected_losses) + 0.5 : 0;
     return static_cast<std::size_t>(std::min(expected_losses + margin, 64.0));

@@ -16,9 +16,10 @@ constexpr unsigned kTruncatedFlag = 4;
 
 /// Defines the field order for both the writer and the reader.
 void visit_feedback(auto& feedback, auto& visitor) {
-  visitor.visit_fields(feedback.highest_packet_number, feedback.missing_packet_count, feedback.arrival_microseconds,
-                       feedback.delay_microseconds, feedback.pair_count, feedback.pair_nanoseconds,
-                       feedback.released_symbols, feedback.receive_limit, feedback.unrepaired_symbols);
+  visitor.visit_fields(feedback.highest_packet_number, feedback.missing_packet_count, feedback.gap_count,
+                       feedback.arrival_microseconds, feedback.delay_microseconds, feedback.pair_count,
+                       feedback.pair_nanoseconds, feedback.released_symbols, feedback.receive_limit,
+                       feedback.unrepaired_symbols);
   for (auto& channel : feedback.channels) visitor.visit_fields(channel.next_sequence, channel.received_mask);
   visitor.visit_fields(feedback.first_handoff_id, feedback.handoff_reports);
 }

@@ -28,6 +28,7 @@ struct FragmentAcknowledgement {
 struct Feedback {
   std::uint32_t highest_packet_number = 0;  ///< 0 if no packet has arrived.
   std::uint32_t missing_packet_count = 0;   ///< Packet numbers below the highest that have not arrived.
+  std::uint32_t gap_count = 0;              ///< Runs of consecutive packet numbers that were skipped.
   std::uint32_t arrival_microseconds = 0;   ///< Of the highest packet, in the receiver's clock, modulo 2^32.
   std::uint32_t delay_microseconds = 0;     ///< From that arrival to this feedback.
   std::uint32_t pair_count = 0;        ///< Back-to-back data packets that arrived directly after their predecessor.

@@ -1,6 +1,8 @@
 #include "wire/handoff_report.hpp"
 
-#include "wire/little_endian.hpp"
+#include <algorithm>
+#include <array>
+#include <bit>
 
 namespace crossflow {
 namespace {
@@ -12,12 +14,10 @@ constexpr unsigned kRank = 0x80;
 constexpr unsigned kRankAndMask = 0xc0;
 constexpr unsigned kValueMask = 0x3f;
 
-constexpr std::size_t get_entry_bytes(unsigned kind) { return kind == kRankAndMask ? 1 + sizeof(std::uint64_t) : 1; }
-
 constexpr unsigned select_kind(const HandoffReport& report) {
   if (report.is_complete) return kCompleteRun;
   if (report.rank == 0) return kMissingRun;
-  return report.original_mask == 0 ? kRank : kRankAndMask;
+  return report.missing_mask == 0 ? kRank : kRankAndMask;
 }
 
 }  // namespace
@@ -32,11 +32,21 @@ bool HandoffReportWriter::append_report(const HandoffReport& report) {
       return true;
     }
   }
-  if (size_ + get_entry_bytes(kind) > buffer_.size()) return false;
-  buffer_[size_] = static_cast<std::uint8_t>(is_run ? kind : kind | report.rank);
-  if (kind == kRankAndMask) store_little_endian<std::uint64_t>(&buffer_[size_ + 1], report.original_mask);
+
+  // A mask is a bitmap of its nonzero bytes, followed by those bytes.
+  std::array<std::uint8_t, 2 + sizeof(report.missing_mask)> entry{
+      static_cast<std::uint8_t>(is_run ? kind : kind | report.rank)};
+  std::size_t entry_bytes = kind == kRankAndMask ? 2 : 1;
+  for (unsigned index = 0; kind == kRankAndMask && index < sizeof(report.missing_mask); ++index) {
+    const auto byte = static_cast<std::uint8_t>(report.missing_mask >> (8 * index));
+    if (byte == 0) continue;
+    entry[1] |= 1U << index;
+    entry[entry_bytes++] = byte;
+  }
+  if (size_ + entry_bytes > buffer_.size()) return false;
+  std::copy_n(entry.begin(), entry_bytes, &buffer_[size_]);
   last_entry_offset_ = size_;
-  size_ += get_entry_bytes(kind);
+  size_ += entry_bytes;
   return true;
 }
 
@@ -44,14 +54,19 @@ std::optional<HandoffReport> HandoffReportReader::read_report() {
   if (bytes_.empty()) return std::nullopt;
   const unsigned kind = bytes_[0] & ~kValueMask;
   const std::uint8_t value = bytes_[0] & kValueMask;
-  if (bytes_.size() < get_entry_bytes(kind)) return std::nullopt;
-
   HandoffReport report{.is_complete = kind == kCompleteRun};
   if (kind >= kRank) report.rank = value;
-  if (kind == kRankAndMask) report.original_mask = load_little_endian<std::uint64_t>(&bytes_[1]);
+
+  std::size_t entry_bytes = 1;
+  if (kind == kRankAndMask) {
+    if (bytes_.size() < 2 || std::ssize(bytes_) < 2 + std::popcount(bytes_[1])) return std::nullopt;
+    for (unsigned bitmap = bytes_[entry_bytes++]; bitmap != 0; bitmap &= bitmap - 1) {
+      report.missing_mask |= std::uint64_t{bytes_[entry_bytes++]} << (8 * std::countr_zero(bitmap));
+    }
+  }
   if (kind >= kRank || run_index_++ == value) {
     run_index_ = 0;
-    bytes_ = bytes_.subspan(get_entry_bytes(kind));
+    bytes_ = bytes_.subspan(entry_bytes);
   }
   return report;
 }

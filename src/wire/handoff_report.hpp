@@ -10,8 +10,8 @@ namespace crossflow {
 struct HandoffReport {
   bool is_complete = false;
   std::uint8_t rank = 0;  ///< Of an incomplete handoff: 0 to 63.
-  /// Bit i is set if row i of an incomplete handoff arrived as an original. A mask of 0 occupies no bytes.
-  std::uint64_t original_mask = 0;
+  /// Bit i is set if row i of an incomplete handoff has not arrived as an original. 0: not reported.
+  std::uint64_t missing_mask = 0;
 
   bool operator==(const HandoffReport&) const = default;
 };

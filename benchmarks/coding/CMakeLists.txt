@@ -1,0 +1,1 @@
+crossflow_add_benchmarks(coding crossflow_coding)

@@ -1,0 +1,1 @@
+crossflow_add_tests(coding crossflow_coding)

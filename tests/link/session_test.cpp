@@ -1,0 +1,238 @@
+// Discovery, authentication, liveness and draining.
+#include <gtest/gtest.h>
+
+#include "link/replay_window.hpp"
+#include "tests/link/link_pair.hpp"
+#include "wire/packet.hpp"
+
+namespace crossflow {
+namespace {
+
+bool drop_datagram(ByteView /*datagram*/) { return false; }
+
+/// Returns the number of rows that the receiver received or the sender got back.
+std::size_t count_surviving_rows(const LinkPair& pair) {
+  auto rows = pair.receiver.received_rows;
+  for (const auto& [stream_id, row_mask] : pair.sender.returned_rows) rows[stream_id] |= row_mask;
+  std::size_t count = 0;
+  for (const auto& [stream_id, row_mask] : rows) count += static_cast<std::size_t>(std::popcount(row_mask));
+  return count;
+}
+
+TEST(ReplayWindowTest, AcceptsEachNumberInTheWindowOnce) {
+  ReplayWindow window;
+  std::set<std::uint32_t> seen_numbers{0};
+  Random random(1);
+  for (std::uint32_t base = 0; base < 200'000; base += random.draw_below(1000) == 0 ? 5000 : 1) {
+    const auto number = static_cast<std::uint32_t>(base + random.draw_below(2200));
+    const bool is_in_window = number + ReplayWindow::kWindowPackets > *seen_numbers.rbegin();
+    ASSERT_EQ(window.accept_number(number), is_in_window && seen_numbers.insert(number).second) << number;
+  }
+  EXPECT_FALSE(ReplayWindow().accept_number(0));
+}
+
+TEST(LinkSessionTest, PlannedAndUnplannedLinksComeUpQuicklyAtTenPercentLoss) {
+  for (const bool is_planned : {true, false}) {
+    Duration total_time{};
+    for (std::uint64_t seed = 0; seed < 200; ++seed) {
+      LinkPairOptions options{.start = kStartTime + 5s + static_cast<int>(seed) * 10ms, .seed = seed};
+      options.conditions.loss = 0.1;
+      options.conditions.mean_fade = seed % 2 == 0 ? 0ms : 20ms;
+      LinkPair pair(options);
+      for (LinkEndpoint* endpoint : {&pair.sender, &pair.receiver}) {
+        if (is_planned) endpoint->plan.start = options.start;
+        endpoint->link->set_plan(endpoint->plan, pair.now);
+      }
+      pair.run_for(options.start - pair.now);
+      ASSERT_TRUE(pair.run_until_usable(2s)) << "seed " << seed;
+      total_time += pair.now - options.start;
+      EXPECT_EQ(pair.sender.up_count + pair.receiver.up_count, 2);
+      EXPECT_EQ(pair.sender.get_status().peer->name, "receiver");
+    }
+    EXPECT_LT(total_time / 200 / 1ms, is_planned ? 250 : 500);
+  }
+}
+
+TEST(LinkSessionTest, RefusesAForeignAuthority) {
+  LinkPair pair({});
+  pair.receiver.restart_link({2, Role::Satellite, "foreign"}, pair.now, /*authority_id=*/7);
+  pair.run_for(20s);
+  EXPECT_EQ(pair.sender.up_count + pair.receiver.up_count, 0);
+  const auto failure_count =
+      pair.sender.get_counters().handshakes_failed + pair.receiver.get_counters().handshakes_failed;
+  EXPECT_GT(failure_count, 0);
+  EXPECT_LT(failure_count, 50);
+}
+
+TEST(LinkSessionTest, RevokedPeerDoesNotReconnect) {
+  LinkPair pair({});
+  ASSERT_TRUE(pair.run_until_usable());
+  pair.sender.credentials->set_revoked({2});
+  pair.sender.link->close_session(pair.now);
+  pair.run_for(10s);
+  EXPECT_EQ(pair.sender.up_count, 1);
+  EXPECT_EQ(pair.sender.down_count, 1);
+  EXPECT_FALSE(pair.receiver.get_status().is_usable);
+}
+
+TEST(LinkSessionTest, RestartedOrDifferentPeerReplacesTheSession) {
+  for (const NodeIdentity& peer : {NodeIdentity{2, Role::Satellite, "receiver"}, {3, Role::Station, "other"}}) {
+    LinkPair pair({});
+    pair.measure_efficiency(3s);
+    pair.receiver.restart_link(peer, pair.now);
+    ASSERT_TRUE(pair.run_until_usable(700ms));
+    EXPECT_EQ(pair.sender.get_status().peer, peer);
+    EXPECT_EQ(pair.sender.up_count, 2);
+    EXPECT_EQ(pair.sender.down_count, 1);
+    EXPECT_GT(pair.sender.returned_symbols, 0);
+    EXPECT_GT(pair.measure_efficiency(10s), 0.97);
+  }
+}
+
+TEST(LinkSessionTest, ReplayedAndForgedPacketsChangeNothing) {
+  LinkPair pair({.settings = {.poll_interval = 10ms}});
+  std::vector<Bytes> captured;
+  pair.forward.filter = pair.reverse.filter = [&](ByteView datagram) {
+    captured.push_back(to_bytes(datagram));
+    return true;
+  };
+  ASSERT_TRUE(pair.run_until_usable());
+  pair.sender.backlog_symbols = 10;
+  pair.sender.link->send_message(MessageChannel::Control, Bytes(5), pair.now);
+  pair.run_for(300ms);
+  pair.forward.filter = pair.reverse.filter = nullptr;
+  pair.run_for(100ms);
+
+  Random random(1);
+  for (int step = 0; step < 400; ++step) {
+    for (const Bytes& replayed : captured) {
+      Bytes forged = replayed;
+      forged[random.draw_below(forged.size())] ^= static_cast<std::uint8_t>(1 + random.draw_below(255));
+      for (LinkEndpoint* endpoint : {&pair.sender, &pair.receiver}) {
+        endpoint->link->handle_datagram(replayed, pair.now, pair.now);
+        endpoint->link->handle_datagram(forged, pair.now, pair.now);
+        endpoint->link->handle_datagram(ByteView(replayed).first(random.draw_below(replayed.size())), pair.now,
+                                        pair.now);
+      }
+    }
+    pair.run_step();
+    ASSERT_TRUE(pair.run_until_usable(0s));
+  }
+  EXPECT_EQ(pair.sender.up_count + pair.receiver.up_count, 2);
+  EXPECT_EQ(pair.receiver.received_symbols, 10);
+  EXPECT_EQ(pair.sender.received_symbols, 0);
+  EXPECT_EQ(pair.receiver.messages[0].size(), 1);
+  EXPECT_GT(pair.receiver.get_counters().rejected_packets, 400 * captured.size());
+}
+
+TEST(LinkSessionTest, IdleLinkSendsTwoPacketsASecond) {
+  for (const TimePoint start : {kStartTime, kEndOfTime}) {
+    LinkPair pair({.start = start});
+    pair.run_for(5s);
+    const std::uint64_t initial_packet_count = pair.sender.get_counters().sent_packets;
+    pair.sender.wakeup_count = 0;
+    pair.run_for(100s);
+    EXPECT_EQ(pair.sender.get_counters().sent_packets - initial_packet_count, 200);
+    EXPECT_LE(pair.sender.wakeup_count, 400);
+  }
+}
+
+TEST(LinkLivenessTest, LongFadeStopsHandoffsButKeepsTheSession) {
+  LinkPair pair({});
+  pair.measure_efficiency(3s);
+  pair.forward.filter = pair.reverse.filter = drop_datagram;
+  pair.run_for(400ms);
+  EXPECT_TRUE(pair.sender.get_status().is_silent);
+  EXPECT_FALSE(pair.sender.get_status().is_usable);
+  pair.run_for(1s);
+  pair.forward.filter = pair.reverse.filter = nullptr;
+  EXPECT_TRUE(pair.run_until_usable(100ms));
+  pair.sender.backlog_symbols = 0;
+  pair.run_for(1s);
+  EXPECT_EQ(pair.sender.down_count + pair.receiver.down_count, 0);
+  EXPECT_EQ(pair.receiver.received_symbols, pair.sender.sent_symbols);
+  EXPECT_LT(pair.sender.get_status().loss, 0.01);
+}
+
+TEST(LinkLivenessTest, PauseOfBothNodesKeepsTheSession) {
+  LinkPair pair({});
+  pair.measure_efficiency(3s);
+  pair.now += 30s;
+  pair.run_for(1s);
+  EXPECT_GT(pair.measure_efficiency(5s), 0.98);
+  EXPECT_EQ(pair.sender.down_count + pair.receiver.down_count, 0);
+}
+
+TEST(LinkLivenessTest, ReconnectsAfterAPauseOfOneNode) {
+  LinkPair pair({});
+  pair.measure_efficiency(3s);
+  pair.receiver.is_paused = true;
+  pair.run_for(10s);
+  EXPECT_EQ(pair.sender.down_count, 1);
+  pair.receiver.is_paused = false;
+  EXPECT_TRUE(pair.run_until_usable(1s));
+}
+
+TEST(LinkLivenessTest, FailureLosesNoRow) {
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    LinkPairOptions options{.end = kStartTime + 2s + static_cast<int>(seed) * 7ms, .seed = seed};
+    options.settings.symbol_format.has_payload = true;
+    options.conditions.loss = 0.1;
+    LinkPair pair(options);
+    pair.sender.batch_row_mask = Random(seed)();
+    pair.measure_efficiency(6s);
+    EXPECT_EQ(pair.sender.down_count, 1);
+    EXPECT_EQ(pair.receiver.down_count, 1);
+    EXPECT_EQ(count_surviving_rows(pair), pair.sender.sent_symbols);
+    EXPECT_LT(pair.receiver.received_symbols + pair.sender.returned_symbols - pair.sender.sent_symbols, 100);
+    EXPECT_EQ(pair.sender.invalid_symbols + pair.receiver.invalid_symbols, 0);
+    EXPECT_LT(pair.forward.link_down_bytes, 0.45 * options.conditions.rate);
+    EXPECT_EQ(pair.sender.get_status().unconfirmed_symbols, 0);
+  }
+}
+
+TEST(LinkLivenessTest, OneWayLinkFailsAtBothEndsAndRecovers) {
+  LinkPair pair({});
+  ASSERT_TRUE(pair.run_until_usable());
+  pair.reverse.filter = drop_datagram;
+  pair.run_for(4s);
+  EXPECT_FALSE(pair.sender.get_status().peer);
+  EXPECT_FALSE(pair.receiver.get_status().peer);
+  pair.run_for(20s);
+  EXPECT_EQ(pair.sender.up_count + pair.receiver.up_count, 2);
+  pair.reverse.filter = nullptr;
+  EXPECT_TRUE(pair.run_until_usable(1500ms));
+}
+
+TEST(LinkDrainTest, ConfirmsEverythingBeforeThePlannedEnd) {
+  LinkPairOptions options{.end = kStartTime + 5s};
+  options.conditions.loss = 0.05;
+  LinkPair pair(options);
+  LinkPlan plan = pair.sender.plan;
+  plan.end = options.end;
+  pair.sender.link->set_plan(plan, pair.now);
+  pair.measure_efficiency(4700ms);
+  EXPECT_TRUE(pair.sender.get_status().is_usable);
+  pair.run_for(300ms);
+  pair.sender.link->set_plan(pair.sender.plan, pair.now);  // The node moves on from the contact that has ended.
+  pair.run_for(500ms);
+  EXPECT_EQ(pair.sender.down_count, 1);
+  EXPECT_EQ(pair.sender.returned_symbols, 0);
+  EXPECT_EQ(pair.receiver.received_symbols, pair.sender.sent_symbols);
+  EXPECT_LT(pair.forward.link_down_bytes, 1472);
+}
+
+TEST(LinkDrainTest, ResumesIfTheLinkOutlivesItsPlan) {
+  LinkPair pair({});
+  pair.sender.plan.end = kStartTime + 5s;
+  pair.sender.link->set_plan(pair.sender.plan, pair.now);
+  pair.measure_efficiency(5s);
+  EXPECT_FALSE(pair.sender.get_status().is_usable);
+  EXPECT_TRUE(pair.run_until_usable(100ms));
+  pair.sender.link->set_plan(pair.sender.plan, pair.now);
+  EXPECT_GT(pair.measure_efficiency(10s), 0.99);
+  EXPECT_EQ(pair.sender.down_count, 0);
+}
+
+}  // namespace
+}  // namespace crossflow
