@@ -25,8 +25,9 @@ class FlowSource {
   /// Constant time. A flow keeps its index for the life of the source. Any non-const call invalidates the span.
   [[nodiscard]] virtual std::span<const FlowBacklog> get_flows() const = 0;
   /// Returns 1 to `max_symbol_count` symbols of one generation of a ready flow, with header.block, header.row_mask and
-  /// header.destination set.
-  virtual SymbolBatch take_batch(std::size_t flow_index, std::size_t max_symbol_count, TimePoint now) = 0;
+  /// header.destination set. `deadline` is the one that the batch will carry: it is not late before then.
+  virtual SymbolBatch take_batch(std::size_t flow_index, std::size_t max_symbol_count, TimePoint deadline,
+                                 TimePoint now) = 0;
 };
 
 }  // namespace crossflow

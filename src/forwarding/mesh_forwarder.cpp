@@ -89,7 +89,7 @@ std::optional<MeshForwarder::FlowChoice> MeshForwarder::select_flow(bool is_expr
 
 SymbolBatch MeshForwarder::take_own_batch(const FlowChoice& choice, bool is_express, std::size_t max_symbol_count,
                                           TimePoint now) {
-  SymbolBatch batch = source_.take_batch(choice.flow_index, max_symbol_count, now);
+  SymbolBatch batch = source_.take_batch(choice.flow_index, max_symbol_count, choice.deadline, now);
   batch.header.deadline = choice.deadline;
   batch.header.is_express = is_express;
   const std::uint64_t byte_count = batch.get_symbol_count() * settings_.symbol_bytes;

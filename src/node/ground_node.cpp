@@ -18,7 +18,6 @@ GroundNode::GroundNode(const NodeSettings& settings, const NodeEnvironment& envi
       receiver_({.symbol_format = settings.symbol_format,
                  .scratch_directory = environment.state_directory + "/scratch",
                  .max_assembly_bytes = settings.max_assembly_bytes,
-                 .staging_lease = settings.staging_lease,
                  .wall_clock = environment.wall_clock},
                 store, environment.file_system, environment.credentials, environment.executor, observer,
                 derive_seed(environment, SeedLabel::Receiver), now) {}
@@ -39,7 +38,7 @@ NodeStatistics GroundNode::get_statistics() const {
 
 void GroundNode::poll_role(TimePoint now) {
   receiver_.poll(now);
-  while (std::optional<GroundReply> reply = receiver_.poll_reply(now)) {
+  while (std::optional<GroundReply> reply = receiver_.poll_reply()) {
     forward_reply({.route = std::move(reply->route), .reply_payload = std::move(reply->payload)}, now);
   }
   if (receiver_.is_backlogged()) return;

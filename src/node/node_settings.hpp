@@ -46,8 +46,6 @@ struct NodeSettings {
   std::uint64_t min_segment_bytes = 8 << 20;
   /// A ground node spills incomplete segments beyond this size to its scratch directory.
   std::uint64_t max_assembly_bytes = 512 << 20;
-  /// Staged segments are collected once their source has not asked about them for this long.
-  Duration staging_lease = 72h;
   /// A satellite accepts files, reports their demand and relays before this time, but sends none of its own data.
   std::optional<WallTime> transmit_start;
 };

@@ -6,12 +6,10 @@
 
 #include "base/policy.hpp"
 #include "base/random.hpp"
+#include "storage/spool.hpp"
 #include "transfer/transfer_types.hpp"
 
 namespace crossflow {
-
-class Spool;
-struct SpoolEntry;
 
 class ContentReader {
  public:
@@ -33,7 +31,7 @@ struct IntakeSettings {
 struct AcceptedFile {
   TransferStatus status;      ///< As stored in the spool. Sender::get_status() has the current progress.
   bool is_duplicate = false;  ///< The spool already had this file ID with the same contents.
-  std::shared_ptr<const SpoolEntry> entry;
+  SpoolRecord record;
 };
 
 /// Blocking and thread-safe.
@@ -53,7 +51,7 @@ class Intake {
   Result<AcceptedFile> accept_file(const SubmitRequest& request, ContentReader& contents, WallTime now);
 
  private:
-  Result<TenantTerms> find_tenant_terms(std::string_view tenant) const;
+  Result<> validate_request(const SubmitRequest& request) const;
   std::string generate_file_id();
 
   IntakeSettings settings_;
@@ -61,6 +59,7 @@ class Intake {
   mutable std::mutex mutex_;  // Guards the members below.
   std::shared_ptr<const FleetPolicy> policy_;
   Random random_;
+  std::uint64_t id_suffix_ = random_();
 };
 
 }  // namespace crossflow

@@ -25,8 +25,6 @@ struct ReceiverSettings {
   std::uint64_t max_assembly_bytes = 512 << 20;
   /// is_backlogged() is true while more bytes than this wait for the delivery store.
   std::uint64_t max_store_backlog_bytes = 256 << 20;
-  /// Staged segments are collected once their source has not asked about them for this long.
-  Duration staging_lease = 72h;
   WallClock wall_clock;
 };
 
@@ -78,6 +76,7 @@ struct ReceiverCounters {
   std::uint64_t assembly_bytes = 0;
   std::uint64_t store_backlog_bytes = 0;
   bool is_store_down = false;
+  std::string last_store_error;
 };
 
 /// Runs on the node's thread.
@@ -95,7 +94,7 @@ class Receiver {
 
   /// Runs the timers and starts store operations. Call it in every poll of the node, then poll_reply() until nullopt.
   void poll(TimePoint now);
-  std::optional<GroundReply> poll_reply(TimePoint now);
+  std::optional<GroundReply> poll_reply();
   [[nodiscard]] Deadline get_deadline() const;
 
   /// True while the store is too slow or down. The node then withholds credit from the stations.
@@ -103,8 +102,8 @@ class Receiver {
   [[nodiscard]] const ReceiverCounters& get_counters() const;
 
  private:
-  struct Parts;
-  std::unique_ptr<Parts> parts_;
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
 };
 
 }  // namespace crossflow

@@ -1,7 +1,6 @@
 // What a client submits to a satellite, and what the satellite reports about it.
 #pragma once
 
-#include <compare>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -11,6 +10,7 @@
 #include "base/bytes.hpp"
 #include "base/error.hpp"
 #include "base/time.hpp"
+#include "storage/names.hpp"
 
 namespace crossflow {
 
@@ -42,13 +42,7 @@ Result<TransferState> parse_transfer_state(std::string_view text);
 
 constexpr bool is_final(TransferState state) { return state >= TransferState::Acknowledged; }
 
-/// File IDs are scoped by tenant.
-struct TransferKey {
-  std::string tenant;
-  std::string file_id;
-
-  auto operator<=>(const TransferKey&) const = default;
-};
+using TransferKey = FileKey;
 
 using FileMetadata = std::map<std::string, std::string>;
 
@@ -73,7 +67,7 @@ struct TransferStatus {
   Digest manifest_hash{};             ///< What a receipt signs.
   WallTime accepted_time;
   std::optional<WallTime> finished_time;  ///< When the state became final.
-  std::string failure_reason;             ///< Set in the states Conflict and Failed.
+  std::string failure_reason;             ///< Set in the states Conflict and Failed, and while reads fail.
 };
 
 struct TransferFilter {

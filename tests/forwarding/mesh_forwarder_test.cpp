@@ -40,7 +40,7 @@ class MeshForwarderTest : public testing::Test, public Egress, public RoutingPla
   bool is_closer_to_ground(PortIndex port) const override { return links[port].is_closer; }
   BytesPerSecond get_share(std::size_t flow_index) const override { return shares[flow_index]; }
   std::span<const FlowBacklog> get_flows() const override { return flows; }
-  SymbolBatch take_batch(std::size_t flow_index, std::size_t max_symbol_count, TimePoint) override {
+  SymbolBatch take_batch(std::size_t flow_index, std::size_t max_symbol_count, TimePoint, TimePoint) override {
     return {{.block = {.stream_id = flow_index}, .row_mask = make_low_mask(max_symbol_count)}};
   }
 

@@ -1,0 +1,1 @@
+crossflow_add_module(transfer crossflow_coding crossflow_crypto crossflow_storage crossflow_wire)

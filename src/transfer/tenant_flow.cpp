@@ -1,0 +1,95 @@
+#include "transfer/tenant_flow.hpp"
+
+#include <cmath>
+#include <utility>
+
+namespace crossflow {
+namespace {
+
+constexpr Duration kAgeingDelay = 60s;
+/// The other files send this many symbols for each symbol of the aged file.
+constexpr std::int64_t kAgeingRatio = 9;
+/// Several times the latency of a read, so that a flow that its read-ahead limits grows it exponentially.
+constexpr double kReadAheadSeconds = 0.1;
+constexpr std::size_t kMinReadAheadSymbols = kMaxGenerationSymbols;
+constexpr std::size_t kMaxReadAheadFiles = 256;
+
+SendOrder to_age_order(SendOrder order) { return {order.negated_priority, 0, order.sequence}; }
+
+}  // namespace
+
+void TenantFlow::update_transfer(Transfer& transfer, bool has_unsent_data) {
+  if (const std::optional<SendOrder> order = std::exchange(transfer.send_order, std::nullopt)) {
+    if (open_transfers_.erase(*order) == 0) closed_transfers_.erase(*order);
+    transfers_by_age_.erase(to_age_order(*order));
+    unsent_bytes_ -= order->unsent_bytes;
+  }
+  if (!has_unsent_data) return;
+  const SendOrder order = transfer.send_order.emplace(transfer.compute_send_order());
+  (transfer.file ? open_transfers_ : closed_transfers_).emplace(order, &transfer);
+  transfers_by_age_.emplace(to_age_order(order), &transfer);
+  unsent_bytes_ += order.unsent_bytes;
+}
+
+Transfer* TenantFlow::select_transfer(TimePoint now) const {
+  if (ageing_credit_ > 0) {
+    Transfer* aged = find_aged_transfer(now);
+    if (aged != nullptr && aged->file && aged->file->is_ready()) return aged;
+  }
+  for (const auto& [order, transfer] : open_transfers_) {
+    if (transfer->file->is_ready()) return transfer;
+  }
+  return nullptr;
+}
+
+void TenantFlow::record_sent(const Transfer& transfer, std::size_t symbol_count, TimePoint now) {
+  recent_symbols_ = get_recent_symbols(now) + static_cast<double>(symbol_count);
+  send_time_ = now;
+  const Transfer* aged = find_aged_transfer(now);
+  if (aged == nullptr) return;
+  const auto max_credit =
+      static_cast<std::int64_t>(recent_symbols_) + kAgeingRatio * std::int64_t{kMaxGenerationSymbols};
+  const auto change = static_cast<std::int64_t>(symbol_count) * (aged == &transfer ? -kAgeingRatio : 1);
+  ageing_credit_ = std::clamp(ageing_credit_ + change, -max_credit, max_credit);
+}
+
+std::vector<TenantFlow::ReadTarget> TenantFlow::plan_read_ahead(std::size_t max_symbol_count, bool may_open_files,
+                                                                TimePoint now) const {
+  const std::size_t total_count =
+      kMinReadAheadSymbols + std::min(max_symbol_count, static_cast<std::size_t>(get_recent_symbols(now)));
+  std::vector<ReadTarget> targets;
+  auto next_open = open_transfers_.begin();
+  auto next_closed = may_open_files ? closed_transfers_.begin() : closed_transfers_.end();
+  for (std::size_t remaining_count = total_count; remaining_count > 0 && targets.size() < kMaxReadAheadFiles;) {
+    const bool has_open = next_open != open_transfers_.end();
+    const bool has_closed = next_closed != closed_transfers_.end();
+    if (!has_open && !has_closed) break;
+    auto& next = has_open && (!has_closed || next_open->first < next_closed->first) ? next_open : next_closed;
+    const auto& [order, transfer] = *next++;
+    targets.push_back({transfer, remaining_count});
+    remaining_count -= std::min(remaining_count, divide_rounding_up(order.unsent_bytes, context_.get_symbol_bytes()));
+  }
+  if (Transfer* aged = find_aged_transfer(now); aged != nullptr && (aged->file || may_open_files)) {
+    targets.push_back({aged, total_count / kAgeingRatio});
+  }
+  return targets;
+}
+
+void TenantFlow::discard_other_buffers(const std::vector<ReadTarget>& targets) {
+  for (const auto& [order, transfer] : open_transfers_) {
+    if (std::ranges::find(targets, transfer, &ReadTarget::transfer) == targets.end()) transfer->file->discard_buffers();
+  }
+}
+
+Transfer* TenantFlow::find_aged_transfer(TimePoint now) const {
+  if (transfers_by_age_.size() < 2) return nullptr;
+  Transfer* oldest = transfers_by_age_.begin()->second;
+  return now - oldest->load_time >= kAgeingDelay ? oldest : nullptr;
+}
+
+double TenantFlow::get_recent_symbols(TimePoint now) const {
+  const double time_constant = std::max(kReadAheadSeconds, 10 * to_seconds(context_.settings.poll_interval));
+  return recent_symbols_ * std::exp(-std::max(0.0, to_seconds(now - send_time_)) / time_constant);
+}
+
+}  // namespace crossflow
