@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "coding/prefetch.hpp"
+
 #define CROSSFLOW_GFNI_TARGET [[gnu::target("gfni,avx512f,avx512bw")]]
 
 namespace crossflow {
@@ -37,11 +39,12 @@ CROSSFLOW_GFNI_TARGET inline __m512i multiply_vector(__m512i vector, std::uint8_
 
 template <std::size_t RowCount, std::size_t VectorCount>
 CROSSFLOW_GFNI_TARGET void mix_tile(const CoefficientRow* rows, SymbolInputs inputs, std::uint8_t* const* outputs,
-                                    std::size_t offset) {
+                                    std::size_t offset, std::size_t prefetch_offset) {
   __m512i sums[RowCount * VectorCount];
 #pragma GCC unroll 16
   for (__m512i& sum : sums) sum = _mm512_setzero_si512();
   for (std::size_t column = 0; column < inputs.size(); ++column) {
+    prefetch_bytes(inputs[column] + prefetch_offset, VectorCount * kCodingVectorBytes);
 #pragma GCC unroll 4
     for (std::size_t lane = 0; lane < VectorCount; ++lane) {
       const __m512i input = _mm512_loadu_si512(inputs[column] + offset + lane * kCodingVectorBytes);
@@ -62,9 +65,11 @@ void mix_rows(const CoefficientRow* rows, SymbolInputs inputs, std::uint8_t* con
   constexpr std::size_t kTileBytes = kTileVectorCount * kCodingVectorBytes;
   std::size_t offset = 0;
   for (; offset + kTileBytes <= symbol_bytes; offset += kTileBytes) {
-    mix_tile<RowCount, kTileVectorCount>(rows, inputs, outputs, offset);
+    mix_tile<RowCount, kTileVectorCount>(rows, inputs, outputs, offset,
+                                         std::min(offset + kTileBytes, symbol_bytes - kTileBytes));
   }
-  for (; offset < symbol_bytes; offset += kCodingVectorBytes) mix_tile<RowCount, 1>(rows, inputs, outputs, offset);
+  for (; offset < symbol_bytes; offset += kCodingVectorBytes)
+    mix_tile<RowCount, 1>(rows, inputs, outputs, offset, offset);
 }
 
 void mix_symbols(std::span<const CoefficientRow> rows, SymbolInputs inputs, SymbolOutputs outputs,

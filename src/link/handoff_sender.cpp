@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "coding/encoder.hpp"
+#include "coding/prefetch.hpp"
 
 namespace crossflow {
 namespace {
@@ -120,6 +121,10 @@ void HandoffSender::send_round_packets(Handoff& handoff, DataHeader& header, std
   for (; packet_count > 0 && handoff.queued_originals != 0; --packet_count) {
     header.coding_index = static_cast<std::uint16_t>(std::countr_zero(handoff.queued_originals));
     handoff.queued_originals &= handoff.queued_originals - 1;
+    if (has_payload_ && handoff.queued_originals != 0) {
+      const Symbol& next_symbol = handoff.batch.symbols[std::countr_zero(handoff.queued_originals)];
+      prefetch_bytes(next_symbol.data() - Symbol::kHeadroomBytes, Symbol::kHeadroomBytes + symbol_bytes_);
+    }
     send_symbol(handoff, header, has_payload_ ? handoff.batch.symbols[header.coding_index].data() : nullptr, now, sink);
   }
   header.is_mixture = true;

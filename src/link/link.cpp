@@ -69,6 +69,7 @@ void Link::handle_datagram(ByteView datagram, TimePoint arrival, TimePoint now) 
     state_->handle_connection_packet(*type, datagram, now);
   } else {
     ++counters.rejected_packets;
+    if (type && session == nullptr) state_->connector.handle_stale_packet(now);
   }
 }
 

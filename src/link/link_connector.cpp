@@ -6,7 +6,7 @@
 namespace crossflow {
 namespace {
 
-/// Applies for kFastDiscoveryDuration after a start-up, the end of a session and a planned start.
+/// Applies for kFastDiscoveryDuration after a start-up, the end of a session, a stale packet and a planned start.
 constexpr Duration kFastDiscoveryInterval = 100ms;
 constexpr Duration kFastDiscoveryDuration = 1s;
 /// An attempt ends after this long without a packet. That limits the round trip, and delays a retry after a failure.
@@ -35,6 +35,15 @@ void LinkConnector::start_discovery(TimePoint now) {
 
 void LinkConnector::set_planned_start(Deadline start, TimePoint now) {
   planned_start_ = start;
+  advance_discovery_time(now);
+}
+
+void LinkConnector::handle_stale_packet(TimePoint now) {
+  discovery_start_ = now;
+  advance_discovery_time(now);
+}
+
+void LinkConnector::advance_discovery_time(TimePoint now) {
   if (!discovery_time_) return;
   discovery_time_ = std::min(*discovery_time_, get_next_discovery_time(now));
   deadline_ = std::min(deadline_, *discovery_time_);

@@ -21,6 +21,8 @@ class LinkConnector {
   void start_discovery(TimePoint now);
   /// Discovery packets are more frequent just after `start`.
   void set_planned_start(Deadline start, TimePoint now);
+  /// Reports a packet of a session that this end does not have. Its sender needs a discovery packet to reconnect.
+  void handle_stale_packet(TimePoint now);
   /// Discards all attempts, including an established one that was kept to repeat its last flight.
   void cancel_attempts();
 
@@ -39,6 +41,7 @@ class LinkConnector {
     std::unique_ptr<Handshake> handshake;
   };
 
+  void advance_discovery_time(TimePoint now);
   void handle_discovery(TimePoint now);
   Attempt& start_attempt(std::uint64_t id, bool is_initiator, TimePoint now);
   std::optional<SessionKeys> continue_attempt(Attempt& attempt, ByteView payload, TimePoint now);

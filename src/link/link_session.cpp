@@ -1,5 +1,9 @@
 #include "link/link_session.hpp"
 
+#include <utility>
+
+#include "coding/prefetch.hpp"
+
 namespace crossflow {
 namespace {
 
@@ -66,10 +70,18 @@ std::optional<std::uint32_t> LinkSession::open_packet(ByteView datagram, std::ui
   return is_accepted ? std::optional(number) : std::nullopt;
 }
 
+/// Allocates one packet ahead, so that the buffer is in the cache when the cipher writes to it.
+Symbol LinkSession::take_receive_buffer() {
+  const std::size_t symbol_bytes = settings_.symbol_format.get_symbol_bytes();
+  Symbol symbol = std::exchange(next_receive_buffer_, Symbol(symbol_bytes));
+  prefetch_bytes(next_receive_buffer_.data() - Symbol::kHeadroomBytes, Symbol::kHeadroomBytes + symbol_bytes);
+  return symbol ? std::move(symbol) : Symbol(symbol_bytes);
+}
+
 bool LinkSession::handle_data_packet(ByteView datagram, TimePoint arrival, TimePoint now) {
   const SymbolFormat& format = settings_.symbol_format;
   if (datagram.size() != (format.has_payload ? format.get_datagram_bytes() : kFramingBytes)) return false;
-  Symbol symbol = format.has_payload ? Symbol(format.get_symbol_bytes()) : Symbol();
+  Symbol symbol = format.has_payload ? take_receive_buffer() : Symbol();
   std::array<std::uint8_t, kDataHeaderBytes> header_buffer;
   std::uint8_t* plaintext = format.has_payload ? symbol.data() - kDataHeaderBytes : header_buffer.data();
   const std::optional<std::uint32_t> number = open_packet(datagram, plaintext);

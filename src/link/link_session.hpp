@@ -47,6 +47,7 @@ class LinkSession {
 
  private:
   std::optional<std::uint32_t> open_packet(ByteView datagram, std::uint8_t* plaintext);
+  Symbol take_receive_buffer();
   void handle_feedback(const Feedback& feedback, TimePoint arrival, TimePoint now);
   void update_estimates(const Feedback& feedback, TimePoint arrival, TimePoint now);
   void apply_estimates();
@@ -69,6 +70,7 @@ class LinkSession {
   LinkCounters& counters_;
 
   std::unique_ptr<PacketCipher> receive_cipher_;
+  Symbol next_receive_buffer_;
   ArrivalRecorder arrivals_;
   FeedbackScheduler feedback_scheduler_;
   HandoffReceiver handoff_receiver_;
