@@ -13,6 +13,15 @@ inline constexpr std::string_view kDefaultApiSocket = "/run/crossflow/api.sock";
 inline constexpr std::size_t kMaxPageSize = 1000;
 /// Limit on the timeout of a long poll.
 inline constexpr Duration kMaxLongPollTimeout = 300s;
+/// The value of the Retry-After header.
+inline constexpr Duration kRetryDelay = 1s;
+/// A query parameter with this prefix sets one metadata key.
+inline constexpr std::string_view kMetadataParameterPrefix = "metadata.";
+
+constexpr bool is_retryable(ErrorCode code) { return code == ErrorCode::NoSpace || code == ErrorCode::Unavailable; }
+
+/// Fails, with the reason, if the transfer is being cancelled or has ended in any state but Acknowledged.
+Result<> check_deliverable(const TransferStatus& status);
 
 struct TransferReport {
   TransferStatus status;

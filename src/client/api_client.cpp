@@ -1,0 +1,89 @@
+#include "client/api_client.hpp"
+
+#include "api/api_json.hpp"
+#include "api/node_report.hpp"
+#include "api/url_encoding.hpp"
+#include "client/http_client.hpp"
+
+namespace crossflow {
+namespace {
+
+void add_parameter(std::string& target, std::string_view name, std::string_view value) {
+  const char separator = target.find('?') == std::string::npos ? '?' : '&';
+  target += fmt::format("{}{}={}", separator, encode_url_component(name), encode_url_component(value));
+}
+
+std::string get_transfer_path(const TransferKey& key) {
+  return fmt::format("/v1/transfers/{}/{}", encode_url_component(key.tenant), encode_url_component(key.file_id));
+}
+
+void add_timeout_parameter(std::string& target, Duration timeout) {
+  add_parameter(target, "timeout_s", fmt::format("{:.3f}", to_seconds(std::clamp(timeout, 0ns, kMaxLongPollTimeout))));
+}
+
+}  // namespace
+
+ApiClient::ApiClient(std::string socket_path, Duration timeout)
+    : http_(std::make_unique<HttpClient>(std::move(socket_path), timeout)) {}
+ApiClient::ApiClient(ApiClient&&) noexcept = default;
+ApiClient::~ApiClient() = default;
+
+Result<SubmitResponse> ApiClient::submit_file(const SubmitRequest& request, ContentReader& contents) {
+  std::string target = "/v1/transfers";
+  add_parameter(target, "tenant", request.tenant);
+  if (request.file_id) add_parameter(target, "file_id", *request.file_id);
+  if (!request.name.empty()) add_parameter(target, "name", request.name);
+  add_parameter(target, "priority", to_string(request.priority));
+  for (const auto& [key, value] : request.metadata)
+    add_parameter(target, std::string(kMetadataParameterPrefix) + key, value);
+  return http_->stream_post(target, contents, request.size).and_then(decode_submit_response);
+}
+
+Result<TransferReport> ApiClient::get_transfer(const TransferKey& key, Duration timeout) {
+  std::string target = get_transfer_path(key);
+  add_timeout_parameter(target, timeout);
+  return http_->send_get(target, timeout).and_then(decode_transfer_report);
+}
+
+Result<std::vector<TransferReport>> ApiClient::list_transfers(const TransferFilter& filter, const TransferPage& page) {
+  std::string target = "/v1/transfers";
+  add_parameter(target, "limit", std::to_string(page.max_count));
+  if (filter.tenant) add_parameter(target, "tenant", *filter.tenant);
+  if (filter.state) add_parameter(target, "state", to_string(*filter.state));
+  if (page.after) add_parameter(target, "after", page.after->tenant + '/' + page.after->file_id);
+  return http_->send_get(target).and_then(decode_transfer_reports);
+}
+
+Result<EventPage> ApiClient::poll_events(const std::string& cursor, Duration timeout) {
+  std::string target = "/v1/events";
+  add_parameter(target, "cursor", cursor);
+  add_timeout_parameter(target, timeout);
+  return http_->send_get(target, timeout).and_then(decode_event_page);
+}
+
+Result<TransferReport> ApiClient::cancel_transfer(const TransferKey& key) {
+  return http_->send_post(get_transfer_path(key) + "/cancel").and_then(decode_transfer_report);
+}
+
+Result<TransferReport> ApiClient::pause_transfer(const TransferKey& key) {
+  return http_->send_post(get_transfer_path(key) + "/pause").and_then(decode_transfer_report);
+}
+
+Result<TransferReport> ApiClient::resume_transfer(const TransferKey& key) {
+  return http_->send_post(get_transfer_path(key) + "/resume").and_then(decode_transfer_report);
+}
+
+Result<TransferReport> ApiClient::set_priority(const TransferKey& key, Priority priority) {
+  std::string target = get_transfer_path(key) + "/priority";
+  add_parameter(target, "priority", to_string(priority));
+  return http_->send_post(target).and_then(decode_transfer_report);
+}
+
+Result<NodeReport> ApiClient::get_node_report() { return http_->send_get("/v1/node").and_then(decode_node_report); }
+
+Result<> ApiClient::reload_configuration() {
+  RETURN_IF_ERROR(http_->send_post("/v1/reload"));
+  return {};
+}
+
+}  // namespace crossflow

@@ -1,0 +1,24 @@
+// `crossflow send` (docs/cli.md).
+#pragma once
+
+#include "client/client_options.hpp"
+#include "client/command_output.hpp"
+
+namespace crossflow {
+
+struct SendOptions {
+  std::vector<std::string> paths;
+  std::optional<std::string> file_id;
+  std::optional<std::string> name;
+  std::string priority = "normal";
+  std::vector<std::string> metadata;  ///< Each entry is KEY=VALUE.
+  bool waits = false;
+  bool retries = false;
+  bool removes_files = false;
+  std::optional<double> timeout_seconds;
+  std::size_t job_count = 16;
+};
+
+CommandOutcome run_send_command(const ClientOptions& client_options, const SendOptions& options);
+
+}  // namespace crossflow

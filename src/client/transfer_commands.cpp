@@ -1,0 +1,151 @@
+#include "client/transfer_commands.hpp"
+
+#include "api/api_json.hpp"
+#include "api/node_report.hpp"
+#include "client/report_text.hpp"
+#include "client/transfer_waiter.hpp"
+
+namespace crossflow {
+namespace {
+
+/// Sorts after every file ID, because UTF-8 has no such byte.
+constexpr const char* kLastFileId = "\xff";
+
+Result<TransferKey> find_in_any_tenant(ApiClient& client, const std::string& file_id) {
+  std::optional<TransferKey> match;
+  for (TransferPage page{.max_count = 1};;) {
+    ASSIGN_OR_RETURN(const std::vector<TransferReport> reports, client.list_transfers({}, page));
+    if (reports.empty()) break;
+    const TransferKey key{reports.front().status.key.tenant, file_id};
+    page.after = TransferKey{key.tenant, kLastFileId};
+    const Result<TransferReport> report = client.get_transfer(key);
+    if (!report && report.error().code == ErrorCode::NotFound) continue;
+    RETURN_IF_ERROR(report);
+    if (match) {
+      return make_error(ErrorCode::InvalidArgument, R"(tenants "{}" and "{}" both have a transfer "{}"; add --tenant)",
+                        match->tenant, key.tenant, file_id);
+    }
+    match = key;
+  }
+  if (!match) return make_error(ErrorCode::NotFound, "this node has no transfer \"{}\"", file_id);
+  return *match;
+}
+
+Result<TransferKey> resolve_key(ApiClient& client, const std::string& tenant, const std::string& text) {
+  const std::size_t separator = text.find('/');
+  if (separator != std::string::npos) return TransferKey{text.substr(0, separator), text.substr(separator + 1)};
+  return tenant.empty() ? find_in_any_tenant(client, text) : TransferKey{tenant, text};
+}
+
+class TransferCommand {
+ public:
+  TransferCommand(const ClientOptions& client_options, const TransferOptions& options, CommandOutput& output)
+      : client_options_(client_options), options_(options), output_(output), client_(client_options.socket_path, 30s) {}
+
+  Result<> print_overview() {
+    TransferFilter filter;
+    if (!client_options_.tenant.empty()) filter.tenant = client_options_.tenant;
+    if (options_.state) {
+      ASSIGN_OR_RETURN(filter.state, parse_transfer_state(*options_.state));
+    }
+    ASSIGN_OR_RETURN(const NodeReport node, client_.get_node_report());
+    std::vector<TransferReport> reports;
+    if (node.identity.role == Role::Satellite && !options_.describes_only_node) {
+      ASSIGN_OR_RETURN(reports, list_all_transfers(filter));
+    }
+    if (client_options_.prints_json) {
+      output_.print_text(encode_json(node, reports));
+      return {};
+    }
+    // The open transfers and the node come last, where a terminal still shows them.
+    std::ranges::sort(reports, {}, [](const TransferReport& report) {
+      const TransferState state = report.status.state;
+      return std::pair(state != TransferState::Acknowledged && state != TransferState::Cancelled,
+                       report.status.accepted_time);
+    });
+    std::string table;
+    for (const TransferReport& report : reports) table += format_transfer_row(report);
+    if (!table.empty()) output_.print_text(format_transfer_heading() + table + '\n');
+    output_.print_text(format_node_report(node));
+    return {};
+  }
+
+  Result<> apply_to_transfers(TransferAction action) {
+    Deadline deadline;
+    if (options_.timeout_seconds) deadline = TimePoint::clock::now() + from_seconds(*options_.timeout_seconds);
+    ASSIGN_OR_RETURN(const EventPage start, client_.poll_events("latest", 0s));
+    std::vector<TransferStatus> awaited;
+    for (const std::string& text : options_.transfers) {
+      const Result<TransferReport> report = apply_action(action, text);
+      if (!report) {
+        output_.print_error(report.error());
+      } else if (options_.waits) {
+        awaited.push_back(report->status);
+      } else {
+        print_report(*report);
+      }
+    }
+    return wait_for_transfers(client_, start.cursor, awaited, deadline, output_.get_progress(),
+                              [&](const TransferStatus& status) {
+                                print_report({status});
+                                output_.print_if_error(action == TransferAction::Cancel ? check_cancelled(status)
+                                                                                        : check_deliverable(status));
+                              });
+  }
+
+ private:
+  Result<std::vector<TransferReport>> list_all_transfers(const TransferFilter& filter) {
+    std::vector<TransferReport> reports;
+    for (TransferPage page{.max_count = kMaxPageSize};; page.after = reports.back().status.key) {
+      ASSIGN_OR_RETURN(std::vector<TransferReport> added, client_.list_transfers(filter, page));
+      std::ranges::move(added, std::back_inserter(reports));
+      if (added.size() < page.max_count) return reports;
+    }
+  }
+
+  Result<TransferReport> apply_action(TransferAction action, const std::string& text) {
+    ASSIGN_OR_RETURN(const TransferKey key, resolve_key(client_, client_options_.tenant, text));
+    switch (action) {
+      case TransferAction::Cancel:
+        return client_.cancel_transfer(key);
+      case TransferAction::Pause:
+        return client_.pause_transfer(key);
+      case TransferAction::Resume:
+        return client_.resume_transfer(key);
+      case TransferAction::SetPriority:
+        return parse_priority(options_.priority).and_then([&](Priority priority) {
+          return client_.set_priority(key, priority);
+        });
+      case TransferAction::Show:
+        break;
+    }
+    return client_.get_transfer(key);
+  }
+
+  static Result<> check_cancelled(const TransferStatus& status) {
+    if (status.state == TransferState::Cancelled) return {};
+    return make_error(ErrorCode::Conflict, "transfer {}/{} reached the state {} before the cancellation",
+                      status.key.tenant, status.key.file_id, to_string(status.state));
+  }
+
+  void print_report(const TransferReport& report) {
+    output_.print_text(client_options_.prints_json ? encode_json(report) : format_transfer_details(report));
+  }
+
+  const ClientOptions& client_options_;
+  const TransferOptions& options_;
+  CommandOutput& output_;
+  ApiClient client_;
+};
+
+}  // namespace
+
+CommandOutcome run_transfer_command(const ClientOptions& client_options, TransferAction action,
+                                    const TransferOptions& options) {
+  CommandOutput output(client_options.prints_json);
+  TransferCommand command(client_options, options, output);
+  output.print_if_error(options.transfers.empty() ? command.print_overview() : command.apply_to_transfers(action));
+  return output.get_outcome();
+}
+
+}  // namespace crossflow

@@ -1,0 +1,98 @@
+#include "client/transfer_waiter.hpp"
+
+#include <ranges>
+#include <set>
+#include <thread>
+
+#include "client/report_text.hpp"
+
+namespace crossflow {
+namespace {
+
+/// The progress bar counts the sent bytes of this many of the largest open transfers, and of all final ones.
+constexpr std::size_t kMaxSampledTransfers = 32;
+constexpr Duration kLongPollTimeout = 30s;
+
+class TransferWaiter {
+ public:
+  TransferWaiter(ApiClient& client, std::string cursor, const std::vector<TransferStatus>& transfers,
+                 const std::function<void(const TransferStatus&)>& on_final)
+      : client_(client), cursor_(std::move(cursor)), on_final_(on_final) {
+    for (const TransferStatus& status : transfers) {
+      if (open_transfers_.emplace(status.size, status.key).second) total_bytes_ += status.size;
+    }
+    for (const TransferStatus& status : transfers) handle_status(status);
+  }
+
+  [[nodiscard]] std::size_t get_open_count() const { return open_transfers_.size(); }
+
+  Result<> poll_events(Duration timeout) {
+    ASSIGN_OR_RETURN(EventPage page, client_.poll_events(cursor_, timeout));
+    for (const TransferStatus& status : page.events) handle_status(status);
+    if (page.has_gap) {
+      for (const auto& [size, key] : OpenTransfers(open_transfers_)) {
+        ASSIGN_OR_RETURN(const TransferReport report, client_.get_transfer(key));
+        handle_status(report.status);
+      }
+    }
+    cursor_ = std::move(page.cursor);
+    return {};
+  }
+
+  void draw_progress(ProgressLine& progress) {
+    std::uint64_t done_bytes = final_bytes_;
+    for (const auto& [size, key] : open_transfers_ | std::views::take(kMaxSampledTransfers)) {
+      if (const Result<TransferReport> report = client_.get_transfer(key)) done_bytes += report->status.sent_bytes;
+    }
+    progress.draw_line(done_bytes, total_bytes_, describe_activity());
+  }
+
+  std::string describe_activity() {
+    const Result<TransferReport> report = client_.get_transfer(open_transfers_.begin()->second);
+    return report ? std::string(report->wait_reason.empty() ? to_string(report->status.state)
+                                                            : describe_wait_reason(report->wait_reason))
+                  : report.error().message;
+  }
+
+ private:
+  /// Largest first.
+  using OpenTransfers = std::set<std::pair<std::uint64_t, TransferKey>, std::greater<>>;
+
+  void handle_status(const TransferStatus& status) {
+    if (!is_final(status.state) || open_transfers_.erase({status.size, status.key}) == 0) return;
+    final_bytes_ += status.size;
+    on_final_(status);
+  }
+
+  ApiClient& client_;
+  std::string cursor_;
+  const std::function<void(const TransferStatus&)>& on_final_;
+  OpenTransfers open_transfers_;
+  std::uint64_t total_bytes_ = 0;
+  std::uint64_t final_bytes_ = 0;
+};
+
+}  // namespace
+
+Result<> wait_for_transfers(ApiClient& client, std::string cursor, const std::vector<TransferStatus>& transfers,
+                            Deadline deadline, ProgressLine& progress,
+                            const std::function<void(const TransferStatus&)>& on_final) {
+  TransferWaiter waiter(client, std::move(cursor), transfers, on_final);
+  while (waiter.get_open_count() > 0) {
+    Duration timeout = progress.is_visible() ? ProgressLine::kRefreshInterval : kLongPollTimeout;
+    if (deadline) timeout = std::min(timeout, *deadline - TimePoint::clock::now());
+    if (timeout <= 0s) {
+      return make_error(ErrorCode::Unavailable,
+                        "--timeout has passed ({}); open transfers, which the node continues: {}",
+                        waiter.describe_activity(), waiter.get_open_count());
+    }
+    if (progress.needs_refresh()) waiter.draw_progress(progress);
+    if (const Result<> result = waiter.poll_events(timeout); !result) {
+      if (result.error().code != ErrorCode::Unavailable) return result;
+      std::this_thread::sleep_for(std::min(timeout, kRetryDelay));
+    }
+  }
+  return {};
+}
+
+}  // namespace crossflow
