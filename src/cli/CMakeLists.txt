@@ -6,6 +6,9 @@ target_compile_options(crossflow PRIVATE -Og)
 target_link_libraries(crossflow PRIVATE
   crossflow_base
   # Client.
+  crossflow_client
+  crossflow_daemon
+  crossflow_emulated_network
 
   # Operations.
   crossflow_crypto

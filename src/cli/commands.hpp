@@ -8,6 +8,8 @@ class App;
 namespace crossflow {
 
 // Client.
+void add_node_commands(CLI::App& app, int& exit_code);
+void add_client_commands(CLI::App& app, int& exit_code);
 
 // Operations.
 void add_keys_commands(CLI::App& app, int& exit_code);

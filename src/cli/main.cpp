@@ -15,6 +15,8 @@ int run_command(int argument_count, char** arguments) {
   int exit_code = kExitSuccess;
 
   // Client.
+  add_node_commands(app, exit_code);
+  add_client_commands(app, exit_code);
 
   // Operations.
   add_keys_commands(app, exit_code);

@@ -42,6 +42,10 @@ Deadline Node::get_deadline() const { return get_earliest(ports_->get_deadline()
 
 void Node::set_wall_clock(WallClock wall_clock, TimePoint now) { ports_->set_wall_clock(wall_clock, now); }
 
+void Node::set_configured_contacts(std::vector<PlannedContact> contacts, TimePoint now) {
+  if (fleet_agent_->get_status().plan.active_plan.chunk_count == 0) ports_->set_contacts(std::move(contacts), now);
+}
+
 NodeStatistics Node::get_statistics() const {
   NodeStatistics statistics{.relay_buffer_bytes = ports_->get_buffered_bytes(),
                             .max_relay_buffer_bytes = ports_->get_max_buffered_bytes(),

@@ -40,6 +40,8 @@ class Node : protected PortObserver {
   /// Valid after poll(). It may be at or before the time of that poll.
   [[nodiscard]] virtual Deadline get_deadline() const;
   virtual void set_wall_clock(WallClock wall_clock, TimePoint now);
+  /// Replaces NodeSettings::contacts. Has no effect once a signed plan applies.
+  void set_configured_contacts(std::vector<PlannedContact> contacts, TimePoint now);
 
   /// See node/node_statistics.hpp.
   [[nodiscard]] virtual NodeStatistics get_statistics() const;

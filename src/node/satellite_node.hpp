@@ -36,6 +36,8 @@ class SatelliteNode final : public MeshNode, private RoutingPlan {
 
   [[nodiscard]] Deadline get_deadline() const override;
   void set_wall_clock(WallClock wall_clock, TimePoint now) override;
+  /// Replaces NodeSettings::transmit_start.
+  void set_transmit_start(std::optional<WallTime> time) { transmit_start_ = time; }
   [[nodiscard]] NodeStatistics get_statistics() const override;
 
   /// Any thread may use these two.

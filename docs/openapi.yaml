@@ -1,0 +1,209 @@
+openapi: 3.1.0
+info:
+  title: Crossflow node API
+  version: "1"
+  description: HTTP/1.1 on the node's Unix socket. The socket's file permissions are the access control.
+  license: { name: Apache-2.0, identifier: Apache-2.0 }
+servers:
+  - url: http://localhost
+paths:
+  /v1/transfers:
+    post:
+      operationId: submitFile
+      summary: Submit a file. A success means that the spool holds it durably.
+      description: >
+        Each further query parameter named metadata.KEY sets one metadata value. With Content-Length and
+        "Expect: 100-continue", a refusal arrives before the body is sent.
+      parameters:
+        - { name: tenant, in: query, required: true, schema: { type: string } }
+        - name: file_id
+          in: query
+          description: Makes a retry safe. The default is a random ID.
+          schema: { type: string }
+        - name: name
+          in: query
+          description: Relative path of the released file. The default is the file ID.
+          schema: { type: string }
+        - { name: priority, in: query, schema: { $ref: "#/components/schemas/Priority" } }
+      requestBody:
+        content:
+          application/octet-stream: {}
+      responses:
+        "201": { $ref: "#/components/responses/Submission" }
+        "200": { $ref: "#/components/responses/Submission" }
+        default: { $ref: "#/components/responses/Error" }
+    get:
+      operationId: listTransfers
+      summary: List transfers by tenant, then file ID. A page shorter than `limit` is the last.
+      parameters:
+        - { name: tenant, in: query, schema: { type: string } }
+        - { name: state, in: query, schema: { $ref: "#/components/schemas/State" } }
+        - name: after
+          in: query
+          description: TENANT/FILE_ID of the last transfer of the previous page.
+          schema: { type: string }
+        - { name: limit, in: query, schema: { type: integer, minimum: 0, maximum: 1000, default: 1000 } }
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [transfers]
+                properties:
+                  transfers: { type: array, items: { $ref: "#/components/schemas/Transfer" } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/transfers/{tenant}/{file_id}:
+    parameters: &transfer_key
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: file_id, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: getTransfer
+      summary: Get a transfer, after waiting up to `timeout_s` for it to become final.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      responses: &transfer_responses
+        "200": { $ref: "#/components/responses/Transfer" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/transfers/{tenant}/{file_id}/pause:
+    parameters: *transfer_key
+    post:
+      operationId: pauseTransfer
+      summary: Stop sending a transfer, durably.
+      responses: *transfer_responses
+  /v1/transfers/{tenant}/{file_id}/resume:
+    parameters: *transfer_key
+    post:
+      operationId: resumeTransfer
+      summary: Continue a paused transfer.
+      responses: *transfer_responses
+  /v1/transfers/{tenant}/{file_id}/priority:
+    parameters: *transfer_key
+    post:
+      operationId: setPriority
+      summary: Change a transfer's priority, durably.
+      parameters:
+        - { name: priority, in: query, required: true, schema: { $ref: "#/components/schemas/Priority" } }
+      responses: *transfer_responses
+  /v1/transfers/{tenant}/{file_id}/cancel:
+    parameters: *transfer_key
+    post:
+      operationId: cancelTransfer
+      summary: Enter the state `cancelling`. The ground then decides between `cancelled` and `acknowledged`.
+      responses: *transfer_responses
+  /v1/events:
+    get:
+      operationId: pollEvents
+      summary: Get the transfers that became final after `cursor`, waiting up to `timeout_s` for the first.
+      parameters:
+        - name: cursor
+          in: query
+          description: From the previous response, or `latest`. The default is the start of the node's process.
+          schema: { type: string }
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: Up to 1,000 events, oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [events, cursor, has_gap]
+                properties:
+                  events: { type: array, items: { $ref: "#/components/schemas/Transfer" } }
+                  cursor: { type: string }
+                  has_gap:
+                    type: boolean
+                    description: Events are missing, as after a restart. Get each transfer that you wait for.
+        default: { $ref: "#/components/responses/Error" }
+  /v1/node:
+    get:
+      operationId: getNode
+      summary: Get the node's identity and statistics. It also serves as a readiness check.
+      responses:
+        "200":
+          description: The statistics of /metrics, in one object per group.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, role, id, hop_distance, ports, flows]
+                properties:
+                  name: { type: string }
+                  role: { enum: [satellite, station, ground] }
+                  id: { type: integer }
+                  hop_distance: { type: [integer, "null"] }
+                  ports: { type: array, items: { type: object } }
+                  flows: { type: array, items: { type: object } }
+                additionalProperties: { type: object }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/reload:
+    post:
+      operationId: reloadConfiguration
+      summary: Read the configuration file again, and apply its reloadable keys.
+      responses:
+        "200": { description: The configuration has been applied. }
+        default: { $ref: "#/components/responses/Error" }
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Get the statistics in the Prometheus text format.
+      responses:
+        "200": { description: The metrics., content: { text/plain: {} } }
+components:
+  parameters:
+    Timeout: { name: timeout_s, in: query, schema: { type: number, minimum: 0, maximum: 300, default: 0 } }
+  responses:
+    Transfer:
+      description: The transfer.
+      content:
+        application/json:
+          schema: { $ref: "#/components/schemas/Transfer" }
+    Submission:
+      description: Status 201 for a new file, or 200 if the node already had this file ID with these contents.
+      content:
+        application/json:
+          schema:
+            allOf:
+              - $ref: "#/components/schemas/Transfer"
+              - { type: object, required: [is_duplicate], properties: { is_duplicate: { type: boolean } } }
+    Error:
+      description: 400 invalid_argument, 404 not_found, 409 conflict, 500 io, 503 unavailable or 507 no_space.
+      headers:
+        Retry-After: { description: Seconds; only with 503 and 507., schema: { type: integer } }
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error]
+            properties:
+              error:
+                type: object
+                required: [code, message]
+                properties: { code: { type: string }, message: { type: string } }
+  schemas:
+    Priority: { enum: [bulk, normal, urgent], default: normal }
+    State:
+      description: The last four are final.
+      enum: [queued, sending, awaiting_receipt, paused, cancelling, acknowledged, cancelled, conflict, failed]
+    Transfer:
+      type: object
+      required: [tenant, file_id, name, priority, state, wait_reason, size_bytes, sent_bytes, confirmed_bytes, sha256,
+                 manifest_hash, accepted_time, finished_time, failure_reason]
+      properties:
+        tenant: { type: string }
+        file_id: { type: string }
+        name: { type: string }
+        priority: { $ref: "#/components/schemas/Priority" }
+        state: { $ref: "#/components/schemas/State" }
+        wait_reason:
+          enum: [null, transmit_start, no_feedback, no_path, store_down, ground_silent, share, receipt]
+        size_bytes: { type: integer }
+        sent_bytes: { type: integer, description: Sent at least once. }
+        confirmed_bytes: { type: integer, description: Reported by the ground. It can decrease. }
+        sha256: { type: string, description: Of the contents. }
+        manifest_hash: { type: string, description: The hash that the receipt signs. }
+        accepted_time: { type: string, format: date-time }
+        finished_time: { type: [string, "null"], format: date-time }
+        failure_reason: { type: [string, "null"] }

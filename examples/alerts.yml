@@ -1,0 +1,44 @@
+# Prometheus alerting rules for Crossflow. Adjust each "for" to the length of your gaps between contacts.
+groups:
+  - name: crossflow
+    rules:
+      - alert: CrossflowStoreDown
+        expr: crossflow_receiver_is_store_down == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} cannot write to the delivery store." }
+      - alert: CrossflowFileUndeliverable
+        expr: >
+          increase(crossflow_sender_failed_files_total[1h]) + increase(crossflow_sender_conflicting_files_total[1h]) > 0
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} holds a damaged or conflicting file. See crossflow status." }
+      - alert: CrossflowSpoolNearlyFull
+        expr: crossflow_spool_used_bytes / crossflow_spool_capacity_bytes > 0.8
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "The spool of {{ $labels.instance }} is over 80% full." }
+      - alert: CrossflowFilesRefused
+        expr: >
+          increase(crossflow_intake_refused_files_total[15m])
+          + increase(crossflow_intake_watch_rejected_entries_total[15m]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} has refused files. Its log gives the reasons." }
+      - alert: CrossflowNoPath
+        expr: crossflow_node_has_path == 0 and crossflow_sender_open_transfers > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} has files but no path to the ground." }
+      - alert: CrossflowHandshakesFail
+        expr: increase(crossflow_link_handshakes_failed_total[10m]) > 10 and crossflow_link_is_up == 0
+        labels: { severity: warning }
+        annotations: { summary: "Port {{ $labels.port }} of {{ $labels.instance }} cannot complete a handshake." }
+      - alert: CrossflowLinkLossHigh
+        expr: rate(crossflow_link_lost_packets_total[5m]) / rate(crossflow_link_sent_packets_total[5m]) > 0.25
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "Port {{ $labels.port }} of {{ $labels.instance }} loses over 25% of its packets." }
+      - alert: CrossflowEventLoopLate
+        expr: rate(crossflow_loop_late_steps_total[5m]) / rate(crossflow_loop_timed_steps_total[5m]) > 0.2
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} lacks CPU time." }

@@ -1,0 +1,48 @@
+#include "daemon/change_logger.hpp"
+
+#include "daemon/log.hpp"
+
+namespace crossflow {
+namespace {
+
+void log_port_changes(std::size_t port, const PortStatistics& previous, const PortStatistics& current) {
+  const bool has_new_session = current.counters.sessions_established != previous.counters.sessions_established;
+  if (previous.status.peer && (has_new_session || !current.status.peer)) {
+    log_event(LogLevel::Info, "link_down", {{"port", port}, {"peer", previous.status.peer->name}});
+  }
+  if (current.status.peer && has_new_session)
+    log_event(LogLevel::Info, "link_up", {{"port", port}, {"peer", current.status.peer->name}});
+  if (!current.status.peer && current.counters.handshakes_failed > previous.counters.handshakes_failed) {
+    log_event(
+        LogLevel::Warning, "handshake_failed",
+        {{"port", port}, {"fix", "if this repeats, check that both nodes have unrevoked certificates of one CA"}});
+  }
+}
+
+void log_increase(std::string_view event, std::uint64_t previous, std::uint64_t current) {
+  if (current > previous) log_event(LogLevel::Warning, event, {{"count", current - previous}});
+}
+
+}  // namespace
+
+void ChangeLogger::log_changes(const Node& node, TimePoint now) {
+  if (now < next_comparison_) return;
+  next_comparison_ = now + 1s;
+  NodeStatistics current = node.get_statistics();
+  previous_.ports.resize(current.ports.size());
+  for (std::size_t port = 0; port < current.ports.size(); ++port)
+    log_port_changes(port, previous_.ports[port], current.ports[port]);
+  if (current.hop_distance && !previous_.hop_distance)
+    log_event(LogLevel::Info, "path_found", {{"hops", *current.hop_distance}});
+  if (!current.hop_distance && previous_.hop_distance) log_event(LogLevel::Warning, "path_lost");
+  if (current.receiver.is_store_down && !previous_.receiver.is_store_down) log_event(LogLevel::Error, "store_down");
+  if (!current.receiver.is_store_down && previous_.receiver.is_store_down) log_event(LogLevel::Info, "store_up");
+  log_increase("store_errors", previous_.receiver.store_errors, current.receiver.store_errors);
+  log_increase("scratch_errors", previous_.receiver.scratch_errors, current.receiver.scratch_errors);
+  log_increase("corrupt_segments", previous_.receiver.corrupt_segments, current.receiver.corrupt_segments);
+  log_increase("spool_errors", previous_.sender.spool_errors, current.sender.spool_errors);
+  log_increase("rejected_replies", previous_.sender.rejected_replies, current.sender.rejected_replies);
+  previous_ = std::move(current);
+}
+
+}  // namespace crossflow

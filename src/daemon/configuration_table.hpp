@@ -1,0 +1,67 @@
+// Reads the tables of a configuration file, and refuses the keys that nobody reads.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <vector>
+
+#include "base/error.hpp"
+#include "base/time.hpp"
+
+namespace crossflow {
+
+/// A getter returns nullopt if the key is absent or invalid, and reading continues after an error. read_file() returns
+/// the first error, but prefers an unknown key, because a misspelling also causes a missing key.
+class ConfigurationTable {
+ public:
+  using Reader = std::function<void(ConfigurationTable&)>;
+
+  static Result<> read_file(const std::filesystem::path& path, const Reader& reader);
+
+  /// Returns false if the table is absent.
+  bool read_table(std::string_view key, const Reader& reader);
+  void read_tables(std::string_view key, const Reader& reader);
+
+  [[nodiscard]] bool has_key(std::string_view key) const;
+  void require_keys(std::initializer_list<std::string_view> keys);
+  /// Records an error that names the file, the line and the key.
+  void reject_key(std::string_view key, std::string_view problem);
+
+  std::optional<bool> get_bool(std::string_view key);
+  std::optional<std::string> get_string(std::string_view key);
+  /// Also accepts a single string.
+  std::optional<std::vector<std::string>> get_strings(std::string_view key);
+  std::optional<double> get_number(std::string_view key, double minimum, double maximum);
+  std::optional<std::uint64_t> get_integer(std::string_view key, std::uint64_t minimum,
+                                           std::uint64_t maximum = INT64_MAX);
+  /// The file gives a number of `unit`, from `minimum` to `maximum`.
+  std::optional<Duration> get_duration(std::string_view key, Duration unit, double minimum, double maximum);
+  /// The file gives a positive number of Mbit/s.
+  std::optional<BytesPerSecond> get_rate(std::string_view key);
+  /// The file gives a date-time with an offset, or seconds after `origin`.
+  std::optional<WallTime> get_time(std::string_view key, WallTime origin);
+  std::optional<std::string> get_path(std::string_view key);
+
+  /// `parse` converts a string to a Result.
+  template <typename Parse>
+  auto get_parsed(std::string_view key, Parse parse)
+      -> std::optional<typename decltype(parse(std::string()))::value_type> {
+    const std::optional<std::string> text = get_string(key);
+    if (!text) return std::nullopt;
+    auto result = parse(*text);
+    if (result) return std::move(*result);
+    reject_key(key, result.error().message);
+    return std::nullopt;
+  }
+
+  /// Returns an absolute path; a relative `path` starts at the file's directory.
+  [[nodiscard]] std::string resolve_path(const std::string& path) const;
+
+ private:
+  struct State;
+  explicit ConfigurationTable(State& state) : state_(state) {}
+
+  State& state_;
+};
+
+}  // namespace crossflow

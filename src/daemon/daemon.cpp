@@ -1,0 +1,264 @@
+#include "daemon/daemon.hpp"
+
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include "api/api_json.hpp"
+#include "api/node_report.hpp"
+#include "crypto/secure_random.hpp"
+#include "daemon/change_logger.hpp"
+#include "daemon/clock.hpp"
+#include "daemon/configuration.hpp"
+#include "daemon/directory_watcher.hpp"
+#include "daemon/event_loop.hpp"
+#include "daemon/http_server.hpp"
+#include "daemon/metrics.hpp"
+#include "daemon/process_statistics.hpp"
+#include "daemon/signals.hpp"
+#include "daemon/transfer_routes.hpp"
+#include "daemon/transfer_service.hpp"
+#include "daemon/worker_pool.hpp"
+#include "node/ground_node.hpp"
+#include "node/satellite_node.hpp"
+#include "node/station_node.hpp"
+#include "storage/delivery_store.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr HttpLimits kApiLimits{.max_connections = 256, .idle_timeout = 10min};
+constexpr HttpLimits kMetricsLimits{.max_connections = 16, .idle_timeout = 10s};
+constexpr std::size_t kGroundWorkerCount = 16;
+constexpr std::size_t kOtherWorkerCount = 4;
+
+/// Creates a private directory if none exists, and returns its lock.
+Result<std::unique_ptr<File>> lock_state_directory(const std::string& directory) {
+  FileSystem& file_system = get_posix_file_system();
+  ASSIGN_OR_RETURN(const bool exists, file_system.has_path(directory));
+  if (!exists) {
+    RETURN_IF_ERROR(create_directories(file_system, directory));
+    if (chmod(directory.c_str(), S_IRWXU) != 0)
+      return make_errno_error(ErrorCode::Io, "cannot set the mode of {}", directory);
+  }
+  Result<std::unique_ptr<File>> lock = file_system.open_file(directory + "/node.lock", OpenMode::Lock);
+  if (!lock && lock.error().code == ErrorCode::Conflict) {
+    return make_error(ErrorCode::Conflict, "another node is running with state_directory {}", directory);
+  }
+  return lock;
+}
+
+/// Retries while the store does not answer. Returns null after a stop signal.
+Result<std::unique_ptr<DeliveryStore>> wait_for_store(const StoreSettings& settings) {
+  while (true) {
+    Result<std::unique_ptr<DeliveryStore>> store = open_delivery_store(
+        settings.locations, {.seed = draw_secure_seed(), .lease_duration = settings.lease_duration});
+    if (store || store.error().code != ErrorCode::Unavailable) return store;
+    log_event(LogLevel::Warning, "store_unavailable", {{"error", store.error().message}});
+    if (wait_for_stop_signal(1s)) return nullptr;
+  }
+}
+
+/// Each upload holds two descriptors, and the usual soft limit is 1,024.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+class Daemon {
+ public:
+  /// `store` is null unless the node is a ground node.
+  Daemon(const NodeConfiguration& configuration, Credentials& credentials, DeliveryStore* store, Emulation& emulation)
+      : configuration_(configuration),
+        credentials_(credentials),
+        store_(store),
+        emulation_(emulation),
+        workers_(configuration.worker_thread_count.value_or(store != nullptr ? kGroundWorkerCount : kOtherWorkerCount),
+                 tasks_) {}
+
+  /// Releases the threads that wait for the node. The members then stop in the reverse order of their declaration.
+  ~Daemon() {
+    tasks_.close();
+    if (transfers_) transfers_->get_events().close();
+    if (api_server_) unlink(configuration_.api.socket_path.c_str());
+    workers_.stop();
+  }
+
+  Result<> run() {
+    RETURN_IF_ERROR(open_network());
+    const WallClock wall_clock = read_wall_clock();
+    ASSIGN_OR_RETURN(node_, open_node(wall_clock));
+    loop_.emplace(*node_, *network_, tasks_, configuration_.node.poll_interval, wall_clock);
+    RETURN_IF_ERROR(start_watchers());
+    RETURN_IF_ERROR(start_servers());
+    signal_listener_.emplace([this] { tasks_.post_task([this](TimePoint /*now*/) { loop_->stop(); }); },
+                             [this] { std::ignore = reload_configuration(); });
+
+    const NodeIdentity& identity = credentials_.get_identity();
+    log_event(LogLevel::Info, "node_started",
+              {{"node", identity.name},
+               {"role", to_string(identity.role)},
+               {"version", CROSSFLOW_VERSION},
+               {"api_socket", configuration_.api.socket_path}});
+    ChangeLogger change_logger;
+    loop_->run([&](TimePoint now) {
+      if (transfers_) transfers_->get_events().notify_readers();
+      change_logger.log_changes(*node_, now);
+    });
+    log_event(LogLevel::Info, "node_stopping");
+    return {};
+  }
+
+ private:
+  Result<> open_network() {
+    if (configuration_.is_emulated) {
+      ASSIGN_OR_RETURN(network_, emulation_.open_network(configuration_));
+      ASSIGN_OR_RETURN(observer_, emulation_.open_observer());
+    } else {
+      ASSIGN_OR_RETURN(network_, open_udp_network(configuration_.port_addresses, configuration_.udp));
+    }
+    return {};
+  }
+
+  Result<std::unique_ptr<Node>> open_node(WallClock wall_clock) {
+    const NodeEnvironment environment{
+        credentials_,       workers_,  get_posix_file_system(), configuration_.state_directory,
+        draw_secure_seed(), wall_clock};
+    const TimePoint now = TimePoint::clock::now();
+    const Role role = credentials_.get_identity().role;
+    if (role == Role::Ground) return GroundNode::open(configuration_.node, environment, *store_, observer_.get(), now);
+    if (role == Role::Station) return StationNode::open(configuration_.node, environment, now);
+    ASSIGN_OR_RETURN(std::unique_ptr<SatelliteNode> satellite,
+                     SatelliteNode::open(configuration_.node, environment, now));
+    transfers_ = std::make_unique<TransferService>(*satellite, tasks_);
+    return satellite;
+  }
+
+  Result<> start_watchers() {
+    for (const WatchSettings& settings : configuration_.watches) {
+      const WatchEnvironment environment{credentials_.get_identity().name, configuration_.state_directory + "/watch",
+                                         std::bind_front(&TransferService::submit_file, transfers_.get())};
+      ASSIGN_OR_RETURN(watchers_.emplace_back(), DirectoryWatcher::start(settings, environment));
+    }
+    return {};
+  }
+
+  Result<> start_servers() {
+    HttpRouter router;
+    router.add_route({"GET", "/metrics", {}, [this](const HttpRequest&) {
+                        return get_report().map([](const NodeReport& report) {
+                          return HttpResponse{.body = format_metrics(report), .content_type = kMetricsContentType};
+                        });
+                      }});
+    const ApiSettings& settings = configuration_.api;
+    if (settings.metrics_address) {
+      ASSIGN_OR_RETURN(FileDescriptor listener, listen_on_tcp(*settings.metrics_address));
+      metrics_server_.emplace(std::move(listener), router, kMetricsLimits);
+    }
+    add_private_routes(router);
+    ASSIGN_OR_RETURN(FileDescriptor listener,
+                     listen_on_unix_socket(settings.socket_path, settings.allows_group ? 0660 : 0600));
+    api_server_.emplace(std::move(listener), std::move(router), kApiLimits);
+    return {};
+  }
+
+  void add_private_routes(HttpRouter& router) {
+    router.add_route({"GET", "/v1/node", {}, [this](const HttpRequest&) {
+                        return get_report().map(
+                            [](const NodeReport& report) { return HttpResponse{.body = encode_json(report)}; });
+                      }});
+    router.add_route({"POST", "/v1/reload", {}, [this](const HttpRequest&) {
+                        return reload_configuration().map([] { return HttpResponse{.body = "{}\n"}; });
+                      }});
+    add_transfer_routes(router, transfers_.get(), [this] { ++refused_file_count_; });
+  }
+
+  Result<NodeReport> get_report() {
+    NodeReport report{.identity = credentials_.get_identity(),
+                      .process = read_process_statistics(start_time_),
+                      .intake = {.refused_files = refused_file_count_}};
+    for (const std::unique_ptr<DirectoryWatcher>& watcher : watchers_) watcher->add_counters(report.intake);
+    return tasks_.await_result<NodeReport>([&](TimePoint /*now*/) {
+      report.node = node_->get_statistics();
+      report.loop = loop_->get_statistics();
+      report.network = network_->get_counters();
+      return std::move(report);
+    });
+  }
+
+  Result<> reload_configuration() {
+    const std::scoped_lock lock(reload_mutex_);
+    Result<> result = load_node_configuration(configuration_.path, emulation_)
+                          .and_then(std::bind_front(&Daemon::apply_configuration, this));
+    if (result) {
+      log_event(LogLevel::Info, "configuration_reloaded");
+    } else {
+      log_event(LogLevel::Error, "reload_failed", {{"error", result.error().message}});
+    }
+    return result;
+  }
+
+  Result<> apply_configuration(NodeConfiguration changed) {
+    if (changed.node.ports.size() != configuration_.node.ports.size() ||
+        changed.is_emulated != configuration_.is_emulated) {
+      return make_error(ErrorCode::InvalidArgument, "{}: the ports have changed; restart the node",
+                        changed.path.string());
+    }
+    return tasks_.await_result<void>([&](TimePoint now) {
+      node_->set_configured_contacts(std::move(changed.node.contacts), now);
+      if (auto* satellite = dynamic_cast<SatelliteNode*>(node_.get()))
+        satellite->set_transmit_start(changed.node.transmit_start);
+      if (changed.is_emulated) emulation_.apply_settings();
+      return Result<>();
+    });
+  }
+
+  const NodeConfiguration& configuration_;
+  Credentials& credentials_;
+  DeliveryStore* store_;
+  Emulation& emulation_;
+  const TimePoint start_time_ = TimePoint::clock::now();
+  std::atomic<std::uint64_t> refused_file_count_ = 0;
+  std::mutex reload_mutex_;
+
+  TaskQueue tasks_;
+  WorkerPool workers_;
+  std::unique_ptr<Network> network_;
+  std::unique_ptr<ReceiverObserver> observer_;
+  std::unique_ptr<Node> node_;
+  std::unique_ptr<TransferService> transfers_;
+  std::optional<EventLoop> loop_;
+  std::vector<std::unique_ptr<DirectoryWatcher>> watchers_;
+  std::optional<HttpServer> metrics_server_;
+  std::optional<HttpServer> api_server_;
+  std::optional<SignalListener> signal_listener_;
+};
+
+}  // namespace
+
+Result<> run_daemon(const std::filesystem::path& configuration_path, Emulation& emulation) {
+  block_control_signals();
+  raise_descriptor_limit();
+  ASSIGN_OR_RETURN(const NodeConfiguration configuration, load_node_configuration(configuration_path, emulation));
+  configure_log(configuration.log);
+  ASSIGN_OR_RETURN(const std::unique_ptr<Credentials> credentials, load_node_credentials(configuration));
+  ASSIGN_OR_RETURN(const std::unique_ptr<File> lock, lock_state_directory(configuration.state_directory));
+  std::unique_ptr<DeliveryStore> store;
+  if (credentials->get_identity().role == Role::Ground) {
+    ASSIGN_OR_RETURN(store, wait_for_store(configuration.store));
+    if (!store) return {};
+  }
+  return Daemon(configuration, *credentials, store.get(), emulation).run();
+}
+
+Result<std::string> check_daemon_configuration(const std::filesystem::path& configuration_path, Emulation& emulation) {
+  ASSIGN_OR_RETURN(const NodeConfiguration configuration, load_node_configuration(configuration_path, emulation));
+  ASSIGN_OR_RETURN(const std::unique_ptr<Credentials> credentials, load_node_credentials(configuration));
+  const NodeIdentity& identity = credentials->get_identity();
+  return fmt::format("{} is valid: {} {}, ports: {}, tenants: {}, API socket: {}", configuration_path.string(),
+                     to_string(identity.role), identity.name, configuration.node.ports.size(),
+                     configuration.node.policy->size(), configuration.api.socket_path);
+}
+
+}  // namespace crossflow

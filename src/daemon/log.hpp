@@ -1,0 +1,41 @@
+// The process's structured log on standard error (docs/monitoring.md).
+#pragma once
+
+#include <concepts>
+#include <cstdint>
+#include <initializer_list>
+#include <string_view>
+#include <variant>
+
+#include "base/error.hpp"
+
+namespace crossflow {
+
+enum class LogLevel : std::uint8_t { Debug, Info, Warning, Error };
+enum class LogFormat : std::uint8_t { Text, Json };
+
+Result<LogLevel> parse_log_level(std::string_view text);
+Result<LogFormat> parse_log_format(std::string_view text);
+
+struct LogSettings {
+  LogLevel level = LogLevel::Info;
+  LogFormat format = LogFormat::Text;
+};
+
+struct LogField {
+  LogField(std::string_view field_name, std::string_view text) : name(field_name), value(text) {}
+  LogField(std::string_view field_name, std::integral auto number)
+      : name(field_name), value(static_cast<std::int64_t>(number)) {}
+
+  std::string_view name;
+  std::variant<std::string_view, std::int64_t> value;
+};
+
+/// Call it before other threads start.
+void configure_log(const LogSettings& settings);
+
+/// Thread-safe. Each `event` name may write a burst of 20 lines, then one a second. The next line that it writes has
+/// the number of omitted lines in the field "suppressed".
+void log_event(LogLevel level, std::string_view event, std::initializer_list<LogField> fields = {});
+
+}  // namespace crossflow

@@ -1,0 +1,35 @@
+// The datagram I/O of all of a node's ports, as the event loop sees it.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "api/driver_statistics.hpp"
+#include "wire/datagram_sink.hpp"
+
+namespace crossflow {
+
+class Network {
+ public:
+  /// Limit on the receive calls per socket and step, so that a flood cannot starve the timers.
+  static constexpr int kMaxReceiveCalls = 32;
+
+  using DatagramHandler = std::function<void(PortIndex port, ByteView datagram, TimePoint arrival, TimePoint now)>;
+
+  virtual ~Network() = default;
+
+  /// Returns the descriptors that become readable when receive_datagrams() has work. They never change.
+  [[nodiscard]] virtual std::vector<int> get_descriptors() const = 0;
+  /// Returns the time at which receive_datagrams() has work even if no descriptor is readable.
+  [[nodiscard]] virtual Deadline get_deadline() const = 0;
+  /// Does not block.
+  virtual void receive_datagrams(const WallClock& wall_clock, const DatagramHandler& handler) = 0;
+
+  /// Returns the sink for one poll of the node. Call flush_datagrams() after the poll.
+  virtual DatagramSink& get_sink(WallTime now) = 0;
+  virtual void flush_datagrams() = 0;
+
+  [[nodiscard]] virtual const NetworkCounters& get_counters() const = 0;
+};
+
+}  // namespace crossflow

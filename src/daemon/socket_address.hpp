@@ -1,0 +1,31 @@
+// An IPv4 or IPv6 address with a port.
+#pragma once
+
+#include <netinet/in.h>
+
+#include <cstring>
+#include <string>
+
+#include "base/error.hpp"
+
+namespace crossflow {
+
+struct SocketAddress {
+  sockaddr_in6 storage{};  ///< Holds a sockaddr_in, followed by zeros, if the family is AF_INET.
+
+  /// Parses HOST:PORT or [IPV6]:PORT. Blocks while it resolves a host name.
+  static Result<SocketAddress> parse(std::string_view text);
+  /// As parse(), for use with a socket of `family`. For AF_INET6, an IPv4 address becomes a mapped address.
+  static Result<SocketAddress> parse_for_family(std::string_view text, int family);
+
+  [[nodiscard]] int get_family() const { return storage.sin6_family; }
+  [[nodiscard]] const sockaddr* data() const { return reinterpret_cast<const sockaddr*>(&storage); }
+  [[nodiscard]] socklen_t size() const { return get_family() == AF_INET ? sizeof(sockaddr_in) : sizeof(storage); }
+
+  auto operator<=>(const SocketAddress& other) const { return std::memcmp(&storage, &other.storage, size()) <=> 0; }
+  bool operator==(const SocketAddress& other) const { return (*this <=> other) == 0; }
+};
+
+std::string to_string(const SocketAddress& address);
+
+}  // namespace crossflow

@@ -1,0 +1,38 @@
+// A satellite's transfers, for threads other than the node's.
+#pragma once
+
+#include "daemon/task_queue.hpp"
+#include "daemon/transfer_events.hpp"
+#include "transfer/sender.hpp"
+
+namespace crossflow {
+
+class SatelliteNode;
+
+/// Construct it on the node's thread. Its members are thread-safe, and those that return a Result block.
+class TransferService {
+ public:
+  /// Calls one of the Sender's members that take a ChangeCallback.
+  using Change = std::function<void(Sender&, const TransferKey&, Sender::ChangeCallback, TimePoint now)>;
+
+  TransferService(SatelliteNode& node, TaskQueue& tasks);
+
+  /// Returns once the file is durable. Any later call finds the transfer.
+  Result<SubmitResponse> submit_file(const SubmitRequest& request, ContentReader& contents);
+  /// Waits until the transfer is final or `deadline` has passed.
+  Result<TransferReport> wait_for_transfer(const TransferKey& key, TimePoint deadline);
+  Result<std::vector<TransferReport>> list_transfers(const TransferFilter& filter, const TransferPage& page);
+  Result<TransferReport> change_transfer(const TransferKey& key, const Change& change);
+
+  [[nodiscard]] TransferEvents& get_events() { return events_; }
+
+ private:
+  Result<TransferReport> get_transfer(const TransferKey& key);
+  [[nodiscard]] TransferReport make_report(TransferStatus status, TimePoint now) const;
+
+  SatelliteNode& node_;
+  TaskQueue& tasks_;
+  TransferEvents events_;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,71 @@
+#include "testbed/emulated_network/decode_log.hpp"
+
+#include <fcntl.h>
+
+#include <charconv>
+#include <fstream>
+
+#include "base/posix.hpp"
+#include "daemon/clock.hpp"
+#include "daemon/log.hpp"
+
+namespace crossflow {
+namespace {
+
+class DecodeLogWriter final : public ReceiverObserver {
+ public:
+  explicit DecodeLogWriter(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
+
+  void on_decoded(const DecodedRange& range) override {
+    fmt::format_to(std::back_inserter(line_), "{}\t{}\t{}\t{}\t{}\t{}\n",
+                   wall_clock_.to_wall_time(range.decode_time).time_since_epoch().count(), range.source_name,
+                   range.tenant, range.file_id, range.offset, range.length);
+    const bool is_written = write(descriptor_.get(), line_.data(), line_.size()) == std::ssize(line_);
+    if (!is_written) log_event(LogLevel::Error, "decode_log_write_failed");
+    line_.assign(is_written ? 0 : 1, '\n');
+  }
+
+  void on_released(const ReleasedFile& /*file*/, TimePoint /*now*/) override {}
+
+ private:
+  FileDescriptor descriptor_;
+  WallClock wall_clock_ = read_wall_clock();
+  std::string line_ = "\n";  // The newline ends a line that an interrupted write may have left.
+};
+
+std::string_view take_field(std::string_view& line) {
+  const std::string_view field = line.substr(0, line.find('\t'));
+  line.remove_prefix(std::min(field.size() + 1, line.size()));
+  return field;
+}
+
+bool take_number(std::string_view& line, auto& number) {
+  const std::string_view field = take_field(line);
+  return std::from_chars(field.data(), field.data() + field.size(), number).ec == std::errc();
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ReceiverObserver>> open_decode_log(const std::string& path) {
+  FileDescriptor descriptor(open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0666));
+  if (!descriptor) return make_errno_error(ErrorCode::Io, "cannot open emulation.decode_log {}", path);
+  return std::make_unique<DecodeLogWriter>(std::move(descriptor));
+}
+
+Result<> DecodeLogReader::read_new_ranges(const RangeHandler& handler) {
+  std::ifstream file(path_);
+  if (!file) return errno == ENOENT ? Result<>() : make_errno_error(ErrorCode::Io, "cannot open {}", path_);
+  file.seekg(static_cast<std::streamoff>(offset_));
+  for (std::string text; std::getline(file, text) && !file.eof(); offset_ += text.size() + 1) {
+    std::string_view line = text;
+    std::int64_t nanoseconds = 0;
+    if (!take_number(line, nanoseconds)) continue;
+    DecodedRange range{take_field(line), take_field(line), take_field(line)};
+    if (take_number(line, range.offset) && take_number(line, range.length))
+      handler(range, WallTime(Duration(nanoseconds)));
+  }
+  if (file.bad()) return make_errno_error(ErrorCode::Io, "cannot read {}", path_);
+  return {};
+}
+
+}  // namespace crossflow

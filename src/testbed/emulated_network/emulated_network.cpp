@@ -1,0 +1,152 @@
+#include "testbed/emulated_network/emulated_network.hpp"
+
+#include <boost/endian/arithmetic.hpp>
+
+namespace crossflow {
+namespace {
+
+struct Prefix {
+  boost::endian::little_int64_t arrival_nanoseconds;
+  boost::endian::little_uint32_t port;
+  boost::endian::little_uint32_t magic;
+};
+static_assert(sizeof(Prefix) == 16);
+
+constexpr std::uint32_t kPrefixMagic = 0x31454643;  // "CFE1"
+/// A batch up to this size is copied, so that it does not occupy a whole receive buffer.
+constexpr std::size_t kMaxCopiedBytes = 2048;
+constexpr std::size_t kMaxHeldBytes = std::size_t{1} << 30;
+constexpr std::size_t kMaxFreeBuffers = 256;
+
+std::optional<Prefix> read_prefix(const ReceivedBatch& batch, std::size_t offset) {
+  if (offset >= batch.total_bytes || batch.get_datagram(offset).size() < sizeof(Prefix)) return std::nullopt;
+  Prefix prefix;
+  std::memcpy(&prefix, batch.buffer.get() + offset, sizeof(prefix));
+  return prefix.magic == kPrefixMagic && prefix.arrival_nanoseconds > 0 ? std::optional(prefix) : std::nullopt;
+}
+
+TimePoint get_arrival(const Prefix& prefix) { return TimePoint(Duration(prefix.arrival_nanoseconds.value())); }
+
+}  // namespace
+
+Result<std::unique_ptr<EmulatedNetwork>> EmulatedNetwork::open(const SocketAddress& address,
+                                                               const UdpSettings& settings, EmulatedLinks links) {
+  std::unique_ptr<EmulatedNetwork> network(new EmulatedNetwork);
+  ASSIGN_OR_RETURN(network->socket_, UdpSocket::open(address, settings, network->counters_));
+  network->set_links(std::move(links));
+  return network;
+}
+
+void EmulatedNetwork::set_links(EmulatedLinks links) {
+  links_ = std::move(links);
+  models_.clear();
+  for (EmulatedPort& port : links_.ports)
+    models_.emplace_back(std::move(port.intervals), derive_seed(links_.seed, models_.size()));
+}
+
+DatagramSink& EmulatedNetwork::get_sink(WallTime now) {
+  send_time_ = std::max(send_time_, to_model_time(now));
+  return *this;
+}
+
+MutableByteView EmulatedNetwork::append_datagram(PortIndex port, std::size_t size, std::size_t /*omitted_bytes*/) {
+  corrupt_previous_datagram();
+  ++counters_.sent_datagrams;
+  counters_.sent_bytes += size;
+  if (is_isolated(send_time_)) return drop_datagram(PacketOutcome::Lost, size);
+  const EmulatedPort& settings = links_.ports[port];
+  const PacketDelivery delivery = models_[settings.shared_port.value_or(port)].send_packet(size, send_time_);
+  if (delivery.outcome != PacketOutcome::Delivered) return drop_datagram(delivery.outcome, size);
+
+  const EmulatedDestination& destination =
+      links_.destinations[settings.shared_port ? settings.shared_destination : delivery.destination];
+  const Prefix prefix{delivery.arrival.time_since_epoch().count(), destination.port, kPrefixMagic};
+  const MutableByteView datagram = socket_->append_datagram(destination.address, sizeof(prefix) + size);
+  std::memcpy(datagram.data(), &prefix, sizeof(prefix));
+  if (delivery.is_corrupt) datagram_to_corrupt_ = datagram.subspan(sizeof(prefix));
+  return datagram.subspan(sizeof(prefix));
+}
+
+MutableByteView EmulatedNetwork::drop_datagram(PacketOutcome outcome, std::size_t size) {
+  if (outcome == PacketOutcome::LinkDown) counters_.link_down_bytes += size;
+  if (outcome == PacketOutcome::QueueFull) counters_.queue_full_bytes += size;
+  if (outcome == PacketOutcome::Lost) counters_.lost_bytes += size;
+  if (dropped_datagram_.size() < size) dropped_datagram_.resize(size);
+  return {dropped_datagram_.data(), size};
+}
+
+void EmulatedNetwork::corrupt_previous_datagram() {
+  if (!datagram_to_corrupt_.empty()) models_.front().corrupt_packet(std::exchange(datagram_to_corrupt_, {}));
+}
+
+void EmulatedNetwork::flush_datagrams() {
+  corrupt_previous_datagram();
+  socket_->flush_datagrams();
+}
+
+void EmulatedNetwork::receive_datagrams(const WallClock& wall_clock, const DatagramHandler& handler) {
+  for (int call = 0; call < kMaxReceiveCalls; ++call) {
+    const std::span<ReceivedBatch> batches = socket_->receive_batches(slots_);
+    for (ReceivedBatch& batch : batches) hold_batch(batch);
+    if (batches.size() < slots_.size()) break;
+  }
+  deliver_due_datagrams(wall_clock, TimePoint::clock::now(), handler);
+  deadline_.reset();
+  if (!held_batches_.empty()) deadline_ = held_batches_.begin()->first - wall_clock.offset;
+}
+
+void EmulatedNetwork::hold_batch(ReceivedBatch& slot) {
+  const std::optional<Prefix> prefix = read_prefix(slot, 0);
+  if (!prefix || held_bytes_ >= kMaxHeldBytes) {
+    ++counters_.ignored_datagrams;
+    return;
+  }
+  HeldBatch held{{.total_bytes = slot.total_bytes, .datagram_bytes = slot.datagram_bytes}, ReceivedBatch::kBufferBytes};
+  if (slot.total_bytes <= kMaxCopiedBytes) {
+    held.buffer_bytes = slot.total_bytes;
+    held.batch.buffer = std::make_unique_for_overwrite<std::uint8_t[]>(slot.total_bytes);
+    std::memcpy(held.batch.buffer.get(), slot.buffer.get(), slot.total_bytes);
+  } else {
+    held.batch.buffer = std::move(slot.buffer);
+    if (!free_buffers_.empty()) {
+      slot.buffer = std::move(free_buffers_.back());
+      free_buffers_.pop_back();
+    }
+  }
+  held_bytes_ += held.buffer_bytes;
+  held_batches_.emplace(get_arrival(*prefix), std::move(held));
+}
+
+void EmulatedNetwork::deliver_due_datagrams(const WallClock& wall_clock, TimePoint now,
+                                            const DatagramHandler& handler) {
+  const TimePoint model_time = to_model_time(wall_clock.to_wall_time(now));
+  while (!held_batches_.empty() && held_batches_.begin()->first <= model_time) {
+    auto entry = held_batches_.extract(held_batches_.begin());
+    HeldBatch& held = entry.mapped();
+    std::optional<Prefix> prefix;
+    for (; (prefix = read_prefix(held.batch, held.offset)) && get_arrival(*prefix) <= model_time;
+         held.offset += held.batch.datagram_bytes) {
+      if (prefix->port >= links_.ports.size() || is_isolated(get_arrival(*prefix))) continue;
+      const ByteView payload = held.batch.get_datagram(held.offset).subspan(sizeof(Prefix));
+      ++counters_.received_datagrams;
+      counters_.received_bytes += payload.size();
+      handler(prefix->port, payload, get_arrival(*prefix) - wall_clock.offset, now);
+    }
+    if (prefix) {
+      entry.key() = get_arrival(*prefix);
+      held_batches_.insert(std::move(entry));
+      continue;
+    }
+    held_bytes_ -= held.buffer_bytes;
+    if (held.buffer_bytes == ReceivedBatch::kBufferBytes && free_buffers_.size() < kMaxFreeBuffers) {
+      free_buffers_.push_back(std::move(held.batch.buffer));
+    }
+  }
+}
+
+bool EmulatedNetwork::is_isolated(TimePoint time) const {
+  return std::ranges::any_of(links_.isolations,
+                             [time](const auto& interval) { return interval.first <= time && time < interval.second; });
+}
+
+}  // namespace crossflow

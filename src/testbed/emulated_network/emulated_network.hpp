@@ -1,0 +1,85 @@
+// Impairs a node's traffic on its real UDP socket (journal/event-loop.md).
+#pragma once
+
+#include <map>
+
+#include "daemon/network.hpp"
+#include "daemon/udp_socket.hpp"
+#include "testbed/link_model/link_model.hpp"
+
+namespace crossflow {
+
+/// All processes of an emulation agree on UTC, so the link models run on that clock.
+constexpr TimePoint to_model_time(WallTime time) { return TimePoint(time.time_since_epoch()); }
+
+struct EmulatedDestination {
+  SocketAddress address;
+  PortIndex port = 0;
+};
+
+struct EmulatedPort {
+  /// LinkInterval::destination is an index into EmulatedLinks::destinations.
+  std::vector<LinkInterval> intervals;
+  /// If set, the port uses the link model of that port, and always sends to `shared_destination`.
+  std::optional<PortIndex> shared_port;
+  std::uint64_t shared_destination = 0;
+};
+
+/// Times are those of to_model_time().
+struct EmulatedLinks {
+  std::uint64_t seed = 0;
+  std::vector<EmulatedPort> ports;
+  std::vector<EmulatedDestination> destinations;
+  std::vector<std::pair<TimePoint, TimePoint>> isolations;
+};
+
+/// The sender runs the link model, and sends each surviving datagram at once with a prefix that states its arrival
+/// time. The receiver keeps the buffer until then. So a node needs no timer for datagrams in flight, one system call
+/// sends those of all ports, and arrival times do not depend on when either process runs.
+class EmulatedNetwork final : public Network, private DatagramSink {
+ public:
+  static Result<std::unique_ptr<EmulatedNetwork>> open(const SocketAddress& address, const UdpSettings& settings,
+                                                       EmulatedLinks links);
+
+  /// The number of ports must not change.
+  void set_links(EmulatedLinks links);
+
+  [[nodiscard]] std::vector<int> get_descriptors() const override { return {socket_->get_descriptor()}; }
+  [[nodiscard]] Deadline get_deadline() const override { return deadline_; }
+  void receive_datagrams(const WallClock& wall_clock, const DatagramHandler& handler) override;
+  DatagramSink& get_sink(WallTime now) override;
+  void flush_datagrams() override;
+  [[nodiscard]] const NetworkCounters& get_counters() const override { return counters_; }
+
+ private:
+  struct HeldBatch {
+    ReceivedBatch batch;
+    std::size_t buffer_bytes = 0;
+    std::size_t offset = 0;  ///< Of the first datagram that is not delivered.
+  };
+
+  EmulatedNetwork() = default;
+  MutableByteView append_datagram(PortIndex port, std::size_t size, std::size_t omitted_bytes) override;
+  MutableByteView drop_datagram(PacketOutcome outcome, std::size_t size);
+  void corrupt_previous_datagram();
+  void hold_batch(ReceivedBatch& slot);
+  void deliver_due_datagrams(const WallClock& wall_clock, TimePoint now, const DatagramHandler& handler);
+  [[nodiscard]] bool is_isolated(TimePoint time) const;
+
+  NetworkCounters counters_;
+  std::optional<UdpSocket> socket_;
+  EmulatedLinks links_;
+
+  std::vector<LinkModel> models_;
+  TimePoint send_time_;
+  Bytes dropped_datagram_;
+  MutableByteView datagram_to_corrupt_;
+
+  ReceiveSlots slots_;
+  std::multimap<TimePoint, HeldBatch> held_batches_;  // Keyed by the arrival of the next datagram.
+  std::size_t held_bytes_ = 0;
+  std::vector<std::unique_ptr<std::uint8_t[]>> free_buffers_;
+  Deadline deadline_;
+};
+
+}  // namespace crossflow

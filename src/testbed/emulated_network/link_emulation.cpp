@@ -1,0 +1,84 @@
+#include "testbed/emulated_network/link_emulation.hpp"
+
+#include "daemon/configuration.hpp"
+#include "daemon/node_settings_reader.hpp"
+#include "testbed/emulated_network/decode_log.hpp"
+#include "testbed/emulated_network/emulated_network.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr double kMaxMilliseconds = 1e8;
+
+std::pair<WallTime, WallTime> read_interval(ConfigurationTable& table, WallTime origin) {
+  return {table.get_time("start", origin).value_or(WallTime()),
+          table.get_time("end", origin).value_or(WallTime::max())};
+}
+
+LinkConditions read_conditions(ConfigurationTable& table) {
+  table.require_keys({"rate_mbps"});
+  return {.rate = table.get_rate("rate_mbps").value_or(0),
+          .delay = table.get_duration("delay_ms", 1ms, 0, kMaxMilliseconds).value_or(0ms),
+          .loss = table.get_number("loss", 0, 1).value_or(0),
+          .mean_fade = table.get_duration("burst_ms", 1ms, 0, kMaxMilliseconds).value_or(0ms),
+          .corruption = table.get_number("corrupt", 0, 1).value_or(0)};
+}
+
+void read_link(ConfigurationTable& table, const NodeConfiguration& configuration, PortIntervals& intervals,
+               EmulatedLinks& links) {
+  table.require_keys({"peer", "peer_port"});
+  const std::optional<PortIndex> port = read_port_index(table, "port", links.ports.size());
+  const std::uint64_t destination = links.destinations.size();
+  links.destinations.push_back({read_peer_address(table, configuration.listen).value_or(SocketAddress()),
+                                static_cast<PortIndex>(table.get_integer("peer_port", 0, UINT32_MAX).value_or(0))});
+  if (table.has_key("via_port")) {
+    const std::optional<PortIndex> shared_port = read_port_index(table, "via_port", links.ports.size());
+    if (port) links.ports[*port] = {.shared_port = shared_port, .shared_destination = destination};
+    return;
+  }
+  const auto [start, end] = read_interval(table, configuration.time_origin);
+  const LinkConditions conditions = read_conditions(table);
+  if (!port) return;
+  intervals.add_interval(table, *port, start, end);
+  links.ports[*port].intervals.push_back({to_model_time(start), to_model_time(end), destination, conditions});
+}
+
+class LinkEmulation final : public Emulation {
+ public:
+  void read_settings(ConfigurationTable& section, const NodeConfiguration& configuration) override {
+    decode_log_path_ = section.get_path("decode_log");
+    links_ = {section.get_integer("seed", 0).value_or(0), std::vector<EmulatedPort>(configuration.node.ports.size())};
+    PortIntervals intervals;
+    section.read_tables("links",
+                        [&](ConfigurationTable& table) { read_link(table, configuration, intervals, links_); });
+    section.read_tables("isolations", [&](ConfigurationTable& table) {
+      const auto [start, end] = read_interval(table, configuration.time_origin);
+      links_.isolations.emplace_back(to_model_time(start), to_model_time(end));
+    });
+  }
+
+  Result<std::unique_ptr<Network>> open_network(const NodeConfiguration& configuration) override {
+    ASSIGN_OR_RETURN(std::unique_ptr<EmulatedNetwork> network,
+                     EmulatedNetwork::open(*configuration.listen, configuration.udp, std::move(links_)));
+    network_ = network.get();
+    return network;
+  }
+
+  Result<std::unique_ptr<ReceiverObserver>> open_observer() override {
+    if (!decode_log_path_) return nullptr;
+    return open_decode_log(*decode_log_path_);
+  }
+
+  void apply_settings() override { network_->set_links(std::move(links_)); }
+
+ private:
+  std::optional<std::string> decode_log_path_;
+  EmulatedLinks links_;
+  EmulatedNetwork* network_ = nullptr;
+};
+
+}  // namespace
+
+std::unique_ptr<Emulation> make_link_emulation() { return std::make_unique<LinkEmulation>(); }
+
+}  // namespace crossflow
