@@ -147,10 +147,6 @@ class S3Backend final : public StoreBackend {
   Result<> write_segment(const Upload& upload, const StagedFile& file, std::uint32_t index,
                          ContentPieces content) override {
     RETURN_IF_ERROR(require_payload(content, file.size));
-    if (file.get_segment_count() > 1 && file.segment_bytes < kMinS3SegmentBytes) {
-      return make_error(ErrorCode::InvalidArgument, "segment_bytes is {}, but S3 needs at least {}", file.segment_bytes,
-                        kMinS3SegmentBytes);
-    }
     S3Request request = make_upload_request("PUT", upload);
     request.query["partNumber"] = std::to_string(index + 1);
     request.body = content;

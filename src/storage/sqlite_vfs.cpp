@@ -69,8 +69,9 @@ constexpr sqlite3_io_methods kFileMethods{
         },
     .xFileControl = [](sqlite3_file*, int, void*) { return SQLITE_NOTFOUND; },
     .xSectorSize = [](sqlite3_file*) { return 4096; },
-    // Without SQLITE_IOCAP_POWERSAFE_OVERWRITE, no commit rewrites a sector that an earlier commit depends on.
-    .xDeviceCharacteristics = [](sqlite3_file*) { return 0; }};
+    // As in SQLite's own VFS. Without this flag a commit writes padding after its sync; if the next sync then fails,
+    // the padding is lost, and the log ends there at the next power loss (journal/spool.md).
+    .xDeviceCharacteristics = [](sqlite3_file*) { return SQLITE_IOCAP_POWERSAFE_OVERWRITE; }};
 
 int open_file(sqlite3_vfs* vfs, const char* path, sqlite3_file* handle, int flags, int* output_flags) {
   handle->pMethods = nullptr;

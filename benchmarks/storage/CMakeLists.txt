@@ -1,0 +1,1 @@
+crossflow_add_benchmarks(storage crossflow_storage crossflow_simulated_disk)
