@@ -1,0 +1,201 @@
+"""Configures and runs a few real nodes on loopback, for the system tests and the node benchmarks."""
+
+import http.client
+import json
+import os
+import signal
+import socket
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+BINARY = Path(os.environ.get("CROSSFLOW_BINARY", REPOSITORY / "build/release/crossflow"))
+TENANT = "imaging"
+TIMEOUT_S = 120.0
+
+
+def run_crossflow(*arguments: str | Path, exit_code: int = 0, **options: Any) -> subprocess.CompletedProcess[str]:
+    """Asserts the exit code. `options` go to subprocess.run()."""
+    options.setdefault("timeout", TIMEOUT_S)
+    result = subprocess.run([BINARY, *arguments], capture_output=True, text=True, errors="replace", **options)
+    assert result.returncode == exit_code, f"exit code {result.returncode}: {result.stderr[-2000:]}"
+    return result
+
+
+def wait_until(condition: Callable[[], object], timeout_s: float = TIMEOUT_S) -> None:
+    deadline = time.monotonic() + timeout_s
+    while not condition():
+        assert time.monotonic() < deadline, f"the condition is still false after {timeout_s} s"
+        time.sleep(0.02)
+
+
+def format_toml_value(value: Any) -> str:
+    if isinstance(value, dict):
+        return "{" + ", ".join(f"{key} = {format_toml_value(item)}" for key, item in value.items()) + "}"
+    if isinstance(value, list):
+        return "[" + ", ".join(map(format_toml_value, value)) + "]"
+    return json.dumps(value, default=str, ensure_ascii=False)
+
+
+def find_free_port(kind: socket.SocketKind = socket.SOCK_DGRAM) -> int:
+    with socket.socket(socket.AF_INET, kind) as probe:
+        probe.bind(("127.0.0.1", 0))
+        return int(probe.getsockname()[1])
+
+
+@dataclass
+class Response:
+    status: int
+    headers: http.client.HTTPMessage
+    text: str
+
+    @property
+    def json(self) -> Any:
+        return json.loads(self.text)
+
+
+class Node:
+    """`settings` is the configuration; changes apply at the next start() or reload()."""
+
+    def __init__(self, directory: Path, name: str, settings: dict[str, Any]) -> None:
+        self.settings = settings
+        self.environment: dict[str, str] = {}
+        self.configuration_path = directory / f"{name}.toml"
+        self.log_path = directory / f"{name}.log"
+        self.socket_path = directory / name / "api.sock"
+        self.process: subprocess.Popen[bytes] | None = None
+
+    def write_configuration(self) -> Path:
+        lines = (f"{key} = {format_toml_value(value)}\n" for key, value in self.settings.items())
+        self.configuration_path.write_text("".join(lines))
+        return self.configuration_path
+
+    def start(self) -> None:
+        command = [str(BINARY), "node", "--config", str(self.write_configuration())]
+        with self.log_path.open("ab") as log:
+            self.process = subprocess.Popen(command, stderr=log, env=os.environ | self.environment)
+        wait_until(self.is_ready)
+
+    def is_ready(self) -> bool:
+        assert self.process and self.process.poll() is None, self.log_path.read_text()
+        try:
+            return self.send_request("GET", "/v1/node").status == 200
+        except OSError:
+            return False
+
+    def stop(self, signal_number: int = signal.SIGTERM) -> int:
+        """Returns the exit code."""
+        assert self.process
+        self.process.send_signal(signal_number)
+        exit_code = self.process.wait(TIMEOUT_S)
+        self.process = None
+        return exit_code
+
+    def reload(self) -> Response:
+        self.write_configuration()
+        return self.send_request("POST", "/v1/reload")
+
+    def connect(self) -> socket.socket:
+        connection = socket.socket(socket.AF_UNIX)
+        try:
+            connection.connect(str(self.socket_path))
+        except OSError:
+            connection.close()
+            raise
+        connection.settimeout(TIMEOUT_S)
+        return connection
+
+    def send_request(self, method: str, target: str, body: Any = None) -> Response:
+        with closing(http.client.HTTPConnection("localhost")) as connection:
+            connection.sock = self.connect()
+            connection.request(method, target, body)
+            response = connection.getresponse()
+            return Response(response.status, response.headers, response.read().decode())
+
+    def get_report(self) -> Any:
+        return self.send_request("GET", "/v1/node").json
+
+    def run_client(self, command: str, *arguments: str | Path, **options: Any) -> subprocess.CompletedProcess[str]:
+        return run_crossflow(command, "--socket", self.socket_path, *arguments, **options)
+
+    def send_files(self, *arguments: str | Path, **options: Any) -> list[Any]:
+        """Returns the JSON lines of `crossflow send`."""
+        output = self.run_client("send", "--json", "--tenant", TENANT, *arguments, **options).stdout
+        return [json.loads(line) for line in output.splitlines()]
+
+    def read_log_events(self, event: str) -> list[Any]:
+        records = map(json.loads, self.log_path.read_text().split("\n")[:-1])
+        return [record for record in records if record["event"] == event]
+
+
+class LocalFleet:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.store_directory = directory / "store"
+        self.nodes: dict[str, Node] = {}
+        run_crossflow("keys", "init", "--keys", directory / "keys")
+
+    def add_node(self, name: str, role: str, **settings: Any) -> Node:
+        run_crossflow("keys", "issue", "--keys", self.directory / "keys", "--role", role, name)
+        keys = {"ca_certificate": "keys/ca.crt", "certificate": f"keys/{name}.crt", "private_key": f"keys/{name}.key"}
+        defaults = {
+            "state_directory": name,
+            "listen": f"127.0.1.{len(self.nodes) + 1}:{find_free_port()}",
+            "keys": keys,
+            "log": {"format": "json"},
+            "tenants": [{"name": TENANT}],
+            "ports": [],
+        }
+        if role == "ground":
+            defaults["store"] = {"locations": [self.store_directory]}
+        self.nodes[name] = Node(self.directory, name, defaults | settings)
+        return self.nodes[name]
+
+    def add_chain(self, relay_count: int = 0, rate_mbps: float = 200, **conditions: float) -> Node:
+        """Adds and links the nodes source, relay-0..., station and ground. Returns the source."""
+        chain = [self.add_node("source", "satellite")]
+        chain += [self.add_node(f"relay-{index}", "satellite") for index in range(relay_count)]
+        chain += [self.add_node("station", "station"), self.add_node("ground", "ground")]
+        for first, second in zip(chain, chain[1:]):
+            link_nodes(first, second, rate_mbps, **conditions)
+        return chain[0]
+
+    def start_nodes(self) -> None:
+        for node in self.nodes.values():
+            if not node.process:
+                node.start()
+
+    def get_release_path(self, transfer: Any) -> Path:
+        return Path(self.store_directory, transfer["tenant"], transfer["file_id"], transfer["name"])
+
+
+def link_nodes(first: Node, second: Node, rate_mbps: float, **conditions: float) -> None:
+    """With `conditions`, which are keys of [[emulation.links]], the link is emulated."""
+    first_port, second_port = len(first.settings["ports"]), len(second.settings["ports"])
+    for node, port, peer, peer_port in (first, first_port, second, second_port), (second, second_port, first, first_port):
+        address = {"peer": peer.settings["listen"]}
+        node.settings["ports"].append({"rate_mbps": rate_mbps} | ({} if conditions else address))
+        if conditions:
+            emulation = node.settings.setdefault("emulation", {"seed": sum(node.log_path.name.encode()), "links": []})
+            emulation["links"].append(dict(address, port=port, peer_port=peer_port, rate_mbps=rate_mbps, **conditions))
+
+
+@contextmanager
+def create_fleet(parent_directory: Path | None = None) -> Iterator[LocalFleet]:
+    """At the end, asserts that SIGTERM stops each running node cleanly, and removes all files."""
+    with tempfile.TemporaryDirectory(prefix="crossflow-", dir=parent_directory) as directory:
+        fleet = LocalFleet(Path(directory).resolve())
+        try:
+            yield fleet
+            for node in fleet.nodes.values():
+                assert not node.process or node.stop() == 0, node.log_path.read_text()[-4000:]
+        finally:
+            for node in fleet.nodes.values():
+                if node.process:
+                    node.stop(signal.SIGKILL)
