@@ -113,6 +113,7 @@ QueryTarget OutgoingFile::write_query(status_format::Query& query, TimePoint now
     if (stream.needs_store_query(store_query_time_, now)) file_query_time_ = now;
     return {stream.get_destination(), StreamReference{index, stream.get_source().stream_id}};
   }
+  has_sent_file_query_ = true;
   status_format::FileQuery& file_query = *query.mutable_file();
   file_query.set_tenant(record_.key.tenant);
   file_query.set_file_id(record_.key.file_id);
@@ -137,6 +138,7 @@ bool OutgoingFile::handle_stream_report(StreamReference reference, const status_
   OutgoingStream* stream = find_stream(reference);
   if (stream == nullptr) return false;
   if (report.state() == status_format::STORED) {
+    stream->confirm_all(ground_node, now);
     mark_stored(reference.segment_index, now);
   } else if (report.state() == status_format::CORRUPT) {
     set_segment_state(reference.segment_index, SegmentState::Rejected);
@@ -180,8 +182,10 @@ void OutgoingFile::restart_segment(std::uint32_t segment_index, TimePoint now) {
   advance_queue(now);
 }
 
-void OutgoingFile::record_release(TimePoint now) {
-  for (auto& [index, stream] : streams_) stream.confirm_all(now);
+void OutgoingFile::record_release(NodeId ground_node, TimePoint now) {
+  // The answer to a file query does not show when the data arrived.
+  if (has_sent_file_query_) return;
+  for (auto& [index, stream] : streams_) stream.confirm_all(ground_node, now);
 }
 
 void OutgoingFile::set_segment_state(std::uint32_t index, SegmentState state) {
@@ -207,7 +211,6 @@ void OutgoingFile::set_segment_state(std::uint32_t index, SegmentState state) {
 
 void OutgoingFile::mark_stored(std::uint32_t index, TimePoint now) {
   if (segments_[index].state == SegmentState::Stored) return;
-  if (const auto position = streams_.find(index); position != streams_.end()) position->second.confirm_all(now);
   set_segment_state(index, SegmentState::Stored);
   segments_[index].stored_time = now;
   if (stored_segment_count_ == segments_.size())

@@ -67,7 +67,7 @@ class OutgoingFile {
   void handle_file_report(const status_format::FileReport& report, TimePoint query_time, TimePoint now);
   void restart_segment(std::uint32_t segment_index, TimePoint now);
   /// Updates the sender's estimates with the fact that every stream has arrived.
-  void record_release(TimePoint now);
+  void record_release(NodeId ground_node, TimePoint now);
 
  private:
   enum class Phase : std::uint8_t { QueryingStore, ProbingStreams, Sending, Cancelling };
@@ -108,6 +108,7 @@ class OutgoingFile {
   GroundAddress file_query_address_;
   Deadline file_query_time_;
   Duration file_query_interval_;
+  bool has_sent_file_query_ = false;
   TimePoint store_query_time_;  ///< When the last answered file query was sent.
 };
 

@@ -101,28 +101,30 @@ void OutgoingStream::handle_report(const status_format::StreamReport& report, No
   must_send_prefix_ = !context_.settings.symbol_format.has_payload && report.lacks_header();
   const std::size_t previous_rank = total_rank_;
   if (is_decoded) {
-    confirm_all(now);
+    confirm_all(ground_node, now);
   } else {
     std::size_t index = 0;
     int mask_index = 0;
     for (int run = 0; run + 1 < report.rank_runs_size(); run += 2) {
       for (const std::size_t end = std::min(generations_.size(), index + report.rank_runs(run)); index < end; ++index) {
-        set_rank(index, report.rank_runs(run + 1), now);
+        set_rank(index, report.rank_runs(run + 1), ground_node, now);
         if (generations_[index].rank > 0 && !is_generation_complete(index) &&
             mask_index < report.original_masks_size()) {
           generations_[index].original_mask = report.original_masks(mask_index++);
         }
       }
     }
-    for (; index < generations_.size(); ++index) set_rank(index, 0, now);
+    for (; index < generations_.size(); ++index) set_rank(index, 0, ground_node, now);
   }
   has_recent_progress_ = total_rank_ > previous_rank;
   report_time_ = query_time;
+  reporter_ = ground_node;
   if (std::exchange(is_probing_, false)) queue_originals();
 }
 
-void OutgoingStream::confirm_all(TimePoint now) {
-  for (std::size_t index = 0; index < generations_.size(); ++index) set_rank(index, kMaxGenerationSymbols, now);
+void OutgoingStream::confirm_all(NodeId ground_node, TimePoint now) {
+  for (std::size_t index = 0; index < generations_.size(); ++index)
+    set_rank(index, kMaxGenerationSymbols, ground_node, now);
 }
 
 bool OutgoingStream::needs_store_query(TimePoint store_query_time, TimePoint now) const {
@@ -194,14 +196,16 @@ bool OutgoingStream::update_owner(NodeId ground_node, bool has_data) {
   return true;
 }
 
-void OutgoingStream::set_rank(std::size_t index, std::size_t rank, TimePoint now) {
+void OutgoingStream::set_rank(std::size_t index, std::size_t rank, NodeId ground_node, TimePoint now) {
   Generation& generation = generations_[index];
   const std::size_t size = source_->layout.get_generation_size(index);
   rank = std::min(rank, size);
   if (rank < generation.rank) revocation_time_ = now;
   // After a repair, it is unknown which copy has arrived (Karn's algorithm).
   if (rank > generation.rank && !generation.is_repaired && generation.first_pass_count > 0) {
-    if (report_time_ > generation.deadline) context_.repair_timeout.add_sample(report_time_ - generation.deadline, now);
+    if (ground_node == reporter_ && report_time_ > generation.deadline) {
+      context_.repair_timeout.add_sample(report_time_ - generation.deadline, now);
+    }
     if (rank == size) context_.path_loss.add_sample(size, rank, generation.first_pass_count);
   }
   total_rank_ = total_rank_ - generation.rank + rank;

@@ -37,8 +37,8 @@ class OutgoingStream {
   /// `report` answers a query sent at `query_time`, and has the state RECEIVING or DECODED.
   void handle_report(const status_format::StreamReport& report, NodeId ground_node, TimePoint query_time,
                      TimePoint now);
-  /// Records that the whole stream has arrived.
-  void confirm_all(TimePoint now);
+  /// Records that the whole stream has arrived at `ground_node`.
+  void confirm_all(NodeId ground_node, TimePoint now);
 
   /// True if a repair is due, but a ground node that has failed since may have stored the segment. `store_query_time`
   /// is that of the last answered query to the delivery store.
@@ -60,7 +60,7 @@ class OutgoingStream {
   void queue_rows(std::size_t index, std::uint32_t repair_seed, std::uint64_t row_mask, BatchKind kind);
   /// Returns false if the report must be ignored.
   bool update_owner(NodeId ground_node, bool has_data);
-  void set_rank(std::size_t index, std::size_t rank, TimePoint now);
+  void set_rank(std::size_t index, std::size_t rank, NodeId ground_node, TimePoint now);
   [[nodiscard]] bool may_be_stored(TimePoint store_query_time) const;
   [[nodiscard]] Duration get_query_interval(TimePoint now) const;
 
@@ -82,6 +82,7 @@ class OutgoingStream {
   Deadline revocation_time_;  ///< When a report last showed less than an earlier one.
   Deadline query_time_;
   TimePoint report_time_;  ///< When the query of the last report was sent.
+  NodeId reporter_ = 0;
   bool has_recent_progress_ = false;
 };
 

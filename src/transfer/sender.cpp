@@ -199,7 +199,6 @@ class SpoolSender final : public Sender, private TransferEvents {
   }
 
   void on_receipt(Transfer& transfer, DeliveryOutcome outcome, TimePoint now) override {
-    if (outcome == DeliveryOutcome::Released) transfer.file->record_release(now);
     finish_transfer(transfer, now, [outcome](SpoolStatus& status) {
       apply_outcome(outcome, status);
       return Result<>();

@@ -179,7 +179,10 @@ Result<> StatusExchange::handle_receipt(const status_format::Receipt& receipt, N
   if (is_certificate_attached) certificates_[signer->id] = to_bytes(certificate);
   missing_certificates_.erase(signer->id);
   for (const ReceiptEntry& entry : entries) {
-    if (Transfer* transfer = find_transfer(entry.file_digest)) events_.on_receipt(*transfer, entry.outcome, now);
+    Transfer* transfer = find_transfer(entry.file_digest);
+    if (transfer == nullptr) continue;
+    if (entry.outcome == DeliveryOutcome::Released) transfer->file->record_release(signer->id, now);
+    events_.on_receipt(*transfer, entry.outcome, now);
   }
   return {};
 }

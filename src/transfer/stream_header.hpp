@@ -9,7 +9,7 @@
 namespace crossflow {
 
 /// Bounds a stream's state and the size of its report. A source uses larger generations than configured to keep it.
-inline constexpr std::size_t kMaxStreamGenerations = 4096;
+inline constexpr std::size_t kMaxStreamGenerations = 5000;
 
 struct StreamHeader {
   DeliveryKey key;
