@@ -12,6 +12,8 @@ constexpr std::size_t kMaxStreamCount = 500'000;
 constexpr std::uint64_t kMaxExcessBytes = 512 << 20;
 constexpr Duration kScratchRetryDelay = 500ms;
 constexpr Duration kExpiryCheckInterval = 30s;
+/// Longer than the interval at which a source queries a stream that it still needs.
+constexpr Duration kFirstIdleReportDelay = 100s;
 
 }  // namespace
 
@@ -78,10 +80,12 @@ std::string AssemblyTable::get_scratch_path(const Entry& entry) const {
   return fmt::format("{}/{}", settings_.scratch_directory, entry.serial_number);
 }
 
-void AssemblyTable::poll(TimePoint now) {
-  if (now >= expiry_check_time_) expire_entries(now);
+std::set<DeliveryKey> AssemblyTable::poll(TimePoint now) {
+  std::set<DeliveryKey> idle_files;
+  if (now >= expiry_check_time_) idle_files = expire_entries(now);
   if (counters_.assembly_bytes > settings_.max_assembly_bytes + kMaxExcessBytes) drop_excess_entries();
   if (get_scratch_job_time().value_or(TimePoint::max()) <= now) start_scratch_job();
+  return idle_files;
 }
 
 Deadline AssemblyTable::get_deadline() const {
@@ -174,15 +178,24 @@ void AssemblyTable::drop_excess_entries() {
   }
 }
 
-void AssemblyTable::expire_entries(TimePoint now) {
+std::set<DeliveryKey> AssemblyTable::expire_entries(TimePoint now) {
   expiry_check_time_ = now + kExpiryCheckInterval;
   std::vector<std::uint64_t> expired_ids;
-  for (const auto& [stream_id, entry] : entries_) {
+  std::set<DeliveryKey> idle_files;
+  for (auto& [stream_id, entry] : entries_) {
     const Duration timeout = entry.is_queried ? kStreamIdleTimeout : kUnclaimedStreamTimeout;
-    if (now - entry.activity_time > timeout) expired_ids.push_back(stream_id);
+    const Duration idle_duration = now - entry.activity_time;
+    if (idle_duration > timeout) {
+      expired_ids.push_back(stream_id);
+    } else if (entry.file_digest &&
+               idle_duration > std::max(kFirstIdleReportDelay, 2 * (entry.idle_report_time - entry.activity_time))) {
+      entry.idle_report_time = now;
+      idle_files.insert(entry.assembly->get_header()->key);
+    }
   }
   for (const std::uint64_t stream_id : expired_ids) remove_entry(stream_id);
   counters_.expired_segments += expired_ids.size();
+  return idle_files;
 }
 
 }  // namespace crossflow

@@ -27,6 +27,7 @@ class AssemblyTable {
     std::uint64_t counted_bytes = 0;
     bool is_counted_as_backlog = false;
     bool has_scratch_file = false;
+    TimePoint idle_report_time;
   };
 
   AssemblyTable(const ReceiverSettings& settings, FileSystem& scratch, Executor& executor, ReceiverObserver* observer,
@@ -42,7 +43,8 @@ class AssemblyTable {
   [[nodiscard]] std::vector<std::uint64_t> list_file_streams(const Digest& file_digest) const;
   [[nodiscard]] std::string get_scratch_path(const Entry& entry) const;
 
-  void poll(TimePoint now);
+  /// Returns the files of streams that have become idle. They may have been released or cancelled at another node.
+  [[nodiscard]] std::set<DeliveryKey> poll(TimePoint now);
   [[nodiscard]] Deadline get_deadline() const;
 
  private:
@@ -67,7 +69,7 @@ class AssemblyTable {
   [[nodiscard]] Result<> run_scratch_job(const ScratchJob& job) const;
   void finish_scratch_job(ScratchJob job, const Result<>& result, TimePoint now);
   void drop_excess_entries();
-  void expire_entries(TimePoint now);
+  std::set<DeliveryKey> expire_entries(TimePoint now);
 
   const ReceiverSettings settings_;
   FileSystem& scratch_;

@@ -79,9 +79,10 @@ class Receiver::Implementation final : public StoreListener {
   }
 
   void on_inquiry_finished(const FileInquiry& inquiry, const Result<FileProgress>& result, TimePoint now) override {
-    if (!result) return outbox_.add_store_notice(inquiry.source);
-    if (result->outcome) return finish_file(inquiry.source, inquiry.key, *result, now);
-    outbox_.add_file_report(inquiry.source, make_file_report(inquiry.query_id, result->stored_segments));
+    if (result && result->outcome) return finish_file(inquiry.source, inquiry.key, *result, now);
+    if (!inquiry.source) return;
+    if (!result) return outbox_.add_store_notice(*inquiry.source);
+    outbox_.add_file_report(*inquiry.source, make_file_report(inquiry.query_id, result->stored_segments));
   }
 
  private:
@@ -142,9 +143,9 @@ class Receiver::Implementation final : public StoreListener {
   }
 
   /// Sends the receipt, and frees every stream of the file.
-  void finish_file(NodeId source, const DeliveryKey& key, const FileProgress& progress, TimePoint now) {
+  void finish_file(std::optional<NodeId> source, const DeliveryKey& key, const FileProgress& progress, TimePoint now) {
     const ReceiptEntry entry{compute_file_digest(key), *progress.outcome};
-    outbox_.add_receipt_entry(source, entry);
+    if (source) outbox_.add_receipt_entry(*source, entry);
     for (const std::uint64_t stream_id : assemblies_.list_file_streams(entry.file_digest)) {
       finish_stream(stream_id, {.receipt_entry = entry});
     }
@@ -201,7 +202,9 @@ void Receiver::handle_queries(const ReturnRoute& route, std::vector<Bytes> paylo
 }
 
 void Receiver::poll(TimePoint now) {
-  implementation_->assemblies_.poll(now);
+  for (const DeliveryKey& key : implementation_->assemblies_.poll(now)) {
+    implementation_->scheduler_.add_inquiry({.key = key});
+  }
   implementation_->scheduler_.poll(now, implementation_->settings_.wall_clock.to_wall_time(now));
 }
 

@@ -174,7 +174,11 @@ class SpoolSender final : public Sender, private TransferEvents {
     }
     const bool must_inquire =
         status.state == SpoolState::Cancelling || (status.state == SpoolState::Active && transfer.must_resume);
-    if (!transfer.file && must_inquire) waiting_inquiries_[sequence] = &transfer;
+    if (!transfer.file && must_inquire) {
+      waiting_inquiries_[sequence] = &transfer;
+    } else {
+      waiting_inquiries_.erase(sequence);
+    }
 
     const bool may_send = status.state == SpoolState::Active && !status.is_paused && !transfer.must_resume &&
                           !transfer.is_finishing && !transfer.read_error;

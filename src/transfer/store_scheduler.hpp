@@ -10,7 +10,7 @@
 namespace crossflow {
 
 struct FileInquiry {
-  NodeId source = 0;
+  std::optional<NodeId> source;  ///< nullopt if the ground node asks for itself.
   std::uint32_t query_id = 0;
   DeliveryKey key;
   bool is_cancellation = false;
