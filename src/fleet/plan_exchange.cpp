@@ -214,9 +214,11 @@ std::optional<std::uint32_t> PlanExchange::choose_chunk(const Neighbor& neighbor
       if (request.plan == plan) candidates.reset(request.index);
     }
   }
-  std::size_t index = candidates.find_next(random_.draw_below(candidates.size()));
-  if (index == ChunkSet::npos) index = candidates.find_first();
-  if (index == ChunkSet::npos) return std::nullopt;
+  if (candidates.none()) return std::nullopt;
+  // A uniform choice makes it least likely that two uplinks carry the same chunk.
+  std::size_t index = candidates.find_first();
+  for (std::uint64_t rank = random_.draw_below(candidates.count()); rank > 0; --rank)
+    index = candidates.find_next(index);
   return static_cast<std::uint32_t>(index);
 }
 

@@ -1,0 +1,1 @@
+crossflow_add_tests(fleet crossflow_fleet crossflow_simulated_credentials crossflow_simulated_disk)
