@@ -153,7 +153,7 @@ void LinkSession::update_estimates(const Feedback& feedback, TimePoint arrival, 
   const Duration peer_delay = std::max(feedback_scheduler_.get_max_delay(), peer_feedback_interval_);
   liveness_.set_timing(delay_.get_smoothed_round_trip() * 5 / 4 + peer_delay + 2 * settings_.poll_interval,
                        pacer_.get_link_time(settings_.symbol_format.get_datagram_bytes()));
-  liveness_.record_progress(packet.number, now);
+  liveness_.record_progress(packet.number, arrival, now);
   planned_end_.record_delivery(packet.send_time);
 }
 

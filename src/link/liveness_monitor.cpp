@@ -42,12 +42,12 @@ void LivenessMonitor::record_probe(std::uint32_t number, TimePoint departure, Ti
   has_failed_ = probe_count_ >= kFailureProbeCount && now >= silence_time + kFailureDelay;
 }
 
-void LivenessMonitor::record_progress(std::uint32_t highest_number, TimePoint now) {
+void LivenessMonitor::record_progress(std::uint32_t highest_number, TimePoint arrival, TimePoint now) {
   has_progress_ = true;
   is_silent_ = false;
   probe_count_ = 0;
-  progress_time_ = now;
-  probe_time_ = now + kIdleProbeDelay;
+  progress_time_ = arrival;
+  probe_time_ = arrival + kIdleProbeDelay;
   waiting_since_.reset();
   if (highest_number < last_request_number_) record_request(last_request_number_, now + packet_time_);
 }

@@ -22,7 +22,7 @@ class LivenessMonitor {
   void record_request(std::uint32_t number, TimePoint departure);
   void record_probe(std::uint32_t number, TimePoint departure, TimePoint now);
   /// Records feedback that reports `highest_number` for the first time.
-  void record_progress(std::uint32_t highest_number, TimePoint now);
+  void record_progress(std::uint32_t highest_number, TimePoint arrival, TimePoint now);
   /// Makes a probe due at `time` at the latest, unless an answer is already awaited or progress is recorded first.
   void request_probe(TimePoint time);
   /// Like request_probe(), at a short interval after the last progress. Repeated calls cause a bounded probe rate.
