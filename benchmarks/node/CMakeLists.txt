@@ -1,0 +1,2 @@
+add_executable(impairment_proxy impairment_proxy.cpp)
+target_link_libraries(impairment_proxy PRIVATE crossflow_daemon crossflow_link_model)

@@ -1,0 +1,212 @@
+#!/usr/bin/python3
+"""Measures real node processes on loopback, checks every delivered byte, and prints one JSON object per run.
+
+Every link has a 20 ms round trip and 5% loss in each direction, unless a case says otherwise. The CPU time of
+Crossflow's nodes includes the link emulation; that of UFTP excludes its proxy.
+"""
+
+import argparse
+import filecmp
+import json
+import os
+import resource
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/system"))
+from local_fleet import BINARY, LocalFleet, Node, create_fleet, find_free_port, link_nodes, wait_until  # noqa: E402
+
+DELAY_MS = 10
+LOSS = 0.05
+Figures = dict[str, Any]
+
+
+def write_random_file(path: Path, size_bytes: int) -> Path:
+    """Each megabyte is a different rotation of one random block."""
+    block = os.urandom(1_000_000)
+    with path.open("wb") as file:
+        for index, offset in enumerate(range(0, size_bytes, len(block))):
+            file.write((block[index:] + block[:index])[: size_bytes - offset])
+        os.fsync(file.fileno())
+    return path
+
+
+def check_contents(expected: Path, actual: Path) -> None:
+    if not filecmp.cmp(expected, actual, shallow=False):
+        sys.exit(f"{actual} differs from {expected}")
+
+
+def get_process_figures(fleet: LocalFleet, field: str) -> dict[str, float]:
+    return {name: node.get_report()["process"][field] for name, node in fleet.nodes.items()}
+
+
+def start_connected(fleet: LocalFleet) -> None:
+    fleet.start_nodes()
+    wait_until(lambda: all(port["is_usable"] for node in fleet.nodes.values() for port in node.get_report()["ports"]))
+    wait_until(lambda: fleet.nodes["source"].get_report()["hop_distance"])
+
+
+def measure_action(fleet: LocalFleet, action: Callable[[], object]) -> Figures:
+    start_cpu = get_process_figures(fleet, "cpu_seconds")
+    start_time = time.monotonic()
+    action()
+    seconds = time.monotonic() - start_time
+    end_cpu, peak_bytes = get_process_figures(fleet, "cpu_seconds"), get_process_figures(fleet, "max_resident_bytes")
+    return {
+        "seconds": seconds,
+        "cpu_seconds": {name: end_cpu[name] - start_cpu[name] for name in fleet.nodes},
+        "max_rss_mib": {name: peak_bytes[name] / 2**20 for name in fleet.nodes},
+    }
+
+
+def add_rates(figures: Figures, size_bytes: int) -> Figures:
+    gigabytes = size_bytes / 1e9
+    return {
+        "gbit_per_s": 8 * gigabytes / figures["seconds"],
+        "cpu_s_per_gb": sum(figures["cpu_seconds"].values()) / gigabytes,
+        "gbit_per_cpu_s": {name: 8 * gigabytes / seconds for name, seconds in figures["cpu_seconds"].items()},
+    } | figures
+
+
+def measure_spooled_file(fleet: LocalFleet, source: Node, size_bytes: int) -> Figures:
+    path = write_random_file(fleet.directory / "input.bin", size_bytes)
+    source.settings["transmit_start"] = time.time() + 86_400
+    start_connected(fleet)
+    [transfer] = source.send_files(path, timeout=None)
+
+    def drain_spool() -> None:
+        del source.settings["transmit_start"]
+        source.reload()
+        source.run_client("status", "--wait", transfer["file_id"], timeout=600)
+
+    figures = measure_action(fleet, drain_spool)
+    check_contents(path, fleet.get_release_path(transfer))
+    return add_rates(figures, size_bytes)
+
+
+def run_file_case(fleet: LocalFleet, options: argparse.Namespace) -> Figures:
+    """One spooled file from a satellite, through a station, to a synced release and its receipt."""
+    source = fleet.add_chain(0, options.rate_mbps, delay_ms=DELAY_MS, loss=LOSS)
+    return measure_spooled_file(fleet, source, options.file_bytes)
+
+
+def run_relay_case(fleet: LocalFleet, options: argparse.Namespace, is_portable: bool = False) -> Figures:
+    """The same with a relay. Its gbit_per_cpu_s is the rate that one core can relay."""
+    source = fleet.add_chain(1, options.rate_mbps, delay_ms=DELAY_MS, loss=LOSS)
+    if is_portable:
+        fleet.nodes["relay-0"].environment["CROSSFLOW_PORTABLE"] = "1"
+    return measure_spooled_file(fleet, source, options.file_bytes)
+
+
+def measure_send(fleet: LocalFleet, path: Path, file_count: int) -> Figures:
+    start_connected(fleet)
+    transfers: list[Any] = []
+    source = fleet.nodes["source"]
+    figures = measure_action(fleet, lambda: transfers.extend(source.send_files("--wait", path, timeout=600)))
+    if len({transfer["name"] for transfer in transfers}) != file_count:
+        sys.exit(f"{len(transfers)} files were acknowledged, expected {file_count}")
+    for transfer in transfers:
+        check_contents(path.parent / transfer["name"], fleet.get_release_path(transfer))
+    return figures
+
+
+def run_small_files_case(fleet: LocalFleet, options: argparse.Namespace) -> Figures:
+    """Files of 1 kB through `crossflow send --wait`."""
+    fleet.add_chain(0, options.rate_mbps, delay_ms=DELAY_MS, loss=LOSS)
+    directory = fleet.directory / "input"
+    directory.mkdir()
+    for index in range(options.file_count):
+        (directory / f"{index}.bin").write_bytes(os.urandom(1000))
+    figures = measure_send(fleet, directory, options.file_count)
+    return {"files_per_s": options.file_count / figures["seconds"]} | figures
+
+
+def run_two_paths_case(fleet: LocalFleet, options: argparse.Namespace) -> Figures:
+    """`crossflow send --wait` over two relays and two stations, with 10% loss on links of 2 Gbit/s."""
+    source, ground = fleet.add_node("source", "satellite"), fleet.add_node("ground", "ground")
+    relays = [fleet.add_node(f"relay-{index}", "satellite") for index in range(2)]
+    for index, relay in enumerate(relays):
+        station = fleet.add_node(f"station-{index}", "station")
+        for first, second in (source, relay), (relay, station), (station, ground):
+            link_nodes(first, second, 2000, delay_ms=DELAY_MS, loss=0.1)
+    path = write_random_file(fleet.directory / "input.bin", options.two_path_bytes)
+    figures = add_rates(measure_send(fleet, path, 1), options.two_path_bytes)
+    return figures | {"relayed_symbols": [relay.get_report()["forwarder"]["relayed_symbols"] for relay in relays]}
+
+
+@contextmanager
+def run_in_background(*command: object) -> Iterator[None]:
+    with subprocess.Popen(list(map(str, command))) as process:
+        try:
+            yield
+        finally:
+            process.terminate()
+
+
+def get_child_cpu_seconds() -> float:
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return usage.ru_utime + usage.ru_stime
+
+
+def run_uftp_case(fleet: LocalFleet, options: argparse.Namespace, cipher: str = "none") -> Figures:
+    """UFTP in unicast over one link, without a hash or fsync."""
+    path = write_random_file(fleet.directory / "input.bin", options.file_bytes)
+    fleet.store_directory.mkdir()
+    receiver_port, proxy_port = find_free_port(), find_free_port()
+    common = ["-I", "127.0.0.1", "-B", str(4 << 20), "-x", "0", "-L", os.devnull]
+    proxy = [f"127.0.0.1:{proxy_port}", f"127.0.0.1:{receiver_port}", options.rate_mbps, DELAY_MS, LOSS]
+    sender = ["-M", "127.0.0.1", "-p", str(proxy_port), "-H", "0x00000001", "-R", "-1", "-Y", cipher]
+    sender += ["-b", "1400", "-r", "0.021:0.02:1"]
+    receiver = ["-d", "-U", "0x00000001", "-p", receiver_port, "-c", 100_000, "-D", fleet.store_directory]
+    with run_in_background(BINARY.parent / "impairment_proxy", *proxy):
+        with run_in_background("uftpd", *common, *receiver):
+            time.sleep(1)  # uftpd does not announce that it is ready.
+            start_cpu, start_time = get_child_cpu_seconds(), time.monotonic()
+            subprocess.run(["uftp", *common, *sender, path], check=True, timeout=600)
+            seconds, sender_cpu = time.monotonic() - start_time, get_child_cpu_seconds() - start_cpu
+        cpu_seconds = {"sender": sender_cpu, "receiver": get_child_cpu_seconds() - start_cpu - sender_cpu}
+    check_contents(path, fleet.store_directory / path.name)
+    return add_rates({"seconds": seconds, "cpu_seconds": cpu_seconds}, options.file_bytes)
+
+
+CASES: dict[str, Callable[[LocalFleet, argparse.Namespace], Figures]] = {
+    "file": run_file_case,
+    "relay": run_relay_case,
+    "relay_portable": partial(run_relay_case, is_portable=True),
+    "small_files": run_small_files_case,
+    "two_paths": run_two_paths_case,
+    "uftp": run_uftp_case,
+    "uftp_encrypted": partial(run_uftp_case, cipher="aes256-gcm"),
+}
+
+
+def round_figures(value: Any) -> Any:
+    if isinstance(value, dict):
+        return {key: round_figures(item) for key, item in value.items()}
+    return round(value, 2) if isinstance(value, float) else value
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
+    parser.add_argument("--repeats", type=int, default=1)
+    parser.add_argument("--directory", type=Path, help="for inputs, spools and the store; default $TMPDIR")
+    parser.add_argument("--rate-mbps", type=float, default=12_000, help="of each link")
+    parser.add_argument("--file-bytes", type=int, default=4_000_000_000)
+    parser.add_argument("--two-path-bytes", type=int, default=5_000_000_000)
+    parser.add_argument("--file-count", type=int, default=20_000)
+    options = parser.parse_args()
+    for name in options.cases * options.repeats:
+        with create_fleet(options.directory) as fleet:
+            figures = CASES[name](fleet, options)
+        print(json.dumps(round_figures({"case": name} | figures | {"load_average": os.getloadavg()[0]})), flush=True)
+
+
+if __name__ == "__main__":
+    main()
