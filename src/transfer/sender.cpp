@@ -125,8 +125,11 @@ class SpoolSender final : public Sender, private TransferEvents {
   }
 
   std::optional<GroundRequest> poll_request(TimePoint now) override {
-    while (!waiting_inquiries_.empty() && inquiring_sequences_.size() < kMaxInquiringFiles) {
-      open_file(*waiting_inquiries_.begin()->second, now);
+    for (auto queue = waiting_inquiries_.rbegin(); queue != waiting_inquiries_.rend(); ++queue) {
+      while (!queue->empty() && inquiring_sequences_.size() < kMaxInquiringFiles) {
+        inquiring_sequences_.insert(queue->begin()->first);
+        open_file(*queue->begin()->second, now);
+      }
     }
     while (!changed_flow_indexes_.empty()) {
       const std::size_t flow_index = *changed_flow_indexes_.begin();
@@ -174,10 +177,9 @@ class SpoolSender final : public Sender, private TransferEvents {
     }
     const bool must_inquire =
         status.state == SpoolState::Cancelling || (status.state == SpoolState::Active && transfer.must_resume);
+    for (auto& queue : waiting_inquiries_) queue.erase(sequence);
     if (!transfer.file && must_inquire) {
-      waiting_inquiries_[sequence] = &transfer;
-    } else {
-      waiting_inquiries_.erase(sequence);
+      waiting_inquiries_[static_cast<std::size_t>(get_priority(transfer.record))][sequence] = &transfer;
     }
 
     const bool may_send = status.state == SpoolState::Active && !status.is_paused && !transfer.must_resume &&
@@ -277,8 +279,6 @@ class SpoolSender final : public Sender, private TransferEvents {
   }
 
   void open_file(Transfer& transfer, TimePoint now) {
-    const std::int64_t sequence = transfer.record.handle.sequence;
-    if (waiting_inquiries_.erase(sequence) > 0) inquiring_sequences_.insert(sequence);
     transfer.file = std::make_shared<OutgoingFile>(context_, transfer.record, transfer.must_resume);
     ++flows_[find_or_add_flow(transfer.record.key.tenant)].open_file_count;
     exchange_.add_transfer(transfer);
@@ -316,8 +316,8 @@ class SpoolSender final : public Sender, private TransferEvents {
   std::size_t backlogged_flow_count_ = 0;
   std::set<std::size_t> changed_flow_indexes_;
 
-  /// Closed transfers that must be opened to ask the ground for their progress or cancellation, by spool sequence.
-  std::map<std::int64_t, Transfer*> waiting_inquiries_;
+  /// Closed transfers that must ask the ground for their progress or cancellation, by priority and spool sequence.
+  std::array<std::map<std::int64_t, Transfer*>, static_cast<std::size_t>(Priority::Urgent) + 1> waiting_inquiries_;
   std::set<std::int64_t> inquiring_sequences_;
 };
 
