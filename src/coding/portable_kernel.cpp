@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "coding/field_kernel.hpp"
+#include "coding/prefetch.hpp"
 
 namespace crossflow {
 namespace {
@@ -30,6 +31,8 @@ const std::array<ProductTable, 256>& get_product_tables() {
 // ISA-L declares its inputs and tables without const, but only reads them.
 void mix_symbols(std::span<const CoefficientRow> rows, SymbolInputs inputs, SymbolOutputs outputs,
                  std::size_t symbol_bytes) {
+  // ISA-L reads all inputs in parallel, which is more streams than a hardware prefetcher tracks.
+  for (const std::uint8_t* input : inputs) prefetch_bytes(input, symbol_bytes);
   const auto& product_tables = get_product_tables();
   std::array<ProductTable, kFusedRowCount * kMaxCodedSymbols> tables;
   for (std::size_t first_row = 0; first_row < rows.size(); first_row += kFusedRowCount) {
