@@ -204,6 +204,17 @@ StatisticFields<NetworkCounters> get_statistic_fields(const NetworkCounters&) {
   return kFields;
 }
 
+StatisticFields<FleetStatus> get_statistic_fields(const FleetStatus&) {
+  using Record = FleetStatus;
+  static constexpr StatisticField<Record> kFields[] = {
+      {"policy_version", Gauge, &Record::policy_version, "The version of the latest published tenant setting, or 0."},
+      {"plan_version", Gauge, &Record::plan_version, "The version of the published contact plan in use, or 0."},
+      {"revocations", Gauge, &Record::revocation_count, "Revoked certificates."},
+      {"errors", Counter, &Record::error_count, "Invalid fleet documents, and failures to store one."},
+  };
+  return kFields;
+}
+
 StatisticFields<IntakeCounters> get_statistic_fields(const IntakeCounters&) {
   using Record = IntakeCounters;
   static constexpr StatisticField<Record> kFields[] = {

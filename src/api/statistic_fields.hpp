@@ -34,6 +34,7 @@ StatisticFields<FlowStatistics> get_statistic_fields(const FlowStatistics&);
 StatisticFields<ProcessStatistics> get_statistic_fields(const ProcessStatistics&);
 StatisticFields<LoopStatistics> get_statistic_fields(const LoopStatistics&);
 StatisticFields<NetworkCounters> get_statistic_fields(const NetworkCounters&);
+StatisticFields<FleetStatus> get_statistic_fields(const FleetStatus&);
 StatisticFields<IntakeCounters> get_statistic_fields(const IntakeCounters&);
 
 /// Converts a duration to seconds, and leaves other values unchanged.
@@ -54,6 +55,7 @@ void visit_statistic_groups(auto& report, const auto& visitor) {
     visitor("spool", report.node.spool);
     visitor("intake", report.intake);
   }
+  visitor("fleet", report.node.fleet);
   visitor("network", report.network);
   visitor("loop", report.loop);
   visitor("process", report.process);

@@ -1,1 +1,1 @@
-crossflow_add_module(client crossflow_api crossflow_crypto)
+crossflow_add_module(client crossflow_api crossflow_crypto crossflow_fleet)

@@ -23,6 +23,19 @@ void log_increase(std::string_view event, std::uint64_t previous, std::uint64_t 
   if (current > previous) log_event(LogLevel::Warning, event, {{"count", current - previous}});
 }
 
+void log_fleet_changes(const FleetStatus& previous, const FleetStatus& current) {
+  if (current.policy_hash != previous.policy_hash) {
+    log_event(LogLevel::Info, "policy_changed",
+              {{"version", current.policy_version}, {"revocations", current.revocation_count}});
+  }
+  if (current.plan.active_plan != previous.plan.active_plan) {
+    log_event(LogLevel::Info, "plan_changed",
+              {{"version", current.plan_version}, {"contacts", current.plan.contact_count}});
+  }
+  if (current.error_count > previous.error_count)
+    log_event(LogLevel::Warning, "fleet_error", {{"error", current.last_error}});
+}
+
 }  // namespace
 
 void ChangeLogger::log_changes(const Node& node, TimePoint now) {
@@ -42,6 +55,7 @@ void ChangeLogger::log_changes(const Node& node, TimePoint now) {
   log_increase("corrupt_segments", previous_.receiver.corrupt_segments, current.receiver.corrupt_segments);
   log_increase("spool_errors", previous_.sender.spool_errors, current.sender.spool_errors);
   log_increase("rejected_replies", previous_.sender.rejected_replies, current.sender.rejected_replies);
+  log_fleet_changes(previous_.fleet, current.fleet);
   previous_ = std::move(current);
 }
 

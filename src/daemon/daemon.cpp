@@ -11,6 +11,7 @@
 #include "daemon/configuration.hpp"
 #include "daemon/directory_watcher.hpp"
 #include "daemon/event_loop.hpp"
+#include "daemon/fleet_routes.hpp"
 #include "daemon/http_server.hpp"
 #include "daemon/metrics.hpp"
 #include "daemon/process_statistics.hpp"
@@ -171,6 +172,7 @@ class Daemon {
     router.add_route({"POST", "/v1/reload", {}, [this](const HttpRequest&) {
                         return reload_configuration().map([] { return HttpResponse{.body = "{}\n"}; });
                       }});
+    add_fleet_routes(router, credentials_.get_identity(), node_->get_fleet_agent(), tasks_);
     add_transfer_routes(router, transfers_.get(), [this] { ++refused_file_count_; });
   }
 

@@ -29,6 +29,7 @@ struct FleetAgent::State {
   FleetChanges changes;
   std::uint64_t applied_sequence_number = 0;
   std::size_t applied_revocation_count = 0;
+  std::uint64_t policy_version = 0;
 
   Deadline store_time;  // Set while the replica has changes that no write has started to store.
   bool is_storing = false;
@@ -103,6 +104,7 @@ void FleetAgent::apply_replica() {
   const std::uint64_t sequence_number = state.replica.get_next_sequence_number();
   if (std::exchange(state.applied_sequence_number, sequence_number) == sequence_number) return;
   state.store_time = TimePoint::min();
+  state.policy_version = state.replica.find_latest_version();
 
   FleetPolicy policy = state.replica.get_effective_policy(*state.settings.configured_policy);
   if (policy != *state.effective_policy) {
@@ -156,7 +158,15 @@ const FleetPolicy& FleetAgent::get_effective_policy() const { return *state_->ef
 const PolicyReplica& FleetAgent::get_policy_replica() const { return state_->replica; }
 
 FleetStatus FleetAgent::get_status() const {
-  return {state_->replica.get_hash(), state_->plan_exchange->get_status(), state_->errors};
+  const PlanStatus plan = state_->plan_exchange->get_status();
+  return {.neighbor_count = state_->session_ports.size(),
+          .policy_hash = state_->replica.get_hash(),
+          .policy_version = state_->policy_version,
+          .revocation_count = state_->applied_revocation_count,
+          .plan_version = plan.active_plan.version,
+          .plan = plan,
+          .error_count = state_->errors.count,
+          .last_error = state_->errors.last_message};
 }
 
 }  // namespace crossflow

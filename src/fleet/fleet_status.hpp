@@ -32,9 +32,14 @@ struct PlanStatus {
 };
 
 struct FleetStatus {
-  std::uint64_t policy_hash = 0;  ///< Equal on nodes that have the same settings and revocations.
+  std::size_t neighbor_count = 0;
+  std::uint64_t policy_hash = 0;     ///< Equal on nodes that have the same settings and revocations.
+  std::uint64_t policy_version = 0;  ///< The highest version of a setting, or 0.
+  std::uint64_t revocation_count = 0;
+  std::uint64_t plan_version = 0;  ///< That of plan.active_plan.
   PlanStatus plan;
-  FleetErrors errors;
+  std::uint64_t error_count = 0;
+  std::string last_error;
 };
 
 }  // namespace crossflow

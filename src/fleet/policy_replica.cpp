@@ -164,6 +164,12 @@ Bytes PolicyReplica::encode_documents() const {
   return encode_document_list(documents);
 }
 
+std::uint64_t PolicyReplica::find_latest_version() const {
+  std::uint64_t version = 0;
+  for (const auto& [key, changes] : settings_) version = std::max(version, changes.front().version);
+  return version;
+}
+
 std::vector<PublishedSetting> PolicyReplica::get_settings() const {
   std::vector<PublishedSetting> settings;
   for (const auto& [key, changes] : settings_) {

@@ -54,6 +54,8 @@ class PolicyReplica {
   [[nodiscard]] Bytes encode_documents() const;
   /// Equal on equal replicas; 0 without documents.
   [[nodiscard]] std::uint64_t get_hash() const { return hash_; }
+  /// Returns 0 without settings.
+  [[nodiscard]] std::uint64_t find_latest_version() const;
   /// Ordered by key.
   [[nodiscard]] std::vector<PublishedSetting> get_settings() const;
   /// Maps each revoked ID to its name.

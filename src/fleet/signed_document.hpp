@@ -18,6 +18,7 @@ std::uint64_t get_next_version(std::uint64_t latest_version, WallTime now);
 
 /// Returns the first 64 bits of the SHA-256 of `bytes`.
 std::uint64_t compute_short_hash(ByteView bytes);
+inline std::string format_short_hash(std::uint64_t hash) { return fmt::format("{:016x}", hash); }
 
 struct DocumentOrigin {
   std::uint64_t document_id = 0;  ///< A hash of the body alone, because anyone can re-encode an ECDSA signature.

@@ -49,7 +49,8 @@ void Node::set_configured_contacts(std::vector<PlannedContact> contacts, TimePoi
 NodeStatistics Node::get_statistics() const {
   NodeStatistics statistics{.relay_buffer_bytes = ports_->get_buffered_bytes(),
                             .max_relay_buffer_bytes = ports_->get_max_buffered_bytes(),
-                            .dropped_messages = dropped_message_count_};
+                            .dropped_messages = dropped_message_count_,
+                            .fleet = fleet_agent_->get_status()};
   for (PortIndex port = 0; port < ports_->size(); ++port) {
     statistics.ports.push_back({ports_->get_status(port), ports_->get_link(port).get_counters()});
   }

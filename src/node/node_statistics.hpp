@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "control/controller.hpp"
+#include "fleet/fleet_status.hpp"
 #include "forwarding/forwarder_counters.hpp"
 #include "link/link_types.hpp"
 #include "storage/spool.hpp"
@@ -34,6 +35,7 @@ struct NodeStatistics {
   std::uint64_t relay_buffer_bytes = 0;
   std::uint64_t max_relay_buffer_bytes = 0;
   std::uint64_t dropped_messages = 0;  ///< Status requests and replies without a route.
+  FleetStatus fleet;
 
   // Satellites and stations.
   std::optional<unsigned> hop_distance;

@@ -219,7 +219,7 @@ TEST(FleetPlanTest, EveryNodeGetsItsOwnContactsAndKeepsThemAfterPowerLoss) {
   ASSERT_TRUE(fleet.run_until_all(5s, has_active_plan(signed_plan)));
   for (const TestFleetNode& node : fleet.nodes) {
     EXPECT_EQ(node.contacts, get_expected_contacts(plan, node.id));
-    EXPECT_EQ(node.agent->get_status().errors.count, 0);
+    EXPECT_EQ(node.agent->get_status().error_count, 0);
     fleet.restart_node(node.id);
     EXPECT_EQ(node.contacts, get_expected_contacts(plan, node.id));
   }
@@ -326,7 +326,7 @@ TEST(FleetAgentTest, ModifiedMessagesOfANeighborChangeNothing) {
       message[bit / 8] ^= 1 << bit % 8;
     }
   }
-  EXPECT_GT(fleet.nodes[1].agent->get_status().errors.count, 1000);
+  EXPECT_GT(fleet.nodes[1].agent->get_status().error_count, 1000);
   EXPECT_EQ(fleet.nodes[1].agent->get_status().policy_hash, fleet.nodes[0].agent->get_status().policy_hash);
   EXPECT_EQ(fleet.nodes[1].agent->get_status().plan.newest_plan, plan.id);
 }
