@@ -61,7 +61,7 @@ void spool_small_files(benchmark::State& state) {
 }
 BENCHMARK(spool_small_files)
     ->ArgNames({"threads", "bytes"})
-    ->ArgsProduct({{1, 16}, {kSmallFileBytes, 65'536, 65'537}})
+    ->ArgsProduct({{1, 16}, {kSmallFileBytes, 32'768, 32'769}})
     ->Apply(configure_benchmark);
 
 /// Opens a spool with many queued files, and loads every record.

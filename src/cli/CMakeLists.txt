@@ -11,6 +11,7 @@ target_link_libraries(crossflow PRIVATE
   crossflow_emulated_network
 
   # Operations.
+  crossflow_releases
   crossflow_crypto
 
   # Testbed.

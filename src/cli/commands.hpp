@@ -12,6 +12,7 @@ void add_node_commands(CLI::App& app, int& exit_code);
 void add_client_commands(CLI::App& app, int& exit_code);
 
 // Operations.
+void add_releases_commands(CLI::App& app, int& exit_code);
 void add_keys_commands(CLI::App& app, int& exit_code);
 
 // Testbed.

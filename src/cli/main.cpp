@@ -19,6 +19,7 @@ int run_command(int argument_count, char** arguments) {
   add_client_commands(app, exit_code);
 
   // Operations.
+  add_releases_commands(app, exit_code);
   add_keys_commands(app, exit_code);
 
   // Testbed.

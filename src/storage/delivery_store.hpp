@@ -64,9 +64,9 @@ class DeliveryStore {
   /// is much cheaper than single calls. Returns for each file what DeliveryStatus::record describes.
   virtual std::vector<Result<LedgerRecord>> release_files(std::span<const WholeFile> files) = 0;
 
-  /// Durably stores a segment that the caller has verified against `hash`. Returns the status after the write, so of
-  /// several nodes that store the last segments concurrently, at least one sees them all. Two different hashes for one
-  /// index discard the file's progress.
+  /// Durably stores a segment that the caller has verified against `hash`. The status may omit progress while the file
+  /// is incomplete, but of several nodes that store the last segments concurrently, at least one sees them all. Two
+  /// different hashes for one index discard the file's progress.
   virtual Result<DeliveryStatus> write_segment(const StagedFile& file, std::uint32_t index, const Digest& hash,
                                                ContentPieces content, WallTime now) = 0;
   /// Stores the opaque manifest, which the caller has verified against file.key, so that any node can commit.
@@ -102,7 +102,7 @@ class DeliveryStore {
 struct DeliveryStoreSettings {
   /// For attempt IDs. It must differ between all processes and restarts that share a store.
   std::uint64_t seed = 0;
-  /// Staging is collected after this long without a write or a status query.
+  /// Staging is collected after this long without a status query.
   Duration lease_duration = std::chrono::hours(7 * 24);
   /// For tenants: opening creates and probes nothing, and fails if the store does not exist.
   bool is_read_only = false;

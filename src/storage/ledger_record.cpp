@@ -1,10 +1,8 @@
 #include "storage/ledger_record.hpp"
 
-#include <fmt/chrono.h>
-
-#include <cstdio>
-#include <ctime>
 #include <nlohmann/json.hpp>
+
+#include "base/timestamp.hpp"
 
 namespace crossflow {
 namespace {
@@ -12,24 +10,6 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr int kRecordFormatVersion = 1;
-
-std::string format_timestamp(WallTime time) {
-  const auto microseconds = std::chrono::floor<std::chrono::microseconds>(time.time_since_epoch());
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(microseconds);
-  return fmt::format("{:%Y-%m-%dT%H:%M:%S}.{:06}Z", fmt::gmtime(seconds.count()), (microseconds - seconds).count());
-}
-
-Result<WallTime> parse_timestamp(const std::string& text) {
-  std::tm fields{};
-  unsigned fraction = 0;
-  const char* rest = ::strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S", &fields);
-  if (rest == nullptr || std::sscanf(rest, ".%6uZ", &fraction) != 1) {
-    return make_error(ErrorCode::Corrupt, R"("{}" is not an RFC 3339 time)", text);
-  }
-  const auto time = std::chrono::seconds(::timegm(&fields)) + std::chrono::microseconds(fraction);
-  constexpr auto kLimit = std::chrono::floor<std::chrono::microseconds>(Duration::max());
-  return WallTime(std::clamp(time, -kLimit, kLimit));
-}
 
 Json make_key_json(const DeliveryKey& key) {
   return {{"format_version", kRecordFormatVersion},

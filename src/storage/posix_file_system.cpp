@@ -1,3 +1,4 @@
+#include <dirent.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
@@ -7,10 +8,9 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstdio>
-#include <filesystem>
 #include <mutex>
-#include <system_error>
 
+#include "base/posix.hpp"
 #include "storage/buffer_cursor.hpp"
 #include "storage/file_system.hpp"
 
@@ -29,9 +29,8 @@ ErrorCode to_error_code(int error_number) {
   return ErrorCode::Io;
 }
 
-tl::unexpected<Error> make_system_error(std::string_view action, const std::string& path, int error_number = errno) {
-  return make_error(to_error_code(error_number), "cannot {} {}: {}", action, path,
-                    std::generic_category().message(error_number));
+tl::unexpected<Error> make_system_error(std::string_view action, const std::string& path) {
+  return make_errno_error(to_error_code(errno), "cannot {} {}", action, path);
 }
 
 /// Returns this thread's aligned buffer, through which scattered symbols become one system call.
@@ -46,28 +45,25 @@ MutableByteView get_transfer_buffer() {
 class PosixFile final : public File {
  public:
   PosixFile(int descriptor, std::string path) : descriptor_(descriptor), path_(std::move(path)) {}
-  ~PosixFile() override {
-    ::close(descriptor_);
-    if (direct_descriptor_ >= 0) ::close(direct_descriptor_);
-  }
 
   Result<std::uint64_t> get_size() override {
     struct stat status{};
-    if (::fstat(descriptor_, &status) != 0) return make_system_error("stat", path_);
+    if (::fstat(descriptor_.get(), &status) != 0) return make_system_error("stat", path_);
     return status.st_size;
   }
 
   Result<> read_vectored(std::uint64_t offset, std::span<const MutableByteView> buffers) override {
     BufferCursor cursor(buffers);
     const bool is_direct = should_bypass_cache(cursor.get_remaining_bytes());
-    if (!is_direct && buffers.size() == 1) return read_range(descriptor_, offset, buffers[0], buffers[0].size());
+    if (!is_direct && buffers.size() == 1) return read_range(descriptor_.get(), offset, buffers[0], buffers[0].size());
     const MutableByteView buffer = get_transfer_buffer();
     const std::size_t alignment = is_direct ? kBlockBytes : 1;
     while (cursor.get_remaining_bytes() > 0) {
       const std::size_t skipped = offset % alignment;
       const std::size_t end = std::min(skipped + cursor.get_remaining_bytes(), buffer.size());
       const MutableByteView blocks = buffer.first((end + alignment - 1) / alignment * alignment);
-      RETURN_IF_ERROR(read_range(is_direct ? direct_descriptor_ : descriptor_, offset - skipped, blocks, end));
+      RETURN_IF_ERROR(
+          read_range(is_direct ? direct_descriptor_.get() : descriptor_.get(), offset - skipped, blocks, end));
       cursor.scatter_bytes(buffer.subspan(skipped, end - skipped));
       offset += end - skipped;
     }
@@ -77,15 +73,15 @@ class PosixFile final : public File {
   Result<> write_vectored(std::uint64_t offset, std::span<const ByteView> buffers) override {
     BufferCursor cursor(buffers);
     const bool is_direct = should_bypass_cache(cursor.get_remaining_bytes());
-    if (!is_direct && buffers.size() == 1) return write_range(descriptor_, offset, buffers[0]);
+    if (!is_direct && buffers.size() == 1) return write_range(descriptor_.get(), offset, buffers[0]);
     while (cursor.get_remaining_bytes() > 0) {
       std::size_t size = std::min(cursor.get_remaining_bytes(), kTransferBufferBytes);
-      int descriptor = descriptor_;  // A partial block at either end goes through the page cache.
+      int descriptor = descriptor_.get();  // A partial block at either end goes through the page cache.
       if (is_direct && offset % kBlockBytes != 0) {
         size = kBlockBytes - offset % kBlockBytes;
       } else if (is_direct && size >= kBlockBytes) {
         size -= size % kBlockBytes;
-        descriptor = direct_descriptor_;
+        descriptor = direct_descriptor_.get();
       }
       const MutableByteView buffer = get_transfer_buffer().first(size);
       cursor.gather_bytes(buffer);
@@ -96,28 +92,28 @@ class PosixFile final : public File {
   }
 
   Result<> set_size(std::uint64_t size) override {
-    if (::ftruncate(descriptor_, static_cast<off_t>(size)) != 0) return make_system_error("resize", path_);
+    if (::ftruncate(descriptor_.get(), static_cast<off_t>(size)) != 0) return make_system_error("resize", path_);
     return {};
   }
 
   Result<> sync_data() override {
-    if (::fdatasync(descriptor_) != 0) return make_system_error("sync", path_);
+    if (::fdatasync(descriptor_.get()) != 0) return make_system_error("sync", path_);
     return {};
   }
 
   // Without a WAIT flag this does not consume a writeback error, so sync_data() still reports it.
-  void start_writeback() override { ::sync_file_range(descriptor_, 0, 0, SYNC_FILE_RANGE_WRITE); }
+  void start_writeback() override { ::sync_file_range(descriptor_.get(), 0, 0, SYNC_FILE_RANGE_WRITE); }
 
  private:
   bool should_bypass_cache(std::size_t size) {
     if (size < kMinDirectBytes) return false;
     std::call_once(direct_open_flag_, [this] {
       // Reopens by descriptor, because path_ may name another file by now.
-      const int access_mode = ::fcntl(descriptor_, F_GETFL) & O_ACCMODE;
-      direct_descriptor_ =
-          ::open(fmt::format("/proc/self/fd/{}", descriptor_).c_str(), access_mode | O_DIRECT | O_CLOEXEC);
+      const int access_mode = ::fcntl(descriptor_.get(), F_GETFL) & O_ACCMODE;
+      direct_descriptor_ = FileDescriptor(
+          ::open(fmt::format("/proc/self/fd/{}", descriptor_.get()).c_str(), access_mode | O_DIRECT | O_CLOEXEC));
     });
-    return direct_descriptor_ >= 0;
+    return direct_descriptor_.get() >= 0;
   }
 
   Result<> read_range(int descriptor, std::uint64_t offset, MutableByteView buffer, std::size_t min_size) {
@@ -126,7 +122,7 @@ class PosixFile final : public File {
       if (count == 0) return make_error(ErrorCode::Corrupt, "{} is shorter than {} bytes", path_, offset + min_size);
       if (count < 0 && !can_retry(descriptor)) return make_system_error("read", path_);
       size += std::max<ssize_t>(count, 0);
-      descriptor = descriptor_;
+      descriptor = descriptor_.get();
     }
     return {};
   }
@@ -137,20 +133,20 @@ class PosixFile final : public File {
           ::pwrite(descriptor, &buffer[size], buffer.size() - size, static_cast<off_t>(offset + size));
       if (count < 0 && !can_retry(descriptor)) return make_system_error("write", path_);
       size += std::max<ssize_t>(count, 0);
-      descriptor = descriptor_;
+      descriptor = descriptor_.get();
     }
     return {};
   }
 
   /// A retry uses the page cache: the rest of a short transfer is unaligned, and a volume may need larger blocks.
   [[nodiscard]] bool can_retry(int descriptor) const {
-    return errno == EINTR || (errno == EINVAL && descriptor != descriptor_);
+    return errno == EINTR || (errno == EINVAL && descriptor != descriptor_.get());
   }
 
-  const int descriptor_;
+  const FileDescriptor descriptor_;
   const std::string path_;
   std::once_flag direct_open_flag_;
-  int direct_descriptor_ = -1;
+  FileDescriptor direct_descriptor_;
 };
 
 int to_open_flags(OpenMode mode) {
@@ -199,26 +195,23 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Result<std::vector<std::string>> list_directory(const std::string& path) override {
+    const std::unique_ptr<DIR, int (*)(DIR*)> directory(::opendir(path.c_str()), ::closedir);
+    if (!directory) return make_system_error("list", path);
     std::vector<std::string> names;
-    std::error_code error;
-    for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end; entry.increment(error)) {
-      names.push_back(entry->path().filename());
+    for (errno = 0; const dirent* entry = ::readdir(directory.get()); errno = 0) {
+      if (const std::string_view name = entry->d_name; name != "." && name != "..") names.emplace_back(name);
     }
-    if (error) return make_system_error("list", path, error.value());
+    if (errno != 0) return make_system_error("list", path);
     std::ranges::sort(names);
     return names;
   }
 
   Result<> sync_directory(const std::string& path) override {
-    const int descriptor = ::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-    const int error_number = descriptor < 0 || ::fsync(descriptor) != 0 ? errno : 0;
-    if (descriptor >= 0) ::close(descriptor);
-    if (error_number == 0) return {};
-    auto error = make_system_error("sync the directory", path, error_number);
-    if (error_number == EACCES || error_number == EINVAL || error_number == EROFS) {
-      error.value().code = ErrorCode::Unavailable;
-    }
-    return error;
+    const FileDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (descriptor && ::fsync(descriptor.get()) == 0) return {};
+    const bool is_unsupported = errno == EACCES || errno == EINVAL || errno == EROFS;
+    return make_errno_error(is_unsupported ? ErrorCode::Unavailable : to_error_code(errno),
+                            "cannot sync the directory {}", path);
   }
 
   Result<std::uint64_t> get_available_bytes(const std::string& path) override {

@@ -2,11 +2,9 @@
 // release. The staging entry is an empty record that lets a collector find the object and its upload.
 #include "storage/s3_backend.hpp"
 
-#include <atomic>
 #include <functional>
 #include <pugixml.hpp>
 #include <sstream>
-#include <thread>
 
 #include "storage/buffer_cursor.hpp"
 
@@ -14,23 +12,9 @@ namespace crossflow {
 namespace {
 
 constexpr std::string_view kObjectArea = "objects";
-constexpr std::size_t kMaxParallelRequestCount = 8;
 constexpr std::size_t kMaxRangeBytes = 16 << 20;
 /// CompleteMultipartUpload can take minutes, during which the store sends only occasional white space.
 constexpr std::chrono::seconds kCompletionTimeout = 10min;
-
-BatchResults run_in_parallel(std::size_t item_count, const std::function<Result<>(std::size_t)>& operation) {
-  std::vector<Result<>> results(item_count);
-  std::atomic<std::size_t> next_index = 0;
-  const auto run_items = [&] {
-    for (std::size_t index = next_index++; index < item_count; index = next_index++) results[index] = operation(index);
-  };
-  std::vector<std::jthread> threads;
-  while (threads.size() + 1 < std::min(item_count, kMaxParallelRequestCount)) threads.emplace_back(run_items);
-  run_items();
-  threads.clear();
-  return BatchResults(std::move(results));
-}
 
 class S3Object final : public File {
  public:

@@ -115,7 +115,7 @@ struct SpoolSettings {
   /// retry is sent again, and the ground's ledger answers it without a second release.
   std::uint64_t max_final_record_count = 100'000;
   /// Content up to this size is stored in the database, which saves a file and two syncs.
-  std::uint64_t max_inline_bytes = 64 << 10;
+  std::uint64_t max_inline_bytes = 32 << 10;
 };
 
 /// Blocking (except where stated) and thread-safe. Everything that a call returns is durable. A change that fails is

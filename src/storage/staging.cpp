@@ -24,6 +24,10 @@ std::string get_progress_key(const Attempt& attempt, std::string_view name) {
   return fmt::format("{}/{}", attempt.get_key(kProgressArea), name);
 }
 
+std::string get_claim_key(const Attempt& attempt, std::uint64_t index) {
+  return get_progress_key(attempt, fmt::format("claim_{}", index));
+}
+
 std::string get_lease_key(const Attempt& attempt, std::int64_t seconds) {
   return get_progress_key(attempt, fmt::format("lease_{}", seconds));
 }
@@ -115,8 +119,7 @@ Result<> Staging::write_segment(const Election& election, std::uint32_t index, c
   // The claim makes all writers of a segment write the same bytes, however late one of them wakes.
   const Attempt& attempt = election.upload.attempt;
   const std::string hash_hex = to_hex(hash);
-  ASSIGN_OR_RETURN(const std::string claimed_hash_hex,
-                   backend_.elect_record(get_progress_key(attempt, fmt::format("claim_{}", index)), hash_hex));
+  ASSIGN_OR_RETURN(const std::string claimed_hash_hex, backend_.elect_record(get_claim_key(attempt, index), hash_hex));
   if (claimed_hash_hex != hash_hex) {
     return make_error(ErrorCode::Conflict, "segment {} has hash {}, expected {}", index, hash_hex, claimed_hash_hex);
   }
@@ -124,6 +127,10 @@ Result<> Staging::write_segment(const Election& election, std::uint32_t index, c
   RETURN_IF_ERROR(backend_.write_segment(election.upload, file, index, content));
   const std::string marker = fmt::format("segment_{}_{}", index, hash_hex);
   return ignore_error(ErrorCode::AlreadyExists, backend_.create_record(get_progress_key(attempt, marker), ""));
+}
+
+Result<bool> Staging::has_claim(const Attempt& attempt, std::uint64_t index) {
+  return backend_.has_entry(get_claim_key(attempt, index));
 }
 
 Result<> Staging::write_manifest(const Attempt& attempt, ByteView manifest) {

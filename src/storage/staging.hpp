@@ -39,6 +39,8 @@ class Staging {
 
   /// Fails with NotFound if the upload has ended, and with Conflict if `index` has been claimed for another hash.
   Result<> write_segment(const Election& election, std::uint32_t index, const Digest& hash, ContentPieces content);
+  /// False shows that the segment is not stored.
+  Result<bool> has_claim(const Attempt& attempt, std::uint64_t index);
   Result<> write_manifest(const Attempt& attempt, ByteView manifest);
   Result<std::optional<std::string>> read_manifest(const Attempt& attempt);
   /// Renews the lease. If the attempt has been collected or published, ends the election and returns no progress.

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "base/random.hpp"
+#include "storage/batch_results.hpp"
 #include "storage/delivery_store.hpp"
 
 namespace crossflow {
@@ -34,23 +35,6 @@ struct Upload {
 struct StoreRecord {
   std::string key;
   std::string text;
-};
-
-/// The outcome for each item of a batch. A step skips the items that have already failed.
-class BatchResults {
- public:
-  explicit BatchResults(std::size_t item_count) : results_(item_count) {}
-  explicit BatchResults(std::vector<Result<>> results) : results_(std::move(results)) {}
-
-  void apply_step(const auto& step) {
-    for (std::size_t index = 0; index < results_.size(); ++index) {
-      if (results_[index]) results_[index] = step(index);
-    }
-  }
-  const Result<>& operator[](std::size_t index) const { return results_[index]; }
-
- private:
-  std::vector<Result<>> results_;
 };
 
 /// Draws 128-bit hexadecimal names. Thread-safe.

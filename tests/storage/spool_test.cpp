@@ -60,7 +60,7 @@ class SpoolTest : public testing::Test, protected SpoolMachine {
 };
 
 TEST_F(SpoolTest, KeepsEveryFieldAndByteAcrossAPowerLoss) {
-  for (const std::size_t size : {0, 1, 65'536, 65'537, (1 << 20) - 1, 1 << 20, (2 << 20) + 1}) {
+  for (const std::size_t size : {0, 1, 32'768, 32'769, (1 << 20) - 1, 1 << 20, (2 << 20) + 1}) {
     const Bytes content = generate_content(size, size);
     const Bytes manifest = generate_content(1, 10'000 * sizeof(Digest));
     auto writer = require_value(spool->create_writer("acme", std::nullopt));

@@ -117,7 +117,8 @@ struct SampleFile {
       const WholeFile file{key, release, pieces};
       return store.release_files({&file, 1})[0];
     }
-    ASSIGN_OR_RETURN(DeliveryStatus status, store.write_manifest(layout, key.manifest_hash, kStartTime));
+    ASSIGN_OR_RETURN(DeliveryStatus status, store.get_status(key, kStartTime));
+    if (!status.has_manifest) RETURN_IF_ERROR(store.write_manifest(layout, key.manifest_hash, kStartTime));
     for (std::uint32_t index = 0; index < segment_hashes.size() && !status.record; ++index) {
       if (std::ranges::binary_search(status.stored_segments, index)) continue;
       ASSIGN_OR_RETURN(status, write_segment(store, index));

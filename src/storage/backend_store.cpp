@@ -187,7 +187,15 @@ class BackendStore final : public DeliveryStore {
     if (record) return DeliveryStatus{.record = std::move(record)};
     ASSIGN_OR_RETURN(const Election election, staging_.elect_attempt(file));
     RETURN_IF_ERROR(write(election));
-    ASSIGN_OR_RETURN(DeliveryStatus status, get_status(file.key, now));
+    // Listing the progress after every write would take quadratic time. Sources send the last segment last.
+    DeliveryStatus status;
+    ASSIGN_OR_RETURN(const bool has_last_claim,
+                     staging_.has_claim(election.upload.attempt, file.get_segment_count() - 1));
+    if (has_last_claim) {
+      ASSIGN_OR_RETURN(status, get_status(file.key, now));
+    } else {
+      ASSIGN_OR_RETURN(status.record, find_final_record(file.key));
+    }
     // The write may have recreated progress records after a concurrent release or cancel removed them.
     if (status.record) std::ignore = staging_.retire_attempt(election.upload.attempt);
     return status;

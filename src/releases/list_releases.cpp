@@ -1,0 +1,88 @@
+#include <nlohmann/json.hpp>
+#include <set>
+#include <thread>
+
+#include "base/format_units.hpp"
+#include "base/posix.hpp"
+#include "base/timestamp.hpp"
+#include "releases/release_selection.hpp"
+#include "storage/batch_results.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr Duration kMinPollInterval = 500ms;
+/// A follower waits this many times as long as listing the ledger takes, which bounds its load on a large store.
+constexpr int kPollIntervalFactor = 10;
+constexpr std::string_view kRowFormat = "{:<27}  {:<12}  {:<32}  {:>9}  {:<10}  {}\n";
+
+std::string format_release(const DeliveryStore& store, const LedgerRecord& record, bool is_json) {
+  if (is_json) {
+    const std::string location =
+        nlohmann::json(store.get_location(record)).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+    return encode_ledger_record(record).insert(1, fmt::format(R"("location":{},)", location));
+  }
+  const ReleaseInfo& release = *record.release;
+  return fmt::format(kRowFormat, format_timestamp(release.release_time), record.key.file.tenant,
+                     record.key.file.file_id, format_bytes(release.size), release.satellite, release.name);
+}
+
+/// Prints the releases among `keys`, oldest first, and adds their keys and those of cancelled files to `final_keys`.
+Result<> print_releases(DeliveryStore& store, const std::vector<FileKey>& keys, const ReleaseOptions& options,
+                        std::set<FileKey>& final_keys) {
+  std::vector<std::pair<WallTime, std::string>> lines(keys.size());
+  const BatchResults results = run_in_parallel(keys.size(), [&](std::size_t index) -> Result<> {
+    ASSIGN_OR_RETURN(const LedgerRecord record, read_published_record(store, keys[index]));
+    lines[index] = {record.release->release_time, format_release(store, record, options.is_json)};
+    lines[index].second.shrink_to_fit();
+    return {};
+  });
+  std::ranges::sort(lines);
+  for (const auto& [time, line] : lines) fmt::print("{}", line);
+
+  Result<> first_failure;
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    Result<> result = results[index];
+if (ignore_error(ErrorCode::Conflict, result)) final_keys.insert(keys[index]);
+if (options.file_ids.empty()) result = ignore_error(ErrorCode::Conflict, result);
+if (options.file_ids.empty() || options.should_follow) result = ignore_error(ErrorCode::NotFound, result);
+if (first_failure) first_failure = result;
+  }
+  return first_failure;
+}
+
+/// Returns once every named file ID is released; without file IDs it runs until it is interrupted.
+Result<> follow_releases(DeliveryStore& store, const ReleaseOptions& options) {
+  const std::set<std::string> named_file_ids(options.file_ids.begin(), options.file_ids.end());
+  std::set<FileKey> final_keys;
+  std::string last_warning;
+  while (true) {
+    const TimePoint start_time = std::chrono::steady_clock::now();
+    auto keys = list_selected_keys(store, options);
+    if (keys) std::erase_if(*keys, [&](const FileKey& key) { return final_keys.contains(key); });
+    const Duration list_duration = keys ? std::chrono::steady_clock::now() - start_time : 0s;
+    Result<> result =
+        keys.and_then([&](const auto& new_keys) { return print_releases(store, new_keys, options, final_keys); });
+    if (std::fflush(stdout) != 0) return make_errno_error(ErrorCode::Io, "cannot write to standard output");
+    if (!result && (result.error().code == ErrorCode::InvalidArgument || result.error().code == ErrorCode::Conflict)) { return result; }
+    if (!named_file_ids.empty() && final_keys.size() == named_file_ids.size()) return {};
+    const std::string warning = result ? "" : result.error().message;
+    if (std::exchange(last_warning, warning) != warning && !result) {
+      fmt::print(stderr, "crossflow: warning: {}; retrying\n", warning);
+    }
+    std::this_thread::sleep_for(std::max(kMinPollInterval, kPollIntervalFactor * list_duration));
+  }
+}
+
+}  // namespace
+
+Result<> list_releases(const ReleaseOptions& options) {
+  ASSIGN_OR_RETURN(const auto store, open_selected_store(options));
+  if (!options.is_json) fmt::print(kRowFormat, "RELEASED", "TENANT", "FILE ID", "SIZE", "SATELLITE", "NAME");
+  if (options.should_follow) return follow_releases(*store, options);
+  ASSIGN_OR_RETURN(const auto keys, list_selected_keys(*store, options));
+  std::set<FileKey> final_keys;
+  return print_releases(*store, keys, options, final_keys);
+}
+
+}  // namespace crossflow

@@ -1,0 +1,14 @@
+// Finds the ledger records that a command's options select.
+#pragma once
+
+#include "releases/release_commands.hpp"
+#include "storage/delivery_store.hpp"
+
+namespace crossflow {
+
+Result<std::unique_ptr<DeliveryStore>> open_selected_store(const ReleaseOptions& options);
+Result<std::vector<FileKey>> list_selected_keys(DeliveryStore& store, const ReleaseOptions& options);
+/// Fails with NotFound if the file ID is unknown or not published yet, and with Conflict if it was cancelled.
+Result<LedgerRecord> read_published_record(DeliveryStore& store, const FileKey& key);
+
+}  // namespace crossflow

@@ -1,0 +1,146 @@
+#include <nlohmann/json.hpp>
+#include <tuple>
+
+#include "crypto/secure_random.hpp"
+#include "crypto/sha256.hpp"
+#include "crypto/x509_credentials.hpp"
+#include "releases/release_selection.hpp"
+#include "storage/batch_results.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr std::uint64_t kReadBytes = 8 << 20;
+constexpr std::uint64_t kMaxManifestBytes = 1 << 20;
+/// Results are printed after this many releases.
+constexpr std::size_t kBatchSize = 256;
+
+/// Also writes the content to `copy`, unless that is null.
+Result<> verify_content(File& file, const ReleaseInfo& release, File* copy) {
+  ASSIGN_OR_RETURN(const std::uint64_t size, file.get_size());
+  if (size != release.size)
+    return make_error(ErrorCode::Corrupt, "the file has {} bytes, expected {}", size, release.size);
+  Sha256 hash;
+  Bytes buffer;
+  for (std::uint64_t offset = 0; offset < size; offset += buffer.size()) {
+    buffer.resize(std::min(kReadBytes, size - offset));
+    RETURN_IF_ERROR(file.read_bytes(offset, buffer));
+    hash.update(buffer);
+    if (copy != nullptr) RETURN_IF_ERROR(copy->write_bytes(offset, buffer));
+  }
+  const Digest sha256 = hash.finish();
+  if (sha256 == release.sha256) return {};
+  return make_error(ErrorCode::Corrupt, "the file has SHA-256 {}, expected {}", to_hex(sha256), to_hex(release.sha256));
+}
+
+/// The copy gets its name only when it is verified and durable.
+Result<> copy_content(File& file, const LedgerRecord& record, const std::string& output_directory) {
+  FileSystem& file_system = get_posix_file_system();
+  const FileKey& key = record.key.file;
+  const std::string path = fmt::format("{}/{}/{}/{}", output_directory, key.tenant, key.file_id, record.release->name);
+  const std::string temporary_path = fmt::format("{}/.partial-{:016x}", output_directory, draw_secure_seed());
+  ASSIGN_OR_RETURN(const auto copy, file_system.open_file(temporary_path, OpenMode::CreateExclusive));
+  Result<> result = verify_content(file, *record.release, copy.get());
+  if (result) result = copy->sync_data();
+  if (result) result = create_directories(file_system, get_parent_path(path));
+  if (result) result = file_system.rename_path(temporary_path, path);
+  if (result) return file_system.sync_directory(get_parent_path(path));
+  std::ignore = file_system.remove_path(temporary_path);
+  return result;
+}
+
+/// Returns the name of the ground node that signed `record`.
+Result<std::string> verify_release(const LedgerRecord& record, File& file, const SignatureVerifier& verifier,
+                                   const ReleaseOptions& options) {
+  const ReleaseInfo& release = *record.release;
+  const auto signer = verifier.verify(SignaturePurpose::Release, encode_release_statement(record.key, release),
+                                      release.signature, release.certificate);
+  if (!signer) return make_error(ErrorCode::Unauthenticated, "the receipt is not valid: {}", signer.error().message);
+  RETURN_IF_ERROR(options.output_directory ? copy_content(file, record, *options.output_directory)
+                                           : verify_content(file, release, /*copy=*/nullptr));
+  return signer->name;
+}
+
+class VerificationReport {
+ public:
+  explicit VerificationReport(bool is_json) : is_json_(is_json) {}
+
+  void print_result(const FileKey& key, const Result<std::string>& signer) {
+    ++release_count_;
+    if (!signer && (failure_count_++ == 0 || error_code_ == ErrorCode::NotFound)) error_code_ = signer.error().code;
+    const std::string& detail = signer ? *signer : signer.error().message;
+    if (!is_json_)
+      return fmt::print("{}/{}: {} {}\n", key.tenant, key.file_id, signer ? "OK, signed by" : "FAILED:", detail);
+    const nlohmann::json json{{"tenant", key.tenant},
+                              {"file_id", key.file_id},
+                              {"verified", signer.has_value()},
+                              {signer ? "ground_node" : "error", detail}};
+    fmt::print("{}\n", json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+  }
+
+  [[nodiscard]] Result<> get_outcome() const {
+    if (release_count_ == 0) return make_error(ErrorCode::NotFound, "the store holds no matching released file");
+    if (failure_count_ == 0) return {};
+    return make_error(error_code_, "{} of {} releases failed", failure_count_, release_count_);
+  }
+
+ private:
+  bool is_json_;
+  std::size_t release_count_ = 0;
+  std::size_t failure_count_ = 0;
+  ErrorCode error_code_{};
+};
+
+Result<> verify_manifest_file(const SignatureVerifier& verifier, const ReleaseOptions& options,
+                              VerificationReport& report) {
+  FileSystem& file_system = get_posix_file_system();
+  const std::string& path = *options.manifest_path;
+  ASSIGN_OR_RETURN(const auto manifest_file, file_system.open_file(path, OpenMode::Read));
+  ASSIGN_OR_RETURN(const std::uint64_t size, manifest_file->get_size());
+  Bytes text(std::min(size, kMaxManifestBytes));
+  RETURN_IF_ERROR(manifest_file->read_bytes(0, text));
+  const auto record = parse_ledger_record(as_string_view(text));
+  if (!record || !record->release) {
+    return make_error(ErrorCode::InvalidArgument, "{} is not the UTF-8 JSON manifest of one release: {}", path,
+                      record ? "the file was cancelled" : record.error().message);
+  }
+  ASSIGN_OR_RETURN(const auto file, file_system.open_file(options.file_path, OpenMode::Read));
+  report.print_result(record->key.file, verify_release(*record, *file, verifier, options));
+  return {};
+}
+
+Result<> verify_store(const SignatureVerifier& verifier, const ReleaseOptions& options, VerificationReport& report) {
+  ASSIGN_OR_RETURN(const auto store, open_selected_store(options));
+  ASSIGN_OR_RETURN(const auto keys, list_selected_keys(*store, options));
+  if (options.output_directory) RETURN_IF_ERROR(create_directories(get_posix_file_system(), *options.output_directory));
+  for (std::size_t offset = 0; offset < keys.size(); offset += kBatchSize) {
+    std::vector<std::string> signers(std::min(kBatchSize, keys.size() - offset));
+    const BatchResults results = run_in_parallel(signers.size(), [&](std::size_t index) -> Result<> {
+      ASSIGN_OR_RETURN(const LedgerRecord record, read_published_record(*store, keys[offset + index]));
+      ASSIGN_OR_RETURN(const auto file, store->open_release(record));
+      ASSIGN_OR_RETURN(signers[index], verify_release(record, *file, verifier, options));
+      return {};
+    });
+    for (std::size_t index = 0; index < signers.size(); ++index) {
+      // The ledger also lists cancelled files, and files that the tenant has removed.
+      if (options.file_ids.empty() && !results[index]) {
+const ErrorCode code = results[index].error().code;
+if (code == ErrorCode::Conflict || code == ErrorCode::NotFound) continue;
+}
+      report.print_result(keys[offset + index], results[index].map([&] { return signers[index]; }));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> verify_releases(const ReleaseOptions& options) {
+  ASSIGN_OR_RETURN(const auto verifier, load_signature_verifier(options.ca_certificate_path));
+  VerificationReport report(options.is_json);
+  RETURN_IF_ERROR(options.manifest_path ? verify_manifest_file(*verifier, options, report)
+                                        : verify_store(*verifier, options, report));
+  return report.get_outcome();
+}
+
+}  // namespace crossflow
