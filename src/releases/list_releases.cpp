@@ -43,10 +43,10 @@ Result<> print_releases(DeliveryStore& store, const std::vector<FileKey>& keys, 
   Result<> first_failure;
   for (std::size_t index = 0; index < keys.size(); ++index) {
     Result<> result = results[index];
-if (ignore_error(ErrorCode::Conflict, result)) final_keys.insert(keys[index]);
-if (options.file_ids.empty()) result = ignore_error(ErrorCode::Conflict, result);
-if (options.file_ids.empty() || options.should_follow) result = ignore_error(ErrorCode::NotFound, result);
-if (first_failure) first_failure = result;
+    if (ignore_error(ErrorCode::Conflict, result)) final_keys.insert(keys[index]);
+    if (options.file_ids.empty()) result = ignore_error(ErrorCode::Conflict, result);
+    if (options.file_ids.empty() || options.should_follow) result = ignore_error(ErrorCode::NotFound, result);
+    if (first_failure) first_failure = result;
   }
   return first_failure;
 }
@@ -64,7 +64,9 @@ Result<> follow_releases(DeliveryStore& store, const ReleaseOptions& options) {
     Result<> result =
         keys.and_then([&](const auto& new_keys) { return print_releases(store, new_keys, options, final_keys); });
     if (std::fflush(stdout) != 0) return make_errno_error(ErrorCode::Io, "cannot write to standard output");
-    if (!result && (result.error().code == ErrorCode::InvalidArgument || result.error().code == ErrorCode::Conflict)) { return result; }
+    if (!result && (result.error().code == ErrorCode::InvalidArgument || result.error().code == ErrorCode::Conflict)) {
+      return result;
+    }
     if (!named_file_ids.empty() && final_keys.size() == named_file_ids.size()) return {};
     const std::string warning = result ? "" : result.error().message;
     if (std::exchange(last_warning, warning) != warning && !result) {

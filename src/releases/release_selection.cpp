@@ -27,7 +27,8 @@ Result<LedgerRecord> read_published_record(DeliveryStore& store, const FileKey& 
   ASSIGN_OR_RETURN(const bool is_published, record ? store.is_published(*record) : false);
   if (is_published) return std::move(*record);
   const bool is_cancelled = record && !record->release;
-return make_error(is_cancelled ? ErrorCode::Conflict : ErrorCode::NotFound, R"(file ID "{}" of tenant "{}" {})", key.file_id, key.tenant, is_cancelled ? "was cancelled" : "has not been released");
+  return make_error(is_cancelled ? ErrorCode::Conflict : ErrorCode::NotFound, R"(file ID "{}" of tenant "{}" {})",
+                    key.file_id, key.tenant, is_cancelled ? "was cancelled" : "has not been released");
 }
 
 }  // namespace crossflow

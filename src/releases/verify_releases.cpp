@@ -124,9 +124,9 @@ Result<> verify_store(const SignatureVerifier& verifier, const ReleaseOptions& o
     for (std::size_t index = 0; index < signers.size(); ++index) {
       // The ledger also lists cancelled files, and files that the tenant has removed.
       if (options.file_ids.empty() && !results[index]) {
-const ErrorCode code = results[index].error().code;
-if (code == ErrorCode::Conflict || code == ErrorCode::NotFound) continue;
-}
+        const ErrorCode code = results[index].error().code;
+        if (code == ErrorCode::Conflict || code == ErrorCode::NotFound) continue;
+      }
       report.print_result(keys[offset + index], results[index].map([&] { return signers[index]; }));
     }
   }

@@ -234,7 +234,10 @@ enum class SpoolFault : std::uint8_t { Error, Kill, PowerLoss };
 /// Accepts and acknowledges files under faults, and compares the spool with what its caller was told.
 class SpoolFaultRun : public SpoolMachine {
  public:
-  explicit SpoolFaultRun(std::uint64_t seed) : SpoolMachine(seed) { settings.max_inline_bytes = 10'000; }
+  /// Every second file is stored inline.
+  explicit SpoolFaultRun(std::uint64_t seed, std::uint64_t inline_bytes = 5'000) : SpoolMachine(seed) {
+    settings.max_inline_bytes = inline_bytes;
+  }
 
   /// Starts a process with a fault at its operation `fault_index`. Returns false if it finished before that.
   bool run_process(SpoolFault fault, std::uint64_t fault_index) {
@@ -246,8 +249,8 @@ class SpoolFaultRun : public SpoolMachine {
       return make_error(ErrorCode::Io, "injected");
     };
     if (restart_process(hook)) {
-      // The client retries every earlier file, and submits three more.
-      files_.resize(files_.size() + 3);
+      // The client retries every earlier file, and submits some more.
+      files_.resize(files_.size() + added_file_count);
       for (std::size_t index = 0; index < files_.size(); ++index) {
         files_[index].is_accepted |= spool_file(*spool, get_key(index), get_content(index)).has_value();
         if (index % 3 != 0 || !files_[index].is_accepted) continue;
@@ -279,6 +282,7 @@ class SpoolFaultRun : public SpoolMachine {
   }
 
   bool should_close_spool = false;
+  std::size_t added_file_count = 3;
 
  private:
   struct FileHistory {
@@ -288,7 +292,9 @@ class SpoolFaultRun : public SpoolMachine {
   };
 
   static FileKey get_key(std::size_t index) { return {"acme", std::to_string(index)}; }
-  static Bytes get_content(std::size_t index) { return generate_content(index, index % 2 == 0 ? 20'000 : 5'000); }
+  [[nodiscard]] Bytes get_content(std::size_t index) const {
+    return generate_content(index, settings.max_inline_bytes + (index % 2 == 0 ? 15'000 : 0));
+  }
 
   std::vector<FileHistory> files_;
   std::uint64_t operation_count_ = 0;
@@ -316,6 +322,21 @@ TEST(SpoolFaultTest, KeepsItsPromisesWithFaultsDuringRecovery) {
       run.should_close_spool = random.draw_below(2) == 0;
       const auto fault = static_cast<SpoolFault>(random.draw_below(3));
       run.run_process(fault, random.draw_below(250));
+    }
+    run.disk.set_faults({});
+    ASSERT_EQ(run.check_promises(), "ok") << "seed " << seed;
+  }
+}
+
+TEST(SpoolFaultTest, KeepsItsPromisesWhileCheckpointsRestartTheLog) {
+  for (std::uint64_t seed = 0; seed < get_seed_count(30); ++seed) {
+    Random random(seed);
+    SpoolFaultRun run(random(), /*inline_bytes=*/2 * kMegabyte);
+    run.settings.capacity_bytes = 100 * kMegabyte;
+    run.added_file_count = 8;
+    run.disk.set_faults({.sync_failure_probability = 0.08});
+    for (const SpoolFault fault : {SpoolFault::Kill, SpoolFault::Error, SpoolFault::PowerLoss}) {
+      run.run_process(fault, random.draw_below(8000));
     }
     run.disk.set_faults({});
     ASSERT_EQ(run.check_promises(), "ok") << "seed " << seed;
