@@ -24,9 +24,9 @@ constexpr std::size_t kMinBurstPackets = 2;
 /// The size of feedback about a busy link.
 constexpr double kTypicalFeedbackBytes = 200;
 
-/// The terminal's queue must outlast one poll that is a whole interval late, and stay below its 50 ms limit.
+/// The terminal's queue must outlast a poll that is two intervals late, and stay below its 50 ms limit.
 Duration get_queue_target(const LinkSettings& settings) {
-  return std::clamp<Duration>(settings.poll_interval * 5 / 2, 2ms, 40ms);
+  return std::clamp<Duration>(settings.poll_interval * 7 / 2, 2ms, 40ms);
 }
 
 }  // namespace
