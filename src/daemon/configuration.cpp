@@ -4,10 +4,10 @@
 
 #include <set>
 
-#include "daemon/configuration_table.hpp"
 #include "daemon/emulation.hpp"
 #include "daemon/node_settings_reader.hpp"
 #include "storage/delivery_store.hpp"
+#include "text/configuration_table.hpp"
 
 namespace crossflow {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <map>
 
-#include "daemon/configuration_table.hpp"
 #include "node/node_settings.hpp"
+#include "text/configuration_table.hpp"
 
 namespace crossflow {
 

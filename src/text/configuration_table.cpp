@@ -1,9 +1,11 @@
-#include "daemon/configuration_table.hpp"
+#include "text/configuration_table.hpp"
 
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
 #include <set>
+
+#include "text/text_file.hpp"
 
 namespace crossflow {
 namespace {
@@ -83,9 +85,10 @@ struct ConfigurationTable::State {
 };
 
 Result<> ConfigurationTable::read_file(const std::filesystem::path& path, const Reader& reader) {
+  ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
   toml::table root;
   try {
-    root = toml::parse_file(path.string());
+    root = toml::parse(text);
   } catch (const toml::parse_error& error) {
     return make_error(ErrorCode::InvalidArgument, "{}:{}: {}", path.string(), error.source().begin.line,
                       error.description());

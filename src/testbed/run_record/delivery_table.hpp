@@ -1,0 +1,34 @@
+// The history of each row of transfers.csv.
+#pragma once
+
+#include "testbed/run_record/run_observations.hpp"
+
+namespace crossflow {
+
+/// A time is that of the first such event. A duplicate row shares the release and acknowledgement of its original.
+struct Delivery {
+  std::optional<Digest> sha256;  ///< Computed by the client.
+  std::optional<double> accepted_s;
+  std::optional<double> released_s;
+  std::optional<double> acknowledged_s;
+  std::size_t refusal_count = 0;  ///< Includes a rejection.
+  std::string path;
+};
+
+/// Returns one entry per row.
+std::vector<Delivery> tabulate_deliveries(const Scenario& scenario, const RunObservations& observations);
+
+/// Duplicate rows count only in `refusal_count`.
+struct DeliveryTotals {
+  std::size_t file_count = 0;  ///< Files that the scenario submits.
+  std::size_t accepted_count = 0;
+  std::size_t released_count = 0;
+  std::size_t acknowledged_count = 0;
+  std::size_t refusal_count = 0;
+  std::uint64_t file_bytes = 0;
+  std::uint64_t released_bytes = 0;
+};
+
+DeliveryTotals sum_deliveries(const Scenario& scenario, std::span<const Delivery> deliveries);
+
+}  // namespace crossflow

@@ -1,0 +1,80 @@
+#include "testbed/run_record/link_capacities.hpp"
+
+namespace crossflow {
+
+LinkCapacities::LinkCapacities(const Scenario& scenario)
+    : scenario_(scenario), links_(scenario.nodes.size()), outages_(scenario.nodes.size()) {
+  std::vector<const ScenarioLink*> ordered_links;
+  for (const ScenarioLink& link : scenario.links) ordered_links.push_back(&link);
+  std::ranges::sort(ordered_links, {}, &ScenarioLink::start_s);
+  for (const ScenarioLink* link : ordered_links) {
+    for (const auto [node, terminal] : {link->a, link->b}) {
+      if (links_[node].size() <= terminal) links_[node].resize(terminal + 1);
+      links_[node][terminal].push_back(link);
+    }
+  }
+  for (const ScenarioFault& fault : scenario.faults) {
+    if (is_outage(fault.action)) outages_[fault.node].push_back(&fault);
+  }
+}
+
+double LinkCapacities::get_outage_s(NodeIndex node, double start_s, double end_s) const {
+  double total_s = 0;
+  for (const ScenarioFault* fault : outages_[node]) {
+    total_s += std::max(0.0, std::min(end_s, fault->get_end_s()) - std::max(start_s, fault->at_s));
+  }
+  return total_s;
+}
+
+std::vector<LinkOverlap> LinkCapacities::find_links(LinkEnd sender, double start_s, double end_s) const {
+  std::vector<LinkOverlap> overlaps;
+  if (sender.terminal >= links_[sender.node].size()) return overlaps;
+  const std::vector<const ScenarioLink*>& links = links_[sender.node][sender.terminal];
+  for (auto entry = std::ranges::upper_bound(links, start_s, {}, &ScenarioLink::end_s);
+       entry != links.end() && (*entry)->start_s < end_s; ++entry) {
+    const ScenarioLink& link = **entry;
+    const double from_s = std::max(start_s, link.start_s);
+    const double to_s = std::min(end_s, link.end_s);
+    const double uptime_s =
+        to_s - from_s - get_outage_s(link.a.node, from_s, to_s) - get_outage_s(link.b.node, from_s, to_s);
+    if (uptime_s <= 0) continue;
+    const bool is_forward = link.a == sender;
+    const BytesPerSecond rate = link.conditions.rate;
+    overlaps.push_back(
+        {(is_forward ? link.b : link.a).node, uptime_s, &link, is_forward ? rate : link.reverse_rate.value_or(rate)});
+  }
+  return overlaps;
+}
+
+CapacityGraph LinkCapacities::build_graph(std::size_t second) const {
+  const std::size_t node_count = scenario_.nodes.size();
+  const double start_s = second;
+  CapacityGraph graph{std::vector<std::vector<CapacityGraph::Arc>>(node_count), std::vector<double>(node_count)};
+  std::vector<std::pair<NodeIndex, CapacityGraph::Arc>> downlinks;
+  std::vector<double> station_inflows(node_count);
+  for (const NodeIndex node : scenario_.list_nodes(Role::Satellite)) {
+    for (PortIndex terminal = 0; terminal < links_[node].size(); ++terminal) {
+      for (const LinkOverlap& overlap : find_links({node, terminal}, start_s, start_s + 1)) {
+        const CapacityGraph::Arc arc{overlap.peer, overlap.get_capacity_bytes()};
+        if (scenario_.nodes[arc.peer].role == Role::Satellite) {
+          graph.crosslinks[node].push_back(arc);
+        } else {
+          downlinks.emplace_back(node, arc);
+          station_inflows[arc.peer] += arc.capacity;
+        }
+      }
+    }
+  }
+  double ground_uptime = 0;
+  for (const NodeIndex node : scenario_.list_nodes(Role::Ground)) {
+    ground_uptime = std::max(ground_uptime, 1 - get_outage_s(node, start_s, start_s + 1));
+  }
+  for (const auto& [node, arc] : downlinks) {
+    const double backhaul_fraction =
+        scenario_.backhaul_rate / std::max(scenario_.backhaul_rate, station_inflows[arc.peer]);
+    graph.downlink_capacities[node] += arc.capacity * ground_uptime * backhaul_fraction;
+  }
+  return graph;
+}
+
+}  // namespace crossflow

@@ -1,0 +1,48 @@
+// The actual capacity of a scenario's links over time: net of loss and corruption, and zero during outages.
+#pragma once
+
+#include "testbed/scenario/scenario.hpp"
+
+namespace crossflow {
+
+/// The bytes that can cross the mesh in one second. Both members are indexed by NodeIndex.
+struct CapacityGraph {
+  struct Arc {
+    NodeIndex peer;
+    double capacity;
+  };
+  std::vector<std::vector<Arc>> crosslinks;
+  std::vector<double> downlink_capacities;  ///< Limited by the backhaul, and zero while no ground node is up.
+};
+
+/// One direction of a link during a part of an interval.
+struct LinkOverlap {
+  NodeIndex peer = 0;
+  double uptime_s = 0;
+  const ScenarioLink* link = nullptr;
+  BytesPerSecond rate = 0;
+
+  [[nodiscard]] double get_link_bytes() const { return rate * uptime_s; }
+  [[nodiscard]] double get_capacity_bytes() const {
+    return get_link_bytes() * (1 - link->conditions.loss) * (1 - link->conditions.corruption);
+  }
+};
+
+/// Thread-safe. The cost of a query does not grow with the length of the run.
+class LinkCapacities {
+ public:
+  explicit LinkCapacities(const Scenario& scenario);
+
+  /// Returns the links over which a satellite's terminal can send during [start_s, end_s).
+  [[nodiscard]] std::vector<LinkOverlap> find_links(LinkEnd sender, double start_s, double end_s) const;
+  [[nodiscard]] CapacityGraph build_graph(std::size_t second) const;
+
+ private:
+  [[nodiscard]] double get_outage_s(NodeIndex node, double start_s, double end_s) const;
+
+  const Scenario& scenario_;
+  std::vector<std::vector<std::vector<const ScenarioLink*>>> links_;  // By node and terminal, ordered by time.
+  std::vector<std::vector<const ScenarioFault*>> outages_;            // By node.
+};
+
+}  // namespace crossflow

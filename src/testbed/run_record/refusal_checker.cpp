@@ -1,0 +1,123 @@
+#include "testbed/run_record/refusal_checker.hpp"
+
+#include <set>
+
+namespace crossflow {
+namespace {
+
+/// A source frees a file's space after it has reported the acknowledgement.
+constexpr double kDeletionSeconds = 1;
+/// Without a quota, a tenant may use this fraction of what the other tenants leave.
+constexpr double kDefaultQuotaFraction = 0.9;
+
+struct SpoolLoad {
+  double bytes = 0;
+  double file_count = 0;
+};
+
+/// The files that a spool, or one tenant's part of it, may have held over time.
+class LoadHistory {
+ public:
+  void add_file(double size_bytes, double start_s, std::optional<double> acknowledged_s) {
+    additions_.push_back({start_s, {size_bytes, 1}});
+    if (acknowledged_s) removals_.push_back({*acknowledged_s + kDeletionSeconds, {size_bytes, 1}});
+  }
+
+  /// Call it once, between add_file() and get_max_load().
+  void accumulate_changes() {
+    for (std::vector<Change>* changes : {&additions_, &removals_}) {
+      std::ranges::sort(*changes, {}, &Change::time_s);
+      SpoolLoad total;
+      for (Change& change : *changes) {
+        change.load = total = {total.bytes + change.load.bytes, total.file_count + change.load.file_count};
+      }
+    }
+  }
+
+  [[nodiscard]] SpoolLoad get_max_load(double start_s, double end_s) const {
+    const SpoolLoad added = get_total(additions_, end_s);
+    const SpoolLoad removed = get_total(removals_, start_s);
+    return {added.bytes - removed.bytes, added.file_count - removed.file_count};
+  }
+
+ private:
+  struct Change {
+    double time_s;
+    SpoolLoad load;
+  };
+
+  static SpoolLoad get_total(const std::vector<Change>& changes, double time_s) {
+    const auto end = std::ranges::upper_bound(changes, time_s, {}, &Change::time_s);
+    return end == changes.begin() ? SpoolLoad() : std::prev(end)->load;
+  }
+
+  std::vector<Change> additions_;
+  std::vector<Change> removals_;
+};
+
+/// Keyed by satellite and tenant; the empty tenant is the whole spool.
+using LoadHistories = std::map<std::pair<NodeIndex, std::string_view>, LoadHistory>;
+
+bool is_refusal(const ObservedSubmission& submission) {
+  return submission.outcome == SubmissionOutcome::Refused || submission.outcome == SubmissionOutcome::Rejected;
+}
+
+LoadHistories build_load_histories(const Scenario& scenario, const RunObservations& observations,
+                                   std::span<const Delivery> deliveries) {
+  std::map<RowIndex, double> start_times;
+  for (const ObservedSubmission& submission : observations.submissions) {
+    if (is_refusal(submission)) continue;
+    double& start_s = start_times.try_emplace(submission.row, submission.start_s).first->second;
+    start_s = std::min(start_s, submission.start_s);
+  }
+  LoadHistories histories;
+  for (const auto& [row, start_s] : start_times) {
+    const ScenarioTransfer& transfer = scenario.transfers[row];
+    for (const std::string_view tenant : {std::string_view(transfer.tenant), std::string_view()}) {
+      histories[{transfer.node, tenant}].add_file(transfer.size_bytes, start_s, deliveries[row].acknowledged_s);
+    }
+  }
+  for (auto& [key, history] : histories) history.accumulate_changes();
+  return histories;
+}
+
+bool has_cause(const Scenario& scenario, const ObservedSubmission& refusal, LoadHistories& histories) {
+  const ScenarioTransfer& transfer = scenario.transfers[refusal.row];
+  if (transfer.size_bytes > scenario.spool_bytes) return true;
+  if (refusal.outcome == SubmissionOutcome::Rejected) return false;
+
+  const SpoolLoad total = histories[{transfer.node, {}}].get_max_load(refusal.start_s, refusal.end_s);
+  const SpoolLoad tenant = histories[{transfer.node, transfer.tenant}].get_max_load(refusal.start_s, refusal.end_s);
+  const std::optional<std::uint64_t> quota =
+      scenario.policy.at(transfer.tenant).get_terms(scenario.nodes[transfer.node].domain).spool_quota_bytes;
+  const double max_bytes =
+      quota ? *quota : kDefaultQuotaFraction * (scenario.spool_bytes - (total.bytes - tenant.bytes));
+  const double max_file_count =
+      kDefaultQuotaFraction * (SpoolSettings().max_file_count - (total.file_count - tenant.file_count));
+  if (total.bytes + transfer.size_bytes > scenario.spool_bytes || tenant.file_count + 1 > max_file_count) return true;
+  if ((quota || tenant.file_count > 0) && tenant.bytes + transfer.size_bytes > max_bytes) return true;
+  return std::ranges::any_of(scenario.faults, [&](const ScenarioFault& fault) {
+    return fault.action == FaultAction::DiskFull && fault.node == transfer.node && fault.at_s <= refusal.end_s &&
+           fault.get_end_s() >= refusal.start_s;
+  });
+}
+
+}  // namespace
+
+std::vector<const ObservedSubmission*> find_unjustified_refusals(const Scenario& scenario,
+                                                                 const RunObservations& observations,
+                                                                 std::span<const Delivery> deliveries) {
+  std::vector<const ObservedSubmission*> refusals;
+  if (std::ranges::none_of(observations.submissions, is_refusal)) return refusals;
+  LoadHistories histories = build_load_histories(scenario, observations, deliveries);
+  std::set<RowIndex> reported_rows;
+  for (const ObservedSubmission& submission : observations.submissions) {
+    if (is_refusal(submission) && !has_cause(scenario, submission, histories) &&
+        reported_rows.insert(submission.row).second) {
+      refusals.push_back(&submission);
+    }
+  }
+  return refusals;
+}
+
+}  // namespace crossflow

@@ -1,0 +1,15 @@
+// Verifies that each refusal had a cause. A refused file is no demand, so needless refusals would inflate the scores.
+#pragma once
+
+#include "testbed/run_record/delivery_table.hpp"
+
+namespace crossflow {
+
+/// Returns, for each row, one refusal or rejection that neither a disk_full fault nor the spool's documented limits
+/// explain. A spool is assumed to hold every file from the start of an attempt that was not refused until shortly after
+/// the file's acknowledgement.
+std::vector<const ObservedSubmission*> find_unjustified_refusals(const Scenario& scenario,
+                                                                 const RunObservations& observations,
+                                                                 std::span<const Delivery> deliveries);
+
+}  // namespace crossflow

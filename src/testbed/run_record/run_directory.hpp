@@ -1,0 +1,21 @@
+// Exclusive use of a run's output directory.
+#pragma once
+
+#include <filesystem>
+
+#include "base/posix.hpp"
+
+namespace crossflow {
+
+/// Subdirectories of a run directory: the delivery store, and the nodes' keys, configurations, logs and state.
+inline constexpr std::string_view kStoreDirectoryName = "store";
+inline constexpr std::string_view kNodesDirectoryName = "nodes";
+/// The observations of one host of a run across several hosts.
+inline constexpr std::string_view kPartialRecordFileName = "partial_record.cbor";
+inline constexpr std::string_view kReportFileName = "report.html";
+
+/// Creates `directory`, or removes the files of an earlier run from it, and locks it until the returned descriptor is
+/// closed. Refuses a directory that another run is using, and one in which it would replace a file that no run wrote.
+Result<FileDescriptor> claim_run_directory(const std::filesystem::path& directory);
+
+}  // namespace crossflow

@@ -1,0 +1,170 @@
+#include "testbed/run_record/run_record.hpp"
+
+#include <cmath>
+
+#include "testbed/run_record/link_capacities.hpp"
+#include "testbed/run_record/promise_checker.hpp"
+#include "testbed/run_record/summary_json.hpp"
+#include "text/csv_writer.hpp"
+#include "text/text_file.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr std::string_view kSummaryFileName = "summary.json";
+constexpr std::string_view kPositionsFileName = "positions.csv";
+
+CsvWriter format_deliveries(const RunRecord& record) {
+  CsvWriter table{"row",           "file_id", "size_bytes", "sha256", "accepted_s", "released_s",  "acknowledged_s",
+                  "refusal_count", "path",    "node",       "tenant", "start_s",    "duplicate_of"};
+  for (RowIndex row = 0; row < record.deliveries.size(); ++row) {
+    const Delivery& delivery = record.deliveries[row];
+    const ScenarioTransfer& transfer = record.scenario.transfers[row];
+    table.add_row(row, record.scenario.get_file_key(row).file_id, transfer.size_bytes,
+                  delivery.sha256 ? to_hex(*delivery.sha256) : "", delivery.accepted_s, delivery.released_s,
+                  delivery.acknowledged_s, delivery.refusal_count, delivery.path,
+                  record.scenario.nodes[transfer.node].name, transfer.tenant, transfer.start_s, transfer.duplicate_of);
+  }
+  return table;
+}
+
+CsvWriter format_progress(const RunRecord& record) {
+  CsvWriter table{"second", "node", "tenant", "decoded_bytes"};
+  for (const auto& [second, node, tenant_index, decoded_bytes] : record.scores.progress) {
+    table.add_row(second, record.scenario.nodes[node].name, record.scores.tenants[tenant_index], decoded_bytes);
+  }
+  return table;
+}
+
+CsvWriter format_goodput(const RunRecord& record) {
+  CsvWriter table{"second", "demand_bytes", "bound_bytes", "decoded_bytes"};
+  for (std::size_t second = 0; second < record.scores.seconds.size(); ++second) {
+    const auto [demand, bound, decoded] = sum_tenants(record.scores.seconds[second]);
+    table.add_row(second, std::round(demand), std::round(bound), decoded);
+  }
+  return table;
+}
+
+CsvWriter format_shares(const RunRecord& record) {
+  CsvWriter table{"second", "tenant", "demand_bytes", "share_bytes", "decoded_bytes"};
+  for (std::size_t second = 0; second < record.scores.seconds.size(); ++second) {
+    for (std::size_t tenant = 0; tenant < record.scores.tenants.size(); ++tenant) {
+      const auto [demand, share, decoded] = record.scores.seconds[second][tenant];
+      if (demand > 0)
+        table.add_row(second, record.scores.tenants[tenant], std::round(demand), std::round(share), decoded);
+    }
+  }
+  return table;
+}
+
+/// The bytes of a sample that spans several links are divided in proportion to what each link could carry.
+CsvWriter format_link_traffic(const RunRecord& record) {
+  CsvWriter table{"start_s",          "end_s",          "node",
+                  "terminal",         "peer",           "sent_bytes",
+                  "link_bytes",       "capacity_bytes", "estimated_capacity_mbps",
+                  "planned_rate_mbps"};
+  const LinkCapacities capacities(record.scenario);
+  for (const TrafficSample& sample : record.observations.traffic) {
+    const std::vector<LinkOverlap> links = capacities.find_links(sample.sender, sample.start_s, sample.end_s);
+    double total_link_bytes = 0;
+    for (const LinkOverlap& link : links) total_link_bytes += link.get_link_bytes();
+    for (const LinkOverlap& link : links) {
+      table.add_row(sample.start_s, sample.end_s, record.scenario.nodes[sample.sender.node].name,
+                    sample.sender.terminal, record.scenario.nodes[link.peer].name,
+                    std::round(sample.sent_bytes * link.get_link_bytes() / total_link_bytes),
+                    std::round(link.get_link_bytes()), std::round(link.get_capacity_bytes()),
+                    sample.estimated_capacity / kMegabitPerSecond, sample.planned_rate / kMegabitPerSecond);
+    }
+  }
+  return table;
+}
+
+CsvWriter format_resources(const RunRecord& record) {
+  CsvWriter table{"time_s",     "node", "cpu_seconds", "rss_bytes", "open_descriptors", "relay_buffer_bytes",
+                  "spool_bytes"};
+  for (const ResourceSample& sample : record.observations.resources) {
+    table.add_row(sample.time_s, record.scenario.nodes[sample.node].name, sample.cpu_seconds, sample.rss_bytes,
+                  sample.open_descriptors, sample.relay_buffer_bytes, sample.spool_bytes);
+  }
+  return table;
+}
+
+CsvWriter format_staging(const RunRecord& record) {
+  CsvWriter table{"time_s", "staging_bytes"};
+  for (const auto& [time_s, staging_bytes] : record.observations.staging) table.add_row(time_s, staging_bytes);
+  return table;
+}
+
+CsvWriter format_nodes(const RunRecord& record) {
+  CsvWriter table{"node", "role", "domain"};
+  for (const auto& [name, role, domain] : record.scenario.nodes) table.add_row(name, to_string(role), domain);
+  return table;
+}
+
+CsvWriter format_faults(const RunRecord& record) {
+  CsvWriter table{"at_s", "node", "action", "duration_s"};
+  for (const auto& [at_s, node, action, duration_s] : record.scenario.faults) {
+    if (at_s < record.description.end_s)
+      table.add_row(at_s, record.scenario.nodes[node].name, to_string(action), duration_s);
+  }
+  return table;
+}
+
+constexpr std::pair<std::string_view, CsvWriter (*)(const RunRecord&)> kTables[] = {
+    {"deliveries.csv", format_deliveries},
+    {"progress.csv", format_progress},
+    {"goodput.csv", format_goodput},
+    {"shares.csv", format_shares},
+    {"link_traffic.csv", format_link_traffic},
+    {"resources.csv", format_resources},
+    {"staging.csv", format_staging},
+    {"nodes.csv", format_nodes},
+    {"faults.csv", format_faults}};
+
+/// Makes the record independent of the order in which threads and hosts reported.
+void sort_observations(RunObservations& observations) {
+  std::ranges::stable_sort(observations.submissions, {},
+                           [](const ObservedSubmission& entry) { return std::tie(entry.row, entry.start_s); });
+  std::ranges::sort(observations.releases, {},
+                    [](const ObservedRelease& entry) { return std::tie(entry.time_s, entry.key); });
+  std::ranges::stable_sort(observations.outcomes, {},
+                           [](const ObservedOutcome& entry) { return std::tie(entry.row, entry.time_s); });
+  std::ranges::sort(observations.violations, {}, &Violation::message);
+  std::ranges::stable_sort(observations.resources, {},
+                           [](const ResourceSample& entry) { return std::tie(entry.time_s, entry.node); });
+  std::ranges::sort(observations.traffic, {},
+                    [](const TrafficSample& entry) { return std::tie(entry.end_s, entry.sender); });
+}
+
+}  // namespace
+
+RunRecord evaluate_run(const Scenario& scenario, RunDescription description, RunObservations observations) {
+  sort_observations(observations);
+  const double scored_s =
+      description.is_finished ? scenario.duration_s : std::clamp(description.end_s, 0.0, scenario.duration_s);
+  RunRecord record{scenario, std::move(description), std::move(observations)};
+  record.deliveries = tabulate_deliveries(scenario, record.observations);
+  record.scores =
+      compute_scores(scenario, record.deliveries, record.observations.decodes, static_cast<std::size_t>(scored_s));
+  record.violations = check_promises(record);
+  return record;
+}
+
+Result<> write_run_record(const RunRecord& record, const std::filesystem::path& directory) {
+  for (const auto& [name, format_table] : kTables) {
+    RETURN_IF_ERROR(write_text_file(directory / name, format_table(record).get_text()));
+  }
+  if (record.scenario.positions_path) {
+    ASSIGN_OR_RETURN(const std::string positions, read_text_file(*record.scenario.positions_path));
+    RETURN_IF_ERROR(write_text_file(directory / kPositionsFileName, positions));
+  }
+  return write_text_file(directory / kSummaryFileName, encode_run_summary(record));
+}
+
+std::vector<std::string_view> list_record_file_names() {
+  std::vector<std::string_view> names{kSummaryFileName, kPositionsFileName};
+  for (const auto& table : kTables) names.push_back(table.first);
+  return names;
+}
+
+}  // namespace crossflow

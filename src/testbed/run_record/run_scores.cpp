@@ -1,0 +1,179 @@
+#include "testbed/run_record/run_scores.hpp"
+
+#include <boost/icl/interval_set.hpp>
+#include <cmath>
+
+#include "base/parallel_loop.hpp"
+#include "testbed/run_record/share_oracle.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr double kInfinity = std::numeric_limits<double>::infinity();
+constexpr double kMaxSmallFileBytes = 1e7;
+constexpr double kMaxMediumFileBytes = 1e9;
+/// A tenant is backlogged in a second if its demand exceeds its share by this factor.
+constexpr double kBacklogFactor = 1.001;
+constexpr std::size_t kNodesPerScoringThread = 32;
+
+/// A satellite and a tenant index.
+using FlowKey = std::pair<NodeIndex, std::size_t>;
+
+FlowKey get_flow_key(const ScenarioTransfer& transfer, std::span<const std::string> tenants) {
+  return {transfer.node, std::ranges::lower_bound(tenants, transfer.tenant) - tenants.begin()};
+}
+
+/// Counts each byte in the first second in which it was decoded.
+std::vector<FlowProgress> tabulate_progress(const Scenario& scenario, std::span<const std::string> tenants,
+                                            std::vector<ObservedDecode> decodes) {
+  using ByteRange = boost::icl::right_open_interval<std::uint64_t>;
+  std::ranges::sort(decodes, {}, [](const ObservedDecode& decode) { return std::pair(decode.row, decode.second); });
+  std::map<std::pair<std::int32_t, FlowKey>, std::uint64_t> totals;
+  boost::icl::interval_set<std::uint64_t, std::less, ByteRange> known_ranges;
+  std::optional<RowIndex> row;
+  for (const ObservedDecode& decode : decodes) {
+    if (std::exchange(row, decode.row) != decode.row) known_ranges.clear();
+    const ScenarioTransfer& transfer = scenario.transfers[decode.row];
+    const ByteRange range(std::min(decode.offset, transfer.size_bytes),
+                          std::min(decode.offset + decode.length, transfer.size_bytes));
+    const std::uint64_t new_bytes = boost::icl::length(range) - boost::icl::length(known_ranges & range);
+    known_ranges += range;
+    if (new_bytes > 0) totals[{std::max(0, decode.second), get_flow_key(transfer, tenants)}] += new_bytes;
+  }
+  std::vector<FlowProgress> progress;
+  for (const auto& [key, bytes] : totals) progress.push_back({key.first, key.second.first, key.second.second, bytes});
+  return progress;
+}
+
+/// Returns the flows that have a demand in each second.
+std::vector<std::vector<OracleFlow>> tabulate_demands(const Scenario& scenario, std::span<const Delivery> deliveries,
+                                                      const RunScores& scores) {
+  struct FlowState {
+    double backlog = 0;
+    double decoded = 0;
+  };
+  const std::size_t second_count = scores.seconds.size();
+  std::vector<std::vector<const ScenarioTransfer*>> arrivals(second_count);
+  for (RowIndex row = 0; row < deliveries.size(); ++row) {
+    const ScenarioTransfer& transfer = scenario.transfers[row];
+    const double refused_until_s =
+        deliveries[row].refusal_count > 0 ? deliveries[row].accepted_s.value_or(kInfinity) : 0;
+    const double second = std::ceil(std::max({0.0, transfer.start_s, refused_until_s}));
+    if (second < second_count && !transfer.duplicate_of)
+      arrivals[static_cast<std::size_t>(second)].push_back(&transfer);
+  }
+  std::vector<std::vector<OracleFlow>> demands(second_count);
+  std::map<FlowKey, FlowState> flows;
+  auto progress = scores.progress.begin();
+  for (std::size_t second = 0; second < second_count; ++second) {
+    for (const ScenarioTransfer* transfer : arrivals[second]) {
+      flows[get_flow_key(*transfer, scores.tenants)].backlog += transfer->size_bytes;
+    }
+    for (; progress != scores.progress.end() && std::cmp_equal(progress->second, second); ++progress) {
+      flows[{progress->node, progress->tenant_index}].decoded = progress->decoded_bytes;
+    }
+    for (auto& [key, flow] : flows) {
+      const auto [node, tenant_index] = key;
+      const TenantTerms& terms =
+          scenario.policy.at(scores.tenants[tenant_index]).get_terms(scenario.nodes[node].domain);
+      const double demand = std::max(flow.backlog, flow.decoded);
+      if (demand > 0) demands[second].push_back({node, tenant_index, terms.weight, terms.min_rate, demand});
+      flow.backlog -= std::exchange(flow.decoded, 0);
+    }
+    std::erase_if(flows, [](const auto& entry) { return entry.second.backlog == 0; });
+  }
+  return demands;
+}
+
+void assign_shares(const Scenario& scenario, std::span<const Delivery> deliveries, RunScores& scores) {
+  const std::vector<std::vector<OracleFlow>> demands = tabulate_demands(scenario, deliveries, scores);
+  const LinkCapacities capacities(scenario);
+  ParallelLoop loop(
+      std::min<std::size_t>(std::thread::hardware_concurrency(), scenario.nodes.size() / kNodesPerScoringThread) + 1);
+  loop.run_tasks(demands.size(), [&](std::size_t second, std::size_t /*worker_index*/) {
+    const std::vector<OracleFlow>& flows = demands[second];
+    const std::vector<double> rates =
+        compute_bargained_rates(capacities.build_graph(second), flows, scores.tenants.size());
+    for (std::size_t index = 0; index < flows.size(); ++index) {
+      TenantSecond& sample = scores.seconds[second][flows[index].tenant_index];
+      sample.demand += flows[index].demand;
+      sample.share += rates[index];
+    }
+  });
+}
+
+void find_worst_window(RunScores& scores) {
+  for (std::size_t tenant = 0; tenant < scores.tenants.size(); ++tenant) {
+    std::size_t backlogged_seconds = 0;
+    for (std::size_t end = 1; end <= scores.seconds.size(); ++end) {
+      const TenantSecond& last = scores.seconds[end - 1][tenant];
+      backlogged_seconds = last.demand > last.share * kBacklogFactor ? backlogged_seconds + 1 : 0;
+      if (backlogged_seconds < kShareWindowSeconds) continue;
+      TenantSecond total;
+      for (std::size_t second = end - kShareWindowSeconds; second < end; ++second) {
+        total.decoded += scores.seconds[second][tenant].decoded;
+        total.share += scores.seconds[second][tenant].share;
+      }
+      if (total.share < 1) continue;
+      ++scores.window_count;
+      const ShareWindow window{total.decoded / total.share, tenant, end - kShareWindowSeconds};
+      if (!scores.worst_window || window.ratio < scores.worst_window->ratio) scores.worst_window = window;
+    }
+  }
+}
+
+/// Scores the files whose size before scaling is in (min_bytes, max_bytes].
+LatencyScore score_latency(const Scenario& scenario, std::span<const Delivery> deliveries, std::size_t second_count,
+                           std::string_view size_class, double min_bytes, double max_bytes) {
+  std::vector<double> latencies;
+  for (RowIndex row = 0; row < deliveries.size(); ++row) {
+    const ScenarioTransfer& transfer = scenario.transfers[row];
+    if (transfer.duplicate_of || !scenario.is_submitted(row) || transfer.start_s >= second_count + 1) continue;
+    if (transfer.size_bytes <= min_bytes * scenario.scale || transfer.size_bytes > max_bytes * scenario.scale) continue;
+    latencies.push_back(deliveries[row].released_s.value_or(kInfinity) - std::max(0.0, transfer.start_s));
+  }
+  std::ranges::sort(latencies);
+  const auto get_percentile = [&](std::size_t percent) {
+    const double latency = latencies.empty() ? kInfinity : latencies[latencies.size() * percent / 100];
+    return std::isfinite(latency) ? std::optional(latency) : std::nullopt;
+  };
+  return {size_class, latencies.size(), get_percentile(50), get_percentile(99)};
+}
+
+}  // namespace
+
+RunScores compute_scores(const Scenario& scenario, std::span<const Delivery> deliveries,
+                         std::span<const ObservedDecode> decodes, std::size_t second_count) {
+  RunScores scores;
+  for (const auto& [tenant, policy] : scenario.policy) scores.tenants.push_back(tenant);
+  scores.progress = tabulate_progress(scenario, scores.tenants, {decodes.begin(), decodes.end()});
+  scores.seconds.assign(second_count, std::vector<TenantSecond>(scores.tenants.size()));
+  for (const FlowProgress& progress : scores.progress) {
+    if (std::cmp_less(progress.second, second_count)) {
+      scores.seconds[progress.second][progress.tenant_index].decoded += progress.decoded_bytes;
+    }
+  }
+  assign_shares(scenario, deliveries, scores);
+  for (const std::vector<TenantSecond>& samples : scores.seconds) {
+    const TenantSecond total = sum_tenants(samples);
+    scores.goodput += total.decoded / second_count;
+    scores.bound += total.share / second_count;
+  }
+  if (scores.bound * second_count >= 1) scores.efficiency = scores.goodput / scores.bound;
+  find_worst_window(scores);
+  scores.latencies = {
+      score_latency(scenario, deliveries, second_count, "small", -1, kMaxSmallFileBytes),
+      score_latency(scenario, deliveries, second_count, "medium", kMaxSmallFileBytes, kMaxMediumFileBytes),
+      score_latency(scenario, deliveries, second_count, "large", kMaxMediumFileBytes, kInfinity)};
+  return scores;
+}
+
+TenantSecond sum_tenants(std::span<const TenantSecond> samples) {
+  TenantSecond total;
+  for (const TenantSecond& sample : samples) {
+    total = {total.demand + sample.demand, total.share + sample.share, total.decoded + sample.decoded};
+  }
+  return total;
+}
+
+}  // namespace crossflow

@@ -1,0 +1,10 @@
+// The contents of summary.json.
+#pragma once
+
+#include "testbed/run_record/run_record.hpp"
+
+namespace crossflow {
+
+std::string encode_run_summary(const RunRecord& record);
+
+}  // namespace crossflow

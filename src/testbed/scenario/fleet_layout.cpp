@@ -1,0 +1,186 @@
+#include "testbed/scenario/fleet_layout.hpp"
+
+#include <algorithm>
+
+namespace crossflow {
+namespace {
+
+constexpr double kBackhaulEndSeconds = 1e9;
+constexpr PortSettings kUnusedPort{kMegabitPerSecond, kMegabitPerSecond};
+
+/// A row of links.csv as one of its two ends sees it.
+struct DirectedLink {
+  const ScenarioLink* row;
+  PortIndex terminal;
+  LinkEnd peer;
+  BytesPerSecond actual_rate;
+  PortSettings planned_rates;
+};
+
+using DirectedLinks = std::vector<DirectedLink>;
+
+BytesPerSecond get_reverse_rate(const ScenarioLink& link, BytesPerSecond forward_rate) {
+  return link.reverse_rate ? std::max(*link.reverse_rate, link.reverse_rate_floor) : forward_rate;
+}
+
+double include_warm_up(double start_s) { return start_s <= 0 ? -kWarmUpSeconds : start_s; }
+
+/// Returns each node's links, ordered by terminal and start time.
+std::vector<DirectedLinks> group_links_by_node(const Scenario& scenario) {
+  std::vector<DirectedLinks> node_links(scenario.nodes.size());
+  for (const ScenarioLink& link : scenario.links) {
+    if (link.end_s <= 0) continue;
+    const BytesPerSecond rate = link.conditions.rate;
+    const BytesPerSecond planned_rate = link.planned_rate.value_or(rate);
+    const BytesPerSecond planned_reverse_rate = get_reverse_rate(link, planned_rate);
+    node_links[link.a.node].push_back({&link, link.a.terminal, link.b, rate, {planned_rate, planned_reverse_rate}});
+    node_links[link.b.node].push_back(
+        {&link, link.b.terminal, link.a, get_reverse_rate(link, rate), {planned_reverse_rate, planned_rate}});
+  }
+  for (DirectedLinks& links : node_links) {
+    std::ranges::sort(links, {}, [](const DirectedLink& link) { return std::pair(link.terminal, link.row->start_s); });
+  }
+  return node_links;
+}
+
+PortIndex count_terminals(const DirectedLinks& links) { return links.empty() ? 0 : links.back().terminal + 1; }
+
+/// A terminal's configured rate is the highest planned rate of its links.
+std::vector<PortSettings> derive_terminals(const DirectedLinks& links) {
+  std::vector<PortSettings> ports(count_terminals(links));
+  for (const DirectedLink& link : links) {
+    PortSettings& port = ports[link.terminal];
+    port.send_rate = std::max(port.send_rate, link.planned_rates.send_rate);
+    port.receive_rate = std::max(port.receive_rate, link.planned_rates.receive_rate);
+  }
+  std::ranges::replace_if(ports, [](const PortSettings& port) { return port.send_rate == 0; }, kUnusedPort);
+  return ports;
+}
+
+bool is_link_boundary(const DirectedLink& first, const DirectedLink& second) {
+  return first.terminal != second.terminal || first.peer != second.peer || first.row->end_s != second.row->start_s;
+}
+
+/// Appends one contact for each run of equal planned rates in `rows`, the consecutive rows of one link.
+void append_contacts(const Scenario& scenario, std::span<const DirectedLink> rows, WallTime time_origin,
+                     std::vector<PlannedContact>& contacts) {
+  const ScenarioLink& first = *rows.front().row;
+  const ScenarioLink& last = *rows.back().row;
+  if (!last.is_planned) return;
+  const double start_s = include_warm_up(first.planned_start_s.value_or(first.start_s));
+  const double end_s = last.planned_end_s.value_or(last.end_s);
+  for (const DirectedLink& link : rows) {
+    const auto [send_rate, receive_rate] = link.planned_rates;
+    const bool is_first = link.row == &first;
+    if (!is_first && contacts.back().send_rate == send_rate && contacts.back().receive_rate == receive_rate) continue;
+    contacts.push_back({.port = link.terminal,
+                        .peer_name = scenario.nodes[link.peer.node].name,
+                        .start = time_origin + from_seconds(is_first ? start_s : std::max(start_s, link.row->start_s)),
+                        .end = time_origin + from_seconds(end_s),
+                        .send_rate = send_rate,
+                        .receive_rate = receive_rate});
+  }
+}
+
+/// Where planned contacts of one port overlap, the later one ends the earlier one.
+std::vector<PlannedContact> derive_contacts(const Scenario& scenario, const DirectedLinks& links,
+                                            WallTime time_origin) {
+  std::vector<PlannedContact> contacts;
+  for (auto first = links.begin(); first != links.end();) {
+    auto end = std::adjacent_find(first, links.end(), is_link_boundary);
+    if (end != links.end()) ++end;
+    append_contacts(scenario, {first, end}, time_origin, contacts);
+    first = end;
+  }
+  const auto is_empty = [](const PlannedContact& contact) { return contact.end <= contact.start; };
+  std::erase_if(contacts, is_empty);
+  std::ranges::stable_sort(contacts, {},
+                           [](const PlannedContact& contact) { return std::pair(contact.port, contact.start); });
+  for (std::size_t index = 1; index < contacts.size(); ++index) {
+    PlannedContact& previous = contacts[index - 1];
+    if (previous.port == contacts[index].port) previous.end = std::min(previous.end, contacts[index].start);
+  }
+  std::erase_if(contacts, is_empty);
+  return contacts;
+}
+
+/// One interval of the fastest link must fit in a socket buffer, and be a small part of the relay buffer.
+Duration select_poll_interval(const Scenario& scenario) {
+  const double max_burst_bytes = std::min<std::uint64_t>(4 << 20, scenario.relay_buffer_bytes / 16);
+  BytesPerSecond max_rate = 0;
+  for (const ScenarioLink& link : scenario.links)
+    max_rate = std::max(max_rate, link.planned_rate.value_or(link.conditions.rate));
+  for (const Duration interval : {10ms, 5ms, 2ms}) {
+    if (max_rate * to_seconds(interval) <= max_burst_bytes) return interval;
+  }
+  return 1ms;
+}
+
+NodeSettings derive_common_settings(const Scenario& scenario, const ProtocolOptions& options) {
+  NodeSettings settings;
+  settings.policy = std::make_shared<FleetPolicy>(scenario.policy);
+  settings.symbol_format.mtu = scenario.mtu;
+  settings.generation_size = options.generation_size.value_or(settings.generation_size);
+  settings.routing = options.routing;
+  settings.coding = options.coding;
+  settings.round_period = options.round_period.value_or(settings.round_period);
+  settings.poll_interval = options.poll_interval.value_or(select_poll_interval(scenario));
+  settings.relay_buffer_bytes = scenario.relay_buffer_bytes;
+  settings.spool_bytes = scenario.spool_bytes;
+  for (std::uint64_t* size : {&settings.express_file_bytes, &settings.striped_file_bytes}) {
+    *size = static_cast<std::uint64_t>(static_cast<double>(*size) * scenario.scale);
+  }
+  return settings;
+}
+
+}  // namespace
+
+std::vector<NodeSettings> derive_node_settings(const Scenario& scenario, const ProtocolOptions& options,
+                                               WallTime time_origin) {
+  const std::vector<DirectedLinks> node_links = group_links_by_node(scenario);
+  const std::size_t station_count = scenario.list_nodes(Role::Station).size();
+  const std::size_t ground_node_count = scenario.list_nodes(Role::Ground).size();
+  std::vector node_settings(scenario.nodes.size(), derive_common_settings(scenario, options));
+  for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
+    NodeSettings& settings = node_settings[node];
+    settings.ports = derive_terminals(node_links[node]);
+    settings.contacts = derive_contacts(scenario, node_links[node], time_origin);
+    if (const Role role = scenario.nodes[node].role; role == Role::Satellite) {
+      settings.domain = scenario.nodes[node].domain;
+      settings.transmit_start = time_origin;
+    } else {
+      settings.ports.insert(settings.ports.end(), role == Role::Station ? ground_node_count : station_count,
+                            {scenario.backhaul_rate, scenario.backhaul_rate});
+    }
+    if (settings.ports.empty()) settings.ports.push_back(kUnusedPort);
+  }
+  return node_settings;
+}
+
+std::vector<std::vector<PortLink>> derive_port_links(const Scenario& scenario) {
+  const std::vector<DirectedLinks> node_links = group_links_by_node(scenario);
+  std::vector<std::vector<PortLink>> port_links(scenario.nodes.size());
+  for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
+    for (const DirectedLink& link : node_links[node]) {
+      port_links[node].push_back(
+          {link.terminal, link.peer, include_warm_up(link.row->start_s), link.row->end_s, link.row->conditions});
+      port_links[node].back().conditions.rate = link.actual_rate;
+    }
+  }
+  const std::vector<NodeIndex> stations = scenario.list_nodes(Role::Station);
+  const std::vector<NodeIndex> ground_nodes = scenario.list_nodes(Role::Ground);
+  const LinkConditions backhaul{.rate = scenario.backhaul_rate, .delay = scenario.backhaul_delay};
+  for (PortIndex station_index = 0; station_index < stations.size(); ++station_index) {
+    const PortIndex first_port = count_terminals(node_links[stations[station_index]]);
+    for (PortIndex ground_index = 0; ground_index < ground_nodes.size(); ++ground_index) {
+      const LinkEnd station{stations[station_index], first_port + ground_index};
+      const LinkEnd ground{ground_nodes[ground_index], station_index};
+      port_links[station.node].push_back({station.terminal, ground, -kWarmUpSeconds, kBackhaulEndSeconds, backhaul,
+                                          ground_index > 0 ? std::optional(first_port) : std::nullopt});
+      port_links[ground.node].push_back({ground.terminal, station, -kWarmUpSeconds, kBackhaulEndSeconds, backhaul});
+    }
+  }
+  return port_links;
+}
+
+}  // namespace crossflow

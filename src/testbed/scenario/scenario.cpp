@@ -1,0 +1,54 @@
+#include "testbed/scenario/scenario.hpp"
+
+#include <charconv>
+
+#include "base/enum_names.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr std::string_view kActionNames[] = {"kill",       "pause",     "isolate",   "wipe",
+                                             "power_loss", "disk_full", "clock_skew"};
+constexpr std::string_view kFileIdPrefix = "row-";
+
+std::string format_file_id(RowIndex row) { return std::string(kFileIdPrefix) + std::to_string(row); }
+
+}  // namespace
+
+std::string_view to_string(FaultAction action) { return kActionNames[static_cast<std::size_t>(action)]; }
+
+Result<FaultAction> parse_fault_action(std::string_view text) {
+  return parse_enum<FaultAction>("action", kActionNames, text);
+}
+
+std::vector<NodeIndex> Scenario::list_nodes(Role role) const {
+  std::vector<NodeIndex> indices;
+  for (NodeIndex node = 0; node < nodes.size(); ++node) {
+    if (nodes[node].role == role) indices.push_back(node);
+  }
+  return indices;
+}
+
+FileKey Scenario::get_file_key(RowIndex row) const {
+  return {transfers[row].tenant, format_file_id(get_original_row(row))};
+}
+
+SubmitRequest Scenario::make_submit_request(RowIndex row) const {
+  const FileKey key = get_file_key(row);
+  return {.tenant = key.tenant,
+          .file_id = key.file_id,
+          .name = key.file_id + ".bin",
+          .priority = transfers[row].priority,
+          .size = transfers[row].size_bytes};
+}
+
+std::optional<RowIndex> Scenario::find_row(std::string_view tenant, std::string_view file_id) const {
+  if (!file_id.starts_with(kFileIdPrefix)) return std::nullopt;
+  RowIndex row = 0;
+  std::from_chars(file_id.data() + kFileIdPrefix.size(), file_id.data() + file_id.size(), row);
+  const bool is_match = row < transfers.size() && !transfers[row].duplicate_of && transfers[row].tenant == tenant &&
+                        format_file_id(row) == file_id;
+  return is_match ? std::optional(row) : std::nullopt;
+}
+
+}  // namespace crossflow

@@ -1,0 +1,116 @@
+// One run's nodes, links, tenants, files and faults (docs/scenario-format.md). Times are seconds from the start of the
+// run. Rates and sizes are already scaled.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/identity.hpp"
+#include "base/policy.hpp"
+#include "testbed/link_model/link_model.hpp"
+#include "transfer/transfer_types.hpp"
+
+namespace crossflow {
+
+/// Index in Scenario::nodes.
+using NodeIndex = std::uint32_t;
+/// Index in Scenario::transfers.
+using RowIndex = std::uint32_t;
+
+/// Links that are up at time 0 carry control traffic for this long before it.
+inline constexpr double kWarmUpSeconds = 5;
+
+struct ScenarioNode {
+  std::string name;
+  Role role = Role::Satellite;
+  std::string domain;
+};
+
+struct LinkEnd {
+  NodeIndex node = 0;
+  PortIndex terminal = 0;
+
+  auto operator<=>(const LinkEnd&) const = default;
+};
+
+/// One row of links.csv. An absent planned value equals the actual one.
+struct ScenarioLink {
+  double start_s = 0;
+  double end_s = 0;
+  LinkEnd a;  ///< Always a satellite.
+  LinkEnd b;
+  LinkConditions conditions;                   ///< From a to b. The other direction differs only in its rate.
+  std::optional<BytesPerSecond> reverse_rate;  ///< nullopt: the actual and the planned rate are symmetric.
+  BytesPerSecond reverse_rate_floor = 0;       ///< Raises `reverse_rate` for the nodes, but not for the scores.
+  bool is_planned = true;
+  std::optional<double> planned_start_s;
+  std::optional<double> planned_end_s;
+  std::optional<BytesPerSecond> planned_rate;
+};
+
+struct ScenarioTransfer {
+  double start_s = 0;  ///< 0 or less: onboard before the run starts.
+  NodeIndex node = 0;
+  std::string tenant;
+  std::uint64_t size_bytes = 0;
+  Priority priority = Priority::Normal;
+  std::optional<RowIndex> duplicate_of;  ///< An earlier row that is no duplicate, with the same node, tenant and size.
+};
+
+enum class FaultAction : std::uint8_t { Kill, Pause, Isolate, Wipe, PowerLoss, DiskFull, ClockSkew };
+
+std::string_view to_string(FaultAction action);
+Result<FaultAction> parse_fault_action(std::string_view text);
+constexpr bool is_simulation_only(FaultAction action) { return action >= FaultAction::PowerLoss; }
+/// True if the node forwards nothing during the fault.
+constexpr bool is_outage(FaultAction action) { return action <= FaultAction::PowerLoss; }
+
+/// The faults of one node may overlap.
+struct ScenarioFault {
+  double at_s = 0;
+  NodeIndex node = 0;
+  FaultAction action = FaultAction::Kill;
+  double duration_s = 0;
+
+  [[nodiscard]] double get_end_s() const { return at_s + duration_s; }
+};
+
+struct Scenario {
+  std::string name;
+  std::uint64_t seed = 1;
+  double scale = 1;  ///< The factor that has been applied.
+  double duration_s = 0;
+  double drain_s = 120;
+  bool must_drain = true;
+  std::size_t mtu = 1500;
+  std::uint64_t spool_bytes = 512'000'000'000;
+  std::uint64_t relay_buffer_bytes = 128 << 20;
+  Duration backhaul_delay = 20ms;
+  BytesPerSecond backhaul_rate = 10'000 * kMegabitPerSecond;
+
+  std::vector<ScenarioNode> nodes;  ///< The rows of nodes.csv, then the ground nodes.
+  std::vector<ScenarioLink> links;
+  FleetPolicy policy;
+  std::vector<ScenarioTransfer> transfers;  ///< A row that starts after `duration_s` is never submitted.
+  std::vector<ScenarioFault> faults;
+  std::optional<std::filesystem::path> positions_path;
+
+  [[nodiscard]] double get_end_s() const { return duration_s + drain_s; }
+  [[nodiscard]] NodeIdentity get_identity(NodeIndex node) const {
+    return {node + 1, nodes[node].role, nodes[node].name};
+  }
+  [[nodiscard]] std::vector<NodeIndex> list_nodes(Role role) const;
+
+  [[nodiscard]] bool is_submitted(RowIndex row) const { return transfers[row].start_s <= duration_s; }
+  /// Returns the row that defines the file of `row`.
+  [[nodiscard]] RowIndex get_original_row(RowIndex row) const { return transfers[row].duplicate_of.value_or(row); }
+  [[nodiscard]] FileKey get_file_key(RowIndex row) const;
+  /// Returns what a client submits for `row`. Every optional member is set.
+  [[nodiscard]] SubmitRequest make_submit_request(RowIndex row) const;
+  /// The inverse of get_file_key(); returns the original row.
+  [[nodiscard]] std::optional<RowIndex> find_row(std::string_view tenant, std::string_view file_id) const;
+};
+
+}  // namespace crossflow

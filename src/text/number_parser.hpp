@@ -1,0 +1,28 @@
+// Parses the numbers of one file, as spreadsheets format them in different locales.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "base/error.hpp"
+
+namespace crossflow {
+
+/// Accepts a decimal point or comma, an exponent, a percent sign, and digit groups of three.
+class NumberParser {
+ public:
+  /// `prefers_decimal_comma` says that "1,234" is below 2, as in a file whose cells are separated by semicolons.
+  /// Otherwise that text is refused as ambiguous.
+  explicit NumberParser(bool prefers_decimal_comma) : prefers_decimal_comma_(prefers_decimal_comma) {}
+
+  /// Fails if an earlier number had the other decimal mark, because one of the two then separates digit groups.
+  Result<double> parse_number(std::string_view text);
+  /// For a value that has no fraction, where "1,234" and "1.234" are therefore 1234. "1.000" is ambiguous.
+  Result<double> parse_integer(std::string_view text);
+
+ private:
+  bool prefers_decimal_comma_;
+  std::optional<char> decimal_mark_;
+};
+
+}  // namespace crossflow
