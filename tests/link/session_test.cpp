@@ -1,7 +1,7 @@
 // Discovery, authentication, liveness and draining.
 #include <gtest/gtest.h>
 
-#include "link/replay_window.hpp"
+#include "link/link_session.hpp"
 #include "tests/link/link_pair.hpp"
 #include "wire/packet.hpp"
 
@@ -123,6 +123,111 @@ TEST(LinkSessionTest, ReplayedAndForgedPacketsChangeNothing) {
   EXPECT_EQ(pair.sender.received_symbols, 0);
   EXPECT_EQ(pair.receiver.messages[0].size(), 1);
   EXPECT_GT(pair.receiver.get_counters().rejected_packets, 400 * captured.size());
+}
+
+TEST(LinkSessionTest, FaultyAuthenticatedPeerCannotExceedItsCredit) {
+  constexpr std::size_t kReceiveLimit = 100;
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    Random random(seed);
+    const auto draw_value = [&](std::uint32_t bound) {
+      return static_cast<std::uint32_t>(random.draw_below(200) == 0 ? random() : random.draw_below(bound));
+    };
+    LinkPair pair({.settings = {.coding = static_cast<CodingMode>(seed % 3)}});
+    pair.forward.filter = drop_datagram;
+    LinkStatus status;
+    LinkCounters counters;
+    LinkSession session(pair.options.settings, {{}, make_packet_cipher({}), make_packet_cipher({})}, pair.sender.plan,
+                        pair.sender, status, counters, pair.now);
+    session.set_receive_limit(kReceiveLimit);
+    LinkCounters peer_counters;
+    PacketSealer peer(0, make_packet_cipher({}), peer_counters);
+    pair.reverse.filter = [&](ByteView datagram) {
+      if (parse_packet_type(datagram) == PacketType::Data) {
+        session.handle_data_packet(datagram, pair.now, pair.now);
+      } else {
+        session.handle_control_packet(datagram, pair.now, pair.now);
+      }
+      return false;
+    };
+
+    for (std::uint32_t step = 1; step < 300; ++step, pair.now += 1ms) {
+      Bytes plaintext(kDataHeaderBytes + pair.options.settings.symbol_format.get_symbol_bytes());
+      const DataHeader header{{.block = {1, 0, 64}, .row_mask = draw_value(16)},
+                              draw_value(step),
+                              static_cast<std::uint16_t>(draw_value(4)),
+                              static_cast<CodingMode>(draw_value(3)),
+                              random() % 4 == 0,
+                              random() % 2 == 0,
+                              random() % 2 == 0};
+      encode_data_header(header, pair.now, plaintext.data());
+      peer.send_packet(PacketType::Data, plaintext, 0, pair.reverse);
+
+      Bytes noise(random.draw_below(20));
+      std::ranges::generate(noise, [&] { return static_cast<std::uint8_t>(random()); });
+      const Feedback feedback{draw_value(step),
+                              draw_value(step),
+                              draw_value(step),
+                              draw_value(step),
+                              draw_value(step),
+                              draw_value(step),
+                              draw_value(step),
+                              draw_value(step),
+                              draw_value(1000),
+                              draw_value(step),
+                              {{{draw_value(4), random()}}},
+                              draw_value(step),
+                              noise,
+                              random() % 2 == 0};
+      plaintext.resize(
+          encode_control_packet({true, feedback, 1, {{{draw_value(3), draw_value(70), noise}}}}, plaintext.data()));
+      peer.send_packet(PacketType::Control, plaintext, 0, pair.reverse);
+      pair.reverse.send_appended_datagrams(pair.now);
+
+      if (status.credit_symbols >= 8) session.send_batch(pair.sender.make_batch(0xff, pair.now), pair.now);
+      session.send_message(MessageChannel::Control, noise);
+      session.poll_transmit(pair.now, pair.forward);
+      pair.forward.send_appended_datagrams(pair.now);
+      ASSERT_LE(pair.sender.received_symbols + status.receiving_symbols, kReceiveLimit) << "seed " << seed;
+    }
+    session.flush_batches(pair.now);
+    EXPECT_GT(pair.sender.received_symbols, 0);
+    EXPECT_GT(counters.received_data_packets, kReceiveLimit);
+  }
+}
+
+TEST(LinkSessionTest, RecoversFromAnySequenceOfOutagesPausesAndRestarts) {
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    Random random(seed);
+    LinkPair pair({.conditions = {.rate = 2 * kMegabitPerSecond,
+                                  .delay = seed % 5 == 0 ? 250ms : 5ms,
+                                  .loss = 0.1,
+                                  .corruption = 0.02,
+                                  .duplication = 0.05,
+                                  .reordering = 0.05,
+                                  .max_extra_delay = 100ms},
+                   .seed = seed});
+    pair.sender.backlog_symbols = std::numeric_limits<std::size_t>::max();
+    for (int fault_index = 0; fault_index < 20; ++fault_index) {
+      pair.forward.filter = random() % 3 == 0 ? drop_datagram : nullptr;
+      pair.reverse.filter = random() % 3 == 0 ? drop_datagram : nullptr;
+      for (LinkEndpoint* endpoint : {&pair.sender, &pair.receiver}) {
+        endpoint->is_paused = random() % 5 == 0;
+        if (random() % 5 == 0) endpoint->restart_link(NodeIdentity(endpoint->credentials->get_identity()), pair.now);
+      }
+      pair.run_for(from_seconds(random.draw_fraction() * (random() % 2 == 0 ? 0.1 : 3)));
+    }
+    pair.forward.filter = pair.reverse.filter = nullptr;
+    pair.sender.is_paused = pair.receiver.is_paused = false;
+    pair.sender.backlog_symbols = 0;
+    pair.run_for(10s);
+
+    const std::size_t expected_symbols = pair.receiver.received_symbols + 100;
+    pair.sender.backlog_symbols = 100;
+    pair.run_for(10s);
+    ASSERT_EQ(pair.receiver.received_symbols, expected_symbols) << "seed " << seed;
+    ASSERT_EQ(pair.receiver.invalid_symbols, 0) << "seed " << seed;
+    ASSERT_EQ(pair.sender.get_status().outstanding_symbols, 0) << "seed " << seed;
+  }
 }
 
 TEST(LinkSessionTest, IdleLinkSendsTwoPacketsASecond) {
