@@ -12,6 +12,7 @@ target_link_libraries(crossflow PRIVATE
 
   # Operations.
   crossflow_releases
+  crossflow_contact_plan
   crossflow_crypto
 
   # Testbed.

@@ -14,6 +14,8 @@ void add_client_commands(CLI::App& app, int& exit_code);
 // Operations.
 void add_releases_commands(CLI::App& app, int& exit_code);
 void add_keys_commands(CLI::App& app, int& exit_code);
+void add_policy_commands(CLI::App& app, int& exit_code);
+void add_plan_commands(CLI::App& app, int& exit_code);
 
 // Testbed.
 void add_scenario_commands(CLI::App& app, int& exit_code);

@@ -21,6 +21,8 @@ int run_command(int argument_count, char** arguments) {
   // Operations.
   add_releases_commands(app, exit_code);
   add_keys_commands(app, exit_code);
+  add_policy_commands(app, exit_code);
+  add_plan_commands(app, exit_code);
 
   // Testbed.
   add_scenario_commands(app, exit_code);

@@ -2,11 +2,10 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <cerrno>
 
+#include "base/posix.hpp"
 #include "crypto/pem_file.hpp"
 #include "crypto/x509_verifier.hpp"
 
@@ -32,25 +31,22 @@ tl::unexpected<Error> make_file_error(std::string_view action, const path& file,
 }
 
 Result<> write_new_file(const path& file, std::string_view text, mode_t mode, Durability durability) {
-  const int descriptor = ::open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode);
-  if (descriptor < 0) return make_file_error("create", file, errno);
+  const FileDescriptor descriptor(::open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+  if (!descriptor) return make_file_error("create", file, errno);
   errno = ENOSPC;  // The cause of a short write, which sets no error number.
-  const bool is_written = ::write(descriptor, text.data(), text.size()) == std::ssize(text) &&
-                          (durability == Durability::Unsynced || ::fsync(descriptor) == 0);
-  const int error_number = errno;
-  ::close(descriptor);
-  if (is_written) return {};
+  if (::write(descriptor.get(), text.data(), text.size()) == std::ssize(text) &&
+      (durability == Durability::Unsynced || ::fsync(descriptor.get()) == 0)) {
+    return {};
+  }
+  const auto error = make_file_error("write", file, errno);
   ::unlink(file.c_str());
-  return make_file_error("write", file, error_number);
+  return error;
 }
 
 Result<> sync_directory(const path& directory, Durability durability) {
   if (durability == Durability::Unsynced) return {};
-  const int descriptor = ::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (descriptor < 0) return make_file_error("open", directory, errno);
-  const int error_number = ::fsync(descriptor) == 0 ? 0 : errno;
-  ::close(descriptor);
-  if (error_number != 0) return make_file_error("sync", directory, error_number);
+  const FileDescriptor descriptor(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor || ::fsync(descriptor.get()) != 0) return make_file_error("sync", directory, errno);
   return {};
 }
 

@@ -1,8 +1,8 @@
 #include "crypto/pem_file.hpp"
 
-#include <cerrno>
 #include <fstream>
 
+#include "base/posix.hpp"
 #include "crypto/openssl_objects.hpp"
 
 namespace crossflow {
@@ -16,8 +16,7 @@ Result<std::string> read_pem_file(const std::filesystem::path& path, Parser pars
   std::string text(kMaxPemFileBytes + 1, '\0');
   file.read(text.data(), static_cast<std::streamsize>(text.size()));
   if (!file.is_open() || file.bad()) {
-    const std::string reason = std::generic_category().message(errno);
-    return make_error(ErrorCode::InvalidArgument, "cannot read {}: {}", path.string(), reason);
+    return make_errno_error(ErrorCode::InvalidArgument, "cannot read {}", path.native());
   }
   text.resize(file.gcount());
   if (text.size() > kMaxPemFileBytes) {

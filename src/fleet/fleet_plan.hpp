@@ -37,6 +37,8 @@ struct PlannedLink {
     std::uint32_t node_index = 0;
     PortIndex port = 0;
     float send_rate = 0;  ///< Bytes a second.
+
+    bool operator==(const End&) const = default;
   };
   std::uint64_t start_ms = 0;  ///< Unix time.
   std::uint64_t end_ms = 0;

@@ -32,16 +32,15 @@ Result<std::string> convert_utf16(const std::filesystem::path& path, std::string
 
 }  // namespace
 
-Result<std::string> read_text_file(const std::filesystem::path& path) {
+Result<std::string> read_text_file(const std::filesystem::path& path, std::size_t max_bytes) {
   const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return make_errno_error(ErrorCode::InvalidArgument, "cannot open {}", path.string());
   std::string text;
   std::array<char, 16 << 10> buffer;
   while (const ssize_t byte_count = ::read(file.get(), buffer.data(), buffer.size())) {
     if (byte_count < 0) return make_errno_error(ErrorCode::InvalidArgument, "cannot read {}", path.string());
-    if (text.size() + byte_count > kMaxTextFileBytes) {
-      return make_error(ErrorCode::InvalidArgument, "{} exceeds the limit of {} bytes", path.string(),
-                        kMaxTextFileBytes);
+    if (text.size() + byte_count > max_bytes) {
+      return make_error(ErrorCode::InvalidArgument, "{} exceeds the limit of {} bytes", path.string(), max_bytes);
     }
     text.append(buffer.data(), byte_count);
   }

@@ -1,0 +1,1 @@
+crossflow_add_tests(contact_plan crossflow_contact_plan)

@@ -1,0 +1,113 @@
+"""Settings, contact plans and revocations, from the operator's command to running satellites."""
+
+import json
+import signal
+
+import pytest
+from local_fleet import TENANT, create_fleet, run_crossflow, wait_until
+
+
+@pytest.fixture
+def fleet():
+    with create_fleet() as created:
+        created.add_chain(relay_count=1)
+        created.start_nodes()
+        wait_until(lambda: get_state(created, "relay-0")["neighbor_count"] == 2)
+        yield created
+
+
+def publish_change(fleet, *arguments, keys="keys", **options):
+    socket_path = fleet.nodes["ground"].socket_path
+    return run_crossflow(*arguments, "--keys", fleet.directory / keys, "--socket", socket_path, **options)
+
+
+def show_state(fleet, name, *arguments):
+    return run_crossflow(*arguments, "--socket", fleet.nodes[name].socket_path).stdout
+
+
+def get_state(fleet, name):
+    return json.loads(show_state(fleet, name, "policy", "show", "--json"))
+
+
+def wait_for_policy(fleet):
+    wait_until(lambda: get_state(fleet, "source")["policy_hash"] == get_state(fleet, "ground")["policy_hash"])
+
+
+def restart_source_alone(fleet, stored_file_name):
+    wait_until((fleet.directory / "source/fleet" / stored_file_name).exists)
+    for node in fleet.nodes.values():
+        node.stop(signal.SIGKILL)
+    fleet.nodes["source"].start()
+
+
+def test_new_tenant_and_quota_take_effect_on_the_satellite(fleet):
+    path = fleet.directory / "image"
+    path.write_bytes(bytes(2_000_000))
+    source = fleet.nodes["source"]
+    source.run_client("send", "--tenant", "radar", path, exit_code=2)
+    assert "new tenant radar" in publish_change(fleet, "policy", "set", "radar", "--weight", "3").stdout
+    publish_change(fleet, "policy", "set", "radar", "--spool-quota", "1MB")
+    wait_for_policy(fleet)
+    assert "quota" in source.run_client("send", "--tenant", "radar", path, exit_code=3).stderr
+    publish_change(fleet, "policy", "unset", "radar", "--spool-quota")
+    wait_for_policy(fleet)
+    source.run_client("send", "--tenant", "radar", "--wait", path)
+
+
+def test_setting_reaches_a_node_that_was_down_and_survives_its_crash(fleet):
+    fleet.nodes["source"].stop()
+    publish_change(fleet, "policy", "set", TENANT, "--domain", "polar", "--min-rate-mbps", "12.5")
+    fleet.nodes["source"].start()
+    restart_source_alone(fleet, "policy.1")
+    expected = {"tenant": TENANT, "domain": "polar", "weight": 1, "min_rate_mbps": 12.5, "spool_quota_bytes": None}
+    assert expected in get_state(fleet, "source")["tenants"]
+    assert "min_rate_mbps  12.5" in show_state(fleet, "source", "policy", "show")
+
+
+def test_invalid_or_unauthorized_setting_is_refused(fleet):
+    command = ["policy", "set", TENANT, "--weight"]
+    assert "expected operator" in publish_change(fleet, *command, "2", "--operator", "ground", exit_code=1).stderr
+    run_crossflow("keys", "init", "--keys", fleet.directory / "foreign")
+    assert "not issued by" in publish_change(fleet, *command, "2", keys="foreign", exit_code=1).stderr
+    for value in "0", "-1", "nan", "heavy":
+        assert "weight" in publish_change(fleet, *command, value, exit_code=2).stderr
+    assert fleet.nodes["ground"].send_request("POST", "/v1/fleet/plan-chunks", b"\xff").status == 400
+    assert get_state(fleet, "ground")["settings"] == []
+
+
+def test_new_plan_keeps_live_links_and_survives_a_crash(fleet):
+    path = fleet.directory / "links.csv"
+    header = "start_s,end_s,node_a,terminal_a,node_b,terminal_b,rate_mbps\n"
+    # The live link is planned to end at once, and its terminal is then planned for another peer.
+    path.write_text(header + "0,1,source,0,relay-0,0,100\n1,3600,source,0,other,0,100\n")
+    refusal = publish_change(fleet, "plan", "publish", path, "--epoch", "2001-01-01T00:00:00Z", exit_code=2)
+    assert "already ended" in refusal.stderr
+    publish_change(fleet, "plan", "publish", path, "--epoch", "now")
+    wait_until(lambda: "gives it 2 contacts" in show_state(fleet, "source", "plan", "show"))
+
+    image_path = fleet.directory / "image"
+    image_path.write_bytes(bytes(40_000_000))  # Takes longer than the planned contact.
+    fleet.nodes["source"].send_files("--wait", image_path)
+    assert fleet.nodes["source"].get_report()["ports"][0]["sessions_established"] == 1
+    restart_source_alone(fleet, "contacts.1")
+    assert get_state(fleet, "source")["contact_count"] == 2
+
+
+def test_revoked_node_loses_its_session_and_cannot_return(fleet):
+    publish_change(fleet, "keys", "revoke", "source")
+    wait_until(lambda: get_state(fleet, "relay-0")["neighbor_count"] == 1)
+    wait_until((fleet.directory / "relay-0/fleet/policy.1").exists)
+    fleet.nodes["station"].stop()
+    relay = fleet.nodes["relay-0"]
+    relay.stop(signal.SIGKILL)
+    relay.start()
+    wait_until(lambda: relay.get_report()["ports"][0]["handshakes_failed"] > 0)
+    assert relay.get_report()["ports"][0]["sessions_established"] == 0
+
+
+def test_revoking_an_operator_keeps_its_settings_and_refuses_its_key(fleet):
+    publish_change(fleet, "policy", "set", TENANT, "--weight", "4")
+    assert "weight = 4" in publish_change(fleet, "keys", "revoke", "operator").stdout
+    assert "revoked" in publish_change(fleet, "policy", "set", TENANT, "--weight", "5", exit_code=1).stderr
+    wait_for_policy(fleet)
+    assert get_state(fleet, "source")["tenants"][0]["weight"] == 4
