@@ -149,7 +149,7 @@ void BargainingAgent::update_rates(TimePoint now) {
   }
   const BytesPerSecond reference_level = fleet_.get_reference_level();
   claims_ = flows_.build_claims(level_);
-  planner_.solve_rates(claims_, reference_level, inputs_.get_queued_bytes());
+  planner_.solve_rates(claims_, reference_level, {flows_.get_send_rate(), inputs_.get_queued_bytes()});
   level_ = ShareLevel(planner_.get_price(), reference_level);
 }
 

@@ -8,7 +8,8 @@ namespace {
 /// The detour around one failed link of a grid. A larger increase may be a routing loop.
 constexpr unsigned kMaxDistanceIncrease = 2;
 /// Long enough for a retraction that needs several retransmissions.
-constexpr int kHoldDownRoundTrips = 4;
+constexpr int kHoldDownRoundTrips = 5;
+constexpr int kMaxHoldDownRoundTrips = 20;
 /// A route that has lasted this long is not part of a loop.
 constexpr int kStableRoundTrips = 20;
 
@@ -29,8 +30,10 @@ void DistanceVector::handle_route(PortIndex port, const control::Route& route) {
 }
 
 void DistanceVector::poll(ControlOutbox& outbox, TimePoint now) {
-  if (hold_down_end_ && now >= *hold_down_end_) hold_down_end_.reset();
-  if (!hold_down_end_) select_route(now);
+  if (now >= hold_down_end_) {
+    is_held_down_ = false;
+    select_route(now);
+  }
   advertise_route(outbox);
 }
 
@@ -66,7 +69,7 @@ void DistanceVector::select_route(TimePoint now) {
     if (now - change_time_ > kStableRoundTrips * round_trip) best_recent_route_ = *route_;
     if (!best_route ||
         *best_route > Route{best_recent_route_.root, best_recent_route_.distance + kMaxDistanceIncrease}) {
-      hold_down_end_ = now + kHoldDownRoundTrips * round_trip;
+      start_hold_down(now);
       best_route.reset();
       best_port.reset();
     }
@@ -74,6 +77,16 @@ void DistanceVector::select_route(TimePoint now) {
   if (best_route) best_recent_route_ = route_ ? std::min(best_recent_route_, *best_route) : *best_route;
   if (std::exchange(route_, best_route) != best_route) change_time_ = now;
   parent_port_ = best_port;
+}
+
+// A stale route can circle a ring ahead of its retraction. It ends at a node whose hold-down outlasts one lap.
+void DistanceVector::start_hold_down(TimePoint now) {
+  const Duration round_trip = neighbors_.get_max_round_trip();
+  const bool is_repeated = now < hold_down_end_ + kStableRoundTrips * round_trip;
+  hold_down_round_trips_ =
+      is_repeated ? std::min(kMaxHoldDownRoundTrips, 2 * hold_down_round_trips_) : kHoldDownRoundTrips;
+  hold_down_end_ = now + hold_down_round_trips_ * round_trip;
+  is_held_down_ = true;
 }
 
 void DistanceVector::advertise_route(ControlOutbox& outbox) {

@@ -5,9 +5,13 @@
 namespace crossflow {
 namespace {
 
-constexpr BytesPerSecond kInitialReferenceLevel = 1000 * kMegabitPerSecond;
+/// Low, because prices rise quickly with an excess of supply but fall slowly.
+constexpr BytesPerSecond kInitialReferenceLevel = kMegabitPerSecond;
 /// Every price moves when the reference level does, so it follows only large changes of the downlink capacity.
-constexpr double kReferenceLevelTolerance = 0.5;
+/// While the tree changes, a sum can omit a subtree or count it twice.
+constexpr double kReferenceLevelHysteresis = 2.5;
+constexpr Duration kReferenceLevelDecreaseDelay = 10s;
+constexpr double kReferenceLevelRatio = 1;
 constexpr double kCapacitySumTolerance = 0.1;
 constexpr double kFractionTolerance = 0.02;
 
@@ -132,7 +136,7 @@ void FleetAggregator::publish_sums(ControlOutbox& outbox, TimePoint now) {
     encoded.set_downlink_capacity(encode_magnitude(capacity));
     if (tallest_child) encoded.set_height(std::min(kMaxRouteDistance, ports_[*tallest_child].usage->height() + 1));
   } else {
-    update_fractions(sum_usage(), capacity);
+    update_fractions(sum_usage(), select_reference_level(capacity, now));
   }
   publish_time_ = now;
   published_capacity_ = capacity;
@@ -141,7 +145,7 @@ void FleetAggregator::publish_sums(ControlOutbox& outbox, TimePoint now) {
   deadline_ = now + timeout;
 }
 
-void FleetAggregator::update_fractions(const TenantUsageMap& usage, BytesPerSecond downlink_capacity) {
+void FleetAggregator::update_fractions(const TenantUsageMap& usage, BytesPerSecond reference_level) {
   control::Fractions updated;
   for (const auto& [key, tenant] : usage) {
     const double fraction = get_fraction(key);
@@ -151,11 +155,19 @@ void FleetAggregator::update_fractions(const TenantUsageMap& usage, BytesPerSeco
     updated.add_fractions(
         encode_magnitude(differs_relatively(fraction, refined, kFractionTolerance) ? refined : fraction));
   }
-  const BytesPerSecond level = downlink_capacity / min_weight_;
-  const bool is_level_outdated =
-      level > 0 && differs_relatively(level, get_reference_level(), kReferenceLevelTolerance);
-  updated.set_reference_level(is_level_outdated ? encode_magnitude(level) : fractions_.reference_level());
+  updated.set_reference_level(encode_magnitude(reference_level));
   set_fractions(updated);
+}
+
+BytesPerSecond FleetAggregator::select_reference_level(BytesPerSecond downlink_capacity, TimePoint now) {
+  const BytesPerSecond current = get_reference_level();
+  const BytesPerSecond target = kReferenceLevelRatio * downlink_capacity / min_weight_;
+  if (target > 0 && target < current / kReferenceLevelHysteresis) {
+    if (!level_decrease_time_) level_decrease_time_ = now + kReferenceLevelDecreaseDelay;
+    return now >= *level_decrease_time_ ? target : current;
+  }
+  level_decrease_time_.reset();
+  return target > current * kReferenceLevelHysteresis ? target : current;
 }
 
 void FleetAggregator::set_fractions(const control::Fractions& fractions) {

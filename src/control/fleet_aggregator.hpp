@@ -40,7 +40,8 @@ class FleetAggregator {
   [[nodiscard]] BytesPerSecond sum_downlink_capacity() const;
   [[nodiscard]] TenantUsageMap sum_usage() const;
   void publish_sums(ControlOutbox& outbox, TimePoint now);
-  void update_fractions(const TenantUsageMap& usage, BytesPerSecond downlink_capacity);
+  void update_fractions(const TenantUsageMap& usage, BytesPerSecond reference_level);
+  BytesPerSecond select_reference_level(BytesPerSecond downlink_capacity, TimePoint now);
   void set_fractions(const control::Fractions& fractions);
 
   const NeighborTable& neighbors_;
@@ -50,6 +51,7 @@ class FleetAggregator {
   std::vector<Port> ports_;
   TenantUsageMap local_usage_;
   control::Fractions fractions_;
+  Deadline level_decrease_time_;
 
   TimePoint publish_time_;
   std::optional<PortIndex> published_port_;

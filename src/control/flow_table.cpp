@@ -10,6 +10,10 @@ namespace {
 
 /// A flow demands the rate that would send its backlog in this time.
 constexpr double kDemandHorizonSeconds = 1;
+/// Demand stays at its peak until the backlog would last only this long, so a file's rate does not decay with its tail.
+constexpr double kTailHorizonSeconds = 0.25;
+/// The time constant of the measured send rate.
+constexpr double kSendRateSeconds = 0.2;
 constexpr double kNegligibleExpressBytes = 100;
 /// The ratios of demand to share that separate the merged claims.
 constexpr std::array<double, kMaxReportedClaims - 1> kClaimRatioBounds = {0.3, 1, 3, 10};
@@ -31,18 +35,23 @@ void FlowTable::update_flows(std::span<const FlowDemand> demands, const FleetAgg
   const double elapsed_seconds = to_seconds(now - std::exchange(update_time_, now).value_or(now));
   const double retention = std::exp(-elapsed_seconds / kDemandHorizonSeconds);
   flows_.resize(demands.size());
+  std::uint64_t sent_bytes = 0;
   for (std::size_t index = 0; index < demands.size(); ++index) {
     const FlowDemand& input = demands[index];
     Flow& flow = flows_[index];
     if (!flow.tenant_key) load_terms(flow, input.tenant);
     flow.fraction = fleet.get_fraction(*flow.tenant_key);
+    sent_bytes += input.total_sent_bytes - std::exchange(flow.total_sent_bytes, input.total_sent_bytes);
     // Express files come and go between two samples, so demand also covers what was sent recently.
     flow.recent_express_bytes *= retention;
     flow.recent_express_bytes += static_cast<double>(input.total_express_bytes - flow.total_express_bytes);
     flow.total_express_bytes = input.total_express_bytes;
     if (flow.recent_express_bytes < kNegligibleExpressBytes) flow.recent_express_bytes = 0;
-    flow.demand = std::max(static_cast<double>(input.unsent_bytes), flow.recent_express_bytes) / kDemandHorizonSeconds;
+    const auto unsent_bytes = static_cast<double>(input.unsent_bytes);
+    const BytesPerSecond held_demand = std::min(flow.demand, unsent_bytes / kTailHorizonSeconds);
+    flow.demand = std::max(held_demand, std::max(unsent_bytes, flow.recent_express_bytes) / kDemandHorizonSeconds);
   }
+  send_rate_ = (send_rate_ * kSendRateSeconds + static_cast<double>(sent_bytes)) / (kSendRateSeconds + elapsed_seconds);
 }
 
 std::vector<FlowClaim> FlowTable::build_claims(const ShareLevel& level) const {

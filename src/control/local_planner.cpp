@@ -12,6 +12,7 @@ constexpr double kRelaxation = 0.8;
 constexpr double kMinUtilization = 0.003;
 /// The planned rates suffice to empty the relay queue in this time.
 constexpr double kQueueDrainSeconds = 0.3;
+constexpr double kSendRateGain = 0.9;
 
 }  // namespace
 
@@ -41,7 +42,7 @@ void LocalPlanner::reset_prices() {
 }
 
 void LocalPlanner::solve_rates(std::span<const FlowClaim> claims, BytesPerSecond reference_level,
-                               std::uint64_t queued_bytes) {
+                               const MeasuredLoad& load) {
   PriceProblem problem{.reference_level = reference_level};
   if (!claims.empty()) problem.sources.push_back({0, claims});
   std::vector<Port*> boundary_ports;
@@ -70,7 +71,10 @@ void LocalPlanner::solve_rates(std::span<const FlowClaim> claims, BytesPerSecond
     if (rate > kMinUtilization * boundary.law.get_capacity().outward) boundary_ports[index]->rate = rate;
     boundary_ports[index]->peer_price = boundary.law.compute_peer_boundary_price(price_, boundary.price);
   }
-  raise_rates_for_queue(queued_bytes);
+  const ShareLevel level(price_, reference_level);
+  BytesPerSecond unplanned_send_rate = kSendRateGain * load.send_rate;
+  for (const FlowClaim& claim : claims) unplanned_send_rate -= level.evaluate_claim(claim).rate;
+  raise_rates(unplanned_send_rate, load.queued_bytes);
 }
 
 bool LocalPlanner::send_boundary_prices(ControlOutbox& outbox) {
@@ -88,10 +92,11 @@ bool LocalPlanner::send_boundary_prices(ControlOutbox& outbox) {
 
 // A plan covers only data that is still at its source. Without this, the end of a file would wait in relays whose
 // planned rates have already fallen.
-void LocalPlanner::raise_rates_for_queue(std::uint64_t queued_bytes) {
+void LocalPlanner::raise_rates(BytesPerSecond unplanned_send_rate, std::uint64_t queued_bytes) {
   BytesPerSecond total_rate = 0;
   for (const Port& port : ports_) total_rate += port.rate;
-  const BytesPerSecond required_rate = static_cast<double>(queued_bytes) / kQueueDrainSeconds;
+  const BytesPerSecond required_rate =
+      std::max(total_rate + unplanned_send_rate, static_cast<double>(queued_bytes) / kQueueDrainSeconds);
   if (total_rate == 0 || total_rate >= required_rate) return;
   for (PortIndex port = 0; port < ports_.size(); ++port) {
     const BytesPerSecond capacity = neighbors_.get_neighbors()[port].capacity.outward;

@@ -12,6 +12,11 @@ namespace crossflow {
 /// A smaller change of a boundary price is not worth a message.
 inline constexpr double kBoundaryPriceTolerance = 0.003;
 
+struct MeasuredLoad {
+  BytesPerSecond send_rate = 0;    ///< Of this satellite's own data.
+  std::uint64_t queued_bytes = 0;  ///< Of relayed data.
+};
+
 class LocalPlanner {
  public:
   explicit LocalPlanner(const NeighborTable& neighbors);
@@ -25,7 +30,7 @@ class LocalPlanner {
   /// Forgets every price. Prices grow without bound while there is no path to the ground.
   void reset_prices();
 
-  void solve_rates(std::span<const FlowClaim> claims, BytesPerSecond reference_level, std::uint64_t queued_bytes);
+  void solve_rates(std::span<const FlowClaim> claims, BytesPerSecond reference_level, const MeasuredLoad& load);
   /// Sends the last solution's boundary prices over the border links. Returns whether any had changed.
   bool send_boundary_prices(ControlOutbox& outbox);
 
@@ -44,7 +49,7 @@ class LocalPlanner {
     BytesPerSecond rate = 0;
   };
 
-  void raise_rates_for_queue(std::uint64_t queued_bytes);
+  void raise_rates(BytesPerSecond unplanned_send_rate, std::uint64_t queued_bytes);
 
   const NeighborTable& neighbors_;
   std::vector<Port> ports_;

@@ -1,0 +1,1 @@
+crossflow_add_benchmarks(control crossflow_control)

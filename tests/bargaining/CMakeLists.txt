@@ -1,0 +1,1 @@
+crossflow_add_tests(bargaining crossflow_bargaining)

@@ -1,0 +1,1 @@
+crossflow_add_tests(control crossflow_control)

@@ -1,0 +1,264 @@
+#include <gtest/gtest.h>
+
+#include "tests/control/control_mesh.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr BytesPerSecond kCrosslinkRate = 2.5e6;
+constexpr BytesPerSecond kDownlinkRate = 1e6;
+constexpr std::uint64_t kLargeBacklog = 1'000'000'000;
+constexpr NodeId kRingSize = 12;
+constexpr NodeId kRingCount = 4;
+constexpr NodeId kSatelliteCount = kRingSize * kRingCount;
+
+/// A torus of satellites. Satellite 5 has a downlink to station 48, and satellite 30 to station 49.
+class ControllerTest : public testing::Test {
+ protected:
+  void build_torus(NodeId domain_size = 2 * kRingSize) {
+    for (NodeId id = 0; id < kSatelliteCount; ++id) mesh.add_satellite("domain-" + std::to_string(id / domain_size));
+    for (NodeId id = 0; id < kSatelliteCount; ++id) {
+      mesh.connect_nodes(id, id - id % kRingSize + (id + 1) % kRingSize, kCrosslinkRate, delay);
+      mesh.connect_nodes(id, (id + kRingSize) % kSatelliteCount, kCrosslinkRate, delay);
+    }
+    for (const NodeId id : {5, 30}) mesh.connect_nodes(id, mesh.add_station(), kDownlinkRate, delay);
+    mesh.set_policy({{"heavy", {{.weight = 3}}}, {"light", {{.weight = 1}}}});
+  }
+
+  void start_competing_flows(Duration duration = 10s) {
+    mesh.add_flow(8, "heavy", kLargeBacklog);
+    mesh.add_flow(40, "light", kLargeBacklog);
+    mesh.run_for(duration);
+  }
+
+  BytesPerSecond get_share(NodeId id) { return mesh.get_controller(id).get_share(0); }
+
+  void expect_full_downlinks() {
+    EXPECT_NEAR(mesh.get_planned_rate(5, 48), kDownlinkRate, 0.02 * kDownlinkRate);
+    EXPECT_NEAR(mesh.get_planned_rate(30, 49), kDownlinkRate, 0.02 * kDownlinkRate);
+  }
+
+  void expect_weighted_shares(BytesPerSecond total_rate = 2 * kDownlinkRate) {
+    EXPECT_NEAR(get_share(8) / (0.75 * total_rate), 1, 0.1);
+    EXPECT_NEAR(get_share(40) / (0.25 * total_rate), 1, 0.1);
+  }
+
+  std::uint64_t count_during(std::uint64_t ControlCounters::* counter, Duration duration) {
+    const std::uint64_t initial_count = mesh.sum_counter(counter);
+    mesh.run_for(duration);
+    return mesh.sum_counter(counter) - initial_count;
+  }
+
+  ControlMesh mesh;
+  Duration delay = 5ms;
+};
+
+TEST_F(ControllerTest, BaselineFindsHopDistancesAndPlansNoRates) {
+  mesh.get_default_settings().routing = RoutingMode::Ecmp;
+  build_torus();
+  start_competing_flows(500ms);
+  EXPECT_EQ(mesh.get_controller(48).get_hop_distance(), 0U);
+  EXPECT_EQ(mesh.get_controller(5).get_neighbor_distance(mesh.find_port(5, 48)), 0U);
+  EXPECT_EQ(mesh.get_controller(5).get_neighbor_distance(mesh.find_port(5, 4)), 2U);
+  EXPECT_EQ(mesh.get_controller(0).get_hop_distance(), 6U);
+  EXPECT_EQ(mesh.get_planned_rate(5, 48), 0);
+
+  mesh.disconnect_nodes(5, 48);
+  mesh.run_for(500ms);
+  EXPECT_EQ(mesh.get_controller(5).get_hop_distance(), 4U);
+}
+
+TEST_F(ControllerTest, WithdrawsRoutesWithoutCountingToInfinityWhileNoGroundNodeAnswers) {
+  mesh.get_default_settings().routing = RoutingMode::Ecmp;
+  build_torus();
+  mesh.run_for(2s);
+  const auto set_ground_capacity = [&](BytesPerSecond capacity) {
+    for (const NodeId station : {48, 49}) {
+      mesh.get_node(station).ground_capacity = capacity;
+      mesh.get_controller(station).handle_ground_change(mesh.get_time());
+    }
+  };
+  for (int repetition = 0; repetition < 20; ++repetition) {
+    set_ground_capacity(0);
+    EXPECT_LT(count_during(&ControlCounters::sent_messages, 1500ms), 50 * kSatelliteCount);
+    for (NodeId id = 0; id < kSatelliteCount; ++id) ASSERT_EQ(mesh.get_controller(id).get_hop_distance(), std::nullopt);
+    set_ground_capacity(1e9);
+    mesh.run_for(1s);
+    ASSERT_EQ(mesh.get_controller(0).get_hop_distance(), 6U);
+  }
+}
+
+class DomainSizeTest : public ControllerTest, public testing::WithParamInterface<NodeId> {};
+
+TEST_P(DomainSizeTest, FillsDownlinksAndSplitsThemByWeight) {
+  build_torus(GetParam());
+  start_competing_flows(60s);
+  expect_full_downlinks();
+  expect_weighted_shares();
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, DomainSizeTest, testing::Values(1, kRingSize, 2 * kRingSize, kSatelliteCount));
+
+TEST_F(ControllerTest, MoreSatellitesDoNotIncreaseTenantShare) {
+  build_torus();
+  const std::vector<NodeId> light_sources = {2, 15, 21, 33, 40};
+  for (const NodeId id : light_sources) mesh.add_flow(id, "light", kLargeBacklog);
+  mesh.add_flow(8, "heavy", kLargeBacklog);
+  mesh.run_for(10s);
+  EXPECT_NEAR(get_share(8), 1.5e6, 1e5);
+  for (const NodeId id : light_sources) EXPECT_NEAR(get_share(id), 1e5, 1e4);
+}
+
+TEST_F(ControllerTest, AppliesNewPolicyWithMinimumRateAndDomainRow) {
+  build_torus();
+  start_competing_flows();
+  mesh.set_policy({{"heavy", {{.weight = 1, .min_rate = 1e6}}},
+                   {"light", {{.weight = 1}, {{"domain-0", {.weight = 100}}, {"domain-1", {.weight = 4}}}}}});
+  mesh.run_for(15s);
+  EXPECT_NEAR(get_share(8), 1.2e6, 6e4);
+  EXPECT_NEAR(get_share(40), 0.8e6, 6e4);
+}
+
+TEST_F(ControllerTest, SeparatesTenantsWhoseNamesHaveTheSameChecksum) {
+  build_torus();
+  mesh.set_policy({{"plumless", {}}, {"buckeroo", {}}, {"other", {}}});
+  mesh.add_flow(8, "plumless", kLargeBacklog);
+  mesh.add_flow(9, "buckeroo", kLargeBacklog);
+  mesh.add_flow(40, "other", kLargeBacklog);
+  mesh.run_for(10s);
+  for (const NodeId id : {8, 9, 40}) EXPECT_NEAR(get_share(id), 2e6 / 3, 6e4);
+}
+
+TEST_F(ControllerTest, DownlinksOfOneStationShareItsBackhaul) {
+  build_torus();
+  mesh.connect_nodes(17, 48, kDownlinkRate);
+  mesh.get_node(48).ground_capacity = kDownlinkRate;
+  start_competing_flows();
+  EXPECT_NEAR(mesh.get_planned_rate(5, 48) + mesh.get_planned_rate(17, 48), kDownlinkRate, 0.02 * kDownlinkRate);
+  expect_weighted_shares();
+}
+
+TEST_F(ControllerTest, PlansNewFlowAndAvoidsUnusableLinkWithinOnePoll) {
+  build_torus();
+  mesh.run_for(3s);
+  const auto sum_rates = [&] {
+    BytesPerSecond sum = 0;
+    for (PortIndex port = 0; port < ControlMesh::kPortCount; ++port)
+      sum += mesh.get_controller(8).get_planned_rate(port);
+    return sum;
+  };
+  EXPECT_EQ(sum_rates(), 0);
+  mesh.add_flow(8, "light", 200'000);
+  mesh.run_for(ControlMesh::kPollInterval);
+  EXPECT_GT(sum_rates(), 190'000);
+
+  mesh.run_for(3s);
+  ASSERT_GT(mesh.get_planned_rate(8, 7), 0);
+  mesh.get_node(8).ports[mesh.find_port(8, 7)].link->is_usable = false;
+  mesh.get_controller(8).handle_link_change(mesh.find_port(8, 7), mesh.get_time());
+  mesh.run_for(ControlMesh::kPollInterval);
+  EXPECT_EQ(mesh.get_planned_rate(8, 7), 0);
+  EXPECT_GT(sum_rates(), 190'000);
+}
+
+TEST_F(ControllerTest, KeepsDownlinksFullWhileCoordinatorAndFleetRootIsReplaced) {
+  build_torus();
+  start_competing_flows();
+  const std::uint64_t initial_round_count = mesh.get_controller(1).get_counters().coordinated_rounds;
+  mesh.isolate_node(0);
+  for (int step = 0; step < 30; ++step) {
+    mesh.run_for(100ms);
+    EXPECT_GT(mesh.get_planned_rate(5, 48) + mesh.get_planned_rate(30, 49), 1.8 * kDownlinkRate);
+  }
+  expect_weighted_shares();
+  EXPECT_GT(mesh.get_controller(1).get_counters().coordinated_rounds, initial_round_count);
+  EXPECT_EQ(count_during(&ControlCounters::fallback_rounds, 5s), 0U);
+}
+
+TEST_F(ControllerTest, RestartedSatellitesRejoinThePlan) {
+  build_torus();
+  start_competing_flows();
+  for (const NodeId id : {0, 8}) {
+    std::vector<NodeId> peers;
+    for (const auto& port : mesh.get_node(id).ports) {
+      if (port.link) peers.push_back(port.link->peer);
+    }
+    mesh.restart_node(id);
+    for (const NodeId peer : peers) mesh.connect_nodes(id, peer, kCrosslinkRate);
+    mesh.run_for(3s);
+    expect_full_downlinks();
+    EXPECT_EQ(count_during(&ControlCounters::fallback_rounds, 5s), 0U);
+    expect_weighted_shares();
+  }
+}
+
+TEST_F(ControllerTest, PartsOfSplitDomainBargainThroughTheOtherDomain) {
+  build_torus();
+  start_competing_flows();
+  const std::vector<NodeId> cut = {0, 6, 12, 18};
+  for (const NodeId id : cut) mesh.disconnect_nodes(id, id + 1);
+  mesh.run_for(3s);
+  expect_full_downlinks();
+  EXPECT_EQ(count_during(&ControlCounters::fallback_rounds, 5s), 0U);
+  expect_weighted_shares();
+
+  for (const NodeId id : cut) mesh.connect_nodes(id, id + 1, kCrosslinkRate);
+  mesh.run_for(3s);
+  expect_full_downlinks();
+  expect_weighted_shares();
+}
+
+TEST_F(ControllerTest, ConvergesWithoutPlansWhileCoordinatorDoesNotAnswer) {
+  build_torus();
+  start_competing_flows();
+  mesh.get_node(0).is_paused = true;
+  mesh.disconnect_nodes(5, 48);
+  mesh.connect_nodes(19, 48, kDownlinkRate);
+  EXPECT_GT(count_during(&ControlCounters::fallback_rounds, 10s), 0U);
+  BytesPerSecond inflow = 0;
+  for (const NodeId neighbor : {7, 18, 20, 31}) inflow += mesh.get_planned_rate(neighbor, 19);
+  EXPECT_GT(inflow, 0.9 * kDownlinkRate);
+
+  mesh.get_node(0).is_paused = false;
+  mesh.run_for(3s);
+  EXPECT_EQ(count_during(&ControlCounters::fallback_rounds, 5s), 0U);
+  expect_weighted_shares();
+}
+
+TEST_F(ControllerTest, FlowWithoutPathLeavesItsFractionToTheOthers) {
+  build_torus();
+  mesh.add_flow(20, "light", kLargeBacklog);
+  start_competing_flows();
+  mesh.isolate_node(20);
+  mesh.run_for(5s);
+  expect_weighted_shares();
+}
+
+TEST_F(ControllerTest, RepeatsStateAfterRefusedMessages) {
+  build_torus();
+  for (const NodeId id : {0, 5, 8, 49}) mesh.get_node(id).refuses_messages = true;
+  start_competing_flows(2s);
+  for (const NodeId id : {0, 5, 8, 49}) mesh.get_node(id).refuses_messages = false;
+  mesh.run_for(10s);
+  expect_full_downlinks();
+  expect_weighted_shares();
+}
+
+TEST_F(ControllerTest, ConvergesOverLinksWithLongDelay) {
+  delay = 250ms;
+  build_torus();
+  start_competing_flows(120s);
+  expect_full_downlinks();
+  expect_weighted_shares();
+}
+
+TEST_F(ControllerTest, BecomesAlmostSilentAfterTheLastFlowEnds) {
+  build_torus();
+  start_competing_flows();
+  for (const NodeId id : {8, 40}) mesh.get_node(id).demands[0].unsent_bytes = 0;
+  mesh.run_for(60s);
+  EXPECT_LT(count_during(&ControlCounters::sent_messages, 60s), 60 * kSatelliteCount);
+}
+
+}  // namespace
+}  // namespace crossflow

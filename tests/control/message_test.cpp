@@ -1,0 +1,117 @@
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "control/message_codec.hpp"
+#include "tests/control/control_mesh.hpp"
+
+namespace crossflow {
+namespace {
+
+control::Message make_complete_message() {
+  control::Message message;
+  message.set_capacity(encode_magnitude(1e6));
+  message.set_boundary_price(encode_price(2));
+  message.mutable_ground_route()->set_distance(3);
+  message.mutable_fleet_route()->set_distance(1);
+  message.mutable_fleet_route()->set_is_via_receiver(true);
+  control::Report& report = *message.add_reports();
+  report.set_node(1);
+  report.set_sequence(1000);
+  report.add_boundary_prices(encode_price(1));
+  control::ReportedLink& link = *report.add_links();
+  link.set_peer(0);
+  link.set_outward_capacity(encode_magnitude(1e6));
+  link.set_inward_capacity(encode_magnitude(1e6));
+  for (const double value : {1.0, 1e3, 1e6}) report.add_claims(encode_magnitude(value));
+  message.add_plan()->set_descendant_count(1);
+  message.add_plan()->set_node(1);
+  message.mutable_usage()->add_tenant_keys(7);
+  message.mutable_usage()->add_backlogged_flow_counts(2);
+  message.mutable_usage()->add_satisfied_fractions(encode_magnitude(0.1));
+  message.mutable_fractions()->add_tenant_keys(7);
+  message.mutable_fractions()->add_fractions(encode_magnitude(0.5));
+  message.mutable_fractions()->set_reference_level(encode_magnitude(1e6));
+  return message;
+}
+
+Bytes serialize_message(const control::Message& message) { return to_bytes(as_byte_view(message.SerializeAsString())); }
+
+/// Satellite 0 has a flow, which reaches station 2 through satellite 1.
+class ControlMessageTest : public testing::Test {
+ protected:
+  ControlMessageTest() {
+    mesh.add_satellite();
+    mesh.connect_nodes(0, mesh.add_satellite(), 2e6);
+    mesh.connect_nodes(1, mesh.add_station(), 1e6);
+    mesh.add_flow(0, "tenant", 1'000'000'000);
+    mesh.run_for(5s);
+  }
+
+  ControlMesh mesh;
+};
+
+TEST(ControlNumberTest, EncodesWithBoundedErrorAndSaturates) {
+  for (double value = 1e-15; value < 1e15; value *= 1.7)
+    EXPECT_NEAR(decode_magnitude(encode_magnitude(value)) / value, 1, 0.003);
+  for (const double value : {0.0, -1.0, std::nan("")}) EXPECT_EQ(decode_magnitude(encode_magnitude(value)), 0);
+  EXPECT_LT(decode_magnitude(encode_magnitude(INFINITY)), 0x1p64);
+  EXPECT_NEAR(decode_price(encode_price(-3.1234)), -3.1234, 0.00025);
+  EXPECT_EQ(decode_price(encode_price(1e9)), 64);
+}
+
+TEST_F(ControlMessageTest, MalformedMessageChangesNothing) {
+  using Message = control::Message;
+  const std::vector<void (*)(Message&)> defects = {
+      [](Message& message) { message.set_capacity(1 << 30); },
+      [](Message& message) { message.set_backhaul_ratio(encode_magnitude(2)); },
+      [](Message& message) { message.set_boundary_price(INT32_MIN); },
+      [](Message& message) { message.mutable_ground_route()->set_distance(UINT32_MAX); },
+      [](Message& message) { message.mutable_reports(0)->mutable_links(0)->set_port(1); },
+      [](Message& message) { message.mutable_reports(0)->mutable_links(0)->set_peer(1); },
+      [](Message& message) { message.mutable_reports(0)->mutable_links(0)->set_inward_capacity(0); },
+      [](Message& message) { message.mutable_reports(0)->mutable_boundary_prices()->Resize(1000, 0); },
+      [](Message& message) { message.mutable_reports(0)->add_claims(1); },
+      [](Message& message) { message.mutable_plan(1)->set_descendant_count(UINT32_MAX); },
+      [](Message& message) { message.mutable_usage()->add_tenant_keys(8); },
+      [](Message& message) { message.mutable_usage()->set_backlogged_flow_counts(0, UINT32_MAX); },
+      [](Message& message) { message.mutable_fractions()->set_fractions(0, 0); },
+      [](Message& message) { message.mutable_fractions()->set_reference_level(0); }};
+  Message parsed;
+  ASSERT_TRUE(parse_control_message(serialize_message(make_complete_message()), parsed));
+
+  Controller& controller = mesh.get_controller(0);
+  const auto get_outputs = [&] {
+    return std::tuple(controller.get_hop_distance(), controller.get_planned_rate(0), controller.get_share(0));
+  };
+  const auto expected_outputs = get_outputs();
+  for (const auto add_defect : defects) {
+    Message message = make_complete_message();
+    add_defect(message);
+    controller.handle_message(0, serialize_message(message), mesh.get_time());
+  }
+  controller.handle_message(0, Bytes(100, 0xff), mesh.get_time());
+  mesh.run_for(1s);
+  EXPECT_EQ(controller.get_counters().malformed_messages, defects.size() + 1);
+  EXPECT_EQ(get_outputs(), expected_outputs);
+}
+
+TEST_F(ControlMessageTest, OutputsStayFiniteUnderMutatedMessagesAndRecoverInNewSession) {
+  Random random(1);
+  Controller& controller = mesh.get_controller(0);
+  for (int iteration = 0; iteration < 20'000; ++iteration) {
+    Bytes bytes = serialize_message(make_complete_message());
+    for (int count = 0; count < 2; ++count)
+      bytes[random.draw_below(bytes.size())] = static_cast<std::uint8_t>(random());
+    controller.handle_message(0, bytes, mesh.get_time());
+    mesh.run_for(ControlMesh::kPollInterval);
+    ASSERT_TRUE(std::isfinite(controller.get_planned_rate(0)) && std::isfinite(controller.get_share(0)));
+  }
+  mesh.disconnect_nodes(0, 1);
+  mesh.connect_nodes(0, 1, 2e6);
+  mesh.run_for(5s);
+  EXPECT_NEAR(controller.get_share(0), 1e6, 2e4);
+}
+
+}  // namespace
+}  // namespace crossflow
