@@ -1,0 +1,121 @@
+#include "testbed/simulator/network_interface.hpp"
+
+#include <algorithm>
+
+namespace crossflow {
+namespace {
+
+constexpr std::size_t kMaxPooledBursts = 4096;
+
+std::unique_ptr<PacketBurst> allocate_burst(BurstPool& pool) {
+  if (pool.empty()) return std::make_unique<PacketBurst>();
+  std::unique_ptr<PacketBurst> burst = std::move(pool.back());
+  pool.pop_back();
+  burst->packets.clear();
+  burst->delivered_count = burst->used_bytes = 0;
+  return burst;
+}
+
+}  // namespace
+
+NetworkInterface::NetworkInterface(std::vector<SimulatedPort> ports, std::uint64_t seed)
+    : last_received_(ports.size(), TimePoint::min()) {
+  ports_.reserve(ports.size());
+  for (PortIndex index = 0; index < ports.size(); ++index) {
+    SimulatedPort& port = ports[index];
+    const auto destination = port.shared_port ? std::optional(port.intervals.at(0).destination) : std::nullopt;
+    ports_.push_back({LinkModel(std::move(port.intervals), derive_seed(seed, index)), port.shared_port.value_or(index),
+                      destination});
+  }
+}
+
+std::span<const NetworkInterface::ReceivedDatagram> NetworkInterface::receive_datagrams(TimePoint now,
+                                                                                        BurstPool& pool) {
+  if (next_arrival_ > now) return {};
+  received_.clear();
+  next_arrival_ = TimePoint::max();
+  bool is_reordered = false;
+  for (auto& [burst, next_arrival] : incoming_) {
+    while (next_arrival <= now) {
+      const PortIndex port = burst->destination.port;
+      const PacketBurst::Packet& packet = burst->packets[burst->delivered_count++];
+      is_reordered |= std::exchange(last_received_[port], packet.arrival) > packet.arrival;
+      received_.push_back({port, packet.arrival, {burst->buffer.data() + packet.offset, packet.size}});
+      const bool is_finished = burst->delivered_count == burst->packets.size();
+      next_arrival = is_finished ? TimePoint::max() : burst->packets[burst->delivered_count].arrival;
+      if (is_finished) pool.push_back(std::move(burst));
+    }
+    next_arrival_ = std::min(next_arrival_, next_arrival);
+  }
+  std::erase_if(incoming_, [](const IncomingBurst& entry) { return !entry.burst; });
+  if (is_isolated_) return {};
+  if (is_reordered) std::ranges::stable_sort(received_, {}, &ReceivedDatagram::arrival);
+  return received_;
+}
+
+void NetworkInterface::add_incoming_burst(std::unique_ptr<PacketBurst> burst, TimePoint first_arrival) {
+  incoming_.push_back({std::move(burst), first_arrival});
+  next_arrival_ = std::min(next_arrival_, first_arrival);
+}
+
+DatagramSink& NetworkInterface::start_sending(TimePoint now, BurstPool& pool) {
+  if (pool.size() > kMaxPooledBursts) pool.erase(pool.begin(), pool.end() - kMaxPooledBursts / 2);
+  send_time_ = now;
+  pool_ = &pool;
+  return *this;
+}
+
+void NetworkInterface::finish_sending() {
+  for (const PortIndex index : sending_ports_) {
+    std::unique_ptr<PacketBurst> burst = std::move(ports_[index].open_burst);
+    for (const PacketBurst::Packet& packet : burst->packets) {
+      if (packet.is_corrupt) ports_[index].model.corrupt_packet({burst->buffer.data() + packet.offset, packet.size});
+    }
+    if (!std::ranges::is_sorted(burst->packets, {}, &PacketBurst::Packet::arrival)) {
+      std::ranges::stable_sort(burst->packets, {}, &PacketBurst::Packet::arrival);
+    }
+    const PacketBurst& sent = *burst;
+    outgoing_.push_back({std::move(burst), sent.destination.node_index, sent.packets.front().arrival});
+  }
+  sending_ports_.clear();
+}
+
+MutableByteView NetworkInterface::append_datagram(PortIndex port_index, std::size_t size, std::size_t omitted_bytes) {
+  Port& port = ports_[port_index];
+  const std::size_t wire_bytes = size + omitted_bytes;
+  ++counters_.sent_datagrams;
+  counters_.sent_bytes += wire_bytes;
+  if (is_isolated_) return drop_datagram(PacketOutcome::Lost, size, wire_bytes);
+  const PacketDelivery delivery = ports_[port.model_port].model.send_packet(wire_bytes, send_time_);
+  if (delivery.outcome != PacketOutcome::Delivered) return drop_datagram(delivery.outcome, size, wire_bytes);
+
+  if (!port.open_burst) {
+    port.open_burst = allocate_burst(*pool_);
+    port.open_burst->destination =
+        SimulatedAddress::from_destination(port.fixed_destination.value_or(delivery.destination));
+    sending_ports_.push_back(port_index);
+  }
+  PacketBurst& burst = *port.open_burst;
+  const auto offset = static_cast<std::uint32_t>(burst.used_bytes);
+  burst.used_bytes += size;
+  if (burst.used_bytes > burst.buffer.size()) burst.buffer.resize(burst.used_bytes * 3 / 2);
+  burst.packets.push_back({delivery.arrival, offset, static_cast<std::uint16_t>(size), delivery.is_corrupt});
+  if (delivery.duplicate_arrival) {
+    burst.packets.push_back({*delivery.duplicate_arrival, offset, static_cast<std::uint16_t>(size), false});
+    ++impairments_.duplicated_packets;
+  }
+  impairments_.corrupted_packets += delivery.is_corrupt;
+  impairments_.reordered_packets += std::exchange(port.last_arrival, delivery.arrival) > delivery.arrival;
+  return {burst.buffer.data() + offset, size};
+}
+
+MutableByteView NetworkInterface::drop_datagram(PacketOutcome outcome, std::size_t size, std::size_t wire_bytes) {
+  if (outcome == PacketOutcome::LinkDown) counters_.link_down_bytes += wire_bytes;
+  if (outcome == PacketOutcome::QueueFull) counters_.queue_full_bytes += wire_bytes;
+  if (outcome == PacketOutcome::Lost) counters_.lost_bytes += wire_bytes;
+  impairments_.lost_packets += outcome == PacketOutcome::Lost;
+  if (dropped_datagram_.size() < size) dropped_datagram_.resize(size);
+  return {dropped_datagram_.data(), size};
+}
+
+}  // namespace crossflow

@@ -1,0 +1,126 @@
+// One simulated node's ports: impairs what the node sends, and holds what it will receive.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "api/driver_statistics.hpp"
+#include "testbed/link_model/link_model.hpp"
+#include "wire/datagram_sink.hpp"
+
+namespace crossflow {
+
+struct SimulatedAddress {
+  std::uint32_t node_index = 0;
+  PortIndex port = 0;
+
+  [[nodiscard]] std::uint64_t to_destination() const { return std::uint64_t{node_index} << 32 | port; }
+  static SimulatedAddress from_destination(std::uint64_t destination) {
+    return {static_cast<std::uint32_t>(destination >> 32), static_cast<PortIndex>(destination)};
+  }
+};
+
+struct SimulatedPort {
+  std::vector<LinkInterval> intervals;  ///< Each destination is a SimulatedAddress.
+  /// If set, the port shares the rate and the queue of that port, and always sends to the destination of its own first
+  /// interval.
+  std::optional<PortIndex> shared_port;
+};
+
+/// The surviving packets that one port sent in one step, in the order of their arrival.
+struct PacketBurst {
+  struct Packet {
+    TimePoint arrival;
+    std::uint32_t offset;
+    std::uint16_t size;
+    bool is_corrupt;
+  };
+
+  SimulatedAddress destination;
+  std::vector<Packet> packets;
+  std::size_t delivered_count = 0;
+  Bytes buffer;  ///< It only grows, so a reused burst neither allocates nor clears memory.
+  std::size_t used_bytes = 0;
+};
+
+/// Unused bursts of one thread, most recently used last, so that a sender fills a buffer that is still in cache.
+using BurstPool = std::vector<std::unique_ptr<PacketBurst>>;
+
+struct ImpairmentCounters {
+  std::uint64_t lost_packets = 0;
+  std::uint64_t corrupted_packets = 0;
+  std::uint64_t duplicated_packets = 0;
+  std::uint64_t reordered_packets = 0;
+};
+
+class NetworkInterface final : private DatagramSink {
+ public:
+  struct ReceivedDatagram {
+    PortIndex port;
+    TimePoint arrival;
+    ByteView bytes;
+  };
+
+  NetworkInterface(std::vector<SimulatedPort> ports, std::uint64_t seed);
+
+  /// While isolated, the interface drops everything that is sent or arrives.
+  void set_isolated(bool is_isolated) { is_isolated_ = is_isolated; }
+
+  /// Returns the datagrams that have arrived by `now`, those of each port in the order of arrival. They are valid until
+  /// `pool` is used for sending.
+  std::span<const ReceivedDatagram> receive_datagrams(TimePoint now, BurstPool& pool);
+  /// Returns TimePoint::max() if no packet is in flight to this interface.
+  [[nodiscard]] TimePoint get_next_arrival() const { return next_arrival_; }
+  void add_incoming_burst(std::unique_ptr<PacketBurst> burst, TimePoint first_arrival);
+
+  /// Call finish_sending() after the last datagram.
+  DatagramSink& start_sending(TimePoint now, BurstPool& pool);
+  void finish_sending();
+  struct OutgoingBurst {
+    std::unique_ptr<PacketBurst> burst;
+    // Copies, so that the serial exchange between two steps does not load the burst into its cache.
+    std::uint32_t node_index;
+    TimePoint first_arrival;
+  };
+  /// The caller moves each burst to its destination, and clears the list.
+  std::vector<OutgoingBurst>& get_outgoing_bursts() { return outgoing_; }
+
+  [[nodiscard]] const NetworkCounters& get_counters() const { return counters_; }
+  void reset_counters() { counters_ = {}; }
+  /// These are never reset.
+  [[nodiscard]] const ImpairmentCounters& get_impairments() const { return impairments_; }
+
+ private:
+  struct Port {
+    LinkModel model;
+    PortIndex model_port;
+    std::optional<std::uint64_t> fixed_destination;
+    std::unique_ptr<PacketBurst> open_burst;
+    TimePoint last_arrival = TimePoint::min();
+  };
+
+  MutableByteView append_datagram(PortIndex port, std::size_t size, std::size_t omitted_bytes) override;
+  MutableByteView drop_datagram(PacketOutcome outcome, std::size_t size, std::size_t wire_bytes);
+
+  std::vector<Port> ports_;
+  bool is_isolated_ = false;
+  NetworkCounters counters_;
+  ImpairmentCounters impairments_;
+
+  TimePoint send_time_;
+  BurstPool* pool_ = nullptr;
+  std::vector<PortIndex> sending_ports_;
+  Bytes dropped_datagram_;
+  std::vector<OutgoingBurst> outgoing_;
+
+  struct IncomingBurst {
+    std::unique_ptr<PacketBurst> burst;
+    TimePoint next_arrival;
+  };
+  std::vector<IncomingBurst> incoming_;
+  TimePoint next_arrival_ = TimePoint::max();
+  std::vector<ReceivedDatagram> received_;
+  std::vector<TimePoint> last_received_;  // By port.
+};
+
+}  // namespace crossflow

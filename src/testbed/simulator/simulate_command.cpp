@@ -1,0 +1,100 @@
+#include "testbed/simulator/simulate_command.hpp"
+
+#include <malloc.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <ctime>
+
+#include "base/format_units.hpp"
+#include "storage/file_system.hpp"
+#include "testbed/run_record/run_directory.hpp"
+#include "testbed/simulator/simulation.hpp"
+
+namespace crossflow {
+namespace {
+
+/// With fewer nodes for each thread, waking the threads costs more than the step.
+constexpr std::size_t kMinNodesPerThread = 64;
+
+std::size_t select_thread_count(const Scenario& scenario) {
+  const std::size_t core_count = std::max(1U, std::thread::hardware_concurrency());
+  return std::clamp<std::size_t>(scenario.nodes.size() / kMinNodesPerThread, 1, core_count);
+}
+
+std::uint64_t get_heap_bytes() {
+  const struct mallinfo2 heap = ::mallinfo2();
+  return heap.uordblks + heap.hblkhd;
+}
+
+void print_progress(const Simulation& simulation, const Scenario& scenario) {
+  const RunProgress progress = simulation.get_progress();
+  fmt::print(stderr, "\r{:.0f} of {:.0f} s: {} decoded, {} of {} files acknowledged\x1b[K", simulation.get_time_s(),
+             scenario.get_end_s(), format_bytes(progress.decoded_bytes), progress.acknowledged_files,
+             progress.row_count);
+}
+
+/// Returns the text of heap.csv.
+std::string run_to_end(Simulation& simulation, const Scenario& scenario, bool shows_progress) {
+  std::string heap_table = "second,heap_bytes\n";
+  double sample_s = 0;
+  for (double time_s = 0; !simulation.is_finished(); ++time_s) {
+    simulation.run_until(time_s);
+    if (shows_progress) print_progress(simulation, scenario);
+    if (time_s < sample_s) continue;
+    heap_table += fmt::format("{},{}\n", time_s, get_heap_bytes());
+    sample_s = time_s + get_sample_interval_s(scenario);
+  }
+  if (shows_progress) fmt::print(stderr, "\r\x1b[K");
+  return heap_table;
+}
+
+/// All nodes share one heap, so this kills the processes of `role` and returns the mean of the bytes that they free.
+std::uint64_t measure_mean_heap_bytes(Simulation& simulation, const Scenario& scenario, Role role) {
+  const std::vector<NodeIndex> nodes = scenario.list_nodes(role);
+  const std::uint64_t heap_bytes = get_heap_bytes();
+  for (const NodeIndex node : nodes) {
+    simulation.get_hosts()[node].kill_process();
+    simulation.get_hosts()[node].get_exit_reports() = std::vector<NodeReport>();
+  }
+  return (heap_bytes - std::min(heap_bytes, get_heap_bytes())) / std::max<std::size_t>(nodes.size(), 1);
+}
+
+void add_resource_figures(Simulation& simulation, RunRecord& record) {
+  auto& figures = record.description.figures;
+  for (const Role role : {Role::Satellite, Role::Station, Role::Ground}) {
+    figures.emplace_back(fmt::format("mean_{}_heap_bytes", to_string(role)),
+                         measure_mean_heap_bytes(simulation, record.scenario, role));
+  }
+  rusage usage{};
+  ::getrusage(RUSAGE_SELF, &usage);
+  figures.emplace_back("simulator_max_rss_bytes", static_cast<std::uint64_t>(usage.ru_maxrss) * 1024);
+}
+
+}  // namespace
+
+Result<bool> simulate_scenario(const SimulateOptions& options) {
+  const TimePoint start = std::chrono::steady_clock::now();
+  ASSIGN_OR_RETURN(const Scenario scenario, read_scenario(options.run.scenario_directory, options.run.overrides));
+  ASSIGN_OR_RETURN(const FileDescriptor lock, claim_run_directory(options.run.output_directory));
+  SimulationPlan plan = make_simulation_plan(scenario, options.run.protocol, options.has_payload);
+  plan.thread_count = options.thread_count.value_or(select_thread_count(scenario));
+  plan.description.figures.emplace_back("thread_count", std::uint64_t{plan.thread_count});
+
+  Simulation simulation(scenario, std::move(plan));
+  const std::string heap_table =
+      run_to_end(simulation, scenario, !options.run.is_quiet && ::isatty(STDERR_FILENO) != 0);
+  const double cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+  RunRecord record = simulation.finish_run();
+  record.description.cpu_seconds = cpu_seconds;
+  add_resource_figures(simulation, record);
+  record.description.figures.emplace_back("wall_seconds", to_seconds(std::chrono::steady_clock::now() - start));
+
+  RETURN_IF_ERROR(
+      replace_file(get_posix_file_system(), options.run.output_directory + "/heap.csv", as_byte_view(heap_table)));
+  RETURN_IF_ERROR(write_run_record(record, options.run.output_directory));
+  fmt::print("{}", format_run_summary(record));
+  return record.has_passed();
+}
+
+}  // namespace crossflow

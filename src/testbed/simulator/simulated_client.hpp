@@ -1,0 +1,74 @@
+// The client of one simulated satellite. It outlives the satellite's processes.
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "base/executor.hpp"
+#include "testbed/run_record/run_observations.hpp"
+#include "testbed/simulator/virtual_time.hpp"
+
+namespace crossflow {
+
+class SatelliteNode;
+
+struct Submission {
+  RowIndex row = 0;
+  std::optional<Duration> cancel_delay;  ///< If set, the client cancels this long after the acceptance.
+};
+
+/// The satellite's last answer about an accepted row.
+struct ClientOutcome {
+  RowIndex row = 0;
+  std::optional<TransferStatus> status;  ///< With a final state; nullopt if the satellite no longer knows the file.
+};
+
+class SimulatedClient {
+ public:
+  SimulatedClient(const Scenario& scenario, std::vector<Submission> submissions);
+
+  /// Call when a process has started. The arguments must stay valid until disconnect_node().
+  void connect_node(SatelliteNode& node, Executor& executor);
+  /// Call when the process has died. The client repeats the requests that were in progress.
+  void disconnect_node();
+  /// Call at the start of each step.
+  void set_time(TimePoint now) { now_ = now; }
+  /// Starts the requests that are due. Requires a process, whose clocks are `process_time` and `wall_time`.
+  void send_requests(TimePoint process_time, WallTime wall_time);
+  [[nodiscard]] Deadline get_deadline() const;
+  [[nodiscard]] bool has_requested_cancel(RowIndex row) const { return cancelled_rows_.contains(row); }
+
+  /// The caller clears these lists.
+  std::vector<ObservedSubmission>& get_attempts() { return attempts_; }
+  std::vector<ClientOutcome>& get_outcomes() { return outcomes_; }
+
+ private:
+  enum class Action : std::uint8_t { Submit, Cancel };
+  struct Request {
+    std::size_t index;
+    Action action;
+    TimePoint start;
+  };
+
+  void submit_file(std::size_t index, WallTime wall_time);
+  void cancel_file(std::size_t index, TimePoint process_time);
+  void finish_request(std::size_t index, bool must_retry);
+  void query_status(const TransferKey& key);
+  void close_transfer(const TransferKey& key, const std::optional<TransferStatus>& status);
+  void record_attempt(const Request& request, SubmissionOutcome outcome, std::string reason);
+
+  const Scenario& scenario_;
+  std::vector<Submission> submissions_;
+  SatelliteNode* node_ = nullptr;
+  Executor* executor_ = nullptr;
+  TimePoint now_;
+  std::multimap<TimePoint, Request> due_requests_;
+  std::map<std::size_t, Request> running_requests_;
+  std::map<TransferKey, std::vector<RowIndex>> open_rows_;
+  std::set<RowIndex> cancelled_rows_;
+  std::vector<ObservedSubmission> attempts_;
+  std::vector<ClientOutcome> outcomes_;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,183 @@
+#include "testbed/simulator/simulated_host.hpp"
+
+#include "node/ground_node.hpp"
+#include "node/satellite_node.hpp"
+#include "node/station_node.hpp"
+#include "storage/delivery_store.hpp"
+#include "testbed/simulated_credentials/simulated_credentials.hpp"
+#include "testbed/simulator/virtual_executor.hpp"
+
+namespace crossflow {
+namespace {
+
+/// A service manager starts a node again this long after it has failed to start.
+constexpr Duration kStartRetryInterval = 1s;
+
+}  // namespace
+
+struct SimulatedHost::Process {
+  Duration clock_offset;  ///< From virtual time to the monotonic clock of this process.
+  std::unique_ptr<Credentials> credentials;
+  std::unique_ptr<SimulatedFileSystem> file_system;
+  std::unique_ptr<SimulatedFileSystem> store_file_system;
+  std::unique_ptr<DeliveryStore> store;
+  std::unique_ptr<Node> node;
+  std::unique_ptr<VirtualExecutor> executor;  ///< Last, because its jobs refer to the node.
+
+  [[nodiscard]] bool has_crashed() const {
+    return file_system->is_killed() || (store_file_system && store_file_system->is_killed());
+  }
+  void kill_file_systems() const {
+    file_system->kill_process();
+    if (store_file_system) store_file_system->kill_process();
+  }
+};
+
+SimulatedHost::SimulatedHost(HostSettings settings, const HostEnvironment& environment, std::uint64_t seed)
+    : interface_(std::move(settings.ports), seed),
+      client_(environment.scenario, std::move(settings.submissions)),
+      settings_(std::move(settings)),
+      random_(seed),
+      disk_(random_()),
+      environment_(environment),
+      memory_faults_{settings_.node.symbol_format.get_symbol_bytes(), Random(random_())} {}
+
+SimulatedHost::~SimulatedHost() {
+  if (process_) process_->kill_file_systems();
+}
+
+void SimulatedHost::run_step(TimePoint now, BurstPool& pool) {
+  now_ = now;
+  if (process_ && process_->has_crashed()) kill_process();
+  // The datagrams of a paused process wait, as in a socket buffer.
+  if (process_ && conditions_.is_paused) return;
+  const auto datagrams = interface_.receive_datagrams(now, pool);
+  if (!process_ && !conditions_.is_stopped && now >= restart_time_) {
+    start_error_.reset();
+    if (Result<> started = start_process(now); !started) {
+      start_error_ = std::move(started.error());
+      process_.reset();
+      restart_time_ = now + kStartRetryInterval;
+    }
+  }
+  if (process_) run_process(datagrams, pool);
+  if (!process_) wake_time_ = conditions_.is_stopped ? TimePoint::max() : restart_time_;
+}
+
+void SimulatedHost::run_process(std::span<const NetworkInterface::ReceivedDatagram> datagrams, BurstPool& pool) {
+  const Duration offset = process_->clock_offset;
+  const TimePoint process_time = now_ + offset;
+  Node& node = *process_->node;
+  client_.set_time(now_);
+  while (process_->executor->advance_job(process_time)) {
+    if (process_->has_crashed()) return kill_process();
+  }
+  for (const auto& [port, arrival, bytes] : datagrams)
+    node.handle_datagram(port, bytes, arrival + offset, process_time);
+  client_.send_requests(process_time, get_wall_clock(*process_).to_wall_time(process_time));
+  node.poll(process_time, interface_.start_sending(now_, pool));
+  interface_.finish_sending();
+
+  const Deadline deadline = get_earliest(node.get_deadline(), process_->executor->get_deadline());
+  wake_time_ =
+      std::min(deadline ? *deadline - offset : TimePoint::max(), client_.get_deadline().value_or(TimePoint::max()));
+}
+
+Result<> SimulatedHost::start_process(TimePoint now) {
+  const NodeSettings& settings = settings_.node;
+  process_ = std::make_unique<Process>();
+  Process& process = *process_;
+  // A multiple of poll_interval, so that all processes share one grid, as they do under the daemon.
+  process.clock_offset = settings.poll_interval * ((1h + random_.draw_below(1'000'000) * 1s) / settings.poll_interval);
+  const TimePoint process_time = now + process.clock_offset;
+  process.credentials =
+      make_simulated_credentials(settings_.identity, {settings.symbol_format.has_payload, settings_.authority_id});
+  if (settings.symbol_format.has_payload)
+    process.credentials = add_memory_faults(std::move(process.credentials), memory_faults_);
+  process.file_system = mount_disk(disk_);
+  process.executor = std::make_unique<VirtualExecutor>(random_(), process_time);
+  process.executor->set_max_delay(settings_.max_job_delay + conditions_.extra_job_delay);
+  const NodeEnvironment environment{*process.credentials,     *process.executor, *process.file_system,
+                                    kSimulatedStateDirectory, random_(),         get_wall_clock(process)};
+
+  if (settings_.identity.role == Role::Satellite) {
+    ASSIGN_OR_RETURN(process.node, SatelliteNode::open(settings, environment, process_time));
+  } else if (settings_.identity.role == Role::Station) {
+    ASSIGN_OR_RETURN(process.node, StationNode::open(settings, environment, process_time));
+  } else {
+    process.store_file_system = mount_disk(environment_.store_disk);
+    ASSIGN_OR_RETURN(process.store,
+                     open_directory_store(*process.store_file_system, kSimulatedStoreDirectory, {.seed = random_()}));
+    ASSIGN_OR_RETURN(process.node, GroundNode::open(settings, environment, *process.store, this, process_time));
+  }
+  if (process.has_crashed()) return make_error(ErrorCode::Io, "the process crashed while it started");
+  if (SatelliteNode* satellite = get_satellite()) client_.connect_node(*satellite, *process.executor);
+  return {};
+}
+
+std::unique_ptr<SimulatedFileSystem> SimulatedHost::mount_disk(SimulatedDisk& disk) {
+  std::unique_ptr<SimulatedFileSystem> file_system = disk.mount_file_system();
+  file_system->set_operation_hook([this, &disk](std::string_view operation, const std::string& /*path*/) {
+    has_disk_changed_ |= operation != "read" && operation != "open" && operation != "stat";
+    if (armed_crash_ && armed_crash_->remaining_operations-- == 0) {
+      process_->kill_file_systems();
+      if (armed_crash_->loses_power) disk.lose_power();
+      ++crash_counts_[armed_crash_->loses_power];
+      restart_time_ = now_ + armed_crash_->restart_delay;
+      armed_crash_.reset();
+    }
+    return Result<>();
+  });
+  return file_system;
+}
+
+void SimulatedHost::set_conditions(const HostConditions& conditions, TimePoint now) {
+  const bool has_clock_changed = conditions.clock_skew != conditions_.clock_skew;
+  conditions_ = conditions;
+  wake_time_ = now;
+  interface_.set_isolated(conditions.is_isolated);
+  disk_.set_faults(conditions.disk);
+  memory_faults_.flip_probability = conditions.memory_flip_probability;
+  if (conditions.is_stopped) kill_process();
+  if (!process_) return;
+  process_->executor->set_max_delay(settings_.max_job_delay + conditions.extra_job_delay);
+  if (has_clock_changed) process_->node->set_wall_clock(get_wall_clock(*process_), now + process_->clock_offset);
+}
+
+void SimulatedHost::kill_process() {
+  if (!process_) return;
+  process_->kill_file_systems();
+  exit_reports_.push_back(*get_report());
+  interface_.reset_counters();
+  process_.reset();
+  client_.disconnect_node();
+  has_disk_changed_ = true;
+  wake_time_ = now_;
+}
+
+void SimulatedHost::replace_disk(SimulatedDisk disk) {
+  kill_process();
+  disk_ = std::move(disk);
+  disk_.set_faults(conditions_.disk);
+}
+
+SatelliteNode* SimulatedHost::get_satellite() const {
+  return process_ && settings_.identity.role == Role::Satellite ? static_cast<SatelliteNode*>(process_->node.get())
+                                                                : nullptr;
+}
+
+std::optional<NodeReport> SimulatedHost::get_report() const {
+  if (!process_) return std::nullopt;
+  return NodeReport{
+      .identity = settings_.identity, .node = process_->node->get_statistics(), .network = interface_.get_counters()};
+}
+
+WallClock SimulatedHost::get_wall_clock(const Process& process) const {
+  return {kSimulatedWallClock.offset - process.clock_offset + conditions_.clock_skew};
+}
+
+void SimulatedHost::on_decoded(const DecodedRange& range) {
+  environment_.recorder.record_decode(range, to_run_seconds(range.decode_time - process_->clock_offset));
+}
+
+}  // namespace crossflow

@@ -1,0 +1,120 @@
+// One simulated computer: a disk, a network interface, a client, and the node process that runs on them.
+#pragma once
+
+#include <memory>
+#include <utility>
+
+#include "api/node_report.hpp"
+#include "node/node_settings.hpp"
+#include "testbed/run_record/run_recorder.hpp"
+#include "testbed/simulated_disk/simulated_disk.hpp"
+#include "testbed/simulator/memory_faults.hpp"
+#include "testbed/simulator/network_interface.hpp"
+#include "testbed/simulator/simulated_client.hpp"
+
+namespace crossflow {
+
+inline constexpr char kSimulatedStateDirectory[] = "state";
+inline constexpr char kSimulatedStoreDirectory[] = "store";
+
+struct HostSettings {
+  NodeIdentity identity;
+  std::uint64_t authority_id = 0;  ///< The CA that issued the node's certificate.
+  NodeSettings node;
+  std::vector<SimulatedPort> ports;
+  std::vector<Submission> submissions;
+  Duration max_job_delay{};  ///< See VirtualExecutor.
+};
+
+/// The combined effect of the faults that are active on a host.
+struct HostConditions {
+  bool is_stopped = false;
+  bool is_paused = false;
+  bool is_isolated = false;
+  DiskFaults disk;
+  Duration clock_skew{};
+  Duration extra_job_delay{};
+  double memory_flip_probability = 0;
+};
+
+/// A crash between two storage operations of one job.
+struct ArmedCrash {
+  std::uint64_t remaining_operations = 0;
+  bool loses_power = false;  ///< The disk of the interrupted operation, local or store, loses power too.
+  Duration restart_delay{};
+};
+
+/// What all hosts of a simulation share. It must outlive them.
+struct HostEnvironment {
+  const Scenario& scenario;
+  SimulatedDisk& store_disk;
+  RunRecorder& recorder;  ///< Only ground nodes use it during a step.
+};
+
+/// Different hosts may step on different threads, except that ground nodes share the store's disk. All times are
+/// virtual time; each process sees a monotonic clock with its own random origin.
+class SimulatedHost final : private ReceiverObserver {
+ public:
+  SimulatedHost(HostSettings settings, const HostEnvironment& environment, std::uint64_t seed);
+  ~SimulatedHost() override;
+
+  /// Starts the process if it is due, delivers datagrams, client requests and job completions, and polls the node.
+  void run_step(TimePoint now, BurstPool& pool);
+  /// Returns the time before which run_step() has nothing to do.
+  [[nodiscard]] TimePoint get_wake_time() const { return std::min(wake_time_, interface_.get_next_arrival()); }
+
+  void set_conditions(const HostConditions& conditions, TimePoint now);
+  /// As SIGKILL. The next step starts a new process, unless HostConditions::is_stopped.
+  void kill_process();
+  void replace_disk(SimulatedDisk disk);
+  void arm_crash(std::optional<ArmedCrash> crash) { armed_crash_ = crash; }
+
+  [[nodiscard]] const NodeIdentity& get_identity() const { return settings_.identity; }
+  /// Returns whether a process or a fault may have changed the local disk since the last call.
+  bool take_disk_change() { return std::exchange(has_disk_changed_, false); }
+  SimulatedDisk& get_disk() { return disk_; }
+  NetworkInterface& get_interface() { return interface_; }
+  SimulatedClient& get_client() { return client_; }
+  /// The last report of each process that has died. The caller clears the list.
+  std::vector<NodeReport>& get_exit_reports() { return exit_reports_; }
+  /// Returns null unless a satellite's process is running.
+  [[nodiscard]] SatelliteNode* get_satellite() const;
+  /// Returns nullopt unless a process is running.
+  [[nodiscard]] std::optional<NodeReport> get_report() const;
+  /// Returns why the last attempt to start a process failed, or nullopt if it succeeded.
+  [[nodiscard]] const std::optional<Error>& get_start_error() const { return start_error_; }
+  [[nodiscard]] std::uint64_t get_memory_flip_count() const { return memory_faults_.flip_count; }
+  [[nodiscard]] std::uint64_t get_crash_count(bool loses_power) const { return crash_counts_[loses_power]; }
+
+ private:
+  struct Process;
+
+  Result<> start_process(TimePoint now);
+  std::unique_ptr<SimulatedFileSystem> mount_disk(SimulatedDisk& disk);
+  void run_process(std::span<const NetworkInterface::ReceivedDatagram> datagrams, BurstPool& pool);
+  [[nodiscard]] WallClock get_wall_clock(const Process& process) const;
+  void on_decoded(const DecodedRange& range) override;
+  void on_released(const ReleasedFile& /*file*/, TimePoint /*now*/) override {}
+
+  TimePoint wake_time_ = TimePoint::min();
+  NetworkInterface interface_;
+  SimulatedClient client_;
+  std::vector<NodeReport> exit_reports_;
+  HostSettings settings_;
+  Random random_;
+  SimulatedDisk disk_;
+  bool has_disk_changed_ = false;
+  HostEnvironment environment_;
+
+  HostConditions conditions_;
+  MemoryFaults memory_faults_;
+  std::optional<ArmedCrash> armed_crash_;
+  std::uint64_t crash_counts_[2] = {};
+
+  TimePoint now_;
+  TimePoint restart_time_ = TimePoint::min();
+  std::optional<Error> start_error_;
+  std::unique_ptr<Process> process_;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,109 @@
+#include "testbed/simulator/simulation.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr double kScenarioClockSkewSeconds = 30;
+
+std::vector<SimulatedPort> make_ports(std::size_t port_count, std::span<const PortLink> links) {
+  std::vector<SimulatedPort> ports(port_count);
+  for (const PortLink& link : links) {
+    const SimulatedAddress peer{link.peer.node, link.peer.terminal};
+    ports[link.port].intervals.push_back(
+        {to_virtual_time(link.start_s), to_virtual_time(link.end_s), peer.to_destination(), link.conditions});
+    ports[link.port].shared_port = link.via_port;
+  }
+  return ports;
+}
+
+SimulatedFault make_fault(const ScenarioFault& fault) {
+  const auto kind = static_cast<FaultKind>(fault.action);
+  CROSSFLOW_CHECK(to_string(kind) == to_string(fault.action));
+  return {kind, fault.node, to_virtual_time(fault.at_s), from_seconds(fault.duration_s),
+          kind == FaultKind::ClockSkew ? kScenarioClockSkewSeconds : 0};
+}
+
+}  // namespace
+
+SimulationPlan make_simulation_plan(const Scenario& scenario, const ProtocolOptions& protocol, bool has_payload) {
+  SimulationPlan plan{{.command = "simulate", .protocol = protocol, .has_payload = has_payload}};
+  std::vector<NodeSettings> settings =
+      derive_node_settings(scenario, protocol, kSimulatedWallClock.to_wall_time(to_virtual_time(0)));
+  const std::vector<std::vector<PortLink>> links = derive_port_links(scenario);
+  for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
+    HostSettings host{.identity = scenario.get_identity(node), .node = std::move(settings[node])};
+    host.node.symbol_format.has_payload = has_payload;
+    host.ports = make_ports(host.node.ports.size(), links[node]);
+    plan.hosts.push_back(std::move(host));
+  }
+  for (RowIndex row = 0; row < scenario.transfers.size(); ++row) {
+    if (scenario.is_submitted(row)) plan.hosts[scenario.transfers[row].node].submissions.push_back({row});
+  }
+  std::ranges::transform(scenario.faults, std::back_inserter(plan.faults), make_fault);
+  return plan;
+}
+
+Simulation::Simulation(const Scenario& scenario, SimulationPlan plan)
+    : scenario_(scenario),
+      description_(std::move(plan.description)),
+      audits_every_step_(plan.audits_every_step),
+      poll_interval_(plan.hosts.at(0).node.poll_interval),
+      now_(to_virtual_time(-kWarmUpSeconds) - poll_interval_),
+      recorder_(scenario),
+      store_disk_(scenario.seed),
+      environment_{scenario, store_disk_, recorder_},
+      constellation_(std::move(plan.hosts), environment_, plan.thread_count),
+      store_(environment_, description_.has_payload),
+      sources_(environment_, constellation_, store_, description_.has_payload),
+      injector_(std::move(plan.faults), constellation_, sources_, scenario.seed) {}
+
+void Simulation::run_until(double time_s) {
+  while (now_ < to_virtual_time(time_s) && !is_finished()) run_step();
+}
+
+bool Simulation::is_finished() const {
+  return get_time_s() >= scenario_.get_end_s() || (get_time_s() >= 0 && sources_.get_unfinished_rows().empty());
+}
+
+RunRecord Simulation::finish_run() {
+  while (!is_finished()) run_step();
+  record_samples();
+  for (const NodeIndex node : scenario_.list_nodes(Role::Satellite))
+    sources_.audit_spool(node, audits_every_step_, now_);
+  sources_.audit_cancellations(now_);
+  description_.end_s = get_time_s();
+  return evaluate_run(scenario_, description_, recorder_.get_observations());
+}
+
+void Simulation::run_step() {
+  if (now_ >= sample_time_) record_samples();
+  now_ += poll_interval_;
+  injector_.apply_faults(now_);
+  store_.audit_store(now_);
+  const std::span<const NodeIndex> active_nodes = constellation_.run_step(now_);
+  store_.audit_store(now_);
+  for (const NodeIndex node : active_nodes) collect_events(node);
+}
+
+void Simulation::collect_events(NodeIndex node) {
+  SimulatedHost& host = get_hosts()[node];
+  for (NodeReport& report : host.get_exit_reports()) {
+    recorder_.record_node_report(node, get_time_s(), std::move(report));
+    recorder_.record_node_exit(node);
+  }
+  host.get_exit_reports().clear();
+  sources_.collect_answers(node, now_);
+  if (audits_every_step_ && host.take_disk_change()) sources_.audit_spool(node, /*compares_content=*/true, now_);
+}
+
+void Simulation::record_samples() {
+  sample_time_ = now_ + from_seconds(get_sample_interval_s(scenario_));
+  for (NodeIndex node = 0; node < get_hosts().size(); ++node) {
+    if (std::optional<NodeReport> report = get_hosts()[node].get_report()) {
+      recorder_.record_node_report(node, get_time_s(), std::move(*report));
+    }
+  }
+  recorder_.record_staging({get_time_s(), store_.get_staging_bytes()});
+}
+
+}  // namespace crossflow

@@ -1,0 +1,65 @@
+// Runs a scenario on the product's nodes in virtual time, and observes it from outside (docs/fault-testing.md).
+#pragma once
+
+#include "testbed/run_record/run_record.hpp"
+#include "testbed/simulator/source_auditor.hpp"
+
+namespace crossflow {
+
+/// Everything that determines a simulation besides its scenario. Fault trials and tests edit it to get what the
+/// scenario format cannot state.
+struct SimulationPlan {
+  RunDescription description;
+  std::vector<HostSettings> hosts;  ///< Indexed by NodeIndex.
+  std::vector<SimulatedFault> faults;
+  std::size_t thread_count = 1;
+  /// Recovers a copy of a satellite's spool after every step that changed its disk, which finds a loss in the step that
+  /// causes it. Off by default, because the cost of each step then grows with the spool; the spools are still audited
+  /// at the end. Turn it on for small workloads (journal/fault-simulation.md).
+  bool audits_every_step = false;
+};
+
+SimulationPlan make_simulation_plan(const Scenario& scenario, const ProtocolOptions& protocol = {},
+                                    bool has_payload = true);
+
+/// The same scenario and plan always give the same observations, whatever the thread count.
+class Simulation {
+ public:
+  /// `scenario` must outlive the simulation and its record.
+  Simulation(const Scenario& scenario, SimulationPlan plan);
+
+  /// Returns early once is_finished().
+  void run_until(double time_s);
+  /// True at the end of the drain, or once every client has a final answer for every row.
+  [[nodiscard]] bool is_finished() const;
+  /// Runs to the end, then judges and scores the run. Call it once.
+  RunRecord finish_run();
+
+  [[nodiscard]] double get_time_s() const { return to_run_seconds(now_); }
+  [[nodiscard]] RunProgress get_progress() const { return recorder_.get_progress(); }
+  [[nodiscard]] const std::set<RowIndex>& get_unfinished_rows() const { return sources_.get_unfinished_rows(); }
+  [[nodiscard]] FaultCounts get_fault_counts() const { return injector_.get_counts(); }
+  std::deque<SimulatedHost>& get_hosts() { return constellation_.get_hosts(); }
+
+ private:
+  void run_step();
+  void collect_events(NodeIndex node);
+  void record_samples();
+
+  const Scenario& scenario_;
+  RunDescription description_;
+  bool audits_every_step_;
+  Duration poll_interval_;
+  TimePoint now_;
+  TimePoint sample_time_;
+
+  RunRecorder recorder_;
+  SimulatedDisk store_disk_;
+  HostEnvironment environment_;
+  Constellation constellation_;
+  StoreAuditor store_;
+  SourceAuditor sources_;
+  FaultInjector injector_;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,109 @@
+#include "testbed/simulator/source_auditor.hpp"
+
+namespace crossflow {
+
+SourceAuditor::SourceAuditor(const HostEnvironment& environment, Constellation& constellation, StoreAuditor& store,
+                             bool has_payload)
+    : scenario_(environment.scenario),
+      recorder_(environment.recorder),
+      constellation_(constellation),
+      store_(store),
+      has_payload_(has_payload) {
+  for (RowIndex row = 0; row < scenario_.transfers.size(); ++row) {
+    if (scenario_.is_submitted(row)) unfinished_rows_.insert(unfinished_rows_.end(), row);
+  }
+}
+
+void SourceAuditor::collect_answers(NodeIndex node, TimePoint now) {
+  SimulatedClient& client = constellation_.get_hosts()[node].get_client();
+  for (ObservedSubmission& attempt : client.get_attempts()) {
+    if (attempt.outcome == SubmissionOutcome::Accepted)
+      required_rows_[node].insert(scenario_.get_original_row(attempt.row));
+    if (attempt.outcome == SubmissionOutcome::Rejected) unfinished_rows_.erase(attempt.row);
+    recorder_.record_submission(std::move(attempt));
+  }
+  client.get_attempts().clear();
+  for (const ClientOutcome& outcome : client.get_outcomes()) handle_outcome(outcome, now);
+  client.get_outcomes().clear();
+}
+
+void SourceAuditor::audit_spool(NodeIndex node, bool compares_content, TimePoint now) {
+  std::set<RowIndex>& rows = required_rows_[node];
+  std::erase_if(rows, [this](RowIndex row) {
+    return is_cancel_requested(row) || store_.is_durably_released(scenario_.get_file_key(row));
+  });
+  if (rows.empty()) return;
+  const SpooledCopies copies = list_copies(node, compares_content);
+  std::erase_if(rows, [&](RowIndex row) {
+    const auto copy = copies.find(row);
+    if (copy != copies.end() && (copy->second == CopyState::Intact || damaged_rows_.contains(row))) return false;
+    report_violation(Promise::NoLoss, row, "is accepted, but neither intact in its spool nor durable in the store",
+                     now);
+    return true;
+  });
+}
+
+void SourceAuditor::audit_cancellations(TimePoint now) {
+  for (const RowIndex row : cancelled_rows_) {
+    if (store_.is_released(scenario_.get_file_key(row))) {
+      report_violation(Promise::IntactSingleRelease, row, "is both cancelled and released", now);
+    }
+  }
+}
+
+void SourceAuditor::on_old_disk(NodeIndex node) {
+  const SpooledCopies copies = list_copies(node, /*compares_content=*/false);
+  for (const RowIndex unfinished_row : unfinished_rows_) {
+    const RowIndex row = scenario_.get_original_row(unfinished_row);
+    if (scenario_.transfers[row].node == node && !copies.contains(row)) reverted_rows_.insert(row);
+  }
+  std::erase_if(required_rows_[node], [&](RowIndex row) { return !copies.contains(row); });
+}
+
+void SourceAuditor::on_spool_damage(NodeIndex node) {
+  for (const auto& [row, state] : list_copies(node, /*compares_content=*/true)) {
+    if (state == CopyState::Damaged) damaged_rows_.insert(row);
+  }
+}
+
+void SourceAuditor::handle_outcome(const ClientOutcome& outcome, TimePoint now) {
+  const auto& [submitted_row, status] = outcome;
+  const RowIndex row = scenario_.get_original_row(submitted_row);
+  unfinished_rows_.erase(submitted_row);
+  if (status && status->state == TransferState::Cancelled) cancelled_rows_.insert(row);
+  if (status && status->state == TransferState::Acknowledged) {
+    store_.check_acknowledgement(status->key);
+    recorder_.record_outcome({submitted_row, to_run_seconds(now)});
+  } else if (!is_explained(row, status)) {
+    recorder_.record_outcome({submitted_row, to_run_seconds(now), /*is_acknowledged=*/false,
+                              status
+                                  ? fmt::format("its state is {}: {}", to_string(status->state), status->failure_reason)
+                                  : "its satellite does not know it after a restart"});
+  }
+}
+
+bool SourceAuditor::is_explained(RowIndex row, const std::optional<TransferStatus>& status) const {
+  if (!status) return reverted_rows_.contains(row);
+  // An old disk does not record a cancellation, so the ground's record of it is then a conflict.
+  return status->state == TransferState::Failed ? damaged_rows_.contains(row) : is_cancel_requested(row);
+}
+
+bool SourceAuditor::is_cancel_requested(RowIndex row) const {
+  return constellation_.get_hosts()[scenario_.transfers[row].node].get_client().has_requested_cancel(row);
+}
+
+SpooledCopies SourceAuditor::list_copies(NodeIndex node, bool compares_content) {
+  Result<SpooledCopies> copies =
+      inspect_spool(scenario_, constellation_.get_hosts()[node].get_disk(), compares_content && has_payload_);
+  if (copies) return std::move(*copies);
+  recorder_.record_violation(Promise::NoLoss, fmt::format("the spool of {} cannot be recovered: {}",
+                                                          scenario_.nodes[node].name, copies.error().message));
+  return {};
+}
+
+void SourceAuditor::report_violation(Promise promise, RowIndex row, std::string_view problem, TimePoint now) {
+  recorder_.record_violation(promise, fmt::format("at {:.2f} s, row {} of {} {}", to_run_seconds(now), row,
+                                                  scenario_.nodes[scenario_.transfers[row].node].name, problem));
+}
+
+}  // namespace crossflow
