@@ -17,6 +17,7 @@ target_link_libraries(crossflow PRIVATE
 
   # Testbed.
   crossflow_simulator
+  crossflow_report
 
 )
 

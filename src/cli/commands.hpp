@@ -20,5 +20,6 @@ void add_plan_commands(CLI::App& app, int& exit_code);
 // Testbed.
 void add_simulate_commands(CLI::App& app, int& exit_code);
 void add_scenario_commands(CLI::App& app, int& exit_code);
+void add_report_commands(CLI::App& app, int& exit_code);
 
 }  // namespace crossflow

@@ -27,6 +27,7 @@ int run_command(int argument_count, char** arguments) {
   // Testbed.
   add_simulate_commands(app, exit_code);
   add_scenario_commands(app, exit_code);
+  add_report_commands(app, exit_code);
 
   try {
     app.parse(argument_count, arguments);

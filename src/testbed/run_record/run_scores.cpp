@@ -124,12 +124,12 @@ void find_worst_window(RunScores& scores) {
 
 /// Scores the files whose size before scaling is in (min_bytes, max_bytes].
 LatencyScore score_latency(const Scenario& scenario, std::span<const Delivery> deliveries, std::size_t second_count,
-                           std::string_view size_class, double min_bytes, double max_bytes) {
+                           std::string_view size_class) {
   std::vector<double> latencies;
   for (RowIndex row = 0; row < deliveries.size(); ++row) {
     const ScenarioTransfer& transfer = scenario.transfers[row];
     if (transfer.duplicate_of || !scenario.is_submitted(row) || transfer.start_s >= second_count + 1) continue;
-    if (transfer.size_bytes <= min_bytes * scenario.scale || transfer.size_bytes > max_bytes * scenario.scale) continue;
+    if (get_size_class(transfer.size_bytes, scenario.scale) != size_class) continue;
     latencies.push_back(deliveries[row].released_s.value_or(kInfinity) - std::max(0.0, transfer.start_s));
   }
   std::ranges::sort(latencies);
@@ -141,6 +141,11 @@ LatencyScore score_latency(const Scenario& scenario, std::span<const Delivery> d
 }
 
 }  // namespace
+
+std::string_view get_size_class(double size_bytes, double scale) {
+  if (size_bytes <= kMaxSmallFileBytes * scale) return "small";
+  return size_bytes <= kMaxMediumFileBytes * scale ? "medium" : "large";
+}
 
 RunScores compute_scores(const Scenario& scenario, std::span<const Delivery> deliveries,
                          std::span<const ObservedDecode> decodes, std::size_t second_count) {
@@ -161,10 +166,9 @@ RunScores compute_scores(const Scenario& scenario, std::span<const Delivery> del
   }
   if (scores.bound * second_count >= 1) scores.efficiency = scores.goodput / scores.bound;
   find_worst_window(scores);
-  scores.latencies = {
-      score_latency(scenario, deliveries, second_count, "small", -1, kMaxSmallFileBytes),
-      score_latency(scenario, deliveries, second_count, "medium", kMaxSmallFileBytes, kMaxMediumFileBytes),
-      score_latency(scenario, deliveries, second_count, "large", kMaxMediumFileBytes, kInfinity)};
+  scores.latencies = {score_latency(scenario, deliveries, second_count, "small"),
+                      score_latency(scenario, deliveries, second_count, "medium"),
+                      score_latency(scenario, deliveries, second_count, "large")};
   return scores;
 }
 

@@ -30,6 +30,9 @@ struct ShareWindow {
   std::size_t start_s = 0;
 };
 
+/// Returns "small", "medium" or "large" for a size after scaling.
+std::string_view get_size_class(double size_bytes, double scale);
+
 struct LatencyScore {
   std::string_view size_class;
   std::size_t file_count = 0;
