@@ -1,0 +1,1 @@
+crossflow_add_tests(transfer crossflow_transfer crossflow_simulator)

@@ -1,0 +1,422 @@
+// Loss, delay, corruption, crashes and disk faults between a source and the ground.
+#include <utility>
+
+#include "tests/transfer/transfer_network.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr std::uint64_t kSymbolBytes = SymbolFormat{}.get_symbol_bytes();
+/// Covers the ledger's records, but not one segment.
+constexpr std::uint64_t kMaxStoreStateBytes = 10'000;
+
+/// Loses each symbol independently.
+void set_symbol_loss(TransferNetwork& network, double probability) {
+  network.batch_filter = [&network, probability](SymbolBatch& batch) -> std::optional<Duration> {
+    std::uint64_t lost_mask = 0;
+    for (int row = 0; row < 64; ++row) lost_mask |= std::uint64_t{network.random.draw_fraction() < probability} << row;
+    batch.extract_rows(batch.header.row_mask & lost_mask);
+    if (batch.header.row_mask == 0) return std::nullopt;
+    return 0s;
+  };
+}
+
+double get_non_innovative_fraction(const TransferNetwork& network) {
+  return static_cast<double>(network.sum_counter(&ReceiverCounters::non_innovative_symbols)) /
+         static_cast<double>(network.sum_counter(&ReceiverCounters::received_symbols));
+}
+
+std::string get_spooled_path(TransferNetwork& network) {
+  const std::string directory = get_spool_content_directory(network.settings.spool.directory);
+  return directory + "/" + network.sources[0].file_system->list_directory(directory).value().at(0);
+}
+
+TEST(RepairTest, RepairsLostBatchWithDeficitPlusOneMixtures) {
+  TransferNetwork network;
+  network.batch_filter = [count = 0](SymbolBatch&) mutable { return ++count == 2 ? std::nullopt : std::optional(0s); };
+  ASSERT_TRUE(network.deliver_file(network.submit_file({.size = 50'000}), 1500ms));
+  EXPECT_EQ(network.get_sender().get_counters().repair_symbols, network.settings.symbols_per_step + 1);
+  EXPECT_EQ(network.decoded_bytes["file"], 50'000);
+}
+
+class CodingModeTest : public testing::TestWithParam<std::tuple<CodingMode, bool>> {};
+
+TEST_P(CodingModeTest, DeliversUnderSymbolLossWithLittleWaste) {
+  const auto [coding, has_payload] = GetParam();
+  TransferNetwork network(
+      {.sender = {.symbol_format = {.has_payload = has_payload}, .coding = coding, .express_file_bytes = 0}});
+  set_symbol_loss(network, 0.2);
+  const TestFile file = network.submit_file({.size = 20'000'000});
+  ASSERT_TRUE(network.deliver_file(file));
+  EXPECT_EQ(network.decoded_bytes[file.file_id], file.size);
+  EXPECT_LE(get_non_innovative_fraction(network), coding == CodingMode::None ? 0 : 0.05);
+  const SenderCounters& counters = network.get_sender().get_counters();
+  if (coding == CodingMode::EndToEnd) {
+    EXPECT_GT(counters.redundant_symbols, 2 * counters.repair_symbols);
+  } else {
+    EXPECT_EQ(counters.redundant_symbols, 0);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Modes, CodingModeTest,
+                         testing::Combine(testing::Values(CodingMode::Recode, CodingMode::EndToEnd, CodingMode::None),
+                                          testing::Bool()));
+
+TEST(RepairTest, DoesNotMistakeTenSecondsOfReorderingForLoss) {
+  TransferNetwork network;
+  network.batch_filter = [&](SymbolBatch&) { return from_seconds(10 * network.random.draw_fraction()); };
+  std::vector<TestFile> files;
+  for (std::uint64_t index = 1; index <= 40; ++index)
+    files.push_back(network.submit_file({std::to_string(index), index * 20'000, index}));
+  for (const TestFile& file : files) ASSERT_TRUE(network.deliver_file(file));
+  network.run_for(10s);
+  EXPECT_LT(get_non_innovative_fraction(network), 0.01);
+}
+
+TEST(RepairTest, ReleasesWhenManifestArrivesAfterHalfOrAllOfData) {
+  for (const std::uint64_t size : {200'000, 1'000'000}) {
+    for (const double delay_ratio : {0.5, 1.2}) {
+      TransferNetwork network;
+      network.request_filter = [](GroundRequest&) { return false; };
+      const Duration send_duration = size / (8 * kSymbolBytes) * network.settings.step_interval;
+      network.batch_filter = [delay = from_seconds(delay_ratio * to_seconds(send_duration))](SymbolBatch&) mutable {
+        return std::exchange(delay, 0s);
+      };
+      const TestFile file = network.submit_file({.size = size});
+      ASSERT_TRUE(network.run_until([&] { return network.is_visible(file); }));
+      EXPECT_TRUE(network.has_released_contents(file));
+      EXPECT_EQ(network.decoded_bytes[file.file_id], size);
+    }
+  }
+}
+
+TEST(RepairTest, KeepsCopyWhileAllRepliesAreLostForLongerThanEveryTimeout) {
+  TransferNetwork network({.lease_duration = 1h});
+  set_symbol_loss(network, 0.003);
+  network.reply_filter = [](Bytes&) { return false; };
+  const TestFile small = network.submit_file({"small", 1000});
+  const TestFile large = network.submit_file({"large", 3'000'000});
+  network.run_for(10s);
+  const std::uint64_t sent_symbols = network.sent_symbols;
+  network.settings.step_interval = 10s;
+  network.run_for(4h);
+  EXPECT_EQ(network.sum_counter(&ReceiverCounters::collected_attempts), 0);
+  EXPECT_EQ(network.sum_counter(&ReceiverCounters::expired_segments), 0);
+
+  network.request_filter = [](GroundRequest&) { return false; };
+  network.run_for(4h);
+  EXPECT_EQ(network.sum_counter(&ReceiverCounters::collected_attempts), 1);
+  EXPECT_EQ(network.sum_counter(&ReceiverCounters::assembly_bytes), 0);
+  EXPECT_EQ(network.sent_symbols, sent_symbols);
+  EXPECT_EQ(network.sources[0].spool->get_usage().file_count, 2);
+
+  network.settings.step_interval = 10ms;
+  network.request_filter = nullptr;
+  network.reply_filter = nullptr;
+  EXPECT_TRUE(network.deliver_file(small));
+  EXPECT_TRUE(network.deliver_file(large));
+}
+
+TEST(CorruptionTest, ResendsSegmentUnderNewEpochAfterBitFlipAnywhereInFirstSymbol) {
+  TransferNetwork network;
+  for (std::size_t offset = 0; offset < 200; ++offset) {
+    network.batch_filter = [offset, mask = 1 << offset % 8](SymbolBatch& batch) mutable {
+      batch.symbols[0].data()[offset] ^= std::exchange(mask, 0);
+      return 0s;
+    };
+    ASSERT_TRUE(network.deliver_file(network.submit_file({std::to_string(offset), 3000, offset})));
+    ASSERT_EQ(network.sum_counter(&ReceiverCounters::corrupt_segments), offset + 1);
+  }
+  EXPECT_EQ(network.release_counts.size(), 200);
+}
+
+TEST(CorruptionTest, RecoversFromInconsistentBatchHeaders) {
+  const std::function<void(BlockKey&)> corruptions[] = {
+      [](BlockKey& block) { block.generation_size = 0; },  [](BlockKey& block) { block.generation_size = 63; },
+      [](BlockKey& block) { block.generation_size = 3; },  [](BlockKey& block) { block.generation_size = 200; },
+      [](BlockKey& block) { block.generation_index = 1; }, [](BlockKey& block) { block.generation_index = 900; },
+      [](BlockKey& block) { block.repair_seed = 7; },      [](BlockKey& block) { block.stream_id ^= 1; }};
+  for (const auto& corrupt_block : corruptions) {
+    for (const int batch_index : {0, 1}) {
+      TransferNetwork network;
+      network.batch_filter = [&, count = 0](SymbolBatch& batch) mutable {
+        if (count++ == batch_index) corrupt_block(batch.header.block);
+        return 0s;
+      };
+      EXPECT_TRUE(network.deliver_file(network.submit_file({.size = 200'000})));
+    }
+  }
+}
+
+TEST(CorruptionTest, KeepsDamagedSpoolFileUntilItIsCancelled) {
+  TransferNetwork network;
+  const TestFile file = network.submit_file();
+  ASSERT_TRUE(network.sources[0].disk.flip_bit(get_spooled_path(network)));
+  ASSERT_EQ(network.run_until_final(file), TransferState::Failed);
+  network.restart_source();
+  network.run_for(10s);
+  EXPECT_NE(network.get_status(file).failure_reason.find("SHA-256"), std::string::npos);
+  EXPECT_EQ(network.sources[0].spool->get_usage().file_count, 1);
+
+  ASSERT_TRUE(network.cancel_file(file));
+  EXPECT_EQ(network.run_until_final(file), TransferState::Cancelled);
+  EXPECT_EQ(network.sources[0].spool->get_usage().file_count, 0);
+  EXPECT_FALSE(network.is_visible(file));
+}
+
+TEST(CorruptionTest, FailsFileWhoseSpoolContentIsMissing) {
+  TransferNetwork network;
+  const TestFile file = network.submit_file();
+  ASSERT_TRUE(network.sources[0].file_system->remove_path(get_spooled_path(network)));
+  EXPECT_EQ(network.run_until_final(file), TransferState::Failed);
+}
+
+TEST(SourceFaultTest, RetriesFailedReadsAndReceiptCommits) {
+  TransferNetwork network;
+  const TestFile file = network.submit_file();
+  network.sources[0].disk.set_faults({.read_failure_probability = 1});
+  network.run_for(5s);
+  EXPECT_FALSE(is_final(network.get_status(file).state));
+  EXPECT_NE(network.get_status(file).failure_reason, "");
+
+  network.sources[0].disk.set_faults({.is_full = true});
+  network.run_for(5s);
+  EXPECT_TRUE(network.is_visible(file));
+  EXPECT_EQ(network.get_status(file).state, TransferState::AwaitingReceipt);
+  network.sources[0].disk.set_faults({});
+  EXPECT_TRUE(network.deliver_file(file));
+}
+
+TEST(SourceFaultTest, RestartAt90PercentResendsUnder15Percent) {
+  for (const std::uint64_t segment_bytes : {256 << 10, 8 << 20}) {
+    for (const bool has_payload : {true, false}) {
+      TransferNetwork network({.intake = {.min_segment_bytes = segment_bytes},
+                               .sender = {.symbol_format = {.has_payload = has_payload}, .striped_file_bytes = 0}});
+      const TestFile file = network.submit_file({.size = 5'000'000});
+      ASSERT_TRUE(network.run_until_sent(file, 0.9));
+      network.restart_source();
+      network.sent_symbols = 0;
+      ASSERT_TRUE(network.deliver_file(file));
+      EXPECT_LT(network.sent_symbols * kSymbolBytes, file.size * 11 / 100);
+    }
+  }
+}
+
+TEST(SourceFaultTest, RestartAfterLostReceiptResendsNothing) {
+  TransferNetwork network;
+  network.reply_filter = [](Bytes&) { return false; };
+  const TestFile file = network.submit_file();
+  network.run_for(5s);
+  network.restart_source();
+  network.restart_all_grounds();
+  network.reply_filter = nullptr;
+  network.sent_symbols = 0;
+  EXPECT_TRUE(network.deliver_file(file, 1s));
+  EXPECT_EQ(network.sent_symbols, 0);
+}
+
+TEST(GroundFaultTest, SecondFileWithSameNameNeverAppearsPartially) {
+  TransferNetwork network;
+  const TestFile first = network.submit_file({.file_id = "first"});
+  ASSERT_TRUE(network.deliver_file(first));
+  network.restart_all_grounds();
+  const TestFile second = network.submit_file({.file_id = "second", .seed = 2});
+  ASSERT_TRUE(network.run_until_sent(second, 0.5));
+  network.stop_ground(network.find_busiest_ground());
+  ASSERT_TRUE(network.run_until([&] { return network.is_visible(second); }, 5s));
+  EXPECT_TRUE(network.has_released_contents(second));
+  EXPECT_TRUE(network.has_released_contents(first));
+}
+
+TEST(GroundFaultTest, DoesNotResendWhatFailedNodeHadStored) {
+  TransferNetwork network;
+  network.reply_filter = [](Bytes&) { return false; };
+  const TestFile file = network.submit_file({.size = 5'000'000});
+  ASSERT_TRUE(network.run_until_sent(file, 0.8));
+  network.stop_ground(network.find_busiest_ground());
+  network.reply_filter = nullptr;
+  ASSERT_TRUE(network.deliver_file(file, 10s));
+  EXPECT_LT(network.get_sender().get_counters().repair_symbols * kSymbolBytes,
+            2 * network.settings.intake.min_segment_bytes);
+}
+
+TEST(GroundFaultTest, CompletesWhileStationsDisagreeAboutGroundNodes) {
+  TransferNetwork network({.ground_count = 3, .sender = {.striped_file_bytes = 0}});
+  network.disagreement_probability = 0.4;
+  EXPECT_TRUE(network.deliver_file(network.submit_file({.size = 5'000'000})));
+  EXPECT_EQ(network.release_counts["file"], 1);
+}
+
+TEST(GroundFaultTest, StoreOutageIsReportedAndOnlyDelaysReceipts) {
+  TransferNetwork network({.ground_count = 1, .receiver = {.max_store_backlog_bytes = 500'000}});
+  network.store_disk.set_faults({.is_full = true});
+  const TestFile small = network.submit_file({"small", 1000});
+  const TestFile large = network.submit_file({"large"});
+  network.run_for(30s);
+  EXPECT_TRUE(network.finished_file_ids.empty());
+  EXPECT_TRUE(network.get_sender().get_ground_condition().is_store_down);
+  EXPECT_TRUE(network.grounds[0].receiver->is_backlogged());
+
+  network.store_disk.set_faults({});
+  EXPECT_TRUE(network.deliver_file(small, 5s));
+  EXPECT_TRUE(network.deliver_file(large, 5s));
+  EXPECT_EQ(network.get_sender().get_counters().repair_symbols, 0);
+  EXPECT_FALSE(network.grounds[0].receiver->is_backlogged());
+}
+
+TEST(GroundFaultTest, SpillsIncompleteSegmentsWithoutBackpressure) {
+  TransferNetwork network({.ground_count = 1, .intake = {}, .receiver = {.max_assembly_bytes = 500'000}});
+  network.batch_filter = [count = 0](SymbolBatch&) mutable { return count++ == 0 ? std::nullopt : std::optional(0s); };
+  const TestFile file = network.submit_file({.size = 5'000'000});
+  ASSERT_TRUE(network.run_until_sent(file, 1));
+  EXPECT_LT(network.sum_counter(&ReceiverCounters::assembly_bytes), 600'000);
+  EXPECT_GT(measure_tree_bytes(network.grounds[0].scratch_disk, "scratch"), 4'000'000);
+  EXPECT_FALSE(network.grounds[0].receiver->is_backlogged());
+  EXPECT_TRUE(network.deliver_file(file));
+  network.run_for(1s);
+  EXPECT_EQ(measure_tree_bytes(network.grounds[0].scratch_disk, "scratch"), 0);
+}
+
+TEST(GroundFaultTest, SurvivesScratchDiskFaults) {
+  for (const DiskFaults faults : {DiskFaults{.is_full = true}, DiskFaults{.read_failure_probability = 1}}) {
+    TransferNetwork network({.ground_count = 1, .intake = {}, .receiver = {.max_assembly_bytes = 200'000}});
+    network.run_for(1s);
+    network.grounds[0].scratch_disk.set_faults(faults);
+    const TestFile file = network.submit_file();
+    network.run_for(1500ms);
+    EXPECT_GT(network.sum_counter(&ReceiverCounters::scratch_errors), 0);
+    network.grounds[0].scratch_disk.set_faults({});
+    EXPECT_TRUE(network.deliver_file(file));
+  }
+}
+
+TEST(LedgerTest, CancelWhoseFirstMessageIsLostReleasesNothingAndFreesStaging) {
+  TransferNetwork network({.sender = {.striped_file_bytes = 0}});
+  const TestFile file = network.submit_file({.size = 5'000'000});
+  ASSERT_TRUE(network.run_until_sent(file, 0.3));
+  EXPECT_GT(measure_tree_bytes(network.store_disk, "store"), 1'000'000);
+  int lost_count = 0;
+  network.request_filter = [&](GroundRequest&) {
+    return network.get_status(file).state != TransferState::Cancelling || lost_count++ > 0;
+  };
+  EXPECT_EQ(network.cancel_file(file).value().state, TransferState::Cancelling);
+  EXPECT_EQ(network.run_until_final(file, 2s), TransferState::Cancelled);
+  EXPECT_GE(lost_count, 2);
+  network.run_for(1s);
+  EXPECT_FALSE(network.is_visible(file));
+  EXPECT_LT(measure_tree_bytes(network.store_disk, "store"), kMaxStoreStateBytes);
+  EXPECT_EQ(network.sum_counter(&ReceiverCounters::assembly_bytes), 0);
+  EXPECT_EQ(network.sources[0].spool->get_usage().used_bytes, 0);
+  EXPECT_EQ(network.cancel_file(file).value().state, TransferState::Cancelled);
+}
+
+TEST(LedgerTest, FreesIncompleteSegmentOfFileThatAnotherNodeCancelled) {
+  TransferNetwork network({.intake = {}});
+  const TestFile file = network.submit_file({.size = 8'000'000});
+  ASSERT_TRUE(network.run_until_sent(file, 0.8));
+  network.request_filter = [](GroundRequest&) { return false; };
+  const Digest manifest_hash = network.cancel_file(file).value().manifest_hash;
+  ASSERT_TRUE(network.grounds[1 - network.find_busiest_ground()].store->cancel_file({file.get_key(), manifest_hash}));
+  EXPECT_GT(network.sum_counter(&ReceiverCounters::assembly_bytes), 0);
+  network.run_for(3min);
+  EXPECT_EQ(network.sum_counter(&ReceiverCounters::assembly_bytes), 0);
+}
+
+TEST(LedgerTest, PendingCancelSurvivesRestartAndLosesToEarlierRelease) {
+  TransferNetwork network;
+  network.request_filter = [](GroundRequest&) { return false; };
+  const TestFile released = network.submit_file({"released"});
+  network.run_for(2s);
+  const TestFile unsent = network.submit_file({"unsent"});
+  ASSERT_TRUE(network.cancel_file(unsent));
+  ASSERT_TRUE(network.cancel_file(released));
+  network.restart_source();
+  network.request_filter = nullptr;
+  EXPECT_TRUE(network.deliver_file(released));
+  EXPECT_EQ(network.run_until_final(unsent), TransferState::Cancelled);
+}
+
+TEST(LedgerTest, DoesNotReleaseAgainAfterRemovalAndGroundRestart) {
+  for (const std::uint64_t size : {1000, 1'000'000}) {
+    TransferNetwork network({.source_count = 2});
+    TestFile file = network.submit_file({.size = size});
+    ASSERT_TRUE(network.deliver_file(file));
+    network.remove_release(file);
+    network.restart_all_grounds();
+    file.source_index = 1;
+    EXPECT_EQ(network.run_until_final(network.submit_file(file)), TransferState::Acknowledged);
+    network.run_for(1s);
+    EXPECT_FALSE(network.is_visible(file));
+    EXPECT_EQ(network.release_counts[file.file_id], 1);
+    EXPECT_LT(measure_tree_bytes(network.store_disk, "store"), kMaxStoreStateBytes);
+  }
+}
+
+TEST(LedgerTest, SecondSatelliteKeepsCopyIfFileIdIsTakenOrCancelled) {
+  TransferNetwork network({.source_count = 2});
+  const TestFile released = network.submit_file({"released"});
+  ASSERT_TRUE(network.deliver_file(released));
+  const TestFile cancelled = network.submit_file({"cancelled"});
+  ASSERT_TRUE(network.cancel_file(cancelled));
+  ASSERT_EQ(network.run_until_final(cancelled), TransferState::Cancelled);
+
+  EXPECT_EQ(network.run_until_final(network.submit_file({.file_id = "released", .seed = 2, .source_index = 1})),
+            TransferState::Conflict);
+  EXPECT_EQ(network.run_until_final(network.submit_file({.file_id = "cancelled", .source_index = 1})),
+            TransferState::Conflict);
+  EXPECT_EQ(network.sources[1].spool->get_usage().file_count, 2);
+  EXPECT_TRUE(network.has_released_contents(released));
+}
+
+void inject_random_faults(TransferNetwork& network) {
+  Random& random = network.random;
+  network.disagreement_probability = 0.2 * random.draw_fraction();
+  network.request_filter = [&](GroundRequest&) { return random.draw_below(4) != 0; };
+  network.reply_filter = [&](Bytes& payload) {
+    if (random.draw_below(10) == 0) payload[random.draw_below(payload.size())] ^= 1 << random.draw_below(8);
+    return random.draw_below(4) != 0;
+  };
+  network.batch_filter = [&](SymbolBatch& batch) -> std::optional<Duration> {
+    if (random.draw_below(300) == 0) batch.symbols[0].data()[random.draw_below(kSymbolBytes)] ^= 1;
+    if (random.draw_below(20) == 0) return std::nullopt;
+    return from_seconds(random.draw_below(20) == 0 ? 3 * random.draw_fraction() : 0);
+  };
+  const DiskFaults faults{
+      .write_failure_probability = 0.02, .sync_failure_probability = 0.02, .read_failure_probability = 0.02};
+  for (int round = 0; round < 8; ++round) {
+    network.store_disk.set_faults(faults);
+    network.sources[0].disk.set_faults(faults);
+    network.run_for(from_seconds(1.5 * random.draw_fraction()));
+    network.store_disk.set_faults({});
+    network.sources[0].disk.set_faults({});
+    const std::size_t node_index = random.draw_below(network.grounds.size() + 1);
+    node_index == 0 ? network.restart_source() : network.restart_ground(node_index - 1);
+  }
+  network.batch_filter = nullptr;
+  network.reply_filter = nullptr;
+  network.disagreement_probability = 0;
+}
+
+TEST(RandomFaultTest, DeliversEveryFileOnceAfterFaultsStop) {
+  for (std::uint64_t seed = 0; seed < 90; ++seed) {
+    SCOPED_TRACE(seed);
+    TransferNetwork network({.ground_count = 1 + seed / 3 % 3,
+                             .sender = {.coding = static_cast<CodingMode>(seed % 3), .striped_file_bytes = 600'000},
+                             .receiver = {.max_assembly_bytes = 300'000},
+                             .max_job_delay = 50ms,
+                             .symbols_per_step = 5,
+                             .seed = seed});
+    std::vector<TestFile> files;
+    for (std::uint64_t index = 0; index < 12; ++index) {
+      files.push_back(network.submit_file({std::to_string(index), network.random.draw_below(1000 << index), index}));
+    }
+    inject_random_faults(network);
+    for (const TestFile& file : files) {
+      ASSERT_TRUE(network.deliver_file(file));
+      EXPECT_LE(network.release_counts[file.file_id], 1);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace crossflow

@@ -1,0 +1,256 @@
+#include "tests/transfer/transfer_network.hpp"
+
+#include "forwarding/ground_selector.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr NodeId kFirstSourceId = 1;
+constexpr NodeId kFirstGroundId = 100;
+
+std::string get_release_directory(const TestFile& file) { return "store/" + file.tenant + "/" + file.file_id; }
+
+}  // namespace
+
+Result<std::size_t> TestContentReader::read_bytes(MutableByteView buffer) {
+  // An odd limit, so that reads do not end at segment boundaries.
+  const std::size_t count = std::min<std::uint64_t>({buffer.size(), size_ - offset_, 100'003});
+  generate_content(seed_, offset_, buffer.first(count));
+  offset_ += count;
+  return count;
+}
+
+TransferNetwork::TransferNetwork(TransferNetworkSettings initial_settings)
+    : settings(std::move(initial_settings)), random(settings.seed), store_disk(random()) {
+  settings.intake.has_payload = settings.sender.symbol_format.has_payload;
+  settings.receiver.symbol_format = settings.sender.symbol_format;
+  for (NodeId index = 0; index < settings.source_count; ++index) {
+    sources.push_back({SimulatedDisk(random()), make_simulated_credentials({kFirstSourceId + index, Role::Satellite,
+                                                                            fmt::format("sat-{}", index)})});
+    restart_source(index);
+  }
+  for (NodeId index = 0; index < settings.ground_count; ++index) {
+    grounds.push_back({SimulatedDisk(random()), make_simulated_credentials({kFirstGroundId + index, Role::Ground,
+                                                                            fmt::format("ground-{}", index)})});
+    restart_ground(index);
+  }
+}
+
+void TransferNetwork::restart_source(std::size_t index) {
+  Source& source = sources[index];
+  source.disk.lose_power();
+  source.executor = std::make_unique<VirtualExecutor>(random(), now);
+  source.executor->set_max_delay(settings.max_job_delay);
+  source.spool.reset();
+  source.file_system = source.disk.mount_file_system();
+  settings.spool.seed = random();
+  source.spool = Spool::open(*source.file_system, settings.spool).value();
+  const auto policy = std::make_shared<FleetPolicy>(FleetPolicy{{"alpha", {}}, {"beta", {}}});
+  source.intake = std::make_unique<Intake>(settings.intake, *source.spool, policy, random());
+  source.sender =
+      Sender::open(settings.sender, *source.spool, *source.credentials, *source.executor, random(), now).value();
+  source.sender->set_state_listener(
+      [this](const TransferStatus& status, TimePoint) { finished_file_ids.push_back(status.key.file_id); });
+  source.sender->set_path_available(true, now);
+}
+
+void TransferNetwork::stop_ground(std::size_t index) {
+  Ground& ground = grounds[index];
+  if (ground.store_file_system) ground.store_file_system->kill_process();
+  ground.executor.reset();
+  ground.receiver.reset();
+  ground.store.reset();
+}
+
+void TransferNetwork::restart_ground(std::size_t index) {
+  stop_ground(index);
+  Ground& ground = grounds[index];
+  ground.scratch = ground.scratch_disk.mount_file_system();
+  ground.store_file_system = store_disk.mount_file_system();
+  ground.store = open_directory_store(*ground.store_file_system, "store",
+                                      {.seed = random(), .lease_duration = settings.lease_duration})
+                     .value();
+  ground.executor = std::make_unique<VirtualExecutor>(random(), now);
+  ground.executor->set_max_delay(settings.max_job_delay);
+  ReceiverObserver* observer = this;
+  ground.receiver = std::make_unique<Receiver>(settings.receiver, *ground.store, *ground.scratch, *ground.credentials,
+                                               *ground.executor, observer, random(), now);
+}
+
+void TransferNetwork::restart_all_grounds() {
+  for (std::size_t index = 0; index < grounds.size(); ++index) restart_ground(index);
+}
+
+Result<AcceptedFile> TransferNetwork::try_submit_file(const TestFile& file) {
+  Source& source = sources[file.source_index];
+  TestContentReader contents(file.seed, file.size);
+  ASSIGN_OR_RETURN(AcceptedFile accepted,
+                   source.intake->accept_file({file.tenant, file.file_id, file.name, file.priority, file.size},
+                                              contents, WallClock{}.to_wall_time(now)));
+  source.sender->handle_accepted(accepted, now);
+  return accepted;
+}
+
+TestFile TransferNetwork::submit_file(TestFile file) {
+  const Result<AcceptedFile> accepted = try_submit_file(file);
+  EXPECT_TRUE(accepted) << accepted.error().message;
+  return file;
+}
+
+Result<TransferStatus> TransferNetwork::apply_change(const std::function<void(Sender::ChangeCallback)>& start) {
+  std::optional<Result<TransferStatus>> result;
+  start([&](Result<TransferStatus> status) { result = std::move(status); });
+  EXPECT_TRUE(run_until([&] { return result.has_value(); }));
+  return result.value();
+}
+
+Result<TransferStatus> TransferNetwork::cancel_file(const TestFile& file) {
+  return apply_change(
+      [&](auto callback) { sources[file.source_index].sender->cancel_transfer(file.get_key(), callback, now); });
+}
+
+void TransferNetwork::run_step() {
+  now += settings.step_interval;
+  while (!arrivals_.empty() && arrivals_.begin()->first <= now) arrivals_.extract(arrivals_.begin()).mapped()();
+  for (Source& source : sources) poll_source(source);
+  for (Ground& ground : grounds) {
+    if (ground.receiver) poll_ground(ground);
+  }
+}
+
+void TransferNetwork::run_for(Duration duration) {
+  for (const TimePoint end = now + duration; now < end;) run_step();
+}
+
+bool TransferNetwork::run_until(const std::function<bool()>& condition, Duration timeout) {
+  for (const TimePoint end = now + timeout; now < end && !condition();) run_step();
+  return condition();
+}
+
+bool TransferNetwork::run_until_sent(const TestFile& file, double fraction) {
+  return run_until(
+      [&] { return static_cast<double>(get_status(file).sent_bytes) >= fraction * static_cast<double>(file.size); });
+}
+
+TransferState TransferNetwork::run_until_final(const TestFile& file, Duration timeout) {
+  std::ignore = run_until([&] { return is_final(get_status(file).state); }, timeout);
+  return get_status(file).state;
+}
+
+testing::AssertionResult TransferNetwork::deliver_file(const TestFile& file, Duration timeout) {
+  if (run_until_final(file, timeout) == TransferState::Acknowledged) return has_released_contents(file);
+  const TransferStatus status = get_status(file);
+  return testing::AssertionFailure() << fmt::format("{} has state {}, sent_bytes {} and confirmed_bytes {} of {}. {}",
+                                                    file.file_id, to_string(status.state), status.sent_bytes,
+                                                    status.confirmed_bytes, file.size, status.failure_reason);
+}
+
+TransferStatus TransferNetwork::get_status(const TestFile& file) {
+  return sources[file.source_index].sender->get_status(file.get_key()).value();
+}
+
+bool TransferNetwork::is_visible(const TestFile& file) {
+  return store_disk.mount_observer()->has_path(get_release_directory(file)).value();
+}
+
+testing::AssertionResult TransferNetwork::has_released_contents(const TestFile& file) {
+  const std::unique_ptr<FileSystem> observer = store_disk.mount_observer();
+  const auto released = observer->open_file(get_release_directory(file) + "/" + file.name, OpenMode::Read);
+  if (!released) return testing::AssertionFailure() << released.error().message;
+  if (const std::uint64_t size = (*released)->get_size().value(); size != file.size) {
+    return testing::AssertionFailure() << "the size is " << size << ", expected " << file.size;
+  }
+  Bytes actual;
+  Bytes expected;
+  for (std::uint64_t offset = 0; offset < file.size && settings.intake.has_payload; offset += actual.size()) {
+    actual.resize(std::min<std::uint64_t>(64 << 10, file.size - offset));
+    expected.resize(actual.size());
+    generate_content(file.seed, offset, expected);
+    if (!(*released)->read_bytes(offset, actual) || actual != expected) {
+      return testing::AssertionFailure() << "the contents differ after offset " << offset;
+    }
+  }
+  return testing::AssertionSuccess();
+}
+
+void TransferNetwork::remove_release(const TestFile& file) {
+  ASSERT_TRUE(remove_tree(*store_disk.mount_observer(), get_release_directory(file)));
+}
+
+std::uint64_t TransferNetwork::sum_counter(std::uint64_t ReceiverCounters::* counter) const {
+  std::uint64_t sum = 0;
+  for (const Ground& ground : grounds) sum += ground.receiver ? ground.receiver->get_counters().*counter : 0;
+  return sum;
+}
+
+std::size_t TransferNetwork::find_busiest_ground() const {
+  const auto get_received_symbols = [](const Ground& ground) {
+    return ground.receiver->get_counters().received_symbols;
+  };
+  return static_cast<std::size_t>(std::ranges::max_element(grounds, {}, get_received_symbols) - grounds.begin());
+}
+
+Receiver* TransferNetwork::select_receiver(GroundAddress address) {
+  GroundSelector selector;
+  const PortIndex first_port = random.draw_fraction() < disagreement_probability ? 1 : 0;
+  for (PortIndex port = first_port; port < grounds.size(); ++port) {
+    if (grounds[port].receiver) selector.add_ground_node(port, kFirstGroundId + port);
+  }
+  const std::optional<PortIndex> port = selector.select_port(address);
+  return port ? grounds[*port].receiver.get() : nullptr;
+}
+
+void TransferNetwork::poll_source(Source& source) {
+  while (source.executor->advance_job(now)) {
+  }
+  Sender& sender = *source.sender;
+  for (std::size_t flow_index = 0; flow_index < sender.get_flows().size(); ++flow_index) {
+    for (std::size_t budget = settings.symbols_per_step; budget > 0 && sender.get_flows()[flow_index].is_ready;) {
+      auto batch = std::make_shared<SymbolBatch>(sender.take_batch(flow_index, budget, /*deadline=*/now, now));
+      budget -= batch->get_symbol_count();
+      sent_symbols += batch->get_symbol_count();
+      const std::optional<Duration> extra_delay = batch_filter ? batch_filter(*batch) : 0s;
+      if (!extra_delay) continue;
+      arrivals_.emplace(now + settings.delay + *extra_delay, [this, batch] {
+        if (Receiver* receiver = select_receiver(batch->header.destination))
+          receiver->handle_batch(std::move(*batch), now);
+      });
+    }
+  }
+  while (std::optional<GroundRequest> request = sender.poll_request(now)) {
+    if (request_filter && !request_filter(*request)) continue;
+    arrivals_.emplace(now + settings.delay,
+                      [this, request, route = ReturnRoute{source.credentials->get_identity().id}] {
+                        for (const GroundQuery& query : *request) {
+                          if (Receiver* receiver = select_receiver(query.destination))
+                            receiver->handle_queries(route, {query.payload}, now);
+                        }
+                      });
+  }
+  EXPECT_GT(sender.get_deadline().value_or(TimePoint::max()), now);
+}
+
+void TransferNetwork::poll_ground(Ground& ground) {
+  while (ground.executor->advance_job(now)) {
+  }
+  ground.receiver->poll(now);
+  while (std::optional<GroundReply> reply = ground.receiver->poll_reply()) {
+    EXPECT_LE(reply->payload.size(), kMaxGroundMessageBytes);
+    if (reply_filter && !reply_filter(reply->payload)) continue;
+    arrivals_.emplace(now + settings.delay, [this, reply] {
+      sources[reply->route.source - kFirstSourceId].sender->handle_reply(reply->payload, now);
+    });
+  }
+  EXPECT_GT(ground.receiver->get_deadline().value_or(TimePoint::max()), now);
+}
+
+std::uint64_t measure_tree_bytes(SimulatedDisk& disk, const std::string& path) {
+  const std::unique_ptr<FileSystem> observer = disk.mount_observer();
+  const Result<std::vector<std::string>> names = observer->list_directory(path);
+  if (!names) return observer->open_file(path, OpenMode::Read).value()->get_size().value();
+  std::uint64_t byte_count = 0;
+  for (const std::string& name : *names) byte_count += measure_tree_bytes(disk, path + "/" + name);
+  return byte_count;
+}
+
+}  // namespace crossflow

@@ -1,0 +1,147 @@
+// Senders and receivers that are joined directly, in virtual time, over simulated disks and the directory store.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "storage/delivery_store.hpp"
+#include "testbed/scenario/generated_content.hpp"
+#include "testbed/simulated_credentials/simulated_credentials.hpp"
+#include "testbed/simulated_disk/simulated_disk.hpp"
+#include "testbed/simulator/virtual_executor.hpp"
+#include "transfer/receiver.hpp"
+#include "transfer/sender.hpp"
+
+namespace crossflow {
+
+inline void PrintTo(TransferState state, std::ostream* output) { *output << to_string(state); }
+
+class TestContentReader final : public ContentReader {
+ public:
+  TestContentReader(std::uint64_t seed, std::uint64_t size) : seed_(seed), size_(size) {}
+  Result<std::size_t> read_bytes(MutableByteView buffer) override;
+  [[nodiscard]] std::uint64_t get_offset() const { return offset_; }
+
+ private:
+  std::uint64_t seed_;
+  std::uint64_t size_;
+  std::uint64_t offset_ = 0;
+};
+
+struct TestFile {
+  std::string file_id = "file";
+  std::uint64_t size = 1'000'000;
+  std::uint64_t seed = 1;
+  Priority priority = Priority::Normal;
+  std::string tenant = "alpha";
+  std::string name = "image.raw";
+  std::size_t source_index = 0;
+
+  [[nodiscard]] TransferKey get_key() const { return {tenant, file_id}; }
+};
+
+struct TransferNetworkSettings {
+  std::size_t source_count = 1;
+  std::size_t ground_count = 2;
+  IntakeSettings intake{.min_segment_bytes = 256 << 10};
+  SpoolSettings spool{.directory = "spool"};
+  SenderSettings sender;  ///< Its symbol format applies to the intake and the receivers too.
+  ReceiverSettings receiver;
+  Duration lease_duration = 72h;
+  Duration step_interval = 10ms;
+  Duration delay = 30ms;  ///< One way.
+  Duration max_job_delay = 10ms;
+  std::size_t symbols_per_step = 8;  ///< For each flow: about 1.1 MB/s.
+  std::uint64_t seed = 1;
+};
+
+class TransferNetwork : private ReceiverObserver {
+ public:
+  struct Source {
+    SimulatedDisk disk;
+    std::unique_ptr<Credentials> credentials;
+    std::unique_ptr<SimulatedFileSystem> file_system;
+    std::unique_ptr<Spool> spool;
+    std::unique_ptr<Intake> intake;
+    std::unique_ptr<Sender> sender;
+    std::unique_ptr<VirtualExecutor> executor;
+  };
+  struct Ground {
+    SimulatedDisk scratch_disk;
+    std::unique_ptr<Credentials> credentials;
+    std::unique_ptr<SimulatedFileSystem> scratch;
+    std::unique_ptr<SimulatedFileSystem> store_file_system;
+    std::unique_ptr<DeliveryStore> store;
+    std::unique_ptr<Receiver> receiver;  ///< Null while the node is stopped.
+    std::unique_ptr<VirtualExecutor> executor;
+  };
+
+  explicit TransferNetwork(TransferNetworkSettings initial_settings = {});
+
+  /// Cuts the power first.
+  void restart_source(std::size_t index = 0);
+  void stop_ground(std::size_t index);
+  void restart_ground(std::size_t index);
+  void restart_all_grounds();
+
+  Result<AcceptedFile> try_submit_file(const TestFile& file);
+  TestFile submit_file(TestFile file = {});
+  /// Runs the network until the callback that `start` receives has been called.
+  Result<TransferStatus> apply_change(const std::function<void(Sender::ChangeCallback)>& start);
+  Result<TransferStatus> cancel_file(const TestFile& file);
+
+  void run_step();
+  void run_for(Duration duration);
+  [[nodiscard]] bool run_until(const std::function<bool()>& condition, Duration timeout = 60s);
+  [[nodiscard]] bool run_until_sent(const TestFile& file, double fraction);
+  /// Returns the state at the timeout if it does not become final.
+  TransferState run_until_final(const TestFile& file, Duration timeout = 60s);
+  /// Succeeds if the file is acknowledged in time, and is released with the right contents at that moment.
+  testing::AssertionResult deliver_file(const TestFile& file, Duration timeout = 60s);
+
+  Sender& get_sender() { return *sources.front().sender; }
+  TransferStatus get_status(const TestFile& file);
+  [[nodiscard]] bool is_visible(const TestFile& file);
+  testing::AssertionResult has_released_contents(const TestFile& file);
+  void remove_release(const TestFile& file);
+  [[nodiscard]] std::uint64_t sum_counter(std::uint64_t ReceiverCounters::* counter) const;
+  /// Returns the index of the ground node that has received the most symbols.
+  [[nodiscard]] std::size_t find_busiest_ground() const;
+
+  TransferNetworkSettings settings;
+  TimePoint now{1000s};
+  Random random;
+  SimulatedDisk store_disk;
+  std::deque<Source> sources;
+  std::deque<Ground> grounds;
+
+  /// The filters may change their argument. They return an extra delay or true, or nullopt or false to drop it.
+  std::function<std::optional<Duration>(SymbolBatch&)> batch_filter;
+  std::function<bool(GroundRequest&)> request_filter;
+  std::function<bool(Bytes&)> reply_filter;
+  /// The probability that the station of a batch or request cannot reach ground node 0.
+  double disagreement_probability = 0;
+
+  std::uint64_t sent_symbols = 0;
+  std::map<std::string, std::uint64_t> decoded_bytes;  ///< By file ID.
+  std::map<std::string, std::size_t> release_counts;   ///< By file ID.
+  std::vector<std::string> finished_file_ids;          ///< In the order of the state listener's calls.
+
+ private:
+  void on_decoded(const DecodedRange& range) override { decoded_bytes[std::string(range.file_id)] += range.length; }
+  void on_released(const ReleasedFile& file, TimePoint) override { ++release_counts[file.key.file_id]; }
+
+  Receiver* select_receiver(GroundAddress address);
+  void poll_source(Source& source);
+  void poll_ground(Ground& ground);
+
+  std::multimap<TimePoint, std::function<void()>> arrivals_;
+};
+
+/// Returns the total size of the files under `path`.
+std::uint64_t measure_tree_bytes(SimulatedDisk& disk, const std::string& path);
+
+}  // namespace crossflow
