@@ -2,6 +2,8 @@
 
 #include <boost/endian/arithmetic.hpp>
 
+#include "coding/prefetch.hpp"
+
 namespace crossflow {
 namespace {
 
@@ -16,7 +18,7 @@ constexpr std::uint32_t kPrefixMagic = 0x31454643;  // "CFE1"
 /// A batch up to this size is copied, so that it does not occupy a whole receive buffer.
 constexpr std::size_t kMaxCopiedBytes = 2048;
 constexpr std::size_t kMaxHeldBytes = std::size_t{1} << 30;
-constexpr std::size_t kMaxFreeBuffers = 256;
+constexpr std::size_t kPrefetchDistance = 2;  // Datagrams.
 
 std::optional<Prefix> read_prefix(const ReceivedBatch& batch, std::size_t offset) {
   if (offset >= batch.total_bytes || batch.get_datagram(offset).size() < sizeof(Prefix)) return std::nullopt;
@@ -126,6 +128,12 @@ void EmulatedNetwork::deliver_due_datagrams(const WallClock& wall_clock, TimePoi
     std::optional<Prefix> prefix;
     for (; (prefix = read_prefix(held.batch, held.offset)) && get_arrival(*prefix) <= model_time;
          held.offset += held.batch.datagram_bytes) {
+      // The buffer has left the cache during the link's delay, unlike one that a real link has just filled.
+      if (const std::size_t next_offset = held.offset + kPrefetchDistance * held.batch.datagram_bytes;
+          next_offset < held.batch.total_bytes) {
+        const ByteView next = held.batch.get_datagram(next_offset);
+        prefetch_bytes(next.data(), next.size());
+      }
       if (prefix->port >= links_.ports.size() || is_isolated(get_arrival(*prefix))) continue;
       const ByteView payload = held.batch.get_datagram(held.offset).subspan(sizeof(Prefix));
       ++counters_.received_datagrams;
@@ -138,7 +146,7 @@ void EmulatedNetwork::deliver_due_datagrams(const WallClock& wall_clock, TimePoi
       continue;
     }
     held_bytes_ -= held.buffer_bytes;
-    if (held.buffer_bytes == ReceivedBatch::kBufferBytes && free_buffers_.size() < kMaxFreeBuffers) {
+    if (held.buffer_bytes == ReceivedBatch::kBufferBytes) {
       free_buffers_.push_back(std::move(held.batch.buffer));
     }
   }
