@@ -103,7 +103,11 @@ class RequestReader final : public ContentReader {
     if (!parser_.is_done()) http::read(stream_, buffer_, parser_, error);
     if (error && error != http::error::need_buffer) {
       has_failed_ = true;
-      return make_error(ErrorCode::InvalidArgument, "the request body is incomplete or malformed: {}", error.message());
+      // A node that stops also ends the input, and its client must then retry.
+      if (error == http::error::partial_message || error.category() == boost::system::system_category()) {
+        return make_error(ErrorCode::Unavailable, "the request body is incomplete: {}", error.message());
+      }
+      return make_error(ErrorCode::InvalidArgument, "the request body is malformed: {}", error.message());
     }
     return destination.size() - body.size;
   }

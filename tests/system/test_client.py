@@ -1,0 +1,150 @@
+"""The client commands and the examples, against a satellite, a station and a ground node."""
+
+import json
+import os
+import pty
+import re
+import signal
+import subprocess
+import sys
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from local_fleet import BINARY, REPOSITORY, TENANT, TIMEOUT_S, LocalFleet, create_fleet, wait_until
+
+
+@pytest.fixture
+def fleet() -> Iterator[LocalFleet]:
+    with create_fleet() as created:
+        yield created
+
+
+def write_file(path: Path, size: int) -> Path:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_bytes(os.urandom(size))
+    return path
+
+
+def test_directory_is_moved_and_delivered(fleet: LocalFleet) -> None:
+    source = fleet.add_chain(1, loss=0.1, corrupt=0.01, delay_ms=5)
+    fleet.start_nodes()
+    sizes = {"orbit/empty": 0, "orbit/a b/ü.tif": 3_000_000, "orbit/.hidden": 65_537}
+    expected = {name: write_file(fleet.directory / name, size).read_bytes() for name, size in sizes.items()}
+    transfers = source.send_files("--wait", "--move", "--metadata", "orbit=7", f"{fleet.directory}/orbit/")
+    assert {transfer["name"]: fleet.get_release_path(transfer).read_bytes() for transfer in transfers} == expected
+    assert not any((fleet.directory / name).exists() for name in sizes)
+
+
+def test_standard_input_and_python_example(fleet: LocalFleet) -> None:
+    source = fleet.add_chain()
+    fleet.start_nodes()
+    [transfer] = source.send_files("--wait", "--name", "log.txt", "-", input="line\n" * 100_000)
+    assert fleet.get_release_path(transfer).read_text() == "line\n" * 100_000
+
+    path = write_file(fleet.directory / "scene.tif", 100_000)
+    command = [sys.executable, f"{REPOSITORY}/examples/send_file.py", str(source.socket_path), TENANT, str(path)]
+    file_id = subprocess.check_output(command, text=True, timeout=TIMEOUT_S).split()[1]
+    assert (fleet.store_directory / TENANT / file_id / path.name).read_bytes() == path.read_bytes()
+
+
+def test_example_alerts_use_existing_metrics(fleet: LocalFleet) -> None:
+    fleet.add_chain()
+    fleet.start_nodes()
+    metrics = "".join(node.send_request("GET", "/metrics").text for node in fleet.nodes.values())
+    used_names = set(re.findall(r"crossflow_\w+", (REPOSITORY / "examples/alerts.yml").read_text()))
+    assert used_names and used_names <= set(re.findall(r"crossflow_\w+", metrics))
+
+
+def test_exit_codes(fleet: LocalFleet) -> None:
+    source = fleet.add_node("source", "satellite", spool_bytes=1_500_000)
+    first, second = (write_file(fleet.directory / name, 1_000_000) for name in ("first", "second"))
+    source.send_files("--wait", first, exit_code=4)
+    source.start()
+    source.send_files("--file-id", "one", first, second, exit_code=2)
+    missing, accepted = source.send_files(fleet.directory / "absent", first, exit_code=2)
+    assert "absent" in missing["error"]["message"] and first.exists()
+    [refusal] = source.send_files("--move", second, exit_code=3)
+    assert refusal["error"]["code"] == "no_space" and second.exists()
+    source.run_client("cancel", "absent", exit_code=5)
+    other = write_file(fleet.directory / "other", 10)
+    source.send_files("--move", "--file-id", accepted["file_id"], other, exit_code=6)
+    assert other.exists()
+    result = source.run_client("status", "--wait", "--timeout", "0.2", accepted["file_id"], exit_code=4)
+    assert "no path" in result.stderr
+
+
+def test_refused_files_are_accepted_as_the_spool_drains(fleet: LocalFleet) -> None:
+    source = fleet.add_chain()
+    source.settings["spool_bytes"] = 10_000_000
+    source.start()
+    paths = [write_file(fleet.directory / f"{index}.bin", 1_000_000) for index in range(20)]
+    with ThreadPoolExecutor() as executor:
+        sending = executor.submit(source.send_files, "--wait", *paths)
+        wait_until(lambda: source.get_report()["intake"]["refused_files"] >= 10)
+        fleet.start_nodes()
+        released = {transfer["name"]: fleet.get_release_path(transfer).read_bytes() for transfer in sending.result()}
+    assert released == {path.name: path.read_bytes() for path in paths}
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_wait_survives_a_restart(fleet: LocalFleet, signal_number: int) -> None:
+    source = fleet.add_chain()
+    source.start()
+    with ThreadPoolExecutor() as executor:
+        sending = executor.submit(source.send_files, "--wait", write_file(fleet.directory / "scene", 100_000))
+        wait_until(lambda: source.get_report()["sender"]["open_transfers"] == 1)
+        source.stop(signal_number)
+        fleet.start_nodes()
+        assert [transfer["state"] for transfer in sending.result()] == ["acknowledged"]
+
+
+def test_pause_priority_and_cancel(fleet: LocalFleet) -> None:
+    source = fleet.add_chain()
+    source.start()
+    for file_id in "paused", "cancelled", "normal":
+        source.send_files("--file-id", file_id, write_file(fleet.directory / file_id, 100_000))
+    source.run_client("pause", "paused")
+    source.run_client("priority", "urgent", f"{TENANT}/paused")
+    assert "cancelling" in source.run_client("cancel", "--tenant", TENANT, "cancelled").stdout
+    source.stop(signal.SIGKILL)
+    fleet.start_nodes()
+    source.run_client("status", "--wait", "normal")
+    source.run_client("status", "--wait", "cancelled", exit_code=1)
+    [paused] = json.loads(source.run_client("status", "--json", "--state", "paused").stdout)["transfers"]
+    assert (paused["priority"], paused["sent_bytes"]) == ("urgent", 0)
+    source.run_client("resume", "paused")
+    source.run_client("status", "--wait", "paused")
+    source.run_client("cancel", "normal", exit_code=6)
+    assert sorted(os.listdir(fleet.store_directory / TENANT)) == ["normal", "paused"]
+
+    # A file ID that will never be released must not cost the user's copy.
+    source.send_files("--move", "--file-id", "cancelled", fleet.directory / "cancelled", exit_code=1)
+    assert (fleet.directory / "cancelled").exists()
+
+
+def test_status_lists_several_pages(fleet: LocalFleet) -> None:
+    source = fleet.add_node("source", "satellite")
+    source.start()
+    for index in range(1001):
+        write_file(fleet.directory / "input" / str(index), 1)
+    file_ids = sorted(transfer["file_id"] for transfer in source.send_files(fleet.directory / "input"))
+    listed = json.loads(source.run_client("status", "--json").stdout)["transfers"]
+    assert [transfer["file_id"] for transfer in listed] == file_ids
+
+
+def test_progress_bar_gives_the_wait_reason(fleet: LocalFleet) -> None:
+    source = fleet.add_node("source", "satellite")
+    source.start()
+    path = write_file(fleet.directory / "scene", 1_500_000)
+    controller, terminal = pty.openpty()
+    command = [str(BINARY), "send", "-s", str(source.socket_path), "-t", TENANT, "--wait", "--timeout", "60", str(path)]
+    with subprocess.Popen(command, stderr=terminal) as process, open(controller, "rb", buffering=0) as screen:
+        os.close(terminal)
+        output = b""
+        while b"no path" not in output:
+            output += screen.read(4096)
+        process.terminate()
+    assert b"]   0% of 1.50 MB" in output

@@ -1,0 +1,94 @@
+"""Watched directories."""
+
+import hashlib
+import os
+import signal
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from local_fleet import TENANT, LocalFleet, Node, create_fleet, wait_until
+
+
+@pytest.fixture
+def fleet() -> Iterator[LocalFleet]:
+    with create_fleet() as created:
+        yield created
+
+
+def add_watching_source(fleet: LocalFleet, **settings: object) -> tuple[Node, Path]:
+    directory = fleet.directory / "outgoing"
+    directory.mkdir()
+    source = fleet.add_chain()
+    source.settings["watch"] = [dict(settings, directory="outgoing", tenant=TENANT, settle_s=0.1)]
+    return source, directory
+
+
+def wait_for_names(source: Node, count: int) -> list[str]:
+    wait_until(lambda: len(source.send_request("GET", "/v1/transfers").json["transfers"]) >= count)
+    return sorted(transfer["name"] for transfer in source.send_request("GET", "/v1/transfers").json["transfers"])
+
+
+def test_only_finished_files_are_sent(fleet: LocalFleet) -> None:
+    source, directory = add_watching_source(fleet)
+    with (directory / "open.bin").open("wb", buffering=0) as writer:
+        writer.write(b"first half")
+        source.start()
+        (directory / "scene.TMP").write_bytes(b"scene")
+        (directory / "a/b").mkdir(parents=True)
+        (directory / "a/b/closed.bin").write_bytes(b"closed")
+        assert wait_for_names(source, 1) == ["a/b/closed.bin"]
+        writer.write(b", second half")
+    (directory / "scene.TMP").rename(directory / "scene.tif")
+    assert wait_for_names(source, 3) == ["a/b/closed.bin", "open.bin", "scene.tif"]
+    assert hashlib.sha256(b"first half, second half").hexdigest() in source.send_request("GET", "/v1/transfers").text
+
+
+def test_restart_sends_only_new_and_changed_files(fleet: LocalFleet) -> None:
+    source, directory = add_watching_source(fleet)
+    for name in "same", "replaced", "new_mode":
+        (directory / name).write_bytes(b"version 1")
+        os.utime(directory / name, (1000, 1000))
+    source.start()
+    wait_for_names(source, 3)
+    source.stop(signal.SIGKILL)
+    (directory / "new_mode").chmod(0o400)
+    (directory / "replaced").write_bytes(b"version 2")
+    os.utime(directory / "replaced", (1000, 1000))
+    (directory / "added").write_bytes(b"")
+    source.start()
+    wait_for_names(source, 5)
+    wait_until(lambda: source.get_report()["intake"]["watch_pending_files"] == 0)
+    assert wait_for_names(source, 5) == ["added", "new_mode", "replaced", "replaced", "same"]
+
+
+def test_bad_entries_are_reported_once(fleet: LocalFleet) -> None:
+    source, directory = add_watching_source(fleet, move=True)
+    (directory / "sub").mkdir()
+    (directory / "sub/link").symlink_to(fleet.directory / "keys")
+    os.mkfifo(directory / "sub/fifo")
+    (directory / "sub/line\nbreak").write_bytes(b"1")
+    (directory / os.fsdecode(b"sub/latin-\xe9")).write_bytes(b"1")
+    source.start()
+    wait_until(lambda: len(source.read_log_events("watch_entry_rejected")) == 4)
+    (directory / "sub").chmod(0o700)  # Causes another scan of the directory.
+    (directory / "sub/good").write_bytes(b"1")
+    assert wait_for_names(source, 1) == ["sub/good"]
+    wait_until(lambda: source.get_report()["intake"]["watch_pending_files"] == 0)
+    assert len(source.read_log_events("watch_entry_rejected")) == 4
+    assert len(os.listdir(directory / "sub")) == 4
+
+
+def test_full_spool_delays_files(fleet: LocalFleet) -> None:
+    source, directory = add_watching_source(fleet, move=True)
+    source.settings["spool_bytes"] = 500_000
+    expected = {f"{index}.bin": os.urandom(100_000) for index in range(10)}
+    for name, contents in expected.items():
+        (directory / name).write_bytes(contents)
+    source.start()
+    wait_until(lambda: source.read_log_events("watch_delayed"))
+    assert len(os.listdir(directory)) >= 5
+    fleet.start_nodes()
+    wait_until(lambda: source.get_report()["sender"]["acknowledged_files"] == 10 and not os.listdir(directory))
+    assert {path.name: path.read_bytes() for path in fleet.store_directory.glob(f"{TENANT}/*/*.bin")} == expected
