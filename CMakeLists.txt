@@ -13,6 +13,7 @@ include(cmake/Dependencies.cmake)
 include(cmake/Targets.cmake)
 
 crossflow_add_subdirectories(src)
+add_subdirectory(packaging)
 if(CROSSFLOW_BUILD_TESTS)
   enable_testing()
   crossflow_add_subdirectories(tests)

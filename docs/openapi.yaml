@@ -145,6 +145,37 @@ paths:
       responses:
         "200": { description: The configuration has been applied. }
         default: { $ref: "#/components/responses/Error" }
+  /v1/fleet:
+    get:
+      operationId: getFleetState
+      summary: Get the node's tenant policy, revocations and contact plan version.
+      responses:
+        "200":
+          description: The fields are listed in fleet-policy.md.
+          content: { application/json: { schema: { type: object } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/fleet/policy-documents:
+    get:
+      operationId: getPolicyDocuments
+      summary: Get the signed settings and revocations.
+      responses:
+        "200": { description: A DocumentList (src/fleet/fleet.proto)., content: { application/x-protobuf: {} } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: publishPolicyDocuments
+      summary: Publish signed settings and revocations, all or none.
+      requestBody: { description: A DocumentList of at most 8 MiB., content: { application/x-protobuf: {} } }
+      responses:
+        "200": { description: The documents are durable on this node. }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/fleet/plan-chunks:
+    post:
+      operationId: publishPlanChunks
+      summary: Publish signed chunks of a contact plan, which takes effect once it is complete.
+      requestBody: { description: A DocumentList of at most 8 MiB., content: { application/x-protobuf: {} } }
+      responses:
+        "200": { description: The chunks are durable on this node. }
+        default: { $ref: "#/components/responses/Error" }
   /metrics:
     get:
       operationId: getMetrics

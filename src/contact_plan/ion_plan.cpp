@@ -59,6 +59,7 @@ using Timeline = std::map<std::int64_t, Interval>;
 using Timelines = std::map<NodePair, Timeline>;
 
 const Interval* find_overlap(const Timeline& timeline, std::int64_t start_s, std::int64_t end_s) {
+  if (timeline.empty() || timeline.rbegin()->second.end_s <= start_s) return nullptr;  // Most plans are in time order.
   const auto later = timeline.lower_bound(end_s);
   return later != timeline.begin() && std::prev(later)->second.end_s > start_s ? &std::prev(later)->second : nullptr;
 }

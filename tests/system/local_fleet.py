@@ -146,7 +146,7 @@ class LocalFleet:
         keys = {"ca_certificate": "keys/ca.crt", "certificate": f"keys/{name}.crt", "private_key": f"keys/{name}.key"}
         defaults = {
             "state_directory": name,
-            "listen": f"127.0.1.{len(self.nodes) + 1}:{find_free_port()}",
+            "listen": f"127.0.{len(self.nodes) // 250 + 1}.{len(self.nodes) % 250 + 1}:{find_free_port()}",
             "keys": keys,
             "log": {"format": "json"},
             "tenants": [{"name": TENANT}],

@@ -6,6 +6,8 @@ import signal
 import pytest
 from local_fleet import TENANT, create_fleet, run_crossflow, wait_until
 
+LINKS_HEADER = "start_s,end_s,node_a,terminal_a,node_b,terminal_b,rate_mbps\n"
+
 
 @pytest.fixture
 def fleet():
@@ -77,9 +79,8 @@ def test_invalid_or_unauthorized_setting_is_refused(fleet):
 
 def test_new_plan_keeps_live_links_and_survives_a_crash(fleet):
     path = fleet.directory / "links.csv"
-    header = "start_s,end_s,node_a,terminal_a,node_b,terminal_b,rate_mbps\n"
     # The live link is planned to end at once, and its terminal is then planned for another peer.
-    path.write_text(header + "0,1,source,0,relay-0,0,100\n1,3600,source,0,other,0,100\n")
+    path.write_text(LINKS_HEADER + "0,1,source,0,relay-0,0,100\n1,3600,source,0,other,0,100\n")
     refusal = publish_change(fleet, "plan", "publish", path, "--epoch", "2001-01-01T00:00:00Z", exit_code=2)
     assert "already ended" in refusal.stderr
     publish_change(fleet, "plan", "publish", path, "--epoch", "now")
@@ -91,6 +92,16 @@ def test_new_plan_keeps_live_links_and_survives_a_crash(fleet):
     assert fleet.nodes["source"].get_report()["ports"][0]["sessions_established"] == 1
     restart_source_alone(fleet, "contacts.1")
     assert get_state(fleet, "source")["contact_count"] == 2
+
+
+def test_plan_with_unusable_rates_can_be_replaced(fleet):
+    path = fleet.directory / "links.csv"
+    for rate_mbps, link_count in ("0.000001", 1), ("100", 500):
+        starts = range(0, link_count * 4000, 4000)
+        rows = (f"{start},{start + 3600},source,0,relay-0,0,{rate_mbps}\n" for start in starts)
+        path.write_text(LINKS_HEADER + "".join(rows))
+        publish_change(fleet, "plan", "publish", path, "--epoch", "now")
+        wait_until(lambda: get_state(fleet, "source")["contact_count"] == link_count)
 
 
 def test_revoked_node_loses_its_session_and_cannot_return(fleet):

@@ -1,0 +1,7 @@
+#!/usr/bin/env bash
+# Builds the Debian package build/release/crossflow_VERSION_ARCHITECTURE.deb.
+source "$(dirname "$0")/common.sh"
+
+install_packages package
+scripts/build.sh
+cpack --config build/release/CPackConfig.cmake -B build/release
