@@ -16,6 +16,7 @@ target_link_libraries(crossflow PRIVATE
   crossflow_crypto
 
   # Testbed.
+  crossflow_emulator
   crossflow_simulator
   crossflow_report
 

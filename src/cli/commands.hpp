@@ -18,6 +18,7 @@ void add_policy_commands(CLI::App& app, int& exit_code);
 void add_plan_commands(CLI::App& app, int& exit_code);
 
 // Testbed.
+void add_emulate_commands(CLI::App& app, int& exit_code);
 void add_simulate_commands(CLI::App& app, int& exit_code);
 void add_scenario_commands(CLI::App& app, int& exit_code);
 void add_report_commands(CLI::App& app, int& exit_code);

@@ -25,6 +25,7 @@ int run_command(int argument_count, char** arguments) {
   add_plan_commands(app, exit_code);
 
   // Testbed.
+  add_emulate_commands(app, exit_code);
   add_simulate_commands(app, exit_code);
   add_scenario_commands(app, exit_code);
   add_report_commands(app, exit_code);

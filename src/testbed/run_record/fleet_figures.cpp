@@ -22,10 +22,9 @@ class Ratio {
 
 FleetFigures compute_fleet_figures(std::span<const NodeReport> reports) {
   FleetFigures figures;
-  Ratio non_innovative, hops, link_down, control, late_steps;
+  Ratio non_innovative, hops, link_down, control;
   for (const NodeReport& report : reports) {
     figures.cpu_seconds += to_seconds(report.process.cpu_time);
-    late_steps.add_sample(report.loop.late_steps, report.loop.timed_steps);
     if (report.identity.role == Role::Ground) {
       // A packet can fail to raise the rank of its handoff on the backhaul, or that of its generation.
       for (const PortStatistics& port : report.node.ports) {
@@ -48,7 +47,6 @@ FleetFigures compute_fleet_figures(std::span<const NodeReport> reports) {
   figures.mean_hop_count = hops.get_value();
   figures.link_down_fraction = link_down.get_value();
   figures.control_fraction = control.get_value();
-  figures.late_step_fraction = late_steps.get_value();
   return figures;
 }
 

@@ -11,7 +11,6 @@ struct FleetFigures {
   std::optional<double> mean_hop_count;
   std::optional<double> link_down_fraction;  ///< Of the bytes that satellites sent.
   std::optional<double> control_fraction;    ///< Of the bytes that satellites sent.
-  std::optional<double> late_step_fraction;  ///< Timers that ran more than one poll interval late.
   std::uint64_t max_relay_buffer_bytes = 0;
   std::optional<std::uint64_t> max_satellite_rss_bytes;
   double cpu_seconds = 0;

@@ -91,7 +91,6 @@ void add_figures(const RunRecord& record, Json& summary) {
   summary["mean_hop_count"] = encode_optional(figures.mean_hop_count);
   summary["link_down_fraction"] = encode_optional(figures.link_down_fraction);
   summary["control_fraction"] = encode_optional(figures.control_fraction);
-  summary["late_step_fraction"] = encode_optional(figures.late_step_fraction);
   summary["max_relay_buffer_bytes"] = figures.max_relay_buffer_bytes;
   summary["max_satellite_rss_bytes"] = encode_optional(figures.max_satellite_rss_bytes);
   summary["cpu_seconds"] = record.description.cpu_seconds.value_or(figures.cpu_seconds);

@@ -1,0 +1,34 @@
+// The options of `crossflow emulate` (docs/testbed.md).
+#pragma once
+
+#include "testbed/run_record/run_options.hpp"
+
+namespace crossflow {
+
+/// For a run across several hosts. Every member but `index` is the same on all of them.
+struct HostOptions {
+  std::vector<std::string> addresses;  ///< Empty for a run on this host alone.
+  std::size_t index = 0;
+  double start_time_s = 0;    ///< The Unix time of second 0.
+  std::string key_directory;  ///< Holds a copy of the CA that all hosts use.
+  /// The nodes of one address listen on consecutive UDP ports from this one.
+  std::uint16_t first_port = 10'000;
+
+  [[nodiscard]] bool is_distributed() const { return !addresses.empty(); }
+};
+
+struct EmulationOptions {
+  RunOptions run;
+  HostOptions hosts;
+  /// Directories, or s3:// URLs, under each of which the run creates a store. Empty selects the output directory.
+  std::vector<std::string> store_locations;
+  double warm_up_s = kWarmUpSeconds;
+  /// Leaves released files in the store for inspection. Off because the store then grows with the whole run
+  /// (journal/emulator.md).
+  bool keeps_files = false;
+  /// Runs until a signal and accepts the user's own files. Off because such a run has no end to score; turn it on to
+  /// try the client commands (journal/emulator.md).
+  bool keeps_running = false;
+};
+
+}  // namespace crossflow

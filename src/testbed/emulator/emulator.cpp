@@ -1,0 +1,95 @@
+#include "testbed/emulator/emulator.hpp"
+
+#include "testbed/emulator/host_record_file.hpp"
+#include "testbed/emulator/launcher.hpp"
+#include "testbed/run_record/run_directory.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr double kUnlimitedSeconds = 1e9;
+constexpr double kMaxStartDelaySeconds = 86'400;
+
+Result<> check_fault_actions(const Scenario& scenario) {
+  const auto fault = std::ranges::find_if(scenario.faults, is_simulation_only, &ScenarioFault::action);
+  if (fault == scenario.faults.end()) return {};
+  return make_error(ErrorCode::InvalidArgument, "faults.csv: the action {} ({} at {} s) needs `crossflow simulate`",
+                    to_string(fault->action), scenario.nodes[fault->node].name, fault->at_s);
+}
+
+Result<> check_start_time(const HostOptions& hosts) {
+  const double now_s = to_seconds(WallTime::clock::now().time_since_epoch());
+  if (!hosts.is_distributed() || (hosts.start_time_s > now_s && hosts.start_time_s < now_s + kMaxStartDelaySeconds))
+    return {};
+  return make_error(ErrorCode::InvalidArgument,
+                    "--start-time {} must be within a day after the current Unix time {:.0f}", hosts.start_time_s,
+                    now_s);
+}
+
+/// The links that are up at the end of the scenario stay up.
+void extend_final_links(Scenario& scenario) {
+  const double end_s = scenario.get_end_s();
+  std::erase_if(scenario.links, [end_s](const ScenarioLink& link) { return link.start_s >= end_s; });
+  for (ScenarioLink& link : scenario.links) {
+    if (link.end_s < end_s) continue;
+    link.end_s = kUnlimitedSeconds;
+    link.planned_end_s.reset();
+  }
+}
+
+Result<RunVerdict> publish_record(const RunRecord& record, const std::string& directory) {
+  RETURN_IF_ERROR(write_run_record(record, directory));
+  fmt::print("\n{}The run record is in {}.\n", format_run_summary(record), directory);
+  if (!record.has_passed()) return RunVerdict::Failed;
+  return record.description.is_finished ? RunVerdict::Passed : RunVerdict::Interrupted;
+}
+
+Result<RunVerdict> publish_host_record(const Scenario& scenario, HostRecord record, const std::string& directory) {
+  record.scenario_fingerprint = compute_scenario_fingerprint(scenario);
+  RETURN_IF_ERROR(write_host_record(record, directory));
+  fmt::print("The part of host {} is in {}/{}. Check all {} parts with `crossflow merge`.\n", record.host_index,
+             directory, kPartialRecordFileName, record.host_count);
+  return record.is_finished ? RunVerdict::Passed : RunVerdict::Interrupted;
+}
+
+}  // namespace
+
+Result<RunVerdict> run_emulation(const EmulationOptions& options) {
+  const std::string& directory = options.run.output_directory;
+  ASSIGN_OR_RETURN(Scenario scenario, read_scenario(options.run.scenario_directory, options.run.overrides));
+  RETURN_IF_ERROR(check_fault_actions(scenario));
+  RETURN_IF_ERROR(check_start_time(options.hosts));
+  if (options.keeps_running) extend_final_links(scenario);
+  ASSIGN_OR_RETURN(const FileDescriptor lock, claim_run_directory(directory));
+  ASSIGN_OR_RETURN(const Deployment deployment, create_deployment(scenario, options));
+
+  Result<std::optional<HostRecord>> result = run_local_nodes(deployment, options);
+  remove_deployment_state(deployment, /*keeps_store=*/options.keeps_files || options.keeps_running);
+  ASSIGN_OR_RETURN(std::optional<HostRecord> record, std::move(result));
+  if (!record) return RunVerdict::Interrupted;
+  if (options.hosts.is_distributed()) return publish_host_record(scenario, std::move(*record), directory);
+
+  if (options.keeps_running && scenario.transfers.empty()) return RunVerdict::Passed;
+  std::vector<HostRecord> hosts;
+  hosts.push_back(std::move(*record));
+  ASSIGN_OR_RETURN(const RunVerdict verdict,
+                   publish_record(evaluate_host_records(scenario, std::move(hosts), 0), directory));
+  return options.keeps_running && verdict == RunVerdict::Interrupted ? RunVerdict::Passed : verdict;
+}
+
+Result<RunVerdict> merge_emulation(const MergeOptions& options) {
+  ASSIGN_OR_RETURN(std::vector<HostRecord> hosts, read_host_records(options.part_directories));
+  ASSIGN_OR_RETURN(const Scenario scenario, read_scenario(options.scenario_directory, hosts.front().overrides));
+  for (const HostRecord& host : hosts) RETURN_IF_ERROR(validate_host_record(host, scenario));
+  for (const std::string& directory : options.part_directories) {
+    if (std::error_code error; std::filesystem::equivalent(directory, options.output_directory, error)) {
+      return make_error(ErrorCode::InvalidArgument, "--output {} is one of the parts; choose another directory",
+                        directory);
+    }
+  }
+  ASSIGN_OR_RETURN(const FileDescriptor lock, claim_run_directory(options.output_directory));
+  return publish_record(evaluate_host_records(scenario, std::move(hosts), options.clock_tolerance_s),
+                        options.output_directory);
+}
+
+}  // namespace crossflow

@@ -1,0 +1,109 @@
+#include "testbed/emulator/host_record.hpp"
+
+#include <fmt/ranges.h>
+
+#include "crypto/sha256.hpp"
+
+namespace crossflow {
+namespace {
+
+/// Above this fraction of late timers, links run measurably below their rates (journal/emulator.md).
+constexpr double kMaxLateTimerFraction = 0.1;
+
+template <typename Element>
+void append_elements(std::vector<Element>& target, std::vector<Element>& source) {
+  std::ranges::move(source, std::back_inserter(target));
+}
+
+void append_observations(RunObservations& target, RunObservations& source) {
+  auto& [submissions, decodes, releases, outcomes, violations, resources, traffic, staging, reports] = source;
+  append_elements(target.submissions, submissions);
+  append_elements(target.decodes, decodes);
+  append_elements(target.releases, releases);
+  append_elements(target.outcomes, outcomes);
+  append_elements(target.violations, violations);
+  append_elements(target.resources, resources);
+  append_elements(target.traffic, traffic);
+  append_elements(target.staging, staging);
+  append_elements(target.reports, reports);
+}
+
+/// Restores the order submission, release, acknowledgement where clock differences alone can have reversed it.
+void compensate_clock_offsets(const Scenario& scenario, RunObservations& observations, double tolerance_s) {
+  const auto delay_event = [tolerance_s](double& time_s, double cause_s) {
+    if (time_s < cause_s && cause_s - time_s <= tolerance_s) time_s = cause_s;
+  };
+  for (ObservedRelease& release : observations.releases) {
+    if (const std::optional<RowIndex> row = scenario.find_row(release.key.tenant, release.key.file_id)) {
+      delay_event(release.time_s, std::max(0.0, scenario.transfers[*row].start_s));
+    }
+  }
+  const std::vector<Delivery> deliveries = tabulate_deliveries(scenario, observations);
+  for (ObservedOutcome& outcome : observations.outcomes) {
+    if (const std::optional<double> released_s = deliveries[outcome.row].released_s)
+      delay_event(outcome.time_s, *released_s);
+  }
+}
+
+}  // namespace
+
+std::string compute_scenario_fingerprint(const Scenario& scenario) {
+  Sha256 hash;
+  const auto add_values = [&hash](const auto&... values) {
+    hash.update(as_byte_view(fmt::format("{}", std::tie(values...))));
+  };
+  add_values(scenario.seed, scenario.duration_s, scenario.drain_s, scenario.must_drain, scenario.mtu,
+             scenario.spool_bytes, scenario.relay_buffer_bytes, scenario.backhaul_rate,
+             scenario.backhaul_delay.count());
+  for (const auto& [name, role, domain] : scenario.nodes) add_values(name, to_string(role), domain);
+  for (const ScenarioLink& link : scenario.links) {
+    add_values(link.start_s, link.end_s, link.a.node, link.a.terminal, link.b.node, link.b.terminal,
+               link.conditions.rate, link.reverse_rate.value_or(0), link.conditions.delay.count(), link.conditions.loss,
+               link.conditions.corruption);
+  }
+  for (const auto& [tenant, policy] : scenario.policy) {
+    add_values(tenant, policy.fleet_terms.weight, policy.fleet_terms.min_rate);
+    for (const auto& [domain, terms] : policy.domain_terms) add_values(domain, terms.weight, terms.min_rate);
+  }
+  for (RowIndex row = 0; row < scenario.transfers.size(); ++row) {
+    const ScenarioTransfer& transfer = scenario.transfers[row];
+    add_values(transfer.start_s, transfer.node, transfer.tenant, transfer.size_bytes, scenario.get_original_row(row));
+  }
+  for (const auto& [at_s, node, action, duration_s] : scenario.faults)
+    add_values(at_s, node, to_string(action), duration_s);
+  return to_hex(hash.finish());
+}
+
+RunRecord evaluate_host_records(const Scenario& scenario, std::vector<HostRecord> hosts, double clock_tolerance_s) {
+  RunDescription description{
+      .command = "emulate", .protocol = hosts.front().protocol, .end_s = hosts.front().end_s, .process_count = 0};
+  HostRecord total;
+  for (HostRecord& host : hosts) {
+    description.end_s = std::min(description.end_s, host.end_s);
+    description.is_finished &= host.is_finished;
+    description.process_count += host.process_count;
+    total.cpu_seconds += host.cpu_seconds;
+    total.setup_cpu_seconds += host.setup_cpu_seconds;
+    total.launcher_cpu_seconds += host.launcher_cpu_seconds;
+    total.late_timer_fraction = std::max(total.late_timer_fraction, host.late_timer_fraction);
+    append_elements(total.unexpected_exits, host.unexpected_exits);
+    append_observations(total.observations, host.observations);
+  }
+  const bool is_cpu_starved = total.late_timer_fraction > kMaxLateTimerFraction;
+  description.cpu_seconds = total.cpu_seconds;
+  description.figures = {
+      {"setup_cpu_seconds", total.setup_cpu_seconds},           {"launcher_cpu_seconds", total.launcher_cpu_seconds},
+      {"late_timer_fraction", total.late_timer_fraction},       {"is_cpu_starved", is_cpu_starved},
+      {"unexpected_exit_count", total.unexpected_exits.size()}, {"host_count", hosts.size()}};
+  description.warnings = std::move(total.unexpected_exits);
+  if (is_cpu_starved) {
+    description.warnings.push_back(fmt::format(
+        "the nodes lacked CPU time ({:.0f}% of their timers ran late), so goodput, fairness and latency describe the "
+        "machine, not the protocol. Lower --scale, stop other programs, or use `crossflow simulate`.",
+        100 * total.late_timer_fraction));
+  }
+  if (hosts.size() > 1) compensate_clock_offsets(scenario, total.observations, clock_tolerance_s);
+  return evaluate_run(scenario, std::move(description), std::move(total.observations));
+}
+
+}  // namespace crossflow

@@ -1,0 +1,141 @@
+#include "testbed/emulator/host_record_file.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include "api/api_json.hpp"
+#include "testbed/run_record/run_directory.hpp"
+
+template <typename Value>
+struct nlohmann::adl_serializer<std::optional<Value>> {
+  static void to_json(json& output, const std::optional<Value>& value) { output = value ? json(*value) : json(); }
+  static void from_json(const json& input, std::optional<Value>& value) {
+    if (!input.is_null()) value = input.get<Value>();
+  }
+};
+
+template <>
+struct nlohmann::adl_serializer<crossflow::Duration> {
+  static void to_json(json& output, crossflow::Duration value) { output = value.count(); }
+  static void from_json(const json& input, crossflow::Duration& value) {
+    value = crossflow::Duration(input.get<std::int64_t>());
+  }
+};
+
+template <>
+struct nlohmann::adl_serializer<crossflow::NodeReport> {
+  static void to_json(json& output, const crossflow::NodeReport& report) { output = encode_json(report); }
+  static void from_json(const json& input, crossflow::NodeReport& report) {
+    report = crossflow::decode_node_report(input.get<std::string>()).value();
+  }
+};
+
+// Encodes a structure as the array of the listed members.
+#define CROSSFLOW_DEFINE_JSON_ARRAY(Type, ...)                      \
+  static void to_json(nlohmann::json& output, const Type& value) {  \
+    const auto& [__VA_ARGS__] = value;                              \
+    output = encode_members(__VA_ARGS__);                           \
+  }                                                                 \
+  static void from_json(const nlohmann::json& input, Type& value) { \
+    auto& [__VA_ARGS__] = value;                                    \
+    decode_members(input, __VA_ARGS__);                             \
+  }
+
+namespace crossflow {
+namespace {
+
+constexpr int kFormatVersion = 1;
+
+nlohmann::json encode_members(const auto&... members) {
+  nlohmann::json output;
+  (output.push_back(nlohmann::json(members)), ...);
+  return output;
+}
+
+void decode_members(const nlohmann::json& input, auto&... members) {
+  std::size_t index = 0;
+  (input.at(index++).get_to(members), ...);
+}
+
+}  // namespace
+
+CROSSFLOW_DEFINE_JSON_ARRAY(FileKey, tenant, file_id)
+CROSSFLOW_DEFINE_JSON_ARRAY(LinkEnd, node, terminal)
+CROSSFLOW_DEFINE_JSON_ARRAY(Violation, promise, message)
+CROSSFLOW_DEFINE_JSON_ARRAY(ObservedSubmission, row, start_s, end_s, outcome, sha256, reason)
+CROSSFLOW_DEFINE_JSON_ARRAY(ObservedRelease, key, time_s, name, size_bytes, sha256, path)
+CROSSFLOW_DEFINE_JSON_ARRAY(ObservedOutcome, row, time_s, is_acknowledged, problem)
+CROSSFLOW_DEFINE_JSON_ARRAY(ObservedDecode, row, second, offset, length)
+CROSSFLOW_DEFINE_JSON_ARRAY(ResourceSample, node, time_s, cpu_seconds, rss_bytes, open_descriptors, relay_buffer_bytes,
+                            spool_bytes)
+CROSSFLOW_DEFINE_JSON_ARRAY(TrafficSample, sender, start_s, end_s, sent_bytes, estimated_capacity, planned_rate)
+CROSSFLOW_DEFINE_JSON_ARRAY(StagingSample, time_s, staging_bytes)
+CROSSFLOW_DEFINE_JSON_ARRAY(RunObservations, submissions, decodes, releases, outcomes, violations, resources, traffic,
+                            staging, reports)
+CROSSFLOW_DEFINE_JSON_ARRAY(ScenarioOverrides, scale, duration_s, drain_s, seed)
+CROSSFLOW_DEFINE_JSON_ARRAY(ProtocolOptions, routing, coding, generation_size, round_period, poll_interval)
+CROSSFLOW_DEFINE_JSON_ARRAY(HostRecord, scenario_fingerprint, overrides, protocol, start_time_s, host_count, host_index,
+                            end_s, is_finished, process_count, cpu_seconds, setup_cpu_seconds, launcher_cpu_seconds,
+                            late_timer_fraction, unexpected_exits, observations)
+
+namespace {
+
+Result<HostRecord> read_host_record(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const Bytes bytes, read_whole_file(get_posix_file_system(), path));
+  try {
+    const nlohmann::json input = nlohmann::json::from_cbor(bytes);
+    if (input.at(0) == kFormatVersion) return input.at(1).get<HostRecord>();
+    return make_error(ErrorCode::UnsupportedFormat, "{} does not have format version {}", path.string(),
+                      kFormatVersion);
+  } catch (const std::exception& exception) {
+    return make_error(ErrorCode::InvalidArgument, "{} is damaged: {}", path.string(), exception.what());
+  }
+}
+
+nlohmann::json encode_common_members(const HostRecord& record) {
+  return encode_members(record.scenario_fingerprint, record.protocol, record.start_time_s, record.host_count);
+}
+
+}  // namespace
+
+Result<> write_host_record(const HostRecord& record, const std::filesystem::path& directory) {
+  return replace_file(get_posix_file_system(), directory / kPartialRecordFileName,
+                      nlohmann::json::to_cbor(encode_members(kFormatVersion, record)));
+}
+
+Result<std::vector<HostRecord>> read_host_records(const std::vector<std::string>& directories) {
+  std::vector<HostRecord> records;
+  for (const std::string& directory : directories) {
+    ASSIGN_OR_RETURN(records.emplace_back(),
+                     read_host_record(std::filesystem::path(directory) / kPartialRecordFileName));
+    if (encode_common_members(records.back()) != encode_common_members(records.front())) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "{} and {} differ in their scenario, options, start time or host count", directories.front(),
+                        directory);
+    }
+  }
+  for (std::size_t index = 0; index < records.front().host_count; ++index) {
+    if (const std::size_t count = std::ranges::count(records, index, &HostRecord::host_index); count != 1) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "found {} parts with host index {}, expected one for each of {} hosts", count, index,
+                        records.front().host_count);
+    }
+  }
+  return records;
+}
+
+Result<> validate_host_record(const HostRecord& record, const Scenario& scenario) {
+  const RunObservations& observations = record.observations;
+  const auto has_valid_row = [&](const auto& entry) { return entry.row < scenario.transfers.size(); };
+  const auto has_valid_node = [&](const auto& entry) { return entry.node < scenario.nodes.size(); };
+  if (record.scenario_fingerprint == compute_scenario_fingerprint(scenario) &&
+      std::ranges::all_of(observations.submissions, has_valid_row) &&
+      std::ranges::all_of(observations.decodes, has_valid_row) &&
+      std::ranges::all_of(observations.outcomes, has_valid_row) &&
+      std::ranges::all_of(observations.resources, has_valid_node) &&
+      std::ranges::all_of(observations.traffic, has_valid_node, &TrafficSample::sender)) {
+    return {};
+  }
+  return make_error(ErrorCode::InvalidArgument, "the part of host {} comes from another scenario", record.host_index);
+}
+
+}  // namespace crossflow

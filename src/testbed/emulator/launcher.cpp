@@ -1,0 +1,219 @@
+#include "testbed/emulator/launcher.hpp"
+
+#include <cmath>
+
+#include "testbed/emulator/configuration_writer.hpp"
+#include "testbed/emulator/disk_budget.hpp"
+#include "testbed/emulator/file_submitter.hpp"
+#include "testbed/emulator/fleet_monitor.hpp"
+#include "testbed/emulator/progress_display.hpp"
+#include "testbed/emulator/spool_audit.hpp"
+
+namespace crossflow {
+namespace {
+
+/// The links stay down while the time origin is this far away.
+constexpr Duration kProvisionalOriginDelay = 1000h;
+constexpr double kStartTimeoutSeconds = 120;
+constexpr double kReportTimeoutSeconds = 10;
+/// The time allowed for rewriting and reloading the configurations.
+constexpr Duration kReloadAllowance = 100ms;
+constexpr Duration kReloadAllowancePerNode = 2ms;
+constexpr double kFreeSpacePeriodSeconds = 0.5;
+
+class Launcher {
+ public:
+  Launcher(const Deployment& deployment, const EmulationOptions& options)
+      : options_(options),
+        scenario_(deployment.scenario),
+        recorder_(scenario_),
+        context_{options, scenario_, deployment, loop_, recorder_},
+        configurations_(deployment, options.run.protocol) {}
+
+  /// A worker that waits for a node returns when the node dies.
+  ~Launcher() {
+    processes_.kill_nodes();
+    loop_.stop_workers();
+  }
+
+  Result<std::optional<HostRecord>> run_phases() {
+    for (const auto phase : {&Launcher::start_nodes, &Launcher::submit_onboard_files, &Launcher::start_links}) {
+      RETURN_IF_ERROR((this->*phase)());
+      if (loop_.is_interrupted()) return std::nullopt;
+    }
+    setup_cpu_seconds_ = processes_.get_cpu_seconds();
+    if (options_.keeps_running) print_send_instructions(context_);
+    RETURN_IF_ERROR(loop_.run_until([this] { return has_run_ended(); }));
+    const double end_s = std::min(loop_.get_time_s(), options_.keeps_running ? kMaxRunSeconds : scenario_.get_end_s());
+    const bool is_finished = !loop_.is_interrupted();
+    RETURN_IF_ERROR(stop_nodes());
+    RETURN_IF_ERROR(audit_files());
+    return make_host_record(end_s, is_finished);
+  }
+
+ private:
+  Result<> start_nodes() {
+    const Deployment& deployment = context_.deployment;
+    display_.print_message(fmt::format("Starting {} node processes.", deployment.local_nodes.size()));
+    RETURN_IF_ERROR(configurations_.write_files(WallTime::clock::now() + kProvisionalOriginDelay));
+    processes_.start_nodes();
+    return call_all_nodes([](ApiClient& client) { return client.get_node_report().map([](const NodeReport&) {}); });
+  }
+
+  Result<> submit_onboard_files() {
+    ASSIGN_OR_RETURN(store_, open_store_observer());
+    listener_.emplace(context_, clients_, *store_);
+    submitter_.emplace(context_, clients_, *listener_);
+    submitter_->submit_onboard_files();
+    if (!submitter_->is_idle()) display_.print_message("Submitting the files that are already onboard.");
+    return loop_.run_until([this] { return submitter_->is_idle(); });
+  }
+
+  Result<std::unique_ptr<StoreObserver>> open_store_observer() {
+    if (context_.deployment.has_s3_store) return open_s3_observer(context_);
+    if (context_.deployment.has_local_store()) return open_directory_observer(context_);
+    return std::make_unique<StoreObserver>();
+  }
+
+  [[nodiscard]] WallTime select_time_origin() const {
+    if (options_.hosts.is_distributed()) return WallTime(1us * std::llround(options_.hosts.start_time_s * 1e6));
+    return WallTime::clock::now() + from_seconds(options_.warm_up_s) + kReloadAllowance +
+           kReloadAllowancePerNode * std::ssize(context_.deployment.local_nodes);
+  }
+
+  Result<> start_links() {
+    const WallTime time_origin = select_time_origin();
+    loop_.set_time_origin(time_origin);
+    if (const double lateness_s = loop_.get_time_s(); lateness_s > 0 && options_.hosts.is_distributed()) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "this host was ready {:.1f} s after --start-time; choose a later time", lateness_s);
+    }
+    display_.print_message(fmt::format("Establishing links. The run starts in {:.0f} s.", -loop_.get_time_s()));
+    RETURN_IF_ERROR(configurations_.write_files(time_origin));
+    RETURN_IF_ERROR(call_all_nodes([](ApiClient& client) { return client.reload_configuration(); }));
+    store_->start_observing();
+    submitter_->start_schedule();
+    monitor_.start_sampling();
+    processes_.schedule_faults();
+    display_.start_updates();
+    loop_.schedule_periodic_task(0, kFreeSpacePeriodSeconds, [this] {
+      if (const Result<> result = check_free_space(context_.deployment.output_directory, 0); !result)
+        loop_.abort_run(result.error());
+    });
+    bool has_started = false;
+    loop_.schedule_task(0, [&has_started] { has_started = true; });
+    return loop_.run_until([&has_started] { return has_started; });
+  }
+
+  /// A host cannot know whether the others have finished, and it relays their data.
+  [[nodiscard]] bool has_run_ended() const {
+    if (options_.keeps_running) return false;
+    return loop_.get_time_s() >= scenario_.get_end_s() ||
+           (!options_.hosts.is_distributed() && loop_.get_time_s() >= min_end_s_ &&
+            recorder_.get_progress().is_complete());
+  }
+
+  /// SIGKILL makes the end of every run a crash, after which the audit must still find every unacknowledged file.
+  Result<> stop_nodes() {
+    display_.stop_updates();
+    display_.print_message("Stopping the nodes, and checking their spools and the store.");
+    submitter_->stop_submitting();
+    listener_->stop_listening();
+    processes_.stop_faults();
+    monitor_.stop_sampling();
+    const double timeout_s = loop_.get_time_s() + kReportTimeoutSeconds;
+    RETURN_IF_ERROR(loop_.finish_tasks([&] { return monitor_.is_idle() || loop_.get_time_s() > timeout_s; }));
+    processes_.kill_nodes();
+    monitor_.read_decode_logs();
+    store_->scan_store();
+    return loop_.finish_tasks([this] { return submitter_->is_idle() && store_->is_idle(); });
+  }
+
+  Result<> audit_files() {
+    for (const NodeIndex node : context_.deployment.local_nodes) {
+      const std::set<RowIndex>& rows = listener_->get_open_rows(node);
+      if (rows.empty() || loop_.is_interrupted()) continue;
+      const auto audit_node = [this, node, &rows, time_s = loop_.get_time_s()] {
+        return audit_spool(scenario_, context_.deployment.get_node_directory(node) / kNodeStateName, rows, time_s);
+      };
+      ++pending_count_;
+      loop_.get_disk_executor().submit_work(audit_node,
+                                            [this](const std::vector<ObservedOutcome>& outcomes, TimePoint /*now*/) {
+                                              --pending_count_;
+                                              for (const ObservedOutcome& outcome : outcomes)
+                                                recorder_.record_outcome(outcome);
+                                            });
+    }
+    return loop_.finish_tasks([this] { return pending_count_ == 0; });
+  }
+
+  [[nodiscard]] HostRecord make_host_record(double end_s, bool is_finished) const {
+    return {.overrides = options_.run.overrides,
+            .protocol = options_.run.protocol,
+            .start_time_s = options_.hosts.start_time_s,
+            .host_count = std::max<std::size_t>(1, options_.hosts.addresses.size()),
+            .host_index = options_.hosts.index,
+            .end_s = end_s,
+            .is_finished = is_finished,
+            .process_count = context_.deployment.local_nodes.size(),
+            .cpu_seconds = processes_.get_cpu_seconds(),
+            .setup_cpu_seconds = setup_cpu_seconds_,
+            .launcher_cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC,
+            .late_timer_fraction = monitor_.get_late_fraction(),
+            .unexpected_exits = processes_.get_unexpected_exits(),
+            .observations = recorder_.get_observations()};
+  }
+
+  using Request = Result<> (*)(ApiClient&);
+
+  /// Returns once `request` has succeeded on every local node.
+  Result<> call_all_nodes(Request request) {
+    pending_count_ = context_.deployment.local_nodes.size();
+    for (const NodeIndex node : context_.deployment.local_nodes)
+      repeat_request(node, request, loop_.get_time_s() + kStartTimeoutSeconds);
+    return loop_.run_until([this] { return pending_count_ == 0; });
+  }
+
+  void repeat_request(NodeIndex node, Request request, double timeout_s) {
+    clients_.call_node(node, request, [=, this](const Result<>& result) {
+      if (result) {
+        --pending_count_;
+      } else if (result.error().code == ErrorCode::Unavailable && loop_.get_time_s() < timeout_s) {
+        loop_.schedule_task(loop_.get_time_s() + kReconnectDelaySeconds,
+                            [=, this] { repeat_request(node, request, timeout_s); });
+      } else {
+        loop_.abort_run(
+            {ErrorCode::Io,
+             fmt::format("node {} did not start: {}; see {}", scenario_.nodes[node].name, result.error().message,
+                         (context_.deployment.get_node_directory(node) / kNodeLogName).string())});
+      }
+    });
+  }
+
+  const EmulationOptions& options_;
+  const Scenario& scenario_;
+  LauncherLoop loop_;
+  RunRecorder recorder_;
+  RunContext context_;
+  ConfigurationWriter configurations_;
+  ProgressDisplay display_{context_};
+  NodeProcesses processes_{context_};
+  NodeClients clients_{context_};
+  FleetMonitor monitor_{context_, processes_, clients_};
+  std::unique_ptr<StoreObserver> store_;
+  std::optional<ReceiptListener> listener_;
+  std::optional<FileSubmitter> submitter_;
+  std::size_t pending_count_ = 0;
+  double setup_cpu_seconds_ = 0;
+  double min_end_s_ =
+      scenario_.transfers.empty() ? scenario_.duration_s : 0;  // A run without files measures idle nodes.
+};
+
+}  // namespace
+
+Result<std::optional<HostRecord>> run_local_nodes(const Deployment& deployment, const EmulationOptions& options) {
+  RETURN_IF_ERROR(check_free_space(deployment.output_directory, estimate_disk_bytes(deployment, options)));
+  return Launcher(deployment, options).run_phases();
+}
+
+}  // namespace crossflow

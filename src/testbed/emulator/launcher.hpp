@@ -1,0 +1,12 @@
+// Runs this host's nodes through the phases of a run: start-up, onboard files, warm-up, the run itself, and the audit.
+#pragma once
+
+#include "testbed/emulator/deployment.hpp"
+#include "testbed/emulator/host_record.hpp"
+
+namespace crossflow {
+
+/// Returns nullopt after a stop signal before time 0. No node is running when it returns.
+Result<std::optional<HostRecord>> run_local_nodes(const Deployment& deployment, const EmulationOptions& options);
+
+}  // namespace crossflow

@@ -1,0 +1,53 @@
+#include "testbed/emulator/spool_audit.hpp"
+
+#include <cstring>
+
+#include "node/satellite_node.hpp"
+#include "testbed/emulator/read_buffer.hpp"
+#include "testbed/scenario/generated_content.hpp"
+
+namespace crossflow {
+namespace {
+
+/// Returns true if the file is acknowledged, and false if the spool has it intact.
+Result<bool> audit_file(const Scenario& scenario, Spool& spool, RowIndex row) {
+  ASSIGN_OR_RETURN(const std::optional<SpoolRecord> record, spool.find_record(scenario.get_file_key(row)));
+  if (!record) return make_error(ErrorCode::NotFound, "the spool has no record of it");
+  if (record->status.state == SpoolState::Acknowledged) return true;
+  const std::uint64_t size = scenario.transfers[row].size_bytes;
+  ReadBuffer actual_buffer(size);
+  ReadBuffer expected_buffer(size);
+  for (std::uint64_t offset = 0; offset < size; offset += ReadBuffer::kMaxChunkBytes) {
+    const MutableByteView actual = actual_buffer.get_chunk(offset);
+    const MutableByteView expected = expected_buffer.get_chunk(offset);
+    RETURN_IF_ERROR(spool.read_content(record->handle, offset, {&actual, 1}));
+    generate_content(get_content_seed(scenario, row), offset, expected);
+    if (std::memcmp(actual.data(), expected.data(), actual.size()) != 0) {
+      return make_error(ErrorCode::Corrupt, "the spooled copy differs within {} bytes of offset {}", actual.size(),
+                        offset);
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+std::vector<ObservedOutcome> audit_spool(const Scenario& scenario, const std::string& state_directory,
+                                         const std::set<RowIndex>& rows, double time_s) {
+  const Result<std::unique_ptr<Spool>> spool =
+      Spool::open(get_posix_file_system(),
+                  {.directory = get_spool_directory(state_directory), .capacity_bytes = scenario.spool_bytes});
+  std::vector<ObservedOutcome> outcomes;
+  for (const RowIndex row : rows) {
+    const Result<bool> is_acknowledged =
+        spool ? audit_file(scenario, **spool, row) : tl::make_unexpected(spool.error());
+    if (!is_acknowledged) {
+      outcomes.push_back({row, time_s, /*is_acknowledged=*/false, is_acknowledged.error().message});
+    } else if (*is_acknowledged) {
+      outcomes.push_back({row, time_s});
+    }
+  }
+  return outcomes;
+}
+
+}  // namespace crossflow
