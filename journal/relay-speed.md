@@ -31,6 +31,8 @@ queue, while a socket leaves them in cache. The cost of the socket itself is not
 The first pool kept 16 MiB of separately allocated buffers. The memory in use varies by more than that, so `malloc`
 appeared in the profile. Slabs are never freed, so a node's memory stays at its peak, which credits bound.
 
+At a load average of 26, three runs of the same code gave 7.7-10.3.
+
 ## Not built
 
 Computing repair mixtures while the rows are still in cache, and storing them until feedback arrives, would save one of
