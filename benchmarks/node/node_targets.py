@@ -13,6 +13,7 @@ import resource
 import subprocess
 import sys
 import time
+import timeit
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
@@ -20,7 +21,9 @@ from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/system"))
-from local_fleet import BINARY, LocalFleet, Node, create_fleet, find_free_port, link_nodes, wait_until  # noqa: E402
+from local_fleet import (  # noqa: E402
+    BINARY, TENANT, LocalFleet, Node, create_fleet, find_free_port, link_nodes, wait_until
+)
 
 DELAY_MS = 10
 LOSS = 0.05
@@ -35,6 +38,14 @@ def write_random_file(path: Path, size_bytes: int) -> Path:
             file.write((block[index:] + block[:index])[: size_bytes - offset])
         os.fsync(file.fileno())
     return path
+
+
+def write_small_files(fleet: LocalFleet, file_count: int) -> Path:
+    directory = fleet.directory / "input"
+    directory.mkdir()
+    for index in range(file_count):
+        (directory / f"{index}.bin").write_bytes(os.urandom(1000))
+    return directory
 
 
 def check_contents(expected: Path, actual: Path) -> None:
@@ -119,12 +130,36 @@ def measure_send(fleet: LocalFleet, path: Path, file_count: int) -> Figures:
 def run_small_files_case(fleet: LocalFleet, options: argparse.Namespace) -> Figures:
     """Files of 1 kB through `crossflow send --wait`."""
     fleet.add_chain(0, options.rate_mbps, delay_ms=DELAY_MS, loss=LOSS)
-    directory = fleet.directory / "input"
-    directory.mkdir()
-    for index in range(options.file_count):
-        (directory / f"{index}.bin").write_bytes(os.urandom(1000))
-    figures = measure_send(fleet, directory, options.file_count)
+    figures = measure_send(fleet, write_small_files(fleet, options.file_count), options.file_count)
     return {"files_per_s": options.file_count / figures["seconds"]} | figures
+
+
+def run_queue_case(fleet: LocalFleet, options: argparse.Namespace) -> Figures:
+    """Operations on a satellite that has no link and a long queue of 1 kB files."""
+    directory = write_small_files(fleet, options.file_count)
+    source = fleet.add_node("source", "satellite", watch=[{"directory": directory, "tenant": TENANT, "settle_s": 0.1}])
+
+    def accept_files() -> None:
+        source.start()
+        wait_until(lambda: source.get_report()["intake"]["watch_accepted_files"] == options.file_count, 600)
+
+    actions: dict[str, Callable[[], object]] = {
+        "watch": accept_files,
+        "stop": source.stop,
+        "restart": source.start,
+        "status": lambda: source.run_client("status"),
+        "status_json": lambda: source.run_client("status", "--json"),
+        "metrics": lambda: source.send_request("GET", "/metrics"),
+    }
+    figures: Figures = {"file_count": options.file_count, "max_rss_mib": 0}
+    for name, action in actions.items():
+        figures[f"{name}_seconds"] = timeit.timeit(action, number=1)
+        if source.process:
+            peak_mib = source.get_report()["process"]["max_resident_bytes"] / 2**20
+            figures["max_rss_mib"] = max(figures["max_rss_mib"], peak_mib)
+    if source.get_report()["spool"]["files"] != options.file_count:
+        sys.exit(f"the spool does not hold exactly {options.file_count} files")
+    return figures
 
 
 def run_two_paths_case(fleet: LocalFleet, options: argparse.Namespace) -> Figures:
@@ -180,6 +215,7 @@ CASES: dict[str, Callable[[LocalFleet, argparse.Namespace], Figures]] = {
     "relay": run_relay_case,
     "relay_portable": partial(run_relay_case, is_portable=True),
     "small_files": run_small_files_case,
+    "queue": run_queue_case,
     "two_paths": run_two_paths_case,
     "uftp": run_uftp_case,
     "uftp_encrypted": partial(run_uftp_case, cipher="aes256-gcm"),

@@ -50,7 +50,9 @@ void ChangeLogger::log_changes(const Node& node, TimePoint now) {
   if (!current.hop_distance && previous_.hop_distance) log_event(LogLevel::Warning, "path_lost");
   if (current.receiver.is_store_down && !previous_.receiver.is_store_down) log_event(LogLevel::Error, "store_down");
   if (!current.receiver.is_store_down && previous_.receiver.is_store_down) log_event(LogLevel::Info, "store_up");
-  log_increase("store_errors", previous_.receiver.store_errors, current.receiver.store_errors);
+  if (const std::uint64_t count = current.receiver.store_errors - previous_.receiver.store_errors) {
+    log_event(LogLevel::Warning, "store_errors", {{"count", count}, {"error", current.receiver.last_store_error}});
+  }
   log_increase("scratch_errors", previous_.receiver.scratch_errors, current.receiver.scratch_errors);
   log_increase("corrupt_segments", previous_.receiver.corrupt_segments, current.receiver.corrupt_segments);
   log_increase("spool_errors", previous_.sender.spool_errors, current.sender.spool_errors);

@@ -14,7 +14,9 @@ namespace crossflow {
 namespace {
 
 /// Concurrent submissions share a sync of the spool.
-constexpr std::size_t kMaxSubmissions = 8;
+constexpr std::size_t kThreadCount = 16;
+/// A thread that finishes finds its next file queued.
+constexpr std::size_t kMaxSubmissions = 4 * kThreadCount;
 /// Further files wait for a later scan.
 constexpr std::size_t kMaxPendingFiles = 200'000;
 /// Spaces the submissions after a refusal, so that a full spool costs the same CPU however many files wait.
@@ -195,7 +197,7 @@ class InotifyWatcher final : public DirectoryWatcher, private TreeObserver {
 
   std::stop_source stop_source_;
   TaskQueue tasks_;
-  WorkerPool workers_{kMaxSubmissions, tasks_};
+  WorkerPool workers_{kThreadCount, tasks_};
   std::jthread thread_;
 };
 

@@ -1,14 +1,20 @@
 """A node's configuration file, and the UDP arrangements that it can describe."""
 
+import os
+import re
 import shutil
 import signal
 import socket
+import subprocess
+from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any
 
 import pytest
 
-from local_fleet import REPOSITORY, LocalFleet, create_fleet, find_free_port, link_nodes, run_crossflow, wait_until
+from local_fleet import (
+    BINARY, REPOSITORY, TIMEOUT_S, LocalFleet, create_fleet, find_free_port, link_nodes, run_crossflow, wait_until
+)
 
 PORT = {"peer": "127.0.0.1:1", "rate_mbps": 1}
 CONTACT = {"port": 0, "peer_name": "other", "start": 0, "end": 10}
@@ -109,3 +115,15 @@ def test_nodes_with_and_without_offload_interoperate(fleet: LocalFleet, host: st
     with_offload, without_offload = source.get_report()["network"], station.get_report()["network"]
     assert with_offload["sent_batches"] < with_offload["sent_datagrams"] / 2
     assert without_offload["sent_batches"] == without_offload["sent_datagrams"]
+
+
+def test_commands_of_the_deployment_guide_deliver_files(fleet: LocalFleet) -> None:
+    script = "".join(re.findall(r"```sh\n(.*?)```", (REPOSITORY / "docs/deploy.md").read_text(), re.DOTALL))
+    free_ports: dict[str, int] = defaultdict(find_free_port)
+    script = re.sub(r"\b74\d\d\b", lambda match: str(free_ports[match[0]]), script)
+    directory = fleet.directory / "guide"
+    directory.mkdir()
+    command = ["timeout", str(TIMEOUT_S), "bash", "-ec", f"trap 'kill $(jobs -p)' ERR\n{script}"]
+    subprocess.run(command, cwd=directory, env={"PATH": f"{BINARY.parent}:{os.defpath}"}, check=True)
+    [released] = directory.glob("store/imaging/*/scene.tif")
+    assert released.read_bytes() == (directory / "outgoing/scene.tif").read_bytes()

@@ -1,0 +1,1 @@
+crossflow_add_tests(daemon crossflow_daemon crossflow_emulated_network)

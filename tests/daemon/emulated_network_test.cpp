@@ -1,0 +1,108 @@
+#include "testbed/emulated_network/emulated_network.hpp"
+
+#include <arpa/inet.h>
+#include <gmock/gmock.h>
+#include <poll.h>
+
+namespace crossflow {
+namespace {
+
+constexpr WallTime kStart(1'000'000h);
+constexpr std::size_t kDatagramBytes = 1000;
+constexpr Duration kLinkTime = 1ms + 1ns;  // Of one datagram; the link model rounds up.
+constexpr LinkConditions kConditions{.rate = 1e6, .delay = 1h};
+
+struct Delivery {
+  PortIndex port;
+  Bytes bytes;
+  WallTime arrival;
+
+  bool operator==(const Delivery&) const = default;
+};
+
+/// One network whose ports 0 and 1 send to its own ports 2 and 3. The tests set the wall clock, so they need no sleep.
+class EmulatedNetworkTest : public testing::Test {
+ protected:
+  EmulatedNetworkTest() {
+    SocketAddress address = *SocketAddress::parse("127.0.0.1:1");
+    address.storage.sin6_port = 0;
+    network = EmulatedNetwork::open(address, {}, links).value();
+    socklen_t size = sizeof(address.storage);
+    getsockname(network->get_descriptors()[0], reinterpret_cast<sockaddr*>(&address.storage), &size);
+    links.destinations = {{address, 2}, {address, 3}};
+  }
+
+  void add_interval(Duration start, Duration end, std::uint64_t destination, LinkConditions conditions = kConditions) {
+    links.ports[0].intervals.push_back(
+        {to_model_time(kStart + start), to_model_time(kStart + end), destination, conditions});
+    network->set_links(links);
+  }
+
+  void send_datagrams(Duration time, PortIndex port, int count) {
+    DatagramSink& sink = network->get_sink(kStart + time);
+    for (int index = 0; index < count; ++index) std::ranges::fill(sink.append_datagram(port, kDatagramBytes, 0), index);
+    network->flush_datagrams();
+  }
+
+  std::vector<Delivery> receive_datagrams(Duration time, std::size_t min_count) {
+    const WallClock clock{(kStart + time).time_since_epoch() - TimePoint::clock::now().time_since_epoch()};
+    std::vector<Delivery> deliveries;
+    pollfd input{network->get_descriptors()[0], POLLIN, 0};
+    do {
+      network->receive_datagrams(clock, [&](PortIndex port, ByteView datagram, TimePoint arrival, TimePoint /*now*/) {
+        deliveries.push_back({port, to_bytes(datagram), clock.to_wall_time(arrival)});
+      });
+    } while (deliveries.size() < min_count && poll(&input, 1, 10'000) > 0);
+    return deliveries;
+  }
+
+  EmulatedLinks links{.ports = std::vector<EmulatedPort>(4)};
+  std::unique_ptr<EmulatedNetwork> network;
+};
+
+TEST_F(EmulatedNetworkTest, DeliversAtTheModelledTimes) {
+  add_interval(0h, 10h, 0);
+  send_datagrams(0h, 0, 100);
+  EXPECT_TRUE(receive_datagrams(30min, 0).empty());
+  std::vector<Delivery> expected;
+  for (std::uint8_t index = 0; index < 100; ++index)
+    expected.push_back({2, Bytes(kDatagramBytes, index), kStart + 1h + (index + 1) * kLinkTime});
+  EXPECT_EQ(receive_datagrams(2h, 100), expected);
+  EXPECT_FALSE(network->get_deadline());
+}
+
+TEST_F(EmulatedNetworkTest, FollowsThePeerAndCountsBytesSentIntoADownLink) {
+  add_interval(0h, 10h, 0);
+  add_interval(20h, 30h, 1);
+  for (const Duration time : {0min, 590min, 900min, 1200min}) send_datagrams(time, 0, 1);
+  EXPECT_THAT(receive_datagrams(30h, 2),
+              testing::ElementsAre(testing::Field(&Delivery::port, 2), testing::Field(&Delivery::port, 3)));
+  EXPECT_EQ(network->get_counters().link_down_bytes, 2 * kDatagramBytes);
+}
+
+TEST_F(EmulatedNetworkTest, SharedPortQueuesBehindTheOther) {
+  links.ports[1] = {.shared_port = 0, .shared_destination = 1};
+  add_interval(0h, 10h, 0);
+  send_datagrams(0h, 0, 9);
+  send_datagrams(0h, 1, 1);
+  EXPECT_EQ(receive_datagrams(2h, 10).at(9), (Delivery{3, Bytes(kDatagramBytes), kStart + 1h + 10 * kLinkTime}));
+}
+
+TEST_F(EmulatedNetworkTest, IsolationDropsSentAndArrivingDatagrams) {
+  links.isolations = {{to_model_time(kStart + 30min), to_model_time(kStart + 150min)}};
+  add_interval(0h, 10h, 0);
+  for (const Duration time : {0h, 2h, 3h}) send_datagrams(time, 0, 1);
+  EXPECT_THAT(receive_datagrams(9h, 1),
+              testing::ElementsAre(testing::Field(&Delivery::arrival, kStart + 4h + kLinkTime)));
+}
+
+TEST_F(EmulatedNetworkTest, CorruptsEachDatagramAfterItIsFilled) {
+  add_interval(0h, 10h, 0, {.rate = 1e6, .corruption = 1});
+  send_datagrams(0h, 0, 3);
+  const std::vector<Delivery> deliveries = receive_datagrams(1h, 3);
+  for (std::uint8_t index = 0; index < 3; ++index)
+    EXPECT_EQ(std::ranges::count(deliveries.at(index).bytes, index), kDatagramBytes - 1);
+}
+
+}  // namespace
+}  // namespace crossflow
