@@ -231,6 +231,20 @@ InodePointer copy_tree(const Inode& source, DiskState& disk) {
   return copy;
 }
 
+/// An unsynced write of the bytes that are already durable is harmless, and a failed sync may have dropped any range.
+bool has_durable_content(const Inode& file) {
+  const auto is_range_durable = [&file](std::pair<std::uint64_t, std::uint64_t> range) {
+    Bytes cached(range.second - range.first);
+    Bytes durable(cached.size());
+    file.content.read_bytes(range.first, cached);
+    file.durable_content.read_bytes(range.first, durable);
+    return cached == durable;
+  };
+  return file.size == file.durable_size &&
+         (file.has_failed_sync ? is_range_durable({0, file.size})
+                               : std::ranges::all_of(file.dirty_ranges, is_range_durable));
+}
+
 std::uint64_t count_resident_bytes(const Inode& inode) {
   std::uint64_t size = inode.content.get_resident_bytes();
   for (const auto& [name, child] : inode.entries) size += count_resident_bytes(*child);
@@ -276,8 +290,8 @@ bool SimulatedDisk::is_durable(const std::string& path) const {
   const auto entry = state_->find_existing_entry(path);
   if (!entry) return false;
   if (entry->inode == state_->root) return true;
-  return entry->inode->dirty_ranges.empty() && entry->inode->size == entry->inode->durable_size &&
-         !entry->directory->unsynced_names.contains(entry->name) && is_durable(get_parent_path(path));
+  return has_durable_content(*entry->inode) && !entry->directory->unsynced_names.contains(entry->name) &&
+         is_durable(get_parent_path(path));
 }
 
 std::uint64_t SimulatedDisk::get_fault_count() const { return state_->fault_count; }
