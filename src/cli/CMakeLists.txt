@@ -18,6 +18,7 @@ target_link_libraries(crossflow PRIVATE
   # Testbed.
   crossflow_emulator
   crossflow_simulator
+  crossflow_fault_trials
   crossflow_report
 
 )

@@ -81,10 +81,10 @@ FaultCounts FaultInjector::get_counts() const {
     counts.find(to_string(FaultKind::PowerLossInOperation))->second += host.get_crash_count(/*loses_power=*/true);
     counts.find(to_string(FaultKind::MemoryBitFlip))->second += host.get_memory_flip_count();
     const ImpairmentCounters& counters = host.get_interface().get_impairments();
-    counts["lost_packets"] += counters.lost_packets;
-    counts["corrupted_packets"] += counters.corrupted_packets;
-    counts["duplicated_packets"] += counters.duplicated_packets;
-    counts["reordered_packets"] += counters.reordered_packets;
+    counts["packets_lost"] += counters.lost_packets;
+    counts["packets_corrupted"] += counters.corrupted_packets;
+    counts["packets_duplicated"] += counters.duplicated_packets;
+    counts["packets_reordered"] += counters.reordered_packets;
   }
   return counts;
 }

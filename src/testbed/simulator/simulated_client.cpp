@@ -7,6 +7,12 @@ namespace crossflow {
 namespace {
 
 constexpr Duration kRetryInterval = 500ms;
+/// The copy of a failed file occupies the spool until its operator cancels it.
+constexpr Duration kKeptCopyLifetime = 3s;
+
+bool has_spooled_copy(const std::optional<TransferStatus>& status) {
+  return status && status->state != TransferState::Acknowledged && status->state != TransferState::Cancelled;
+}
 
 SubmissionOutcome classify_error(ErrorCode code) {
   if (code == ErrorCode::NoSpace) return SubmissionOutcome::Refused;
@@ -29,7 +35,7 @@ void SimulatedClient::connect_node(SatelliteNode& node, Executor& executor) {
   executor_ = &executor;
   node.get_sender().set_state_listener(
       [this](const TransferStatus& status, TimePoint /*now*/) { close_transfer(status.key, status); });
-  for (auto entry = open_rows_.begin(); entry != open_rows_.end();) query_status((entry++)->first);
+  for (auto entry = open_submissions_.begin(); entry != open_submissions_.end();) query_status((entry++)->first);
 }
 
 void SimulatedClient::disconnect_node() {
@@ -71,7 +77,7 @@ void SimulatedClient::submit_file(std::size_t index, WallTime wall_time) {
         if (!file) return;
         const TransferKey key = scenario_.get_file_key(submission.row);
         node_->get_sender().handle_accepted(std::move(*file), process_time);
-        open_rows_[key].push_back(submission.row);
+        open_submissions_[key].push_back(index);
         query_status(key);
         if (submission.cancel_delay)
           due_requests_.emplace(now_ + *submission.cancel_delay, Request{index, Action::Cancel});
@@ -80,8 +86,8 @@ void SimulatedClient::submit_file(std::size_t index, WallTime wall_time) {
 
 void SimulatedClient::cancel_file(std::size_t index, TimePoint process_time) {
   const TransferKey key = scenario_.get_file_key(submissions_[index].row);
-  if (!open_rows_.contains(key)) return finish_request(index, /*must_retry=*/false);
-  cancelled_rows_.insert(submissions_[index].row);
+  if (!has_spooled_copy(node_->get_sender().get_status(key))) return finish_request(index, /*must_retry=*/false);
+  cancelled_rows_.insert(scenario_.get_original_row(submissions_[index].row));
   node_->get_sender().cancel_transfer(
       key, [this, index](const Result<TransferStatus>& status) { finish_request(index, !status); }, process_time);
 }
@@ -105,9 +111,14 @@ void SimulatedClient::query_status(const TransferKey& key) {
 }
 
 void SimulatedClient::close_transfer(const TransferKey& key, const std::optional<TransferStatus>& status) {
-  const auto entry = open_rows_.extract(key);
+  const auto entry = open_submissions_.extract(key);
   if (!entry) return;
-  for (const RowIndex row : entry.mapped()) outcomes_.push_back({row, status});
+  for (const std::size_t index : entry.mapped()) {
+    outcomes_.push_back({submissions_[index].row, status});
+    if (has_spooled_copy(status) && !submissions_[index].cancel_delay) {
+      due_requests_.emplace(now_ + kKeptCopyLifetime, Request{index, Action::Cancel});
+    }
+  }
 }
 
 }  // namespace crossflow

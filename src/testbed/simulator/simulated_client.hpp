@@ -65,7 +65,7 @@ class SimulatedClient {
   TimePoint now_;
   std::multimap<TimePoint, Request> due_requests_;
   std::map<std::size_t, Request> running_requests_;
-  std::map<TransferKey, std::vector<RowIndex>> open_rows_;
+  std::map<TransferKey, std::vector<std::size_t>> open_submissions_;
   std::set<RowIndex> cancelled_rows_;
   std::vector<ObservedSubmission> attempts_;
   std::vector<ClientOutcome> outcomes_;

@@ -1,0 +1,1 @@
+crossflow_add_module(fault_trials crossflow_simulator)

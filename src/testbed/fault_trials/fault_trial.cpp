@@ -1,0 +1,109 @@
+#include "testbed/fault_trials/fault_trial.hpp"
+
+#include "node/satellite_node.hpp"
+#include "testbed/fault_trials/random_plan.hpp"
+#include "testbed/fault_trials/random_scenario.hpp"
+#include "testbed/run_record/promise_checker.hpp"
+
+namespace crossflow {
+namespace {
+
+std::string describe_progress(const SimulatedHost& host, const FileKey& key) {
+  if (host.get_start_error()) return "its satellite fails to start: " + host.get_start_error()->message;
+  SatelliteNode* satellite = host.get_satellite();
+  const auto status = satellite != nullptr ? satellite->get_sender().get_status(key) : std::nullopt;
+  if (!status) return "its satellite does not have it";
+  return fmt::format("its state is {}, with {} of {} bytes sent and {} confirmed", to_string(status->state),
+                     status->sent_bytes, status->size, status->confirmed_bytes);
+}
+
+void check_liveness(Simulation& simulation, const Scenario& scenario, TrialResult& result) {
+  for (const RowIndex row : simulation.get_unfinished_rows()) {
+    const SimulatedHost& host = simulation.get_hosts()[scenario.transfers[row].node];
+    result.violations.push_back(
+        {Promise::Drain, fmt::format("{} is unfinished {} s after the last fault: {}", describe_row(scenario, row),
+                                     scenario.drain_s, describe_progress(host, scenario.get_file_key(row)))});
+  }
+}
+
+void check_relay_memory(const RunRecord& record, TrialResult& result) {
+  for (const NodeReport& report : record.observations.reports) {
+    if (report.identity.role == Role::Ground ||
+        report.node.max_relay_buffer_bytes <= record.scenario.relay_buffer_bytes)
+      continue;
+    result.violations.push_back({Promise::ExplicitRefusal,
+                                 fmt::format("{} buffered {} bytes, and relay_buffer_bytes is {}", report.identity.name,
+                                             report.node.max_relay_buffer_bytes, record.scenario.relay_buffer_bytes)});
+  }
+}
+
+void count_recovery_paths(const RunRecord& record, FaultCounts& counts) {
+  counts["files_released"] = record.observations.releases.size();
+  for (const Delivery& delivery : record.deliveries) counts["files_refused"] += delivery.refusal_count > 0;
+  for (const NodeReport& report : record.observations.reports) {
+    counts["files_cancelled"] += report.node.sender.cancelled_files;
+    counts["files_failed"] += report.node.sender.failed_files;
+    counts["segments_corrupt"] += report.node.receiver.corrupt_segments;
+    counts["segments_expired"] += report.node.receiver.expired_segments;
+    counts["segments_restarted"] += report.node.sender.restarted_segments;
+    counts["repair_symbols"] += report.node.sender.repair_symbols;
+    counts["spilled_bytes"] += report.node.receiver.spilled_bytes;
+  }
+}
+
+std::string format_time(std::optional<double> time_s) { return time_s ? fmt::format("at {:.2f} s", *time_s) : "never"; }
+
+std::string format_final_state(Simulation& simulation, const RunRecord& record) {
+  std::string text;
+  for (RowIndex row = 0; row < record.deliveries.size(); ++row) {
+    const Delivery& delivery = record.deliveries[row];
+    text += fmt::format("row {:2} accepted {}, released {}, acknowledged {}\n", row, format_time(delivery.accepted_s),
+                        format_time(delivery.released_s), format_time(delivery.acknowledged_s));
+  }
+  for (const SimulatedHost& host : simulation.get_hosts()) {
+    const std::optional<NodeReport> report = host.get_report();
+    if (!report) continue;
+    const NodeStatistics& node = report->node;
+    text += fmt::format(
+        "{}: hop_distance {}, relay_buffer_bytes {}, original_symbols {}, repair_symbols {}, requests {}, replies {}, "
+        "store_errors {}\n",
+        report->identity.name, node.hop_distance ? std::to_string(*node.hop_distance) : "none", node.relay_buffer_bytes,
+        node.sender.original_symbols, node.sender.repair_symbols, node.sender.requests, node.sender.replies,
+        node.receiver.store_errors);
+    for (const PortStatistics& port : node.ports) {
+      const LinkStatus& status = port.status;
+      if (!status.peer) continue;
+      text += fmt::format(
+          "  to {}: is_usable {}, capacity {:.0f}, planned_rate {:.0f}, credit_symbols {}, outstanding_symbols {}, "
+          "unconfirmed_symbols {}\n",
+          status.peer->name, status.is_usable, status.capacity, port.planned_rate, status.credit_symbols,
+          status.outstanding_symbols, status.unconfirmed_symbols);
+    }
+  }
+  return text;
+}
+
+}  // namespace
+
+TrialResult run_fault_trial(std::uint64_t seed) {
+  Scenario scenario = make_random_scenario(seed);
+  RandomPlan random_plan = make_random_plan(scenario);
+  TrialResult result{.log = format_random_plan(scenario, random_plan)};
+  Simulation simulation(scenario, std::move(random_plan.plan));
+  const RunRecord record = simulation.finish_run();
+
+  result.violations = record.violations;
+  check_liveness(simulation, scenario, result);
+  check_relay_memory(record, result);
+  result.counts = simulation.get_fault_counts();
+  for (std::size_t index = 0; index < kLinkFaultKindCount; ++index) {
+    const auto kind = static_cast<LinkFaultKind>(index);
+    result.counts.emplace(to_string(kind), std::ranges::count(random_plan.link_faults, kind, &LinkFault::kind));
+  }
+  count_recovery_paths(record, result.counts);
+  result.recovery_s = simulation.get_time_s() - scenario.duration_s;
+  result.log += format_final_state(simulation, record);
+  return result;
+}
+
+}  // namespace crossflow

@@ -1,0 +1,18 @@
+// One randomized fault simulation (docs/fault-testing.md).
+#pragma once
+
+#include "testbed/simulator/fault_injector.hpp"
+
+namespace crossflow {
+
+struct TrialResult {
+  std::vector<Violation> violations;
+  FaultCounts counts;     ///< The faults that took effect, and the recovery paths that ran.
+  double recovery_s = 0;  ///< From the end of the fault period to the last final answer.
+  std::string log;        ///< The plan, each file's history and each node's final state.
+};
+
+/// Thread-safe. The result depends only on `seed`.
+TrialResult run_fault_trial(std::uint64_t seed);
+
+}  // namespace crossflow

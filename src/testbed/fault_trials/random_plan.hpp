@@ -1,0 +1,20 @@
+// Random node settings and a random mix of faults for a scenario.
+#pragma once
+
+#include "testbed/fault_trials/link_faults.hpp"
+
+namespace crossflow {
+
+struct RandomPlan {
+  SimulationPlan plan;
+  std::vector<LinkFault> link_faults;  ///< Already applied to `plan`.
+};
+
+/// Depends only on the scenario and its seed. Every fault ends by `duration_s`. Adds the full-disk faults to
+/// `scenario`, because the promise checker accepts them as the cause of a refusal.
+RandomPlan make_random_plan(Scenario& scenario);
+
+/// Returns the settings, links, files and faults, one a line.
+std::string format_random_plan(const Scenario& scenario, const RandomPlan& random_plan);
+
+}  // namespace crossflow

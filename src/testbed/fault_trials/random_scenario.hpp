@@ -1,0 +1,11 @@
+// A small random fleet, contact schedule and workload.
+#pragma once
+
+#include "testbed/scenario/scenario.hpp"
+
+namespace crossflow {
+
+/// The scenario has no faults. From `duration_s` on, every satellite has a path to the ground and one new file to send.
+Scenario make_random_scenario(std::uint64_t seed);
+
+}  // namespace crossflow
