@@ -177,8 +177,8 @@ class LocalFleet:
 
 def link_nodes(first: Node, second: Node, rate_mbps: float, **conditions: float) -> None:
     """With `conditions`, which are keys of [[emulation.links]], the link is emulated."""
-    first_port, second_port = len(first.settings["ports"]), len(second.settings["ports"])
-    for node, port, peer, peer_port in (first, first_port, second, second_port), (second, second_port, first, first_port):
+    ends = [(node, len(node.settings["ports"])) for node in (first, second)]
+    for (node, port), (peer, peer_port) in ends, ends[::-1]:
         address = {"peer": peer.settings["listen"]}
         node.settings["ports"].append({"rate_mbps": rate_mbps} | ({} if conditions else address))
         if conditions:

@@ -7,19 +7,12 @@ import re
 import signal
 import subprocess
 import sys
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from local_fleet import BINARY, REPOSITORY, TENANT, TIMEOUT_S, LocalFleet, create_fleet, wait_until
-
-
-@pytest.fixture
-def fleet() -> Iterator[LocalFleet]:
-    with create_fleet() as created:
-        yield created
+from local_fleet import BINARY, REPOSITORY, TENANT, TIMEOUT_S, LocalFleet, wait_until
 
 
 def write_file(path: Path, size: int) -> Path:

@@ -7,23 +7,16 @@ import signal
 import socket
 import subprocess
 from collections import defaultdict
-from collections.abc import Iterator
 from typing import Any
 
 import pytest
 
 from local_fleet import (
-    BINARY, REPOSITORY, TIMEOUT_S, LocalFleet, create_fleet, find_free_port, link_nodes, run_crossflow, wait_until
+    BINARY, REPOSITORY, TIMEOUT_S, LocalFleet, find_free_port, link_nodes, run_crossflow, wait_until
 )
 
 PORT = {"peer": "127.0.0.1:1", "rate_mbps": 1}
 CONTACT = {"port": 0, "peer_name": "other", "start": 0, "end": 10}
-
-
-@pytest.fixture
-def fleet() -> Iterator[LocalFleet]:
-    with create_fleet() as created:
-        yield created
 
 
 @pytest.mark.parametrize(

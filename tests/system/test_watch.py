@@ -3,18 +3,9 @@
 import hashlib
 import os
 import signal
-from collections.abc import Iterator
 from pathlib import Path
 
-import pytest
-
-from local_fleet import TENANT, LocalFleet, Node, create_fleet, wait_until
-
-
-@pytest.fixture
-def fleet() -> Iterator[LocalFleet]:
-    with create_fleet() as created:
-        yield created
+from local_fleet import TENANT, LocalFleet, Node, wait_until
 
 
 def add_watching_source(fleet: LocalFleet, **settings: object) -> tuple[Node, Path]:
