@@ -53,6 +53,8 @@ void read_node_settings(ConfigurationTable& root, WallTime time_origin, NodeSett
   settings.max_assembly_bytes = root.get_integer("assembly_bytes", 1 << 20).value_or(settings.max_assembly_bytes);
   settings.express_file_bytes = root.get_integer("express_file_bytes", 0).value_or(settings.express_file_bytes);
   settings.striped_file_bytes = root.get_integer("striped_file_bytes", 0).value_or(settings.striped_file_bytes);
+  settings.min_segment_bytes =
+      root.get_integer("min_segment_bytes", 64 << 10, 16 << 20).value_or(settings.min_segment_bytes);
   settings.poll_interval = root.get_duration("poll_interval_ms", 1ms, 0.1, 100).value_or(settings.poll_interval);
   settings.transmit_start = root.get_time("transmit_start", time_origin);
   settings.symbol_format.mtu = root.get_integer("mtu", kMinMtu, kMaxMtu).value_or(settings.symbol_format.mtu);

@@ -23,8 +23,8 @@ struct IntakeSettings {
   std::string domain;  ///< The satellite's domain, which selects each tenant's quota.
   /// False only under `simulate --no-payload`: SubmitRequest::size is required, and no contents are read or stored.
   bool has_payload = true;
-  /// The S3 store needs at least 5 MiB. Smaller values let tests cover many segments with small files.
-  std::uint64_t min_segment_bytes = 8 << 20;
+  /// At most 16 MiB. The S3 store needs at least 5 MiB; smaller values are for tests and scaled runs.
+  std::uint64_t min_segment_bytes = kDefaultSegmentBytes;
 };
 
 /// Pass every one to Sender::handle_accepted() before answering the client.

@@ -8,6 +8,9 @@
 namespace crossflow {
 namespace {
 constexpr std::uint32_t kManifestVersion = 1;
+/// Each write to the store lists the file's segments, so a `min_segment_bytes` below the default applies only to files
+/// that it cuts into at most this many.
+constexpr std::uint64_t kPreferredSegmentCount = 256;
 }  // namespace
 
 bool Segmentation::is_valid() const {
@@ -16,8 +19,10 @@ bool Segmentation::is_valid() const {
 }
 
 std::uint64_t select_segment_bytes(std::uint64_t file_size, std::uint64_t min_segment_bytes) {
-  const std::uint64_t multiple = divide_rounding_up(file_size, min_segment_bytes * kMaxStoredSegmentCount);
-  return std::max<std::uint64_t>(1, multiple) * min_segment_bytes;
+  const std::uint64_t needed_bytes =
+      std::max({min_segment_bytes, std::min(file_size / kPreferredSegmentCount, kDefaultSegmentBytes),
+                divide_rounding_up(file_size, kMaxStoredSegmentCount)});
+  return divide_rounding_up(needed_bytes, min_segment_bytes) * min_segment_bytes;
 }
 
 Bytes encode_manifest(const Manifest& manifest) {

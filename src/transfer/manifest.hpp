@@ -33,7 +33,7 @@ struct Segmentation {
   bool operator==(const Segmentation&) const = default;
 };
 
-/// Returns the smallest multiple of `min_segment_bytes` that keeps the segment count within the store's limit.
+/// Returns a multiple of `min_segment_bytes` that keeps the segment count within the store's limit.
 std::uint64_t select_segment_bytes(std::uint64_t file_size, std::uint64_t min_segment_bytes);
 
 /// It names no satellite and no time, so that equal submissions have equal hashes.

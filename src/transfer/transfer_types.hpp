@@ -15,6 +15,7 @@
 namespace crossflow {
 
 inline constexpr std::uint64_t kMaxFileBytes = std::uint64_t{1} << 40;
+inline constexpr std::uint64_t kDefaultSegmentBytes = 8 << 20;
 /// Limit on the total size of the keys and values of one file's metadata.
 inline constexpr std::size_t kMaxMetadataBytes = 4096;
 

@@ -49,6 +49,7 @@ toml::table encode_settings(const NodeSettings& settings) {
   toml::table root{{"spool_bytes", to_integer(settings.spool_bytes)},
                    {"relay_buffer_bytes", to_integer(settings.relay_buffer_bytes)},
                    {"express_file_bytes", to_integer(settings.express_file_bytes)},
+                   {"min_segment_bytes", to_integer(settings.min_segment_bytes)},
                    {"striped_file_bytes", to_integer(settings.striped_file_bytes)},
                    {"poll_interval_ms", to_milliseconds(settings.poll_interval)},
                    {"mtu", to_integer(settings.symbol_format.mtu)},

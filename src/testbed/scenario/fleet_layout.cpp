@@ -127,9 +127,13 @@ NodeSettings derive_common_settings(const Scenario& scenario, const ProtocolOpti
   settings.poll_interval = options.poll_interval.value_or(select_poll_interval(scenario));
   settings.relay_buffer_bytes = scenario.relay_buffer_bytes;
   settings.spool_bytes = scenario.spool_bytes;
-  for (std::uint64_t* size : {&settings.express_file_bytes, &settings.striped_file_bytes}) {
+  for (std::uint64_t* size :
+       {&settings.express_file_bytes, &settings.striped_file_bytes, &settings.min_segment_bytes}) {
     *size = static_cast<std::uint64_t>(static_cast<double>(*size) * scenario.scale);
   }
+  // Syncs do not shrink with the scale, so segments have a floor. With its header, 272 KiB almost fills 198 symbols.
+  settings.min_segment_bytes =
+      std::clamp<std::uint64_t>(settings.min_segment_bytes / 4096 * 4096, 272 << 10, NodeSettings{}.min_segment_bytes);
   return settings;
 }
 
