@@ -53,7 +53,8 @@ class Client:
 
 def run_releases(minio: MinioServer, *arguments: Any) -> dict[str, Any]:
     """Returns the output lines by file ID."""
-    result = run_crossflow("releases", *arguments, "--store", STORE, "--json", env=os.environ | minio.client_environment)
+    environment = os.environ | minio.client_environment
+    result = run_crossflow("releases", *arguments, "--store", STORE, "--json", env=environment)
     return {line["file_id"]: line for line in map(json.loads, result.stdout.splitlines())}
 
 
