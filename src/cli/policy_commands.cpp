@@ -47,8 +47,11 @@ void add_policy_commands(CLI::App& app, int& exit_code) {
     set->add_option_function<double>(name, set_value, description);
     unset->add_flag_callback(name, [set_value] { set_value(std::nullopt); }, description);
   }
+  const std::map<std::string, double> size_units{{"B", 1},        {"kB", 1e3},     {"MB", 1e6},
+                                                 {"GB", 1e9},     {"TB", 1e12},    {"KiB", 0x1p10},
+                                                 {"MiB", 0x1p20}, {"GiB", 0x1p30}, {"TiB", 0x1p40}};
   set->get_option("--spool-quota")
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
+      ->transform(CLI::AsNumberWithUnit(size_units).description(""))
       ->type_name("SIZE (50GB)");
   for (CLI::App* const command : {set, unset}) {
     command->add_option("tenant", options->tenant, "The tenant")->required();

@@ -151,7 +151,8 @@ class IonParser {
     if (command == 'a') return add_range(arguments);
     if (command == 'c' && object == "contact") return change_contact(arguments);
     if (command == 'd') return delete_intervals(object == "contact" ? contacts_ : ranges_, arguments);
-    return {};  // A query.
+    if (command == 'i' || command == 'l' || command == 'b') return {};  // Queries.
+    return make_error(ErrorCode::InvalidArgument, "ionadmin has no such {} command", object);
   }
 
   Result<> add_contact(Tokens arguments) {

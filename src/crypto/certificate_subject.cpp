@@ -44,9 +44,9 @@ Result<> check_subject_name(std::string_view name) {
   });
   if (name.empty() || name.size() > kMaxNameLength || !has_valid_characters || !is_ascii_alphanumeric(name.front())) {
     return make_error(ErrorCode::InvalidArgument,
-                      "name '{}' must have 1 to {} ASCII letters, digits, '.', '_' or '-', and start with a letter or "
+                      "name {:?} must have 1 to {} ASCII letters, digits, '.', '_' or '-', and start with a letter or "
                       "digit",
-                      name, kMaxNameLength);
+                      name.substr(0, 2 * kMaxNameLength), kMaxNameLength);
   }
   return {};
 }

@@ -1,0 +1,67 @@
+# Spreading policy, revocations and contact plans
+
+## Problem
+
+A policy change must reach 600 satellites within 5 s, over up to 25 crosslinks and uplinks of 0.25 Mbit/s. It must survive
+restarts and reach nodes that were cut off. Ground nodes share no consensus, so two operators can publish at once. A week
+of contacts is 2.1 million links, and a flight computer has 256 MiB.
+
+## Policy
+
+These options were compared by reasoning; only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| One versioned snapshot | Of two concurrent changes to different tenants, one is lost silently. Each change resends all tenants |
+| A log of all changes | Loses nothing, but grows by 500 bytes a change without limit, and compaction needs agreement |
+| Last writer wins, per field | Bounded, but cannot tell a replaced value from one that its successor never saw |
+| A multi-value register per field (chosen) | |
+
+A plain counter as version fails when a ground node loses its disk: its next change has version 1 and loses to every
+older one. A plain timestamp fails when one publisher's clock is ahead. A version is therefore the maximum of both.
+
+`benchmarks/fleet/measure_spread.py` ran 602 real processes: a 20 x 30 torus behind one 0.25 Mbit/s uplink, with 10 ms and
+10% loss on each crosslink, on 8 cores shared with other jobs. Over ten changes, the last node had the change 0.54 to
+1.44 s after the command started (median 0.62 s). The propagation delay alone is 0.28 s.
+
+## Revocation
+
+If operators could revoke one another, two opposing revocations would give different results in different orders, and one
+stolen operator key could permanently exclude every satellite. A revocation is therefore signed by a certificate that the
+CA issues in memory for that one command. The set of revocations then only grows.
+
+A node with an empty disk refuses a revoked operator's old settings, while other nodes would keep them. To converge, every
+node drops them, and the revoking command signs the current values again.
+
+## Contact plans
+
+| Option | Size for a week | Why not |
+| --- | --- | --- |
+| One document per node | About twice the size, because each link occurs twice | Nothing routes to a satellite, so each is flooded anyway |
+| Push every chunk to every neighbor | 22.6 MB | Every uplink carries all of it: 12 minutes at 0.25 Mbit/s, which is longer than a pass |
+| Pull missing chunks in random order (chosen) | 22.6 MB | |
+
+`fleet_benchmarks` spreads one day (2.8 MB) to 600 satellites through 40 such uplinks, in virtual time and without loss.
+One uplink would need 90 s, and a perfect split 2.3 s.
+
+| Variant | Time |
+| --- | --- |
+| One outstanding request per neighbor | 11.2 s |
+| Two (chosen) | 9.0 s |
+| Two, preferring chunks that no other neighbor offers | 9.0 s, so it was removed |
+
+The first version chose the next missing chunk after a random position. That favors chunks after long gaps, and eight
+uplinks were then less than five times as fast as one. A uniform choice passes that test.
+
+A wrong guess: four variants first measured 41 s, which looked like request timeouts. The cause was the test driver, which
+ran one disk job per 10 ms step, so the one ground node served 100 chunks a second. A node runs its plan jobs one at a
+time, so a ground node whose workers are that slow would have the same effect.
+
+The remaining 4x is probably duplicate chunks on distant uplinks and the 100 ms between announcements. It was left, because
+the previous plan stays in effect meanwhile.
+
+| Step, on a loaded machine | One week | Ten weeks |
+| --- | --- | --- |
+| `plan import` of ION text, CPU time and memory | 7.4 s, 0.7 GiB | 118 s, 7.2 GiB |
+| `plan publish` until the ground node uses the plan | 4.5 s | 43 s |
+| That node's memory | 30 MiB | 34 MiB |
