@@ -1,6 +1,7 @@
 #include "bargaining/tenant_fraction.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 namespace crossflow {
 namespace {
@@ -8,6 +9,11 @@ namespace {
 /// Bounds one step, because satisfied flows become backlogged as the fraction falls, and the reverse as it rises.
 constexpr double kMaxStepRatio = 1.5;
 constexpr double kMinFraction = 1e-6;
+/// A constant shortfall of 1% raises the compensation by 1% in this time.
+constexpr double kCompensationSeconds = 3;
+/// Bounds how long a shortfall that compensation cannot remove is remembered.
+constexpr double kCompensationDecaySeconds = 20;
+constexpr double kMaxShortfall = 0.3;
 
 }  // namespace
 
@@ -15,6 +21,15 @@ double refine_tenant_fraction(double fraction, const TenantUsage& usage) {
   const double total = usage.satisfied_fraction + fraction * usage.backlogged_flow_count;
   const double max_fraction = 1.0 / std::max(1U, usage.backlogged_flow_count);
   return std::min(max_fraction, std::max(kMinFraction, fraction / std::clamp(total, 1 / kMaxStepRatio, kMaxStepRatio)));
+}
+
+double refine_compensation(double compensation, const TenantUsage& usage, double fleet_ratio, Duration elapsed) {
+  const BytesPerSecond expected_rate = fleet_ratio * usage.share_rate;
+  const double shortfall =
+      expected_rate > 0 ? std::clamp(1 - usage.send_rate / expected_rate, -kMaxShortfall, kMaxShortfall) : 0;
+  const double growth_rate = shortfall / kCompensationSeconds - std::log(compensation) / kCompensationDecaySeconds;
+  const double seconds = std::min(to_seconds(elapsed), kCompensationSeconds);
+  return std::clamp(compensation * std::exp(growth_rate * seconds), kMinCompensation, kMaxCompensation);
 }
 
 }  // namespace crossflow

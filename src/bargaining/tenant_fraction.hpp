@@ -3,6 +3,8 @@
 
 #include <cstdint>
 
+#include "base/time.hpp"
+
 namespace crossflow {
 
 /// A sum over flows of one tenant. At a fraction f they use satisfied_fraction + f x backlogged_flow_count of the
@@ -10,9 +12,18 @@ namespace crossflow {
 struct TenantUsage {
   std::uint32_t backlogged_flow_count = 0;  ///< Flows whose demand exceeds their share.
   double satisfied_fraction = 0;            ///< The sum of the fractions that the other flows' demands need.
+  BytesPerSecond share_rate = 0;            ///< The backlogged flows' shares, without compensation.
+  BytesPerSecond send_rate = 0;             ///< What the backlogged flows actually send.
 };
 
 /// Returns a fraction in (0, 1] that is closer than `fraction` to using the tenant's weight exactly once.
 double refine_tenant_fraction(double fraction, const TenantUsage& usage);
+
+/// The bounds of a tenant's compensation, the factor by which its shares are corrected for a measured shortfall.
+inline constexpr double kMinCompensation = 0.5;
+inline constexpr double kMaxCompensation = 2;
+
+/// Integrates the tenant's shortfall against `fleet_ratio`, the ratio of send_rate to share_rate over all tenants.
+double refine_compensation(double compensation, const TenantUsage& usage, double fleet_ratio, Duration elapsed);
 
 }  // namespace crossflow

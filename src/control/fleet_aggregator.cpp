@@ -20,6 +20,8 @@ void encode_usage(const TenantUsageMap& usage, control::Usage& encoded) {
     encoded.add_tenant_keys(key);
     encoded.add_backlogged_flow_counts(tenant.backlogged_flow_count);
     encoded.add_satisfied_fractions(encode_magnitude(tenant.satisfied_fraction));
+    encoded.add_share_rates(encode_magnitude(tenant.share_rate));
+    encoded.add_send_rates(encode_magnitude(tenant.send_rate));
   }
 }
 
@@ -63,11 +65,12 @@ void FleetAggregator::poll(ControlOutbox& outbox, TimePoint now) {
   }
 }
 
-double FleetAggregator::get_fraction(TenantKey key) const {
+TenantFactors FleetAggregator::get_factors(TenantKey key) const {
   const auto& keys = fractions_.tenant_keys();
   const auto entry = std::ranges::lower_bound(keys, key);
-  if (entry == keys.end() || *entry != key) return 1;
-  return decode_magnitude(fractions_.fractions(static_cast<int>(entry - keys.begin())));
+  if (entry == keys.end() || *entry != key) return {};
+  const auto index = static_cast<int>(entry - keys.begin());
+  return {decode_magnitude(fractions_.fractions(index)), std::exp(decode_price(fractions_.compensations(index)))};
 }
 
 BytesPerSecond FleetAggregator::get_reference_level() const { return decode_magnitude(fractions_.reference_level()); }
@@ -103,6 +106,8 @@ TenantUsageMap FleetAggregator::sum_usage() const {
       sum.backlogged_flow_count =
           std::min(kMaxFlowCount, sum.backlogged_flow_count + usage.backlogged_flow_counts(index));
       sum.satisfied_fraction += decode_magnitude(usage.satisfied_fractions(index));
+      sum.share_rate += decode_magnitude(usage.share_rates(index));
+      sum.send_rate += decode_magnitude(usage.send_rates(index));
     }
   }
   if (sums.size() > kMaxActiveTenants) sums.erase(sums.nth(kMaxActiveTenants), sums.end());
@@ -146,12 +151,19 @@ void FleetAggregator::publish_sums(ControlOutbox& outbox, TimePoint now) {
 }
 
 void FleetAggregator::update_fractions(const TenantUsageMap& usage, BytesPerSecond reference_level) {
+  BytesPerSecond share_rate = 1;
+  BytesPerSecond send_rate = 0;
+  for (const auto& [key, tenant] : usage) {
+    share_rate += tenant.share_rate;
+    send_rate += tenant.send_rate;
+  }
   control::Fractions updated;
   for (const auto& [key, tenant] : usage) {
-    const double fraction = get_fraction(key);
+    const auto [fraction, compensation] = get_factors(key);
     const double refined = refine_tenant_fraction(fraction, tenant);
-    if (refined == 1) continue;
     updated.add_tenant_keys(key);
+    updated.add_compensations(
+        encode_price(std::log(refine_compensation(compensation, tenant, send_rate / share_rate, period_))));
     updated.add_fractions(
         encode_magnitude(differs_relatively(fraction, refined, kFractionTolerance) ? refined : fraction));
   }
@@ -171,11 +183,7 @@ BytesPerSecond FleetAggregator::select_reference_level(BytesPerSecond downlink_c
 }
 
 void FleetAggregator::set_fractions(const control::Fractions& fractions) {
-  if (fractions.reference_level() == fractions_.reference_level() &&
-      std::ranges::equal(fractions.tenant_keys(), fractions_.tenant_keys()) &&
-      std::ranges::equal(fractions.fractions(), fractions_.fractions())) {
-    return;
-  }
+  if (fractions.SerializeAsString() == fractions_.SerializeAsString()) return;
   fractions_ = fractions;
   for (Port& port : ports_) port.has_current_fractions = false;
 }

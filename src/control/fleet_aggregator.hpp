@@ -13,6 +13,11 @@ namespace crossflow {
 using TenantKey = std::uint32_t;
 using TenantUsageMap = boost::container::flat_map<TenantKey, TenantUsage>;
 
+struct TenantFactors {
+  double fraction = 1;
+  double compensation = 1;
+};
+
 class FleetAggregator {
  public:
   FleetAggregator(const NeighborTable& neighbors, const DistanceVector& tree, Duration period, TimePoint now);
@@ -26,7 +31,7 @@ class FleetAggregator {
   void poll(ControlOutbox& outbox, TimePoint now);
   [[nodiscard]] Deadline get_deadline() const { return deadline_; }
 
-  [[nodiscard]] double get_fraction(TenantKey key) const;
+  [[nodiscard]] TenantFactors get_factors(TenantKey key) const;
   /// About the level at which the tenant with the lowest weight would fill every downlink.
   [[nodiscard]] BytesPerSecond get_reference_level() const;
 

@@ -35,13 +35,17 @@ void FlowTable::update_flows(std::span<const FlowDemand> demands, const FleetAgg
   const double elapsed_seconds = to_seconds(now - std::exchange(update_time_, now).value_or(now));
   const double retention = std::exp(-elapsed_seconds / kDemandHorizonSeconds);
   flows_.resize(demands.size());
-  std::uint64_t sent_bytes = 0;
+  send_rate_ = 0;
   for (std::size_t index = 0; index < demands.size(); ++index) {
     const FlowDemand& input = demands[index];
     Flow& flow = flows_[index];
     if (!flow.tenant_key) load_terms(flow, input.tenant);
-    flow.fraction = fleet.get_fraction(*flow.tenant_key);
-    sent_bytes += input.total_sent_bytes - std::exchange(flow.total_sent_bytes, input.total_sent_bytes);
+    flow.factors = fleet.get_factors(*flow.tenant_key);
+    const std::uint64_t sent_bytes =
+        input.total_sent_bytes - std::exchange(flow.total_sent_bytes, input.total_sent_bytes);
+    flow.send_rate =
+        (flow.send_rate * kSendRateSeconds + static_cast<double>(sent_bytes)) / (kSendRateSeconds + elapsed_seconds);
+    send_rate_ += flow.send_rate;
     // Express files come and go between two samples, so demand also covers what was sent recently.
     flow.recent_express_bytes *= retention;
     flow.recent_express_bytes += static_cast<double>(input.total_express_bytes - flow.total_express_bytes);
@@ -51,7 +55,6 @@ void FlowTable::update_flows(std::span<const FlowDemand> demands, const FleetAgg
     const BytesPerSecond held_demand = std::min(flow.demand, unsent_bytes / kTailHorizonSeconds);
     flow.demand = std::max(held_demand, std::max(unsent_bytes, flow.recent_express_bytes) / kDemandHorizonSeconds);
   }
-  send_rate_ = (send_rate_ * kSendRateSeconds + static_cast<double>(sent_bytes)) / (kSendRateSeconds + elapsed_seconds);
 }
 
 std::vector<FlowClaim> FlowTable::build_claims(const ShareLevel& level) const {
@@ -61,8 +64,9 @@ std::vector<FlowClaim> FlowTable::build_claims(const ShareLevel& level) const {
     if (flow.demand == 0) continue;
     const auto bound = std::ranges::lower_bound(kClaimRatioBounds, flow.demand / get_share(index, level));
     FlowClaim& group = groups[bound - kClaimRatioBounds.begin()];
-    group.weight += flow.fraction * flow.weight;
-    group.min_rate += flow.fraction * flow.min_rate;
+    const double factor = flow.factors.fraction * flow.factors.compensation;
+    group.weight += factor * flow.weight;
+    group.min_rate += factor * flow.min_rate;
     group.demand += flow.demand;
   }
   std::vector<FlowClaim> claims;
@@ -74,9 +78,11 @@ TenantUsageMap FlowTable::compute_usage(const ShareLevel& level) const {
   TenantUsageMap usage;
   for (const Flow& flow : flows_) {
     if (flow.demand == 0 || !flow.tenant_key) continue;
-    const double required_fraction = flow.demand / level.get_share(flow.weight, flow.min_rate);
-    usage[*flow.tenant_key] = required_fraction < flow.fraction ? TenantUsage{.satisfied_fraction = required_fraction}
-                                                                : TenantUsage{.backlogged_flow_count = 1};
+    const BytesPerSecond tenant_share = level.get_share(flow.weight, flow.min_rate);
+    const BytesPerSecond share = flow.factors.fraction * tenant_share;
+    usage[*flow.tenant_key] =
+        flow.demand < share ? TenantUsage{.satisfied_fraction = flow.demand / tenant_share}
+                            : TenantUsage{.backlogged_flow_count = 1, .share_rate = share, .send_rate = flow.send_rate};
   }
   return usage;
 }
@@ -84,7 +90,7 @@ TenantUsageMap FlowTable::compute_usage(const ShareLevel& level) const {
 BytesPerSecond FlowTable::get_share(std::size_t flow_index, const ShareLevel& level) const {
   if (flow_index >= flows_.size()) return level.get_share(1, 0);
   const Flow& flow = flows_[flow_index];
-  return flow.fraction * level.get_share(flow.weight, flow.min_rate);
+  return flow.factors.fraction * flow.factors.compensation * level.get_share(flow.weight, flow.min_rate);
 }
 
 void FlowTable::load_terms(Flow& flow, std::string_view tenant) const {

@@ -29,7 +29,8 @@ class FlowTable {
     std::optional<TenantKey> tenant_key;  ///< nullopt until the terms are read from the current policy.
     double weight = 1;
     BytesPerSecond min_rate = 0;
-    double fraction = 1;
+    TenantFactors factors;
+    BytesPerSecond send_rate = 0;
     BytesPerSecond demand = 0;
     double recent_express_bytes = 0;
     std::uint64_t total_express_bytes = 0;

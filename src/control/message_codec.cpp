@@ -49,17 +49,29 @@ bool is_valid_plan(const google::protobuf::RepeatedPtrField<control::PlanEntry>&
   return true;
 }
 
+bool is_compensation(std::int32_t code) { return std::abs(decode_price(code)) <= 1; }
+
+template <typename Column, typename Predicate>
+bool is_valid_column(const Column& column, int row_count, Predicate is_valid_cell) {
+  return column.size() == row_count && std::ranges::all_of(column, is_valid_cell);
+}
+
 bool is_valid_usage(const control::Usage& usage) {
-  return are_tenant_keys(usage.tenant_keys()) && usage.backlogged_flow_counts_size() == usage.tenant_keys_size() &&
-         usage.satisfied_fractions_size() == usage.tenant_keys_size() &&
-         std::ranges::all_of(usage.backlogged_flow_counts(), [](auto count) { return count <= kMaxFlowCount; }) &&
-         std::ranges::all_of(usage.satisfied_fractions(), is_magnitude) && is_magnitude(usage.downlink_capacity()) &&
+  const int row_count = usage.tenant_keys_size();
+  return are_tenant_keys(usage.tenant_keys()) &&
+         is_valid_column(usage.backlogged_flow_counts(), row_count,
+                         [](auto count) { return count <= kMaxFlowCount; }) &&
+         is_valid_column(usage.satisfied_fractions(), row_count, is_magnitude) &&
+         is_valid_column(usage.share_rates(), row_count, is_magnitude) &&
+         is_valid_column(usage.send_rates(), row_count, is_magnitude) && is_magnitude(usage.downlink_capacity()) &&
          usage.height() <= kMaxRouteDistance;
 }
 
 bool are_valid_fractions(const control::Fractions& table) {
-  return are_tenant_keys(table.tenant_keys()) && table.fractions_size() == table.tenant_keys_size() &&
-         std::ranges::all_of(table.fractions(), is_fraction) && is_positive_magnitude(table.reference_level());
+  const int row_count = table.tenant_keys_size();
+  return are_tenant_keys(table.tenant_keys()) && is_valid_column(table.fractions(), row_count, is_fraction) &&
+         is_valid_column(table.compensations(), row_count, is_compensation) &&
+         is_positive_magnitude(table.reference_level());
 }
 
 }  // namespace

@@ -109,6 +109,24 @@ TEST_F(ControllerTest, MoreSatellitesDoNotIncreaseTenantShare) {
   for (const NodeId id : light_sources) EXPECT_NEAR(get_share(id), 1e5, 1e4);
 }
 
+TEST_F(ControllerTest, CompensatesTenantThatSendsLessThanItsShare) {
+  build_torus();
+  start_competing_flows();
+  const auto run_senders = [&](double light_ratio) {
+    for (int step = 0; step < 300; ++step) {
+      mesh.get_node(8).demands[0].total_sent_bytes += static_cast<std::uint64_t>(0.1 * get_share(8));
+      mesh.get_node(40).demands[0].total_sent_bytes += static_cast<std::uint64_t>(0.1 * light_ratio * get_share(40));
+      mesh.run_for(100ms);
+    }
+    return 3 * light_ratio * get_share(40) / get_share(8);
+  };
+  EXPECT_NEAR(run_senders(/*light_ratio=*/0.7), 1, 0.08);
+  EXPECT_NEAR(run_senders(/*light_ratio=*/1), 1, 0.03);
+
+  run_senders(/*light_ratio=*/0);
+  EXPECT_GT(get_share(8), 0.4 * 2 * kDownlinkRate);
+}
+
 TEST_F(ControllerTest, AppliesNewPolicyWithMinimumRateAndDomainRow) {
   build_torus();
   start_competing_flows();

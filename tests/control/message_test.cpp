@@ -29,7 +29,10 @@ control::Message make_complete_message() {
   message.mutable_usage()->add_tenant_keys(7);
   message.mutable_usage()->add_backlogged_flow_counts(2);
   message.mutable_usage()->add_satisfied_fractions(encode_magnitude(0.1));
+  message.mutable_usage()->add_share_rates(encode_magnitude(1e5));
+  message.mutable_usage()->add_send_rates(encode_magnitude(1e5));
   message.mutable_fractions()->add_tenant_keys(7);
+  message.mutable_fractions()->add_compensations(encode_price(0.1));
   message.mutable_fractions()->add_fractions(encode_magnitude(0.5));
   message.mutable_fractions()->set_reference_level(encode_magnitude(1e6));
   return message;
@@ -76,6 +79,7 @@ TEST_F(ControlMessageTest, MalformedMessageChangesNothing) {
       [](Message& message) { message.mutable_usage()->add_tenant_keys(8); },
       [](Message& message) { message.mutable_usage()->set_backlogged_flow_counts(0, UINT32_MAX); },
       [](Message& message) { message.mutable_fractions()->set_fractions(0, 0); },
+      [](Message& message) { message.mutable_fractions()->set_compensations(0, INT32_MAX); },
       [](Message& message) { message.mutable_fractions()->set_reference_level(0); }};
   Message parsed;
   ASSERT_TRUE(parse_control_message(serialize_message(make_complete_message()), parsed));
