@@ -1,6 +1,7 @@
 #include "node/mesh_node.hpp"
 
 #include "crypto/credentials.hpp"
+#include "node/control_timer.hpp"
 #include "node/node_seeds.hpp"
 #include "node/node_statistics.hpp"
 #include "node/port_set.hpp"
@@ -16,7 +17,8 @@ MeshNode::MeshNode(const NodeSettings& settings, const NodeEnvironment& environm
                    .routing = settings.routing,
                    .round_period = settings.round_period,
                    .poll_interval = settings.poll_interval},
-                  *this, derive_seed(environment, SeedLabel::Control), now) {
+                  *this, derive_seed(environment, SeedLabel::Control), now),
+      control_timer_(environment.control_timer) {
   controller_.set_policy(settings.policy);
 }
 
@@ -32,6 +34,15 @@ NodeStatistics MeshNode::get_statistics() const {
   return statistics;
 }
 
+void MeshNode::poll_controller(TimePoint now) {
+  const bool is_timed = control_timer_ != nullptr && controller_.get_deadline().value_or(TimePoint::max()) <= now;
+  if (!is_timed) return controller_.poll(now);
+  const std::uint64_t round_count = controller_.get_counters().coordinated_rounds;
+  control_timer_->start_interval();
+  controller_.poll(now);
+  control_timer_->stop_interval(controller_.get_counters().coordinated_rounds > round_count);
+}
+
 void MeshNode::set_policy(const std::shared_ptr<const FleetPolicy>& policy) { controller_.set_policy(policy); }
 
 void MeshNode::on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) {
@@ -43,7 +54,9 @@ void MeshNode::on_usability_change(PortIndex port, TimePoint now) { controller_.
 
 void MeshNode::on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) {
   if (channel == MessageChannel::Control) {
+    if (control_timer_ != nullptr) control_timer_->start_interval();
     controller_.handle_message(port, message, now);
+    if (control_timer_ != nullptr) control_timer_->stop_interval(/*has_solved_round=*/false);
   } else {
     Node::on_message(port, channel, message, now);
   }

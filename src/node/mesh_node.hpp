@@ -19,6 +19,7 @@ class MeshNode : public Node, private ControlInputs {
   void on_usability_change(PortIndex port, TimePoint now) override;
   void on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) override;
 
+  void poll_controller(TimePoint now);
   [[nodiscard]] Controller& get_controller() { return controller_; }
   [[nodiscard]] const Controller& get_controller() const { return controller_; }
 
@@ -30,6 +31,7 @@ class MeshNode : public Node, private ControlInputs {
   bool send_message(PortIndex port, Bytes message, TimePoint now) override;
 
   Controller controller_;
+  ControlTimer* control_timer_;
 };
 
 }  // namespace crossflow

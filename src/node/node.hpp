@@ -10,6 +10,7 @@
 
 namespace crossflow {
 
+class ControlTimer;
 class Credentials;
 class Executor;
 class FileSystem;
@@ -26,6 +27,7 @@ struct NodeEnvironment {
   std::string state_directory;  ///< Holds fleet/, a satellite's spool/ and a ground node's scratch/.
   std::uint64_t seed = 0;       ///< Must differ at each start.
   WallClock wall_clock;
+  ControlTimer* control_timer = nullptr;  ///< Optional.
 };
 
 /// Performs no I/O, and runs on one thread; `now` must not decrease. A driver delivers all pending datagrams, job

@@ -97,7 +97,7 @@ WaitReason SatelliteNode::get_wait_reason(TransferState state, TimePoint now) co
 void SatelliteNode::poll_role(TimePoint now) {
   if (transmit_start_ && wall_clock_.to_wall_time(now) >= *transmit_start_) transmit_start_.reset();
   report_new_demand(now);
-  get_controller().poll(now);
+  poll_controller(now);
   const std::optional<PortIndex> port_to_ground = find_port_to_ground();
   sender_->set_path_available(port_to_ground.has_value(), now);
   forwarder_->poll(now, /*may_send_own_data=*/!transmit_start_);

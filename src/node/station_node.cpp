@@ -16,7 +16,7 @@ StationNode::StationNode(const NodeSettings& settings, const NodeEnvironment& en
 Deadline StationNode::get_deadline() const { return get_earliest(MeshNode::get_deadline(), forwarder_.get_deadline()); }
 
 void StationNode::poll_role(TimePoint now) {
-  get_controller().poll(now);
+  poll_controller(now);
   forwarder_.poll(now);
 }
 

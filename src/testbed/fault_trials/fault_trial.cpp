@@ -44,7 +44,6 @@ void count_recovery_paths(const RunRecord& record, FaultCounts& counts) {
     counts["files_cancelled"] += report.node.sender.cancelled_files;
     counts["files_failed"] += report.node.sender.failed_files;
     counts["segments_corrupt"] += report.node.receiver.corrupt_segments;
-    counts["segments_expired"] += report.node.receiver.expired_segments;
     counts["segments_restarted"] += report.node.sender.restarted_segments;
     counts["repair_symbols"] += report.node.sender.repair_symbols;
     counts["spilled_bytes"] += report.node.receiver.spilled_bytes;
@@ -104,6 +103,10 @@ TrialResult run_fault_trial(std::uint64_t seed) {
   result.recovery_s = simulation.get_time_s() - scenario.duration_s;
   result.log += format_final_state(simulation, record);
   return result;
+}
+
+std::string format_reproduction(std::uint64_t seed) {
+  return fmt::format("Seed {0} failed. Reproduce it with: crossflow simulate-faults --seed {0} --verbose\n", seed);
 }
 
 }  // namespace crossflow

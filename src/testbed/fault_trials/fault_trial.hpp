@@ -15,4 +15,7 @@ struct TrialResult {
 /// Thread-safe. The result depends only on `seed`.
 TrialResult run_fault_trial(std::uint64_t seed);
 
+/// Returns the line that reports a failure of `seed`, with the command that reproduces it.
+std::string format_reproduction(std::uint64_t seed);
+
 }  // namespace crossflow

@@ -80,8 +80,7 @@ bool run_fault_trials(const TrialsOptions& options) {
   ParallelLoop loop(options.thread_count.value_or(std::thread::hardware_concurrency()));
   loop.run_tasks(options.seed_count, [&](std::size_t index, std::size_t /*worker_index*/) {
     const std::uint64_t seed = options.first_seed + index;
-    reproduction_line =
-        fmt::format("Seed {0} failed. Reproduce it with: crossflow simulate-faults --seed {0} --verbose\n", seed);
+    reproduction_line = format_reproduction(seed);
     const TrialResult result = run_fault_trial(seed);
     const std::lock_guard lock(mutex);
     totals.add_result(seed, result);

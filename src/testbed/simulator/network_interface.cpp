@@ -7,6 +7,14 @@ namespace {
 
 constexpr std::size_t kMaxPooledBursts = 4096;
 
+void prefetch_burst(const PacketBurst& burst) {
+  constexpr std::size_t kCacheLineBytes = 64;
+  __builtin_prefetch(burst.packets.data());
+  for (std::size_t offset = 0; offset < std::min(burst.used_bytes, 8 * kCacheLineBytes); offset += kCacheLineBytes) {
+    __builtin_prefetch(burst.buffer.data() + offset);
+  }
+}
+
 std::unique_ptr<PacketBurst> allocate_burst(BurstPool& pool) {
   if (pool.empty()) return std::make_unique<PacketBurst>();
   std::unique_ptr<PacketBurst> burst = std::move(pool.back());
@@ -34,6 +42,10 @@ std::span<const NetworkInterface::ReceivedDatagram> NetworkInterface::receive_da
   if (next_arrival_ > now) return {};
   received_.clear();
   next_arrival_ = TimePoint::max();
+  // Another thread wrote these bursts, so their cache misses are made to overlap.
+  for (const auto& [burst, next_arrival] : incoming_) {
+    if (next_arrival <= now) prefetch_burst(*burst);
+  }
   bool is_reordered = false;
   for (auto& [burst, next_arrival] : incoming_) {
     while (next_arrival <= now) {

@@ -1,7 +1,5 @@
 #include "testbed/simulator/simulate_command.hpp"
 
-#include <malloc.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <ctime>
@@ -9,7 +7,7 @@
 #include "base/format_units.hpp"
 #include "storage/file_system.hpp"
 #include "testbed/run_record/run_directory.hpp"
-#include "testbed/simulator/simulation.hpp"
+#include "testbed/simulator/simulation_figures.hpp"
 
 namespace crossflow {
 namespace {
@@ -20,11 +18,6 @@ constexpr std::size_t kMinNodesPerThread = 64;
 std::size_t select_thread_count(const Scenario& scenario) {
   const std::size_t core_count = std::max(1U, std::thread::hardware_concurrency());
   return std::clamp<std::size_t>(scenario.nodes.size() / kMinNodesPerThread, 1, core_count);
-}
-
-std::uint64_t get_heap_bytes() {
-  const struct mallinfo2 heap = ::mallinfo2();
-  return heap.uordblks + heap.hblkhd;
 }
 
 void print_progress(const Simulation& simulation, const Scenario& scenario) {
@@ -49,28 +42,6 @@ std::string run_to_end(Simulation& simulation, const Scenario& scenario, bool sh
   return heap_table;
 }
 
-/// All nodes share one heap, so this kills the processes of `role` and returns the mean of the bytes that they free.
-std::uint64_t measure_mean_heap_bytes(Simulation& simulation, const Scenario& scenario, Role role) {
-  const std::vector<NodeIndex> nodes = scenario.list_nodes(role);
-  const std::uint64_t heap_bytes = get_heap_bytes();
-  for (const NodeIndex node : nodes) {
-    simulation.get_hosts()[node].kill_process();
-    simulation.get_hosts()[node].get_exit_reports() = std::vector<NodeReport>();
-  }
-  return (heap_bytes - std::min(heap_bytes, get_heap_bytes())) / std::max<std::size_t>(nodes.size(), 1);
-}
-
-void add_resource_figures(Simulation& simulation, RunRecord& record) {
-  auto& figures = record.description.figures;
-  for (const Role role : {Role::Satellite, Role::Station, Role::Ground}) {
-    figures.emplace_back(fmt::format("mean_{}_heap_bytes", to_string(role)),
-                         measure_mean_heap_bytes(simulation, record.scenario, role));
-  }
-  rusage usage{};
-  ::getrusage(RUSAGE_SELF, &usage);
-  figures.emplace_back("simulator_max_rss_bytes", static_cast<std::uint64_t>(usage.ru_maxrss) * 1024);
-}
-
 }  // namespace
 
 Result<bool> simulate_scenario(const SimulateOptions& options) {
@@ -87,7 +58,7 @@ Result<bool> simulate_scenario(const SimulateOptions& options) {
   const double cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
   RunRecord record = simulation.finish_run();
   record.description.cpu_seconds = cpu_seconds;
-  add_resource_figures(simulation, record);
+  add_simulation_figures(simulation, record);
   record.description.figures.emplace_back("wall_seconds", to_seconds(std::chrono::steady_clock::now() - start));
 
   RETURN_IF_ERROR(

@@ -40,6 +40,7 @@ SimulatedHost::SimulatedHost(HostSettings settings, const HostEnvironment& envir
       random_(seed),
       disk_(random_()),
       environment_(environment),
+      control_profile_(seed),
       memory_faults_{settings_.node.symbol_format.get_symbol_bytes(), Random(random_())} {}
 
 SimulatedHost::~SimulatedHost() {
@@ -48,7 +49,8 @@ SimulatedHost::~SimulatedHost() {
 
 void SimulatedHost::run_step(TimePoint now, BurstPool& pool) {
   now_ = now;
-  if (process_ && process_->has_crashed()) kill_process();
+  // Another ground node or a fault may have cut the power of the store.
+  if (process_ && process_->store && process_->has_crashed()) kill_process();
   // The datagrams of a paused process wait, as in a socket buffer.
   if (process_ && conditions_.is_paused) return;
   const auto datagrams = interface_.receive_datagrams(now, pool);

@@ -8,6 +8,7 @@
 #include "node/node_settings.hpp"
 #include "testbed/run_record/run_recorder.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
+#include "testbed/simulator/control_profile.hpp"
 #include "testbed/simulator/memory_faults.hpp"
 #include "testbed/simulator/network_interface.hpp"
 #include "testbed/simulator/simulated_client.hpp"
@@ -83,6 +84,7 @@ class SimulatedHost final : private ReceiverObserver {
   [[nodiscard]] std::optional<NodeReport> get_report() const;
   /// Returns why the last attempt to start a process failed, or nullopt if it succeeded.
   [[nodiscard]] const std::optional<Error>& get_start_error() const { return start_error_; }
+  [[nodiscard]] const ControlProfile& get_control_profile() const { return control_profile_; }
   [[nodiscard]] std::uint64_t get_memory_flip_count() const { return memory_faults_.flip_count; }
   [[nodiscard]] std::uint64_t get_crash_count(bool loses_power) const { return crash_counts_[loses_power]; }
 
@@ -105,6 +107,7 @@ class SimulatedHost final : private ReceiverObserver {
   SimulatedDisk disk_;
   bool has_disk_changed_ = false;
   HostEnvironment environment_;
+  ControlProfile control_profile_;
 
   HostConditions conditions_;
   MemoryFaults memory_faults_;

@@ -39,6 +39,7 @@ class Simulation {
   [[nodiscard]] RunProgress get_progress() const { return recorder_.get_progress(); }
   [[nodiscard]] const std::set<RowIndex>& get_unfinished_rows() const { return sources_.get_unfinished_rows(); }
   [[nodiscard]] FaultCounts get_fault_counts() const { return injector_.get_counts(); }
+  SimulatedDisk& get_store_disk() { return store_disk_; }
   std::deque<SimulatedHost>& get_hosts() { return constellation_.get_hosts(); }
 
  private:

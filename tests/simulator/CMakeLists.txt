@@ -1,0 +1,1 @@
+crossflow_add_tests(simulator crossflow_fault_trials)
