@@ -100,7 +100,8 @@ Result<> SimulatedHost::start_process(TimePoint now) {
   process.executor = std::make_unique<VirtualExecutor>(random_(), process_time);
   process.executor->set_max_delay(settings_.max_job_delay + conditions_.extra_job_delay);
   const NodeEnvironment environment{*process.credentials,     *process.executor, *process.file_system,
-                                    kSimulatedStateDirectory, random_(),         get_wall_clock(process)};
+                                    kSimulatedStateDirectory, random_(),         get_wall_clock(process),
+                                    &control_profile_};
 
   if (settings_.identity.role == Role::Satellite) {
     ASSIGN_OR_RETURN(process.node, SatelliteNode::open(settings, environment, process_time));
