@@ -51,7 +51,9 @@ void add_emulate_command(CLI::App& app, int& exit_code) {
   CLI::Option* warm_up =
       command->add_option("--warm-up", options->warm_up_s, "Seconds of control traffic before time 0");
   warm_up->capture_default_str()->check(CLI::Range(0.0, kWarmUpSeconds));
-  add_host_options(*command, options->hosts)->excludes(keep_running, warm_up);
+  CLI::Option* report_port = command->add_option("--report-port", options->report_port,
+                                                 "Loopback TCP port of the live report (default: any free one)");
+  add_host_options(*command, options->hosts)->excludes(keep_running, warm_up, report_port);
   command->footer(kExitCodeHelp);
   command->callback([options, &exit_code] { exit_code = report_verdict(run_emulation(*options)); });
 }

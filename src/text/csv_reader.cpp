@@ -170,7 +170,8 @@ Result<> read_csv_file(const std::filesystem::path& path, const CsvColumns& colu
   }
   if (state.splitter.has_open_quote())
     return make_row_error(row.get_row_number(), "a quoted cell has no closing quote");
-  return {};
+  return state.number_parser.check_decimal_mark().map_error(
+      [&path](const Error& error) { return Error{error.code, path.string() + ": " + error.message}; });
 }
 
 }  // namespace crossflow

@@ -65,9 +65,11 @@ Result<double> NumberParser::parse_number(std::string_view text) {
     return make_error(ErrorCode::InvalidArgument, R"("{:.60}" is not a number)", text);
   }
   if (mark && mark != decimal_mark_) {
-    if (decimal_mark_ || (is_ambiguous && mark == ',' && !prefers_decimal_comma_)) return make_ambiguity_error(text);
+    if (decimal_mark_) return make_ambiguity_error(ambiguous_text_.value_or(std::string(text)));
     decimal_mark_ = mark;
+    if ((mark == ',') != prefers_decimal_comma_) ambiguous_text_ = text;
   }
+  if (mark && !is_ambiguous) ambiguous_text_.reset();
   return (text.starts_with('-') ? -value : value) / (is_percentage ? 100 : 1);
 }
 
@@ -78,6 +80,11 @@ Result<double> NumberParser::parse_integer(std::string_view text) {
   ASSIGN_OR_RETURN(const double value, parse_number(has_one_group ? digits : text));
   if (value != std::floor(value)) return make_error(ErrorCode::InvalidArgument, R"("{:.60}" is not an integer)", text);
   return value;
+}
+
+Result<> NumberParser::check_decimal_mark() const {
+  if (ambiguous_text_) return make_ambiguity_error(*ambiguous_text_);
+  return {};
 }
 
 }  // namespace crossflow

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "base/error.hpp"
@@ -12,17 +13,21 @@ namespace crossflow {
 class NumberParser {
  public:
   /// `prefers_decimal_comma` says that "1,234" is below 2, as in a file whose cells are separated by semicolons.
-  /// Otherwise that text is refused as ambiguous.
+  /// Otherwise "1.234" is.
   explicit NumberParser(bool prefers_decimal_comma) : prefers_decimal_comma_(prefers_decimal_comma) {}
 
   /// Fails if an earlier number had the other decimal mark, because one of the two then separates digit groups.
   Result<double> parse_number(std::string_view text);
   /// For a value that has no fraction, where "1,234" and "1.234" are therefore 1234. "1.000" is ambiguous.
   Result<double> parse_integer(std::string_view text);
+  /// Call it after the last number. Fails if the decimal mark was not the preferred one and could always have separated
+  /// digit groups.
+  [[nodiscard]] Result<> check_decimal_mark() const;
 
  private:
   bool prefers_decimal_comma_;
   std::optional<char> decimal_mark_;
+  std::optional<std::string> ambiguous_text_;
 };
 
 }  // namespace crossflow

@@ -8,6 +8,7 @@
 #include "testbed/emulator/fleet_monitor.hpp"
 #include "testbed/emulator/progress_display.hpp"
 #include "testbed/emulator/spool_audit.hpp"
+#include "testbed/report/live_report.hpp"
 
 namespace crossflow {
 namespace {
@@ -20,6 +21,8 @@ constexpr double kReportTimeoutSeconds = 10;
 constexpr Duration kReloadAllowance = 100ms;
 constexpr Duration kReloadAllowancePerNode = 2ms;
 constexpr double kFreeSpacePeriodSeconds = 0.5;
+/// The live report ends this far in the past, because the decode logs are read periodically.
+constexpr double kLiveReportLagSeconds = 0.5;
 
 class Launcher {
  public:
@@ -88,6 +91,7 @@ class Launcher {
       return make_error(ErrorCode::InvalidArgument,
                         "this host was ready {:.1f} s after --start-time; choose a later time", lateness_s);
     }
+    RETURN_IF_ERROR(start_live_report());
     display_.print_message(fmt::format("Establishing links. The run starts in {:.0f} s.", -loop_.get_time_s()));
     RETURN_IF_ERROR(configurations_.write_files(time_origin));
     RETURN_IF_ERROR(call_all_nodes([](ApiClient& client) { return client.reload_configuration(); }));
@@ -103,6 +107,32 @@ class Launcher {
     bool has_started = false;
     loop_.schedule_task(0, [&has_started] { has_started = true; });
     return loop_.run_until([&has_started] { return has_started; });
+  }
+
+  Result<> start_live_report() {
+    if (options_.hosts.is_distributed()) return {};
+    const std::filesystem::path& directory = context_.deployment.output_directory;
+    const auto write_record = [this, &directory] {
+      const RunDescription description{.command = "emulate",
+                                       .protocol = options_.run.protocol,
+                                       .end_s = std::max(0.0, loop_.get_time_s() - kLiveReportLagSeconds),
+                                       .is_finished = false,
+                                       .process_count = scenario_.nodes.size()};
+      return write_run_record(evaluate_run(scenario_, description, get_settled_observations()), directory);
+    };
+    ASSIGN_OR_RETURN(live_report_, LiveReport::start(options_.report_port, directory, write_record));
+    display_.print_message(fmt::format("Live report: {}", live_report_->get_url()));
+    return {};
+  }
+
+  /// Omits each acknowledgement whose file is still being hashed, which would look like a violation.
+  [[nodiscard]] RunObservations get_settled_observations() const {
+    RunObservations observations = recorder_.get_observations();
+    const std::vector<Delivery> deliveries = tabulate_deliveries(scenario_, observations);
+    std::erase_if(observations.outcomes, [&deliveries](const ObservedOutcome& outcome) {
+      return outcome.is_acknowledged && !deliveries[outcome.row].released_s;
+    });
+    return observations;
   }
 
   /// A host cannot know whether the others have finished, and it relays their data.
@@ -203,6 +233,7 @@ class Launcher {
   std::unique_ptr<StoreObserver> store_;
   std::optional<ReceiptListener> listener_;
   std::optional<FileSubmitter> submitter_;
+  std::unique_ptr<LiveReport> live_report_;
   std::size_t pending_count_ = 0;
   double setup_cpu_seconds_ = 0;
   double min_end_s_ =

@@ -1,0 +1,1 @@
+crossflow_add_tests(run_record crossflow_run_record)

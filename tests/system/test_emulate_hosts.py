@@ -1,0 +1,69 @@
+"""`crossflow emulate` with several launchers on loopback, and `crossflow merge`."""
+
+import os
+import random
+import time
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+import pytest
+from emulation import check_complete_record, read_summary, start_emulation, wait_for_exit, write_scenario
+from local_fleet import run_crossflow
+from minio_server import BUCKET, MINIO_PROGRAM, MinioServer
+
+TRANSFERS = "0,sat-0,imaging,9000000\n0,sat-1,weather,0\n1,sat-2,weather,300000\n2,sat-1,imaging,1000\n"
+SETTINGS = "duration_s = 5\ndrain_s = 15"
+START_DELAY_S = 8
+
+
+def run_launchers(directory: Path, scenario: Path, *arguments: str, **options: Any) -> list[Path]:
+    """Returns the output directories of three launchers, two of which share an address."""
+    run_crossflow("keys", "init", "--keys", directory / "keys")
+    subnet = f"127.{random.randrange(10, 255)}.{random.randrange(255)}"  # Concurrent test runs then share no port.
+    arguments += ("--hosts", f"{subnet}.1,{subnet}.2,{subnet}.2", "--first-port", "12000")
+    arguments += ("--keys", str(directory / "keys"), "--start-time", str(time.time() + START_DELAY_S))
+    parts = [directory / f"part-{index}" for index in range(3)]
+    with ExitStack() as stack:
+        processes = [
+            stack.enter_context(start_emulation(scenario, part, *arguments, "--host-index", str(index), **options))
+            for index, part in enumerate(parts)
+        ]
+        for process in processes:
+            wait_for_exit(process)
+    assert all(list(part.glob("nodes/*/node.log")) for part in parts)
+    return parts
+
+
+def test_merge_checks_the_parts_of_three_hosts(tmp_path: Path) -> None:
+    scenario = write_scenario(tmp_path, TRANSFERS, "1,sat-0,kill,1", SETTINGS)
+    parts = run_launchers(tmp_path, scenario, "--seed", "5")
+    output = tmp_path / "run"
+    run_crossflow("merge", scenario, *reversed(parts), "--output", output)
+    check_complete_record(output)
+    assert read_summary(output)["host_count"] == 3
+
+    def get_merge_error(*directories: Path) -> str:
+        return run_crossflow("merge", scenario, *directories, "--output", output, exit_code=2).stderr
+
+    assert "0 parts with host index 2" in get_merge_error(*parts[:2])
+    assert "2 parts with host index 0" in get_merge_error(*parts, parts[0])
+    (scenario / "faults.csv").unlink()
+    assert "another scenario" in get_merge_error(*parts)
+    os.truncate(parts[1] / "partial_record.cbor", 1000)
+    assert "is damaged" in get_merge_error(*parts)
+
+
+@pytest.mark.skipif(not MINIO_PROGRAM.exists(), reason="MinIO is not installed; run scripts/install-minio.sh")
+def test_ground_nodes_on_different_hosts_share_an_s3_store(tmp_path: Path) -> None:
+    scenario = write_scenario(tmp_path, TRANSFERS, settings=SETTINGS)
+    server = MinioServer(tmp_path)
+    try:
+        server.start_process()
+        stores = ["--store", f"s3://{BUCKET}/first", "--store", f"s3://{BUCKET}/second"]
+        parts = run_launchers(tmp_path, scenario, *stores, env=os.environ | server.client_environment)
+    finally:
+        server.kill_process()
+    assert (parts[1] / "nodes/ground-1").exists()
+    run_crossflow("merge", scenario, *parts, "--output", tmp_path / "run")
+    check_complete_record(tmp_path / "run")
