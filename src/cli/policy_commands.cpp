@@ -1,3 +1,4 @@
+#include "base/enum_names.hpp"
 #include "cli/commands.hpp"
 #include "cli/exit_code.hpp"
 #include "cli/fleet_options.hpp"
@@ -24,6 +25,19 @@ constexpr FieldOption kFieldOptions[] = {
     {SettingField::SpoolQuota, "--spool-quota", "The spool bytes that the tenant may use on each satellite"},
 };
 
+/// CLI11's own converters refuse a fraction or round to six digits.
+std::string convert_size_to_bytes(const std::string& text) {
+  static constexpr std::string_view kUnits[] = {"B", "kB", "MB", "GB", "TB", "KiB", "MiB", "GiB", "TiB"};
+  static constexpr double kUnitBytes[] = {1, 1e3, 1e6, 1e9, 1e12, 0x1p10, 0x1p20, 0x1p30, 0x1p40};
+  char* unit = nullptr;
+  const double number = std::strtod(text.c_str(), &unit);
+  if (unit == text.c_str()) throw CLI::ValidationError("expected a size such as 50GB");
+  while (*unit == ' ') ++unit;
+  const Result<std::size_t> unit_index = find_name_index("unit", kUnits, *unit == '\0' ? "B" : unit);
+  if (!unit_index) throw CLI::ValidationError(unit_index.error().message);
+  return fmt::format("{:.0f}", number * kUnitBytes[*unit_index]);
+}
+
 Result<> change_policy(const PolicyOptions& options) {
   if (options.values.empty())
     return make_error(ErrorCode::InvalidArgument, "give at least one of --weight, --min-rate-mbps and --spool-quota");
@@ -47,12 +61,7 @@ void add_policy_commands(CLI::App& app, int& exit_code) {
     set->add_option_function<double>(name, set_value, description);
     unset->add_flag_callback(name, [set_value] { set_value(std::nullopt); }, description);
   }
-  const std::map<std::string, double> size_units{{"B", 1},        {"kB", 1e3},     {"MB", 1e6},
-                                                 {"GB", 1e9},     {"TB", 1e12},    {"KiB", 0x1p10},
-                                                 {"MiB", 0x1p20}, {"GiB", 0x1p30}, {"TiB", 0x1p40}};
-  set->get_option("--spool-quota")
-      ->transform(CLI::AsNumberWithUnit(size_units).description(""))
-      ->type_name("SIZE (50GB)");
+  set->get_option("--spool-quota")->transform(convert_size_to_bytes)->type_name("SIZE (50GB)");
   for (CLI::App* const command : {set, unset}) {
     command->add_option("tenant", options->tenant, "The tenant")->required();
     command->add_option("--domain", options->domain, "Limit the change to the satellites of this domain");

@@ -99,8 +99,11 @@ Result<> publish_settings(const FleetOptions& options, std::span<const TenantSet
   std::set<std::string> known_tenants;
   for (const Json& terms : report.at("tenants")) known_tenants.insert(format_cell(terms.at("tenant")));
   for (const TenantSetting& setting : settings) {
-    print_setting(setting.value && !known_tenants.contains(setting.key.tenant) ? "Published for new" : "Published for",
-                  setting);
+    print_setting("Published for", setting);
+    if (known_tenants.insert(setting.key.tenant).second) {
+      fmt::print(stderr, "crossflow: note: {} did not list tenant {} before; check its spelling\n",
+                 format_cell(report.at("node")), setting.key.tenant);
+    }
   }
   warn_if_isolated(report);
   return {};

@@ -47,8 +47,9 @@ def test_new_tenant_and_quota_take_effect_on_the_satellite(fleet):
     path.write_bytes(bytes(2_000_000))
     source = fleet.nodes["source"]
     source.run_client("send", "--tenant", "radar", path, exit_code=2)
-    assert "new tenant radar" in publish_change(fleet, "policy", "set", "radar", "--weight", "3").stdout
-    publish_change(fleet, "policy", "set", "radar", "--spool-quota", "1MB")
+    assert "did not list tenant radar" in publish_change(fleet, "policy", "set", "radar", "--weight", "3").stderr
+    for size, size_bytes in ("64GiB", 2**36), ("1.5 gb", 1_500_000_000), ("1000001", 1_000_001):
+        assert f"= {size_bytes}\n" in publish_change(fleet, "policy", "set", "radar", "--spool-quota", size).stdout
     wait_for_policy(fleet)
     assert "quota" in source.run_client("send", "--tenant", "radar", path, exit_code=3).stderr
     publish_change(fleet, "policy", "unset", "radar", "--spool-quota")
