@@ -1,0 +1,66 @@
+#!/usr/bin/env python3
+"""Checks the promises from outside, on real nodes under load and faults. Exits with 1 if one is violated.
+
+The seed fixes each user's files and each node's faults, but not their interleaving.
+CROSSFLOW_BINARY selects the binary.
+"""
+
+import argparse
+import json
+import shutil
+import sys
+import tempfile
+from collections import Counter
+from dataclasses import asdict
+from pathlib import Path
+
+from audit.checks import find_violations
+from audit.fault_run import record_fault_run
+from audit.history import History
+from audit.share_run import MIN_SHARE_RATIO, measure_share_ratios
+from local_fleet import LocalFleet, create_fleet
+
+
+def save_evidence(fleet: LocalFleet, history: History) -> None:
+    output_directory = Path(tempfile.mkdtemp(prefix="crossflow-audit-"))
+    shutil.copytree(fleet.directory, output_directory, dirs_exist_ok=True, ignore=shutil.ignore_patterns("*.sock"))
+    (output_directory / "history.jsonl").write_text("".join(json.dumps(asdict(event)) + "\n" for event in history))
+    print(f"The history, logs and disks are in {output_directory}")
+
+
+def audit_faults(seed: int, duration_s: float, fault_interval_s: float) -> bool:
+    with create_fleet() as fleet:
+        history = record_fault_run(fleet, seed, duration_s, fault_interval_s)
+        for kind in "fault", "submit", "watch", "cancel", "pause", "final", "release":
+            counts = Counter(event.outcome for event in history if event.kind == kind)
+            print(f"{kind}: " + ", ".join(f"{count} {outcome}" for outcome, count in counts.most_common()))
+        violations = find_violations(history)
+        for check, events in violations.items():
+            print(f"VIOLATED: {check}, by {len(events)} events", *events[:3], sep="\n  ")
+        if violations:
+            save_evidence(fleet, history)
+        return not violations
+
+
+def audit_shares() -> bool:
+    with create_fleet() as fleet:
+        ratios = measure_share_ratios(fleet)
+    print("share ratios: " + ", ".join(f"{tenant} {ratio:.2f}" for tenant, ratio in ratios.items()))
+    return min(ratios.values()) >= MIN_SHARE_RATIO
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--seed", type=int, default=1, help="seed of the workload and the faults")
+    parser.add_argument("--duration", type=float, default=120, help="seconds of load and faults")
+    parser.add_argument("--fault-interval", type=float, default=10, help="mean seconds between one node's faults")
+    parser.add_argument("--skip-shares", action="store_true", help="omit the 70 s measurement of the tenants' shares")
+    arguments = parser.parse_args()
+    has_passed = audit_faults(arguments.seed, arguments.duration, arguments.fault_interval)
+    has_passed &= arguments.skip_shares or audit_shares()
+    print("PASSED" if has_passed else "FAILED")
+    return 0 if has_passed else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
