@@ -12,6 +12,8 @@ struct EgressLink {
   std::size_t outstanding_symbols = 0;  ///< Sent, and not yet forwarded by the peer.
   std::size_t allowed_symbols = 0;      ///< What the peer's credit and this node's send memory allow.
   TimePoint ready_time;
+  std::size_t peer_queued_symbols = 0;  ///< Confirmed, and not yet forwarded by the peer.
+  bool is_downlink = false;
 };
 
 class Egress {

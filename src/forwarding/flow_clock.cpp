@@ -2,16 +2,19 @@
 
 #include <utility>
 
+#include "forwarding/knob.hpp"
+const double XS = knob("XS", 0), XB = knob("XB", 2e5);
+
 namespace crossflow {
 namespace {
 
 /// Below 1, so that a flow that receives exactly its share still has a lead that orders it against the others.
-constexpr double kLeadDrainRatio = 0.85;
+const double kLeadDrainRatio = knob("LeadDrainRatio", 0.85);
 /// Bounds how long the use of idle capacity counts against a flow.
-constexpr double kLeadDecaySeconds = 12;
-constexpr double kMaxLeadSeconds = 8;
-constexpr double kExpressBurstSeconds = 0.5;
-constexpr double kExpressRefillRatio = 0.1;
+const double kLeadDecaySeconds = knob("LeadDecaySeconds", 12);
+const double kMaxLeadSeconds = knob("MaxLeadSeconds", 8);
+const double kExpressBurstSeconds = knob("ExpressBurstSeconds", 0.5);
+const double kExpressRefillRatio = knob("ExpressRefillRatio", 0.1);
 
 }  // namespace
 
@@ -32,6 +35,8 @@ TimePoint FlowClock::get_deadline() const {
   return update_time_ + from_seconds(std::min(kMaxLeadSeconds, lead_bytes_ / share_));
 }
 
-bool FlowClock::has_express_tokens() const { return express_debt_bytes_ < kExpressBurstSeconds * share_; }
+bool FlowClock::has_express_tokens() const {
+  return express_debt_bytes_ < std::max(kExpressBurstSeconds * share_, std::min(XB, XS * share_));
+}
 
 }  // namespace crossflow

@@ -1,6 +1,8 @@
 #include "forwarding/mesh_forwarder.hpp"
 
+#include "forwarding/knob.hpp"
 namespace crossflow {
+const double LL = knob("LL", 100), OH = knob("OH", 1e3);
 
 MeshForwarder::MeshForwarder(const ForwardingSettings& settings, Egress& egress, const RoutingPlan& plan,
                              FlowSource& source)
@@ -49,14 +51,26 @@ void MeshForwarder::drop_batches(TimePoint now) {
 
 bool MeshForwarder::start_handoff(bool is_express, bool may_send_own_data, TimePoint now) {
   RelayQueue& queue = is_express ? express_queue_ : bulk_queue_;
-  const std::optional<FlowChoice> flow = may_send_own_data ? select_flow(is_express) : std::nullopt;
+  std::optional<FlowChoice> flow = may_send_own_data ? select_flow(is_express) : std::nullopt;
+  if (flow && !is_express && flow->deadline > now + from_seconds(LL)) {
+    retry_time_ = get_earliest(retry_time_, std::min(now + 100ms, flow->deadline - from_seconds(LL)));
+    flow.reset();
+  }
   if (!flow && queue.empty()) return false;
-  const std::optional<HandoffSlot> slot = scheduler_.select_link(is_express, now, retry_time_);
+  const bool is_own = flow && (queue.empty() || flow->deadline < queue.front().batch.header.deadline);
+  const std::optional<HandoffSlot> slot = scheduler_.select_link(
+      is_express, is_own, is_own ? flow->deadline : queue.front().batch.header.deadline, now, retry_time_);
   if (!slot) return false;
 
   SymbolBatch batch;
-  if (flow && (queue.empty() || flow->deadline < queue.front().batch.header.deadline)) {
-    batch = take_own_batch(*flow, is_express, slot->max_symbol_count, now);
+  if (is_own) {
+    batch = take_own_batch(
+        *flow, is_express,
+        is_express || !is_bargaining()
+            ? slot->max_symbol_count
+            : std::min<double>(slot->max_symbol_count,
+                               std::max(8.0, plan_.get_share(flow->flow_index) * OH / settings_.symbol_bytes)),
+        now);
   } else {
     RelayedBatch entry = queue.pop(slot->max_symbol_count);
     egress_.release_credit(entry.credit_source, entry.batch.get_symbol_count(), now);
@@ -64,7 +78,7 @@ bool MeshForwarder::start_handoff(bool is_express, bool may_send_own_data, TimeP
     counters_.relayed_symbols += batch.get_symbol_count();
   }
   ++batch.header.hop_count;
-  scheduler_.record_handoff(*slot, batch.get_symbol_count(), now);
+  scheduler_.record_handoff(*slot, batch.get_symbol_count(), batch.header.deadline, now);
   egress_.send_batch(slot->port, std::move(batch), now);
   return true;
 }

@@ -101,7 +101,10 @@ std::optional<EgressLink> PortSet::get_egress_link(PortIndex port) const {
                     .round_trip = status.round_trip,
                     .outstanding_symbols = status.outstanding_symbols,
                     .allowed_symbols = std::min(status.credit_symbols, free_symbols),
-                    .ready_time = ports_[port].link.get_ready_time()};
+                    .ready_time = ports_[port].link.get_ready_time(),
+                    .peer_queued_symbols =
+                        status.outstanding_symbols - std::min(status.outstanding_symbols, status.unconfirmed_symbols),
+                    .is_downlink = status.peer->role == Role::Station};
 }
 
 void PortSet::send_batch(PortIndex port, SymbolBatch batch, TimePoint now) {
