@@ -2,19 +2,25 @@
 
 #include <utility>
 
-#include "forwarding/knob.hpp"
-const double XS = knob("XS", 0), XB = knob("XB", 2e5);
-
 namespace crossflow {
 namespace {
 
 /// Below 1, so that a flow that receives exactly its share still has a lead that orders it against the others.
-const double kLeadDrainRatio = knob("LeadDrainRatio", 0.85);
+constexpr double kLeadDrainRatio = 0.85;
 /// Bounds how long the use of idle capacity counts against a flow.
-const double kLeadDecaySeconds = knob("LeadDecaySeconds", 12);
-const double kMaxLeadSeconds = knob("MaxLeadSeconds", 8);
-const double kExpressBurstSeconds = knob("ExpressBurstSeconds", 0.5);
-const double kExpressRefillRatio = knob("ExpressRefillRatio", 0.1);
+constexpr double kLeadDecaySeconds = 12;
+constexpr double kMaxLeadSeconds = 8;
+/// Bulk data stays in the spool beyond this lead, which limits a flow to 1.1 times its share and keeps relay queues
+/// short.
+constexpr double kAdmissionLeadSeconds = 3;
+constexpr double kMaxAdmissionWaitSeconds = 0.1;
+constexpr double kBatchSeconds = 0.25;
+/// The express bucket holds kExpressBurstFiles of the largest express file, within these bounds in seconds of the
+/// share.
+constexpr double kExpressBurstFiles = 1.5;
+constexpr double kMinExpressBurstSeconds = 0.5;
+constexpr double kMaxExpressBurstSeconds = 60;
+constexpr double kExpressRefillRatio = 0.3;
 
 }  // namespace
 
@@ -35,8 +41,15 @@ TimePoint FlowClock::get_deadline() const {
   return update_time_ + from_seconds(std::min(kMaxLeadSeconds, lead_bytes_ / share_));
 }
 
-bool FlowClock::has_express_tokens() const {
-  return express_debt_bytes_ < std::max(kExpressBurstSeconds * share_, std::min(XB, XS * share_));
+TimePoint FlowClock::get_admission_time() const {
+  return update_time_ + from_seconds(std::min(kMaxAdmissionWaitSeconds, lead_bytes_ / share_ - kAdmissionLeadSeconds));
+}
+
+double FlowClock::get_max_batch_bytes() const { return kBatchSeconds * share_; }
+
+bool FlowClock::has_express_tokens(double express_file_bytes) const {
+  return express_debt_bytes_ < std::clamp(kExpressBurstFiles * express_file_bytes, kMinExpressBurstSeconds * share_,
+                                          kMaxExpressBurstSeconds * share_);
 }
 
 }  // namespace crossflow

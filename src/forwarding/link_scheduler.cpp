@@ -1,120 +1,146 @@
 #include "forwarding/link_scheduler.hpp"
 
-#include <cmath>
+#include <limits>
 
-#include "forwarding/knob.hpp"
 namespace crossflow {
 namespace {
-const double GAIN = knob("GAIN", 1.3), FLOOR = knob("FLOOR", 0.02), UG = knob("UG", 1.3), UF = knob("UF", 0.02),
-             SG = knob("SG", 1.3), SF = knob("SF", 0.02), US = knob("US", 0.2), HS = knob("HS", 0.04),
-             MINH = knob("MINH", 8), WRT = knob("WRT", 2.5), WH = knob("WH", 2), PQ = knob("PQ", 1000),
-             DL = knob("DL", 1), POW = knob("POW", 1), CF = knob("CF", 0), CW = knob("CW", 1), BG = knob("BG", 1.3),
-             BF = knob("BF", 0.02), REL = knob("REL", 0), DM = knob("DM", 1000), SAT = knob("SAT", 9),
-             PQS = knob("PQS", 0.05);
-constexpr Duration kMaxPacingCredit = 20ms;
-constexpr Duration kMaxPacingDebt = 50ms;
-}  // namespace
-LinkScheduler::LinkScheduler(const ForwardingSettings& settings, const Egress& egress, const RoutingPlan& plan)
-    : settings_(settings),
-      egress_(egress),
-      plan_(plan),
-      paced_until_(settings.port_count, TimePoint::min()),
-      urgent_until_(paced_until_),
-      deficit_(settings.port_count) {}
 
-std::optional<HandoffSlot> LinkScheduler::select_link(bool is_express, bool is_own, TimePoint deadline, TimePoint now,
+/// A crosslink is paced at this multiple of its planned rate, plus kPacingFloor of its capacity.
+constexpr double kPacingGain = 1.3;
+constexpr double kPacingFloor = 0.02;
+/// Data this close to its deadline is within its flow's share or has waited long. It gets a higher gain, and a further
+/// fraction of the capacity of each link that leads closer to the ground.
+constexpr double kDueSeconds = 0.2;
+constexpr double kDuePacingGain = 2;
+constexpr double kDueCloserFloor = 0.15;
+/// Bounds the burst after an idle period.
+constexpr Duration kMaxPacingCredit = 20ms;
+/// Bounds how long express handoffs, which are not paced, delay bulk data.
+constexpr Duration kMaxPacingDebt = 50ms;
+constexpr double kMaxDeficitSymbols = 128;
+/// A link with this planned utilization is part of a minimum cut, so its idle time is lost goodput.
+constexpr double kSaturatedUtilization = 0.85;
+
+/// A handoff lasts about this long at the pacing rate, so that data does not pool behind slow links.
+constexpr double kHandoffSeconds = 0.04;
+constexpr double kMinHandoffSymbols = 8;
+/// A handoff needs one round trip, one more if a packet was lost, and a margin for fades.
+constexpr double kWindowRoundTrips = 2.5;
+constexpr double kMinRoundTripSeconds = 0.02;
+constexpr double kWindowHandoffs = 2;
+/// What may wait in a neighbor's queue: this many symbols, plus a time at the link's rate.
+constexpr double kPeerQueueSymbols = 24;
+constexpr double kPeerQueueSeconds = 0.065;
+constexpr double kSaturatedPeerQueueSeconds = 0.2;
+/// Outstanding data that is due this much later than a batch does not count against the batch's window.
+constexpr double kOvertakingSeconds = 0.3;
+
+}  // namespace
+
+LinkScheduler::LinkScheduler(const ForwardingSettings& settings, const Egress& egress, const RoutingPlan& plan)
+    : settings_(settings), egress_(egress), plan_(plan), ports_(settings.port_count) {}
+
+std::optional<HandoffSlot> LinkScheduler::select_link(bool is_express, TimePoint deadline, TimePoint now,
                                                       Deadline& retry_time) const {
   const bool follows_plan = !is_express && has_planned_link();
-  const bool urgent = to_seconds(deadline - now) < US;
+  const bool is_due = to_seconds(deadline - now) < kDueSeconds;
   std::optional<HandoffSlot> best_slot;
-  double best_score = 0;
+  double best_preference = 0;
   bool has_candidate = false;
-  double max_plan = 0;
-  if (REL > 0)
-    for (PortIndex port = 0; port < settings_.port_count; ++port)
-      if (plan_.get_planned_rate(port) > max_plan && egress_.get_egress_link(port))
-        max_plan = plan_.get_planned_rate(port);
-  for (PortIndex port = 0; port < settings_.port_count; ++port) {
+  for (PortIndex port = 0; port < ports_.size(); ++port) {
     if (has_candidate && settings_.routing == RoutingMode::ShortestPath) break;
+    const bool is_planned = follows_plan && plan_.get_planned_rate(port) > 0;
+    if (!is_planned && !plan_.is_closer_to_ground(port)) continue;
     const std::optional<EgressLink> link = egress_.get_egress_link(port);
-    if (!link) continue;
-    const double planned = plan_.get_planned_rate(port);
-    const bool closer = plan_.is_closer_to_ground(port);
-    const bool downlink = DL > 0 && link->is_downlink && closer;
-    if (!downlink && (follows_plan ? planned <= REL * max_plan && planned < 0.2 * link->capacity : !closer)) continue;
+    if (!link || (follows_plan && !is_planned && !link->is_downlink)) continue;
     has_candidate = true;
-    const double slow_rate = (is_own ? GAIN : BG) * planned + (is_own ? FLOOR : BF) * link->capacity + 1;
-    const double fast_rate =
-        (is_own ? SG : UG) * planned + ((is_own ? SF : UF) + (closer ? CF : 0)) * link->capacity + 1;
-    const bool paced = follows_plan && !downlink;
-    const BytesPerSecond rate = paced ? std::min(urgent ? fast_rate : slow_rate, link->capacity) : link->capacity;
-    const std::size_t handoff_symbols =
-        std::clamp(to_symbol_count(rate, HS), static_cast<std::size_t>(MINH), kMaxGenerationSymbols);
-    const double round_trip_seconds = to_seconds(link->round_trip + 2 * settings_.poll_interval);
-    const std::size_t window_symbols = to_symbol_count(rate, WRT * std::max(round_trip_seconds, 0.02)) +
-                                       static_cast<std::size_t>(WH * handoff_symbols);
-    auto& sent = sent_[port];
-    std::size_t late = 0, total = 0, index = 0;
-    for (; index < sent.size() && total < link->outstanding_symbols; ++index) {
-      sent[index].second = std::min(sent[index].second, link->outstanding_symbols - total);
-      total += sent[index].second;
-      if (sent[index].first > deadline + from_seconds(DM)) late = total;
-    }
-    sent.resize(index);
-    if (!is_express && !downlink && link->outstanding_symbols >= window_symbols + late) continue;
-    if (!is_express && !downlink &&
-        link->peer_queued_symbols >=
-            late + PQ +
-                to_symbol_count(std::min(slow_rate, link->capacity), planned > SAT * link->capacity ? 0.2 : PQS))
-      continue;
+
+    const bool is_paced = follows_plan && !link->is_downlink;
+    const BytesPerSecond pacing_rate = get_pacing_rate(port, *link, is_due);
+    const BytesPerSecond rate = is_paced ? std::min(pacing_rate, link->capacity) : link->capacity;
+    if (!is_express && !link->is_downlink && !is_window_open(port, *link, rate, deadline)) continue;
+    // Waiting for more credit avoids fragmenting batches; credit is certain to come only while symbols are outstanding.
+    const std::size_t handoff_symbols = get_handoff_symbols(rate);
     if (link->allowed_symbols < std::clamp<std::size_t>(link->outstanding_symbols / 4, 1, handoff_symbols)) continue;
-    const TimePoint ready_time =
-        paced ? std::max(link->ready_time, urgent ? urgent_until_[port] : paced_until_[port]) : link->ready_time;
-    const double score = downlink       ? 1e18
-                         : follows_plan ? deficit_[port] + (planned > SAT * link->capacity ? 1000 : 0)
-                                        : -static_cast<double>(link->outstanding_symbols) / (link->capacity + 1);
+
+    const TimePoint ready_time = is_paced ? std::max(link->ready_time, ports_[port].paced_until) : link->ready_time;
     if (ready_time > now) {
       retry_time = get_earliest(retry_time, ready_time);
-    } else if (!best_slot || score > best_score) {
-      best_score = score;
-      best_slot = {port, std::min(handoff_symbols, link->allowed_symbols),
-                   follows_plan || is_express ? slow_rate : rate + 1, follows_plan ? fast_rate : rate + 1,
+    } else if (const double preference = get_preference(port, *link, follows_plan);
+               !best_slot || preference > best_preference) {
+      best_preference = preference;
+      best_slot = {port, std::min(handoff_symbols, link->allowed_symbols), link->outstanding_symbols, pacing_rate,
                    follows_plan};
     }
   }
   return best_slot;
 }
 
-void LinkScheduler::record_handoff(const HandoffSlot& slot, std::size_t symbol_count, TimePoint deadline,
-                                   TimePoint now) {
-  auto& sent = sent_[slot.port];
-  sent.insert(std::find_if(sent.begin(), sent.end(), [&](auto& e) { return e.first <= deadline; }),
-              {deadline, symbol_count});
-  const auto advance = [&](TimePoint& until, double rate) {
-    until = std::clamp(until, now - std::max(kMaxPacingCredit, 2 * settings_.poll_interval), now + kMaxPacingDebt) +
-            from_seconds(static_cast<double>(symbol_count * settings_.symbol_bytes) / rate);
-  };
-  advance(paced_until_[slot.port], slot.pacing_rate);
-  advance(urgent_until_[slot.port], slot.urgent_rate);
+void LinkScheduler::record_handoff(const HandoffSlot& slot, const SymbolBatch& batch, TimePoint now) {
+  if (settings_.routing != RoutingMode::Bargaining) return;
+  const auto symbol_count = static_cast<double>(batch.get_symbol_count());
+  PortState& state = ports_[slot.port];
+  state.outstanding.add_handoff(batch.header.deadline, batch.get_symbol_count(), slot.outstanding_symbols);
+  state.paced_until = std::clamp(state.paced_until, now - std::max(kMaxPacingCredit, 2 * settings_.poll_interval),
+                                 now + kMaxPacingDebt) +
+                      from_seconds(symbol_count / to_symbols(slot.pacing_rate, 1));
   if (!slot.follows_plan) return;
-  const auto weight = [&](PortIndex p) {
-    return std::pow(plan_.get_planned_rate(p), POW) * (plan_.is_closer_to_ground(p) ? CW : 1);
-  };
-  double total = 1e-9;
-  for (PortIndex port = 0; port < settings_.port_count; ++port) total += weight(port);
-  deficit_[slot.port] -= symbol_count;
-  for (PortIndex port = 0; port < settings_.port_count; ++port)
-    deficit_[port] = std::clamp(deficit_[port] + symbol_count * weight(port) / total, -128.0, 128.0);
+
+  BytesPerSecond total_rate = 0;
+  for (PortIndex port = 0; port < ports_.size(); ++port) total_rate += plan_.get_planned_rate(port);
+  state.deficit_symbols -= symbol_count;
+  for (PortIndex port = 0; port < ports_.size(); ++port) {
+    double& deficit = ports_[port].deficit_symbols;
+    deficit = std::clamp(deficit + symbol_count * plan_.get_planned_rate(port) / total_rate, -kMaxDeficitSymbols,
+                         kMaxDeficitSymbols);
+  }
 }
 
 bool LinkScheduler::has_planned_link() const {
-  if (settings_.routing != RoutingMode::Bargaining) return false;
-  for (PortIndex port = 0; port < settings_.port_count; ++port) {
+  for (PortIndex port = 0; port < ports_.size(); ++port) {
     if (plan_.get_planned_rate(port) > 0 && egress_.get_egress_link(port)) return true;
   }
   return false;
 }
-std::size_t LinkScheduler::to_symbol_count(BytesPerSecond rate, double seconds) const {
-  return static_cast<std::size_t>(rate * seconds / static_cast<double>(settings_.symbol_bytes));
+
+BytesPerSecond LinkScheduler::get_pacing_rate(PortIndex port, const EgressLink& link, bool is_due) const {
+  const double floor = kPacingFloor + (is_due && plan_.is_closer_to_ground(port) ? kDueCloserFloor : 0);
+  return std::max(1.0, (is_due ? kDuePacingGain : kPacingGain) * plan_.get_planned_rate(port) + floor * link.capacity);
 }
+
+bool LinkScheduler::is_window_open(PortIndex port, const EgressLink& link, BytesPerSecond rate,
+                                   TimePoint deadline) const {
+  const auto overtaken_symbols =
+      static_cast<double>(ports_[port].outstanding.count_symbols_after(deadline + from_seconds(kOvertakingSeconds)));
+  const double round_trip_seconds =
+      std::max(kMinRoundTripSeconds, to_seconds(link.round_trip + 2 * settings_.poll_interval));
+  const double window = to_symbols(rate, kWindowRoundTrips * round_trip_seconds) +
+                        kWindowHandoffs * static_cast<double>(get_handoff_symbols(rate));
+  if (static_cast<double>(link.outstanding_symbols) >= window + overtaken_symbols) return false;
+  if (settings_.routing != RoutingMode::Bargaining) return true;
+  const double queue_seconds = is_saturated(port, link) ? kSaturatedPeerQueueSeconds : kPeerQueueSeconds;
+  const double queue_limit =
+      kPeerQueueSymbols + to_symbols(plan_.get_planned_rate(port) + kPacingFloor * link.capacity, queue_seconds);
+  return static_cast<double>(link.peer_queued_symbols) < queue_limit + overtaken_symbols;
+}
+
+double LinkScheduler::get_preference(PortIndex port, const EgressLink& link, bool follows_plan) const {
+  if (link.is_downlink) return std::numeric_limits<double>::infinity();
+  if (!follows_plan) return -static_cast<double>(link.outstanding_symbols) / std::max(1.0, link.capacity);
+  return ports_[port].deficit_symbols + (is_saturated(port, link) ? 3 * kMaxDeficitSymbols : 0);
+}
+
+bool LinkScheduler::is_saturated(PortIndex port, const EgressLink& link) const {
+  return plan_.get_planned_rate(port) > kSaturatedUtilization * link.capacity;
+}
+
+std::size_t LinkScheduler::get_handoff_symbols(BytesPerSecond rate) const {
+  return static_cast<std::size_t>(
+      std::clamp(to_symbols(rate, kHandoffSeconds), kMinHandoffSymbols, double{kMaxGenerationSymbols}));
+}
+
+double LinkScheduler::to_symbols(BytesPerSecond rate, double seconds) const {
+  return rate * seconds / static_cast<double>(settings_.symbol_bytes);
+}
+
 }  // namespace crossflow

@@ -1,10 +1,11 @@
-// Chooses the link for a satellite's next handoff, and the handoff's size.
+// Chooses the link for a satellite's next handoff, and the handoff's size (journal/forwarding.md).
 #pragma once
 
 #include <vector>
 
 #include "base/modes.hpp"
 #include "forwarding/egress.hpp"
+#include "forwarding/outstanding_deadlines.hpp"
 #include "forwarding/routing_plan.hpp"
 
 namespace crossflow {
@@ -14,13 +15,14 @@ struct ForwardingSettings {
   std::size_t symbol_bytes = 0;
   RoutingMode routing = RoutingMode::Bargaining;
   Duration poll_interval{};
+  std::uint64_t express_file_bytes = 0;
 };
 
 struct HandoffSlot {
   PortIndex port = 0;
   std::size_t max_symbol_count = 0;
+  std::size_t outstanding_symbols = 0;
   BytesPerSecond pacing_rate = 0;
-  double urgent_rate = 0;
   bool follows_plan = false;
 };
 
@@ -30,21 +32,31 @@ class LinkScheduler {
  public:
   LinkScheduler(const ForwardingSettings& settings, const Egress& egress, const RoutingPlan& plan);
 
-  /// Returns the link on which to start a handoff now. Lowers `retry_time` for each link that only pacing excludes.
-  std::optional<HandoffSlot> select_link(bool is_express, bool is_own, TimePoint deadline, TimePoint now,
+  /// Returns the link on which a batch can start now. Lowers `retry_time` for each link that only pacing excludes.
+  std::optional<HandoffSlot> select_link(bool is_express, TimePoint deadline, TimePoint now,
                                          Deadline& retry_time) const;
-  void record_handoff(const HandoffSlot& slot, std::size_t symbol_count, TimePoint deadline, TimePoint now);
+  void record_handoff(const HandoffSlot& slot, const SymbolBatch& batch, TimePoint now);
 
  private:
+  struct PortState {
+    TimePoint paced_until = TimePoint::min();
+    double deficit_symbols = 0;  ///< How far the link is behind its planned proportion.
+    OutstandingDeadlines outstanding;
+  };
+
   [[nodiscard]] bool has_planned_link() const;
-  [[nodiscard]] std::size_t to_symbol_count(BytesPerSecond rate, double seconds) const;
+  [[nodiscard]] BytesPerSecond get_pacing_rate(PortIndex port, const EgressLink& link, bool is_due) const;
+  [[nodiscard]] bool is_window_open(PortIndex port, const EgressLink& link, BytesPerSecond rate,
+                                    TimePoint deadline) const;
+  [[nodiscard]] double get_preference(PortIndex port, const EgressLink& link, bool follows_plan) const;
+  [[nodiscard]] bool is_saturated(PortIndex port, const EgressLink& link) const;
+  [[nodiscard]] std::size_t get_handoff_symbols(BytesPerSecond rate) const;
+  [[nodiscard]] double to_symbols(BytesPerSecond rate, double seconds) const;
 
   ForwardingSettings settings_;
   const Egress& egress_;
   const RoutingPlan& plan_;
-  std::vector<TimePoint> paced_until_, urgent_until_;
-  std::vector<double> deficit_;
-  mutable std::vector<std::pair<TimePoint, std::size_t>> sent_[8];
+  std::vector<PortState> ports_;
 };
 
 }  // namespace crossflow

@@ -1,8 +1,12 @@
 #include "forwarding/mesh_forwarder.hpp"
 
-#include "forwarding/knob.hpp"
 namespace crossflow {
-const double LL = knob("LL", 100), OH = knob("OH", 1e3);
+namespace {
+
+/// Smaller batches cost more feedback and CPU than they gain in fairness.
+constexpr double kMinOwnBatchSymbols = 8;
+
+}  // namespace
 
 MeshForwarder::MeshForwarder(const ForwardingSettings& settings, Egress& egress, const RoutingPlan& plan,
                              FlowSource& source)
@@ -52,25 +56,21 @@ void MeshForwarder::drop_batches(TimePoint now) {
 bool MeshForwarder::start_handoff(bool is_express, bool may_send_own_data, TimePoint now) {
   RelayQueue& queue = is_express ? express_queue_ : bulk_queue_;
   std::optional<FlowChoice> flow = may_send_own_data ? select_flow(is_express) : std::nullopt;
-  if (flow && !is_express && flow->deadline > now + from_seconds(LL)) {
-    retry_time_ = get_earliest(retry_time_, std::min(now + 100ms, flow->deadline - from_seconds(LL)));
-    flow.reset();
+  if (flow && !is_express && is_bargaining()) {
+    if (const TimePoint admission_time = flows_[flow->flow_index].clock.get_admission_time(); admission_time > now) {
+      retry_time_ = get_earliest(retry_time_, admission_time);
+      flow.reset();
+    }
   }
+  if (flow && !queue.empty() && queue.front().batch.header.deadline <= flow->deadline) flow.reset();
   if (!flow && queue.empty()) return false;
-  const bool is_own = flow && (queue.empty() || flow->deadline < queue.front().batch.header.deadline);
-  const std::optional<HandoffSlot> slot = scheduler_.select_link(
-      is_express, is_own, is_own ? flow->deadline : queue.front().batch.header.deadline, now, retry_time_);
+  const TimePoint deadline = flow ? flow->deadline : queue.front().batch.header.deadline;
+  const std::optional<HandoffSlot> slot = scheduler_.select_link(is_express, deadline, now, retry_time_);
   if (!slot) return false;
 
   SymbolBatch batch;
-  if (is_own) {
-    batch = take_own_batch(
-        *flow, is_express,
-        is_express || !is_bargaining()
-            ? slot->max_symbol_count
-            : std::min<double>(slot->max_symbol_count,
-                               std::max(8.0, plan_.get_share(flow->flow_index) * OH / settings_.symbol_bytes)),
-        now);
+  if (flow) {
+    batch = take_own_batch(*flow, is_express, slot->max_symbol_count, now);
   } else {
     RelayedBatch entry = queue.pop(slot->max_symbol_count);
     egress_.release_credit(entry.credit_source, entry.batch.get_symbol_count(), now);
@@ -78,7 +78,7 @@ bool MeshForwarder::start_handoff(bool is_express, bool may_send_own_data, TimeP
     counters_.relayed_symbols += batch.get_symbol_count();
   }
   ++batch.header.hop_count;
-  scheduler_.record_handoff(*slot, batch.get_symbol_count(), batch.header.deadline, now);
+  scheduler_.record_handoff(*slot, batch, now);
   egress_.send_batch(slot->port, std::move(batch), now);
   return true;
 }
@@ -89,7 +89,8 @@ std::optional<MeshForwarder::FlowChoice> MeshForwarder::select_flow(bool is_expr
   for (std::size_t index = 0; index < flows_.size(); ++index) {
     if (!backlogs[index].is_ready) continue;
     const Flow& flow = flows_[index];
-    const bool is_flow_express = is_bargaining() && backlogs[index].is_next_express && flow.clock.has_express_tokens();
+    const bool is_flow_express = is_bargaining() && backlogs[index].is_next_express &&
+                                 flow.clock.has_express_tokens(static_cast<double>(settings_.express_file_bytes));
     if (is_flow_express != is_express) continue;
     // Under a baseline, a flow rejoins the FIFO order each time it sends.
     const TimePoint deadline = is_bargaining() ? flow.clock.get_deadline() : flow.last_send_time;
@@ -103,11 +104,16 @@ std::optional<MeshForwarder::FlowChoice> MeshForwarder::select_flow(bool is_expr
 
 SymbolBatch MeshForwarder::take_own_batch(const FlowChoice& choice, bool is_express, std::size_t max_symbol_count,
                                           TimePoint now) {
+  Flow& flow = flows_[choice.flow_index];
+  if (!is_express && is_bargaining()) {
+    const double share_symbols =
+        std::max(kMinOwnBatchSymbols, flow.clock.get_max_batch_bytes() / static_cast<double>(settings_.symbol_bytes));
+    max_symbol_count = static_cast<std::size_t>(std::min(share_symbols, static_cast<double>(max_symbol_count)));
+  }
   SymbolBatch batch = source_.take_batch(choice.flow_index, max_symbol_count, choice.deadline, now);
   batch.header.deadline = choice.deadline;
   batch.header.is_express = is_express;
   const std::uint64_t byte_count = batch.get_symbol_count() * settings_.symbol_bytes;
-  Flow& flow = flows_[choice.flow_index];
   flow.clock.record_sent(static_cast<double>(byte_count), is_express);
   // Strictly increasing, so that flows that send within one poll alternate.
   flow.last_send_time = std::max(now, flow.last_send_time + 1ns);

@@ -18,4 +18,9 @@ const PlannedContact* ContactSchedule::find_contact(PortIndex port, WallTime tim
   return contact != contacts_.end() && contact->port == port ? &*contact : nullptr;
 }
 
+bool ContactSchedule::is_continued(const PlannedContact& contact) const {
+  const PlannedContact* next = find_contact(contact.port, contact.end);
+  return next != nullptr && next->start == contact.end && next->peer_name == contact.peer_name;
+}
+
 }  // namespace crossflow

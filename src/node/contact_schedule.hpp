@@ -14,6 +14,8 @@ class ContactSchedule {
 
   /// Returns the contact of `port` that is in progress at `time`, else its next one, else null. Logarithmic time.
   [[nodiscard]] const PlannedContact* find_contact(PortIndex port, WallTime time) const;
+  /// True if another contact with the same peer starts when `contact` ends, so that only the rates change.
+  [[nodiscard]] bool is_continued(const PlannedContact& contact) const;
 
  private:
   std::vector<PlannedContact> contacts_;  ///< Ordered by port, then end.

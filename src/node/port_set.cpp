@@ -169,8 +169,10 @@ void PortSet::apply_contact_plan(TimePoint now) {
       update_time_ = get_earliest(update_time_, now < start ? start : end);
       // The contact does not describe a session with another peer, or one that precedes it.
       const std::optional<NodeIdentity>& peer = get_status(port).peer;
-      if (!peer || (peer->name == contact->peer_name && now >= start))
-        plan = {contact->send_rate, contact->receive_rate, start, end};
+      if (!peer || (peer->name == contact->peer_name && now >= start)) {
+        plan = {contact->send_rate, contact->receive_rate, start,
+                schedule_.is_continued(*contact) ? std::nullopt : Deadline(end)};
+      }
     }
     ports_[port].link.set_plan(plan, now);
   }

@@ -47,7 +47,7 @@ SatelliteNode::SatelliteNode(const NodeSettings& settings, const NodeEnvironment
       sender_(std::move(sender)),
       forwarder_(std::make_unique<MeshForwarder>(
           ForwardingSettings{settings.ports.size(), settings.symbol_format.get_symbol_bytes(), settings.routing,
-                             settings.poll_interval},
+                             settings.poll_interval, settings.express_file_bytes},
           get_ports(), static_cast<const RoutingPlan&>(*this), *sender_)),
       wall_clock_(environment.wall_clock),
       transmit_start_(settings.transmit_start) {}

@@ -20,11 +20,14 @@ class MeshForwarderTest : public testing::Test, public Egress, public RoutingPla
     std::size_t allowed_symbols = 1000;
     TimePoint ready_time;
     double sent_bytes = 0;
+    bool is_peer_stalled = false;
   };
 
   std::optional<EgressLink> get_egress_link(PortIndex port) const override {
     if (!links[port].is_usable) return std::nullopt;
-    return EgressLink{kCapacity, 10ms, 0, links[port].allowed_symbols, links[port].ready_time};
+    const auto queued =
+        static_cast<std::size_t>(links[port].is_peer_stalled ? links[port].sent_bytes / kSymbolBytes : 0);
+    return EgressLink{kCapacity, 10ms, queued, links[port].allowed_symbols, links[port].ready_time, queued};
   }
   void send_batch(PortIndex port, SymbolBatch batch, TimePoint time) override {
     const auto bytes = static_cast<double>(batch.get_symbol_count() * kSymbolBytes);
@@ -93,10 +96,29 @@ TEST_F(MeshForwarderTest, SmallFilesDoNotBuyALargerShare) {
 TEST_F(MeshForwarderTest, LinksCarryDataInProportionToThePlan) {
   links[0].planned_rate = 0.2 * kCapacity;
   links[1].planned_rate = 0.4 * kCapacity;
-  add_flow(kCapacity);
+  add_flow(0.6 * kCapacity);
   MeshForwarder forwarder = make_forwarder();
   run_for(forwarder, 10s);
   EXPECT_NEAR(links[1].sent_bytes / links[0].sent_bytes, 2, 0.2);
+}
+
+TEST_F(MeshForwarderTest, AFlowIsAdmittedAtLittleMoreThanItsShare) {
+  links[0].planned_rate = kCapacity;
+  add_flow(0.1 * kCapacity);
+  MeshForwarder forwarder = make_forwarder();
+  run_for(forwarder, 100s);
+  EXPECT_NEAR(stream_bytes[0] / (100 * 0.1 * kCapacity), 1.1, 0.05);
+}
+
+TEST_F(MeshForwarderTest, DueDataOvertakesLateDataThatFillsTheWindow) {
+  links[0] = {.planned_rate = 0.5 * kCapacity, .is_peer_stalled = true};
+  MeshForwarder forwarder = make_forwarder();
+  for (int count = 0; count < 200; ++count) forwarder.enqueue_batch(make_relayed(1, 8s));
+  run_for(forwarder, 1s);
+  forwarder.enqueue_batch(make_relayed(2, 0s));
+  run_for(forwarder, 1s);
+  EXPECT_LT(stream_bytes[1], 100 * kSymbolBytes);
+  EXPECT_EQ(stream_bytes[2], kSymbolBytes);
 }
 
 TEST_F(MeshForwarderTest, UsesFewestHopsWhenThePlannedLinkIsDown) {
