@@ -6,8 +6,8 @@ install_packages build test
 cmake --preset release --log-level=WARNING -DCROSSFLOW_BUILD_TESTS=ON
 cmake --build --preset release --parallel "$(get_job_count)"
 
-ctest --test-dir build/release --parallel "$(get_job_count)" --output-on-failure --no-tests=error --progress
 has_minio=true
 scripts/install-minio.sh || has_minio=false
+ctest --test-dir build/release --parallel "$(get_job_count)" --output-on-failure --no-tests=error --progress
 "$PYTHON" -m pytest
 $has_minio || echo "The S3 tests were skipped because MinIO could not be installed (see scripts/install-minio.sh)."
