@@ -125,7 +125,8 @@ std::size_t PortSet::get_queued_fleet_bytes(PortIndex port) const {
 }
 
 std::uint64_t PortSet::get_buffered_bytes() const {
-  std::size_t symbol_count = credit_pool_.get_queued_symbols();
+  // A ground node has no queue: the symbols for which it withholds credit are already in its receiver.
+  std::size_t symbol_count = role_ == Role::Ground ? 0 : credit_pool_.get_queued_symbols();
   for (PortIndex port = 0; port < size(); ++port) {
     const LinkStatus& status = get_status(port);
     symbol_count += status.unconfirmed_symbols + status.receiving_symbols;
