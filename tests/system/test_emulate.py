@@ -17,7 +17,6 @@ from emulation import (
     check_kept_files,
     find_node_processes,
     read_summary,
-    read_table,
     read_until,
     run_emulation,
     start_emulation,
@@ -35,7 +34,9 @@ FAULT_TRANSFERS = (
     + "3,sat-0,imaging,40000000,0\n8,sat-1,weather,1,2\n"
 )
 KILL_FAULTS = "2,sat-0,kill,1\n4,sat-1,kill,1\n5,gs-1,kill,1\n6,ground-0,kill,1\n7.5,ground-1,kill,0\n"
-MIXED_FAULTS = "1,sat-0,pause,3\n2,sat-0,kill,1\n4,sat-2,isolate,2\n5,gs-0,wipe,1\n6,ground-0,pause,3\n7,ground-1,wipe,1\n"
+MIXED_FAULTS = (
+    "1,sat-0,pause,3\n2,sat-0,kill,1\n4,sat-2,isolate,2\n5,gs-0,wipe,1\n6,ground-0,pause,3\n7,ground-1,wipe,1\n"
+)
 
 
 @pytest.mark.parametrize("keeps_files", [True, False])
@@ -102,7 +103,8 @@ def test_node_that_exits_by_itself_is_restarted_and_reported(tmp_path: Path) -> 
 @pytest.mark.parametrize("number, exit_code", [(signal.SIGINT, 130), (signal.SIGKILL, -signal.SIGKILL)])
 def test_no_node_outlives_the_launcher(tmp_path: Path, number: int, exit_code: int) -> None:
     output = tmp_path / "run"
-    with start_emulation(write_scenario(tmp_path, LONG_TRANSFER, "0,sat-0,pause,99"), output, "--warm-up", "0") as process:
+    scenario = write_scenario(tmp_path, LONG_TRANSFER, "0,sat-0,pause,99")
+    with start_emulation(scenario, output, "--warm-up", "0") as process:
         read_until(process, "fault: pause")
         assert len(find_node_processes(output)) == PROCESS_COUNT
         process.send_signal(number)

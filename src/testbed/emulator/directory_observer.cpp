@@ -35,6 +35,12 @@ void inspect_release(const fs::path& directory, ObservedRelease& release) {
   }
 }
 
+/// The usual case locks the tenant's directory, which the ground nodes need too, only once.
+Result<> remove_release(const fs::path& directory, const std::string& name) {
+  if (::unlink((directory / name).c_str()) == 0 && ::rmdir(directory.c_str()) == 0) return {};
+  return remove_tree(get_posix_file_system(), directory);
+}
+
 class DirectoryObserver final : public StoreObserver {
  public:
   explicit DirectoryObserver(const RunContext& context) : context_(context) {}
@@ -116,8 +122,8 @@ class DirectoryObserver final : public StoreObserver {
     const bool keeps_files = context_.options.keeps_files;
     inspect_release(directory, release);
     if (keeps_files) release.path = (directory / release.name).lexically_relative(context_.deployment.output_directory);
-    context_.recorder.record_release(std::move(release));
-    return keeps_files ? Result<>() : remove_tree(get_posix_file_system(), directory);
+    context_.recorder.record_release(release);
+    return keeps_files ? Result<>() : remove_release(directory, release.name);
   }
 
   void sample_staging() {

@@ -1,6 +1,7 @@
 #include "testbed/emulator/node_processes.hpp"
 
 #include <fcntl.h>
+#include <sys/personality.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -57,6 +58,9 @@ NodeProcesses::NodeProcesses(const RunContext& context)
 }
 
 void NodeProcesses::start_nodes() {
+  // Processes with equal addresses share the branch predictor's state, which saves 10% of their CPU time
+  // (journal/event-loop.md). Nodes that listen beyond loopback keep their address randomization.
+  if (!context_.options.hosts.is_distributed()) ::personality(ADDR_NO_RANDOMIZE);
   for (const NodeIndex node : context_.deployment.local_nodes) start_node_if_due(node);
 }
 

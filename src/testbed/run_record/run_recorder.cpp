@@ -6,10 +6,9 @@ namespace crossflow {
 
 double get_sample_interval_s(const Scenario& scenario) {
   constexpr double kMaxSamplesPerNode = 120;
-  constexpr double kMaxSamplesPerSecond = 130;
-  constexpr double kMinSamplesPerNode = 10;
-  const double fleet_interval_s =
-      std::min(scenario.nodes.size() / kMaxSamplesPerSecond, std::max(5.0, scenario.get_end_s() / kMinSamplesPerNode));
+  constexpr double kSamplesPerSecond = 16;
+  constexpr double kLargeFleetIntervalSeconds = 5;
+  const double fleet_interval_s = std::min(scenario.nodes.size() / kSamplesPerSecond, kLargeFleetIntervalSeconds);
   return std::ceil(std::max(scenario.get_end_s() / kMaxSamplesPerNode, fleet_interval_s));
 }
 
