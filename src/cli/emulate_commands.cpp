@@ -34,6 +34,7 @@ CLI::Option* add_host_options(CLI::App& command, HostOptions& options) {
       ->capture_default_str()
       ->check(CLI::Range(1, 65'535))
       ->needs(hosts);
+  command.add_flag("--resume", options.is_resumed, "Rejoin the run after this host has lost power")->needs(hosts);
   return hosts;
 }
 

@@ -8,8 +8,17 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from emulation import check_complete_record, read_summary, start_emulation, wait_for_exit, write_scenario
-from local_fleet import run_crossflow
+from emulation import (
+    check_complete_record,
+    find_node_processes,
+    read_summary,
+    read_table,
+    read_until,
+    start_emulation,
+    wait_for_exit,
+    write_scenario,
+)
+from local_fleet import run_crossflow, wait_until
 from minio_server import BUCKET, MINIO_PROGRAM, MinioServer
 
 TRANSFERS = "0,sat-0,imaging,9000000\n0,sat-1,weather,0\n1,sat-2,weather,300000\n2,sat-1,imaging,1000\n"
@@ -17,7 +26,7 @@ SETTINGS = "duration_s = 5\ndrain_s = 15"
 START_DELAY_S = 8
 
 
-def run_launchers(directory: Path, scenario: Path, *arguments: str, **options: Any) -> list[Path]:
+def run_launchers(directory: Path, scenario: Path, *arguments: str, kills_host: bool = False, **options: Any) -> Any:
     """Returns the output directories of three launchers, two of which share an address."""
     run_crossflow("keys", "init", "--keys", directory / "keys")
     subnet = f"127.{random.randrange(10, 255)}.{random.randrange(255)}"  # Concurrent test runs then share no port.
@@ -29,6 +38,12 @@ def run_launchers(directory: Path, scenario: Path, *arguments: str, **options: A
             stack.enter_context(start_emulation(scenario, part, *arguments, "--host-index", str(index), **options))
             for index, part in enumerate(parts)
         ]
+        if kills_host:
+            read_until(processes[1], "fault:")
+            processes[1].kill()
+            wait_until(lambda: not find_node_processes(parts[1]))
+            run_crossflow("emulate", scenario, "--output", parts[1], *arguments, "--host-index", "1", "--resume")
+            del processes[1]
         for process in processes:
             wait_for_exit(process)
     assert all(list(part.glob("nodes/*/node.log")) for part in parts)
@@ -52,6 +67,16 @@ def test_merge_checks_the_parts_of_three_hosts(tmp_path: Path) -> None:
     assert "another scenario" in get_merge_error(*parts)
     os.truncate(parts[1] / "partial_record.cbor", 1000)
     assert "is damaged" in get_merge_error(*parts)
+
+
+def test_resumed_host_still_has_the_files_that_it_accepted(tmp_path: Path) -> None:
+    transfers = "".join(f"{start_s},sat-{index},imaging,4000000\n" for start_s in (0, 3) for index in range(3))
+    scenario = write_scenario(tmp_path, transfers, "0.5,gs-0,pause,0", "duration_s = 5\ndrain_s = 20")
+    parts = run_launchers(tmp_path, scenario, kills_host=True)
+    assert list(parts[1].glob("nodes/sat-*"))
+    assert "host 1 was resumed" in run_crossflow("merge", scenario, *parts, "--output", tmp_path / "run").stdout
+    assert read_summary(tmp_path / "run")["promises"][4]["checked_count"] == 6  # No file was submitted again.
+    assert all(row["acknowledged_s"] for row in read_table(tmp_path / "run", "deliveries.csv"))
 
 
 @pytest.mark.skipif(not MINIO_PROGRAM.exists(), reason="MinIO is not installed; run scripts/install-minio.sh")

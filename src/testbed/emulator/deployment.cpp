@@ -5,6 +5,7 @@
 
 #include "crypto/key_directory.hpp"
 #include "daemon/socket_address.hpp"
+#include "storage/file_system.hpp"
 #include "storage/s3_client.hpp"
 #include "testbed/emulator/placement.hpp"
 #include "testbed/run_record/run_directory.hpp"
@@ -100,6 +101,7 @@ Result<> create_path(const fs::path& directory) {
 
 /// Each host issues the certificates of its own nodes, so only the CA has to be copied between hosts.
 Result<KeyDirectory> copy_authority(const fs::path& source, const fs::path& directory) {
+  RETURN_IF_ERROR(remove_tree(get_posix_file_system(), directory));
   RETURN_IF_ERROR(create_path(directory / "issued"));
   for (const char* name : {"ca.crt", "ca.key"}) {
     std::error_code error;

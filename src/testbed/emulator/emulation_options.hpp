@@ -5,7 +5,7 @@
 
 namespace crossflow {
 
-/// For a run across several hosts. Every member but `index` is the same on all of them.
+/// For a run across several hosts. Every member but `index` and `is_resumed` is the same on all of them.
 struct HostOptions {
   std::vector<std::string> addresses;  ///< Empty for a run on this host alone.
   std::size_t index = 0;
@@ -13,6 +13,7 @@ struct HostOptions {
   std::string key_directory;  ///< Holds a copy of the CA that all hosts use.
   /// The nodes of one address listen on consecutive UDP ports from this one.
   std::uint16_t first_port = 10'000;
+  bool is_resumed = false;  ///< Continues the run of a launcher that died, on the same disk.
 
   [[nodiscard]] bool is_distributed() const { return !addresses.empty(); }
 };

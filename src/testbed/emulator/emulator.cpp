@@ -44,8 +44,36 @@ Result<RunVerdict> publish_record(const RunRecord& record, const std::string& di
   return record.description.is_finished ? RunVerdict::Passed : RunVerdict::Interrupted;
 }
 
-Result<RunVerdict> publish_host_record(const Scenario& scenario, HostRecord record, const std::string& directory) {
-  record.scenario_fingerprint = compute_scenario_fingerprint(scenario);
+/// Returns an empty record, or the checkpoint that a resumed launcher continues.
+Result<HostRecord> load_history(const Deployment& deployment, const EmulationOptions& options) {
+  const Scenario& scenario = deployment.scenario;
+  const HostRecord empty_record{.scenario_fingerprint = compute_scenario_fingerprint(scenario),
+                                .overrides = options.run.overrides,
+                                .protocol = options.run.protocol,
+                                .start_time_s = options.hosts.start_time_s,
+                                .host_count = std::max<std::size_t>(1, options.hosts.addresses.size()),
+                                .host_index = options.hosts.index};
+  if (!options.hosts.is_resumed) return empty_record;
+  // Decode events and removed files since the checkpoint cannot be observed again.
+  if (std::ranges::any_of(scenario.list_nodes(Role::Ground),
+                          [&](NodeIndex node) { return deployment.is_local(node); }) ||
+      (deployment.has_s3_store && !options.keeps_files)) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "--resume needs a host without ground nodes, and --keep-files with an S3 store");
+  }
+  ASSIGN_OR_RETURN(HostRecord record, read_host_record(deployment.output_directory));
+  if (!is_same_run(record, empty_record) || record.host_index != options.hosts.index || record.is_finished) {
+    return make_error(ErrorCode::InvalidArgument, "--resume needs the scenario and options of the unfinished run in {}",
+                      options.run.output_directory);
+  }
+  RETURN_IF_ERROR(validate_host_record(record, scenario));
+  record.observations.releases.clear();  // The final scan of the store finds them again.
+  record.unexpected_exits.push_back(
+      fmt::format("host {} was resumed from its checkpoint at {:.1f} s", record.host_index, record.end_s));
+  return record;
+}
+
+Result<RunVerdict> publish_host_record(const HostRecord& record, const std::string& directory) {
   RETURN_IF_ERROR(write_host_record(record, directory));
   fmt::print("The part of host {} is in {}/{}. Check all {} parts with `crossflow merge`.\n", record.host_index,
              directory, kPartialRecordFileName, record.host_count);
@@ -58,16 +86,18 @@ Result<RunVerdict> run_emulation(const EmulationOptions& options) {
   const std::string& directory = options.run.output_directory;
   ASSIGN_OR_RETURN(Scenario scenario, read_scenario(options.run.scenario_directory, options.run.overrides));
   RETURN_IF_ERROR(check_fault_actions(scenario));
-  RETURN_IF_ERROR(check_start_time(options.hosts));
+  if (!options.hosts.is_resumed) RETURN_IF_ERROR(check_start_time(options.hosts));
   if (options.keeps_running) extend_final_links(scenario);
-  ASSIGN_OR_RETURN(const FileDescriptor lock, claim_run_directory(directory));
+  ASSIGN_OR_RETURN(const FileDescriptor lock,
+                   options.hosts.is_resumed ? lock_run_directory(directory) : claim_run_directory(directory));
   ASSIGN_OR_RETURN(const Deployment deployment, create_deployment(scenario, options));
+  ASSIGN_OR_RETURN(const HostRecord history, load_history(deployment, options));
 
-  Result<std::optional<HostRecord>> result = run_local_nodes(deployment, options);
+  Result<std::optional<HostRecord>> result = run_local_nodes(deployment, options, history);
   remove_deployment_state(deployment, /*keeps_store=*/options.keeps_files || options.keeps_running);
   ASSIGN_OR_RETURN(std::optional<HostRecord> record, std::move(result));
   if (!record) return RunVerdict::Interrupted;
-  if (options.hosts.is_distributed()) return publish_host_record(scenario, std::move(*record), directory);
+  if (options.hosts.is_distributed()) return publish_host_record(*record, directory);
 
   if (options.keeps_running && scenario.transfers.empty()) return RunVerdict::Passed;
   std::vector<HostRecord> hosts;

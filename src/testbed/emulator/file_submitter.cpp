@@ -1,6 +1,7 @@
 #include "testbed/emulator/file_submitter.hpp"
 
 #include "crypto/sha256.hpp"
+#include "testbed/run_record/delivery_table.hpp"
 #include "testbed/scenario/generated_content.hpp"
 
 namespace crossflow {
@@ -12,6 +13,10 @@ constexpr std::size_t kMaxAttemptsPerSatellite = 64;
 /// and a paused satellite still cannot delay the files of another.
 constexpr std::size_t kMaxTotalAttempts = 512;
 constexpr std::size_t kOnboardAttemptsPerCore = 4;
+/// A satellite gets this many retries per kRetryDelay, and two more for each acceptance. A full spool thus costs little
+/// however many files wait, and one that has drained fills at once.
+constexpr std::size_t kRetriesPerDelay = 16;
+constexpr std::size_t kRetriesPerAcceptance = 2;
 
 class HashingReader final : public ContentReader {
  public:
@@ -44,12 +49,18 @@ SubmissionOutcome classify_response(const Result<SubmitResponse>& response) {
 
 }  // namespace
 
-FileSubmitter::FileSubmitter(const RunContext& context, NodeClients& clients, ReceiptListener& listener)
+FileSubmitter::FileSubmitter(const RunContext& context, NodeClients& clients, ReceiptListener& listener,
+                             const RunObservations& history)
     : context_(context), clients_(clients), listener_(listener), satellites_(context.scenario.nodes.size()) {
-  for (RowIndex row = 0; row < context.scenario.transfers.size(); ++row) {
+  const std::vector<Delivery> deliveries = tabulate_deliveries(context.scenario, history);
+  for (RowIndex row = 0; row < deliveries.size(); ++row) {
     const ScenarioTransfer& transfer = context.scenario.transfers[row];
     if (!context.scenario.is_submitted(row) || !context.deployment.is_local(transfer.node)) continue;
-    transfer.start_s <= 0 ? onboard_rows_.push_back(row) : later_rows_.push_back(row);
+    if (!deliveries[row].accepted_s) {
+      transfer.start_s <= 0 ? onboard_rows_.push_back(row) : later_rows_.push_back(row);
+    } else if (!deliveries[row].acknowledged_s) {
+      resumed_rows_.push_back(row);
+    }
   }
 }
 
@@ -69,6 +80,7 @@ void FileSubmitter::submit_next_onboard_file() {
 }
 
 void FileSubmitter::start_schedule() {
+  listener_.resume_files(resumed_rows_);
   for (const Attempt& attempt : std::exchange(onboard_attempts_, {})) handle_attempt(attempt);
   for (const RowIndex row : std::exchange(later_rows_, {})) schedule_row(row, context_.scenario.transfers[row].start_s);
 }
@@ -79,6 +91,24 @@ void FileSubmitter::schedule_row(RowIndex row, double time_s) {
     satellites_[node].due_rows.push_back(row);
     start_due_attempts(node);
   });
+}
+
+void FileSubmitter::schedule_retries(NodeIndex node) {
+  if (satellites_[node].waiting_rows.empty() || std::exchange(satellites_[node].has_retry_timer, true)) return;
+  context_.loop.schedule_task(std::max(0.0, context_.loop.get_time_s() + to_seconds(kRetryDelay)), [this, node] {
+    satellites_[node].has_retry_timer = false;
+    retry_rows(node, kRetriesPerDelay);
+    schedule_retries(node);
+  });
+}
+
+void FileSubmitter::retry_rows(NodeIndex node, std::size_t max_count) {
+  std::deque<RowIndex>& waiting_rows = satellites_[node].waiting_rows;
+  for (std::size_t count = 0; count < max_count && !waiting_rows.empty(); ++count) {
+    satellites_[node].due_rows.push_back(waiting_rows.front());
+    waiting_rows.pop_front();
+  }
+  start_due_attempts(node);
 }
 
 void FileSubmitter::start_due_attempts(NodeIndex node) {
@@ -114,10 +144,13 @@ void FileSubmitter::handle_attempt(const Attempt& attempt) {
   const double end_s = context_.loop.to_run_seconds(attempt.end);
   context_.recorder.record_submission({attempt.row, context_.loop.to_run_seconds(attempt.start), end_s, outcome,
                                        attempt.sha256, attempt.response ? "" : attempt.response.error().message});
+  const NodeIndex node = context_.scenario.transfers[attempt.row].node;
   if (outcome == SubmissionOutcome::Accepted) {
     listener_.follow_file(attempt.row, attempt.response->status);
+    if (end_s > 0) retry_rows(node, kRetriesPerAcceptance);
   } else if (outcome != SubmissionOutcome::Rejected) {
-    schedule_row(attempt.row, std::max(0.0, end_s + to_seconds(kRetryDelay)));
+    satellites_[node].waiting_rows.push_back(attempt.row);
+    schedule_retries(node);
   }
 }
 

@@ -7,7 +7,7 @@
 namespace crossflow {
 namespace {
 
-/// Above this fraction of late timers, links run measurably below their rates (journal/emulator.md).
+/// Lies between the values of runs with full and with reduced efficiency (journal/emulator.md).
 constexpr double kMaxLateTimerFraction = 0.1;
 
 template <typename Element>
@@ -47,6 +47,15 @@ void compensate_clock_offsets(const Scenario& scenario, RunObservations& observa
 
 }  // namespace
 
+void accumulate_host_record(HostRecord& total, HostRecord part) {
+  total.cpu_seconds += part.cpu_seconds;
+  total.setup_cpu_seconds += part.setup_cpu_seconds;
+  total.launcher_cpu_seconds += part.launcher_cpu_seconds;
+  total.late_timer_fraction = std::max(total.late_timer_fraction, part.late_timer_fraction);
+  append_elements(total.unexpected_exits, part.unexpected_exits);
+  append_observations(total.observations, part.observations);
+}
+
 std::string compute_scenario_fingerprint(const Scenario& scenario) {
   Sha256 hash;
   const auto add_values = [&hash](const auto&... values) {
@@ -82,12 +91,7 @@ RunRecord evaluate_host_records(const Scenario& scenario, std::vector<HostRecord
     description.end_s = std::min(description.end_s, host.end_s);
     description.is_finished &= host.is_finished;
     description.process_count += host.process_count;
-    total.cpu_seconds += host.cpu_seconds;
-    total.setup_cpu_seconds += host.setup_cpu_seconds;
-    total.launcher_cpu_seconds += host.launcher_cpu_seconds;
-    total.late_timer_fraction = std::max(total.late_timer_fraction, host.late_timer_fraction);
-    append_elements(total.unexpected_exits, host.unexpected_exits);
-    append_observations(total.observations, host.observations);
+    accumulate_host_record(total, std::move(host));
   }
   const bool is_cpu_starved = total.late_timer_fraction > kMaxLateTimerFraction;
   description.cpu_seconds = total.cpu_seconds;

@@ -26,6 +26,9 @@ struct HostRecord {
   RunObservations observations;
 };
 
+/// Adds the CPU times, exits and observations of `part` to `total`.
+void accumulate_host_record(HostRecord& total, HostRecord part);
+
 std::string compute_scenario_fingerprint(const Scenario& scenario);
 
 /// `hosts` has one record per host. A release that the store's host saw up to `clock_tolerance_s` after another host

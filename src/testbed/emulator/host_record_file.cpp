@@ -77,9 +77,8 @@ CROSSFLOW_DEFINE_JSON_ARRAY(HostRecord, scenario_fingerprint, overrides, protoco
                             end_s, is_finished, process_count, cpu_seconds, setup_cpu_seconds, launcher_cpu_seconds,
                             late_timer_fraction, unexpected_exits, observations)
 
-namespace {
-
-Result<HostRecord> read_host_record(const std::filesystem::path& path) {
+Result<HostRecord> read_host_record(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / kPartialRecordFileName;
   ASSIGN_OR_RETURN(const Bytes bytes, read_whole_file(get_posix_file_system(), path));
   try {
     const nlohmann::json input = nlohmann::json::from_cbor(bytes);
@@ -91,11 +90,12 @@ Result<HostRecord> read_host_record(const std::filesystem::path& path) {
   }
 }
 
-nlohmann::json encode_common_members(const HostRecord& record) {
-  return encode_members(record.scenario_fingerprint, record.protocol, record.start_time_s, record.host_count);
+bool is_same_run(const HostRecord& first, const HostRecord& second) {
+  const auto encode_common_members = [](const HostRecord& record) {
+    return encode_members(record.scenario_fingerprint, record.protocol, record.start_time_s, record.host_count);
+  };
+  return encode_common_members(first) == encode_common_members(second);
 }
-
-}  // namespace
 
 Result<> write_host_record(const HostRecord& record, const std::filesystem::path& directory) {
   return replace_file(get_posix_file_system(), directory / kPartialRecordFileName,
@@ -105,9 +105,8 @@ Result<> write_host_record(const HostRecord& record, const std::filesystem::path
 Result<std::vector<HostRecord>> read_host_records(const std::vector<std::string>& directories) {
   std::vector<HostRecord> records;
   for (const std::string& directory : directories) {
-    ASSIGN_OR_RETURN(records.emplace_back(),
-                     read_host_record(std::filesystem::path(directory) / kPartialRecordFileName));
-    if (encode_common_members(records.back()) != encode_common_members(records.front())) {
+    ASSIGN_OR_RETURN(records.emplace_back(), read_host_record(directory));
+    if (!is_same_run(records.front(), records.back())) {
       return make_error(ErrorCode::InvalidArgument,
                         "{} and {} differ in their scenario, options, start time or host count", directories.front(),
                         directory);

@@ -6,6 +6,7 @@
 #include "testbed/emulator/disk_budget.hpp"
 #include "testbed/emulator/file_submitter.hpp"
 #include "testbed/emulator/fleet_monitor.hpp"
+#include "testbed/emulator/host_record_file.hpp"
 #include "testbed/emulator/progress_display.hpp"
 #include "testbed/emulator/spool_audit.hpp"
 #include "testbed/report/live_report.hpp"
@@ -20,14 +21,16 @@ constexpr double kReportTimeoutSeconds = 10;
 /// The time allowed for rewriting and reloading the configurations.
 constexpr Duration kReloadAllowance = 100ms;
 constexpr Duration kReloadAllowancePerNode = 2ms;
+constexpr double kCheckpointPeriodSeconds = 2;
 constexpr double kFreeSpacePeriodSeconds = 0.5;
 /// The live report ends this far in the past, because the decode logs are read periodically.
 constexpr double kLiveReportLagSeconds = 0.5;
 
 class Launcher {
  public:
-  Launcher(const Deployment& deployment, const EmulationOptions& options)
+  Launcher(const Deployment& deployment, const EmulationOptions& options, const HostRecord& history)
       : options_(options),
+        history_(history),
         scenario_(deployment.scenario),
         recorder_(scenario_),
         context_{options, scenario_, deployment, loop_, recorder_},
@@ -66,7 +69,7 @@ class Launcher {
   Result<> submit_onboard_files() {
     ASSIGN_OR_RETURN(store_, open_store_observer());
     listener_.emplace(context_, clients_, *store_);
-    submitter_.emplace(context_, clients_, *listener_);
+    submitter_.emplace(context_, clients_, *listener_, history_.observations);
     submitter_->submit_onboard_files();
     if (!submitter_->is_idle()) display_.print_message("Submitting the files that are already onboard.");
     return loop_.run_until([this] { return submitter_->is_idle(); });
@@ -87,12 +90,14 @@ class Launcher {
   Result<> start_links() {
     const WallTime time_origin = select_time_origin();
     loop_.set_time_origin(time_origin);
-    if (const double lateness_s = loop_.get_time_s(); lateness_s > 0 && options_.hosts.is_distributed()) {
+    if (const double lateness_s = loop_.get_time_s();
+        lateness_s > 0 && options_.hosts.is_distributed() && !options_.hosts.is_resumed) {
       return make_error(ErrorCode::InvalidArgument,
                         "this host was ready {:.1f} s after --start-time; choose a later time", lateness_s);
     }
     RETURN_IF_ERROR(start_live_report());
-    display_.print_message(fmt::format("Establishing links. The run starts in {:.0f} s.", -loop_.get_time_s()));
+    display_.print_message(
+        fmt::format("Establishing links. The run starts in {:.0f} s.", std::max(0.0, -loop_.get_time_s())));
     RETURN_IF_ERROR(configurations_.write_files(time_origin));
     RETURN_IF_ERROR(call_all_nodes([](ApiClient& client) { return client.reload_configuration(); }));
     store_->start_observing();
@@ -100,6 +105,7 @@ class Launcher {
     monitor_.start_sampling();
     processes_.schedule_faults();
     display_.start_updates();
+    if (options_.hosts.is_distributed()) write_checkpoints();
     loop_.schedule_periodic_task(0, kFreeSpacePeriodSeconds, [this] {
       if (const Result<> result = check_free_space(context_.deployment.output_directory, 0); !result)
         loop_.abort_run(result.error());
@@ -178,20 +184,29 @@ class Launcher {
   }
 
   [[nodiscard]] HostRecord make_host_record(double end_s, bool is_finished) const {
-    return {.overrides = options_.run.overrides,
-            .protocol = options_.run.protocol,
-            .start_time_s = options_.hosts.start_time_s,
-            .host_count = std::max<std::size_t>(1, options_.hosts.addresses.size()),
-            .host_index = options_.hosts.index,
-            .end_s = end_s,
-            .is_finished = is_finished,
-            .process_count = context_.deployment.local_nodes.size(),
-            .cpu_seconds = processes_.get_cpu_seconds(),
-            .setup_cpu_seconds = setup_cpu_seconds_,
-            .launcher_cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC,
-            .late_timer_fraction = monitor_.get_late_fraction(),
-            .unexpected_exits = processes_.get_unexpected_exits(),
-            .observations = recorder_.get_observations()};
+    HostRecord record = history_;
+    record.end_s = end_s;
+    record.is_finished = is_finished;
+    record.process_count = context_.deployment.local_nodes.size();
+    accumulate_host_record(record, {.cpu_seconds = processes_.get_cpu_seconds(),
+                                    .setup_cpu_seconds = setup_cpu_seconds_,
+                                    .launcher_cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC,
+                                    .late_timer_fraction = monitor_.get_late_fraction(),
+                                    .unexpected_exits = processes_.get_unexpected_exits(),
+                                    .observations = recorder_.get_observations()});
+    return record;
+  }
+
+  /// Saves what the clients have been told, so that a resumed run can check the promises across a power loss.
+  void write_checkpoints() {
+    const auto write_record = [this,
+                               record = make_host_record(std::max(0.0, loop_.get_time_s()), /*is_finished=*/false)] {
+      return write_host_record(record, context_.deployment.output_directory);
+    };
+    loop_.get_disk_executor().submit_work(write_record, [this](const Result<>& result, TimePoint /*now*/) {
+      if (!result) return loop_.abort_run(result.error());
+      loop_.schedule_task(loop_.get_time_s() + kCheckpointPeriodSeconds, [this] { write_checkpoints(); });
+    });
   }
 
   using Request = Result<> (*)(ApiClient&);
@@ -221,6 +236,7 @@ class Launcher {
   }
 
   const EmulationOptions& options_;
+  const HostRecord& history_;
   const Scenario& scenario_;
   LauncherLoop loop_;
   RunRecorder recorder_;
@@ -242,9 +258,11 @@ class Launcher {
 
 }  // namespace
 
-Result<std::optional<HostRecord>> run_local_nodes(const Deployment& deployment, const EmulationOptions& options) {
-  RETURN_IF_ERROR(check_free_space(deployment.output_directory, estimate_disk_bytes(deployment, options)));
-  return Launcher(deployment, options).run_phases();
+Result<std::optional<HostRecord>> run_local_nodes(const Deployment& deployment, const EmulationOptions& options,
+                                                  const HostRecord& history) {
+  const std::uint64_t required_bytes = options.hosts.is_resumed ? 0 : estimate_disk_bytes(deployment, options);
+  RETURN_IF_ERROR(check_free_space(deployment.output_directory, required_bytes));
+  return Launcher(deployment, options, history).run_phases();
 }
 
 }  // namespace crossflow

@@ -6,7 +6,9 @@
 
 namespace crossflow {
 
-/// Returns nullopt after a stop signal before time 0. No node is running when it returns.
-Result<std::optional<HostRecord>> run_local_nodes(const Deployment& deployment, const EmulationOptions& options);
+/// Returns `history` with this run added, or nullopt after a stop signal before time 0. No node is running when it
+/// returns.
+Result<std::optional<HostRecord>> run_local_nodes(const Deployment& deployment, const EmulationOptions& options,
+                                                  const HostRecord& history);
 
 }  // namespace crossflow

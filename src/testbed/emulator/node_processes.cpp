@@ -69,6 +69,7 @@ void NodeProcesses::schedule_faults() {
   for (const ScenarioFault& fault : context_.scenario.faults) {
     // A node's emulated network applies its isolations.
     if (fault.action == FaultAction::Isolate || !context_.deployment.is_local(fault.node)) continue;
+    if (context_.options.hosts.is_resumed && fault.get_end_s() < context_.loop.get_time_s()) continue;
     context_.loop.schedule_task(fault.at_s, [this, &fault] { begin_fault(fault); });
   }
 }

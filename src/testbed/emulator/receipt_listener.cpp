@@ -35,6 +35,17 @@ void ReceiptListener::follow_file(RowIndex row, const TransferStatus& status) {
   if (!satellites_[node].is_polling) poll_satellite(node);
 }
 
+void ReceiptListener::resume_files(std::span<const RowIndex> rows) {
+  for (const RowIndex row : rows) {
+    Satellite& satellite = satellites_[context_.scenario.transfers[row].node];
+    satellite.open_rows.insert(context_.scenario.get_original_row(row));
+    satellite.has_gap = true;
+  }
+  for (const NodeIndex node : context_.deployment.local_nodes) {
+    if (!satellites_[node].is_polling) poll_satellite(node);
+  }
+}
+
 void ReceiptListener::poll_satellite(NodeIndex node) {
   Satellite& satellite = satellites_[node];
   satellite.is_polling = !is_stopped_ && !satellite.open_rows.empty();

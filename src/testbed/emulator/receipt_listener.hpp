@@ -15,6 +15,8 @@ class ReceiptListener {
 
   /// `status` is the node's answer to the submission.
   void follow_file(RowIndex row, const TransferStatus& status);
+  /// Follows files that were accepted before this process started.
+  void resume_files(std::span<const RowIndex> rows);
   /// Later answers are ignored.
   void stop_listening() { is_stopped_ = true; }
   /// Returns the original rows that the satellite has accepted and not finished.

@@ -17,8 +17,7 @@ class S3Observer final : public StoreObserver {
  public:
   explicit S3Observer(const RunContext& context) : context_(context) {}
 
-  Result<> open_store() {
-    ASSIGN_OR_RETURN(store_, open_delivery_store(context_.deployment.store_locations, {.is_read_only = true}));
+  Result<> create_clients() {
     for (const std::string& location : context_.deployment.store_locations) {
       ASSIGN_OR_RETURN(S3Settings settings, read_s3_settings(location));
       clients_.try_emplace(location + '/', std::move(settings));
@@ -79,7 +78,16 @@ class S3Observer final : public StoreObserver {
 
   // The remaining functions run on workers.
 
+  /// Opens the store on first use, because a ground node of another host may create it after this host has started.
+  Result<> open_store() {
+    const std::lock_guard lock(open_mutex_);
+    if (store_) return {};
+    ASSIGN_OR_RETURN(store_, open_delivery_store(context_.deployment.store_locations, {.is_read_only = true}));
+    return {};
+  }
+
   Result<std::vector<FileKey>> list_files() {
+    RETURN_IF_ERROR(open_store());
     std::vector<FileKey> keys;
     ASSIGN_OR_RETURN(const std::vector<std::string> tenants, store_->list_tenants());
     for (const std::string& tenant : tenants) {
@@ -91,6 +99,7 @@ class S3Observer final : public StoreObserver {
 
   /// Returns nullopt if the file has no released object.
   Result<std::optional<LedgerRecord>> record_release(const FileKey& key) {
+    RETURN_IF_ERROR(open_store());
     ASSIGN_OR_RETURN(std::optional<LedgerRecord> record, store_->read_record(key));
     if (!record || !record->release) return std::nullopt;
     const Result<std::unique_ptr<File>> file = store_->open_release(*record);
@@ -109,6 +118,7 @@ class S3Observer final : public StoreObserver {
   }
 
   RunContext context_;
+  std::mutex open_mutex_;
   std::unique_ptr<DeliveryStore> store_;
   std::map<std::string, S3Client> clients_;  // By URL prefix.
   std::set<FileKey> checked_files_;
@@ -120,7 +130,7 @@ class S3Observer final : public StoreObserver {
 
 Result<std::unique_ptr<StoreObserver>> open_s3_observer(const RunContext& context) {
   auto observer = std::make_unique<S3Observer>(context);
-  RETURN_IF_ERROR(observer->open_store());
+  RETURN_IF_ERROR(observer->create_clients());
   return observer;
 }
 

@@ -1,13 +1,12 @@
 #include "testbed/emulator/spool_audit.hpp"
 
-#include <cstring>
-
 #include "node/satellite_node.hpp"
-#include "testbed/emulator/read_buffer.hpp"
 #include "testbed/scenario/generated_content.hpp"
 
 namespace crossflow {
 namespace {
+
+constexpr std::uint64_t kChunkBytes = 1 << 20;
 
 /// Returns true if the file is acknowledged, and false if the spool has it intact.
 Result<bool> audit_file(const Scenario& scenario, Spool& spool, RowIndex row) {
@@ -15,14 +14,14 @@ Result<bool> audit_file(const Scenario& scenario, Spool& spool, RowIndex row) {
   if (!record) return make_error(ErrorCode::NotFound, "the spool has no record of it");
   if (record->status.state == SpoolState::Acknowledged) return true;
   const std::uint64_t size = scenario.transfers[row].size_bytes;
-  ReadBuffer actual_buffer(size);
-  ReadBuffer expected_buffer(size);
-  for (std::uint64_t offset = 0; offset < size; offset += ReadBuffer::kMaxChunkBytes) {
-    const MutableByteView actual = actual_buffer.get_chunk(offset);
-    const MutableByteView expected = expected_buffer.get_chunk(offset);
-    RETURN_IF_ERROR(spool.read_content(record->handle, offset, {&actual, 1}));
+  Bytes actual;
+  Bytes expected;
+  for (std::uint64_t offset = 0; offset < size; offset += kChunkBytes) {
+    actual.resize(std::min(kChunkBytes, size - offset));
+    expected.resize(actual.size());
+    RETURN_IF_ERROR(spool.read_content(record->handle, offset, std::array{MutableByteView(actual)}));
     generate_content(get_content_seed(scenario, row), offset, expected);
-    if (std::memcmp(actual.data(), expected.data(), actual.size()) != 0) {
+    if (actual != expected) {
       return make_error(ErrorCode::Corrupt, "the spooled copy differs within {} bytes of offset {}", actual.size(),
                         offset);
     }

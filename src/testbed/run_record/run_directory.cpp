@@ -12,6 +12,16 @@ constexpr std::string_view kMarkerFileName = ".crossflow-run";
 
 }  // namespace
 
+Result<FileDescriptor> lock_run_directory(const std::filesystem::path& directory) {
+  FileDescriptor marker(::open((directory / kMarkerFileName).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
+  if (!marker) return make_errno_error(ErrorCode::InvalidArgument, "cannot write in {}", directory.string());
+  if (::flock(marker.get(), LOCK_EX | LOCK_NB) != 0) {
+    return make_error(ErrorCode::InvalidArgument, "another run is using {}; choose another --output",
+                      directory.string());
+  }
+  return marker;
+}
+
 Result<FileDescriptor> claim_run_directory(const std::filesystem::path& directory) {
   std::error_code error;
   std::filesystem::create_directories(directory, error);
@@ -26,12 +36,7 @@ Result<FileDescriptor> claim_run_directory(const std::filesystem::path& director
         "{} is not the output of an earlier run, and this run would replace its entry {}; choose another --output",
         directory.string(), *name);
   }
-  FileDescriptor marker(::open((directory / kMarkerFileName).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
-  if (!marker) return make_errno_error(ErrorCode::InvalidArgument, "cannot write in {}", directory.string());
-  if (::flock(marker.get(), LOCK_EX | LOCK_NB) != 0) {
-    return make_error(ErrorCode::InvalidArgument, "another run is using {}; choose another --output",
-                      directory.string());
-  }
+  ASSIGN_OR_RETURN(FileDescriptor marker, lock_run_directory(directory));
   for (const std::string_view name : names) {
     std::filesystem::remove_all(directory / name, error);
     if (error) return make_error(ErrorCode::Io, "cannot remove {}: {}", (directory / name).string(), error.message());

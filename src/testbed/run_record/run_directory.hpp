@@ -17,5 +17,7 @@ inline constexpr std::string_view kReportFileName = "report.html";
 /// Creates `directory`, or removes the files of an earlier run from it, and locks it until the returned descriptor is
 /// closed. Refuses a directory that another run is using, and one in which it would replace a file that no run wrote.
 Result<FileDescriptor> claim_run_directory(const std::filesystem::path& directory);
+/// Only locks an existing directory.
+Result<FileDescriptor> lock_run_directory(const std::filesystem::path& directory);
 
 }  // namespace crossflow
