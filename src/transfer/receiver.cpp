@@ -71,6 +71,8 @@ class Receiver::Implementation final : public StoreListener {
       finish_stream(assembly.get_stream_id(), {status_format::STORED});
     } else if (result.error().step == SegmentFailure::Step::Verify) {
       reject_stream(assembly.get_stream_id());
+    } else if (result.error().step == SegmentFailure::Step::Publish) {
+      assemblies_.remove_entry(assembly.get_stream_id());
     } else {
       ++counters_.scratch_errors;
       ++counters_.expired_segments;

@@ -60,8 +60,7 @@ struct ReleaseProtocol::VerifiedSegment {
 std::vector<SegmentResult> ReleaseProtocol::store_segments(std::span<const DecodedStream> streams, WallTime now) const {
   std::vector<SegmentResult> results(streams.size());
   const auto set_store_result = [&](std::size_t index, Result<FileProgress> progress) {
-    results[index] =
-        progress ? SegmentResult(std::move(*progress)) : make_failure(SegmentFailure::Step::Store, progress.error());
+    results[index] = classify_result(streams[index].assembly->get_header()->key.file, std::move(progress));
   };
   std::map<std::size_t, VerifiedSegment> whole_segments;  // By index in `streams`.
   std::vector<WholeFile> whole_files;
@@ -127,6 +126,14 @@ auto ReleaseProtocol::verify_segment(const DecodedStream& stream) const
     segment.manifest = std::move(prefix->manifest);
   }
   return segment;
+}
+
+SegmentResult ReleaseProtocol::classify_result(const FileKey& key, Result<FileProgress> progress) const {
+  if (progress) return std::move(*progress);
+  // A tenant can make its own directory unusable. Its segments must not fill the backlog that all tenants share.
+  const bool is_committed =
+      progress.error().code != ErrorCode::Unavailable && store_.read_record(key).value_or(std::nullopt);
+  return make_failure(is_committed ? SegmentFailure::Step::Publish : SegmentFailure::Step::Store, progress.error());
 }
 
 Result<FileProgress> ReleaseProtocol::stage_segment(const StreamHeader& header, const VerifiedSegment& segment,

@@ -21,7 +21,8 @@ struct DecodedStream {
 };
 
 struct SegmentFailure {
-  enum class Step : std::uint8_t { ReadScratch, Verify, Store };
+  /// After Publish, the ledger has a record, so the segment is no longer needed. A query or a collection retries.
+  enum class Step : std::uint8_t { ReadScratch, Verify, Store, Publish };
 
   Step step;
   Error error;
@@ -46,6 +47,7 @@ class ReleaseProtocol {
   struct VerifiedSegment;
 
   [[nodiscard]] tl::expected<VerifiedSegment, SegmentFailure> verify_segment(const DecodedStream& stream) const;
+  [[nodiscard]] SegmentResult classify_result(const FileKey& key, Result<FileProgress> progress) const;
   [[nodiscard]] Result<FileProgress> stage_segment(const StreamHeader& header, const VerifiedSegment& segment,
                                                    WallTime now) const;
   [[nodiscard]] Result<FileProgress> commit_if_complete(const DeliveryKey& key, DeliveryStatus status,

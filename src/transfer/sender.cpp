@@ -16,6 +16,8 @@ constexpr std::size_t kMaxOpenFiles = 16'384;
 constexpr std::size_t kMinOpenFilesPerFlow = 256;
 /// How many resumptions and cancellations of files that are not yet open proceed at once.
 constexpr std::size_t kMaxInquiringFiles = 256;
+/// A flow below this may exceed the limit, so that a tenant whose inquiries fail cannot block the others.
+constexpr std::size_t kMinInquiringFilesPerFlow = 32;
 /// Asking about a smaller file after a restart would cost about as much as sending it again.
 constexpr std::uint64_t kMinResumedFileBytes = 4096;
 
@@ -125,14 +127,9 @@ class SpoolSender final : public Sender, private TransferEvents {
   }
 
   std::optional<GroundRequest> poll_request(TimePoint now) override {
-    for (auto queue = waiting_inquiries_.rbegin(); queue != waiting_inquiries_.rend(); ++queue) {
-      while (!queue->empty() && inquiring_sequences_.size() < kMaxInquiringFiles) {
-        inquiring_sequences_.insert(queue->begin()->first);
-        open_file(*queue->begin()->second, now);
-      }
-    }
     while (!changed_flow_indexes_.empty()) {
       const std::size_t flow_index = *changed_flow_indexes_.begin();
+      start_inquiries(flows_[flow_index], now);
       read_ahead(flow_index, now);
       changed_flow_indexes_.erase(flow_index);
     }
@@ -153,6 +150,9 @@ class SpoolSender final : public Sender, private TransferEvents {
     TenantFlow queue;
     Transfer* next_transfer = nullptr;
     std::size_t open_file_count = 0;
+    /// Closed transfers that must ask the ground for their progress or cancellation, by priority and spool sequence.
+    std::array<std::map<std::int64_t, Transfer*>, static_cast<std::size_t>(Priority::Urgent) + 1> waiting_inquiries;
+    std::set<std::int64_t> inquiring_sequences;
   };
 
   /// Brings every index up to date with the transfer's state.
@@ -164,7 +164,9 @@ class SpoolSender final : public Sender, private TransferEvents {
       if (status.is_paused) transfer.file->discard_buffers();
       if (status.state == SpoolState::Cancelling) transfer.file->start_cancellation(now);
       const bool has_resumed = !transfer.file->is_awaiting_ground() && std::exchange(transfer.must_resume, false);
-      if (has_resumed || !is_in_progress(status.state)) inquiring_sequences_.erase(sequence);
+      if (has_resumed || !is_in_progress(status.state)) {
+        inquiring_file_count_ -= flows_[flow_index].inquiring_sequences.erase(sequence);
+      }
       // A resumed file without progress waits for its turn like a new one.
       if (!is_in_progress(status.state) || (has_resumed && transfer.file->get_confirmed_bytes() == 0)) {
         exchange_.remove_transfer(transfer);
@@ -177,9 +179,10 @@ class SpoolSender final : public Sender, private TransferEvents {
     }
     const bool must_inquire =
         status.state == SpoolState::Cancelling || (status.state == SpoolState::Active && transfer.must_resume);
-    for (auto& queue : waiting_inquiries_) queue.erase(sequence);
+    auto& waiting_inquiries = flows_[flow_index].waiting_inquiries;
+    for (auto& queue : waiting_inquiries) queue.erase(sequence);
     if (!transfer.file && must_inquire) {
-      waiting_inquiries_[static_cast<std::size_t>(get_priority(transfer.record))][sequence] = &transfer;
+      waiting_inquiries[static_cast<std::size_t>(get_priority(transfer.record))][sequence] = &transfer;
     }
 
     const bool may_send = status.state == SpoolState::Active && !status.is_paused && !transfer.must_resume &&
@@ -286,6 +289,17 @@ class SpoolSender final : public Sender, private TransferEvents {
     on_changed(transfer, now);
   }
 
+  void start_inquiries(Flow& flow, TimePoint now) {
+    for (auto queue = flow.waiting_inquiries.rbegin(); queue != flow.waiting_inquiries.rend(); ++queue) {
+      while (!queue->empty() && (inquiring_file_count_ < kMaxInquiringFiles ||
+                                 flow.inquiring_sequences.size() < kMinInquiringFilesPerFlow)) {
+        flow.inquiring_sequences.insert(queue->begin()->first);
+        ++inquiring_file_count_;
+        open_file(*queue->begin()->second, now);
+      }
+    }
+  }
+
   void read_ahead(std::size_t flow_index, TimePoint now) {
     Flow& flow = flows_[flow_index];
     const std::size_t max_symbols = context_.settings.max_read_ahead_bytes / context_.get_symbol_bytes();
@@ -315,10 +329,7 @@ class SpoolSender final : public Sender, private TransferEvents {
   std::vector<FlowBacklog> backlogs_;
   std::size_t backlogged_flow_count_ = 0;
   std::set<std::size_t> changed_flow_indexes_;
-
-  /// Closed transfers that must ask the ground for their progress or cancellation, by priority and spool sequence.
-  std::array<std::map<std::int64_t, Transfer*>, static_cast<std::size_t>(Priority::Urgent) + 1> waiting_inquiries_;
-  std::set<std::int64_t> inquiring_sequences_;
+  std::size_t inquiring_file_count_ = 0;
 };
 
 }  // namespace

@@ -33,7 +33,10 @@ void StoreScheduler::add_segment(const std::shared_ptr<const StreamAssembly>& as
 }
 
 void StoreScheduler::add_inquiry(FileInquiry inquiry) {
-  if (inquiries_.size() < kMaxQueuedInquiries) inquiries_.push_back(std::move(inquiry));
+  Inquiries::key_type key{inquiry.source, inquiry.key};
+  if (inquiries_.size() == kMaxQueuedInquiries && !inquiries_.contains(key)) return;
+  const auto [position, is_new] = inquiries_.insert_or_assign(std::move(key), std::move(inquiry));
+  if (is_new) inquiry_order_.push_back(position);
 }
 
 void StoreScheduler::poll(TimePoint now, WallTime wall_time) {
@@ -72,7 +75,11 @@ void StoreScheduler::start_segment_job(SegmentQueue& queue, TimePoint now, WallT
                                 SegmentTask{stream.assembly, stream.scratch_path, retry_delay});
             continue;
           }
-          if (result) record_store_result(nullptr, finish_time);
+          if (result) {
+            record_store_result(nullptr, finish_time);
+          } else if (result.error().step == SegmentFailure::Step::Publish) {
+            record_store_result(&result.error().error, finish_time);
+          }
           listener_.on_segment_finished(*stream.assembly, result, finish_time);
         }
         streams->clear();
@@ -81,8 +88,8 @@ void StoreScheduler::start_segment_job(SegmentQueue& queue, TimePoint now, WallT
 
 void StoreScheduler::start_inquiry_job(WallTime wall_time) {
   auto batch = std::make_shared<std::vector<FileInquiry>>();
-  for (; !inquiries_.empty() && batch->size() < kMaxInquiriesPerJob; inquiries_.pop_front()) {
-    batch->push_back(std::move(inquiries_.front()));
+  for (; !inquiries_.empty() && batch->size() < kMaxInquiriesPerJob; inquiry_order_.pop_front()) {
+    batch->push_back(std::move(inquiries_.extract(inquiry_order_.front()).mapped()));
   }
   ++inquiry_job_count_;
   executor_.submit_work(

@@ -32,13 +32,15 @@ class StoreScheduler {
 
   /// The scheduler drops a queued segment once no other owner holds `assembly`.
   void add_segment(const std::shared_ptr<const StreamAssembly>& assembly, std::string scratch_path, TimePoint now);
-  /// Drops the inquiry if too many are queued.
+  /// Replaces a queued inquiry of the same source and file: a source repeats its query and ignores answers to old
+  /// ones, so repetitions would otherwise displace all useful work. Drops the inquiry if too many are queued.
   void add_inquiry(FileInquiry inquiry);
 
   void poll(TimePoint now, WallTime wall_time);
   [[nodiscard]] Deadline get_deadline() const;
 
  private:
+  using Inquiries = std::map<std::pair<std::optional<NodeId>, DeliveryKey>, FileInquiry>;
   struct SegmentTask {
     std::weak_ptr<const StreamAssembly> assembly;
     std::string scratch_path;
@@ -70,7 +72,8 @@ class StoreScheduler {
   Random random_;
   SegmentQueue small_files_{.max_job_count = 3, .max_batch_size = 64};
   SegmentQueue large_segments_{.max_job_count = 6, .max_batch_size = 1};
-  std::deque<FileInquiry> inquiries_;
+  Inquiries inquiries_;
+  std::deque<Inquiries::iterator> inquiry_order_;
   std::size_t inquiry_job_count_ = 0;
   Deadline collection_time_;  ///< nullopt while a collection runs.
 };

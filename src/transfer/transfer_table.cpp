@@ -24,6 +24,12 @@ TransferStatus Transfer::get_status() const {
 }
 
 Transfer* TransferTable::add_transfer(SpoolRecord record, TimePoint now) {
+  // After a restart, the spool forgets final transfers in another order than the table, and accepts their keys again.
+  if (const Transfer* known = find_transfer(record.key); known != nullptr && is_final(known->record.status.state) &&
+                                                         known->record.handle.sequence < record.handle.sequence) {
+    std::erase(retired_transfers_, known);
+    transfers_.erase(record.key);
+  }
   auto transfer = std::make_unique<Transfer>(Transfer{.record = std::move(record), .load_time = now});
   const TransferKey& key = transfer->record.key;
   const auto [position, is_new] = transfers_.try_emplace(key, std::move(transfer));

@@ -51,7 +51,7 @@ class TransferEvents {
 /// A Transfer keeps its address until it is forgotten.
 class TransferTable {
  public:
-  /// Returns null if the key is already present.
+  /// Replaces a final transfer that is older than `record`. Otherwise returns null if the key is already present.
   Transfer* add_transfer(SpoolRecord record, TimePoint now);
   [[nodiscard]] Transfer* find_transfer(const TransferKey& key) const;
   [[nodiscard]] std::vector<TransferStatus> list_transfers(const TransferFilter& filter,

@@ -1,0 +1,65 @@
+// Faults that appear only once a queue or a history has reached its limit.
+#include "tests/transfer/transfer_network.hpp"
+
+namespace crossflow {
+namespace {
+
+std::vector<TestFile> submit_files(TransferNetwork& network, std::uint64_t count, std::uint64_t size) {
+  std::vector<TestFile> files;
+  for (std::uint64_t index = 0; index < count; ++index) {
+    files.push_back(network.submit_file(
+        {.file_id = std::to_string(index), .size = size, .source_index = index % network.sources.size()}));
+  }
+  return files;
+}
+
+/// A regular file has the path of the tenant's directory, so every publication fails after its commit.
+void block_tenant_directory(TransferNetwork& network) {
+  ASSERT_TRUE(network.store_disk.mount_observer()->open_file("store/alpha", OpenMode::Create));
+}
+
+TEST(HistoryLimitTest, ReusedFileIdDoesNotInheritAcknowledgementThatSpoolHasForgotten) {
+  TransferNetwork network({.spool = {.directory = "spool", .max_final_record_count = 1}});
+  ASSERT_TRUE(network.deliver_file(network.submit_file({"reused", 1000, 1})));
+  ASSERT_TRUE(network.deliver_file(network.submit_file({"other", 1000, 2})));
+  EXPECT_EQ(network.run_until_final(network.submit_file({"reused", 1000, 3})), TransferState::Conflict);
+  EXPECT_EQ(network.sources[0].spool->get_usage().file_count, 1);
+}
+
+TEST(SlowStoreTest, RestartedSourcesResumeAlthoughTheyAskFasterThanStoreAnswers) {
+  TransferNetwork network({.source_count = 8, .ground_count = 1});
+  const std::vector<TestFile> files = submit_files(network, 2000, 5000);
+  network.grounds[0].executor->set_max_delay(5s);  // About 60 ms for each inquiry, as on S3.
+  for (std::size_t index = 0; index < network.sources.size(); ++index) network.restart_source(index);
+  for (const TestFile& file : files) ASSERT_TRUE(network.deliver_file(file, 5min));
+}
+
+TEST(BlockedTenantTest, DoesNotCauseBackpressureOrRetransmission) {
+  TransferNetwork network({.ground_count = 1, .receiver = {.max_store_backlog_bytes = 500'000}});
+  block_tenant_directory(network);
+  std::vector<TestFile> files = submit_files(network, 10, 100'000);
+  files.push_back(network.submit_file());
+  network.run_for(10s);
+  const std::uint64_t sent_symbols = network.sent_symbols;
+  network.run_for(60s);
+  EXPECT_FALSE(network.grounds[0].receiver->is_backlogged());
+  EXPECT_TRUE(network.get_sender().get_ground_condition().is_store_down);
+  EXPECT_TRUE(network.finished_file_ids.empty());
+
+  ASSERT_TRUE(network.store_disk.mount_observer()->remove_path("store/alpha"));
+  for (const TestFile& file : files) EXPECT_TRUE(network.deliver_file(file, 10s));
+  EXPECT_EQ(network.sent_symbols, sent_symbols);
+}
+
+TEST(BlockedTenantTest, DoesNotBlockResumptionOfOtherTenant) {
+  TransferNetwork network;
+  block_tenant_directory(network);
+  submit_files(network, 300, 5000);
+  network.run_for(10s);
+  const TestFile other = network.submit_file({.tenant = "beta"});
+  network.restart_source();
+  EXPECT_TRUE(network.deliver_file(other));
+}
+
+}  // namespace
+}  // namespace crossflow
