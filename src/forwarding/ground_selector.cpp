@@ -1,15 +1,17 @@
 #include "forwarding/ground_selector.hpp"
 
+#include <tuple>
+
 #include "base/random.hpp"
 
 namespace crossflow {
 
 std::optional<PortIndex> GroundSelector::select_port(GroundAddress address) const {
   std::optional<PortIndex> best_port;
-  std::uint64_t best_score = 0;
+  std::tuple<bool, bool, std::uint64_t> best_score;
   for (const auto& [port, node] : nodes_) {
-    if (address.is_node_id && address.value == node) return port;
-    const std::uint64_t score = derive_seed(node, address.value);
+    const bool is_addressed = address.is_node_id && address.value == node.id;
+    const std::tuple score(!node.is_stalled, is_addressed, derive_seed(node.id, address.value));
     if (score >= best_score) {
       best_score = score;
       best_port = port;

@@ -20,9 +20,12 @@ GroundNode::GroundNode(const NodeSettings& settings, const NodeEnvironment& envi
                  .max_assembly_bytes = settings.max_assembly_bytes,
                  .wall_clock = environment.wall_clock},
                 store, environment.file_system, environment.credentials, environment.executor, observer,
-                derive_seed(environment, SeedLabel::Receiver), now) {}
+                derive_seed(environment, SeedLabel::Receiver), now),
+      announced_states_(settings.ports.size(), StoreState::Working) {}
 
-Deadline GroundNode::get_deadline() const { return get_earliest(Node::get_deadline(), receiver_.get_deadline()); }
+Deadline GroundNode::get_deadline() const {
+  return get_earliest(Node::get_deadline(), get_earliest(receiver_.get_deadline(), store_health_.get_deadline()));
+}
 
 void GroundNode::set_wall_clock(WallClock wall_clock, TimePoint now) {
   Node::set_wall_clock(wall_clock, now);
@@ -41,10 +44,27 @@ void GroundNode::poll_role(TimePoint now) {
   while (std::optional<GroundReply> reply = receiver_.poll_reply()) {
     forward_reply({.route = std::move(reply->route), .reply_payload = std::move(reply->payload)}, now);
   }
+  announce_store_state(now);
   if (receiver_.is_backlogged()) return;
   for (const WithheldCredit& credit : withheld_credits_)
     get_ports().release_credit(credit.source, credit.symbol_count, now);
   withheld_credits_.clear();
+}
+
+void GroundNode::announce_store_state(TimePoint now) {
+  store_health_.update_state(receiver_.get_counters(), now);
+  const StoreState state = store_health_.get_state();
+  for (PortIndex port = 0; port < announced_states_.size(); ++port) {
+    if (announced_states_[port] != state &&
+        get_ports().get_link(port).send_message(MessageChannel::Control, {static_cast<std::uint8_t>(state)}, now)) {
+      announced_states_[port] = state;
+    }
+  }
+}
+
+void GroundNode::on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) {
+  Node::on_session_change(port, peer, now);
+  announced_states_[port] = StoreState::Working;
 }
 
 void GroundNode::handle_routed_message(RoutedMessage message, TimePoint now) {

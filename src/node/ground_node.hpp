@@ -3,6 +3,7 @@
 
 #include "forwarding/relay_queue.hpp"
 #include "node/node.hpp"
+#include "node/store_health.hpp"
 #include "transfer/receiver.hpp"
 
 namespace crossflow {
@@ -29,8 +30,12 @@ class GroundNode final : public Node {
   void poll_role(TimePoint now) override;
   void handle_routed_message(RoutedMessage message, TimePoint now) override;
   void on_batch(RelayedBatch entry, TimePoint now) override;
+  void on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) override;
+  void announce_store_state(TimePoint now);
 
   Receiver receiver_;
+  StoreHealth store_health_;
+  std::vector<StoreState> announced_states_;  ///< By port.
   std::vector<WithheldCredit> withheld_credits_;
   std::uint64_t received_symbol_hops_ = 0;
 };

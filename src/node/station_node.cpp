@@ -2,6 +2,7 @@
 
 #include "forwarding/routed_message.hpp"
 #include "node/port_set.hpp"
+#include "node/store_health.hpp"
 
 namespace crossflow {
 
@@ -33,6 +34,13 @@ void StationNode::on_session_change(PortIndex port, const NodeIdentity* peer, Ti
   if (peer != nullptr && peer->role == Role::Ground) selector_.add_ground_node(port, peer->id);
   forwarder_.reassign_batches();
   get_controller().handle_ground_change(now);
+}
+
+void StationNode::on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) {
+  if (channel != MessageChannel::Control || !selector_.has_port(port))
+    return MeshNode::on_message(port, channel, message, now);
+  selector_.set_stalled(port, !message.empty() && StoreState{message[0]} == StoreState::Stalled);
+  forwarder_.reassign_batches();
 }
 
 void StationNode::on_batch(RelayedBatch entry, TimePoint /*now*/) { forwarder_.enqueue_batch(std::move(entry)); }

@@ -19,6 +19,7 @@ class StationNode final : public MeshNode {
   void poll_role(TimePoint now) override;
   void handle_routed_message(RoutedMessage message, TimePoint now) override;
   void on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) override;
+  void on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) override;
   void on_batch(RelayedBatch entry, TimePoint now) override;
   BytesPerSecond get_ground_capacity() override;
 

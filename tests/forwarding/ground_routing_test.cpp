@@ -23,6 +23,16 @@ TEST(GroundSelectorTest, LosingAGroundNodeMovesOnlyItsKeys) {
   EXPECT_EQ(GroundSelector().select_port({1}), std::nullopt);
 }
 
+TEST(GroundSelectorTest, SelectsStalledNodeOnlyIfAllAreStalled) {
+  GroundSelector selector;
+  for (PortIndex port = 0; port < 2; ++port) selector.add_ground_node(port, 641 + port);
+  selector.set_stalled(0, true);
+  for (std::uint32_t key = 0; key < 100; ++key) EXPECT_EQ(selector.select_port({key}), 1U);
+  EXPECT_EQ(selector.select_port({641, true}), 1U);
+  selector.set_stalled(1, true);
+  EXPECT_EQ(selector.select_port({641, true}), 0U);
+}
+
 TEST(RoutedMessageTest, ReplyRetracesThePortsOfItsRequest) {
   RoutedMessage message{.route = {.source = 7}, .queries = {{{9, true}, {1, 2}}}};
   for (const PortIndex port : {3, 0, 300})

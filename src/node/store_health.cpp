@@ -1,0 +1,20 @@
+#include "node/store_health.hpp"
+
+#include <utility>
+
+namespace crossflow {
+
+void StoreHealth::update_state(const ReceiverCounters& counters, TimePoint now) {
+  const bool has_progress = std::exchange(stored_segments_, counters.stored_segments) != counters.stored_segments;
+  const bool is_waiting = counters.is_store_down || counters.store_backlog_bytes > 0;
+  const bool is_due = change_time_ && now >= *change_time_;
+  if (has_progress || !is_waiting || !change_time_ || (is_due && state_ == StoreState::Stalled)) {
+    state_ = StoreState::Working;
+    change_time_ = is_waiting ? Deadline(now + kStallTimeout) : std::nullopt;
+  } else if (is_due) {
+    state_ = StoreState::Stalled;
+    change_time_ = now + kMaxStallDuration;
+  }
+}
+
+}  // namespace crossflow
