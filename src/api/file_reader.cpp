@@ -1,6 +1,10 @@
 #include "api/file_reader.hpp"
 
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
+#include <csignal>
 
 namespace crossflow {
 
@@ -43,6 +47,21 @@ Result<std::size_t> FileReader::read_bytes(MutableByteView buffer) {
     }
   }
   return static_cast<std::size_t>(count);
+}
+
+std::optional<bool> FileReader::detect_writer() const {
+  const int descriptor = descriptor_.get();
+  // The kernel refuses a read lease on a file that is open for writing. A network file system also refuses it whenever
+  // its server has not delegated the file.
+  constexpr std::uint32_t kNetworkTypes[] = {NFS_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC};
+  struct statfs volume{};
+  if (fstatfs(descriptor, &volume) != 0 ||
+      std::ranges::count(kNetworkTypes, static_cast<std::uint32_t>(volume.f_type)) > 0)
+    return std::nullopt;
+  fcntl(descriptor, F_SETSIG, SIGURG);  // A lease break would otherwise raise SIGIO, which ends the process.
+  if (fcntl(descriptor, F_SETLEASE, F_RDLCK) != 0) return errno == EAGAIN ? std::optional(true) : std::nullopt;
+  fcntl(descriptor, F_SETLEASE, F_UNLCK);
+  return false;
 }
 
 bool FileReader::rewind_contents() {

@@ -31,6 +31,9 @@ class FileReader final : public ContentReader {
   /// Returns the version at the time of opening, or nullopt for a stream, whose size is unknown.
   [[nodiscard]] const std::optional<FileVersion>& get_version() const { return version_; }
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+  /// Returns whether any process has the file open for writing. The kernel answers only the owner of a local file, or a
+  /// process with CAP_LEASE.
+  [[nodiscard]] std::optional<bool> detect_writer() const;
   /// Restarts at the first byte. Returns false for a stream that has been read.
   bool rewind_contents();
   /// Removes the file, unless its path now names another version than the one that was read.

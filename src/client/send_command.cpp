@@ -105,6 +105,10 @@ class SendCommand {
     if (options_.removes_files && !request.size) {
       return make_error(ErrorCode::InvalidArgument, "--move needs a regular file, and {} is not one", file.path);
     }
+    if (options_.removes_files && reader.detect_writer().value_or(false)) {
+      return make_error(ErrorCode::Conflict, "{} is open for writing, and --move would lose the later writes",
+                        file.path);
+    }
 
     CountingReader contents(reader, std::bind_front(&SendCommand::add_progress, this));
     Result<SubmitResponse> response = client.submit_file(request, contents);

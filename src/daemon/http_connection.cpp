@@ -89,7 +89,8 @@ class RequestReader final : public ContentReader {
 
   HttpRequest get_request() {
     HttpRequest request{std::string(parser_.get().method_string()), std::string(parser_.get().target()), {}, *this};
-    if (!parser_.chunked()) request.body_bytes = parser_.content_length().value_or(0);
+    if (const auto length = parser_.content_length()) request.body_bytes = *length;
+    request.is_chunked = parser_.chunked();
     return request;
   }
 

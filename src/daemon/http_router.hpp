@@ -13,9 +13,10 @@ namespace crossflow {
 struct HttpRequest {
   std::string method;
   std::string target;
-  std::optional<std::uint64_t> body_bytes;  ///< nullopt for a chunked body.
+  std::optional<std::uint64_t> body_bytes;  ///< nullopt without Content-Length.
   /// The first read answers "Expect: 100-continue", so a handler that does not read refuses before the body is sent.
   ContentReader& body;
+  bool is_chunked = false;
 
   // The router sets these, without percent-encoding.
   std::vector<std::string> path_arguments;

@@ -41,6 +41,10 @@ Result<TimePoint> get_poll_deadline(const HttpRequest& request) {
 TransferKey get_key(const HttpRequest& request) { return {request.path_arguments[0], request.path_arguments[1]}; }
 
 Result<HttpResponse> submit_file(TransferService& service, const HttpRequest& request) {
+  // HTTP gives such a request an empty body, and releasing that would consume the file ID.
+  if (!request.body_bytes && !request.is_chunked) {
+    return make_error(ErrorCode::InvalidArgument, "a submission needs Content-Length or Transfer-Encoding: chunked");
+  }
   SubmitRequest submission{.file_id = request.find_parameter("file_id"),
                            .name = request.find_parameter("name").value_or(""),
                            .size = request.body_bytes};

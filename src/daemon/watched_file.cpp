@@ -1,10 +1,7 @@
 #include "daemon/watched_file.hpp"
 
 #include <fcntl.h>
-#include <linux/magic.h>
-#include <sys/vfs.h>
 
-#include <csignal>
 #include <filesystem>
 
 #include "api/file_reader.hpp"
@@ -31,21 +28,6 @@ class StoppableReader final : public ContentReader {
   ContentReader& source_;
   const std::stop_token& stop_token_;
 };
-
-/// The kernel refuses a read lease on a file that is open for writing. It answers only the file's owner, or a process
-/// with CAP_LEASE.
-std::optional<bool> detect_writer(int descriptor) {
-  // A network file system also refuses the lease whenever its server has not delegated the file.
-  constexpr std::uint32_t kNetworkTypes[] = {NFS_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC};
-  struct statfs volume{};
-  if (fstatfs(descriptor, &volume) != 0 ||
-      std::ranges::count(kNetworkTypes, static_cast<std::uint32_t>(volume.f_type)) > 0)
-    return std::nullopt;
-  fcntl(descriptor, F_SETSIG, SIGURG);  // A lease break would otherwise raise SIGIO, which ends the process.
-  if (fcntl(descriptor, F_SETLEASE, F_RDLCK) != 0) return errno == EAGAIN ? std::optional(true) : std::nullopt;
-  fcntl(descriptor, F_SETLEASE, F_UNLCK);
-  return false;
-}
 
 /// Returns false if opening `path` followed a symbolic link, which could lead out of the watched directory.
 bool has_resolved_path(int descriptor, const std::string& path) {
@@ -80,8 +62,7 @@ Result<> submit_watched_file(const WatchSettings& settings, const WatchEnvironme
   if (!has_resolved_path(reader.get_descriptor(), path)) {
     return make_error(ErrorCode::InvalidArgument, "a directory of the path has been replaced");
   }
-  if (!reader.get_version() || has_changed(reader, file) ||
-      detect_writer(reader.get_descriptor()).value_or(file.has_presumed_writer)) {
+  if (!reader.get_version() || has_changed(reader, file) || reader.detect_writer().value_or(file.has_presumed_writer)) {
     return make_unfinished_error();
   }
   // The ID omits the inode and the change time, so a file keeps it through chmod or a restore from a backup.

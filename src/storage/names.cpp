@@ -7,18 +7,17 @@
 namespace crossflow {
 namespace {
 
+namespace utf = boost::locale::utf;
+
 /// The messages do not quote `text`, which is not yet known to be printable.
 Result<> validate_text(std::string_view subject, std::string_view text, std::size_t max_bytes) {
   if (text.empty() || text.size() > max_bytes) {
     return make_error(ErrorCode::InvalidArgument, "{} has {} bytes, expected 1 to {}", subject, text.size(), max_bytes);
   }
-  namespace utf = boost::locale::utf;
+  RETURN_IF_ERROR(validate_utf8(subject, text));
   for (auto position = text.begin(); position != text.end();) {
     const auto offset = position - text.begin();
     const utf::code_point character = utf::utf_traits<char>::decode(position, text.end());
-    if (character == utf::illegal || character == utf::incomplete) {
-      return make_error(ErrorCode::InvalidArgument, "{} is not valid UTF-8 at byte {}", subject, offset);
-    }
     if (character < 0x20 || (character >= 0x7f && character < 0xa0)) {
       return make_error(ErrorCode::InvalidArgument, "{} has the control character U+{:04X} at byte {}", subject,
                         character, offset);
@@ -40,6 +39,16 @@ Result<> validate_identifier(std::string_view subject, std::string_view text) {
 }
 
 }  // namespace
+
+Result<> validate_utf8(std::string_view subject, std::string_view text) {
+  for (auto position = text.begin(); position != text.end();) {
+    const auto offset = position - text.begin();
+    if (!utf::is_valid_codepoint(utf::utf_traits<char>::decode(position, text.end()))) {
+      return make_error(ErrorCode::InvalidArgument, "{} is not valid UTF-8 at byte {}", subject, offset);
+    }
+  }
+  return {};
+}
 
 Result<> validate_tenant_name(std::string_view tenant) { return validate_identifier("tenant name", tenant); }
 Result<> validate_file_id(std::string_view file_id) { return validate_identifier("file ID", file_id); }

@@ -23,6 +23,8 @@ struct FileKey {
   auto operator<=>(const FileKey&) const = default;
 };
 
+/// A ledger record is JSON, which cannot hold other text. `subject` names `text` in the error.
+Result<> validate_utf8(std::string_view subject, std::string_view text);
 /// A tenant name or a file ID is 1 to kMaxIdentifierBytes of UTF-8 without control characters, '/' or '\'. It does not
 /// start with '.', and does not start or end with a space.
 Result<> validate_tenant_name(std::string_view tenant);

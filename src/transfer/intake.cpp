@@ -143,7 +143,11 @@ Result<> Intake::validate_request(const SubmitRequest& request) const {
     return make_error(ErrorCode::InvalidArgument, "size is required when files have no payload");
   }
   std::size_t metadata_bytes = 0;
-  for (const auto& [key, value] : request.metadata) metadata_bytes += key.size() + value.size();
+  for (const auto& [key, value] : request.metadata) {
+    RETURN_IF_ERROR(validate_utf8("a metadata key", key));
+    RETURN_IF_ERROR(validate_utf8(fmt::format("the value of metadata key '{}'", key), value));
+    metadata_bytes += key.size() + value.size();
+  }
   if (metadata_bytes > kMaxMetadataBytes) {
     return make_error(ErrorCode::InvalidArgument, "metadata has {} bytes, and the limit is {}", metadata_bytes,
                       kMaxMetadataBytes);

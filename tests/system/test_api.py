@@ -71,6 +71,15 @@ def test_truncated_upload_stores_nothing(node: Node) -> None:
     assert node.send_request("GET", "/v1/transfers").json == {"transfers": []}
 
 
+def test_body_of_undetermined_length_is_not_accepted_as_an_empty_file(node: Node) -> None:
+    for version, header in ("1.1", "Transfer-Encoding: identity\r\n"), ("1.1", ""), ("1.0", ""):
+        with node.connect() as connection:
+            connection.sendall(f"POST {SUBMIT} HTTP/{version}\r\n{header}\r\ncontents".encode())
+            response = connection.recv(4096)
+        assert response.startswith(b"HTTP/1.1 400") and b"Content-Length" in response
+    assert node.get_report()["spool"]["files"] == 0
+
+
 def test_sigterm_ends_uploads_and_long_polls(node: Node) -> None:
     with node.connect() as upload, node.connect() as poll, node.connect():
         poll.sendall(b"GET /v1/events?timeout_s=300 HTTP/1.1\r\n\r\n")
@@ -91,6 +100,8 @@ def test_bad_requests_name_the_cause(node: Node) -> None:
         ("POST", f"{SUBMIT}&file_id=..%2Fother", 400, "ID"),
         ("POST", f"{SUBMIT}&file_id=%FF%00", 400, "ID"),
         ("POST", f"{SUBMIT}&name=../other", 400, "name"),
+        ("POST", f"{SUBMIT}&metadata.site=Orl%E9ans", 400, "UTF-8"),
+        ("POST", f"{SUBMIT}&metadata.%E9=1", 400, "UTF-8"),
         ("POST", f"{SUBMIT}&priority=high", 400, "urgent"),
         ("POST", f"{SUBMIT}&metadata.key={'x' * 5000}", 400, "4096"),
         ("POST", f"{SUBMIT}&name={'x' * 40_000}", 400, "32768"),

@@ -31,6 +31,17 @@ def test_directory_is_moved_and_delivered(fleet: LocalFleet) -> None:
     assert not any((fleet.directory / name).exists() for name in sizes)
 
 
+def test_move_refuses_a_file_that_is_open_for_writing(fleet: LocalFleet) -> None:
+    source = fleet.add_node("source", "satellite")
+    source.start()
+    path = fleet.directory / "scene.tif"
+    with path.open("wb", buffering=0) as writer:
+        writer.write(b"first half")
+        [refusal] = source.send_files("--move", path, exit_code=6)
+    assert "open for writing" in refusal["error"]["message"]
+    assert path.exists() and source.get_report()["spool"]["files"] == 0
+
+
 def test_standard_input_and_python_example(fleet: LocalFleet) -> None:
     source = fleet.add_chain()
     fleet.start_nodes()
