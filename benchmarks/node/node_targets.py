@@ -53,8 +53,8 @@ def check_contents(expected: Path, actual: Path) -> None:
         sys.exit(f"{actual} differs from {expected}")
 
 
-def get_process_figures(fleet: LocalFleet, field: str) -> dict[str, float]:
-    return {name: node.get_report()["process"][field] for name, node in fleet.nodes.items()}
+def get_process_statistics(fleet: LocalFleet) -> dict[str, Any]:
+    return {name: node.get_report()["process"] for name, node in fleet.nodes.items()}
 
 
 def start_connected(fleet: LocalFleet) -> None:
@@ -64,15 +64,18 @@ def start_connected(fleet: LocalFleet) -> None:
 
 
 def measure_action(fleet: LocalFleet, action: Callable[[], object]) -> Figures:
-    start_cpu = get_process_figures(fleet, "cpu_seconds")
-    start_time = time.monotonic()
-    action()
-    seconds = time.monotonic() - start_time
-    end_cpu, peak_bytes = get_process_figures(fleet, "cpu_seconds"), get_process_figures(fleet, "max_resident_bytes")
+    before = get_process_statistics(fleet)
+    seconds = timeit.timeit(action, number=1)
+    after = get_process_statistics(fleet)
+
+    def get_increase(name: str, field: str) -> float:
+        return float(after[name][field] - before[name][field])
+
     return {
         "seconds": seconds,
-        "cpu_seconds": {name: end_cpu[name] - start_cpu[name] for name in fleet.nodes},
-        "max_rss_mib": {name: peak_bytes[name] / 2**20 for name in fleet.nodes},
+        "cores": sum(get_increase(name, "cpu_seconds") / get_increase(name, "uptime_seconds") for name in after),
+        "cpu_seconds": {name: get_increase(name, "cpu_seconds") for name in after},
+        "max_rss_mib": {name: after[name]["max_resident_bytes"] / 2**20 for name in after},
     }
 
 
@@ -113,6 +116,11 @@ def run_relay_case(fleet: LocalFleet, options: argparse.Namespace, is_portable: 
     if is_portable:
         fleet.nodes["relay-0"].environment["CROSSFLOW_PORTABLE"] = "1"
     return measure_spooled_file(fleet, source, options.file_bytes)
+
+
+def run_unimpaired_relay_case(fleet: LocalFleet, options: argparse.Namespace) -> Figures:
+    """The same on plain UDP sockets, with no delay or loss."""
+    return measure_spooled_file(fleet, fleet.add_chain(1, options.rate_mbps), options.file_bytes)
 
 
 def measure_send(fleet: LocalFleet, path: Path, file_count: int) -> Figures:
@@ -175,6 +183,27 @@ def run_two_paths_case(fleet: LocalFleet, options: argparse.Namespace) -> Figure
     return figures | {"relayed_symbols": [relay.get_report()["forwarder"]["relayed_symbols"] for relay in relays]}
 
 
+def run_idle_case(fleet: LocalFleet, options: argparse.Namespace) -> Figures:
+    """A connected fleet without files or link emulation: planes of 15 satellites and a station, and 3 ground nodes."""
+    add_node = partial(fleet.add_node, poll_interval_ms=10)
+    ground_nodes = [add_node(f"ground-{index}", "ground") for index in range(3)]
+    indexes = range(15 * options.plane_count)
+    satellites = [add_node(f"sat-{index}", "satellite", domain=f"domain-{index // 60}") for index in indexes]
+    for index, satellite in enumerate(satellites):
+        for peer in satellites[index - 1], satellites[index - 15]:
+            link_nodes(satellite, peer, 1000)
+        if index % 15 == 0:
+            station = add_node(f"station-{index}", "station")
+            for peer in satellite, *ground_nodes:
+                link_nodes(station, peer, 1000)
+    fleet.start_nodes()
+    for satellite in satellites:
+        wait_until(lambda: satellite.get_report()["hop_distance"])
+    time.sleep(5)  # Link state and coordinators converge.
+    figures = measure_action(fleet, lambda: time.sleep(30))
+    return {"node_count": len(fleet.nodes), "cores": figures["cores"]}
+
+
 @contextmanager
 def run_in_background(*command: object) -> Iterator[None]:
     with subprocess.Popen(list(map(str, command))) as process:
@@ -214,9 +243,11 @@ CASES: dict[str, Callable[[LocalFleet, argparse.Namespace], Figures]] = {
     "file": run_file_case,
     "relay": run_relay_case,
     "relay_portable": partial(run_relay_case, is_portable=True),
+    "relay_unimpaired": run_unimpaired_relay_case,
     "small_files": run_small_files_case,
     "queue": run_queue_case,
     "two_paths": run_two_paths_case,
+    "idle": run_idle_case,
     "uftp": run_uftp_case,
     "uftp_encrypted": partial(run_uftp_case, cipher="aes256-gcm"),
 }
@@ -237,6 +268,7 @@ def main() -> None:
     parser.add_argument("--file-bytes", type=int, default=4_000_000_000)
     parser.add_argument("--two-path-bytes", type=int, default=5_000_000_000)
     parser.add_argument("--file-count", type=int, default=20_000)
+    parser.add_argument("--plane-count", type=int, default=40, help="of the idle fleet; at least 3")
     options = parser.parse_args()
     for name in options.cases * options.repeats:
         with create_fleet(options.directory) as fleet:
