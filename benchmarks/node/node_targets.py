@@ -206,7 +206,7 @@ def run_idle_case(fleet: LocalFleet, options: argparse.Namespace) -> Figures:
 
 @contextmanager
 def run_in_background(*command: object) -> Iterator[None]:
-    with subprocess.Popen(list(map(str, command))) as process:
+    with subprocess.Popen(list(map(str, command)), stderr=subprocess.DEVNULL) as process:
         try:
             yield
         finally:

@@ -66,7 +66,10 @@ class SendCommand {
       return make_error(ErrorCode::InvalidArgument, "--file-id and --name apply to one file, but several are selected");
     }
     for (const Error& error : inputs.errors) output_.print_error(error);
-    if (inputs.files.empty()) return {};
+    if (inputs.files.empty()) {
+      if (inputs.errors.empty()) fmt::print(stderr, "crossflow: no files to send\n");
+      return {};
+    }
 
     ApiClient client(client_options_.socket_path);
     Result<EventPage> start = client.poll_events("latest", 0s);

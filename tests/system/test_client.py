@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from local_fleet import BINARY, REPOSITORY, TENANT, TIMEOUT_S, LocalFleet, wait_until
+from local_fleet import BINARY, REPOSITORY, TENANT, TIMEOUT_S, LocalFleet, run_crossflow, wait_until
 
 
 def write_file(path: Path, size: int) -> Path:
@@ -52,6 +52,19 @@ def test_standard_input_and_python_example(fleet: LocalFleet) -> None:
     command = [sys.executable, f"{REPOSITORY}/examples/send_file.py", str(source.socket_path), TENANT, str(path)]
     file_id = subprocess.check_output(command, text=True, timeout=TIMEOUT_S).split()[1]
     assert (fleet.store_directory / TENANT / file_id / path.name).read_bytes() == path.read_bytes()
+
+
+def test_unusual_text_stays_text(fleet: LocalFleet) -> None:
+    source = fleet.add_chain()
+    fleet.start_nodes()
+    path, other = (write_file(fleet.directory / name, 10) for name in ("[a&b=%41+#]", "a&b=%41+#"))
+    source.send_files("--move", path.name, cwd=fleet.directory, exit_code=2)
+    assert other.exists()
+    source.send_files("--metadata", os.fsdecode(b"note=\xe9"), path, exit_code=2)
+    [transfer] = source.send_files("--wait", "--file-id", "[1,2]", "--metadata", '[a&b="1",\n=2]', path)
+    assert (transfer["file_id"], transfer["name"]) == ("[1,2]", path.name)
+    release = json.loads(run_crossflow("releases", "list", "--json", "--store", fleet.store_directory).stdout)
+    assert release["metadata"] == {"[a&b": '"1",\n=2]'}
 
 
 def test_example_alerts_use_existing_metrics(fleet: LocalFleet) -> None:

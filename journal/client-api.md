@@ -1,0 +1,40 @@
+# The client API and watched directories
+
+## Problem
+
+Acceptance blocks on hashing and fsync, which must not delay the event loop. A full spool must refuse a 200 GB file
+before it is uploaded. A client must follow thousands of transfers cheaply, and retry safely.
+
+## Decisions
+
+- **A thread per connection**, with Beast's parser on a blocking socket. An asynchronous server would still need a
+  blocked thread for each upload, plus a queue between the two. Connections are limited to 256.
+- **Concurrency instead of a batch request.** The study measured 2,550 SQLite commits a second with one row each, and
+  25,000 rows a second in groups of 16. So `send` and the watcher submit 16 files at once, and the spool groups them.
+  The response does not wait for the event loop: tasks run in order, so any later request sees the file.
+- **A long poll with a cursor**, not an event stream. It works with curl, holds no state per client, and makes a restart
+  an explicit gap.
+- **The client generates file IDs**, so a retry after a lost response is a duplicate and not a second file.
+- **No logging library.** Events need JSON or logfmt escaping and a rate limit per event name. spdlog has neither, and
+  only one write to standard error would have been left for it.
+
+## Which files has a watcher sent?
+
+| Option | Fault |
+| --- | --- |
+| Random IDs and a durable list | A crash between acceptance and the list sends the file twice |
+| ID from the contents | Reads and hashes each file twice (0.76 CPU s/GB more), and every file at each restart |
+| ID from the name, size and modification time | Other contents with the same attributes are never sent |
+| **That ID, plus an unsynced index that includes the inode and change time** | Chosen. A file that the index lacks is submitted; the spool recognizes a duplicate, and a conflict gets a second ID |
+
+A settle time alone would send half a file when its writer stalls, and inotify does not know writers that predate the
+node. So the watcher also asks for a read lease, which the kernel refuses while any process has the file open for
+writing.
+
+## Faults found
+
+- A stopping node truncated uploads with status 400, which a client does not retry. It is now 503.
+- CLI11 reads the argument `[a]` as the list `a`, so `send --move '[a]'` would have sent and removed another file.
+- Metadata that was not UTF-8 was accepted, although the tenant's JSON manifest cannot hold it.
+- The planned rate followed the unsent bytes down, so
+  the last 0.8 GB of a 3 GB file took 3.3 s. The demand estimate now holds its peak.
