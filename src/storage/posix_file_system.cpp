@@ -19,7 +19,7 @@ namespace {
 
 constexpr std::size_t kBlockBytes = 4096;
 constexpr std::size_t kTransferBufferBytes = 1 << 20;
-/// Below this size, waiting for the device costs more than the page cache does (journal/storage-io.md).
+/// Smaller transfers use the page cache, so that they do not wait for the device (journal/storage-io.md).
 constexpr std::size_t kMinDirectBytes = 512 << 10;
 
 ErrorCode to_error_code(int error_number) {
