@@ -12,7 +12,7 @@ namespace {
 
 constexpr BytesPerSecond kCrosslinkRate = 2500 * kMegabitPerSecond;
 constexpr BytesPerSecond kDownlinkRate = 1000 * kMegabitPerSecond;
-constexpr BytesPerSecond kReferenceLevel = 40 * kDownlinkRate;
+constexpr FleetScales kScales{.reference_level = 40 * kDownlinkRate, .rate_scale = kCrosslinkRate};
 constexpr Duration kRoundPeriod = 200ms;
 
 /// The domain is two rings joined by rungs, with one border link per satellite. Every satellite has the maximum number
@@ -63,7 +63,7 @@ void measure_domain_round(benchmark::State& state) {
     control::Message received;
     CROSSFLOW_CHECK(parse_control_message(as_byte_view(encoded_reports), received));
     for (const control::Report& report : received.reports()) coordinator.handle_report(report, now);
-    DomainCoordinator::Round round = coordinator.run_round(kReferenceLevel, now);
+    DomainCoordinator::Round round = coordinator.run_round(kScales, now);
     control::Message answer;
     answer.mutable_plan()->Swap(&round.plan);
     benchmark::DoNotOptimize(answer.SerializeAsString());

@@ -22,6 +22,9 @@ struct LinkCapacity {
 };
 
 /// The rate of a link as a continuous, nondecreasing, piecewise linear function of the price drop along it.
+///
+/// `rate_scale` bounds the capacity from which the idle rate and the ADMM penalty are derived. Without it, links that
+/// are far faster than the fleet's downlinks would treat all traffic as negligible, and prices would hardly move.
 class LinkLaw {
  public:
   /// A link is almost idle below this drop, so each hop has a cost and short paths are preferred.
@@ -31,17 +34,20 @@ class LinkLaw {
   static constexpr double kSaturationDrop = 0.03;
 
   /// The drop is the difference between the prices of the two ends.
-  static LinkLaw for_whole_link(LinkCapacity capacity) { return {capacity, 1, 0}; }
+  static LinkLaw for_whole_link(LinkCapacity capacity, BytesPerSecond rate_scale) {
+    return {capacity, rate_scale, 1, 0};
+  }
 
   /// One end's half of a link whose ends are solved separately, in series with the ADMM penalty. The drop is this
   /// end's price minus the boundary price that it received from the other end.
-  static LinkLaw for_half_link(LinkCapacity capacity) {
-    return {capacity, 0.5, 1 / (kBorderConductance * std::max(capacity.outward, capacity.inward))};
+  static LinkLaw for_half_link(LinkCapacity capacity, BytesPerSecond rate_scale) {
+    return {capacity, rate_scale, 0.5,
+            1 / (kBorderConductance * std::min(rate_scale, std::max(capacity.outward, capacity.inward)))};
   }
 
   [[nodiscard]] RateAndSlope evaluate_drop(double drop) const {
     const BytesPerSecond capacity = drop >= 0 ? capacity_.outward : capacity_.inward;
-    const BytesPerSecond idle_rate = kIdleUtilization * capacity;
+    const BytesPerSecond idle_rate = kIdleUtilization * std::min(capacity, rate_scale_);
     const double idle_drop = length_ * kIdleDrop + resistance_ * idle_rate;
     const double saturation_drop = length_ * kSaturationDrop + resistance_ * capacity;
     const double magnitude = std::abs(drop);
@@ -59,19 +65,25 @@ class LinkLaw {
 
   /// For a half link: returns the boundary price at which it carries the rate of the whole link.
   [[nodiscard]] double compute_equivalent_boundary_price(double price, double peer_price) const {
-    return (price + peer_price) / 2 - resistance_ * for_whole_link(capacity_).evaluate_drop(price - peer_price).rate;
+    return (price + peer_price) / 2 -
+           resistance_ * for_whole_link(capacity_, rate_scale_).evaluate_drop(price - peer_price).rate;
   }
 
   [[nodiscard]] const LinkCapacity& get_capacity() const { return capacity_; }
+  /// Returns the outward rate at kIdleDrop.
+  [[nodiscard]] BytesPerSecond get_idle_rate() const {
+    return kIdleUtilization * std::min(capacity_.outward, rate_scale_);
+  }
 
  private:
   /// The ADMM penalty: the change in a border link's utilization per unit of disagreement on its price.
-  static constexpr double kBorderConductance = 0.3;
+  static constexpr double kBorderConductance = 0.5;
 
-  LinkLaw(LinkCapacity capacity, double length, double resistance)
-      : capacity_(capacity), length_(length), resistance_(resistance) {}
+  LinkLaw(LinkCapacity capacity, BytesPerSecond rate_scale, double length, double resistance)
+      : capacity_(capacity), rate_scale_(rate_scale), length_(length), resistance_(resistance) {}
 
   LinkCapacity capacity_;
+  BytesPerSecond rate_scale_;
   double length_;
   double resistance_;
 };

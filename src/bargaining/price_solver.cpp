@@ -8,8 +8,8 @@ namespace {
 
 constexpr unsigned kMaxIterations = 60;
 constexpr unsigned kMaxLineSearchSteps = 16;
-/// The accepted imbalance of a node, relative to the largest capacity.
-constexpr double kRelativeTolerance = 3e-4;
+/// The accepted imbalance of a node, relative to the largest idle rate of a link.
+constexpr double kRelativeTolerance = 0.03;
 /// Damping in proportion to a node's imbalance bounds its step where all of its links are saturated.
 constexpr double kImbalanceDamping = 0.3;
 /// A line search ends when the directional derivative has shrunk to this fraction.
@@ -50,12 +50,12 @@ void linearize_problem(const PriceProblem& problem, const Eigen::VectorXd& price
 }
 
 BytesPerSecond compute_tolerance(const PriceProblem& problem) {
-  BytesPerSecond max_capacity = 1;
-  for (const auto& edge : problem.edges) max_capacity = std::max(max_capacity, edge.law.get_capacity().outward);
+  BytesPerSecond max_idle_rate = 1;
+  for (const auto& edge : problem.edges) max_idle_rate = std::max(max_idle_rate, edge.law.get_idle_rate());
   for (const auto& boundary : problem.boundaries) {
-    max_capacity = std::max(max_capacity, boundary.law.get_capacity().outward);
+    max_idle_rate = std::max(max_idle_rate, boundary.law.get_idle_rate());
   }
-  return kRelativeTolerance * max_capacity;
+  return kRelativeTolerance * max_idle_rate;
 }
 
 class NewtonSolver {

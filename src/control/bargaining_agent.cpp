@@ -36,7 +36,7 @@ BargainingAgent::BargainingAgent(const ControlSettings& settings, ControlInputs&
       planner_(neighbors),
       reporter_(settings, neighbors, planner_, now),
       coordinator_(settings.id, settings.round_period, now),
-      level_(0, fleet_.get_reference_level()),
+      level_(0, fleet_.get_scales().reference_level),
       isolation_deadline_(now),
       sample_time_(now),
       next_sample_time_(now),
@@ -147,17 +147,19 @@ void BargainingAgent::update_rates(TimePoint now) {
     planner_.reset_prices();
     return;
   }
-  const BytesPerSecond reference_level = fleet_.get_reference_level();
+  const FleetScales scales = fleet_.get_scales();
   claims_ = flows_.build_claims(level_);
-  planner_.solve_rates(claims_, reference_level, {flows_.get_send_rate(), inputs_.get_queued_bytes()});
-  level_ = ShareLevel(planner_.get_price(), reference_level);
+  planner_.solve_rates(claims_, scales, inputs_.get_queued_bytes());
+  level_ = ShareLevel(planner_.get_price(), scales.reference_level);
 }
 
 void BargainingAgent::sample_state(TimePoint now) {
   sample_time_ = now;
   update_rates(now);
   if (!reporter_.has_plan()) ++counters_.fallback_rounds;
-  fleet_.set_local_usage(is_isolated_ ? TenantUsageMap{} : flows_.compute_usage(level_));
+  BytesPerSecond admitted_rate = 0;
+  for (const FlowClaim& claim : claims_) admitted_rate += level_.evaluate_claim(claim).rate;
+  fleet_.set_local_usage(is_isolated_ ? TenantUsageMap{} : flows_.compute_usage(level_), admitted_rate);
   if (auto report = reporter_.poll_report(claims_, now)) pending_reports_[settings_.id] = std::move(*report);
   is_idle_ = claims_.empty() && inputs_.get_queued_bytes() == 0;
 }
@@ -178,7 +180,7 @@ void BargainingAgent::forward_reports(ControlOutbox& outbox, TimePoint now) {
 void BargainingAgent::run_due_round(TimePoint now) {
   const Deadline round_time = coordinator_.get_deadline();
   if (!domain_tree_.is_root() || !round_time || now < *round_time) return;
-  DomainCoordinator::Round round = coordinator_.run_round(fleet_.get_reference_level(), now);
+  DomainCoordinator::Round round = coordinator_.run_round(fleet_.get_scales(), now);
   ++counters_.coordinated_rounds;
   counters_.newton_iterations += round.outcome.iteration_count;
   pending_plan_ = std::move(round.plan);

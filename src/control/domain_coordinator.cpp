@@ -54,7 +54,7 @@ Deadline DomainCoordinator::get_deadline() const {
   return has_new_report_ ? Deadline(round_time_ + round_period_) : std::nullopt;
 }
 
-DomainCoordinator::Round DomainCoordinator::run_round(BytesPerSecond reference_level, TimePoint now) {
+DomainCoordinator::Round DomainCoordinator::run_round(const FleetScales& scales, TimePoint now) {
   has_new_report_ = false;
   round_time_ = now;
   std::erase_if(members_, [&](const auto& entry) { return now - entry.second.report_time > kReportLifetime; });
@@ -64,9 +64,9 @@ DomainCoordinator::Round DomainCoordinator::run_round(BytesPerSecond reference_l
   std::vector<double> prices(members.size());
   std::ranges::transform(members, prices.begin(), &Member::price);
   Round round;
-  round.outcome = solve_prices(build_problem(members, reference_level), prices);
+  round.outcome = solve_prices(build_problem(members, scales), prices);
   for (Member* member : members) member->price = prices[*member->index];
-  append_subtree(*members.front(), round.plan);
+  append_subtree(*members.front(), scales, round.plan);
   return round;
 }
 
@@ -96,39 +96,40 @@ std::vector<DomainCoordinator::Member*> DomainCoordinator::find_connected_member
   return connected;
 }
 
-PriceProblem DomainCoordinator::build_problem(std::span<Member* const> members, BytesPerSecond reference_level) {
-  PriceProblem problem{.reference_level = reference_level};
+PriceProblem DomainCoordinator::build_problem(std::span<Member* const> members, const FleetScales& scales) {
+  PriceProblem problem{.reference_level = scales.reference_level};
   for (const Member* member : members) {
     const std::size_t node = *member->index;
     if (!member->claims.empty()) problem.sources.push_back({node, member->claims});
     for (const MemberLink& link : member->links) {
       if (!link.peer) {
-        problem.boundaries.push_back({node, 0, LinkLaw::for_whole_link(link.capacity)});
+        problem.boundaries.push_back({node, 0, LinkLaw::for_whole_link(link.capacity, scales.rate_scale)});
       } else if (link.interior_peer == nullptr) {
         const double price = decode_price(member->boundary_price_codes[link.port]);
-        problem.boundaries.push_back({node, price, LinkLaw::for_half_link(link.capacity)});
+        problem.boundaries.push_back({node, price, LinkLaw::for_half_link(link.capacity, scales.rate_scale)});
       } else if (node < *link.interior_peer->index) {
-        problem.edges.push_back({node, *link.interior_peer->index, LinkLaw::for_whole_link(link.capacity)});
+        problem.edges.push_back(
+            {node, *link.interior_peer->index, LinkLaw::for_whole_link(link.capacity, scales.rate_scale)});
       }
     }
   }
   return problem;
 }
 
-void DomainCoordinator::append_subtree(const Member& member, DomainPlan& plan) {
+void DomainCoordinator::append_subtree(const Member& member, const FleetScales& scales, DomainPlan& plan) {
   control::PlanEntry& entry = *plan.Add();
   entry.set_node(member.id);
   entry.set_report_sequence(member.sequence);
   entry.mutable_boundary_prices()->Add(member.boundary_price_codes.begin(), member.boundary_price_codes.end());
   for (const MemberLink& link : member.links) {
     if (link.interior_peer == nullptr) continue;
-    const LinkLaw law = LinkLaw::for_half_link(link.capacity);
+    const LinkLaw law = LinkLaw::for_half_link(link.capacity, scales.rate_scale);
     const double price = law.compute_equivalent_boundary_price(member.price, link.interior_peer->price);
     entry.set_boundary_prices(static_cast<int>(link.port), encode_price(price));
     entry.set_interior_port_mask(entry.interior_port_mask() | std::uint64_t{1} << link.port);
   }
   const int first_descendant = plan.size();
-  for (const Member* child : member.children) append_subtree(*child, plan);
+  for (const Member* child : member.children) append_subtree(*child, scales, plan);
   entry.set_descendant_count(plan.size() - first_descendant);
 }
 

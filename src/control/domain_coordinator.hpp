@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "bargaining/fleet_scales.hpp"
 #include "bargaining/price_solver.hpp"
 #include "base/identity.hpp"
 #include "control/control_message.pb.h"
@@ -28,7 +29,7 @@ class DomainCoordinator {
   /// Returns the time of the next round, or nullopt if no report has arrived since the last.
   [[nodiscard]] Deadline get_deadline() const;
   /// Plans for the satellites that are connected to this one by links that both ends report.
-  Round run_round(BytesPerSecond reference_level, TimePoint now);
+  Round run_round(const FleetScales& scales, TimePoint now);
 
  private:
   struct Member;
@@ -52,8 +53,8 @@ class DomainCoordinator {
   };
 
   std::vector<Member*> find_connected_members();
-  static PriceProblem build_problem(std::span<Member* const> members, BytesPerSecond reference_level);
-  static void append_subtree(const Member& member, DomainPlan& plan);
+  static PriceProblem build_problem(std::span<Member* const> members, const FleetScales& scales);
+  static void append_subtree(const Member& member, const FleetScales& scales, DomainPlan& plan);
 
   NodeId id_;
   Duration round_period_;

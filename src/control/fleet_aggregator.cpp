@@ -7,12 +7,11 @@ namespace {
 
 /// Low, because prices rise quickly with an excess of supply but fall slowly.
 constexpr BytesPerSecond kInitialReferenceLevel = kMegabitPerSecond;
-/// Every price moves when the reference level does, so it follows only large changes of the downlink capacity.
-/// While the tree changes, a sum can omit a subtree or count it twice.
-constexpr double kReferenceLevelHysteresis = 2.5;
-constexpr Duration kReferenceLevelDecreaseDelay = 10s;
-constexpr double kReferenceLevelRatio = 1;
-constexpr double kCapacitySumTolerance = 0.1;
+/// The part of the load error that the reference level corrects in the time that the effect takes to reach the root.
+constexpr double kLevelLoopGain = 0.8;
+constexpr double kIdleSumTolerance = 0.1;
+constexpr double kSatelliteCountTolerance = 0.05;
+constexpr unsigned kMaxSkippedSums = 2;
 constexpr double kFractionTolerance = 0.02;
 
 void encode_usage(const TenantUsageMap& usage, control::Usage& encoded) {
@@ -35,6 +34,12 @@ FleetAggregator::FleetAggregator(const NeighborTable& neighbors, const DistanceV
       ports_(neighbors.get_neighbors().size()),
       publish_time_(now - 2 * period) {
   fractions_.set_reference_level(encode_magnitude(kInitialReferenceLevel));
+  fractions_.set_rate_scale(encode_magnitude(std::numeric_limits<BytesPerSecond>::max()));
+}
+
+void FleetAggregator::set_local_usage(TenantUsageMap usage, BytesPerSecond admitted_rate) {
+  local_usage_ = std::move(usage);
+  local_admitted_rate_ = admitted_rate;
 }
 
 void FleetAggregator::reset_session(PortIndex port) {
@@ -73,7 +78,9 @@ TenantFactors FleetAggregator::get_factors(TenantKey key) const {
   return {decode_magnitude(fractions_.fractions(index)), std::exp(decode_price(fractions_.compensations(index)))};
 }
 
-BytesPerSecond FleetAggregator::get_reference_level() const { return decode_magnitude(fractions_.reference_level()); }
+FleetScales FleetAggregator::get_scales() const {
+  return {decode_magnitude(fractions_.reference_level()), decode_magnitude(fractions_.rate_scale())};
+}
 
 std::optional<PortIndex> FleetAggregator::find_tallest_child() const {
   std::optional<PortIndex> tallest;
@@ -85,15 +92,17 @@ std::optional<PortIndex> FleetAggregator::find_tallest_child() const {
   return tallest;
 }
 
-BytesPerSecond FleetAggregator::sum_downlink_capacity() const {
-  BytesPerSecond capacity = 0;
+FleetLoad FleetAggregator::sum_load() const {
+  FleetLoad load{.admitted_rate = local_admitted_rate_};
   for (PortIndex port = 0; port < ports_.size(); ++port) {
     const ControlNeighbor& neighbor = neighbors_.get_neighbors()[port];
-    if (neighbor.is_station) capacity += neighbor.capacity.outward;
-    if (ports_[port].usage && tree_.is_child(port))
-      capacity += decode_magnitude(ports_[port].usage->downlink_capacity());
+    if (neighbor.is_station) load.downlink_capacity += neighbor.capacity.outward;
+    if (!ports_[port].usage || !tree_.is_child(port)) continue;
+    load.satellite_count += decode_magnitude(ports_[port].usage->satellite_count());
+    load.admitted_rate += decode_magnitude(ports_[port].usage->admitted_rate());
+    load.downlink_capacity += decode_magnitude(ports_[port].usage->downlink_capacity());
   }
-  return capacity;
+  return load;
 }
 
 TenantUsageMap FleetAggregator::sum_usage() const {
@@ -124,9 +133,10 @@ void FleetAggregator::publish_sums(ControlOutbox& outbox, TimePoint now) {
   }
   const std::optional<PortIndex> tallest_child = find_tallest_child();
   const bool has_flows = tallest_child || !local_usage_.empty();
-  const BytesPerSecond capacity = sum_downlink_capacity();
+  const FleetLoad load = sum_load();
   if (!has_new_parent && !has_flows && !has_published_flows_ &&
-      !differs_relatively(capacity, published_capacity_, kCapacitySumTolerance)) {
+      !differs_relatively(load.downlink_capacity, published_load_.downlink_capacity, kIdleSumTolerance) &&
+      !differs_relatively(load.satellite_count, published_load_.satellite_count, kIdleSumTolerance)) {
     return;
   }
 
@@ -135,22 +145,39 @@ void FleetAggregator::publish_sums(ControlOutbox& outbox, TimePoint now) {
   deadline_ = publish_time_ + (has_tallest_child_reported_ ? period_ / 2 : timeout);
   if (now < *deadline_ && !has_new_parent) return;
 
+  const unsigned height = tallest_child ? std::min(kMaxRouteDistance, ports_[*tallest_child].usage->height() + 1) : 0;
   if (parent_port) {
     control::Usage& encoded = *outbox.get_message(*parent_port).mutable_usage();
     encode_usage(sum_usage(), encoded);
-    encoded.set_downlink_capacity(encode_magnitude(capacity));
-    if (tallest_child) encoded.set_height(std::min(kMaxRouteDistance, ports_[*tallest_child].usage->height() + 1));
+    encoded.set_downlink_capacity(encode_magnitude(load.downlink_capacity));
+    encoded.set_admitted_rate(encode_magnitude(load.admitted_rate));
+    encoded.set_satellite_count(encode_magnitude(load.satellite_count));
+    encoded.set_height(height);
   } else {
-    update_fractions(sum_usage(), select_reference_level(capacity, now));
+    apply_sums(load, height);
   }
   publish_time_ = now;
-  published_capacity_ = capacity;
+  published_load_ = load;
   has_published_flows_ = has_flows;
   has_tallest_child_reported_ = false;
   deadline_ = now + timeout;
 }
 
-void FleetAggregator::update_fractions(const TenantUsageMap& usage, BytesPerSecond reference_level) {
+void FleetAggregator::apply_sums(const FleetLoad& load, unsigned height) {
+  // While the tree changes, the sums omit a subtree or count it twice. That shows in the number of satellites.
+  const bool is_suspect = differs_relatively(load.satellite_count, applied_satellite_count_, kSatelliteCountTolerance);
+  if (is_suspect && ++skipped_sum_count_ <= kMaxSkippedSums) return;
+  skipped_sum_count_ = 0;
+  applied_satellite_count_ = load.satellite_count;
+
+  const Duration loop_delay = 2 * period_ + height * neighbors_.get_max_round_trip() * 4 / 3;
+  const double gain = kLevelLoopGain * to_seconds(period_) / to_seconds(loop_delay);
+  const FleetScales scales = get_scales();
+  update_fractions(sum_usage(), {refine_reference_level(scales.reference_level, load, min_weight_, gain),
+                                 refine_rate_scale(scales.rate_scale, load)});
+}
+
+void FleetAggregator::update_fractions(const TenantUsageMap& usage, const FleetScales& scales) {
   BytesPerSecond share_rate = 1;
   BytesPerSecond send_rate = 0;
   for (const auto& [key, tenant] : usage) {
@@ -167,19 +194,9 @@ void FleetAggregator::update_fractions(const TenantUsageMap& usage, BytesPerSeco
     updated.add_fractions(
         encode_magnitude(differs_relatively(fraction, refined, kFractionTolerance) ? refined : fraction));
   }
-  updated.set_reference_level(encode_magnitude(reference_level));
+  updated.set_reference_level(encode_magnitude(scales.reference_level));
+  updated.set_rate_scale(encode_magnitude(scales.rate_scale));
   set_fractions(updated);
-}
-
-BytesPerSecond FleetAggregator::select_reference_level(BytesPerSecond downlink_capacity, TimePoint now) {
-  const BytesPerSecond current = get_reference_level();
-  const BytesPerSecond target = kReferenceLevelRatio * downlink_capacity / min_weight_;
-  if (target > 0 && target < current / kReferenceLevelHysteresis) {
-    if (!level_decrease_time_) level_decrease_time_ = now + kReferenceLevelDecreaseDelay;
-    return now >= *level_decrease_time_ ? target : current;
-  }
-  level_decrease_time_.reset();
-  return target > current * kReferenceLevelHysteresis ? target : current;
 }
 
 void FleetAggregator::set_fractions(const control::Fractions& fractions) {

@@ -4,6 +4,7 @@
 
 #include <boost/container/flat_map.hpp>
 
+#include "bargaining/fleet_scales.hpp"
 #include "bargaining/tenant_fraction.hpp"
 #include "control/distance_vector.hpp"
 
@@ -24,7 +25,7 @@ class FleetAggregator {
 
   /// Sets the lowest weight in the policy, which scales the reference level.
   void set_min_weight(double weight) { min_weight_ = weight; }
-  void set_local_usage(TenantUsageMap usage) { local_usage_ = std::move(usage); }
+  void set_local_usage(TenantUsageMap usage, BytesPerSecond admitted_rate);
   void reset_session(PortIndex port);
   void reset_sent_state(PortIndex port);
   void handle_message(PortIndex port, const control::Message& message);
@@ -32,8 +33,8 @@ class FleetAggregator {
   [[nodiscard]] Deadline get_deadline() const { return deadline_; }
 
   [[nodiscard]] TenantFactors get_factors(TenantKey key) const;
-  /// About the level at which the tenant with the lowest weight would fill every downlink.
-  [[nodiscard]] BytesPerSecond get_reference_level() const;
+
+  [[nodiscard]] FleetScales get_scales() const;
 
  private:
   struct Port {
@@ -42,11 +43,12 @@ class FleetAggregator {
   };
 
   [[nodiscard]] std::optional<PortIndex> find_tallest_child() const;
-  [[nodiscard]] BytesPerSecond sum_downlink_capacity() const;
+  [[nodiscard]] FleetLoad sum_load() const;
   [[nodiscard]] TenantUsageMap sum_usage() const;
   void publish_sums(ControlOutbox& outbox, TimePoint now);
-  void update_fractions(const TenantUsageMap& usage, BytesPerSecond reference_level);
-  BytesPerSecond select_reference_level(BytesPerSecond downlink_capacity, TimePoint now);
+  void apply_sums(const FleetLoad& load, unsigned height);
+  void update_fractions(const TenantUsageMap& usage, const FleetScales& scales);
+
   void set_fractions(const control::Fractions& fractions);
 
   const NeighborTable& neighbors_;
@@ -55,12 +57,14 @@ class FleetAggregator {
   double min_weight_ = 1;
   std::vector<Port> ports_;
   TenantUsageMap local_usage_;
+  BytesPerSecond local_admitted_rate_ = 0;
   control::Fractions fractions_;
-  Deadline level_decrease_time_;
+  double applied_satellite_count_ = 1;
+  unsigned skipped_sum_count_ = 0;
 
   TimePoint publish_time_;
   std::optional<PortIndex> published_port_;
-  BytesPerSecond published_capacity_ = 0;
+  FleetLoad published_load_;
   bool has_published_flows_ = false;
   bool has_tallest_child_reported_ = false;
   Deadline deadline_;

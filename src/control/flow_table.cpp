@@ -35,7 +35,7 @@ void FlowTable::update_flows(std::span<const FlowDemand> demands, const FleetAgg
   const double elapsed_seconds = to_seconds(now - std::exchange(update_time_, now).value_or(now));
   const double retention = std::exp(-elapsed_seconds / kDemandHorizonSeconds);
   flows_.resize(demands.size());
-  send_rate_ = 0;
+
   for (std::size_t index = 0; index < demands.size(); ++index) {
     const FlowDemand& input = demands[index];
     Flow& flow = flows_[index];
@@ -45,7 +45,7 @@ void FlowTable::update_flows(std::span<const FlowDemand> demands, const FleetAgg
         input.total_sent_bytes - std::exchange(flow.total_sent_bytes, input.total_sent_bytes);
     flow.send_rate =
         (flow.send_rate * kSendRateSeconds + static_cast<double>(sent_bytes)) / (kSendRateSeconds + elapsed_seconds);
-    send_rate_ += flow.send_rate;
+
     // Express files come and go between two samples, so demand also covers what was sent recently.
     flow.recent_express_bytes *= retention;
     flow.recent_express_bytes += static_cast<double>(input.total_express_bytes - flow.total_express_bytes);

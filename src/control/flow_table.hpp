@@ -21,9 +21,6 @@ class FlowTable {
   /// A flow that update_flows() has not seen yet has default terms.
   [[nodiscard]] BytesPerSecond get_share(std::size_t flow_index, const ShareLevel& level) const;
 
-  /// Returns the recent rate at which this satellite has sent its own data.
-  [[nodiscard]] BytesPerSecond get_send_rate() const { return send_rate_; }
-
  private:
   struct Flow {
     std::optional<TenantKey> tenant_key;  ///< nullopt until the terms are read from the current policy.
@@ -43,7 +40,6 @@ class FlowTable {
   std::shared_ptr<const FleetPolicy> policy_ = std::make_shared<FleetPolicy>();
   std::vector<Flow> flows_;
   std::optional<TimePoint> update_time_;
-  BytesPerSecond send_rate_ = 0;
 };
 
 }  // namespace crossflow

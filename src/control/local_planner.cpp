@@ -8,11 +8,10 @@ namespace {
 
 /// Below 1, so that the exchange of boundary prices is damped.
 constexpr double kRelaxation = 0.8;
-/// A lower utilization is within the error of the solver and of the boundary prices.
-constexpr double kMinUtilization = 0.003;
+/// A lower rate is an artifact of the link law. Data sent at that rate would take long detours and delay its file.
+constexpr double kMinIdleRateMultiple = 1.2;
 /// The planned rates suffice to empty the relay queue in this time.
 constexpr double kQueueDrainSeconds = 0.3;
-constexpr double kSendRateGain = 0.9;
 
 }  // namespace
 
@@ -41,9 +40,9 @@ void LocalPlanner::reset_prices() {
   std::ranges::fill(ports_, Port{});
 }
 
-void LocalPlanner::solve_rates(std::span<const FlowClaim> claims, BytesPerSecond reference_level,
-                               const MeasuredLoad& load) {
-  PriceProblem problem{.reference_level = reference_level};
+void LocalPlanner::solve_rates(std::span<const FlowClaim> claims, const FleetScales& scales,
+                               std::uint64_t queued_bytes) {
+  PriceProblem problem{.reference_level = scales.reference_level};
   if (!claims.empty()) problem.sources.push_back({0, claims});
   std::vector<Port*> boundary_ports;
   boundary_ports.reserve(ports_.size());
@@ -56,10 +55,10 @@ void LocalPlanner::solve_rates(std::span<const FlowClaim> claims, BytesPerSecond
     if (!neighbor.is_active || !neighbor.is_usable) continue;
     boundary_ports.push_back(&state);
     if (neighbor.is_station) {
-      problem.boundaries.push_back({0, 0, LinkLaw::for_whole_link(neighbor.capacity)});
+      problem.boundaries.push_back({0, 0, LinkLaw::for_whole_link(neighbor.capacity, scales.rate_scale)});
     } else {
       const double boundary_price = state.planned_price.value_or(get_border_price(port));
-      problem.boundaries.push_back({0, boundary_price, LinkLaw::for_half_link(neighbor.capacity)});
+      problem.boundaries.push_back({0, boundary_price, LinkLaw::for_half_link(neighbor.capacity, scales.rate_scale)});
     }
   }
   if (boundary_ports.empty()) return;
@@ -68,13 +67,10 @@ void LocalPlanner::solve_rates(std::span<const FlowClaim> claims, BytesPerSecond
   for (std::size_t index = 0; index < boundary_ports.size(); ++index) {
     const PriceProblem::Boundary& boundary = problem.boundaries[index];
     const BytesPerSecond rate = boundary.law.evaluate_drop(price_ - boundary.price).rate;
-    if (rate > kMinUtilization * boundary.law.get_capacity().outward) boundary_ports[index]->rate = rate;
+    if (rate > kMinIdleRateMultiple * boundary.law.get_idle_rate()) boundary_ports[index]->rate = rate;
     boundary_ports[index]->peer_price = boundary.law.compute_peer_boundary_price(price_, boundary.price);
   }
-  const ShareLevel level(price_, reference_level);
-  BytesPerSecond unplanned_send_rate = kSendRateGain * load.send_rate;
-  for (const FlowClaim& claim : claims) unplanned_send_rate -= level.evaluate_claim(claim).rate;
-  raise_rates(unplanned_send_rate, load.queued_bytes);
+  raise_rates_for_queue(queued_bytes);
 }
 
 bool LocalPlanner::send_boundary_prices(ControlOutbox& outbox) {
@@ -92,11 +88,10 @@ bool LocalPlanner::send_boundary_prices(ControlOutbox& outbox) {
 
 // A plan covers only data that is still at its source. Without this, the end of a file would wait in relays whose
 // planned rates have already fallen.
-void LocalPlanner::raise_rates(BytesPerSecond unplanned_send_rate, std::uint64_t queued_bytes) {
+void LocalPlanner::raise_rates_for_queue(std::uint64_t queued_bytes) {
   BytesPerSecond total_rate = 0;
   for (const Port& port : ports_) total_rate += port.rate;
-  const BytesPerSecond required_rate =
-      std::max(total_rate + unplanned_send_rate, static_cast<double>(queued_bytes) / kQueueDrainSeconds);
+  const BytesPerSecond required_rate = static_cast<double>(queued_bytes) / kQueueDrainSeconds;
   if (total_rate == 0 || total_rate >= required_rate) return;
   for (PortIndex port = 0; port < ports_.size(); ++port) {
     const BytesPerSecond capacity = neighbors_.get_neighbors()[port].capacity.outward;

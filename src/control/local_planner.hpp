@@ -4,6 +4,7 @@
 // Without a plan the boundary prices come from the neighbors, and the satellites converge by ADMM among themselves.
 #pragma once
 
+#include "bargaining/fleet_scales.hpp"
 #include "bargaining/share_level.hpp"
 #include "control/neighbor_table.hpp"
 
@@ -11,11 +12,6 @@ namespace crossflow {
 
 /// A smaller change of a boundary price is not worth a message.
 inline constexpr double kBoundaryPriceTolerance = 0.003;
-
-struct MeasuredLoad {
-  BytesPerSecond send_rate = 0;    ///< Of this satellite's own data.
-  std::uint64_t queued_bytes = 0;  ///< Of relayed data.
-};
 
 class LocalPlanner {
  public:
@@ -30,7 +26,7 @@ class LocalPlanner {
   /// Forgets every price. Prices grow without bound while there is no path to the ground.
   void reset_prices();
 
-  void solve_rates(std::span<const FlowClaim> claims, BytesPerSecond reference_level, const MeasuredLoad& load);
+  void solve_rates(std::span<const FlowClaim> claims, const FleetScales& scales, std::uint64_t queued_bytes);
   /// Sends the last solution's boundary prices over the border links. Returns whether any had changed.
   bool send_boundary_prices(ControlOutbox& outbox);
 
@@ -49,7 +45,7 @@ class LocalPlanner {
     BytesPerSecond rate = 0;
   };
 
-  void raise_rates(BytesPerSecond unplanned_send_rate, std::uint64_t queued_bytes);
+  void raise_rates_for_queue(std::uint64_t queued_bytes);
 
   const NeighborTable& neighbors_;
   std::vector<Port> ports_;

@@ -64,6 +64,7 @@ bool is_valid_usage(const control::Usage& usage) {
          is_valid_column(usage.satisfied_fractions(), row_count, is_magnitude) &&
          is_valid_column(usage.share_rates(), row_count, is_magnitude) &&
          is_valid_column(usage.send_rates(), row_count, is_magnitude) && is_magnitude(usage.downlink_capacity()) &&
+         is_magnitude(usage.admitted_rate()) && is_magnitude(usage.satellite_count()) &&
          usage.height() <= kMaxRouteDistance;
 }
 
@@ -71,7 +72,7 @@ bool are_valid_fractions(const control::Fractions& table) {
   const int row_count = table.tenant_keys_size();
   return are_tenant_keys(table.tenant_keys()) && is_valid_column(table.fractions(), row_count, is_fraction) &&
          is_valid_column(table.compensations(), row_count, is_compensation) &&
-         is_positive_magnitude(table.reference_level());
+         is_positive_magnitude(table.reference_level()) && is_positive_magnitude(table.rate_scale());
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 namespace crossflow {
 namespace {
 
+constexpr BytesPerSecond kRateScale = 1e6;
 constexpr BytesPerSecond kUnlimitedDemand = 1e15;
 
 /// One claim per node.
@@ -17,10 +18,10 @@ struct Mesh {
   PriceProblem problem{.reference_level = 1e8};
 
   void add_crosslink(std::size_t from, std::size_t to, LinkCapacity capacity) {
-    problem.edges.push_back({from, to, LinkLaw::for_whole_link(capacity)});
+    problem.edges.push_back({from, to, LinkLaw::for_whole_link(capacity, kRateScale)});
   }
   void add_downlink(std::size_t node, BytesPerSecond capacity) {
-    problem.boundaries.push_back({node, 0, LinkLaw::for_whole_link({capacity, capacity})});
+    problem.boundaries.push_back({node, 0, LinkLaw::for_whole_link({capacity, capacity}, kRateScale)});
   }
 };
 
@@ -131,9 +132,9 @@ TEST(PriceSolverTest, AdmitsNothingWithoutDownlink) {
 }
 
 TEST(LinkLawTest, HalvesReproduceWholeLinkAtFixedPointOfExchange) {
-  const LinkLaw whole = LinkLaw::for_whole_link({1000, 300});
-  const LinkLaw near_half = LinkLaw::for_half_link({1000, 300});
-  const LinkLaw far_half = LinkLaw::for_half_link({300, 1000});
+  const LinkLaw whole = LinkLaw::for_whole_link({1000, 300}, kRateScale);
+  const LinkLaw near_half = LinkLaw::for_half_link({1000, 300}, kRateScale);
+  const LinkLaw far_half = LinkLaw::for_half_link({300, 1000}, kRateScale);
   for (const double drop : {-2.0, -0.02, -0.002, 0.0, 0.002, 0.008, 0.02, 2.0}) {
     const double near_price = near_half.compute_equivalent_boundary_price(5 + drop, 5);
     const double far_price = near_half.compute_peer_boundary_price(5 + drop, near_price);

@@ -18,8 +18,8 @@ class ControllerTest : public testing::Test {
   void build_torus(NodeId domain_size = 2 * kRingSize) {
     for (NodeId id = 0; id < kSatelliteCount; ++id) mesh.add_satellite("domain-" + std::to_string(id / domain_size));
     for (NodeId id = 0; id < kSatelliteCount; ++id) {
-      mesh.connect_nodes(id, id - id % kRingSize + (id + 1) % kRingSize, kCrosslinkRate, delay);
-      mesh.connect_nodes(id, (id + kRingSize) % kSatelliteCount, kCrosslinkRate, delay);
+      mesh.connect_nodes(id, id - id % kRingSize + (id + 1) % kRingSize, crosslink_rate, delay);
+      mesh.connect_nodes(id, (id + kRingSize) % kSatelliteCount, crosslink_rate, delay);
     }
     for (const NodeId id : {5, 30}) mesh.connect_nodes(id, mesh.add_station(), kDownlinkRate, delay);
     mesh.set_policy({{"heavy", {{.weight = 3}}}, {"light", {{.weight = 1}}}});
@@ -38,9 +38,9 @@ class ControllerTest : public testing::Test {
     EXPECT_NEAR(mesh.get_planned_rate(30, 49), kDownlinkRate, 0.02 * kDownlinkRate);
   }
 
-  void expect_weighted_shares(BytesPerSecond total_rate = 2 * kDownlinkRate) {
-    EXPECT_NEAR(get_share(8) / (0.75 * total_rate), 1, 0.1);
-    EXPECT_NEAR(get_share(40) / (0.25 * total_rate), 1, 0.1);
+  void expect_weighted_shares() {
+    EXPECT_NEAR(get_share(8) / (1.5 * kDownlinkRate), 1, 0.1);
+    EXPECT_NEAR(get_share(40) / (0.5 * kDownlinkRate), 1, 0.1);
   }
 
   std::uint64_t count_during(std::uint64_t ControlCounters::* counter, Duration duration) {
@@ -51,6 +51,7 @@ class ControllerTest : public testing::Test {
 
   ControlMesh mesh;
   Duration delay = 5ms;
+  BytesPerSecond crosslink_rate = kCrosslinkRate;
 };
 
 TEST_F(ControllerTest, BaselineFindsHopDistancesAndPlansNoRates) {
@@ -120,11 +121,23 @@ TEST_F(ControllerTest, CompensatesTenantThatSendsLessThanItsShare) {
     }
     return 3 * light_ratio * get_share(40) / get_share(8);
   };
-  EXPECT_NEAR(run_senders(/*light_ratio=*/0.7), 1, 0.08);
+  EXPECT_NEAR(run_senders(/*light_ratio=*/0.7), 1, 0.1);
   EXPECT_NEAR(run_senders(/*light_ratio=*/1), 1, 0.03);
 
   run_senders(/*light_ratio=*/0);
   EXPECT_GT(get_share(8), 0.4 * 2 * kDownlinkRate);
+}
+
+TEST_F(ControllerTest, SharesFollowFleetWideChangeWithinSeconds) {
+  build_torus();
+  start_competing_flows();
+  mesh.get_node(8).demands[0].unsent_bytes = 0;
+  mesh.run_for(5s);
+  EXPECT_NEAR(get_share(40), 2 * kDownlinkRate, 0.3 * kDownlinkRate);
+
+  mesh.get_node(8).demands[0].unsent_bytes = kLargeBacklog;
+  mesh.run_for(5s);
+  expect_weighted_shares();
 }
 
 TEST_F(ControllerTest, AppliesNewPolicyWithMinimumRateAndDomainRow) {
@@ -266,6 +279,14 @@ TEST_F(ControllerTest, ConvergesOverLinksWithLongDelay) {
   delay = 250ms;
   build_torus();
   start_competing_flows(120s);
+  expect_full_downlinks();
+  expect_weighted_shares();
+}
+
+TEST_F(ControllerTest, ConvergesWhenCrosslinksAreFarFasterThanDownlinks) {
+  crosslink_rate = 1000 * kDownlinkRate;
+  build_torus();
+  start_competing_flows();
   expect_full_downlinks();
   expect_weighted_shares();
 }

@@ -35,6 +35,7 @@ control::Message make_complete_message() {
   message.mutable_fractions()->add_compensations(encode_price(0.1));
   message.mutable_fractions()->add_fractions(encode_magnitude(0.5));
   message.mutable_fractions()->set_reference_level(encode_magnitude(1e6));
+  message.mutable_fractions()->set_rate_scale(encode_magnitude(1e6));
   return message;
 }
 
