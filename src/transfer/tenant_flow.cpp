@@ -1,6 +1,7 @@
 #include "transfer/tenant_flow.hpp"
 
 #include <cmath>
+#include <ranges>
 #include <utility>
 
 namespace crossflow {
@@ -36,7 +37,8 @@ Transfer* TenantFlow::select_transfer(TimePoint now) const {
     Transfer* aged = find_aged_transfer(now);
     if (aged != nullptr && aged->file && aged->file->is_ready()) return aged;
   }
-  for (const auto& [order, transfer] : open_transfers_) {
+  // Read-ahead covers no later file, and thousands of open files can need repair at once.
+  for (const auto& [order, transfer] : open_transfers_ | std::views::take(kMaxReadAheadFiles)) {
     if (transfer->file->is_ready()) return transfer;
   }
   return nullptr;
