@@ -38,3 +38,6 @@ writing.
 - Metadata that was not UTF-8 was accepted, although the tenant's JSON manifest cannot hold it.
 - The planned rate followed the unsent bytes down, so
   the last 0.8 GB of a 3 GB file took 3.3 s. The demand estimate now holds its peak.
+- With 20,000 files of 1 kB, nothing was sent while submissions continued, and the source used 36 CPU s. An opened file
+  counted its padding, so it moved behind every unopened file of its size, and each selection scanned all open files.
+  Bounding the scan gave 6.5 CPU s, and correcting the order 4.4.

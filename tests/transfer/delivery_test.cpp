@@ -171,6 +171,17 @@ TEST(SchedulingTest, OrdersByPriorityThenShortestRemaining) {
   EXPECT_THAT(network.finished_file_ids, ElementsAre("urgent", "small", "started", "medium", "bulk"));
 }
 
+TEST(SchedulingTest, SendsTheOldestSmallFileWhileOthersOfItsSizeArrive) {
+  TransferNetwork network;
+  int submitted_count = 0;
+  const auto submit_until_sent = [&] {
+    for (int index = 0; index < 100; ++index) network.submit_file({std::to_string(submitted_count++), 1000});
+    return network.sent_symbols > 0 || submitted_count == 5000;
+  };
+  ASSERT_TRUE(network.run_until(submit_until_sent, 120s));
+  EXPECT_GT(network.sent_symbols, 0);
+}
+
 TEST(SchedulingTest, FinishesLargeFileDespiteContinuousSmallFiles) {
   TransferNetwork network({.symbols_per_step = 2});
   const TestFile large = network.submit_file({"large", 1'000'000});
