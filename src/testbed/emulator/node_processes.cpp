@@ -14,6 +14,10 @@ namespace {
 
 constexpr double kRestartDelaySeconds = 1;
 constexpr int kExecFailureStatus = 127;
+/// With more nodes per core than this, satellites and stations get a lower priority. An equal share of a saturated CPU
+/// is far too little for the launcher and the ground nodes, each of which serves the whole fleet.
+constexpr std::size_t kMaxEqualPriorityNodesPerCore = 16;
+constexpr int kMeshNiceIncrement = 10;
 
 /// posix_spawn() cannot set a parent-death signal, and fork() would copy the page tables of hundreds of threads.
 [[gnu::noinline]] pid_t spawn_process(const char* const* arguments, const char* working_directory, int log_descriptor) {
@@ -149,6 +153,10 @@ void NodeProcesses::start_node_if_due(NodeIndex node) {
   state.process_id = *process_id;
   state.is_killed = false;
   process_nodes_[*process_id] = node;
+  if (context_.scenario.nodes[node].role != Role::Ground &&
+      context_.deployment.local_nodes.size() > kMaxEqualPriorityNodesPerCore * std::thread::hardware_concurrency()) {
+    ::setpriority(PRIO_PROCESS, *process_id, ::getpriority(PRIO_PROCESS, 0) + kMeshNiceIncrement);
+  }
   if (state.pause_count > 0) send_signal(node, SIGSTOP);
 }
 
