@@ -16,6 +16,7 @@ void add_condition(const SimulatedFault& fault, HostConditions& conditions) {
   conditions.disk.is_full |= kind == DiskFull || kind == StoreFull;
   if (kind == WriteErrors || kind == StoreWriteErrors) conditions.disk.write_failure_probability = fault.magnitude;
   if (kind == SyncErrors || kind == StoreSyncErrors) conditions.disk.sync_failure_probability = fault.magnitude;
+  if (kind == ReadErrors || kind == StoreReadErrors) conditions.disk.read_failure_probability = fault.magnitude;
   if (kind == ClockSkew) conditions.clock_skew = from_seconds(fault.magnitude);
   if (kind == SlowDisk) conditions.extra_job_delay = from_seconds(fault.magnitude);
   if (kind == MemoryBitFlip) conditions.memory_flip_probability = fault.magnitude;
@@ -23,7 +24,7 @@ void add_condition(const SimulatedFault& fault, HostConditions& conditions) {
 
 bool fails_disk_operations(FaultKind kind) {
   using enum FaultKind;
-  return kind == DiskFull || kind == WriteErrors || kind == SyncErrors || kind >= StoreFull;
+  return kind == DiskFull || kind == WriteErrors || kind == SyncErrors || kind == ReadErrors || kind >= StoreFull;
 }
 
 }  // namespace
@@ -41,12 +42,14 @@ std::string_view to_string(FaultKind kind) {
                                                 "old_disk",
                                                 "write_errors",
                                                 "sync_errors",
+                                                "read_errors",
                                                 "slow_disk",
                                                 "memory_bit_flip",
                                                 "spool_bit_flip",
                                                 "store_power_loss",
                                                 "store_full",
                                                 "store_write_errors",
+                                                "store_read_errors",
                                                 "store_sync_errors"};
   static_assert(std::size(kNames) == kFaultKindCount);
   return kNames[static_cast<std::size_t>(kind)];

@@ -24,6 +24,7 @@ enum class FaultKind : std::uint8_t {
   OldDisk,               ///< At the end, the node restarts on its disk as it was at the start.
   WriteErrors,           ///< `magnitude` is the probability for each operation.
   SyncErrors,            ///< Likewise.
+  ReadErrors,            ///< Likewise.
   SlowDisk,              ///< `magnitude` is the maximum delay of a job in seconds.
   MemoryBitFlip,         ///< `magnitude` is the probability for each received symbol.
   SpoolBitFlip,          ///< One bit of one spooled file.
@@ -31,6 +32,7 @@ enum class FaultKind : std::uint8_t {
   StorePowerLoss,  ///< Also kills the ground nodes.
   StoreFull,
   StoreWriteErrors,
+  StoreReadErrors,
   StoreSyncErrors
 };
 inline constexpr std::size_t kFaultKindCount = static_cast<std::size_t>(FaultKind::StoreSyncErrors) + 1;
