@@ -182,11 +182,7 @@ TEST_P(RecoveryTest, GoodputReturnsTo90PercentOfWhatRemainsPossible) {
   scenario.drain_s = 0;
   scenario.must_drain = false;
   scenario.faults.push_back({kFaultSecond, GetParam().node, FaultAction::Kill, 1000});
-  SimulationPlan plan = make_simulation_plan(scenario, {}, /*has_payload=*/false);
-  // A ground node loses its incomplete segments. They hold as many seconds of traffic as in a real fleet only if their
-  // size is scaled with the rates (journal/fault-simulation.md has the figures for unscaled segments).
-  for (HostSettings& host : plan.hosts) host.node.min_segment_bytes *= scenario.scale;
-  const RunRecord record = Simulation(scenario, std::move(plan)).finish_run();
+  const RunRecord record = Simulation(scenario, make_simulation_plan(scenario, {}, /*has_payload=*/false)).finish_run();
 
   ASSERT_TRUE(has_kept_promises(record));
   const NodeStatistics killed_node = list_statistics(record, GetParam().node).at(0);
