@@ -34,11 +34,13 @@ bool HandoffReceiver::handle_packet(const DataHeader& header, Symbol symbol, Tim
   Handoff* handoff = header.handoff_id < first_id_ ? nullptr : find_or_open_handoff(header);
   if (header.handoff_id < first_id_ || (handoff != nullptr && handoff->is_complete)) {
     ++counters_.non_innovative_packets;
+    has_diverged_ |= contradicts_completed_handoff(header);
     open_round_id_.reset();  // The completion has already caused feedback.
     return interrupts_round;
   }
   if (handoff == nullptr) {
     ++counters_.rejected_packets;
+    has_diverged_ = true;
     return ends_round;
   }
 
@@ -59,6 +61,14 @@ bool HandoffReceiver::handle_packet(const DataHeader& header, Symbol symbol, Tim
   return true;
 }
 
+bool HandoffReceiver::contradicts_completed_handoff(const DataHeader& header) const {
+  const std::uint32_t id = header.handoff_id;
+  const int symbol_count = std::popcount(header.batch.row_mask);
+  if (id >= first_id_) return handoffs_[id - first_id_].symbol_count != symbol_count;
+  return first_id_ - id <= recent_symbol_counts_.size() &&
+         recent_symbol_counts_[id % recent_symbol_counts_.size()] != symbol_count;
+}
+
 /// Returns nullptr if the packet exceeds a limit or contradicts an earlier packet of its handoff.
 HandoffReceiver::Handoff* HandoffReceiver::find_or_open_handoff(const DataHeader& header) {
   const std::size_t index = header.handoff_id - first_id_;
@@ -71,6 +81,7 @@ HandoffReceiver::Handoff* HandoffReceiver::find_or_open_handoff(const DataHeader
   handoff.batch.header = header.batch;
   const std::size_t symbol_count = handoff.batch.get_symbol_count();
   if (!reserve_credit(symbol_count)) return nullptr;
+  handoff.symbol_count = static_cast<std::uint8_t>(symbol_count);
   handoff.decoder.emplace(symbol_count);
   if (format_.has_payload) handoff.batch.symbols.resize(symbol_count);
   needs_original_masks_ = header.coding == CodingMode::None;
@@ -86,7 +97,10 @@ void HandoffReceiver::complete_handoff(Handoff& handoff, TimePoint now) {
   handoff.decoder.reset();
   handoff.is_complete = true;
   deliver_batch(std::move(handoff.batch), now);
-  for (; !handoffs_.empty() && handoffs_.front().is_complete; ++first_id_) handoffs_.pop_front();
+  for (; !handoffs_.empty() && handoffs_.front().is_complete; ++first_id_) {
+    recent_symbol_counts_[first_id_ % recent_symbol_counts_.size()] = handoffs_.front().symbol_count;
+    handoffs_.pop_front();
+  }
 }
 
 void HandoffReceiver::add_unrepaired_row(const DataHeader& header, Symbol symbol, TimePoint now) {

@@ -28,14 +28,18 @@ class HandoffReceiver {
   void release_symbols(std::size_t count);
 
   [[nodiscard]] std::size_t get_receiving_symbols() const { return receiving_symbols_; }
+  /// True once an authentic packet has contradicted this end's state, as after a bit flip in either node's memory.
+  [[nodiscard]] bool has_diverged() const { return has_diverged_; }
 
  private:
   struct Handoff {
     std::optional<Decoder> decoder;  // Set from the first packet until completion.
     SymbolBatch batch;               // `symbols` are the decoder's slots.
+    std::uint8_t symbol_count = 0;
     bool is_complete = false;
   };
 
+  [[nodiscard]] bool contradicts_completed_handoff(const DataHeader& header) const;
   Handoff* find_or_open_handoff(const DataHeader& header);
   void complete_handoff(Handoff& handoff, TimePoint now);
   void add_unrepaired_row(const DataHeader& header, Symbol symbol, TimePoint now);
@@ -52,6 +56,9 @@ class HandoffReceiver {
   bool needs_original_masks_ = false;           // The sender retransmits rows, so a rank does not suffice.
   std::size_t receiving_symbols_ = 0;
   std::deque<Handoff> handoffs_;
+  std::array<std::uint8_t, 32>
+      recent_symbol_counts_{};  // Of the last handoffs before first_id_, by ID modulo the size.
+  bool has_diverged_ = false;
 
   // Totals for the session: released <= delivered <= reserved <= granted.
   std::size_t released_symbols_ = 0;

@@ -56,7 +56,9 @@ void HandoffSender::handle_feedback(const Feedback& feedback, std::uint32_t data
                                        : 0;
   settled_symbols_ = std::min(feedback.released_symbols + lost_symbols, added_symbols_);
   peer_limit_ = feedback.receive_limit;
-  if (coding_ == CodingMode::EndToEnd || feedback.first_handoff_id < first_id_) return;
+  if (coding_ == CodingMode::EndToEnd) return;
+  has_diverged_ |= feedback.first_handoff_id < first_id_;
+  if (feedback.first_handoff_id < first_id_) return;
 
   HandoffReportReader reader(feedback.handoff_reports);
   std::uint32_t id = first_id_;

@@ -31,6 +31,8 @@ class HandoffSender {
   [[nodiscard]] std::size_t get_unconfirmed_symbols() const { return unconfirmed_symbols_; }
   [[nodiscard]] std::size_t get_outstanding_symbols() const { return added_symbols_ - settled_symbols_; }
   [[nodiscard]] std::size_t get_credit_symbols() const;
+  /// True once the peer has reported a handoff as incomplete that this end has already discarded as confirmed.
+  [[nodiscard]] bool has_diverged() const { return has_diverged_; }
 
  private:
   struct Handoff {
@@ -61,6 +63,7 @@ class HandoffSender {
   std::size_t symbol_bytes_;
   bool has_payload_;
   CodingMode coding_;
+  bool has_diverged_ = false;
 
   std::uint32_t first_id_ = 0;  // Of handoffs_.front().
   std::uint32_t next_id_ = 0;

@@ -326,6 +326,8 @@ std::size_t LinkSession::get_queued_message_bytes(MessageChannel channel) const 
 }
 
 bool LinkSession::has_ended(TimePoint now) const {
+  // Ends that disagree about a handoff would hold its credit forever, and only a new session resets that state.
+  if (handoff_receiver_.has_diverged() || handoff_sender_.has_diverged()) return true;
   return liveness_.has_failed() || (liveness_.is_silent() && planned_end_.has_passed(now)) || sealer_.is_exhausted();
 }
 

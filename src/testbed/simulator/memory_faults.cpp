@@ -1,5 +1,7 @@
 #include "testbed/simulator/memory_faults.hpp"
 
+#include "wire/packet.hpp"
+
 namespace crossflow {
 namespace {
 
@@ -15,8 +17,8 @@ class FlippingCipher final : public PacketCipher {
   bool open(std::uint64_t packet_number, ByteView associated, ByteView sealed, std::uint8_t* output) override {
     if (!inner_->open(packet_number, associated, sealed, output)) return false;
     const std::size_t size = sealed.size() - kPacketTagBytes;
-    if (size >= faults_.symbol_bytes && faults_.random.draw_fraction() < faults_.flip_probability) {
-      const std::size_t index = size - 1 - faults_.random.draw_below(faults_.symbol_bytes);
+    if (size == kDataHeaderBytes + faults_.symbol_bytes && faults_.random.draw_fraction() < faults_.flip_probability) {
+      const std::size_t index = faults_.random.draw_below(faults_.random.draw_below(2) == 0 ? kDataHeaderBytes : size);
       output[index] ^= static_cast<std::uint8_t>(1U << faults_.random.draw_below(8));
       ++faults_.flip_count;
     }

@@ -29,13 +29,15 @@ void print_progress(const Simulation& simulation, const Scenario& scenario) {
 
 /// Returns the text of heap.csv.
 std::string run_to_end(Simulation& simulation, const Scenario& scenario, bool shows_progress) {
-  std::string heap_table = "second,heap_bytes\n";
+  std::string heap_table = "second,heap_bytes,simulated_disk_bytes\n";
   double sample_s = 0;
   for (double time_s = 0; !simulation.is_finished(); ++time_s) {
     simulation.run_until(time_s);
     if (shows_progress) print_progress(simulation, scenario);
     if (time_s < sample_s) continue;
-    heap_table += fmt::format("{},{}\n", time_s, get_heap_bytes());
+    std::uint64_t disk_bytes = simulation.get_store_disk().get_resident_bytes();
+    for (SimulatedHost& host : simulation.get_hosts()) disk_bytes += host.get_disk().get_resident_bytes();
+    heap_table += fmt::format("{},{},{}\n", time_s, get_heap_bytes(), disk_bytes);
     sample_s = time_s + get_sample_interval_s(scenario);
   }
   if (shows_progress) fmt::print(stderr, "\r\x1b[K");
