@@ -8,7 +8,7 @@ from audit.client import Client, File
 from audit.faults import DISK_FAULTS, PROCESS_FAULTS, FaultInjector
 from audit.history import Event, History, format_key
 from audit.tenant import Tenant
-from audit.threads import make_loop, run_loops
+from audit.threads import Loop, make_loop, run_loops
 from audit.workload import SEGMENT_BYTES, TENANTS, Workload
 from local_fleet import LocalFleet, link_nodes, run_crossflow
 
@@ -86,12 +86,16 @@ def record_fault_run(fleet: LocalFleet, seed: int, duration_s: float, fault_inte
     clients = [Client(name, fleet.nodes[name], tenant, history) for name in SOURCE_FAULTS]
     observers = [make_loop(tenant.take_releases, 0.01)] + [make_loop(client.poll_events, 0.01) for client in clients]
     actors = [make_loop(Workload(f"user-{index}", seed, clients).run_operation, 0.1) for index in range(USER_COUNT)]
+    source_faults: list[Loop] = []
     for name, node in fleet.nodes.items():
         injector = FaultInjector(node, SOURCE_FAULTS.get(name, PROCESS_FAULTS + DISK_FAULTS), seed, tenant, history)
-        actors.append(partial(injector.inject_faults, fault_interval_s))
+        (source_faults if name in SOURCE_FAULTS else actors).append(partial(injector.inject_faults, fault_interval_s))
     with run_loops(observers):
         with run_loops(actors):
-            time.sleep(duration_s)
+            # A source's restart would end a stalled transfer and hide it, so the last third has only other faults.
+            with run_loops(source_faults):
+                time.sleep(duration_s * 2 / 3)
+            time.sleep(duration_s / 3)
         deadline = time.monotonic() + DRAIN_TIMEOUT_S
         for client in clients:
             drain_source(client, deadline)
