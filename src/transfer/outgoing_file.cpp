@@ -91,6 +91,11 @@ bool OutgoingFile::is_next_express() const {
   return record_.size <= context_.settings.express_file_bytes || queue_.front().kind == BatchKind::Repair;
 }
 
+bool OutgoingFile::is_next_recovery() const {
+  const QueuedBatch& first = queue_.front();
+  return first.kind == BatchKind::Repair && streams_.at(first.source->segment_index).has_revoked_progress();
+}
+
 SymbolBatch OutgoingFile::take_batch(std::size_t max_symbol_count, TimePoint deadline, TimePoint now) {
   QueuedBatch taken = queue_.pop_rows(max_symbol_count);
   OutgoingStream& stream = streams_.at(taken.source->segment_index);
@@ -146,7 +151,7 @@ bool OutgoingFile::handle_stream_report(StreamReference reference, const status_
     set_segment_state(reference.segment_index, SegmentState::Unsent);
   } else {
     stream->handle_report(report, ground_node, query_time, now);
-    stream->queue_repairs(store_query_time_);
+    stream->queue_repairs(store_query_time_, now);
   }
   advance_queue(now);
   return report.state() == status_format::CORRUPT;
@@ -167,7 +172,7 @@ void OutgoingFile::handle_file_report(const status_format::FileReport& report, T
       start_new_epoch(index);
     }
   }
-  for (auto& [index, stream] : streams_) stream.queue_repairs(store_query_time_);
+  for (auto& [index, stream] : streams_) stream.queue_repairs(store_query_time_, now);
   if (phase_ == Phase::QueryingStore) {
     phase_ = Phase::ProbingStreams;
     if (stored_segment_count_ < segments_.size()) file_query_time_ = now + kLeaseRenewalInterval;

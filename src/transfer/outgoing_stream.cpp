@@ -13,7 +13,11 @@ constexpr Duration kMaxQueryInterval = 3s;
 /// Keeps the ground from expiring a stream that is paused or preempted.
 constexpr Duration kKeepAliveInterval = 60s;
 /// A stream whose symbols are still arriving is draining from a queue, so its repairs wait this many timeouts.
-constexpr double kTimeoutsDespiteProgress = 3;
+constexpr int kTimeoutsDespiteProgress = 3;
+/// Under CodingMode::EndToEnd, in standard deviations of the loss. Bulk data prefers a later repair to any surplus.
+constexpr double kBulkRedundancyMargin = -1;
+constexpr double kExpressRedundancyMargin = 1;
+constexpr double kRepairRedundancyMargin = 0.5;
 
 }  // namespace
 
@@ -64,9 +68,11 @@ bool OutgoingStream::is_generation_complete(std::size_t index) const {
 
 void OutgoingStream::record_sent(const QueuedBatch& sent, TimePoint deadline, TimePoint now) {
   Generation& generation = generations_[sent.batch.header.block.generation_index];
-  generation.deadline = std::max({generation.deadline, deadline, now});
+  // A batch with a distant deadline uses only idle capacity, so it can also be later than others by about as much.
+  generation.deadline = std::max({generation.deadline, deadline + (deadline - now), now});
   last_deadline_ = std::max(last_deadline_, generation.deadline);
   const std::size_t count = sent.batch.get_symbol_count();
+  context_.repair_timeout.record_sent(count, now);
   SenderCounters& counters = context_.counters;
   if (sent.kind == BatchKind::Repair) {
     counters.repair_symbols += count;
@@ -116,6 +122,7 @@ void OutgoingStream::handle_report(const status_format::StreamReport& report, No
     }
     for (; index < generations_.size(); ++index) set_rank(index, 0, ground_node, now);
   }
+  if (reporter_ && ground_node != reporter_) revocation_time_ = now;
   has_recent_progress_ = total_rank_ > previous_rank;
   report_time_ = query_time;
   reporter_ = ground_node;
@@ -129,24 +136,31 @@ void OutgoingStream::confirm_all(NodeId ground_node, TimePoint now) {
 
 bool OutgoingStream::needs_store_query(TimePoint store_query_time, TimePoint now) const {
   return is_first_pass_sent_ && queued_count_ == 0 && may_be_stored(store_query_time) &&
-         context_.repair_timeout.count_timeouts(last_deadline_, now) >= 1;
+         is_overdue(last_deadline_, has_revoked_progress(), now, now);
 }
 
-void OutgoingStream::queue_repairs(TimePoint store_query_time) {
+void OutgoingStream::queue_repairs(TimePoint store_query_time, TimePoint now) {
   // The segment cannot complete before its queued symbols are sent, so waiting costs nothing and avoids duplicates.
   if (!is_first_pass_sent_ || queued_count_ > 0 || may_be_stored(store_query_time)) return;
-  const double min_timeout_count = has_recent_progress_ ? kTimeoutsDespiteProgress : 1;
   for (std::size_t index = 0; index < generations_.size(); ++index) {
     const Generation& generation = generations_[index];
-    if (is_generation_complete(index) ||
-        context_.repair_timeout.count_timeouts(generation.deadline, report_time_) < min_timeout_count)
-      continue;
-    if (!generation.is_repaired && generation.first_pass_count > 0 && !revocation_time_) {
-      context_.path_loss.add_sample(source_->layout.get_generation_size(index), generation.rank,
-                                    generation.first_pass_count);
+    const std::size_t size = source_->layout.get_generation_size(index);
+    const bool is_path_lossy = context_.settings.coding == CodingMode::EndToEnd || generation.is_repaired;
+    const bool is_loss_expected = has_revoked_progress() || (is_path_lossy && generation.rank > 0);
+    if (generation.rank == size || !is_overdue(generation.deadline, is_loss_expected, report_time_, now)) continue;
+    if (!is_loss_expected) context_.repair_timeout.record_speculative_repair(size - generation.rank, now);
+    if (!generation.is_repaired && generation.first_pass_count > 0 && !has_revoked_progress()) {
+      context_.path_loss.add_sample(size, generation.rank, generation.first_pass_count);
     }
     queue_deficit(index, BatchKind::Repair);
   }
+}
+
+bool OutgoingStream::is_overdue(TimePoint deadline, bool is_loss_expected, TimePoint query_time, TimePoint now) const {
+  const RepairTimeout& timeout = context_.repair_timeout;
+  return timeout.get_lateness(deadline, query_time) >=
+         timeout.get_timeout(now) * (has_recent_progress_ ? kTimeoutsDespiteProgress : 1) +
+             (is_loss_expected ? 0s : timeout.get_congestion_margin(now));
 }
 
 void OutgoingStream::queue_deficit(std::size_t index, BatchKind kind) {
@@ -162,10 +176,12 @@ void OutgoingStream::queue_deficit(std::size_t index, BatchKind kind) {
       // The extra mixture lowers the probability of a second repair from 1/255 to 1/65,000.
       if (original_count == 0) mixture_count = deficit + 1;
       break;
-    case CodingMode::EndToEnd:
-      mixture_count =
-          context_.path_loss.get_send_count(deficit, is_express_ || kind == BatchKind::Repair) - original_count;
+    case CodingMode::EndToEnd: {
+      const double first_pass_margin = is_express_ ? kExpressRedundancyMargin : kBulkRedundancyMargin;
+      const double margin = kind == BatchKind::Repair ? kRepairRedundancyMargin : first_pass_margin;
+      mixture_count = context_.path_loss.get_send_count(deficit, margin) - original_count;
       break;
+    }
     case CodingMode::None:
       if (generation.original_mask != 0) queue_rows(index, 0, make_low_mask(size) & ~generation.original_mask, kind);
       break;
@@ -204,7 +220,7 @@ void OutgoingStream::set_rank(std::size_t index, std::size_t rank, NodeId ground
   // After a repair, it is unknown which copy has arrived (Karn's algorithm).
   if (rank > generation.rank && !generation.is_repaired && generation.first_pass_count > 0) {
     if (ground_node == reporter_ && report_time_ > generation.deadline) {
-      context_.repair_timeout.add_sample(report_time_ - generation.deadline, now);
+      context_.repair_timeout.add_sample(context_.repair_timeout.get_lateness(generation.deadline, report_time_), now);
     }
     if (rank == size) context_.path_loss.add_sample(size, rank, generation.first_pass_count);
   }

@@ -25,6 +25,8 @@ class OutgoingStream {
   [[nodiscard]] const StreamSource& get_source() const { return *source_; }
   [[nodiscard]] GroundAddress get_destination() const { return destination_; }
   [[nodiscard]] bool is_probing() const { return is_probing_; }
+  /// True once the ground has lost data of the stream, or has changed the node that receives it.
+  [[nodiscard]] bool has_revoked_progress() const { return revocation_time_.has_value(); }
   [[nodiscard]] std::uint64_t get_confirmed_bytes() const;
   [[nodiscard]] bool is_generation_complete(std::size_t index) const;
 
@@ -44,11 +46,11 @@ class OutgoingStream {
   /// is that of the last answered query to the delivery store.
   [[nodiscard]] bool needs_store_query(TimePoint store_query_time, TimePoint now) const;
   /// Queues what the last report shows to be lost.
-  void queue_repairs(TimePoint store_query_time);
+  void queue_repairs(TimePoint store_query_time, TimePoint now);
 
  private:
   struct Generation {
-    TimePoint deadline;  ///< The latest of its sent symbols.
+    TimePoint deadline;  ///< When its last sent symbols start to count as late.
     /// CodingMode::None only: the originals that have arrived, or 0 if the report omitted them.
     std::uint64_t original_mask = 0;
     std::uint16_t first_pass_count = 0;  ///< Symbols sent before any repair.
@@ -61,6 +63,8 @@ class OutgoingStream {
   /// Returns false if the report must be ignored.
   bool update_owner(NodeId ground_node, bool has_data);
   void set_rank(std::size_t index, std::size_t rank, NodeId ground_node, TimePoint now);
+  /// Returns whether a symbol with `deadline` counts as lost if it was missing at `query_time`.
+  [[nodiscard]] bool is_overdue(TimePoint deadline, bool is_loss_expected, TimePoint query_time, TimePoint now) const;
   [[nodiscard]] bool may_be_stored(TimePoint store_query_time) const;
   [[nodiscard]] Duration get_query_interval(TimePoint now) const;
 
@@ -79,10 +83,10 @@ class OutgoingStream {
 
   GroundAddress destination_;  ///< Names the owner once a ground node has reported data.
   bool has_report_from_other_node_ = false;
-  Deadline revocation_time_;  ///< When a report last showed less than an earlier one.
+  Deadline revocation_time_;  ///< When a report last showed less than the previous one, or came from another node.
   Deadline query_time_;
   TimePoint report_time_;  ///< When the query of the last report was sent.
-  NodeId reporter_ = 0;
+  std::optional<NodeId> reporter_;
   bool has_recent_progress_ = false;
 };
 

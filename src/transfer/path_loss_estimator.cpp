@@ -8,7 +8,6 @@ namespace {
 
 constexpr double kMaxLoss = 0.75;
 constexpr double kMaxSampleWeight = 1024;
-constexpr double kDelaySensitiveDeviations = 2;
 /// The mean of a half-normal distribution, in standard deviations.
 constexpr double kCensoredDeviations = 0.8;
 
@@ -23,10 +22,10 @@ void PathLossEstimator::add_sample(std::size_t size, std::size_t rank, std::size
   sample_weight_ = std::min(kMaxSampleWeight, sample_weight_ + weight);
 }
 
-std::size_t PathLossEstimator::get_send_count(std::size_t needed_count, bool is_delay_sensitive) const {
+std::size_t PathLossEstimator::get_send_count(std::size_t needed_count, double margin) const {
   const auto needed = static_cast<double>(needed_count);
-  const double margin = is_delay_sensitive ? kDelaySensitiveDeviations * std::sqrt(needed * loss_) : 0;
-  return static_cast<std::size_t>(std::lround((needed + margin) / (1 - loss_)));
+  const double send_count = (needed + margin * std::sqrt(needed * loss_)) / (1 - loss_);
+  return static_cast<std::size_t>(std::lround(std::max(needed, send_count)));
 }
 
 }  // namespace crossflow

@@ -9,9 +9,9 @@ class PathLossEstimator {
  public:
   /// A generation of `size` symbols reached `rank` from its first `sent_count` symbols.
   void add_sample(std::size_t size, std::size_t rank, std::size_t sent_count);
-  /// Returns how many symbols to send so that `needed_count` arrive: on average, which maximizes goodput, or with a
-  /// probability of about 98% if `is_delay_sensitive`.
-  [[nodiscard]] std::size_t get_send_count(std::size_t needed_count, bool is_delay_sensitive) const;
+  /// Returns how many symbols to send so that `needed_count` arrive if the loss is `margin` standard deviations above
+  /// its mean. The result is at least `needed_count`.
+  [[nodiscard]] std::size_t get_send_count(std::size_t needed_count, double margin) const;
 
  private:
   double loss_ = 0.1;

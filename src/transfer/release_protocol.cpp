@@ -40,6 +40,15 @@ tl::unexpected<SegmentFailure> make_failure(SegmentFailure::Step step, Error err
   return tl::make_unexpected(SegmentFailure{step, std::move(error)});
 }
 
+/// Symbols are scattered and no longer in cache, so the hardware prefetcher would start late at each one.
+void prefetch_start(ByteView bytes) {
+  constexpr std::size_t kCacheLineBytes = 64;
+  constexpr std::size_t kMaxPrefetchBytes = 512;
+  for (std::size_t offset = 0; offset < std::min(bytes.size(), kMaxPrefetchBytes); offset += kCacheLineBytes) {
+    __builtin_prefetch(bytes.data() + offset);
+  }
+}
+
 Result<Bytes> read_scratch(FileSystem& scratch, const DecodedStream& stream) {
   Bytes bytes(stream.assembly->get_spilled_bytes());
   if (bytes.empty()) return bytes;
@@ -111,7 +120,10 @@ auto ReleaseProtocol::verify_segment(const DecodedStream& stream) const
   if (assembly.has_payload()) {
     segment.content = assembly.get_pieces(content_range, segment.scratch);
     Sha256 hash;
-    for (const ByteView piece : segment.content) hash.update(piece);
+    for (std::size_t index = 0; index < segment.content.size(); ++index) {
+      if (index + 1 < segment.content.size()) prefetch_start(segment.content[index + 1]);
+      hash.update(segment.content[index]);
+    }
     if (hash.finish() != header.segment_hash) {
       return make_failure(SegmentFailure::Step::Verify,
                           {ErrorCode::Corrupt, "the segment does not match segment_hash"});

@@ -1,33 +1,40 @@
 #include "transfer/repair_timeout.hpp"
 
-#include <cmath>
-
 namespace crossflow {
 namespace {
 
 /// Exceeds the time in which a link detects a failure and gives its unconfirmed symbols to another.
-constexpr double kMinTimeoutSeconds = 0.8;
-constexpr double kMaxTimeoutSeconds = 30;
-constexpr double kPeakMultiplier = 3;
-constexpr double kPeakHalfLifeSeconds = 20;
+constexpr Duration kMinTimeout = 800ms;
+constexpr Duration kMaxTimeout = 30s;
+/// The timeout exceeds the peak lateness by this multiple of it, up to kMaxHeadroomSeconds.
+constexpr double kHeadroomRatio = 2;
+constexpr double kMaxHeadroomSeconds = 5;
+
+constexpr Duration kMaxCongestionMargin = 12s;
+/// The margin grows by a second for each time that recent repairs use up this allowance.
+constexpr double kRepairAllowanceSymbols = 32;
+constexpr double kRepairAllowancePerSentSymbol = 0.005;
 
 }  // namespace
 
 Duration RepairTimeout::get_timeout(TimePoint now) const {
-  return from_seconds(std::min(kMaxTimeoutSeconds, kMinTimeoutSeconds + kPeakMultiplier * get_peak_seconds(now)));
+  const double peak_seconds = peak_lateness_seconds_.get_value(now);
+  return std::min(kMaxTimeout, kMinTimeout + from_seconds(peak_seconds + std::min(kMaxHeadroomSeconds,
+                                                                                  kHeadroomRatio * peak_seconds)));
 }
 
-double RepairTimeout::count_timeouts(TimePoint deadline, TimePoint time) const {
-  return to_seconds(time - std::max(deadline, restart_time_)) / to_seconds(get_timeout(time));
+Duration RepairTimeout::get_congestion_margin(TimePoint now) const {
+  const double allowance = kRepairAllowanceSymbols + kRepairAllowancePerSentSymbol * sent_symbols_.get_value(now);
+  const Duration backlog_duration = now - backlog_start_time_.value_or(now);
+  return std::min(kMaxCongestionMargin, backlog_duration + from_seconds(repair_symbols_.get_value(now) / allowance));
 }
 
 void RepairTimeout::add_sample(Duration lateness, TimePoint now) {
-  peak_seconds_ = std::max(get_peak_seconds(now), to_seconds(lateness));
-  peak_time_ = now;
+  peak_lateness_seconds_.set_value(std::max(peak_lateness_seconds_.get_value(now), to_seconds(lateness)), now);
 }
 
-double RepairTimeout::get_peak_seconds(TimePoint now) const {
-  return peak_seconds_ * std::exp2(-std::max(0.0, to_seconds(now - peak_time_)) / kPeakHalfLifeSeconds);
+void RepairTimeout::set_backlog(bool has_backlog, TimePoint now) {
+  backlog_start_time_ = has_backlog ? backlog_start_time_.value_or(now) : Deadline();
 }
 
 }  // namespace crossflow

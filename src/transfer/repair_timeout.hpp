@@ -1,7 +1,7 @@
 // Decides when a missing symbol counts as lost rather than queued (journal/end-to-end-repair.md).
 #pragma once
 
-#include "base/time.hpp"
+#include "transfer/decaying_value.hpp"
 
 namespace crossflow {
 
@@ -10,19 +10,29 @@ namespace crossflow {
 class RepairTimeout {
  public:
   [[nodiscard]] Duration get_timeout(TimePoint now) const;
-  /// Returns how many timeouts have passed at `time` for a symbol that had `deadline`.
-  [[nodiscard]] double count_timeouts(TimePoint deadline, TimePoint time) const;
+  /// Returns how much longer to wait if the timeout is the only evidence of loss. Samples arrive only after a queue has
+  /// drained, so the margin follows two earlier signs of congestion: a local backlog, and many recent repairs.
+  [[nodiscard]] Duration get_congestion_margin(TimePoint now) const;
+  [[nodiscard]] Duration get_lateness(TimePoint deadline, TimePoint now) const {
+    return now - std::max(deadline, restart_time_);
+  }
 
   /// A symbol that was still missing `lateness` after its deadline has arrived without a repair.
   void add_sample(Duration lateness, TimePoint now);
+  void record_sent(std::size_t symbol_count, TimePoint now) { sent_symbols_.add_count(symbol_count, now); }
+  void record_speculative_repair(std::size_t symbol_count, TimePoint now) {
+    repair_symbols_.add_count(symbol_count, now);
+  }
+  /// `has_backlog` is true while any flow has unsent data.
+  void set_backlog(bool has_backlog, TimePoint now);
   /// Relays hold data while there is no path, so every timeout starts again once there is one.
   void restart(TimePoint now) { restart_time_ = now; }
 
  private:
-  [[nodiscard]] double get_peak_seconds(TimePoint now) const;
-
-  double peak_seconds_ = 0;
-  TimePoint peak_time_;
+  DecayingValue peak_lateness_seconds_{20s};
+  DecayingValue sent_symbols_{20s};
+  DecayingValue repair_symbols_{20s};
+  Deadline backlog_start_time_;
   TimePoint restart_time_;
 };
 

@@ -1,8 +1,9 @@
 #include "transfer/tenant_flow.hpp"
 
-#include <cmath>
 #include <ranges>
 #include <utility>
+
+#include "transfer/record_status.hpp"
 
 namespace crossflow {
 namespace {
@@ -11,13 +12,25 @@ constexpr Duration kAgeingDelay = 60s;
 /// The other files send this many symbols for each symbol of the aged file.
 constexpr std::int64_t kAgeingRatio = 9;
 /// Several times the latency of a read, so that a flow that its read-ahead limits grows it exponentially.
-constexpr double kReadAheadSeconds = 0.1;
+constexpr Duration kReadAheadDuration = 100ms;
 constexpr std::size_t kMinReadAheadSymbols = kMaxGenerationSymbols;
 constexpr std::size_t kMaxReadAheadFiles = 256;
+
+SendOrder compute_send_order(const Transfer& transfer, std::size_t symbol_bytes) {
+  // Whole symbols, as the links carry them; an empty file needs one.
+  std::uint64_t unsent_bytes = (transfer.record.size / symbol_bytes + 1) * symbol_bytes;
+  // Opening a file reveals the size of its prefix, which must not move it behind the closed files of the same size.
+  if (transfer.file) unsent_bytes = std::clamp<std::uint64_t>(transfer.file->get_unsent_bytes(), 1, unsent_bytes);
+  return {-static_cast<int>(get_priority(transfer.record)),
+          divide_rounding_up(unsent_bytes, symbol_bytes) * symbol_bytes, transfer.record.handle.sequence};
+}
 
 SendOrder to_age_order(SendOrder order) { return {order.negated_priority, 0, order.sequence}; }
 
 }  // namespace
+
+TenantFlow::TenantFlow(const SendContext& context)
+    : context_(context), recent_symbols_(std::max(kReadAheadDuration, 10 * context.settings.poll_interval)) {}
 
 void TenantFlow::update_transfer(Transfer& transfer, bool has_unsent_data) {
   if (const std::optional<SendOrder> order = std::exchange(transfer.send_order, std::nullopt)) {
@@ -26,7 +39,7 @@ void TenantFlow::update_transfer(Transfer& transfer, bool has_unsent_data) {
     unsent_bytes_ -= order->unsent_bytes;
   }
   if (!has_unsent_data) return;
-  const SendOrder order = transfer.send_order.emplace(transfer.compute_send_order());
+  const SendOrder order = transfer.send_order.emplace(compute_send_order(transfer, context_.get_symbol_bytes()));
   (transfer.file ? open_transfers_ : closed_transfers_).emplace(order, &transfer);
   transfers_by_age_.emplace(to_age_order(order), &transfer);
   unsent_bytes_ += order.unsent_bytes;
@@ -45,12 +58,11 @@ Transfer* TenantFlow::select_transfer(TimePoint now) const {
 }
 
 void TenantFlow::record_sent(const Transfer& transfer, std::size_t symbol_count, TimePoint now) {
-  recent_symbols_ = get_recent_symbols(now) + static_cast<double>(symbol_count);
-  send_time_ = now;
+  recent_symbols_.add_count(symbol_count, now);
   const Transfer* aged = find_aged_transfer(now);
   if (aged == nullptr) return;
   const auto max_credit =
-      static_cast<std::int64_t>(recent_symbols_) + kAgeingRatio * std::int64_t{kMaxGenerationSymbols};
+      static_cast<std::int64_t>(recent_symbols_.get_value(now)) + kAgeingRatio * std::int64_t{kMaxGenerationSymbols};
   const auto change = static_cast<std::int64_t>(symbol_count) * (aged == &transfer ? -kAgeingRatio : 1);
   ageing_credit_ = std::clamp(ageing_credit_ + change, -max_credit, max_credit);
 }
@@ -58,7 +70,7 @@ void TenantFlow::record_sent(const Transfer& transfer, std::size_t symbol_count,
 std::vector<TenantFlow::ReadTarget> TenantFlow::plan_read_ahead(std::size_t max_symbol_count, bool may_open_files,
                                                                 TimePoint now) const {
   const std::size_t total_count =
-      kMinReadAheadSymbols + std::min(max_symbol_count, static_cast<std::size_t>(get_recent_symbols(now)));
+      kMinReadAheadSymbols + std::min(max_symbol_count, static_cast<std::size_t>(recent_symbols_.get_value(now)));
   std::vector<ReadTarget> targets;
   auto next_open = open_transfers_.begin();
   auto next_closed = may_open_files ? closed_transfers_.begin() : closed_transfers_.end();
@@ -87,11 +99,6 @@ Transfer* TenantFlow::find_aged_transfer(TimePoint now) const {
   if (transfers_by_age_.size() < 2) return nullptr;
   Transfer* oldest = transfers_by_age_.begin()->second;
   return now - oldest->load_time >= kAgeingDelay ? oldest : nullptr;
-}
-
-double TenantFlow::get_recent_symbols(TimePoint now) const {
-  const double time_constant = std::max(kReadAheadSeconds, 10 * to_seconds(context_.settings.poll_interval));
-  return recent_symbols_ * std::exp(-std::max(0.0, to_seconds(now - send_time_)) / time_constant);
 }
 
 }  // namespace crossflow

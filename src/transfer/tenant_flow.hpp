@@ -14,7 +14,7 @@ class TenantFlow {
     std::size_t symbol_count = 0;
   };
 
-  explicit TenantFlow(const SendContext& context) : context_(context) {}
+  explicit TenantFlow(const SendContext& context);
 
   /// Adds, reorders or removes `transfer` in logarithmic time.
   void update_transfer(Transfer& transfer, bool has_unsent_data);
@@ -35,7 +35,6 @@ class TenantFlow {
   using Queue = std::map<SendOrder, Transfer*>;
 
   [[nodiscard]] Transfer* find_aged_transfer(TimePoint now) const;
-  [[nodiscard]] double get_recent_symbols(TimePoint now) const;
 
   const SendContext& context_;
   /// Separate, so that the search for a ready batch never visits the possibly many files that are not open.
@@ -44,8 +43,7 @@ class TenantFlow {
   Queue transfers_by_age_;  ///< Its keys have no unsent_bytes.
   std::uint64_t unsent_bytes_ = 0;
   std::int64_t ageing_credit_ = 0;  ///< The aged transfer sends while this is positive.
-  double recent_symbols_ = 0;       ///< An exponentially decaying sum, as of `send_time_`.
-  TimePoint send_time_;
+  DecayingValue recent_symbols_;
 };
 
 }  // namespace crossflow

@@ -7,14 +7,6 @@ namespace {
 constexpr std::size_t kMaxRetiredTransfers = 100'000;
 }  // namespace
 
-SendOrder Transfer::compute_send_order() const {
-  // An empty file still needs a symbol. An open file counts headers and padding, which must not move it behind the
-  // files of its size that are not open.
-  const std::uint64_t unsent_bytes =
-      std::max<std::uint64_t>(1, file ? std::min(file->get_unsent_bytes(), record.size) : record.size);
-  return {-static_cast<int>(get_priority(record)), unsent_bytes, record.handle.sequence};
-}
-
 TransferStatus Transfer::get_status() const {
   TransferStatus status = to_transfer_status(record);
   if (!file) return status;

@@ -30,7 +30,6 @@ struct Transfer {
   std::optional<SendOrder> send_order;  ///< Its key in its TenantFlow.
   Deadline query_time;                  ///< Its key in the StatusExchange.
 
-  [[nodiscard]] SendOrder compute_send_order() const;
   [[nodiscard]] TransferStatus get_status() const;
 };
 

@@ -182,6 +182,14 @@ TEST(SchedulingTest, SendsTheOldestSmallFileWhileOthersOfItsSizeArrive) {
   EXPECT_GT(network.sent_symbols, 0);
 }
 
+TEST(SchedulingTest, SendsFirstOfManyEqualFilesBeforeOpeningTheRest) {
+  for (const std::uint64_t size : {std::uint64_t{1000}, kSymbolBytes - 1}) {
+    TransferNetwork network;
+    for (int index = 0; index < 3000; ++index) network.submit_file({std::to_string(index), size});
+    EXPECT_TRUE(network.deliver_file({"0", size}, 300ms));
+  }
+}
+
 TEST(SchedulingTest, FinishesLargeFileDespiteContinuousSmallFiles) {
   TransferNetwork network({.symbols_per_step = 2});
   const TestFile large = network.submit_file({"large", 1'000'000});
