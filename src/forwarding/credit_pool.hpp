@@ -1,4 +1,4 @@
-// Divides a node's receive memory between its ports.
+// Divides a node's relay buffer between the credit of its ports and its own unconfirmed handoffs.
 #pragma once
 
 #include <vector>
@@ -7,9 +7,9 @@
 
 namespace crossflow {
 
-/// Every port keeps a reserve, so a link whose direction reverses can always start. The rest follows recent inflow.
-/// Credit that is withdrawn from one port goes to another only one rebalancing later, when the peer has seen the
-/// change.
+/// Every port keeps a reserve, so a link whose direction reverses can always start. The rest follows recent traffic, so
+/// a source can use most of the buffer for sending. Credit that is withdrawn from one port goes to another only one
+/// rebalancing later, when the peer has seen the change.
 class CreditPool {
  public:
   CreditPool(std::size_t port_count, std::size_t capacity_symbols);
@@ -24,25 +24,32 @@ class CreditPool {
   /// Returns true if `source` is a live session, to which the caller must then release the credit.
   bool remove_queued(const std::optional<CreditSource>& source, std::size_t symbol_count);
 
+  void add_sent(std::size_t symbol_count);
+  /// Reports the symbols that the links hold for handoffs in progress.
+  void set_unconfirmed(std::size_t symbol_count) { get_send_account().held_symbols = symbol_count; }
+
   /// Recomputes the limits if that is due. Returns true if it did.
   bool rebalance(TimePoint now);
   [[nodiscard]] Deadline get_deadline() const;
 
-  [[nodiscard]] std::size_t get_limit(PortIndex port) const { return ports_[port].limit; }
+  [[nodiscard]] std::size_t get_limit(PortIndex port) const { return accounts_[port].limit; }
   [[nodiscard]] std::size_t get_queued_symbols() const { return queued_symbols_; }
+  [[nodiscard]] std::size_t get_free_send_symbols() const;
 
  private:
-  struct PortCredit {
+  struct Account {
     bool is_open = false;
     std::uint64_t session_number = 0;
     std::size_t limit = 0;
-    std::size_t queued_symbols = 0;
+    std::size_t reserve_symbols = 0;
+    std::size_t held_symbols = 0;
     double recent_symbols = 0;
   };
 
-  std::vector<PortCredit> ports_;
+  Account& get_send_account() { return accounts_.back(); }
+
+  std::vector<Account> accounts_;  ///< One for each port, then one for sending.
   std::size_t capacity_symbols_;
-  std::size_t reserve_symbols_;
   std::size_t queued_symbols_ = 0;
   bool needs_rebalancing_ = false;
   TimePoint next_rebalance_time_;

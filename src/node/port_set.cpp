@@ -8,14 +8,11 @@
 namespace crossflow {
 namespace {
 
-/// The part of relay_buffer_bytes for handoffs that are sent and not confirmed. The rest is offered as credit.
-constexpr std::uint64_t kSendMemoryPercent = 45;
 /// A ground node relays nothing, so its credit bounds only the data that arrives after its store has become slow.
 constexpr std::uint64_t kGroundCreditMultiple = 4;
 
-std::uint64_t get_credit_bytes(Role role, std::uint64_t relay_buffer_bytes) {
-  return role == Role::Ground ? kGroundCreditMultiple * relay_buffer_bytes
-                              : relay_buffer_bytes * (100 - kSendMemoryPercent) / 100;
+std::uint64_t get_pool_bytes(Role role, std::uint64_t relay_buffer_bytes) {
+  return relay_buffer_bytes * (role == Role::Ground ? kGroundCreditMultiple : 1);
 }
 
 bool accepts_data(Role receiver, Role sender) {
@@ -30,9 +27,7 @@ PortSet::PortSet(const NodeSettings& settings, Credentials& credentials, PortObs
       credentials_(credentials),
       role_(credentials.get_identity().role),
       symbol_bytes_(settings.symbol_format.get_symbol_bytes()),
-      max_unconfirmed_symbols_(
-          std::max<std::size_t>(1, settings.relay_buffer_bytes * kSendMemoryPercent / 100 / symbol_bytes_)),
-      credit_pool_(settings.ports.size(), get_credit_bytes(role_, settings.relay_buffer_bytes) / symbol_bytes_),
+      credit_pool_(settings.ports.size(), get_pool_bytes(role_, settings.relay_buffer_bytes) / symbol_bytes_),
       schedule_(settings.contacts) {
   ports_.reserve(settings.ports.size());
   for (PortIndex port = 0; port < settings.ports.size(); ++port) {
@@ -68,13 +63,14 @@ void PortSet::handle_datagram(PortIndex port, ByteView datagram, TimePoint arriv
 
 void PortSet::update_links(TimePoint now) {
   if (update_time_ && now >= *update_time_) apply_contact_plan(now);
-  unconfirmed_symbols_ = 0;
+  std::size_t unconfirmed_symbols = 0;
   for (PortIndex port = 0; port < size(); ++port) {
     const LinkStatus& status = get_status(port);
-    unconfirmed_symbols_ += status.unconfirmed_symbols;
+    unconfirmed_symbols += status.unconfirmed_symbols;
     if (std::exchange(ports_[port].was_usable, status.is_usable) != status.is_usable)
       observer_.on_usability_change(port, now);
   }
+  credit_pool_.set_unconfirmed(unconfirmed_symbols);
 }
 
 void PortSet::transmit_datagrams(TimePoint now, DatagramSink& sink) {
@@ -96,11 +92,10 @@ Deadline PortSet::get_deadline() const {
 std::optional<EgressLink> PortSet::get_egress_link(PortIndex port) const {
   const LinkStatus& status = get_status(port);
   if (!status.is_usable) return std::nullopt;
-  const std::size_t free_symbols = max_unconfirmed_symbols_ - std::min(max_unconfirmed_symbols_, unconfirmed_symbols_);
   return EgressLink{.capacity = status.capacity,
                     .round_trip = status.round_trip,
                     .outstanding_symbols = status.outstanding_symbols,
-                    .allowed_symbols = std::min(status.credit_symbols, free_symbols),
+                    .allowed_symbols = std::min(status.credit_symbols, credit_pool_.get_free_send_symbols()),
                     .ready_time = ports_[port].link.get_ready_time(),
                     .peer_queued_symbols =
                         status.outstanding_symbols - std::min(status.outstanding_symbols, status.unconfirmed_symbols),
@@ -108,7 +103,7 @@ std::optional<EgressLink> PortSet::get_egress_link(PortIndex port) const {
 }
 
 void PortSet::send_batch(PortIndex port, SymbolBatch batch, TimePoint now) {
-  unconfirmed_symbols_ += batch.get_symbol_count();
+  credit_pool_.add_sent(batch.get_symbol_count());
   ports_[port].link.send_batch(std::move(batch), now);
 }
 

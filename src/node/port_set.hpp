@@ -68,13 +68,11 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
   const Credentials& credentials_;
   Role role_;
   std::size_t symbol_bytes_;
-  std::size_t max_unconfirmed_symbols_;
   CreditPool credit_pool_;
   ContactSchedule schedule_;
   WallClock wall_clock_;
   std::vector<Port> ports_;
   std::vector<ReceivedMessage> received_messages_;
-  std::size_t unconfirmed_symbols_ = 0;
   std::uint64_t max_buffered_bytes_ = 0;
   Deadline update_time_;  ///< When a planned contact starts or ends, or a link has changed.
 };

@@ -5,30 +5,48 @@
 namespace crossflow {
 namespace {
 
-TEST(CreditPoolTest, CreditFollowsInflowWithinTheCapacityAndIdlePortsKeepAReserve) {
-  CreditPool pool(/*port_count=*/2, /*capacity_symbols=*/1000);
+constexpr std::size_t kCapacity = 2000;
+
+/// Returns a pool of two ports after a steady inflow on port 0 and a steady outflow.
+CreditPool run_traffic(std::size_t received_symbols, std::size_t sent_symbols) {
+  CreditPool pool(/*port_count=*/2, kCapacity);
   pool.open_session(0);
   pool.open_session(1);
   for (TimePoint now{1s}; now < TimePoint{10s}; now += 1s) {
-    EXPECT_TRUE(pool.remove_queued(pool.add_received(0, 500), 500));
+    EXPECT_TRUE(pool.remove_queued(pool.add_received(0, received_symbols), received_symbols));
+    pool.add_sent(sent_symbols);
+    pool.set_unconfirmed(0);
     EXPECT_TRUE(pool.rebalance(now));
-    EXPECT_LE(pool.get_limit(0) + pool.get_limit(1), 1000);
+    EXPECT_LE(pool.get_limit(0) + pool.get_limit(1) + pool.get_free_send_symbols(), kCapacity);
   }
-  EXPECT_GT(pool.get_limit(0), 800);
+  return pool;
+}
+
+TEST(CreditPoolTest, ARelayDividesItsBufferBetweenTheBusyPortAndSending) {
+  const CreditPool pool = run_traffic(500, 500);
+  EXPECT_GT(pool.get_limit(0), 0.35 * kCapacity);
+  EXPECT_GT(pool.get_free_send_symbols(), 0.35 * kCapacity);
   EXPECT_GE(pool.get_limit(1), kMaxGenerationSymbols);
 }
 
+TEST(CreditPoolTest, ASourceUsesMostOfItsBufferForSending) {
+  const CreditPool pool = run_traffic(0, 500);
+  EXPECT_GT(pool.get_free_send_symbols(), 0.8 * kCapacity);
+  EXPECT_GE(pool.get_limit(0), kMaxGenerationSymbols);
+}
+
 TEST(CreditPoolTest, DataOfAnEndedSessionStaysChargedAndReleasesNothingToTheNextPeer) {
-  CreditPool pool(/*port_count=*/1, /*capacity_symbols=*/1000);
+  CreditPool pool(/*port_count=*/1, kCapacity);
   pool.open_session(0);
-  const CreditSource old_session = pool.add_received(0, 900);
+  const CreditSource old_session = pool.add_received(0, 1400);
   pool.close_session(0);
   pool.open_session(0);
   pool.rebalance(TimePoint{1s});
-  EXPECT_EQ(pool.get_limit(0), 100);
-  EXPECT_FALSE(pool.remove_queued(old_session, 900));
+  EXPECT_LE(pool.get_limit(0) + pool.get_free_send_symbols(), 600);
+  EXPECT_GE(pool.get_free_send_symbols(), kMaxGenerationSymbols);
+  EXPECT_FALSE(pool.remove_queued(old_session, 1400));
   pool.rebalance(TimePoint{2s});
-  EXPECT_EQ(pool.get_limit(0), 1000);
+  EXPECT_NEAR(pool.get_limit(0) + pool.get_free_send_symbols(), kCapacity, 1);
   EXPECT_EQ(pool.get_deadline(), std::nullopt);
 }
 
