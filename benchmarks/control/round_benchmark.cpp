@@ -54,19 +54,15 @@ void measure_domain_round(benchmark::State& state) {
   double unconverged_rounds = 0;
   for ([[maybe_unused]] auto iteration : state) {
     now += kRoundPeriod;
-    control::Message reports;
+    control::ReportList reports;
     for (NodeId id = 0; id < member_count; ++id)
       *reports.add_reports() = generate_report(id, member_count, cpu_seconds.size() + 1, random);
     const std::string encoded_reports = reports.SerializeAsString();
 
     const std::clock_t start = std::clock();
-    control::Message received;
-    CROSSFLOW_CHECK(parse_control_message(as_byte_view(encoded_reports), received));
-    for (const control::Report& report : received.reports()) coordinator.handle_report(report, now);
+CROSSFLOW_CHECK(coordinator.handle_reports(encoded_reports, now));
     DomainCoordinator::Round round = coordinator.run_round(kScales, now);
-    control::Message answer;
-    answer.mutable_plan()->Swap(&round.plan);
-    benchmark::DoNotOptimize(answer.SerializeAsString());
+    benchmark::DoNotOptimize(round.plan->SerializeAsString());
     cpu_seconds.push_back(static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC);
 
     state.SetIterationTime(cpu_seconds.back());

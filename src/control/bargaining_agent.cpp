@@ -8,8 +8,8 @@ namespace {
 
 /// A satellite withdraws its flows after this time without a route to the ground. It outlasts a hold-down.
 constexpr Duration kIsolationTimeout = 600ms;
-/// Keeps a message under the link's size limit.
-constexpr int kMaxReportsPerMessage = 128;
+/// Keeps a message under the link's size limit. The source of a dropped report repeats it.
+constexpr std::size_t kMaxPendingReportBytes = 32 << 10;
 constexpr unsigned kIncarnationBits = 16;
 
 double find_min_weight(const FleetPolicy& policy) {
@@ -70,7 +70,7 @@ void BargainingAgent::reset_sent_state(PortIndex port) {
   planner_.reset_sent_state(port);
 }
 
-void BargainingAgent::handle_message(PortIndex port, control::Message& message) {
+void BargainingAgent::handle_message(PortIndex port, const control::Message& message) {
   if (message.has_domain_route()) domain_tree_.handle_route(port, message.domain_route());
   if (message.has_fleet_route()) fleet_tree_.handle_route(port, message.fleet_route());
   fleet_.handle_message(port, message);
@@ -79,10 +79,7 @@ void BargainingAgent::handle_message(PortIndex port, control::Message& message) 
     planner_.handle_boundary_price(port, decode_price(message.boundary_price()));
     is_idle_ = false;
   }
-  for (control::Report& report : *message.mutable_reports()) {
-    if (pending_reports_.size() < kMaxDomainMembers) pending_reports_[report.node()].Swap(&report);
-  }
-  if (!message.plan().empty() && message.plan(0).node() == settings_.id) pending_plan_.Swap(message.mutable_plan());
+  queue_reports(message.reports());
 }
 
 void BargainingAgent::poll(bool has_ground_route, ControlOutbox& outbox, TimePoint now) {
@@ -160,20 +157,25 @@ void BargainingAgent::sample_state(TimePoint now) {
   BytesPerSecond admitted_rate = 0;
   for (const FlowClaim& claim : claims_) admitted_rate += level_.evaluate_claim(claim).rate;
   fleet_.set_local_usage(is_isolated_ ? TenantUsageMap{} : flows_.compute_usage(level_), admitted_rate);
-  if (auto report = reporter_.poll_report(claims_, now)) pending_reports_[settings_.id] = std::move(*report);
+  if (auto report = reporter_.poll_report(claims_, now)) {
+    control::ReportList list;
+    *list.add_reports() = std::move(*report);
+    queue_reports(list.SerializeAsString());
+  }
   is_idle_ = claims_.empty() && inputs_.get_queued_bytes() == 0;
 }
 
+void BargainingAgent::queue_reports(const std::string& reports) {
+  if (pending_reports_.size() + reports.size() <= kMaxPendingReportBytes) pending_reports_ += reports;
+}
+
 void BargainingAgent::forward_reports(ControlOutbox& outbox, TimePoint now) {
-  if (!domain_tree_.get_route()) return;
-  const std::optional<PortIndex> parent_port = domain_tree_.get_parent_port();
-  for (int count = 0; !pending_reports_.empty() && (!parent_port || count < kMaxReportsPerMessage); ++count) {
-    auto entry = pending_reports_.extract(pending_reports_.begin());
-    if (parent_port) {
-      outbox.get_message(*parent_port).add_reports()->Swap(&entry.mapped());
-    } else {
-      coordinator_.handle_report(entry.mapped(), now);
-    }
+  if (pending_reports_.empty() || !domain_tree_.get_route()) return;
+  std::string reports = std::exchange(pending_reports_, {});
+  if (const std::optional<PortIndex> parent_port = domain_tree_.get_parent_port()) {
+    outbox.get_message(*parent_port).set_reports(std::move(reports));
+  } else if (!coordinator_.handle_reports(reports, now)) {
+    ++counters_.malformed_messages;
   }
 }
 
@@ -186,22 +188,19 @@ void BargainingAgent::run_due_round(TimePoint now) {
   pending_plan_ = std::move(round.plan);
 }
 
-// Forwards each child's subtree of the pending plan. Returns whether this node's own entry was applied.
+// Forwards each child's part of the pending plan. Returns whether this node's own part was applied.
 bool BargainingAgent::distribute_plan(ControlOutbox& outbox, TimePoint now) {
-  if (pending_plan_.empty()) return false;
-  DomainPlan plan;
-  plan.Swap(&pending_plan_);
+  const std::optional<control::Plan> plan = std::exchange(pending_plan_, std::nullopt);
+  if (!plan) return false;
   const std::span<const ControlNeighbor> neighbors = neighbors_.get_neighbors();
-  for (int begin = 1, end = 0; begin < plan.size(); begin = end) {
-    end = begin + 1 + static_cast<int>(plan[begin].descendant_count());
-    const auto child = std::ranges::find_if(neighbors, [&](const ControlNeighbor& neighbor) {
-      return neighbor.is_active_crosslink() && neighbor.id == plan[begin].node();
+  for (const control::ChildPlan& child : plan->children()) {
+    const auto neighbor = std::ranges::find_if(neighbors, [&](const ControlNeighbor& other) {
+      return other.is_active_crosslink() && other.id == child.node();
     });
-    if (child == neighbors.end()) continue;
-    control::Message& message = outbox.get_message(static_cast<PortIndex>(child - neighbors.begin()));
-    for (int index = begin; index < end; ++index) message.add_plan()->Swap(&plan[index]);
+    if (neighbor == neighbors.end()) continue;
+    outbox.get_message(static_cast<PortIndex>(neighbor - neighbors.begin())).set_plan(child.plan());
   }
-  if (!reporter_.apply_plan(plan[0], now)) return false;
+  if (!reporter_.apply_plan(*plan, now)) return false;
   ++counters_.applied_plans;
   return true;
 }

@@ -17,8 +17,8 @@ class BargainingAgent {
   void reset_sent_state(PortIndex port);
   /// Makes the next poll solve the one-node problem again.
   void invalidate_rates() { are_rates_outdated_ = true; }
-  /// Moves the reports and the plan out of `message`.
-  void handle_message(PortIndex port, control::Message& message);
+  void handle_message(PortIndex port, const control::Message& message);
+  void handle_plan(control::Plan plan) { pending_plan_ = std::move(plan); }
   void poll(bool has_ground_route, ControlOutbox& outbox, TimePoint now);
   [[nodiscard]] Deadline get_deadline() const;
 
@@ -30,6 +30,7 @@ class BargainingAgent {
   void follow_coordinator();
   void update_rates(TimePoint now);
   void sample_state(TimePoint now);
+  void queue_reports(const std::string& reports);
   void forward_reports(ControlOutbox& outbox, TimePoint now);
   void run_due_round(TimePoint now);
   bool distribute_plan(ControlOutbox& outbox, TimePoint now);
@@ -46,8 +47,8 @@ class BargainingAgent {
   DomainReporter reporter_;
   DomainCoordinator coordinator_;
 
-  std::map<NodeId, control::Report> pending_reports_;
-  DomainPlan pending_plan_;
+  std::string pending_reports_;  ///< A serialized ReportList.
+  std::optional<control::Plan> pending_plan_;
   std::optional<std::uint64_t> coordinator_key_;
   std::vector<FlowClaim> claims_;
   ShareLevel level_;

@@ -63,14 +63,15 @@ void Controller::handle_demand_change(TimePoint now) {
 
 void Controller::handle_message(PortIndex port, ByteView message, TimePoint now) {
   ++state_->counters.received_messages;
-  control::Message parsed;
-  if (!parse_control_message(message, parsed)) {
+  Result<ParsedControlMessage> parsed = parse_control_message(message);
+  if (!parsed) {
     ++state_->counters.malformed_messages;
     return;
   }
-  state_->neighbors.handle_message(port, parsed);
-  if (parsed.has_ground_route()) state_->ground_routes.handle_route(port, parsed.ground_route());
-  if (state_->agent) state_->agent->handle_message(port, parsed);
+  state_->neighbors.handle_message(port, parsed->message);
+  if (parsed->message.has_ground_route()) state_->ground_routes.handle_route(port, parsed->message.ground_route());
+  if (state_->agent) state_->agent->handle_message(port, parsed->message);
+  if (state_->agent && parsed->plan) state_->agent->handle_plan(std::move(*parsed->plan));
   state_->request_poll(now);
 }
 

@@ -17,6 +17,13 @@ constexpr Duration kPriceLifetime = 1s;
 DomainCoordinator::DomainCoordinator(NodeId id, Duration round_period, TimePoint now)
     : id_(id), round_period_(round_period), round_time_(now - round_period) {}
 
+Result<> DomainCoordinator::handle_reports(const std::string& reports, TimePoint now) {
+  control::ReportList list;
+  RETURN_IF_ERROR(parse_report_list(reports, list));
+  for (const control::Report& report : list.reports()) handle_report(report, now);
+  return {};
+}
+
 void DomainCoordinator::handle_report(const control::Report& report, TimePoint now) {
   const bool has_links = report.base_sequence() == 0;
   if (!members_.contains(report.node())) {
@@ -66,7 +73,7 @@ DomainCoordinator::Round DomainCoordinator::run_round(const FleetScales& scales,
   Round round;
   round.outcome = solve_prices(build_problem(members, scales), prices);
   for (Member* member : members) member->price = prices[*member->index];
-  append_subtree(*members.front(), scales, round.plan);
+  round.plan = build_plan(*members.front(), scales);
   return round;
 }
 
@@ -116,21 +123,23 @@ PriceProblem DomainCoordinator::build_problem(std::span<Member* const> members, 
   return problem;
 }
 
-void DomainCoordinator::append_subtree(const Member& member, const FleetScales& scales, DomainPlan& plan) {
-  control::PlanEntry& entry = *plan.Add();
-  entry.set_node(member.id);
-  entry.set_report_sequence(member.sequence);
-  entry.mutable_boundary_prices()->Add(member.boundary_price_codes.begin(), member.boundary_price_codes.end());
+control::Plan DomainCoordinator::build_plan(const Member& member, const FleetScales& scales) {
+  control::Plan plan;
+  plan.set_report_sequence(member.sequence);
+  plan.mutable_boundary_prices()->Add(member.boundary_price_codes.begin(), member.boundary_price_codes.end());
   for (const MemberLink& link : member.links) {
     if (link.interior_peer == nullptr) continue;
     const LinkLaw law = LinkLaw::for_half_link(link.capacity, scales.rate_scale);
     const double price = law.compute_equivalent_boundary_price(member.price, link.interior_peer->price);
-    entry.set_boundary_prices(static_cast<int>(link.port), encode_price(price));
-    entry.set_interior_port_mask(entry.interior_port_mask() | std::uint64_t{1} << link.port);
+    plan.set_boundary_prices(static_cast<int>(link.port), encode_price(price));
+    plan.set_interior_port_mask(plan.interior_port_mask() | std::uint64_t{1} << link.port);
   }
-  const int first_descendant = plan.size();
-  for (const Member* child : member.children) append_subtree(*child, scales, plan);
-  entry.set_descendant_count(plan.size() - first_descendant);
+  for (const Member* child : member.children) {
+    control::ChildPlan& child_plan = *plan.add_children();
+    child_plan.set_node(child->id);
+    child_plan.set_plan(build_plan(*child, scales).SerializeAsString());
+  }
+  return plan;
 }
 
 }  // namespace crossflow

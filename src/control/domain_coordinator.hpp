@@ -6,26 +6,24 @@
 
 #include "bargaining/fleet_scales.hpp"
 #include "bargaining/price_solver.hpp"
+#include "base/error.hpp"
 #include "base/identity.hpp"
 #include "control/control_message.pb.h"
 
 namespace crossflow {
 
-/// A tree of entries in preorder.
-using DomainPlan = google::protobuf::RepeatedPtrField<control::PlanEntry>;
-
 /// Holds only what the reports contain, prices included, so any satellite can take over with a warm start.
 class DomainCoordinator {
  public:
   struct Round {
-    DomainPlan plan;  ///< Its root is this node. Empty until this node's own report is in the database.
+    std::optional<control::Plan> plan;  ///< nullopt until this node's own report is in the database.
     SolverOutcome outcome;
   };
 
   DomainCoordinator(NodeId id, Duration round_period, TimePoint now);
 
-  /// `report` must have passed parse_control_message().
-  void handle_report(const control::Report& report, TimePoint now);
+  /// Takes a serialized ReportList. A malformed list changes nothing.
+  Result<> handle_reports(const std::string& reports, TimePoint now);
   /// Returns the time of the next round, or nullopt if no report has arrived since the last.
   [[nodiscard]] Deadline get_deadline() const;
   /// Plans for the satellites that are connected to this one by links that both ends report.
@@ -52,9 +50,10 @@ class DomainCoordinator {
     std::vector<const Member*> children;  ///< Valid during a round.
   };
 
+  void handle_report(const control::Report& report, TimePoint now);
   std::vector<Member*> find_connected_members();
   static PriceProblem build_problem(std::span<Member* const> members, const FleetScales& scales);
-  static void append_subtree(const Member& member, const FleetScales& scales, DomainPlan& plan);
+  static control::Plan build_plan(const Member& member, const FleetScales& scales);
 
   NodeId id_;
   Duration round_period_;

@@ -59,9 +59,9 @@ std::optional<control::Report> DomainReporter::poll_report(std::span<const FlowC
   return encode_report();
 }
 
-bool DomainReporter::apply_plan(const control::PlanEntry& entry, TimePoint now) {
-  const std::uint64_t sequence = entry.report_sequence();
-  if (sequence < acknowledged_sequence_ || sequence > sequence_ || entry.boundary_prices_size() != std::ssize(ports_)) {
+bool DomainReporter::apply_plan(const control::Plan& plan, TimePoint now) {
+  const std::uint64_t sequence = plan.report_sequence();
+  if (sequence < acknowledged_sequence_ || sequence > sequence_ || plan.boundary_prices_size() != std::ssize(ports_)) {
     return false;
   }
   if (std::exchange(acknowledged_sequence_, sequence) < sequence) {
@@ -73,8 +73,8 @@ bool DomainReporter::apply_plan(const control::PlanEntry& entry, TimePoint now) 
   for (PortIndex port = 0; port < ports_.size(); ++port) {
     Port& state = ports_[port];
     if (!state.link || sequence < state.first_sequence) continue;
-    state.is_interior = (entry.interior_port_mask() >> port & 1) != 0;
-    planner_.set_planned_price(port, decode_price(entry.boundary_prices(static_cast<int>(port))), state.is_interior);
+    state.is_interior = (plan.interior_port_mask() >> port & 1) != 0;
+    planner_.set_planned_price(port, decode_price(plan.boundary_prices(static_cast<int>(port))), state.is_interior);
   }
   return true;
 }

@@ -17,8 +17,8 @@ class DomainReporter {
   [[nodiscard]] bool has_urgent_report() const;
   /// Returns a report if anything has changed since the last one.
   std::optional<control::Report> poll_report(std::span<const FlowClaim> claims, TimePoint now);
-  /// Passes the entry's boundary prices to the planner. Returns false for an outdated entry.
-  bool apply_plan(const control::PlanEntry& entry, TimePoint now);
+  /// Passes the plan's boundary prices to the planner. Returns false for an outdated plan.
+  bool apply_plan(const control::Plan& plan, TimePoint now);
   /// Discards the planner's plan if the coordinator has not answered in time.
   void expire_plan(TimePoint now);
   [[nodiscard]] bool has_plan() const { return has_plan_; }

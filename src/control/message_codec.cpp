@@ -40,15 +40,6 @@ bool is_valid_report(const control::Report& report) {
          std::ranges::all_of(report.claims(), is_magnitude);
 }
 
-bool is_valid_plan(const google::protobuf::RepeatedPtrField<control::PlanEntry>& plan) {
-  std::size_t following_count = plan.size();
-  if (following_count > kMaxDomainMembers) return false;
-  for (const control::PlanEntry& entry : plan) {
-    if (entry.descendant_count() > --following_count || !are_port_prices(entry.boundary_prices())) return false;
-  }
-  return true;
-}
-
 bool is_compensation(std::int32_t code) { return std::abs(decode_price(code)) <= 1; }
 
 template <typename Column, typename Predicate>
@@ -98,7 +89,9 @@ bool differs_relatively(double first, double second, double tolerance) {
   return std::abs(first - second) > tolerance * std::max(first, second);
 }
 
-Result<> parse_control_message(ByteView bytes, control::Message& message) {
+Result<ParsedControlMessage> parse_control_message(ByteView bytes) {
+  Result<ParsedControlMessage> parsed;
+  auto& [message, plan] = *parsed;
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return make_error(ErrorCode::Corrupt, "control message of {} bytes is not valid protobuf", bytes.size());
   }
@@ -109,14 +102,21 @@ Result<> parse_control_message(ByteView bytes, control::Message& message) {
       {"ground_route", message.ground_route().distance() <= kMaxRouteDistance},
       {"domain_route", message.domain_route().distance() <= kMaxRouteDistance},
       {"fleet_route", message.fleet_route().distance() <= kMaxRouteDistance},
-      {"reports", std::all_of(message.reports().begin(), message.reports().end(), is_valid_report)},
-      {"plan", is_valid_plan(message.plan())},
+
+      {"plan", !message.has_plan() ||
+                   (plan.emplace().ParseFromString(message.plan()) && are_port_prices(plan->boundary_prices()))},
       {"usage", is_valid_usage(message.usage())},
       {"fractions", !message.has_fractions() || are_valid_fractions(message.fractions())}};
   for (const auto& [field, is_valid] : checks) {
     if (!is_valid) return make_error(ErrorCode::Corrupt, "control message field '{}' is out of range", field);
   }
-  return {};
+  return parsed;
+}
+
+Result<> parse_report_list(const std::string& bytes, control::ReportList& list) {
+  if (list.ParseFromString(bytes) && std::all_of(list.reports().begin(), list.reports().end(), is_valid_report))
+    return {};
+  return make_error(ErrorCode::Corrupt, "report list of {} bytes is malformed", bytes.size());
 }
 
 }  // namespace crossflow

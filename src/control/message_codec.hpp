@@ -1,6 +1,8 @@
 // Number formats, limits and validation of control messages.
 #pragma once
 
+#include <optional>
+
 #include "base/bytes.hpp"
 #include "control/control_message.pb.h"
 
@@ -28,7 +30,14 @@ double decode_price(std::int32_t code);
 /// Returns whether two non-negative values differ by more than `tolerance` times the larger one.
 bool differs_relatively(double first, double second, double tolerance);
 
+struct ParsedControlMessage {
+  control::Message message;
+  std::optional<control::Plan> plan;
+};
+
 /// Fails unless every count, index and number in the message is within its limits.
-Result<> parse_control_message(ByteView bytes, control::Message& message);
+Result<ParsedControlMessage> parse_control_message(ByteView bytes);
+/// The same for Message::reports, which only the coordinator parses.
+Result<> parse_report_list(const std::string& bytes, control::ReportList& list);
 
 }  // namespace crossflow

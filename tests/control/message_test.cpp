@@ -8,14 +8,9 @@
 namespace crossflow {
 namespace {
 
-control::Message make_complete_message() {
-  control::Message message;
-  message.set_capacity(encode_magnitude(1e6));
-  message.set_boundary_price(encode_price(2));
-  message.mutable_ground_route()->set_distance(3);
-  message.mutable_fleet_route()->set_distance(1);
-  message.mutable_fleet_route()->set_is_via_receiver(true);
-  control::Report& report = *message.add_reports();
+control::ReportList make_report_list() {
+  control::ReportList list;
+  control::Report& report = *list.add_reports();
   report.set_node(1);
   report.set_sequence(1000);
   report.add_boundary_prices(encode_price(1));
@@ -24,8 +19,22 @@ control::Message make_complete_message() {
   link.set_outward_capacity(encode_magnitude(1e6));
   link.set_inward_capacity(encode_magnitude(1e6));
   for (const double value : {1.0, 1e3, 1e6}) report.add_claims(encode_magnitude(value));
-  message.add_plan()->set_descendant_count(1);
-  message.add_plan()->set_node(1);
+  return list;
+}
+
+control::Message make_complete_message() {
+  control::Message message;
+  message.set_capacity(encode_magnitude(1e6));
+  message.set_boundary_price(encode_price(2));
+  message.mutable_ground_route()->set_distance(3);
+  message.mutable_fleet_route()->set_distance(1);
+  message.mutable_fleet_route()->set_is_via_receiver(true);
+  message.set_reports(make_report_list().SerializeAsString());
+  control::Plan plan;
+  plan.add_children()->set_node(1);
+  plan.set_report_sequence(3);
+  plan.mutable_boundary_prices()->Resize(ControlMesh::kPortCount, encode_price(1));
+  message.set_plan(plan.SerializeAsString());
   message.mutable_usage()->add_tenant_keys(7);
   message.mutable_usage()->add_backlogged_flow_counts(2);
   message.mutable_usage()->add_satisfied_fractions(encode_magnitude(0.1));
@@ -71,19 +80,20 @@ TEST_F(ControlMessageTest, MalformedMessageChangesNothing) {
       [](Message& message) { message.set_backhaul_ratio(encode_magnitude(2)); },
       [](Message& message) { message.set_boundary_price(INT32_MIN); },
       [](Message& message) { message.mutable_ground_route()->set_distance(UINT32_MAX); },
-      [](Message& message) { message.mutable_reports(0)->mutable_links(0)->set_port(1); },
-      [](Message& message) { message.mutable_reports(0)->mutable_links(0)->set_peer(1); },
-      [](Message& message) { message.mutable_reports(0)->mutable_links(0)->set_inward_capacity(0); },
-      [](Message& message) { message.mutable_reports(0)->mutable_boundary_prices()->Resize(1000, 0); },
-      [](Message& message) { message.mutable_reports(0)->add_claims(1); },
-      [](Message& message) { message.mutable_plan(1)->set_descendant_count(UINT32_MAX); },
+      [](Message& message) { message.set_plan("\xff"); },
       [](Message& message) { message.mutable_usage()->add_tenant_keys(8); },
       [](Message& message) { message.mutable_usage()->set_backlogged_flow_counts(0, UINT32_MAX); },
       [](Message& message) { message.mutable_fractions()->set_fractions(0, 0); },
       [](Message& message) { message.mutable_fractions()->set_compensations(0, INT32_MAX); },
       [](Message& message) { message.mutable_fractions()->set_reference_level(0); }};
-  Message parsed;
-  ASSERT_TRUE(parse_control_message(serialize_message(make_complete_message()), parsed));
+  using Report = control::Report;
+  const std::vector<void (*)(Report&)> report_defects = {
+      [](Report& report) { report.mutable_links(0)->set_port(1); },
+      [](Report& report) { report.mutable_links(0)->set_peer(1); },
+      [](Report& report) { report.mutable_links(0)->set_inward_capacity(0); },
+      [](Report& report) { report.mutable_boundary_prices()->Resize(1000, 0); },
+      [](Report& report) { report.add_claims(1); }};
+  ASSERT_TRUE(parse_control_message(serialize_message(make_complete_message())));
 
   Controller& controller = mesh.get_controller(0);
   const auto get_outputs = [&] {
@@ -96,8 +106,15 @@ TEST_F(ControlMessageTest, MalformedMessageChangesNothing) {
     controller.handle_message(0, serialize_message(message), mesh.get_time());
   }
   controller.handle_message(0, Bytes(100, 0xff), mesh.get_time());
-  mesh.run_for(1s);
-  EXPECT_EQ(controller.get_counters().malformed_messages, defects.size() + 1);
+  for (const auto add_defect : report_defects) {
+    control::ReportList list = make_report_list();
+    add_defect(*list.mutable_reports(0));
+    Message message;
+    message.set_reports(list.SerializeAsString());
+    controller.handle_message(0, serialize_message(message), mesh.get_time());
+    mesh.run_for(ControlMesh::kPollInterval);
+  }
+  EXPECT_EQ(controller.get_counters().malformed_messages, defects.size() + report_defects.size() + 1);
   EXPECT_EQ(get_outputs(), expected_outputs);
 }
 
