@@ -11,6 +11,8 @@ namespace crossflow {
 struct FleetScales {
   BytesPerSecond reference_level = 1;  ///< Of ShareLevel.
   BytesPerSecond rate_scale = 1;       ///< Of LinkLaw.
+
+  bool operator==(const FleetScales&) const = default;
 };
 
 struct FleetLoad {

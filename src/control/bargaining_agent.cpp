@@ -144,7 +144,7 @@ void BargainingAgent::update_rates(TimePoint now) {
     planner_.reset_prices();
     return;
   }
-  const FleetScales scales = fleet_.get_scales();
+  const FleetScales& scales = fleet_.get_scales();
   claims_ = flows_.build_claims(level_);
   planner_.solve_rates(claims_, scales, inputs_.get_queued_bytes());
   level_ = ShareLevel(planner_.get_price(), scales.reference_level);

@@ -12,6 +12,9 @@ constexpr double kLevelLoopGain = 0.8;
 constexpr double kIdleSumTolerance = 0.1;
 constexpr double kSatelliteCountTolerance = 0.05;
 constexpr unsigned kMaxSkippedSums = 2;
+/// Every satellite receives the whole table of fractions, so a longer table is updated less often.
+constexpr int kFractionsPerPeriod = 70;
+constexpr int kMaxFractionAgePeriods = 8;
 constexpr double kFractionTolerance = 0.02;
 
 void encode_usage(const TenantUsageMap& usage, control::Usage& encoded) {
@@ -33,8 +36,7 @@ FleetAggregator::FleetAggregator(const NeighborTable& neighbors, const DistanceV
       period_(period),
       ports_(neighbors.get_neighbors().size()),
       publish_time_(now - 2 * period) {
-  fractions_.set_reference_level(encode_magnitude(kInitialReferenceLevel));
-  fractions_.set_rate_scale(encode_magnitude(std::numeric_limits<BytesPerSecond>::max()));
+  scales_ = {.reference_level = kInitialReferenceLevel, .rate_scale = std::numeric_limits<BytesPerSecond>::max()};
 }
 
 void FleetAggregator::set_local_usage(TenantUsageMap usage, BytesPerSecond admitted_rate) {
@@ -58,13 +60,23 @@ void FleetAggregator::handle_message(PortIndex port, const control::Message& mes
     ports_[port].usage = message.usage();
     has_tallest_child_reported_ |= port == find_tallest_child();
   }
-  if (message.has_fractions() && port == tree_.get_parent_port()) set_fractions(message.fractions());
+  if (port != tree_.get_parent_port()) return;
+  if (message.has_fractions()) set_fractions(message.fractions());
+  if (message.has_scales()) {
+    set_scales({decode_magnitude(message.scales().reference_level()), decode_magnitude(message.scales().rate_scale())});
+  }
 }
 
 void FleetAggregator::poll(ControlOutbox& outbox, TimePoint now) {
   publish_sums(outbox, now);
   for (PortIndex port = 0; port < ports_.size(); ++port) {
-    if (tree_.is_child(port) && !std::exchange(ports_[port].has_current_fractions, true)) {
+    if (!tree_.is_child(port)) continue;
+    if (!std::exchange(ports_[port].has_current_scales, true)) {
+      control::Scales& scales = *outbox.get_message(port).mutable_scales();
+      scales.set_reference_level(encode_magnitude(scales_.reference_level));
+      scales.set_rate_scale(encode_magnitude(scales_.rate_scale));
+    }
+    if (!std::exchange(ports_[port].has_current_fractions, true)) {
       *outbox.get_message(port).mutable_fractions() = fractions_;
     }
   }
@@ -76,10 +88,6 @@ TenantFactors FleetAggregator::get_factors(TenantKey key) const {
   if (entry == keys.end() || *entry != key) return {};
   const auto index = static_cast<int>(entry - keys.begin());
   return {decode_magnitude(fractions_.fractions(index)), std::exp(decode_price(fractions_.compensations(index)))};
-}
-
-FleetScales FleetAggregator::get_scales() const {
-  return {decode_magnitude(fractions_.reference_level()), decode_magnitude(fractions_.rate_scale())};
 }
 
 std::optional<PortIndex> FleetAggregator::find_tallest_child() const {
@@ -172,12 +180,15 @@ void FleetAggregator::apply_sums(const FleetLoad& load, unsigned height) {
 
   const Duration loop_delay = 2 * period_ + height * neighbors_.get_max_round_trip() * 4 / 3;
   const double gain = kLevelLoopGain * to_seconds(period_) / to_seconds(loop_delay);
-  const FleetScales scales = get_scales();
-  update_fractions(sum_usage(), {refine_reference_level(scales.reference_level, load, min_weight_, gain),
-                                 refine_rate_scale(scales.rate_scale, load)});
+  set_scales({refine_reference_level(scales_.reference_level, load, min_weight_, gain),
+              refine_rate_scale(scales_.rate_scale, load)});
+
+  if (++fraction_age_periods_ < std::min(kMaxFractionAgePeriods, fractions_.tenant_keys_size() / kFractionsPerPeriod))
+    return;
+  update_fractions(sum_usage(), std::exchange(fraction_age_periods_, 0) * period_);
 }
 
-void FleetAggregator::update_fractions(const TenantUsageMap& usage, const FleetScales& scales) {
+void FleetAggregator::update_fractions(const TenantUsageMap& usage, Duration elapsed) {
   BytesPerSecond share_rate = 1;
   BytesPerSecond send_rate = 0;
   for (const auto& [key, tenant] : usage) {
@@ -190,13 +201,16 @@ void FleetAggregator::update_fractions(const TenantUsageMap& usage, const FleetS
     const double refined = refine_tenant_fraction(fraction, tenant);
     updated.add_tenant_keys(key);
     updated.add_compensations(
-        encode_price(std::log(refine_compensation(compensation, tenant, send_rate / share_rate, period_))));
+        encode_price(std::log(refine_compensation(compensation, tenant, send_rate / share_rate, elapsed))));
     updated.add_fractions(
         encode_magnitude(differs_relatively(fraction, refined, kFractionTolerance) ? refined : fraction));
   }
-  updated.set_reference_level(encode_magnitude(scales.reference_level));
-  updated.set_rate_scale(encode_magnitude(scales.rate_scale));
   set_fractions(updated);
+}
+
+void FleetAggregator::set_scales(const FleetScales& scales) {
+  if (std::exchange(scales_, scales) == scales) return;
+  for (Port& port : ports_) port.has_current_scales = false;
 }
 
 void FleetAggregator::set_fractions(const control::Fractions& fractions) {

@@ -1,5 +1,5 @@
 // The only fleet-wide state: usage per tenant and downlink capacity are summed up a spanning tree, and its root sends
-// the tenants' fractions and the reference level down. No node waits for another: each uses the last values it has.
+// the tenants' fractions and the scales down. No node waits for another: each uses the last values it has.
 #pragma once
 
 #include <boost/container/flat_map.hpp>
@@ -34,12 +34,13 @@ class FleetAggregator {
 
   [[nodiscard]] TenantFactors get_factors(TenantKey key) const;
 
-  [[nodiscard]] FleetScales get_scales() const;
+  [[nodiscard]] const FleetScales& get_scales() const { return scales_; }
 
  private:
   struct Port {
     std::optional<control::Usage> usage;
     bool has_current_fractions = false;
+    bool has_current_scales = false;
   };
 
   [[nodiscard]] std::optional<PortIndex> find_tallest_child() const;
@@ -47,8 +48,9 @@ class FleetAggregator {
   [[nodiscard]] TenantUsageMap sum_usage() const;
   void publish_sums(ControlOutbox& outbox, TimePoint now);
   void apply_sums(const FleetLoad& load, unsigned height);
-  void update_fractions(const TenantUsageMap& usage, const FleetScales& scales);
+  void update_fractions(const TenantUsageMap& usage, Duration elapsed);
 
+  void set_scales(const FleetScales& scales);
   void set_fractions(const control::Fractions& fractions);
 
   const NeighborTable& neighbors_;
@@ -59,6 +61,8 @@ class FleetAggregator {
   TenantUsageMap local_usage_;
   BytesPerSecond local_admitted_rate_ = 0;
   control::Fractions fractions_;
+  FleetScales scales_;
+  int fraction_age_periods_ = 0;
   double applied_satellite_count_ = 1;
   unsigned skipped_sum_count_ = 0;
 

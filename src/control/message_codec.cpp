@@ -62,8 +62,11 @@ bool is_valid_usage(const control::Usage& usage) {
 bool are_valid_fractions(const control::Fractions& table) {
   const int row_count = table.tenant_keys_size();
   return are_tenant_keys(table.tenant_keys()) && is_valid_column(table.fractions(), row_count, is_fraction) &&
-         is_valid_column(table.compensations(), row_count, is_compensation) &&
-         is_positive_magnitude(table.reference_level()) && is_positive_magnitude(table.rate_scale());
+         is_valid_column(table.compensations(), row_count, is_compensation);
+}
+
+bool are_valid_scales(const control::Scales& scales) {
+  return is_positive_magnitude(scales.reference_level()) && is_positive_magnitude(scales.rate_scale());
 }
 
 }  // namespace
@@ -106,6 +109,7 @@ Result<ParsedControlMessage> parse_control_message(ByteView bytes) {
       {"plan", !message.has_plan() ||
                    (plan.emplace().ParseFromString(message.plan()) && are_port_prices(plan->boundary_prices()))},
       {"usage", is_valid_usage(message.usage())},
+      {"scales", !message.has_scales() || are_valid_scales(message.scales())},
       {"fractions", !message.has_fractions() || are_valid_fractions(message.fractions())}};
   for (const auto& [field, is_valid] : checks) {
     if (!is_valid) return make_error(ErrorCode::Corrupt, "control message field '{}' is out of range", field);

@@ -43,8 +43,8 @@ control::Message make_complete_message() {
   message.mutable_fractions()->add_tenant_keys(7);
   message.mutable_fractions()->add_compensations(encode_price(0.1));
   message.mutable_fractions()->add_fractions(encode_magnitude(0.5));
-  message.mutable_fractions()->set_reference_level(encode_magnitude(1e6));
-  message.mutable_fractions()->set_rate_scale(encode_magnitude(1e6));
+  message.mutable_scales()->set_reference_level(encode_magnitude(1e6));
+  message.mutable_scales()->set_rate_scale(encode_magnitude(1e6));
   return message;
 }
 
@@ -85,7 +85,7 @@ TEST_F(ControlMessageTest, MalformedMessageChangesNothing) {
       [](Message& message) { message.mutable_usage()->set_backlogged_flow_counts(0, UINT32_MAX); },
       [](Message& message) { message.mutable_fractions()->set_fractions(0, 0); },
       [](Message& message) { message.mutable_fractions()->set_compensations(0, INT32_MAX); },
-      [](Message& message) { message.mutable_fractions()->set_reference_level(0); }};
+      [](Message& message) { message.mutable_scales()->set_reference_level(0); }};
   using Report = control::Report;
   const std::vector<void (*)(Report&)> report_defects = {
       [](Report& report) { report.mutable_links(0)->set_port(1); },
