@@ -47,6 +47,12 @@ TEST(LinkModelTest, QueueHolds50MillisecondsAndAtLeast128Kibibytes) {
   EXPECT_NEAR(fill_queue({.rate = 1e8}), 5e6, kPacketBytes);
 }
 
+TEST(LinkModelTest, QueuedBytesLeaveAtTheNewRateAfterAChange) {
+  LinkModel model({{kStart, kStart + 1s, 0, {.rate = 100}}, {kStart + 1s, kStart + 1h, 0, {.rate = 1e6}}}, 1);
+  EXPECT_NEAR(to_seconds(model.send_packet(kPacketBytes, kStart).arrival - kStart), 1.0009, 1e-8);
+  EXPECT_NEAR(to_seconds(model.send_packet(kPacketBytes, kStart).arrival - kStart), 1.0019, 1e-8);
+}
+
 TEST(LinkModelTest, LostPacketsUseLinkTime) { EXPECT_EQ(fill_queue({.rate = 1e6, .loss = 1}), fill_queue(kCleanLink)); }
 
 TEST(LinkModelTest, LosesPacketsInFlightOnlyWhenTheDestinationChanges) {

@@ -26,10 +26,9 @@ PacketDelivery LinkModel::send_packet(std::size_t size_bytes, TimePoint now) {
   if (now < interval_.start) return {PacketOutcome::LinkDown};
   const LinkConditions& conditions = interval_.conditions;
 
-  // Rounding up keeps the rate an upper bound, and the arrival later than `now`.
-  const Duration link_time(static_cast<Duration::rep>(static_cast<double>(size_bytes) * nanoseconds_per_byte_) + 1);
-  const TimePoint departure = std::max(now, busy_until_) + link_time;
-  if (departure - now > queue_limit_) return {PacketOutcome::QueueFull};
+  const TimePoint departure = compute_departure(std::max(now, busy_until_), static_cast<double>(size_bytes));
+  const double queue_bytes = std::max(kMinQueueBytes, conditions.rate * to_seconds(kQueueDuration));
+  if (departure > compute_departure(now, queue_bytes)) return {PacketOutcome::QueueFull};
   busy_until_ = departure;
 
   // A decrease of the delay does not reorder packets.
@@ -64,8 +63,7 @@ void LinkModel::advance_interval(TimePoint now) {
     return;
   }
   interval_ = intervals_[next_interval_index_++];
-  nanoseconds_per_byte_ = 1e9 / interval_.conditions.rate;
-  queue_limit_ = std::max(kQueueDuration, from_seconds(kMinQueueBytes / interval_.conditions.rate));
+
   fade_transition_.reset();
   if (interval_.start < link_end_) return;
 
@@ -76,6 +74,20 @@ void LinkModel::advance_interval(TimePoint now) {
     if (intervals_[index].start != link_end_ || intervals_[index].destination != interval_.destination) break;
     link_end_ = intervals_[index].end;
   }
+}
+
+/// Bytes that are still queued when the link's rate changes leave at the new rate.
+TimePoint LinkModel::compute_departure(TimePoint start, double byte_count) const {
+  const LinkInterval* interval = &interval_;
+  for (std::size_t index = next_interval_index_; interval->end < link_end_; interval = &intervals_[index++]) {
+    if (start >= interval->end) continue;
+    const double available_bytes = interval->conditions.rate * to_seconds(interval->end - start);
+    if (byte_count <= available_bytes) break;
+    byte_count -= available_bytes;
+    start = interval->end;
+  }
+  // Rounding up keeps the rate an upper bound, and every arrival later than its send time.
+  return start + Duration(static_cast<Duration::rep>(byte_count * 1e9 / interval->conditions.rate) + 1);
 }
 
 bool LinkModel::is_in_fade(const LinkConditions& conditions, TimePoint time) {

@@ -59,6 +59,7 @@ class LinkModel {
 
  private:
   void advance_interval(TimePoint now);
+  [[nodiscard]] TimePoint compute_departure(TimePoint start, double byte_count) const;
   bool draw_event(double probability) { return probability > 0 && random_.draw_fraction() < probability; }
   bool is_in_fade(const LinkConditions& conditions, TimePoint time);
   Duration draw_extra_delay(const LinkConditions& conditions);
@@ -67,8 +68,6 @@ class LinkModel {
   std::size_t next_interval_index_ = 0;
   LinkInterval interval_{TimePoint::min(), TimePoint::min()};  // The current interval, or the next during a gap.
   TimePoint link_end_ = TimePoint::min();                      // End of the last interval of the same link.
-  double nanoseconds_per_byte_ = 0;
-  Duration queue_limit_{};
 
   Random random_;
   TimePoint busy_until_ = TimePoint::min();
