@@ -17,6 +17,8 @@ using NodeNames = std::map<DtnNodeNumber, std::string>;
 Result<> read_node_table(const std::filesystem::path& path, NodeNames& names, std::set<DtnNodeNumber>& stations) {
   return read_csv_file(path, {{"number", "node"}, {"role"}}, [&](CsvRow& row) {
     const DtnNodeNumber number = row.get_parsed("number", parse_node_number).value_or(0);
+    if (row.get_text("number").find('.') != std::string_view::npos && static_cast<std::uint32_t>(number) == 0)
+      row.reject_cell("number", "a zero fraction could mean ALLOCATOR.NODE; write the number as an integer");
     if (const Result<> check = check_subject_name(row.get_text("node")); !check)
       row.reject_cell("node", check.error().message);
     if (!names.emplace(number, row.get_text("node")).second) row.reject_cell("number", "the number occurs twice");

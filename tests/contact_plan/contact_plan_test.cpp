@@ -125,6 +125,12 @@ TEST_F(ContactPlanTest, HdtnOverlapsMergeAndStationsGetDownlinks) {
                           StartsWith("contact 5: skipped: startTime is -5"), StartsWith("contact 6: skipped")));
 }
 
+TEST_F(ContactPlanTest, NodeNumberWithZeroFractionIsRefused) {
+  options_.node_table_path = directory_ + "/nodes.csv";
+  ASSERT_TRUE(write_text_file(*options_.node_table_path, "number,node\n7.1,sat-a\n1.00,sat-b\n"));
+  EXPECT_THAT(import_text("a contact +0 +1 1 2 1\n"), HasSubstr("row 3: column number: a zero fraction"));
+}
+
 TEST_F(ContactPlanTest, UnusableInputNamesItsCauseAndWritesNothing) {
   EXPECT_THAT(import_text(""), HasSubstr("no contacts found"));
   EXPECT_THAT(import_text("{\"contacts\": [\n{]}"), HasSubstr("line 2"));

@@ -46,7 +46,7 @@ def generate_tables(output_directory, *arguments):
 
 
 def write_stations(path, coordinates):
-    feature = {"geometry": {"type": "Point", "coordinates": coordinates}, "properties": {"name": "=North/Site"}}
+    feature = {"geometry": {"type": "Point", "coordinates": coordinates}, "properties": {"name": "=Nörth/Site"}}
     path.write_text(json.dumps({"type": "FeatureCollection", "features": [feature]}))
     return path
 
@@ -87,7 +87,9 @@ def test_station_sees_the_satellite_that_sidereal_time_puts_overhead(tmp_path):
     make_tle_text().replace("\n", "\r\n\r\n").encode("utf-16"),
     ("Fleet;;\n" + (OMM_HEADER.lower() + ",,\n" + OMM_ROWS).replace(",", ";")).encode("utf-8-sig"),
     json.dumps(list(csv.DictReader((OMM_HEADER + OMM_ROWS).splitlines()))).encode(),
-], ids=["tle", "windows_tle", "spreadsheet_omm", "json_omm"])
+    (OMM_HEADER.replace("_", " ") + OMM_ROWS).replace(",", ";").replace(".", ",").encode(),
+    (OMM_HEADER + OMM_ROWS.replace("T12:00:00", "T14:00:00+02:00").replace(",1,1,0,", ".0,1.0,1.0,0,")).encode(),
+], ids=["tle", "windows_tle", "spreadsheet_omm", "json_omm", "decimal_comma", "time_zone_and_zero_fractions"])
 def test_each_encoding_of_the_orbits_gives_the_same_scenario(tmp_path, contents):
     (tmp_path / "clean").write_text(OMM_HEADER + OMM_ROWS)
     (tmp_path / "variant").write_bytes(contents)
@@ -101,7 +103,8 @@ def test_each_encoding_of_the_orbits_gives_the_same_scenario(tmp_path, contents)
     (OMM_HEADER.replace("BSTAR", "DRAG") + OMM_ROWS, [0, 0], "the field 'BSTAR' is missing"),
     ("", [0, 0], "no TLE and no OMM record"),
     (make_tle_text(), [10, 140], "feature 1: invalid GeoJSON: the coordinates are [10.0, 140.0]"),
-], ids=["checksum", "truncated", "missing_field", "empty", "swapped_coordinates"])
+    (OMM_HEADER + OMM_ROWS.replace(",13,", ",NaN,", 1), [0, 0], "record 1: MEAN_MOTION is 'NaN', expected a number"),
+], ids=["checksum", "truncated", "missing_field", "empty", "swapped_coordinates", "not_a_number"])
 def test_bad_input_names_the_cause_and_writes_nothing(tmp_path, orbits, coordinates, expected_message):
     (tmp_path / "orbits").write_text(orbits)
     stations = write_stations(tmp_path / "stations", coordinates)

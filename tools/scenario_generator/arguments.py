@@ -2,18 +2,18 @@
 
 import argparse
 from collections.abc import Callable
-from datetime import datetime, timezone
+from datetime import datetime
 from pathlib import Path
 
+from .inputs import to_utc
 from .stations import MAX_STATION_COUNT
 
 
 def parse_utc_time(text: str) -> datetime:
     try:
-        time = datetime.fromisoformat(text)
+        return to_utc(datetime.fromisoformat(text))
     except ValueError as error:
         raise argparse.ArgumentTypeError(f"'{text}' is not a time such as 2027-01-02T12:00:00Z") from error
-    return time.astimezone(timezone.utc).replace(tzinfo=None) if time.tzinfo else time
 
 
 def make_range_parser(number_type: type, minimum: float, maximum: float) -> Callable[[str], object]:

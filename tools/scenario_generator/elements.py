@@ -6,6 +6,7 @@ import json
 import math
 import re
 from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from datetime import datetime, timedelta
 from pathlib import Path
 from typing import Any
@@ -16,11 +17,19 @@ from sgp4.api import WGS72, Satrec
 from sgp4.earth_gravity import wgs72
 from sgp4.io import verify_checksum
 
-from .inputs import InputError, read_text
+from .inputs import InputError, read_text, to_utc
 
 SGP4_EPOCH = datetime(1949, 12, 31)
 SGP4_EPOCH_JULIAN_DATE = 2433281.5
 MAX_SATELLITE_COUNT = 20_000
+OMM_FIELDS = (
+    "NORAD_CAT_ID", "EPOCH", "MEAN_MOTION", "ECCENTRICITY", "INCLINATION", "RA_OF_ASC_NODE", "ARG_OF_PERICENTER",
+    "MEAN_ANOMALY", "BSTAR", "MEAN_MOTION_DOT", "MEAN_MOTION_DDOT",
+)
+# `omm.initialize` requires these fields, which do not affect the orbit.
+UNUSED_OMM_FIELDS = {
+    "CLASSIFICATION_TYPE": "U", "OBJECT_ID": "", "EPHEMERIS_TYPE": 0, "ELEMENT_SET_NO": 0, "REV_AT_EPOCH": 0,
+}
 
 Constellation = dict[str, Any]
 """Maps each node name to its sgp4 Satrec."""
@@ -57,18 +66,35 @@ def parse_omm_records(text: str) -> Iterable[Mapping[str, object]]:
     if text.startswith("["):
         return list(json.loads(text))
     lines = [line for line in text.splitlines() if line.strip(",;\t ")]
-    header_index = next(index for index, line in enumerate(lines) if "MEAN_MOTION" in line.upper())
+    header_index = next(index for index, line in enumerate(lines) if "MEAN_MOTION" in normalize_field_name(line))
     return csv.DictReader(lines[header_index:], delimiter=max(",;\t", key=lines[header_index].count))
+
+
+def normalize_field_name(name: object) -> str:
+    return re.sub(r"[ -]", "_", str(name).strip().upper())
+
+
+def parse_omm_field(name: str, text: str) -> str | float:
+    """Returns the value as `omm.initialize` takes it. No element reaches 1,000, so a comma is a decimal separator."""
+    expected = {"EPOCH": "a time such as 2027-01-02T12:00:00", "NORAD_CAT_ID": "digits"}.get(name, "a number")
+    with suppress(ValueError):
+        if name == "EPOCH":
+            return to_utc(datetime.fromisoformat(text)).strftime("%Y-%m-%dT%H:%M:%S.%f")
+        if name == "NORAD_CAT_ID":
+            return int(text.removesuffix(".0"))
+        if math.isfinite(number := float(text.replace(",", "."))):
+            return number
+    raise ValueError(f"{name} is {text!r}, expected {expected}")
 
 
 def parse_omm(text: str, path: Path) -> list[Any]:
     satellites: list[Any] = []
     try:
         for record in parse_omm_records(text.strip()):
-            fields = {str(key).strip().upper(): str(value).strip() for key, value in record.items()}
-            fields["EPOCH"] = datetime.fromisoformat(fields["EPOCH"]).strftime("%Y-%m-%dT%H:%M:%S.%f")
+            cells = {normalize_field_name(key): str(value).strip() for key, value in record.items()}
+            fields = {name: parse_omm_field(name, cells[name]) for name in OMM_FIELDS}
             satellite = Satrec()
-            omm.initialize(satellite, fields)
+            omm.initialize(satellite, {**UNUSED_OMM_FIELDS, **fields})
             satellites.append(satellite)
     except KeyError as error:
         raise InputError(f"{path}, OMM record {len(satellites) + 1}: the field {error} is missing") from error
@@ -82,7 +108,7 @@ def read_constellation(paths: list[Path]) -> Constellation:
     satellites = []
     for path in paths:
         text = read_text(path)
-        parsed = parse_omm(text, path) if "MEAN_MOTION" in text.upper() else parse_tle(text, path)
+        parsed = parse_omm(text, path) if "MEAN_MOTION" in normalize_field_name(text) else parse_tle(text, path)
         if not parsed:
             raise InputError(f"{path}: the file has no TLE and no OMM record in CSV, JSON or XML")
         satellites += parsed

@@ -1,6 +1,7 @@
-"""Reads the files that users supply."""
+"""Reads the files and times that users supply."""
 
 import codecs
+from datetime import datetime, timezone
 from pathlib import Path
 
 MAX_INPUT_BYTES = 64 << 20
@@ -21,3 +22,8 @@ def read_text(path: Path) -> str:
         return contents.decode("utf-16" if is_utf16 else "utf-8-sig")
     except UnicodeDecodeError as error:
         raise InputError(f"{path}: byte {error.start} is not valid {error.encoding}; save the file as UTF-8") from error
+
+
+def to_utc(time: datetime) -> datetime:
+    """Returns a naive time in UTC. A naive `time` is in UTC already."""
+    return time.astimezone(timezone.utc).replace(tzinfo=None) if time.tzinfo else time

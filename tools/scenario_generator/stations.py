@@ -3,6 +3,7 @@
 import json
 import math
 import re
+import unicodedata
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
@@ -28,7 +29,9 @@ def parse_feature(feature: Any, index: int) -> Station:
     if not (abs(latitude) <= 90 and abs(longitude) <= 180):
         raise ValueError(f"the coordinates are [{longitude}, {latitude}], expected [longitude, latitude] in degrees")
     properties = {key.lower(): value for key, value in (feature.get("properties") or {}).items()}
-    label = "-".join(re.findall("[a-z0-9]+", str(properties.get("name") or "").lower()[:40]))
+    name = unicodedata.normalize("NFKD", str(properties.get("name") or "")).lower()
+    unaccented_name = "".join(character for character in name if not unicodedata.combining(character))
+    label = "-".join(re.findall("[a-z0-9]+", unaccented_name[:40]))
     return Station(f"gs-{label or index}", latitude, longitude)
 
 
