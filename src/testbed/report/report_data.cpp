@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "testbed/run_record/run_scores.hpp"
+#include "testbed/run_record/summary_json.hpp"
 #include "text/csv_reader.hpp"
 #include "text/text_file.hpp"
 
@@ -173,6 +174,10 @@ Result<Json> read_faults(const Path& directory) {
 Result<Json> read_record(const Path& directory) {
   ASSIGN_OR_RETURN(const std::string summary_text, read_text_file(directory / "summary.json"));
   const Json summary = Json::parse(summary_text);
+  if (const int version = summary.at("format_version"); version != kRunSummaryVersion) {
+    return make_error(ErrorCode::InvalidArgument, "{}/summary.json has format_version {}, expected {}",
+                      directory.string(), version, kRunSummaryVersion);
+  }
   const double end_s = summary.at("end_s");
   const double duration_s = summary.at("duration_s");
   const double scored_s = std::floor(summary.at("is_finished") ? duration_s : std::min(end_s, duration_s));

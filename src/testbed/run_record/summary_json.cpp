@@ -11,7 +11,6 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr int kFormatVersion = 1;
 constexpr std::size_t kMaxListedViolationsPerPromise = 100;
 
 Json encode_optional(const auto& value) { return value ? Json(*value) : Json(); }
@@ -127,7 +126,7 @@ Json sum_counters(std::span<const NodeReport> reports) {
 
 std::string encode_run_summary(const RunRecord& record) {
   Json summary;
-  summary["format_version"] = kFormatVersion;
+  summary["format_version"] = kRunSummaryVersion;
   add_description(record, summary);
   add_scores(record.scores, summary);
   add_figures(record, summary);

@@ -5,6 +5,8 @@
 
 namespace crossflow {
 
+constexpr int kRunSummaryVersion = 1;
+
 std::string encode_run_summary(const RunRecord& record);
 
 }  // namespace crossflow

@@ -1,5 +1,6 @@
-// The mesh in one time interval: on a world map if positions are known, otherwise with one column per domain.
+// The mesh in one time interval: on a world map if positions are known, otherwise on a grid, domain by domain.
 const BOTTLENECK_COUNT = 13;
+const MAX_LABELED_NODE_COUNT = 80;
 const getUtilizationColor = (utilization) =>
   `hsla(${205 - 200 * utilization ** 1.5}, 90%, 60%, ${0.16 + 0.84 * Math.sqrt(utilization)})`;
 
@@ -18,15 +19,23 @@ function computeDomainLayout(mesh, links) {
   mesh.nodes.forEach((node, index) => {
     if (node.role === 'satellite') (domains.get(node.domain) ?? domains.set(node.domain, []).get(node.domain)).push(index);
   });
-  [...domains.values()].forEach((members, domain) => {
-    const columnCount = Math.max(1, Math.floor(Math.sqrt(members.length / domains.size) + 0.2));
+  const satelliteCount = [...domains.values()].flat().length;
+  const columns = [...domains.values()].flatMap((members) => {
+    const columnCount = Math.max(1, Math.floor(members.length / Math.sqrt(satelliteCount) + 0.2));
     const rowCount = Math.ceil(members.length / columnCount);
-    members.forEach((node, index) => {
-      const x = (domain + (Math.floor(index / rowCount) + 0.5) / columnCount) / domains.size;
-      points[node] = [x, 0.03 + (0.94 * ((index % rowCount) + 0.5)) / rowCount];
-    });
+    return Array.from({ length: columnCount }, (_, column) => members.slice(column * rowCount, (column + 1) * rowCount));
   });
-  for (const { sender, peer } of links) points[peer] ??= [points[sender][0] + 0.018, points[sender][1] + 0.018];
+  columns.forEach((members, column) => members.forEach((node, row) => {
+    points[node] = [0.01 + (0.98 * (column + 0.5)) / columns.length, 0.03 + (0.9 * (row + 0.5)) / members.length];
+  }));
+  // A station is beside a satellite that it serves, or else in the bottom row.
+  const offset = Math.min(0.06, 0.35 / Math.sqrt(satelliteCount));
+  const stationCounts = mesh.nodes.map(() => 0);
+  for (const { sender, peer } of links) {
+    points[peer] ??= [points[sender][0] + (offset * ++stationCounts[sender]) / 2, points[sender][1] + offset];
+  }
+  const idleStations = [...points.keys()].filter((node) => !points[node] && mesh.nodes[node].role === 'station');
+  idleStations.forEach((node, index) => (points[node] = [(index + 0.5) / idleStations.length, 0.98]));
   return points;
 }
 
@@ -50,9 +59,9 @@ function drawLand(context) {
   }
 }
 
-function drawLink(context, from, to, utilization) {
+function drawLink(context, from, to, utilization, scale) {
   context.strokeStyle = getUtilizationColor(utilization);
-  context.lineWidth = 1.2 + 3 * utilization;
+  context.lineWidth = scale * (1.2 + 3 * utilization);
   const [x, y] = to.map((value, axis) => value - Math.round(value - from[axis]));
   for (const shift of new Set([0, to[1] - y])) {
     traceWrappedPath(context, [[from[0], from[1] + shift], [x, y + shift]]);
@@ -60,13 +69,16 @@ function drawLink(context, from, to, utilization) {
   }
 }
 
-function drawNode(context, point, isStation) {
+function drawNode(context, point, isStation, scale, label) {
   const [x, y] = [point[0] * context.canvas.width, point[1] * context.canvas.height];
   context.fillStyle = isStation ? 'white' : '#b9c7dc';
   context.beginPath();
-  if (isStation) [[0, -11], [10, 7], [-10, 7]].forEach(([dx, dy]) => context.lineTo(x + dx, y + dy));
-  else context.arc(x, y, 3, 0, 2 * Math.PI);
+  if (isStation) [[0, -11], [10, 7], [-10, 7]].forEach(([dx, dy]) => context.lineTo(x + scale * dx, y + scale * dy));
+  else context.arc(x, y, 3 * scale, 0, 2 * Math.PI);
   context.fill();
+  context.font = '20px Inter, system-ui, sans-serif';
+  context.textAlign = isStation ? 'left' : 'right';
+  context.fillText(label, x + (isStation ? 22 : -10), y + (isStation ? 10 : -10));
 }
 
 function drawMesh(mesh, frame) {
@@ -77,13 +89,16 @@ function drawMesh(mesh, frame) {
   links.sort((first, second) => first.utilization - second.utilization);
   context.clearRect(0, 0, context.canvas.width, context.canvas.height);
   if (mesh.positions) drawLand(context);
+  const hasLabels = mesh.nodes.length <= MAX_LABELED_NODE_COUNT;
+  const scale = hasLabels ? 1.8 : 1;
   for (const { sender, peer, utilization } of links) {
-    if (points[sender] && points[peer]) drawLink(context, points[sender], points[peer], utilization);
+    if (points[sender] && points[peer]) drawLink(context, points[sender], points[peer], utilization, scale);
   }
-  points.forEach((point, node) => point && drawNode(context, point, mesh.nodes[node].role === 'station'));
+  mesh.nodes.forEach(({ name, role }, node) =>
+    points[node] && drawNode(context, points[node], role === 'station', scale, hasLabels ? name : ''));
 
   getElement('frame-time').textContent = `${frame * mesh.frame_s}–${(frame + 1) * mesh.frame_s} s`;
-  getElement('mesh-note').textContent = mesh.positions ? '' : 'Positions are unknown, so the layout follows the domains.';
+  getElement('mesh-note').textContent = mesh.positions ? '' : 'Positions are unknown, so satellites are on a grid that wraps at its edges.';
   getElement('legend').style.background = `linear-gradient(90deg, ${[0, 0.25, 0.5, 0.75, 1].map(getUtilizationColor)})`;
   fillTable('bottlenecks', ['Fullest links', 'Rate', 'Used'], links.slice(-BOTTLENECK_COUNT).reverse().map((link) => [
     `${mesh.nodes[link.sender].name} → ${mesh.nodes[link.peer].name}`,

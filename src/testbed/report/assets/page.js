@@ -44,7 +44,7 @@ function drawPage() {
   const { summary, mesh, faults } = reportData;
   const [tenant, frame] = [getElement('tenant'), getElement('frame')];
   const selectedTenant = tenant.value;
-  tenant.replaceChildren(new Option('All tenants', ''), ...Object.keys(reportData.tenants).map((name) => new Option(name)));
+  tenant.replaceChildren(new Option('All tenants', ''), ...Object.keys(reportData.tenants).map((name) => new Option(name, name)));
   tenant.value = selectedTenant;
   const followsRun = frame.max === '' || frame.value === frame.max;
   frame.max = Math.max(0, mesh.links.findLastIndex((links) => links.length > 0));
