@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kMinRequestInterval = 20ms;
 /// A request may exceed this by one query.
 constexpr std::size_t kTargetRequestBytes = 4096;
+/// Without payload, queries also carry stream prefixes. Those count against this size instead, and are not paced.
+constexpr std::size_t kTargetRequestBytesWithPrefixes = 10 << 10;
 /// Replies are about as large as requests and share narrow uplinks. Until a reply arrives, requests keep to this rate.
 constexpr BytesPerSecond kUnansweredRequestRate = 4096;
 /// A sample of this many addresses almost always includes every ground node.
@@ -53,7 +55,9 @@ std::optional<GroundRequest> StatusExchange::poll_request(TimePoint now) {
 
   GroundRequest request;
   std::size_t byte_count = 0;
-  while (byte_count < kTargetRequestBytes && !schedule_.empty() && schedule_.begin()->first.first <= now) {
+  std::size_t paced_byte_count = 0;
+  while (paced_byte_count < kTargetRequestBytes && byte_count < kTargetRequestBytesWithPrefixes && !schedule_.empty() &&
+         schedule_.begin()->first.first <= now) {
     Transfer& transfer = *schedule_.begin()->second;
     status_format::Query query;
     query.set_query_id(first_query_id_ + static_cast<std::uint32_t>(sent_queries_.size()));
@@ -62,6 +66,7 @@ std::optional<GroundRequest> StatusExchange::poll_request(TimePoint now) {
     sent_queries_.push_back({transfer.file->get_file_digest(), target.stream, now});
     stale_routes_.erase(target.destination);
     byte_count += request.emplace_back(encode_query(query, target.destination)).payload.size();
+    if (query.stream().prefix().empty()) paced_byte_count += request.back().payload.size();
   }
   if (!request.empty()) {
     first_unanswered_time_ = first_unanswered_time_.value_or(now);
@@ -73,7 +78,7 @@ std::optional<GroundRequest> StatusExchange::poll_request(TimePoint now) {
   }
   last_request_time_ = now;
   earliest_request_time_ =
-      now + std::max(kMinRequestInterval, from_seconds(static_cast<double>(byte_count) / kUnansweredRequestRate));
+      now + std::max(kMinRequestInterval, from_seconds(static_cast<double>(paced_byte_count) / kUnansweredRequestRate));
   ++context_.counters.requests;
   context_.counters.request_bytes += byte_count;
   return request;
