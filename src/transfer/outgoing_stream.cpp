@@ -68,8 +68,7 @@ bool OutgoingStream::is_generation_complete(std::size_t index) const {
 
 void OutgoingStream::record_sent(const QueuedBatch& sent, TimePoint deadline, TimePoint now) {
   Generation& generation = generations_[sent.batch.header.block.generation_index];
-  // A batch with a distant deadline uses only idle capacity, so it can also be later than others by about as much.
-  generation.deadline = std::max({generation.deadline, deadline + (deadline - now), now});
+  generation.deadline = std::max({generation.deadline, deadline, now});
   last_deadline_ = std::max(last_deadline_, generation.deadline);
   const std::size_t count = sent.batch.get_symbol_count();
   context_.repair_timeout.record_sent(count, now);

@@ -50,7 +50,7 @@ class OutgoingStream {
 
  private:
   struct Generation {
-    TimePoint deadline;  ///< When its last sent symbols start to count as late.
+    TimePoint deadline;  ///< The latest of its sent symbols.
     /// CodingMode::None only: the originals that have arrived, or 0 if the report omitted them.
     std::uint64_t original_mask = 0;
     std::uint16_t first_pass_count = 0;  ///< Symbols sent before any repair.
