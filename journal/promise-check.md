@@ -1,0 +1,101 @@
+# Independent promise check
+
+The testbed's checker was written with the product, so both can share one misunderstanding. This check starts from the
+manual instead. It has three parts: a black-box audit of real processes, a review of the code, and a review of every
+change to a fault test. The audit found no violation. The code review found eight faults, which are fixed.
+
+```sh
+tests/system/audit_promises.py --seed 13 --duration 120   # about 200 s; --skip-shares saves 70 s
+```
+
+Repeat it after any change to the data path. The seed fixes the files and faults, but not their interleaving, so a
+failing run keeps its history, logs and disks. `tests/system/test_promise_audit.py` is the 30 s version.
+
+## The audit
+
+Three sources, two relays, two stations and two ground nodes run on 20 Mbit/s links with 5% loss and some corruption.
+Spools hold 3 to 10 MB, and segments 64 KiB. Six users submit 0 to 1.5 MB through the API, `crossflow send` and watched
+directories. They retry, truncate uploads, cancel, pause, repeat delivered files, and use one ID on two satellites. A
+tenant hashes and removes what appears in the store, every 10 ms and whenever a client sees an acknowledgement.
+
+Each node is independently killed, terminated, paused, wiped and restarted on an old disk. One source never loses its
+disk, and one only returns to an old one. A lost disk excuses only the loss of what was written after its copy was made.
+
+| Promise | Check | Planted defect that it caught (events) |
+| --- | --- | --- |
+| 1. An acknowledgement follows the release of the same bytes | `early_acknowledgement` | Acknowledge at the last symbol (382) |
+| 1. The copy is deleted only afterwards | `early_deletion`, from a stopped node's disk | The same (31) |
+| 2, 5. An accepted, moved or watched file is never lost or dropped | `lost_file` | A restart skips every tenth record (39) |
+| 3. No corrupt, partial, refused or truncated file is released | `wrong_release` | Segment 5 is not written (13) |
+| 3. A file is released once, also after its removal, a retry or a rescan | `repeated_release` | The ledger forgets (37) |
+| 4. Each backlogged tenant gets 80% of its share over 60 s | Share ratios | All flows get one share (ratio 0.52) |
+| 5. Refusals are explicit, admission resumes, and nodes exit cleanly | `anomaly` | No end-to-end repair (3) |
+| Every transfer ends once the faults stop | `stalled_file` | The same (23) |
+| `cancelled` was requested, and the file is never released | `wrong_cancellation` | Cancel skips the ledger (41) |
+| A retry is safe; `conflict` needs other contents or a cancellation | `wrong_conflict` | Every retry conflicts (315) |
+| Acknowledgements, cancellations and pauses are durable | `reverted_state` | A pause is not stored (5) |
+| `releases list` matches the released files | `wrong_manifest` | The ledger forgets (210) |
+| Finished and aborted files free their spool space | `spool_leak` | A restart skips records (3) |
+
+Each defect was compiled into the product and run for 15 s; the share defect ran for the whole window. The test file
+also has a violating history for each check.
+
+**The first version missed a defect.** It passed the build without end-to-end repair, because a source's restart
+resumes every stalled transfer. Sources now have no faults in the last third of a run.
+
+Promise 4 has its own fleet with one 16 Mbit/s bottleneck, so the shares have a closed form. Three tenants differ in
+weight, minimum rate, file size and satellite count. A relay and a ground node are each down for 10 s of the window.
+
+| Seed | `--fault-interval` | Faults | Submissions | Refused | Released | Violations | Share ratios |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 11 | 4 | 193 | 3,912 | 765 | 1,631 | 0 | |
+| 12 | 7 | 135 | 4,126 | 774 | 1,754 | 0 | |
+| 13 | 10 | 87 | 3,523 | 314 | 1,812 | 0 | 0.89, 0.92, 0.96 |
+
+These ran for 120 s each at commit 1f3637f. Seeds 1 to 7 passed with the first version, 1 to 4 before the fixes below.
+
+The audit does not cover power loss, because a kill keeps the page cache. It also has no S3 store, store faults,
+contact plans or large fleet.
+
+## Faults found in the code
+
+Each was reproduced by a failing test before its fix. Most need a limit or a partial failure that random kills never
+produce.
+
+| Fault | Fix | Test |
+| --- | --- | --- |
+| **False acknowledgement.** After a restart, the sender and the spool forget their 100,000 final transfers in different orders. A new file under an ID that only the sender remembered was accepted, shown as `acknowledged`, and not sent | A newer spool record replaces the final one | `HistoryLimitTest`, which lowers the spool's limit |
+| **Lost data.** `send --move` sent and removed a file whose writer was between two writes | It refuses a file that is open for writing | `test_move_refuses_a_file_that_is_open_for_writing` |
+| **Wrong file.** An upload with neither a length nor chunks was accepted as an empty file, which consumes its ID | Status 400 | `test_body_of_undetermined_length_is_not_accepted_as_an_empty_file` |
+| **Wrong metadata.** Latin-1 metadata was accepted, although the ledger replaces such bytes with U+FFFD | Status 400 | `test_bad_requests_name_the_cause` |
+| **Livelock.** Sources repeat a file query every 3 s and ignore answers after 30 s. With 2,000 resuming files and 38 ms for each store inquiry, repetitions filled the queue, and files were still waiting after 30 minutes. At 25 ms it finished | A repetition replaces its queued inquiry | `SlowStoreTest` |
+| **One ground node stalled its files.** A node that had lost the store kept its rendezvous keys beside healthy nodes | After 15 s without a success, stations prefer the others | `test_ground_failover.py`, `StoreHealthTest` |
+| **One tenant stalled all.** If its directory was unusable, its segments filled the backlog that withholds credit | A segment is dropped once its file is committed | `BlockedTenantTest` |
+| **The same at the source.** After a restart, 256 such files took every inquiry slot | Each tenant has at least 32 | `BlockedTenantTest` |
+
+These suspicions were wrong: concurrent uploads under one ID, a tenant removed while it has spooled files, a spool
+shrunk below its usage, names at their limits, and 6,000 mutated HTTP requests.
+
+Seen in the code, and neither reproduced nor fixed:
+
+- No command exports or resubmits the kept copy of a `conflict`. After `--move`, it is the only copy.
+- Nothing enforces the 5 MiB minimum of `min_segment_bytes` for S3. The upload would be retried indefinitely.
+- A permanent error on one file *before* its commit still counts towards the shared backlog.
+- A ground node that starts without its store's volume creates an empty store. The manual says so.
+- The ground hashes segments in memory, and does not read staged ones again. Only `releases verify` would find damage
+  that the store causes in between.
+
+## Changes to fault tests
+
+Removed and changed lines of the C++ and system tests were read up to commit 81ec58e. No seed was changed, and no test
+is disabled or retried. The history cannot show changes made before a test's first commit.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 045b111 | `RecoveryTest` scaled the segment size twice, to 2,785 bytes, below the product's minimum | **Loosened.** Reverted in 977e644. Recovery from a ground node's loss then measured 6 s; the limit is 10 s |
+| 41b52a0 | Under 20% loss, the `end-to-end` baseline must send 0.18 ± 0.03 redundancy, instead of twice its repairs | Not as strict: that ratio is no longer checked. Delivery and the 5% limit on waste are unchanged |
+| 6c80c27 | Scaled scenarios use scaled segments, of at least 272 KiB | Reasonable, but their recovery times are not those of 8 MiB segments at the same rates |
+| ed624be | The simulated disk judges durability by content | Correct, and stricter after a failed sync |
+| 746895d, 6152fc4 | Spool test sizes follow the inline limit | As strict |
+| 644f4f4 | A tolerance of `CompensatesTenantThatSendsLessThanItsShare` rose from 0.08 to 0.10 | Loosened without a stated reason; not a fault test |
+| 0664ad0 | The flow of `LinksCarryDataInProportionToThePlan` has a share equal to the plan, instead of above it | Covers less; not a fault test |
