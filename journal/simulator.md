@@ -1,0 +1,47 @@
+# How the simulator advances time
+
+## Problem
+
+Tuning needs many runs of 600 satellites, the largest fleet has 6,000, and fault testing needs 10,000 small runs. All must
+use the product's own code, and a seed must reproduce a run. The design model took under a minute for 600 satellites, but
+it had no packets, disks or faults. A real 600-satellite run at scale 0.01 carries about 300,000 packet hops a second.
+
+All figures are from an 8-core virtual machine with a load average of 15 to 130, so CPU times include cache contention.
+
+## Options
+
+Only the chosen option of each row was built. The others were rejected by reasoning, not by measurement.
+
+| Question | Options | Choice and reason |
+| --- | --- | --- |
+| Scheduling | One event queue with an event per packet; or steps on the nodes' poll grid | The grid. The daemon also batches work on that grid, so a per-packet queue would test timing that the product never has. It would also be serial |
+| Parallelism | Lookahead from the shortest link delay (about 2 ms); or one barrier per step | The barrier. A packet always arrives after its send time, so it is delivered in a later step whatever its delay |
+| Threads | OpenMP; or a loop in which the caller runs whatever no thread has claimed | The loop. An OpenMP barrier waits for every thread to be scheduled, and spins by default |
+| Packets in flight | One allocation each; or one pooled buffer per port and step | The pooled buffer. The link model decides each packet's arrival at send time, so a lost packet is never stored |
+| File contents | In memory (6.5 GB submitted in 70 s at scale 0.01); or recognized as generator output by the disk | Recognition. A 2 GB file goes through the whole stack in a 72 MB process |
+| A node's memory | An allocator hook; or the heap that is freed when the nodes stop | The latter. It gives only a mean, but the product's binary keeps the normal allocator |
+
+## Results
+
+| Run, at scale 0.01 unless stated | Simulated | CPU | Peak memory |
+| --- | --- | --- | --- |
+| 60 satellites, with payload (efficiency 0.946, share ratio 0.875) | 120 s | 14.7 s | |
+| The same without payload (0.945, 0.873) | 120 s | 4.1 s | |
+| 600 satellites, saturated, without payload | 70 s | 74 s | 0.37 GB |
+| The same at scale 1 | 32 s | 251 s | 2.0 GB |
+| 6,000 satellites, without payload | 8 s | 190 s | 2.6 GB |
+
+## Wrong guesses
+
+- **That packets would dominate.** A packet hop costs 0.34 us at scale 1, but 3.1 us at scale 0.01, where a node handles
+  about five packets a step. The profile is then flat, with no function above 8%, and it is led by functions that do
+  little but touch a node's state first: the fleet does not fit in the cache. The simulator's own functions are about 11%.
+  So a hundred times the bytes cost only 7 times the CPU, and lowering the scale further gains little.
+  Prefetching the due packet buffers was added, but its gain was not measured alone.
+- **That a link's queue could be timed at the rate of the send time.** Fault seed 1707 queued a 9 kB packet behind three
+  stacked bottlenecks, and the link stayed busy for minutes after they had ended. The slow recoveries that this caused were
+  first blamed on the capacity estimator. Draining the queue at each interval's own rate took the four slowest passing seeds of
+  4,000 from 65-102 s to 13-23 s.
+- **That a scaled run represents the full rate.** At scale 1, downlinks with independent loss were only 82-99% busy
+  (efficiency 0.90), while at scale 0.01 they were full (0.95). After the next forwarding change, which among other things
+  exempted downlinks from the window, scale 1 gave 0.95. Check forwarding changes at both scales.
