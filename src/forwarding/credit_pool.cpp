@@ -17,9 +17,10 @@ constexpr std::size_t subtract_saturating(std::size_t value, std::size_t amount)
 }  // namespace
 
 CreditPool::CreditPool(std::size_t port_count, std::size_t capacity_symbols)
-    : accounts_(port_count), capacity_symbols_(std::max(capacity_symbols, kPortReserveDivisor * (port_count + 1))) {
-  for (Account& account : accounts_) account.reserve_symbols = capacity_symbols_ / kPortReserveDivisor / port_count;
-  const std::size_t send_reserve = capacity_symbols_ / kSendReserveDivisor;
+    : accounts_(port_count), capacity_symbols_(std::max(capacity_symbols, port_count + 1)) {
+  for (Account& account : accounts_)
+    account.reserve_symbols = std::max<std::size_t>(1, capacity_symbols_ / kPortReserveDivisor / port_count);
+  const std::size_t send_reserve = std::max<std::size_t>(1, capacity_symbols_ / kSendReserveDivisor);
   accounts_.push_back({.is_open = true, .limit = send_reserve, .reserve_symbols = send_reserve});
 }
 
