@@ -116,9 +116,11 @@ void add_paths(const Deployment& deployment, NodeIndex node, toml::table& root) 
 
 ConfigurationWriter::ConfigurationWriter(const Deployment& deployment, const ProtocolOptions& protocol)
     : deployment_(deployment) {
-  const std::vector<NodeSettings> settings = derive_node_settings(deployment.scenario, protocol, WallTime());
+  std::vector<NodeSettings> settings = derive_node_settings(deployment.scenario, protocol, WallTime());
   const std::vector<std::vector<PortLink>> port_links = derive_port_links(deployment.scenario);
   for (const NodeIndex node : deployment.local_nodes) {
+    // The minimum size of an S3 part does not scale.
+    if (deployment.has_s3_store) settings[node].min_segment_bytes = NodeSettings{}.min_segment_bytes;
     toml::table root = encode_settings(settings[node]);
     root.insert("listen", deployment.addresses[node]);
     root.insert("emulation", encode_emulation(deployment, node, port_links[node]));
