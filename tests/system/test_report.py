@@ -19,6 +19,7 @@ CHROMIUM_FLAGS = (
     " --disable-component-update --disable-sync --enable-logging=stderr --dump-dom"
 ).split()
 TRANSFERS = "0,sat-0,imaging,20000000,\n1,sat-1,weather,300000,\n"
+LINK_TRAFFIC_HEADER = "start_s,end_s,node,peer,sent_bytes,link_bytes\n"
 MARKUP = '</script><!--<img src=x onerror="console.error(1)">&amp;'
 
 
@@ -76,6 +77,20 @@ def test_offline_page_shows_the_run_and_keeps_markup_as_text(tmp_path: Path, has
     assert ("Positions are unknown" in page) != has_positions
 
 
+@pytest.mark.parametrize("sample_s", [1, 4, 24])
+def test_link_rate_does_not_depend_on_the_sampling_period(tmp_path: Path, sample_s: int) -> None:
+    output = tmp_path / "run"
+    scenario = write_scenario(tmp_path, "23,sat-0,imaging,1000,\n", settings="duration_s = 24")
+    run_crossflow("simulate", scenario, "--output", output)
+    rows = [
+        f"{start_s},{start_s + sample_s},sat-1,gs-0,{sample_s * 1_000_000},{sample_s * 2_000_000}\n"
+        for start_s in range(0, 24, sample_s)
+    ]
+    (output / "link_traffic.csv").write_text(LINK_TRAFFIC_HEADER + "".join(rows))
+    run_crossflow("report", output)
+    assert "<td>8 Mbit/s</td><td>50%</td>" in load_report((output / "report.html").as_uri())
+
+
 def test_violated_promise_is_shown(tmp_path: Path) -> None:
     page = load_simulated_report(write_scenario(tmp_path, TRANSFERS, "0,sat-0,isolate,999\n"), exit_code=1)
     assert get_inner_html(page, "verdict") == "A promise was violated"
@@ -105,7 +120,7 @@ def test_live_page_is_drawn_and_refreshed(tmp_path: Path) -> None:
         ("summary.json", '{"end_s": 1, "duration_s": 1, "is_finished": true, "scale": 1, "format_version": 2}'),
         ("shares.csv", None),
         ("deliveries.csv", "size_bytes,start_s\nlarge,0\n"),
-        ("link_traffic.csv", "start_s,end_s,node,peer,sent_bytes,link_bytes\n0,1,absent,sat-0,1,1\n"),
+        ("link_traffic.csv", LINK_TRAFFIC_HEADER + "0,1,absent,sat-0,1,1\n"),
     ],
 )
 def test_invalid_record_exits_with_2_and_names_the_file(tmp_path: Path, name: str, contents: str | None) -> None:

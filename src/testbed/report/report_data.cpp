@@ -37,6 +37,12 @@ struct TimeBuckets {
   [[nodiscard]] std::size_t get_index(double time_s) const {
     return std::min(count - 1, static_cast<std::size_t>(std::max(0.0, time_s / width_s)));
   }
+
+  /// Returns the seconds from `start_s` to `end_s` that lie in bucket `index`; 0 or less if there are none.
+  [[nodiscard]] double get_overlap_s(std::size_t index, double start_s, double end_s) const {
+    const double bucket_start_s = static_cast<double>(index) * width_s;
+    return std::min(end_s, bucket_start_s + width_s) - std::max(start_s, bucket_start_s);
+  }
 };
 
 /// Returns each tenant's share and decoded bytes in each bucket.
@@ -110,17 +116,24 @@ class MeshReader {
     return nodes;
   }
 
-  /// Returns each frame's busiest links, as [sender, peer, bytes sent, bytes that the link could carry].
+  /// Returns each frame's busiest links, as [sender, peer, bytes sent, bytes that the link could carry]. A row that
+  /// spans several frames is divided among them by time.
   Result<Json> read_links() const {
     std::vector<std::map<std::pair<std::size_t, std::size_t>, std::pair<std::uint64_t, std::uint64_t>>> totals(
         frames_.count);
     RETURN_IF_ERROR(read_csv_file(
         directory_ / "link_traffic.csv", {{"start_s", "end_s", "node", "peer", "sent_bytes", "link_bytes"}},
         [&](CsvRow& row) {
-          auto& frame = totals[frames_.get_index((get_number(row, "start_s") + get_number(row, "end_s")) / 2)];
-          auto& [sent_bytes, link_bytes] = frame[{get_node_index(row, "node"), get_node_index(row, "peer")}];
-          sent_bytes += static_cast<std::uint64_t>(std::abs(get_number(row, "sent_bytes")));
-          link_bytes += static_cast<std::uint64_t>(std::abs(get_number(row, "link_bytes")));
+          const double start_s = get_number(row, "start_s");
+          const double end_s = get_number(row, "end_s");
+          for (std::size_t frame = frames_.get_index(start_s); frame <= frames_.get_index(end_s); ++frame) {
+            const double overlap_s = frames_.get_overlap_s(frame, start_s, end_s);
+            if (overlap_s <= 0) continue;
+            const double fraction = overlap_s / (end_s - start_s);
+            auto& [sent_bytes, link_bytes] = totals[frame][{get_node_index(row, "node"), get_node_index(row, "peer")}];
+            sent_bytes += static_cast<std::uint64_t>(fraction * std::abs(get_number(row, "sent_bytes")));
+            link_bytes += static_cast<std::uint64_t>(fraction * std::abs(get_number(row, "link_bytes")));
+          }
         }));
     Json frames = Json::array();
     for (const auto& frame : totals) {

@@ -81,7 +81,8 @@ function drawNode(context, point, isStation, scale, label) {
   context.fillText(label, x + (isStation ? 22 : -10), y + (isStation ? 10 : -10));
 }
 
-function drawMesh(mesh, frame) {
+function drawMesh({ mesh, summary }, frame) {
+  const [start, end] = [frame * mesh.frame_s, Math.min((frame + 1) * mesh.frame_s, summary.end_s)];
   const context = getElement('mesh').getContext('2d');
   const links = mesh.links[frame].map(([sender, peer, sentBytes, linkBytes]) =>
     ({ sender, peer, sentBytes, utilization: Math.min(1, sentBytes / Math.max(1, linkBytes)) }));
@@ -97,12 +98,12 @@ function drawMesh(mesh, frame) {
   mesh.nodes.forEach(({ name, role }, node) =>
     points[node] && drawNode(context, points[node], role === 'station', scale, hasLabels ? name : ''));
 
-  getElement('frame-time').textContent = `${frame * mesh.frame_s}–${(frame + 1) * mesh.frame_s} s`;
+  getElement('frame-time').textContent = `${start}–${+end.toFixed(1)} s`;
   getElement('mesh-note').textContent = mesh.positions ? '' : 'Positions are unknown, so satellites are on a grid that wraps at its edges.';
   getElement('legend').style.background = `linear-gradient(90deg, ${[0, 0.25, 0.5, 0.75, 1].map(getUtilizationColor)})`;
   fillTable('bottlenecks', ['Fullest links', 'Rate', 'Used'], links.slice(-BOTTLENECK_COUNT).reverse().map((link) => [
     `${mesh.nodes[link.sender].name} → ${mesh.nodes[link.peer].name}`,
-    formatRate((8 * link.sentBytes) / mesh.frame_s),
+    formatRate((8 * link.sentBytes) / (end - start)),
     formatPercent(link.utilization),
   ]));
 }

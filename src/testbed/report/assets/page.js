@@ -38,7 +38,7 @@ function drawSummary(summary) {
     createElement('div', createElement('dt', label), createElement('dd', value, createElement('small', detail)))));
 }
 
-const drawFrame = () => drawMesh(reportData.mesh, +getElement('frame').value);
+const drawFrame = () => drawMesh(reportData, +getElement('frame').value);
 
 function drawPage() {
   const { summary, mesh, faults } = reportData;
