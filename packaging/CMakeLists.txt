@@ -3,7 +3,10 @@
 install(TARGETS crossflow DESTINATION bin)
 install(FILES crossflow@.service DESTINATION lib/systemd/system)
 install(FILES 30-crossflow.conf DESTINATION lib/sysctl.d)
-install(DIRECTORY ../docs ../examples DESTINATION share/doc/crossflow PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY ../docs ../examples ../scenarios DESTINATION share/doc/crossflow
+        PATTERN __pycache__ EXCLUDE PATTERN *.py EXCLUDE)
+install(PROGRAMS ../examples/send_file.py DESTINATION share/doc/crossflow/examples)
+install(FILES ../README.md DESTINATION share/doc/crossflow)
 install(FILES ../LICENSE DESTINATION share/doc/crossflow RENAME copyright)
 
 set(CPACK_GENERATOR DEB)
