@@ -32,7 +32,8 @@ function drawGoodput(data) {
     makeDataset('Goodput', COLORS.measured, getPoints('decoded_bytes')),
     makeDataset(tenant ? 'Bargained share' : 'Max-flow bound', COLORS.bound, getPoints('share_bytes')),
   ];
-  drawChart('goodput', 'line', { datasets }, { type: 'linear', bounds: 'data', ticks: { callback: formatSeconds } }, formatRate);
+  const ticks = { callback: formatSeconds, includeBounds: false };
+  drawChart('goodput', 'line', { datasets }, { type: 'linear', bounds: 'data', ticks }, formatRate);
 }
 
 function drawTenants(data) {
@@ -48,7 +49,7 @@ function drawTenants(data) {
 function drawLatencies(data) {
   const datasets = ['small', 'medium', 'large'].filter((name) => data.latencies[name]).map((name) => {
     const points = data.latencies[name].map(([seconds, fraction]) => ({ x: Math.max(seconds, 1e-3), y: fraction }));
-    const label = `${formatCount(data.summary[`${name}_file_count`])} ${name} files`;
+    const label = formatQuantity(data.summary[`${name}_file_count`], `${name} files`);
     return { ...makeDataset(label, COLORS[name], [{ x: points[0].x, y: 0 }, ...points]), stepped: true };
   });
   const formatTick = (seconds) => (/^[13]e/.test(seconds.toExponential(0)) ? formatSeconds(seconds) : null);

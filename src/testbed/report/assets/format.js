@@ -24,3 +24,4 @@ function formatRate(bitsPerSecond) {
 const formatSeconds = (seconds) => (seconds === null ? '–' : `${+seconds.toPrecision(3)} s`);
 const formatPercent = (fraction) => (fraction === null ? '–' : `${+(100 * fraction).toFixed(1)}%`);
 const formatCount = (count) => count.toLocaleString('en');
+const formatQuantity = (count, plural) => `${formatCount(count)} ${count === 1 ? plural.replace(/s$/, '') : plural}`;

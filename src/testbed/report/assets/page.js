@@ -12,7 +12,7 @@ function drawVerdicts(summary) {
     const [text, className] =
       promise.violation_count ? ['Violated', 'failed'] : promise.checked_count ? ['Kept', 'passed'] : ['Not tested', ''];
     const verdict = Object.assign(createElement('span', text), { className });
-    return [verdict, promise.statement, createElement('small', `${formatCount(promise.checked_count)} ${promise.checked_unit}`)];
+    return [verdict, promise.statement, createElement('small', formatQuantity(promise.checked_count, promise.checked_unit))];
   }));
   fillList('violations', summary.violations.slice(0, 20).map((violation) => violation.message));
 }
