@@ -21,6 +21,10 @@ The first limit was 64 KiB. There the one connection, which writes every byte tw
 32 KiB. Group commit gains far less than the study's 10x. The likely cause, not profiled, is that reads share the connection and
 wait for each sync. A second connection needs shared memory in the VFS; the target is met without it.
 
+**Tried and reverted.** A flood of small files showed seconds of latency, and we guessed that commits starved the sender's reads on
+the connection's mutex. Serving reads in order through the commit groups changed nothing: p99 was 5.6, 4.2, 2.6 and 3.5 s against
+4.9, 4.6, 3.1 and 3.5 s in alternating runs, on a machine that lacked CPU (load average 50).
+
 ## SQLite on our own file interface
 
 The options were SQLite's Unix VFS in the daemon with another for the simulator, or one VFS over `FileSystem` for both. We chose

@@ -30,7 +30,8 @@ A release needs three syncs of its own (content, its directory, the ledger recor
 | 64 files a call, without starting all writeback before the first sync | | 787, 1,559, 1,540 |
 
 Through the API and three real nodes, one run at a load average of 16 reached 2,203 files a second. Two runs on the same machine at a load
-average of 28 to 80 reached 298 and 290. The margin is small. Not built: one
+average of 28 to 80 reached 298 and 290, and three at 22 to 50 reached 417 to 462.
+The margin is small. Not built: one
 record file for a whole batch, linked under each file ID, would save one of the three syncs, but the ledger record would no longer
 be a manifest that a tenant can read by itself.
 
