@@ -11,7 +11,9 @@ constexpr BytesPerSecond kInitialReferenceLevel = kMegabitPerSecond;
 constexpr double kLevelLoopGain = 0.8;
 constexpr double kIdleSumTolerance = 0.1;
 constexpr double kSatelliteCountTolerance = 0.05;
-constexpr unsigned kMaxSkippedSums = 2;
+/// A subtree is omitted for as long as an election takes, but counted twice only for a moment.
+constexpr unsigned kMaxSkippedLowSums = 7;
+constexpr unsigned kMaxSkippedHighSums = 1;
 /// Every satellite receives the whole table of fractions, so a longer table is updated less often.
 constexpr int kFractionsPerPeriod = 70;
 constexpr int kMaxFractionAgePeriods = 8;
@@ -45,7 +47,7 @@ void FleetAggregator::set_local_usage(TenantUsageMap usage, BytesPerSecond admit
 }
 
 void FleetAggregator::reset_session(PortIndex port) {
-  ports_[port].usage.reset();
+  ports_[port] = {.may_lack_state = true};
   reset_sent_state(port);
 }
 
@@ -55,14 +57,21 @@ void FleetAggregator::reset_sent_state(PortIndex port) {
 }
 
 void FleetAggregator::handle_message(PortIndex port, const control::Message& message) {
-  if (message.has_fleet_route() && !message.fleet_route().is_via_receiver()) ports_[port] = {};
+  if (message.has_fleet_route() && !message.fleet_route().is_via_receiver())
+    ports_[port] = {.may_lack_state = ports_[port].may_lack_state};
   if (message.has_usage()) {
     ports_[port].usage = message.usage();
     has_tallest_child_reported_ |= port == find_tallest_child();
   }
-  if (port != tree_.get_parent_port()) return;
+  // A satellite that rejoins the fleet may become its root, and must not impose the values that it derived alone.
+  const double satellite_count = decode_magnitude(message.scales().satellite_count());
+  const bool is_from_larger_fleet = satellite_count > 2 * applied_satellite_count_;
+  if (port != tree_.get_parent_port() && !is_from_larger_fleet) return;
+  for (Port& other : ports_) other.may_lack_state |= is_from_larger_fleet;
   if (message.has_fractions()) set_fractions(message.fractions());
   if (message.has_scales()) {
+    applied_satellite_count_ = satellite_count;
+    skipped_sum_count_ = 0;
     set_scales({decode_magnitude(message.scales().reference_level()), decode_magnitude(message.scales().rate_scale())});
   }
 }
@@ -70,13 +79,17 @@ void FleetAggregator::handle_message(PortIndex port, const control::Message& mes
 void FleetAggregator::poll(ControlOutbox& outbox, TimePoint now) {
   publish_sums(outbox, now);
   for (PortIndex port = 0; port < ports_.size(); ++port) {
-    if (!tree_.is_child(port)) continue;
-    if (!std::exchange(ports_[port].has_current_scales, true)) {
+    const ControlNeighbor& neighbor = neighbors_.get_neighbors()[port];
+    const bool sends_all =
+        neighbor.has_session && !neighbor.is_station && std::exchange(ports_[port].may_lack_state, false);
+    if (!sends_all && !tree_.is_child(port)) continue;
+    if (!std::exchange(ports_[port].has_current_scales, true) || sends_all) {
       control::Scales& scales = *outbox.get_message(port).mutable_scales();
       scales.set_reference_level(encode_magnitude(scales_.reference_level));
+      scales.set_satellite_count(encode_magnitude(applied_satellite_count_));
       scales.set_rate_scale(encode_magnitude(scales_.rate_scale));
     }
-    if (!std::exchange(ports_[port].has_current_fractions, true)) {
+    if (!std::exchange(ports_[port].has_current_fractions, true) || sends_all) {
       *outbox.get_message(port).mutable_fractions() = fractions_;
     }
   }
@@ -174,7 +187,9 @@ void FleetAggregator::publish_sums(ControlOutbox& outbox, TimePoint now) {
 void FleetAggregator::apply_sums(const FleetLoad& load, unsigned height) {
   // While the tree changes, the sums omit a subtree or count it twice. That shows in the number of satellites.
   const bool is_suspect = differs_relatively(load.satellite_count, applied_satellite_count_, kSatelliteCountTolerance);
-  if (is_suspect && ++skipped_sum_count_ <= kMaxSkippedSums) return;
+  const unsigned max_skipped_count =
+      load.satellite_count < applied_satellite_count_ ? kMaxSkippedLowSums : kMaxSkippedHighSums;
+  if (is_suspect && ++skipped_sum_count_ <= max_skipped_count) return;
   skipped_sum_count_ = 0;
   applied_satellite_count_ = load.satellite_count;
 

@@ -41,6 +41,7 @@ class FleetAggregator {
     std::optional<control::Usage> usage;
     bool has_current_fractions = false;
     bool has_current_scales = false;
+    bool may_lack_state = false;  ///< The neighbor gets the fractions and scales once, even if it is not a child.
   };
 
   [[nodiscard]] std::optional<PortIndex> find_tallest_child() const;

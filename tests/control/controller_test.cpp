@@ -121,7 +121,7 @@ TEST_F(ControllerTest, CompensatesTenantThatSendsLessThanItsShare) {
     }
     return 3 * light_ratio * get_share(40) / get_share(8);
   };
-  EXPECT_NEAR(run_senders(/*light_ratio=*/0.7), 1, 0.1);
+  EXPECT_NEAR(run_senders(/*light_ratio=*/0.7), 1, 0.08);
   EXPECT_NEAR(run_senders(/*light_ratio=*/1), 1, 0.03);
 
   run_senders(/*light_ratio=*/0);
@@ -216,7 +216,10 @@ TEST_F(ControllerTest, RestartedSatellitesRejoinThePlan) {
     }
     mesh.restart_node(id);
     for (const NodeId peer : peers) mesh.connect_nodes(id, peer, kCrosslinkRate);
-    mesh.run_for(3s);
+    for (int step = 0; step < 30; ++step) {
+      mesh.run_for(100ms);
+      EXPECT_GT(get_share(40), 0.8 * 0.5 * kDownlinkRate);
+    }
     expect_full_downlinks();
     EXPECT_EQ(count_during(&ControlCounters::fallback_rounds, 5s), 0U);
     expect_weighted_shares();
