@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kIsolationTimeout = 600ms;
 /// Keeps a message under the link's size limit. The source of a dropped report repeats it.
 constexpr std::size_t kMaxPendingReportBytes = 32 << 10;
+/// A satellite that regains a route learns its neighbors' prices first. Its own price of 0 would attract their data.
+constexpr int kExchangeDelayRounds = 2;
 constexpr unsigned kIncarnationBits = 16;
 
 double find_min_weight(const FleetPolicy& policy) {
@@ -40,7 +42,8 @@ BargainingAgent::BargainingAgent(const ControlSettings& settings, ControlInputs&
       isolation_deadline_(now),
       sample_time_(now),
       next_sample_time_(now),
-      exchange_time_(now) {
+      exchange_time_(now),
+      exchange_start_time_(now) {
   // The lowest ID wins. The random bits make a restarted root a new root, to which every satellite reports again.
   const std::uint64_t root_key =
       std::uint64_t{settings.id} << kIncarnationBits | Random(seed).draw_below(1 << kIncarnationBits);
@@ -104,7 +107,9 @@ void BargainingAgent::poll(bool has_ground_route, ControlOutbox& outbox, TimePoi
     update_rates(now);
     is_idle_ = false;
   }
-  if (has_new_plan || (is_sample_due && (!reporter_.has_plan() || now - exchange_time_ >= period))) {
+  if (now < exchange_start_time_) {
+    is_idle_ = false;
+  } else if (has_new_plan || (is_sample_due && (!reporter_.has_plan() || now - exchange_time_ >= period))) {
     exchange_time_ = now;
     if (planner_.send_boundary_prices(outbox)) is_idle_ = false;
   }
@@ -125,7 +130,9 @@ void BargainingAgent::update_reachability(bool has_ground_route, TimePoint now) 
     isolation_deadline_ = now + kIsolationTimeout;
   }
   const bool is_isolated = isolation_deadline_ && now >= *isolation_deadline_;
-  if (std::exchange(is_isolated_, is_isolated) != is_isolated) reporter_.request_full_report();
+  if (std::exchange(is_isolated_, is_isolated) == is_isolated) return;
+  reporter_.request_full_report();
+  exchange_start_time_ = now + kExchangeDelayRounds * settings_.round_period;
 }
 
 void BargainingAgent::follow_coordinator() {
@@ -138,7 +145,7 @@ void BargainingAgent::follow_coordinator() {
 
 void BargainingAgent::update_rates(TimePoint now) {
   are_rates_outdated_ = false;
-  flows_.update_flows(inputs_.get_demands(), fleet_, now);
+  flows_.update_flows(inputs_.get_demands(), fleet_, planner_.get_price(), now);
   if (is_isolated_) {
     claims_.clear();
     planner_.reset_prices();

@@ -59,6 +59,7 @@ class BargainingAgent {
   TimePoint sample_time_;
   TimePoint next_sample_time_;
   TimePoint exchange_time_;
+  TimePoint exchange_start_time_;
 };
 
 }  // namespace crossflow

@@ -12,6 +12,9 @@ namespace {
 constexpr double kDemandHorizonSeconds = 1;
 /// Demand stays at its peak until the backlog would last only this long, so a file's rate does not decay with its tail.
 constexpr double kTailHorizonSeconds = 0.25;
+/// The hold fades out between these prices, because a plan that outlasts its file wastes capacity that others need.
+constexpr double kUncongestedPrice = 2.7;
+constexpr double kCongestedPrice = 4;
 /// The time constant of the measured send rate.
 constexpr double kSendRateSeconds = 0.2;
 constexpr double kNegligibleExpressBytes = 100;
@@ -31,7 +34,10 @@ void FlowTable::set_policy(std::shared_ptr<const FleetPolicy> policy) {
   for (Flow& flow : flows_) flow.tenant_key.reset();
 }
 
-void FlowTable::update_flows(std::span<const FlowDemand> demands, const FleetAggregator& fleet, TimePoint now) {
+void FlowTable::update_flows(std::span<const FlowDemand> demands, const FleetAggregator& fleet, double price,
+                             TimePoint now) {
+  const double congestion = std::clamp((price - kUncongestedPrice) / (kCongestedPrice - kUncongestedPrice), 0.0, 1.0);
+  const double tail_seconds = std::lerp(kTailHorizonSeconds, kDemandHorizonSeconds, congestion);
   const double elapsed_seconds = to_seconds(now - std::exchange(update_time_, now).value_or(now));
   const double retention = std::exp(-elapsed_seconds / kDemandHorizonSeconds);
   flows_.resize(demands.size());
@@ -52,7 +58,7 @@ void FlowTable::update_flows(std::span<const FlowDemand> demands, const FleetAgg
     flow.total_express_bytes = input.total_express_bytes;
     if (flow.recent_express_bytes < kNegligibleExpressBytes) flow.recent_express_bytes = 0;
     const auto unsent_bytes = static_cast<double>(input.unsent_bytes);
-    const BytesPerSecond held_demand = std::min(flow.demand, unsent_bytes / kTailHorizonSeconds);
+    const BytesPerSecond held_demand = std::min(flow.demand, unsent_bytes / tail_seconds);
     flow.demand = std::max(held_demand, std::max(unsent_bytes, flow.recent_express_bytes) / kDemandHorizonSeconds);
   }
 }

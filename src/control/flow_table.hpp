@@ -12,7 +12,7 @@ class FlowTable {
 
   void set_policy(std::shared_ptr<const FleetPolicy> policy);
   /// Updates each flow's demand estimate, terms and fraction.
-  void update_flows(std::span<const FlowDemand> demands, const FleetAggregator& fleet, TimePoint now);
+  void update_flows(std::span<const FlowDemand> demands, const FleetAggregator& fleet, double price, TimePoint now);
 
   /// Returns at most kMaxReportedClaims claims. Flows with a similar ratio of demand to share are merged, which leaves
   /// their total rate almost unchanged near `level`.

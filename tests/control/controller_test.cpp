@@ -110,22 +110,28 @@ TEST_F(ControllerTest, MoreSatellitesDoNotIncreaseTenantShare) {
   for (const NodeId id : light_sources) EXPECT_NEAR(get_share(id), 1e5, 1e4);
 }
 
+// Both flows are on one satellite, so that the cost of hops does not enter their ratio.
 TEST_F(ControllerTest, CompensatesTenantThatSendsLessThanItsShare) {
   build_torus();
-  start_competing_flows();
-  const auto run_senders = [&](double light_ratio) {
-    for (int step = 0; step < 300; ++step) {
-      mesh.get_node(8).demands[0].total_sent_bytes += static_cast<std::uint64_t>(0.1 * get_share(8));
-      mesh.get_node(40).demands[0].total_sent_bytes += static_cast<std::uint64_t>(0.1 * light_ratio * get_share(40));
-      mesh.run_for(100ms);
-    }
-    return 3 * light_ratio * get_share(40) / get_share(8);
+  const std::size_t heavy = mesh.add_flow(8, "heavy", kLargeBacklog);
+  const std::size_t light = mesh.add_flow(8, "light", kLargeBacklog);
+  const Controller& controller = mesh.get_controller(8);
+  const auto send_data = [&](std::size_t flow, double seconds) {
+    mesh.get_node(8).demands[flow].total_sent_bytes += static_cast<std::uint64_t>(seconds * controller.get_share(flow));
   };
-  EXPECT_NEAR(run_senders(/*light_ratio=*/0.7), 1, 0.08);
-  EXPECT_NEAR(run_senders(/*light_ratio=*/1), 1, 0.03);
+  const auto run_senders = [&](double light_ratio) {
+    for (int step = 0; step < 3000; ++step) {
+      send_data(heavy, 0.01);
+      send_data(light, 0.01 * light_ratio);
+      mesh.run_for(10ms);
+    }
+    return 3 * light_ratio * controller.get_share(light) / controller.get_share(heavy);
+  };
+  EXPECT_NEAR(run_senders(/*light_ratio=*/0.7), 1, 0.06);
+  EXPECT_NEAR(run_senders(/*light_ratio=*/1), 1, 0.01);
 
   run_senders(/*light_ratio=*/0);
-  EXPECT_GT(get_share(8), 0.4 * 2 * kDownlinkRate);
+  EXPECT_GT(controller.get_share(heavy), 0.4 * 2 * kDownlinkRate);
 }
 
 TEST_F(ControllerTest, SharesFollowFleetWideChangeWithinSeconds) {
@@ -218,7 +224,7 @@ TEST_F(ControllerTest, RestartedSatellitesRejoinThePlan) {
     for (const NodeId peer : peers) mesh.connect_nodes(id, peer, kCrosslinkRate);
     for (int step = 0; step < 30; ++step) {
       mesh.run_for(100ms);
-      EXPECT_GT(get_share(40), 0.8 * 0.5 * kDownlinkRate);
+      EXPECT_GT(get_share(40), 0.8 * 0.5 * kDownlinkRate) << "satellite " << id << ", step " << step;
     }
     expect_full_downlinks();
     EXPECT_EQ(count_during(&ControlCounters::fallback_rounds, 5s), 0U);
