@@ -9,7 +9,7 @@ namespace {
 constexpr BytesPerSecond kInitialReferenceLevel = kMegabitPerSecond;
 /// The part of the load error that the reference level corrects in the time that the effect takes to reach the root.
 constexpr double kLevelLoopGain = 0.8;
-constexpr double kIdleSumTolerance = 0.1;
+constexpr double kSubtreeTolerance = 0.05;
 constexpr double kSatelliteCountTolerance = 0.05;
 /// A subtree is omitted for as long as an election takes, but counted twice only for a moment.
 constexpr unsigned kMaxSkippedLowSums = 7;
@@ -155,15 +155,15 @@ void FleetAggregator::publish_sums(ControlOutbox& outbox, TimePoint now) {
   const std::optional<PortIndex> tallest_child = find_tallest_child();
   const bool has_flows = tallest_child || !local_usage_.empty();
   const FleetLoad load = sum_load();
-  if (!has_new_parent && !has_flows && !has_published_flows_ &&
-      !differs_relatively(load.downlink_capacity, published_load_.downlink_capacity, kIdleSumTolerance) &&
-      !differs_relatively(load.satellite_count, published_load_.satellite_count, kIdleSumTolerance)) {
-    return;
-  }
+  const bool has_subtree_changed =
+      differs_relatively(load.downlink_capacity, published_load_.downlink_capacity, kSubtreeTolerance) ||
+      differs_relatively(load.satellite_count, published_load_.satellite_count, kSubtreeTolerance);
+  if (!has_new_parent && !has_subtree_changed && !has_flows && !has_published_flows_) return;
 
   // Sending right after the tallest child lets the sums cross the longest path without waiting a period at each hop.
   const Duration timeout = tallest_child ? period_ * 3 / 2 : period_;
   deadline_ = publish_time_ + (has_tallest_child_reported_ ? period_ / 2 : timeout);
+  if (has_subtree_changed && parent_port) deadline_ = publish_time_ + period_ / 8;
   if (now < *deadline_ && !has_new_parent) return;
 
   const unsigned height = tallest_child ? std::min(kMaxRouteDistance, ports_[*tallest_child].usage->height() + 1) : 0;
