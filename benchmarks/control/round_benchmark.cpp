@@ -60,7 +60,7 @@ void measure_domain_round(benchmark::State& state) {
     const std::string encoded_reports = reports.SerializeAsString();
 
     const std::clock_t start = std::clock();
-CROSSFLOW_CHECK(coordinator.handle_reports(encoded_reports, now));
+    CROSSFLOW_CHECK(coordinator.handle_reports(encoded_reports, now));
     DomainCoordinator::Round round = coordinator.run_round(kScales, now);
     benchmark::DoNotOptimize(round.plan->SerializeAsString());
     cpu_seconds.push_back(static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC);

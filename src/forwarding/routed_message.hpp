@@ -8,7 +8,7 @@
 
 namespace crossflow {
 
-inline constexpr std::size_t kMaxRouteLength = 128;
+inline constexpr std::size_t kMaxRouteLength = 208;
 
 struct RoutedMessage {
   ReturnRoute route;
