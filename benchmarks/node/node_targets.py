@@ -188,6 +188,7 @@ def run_idle_case(fleet: LocalFleet, options: argparse.Namespace) -> Figures:
     add_node = partial(fleet.add_node, poll_interval_ms=10)
     ground_nodes = [add_node(f"ground-{index}", "ground") for index in range(3)]
     indexes = range(15 * options.plane_count)
+    fleet.issue_keys("satellite", *(f"sat-{index}" for index in indexes))
     satellites = [add_node(f"sat-{index}", "satellite", domain=f"domain-{index // 60}") for index in indexes]
     for index, satellite in enumerate(satellites):
         for peer in satellites[index - 1], satellites[index - 15]:
@@ -272,8 +273,8 @@ def main() -> None:
     options = parser.parse_args()
     for name in options.cases * options.repeats:
         with create_fleet(options.directory) as fleet:
-            figures = CASES[name](fleet, options)
-        print(json.dumps(round_figures({"case": name} | figures | {"load_average": os.getloadavg()[0]})), flush=True)
+            figures = {"case": name} | CASES[name](fleet, options) | {"load_average": os.getloadavg()[0]}
+            print(json.dumps(round_figures(figures)), flush=True)
 
 
 if __name__ == "__main__":

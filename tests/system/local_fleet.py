@@ -9,6 +9,7 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -141,8 +142,13 @@ class LocalFleet:
         self.nodes: dict[str, Node] = {}
         run_crossflow("keys", "init", "--keys", directory / "keys")
 
+    def issue_keys(self, role: str, *names: str) -> None:
+        """add_node() issues missing keys, but one call for many names is much faster."""
+        run_crossflow("keys", "issue", "--keys", self.directory / "keys", "--role", role, *names)
+
     def add_node(self, name: str, role: str, **settings: Any) -> Node:
-        run_crossflow("keys", "issue", "--keys", self.directory / "keys", "--role", role, name)
+        if not (self.directory / f"keys/{name}.crt").exists():
+            self.issue_keys(role, name)
         keys = {"ca_certificate": "keys/ca.crt", "certificate": f"keys/{name}.crt", "private_key": f"keys/{name}.key"}
         defaults = {
             "state_directory": name,
@@ -167,9 +173,8 @@ class LocalFleet:
         return chain[0]
 
     def start_nodes(self) -> None:
-        for node in self.nodes.values():
-            if not node.process:
-                node.start()
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(Node.start, [node for node in self.nodes.values() if not node.process]))
 
     def get_release_path(self, transfer: Any) -> Path:
         return Path(self.store_directory, transfer["tenant"], transfer["file_id"], transfer["name"])
