@@ -80,7 +80,7 @@ std::string format_node_report(const NodeReport& report) {
     text += fmt::format("ground nodes: {}\n", node.hop_distance ? "reachable" : "none answers");
   } else {
     text += fmt::format("hops to a station: {}\n", node.hop_distance ? std::to_string(*node.hop_distance) : "no path");
-    text += fmt::format("spool: {} of {} in {} files\n", format_bytes(node.spool.used_bytes),
+    text += fmt::format("spool: {} of {}, files: {}\n", format_bytes(node.spool.used_bytes),
                         format_bytes(node.spool.capacity_bytes), node.spool.file_count);
   }
   for (std::size_t port = 0; port < node.ports.size(); ++port)

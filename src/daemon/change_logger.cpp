@@ -5,6 +5,9 @@
 namespace crossflow {
 namespace {
 
+/// More than corruption causes between two comparisons on a link that carries no data.
+constexpr std::uint64_t kMinRejectedPackets = 10;
+
 void log_port_changes(std::size_t port, const PortStatistics& previous, const PortStatistics& current) {
   const bool has_new_session = current.counters.sessions_established != previous.counters.sessions_established;
   if (previous.status.peer && (has_new_session || !current.status.peer)) {
@@ -12,6 +15,12 @@ void log_port_changes(std::size_t port, const PortStatistics& previous, const Po
   }
   if (current.status.peer && has_new_session)
     log_event(LogLevel::Info, "link_up", {{"port", port}, {"peer", current.status.peer->name}});
+  const std::uint64_t rejected_count = current.counters.rejected_packets - previous.counters.rejected_packets;
+  const std::uint64_t data_count = current.counters.received_data_packets - previous.counters.received_data_packets;
+  if (current.status.peer && !has_new_session && rejected_count >= kMinRejectedPackets && data_count == 0) {
+    log_event(LogLevel::Warning, "packets_rejected",
+              {{"port", port}, {"count", rejected_count}, {"fix", "check that both nodes have the same mtu"}});
+  }
   if (!current.status.peer && current.counters.handshakes_failed > previous.counters.handshakes_failed) {
     log_event(
         LogLevel::Warning, "handshake_failed",

@@ -72,6 +72,14 @@ def test_second_node_cannot_take_the_state_or_the_socket(fleet: LocalFleet) -> N
     assert first.get_report()["name"] == "first"
 
 
+def test_unequal_mtu_is_logged(fleet: LocalFleet) -> None:
+    source = fleet.add_chain()
+    source.settings["mtu"] = 1400
+    fleet.start_nodes()
+    source.send_files("-", input="0123456789" * 10_000)
+    wait_until(lambda: fleet.nodes["station"].read_log_events("packets_rejected"))
+
+
 def test_reload_keeps_sessions_and_refuses_an_invalid_file(fleet: LocalFleet) -> None:
     source = fleet.add_chain()
     source.settings["transmit_start"] = 4e9
