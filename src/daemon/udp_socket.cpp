@@ -8,7 +8,8 @@ namespace crossflow {
 namespace {
 
 constexpr std::size_t kMaxBatchBytes = 65'507;  // The largest UDP payload over IPv4.
-constexpr std::size_t kMaxBatchDatagrams = 64;  // UDP_MAX_SEGMENTS of older kernels.
+/// Older kernels limit a batch, with its headers, to the size of 64 datagrams (journal/assumptions.md).
+constexpr std::size_t kMaxBatchDatagrams = 63;
 constexpr std::size_t kMaxPendingBatches = 64;
 /// Small enough that the kernel copies the datagrams out of the L2 cache.
 constexpr std::size_t kSendBufferBytes = 192 << 10;
