@@ -124,6 +124,11 @@ void read_root(ConfigurationTable& root, NodeConfiguration& configuration, Emula
   if (configuration.is_emulated) root.require_keys({"listen"});
   read_ports(root, configuration);
   read_node_settings(root, configuration.time_origin, configuration.node);
+  // A satellite cannot know the type of the ground's store. Only scaled-down emulations need smaller segments.
+  if (!configuration.is_emulated && configuration.node.min_segment_bytes < kMinS3SegmentBytes) {
+    root.reject_key("min_segment_bytes", fmt::format("expected at least {}, the smallest part that an S3 store accepts",
+                                                     kMinS3SegmentBytes));
+  }
   read_api(root, configuration);
   root.read_table("store", [&](ConfigurationTable& table) { read_store(table, configuration.store); });
   root.read_tables("watch", [&](ConfigurationTable& table) { read_watch(table, configuration); });

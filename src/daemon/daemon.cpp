@@ -16,13 +16,13 @@
 #include "daemon/metrics.hpp"
 #include "daemon/process_statistics.hpp"
 #include "daemon/signals.hpp"
+#include "daemon/store_startup.hpp"
 #include "daemon/transfer_routes.hpp"
 #include "daemon/transfer_service.hpp"
 #include "daemon/worker_pool.hpp"
 #include "node/ground_node.hpp"
 #include "node/satellite_node.hpp"
 #include "node/station_node.hpp"
-#include "storage/delivery_store.hpp"
 
 namespace crossflow {
 namespace {
@@ -46,17 +46,6 @@ Result<std::unique_ptr<File>> lock_state_directory(const std::string& directory)
     return make_error(ErrorCode::Conflict, "another node is running with state_directory {}", directory);
   }
   return lock;
-}
-
-/// Retries while the store does not answer. Returns null after a stop signal.
-Result<std::unique_ptr<DeliveryStore>> wait_for_store(const StoreSettings& settings) {
-  while (true) {
-    Result<std::unique_ptr<DeliveryStore>> store = open_delivery_store(
-        settings.locations, {.seed = draw_secure_seed(), .lease_duration = settings.lease_duration});
-    if (store || store.error().code != ErrorCode::Unavailable) return store;
-    log_event(LogLevel::Warning, "store_unavailable", {{"error", store.error().message}});
-    if (wait_for_stop_signal(1s)) return nullptr;
-  }
 }
 
 /// Each upload holds two descriptors, and the usual soft limit is 1,024.
@@ -248,7 +237,7 @@ Result<> run_daemon(const std::filesystem::path& configuration_path, Emulation& 
   ASSIGN_OR_RETURN(const std::unique_ptr<File> lock, lock_state_directory(configuration.state_directory));
   std::unique_ptr<DeliveryStore> store;
   if (credentials->get_identity().role == Role::Ground) {
-    ASSIGN_OR_RETURN(store, wait_for_store(configuration.store));
+    ASSIGN_OR_RETURN(store, wait_for_store(configuration));
     if (!store) return {};
   }
   return Daemon(configuration, *credentials, store.get(), emulation).run();

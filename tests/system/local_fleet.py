@@ -159,6 +159,7 @@ class LocalFleet:
             "ports": [],
         }
         if role == "ground":
+            self.store_directory.mkdir(exist_ok=True)
             defaults["store"] = {"locations": [self.store_directory]}
         self.nodes[name] = Node(self.directory, name, defaults | settings)
         return self.nodes[name]

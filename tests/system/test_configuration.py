@@ -26,6 +26,7 @@ CONTACT = {"port": 0, "peer_name": "other", "start": 0, "end": 10}
         ({"ports": [{"peer": "127.0.0.1:1", "rate_mpbs": 1}]}, "ports[0].rate_mpbs: unknown key"),
         ({"mtu": "1500"}, "mtu: expected an integer from 576 to 9216"),
         ({"spool_bytes": -1}, "spool_bytes: expected an integer"),
+        ({"min_segment_bytes": 5_242_879}, "min_segment_bytes: expected at least 5242880"),
         ({"listen": "127.0.0.1"}, "write HOST:PORT"),
         ({"listen": "127.0.0.1:70000"}, "write HOST:PORT"),
         ({"ports": PORT}, "write [[ports]]"),
@@ -78,6 +79,34 @@ def test_unequal_mtu_is_logged(fleet: LocalFleet) -> None:
     fleet.start_nodes()
     source.send_files("-", input="0123456789" * 10_000)
     wait_until(lambda: fleet.nodes["station"].read_log_events("packets_rejected"))
+
+
+def test_smallest_s3_part_is_a_valid_segment_size(fleet: LocalFleet) -> None:
+    path = fleet.add_node("source", "satellite", min_segment_bytes=5_242_880).write_configuration()
+    assert "is valid" in run_crossflow("node", "--check", "--config", path).stdout
+
+
+def test_new_ground_node_refuses_a_missing_store_directory(fleet: LocalFleet) -> None:
+    path = fleet.add_node("ground", "ground").write_configuration()
+    fleet.store_directory.rmdir()
+    assert "mount its volume" in run_crossflow("node", "--config", path, exit_code=5).stderr
+    assert not fleet.store_directory.exists()
+
+
+def test_restarted_ground_node_refuses_an_empty_mount_point(fleet: LocalFleet) -> None:
+    ground = fleet.add_node("ground", "ground")
+    for _ in range(2):
+        ground.start()
+        ground.stop()
+    assert len(ground.read_log_events("store_creating")) == 1
+    fleet.store_directory.rename(fleet.directory / "unmounted")
+    fleet.store_directory.mkdir()
+    marker_path = fleet.directory / "ground/store.opened"
+    assert str(marker_path) in run_crossflow("node", "--config", ground.configuration_path, exit_code=5).stderr
+    assert not list(fleet.store_directory.iterdir())
+    marker_path.unlink()
+    ground.start()
+    assert len(ground.read_log_events("store_creating")) == 2
 
 
 def test_reload_keeps_sessions_and_refuses_an_invalid_file(fleet: LocalFleet) -> None:

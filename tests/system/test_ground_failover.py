@@ -5,7 +5,6 @@ from local_fleet import TENANT, LocalFleet, link_nodes, wait_until
 
 def test_files_avoid_a_ground_node_until_its_store_works_again(fleet: LocalFleet) -> None:
     source = fleet.add_chain()
-    fleet.store_directory.mkdir()
     mount_point = fleet.directory / "mount"
     mount_point.symlink_to(fleet.store_directory)
     faulty = fleet.add_node("faulty", "ground", store={"locations": [mount_point]})
