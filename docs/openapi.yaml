@@ -66,6 +66,19 @@ paths:
       responses: &transfer_responses
         "200": { $ref: "#/components/responses/Transfer" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/transfers/{tenant}/{file_id}/content:
+    parameters: *transfer_key
+    get:
+      operationId: readContent
+      summary: Read the spooled copy of a conflict or failed transfer. Any other state gives status 409.
+      parameters:
+        - { name: offset, in: query, schema: { type: integer, minimum: 0, default: 0 } }
+        - { name: length, in: query, schema: { type: integer, minimum: 0, maximum: 1048576, default: 1048576 } }
+      responses:
+        "200":
+          description: The bytes, unverified. There are fewer than `length` only at the end of the file.
+          content: { application/octet-stream: {} }
+        default: { $ref: "#/components/responses/Error" }
   /v1/transfers/{tenant}/{file_id}/pause:
     parameters: *transfer_key
     post:

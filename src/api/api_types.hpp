@@ -11,6 +11,8 @@ namespace crossflow {
 inline constexpr std::string_view kDefaultApiSocket = "/run/crossflow/api.sock";
 /// Limit on the transfers in one page of a list or of events.
 inline constexpr std::size_t kMaxPageSize = 1000;
+/// Limit on the bytes of a spooled copy in one response.
+inline constexpr std::size_t kMaxContentReadBytes = 1 << 20;
 /// Limit on the timeout of a long poll.
 inline constexpr Duration kMaxLongPollTimeout = 300s;
 /// The value of the Retry-After header.

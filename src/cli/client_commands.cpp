@@ -78,6 +78,10 @@ void add_transfer_command(CLI::App& app, int& exit_code, TransferAction action, 
   } else {
     transfers->required();
   }
+  if (action == TransferAction::Export) {
+    transfers->expected(1);
+    command->add_option("-o,--output", options->output_path, "The file to create")->required();
+  }
   if (action == TransferAction::Show || action == TransferAction::Cancel) {
     command->add_flag("-w,--wait", options->waits, "Wait until each transfer is final")->needs(transfers);
     add_timeout_option(*command, options->timeout_seconds);
@@ -96,6 +100,7 @@ void add_client_commands(CLI::App& app, int& exit_code) {
   add_transfer_command(app, exit_code, Pause, "pause", "Stop sending transfers, and keep them");
   add_transfer_command(app, exit_code, Resume, "resume", "Continue paused transfers");
   add_transfer_command(app, exit_code, SetPriority, "priority", "Change the priority of transfers");
+  add_transfer_command(app, exit_code, Export, "export", "Copy a conflict or failed transfer out of the spool");
 }
 
 }  // namespace crossflow

@@ -61,6 +61,10 @@ Result<EventPage> ApiClient::poll_events(const std::string& cursor, Duration tim
   return http_->send_get(target, timeout).and_then(decode_event_page);
 }
 
+Result<std::string> ApiClient::read_content(const TransferKey& key, std::uint64_t offset, std::size_t length) {
+  return http_->send_get(fmt::format("{}/content?offset={}&length={}", get_transfer_path(key), offset, length));
+}
+
 Result<TransferReport> ApiClient::cancel_transfer(const TransferKey& key) {
   return http_->send_post(get_transfer_path(key) + "/cancel").and_then(decode_transfer_report);
 }

@@ -33,6 +33,9 @@ class ApiClient {
   /// node's process, and "latest" the present.
   Result<EventPage> poll_events(const std::string& cursor, Duration timeout);
 
+  /// Returns up to `length` bytes of the spooled copy of a Conflict or Failed transfer; none at the end of the file.
+  Result<std::string> read_content(const TransferKey& key, std::uint64_t offset, std::size_t length);
+
   Result<TransferReport> cancel_transfer(const TransferKey& key);
   Result<TransferReport> pause_transfer(const TransferKey& key);
   Result<TransferReport> resume_transfer(const TransferKey& key);

@@ -3,6 +3,7 @@
 #include "api/api_json.hpp"
 #include "api/node_report.hpp"
 #include "client/report_text.hpp"
+#include "client/transfer_export.hpp"
 #include "client/transfer_waiter.hpp"
 
 namespace crossflow {
@@ -115,6 +116,10 @@ class TransferCommand {
       case TransferAction::SetPriority:
         return parse_priority(options_.priority).and_then([&](Priority priority) {
           return client_.set_priority(key, priority);
+        });
+      case TransferAction::Export:
+        return client_.get_transfer(key).and_then([&](const TransferReport& report) {
+          return export_transfer(client_, report.status, options_.output_path).map([&] { return report; });
         });
       case TransferAction::Show:
         break;

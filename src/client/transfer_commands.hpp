@@ -1,4 +1,4 @@
-// `crossflow status`, `cancel`, `pause`, `resume` and `priority` (docs/cli.md).
+// `crossflow status`, `cancel`, `pause`, `resume`, `priority` and `export` (docs/cli.md).
 #pragma once
 
 #include "client/client_options.hpp"
@@ -6,12 +6,13 @@
 
 namespace crossflow {
 
-enum class TransferAction : std::uint8_t { Show, Cancel, Pause, Resume, SetPriority };
+enum class TransferAction : std::uint8_t { Show, Cancel, Pause, Resume, SetPriority, Export };
 
 struct TransferOptions {
   /// Each is FILE_ID or TENANT/FILE_ID. If empty, the command describes the node and lists its transfers.
   std::vector<std::string> transfers;
   std::string priority;
+  std::string output_path;
   bool waits = false;
   std::optional<double> timeout_seconds;
   // For the list.

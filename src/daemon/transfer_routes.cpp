@@ -81,6 +81,15 @@ Result<HttpResponse> get_transfer(TransferService& service, const HttpRequest& r
   return make_response(service.wait_for_transfer(get_key(request), deadline));
 }
 
+Result<HttpResponse> read_content(TransferService& service, const HttpRequest& request) {
+  ASSIGN_OR_RETURN(const auto offset, get_number_parameter<std::uint64_t>(request, "offset", 0, kMaxFileBytes));
+  ASSIGN_OR_RETURN(const auto length,
+                   get_number_parameter(request, "length", kMaxContentReadBytes, kMaxContentReadBytes));
+  HttpResponse response{.content_type = "application/octet-stream"};
+  ASSIGN_OR_RETURN(response.body, service.read_content(get_key(request), offset, length));
+  return response;
+}
+
 Result<HttpResponse> set_priority(TransferService& service, const HttpRequest& request) {
   ASSIGN_OR_RETURN(const Priority priority, get_required_parameter(request, "priority").and_then(parse_priority));
   const auto change = [priority](Sender& sender, const TransferKey& key, Sender::ChangeCallback callback,
@@ -128,6 +137,7 @@ void add_transfer_routes(HttpRouter& router, TransferService* service, const std
             make_submit_handler(on_refusal));
   add_route("GET", "/v1/transfers", {"tenant", "state", "after", "limit"}, list_transfers);
   add_route("GET", "/v1/transfers/{tenant}/{file_id}", {"timeout_s"}, get_transfer);
+  add_route("GET", "/v1/transfers/{tenant}/{file_id}/content", {"offset", "length"}, read_content);
   add_route("POST", "/v1/transfers/{tenant}/{file_id}/cancel", {}, make_change_handler(&Sender::cancel_transfer));
   add_route("POST", "/v1/transfers/{tenant}/{file_id}/pause", {}, make_change_handler(&Sender::pause_transfer));
   add_route("POST", "/v1/transfers/{tenant}/{file_id}/resume", {}, make_change_handler(&Sender::resume_transfer));

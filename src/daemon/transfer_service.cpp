@@ -18,6 +18,10 @@ void log_final_state(const TransferStatus& status) {
   }
 }
 
+tl::unexpected<Error> make_not_found_error(const TransferKey& key) {
+  return make_error(ErrorCode::NotFound, R"(tenant "{}" has no transfer "{}" on this node)", key.tenant, key.file_id);
+}
+
 }  // namespace
 
 TransferService::TransferService(SatelliteNode& node, TaskQueue& tasks)
@@ -47,9 +51,7 @@ Result<SubmitResponse> TransferService::submit_file(const SubmitRequest& request
 Result<TransferReport> TransferService::get_transfer(const TransferKey& key) {
   return tasks_.await_result<TransferReport>([&](TimePoint now) -> Result<TransferReport> {
     std::optional<TransferStatus> status = node_.get_sender().get_status(key);
-    if (!status)
-      return make_error(ErrorCode::NotFound, R"(tenant "{}" has no transfer "{}" on this node)", key.tenant,
-                        key.file_id);
+    if (!status) return make_not_found_error(key);
     return make_report(std::move(*status), now);
   });
 }
@@ -84,6 +86,19 @@ Result<TransferReport> TransferService::change_transfer(const TransferKey& key, 
     };
     change(node_.get_sender(), key, callback, now);
   });
+}
+
+Result<std::string> TransferService::read_content(const TransferKey& key, std::uint64_t offset, std::size_t length) {
+  ASSIGN_OR_RETURN(const std::optional<SpoolRecord> record, node_.get_spool().find_record(key));
+  if (!record) return make_not_found_error(key);
+  if (record->status.state != SpoolState::Conflict && record->status.state != SpoolState::Failed) {
+    return make_error(ErrorCode::Conflict, "transfer {}/{} can be exported only in the state conflict or failed",
+                      key.tenant, key.file_id);
+  }
+  if (offset >= record->size) return std::string();
+  Bytes content(std::min<std::uint64_t>(length, record->size - offset));
+  RETURN_IF_ERROR(node_.get_spool().read_content(record->handle, offset, std::array{MutableByteView(content)}));
+  return std::string(as_string_view(content));
 }
 
 TransferReport TransferService::make_report(TransferStatus status, TimePoint now) const {

@@ -23,6 +23,9 @@ class TransferService {
   Result<TransferReport> wait_for_transfer(const TransferKey& key, TimePoint deadline);
   Result<std::vector<TransferReport>> list_transfers(const TransferFilter& filter, const TransferPage& page);
   Result<TransferReport> change_transfer(const TransferKey& key, const Change& change);
+  /// Returns up to `length` bytes of the spooled copy. Fails with Conflict unless the state is Conflict or Failed, so
+  /// that the API's clients cannot read one another's ordinary files.
+  Result<std::string> read_content(const TransferKey& key, std::uint64_t offset, std::size_t length);
 
   [[nodiscard]] TransferEvents& get_events() { return events_; }
 

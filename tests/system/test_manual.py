@@ -1,12 +1,13 @@
 """The manual's links, its list of commands, and its procedure for recovering a file."""
 
+import os
 import re
 import subprocess
 from pathlib import Path
 
 import pytest
 
-from local_fleet import REPOSITORY, TENANT, LocalFleet, run_crossflow
+from local_fleet import BINARY, REPOSITORY, TENANT, LocalFleet, run_crossflow
 
 
 def read_anchors(page: Path) -> set[str]:
@@ -44,10 +45,9 @@ def test_recovery_procedure_copies_a_conflicting_file_from_the_spool(fleet: Loca
     fleet.start_nodes()
     fleet.nodes["relay-0"].send_files("--wait", "--file-id", "scene", "-", input="other contents")
     source.send_files("--wait", "--file-id", "scene", "-", input="x" * size_bytes, exit_code=6)
-    source.stop()
     [script] = re.findall(r"```sh\n(.*?)```", (REPOSITORY / "docs/recovery.md").read_text(), re.DOTALL)
-    script = script.replace("STATE_DIRECTORY", "source").replace("TENANT", TENANT).replace("FILE_ID", "scene")
-    subprocess.run(["bash", "-ec", script], cwd=fleet.directory, check=True)
-    assert (fleet.directory / "source/recovered").read_text() == "x" * size_bytes
-    source.start()
+    script = script.replace("TENANT", TENANT).replace("FILE_ID", "scene")
+    environment = {"PATH": f"{BINARY.parent}:{os.defpath}", "CROSSFLOW_SOCKET": str(source.socket_path)}
+    subprocess.run(["bash", "-ec", script], cwd=fleet.directory, env=environment, check=True)
+    assert (fleet.directory / "recovered").read_text() == "x" * size_bytes
     assert "cancelled" in source.run_client("cancel", "--wait", "scene").stdout
