@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/statistic_fields.hpp"
+#include "base/json_text.hpp"
 #include "base/timestamp.hpp"
 
 namespace crossflow {
@@ -10,7 +11,6 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-std::string dump_json(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
 std::string dump_line(const Json& json) { return dump_json(json) + '\n'; }
 
 /// `convert` may throw, as Json::at() and Result::value() do.

@@ -1,4 +1,4 @@
-// Remembers across restarts which files of a watched directory the spool has accepted.
+// Records across restarts which files of a watched directory the spool has accepted.
 #pragma once
 
 #include <map>

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/enum_names.hpp"
+#include "base/json_text.hpp"
 #include "base/timestamp.hpp"
 
 namespace crossflow {
@@ -24,10 +25,6 @@ struct EventLimiter {
 LogSettings log_settings;
 std::mutex log_mutex;
 std::map<std::string, EventLimiter, std::less<>> limiters;
-
-std::string dump_json(const nlohmann::ordered_json& value) {
-  return value.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace);
-}
 
 bool can_omit_quotes(const std::string& text) {
   return !text.empty() && std::ranges::all_of(text, [](char character) {

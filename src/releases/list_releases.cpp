@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/format_units.hpp"
+#include "base/json_text.hpp"
 #include "base/posix.hpp"
 #include "base/timestamp.hpp"
 #include "releases/release_selection.hpp"
@@ -18,8 +19,7 @@ constexpr std::string_view kRowFormat = "{:<27}  {:<12}  {:<32}  {:>9}  {:<10}  
 
 std::string format_release(const DeliveryStore& store, const LedgerRecord& record, bool is_json) {
   if (is_json) {
-    const std::string location =
-        nlohmann::json(store.get_location(record)).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+    const std::string location = dump_json(nlohmann::json(store.get_location(record)));
     return encode_ledger_record(record).insert(1, fmt::format(R"("location":{},)", location));
   }
   const ReleaseInfo& release = *record.release;

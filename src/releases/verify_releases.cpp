@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 #include <tuple>
 
+#include "base/json_text.hpp"
 #include "crypto/secure_random.hpp"
 #include "crypto/sha256.hpp"
 #include "crypto/x509_credentials.hpp"
@@ -75,7 +76,7 @@ class VerificationReport {
                               {"file_id", key.file_id},
                               {"verified", signer.has_value()},
                               {signer ? "ground_node" : "error", detail}};
-    fmt::print("{}\n", json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+    fmt::print("{}\n", dump_json(json));
   }
 
   [[nodiscard]] Result<> get_outcome() const {

@@ -28,7 +28,7 @@ Result<std::optional<LedgerRecord>> Ledger::read_record(const FileKey& key) {
 }
 
 Result<> Ledger::finalize_record(const LedgerRecord& record) {
-  // Its creator may have died before the sync. A publication that outlived the record could be repeated.
+  // Its creator may have crashed before the sync. A publication that outlived the record could be repeated.
   RETURN_IF_ERROR(backend_.sync_records(get_tenant_directory(record.key.file.tenant)));
   if (!record.release) return {};
   const Attempt attempt = get_released_attempt(record);

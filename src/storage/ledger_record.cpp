@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/json_text.hpp"
 #include "base/timestamp.hpp"
 
 namespace crossflow {
@@ -32,7 +33,6 @@ Json make_statement_json(const DeliveryKey& key, const ReleaseInfo& release) {
 }
 
 /// Compact, with sorted keys.
-std::string dump_json(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
 
 Result<Bytes> get_hex_field(const Json& json, const char* name) { return parse_hex(json.at(name).get<std::string>()); }
 

@@ -251,7 +251,7 @@ class S3Backend final : public StoreBackend {
     return send_command(request);
   }
 
-  /// Finds the uploads by key, because a node may have died before it recorded the upload ID.
+  /// Finds the uploads by key, because a node may have crashed before it recorded the upload ID.
   Result<> abort_uploads(const Attempt& attempt) {
     const std::string key = get_object_key(attempt);
     std::vector<Upload> uploads;

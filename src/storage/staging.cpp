@@ -1,8 +1,9 @@
 #include "storage/staging.hpp"
 
-#include <charconv>
 #include <functional>
 #include <tuple>
+
+#include "base/field_parser.hpp"
 
 namespace crossflow {
 namespace {
@@ -35,19 +36,6 @@ std::string get_lease_key(const Attempt& attempt, std::int64_t seconds) {
 std::string to_string(AttemptDecision decision) { return decision == AttemptDecision::Commit ? "commit" : "collect"; }
 
 std::int64_t to_unix_seconds(WallTime time) { return std::chrono::system_clock::to_time_t(time); }
-
-/// Removes and returns the text before the next '_'.
-std::string_view take_field(std::string_view& text) {
-  const std::string_view field = text.substr(0, text.find('_'));
-  text.remove_prefix(std::min(field.size() + 1, text.size()));
-  return field;
-}
-
-template <typename Number>
-bool take_number(std::string_view& text, Number& output) {
-  const std::string_view field = take_field(text);
-  return std::from_chars(field.data(), field.data() + field.size(), output).ec == std::errc();
-}
 
 /// Calls `visit` for each entry AREA/TENANT/FILE_ID.SUFFIX. Continues after a failure, and returns the first one.
 Result<> visit_area(StoreBackend& backend, std::string_view area,
@@ -84,9 +72,9 @@ Result<std::optional<Election>> Staging::find_election(const DeliveryKey& key) {
   ASSIGN_OR_RETURN(const auto text, backend_.read_record(get_election_key(key)));
   if (!text) return std::nullopt;
   std::string_view fields = *text;
-  Election election{.key = key, .upload = {.attempt = {key.file, std::string(take_field(fields))}}};
-  if (!validate_file_id(election.upload.attempt.id) || !take_number(fields, election.size) ||
-      !take_number(fields, election.segment_bytes)) {
+  Election election{.key = key, .upload = {.attempt = {key.file, std::string(take_field(fields, '_'))}}};
+  if (!validate_file_id(election.upload.attempt.id) || !take_number(fields, '_', election.size) ||
+      !take_number(fields, '_', election.segment_bytes)) {
     RETURN_IF_ERROR(backend_.remove_record(get_election_key(key)));
     return std::nullopt;
   }
@@ -146,13 +134,13 @@ Result<AttemptProgress> Staging::read_progress(const Attempt& attempt) {
   ASSIGN_OR_RETURN(const auto names, backend_.list_entries(attempt.get_key(kProgressArea)));
   AttemptProgress progress;
   for (std::string_view fields : names) {
-    const std::string_view kind = take_field(fields);
+    const std::string_view kind = take_field(fields, '_');
     progress.has_manifest |= kind == kManifestName;
     progress.has_decision |= kind == kDecisionName;
-    if (std::int64_t seconds = 0; kind == "lease" && take_number(fields, seconds)) {
+    if (std::int64_t seconds = 0; kind == "lease" && take_number(fields, '_', seconds)) {
       progress.lease_seconds = std::max(seconds, progress.lease_seconds.value_or(seconds));
     }
-    if (std::uint32_t index = 0; kind == "segment" && take_number(fields, index)) {
+    if (std::uint32_t index = 0; kind == "segment" && take_number(fields, '_', index)) {
       progress.segments[index] = fields;
     }
   }

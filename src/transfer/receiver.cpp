@@ -8,7 +8,7 @@
 namespace crossflow {
 namespace {
 
-/// Remembers the most recently finished streams, so that late data and repeated queries cost one lookup.
+/// Caches the most recently finished streams, so that late data and repeated queries cost one lookup.
 class FinishedStreams {
  public:
   struct Record {

@@ -1,5 +1,6 @@
 #include "transfer/release_protocol.hpp"
 
+#include "coding/prefetch.hpp"
 #include "crypto/sha256.hpp"
 
 namespace crossflow {
@@ -42,11 +43,8 @@ tl::unexpected<SegmentFailure> make_failure(SegmentFailure::Step step, Error err
 
 /// Symbols are scattered and no longer in cache, so the hardware prefetcher would start late at each one.
 void prefetch_start(ByteView bytes) {
-  constexpr std::size_t kCacheLineBytes = 64;
   constexpr std::size_t kMaxPrefetchBytes = 512;
-  for (std::size_t offset = 0; offset < std::min(bytes.size(), kMaxPrefetchBytes); offset += kCacheLineBytes) {
-    __builtin_prefetch(bytes.data() + offset);
-  }
+  prefetch_bytes(bytes.data(), std::min(bytes.size(), kMaxPrefetchBytes));
 }
 
 Result<Bytes> read_scratch(FileSystem& scratch, const DecodedStream& stream) {

@@ -127,11 +127,11 @@ class SpoolSender final : public Sender, private TransferEvents {
   }
 
   std::optional<GroundRequest> poll_request(TimePoint now) override {
-    while (!changed_flow_indexes_.empty()) {
-      const std::size_t flow_index = *changed_flow_indexes_.begin();
+    while (!changed_flow_indices_.empty()) {
+      const std::size_t flow_index = *changed_flow_indices_.begin();
       start_inquiries(flows_[flow_index], now);
       read_ahead(flow_index, now);
-      changed_flow_indexes_.erase(flow_index);
+      changed_flow_indices_.erase(flow_index);
     }
     reader_.poll(now);
     updater_.poll(now);
@@ -190,7 +190,7 @@ class SpoolSender final : public Sender, private TransferEvents {
     flows_[flow_index].queue.update_transfer(transfer,
                                              may_send && (!transfer.file || transfer.file->has_unsent_data()));
     update_backlog(flow_index, now);
-    changed_flow_indexes_.insert(flow_index);
+    changed_flow_indices_.insert(flow_index);
   }
 
   void on_segment_rejected(Transfer& transfer, std::uint32_t segment_index) override {
@@ -262,7 +262,7 @@ class SpoolSender final : public Sender, private TransferEvents {
   }
 
   std::size_t find_or_add_flow(const std::string& tenant) {
-    const auto [position, is_new] = flow_indexes_.try_emplace(tenant, flows_.size());
+    const auto [position, is_new] = flow_indices_.try_emplace(tenant, flows_.size());
     if (is_new) {
       flows_.push_back({TenantFlow(context_)});
       backlogs_.push_back({tenant});
@@ -326,11 +326,11 @@ class SpoolSender final : public Sender, private TransferEvents {
   StatusExchange exchange_;
   StateListener state_listener_;
 
-  std::map<std::string, std::size_t> flow_indexes_;  ///< By tenant.
+  std::map<std::string, std::size_t> flow_indices_;  ///< By tenant.
   std::deque<Flow> flows_;
   std::vector<FlowBacklog> backlogs_;
   std::size_t backlogged_flow_count_ = 0;
-  std::set<std::size_t> changed_flow_indexes_;
+  std::set<std::size_t> changed_flow_indices_;
   std::size_t inquiring_file_count_ = 0;
 };
 

@@ -62,7 +62,7 @@ void SpoolUpdater::finish_transaction(Transaction transaction, const Result<>& r
   earliest_start_time_ = result ? now : now + kRetryDelay;
   if (result) {
     for (auto& [key, status] : transaction.statuses) {
-      Transfer& transfer = *table_.find_transfer(key);  // The table forgets only final transfers.
+      Transfer& transfer = *table_.find_transfer(key);  // The table evicts only final transfers.
       events_.on_committed(transfer, std::exchange(transfer.record.status, std::move(status)).state, now);
     }
   } else {

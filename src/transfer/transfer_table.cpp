@@ -18,7 +18,7 @@ TransferStatus Transfer::get_status() const {
 }
 
 Transfer* TransferTable::add_transfer(SpoolRecord record, TimePoint now) {
-  // After a restart, the spool forgets final transfers in another order than the table, and accepts their keys again.
+  // After a restart, the spool evicts final transfers in another order than the table, and accepts their keys again.
   if (const Transfer* known = find_transfer(record.key); known != nullptr && is_final(known->record.status.state) &&
                                                          known->record.handle.sequence < record.handle.sequence) {
     std::erase(retired_transfers_, known);

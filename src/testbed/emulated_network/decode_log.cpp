@@ -2,9 +2,9 @@
 
 #include <fcntl.h>
 
-#include <charconv>
 #include <fstream>
 
+#include "base/field_parser.hpp"
 #include "base/posix.hpp"
 #include "daemon/clock.hpp"
 #include "daemon/log.hpp"
@@ -33,17 +33,6 @@ class DecodeLogWriter final : public ReceiverObserver {
   std::string line_ = "\n";  // The newline ends a line that an interrupted write may have left.
 };
 
-std::string_view take_field(std::string_view& line) {
-  const std::string_view field = line.substr(0, line.find('\t'));
-  line.remove_prefix(std::min(field.size() + 1, line.size()));
-  return field;
-}
-
-bool take_number(std::string_view& line, auto& number) {
-  const std::string_view field = take_field(line);
-  return std::from_chars(field.data(), field.data() + field.size(), number).ec == std::errc();
-}
-
 }  // namespace
 
 Result<std::unique_ptr<ReceiverObserver>> open_decode_log(const std::string& path) {
@@ -59,9 +48,9 @@ Result<> DecodeLogReader::read_new_ranges(const RangeHandler& handler) {
   for (std::string text; std::getline(file, text) && !file.eof(); offset_ += text.size() + 1) {
     std::string_view line = text;
     std::int64_t nanoseconds = 0;
-    if (!take_number(line, nanoseconds)) continue;
-    DecodedRange range{take_field(line), take_field(line), take_field(line)};
-    if (take_number(line, range.offset) && take_number(line, range.length))
+    if (!take_number(line, '\t', nanoseconds)) continue;
+    DecodedRange range{take_field(line, '\t'), take_field(line, '\t'), take_field(line, '\t')};
+    if (take_number(line, '\t', range.offset) && take_number(line, '\t', range.length))
       handler(range, WallTime(Duration(nanoseconds)));
   }
   if (file.bad()) return make_errno_error(ErrorCode::Io, "cannot read {}", path_);

@@ -73,7 +73,7 @@ Result<> assign_host_addresses(Deployment& deployment, const HostOptions& option
   return {};
 }
 
-/// A store remembers every file ID for ever, so each run needs a new one.
+/// A store records every file ID permanently, so each run needs a new one.
 Result<> assign_store_locations(Deployment& deployment, const EmulationOptions& options) {
   const double time_s = options.hosts.is_distributed() ? options.hosts.start_time_s
                                                        : to_seconds(WallTime::clock::now().time_since_epoch());

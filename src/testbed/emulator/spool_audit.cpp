@@ -1,31 +1,17 @@
 #include "testbed/emulator/spool_audit.hpp"
 
 #include "node/satellite_node.hpp"
-#include "testbed/scenario/generated_content.hpp"
+#include "testbed/scenario/spooled_content.hpp"
 
 namespace crossflow {
 namespace {
-
-constexpr std::uint64_t kChunkBytes = 1 << 20;
 
 /// Returns true if the file is acknowledged, and false if the spool has it intact.
 Result<bool> audit_file(const Scenario& scenario, Spool& spool, RowIndex row) {
   ASSIGN_OR_RETURN(const std::optional<SpoolRecord> record, spool.find_record(scenario.get_file_key(row)));
   if (!record) return make_error(ErrorCode::NotFound, "the spool has no record of it");
   if (record->status.state == SpoolState::Acknowledged) return true;
-  const std::uint64_t size = scenario.transfers[row].size_bytes;
-  Bytes actual;
-  Bytes expected;
-  for (std::uint64_t offset = 0; offset < size; offset += kChunkBytes) {
-    actual.resize(std::min(kChunkBytes, size - offset));
-    expected.resize(actual.size());
-    RETURN_IF_ERROR(spool.read_content(record->handle, offset, std::array{MutableByteView(actual)}));
-    generate_content(get_content_seed(scenario, row), offset, expected);
-    if (actual != expected) {
-      return make_error(ErrorCode::Corrupt, "the spooled copy differs within {} bytes of offset {}", actual.size(),
-                        offset);
-    }
-  }
+  RETURN_IF_ERROR(verify_spooled_content(scenario, row, spool, record->handle));
   return false;
 }
 

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/statistic_fields.hpp"
+#include "base/json_text.hpp"
 #include "testbed/run_record/fleet_figures.hpp"
 #include "testbed/run_record/promise_checker.hpp"
 
@@ -132,7 +133,7 @@ std::string encode_run_summary(const RunRecord& record) {
   add_figures(record, summary);
   add_verdicts(record, summary);
   summary["counters"] = sum_counters(record.observations.reports);
-  return summary.dump(2, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace) + '\n';
+  return dump_json(summary, /*indent=*/2) + '\n';
 }
 
 }  // namespace crossflow

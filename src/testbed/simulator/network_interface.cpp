@@ -2,17 +2,17 @@
 
 #include <algorithm>
 
+#include "coding/prefetch.hpp"
+
 namespace crossflow {
 namespace {
 
 constexpr std::size_t kMaxPooledBursts = 4096;
 
 void prefetch_burst(const PacketBurst& burst) {
-  constexpr std::size_t kCacheLineBytes = 64;
+  constexpr std::size_t kMaxPrefetchBytes = 512;
   __builtin_prefetch(burst.packets.data());
-  for (std::size_t offset = 0; offset < std::min(burst.used_bytes, 8 * kCacheLineBytes); offset += kCacheLineBytes) {
-    __builtin_prefetch(burst.buffer.data() + offset);
-  }
+  prefetch_bytes(burst.buffer.data(), std::min(burst.used_bytes, kMaxPrefetchBytes));
 }
 
 std::unique_ptr<PacketBurst> allocate_burst(BurstPool& pool) {

@@ -40,7 +40,8 @@ void SimulatedClient::connect_node(SatelliteNode& node, Executor& executor) {
 
 void SimulatedClient::disconnect_node() {
   for (const auto& [index, request] : running_requests_) {
-    if (request.action == Action::Submit) record_attempt(request, SubmissionOutcome::Unanswered, "the process died");
+    if (request.action == Action::Submit)
+      record_attempt(request, SubmissionOutcome::Unanswered, "the process terminated");
     due_requests_.emplace(now_, request);
   }
   running_requests_.clear();

@@ -1,26 +1,11 @@
 #include "testbed/simulator/spool_inspection.hpp"
 
 #include "node/satellite_node.hpp"
-#include "testbed/scenario/generated_content.hpp"
+#include "testbed/scenario/spooled_content.hpp"
 #include "testbed/simulator/simulated_host.hpp"
 
 namespace crossflow {
 namespace {
-
-constexpr std::size_t kReadBytes = 64 << 10;
-
-bool has_expected_content(Spool& spool, const SpoolRecord& record, std::uint64_t content_seed) {
-  Bytes stored;
-  Bytes expected;
-  for (std::uint64_t offset = 0; offset < record.size; offset += stored.size()) {
-    stored.resize(std::min<std::uint64_t>(kReadBytes, record.size - offset));
-    expected.resize(stored.size());
-    generate_content(content_seed, offset, expected);
-    const MutableByteView buffer = stored;
-    if (!spool.read_content(record.handle, offset, {&buffer, 1}) || stored != expected) return false;
-  }
-  return true;
-}
 
 bool has_last_byte(Spool& spool, const SpoolRecord& record) {
   std::uint8_t byte = 0;
@@ -42,9 +27,10 @@ Result<SpooledCopies> inspect_spool(const Scenario& scenario, const SimulatedDis
     for (const SpoolRecord& record : records) {
       const std::optional<RowIndex> row = scenario.find_row(record.key.tenant, record.key.file_id);
       if (!row) return make_error(ErrorCode::Corrupt, "no client submitted file ID {}", record.key.file_id);
-      const bool is_intact = record.size == scenario.transfers[*row].size_bytes &&
-                             (compares_content ? has_expected_content(*spool, record, get_content_seed(scenario, *row))
-                                               : has_last_byte(*spool, record));
+      const bool is_intact =
+          record.size == scenario.transfers[*row].size_bytes &&
+          (compares_content ? verify_spooled_content(scenario, *row, *spool, record.handle).has_value()
+                            : has_last_byte(*spool, record));
       copies[*row] = is_intact ? CopyState::Intact : CopyState::Damaged;
     }
   }
