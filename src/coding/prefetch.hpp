@@ -6,6 +6,7 @@
 
 namespace crossflow {
 
+/// GCC removes calls to a function that only prefetches, so this and each wrapper must be inlined.
 [[gnu::always_inline]] inline void prefetch_bytes(const std::uint8_t* data, std::size_t size) {
   constexpr std::size_t kCacheLineBytes = 64;
   for (std::size_t offset = 0; offset < size; offset += kCacheLineBytes) __builtin_prefetch(data + offset);

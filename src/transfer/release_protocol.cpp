@@ -42,7 +42,7 @@ tl::unexpected<SegmentFailure> make_failure(SegmentFailure::Step step, Error err
 }
 
 /// Symbols are scattered and no longer in cache, so the hardware prefetcher would start late at each one.
-void prefetch_start(ByteView bytes) {
+[[gnu::always_inline]] inline void prefetch_start(ByteView bytes) {
   constexpr std::size_t kMaxPrefetchBytes = 512;
   prefetch_bytes(bytes.data(), std::min(bytes.size(), kMaxPrefetchBytes));
 }

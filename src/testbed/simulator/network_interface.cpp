@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::size_t kMaxPooledBursts = 4096;
 
-void prefetch_burst(const PacketBurst& burst) {
+[[gnu::always_inline]] inline void prefetch_burst(const PacketBurst& burst) {
   constexpr std::size_t kMaxPrefetchBytes = 512;
   __builtin_prefetch(burst.packets.data());
   prefetch_bytes(burst.buffer.data(), std::min(burst.used_bytes, kMaxPrefetchBytes));
