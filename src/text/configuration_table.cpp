@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include <cmath>
 #include <set>
 
 #include "text/text_file.hpp"
@@ -14,6 +15,7 @@ constexpr double kMinRateMbps = 1e-6;
 constexpr double kMaxRateMbps = 1e7;
 /// Keeps the sum of an origin and an offset within the range of WallTime.
 constexpr double kMaxTimeSeconds = 4.2e9;
+constexpr std::size_t kMaxKeyPartCount = 256;
 
 struct FileState {
   std::filesystem::path path;
@@ -28,6 +30,8 @@ std::optional<std::string> to_text(const toml::node& node) {
 
 template <typename Number>
 std::optional<Number> to_number(const toml::node& node, Number minimum, Number maximum) {
+  // toml++ casts a floating-point value to an integer before it checks the range.
+  if (std::integral<Number> && !(std::abs(node.value_exact<double>().value_or(0)) < 0x1p63)) return std::nullopt;
   const std::optional<Number> value = node.is_number() ? node.value<Number>() : std::nullopt;
   return value && *value >= minimum && *value <= maximum ? value : std::nullopt;
 }
@@ -38,6 +42,21 @@ std::optional<WallTime> to_wall_time(const toml::date_time& value) {
   if (!offset || date.year < 1970 || date.year > 2100) return std::nullopt;
   return sys_days(year(date.year) / date.month / date.day) + hours(time.hour) + minutes(time.minute - offset->minutes) +
          seconds(time.second) + nanoseconds(time.nanosecond);
+}
+
+/// toml++ limits the nesting of values, but recurses once for each part of a dotted key.
+Result<> check_key_depth(const std::filesystem::path& path, std::string_view text) {
+  std::size_t line_number = 1;
+  std::size_t part_count = 1;
+  for (char previous = '\0'; const char character : text) {
+    line_number += character == '\n';
+    if (character == '\n' || character == ',' || character == '=') part_count = 1;
+    if (std::exchange(previous, character) != '.' && character == '.' && ++part_count > kMaxKeyPartCount) {
+      return make_error(ErrorCode::InvalidArgument, "{}:{}: a dotted key has more than {} parts", path.string(),
+                        line_number, kMaxKeyPartCount);
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -86,6 +105,7 @@ struct ConfigurationTable::State {
 
 Result<> ConfigurationTable::read_file(const std::filesystem::path& path, const Reader& reader) {
   ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
+  RETURN_IF_ERROR(check_key_depth(path, text));
   toml::table root;
   try {
     root = toml::parse(text);
