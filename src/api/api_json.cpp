@@ -9,7 +9,24 @@
 namespace crossflow {
 namespace {
 
-using Json = nlohmann::ordered_json;
+template <typename Value, typename = void>
+struct CheckedSerializer : nlohmann::adl_serializer<Value> {};
+
+/// The library's conversion casts any number, so it wraps -1 and is undefined for 1e308.
+template <std::unsigned_integral Value>
+  requires(!std::same_as<Value, bool>)
+struct CheckedSerializer<Value> : nlohmann::adl_serializer<Value> {
+  static void from_json(const auto& json, Value& value) {
+    const auto* number = json.template get_ptr<const std::uint64_t*>();
+    if (number == nullptr || !std::in_range<Value>(*number)) {
+      throw std::range_error(fmt::format("expected an integer from 0 to {}", std::numeric_limits<Value>::max()));
+    }
+    value = static_cast<Value>(*number);
+  }
+};
+
+using Json = nlohmann::basic_json<nlohmann::ordered_map, std::vector, std::string, bool, std::int64_t, std::uint64_t,
+                                  double, std::allocator, CheckedSerializer>;
 
 std::string dump_line(const Json& json) { return dump_json(json) + '\n'; }
 

@@ -4,6 +4,7 @@
 #include <fstream>
 #include <latch>
 
+#include "api/api_json.hpp"
 #include "api/file_reader.hpp"
 #include "daemon/fingerprint_index.hpp"
 #include "daemon/log.hpp"
@@ -99,6 +100,14 @@ TEST(WorkerPoolTest, RunsJobsConcurrentlyAndCompletesThemOnTheOwnerThread) {
     tasks.run_tasks({});
   }
   EXPECT_THAT(completion_threads, testing::Each(std::this_thread::get_id()));
+}
+
+TEST(ApiJsonTest, RefusesASizeThatIsNotAnUnsignedInteger) {
+  const std::string text = encode_json(TransferReport{{.size = 4242}});
+  EXPECT_EQ(decode_transfer_report(text).value().status.size, 4242);
+  for (const char* size : {"-1", "0.5", "1e308", "18446744073709551616"}) {
+    EXPECT_FALSE(decode_transfer_report(std::string(text).replace(text.find("4242"), 4, size))) << size;
+  }
 }
 
 TEST(LogTest, EscapesTextAndLimitsEachEvent) {
