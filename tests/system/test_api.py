@@ -1,6 +1,7 @@
 """The HTTP API of one satellite that has no link."""
 
 import hashlib
+import os
 import re
 import signal
 import socket
@@ -14,7 +15,7 @@ from urllib.parse import quote
 import pytest
 import yaml
 
-from local_fleet import REPOSITORY, TENANT, Node, create_fleet, find_free_port, wait_until
+from local_fleet import REPOSITORY, TENANT, LocalFleet, Node, create_fleet, find_free_port, wait_until
 
 SUBMIT = f"/v1/transfers?tenant={TENANT}"
 
@@ -33,6 +34,18 @@ def format_upload_header(size: int, extra_header: str = "") -> bytes:
 
 def test_socket_and_state_are_private(node: Node) -> None:
     assert stat.S_IMODE(node.socket_path.stat().st_mode) == 0o600
+    assert stat.S_IMODE(node.socket_path.parent.stat().st_mode) == 0o700
+
+
+@pytest.mark.parametrize("allows_group, expected_mode", [(False, 0o600), (True, 0o660)])
+def test_modes_do_not_depend_on_the_umask(fleet: LocalFleet, allows_group: bool, expected_mode: int) -> None:
+    node = fleet.add_node("source", "satellite", api={"allow_group": allows_group})
+    previous_umask = os.umask(0)
+    try:
+        node.start()
+    finally:
+        os.umask(previous_umask)
+    assert stat.S_IMODE(node.socket_path.stat().st_mode) == expected_mode
     assert stat.S_IMODE(node.socket_path.parent.stat().st_mode) == 0o700
 
 

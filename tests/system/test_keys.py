@@ -24,6 +24,12 @@ def test_keys_are_private_under_any_umask(tmp_path):
     assert modes == {"keys": 0o700, "ca.key": 0o600, "operator.key": 0o600, "sat-1.key": 0o600}
 
 
+def test_node_refuses_a_key_that_all_users_can_read(fleet):
+    path = fleet.add_node("source", "satellite").write_configuration()
+    (fleet.directory / "keys/source.key").chmod(0o604)
+    assert "chmod 600" in run_crossflow("node", "--config", path, exit_code=2).stderr
+
+
 @pytest.mark.parametrize(
     ("arguments", "exit_code", "cause"),
     [
