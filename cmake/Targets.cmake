@@ -2,6 +2,17 @@
 
 add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
 
+# Shortens a build from scratch. It is off because ccache does not cache the resulting objects, and GCC rejects a header
+# that is shared between targets with different definitions. The Clang presets turn it on (journal/fuzzing.md).
+option(CROSSFLOW_PRECOMPILE_HEADERS "Precompile the headers that most modules include" OFF)
+if(CROSSFLOW_PRECOMPILE_HEADERS)
+  file(CONFIGURE OUTPUT empty.cpp CONTENT "")
+  add_library(common_headers OBJECT ${PROJECT_BINARY_DIR}/empty.cpp)
+  target_link_libraries(common_headers PRIVATE fmt::fmt tl::expected)
+  target_precompile_headers(common_headers PRIVATE <algorithm> <chrono> <deque> <filesystem> <functional> <map> <memory>
+                            <mutex> <optional> <set> <span> <variant> <fmt/format.h> <tl/expected.hpp>)
+endif()
+
 function(crossflow_add_subdirectories parent_directory)
   file(GLOB list_files CONFIGURE_DEPENDS ${parent_directory}/*/CMakeLists.txt)
   foreach(list_file IN LISTS list_files)
@@ -31,6 +42,9 @@ function(crossflow_add_module name)
   target_include_directories(crossflow_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_include_directories(crossflow_${name} SYSTEM PUBLIC ${generated_directory})
   target_link_libraries(crossflow_${name} PUBLIC ${ARGN} $<$<BOOL:${schemas}>:protobuf::libprotobuf-lite>)
+  if(CROSSFLOW_PRECOMPILE_HEADERS)
+    target_precompile_headers(crossflow_${name} REUSE_FROM common_headers)
+  endif()
 endfunction()
 
 # crossflow_add_tests(NAME LIBRARY...) declares the GoogleTest executable NAME_tests, with the CTest label NAME.

@@ -16,6 +16,8 @@ using BlockList = std::vector<std::uint8_t*>;
 // AddressSanitizer can check only separate allocations.
 #ifdef __SANITIZE_ADDRESS__
 constexpr bool kIsPooled = false;
+#elif defined(__has_feature)
+constexpr bool kIsPooled = !__has_feature(address_sanitizer);
 #else
 constexpr bool kIsPooled = true;
 #endif

@@ -1,5 +1,6 @@
 #include "text/configuration_table.hpp"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "tests/storage/test_support.hpp"
@@ -31,8 +32,8 @@ TEST(ConfigurationTableTest, IntegerMayHaveAnExponentOnlyWithinItsRange) {
 TEST(ConfigurationTableTest, RefusesADottedKeyThatWouldOverflowTheStack) {
   const std::string key = fmt::to_string(fmt::join(std::vector(200'000, 'a'), "."));
   EXPECT_THAT(read_count(key + " = 1"), HasSubstr(":1: a dotted key has more than 256 parts"));
-  EXPECT_THAT(read_count("\n[" + key + "]"), HasSubstr(":2: a dotted key has more than 256 parts"));
-  EXPECT_EQ(read_count("count = 1 # " + std::string(300, '.')), "1");
+  EXPECT_THAT(read_count(fmt::format("\n[{}]", key)), HasSubstr(":2: a dotted key has more than 256 parts"));
+  EXPECT_EQ(read_count(fmt::format("count = 1 # {:.<300}", "")), "1");
 }
 
 }  // namespace

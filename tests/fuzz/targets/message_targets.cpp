@@ -1,0 +1,173 @@
+// The stateless parsers of binary messages. What a parser accepts must survive encoding and parsing again.
+#include <cmath>
+
+#include "control/message_codec.hpp"
+#include "crypto/sha256.hpp"
+#include "fleet/fleet.pb.h"
+#include "fleet/fleet_plan.hpp"
+#include "fleet/policy_replica.hpp"
+#include "forwarding/routed_message.hpp"
+#include "testbed/simulated_credentials/simulated_credentials.hpp"
+#include "tests/fuzz/targets/fuzz_target.hpp"
+#include "tests/fuzz/targets/sample_documents.hpp"
+#include "transfer/protobuf_bytes.hpp"
+#include "transfer/receipt.hpp"
+#include "transfer/stream_header.hpp"
+#include "wire/control_packet.hpp"
+#include "wire/handoff_report.hpp"
+#include "wire/packet.hpp"
+
+namespace crossflow {
+namespace {
+
+template <typename Value, typename Parse, typename Encode>
+FuzzTarget make_codec_target(std::string name, const std::vector<Value>& samples, Parse parse, Encode encode) {
+  FuzzTarget target{std::move(name)};
+  for (const Value& sample : samples) target.seeds.push_back(encode(sample));
+  target.run_input = [=](ByteView input) {
+    const auto value = parse(input);
+    if (!value) return false;
+    const Bytes encoded = encode(*value);
+    const auto reparsed = parse(encoded);
+    CROSSFLOW_CHECK(reparsed && encode(*reparsed) == encoded);
+    return true;
+  };
+  return target;
+}
+
+void add_link_targets(FuzzTargets& targets) {
+  targets.push_back(make_codec_target<DataHeader>(
+      "data_header", {{.batch = {.block = {7, 1, 64, 0}, .row_mask = 0xff}, .coding_index = 3}},
+      [](ByteView input) {
+        return input.size() < kDataHeaderBytes ? std::nullopt : parse_data_header(input.data(), {});
+      },
+      [](const DataHeader& header) {
+        Bytes encoded(kDataHeaderBytes);
+        encode_data_header(header, {}, encoded.data());
+        return encoded;
+      }));
+
+  const ByteView bytes = as_byte_view("ABCD");
+  targets.push_back(make_codec_target<ControlPacket>(
+      "control_packet",
+      {{true, Feedback{.highest_packet_number = 300, .handoff_reports = bytes}, 1, {{{2, 9, bytes}}}}},
+      parse_control_packet, [](const ControlPacket& packet) {
+        std::size_t max_bytes = kControlFlagBytes;
+        if (packet.feedback) max_bytes += kMaxFeedbackFieldBytes + packet.feedback->handoff_reports.size();
+        for (const auto& fragment : packet.get_fragments())
+          max_bytes += kMaxFragmentHeaderBytes + fragment.bytes.size();
+        Bytes encoded(max_bytes);
+        encoded.resize(encode_control_packet(packet, encoded.data()));
+        return encoded;
+      }));
+
+  using Reports = std::vector<HandoffReport>;
+  targets.push_back(make_codec_target<Reports>(
+      "handoff_reports", {{{false, 9, 0xff00'0100}, {true}, {true}, {}, {false, 5}}},
+      [](ByteView input) {
+        Reports reports;
+        for (HandoffReportReader reader(input); const auto report = reader.read_report();) reports.push_back(*report);
+        return reports.empty() ? std::nullopt : std::optional(reports);
+      },
+      [](const Reports& reports) {
+        Bytes buffer(reports.size() * sizeof(HandoffReport));
+        HandoffReportWriter writer(buffer);
+        for (const HandoffReport& report : reports) CROSSFLOW_CHECK(writer.append_report(report));
+        return to_bytes(writer.get_bytes());
+      }));
+}
+
+void add_transfer_targets(FuzzTargets& targets) {
+  targets.push_back(make_codec_target<RoutedMessage>(
+      "routed_message", {{{7, {1, 2}}, {{{5, true}, {1, 2, 3}}}}, {{7, {4}}, {}, {9}}},
+      [](ByteView input) {
+        Result<RoutedMessage> message = decode_routed_message(input, /*arrival_port=*/3);
+        if (message && message->is_request()) CROSSFLOW_CHECK(message->pop_return_port() == 3U);
+        return message;
+      },
+      encode_routed_message));
+  targets.push_back(make_codec_target<StreamHeader>(
+      "stream_header",
+      {{.key = {{"tenant", "file"}}, .segmentation = {9000, 4096}, .segment_index = 1, .generation_size = 64}},
+      [](ByteView input) { return parse_stream_header(input).map([](const auto& parsed) { return parsed.header; }); },
+      encode_stream_header));
+  targets.push_back(make_codec_target<Manifest>(
+      "manifest", {{"pass/image.tif", {5000, 4096}, {}, {Digest{1}, Digest{2}}, {{"band", "red"}}}},
+      [](ByteView input) { return parse_manifest(input, compute_sha256(input)); }, encode_manifest));
+  targets.push_back(make_codec_target<std::vector<ReceiptEntry>>("receipt_statement",
+                                                                 {{{Digest{1}, DeliveryOutcome::Released}}},
+                                                                 parse_receipt_statement, encode_receipt_statement));
+}
+
+void add_control_targets(FuzzTargets& targets) {
+  control::ReportList reports;
+  control::Report& report = *reports.add_reports();
+  report.add_boundary_prices(1);
+  report.add_links()->set_outward_capacity(1);
+  report.mutable_links(0)->set_inward_capacity(1);
+  targets.push_back(make_codec_target<control::ReportList>(
+      "control_reports", {reports},
+      [](ByteView input) {
+        control::ReportList list;
+        return parse_report_list(to_field(input), list).map([&] { return list; });
+      },
+      encode_protobuf<control::ReportList>));
+
+  control::Plan plan;
+  plan.add_boundary_prices(1);
+  plan.add_children()->set_node(1);
+  control::Message message;
+  message.set_capacity(encode_magnitude(1e6));
+  message.mutable_ground_route()->set_distance(3);
+  message.set_plan(plan.SerializeAsString());
+  message.mutable_usage()->set_height(1);
+  targets.push_back(make_codec_target<control::Message>(
+      "control_message", {message},
+      [](ByteView input) {
+        return parse_control_message(input).map([](const auto& parsed) { return parsed.message; });
+      },
+      encode_protobuf<control::Message>));
+}
+
+/// The input is a document's body, which gets a valid signature.
+bool run_fleet_document(ByteView input) {
+  Result<fleet::DocumentBody> body = parse_protobuf<fleet::DocumentBody>(input);
+  if (!body) return false;
+  if (body->has_plan_chunk()) {
+    ContactExtractor extractor("node-0");
+    const Result<> added = extractor.add_block(as_byte_view(body->plan_chunk().links()));
+    for (const PlannedContact& contact : extractor.take_contacts()) {
+      CROSSFLOW_CHECK(contact.start <= contact.end && std::isfinite(contact.send_rate + contact.receive_rate));
+    }
+    return added && read_plan_id(body->plan_chunk().plan());
+  }
+  const auto signer = make_operator_credentials(body->has_revocation() ? kRevocationSignerId : kOperatorId);
+  PolicyReplica replica(*signer);
+  const bool is_merged = replica.merge_document(sign_document(*signer, *body)).has_value();
+  for (const auto& [tenant, policy] : replica.get_effective_policy({})) {
+    const TenantTerms& terms = policy.fleet_terms;
+    CROSSFLOW_CHECK(validate_tenant_name(tenant) && terms.weight > 0 && std::isfinite(terms.weight + terms.min_rate));
+  }
+  return is_merged;
+}
+
+FuzzTarget make_fleet_target() {
+  FuzzTarget target{"fleet_document", {}, run_fleet_document};
+  for (const std::vector<Bytes>& documents : {sign_sample_policy(), sign_sample_plan()}) {
+    for (const Bytes& document : documents) {
+      target.seeds.push_back(to_bytes(as_byte_view(parse_protobuf<fleet::SignedDocument>(document)->body())));
+    }
+  }
+  return target;
+}
+
+}  // namespace
+
+void add_message_targets(FuzzTargets& targets) {
+  add_link_targets(targets);
+  add_transfer_targets(targets);
+  add_control_targets(targets);
+  targets.push_back(make_fleet_target());
+}
+
+}  // namespace crossflow
