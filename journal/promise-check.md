@@ -76,12 +76,18 @@ produce.
 These suspicions were wrong: concurrent uploads under one ID, a tenant removed while it has spooled files, a spool
 shrunk below its usage, names at their limits, and 6,000 mutated HTTP requests.
 
+Three more were seen in the code, and fixed later:
+
+- No command returned the kept copy of a `conflict`, which after `--move` is the only one. `crossflow export` does
+  (`test_export.py`). It refuses other states, because the API's clients would otherwise read one another's files.
+- Nothing enforced the 5 MiB minimum of `min_segment_bytes` for S3. The configuration does (`test_configuration.py`).
+- A ground node without its store's volume created an empty store. It now needs an existing directory, and creates no
+  store after it has opened one (`test_configuration.py`). A new node whose store is the empty mount point itself still
+  creates one, with a warning.
+
 Seen in the code, and neither reproduced nor fixed:
 
-- No command exports or resubmits the kept copy of a `conflict`. After `--move`, it is the only copy.
-- Nothing enforces the 5 MiB minimum of `min_segment_bytes` for S3. The upload would be retried indefinitely.
 - A permanent error on one file *before* its commit still counts towards the shared backlog.
-- A ground node that starts without its store's volume creates an empty store. The manual says so.
 - The ground hashes segments in memory, and does not read staged ones again. Only `releases verify` would find damage
   that the store causes in between.
 
@@ -93,9 +99,21 @@ is disabled or retried. The history cannot show changes made before a test's fir
 | Commit | Change | Verdict |
 | --- | --- | --- |
 | 045b111 | `RecoveryTest` scaled the segment size twice, to 2,785 bytes, below the product's minimum | **Loosened.** Reverted in 977e644. Recovery from a ground node's loss then measured 6 s; the limit is 10 s |
-| 41b52a0 | Under 20% loss, the `end-to-end` baseline must send 0.18 ± 0.03 redundancy, instead of twice its repairs | Not as strict: that ratio is no longer checked. Delivery and the 5% limit on waste are unchanged |
+| 41b52a0 | Under 20% loss, the `end-to-end` baseline must send 0.18 ± 0.03 redundancy, instead of twice its repairs | **Loosened.** The test now has both assertions; see below |
 | 6c80c27 | Scaled scenarios use scaled segments, of at least 272 KiB | Reasonable, but their recovery times are not those of 8 MiB segments at the same rates |
 | ed624be | The simulated disk judges durability by content | Correct, and stricter after a failed sync |
 | 746895d, 6152fc4 | Spool test sizes follow the inline limit | As strict |
 | 644f4f4 | A tolerance of `CompensatesTenantThatSendsLessThanItsShare` rose from 0.08 to 0.10 | Loosened without a stated reason; not a fault test |
 | 0664ad0 | The flow of `LinksCarryDataInProportionToThePlan` has a share equal to the plan, instead of above it | Covers less; not a fault test |
+
+41b52a0 had lowered the baseline's bulk redundancy from the mean loss to one standard deviation below it. The restored
+assertion failed there: redundancy was 1.6 to 1.7 times the repairs. The margin is now -0.5, which passes both assertions
+and costs the baseline 1 to 2 points of efficiency. The runs are `simulate --coding end-to-end --no-payload --scale 0.02
+--duration 40 --drain 0` on three seeds of the `small` scenario.
+
+| `kBulkRedundancyMargin` | Efficiency | Redundant on arrival | Twice the repairs |
+| --- | --- | --- | --- |
+| -1 | 0.809, 0.882, 0.890 | 6.7%, 4.8%, 4.0% | No |
+| -0.75 | 0.802, 0.863, 0.888 | 7.1%, 6.4%, 4.6% | No |
+| -0.5 | 0.799, 0.859, 0.882 | 8.3%, 7.1%, 5.0% | Yes |
+| 0 | 0.778, 0.846, 0.867 | 10.4%, 9.1%, 7.3% | Yes, before 41b52a0 |

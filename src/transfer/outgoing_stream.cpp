@@ -15,7 +15,7 @@ constexpr Duration kKeepAliveInterval = 60s;
 /// A stream whose symbols are still arriving is draining from a queue, so its repairs wait this many timeouts.
 constexpr int kTimeoutsDespiteProgress = 3;
 /// Under CodingMode::EndToEnd, in standard deviations of the loss. Bulk data prefers a later repair to any surplus.
-constexpr double kBulkRedundancyMargin = -1;
+constexpr double kBulkRedundancyMargin = -0.5;
 constexpr double kExpressRedundancyMargin = 1;
 constexpr double kRepairRedundancyMargin = 0.5;
 

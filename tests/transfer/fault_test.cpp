@@ -52,7 +52,8 @@ TEST_P(CodingModeTest, DeliversUnderSymbolLossWithLittleWaste) {
   EXPECT_LE(get_non_innovative_fraction(network), coding == CodingMode::None ? 0 : 0.05);
   const SenderCounters& counters = network.get_sender().get_counters();
   if (coding == CodingMode::EndToEnd) {
-    // One standard deviation below the mean loss: (64 - sqrt(64 x 0.2)) / 0.8 / 64 = 1.18.
+    EXPECT_GT(counters.redundant_symbols, 2 * counters.repair_symbols);
+    // Bulk redundancy stays below the mean loss, which would need 0.2 / 0.8 = 0.25.
     EXPECT_NEAR(static_cast<double>(counters.redundant_symbols) / static_cast<double>(counters.original_symbols), 0.18,
                 0.03);
   } else {
