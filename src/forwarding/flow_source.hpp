@@ -16,7 +16,6 @@ struct FlowBacklog {
   std::uint64_t unsent_bytes = 0;  ///< Not yet taken, due repairs included and paused files excluded.
   bool is_ready = false;           ///< The next batch is in memory, so take_batch() may be called.
   bool is_next_express = false;    ///< The next batch belongs to a file within the express size limit, or is a repair.
-  bool is_next_recovery = false;   ///< The next batch replaces data that a ground node has lost.
 };
 
 class FlowSource {

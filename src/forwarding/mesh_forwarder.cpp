@@ -110,14 +110,11 @@ SymbolBatch MeshForwarder::take_own_batch(const FlowChoice& choice, bool is_expr
         std::max(kMinOwnBatchSymbols, flow.clock.get_max_batch_bytes() / static_cast<double>(settings_.symbol_bytes));
     max_symbol_count = static_cast<std::size_t>(std::min(share_symbols, static_cast<double>(max_symbol_count)));
   }
-  // The flow has already been charged for data that a ground node lost, so all flows share most of that cost.
-  constexpr double kRecoveryChargeRatio = 0.1;
-  const double charge_ratio = source_.get_flows()[choice.flow_index].is_next_recovery ? kRecoveryChargeRatio : 1;
   SymbolBatch batch = source_.take_batch(choice.flow_index, max_symbol_count, choice.deadline, now);
   batch.header.deadline = choice.deadline;
   batch.header.is_express = is_express;
   const std::uint64_t byte_count = batch.get_symbol_count() * settings_.symbol_bytes;
-  flow.clock.record_sent(charge_ratio * static_cast<double>(byte_count), is_express);
+  flow.clock.record_sent(static_cast<double>(byte_count), is_express);
   // Strictly increasing, so that flows that send within one poll alternate.
   flow.last_send_time = std::max(now, flow.last_send_time + 1ns);
   flow.totals.sent_bytes += byte_count;

@@ -91,11 +91,6 @@ bool OutgoingFile::is_next_express() const {
   return record_.size <= context_.settings.express_file_bytes || queue_.front().kind == BatchKind::Repair;
 }
 
-bool OutgoingFile::is_next_recovery() const {
-  const QueuedBatch& first = queue_.front();
-  return first.kind == BatchKind::Repair && streams_.at(first.source->segment_index).has_revoked_progress();
-}
-
 SymbolBatch OutgoingFile::take_batch(std::size_t max_symbol_count, TimePoint deadline, TimePoint now) {
   QueuedBatch taken = queue_.pop_rows(max_symbol_count);
   OutgoingStream& stream = streams_.at(taken.source->segment_index);

@@ -51,9 +51,8 @@ class OutgoingFile {
   void discard_buffers() { queue_.discard_buffers(); }
 
   [[nodiscard]] bool is_ready() const;
-  /// These three require is_ready().
+  /// These two require is_ready().
   [[nodiscard]] bool is_next_express() const;
-  [[nodiscard]] bool is_next_recovery() const;
   SymbolBatch take_batch(std::size_t max_symbol_count, TimePoint deadline, TimePoint now);
 
   [[nodiscard]] Deadline get_query_time() const;
