@@ -56,6 +56,8 @@ TEST_P(CodingModeTest, DeliversUnderSymbolLossWithLittleWaste) {
     // Bulk redundancy stays below the mean loss, which would need 0.2 / 0.8 = 0.25.
     EXPECT_NEAR(static_cast<double>(counters.redundant_symbols) / static_cast<double>(counters.original_symbols), 0.18,
                 0.03);
+    // Without useful redundancy, repairs would need at least 0.2 / 0.8 of the originals.
+    EXPECT_LT(counters.repair_symbols, counters.original_symbols / 4);
   } else {
     EXPECT_EQ(counters.redundant_symbols, 0);
   }
@@ -74,6 +76,16 @@ TEST(RepairTest, DoesNotMistakeTenSecondsOfReorderingForLoss) {
   for (const TestFile& file : files) ASSERT_TRUE(network.deliver_file(file));
   network.run_for(10s);
   EXPECT_LT(get_non_innovative_fraction(network), 0.01);
+}
+
+TEST(RepairTest, DoesNotRepairWhileBacklogWaitsBehindTenSecondQueue) {
+  TransferNetwork network;
+  network.batch_filter = [](SymbolBatch&) { return 10s; };
+  std::vector<TestFile> files;
+  for (std::uint64_t index = 0; index < 300; ++index)
+    files.push_back(network.submit_file({std::to_string(index), 60'000, index}));
+  for (const TestFile& file : files) ASSERT_TRUE(network.deliver_file(file));
+  EXPECT_EQ(network.get_sender().get_counters().repair_symbols, 0);
 }
 
 TEST(RepairTest, ReleasesWhenManifestArrivesAfterHalfOrAllOfData) {

@@ -1,0 +1,75 @@
+# When the source repairs
+
+Links repair their own loss, so a symbol that is missing on the ground is nearly always in a queue. Under saturation it
+can stay there for 10 s or more, while on an idle mesh a real loss should cost about a second. The design study showed
+the price of guessing low: with a median delay of 467 ms, timeouts of 100, 300 and 500 ms gave a goodput of 0.22, 0.51
+and 1.00.
+
+Figures are single runs of `simulate --no-payload --scale 0.01 --drain 0` on seed 1. The mesh code changed between
+tables, so compare only within one.
+
+## The rules
+
+Two rules cost nothing, and were there from the start. Silence never causes a repair; only a report does. And a stream
+is repaired only once it is completely sent, because its segment could not have completed earlier.
+
+The other three were removed one at a time, on the first 30 s of `degraded`:
+
+| Variant | Non-innovative | Efficiency |
+| --- | --- | --- |
+| All three | 0.06% | 0.938 |
+| Lateness counts from the send time, not from the batch's deadline | 0.11% | 0.938 |
+| No longer wait for a stream that is still making progress | 0.12% | 0.937 |
+| The timeout does not follow the peak lateness | 0.81% | 0.931 |
+| None: a fixed 0.8 s | 11.7% | 0.828 |
+
+The peak is kept for each satellite, not for each flow: most flows carry one or two files and would never get a sample.
+The deadline supplies the part that differs between flows. A sample is the last time at which a symbol was seen
+missing, because the time at which it was seen present mostly measures the query interval.
+
+## The congestion margin
+
+Those rules fail when files are small and everything is late. A repaired generation gives no sample, so a timeout that
+is too short stays too short. The margin adds the duration of the satellite's current backlog, and a second for each
+32 symbols (plus 0.5% of those sent) that it repaired recently, up to 12 s.
+
+| First 30 s | Without | With |
+| --- | --- | --- |
+| `small_flood`, non-innovative | 1.26% | 0.80% |
+| `saturated --routing ecmp`, non-innovative | 7.6% | 0.63% |
+| The same, efficiency | 0.722 | 0.761 |
+
+The two builds also differed by some forwarding commits, and the two terms were not measured separately. What remains
+in `small_flood` is mostly early repairs of single small files by satellites without a backlog; over the whole 70 s it
+is 0.37%. The cost is latency after a real loss on a busy satellite: up to 12 s more for that file.
+
+## What failed
+
+- **The margin on every repair round.** With 20% real loss, a 20 MB file did not finish in 60 s. A generation that has
+  data and has already been repaired now skips the margin.
+- **Twice the deadline's lead as the reference time.** No visible gain on `small_flood`. Removed.
+- **Samples from any confirmation.** A segment that a failed ground node had stored looked like a late arrival, and
+  lengthened the timeout by seconds. A sample now needs the same node to report first the gap and then the data.
+- **Charging data that a ground node lost to its flow at a tenth.** With one of three ground nodes killed in
+  `saturated`, the lowest share ratio went from 0.921 to 0.930 and efficiency from 0.929 to 0.927. Removed; the code is
+  in commit 41b52a0.
+
+## Redundancy of the `end-to-end` baseline
+
+The source estimates the path loss from first-pass ranks, and adds mixtures for the mean plus a margin in standard
+deviations. On `small`:
+
+| Margin: bulk, express, repair | Efficiency | Non-innovative | Small file median |
+| --- | --- | --- | --- |
+| **-1, 1, 0.5** | 0.833 | 5.7% | 0.30 s |
+| 0, 1, 0.5 | 0.810 | 9.6% | 0.27 s |
+| 0, 0, 1 | 0.802 | 10.3% | 0.30 s |
+| no redundancy, 1, 0.5 | 0.819 | 6.1% | 0.36 s |
+| no redundancy, no redundancy, 0.5 | 0.812 | 6.1% | 1.46 s |
+
+On an earlier build, a margin of 2 everywhere gave 0.69 against 0.83 for (0, 2, 2), and no redundancy with a repair
+margin of 2 gave 0.86 at a median of 1.57 s. That last setting was not repeated with the congestion margin.
+
+The first guess was (0, 2, 2), and a test asserted its consequence: more than twice as much redundancy as repair. The
+better setting deliberately moves symbols from redundancy to repair, so that assertion described a worse tuning, not a
+requirement. The test now bounds the redundancy on both sides and the repairs from above, and keeps its limit on waste.
