@@ -50,3 +50,8 @@ the parts of domains between a source and the distant stations. The ratio is 0.7
 
 None reached 0.80, and the first three together cost 40% more hops on `steady`, so none is in the product. Larger, compact domains are the
 most promising remaining change.
+
+Cutting 120 satellites off for 60 s has the same effect on a saturated mesh: efficiency stays at 0.95, but small tenants whose backlog
+is in that region score 0.53. Their per-second records show two losses. A constant remainder stays undelivered for up to 20 s and counts as
+share in every one of them; it is presumably data in the cut-off relays, waiting for end-to-end repair. And for the first 5 s after the
+region returns they get under half of their share.
