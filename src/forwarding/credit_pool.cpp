@@ -1,14 +1,21 @@
 #include "forwarding/credit_pool.hpp"
 
+#include <span>
+#include <utility>
+
 namespace crossflow {
 namespace {
 
 /// Longer than a link's round trip.
 constexpr Duration kRebalanceInterval = 100ms;
+/// Longer than a peer continues to start handoffs without feedback.
+constexpr Duration kWithdrawalPeriod = 1s;
 constexpr double kTrafficRetention = 0.7;
 /// The ports together keep an eighth of the buffer, and sending keeps a sixteenth.
 constexpr std::size_t kPortReserveDivisor = 8;
 constexpr std::size_t kSendReserveDivisor = 16;
+/// This part belongs to no account, so that a buffer that returned symbols have filled can still start a handoff.
+constexpr std::size_t kDrainReserveDivisor = 128;
 
 constexpr std::size_t subtract_saturating(std::size_t value, std::size_t amount) {
   return value - std::min(value, amount);
@@ -17,7 +24,9 @@ constexpr std::size_t subtract_saturating(std::size_t value, std::size_t amount)
 }  // namespace
 
 CreditPool::CreditPool(std::size_t port_count, std::size_t capacity_symbols)
-    : accounts_(port_count), capacity_symbols_(std::max(capacity_symbols, port_count + 1)) {
+    : accounts_(port_count),
+      drain_reserve_symbols_(std::max<std::size_t>(1, capacity_symbols / kDrainReserveDivisor)),
+      capacity_symbols_(std::max(subtract_saturating(capacity_symbols, drain_reserve_symbols_), port_count + 1)) {
   for (Account& account : accounts_)
     account.reserve_symbols = std::max<std::size_t>(1, capacity_symbols_ / kPortReserveDivisor / port_count);
   const std::size_t send_reserve = std::max<std::size_t>(1, capacity_symbols_ / kSendReserveDivisor);
@@ -31,19 +40,22 @@ void CreditPool::open_session(PortIndex port) {
 
 void CreditPool::close_session(PortIndex port) {
   Account& account = accounts_[port];
+  sessionless_symbols_ += account.held_symbols;
   account = {.session_number = account.session_number + 1, .reserve_symbols = account.reserve_symbols};
   needs_rebalancing_ = true;
 }
 
 CreditSource CreditPool::add_received(PortIndex port, std::size_t symbol_count) {
   Account& account = accounts_[port];
-  add_returned(symbol_count);
+  queued_symbols_ += symbol_count;
+  needs_rebalancing_ = true;
   account.held_symbols += symbol_count;
   account.recent_symbols += static_cast<double>(symbol_count);
   return {port, account.session_number};
 }
 
 void CreditPool::add_returned(std::size_t symbol_count) {
+  sessionless_symbols_ += symbol_count;
   queued_symbols_ += symbol_count;
   needs_rebalancing_ = true;
 }
@@ -51,9 +63,9 @@ void CreditPool::add_returned(std::size_t symbol_count) {
 bool CreditPool::remove_queued(const std::optional<CreditSource>& source, std::size_t symbol_count) {
   queued_symbols_ -= symbol_count;
   needs_rebalancing_ = true;
-  if (!source || accounts_[source->port].session_number != source->session_number) return false;
-  accounts_[source->port].held_symbols -= symbol_count;
-  return true;
+  const bool is_live = source && accounts_[source->port].session_number == source->session_number;
+  (is_live ? accounts_[source->port].held_symbols : sessionless_symbols_) -= symbol_count;
+  return is_live;
 }
 
 void CreditPool::add_sent(std::size_t symbol_count) {
@@ -62,31 +74,42 @@ void CreditPool::add_sent(std::size_t symbol_count) {
   needs_rebalancing_ = true;
 }
 
+std::size_t CreditPool::Account::get_committed_symbols() const {
+  const bool is_peer_sending = recent_symbols >= 1;
+  return std::max({limit, held_symbols, is_peer_sending ? std::max(peak_limit, previous_peak_limit) : 0});
+}
+
+void CreditPool::record_offered_limits(TimePoint now) {
+  const bool has_period_ended = now >= withdrawal_period_end_;
+  if (has_period_ended) withdrawal_period_end_ = now + kWithdrawalPeriod;
+  for (Account& account : std::span(accounts_).first(accounts_.size() - 1)) {
+    if (has_period_ended) account.previous_peak_limit = std::exchange(account.peak_limit, 0);
+    account.peak_limit = std::max(account.peak_limit, account.limit);
+  }
+}
+
 bool CreditPool::rebalance(TimePoint now) {
   if (!needs_rebalancing_ || now < next_rebalance_time_) return false;
   needs_rebalancing_ = false;
   next_rebalance_time_ = now + kRebalanceInterval;
+  record_offered_limits(now);
 
   const auto get_weight = [](const Account& account) { return account.recent_symbols + kMaxGenerationSymbols; };
   double total_weight = 0;
-  std::size_t sessionless_symbols = queued_symbols_ + get_send_account().held_symbols;
-  std::size_t committed_symbols = 0;
   std::size_t reserved_symbols = 0;
   for (const Account& account : accounts_) {
     if (account.is_open) total_weight += get_weight(account);
-    sessionless_symbols -= account.held_symbols;
-    committed_symbols += std::max(account.limit, account.held_symbols);
     reserved_symbols += account.reserve_symbols;
   }
-  const std::size_t usable_symbols = subtract_saturating(capacity_symbols_, sessionless_symbols);
+  const std::size_t usable_symbols = subtract_saturating(capacity_symbols_, sessionless_symbols_);
   const auto shared_symbols = static_cast<double>(subtract_saturating(usable_symbols, reserved_symbols));
-  std::size_t free_symbols = subtract_saturating(usable_symbols, committed_symbols);
+  std::size_t free_symbols = subtract_saturating(usable_symbols, get_committed_symbols());
 
   for (Account& account : accounts_) {
     if (!account.is_open) continue;
     const std::size_t target =
         account.reserve_symbols + static_cast<std::size_t>(shared_symbols * get_weight(account) / total_weight);
-    const std::size_t committed = std::max(account.limit, account.held_symbols);
+    const std::size_t committed = account.get_committed_symbols();
     account.limit = std::min(target, committed + free_symbols);
     free_symbols -= subtract_saturating(account.limit, committed);
     account.recent_symbols *= kTrafficRetention;
@@ -98,7 +121,19 @@ bool CreditPool::rebalance(TimePoint now) {
 Deadline CreditPool::get_deadline() const { return needs_rebalancing_ ? Deadline(next_rebalance_time_) : std::nullopt; }
 
 std::size_t CreditPool::get_free_send_symbols() const {
-  return subtract_saturating(accounts_.back().limit, accounts_.back().held_symbols);
+  const Account& account = accounts_.back();
+  const std::size_t free_symbols = subtract_saturating(account.limit, account.held_symbols);
+  if (sessionless_symbols_ == 0) return free_symbols;
+  // Returned symbols have left the send account, but not the buffer.
+  const std::size_t excess = subtract_saturating(sessionless_symbols_ + get_committed_symbols(), capacity_symbols_);
+  const std::size_t free_reserve = subtract_saturating(drain_reserve_symbols_, account.held_symbols);
+  return std::max(subtract_saturating(free_symbols, excess), std::min(free_symbols, free_reserve));
+}
+
+std::size_t CreditPool::get_committed_symbols() const {
+  std::size_t symbol_count = 0;
+  for (const Account& account : accounts_) symbol_count += account.get_committed_symbols();
+  return symbol_count;
 }
 
 }  // namespace crossflow

@@ -9,7 +9,7 @@ namespace crossflow {
 
 /// Every port keeps a reserve, so a link whose direction reverses can always start. The rest follows recent traffic, so
 /// a source can use most of the buffer for sending. Credit that is withdrawn from one port goes to another only one
-/// rebalancing later, when the peer has seen the change.
+/// rebalancing later, or at least 1 s later if the peer is sending, because it may already have used that credit.
 class CreditPool {
  public:
   CreditPool(std::size_t port_count, std::size_t capacity_symbols);
@@ -44,15 +44,25 @@ class CreditPool {
     std::size_t reserve_symbols = 0;
     std::size_t held_symbols = 0;
     double recent_symbols = 0;
+    /// The highest limits that the peer was offered in the current and the previous withdrawal period.
+    std::size_t peak_limit = 0;
+    std::size_t previous_peak_limit = 0;
+
+    [[nodiscard]] std::size_t get_committed_symbols() const;
   };
 
+  void record_offered_limits(TimePoint now);
   Account& get_send_account() { return accounts_.back(); }
+  [[nodiscard]] std::size_t get_committed_symbols() const;
 
   std::vector<Account> accounts_;  ///< One for each port, then one for sending.
-  std::size_t capacity_symbols_;
+  std::size_t drain_reserve_symbols_;
+  std::size_t capacity_symbols_;  ///< Without the drain reserve.
   std::size_t queued_symbols_ = 0;
+  std::size_t sessionless_symbols_ = 0;  ///< Queued, and charged to no account: returned, or of an ended session.
   bool needs_rebalancing_ = false;
   TimePoint next_rebalance_time_;
+  TimePoint withdrawal_period_end_;
 };
 
 }  // namespace crossflow

@@ -6,6 +6,7 @@ namespace crossflow {
 namespace {
 
 constexpr std::size_t kCapacity = 2000;
+constexpr std::size_t kDrainReserve = kCapacity / 128;
 
 /// Returns a pool of two ports after a steady inflow on port 0 and a steady outflow.
 CreditPool run_traffic(std::size_t received_symbols, std::size_t sent_symbols) {
@@ -35,6 +36,18 @@ TEST(CreditPoolTest, ASourceUsesMostOfItsBufferForSending) {
   EXPECT_GE(pool.get_limit(0), kMaxGenerationSymbols);
 }
 
+TEST(CreditPoolTest, ReturnedSymbolsMakeNoRoomForFurtherHandoffs) {
+  CreditPool pool = run_traffic(500, 500);
+  const std::size_t send_limit = pool.get_free_send_symbols();
+  pool.add_sent(send_limit);
+  pool.add_returned(send_limit / 2);
+  pool.set_unconfirmed(send_limit - send_limit / 2);
+  EXPECT_LE(pool.get_limit(0) + pool.get_limit(1) + send_limit + pool.get_free_send_symbols(), kCapacity);
+  pool.add_returned(send_limit - send_limit / 2);
+  pool.set_unconfirmed(0);
+  EXPECT_GT(pool.get_free_send_symbols(), 0) << "a full buffer must still drain";
+}
+
 TEST(CreditPoolTest, DataOfAnEndedSessionStaysChargedAndReleasesNothingToTheNextPeer) {
   CreditPool pool(/*port_count=*/1, kCapacity);
   pool.open_session(0);
@@ -46,7 +59,7 @@ TEST(CreditPoolTest, DataOfAnEndedSessionStaysChargedAndReleasesNothingToTheNext
   EXPECT_GE(pool.get_free_send_symbols(), kMaxGenerationSymbols);
   EXPECT_FALSE(pool.remove_queued(old_session, 1400));
   pool.rebalance(TimePoint{2s});
-  EXPECT_NEAR(pool.get_limit(0) + pool.get_free_send_symbols(), kCapacity, 1);
+  EXPECT_NEAR(pool.get_limit(0) + pool.get_free_send_symbols(), kCapacity - kDrainReserve, 1);
   EXPECT_EQ(pool.get_deadline(), std::nullopt);
 }
 
