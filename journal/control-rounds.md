@@ -42,10 +42,11 @@ ten. Compact domains would be better than pairs of rings.
 
 ## Round period
 
-| Period | Tool | `narrow_mesh` | Other |
+| Simulate at scale 0.02 | `narrow_mesh` | `steady` medium p50 / p99, s | CPU s for `steady` |
 | --- | --- | --- | --- |
-| 400 ms against 200 | harness | 0.972 / 0.917 against 0.979 / 0.933 | 13 messages a second per node against 22 |
-| 100 ms against 200 | simulate, scale 0.02 | 0.922 / 0.843 against 0.917 / 0.841 | OneWeb orbits: efficiency 0.810 against 0.782; 14-24% more CPU for the run |
+| 100 ms | 0.930 / 0.874 | 1.7 / 4.7 | 174 |
+| 200 ms | 0.928 / 0.876 | 1.9 / 5.0 | 150 |
+| 500 ms | 0.917 / 0.859 | 2.3 / 6.1 | 128 |
 
 200 ms stays the default. Shorten it where latency on a lightly loaded mesh matters more than CPU.
 

@@ -39,7 +39,7 @@ so it fades out at high prices. With the forwarder's later changes, `steady` gav
 On OneWeb orbits with the KSAT stations, one satellite without a path makes a tenant count as backlogged although the mesh is not full.
 The score counts data in flight as demand, so that tenant's ratio then measures latency: 0.80 needs a mean byte latency of about 1.25 s.
 It is about 3 s: 1.2 s at the source, 1.0 s in relay queues, and the rest on 17 hops of links. A plan needs 2-3 s to spread through
-the parts of domains between a source and the distant stations. The ratio is 0.70.
+the parts of domains between a source and the distant stations. The ratio is 0.69.
 
 | Attempt, cumulative | Ratio | Hops |
 | --- | --- | --- |
