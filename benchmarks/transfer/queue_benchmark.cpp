@@ -16,7 +16,8 @@ void drain_queued_files(benchmark::State& state) {
   network.restart_source();
   const std::size_t heap_bytes = mallinfo2().uordblks;
   network.sources[0].sender.reset();
-  state.counters["sender_bytes_per_file"] = static_cast<double>(heap_bytes - mallinfo2().uordblks) / static_cast<double>(file_count);
+  state.counters["sender_bytes_per_file"] =
+      static_cast<double>(heap_bytes - mallinfo2().uordblks) / static_cast<double>(file_count);
 
   const TimePoint start_time = network.now;
   for ([[maybe_unused]] auto iteration : state) {

@@ -1,8 +1,8 @@
 #include "fleet/fleet_agent.hpp"
 
+#include "fleet/fleet_messages.hpp"
 #include "fleet/plan_exchange.hpp"
 #include "fleet/policy_exchange.hpp"
-#include "fleet/protobuf_bytes.hpp"
 
 namespace crossflow {
 namespace {

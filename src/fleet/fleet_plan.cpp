@@ -8,7 +8,7 @@
 
 #include "crypto/certificate_subject.hpp"
 #include "crypto/sha256.hpp"
-#include "fleet/protobuf_bytes.hpp"
+#include "fleet/fleet_messages.hpp"
 #include "fleet/signed_document.hpp"
 
 namespace crossflow {

@@ -1,6 +1,6 @@
 #include "fleet/plan_exchange.hpp"
 
-#include "fleet/protobuf_bytes.hpp"
+#include "fleet/fleet_messages.hpp"
 
 namespace crossflow {
 namespace {
@@ -153,7 +153,7 @@ void PlanExchange::send_inventory(PortIndex port, Neighbor& neighbor, TimePoint 
   std::string& bitmap = *message.mutable_plan_inventory()->mutable_missing_chunks();
   boost::to_block_range(~inventory_.chunks, std::back_inserter(bitmap));
   bitmap.erase(bitmap.find_last_not_of('\0') + 1);
-  if (!transport_.send_fleet_message(port, fleet::encode_message(message), now)) return;
+  if (!transport_.send_fleet_message(port, encode_protobuf(message), now)) return;
   neighbor.needs_inventory = false;
   neighbor.next_inventory_time =
       now + kMinInventoryInterval + from_seconds(static_cast<double>(bitmap.size()) / kMaxInventoryRate);
@@ -171,7 +171,7 @@ void PlanExchange::serve_request(PortIndex port, Neighbor& neighbor) {
                       if (!document) return;  // The neighbor's request expires, as it does if the send fails.
                       fleet::Message message;
                       *message.mutable_plan_chunk() = as_string_view(*document);
-                      transport_.send_fleet_message(port, fleet::encode_message(message), now);
+                      transport_.send_fleet_message(port, encode_protobuf(message), now);
                     });
 }
 
@@ -195,7 +195,7 @@ void PlanExchange::update_requests(TimePoint now) {
       fleet::Message message;
       write_plan_id(neighbor.inventory.plan, *message.mutable_chunk_request()->mutable_plan());
       message.mutable_chunk_request()->set_index(*index);
-      transport_.send_fleet_message(port, fleet::encode_message(message), now);  // A failed request expires.
+      transport_.send_fleet_message(port, encode_protobuf(message), now);  // A failed request expires.
       neighbor.sent_requests.push_back({neighbor.inventory.plan, *index, now + kRequestTimeout});
     }
     if (!neighbor.sent_requests.empty())

@@ -3,7 +3,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "crypto/sha256.hpp"
-#include "fleet/protobuf_bytes.hpp"
+#include "fleet/fleet_messages.hpp"
 #include "fleet/signed_document.hpp"
 
 namespace crossflow {
@@ -27,7 +27,7 @@ Bytes encode_active_plan(const ActivePlan& active) {
     entry.set_send_rate(contact.send_rate);
     entry.set_receive_rate(contact.receive_rate);
   }
-  Bytes bytes = fleet::encode_message(stored);
+  Bytes bytes = encode_protobuf(stored);
   const Digest digest = compute_sha256(bytes);
   bytes.insert(bytes.begin(), digest.begin(), digest.end());
   return bytes;

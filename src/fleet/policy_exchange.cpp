@@ -1,6 +1,6 @@
 #include "fleet/policy_exchange.hpp"
 
-#include "fleet/protobuf_bytes.hpp"
+#include "fleet/fleet_messages.hpp"
 
 namespace crossflow {
 namespace {
@@ -53,7 +53,7 @@ void PolicyExchange::send_summaries(PortIndex port, Neighbor& neighbor, TimePoin
   if (neighbor.needs_hash) {
     fleet::Message message;
     message.set_policy_hash(replica_.get_hash());
-    neighbor.needs_hash = !transport_.send_fleet_message(port, fleet::encode_message(message), now);
+    neighbor.needs_hash = !transport_.send_fleet_message(port, encode_protobuf(message), now);
   }
   if (neighbor.needs_inventory && transport_.get_queued_fleet_bytes(port) < kMaxQueuedBytes) {
     fleet::Message message;
@@ -61,7 +61,7 @@ void PolicyExchange::send_summaries(PortIndex port, Neighbor& neighbor, TimePoin
     for (const auto& [sequence_number, document] : replica_.get_documents()) ids.Add(document.id);
     // The message stays under 64 KiB. An omitted ID costs only a duplicate document.
     ids.Truncate(std::min<int>(ids.size(), kMaxPolicyDocumentCount));
-    neighbor.needs_inventory = !transport_.send_fleet_message(port, fleet::encode_message(message), now);
+    neighbor.needs_inventory = !transport_.send_fleet_message(port, encode_protobuf(message), now);
   }
 }
 
@@ -77,7 +77,7 @@ void PolicyExchange::send_documents(PortIndex port, Neighbor& neighbor, TimePoin
       *message.mutable_policy_documents()->add_documents() = as_string_view(entry->second.bytes);
       batch_bytes += entry->second.bytes.size();
     }
-    if (batch_bytes > 0 && !transport_.send_fleet_message(port, fleet::encode_message(message), now)) return;
+    if (batch_bytes > 0 && !transport_.send_fleet_message(port, encode_protobuf(message), now)) return;
     neighbor.next_sequence_number = entry == documents.end() ? replica_.get_next_sequence_number() : entry->first;
     if (entry == documents.end()) neighbor.known_ids.clear();
   }

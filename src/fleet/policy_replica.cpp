@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "crypto/certificate_subject.hpp"
-#include "fleet/protobuf_bytes.hpp"
+#include "fleet/fleet_messages.hpp"
 
 namespace crossflow {
 namespace {

@@ -3,7 +3,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "crypto/sha256.hpp"
-#include "fleet/protobuf_bytes.hpp"
+#include "fleet/fleet_messages.hpp"
 
 namespace crossflow {
 namespace {
@@ -24,7 +24,7 @@ Bytes sign_document(const Credentials& signer, fleet::DocumentBody& body) {
   *document.mutable_signature() =
       as_string_view(signer.sign(SignaturePurpose::FleetDocument, as_byte_view(document.body())));
   *document.mutable_certificate() = as_string_view(signer.get_certificate());
-  return fleet::encode_message(document);
+  return encode_protobuf(document);
 }
 
 Result<DocumentOrigin> verify_document(const SignatureVerifier& verifier, ByteView document,
@@ -54,7 +54,7 @@ Result<std::uint64_t> read_document_id(ByteView document) {
 Bytes encode_document_list(std::span<const Bytes> documents) {
   fleet::DocumentList list;
   for (const Bytes& document : documents) *list.add_documents() = as_string_view(document);
-  return fleet::encode_message(list);
+  return encode_protobuf(list);
 }
 
 Result<std::vector<Bytes>> decode_document_list(ByteView encoded) {

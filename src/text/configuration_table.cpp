@@ -11,8 +11,6 @@
 namespace crossflow {
 namespace {
 
-constexpr double kMinRateMbps = 1e-6;
-constexpr double kMaxRateMbps = 1e7;
 /// Keeps the sum of an origin and an offset within the range of WallTime.
 constexpr double kMaxTimeSeconds = 4.2e9;
 constexpr std::size_t kMaxKeyPartCount = 256;

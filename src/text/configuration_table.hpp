@@ -10,6 +10,10 @@
 
 namespace crossflow {
 
+/// The range of a link rate in a configuration or a scenario.
+inline constexpr double kMinRateMbps = 1e-6;
+inline constexpr double kMaxRateMbps = 1e7;
+
 /// A getter returns nullopt if the key is absent or invalid, and reading continues after an error. read_file() returns
 /// the first error, but prefers an unknown key, because a misspelling also causes a missing key.
 class ConfigurationTable {

@@ -2,8 +2,8 @@
 
 #include "crypto/sha256.hpp"
 #include "storage/delivery_store.hpp"
-#include "transfer/protobuf_bytes.hpp"
 #include "transfer/stream_format.pb.h"
+#include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
 namespace {

@@ -1,8 +1,8 @@
 #include "transfer/outgoing_file.hpp"
 
-#include "transfer/protobuf_bytes.hpp"
 #include "transfer/receipt.hpp"
 #include "transfer/status_format.pb.h"
+#include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
 namespace {

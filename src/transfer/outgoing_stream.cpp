@@ -2,8 +2,8 @@
 
 #include <utility>
 
-#include "transfer/protobuf_bytes.hpp"
 #include "transfer/status_format.pb.h"
+#include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
 namespace {

@@ -1,9 +1,9 @@
 #include "transfer/receiver.hpp"
 
 #include "transfer/assembly_table.hpp"
-#include "transfer/protobuf_bytes.hpp"
 #include "transfer/reply_outbox.hpp"
 #include "transfer/store_scheduler.hpp"
+#include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "transfer/protobuf_bytes.hpp"
+#include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
 namespace {

@@ -1,7 +1,7 @@
 #include "transfer/status_exchange.hpp"
 
-#include "transfer/protobuf_bytes.hpp"
 #include "transfer/status_format.pb.h"
+#include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
 namespace {

@@ -3,8 +3,8 @@
 #include <boost/endian/conversion.hpp>
 
 #include "crypto/sha256.hpp"
-#include "transfer/protobuf_bytes.hpp"
 #include "transfer/stream_format.pb.h"
+#include "wire/protobuf_bytes.hpp"
 #include "wire/symbol_batch.hpp"
 
 namespace crossflow {

@@ -30,20 +30,4 @@ SymbolBatch SymbolBatch::extract_first_rows(std::size_t count) {
   return extract_rows(header.row_mask & ~retained_mask);
 }
 
-void SymbolBatch::merge_rows(SymbolBatch other) {
-  CROSSFLOW_CHECK(header.block == other.header.block);
-  SymbolBatch added = other.extract_rows(other.header.row_mask & ~header.row_mask);
-  header.row_mask |= added.header.row_mask;
-  if (added.symbols.empty()) return;
-  std::vector<Symbol> merged;
-  merged.reserve(get_symbol_count());
-  auto own_symbol = symbols.begin();
-  auto added_symbol = added.symbols.begin();
-  for (std::uint64_t mask = header.row_mask; mask != 0; mask &= mask - 1) {
-    auto& source = (get_lowest_bit(mask) & added.header.row_mask) != 0 ? added_symbol : own_symbol;
-    merged.push_back(std::move(*source++));
-  }
-  symbols = std::move(merged);
-}
-
 }  // namespace crossflow

@@ -54,8 +54,6 @@ struct SymbolBatch {
   SymbolBatch extract_rows(std::uint64_t row_mask);
   /// Moves the `count` lowest rows, or all rows if there are fewer, into a new batch.
   SymbolBatch extract_first_rows(std::size_t count);
-  /// Adds the rows of `other`, which must have the same block. Rows that both batches hold are kept once.
-  void merge_rows(SymbolBatch other);
 };
 
 }  // namespace crossflow

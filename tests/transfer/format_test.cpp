@@ -1,10 +1,10 @@
 // The parsers of the transfer formats, and receipts that must not delete a file.
 #include "crypto/sha256.hpp"
 #include "tests/transfer/transfer_network.hpp"
-#include "transfer/protobuf_bytes.hpp"
 #include "transfer/receipt.hpp"
 #include "transfer/status_format.pb.h"
 #include "transfer/stream_header.hpp"
+#include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
 namespace {

@@ -30,11 +30,5 @@ TEST(SymbolBatchTest, ExtractionKeepsSymbolsWithTheirRows) {
   expect_rows(batch, {});
 }
 
-TEST(SymbolBatchTest, MergeOrdersRowsAndDropsDuplicates) {
-  SymbolBatch batch = make_batch({2, 7});
-  batch.merge_rows(make_batch({0, 7, 63}));
-  expect_rows(batch, {0, 2, 7, 63});
-}
-
 }  // namespace
 }  // namespace crossflow

@@ -14,8 +14,6 @@ namespace {
 
 constexpr double kMaxTimeSeconds = 1e9;
 constexpr double kMaxDelayMilliseconds = 1e7;
-constexpr double kMinRateMbps = 1e-6;
-constexpr double kMaxRateMbps = 1e7;
 constexpr double kMinWeight = 1e-6;
 constexpr double kMaxWeight = 1e6;
 constexpr std::uint64_t kMaxSizeBytes = std::uint64_t{1} << 53;

@@ -10,12 +10,12 @@
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
 #include "tests/fuzz/targets/sample_documents.hpp"
-#include "transfer/protobuf_bytes.hpp"
 #include "transfer/receipt.hpp"
 #include "transfer/stream_header.hpp"
 #include "wire/control_packet.hpp"
 #include "wire/handoff_report.hpp"
 #include "wire/packet.hpp"
+#include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
 namespace {

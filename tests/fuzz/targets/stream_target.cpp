@@ -2,11 +2,11 @@
 #include "crypto/sha256.hpp"
 #include "tests/fuzz/targets/fuzz_host.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
-#include "transfer/protobuf_bytes.hpp"
 #include "transfer/receiver.hpp"
 #include "transfer/status_format.pb.h"
 #include "transfer/stream_header.hpp"
 #include "wire/packet.hpp"
+#include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
 namespace {
