@@ -55,8 +55,8 @@ std::span<const NetworkInterface::ReceivedDatagram> NetworkInterface::receive_da
       received_.push_back({port, packet.arrival, {burst->buffer.data() + packet.offset, packet.size}});
       const bool is_finished = burst->delivered_count == burst->packets.size();
       next_arrival = is_finished ? TimePoint::max() : burst->packets[burst->delivered_count].arrival;
-      if (is_finished) pool.push_back(std::move(burst));
     }
+    if (burst->delivered_count == burst->packets.size()) pool.push_back(std::move(burst));
     next_arrival_ = std::min(next_arrival_, next_arrival);
   }
   std::erase_if(incoming_, [](const IncomingBurst& entry) { return !entry.burst; });
