@@ -7,3 +7,36 @@ on separate machines and disks, while a machine that holds satellites loses powe
 
 One 32-core machine cannot answer it. `steady` keeps up there at about a quarter of its rate (journal/one-machine.md),
 and killing a process on it loses no unsynced write.
+
+## The network's ceiling
+
+Sixteen 8-core virtual machines, joined by user-space tunnels. One UDP sender with GSO, 3 s, four pairs for each size:
+
+| Datagram | Received, Gbit/s |
+| --- | --- |
+| 1,472 bytes | 0.30, 0.38, 0.44, 0.49 |
+| 8,960 bytes | 0.34, 0.60, 1.39, 1.57 |
+
+A byte makes about ten hops, then the backhaul, the store's upload and the check's download. I estimate that it crosses
+between machines six or seven times, so 17 Gbit/s needs over 100 Gbit/s of a network that offers about 15. One 2.5 Gbit/s
+crosslink alone exceeds a machine's ceiling, so more machines cannot reach scale 1. The ceiling is near scale 0.1.
+
+## Runs
+
+`steady`, seed 11, 62 s, MTU 9000, 8 ground nodes, and 2,000 more files of 11-20 MB (before scaling) at second 10. The
+store is one MinIO deployment over eight of the machines.
+
+| Scale | Faults | Result |
+| --- | --- | --- |
+| 0.12 | none | 327 of 2,803 files released |
+| 0.05 | both | 393 of 2,803 files released |
+| 0.05, after the fix below | both | 2,803 of 2,803 acknowledged, no violation, 955 Mbit/s, medium p99 26 s |
+
+The faults: one machine lost power, with its unsynced writes, from second 20 to 30; another was partitioned from second
+35 to 45. Together they held 96 nodes. No tenant had a 60 s backlog, so promise 4 was not tested.
+
+The first two runs looked like a slow network, but the largest released file had 391 kB. The emulator scaled the segment
+size, and S3 refuses to complete an upload with parts under 5 MiB. The loopback test ran at scale 1 and missed it. No
+file was lost or acknowledged wrongly. Segments now stay unscaled with S3, and a node refuses the setting.
+
+Scale 0.12 was not repeated after the fix. The question remains open at the real byte rate.

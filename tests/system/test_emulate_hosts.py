@@ -86,7 +86,8 @@ def test_ground_nodes_on_different_hosts_share_an_s3_store(tmp_path: Path) -> No
     try:
         server.start_process()
         stores = ["--store", f"s3://{BUCKET}/first", "--store", f"s3://{BUCKET}/second"]
-        parts = run_launchers(tmp_path, scenario, *stores, env=os.environ | server.client_environment)
+        # Segments that scaled too would be below the minimum size of an S3 part.
+        parts = run_launchers(tmp_path, scenario, "--scale", "0.6", *stores, env=os.environ | server.client_environment)
     finally:
         server.kill_process()
     assert (parts[1] / "nodes/ground-1").exists()

@@ -113,7 +113,10 @@ class LinkPlanner:
         rows, columns = np.nonzero(is_eligible & (normalize_vectors(axes) @ positions[peers].T > 1))
         pairs = np.stack([satellites[rows], peers[columns]], axis=1)
         pairs = pairs[self._is_in_sight(positions[pairs[:, 0]], positions[pairs[:, 1]])]
-        pairs = pairs[np.argsort(compute_lengths(positions[pairs[:, 0]] - positions[pairs[:, 1]]), kind="stable")]
+        # A satellite without any crosslink goes first; by range alone, one outside the shell would rarely get a peer.
+        is_linked = (self.free_steps[:DOWNLINK] > step).any(axis=0)
+        ranges = compute_lengths(positions[pairs[:, 0]] - positions[pairs[:, 1]])
+        pairs = pairs[np.lexsort((ranges, is_linked[pairs].all(axis=1)))]
         matches: dict[int, int] = {}
         matched_peers = set()
         for satellite, peer in pairs.tolist():
