@@ -30,6 +30,11 @@ Only the chosen option of each row was built. The others were rejected by reason
 | 600 satellites, saturated, without payload | 70 s | 74 s | 0.37 GB |
 | The same at scale 1 | 32 s | 251 s | 2.0 GB |
 | 6,000 satellites, without payload | 8 s | 190 s | 2.6 GB |
+| One 200 GB file at scale 1, with payload, hash verified (efficiency 0.864) | 681 s | 1,695 s, without the final hash | 1.4 GB |
+
+All of these ran on commit 045b111 or earlier. In the last run the heap was 0.85 GB after 63 s, 1.48 GB after 378 s and 1.53 GB
+after 630 s. At the end a node freed 0.25 MB or less, and no relay buffer exceeded 66 MB, so the rest is the simulator's. It is
+probably the pooled packet buffers, which never shrink; that was not confirmed.
 
 ## Wrong guesses
 
