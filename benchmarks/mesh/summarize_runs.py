@@ -1,0 +1,51 @@
+"""Prints a Markdown table of the runs in RUNS/GROUP/SCENARIO/SEED, and draws the plots for which runs exist."""
+
+import argparse
+import json
+import math
+import statistics
+from collections import defaultdict
+from pathlib import Path
+
+from run_plots import Summaries, plot_endurance, plot_routing, plot_scaling
+
+# Each column's summary key, and the function that selects its worst value.
+COLUMNS = {
+    "goodput_mbps": min, "efficiency": min, "min_share_ratio": min, "small_p99_s": max, "medium_p99_s": max,
+    "non_innovative_fraction": max, "link_down_fraction": max, "control_fraction": max, "mean_hop_count": max,
+}
+
+
+def format_cell(key: str, samples: list[float | None]) -> str:
+    """Returns the median, and the worst value of several. A null latency means an unreleased file."""
+    values = [math.inf if value is None else value for value in samples if value is not None or key.endswith("_s")]
+    if not values:
+        return "-"
+    return f"{statistics.median(values):.3g}" + (f" ({COLUMNS[key](values):.3g})" if len(values) > 1 else "")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("runs", type=Path)
+    parser.add_argument("--plots", type=Path, required=True, help="directory for the images")
+    options = parser.parse_args()
+    summaries: Summaries = defaultdict(list)
+    for path in sorted(options.runs.glob("*/*/*/summary.json")):
+        summaries[path.parts[-4], path.parts[-3]].append(json.loads(path.read_text()))
+
+    print("| group | scenario | passed |", " | ".join(COLUMNS), "|\n" + "| --- " * (3 + len(COLUMNS)) + "|")
+    for (group, name), runs in summaries.items():
+        cells = [format_cell(key, [run[key] for run in runs]) for key in COLUMNS]
+        print(f"| {group} | {name} | {sum(run['passed'] for run in runs)} of {len(runs)} |", " | ".join(cells), "|")
+    groups = {group for group, _ in summaries}
+    if "ecmp" in groups:
+        plot_routing(summaries, options.plots / "routing.png")
+    if "scale" in groups:
+        plot_scaling(summaries, options.plots / "scaling.png")
+    if "endurance" in groups:
+        directories = [min((options.runs / "endurance" / name).iterdir()) for name in ("orbit", "soak")]
+        plot_endurance(directories, options.plots / "endurance.png")
+
+
+if __name__ == "__main__":
+    main()
