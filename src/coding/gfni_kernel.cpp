@@ -13,9 +13,9 @@
 namespace crossflow {
 namespace {
 
-/// A tile of 4 rows by 4 vectors keeps its 16 sums and 4 inputs in registers.
+/// A tile of 4 rows by 4 columns keeps its 16 coefficient matrices and 4 sums in registers.
 constexpr std::size_t kTileRowCount = 4;
-constexpr std::size_t kTileVectorCount = 4;
+constexpr std::size_t kTileColumnCount = 4;
 
 /// Multiplication by each coefficient as an 8 x 8 bit matrix. GFNI's own multiply instruction has another polynomial.
 constexpr std::array<std::uint64_t, 256> kAffineMatrices = [] {
@@ -32,44 +32,56 @@ constexpr std::array<std::uint64_t, 256> kAffineMatrices = [] {
   return matrices;
 }();
 
-CROSSFLOW_GFNI_TARGET inline __m512i multiply_vector(__m512i vector, std::uint8_t coefficient) {
-  const __m512i matrix = _mm512_set1_epi64(static_cast<long long>(kAffineMatrices[coefficient]));
+CROSSFLOW_GFNI_TARGET inline __m512i load_matrix(std::uint8_t coefficient) {
+  return _mm512_set1_epi64(static_cast<long long>(kAffineMatrices[coefficient]));
+}
+
+CROSSFLOW_GFNI_TARGET inline __m512i multiply_vector(__m512i vector, __m512i matrix) {
   return _mm512_gf2p8affine_epi64_epi8(vector, matrix, 0);
 }
 
-template <std::size_t RowCount, std::size_t VectorCount>
-CROSSFLOW_GFNI_TARGET void mix_tile(const CoefficientRow* rows, SymbolInputs inputs, std::uint8_t* const* outputs,
-                                    std::size_t offset, std::size_t prefetch_offset) {
-  __m512i sums[RowCount * VectorCount];
-#pragma GCC unroll 16
-  for (__m512i& sum : sums) sum = _mm512_setzero_si512();
-  for (std::size_t column = 0; column < inputs.size(); ++column) {
-    prefetch_bytes(inputs[column] + prefetch_offset, VectorCount * kCodingVectorBytes);
+/// Adds the products of the inputs from `first_column` on to the outputs, or overwrites them if `first_column` is 0.
+/// Each input is read sequentially while the next tile's is prefetched, which is fastest for inputs that have left the
+/// cache (journal/node-speed.md).
+template <std::size_t RowCount, std::size_t ColumnCount>
+CROSSFLOW_GFNI_TARGET void mix_tile(const CoefficientRow* rows, SymbolInputs inputs, std::size_t first_column,
+                                    std::array<std::uint8_t*, RowCount> outputs, std::size_t symbol_bytes) {
+  __m512i matrices[ColumnCount][RowCount];
+  std::array<const std::uint8_t*, ColumnCount> tile_inputs;
+  std::array<const std::uint8_t*, ColumnCount> next_inputs;
 #pragma GCC unroll 4
-    for (std::size_t lane = 0; lane < VectorCount; ++lane) {
-      const __m512i input = _mm512_loadu_si512(inputs[column] + offset + lane * kCodingVectorBytes);
+  for (std::size_t column = 0; column < ColumnCount; ++column) {
+    tile_inputs[column] = inputs[first_column + column];
+    next_inputs[column] = inputs[std::min(first_column + column + kTileColumnCount, inputs.size() - 1)];
 #pragma GCC unroll 4
-      for (std::size_t row = 0; row < RowCount; ++row) {
-        sums[row * VectorCount + lane] ^= multiply_vector(input, rows[row][column]);
-      }
-    }
+    for (std::size_t row = 0; row < RowCount; ++row)
+      matrices[column][row] = load_matrix(rows[row][first_column + column]);
   }
-#pragma GCC unroll 16
-  for (std::size_t index = 0; index < RowCount * VectorCount; ++index) {
-    _mm512_storeu_si512(outputs[index / VectorCount] + offset + index % VectorCount * kCodingVectorBytes, sums[index]);
+  for (std::size_t offset = 0; offset < symbol_bytes; offset += kCodingVectorBytes) {
+    __m512i sums[RowCount];
+#pragma GCC unroll 4
+    for (std::size_t row = 0; row < RowCount; ++row)
+      sums[row] = first_column == 0 ? _mm512_setzero_si512() : _mm512_loadu_si512(outputs[row] + offset);
+#pragma GCC unroll 4
+    for (std::size_t column = 0; column < ColumnCount; ++column) {
+      prefetch_bytes(next_inputs[column] + offset, kCodingVectorBytes);
+      const __m512i input = _mm512_loadu_si512(tile_inputs[column] + offset);
+#pragma GCC unroll 4
+      for (std::size_t row = 0; row < RowCount; ++row) sums[row] ^= multiply_vector(input, matrices[column][row]);
+    }
+#pragma GCC unroll 4
+    for (std::size_t row = 0; row < RowCount; ++row) _mm512_storeu_si512(outputs[row] + offset, sums[row]);
   }
 }
 
 template <std::size_t RowCount>
 void mix_rows(const CoefficientRow* rows, SymbolInputs inputs, std::uint8_t* const* outputs, std::size_t symbol_bytes) {
-  constexpr std::size_t kTileBytes = kTileVectorCount * kCodingVectorBytes;
-  std::size_t offset = 0;
-  for (; offset + kTileBytes <= symbol_bytes; offset += kTileBytes) {
-    mix_tile<RowCount, kTileVectorCount>(rows, inputs, outputs, offset,
-                                         std::min(offset + kTileBytes, symbol_bytes - kTileBytes));
-  }
-  for (; offset < symbol_bytes; offset += kCodingVectorBytes)
-    mix_tile<RowCount, 1>(rows, inputs, outputs, offset, offset);
+  std::array<std::uint8_t*, RowCount> tile_outputs;
+  std::copy_n(outputs, RowCount, tile_outputs.begin());
+  std::size_t column = 0;
+  for (; column + kTileColumnCount <= inputs.size(); column += kTileColumnCount)
+    mix_tile<RowCount, kTileColumnCount>(rows, inputs, column, tile_outputs, symbol_bytes);
+  for (; column < inputs.size(); ++column) mix_tile<RowCount, 1>(rows, inputs, column, tile_outputs, symbol_bytes);
 }
 
 void mix_symbols(std::span<const CoefficientRow> rows, SymbolInputs inputs, SymbolOutputs outputs,
@@ -82,7 +94,7 @@ void mix_symbols(std::span<const CoefficientRow> rows, SymbolInputs inputs, Symb
 }
 
 CROSSFLOW_GFNI_TARGET void add_scaled_row(CoefficientRow& target, std::uint8_t factor, const CoefficientRow& source) {
-  const __m512i product = multiply_vector(_mm512_loadu_si512(source.data()), factor);
+  const __m512i product = multiply_vector(_mm512_loadu_si512(source.data()), load_matrix(factor));
   _mm512_storeu_si512(target.data(), _mm512_loadu_si512(target.data()) ^ product);
 }
 
