@@ -70,7 +70,8 @@ class StoreScheduler {
   StoreListener& listener_;
   ReceiverCounters& counters_;
   Random random_;
-  SegmentQueue small_files_{.max_job_count = 3, .max_batch_size = 64};
+  /// The syncs within one job are sequential, so max_job_count limits the release rate (journal/node-speed.md).
+  SegmentQueue small_files_{.max_job_count = 6, .max_batch_size = 64};
   SegmentQueue large_segments_{.max_job_count = 6, .max_batch_size = 1};
   Inquiries inquiries_;
   std::deque<Inquiries::iterator> inquiry_order_;
