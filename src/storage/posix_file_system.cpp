@@ -1,6 +1,7 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
@@ -21,6 +22,10 @@ constexpr std::size_t kBlockBytes = 4096;
 constexpr std::size_t kTransferBufferBytes = 1 << 20;
 /// Smaller transfers use the page cache, so that they do not wait for the device (journal/storage-io.md).
 constexpr std::size_t kMinDirectBytes = 512 << 10;
+/// The kernel pins each page of a direct transfer, which is cheaper for one huge page (journal/node-speed.md). Only a
+/// thread that has made this many direct transfers allocates one.
+constexpr std::uint64_t kTransfersBeforeHugePage = 32;
+constexpr std::size_t kHugePageBytes = 2 << 20;
 
 ErrorCode to_error_code(int error_number) {
   if (error_number == ENOENT) return ErrorCode::NotFound;
@@ -33,12 +38,25 @@ tl::unexpected<Error> make_system_error(std::string_view action, const std::stri
   return make_errno_error(to_error_code(errno), "cannot {} {}", action, path);
 }
 
+template <std::size_t Alignment>
+struct alignas(Alignment) TransferBuffer {
+  std::uint8_t bytes[kTransferBufferBytes];
+};
+
+auto allocate_huge_page_buffer() {
+  auto buffer = std::make_unique_for_overwrite<TransferBuffer<kHugePageBytes>>();
+  ::madvise(buffer.get(), kHugePageBytes, MADV_HUGEPAGE);  // Only a hint, so a failure is harmless.
+  return buffer;
+}
+
 /// Returns this thread's aligned buffer, through which scattered symbols become one system call.
-MutableByteView get_transfer_buffer() {
-  struct alignas(kBlockBytes) Buffer {
-    std::uint8_t bytes[kTransferBufferBytes];
-  };
-  thread_local const auto buffer = std::make_unique_for_overwrite<Buffer>();
+MutableByteView get_transfer_buffer(bool is_direct) {
+  thread_local std::uint64_t direct_transfer_count = 0;
+  if (is_direct && ++direct_transfer_count > kTransfersBeforeHugePage) {
+    thread_local const auto huge_page_buffer = allocate_huge_page_buffer();
+    return huge_page_buffer->bytes;
+  }
+  thread_local const auto buffer = std::make_unique_for_overwrite<TransferBuffer<kBlockBytes>>();
   return buffer->bytes;
 }
 
@@ -56,7 +74,7 @@ class PosixFile final : public File {
     BufferCursor cursor(buffers);
     const bool is_direct = should_bypass_cache(cursor.get_remaining_bytes());
     if (!is_direct && buffers.size() == 1) return read_range(descriptor_.get(), offset, buffers[0], buffers[0].size());
-    const MutableByteView buffer = get_transfer_buffer();
+    const MutableByteView buffer = get_transfer_buffer(is_direct);
     const std::size_t alignment = is_direct ? kBlockBytes : 1;
     while (cursor.get_remaining_bytes() > 0) {
       const std::size_t skipped = offset % alignment;
@@ -83,7 +101,7 @@ class PosixFile final : public File {
         size -= size % kBlockBytes;
         descriptor = direct_descriptor_.get();
       }
-      const MutableByteView buffer = get_transfer_buffer().first(size);
+      const MutableByteView buffer = get_transfer_buffer(is_direct).first(size);
       cursor.gather_bytes(buffer);
       RETURN_IF_ERROR(write_range(descriptor, offset, buffer));
       offset += size;
