@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "coding/prefetch.hpp"
+#include "base/prefetch.hpp"
 
 #define CROSSFLOW_GFNI_TARGET [[gnu::target("gfni,avx512f,avx512bw")]]
 

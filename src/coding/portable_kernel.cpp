@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.hpp"
 #include "coding/field_kernel.hpp"
-#include "coding/prefetch.hpp"
 
 namespace crossflow {
 namespace {

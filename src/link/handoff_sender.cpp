@@ -2,8 +2,8 @@
 
 #include <utility>
 
+#include "base/prefetch.hpp"
 #include "coding/encoder.hpp"
-#include "coding/prefetch.hpp"
 
 namespace crossflow {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "coding/prefetch.hpp"
+#include "base/prefetch.hpp"
 
 namespace crossflow {
 namespace {

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/bytes.hpp"
+#include "base/prefetch.hpp"
 
 namespace crossflow {
 
@@ -24,6 +25,7 @@ class BufferCursor {
     while (current_.empty()) {
       current_ = buffers_.front();
       buffers_ = buffers_.subspan(1);
+      if (buffers_.size() > 1) prefetch_bytes(buffers_[1].data(), std::min(buffers_[1].size(), kMaxPrefetchBytes));
     }
     const View piece = current_.first(std::min(max_size, current_.size()));
     current_ = current_.subspan(piece.size());
@@ -50,6 +52,9 @@ class BufferCursor {
   }
 
  private:
+  /// Covers a symbol at MTU 1500. Symbols are scattered, so the hardware prefetcher would start late at each one.
+  static constexpr std::size_t kMaxPrefetchBytes = 1536;
+
   std::span<const View> buffers_;
   View current_;
   std::size_t remaining_bytes_ = 0;

@@ -1,6 +1,6 @@
 #include "transfer/release_protocol.hpp"
 
-#include "coding/prefetch.hpp"
+#include "base/prefetch.hpp"
 #include "crypto/sha256.hpp"
 
 namespace crossflow {

@@ -2,7 +2,7 @@
 
 #include <boost/endian/arithmetic.hpp>
 
-#include "coding/prefetch.hpp"
+#include "base/prefetch.hpp"
 
 namespace crossflow {
 namespace {

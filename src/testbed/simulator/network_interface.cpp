@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "coding/prefetch.hpp"
+#include "base/prefetch.hpp"
 
 namespace crossflow {
 namespace {
