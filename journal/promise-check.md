@@ -51,8 +51,13 @@ weight, minimum rate, file size and satellite count. A relay and a ground node a
 | 11 | 4 | 193 | 3,912 | 765 | 1,631 | 0 | |
 | 12 | 7 | 135 | 4,126 | 774 | 1,754 | 0 | |
 | 13 | 10 | 87 | 3,523 | 314 | 1,812 | 0 | 0.89, 0.92, 0.96 |
+| 21 | 10 | 83 | 3,970 | 562 | 2,039 | 0 | 0.95, 0.91, 0.96 |
+| 22 | 10 | 90 | 3,800 | 654 | 1,734 | 0 | 0.89, 0.93, 0.98 |
+| 23 | 10 | 86 | 4,056 | 517 | 2,172 | 0 | 0.95, 0.92, 0.97 |
 
-These ran for 120 s each at commit 1f3637f. Seeds 1 to 7 passed with the first version, 1 to 4 before the fixes below.
+Each ran for 120 s: seeds 11 to 13 at commit 1f3637f, and 21 to 23 at 31d6938. The last three ran once, concurrently, on
+8 shared cores with a load average of 240 to 370. Seeds 1 to 7 passed with the first version, 1 to 4 before the fixes
+below.
 
 The audit does not cover power loss, because a kill keeps the page cache. It also has no S3 store, store faults,
 contact plans or large fleet.
@@ -90,6 +95,11 @@ Seen in the code, and neither reproduced nor fixed:
 - A permanent error on one file *before* its commit still counts towards the shared backlog.
 - The ground hashes segments in memory, and does not read staged ones again. Only `releases verify` would find damage
   that the store causes in between.
+- `crossflow export` checks that its output path is unused only before it copies. It replaces a file that another
+  process creates there during the copy.
+
+The changes to `src/transfer`, `src/storage`, `src/daemon` and `src/node` from 1f3637f to 31d6938 were read separately.
+That review found no new way to lose, corrupt, release twice or falsely acknowledge a file.
 
 ## Changes to fault tests
 
@@ -117,3 +127,12 @@ and costs the baseline 1 to 2 points of efficiency. The runs are `simulate --cod
 | -0.75 | 0.802, 0.863, 0.888 | 7.1%, 6.4%, 4.6% | No |
 | -0.5 | 0.799, 0.859, 0.882 | 8.3%, 7.1%, 5.0% | Yes |
 | 0 | 0.778, 0.846, 0.867 | 10.4%, 9.1%, 7.3% | Yes, before 41b52a0 |
+
+Four more changes to the testbed and tests were reviewed at 31d6938, by reading only.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 168023e | The simulated client cancels a `failed` or `conflict` transfer after 3 s, which frees its kept copy | Correct and as strict. The auditor judges the final state before that cancellation, so a failure without injected damage is still a violation. The earlier client is not in the history |
+| a2d4365 | The link model drains its queue at the new rate after a change | Correct. The old model kept a link busy after its bottleneck had ended, and exceeded the rate after a decrease. No check changed |
+| 86a1278 | `CreditPoolTest` expects 1,985 of 2,000 symbols to be assigned, instead of all | Correct and as strict. The difference is the new reserve of 1/128, the tolerance is still 1, and the fault trials still require the exact `relay_buffer_bytes` bound |
+| 04eac62 | The audit's sources have no faults in the last third | Correct, and stricter for stalled transfers. It followed a missed defect, not a failing seed. No check changed, but a run of equal duration has a third fewer source faults; `--duration 180` restores their number |
