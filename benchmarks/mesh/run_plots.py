@@ -69,7 +69,7 @@ def plot_endurance(directories: list[Path], path: Path) -> None:
     figure, grid = create_figure(2, 4)
     simulated, emulated = directories
     for axes, table, column, factor, title in [
-        (grid[0, 0], simulated / "heap.csv", "heap_bytes", 1e-6, "Simulator heap, MB"),
+        (grid[0, 0], simulated / "heap.csv", "heap_bytes", 1e-6, "Heap with disks and record, MB"),
         (grid[0, 1], simulated / "resources.csv", "relay_buffer_bytes", 1e-6, "Relay buffer per node, MB"),
         (grid[1, 0], emulated / "resources.csv", "rss_bytes", 1e-6, "Resident memory per node, MB"),
         (grid[1, 1], emulated / "resources.csv", "open_descriptors", 1, "File descriptors per node"),

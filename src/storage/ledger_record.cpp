@@ -32,8 +32,6 @@ Json make_statement_json(const DeliveryKey& key, const ReleaseInfo& release) {
   return json;
 }
 
-/// Compact, with sorted keys.
-
 Result<Bytes> get_hex_field(const Json& json, const char* name) { return parse_hex(json.at(name).get<std::string>()); }
 
 Result<ReleaseInfo> parse_release(const Json& json) {
