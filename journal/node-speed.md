@@ -51,6 +51,19 @@ binary in each, counting profile samples without page faults: two equal binaries
 | An 80 KiB send buffer instead of 192 KiB | No change | No |
 | OpenSSL parameters instead of `EVP_CIPHER_CTX_ctrl` | 1,180 against 1,220 ns a packet; the bare cipher took 820 | No |
 
+## Result on 32 vCPUs
+
+Three alternating runs of fa2b981 and 31d6938, which also differ in other changes. This processor (AMD EPYC, family 25)
+has no GFNI, so the new kernel did not run. Only the small files gained measurably, and only their target is met.
+
+| Figure | Before | After |
+| --- | --- | --- |
+| One 2 GB file, Gbit/s | 4.01, 3.69, 3.33 | 3.67, 3.55, 3.40 |
+| Its CPU s/GB | 5.79, 6.62, 7.14 | 6.28, 6.77, 6.64 |
+| Relay, Gbit/s a core | 4.02, 3.33, 3.56 | 3.69, 4.07, 3.28 |
+| Portable relay | 3.68, 2.81, 2.67 | 3.48, 3.36, 2.85 |
+| Small files a second | 2,132, 1,885, 1,899 | 2,493, 2,050, 2,249 |
+
 ## Small files on ext4 without a journal
 
 Such a file system avoids recently deleted inodes, and scans past them at each creation. Directly after an earlier run had
