@@ -27,4 +27,8 @@ backs memory on first touch, and a RAM disk touches new pages all the time.
 | 20 ms polls, scale 0.01 | 5.9 to 4.1 cores, but the share ratio of `huge_files` falls from 0.883 to 0.860. It stays an option |
 | No address randomization | About 10% less CPU (event-loop.md). Kept |
 
+The 20 s runs understated the limit, because start-up page faults dominated them. With 60 s runs and the later relay and
+storage changes (node-speed.md), MTU 1500 keeps up at 5.0 Gbit/s and MTU 9000 at 8.1 Gbit/s, for 27-33 CPU s/GB. I did not
+separate the two causes, and the machine's processor may have differed.
+
 What remains is fewer hops at light load (ECMP needs 3.4), and fewer, larger batches per wake-up.

@@ -57,7 +57,7 @@ run_shapes_suite() {
 }
 
 run_throughput_suite() {
-  for scale in 0.25 0.3 0.35 0.4 0.5; do
+  for scale in 0.35 0.48 0.6; do
     for name in steady steady_mtu_9000; do
       run_scenario "throughput-$scale" "${seeds[0]}" "$name" emulate --scale "$scale" --duration 60 --drain 20
     done
