@@ -89,6 +89,8 @@ StatisticFields<ReceiverCounters> get_statistic_fields(const ReceiverCounters&) 
       {"stored_bytes", Counter, &Record::stored_bytes, "Bytes of verified segments."},
       {"corrupt_segments", Counter, &Record::corrupt_segments, "Segments that failed their hash or format check."},
       {"expired_segments", Counter, &Record::expired_segments, "Incomplete segments that were dropped."},
+      {"deferred_segments", Counter, &Record::deferred_segments,
+       "Segments dropped because a working store refuses their file. Their source sends them again."},
       {"spilled_bytes", Counter, &Record::spilled_bytes, "Bytes of incomplete segments written to scratch space."},
       {"released_files", Counter, &Record::released_files, "Files published by this node."},
       {"collected_attempts", Counter, &Record::collected_attempts, "Abandoned staging entries removed."},

@@ -133,6 +133,7 @@ class BackendStore final : public DeliveryStore {
   }
 
   Result<std::size_t> collect_staging(WallTime now) override { return staging_.collect_attempts(now); }
+  Result<> probe_write_access() override { return staging_.probe_write_access(); }
 
   Result<std::vector<std::string>> list_tenants() override { return ledger_.list_tenants(); }
   Result<std::vector<std::string>> list_file_ids(const std::string& tenant) override {

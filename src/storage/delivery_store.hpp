@@ -86,6 +86,9 @@ class DeliveryStore {
   /// Completes interrupted publications, and removes staging that lost its file ID or whose lease has expired. Returns
   /// the number of attempts removed. Call it at start-up and then every few minutes.
   virtual Result<std::size_t> collect_staging(WallTime now) = 0;
+  /// Durably creates and then removes a record that belongs to no tenant. This distinguishes an outage of the store
+  /// from an error of one file.
+  virtual Result<> probe_write_access() = 0;
 
   /// These need only read access and sync nothing, so they must not lead to a receipt. Lists are sorted.
   virtual Result<std::vector<std::string>> list_tenants() = 0;

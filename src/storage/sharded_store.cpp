@@ -52,6 +52,11 @@ class ShardedStore final : public DeliveryStore {
     return total_count;
   }
 
+  Result<> probe_write_access() override {
+    for (const auto& store : stores_) RETURN_IF_ERROR(store->probe_write_access());
+    return {};
+  }
+
   Result<std::vector<std::string>> list_tenants() override {
     return merge_lists([](DeliveryStore& store) { return store.list_tenants(); });
   }

@@ -253,6 +253,12 @@ Result<> Staging::collect_election(const FileKey& file, const std::string& manif
   return is_staged ? Result<>() : end_election(*election);
 }
 
+Result<> Staging::probe_write_access() {
+  const std::string key = fmt::format("{}/probe_{}", kTemporaryArea, attempt_ids_.draw_name());
+  RETURN_IF_ERROR(backend_.create_record(key, "probe"));
+  return backend_.remove_record(key);
+}
+
 Result<> Staging::collect_temporary_records() {
   // A temporary record lives for milliseconds, so one that two collections have seen belongs to a dead process.
   ASSIGN_OR_RETURN(const auto names, backend_.list_entries(std::string(kTemporaryArea)));

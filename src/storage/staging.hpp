@@ -56,6 +56,7 @@ class Staging {
   Result<> retire_attempt(const Attempt& attempt);
 
   Result<std::size_t> collect_attempts(WallTime now);
+  Result<> probe_write_access();
 
  private:
   Result<AttemptProgress> read_progress(const Attempt& attempt);

@@ -14,11 +14,20 @@ class FinishedStreams {
   struct Record {
     status_format::StreamState state = status_format::STORED;
     std::optional<ReceiptEntry> receipt_entry;
+    TimePoint expiry_time = TimePoint::max();
+    Duration deferral{};
   };
 
-  [[nodiscard]] const Record* find_record(std::uint64_t stream_id) const {
+  [[nodiscard]] const Record* find_record(std::uint64_t stream_id, TimePoint now) const {
     const auto position = records_.find(stream_id);
-    return position == records_.end() ? nullptr : &position->second;
+    return position == records_.end() || now >= position->second.expiry_time ? nullptr : &position->second;
+  }
+  /// Reports a dropped stream as decoded for an exponentially growing time, which delays its retransmission.
+  void defer_stream(std::uint64_t stream_id, TimePoint now) {
+    const auto position = records_.find(stream_id);
+    const Duration previous_deferral = position == records_.end() ? Duration() : position->second.deferral;
+    const Duration deferral = std::clamp(4 * previous_deferral, kMinDeferral, kMaxDeferral);
+    add_record(stream_id, {.state = status_format::DECODED, .expiry_time = now + deferral, .deferral = deferral});
   }
   void add_record(std::uint64_t stream_id, const Record& record) {
     if (records_.insert_or_assign(stream_id, record).second) stream_ids_.push_back(stream_id);
@@ -29,6 +38,8 @@ class FinishedStreams {
 
  private:
   static constexpr std::size_t kMaxRecordCount = 100'000;
+  static constexpr Duration kMinDeferral = 2s;
+  static constexpr Duration kMaxDeferral = 15min;
 
   std::unordered_map<std::uint64_t, Record> records_;
   std::deque<std::uint64_t> stream_ids_;  ///< Oldest first.
@@ -73,6 +84,11 @@ class Receiver::Implementation final : public StoreListener {
       reject_stream(assembly.get_stream_id());
     } else if (result.error().step == SegmentFailure::Step::Publish) {
       assemblies_.remove_entry(assembly.get_stream_id());
+    } else if (result.error().step == SegmentFailure::Step::Store) {
+      // The source still has the file, so the segment need not occupy the backlog that all tenants share.
+      ++counters_.deferred_segments;
+      finished_.defer_stream(assembly.get_stream_id(), now);
+      assemblies_.remove_entry(assembly.get_stream_id());
     } else {
       ++counters_.scratch_errors;
       ++counters_.expired_segments;
@@ -94,7 +110,7 @@ class Receiver::Implementation final : public StoreListener {
   /// if it has become decoded or corrupt.
   template <typename Change>
   void change_stream(std::uint64_t stream_id, TimePoint now, Change change) {
-    if (finished_.find_record(stream_id) != nullptr) return;
+    if (finished_.find_record(stream_id, now) != nullptr) return;
     AssemblyTable::Entry* entry = assemblies_.find_or_add_entry(stream_id, now);
     if (entry == nullptr || entry->assembly->is_decoded()) return;
     if (!change(*entry->assembly)) return reject_stream(stream_id);
@@ -126,7 +142,7 @@ class Receiver::Implementation final : public StoreListener {
     }
     status_format::StreamReport report;
     report.set_query_id(query_id);
-    if (const FinishedStreams::Record* record = finished_.find_record(query.stream_id())) {
+    if (const FinishedStreams::Record* record = finished_.find_record(query.stream_id(), now)) {
       if (record->receipt_entry) return outbox_.add_receipt_entry(source, *record->receipt_entry);
       report.set_state(record->state);
     } else if (AssemblyTable::Entry* entry = assemblies_.find_entry(query.stream_id())) {

@@ -6,12 +6,18 @@ namespace {
 constexpr std::uint64_t kMaxSmallFileBytes = 256 << 10;
 constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 3s;
+/// More than one, so that a transient error or the end of an outage causes no retransmission.
+constexpr int kMaxFileErrorCount = 3;
 constexpr std::size_t kMaxQueuedInquiries = 8192;
 constexpr std::size_t kMaxInquiryJobs = 2;
 constexpr std::size_t kMaxInquiriesPerJob = 32;
 constexpr double kMeanCollectionIntervalSeconds = 300;
 /// After an error, a collection this much later finds out whether the store works again, even if there is no traffic.
 constexpr Duration kRecoveryCheckDelay = 10s;
+
+bool is_store_failure(const SegmentResult& result) {
+  return !result && result.error().step == SegmentFailure::Step::Store;
+}
 
 }  // namespace
 
@@ -52,38 +58,48 @@ Deadline StoreScheduler::get_deadline() const {
 }
 
 void StoreScheduler::start_segment_job(SegmentQueue& queue, TimePoint now, WallTime wall_time) {
-  // The completion releases the streams, so that their symbols return to the pool of the node's thread.
-  auto streams = std::make_shared<std::vector<DecodedStream>>();
-  Duration retry_delay = kMinRetryDelay;
-  while (streams->size() < queue.max_batch_size && !queue.tasks.empty() && queue.tasks.begin()->first <= now) {
+  auto job = std::make_shared<SegmentJob>();
+  while (job->tasks.size() < queue.max_batch_size && !queue.tasks.empty() && queue.tasks.begin()->first <= now) {
     SegmentTask task = std::move(queue.tasks.extract(queue.tasks.begin()).mapped());
-    if (auto assembly = task.assembly.lock()) streams->push_back({std::move(assembly), std::move(task.scratch_path)});
-    retry_delay = std::clamp(2 * task.retry_delay, retry_delay, kMaxRetryDelay);
+    if (auto assembly = task.assembly.lock()) {
+      job->streams.push_back({std::move(assembly), task.scratch_path});
+      job->tasks.push_back(std::move(task));
+    }
   }
-  if (streams->empty()) return;
+  if (job->tasks.empty()) return;
   ++queue.job_count;
   executor_.submit_work(
-      [this, streams, wall_time] { return protocol_.store_segments(*streams, wall_time); },
-      [this, streams, &queue, retry_delay](const std::vector<SegmentResult>& results, TimePoint finish_time) {
-        --queue.job_count;
-        for (std::size_t index = 0; index < results.size(); ++index) {
-          const SegmentResult& result = results[index];
-          const DecodedStream& stream = (*streams)[index];
-          if (!result && result.error().step == SegmentFailure::Step::Store) {
-            record_store_result(&result.error().error, finish_time);
-            queue.tasks.emplace(finish_time + retry_delay,
-                                SegmentTask{stream.assembly, stream.scratch_path, retry_delay});
-            continue;
-          }
-          if (result) {
-            record_store_result(nullptr, finish_time);
-          } else if (result.error().step == SegmentFailure::Step::Publish) {
-            record_store_result(&result.error().error, finish_time);
-          }
-          listener_.on_segment_finished(*stream.assembly, result, finish_time);
-        }
-        streams->clear();
+      [this, job, wall_time] {
+        job->results = protocol_.store_segments(job->streams, wall_time);
+        return std::ranges::any_of(job->results, is_store_failure) && store_.probe_write_access();
+      },
+      // The completion releases the streams, so that their symbols return to the pool of the node's thread.
+      [this, job, &queue](bool has_passed_probe, TimePoint finish_time) {
+        finish_segment_job(queue, std::move(*job), has_passed_probe, finish_time);
       });
+}
+
+void StoreScheduler::finish_segment_job(SegmentQueue& queue, SegmentJob job, bool has_passed_probe, TimePoint now) {
+  --queue.job_count;
+  for (std::size_t index = 0; index < job.results.size(); ++index) {
+    const SegmentResult& result = job.results[index];
+    if (result) {
+      record_store_result(nullptr, now);
+    } else if (result.error().step == SegmentFailure::Step::Publish) {
+      record_store_result(&result.error().error, now);
+    } else if (is_store_failure(result)) {
+      record_store_result(&result.error().error, now);
+      SegmentTask& task = job.tasks[index];
+      task.file_error_count = has_passed_probe ? task.file_error_count + 1 : 0;
+      if (task.file_error_count < kMaxFileErrorCount) {
+        task.retry_delay = std::clamp(2 * task.retry_delay, kMinRetryDelay, kMaxRetryDelay);
+        const TimePoint retry_time = now + task.retry_delay;
+        queue.tasks.emplace(retry_time, std::move(task));
+        continue;
+      }
+    }
+    listener_.on_segment_finished(*job.streams[index].assembly, result, now);
+  }
 }
 
 void StoreScheduler::start_inquiry_job(WallTime wall_time) {

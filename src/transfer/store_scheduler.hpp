@@ -19,7 +19,8 @@ struct FileInquiry {
 class StoreListener {
  public:
   virtual ~StoreListener() = default;
-  /// The last call for the stream: `result` is a success, or a failure that a retry cannot fix.
+  /// The scheduler does not retry the segment after this call. A failure at Step::Store is specific to the file: it
+  /// has recurred while the store accepted other writes.
   virtual void on_segment_finished(const StreamAssembly& assembly, const SegmentResult& result, TimePoint now) = 0;
   /// An inquiry is not retried, because its source repeats it.
   virtual void on_inquiry_finished(const FileInquiry& inquiry, const Result<FileProgress>& result, TimePoint now) = 0;
@@ -45,6 +46,12 @@ class StoreScheduler {
     std::weak_ptr<const StreamAssembly> assembly;
     std::string scratch_path;
     Duration retry_delay{};
+    int file_error_count = 0;  ///< Consecutive failures after which the store passed its probe.
+  };
+  struct SegmentJob {
+    std::vector<SegmentTask> tasks;
+    std::vector<DecodedStream> streams;  ///< One for each task.
+    std::vector<SegmentResult> results;  ///< One for each task.
   };
   /// Small files and large segments have separate queues, so that neither waits for the other.
   struct SegmentQueue {
@@ -59,6 +66,7 @@ class StoreScheduler {
   };
 
   void start_segment_job(SegmentQueue& queue, TimePoint now, WallTime wall_time);
+  void finish_segment_job(SegmentQueue& queue, SegmentJob job, bool has_passed_probe, TimePoint now);
   void start_inquiry_job(WallTime wall_time);
   void start_collection_job(WallTime wall_time);
   /// `error` is null after a success.

@@ -61,5 +61,36 @@ TEST(BlockedTenantTest, DoesNotBlockResumptionOfOtherTenant) {
   EXPECT_TRUE(network.deliver_file(other));
 }
 
+class PermanentStoreErrorTest : public testing::TestWithParam<ErrorCode> {};
+
+TEST_P(PermanentStoreErrorTest, DoesNotCauseBackpressureAndLosesNothing) {
+  TransferNetwork network({.ground_count = 1, .receiver = {.max_store_backlog_bytes = 1'000'000}});
+  TransferNetwork::Ground& ground = network.grounds[0];
+  ground.store_file_system->set_operation_hook([](std::string_view operation, const std::string& path) -> Result<> {
+    if (operation != "write" || path.find("/alpha/unwritable") == std::string::npos) return {};
+    return make_error(GetParam(), "cannot write {}", path);
+  });
+  std::vector files{network.submit_file({"unwritable", 3'000'000})};
+  for (int index = 0; index < 20; ++index)
+    files.push_back(network.submit_file({fmt::format("unwritable-{}", index), 100'000}));
+  constexpr std::uint64_t kTotalBytes = 5'000'000;
+
+  EXPECT_FALSE(network.run_until([&] { return ground.receiver->is_backlogged(); }, 10min));
+  EXPECT_EQ(network.sum_counter(&ReceiverCounters::store_backlog_bytes), 0);
+  EXPECT_LT(network.sent_symbols * SymbolFormat{}.get_symbol_bytes(), 6 * kTotalBytes);
+  EXPECT_TRUE(network.finished_file_ids.empty());
+  EXPECT_TRUE(network.deliver_file(network.submit_file({.tenant = "beta"}), 3s));
+  EXPECT_TRUE(network.deliver_file(network.submit_file({"same-tenant"}), 3s));
+
+  ground.store_file_system->set_operation_hook(nullptr);
+  for (const TestFile& file : files) {
+    EXPECT_TRUE(network.deliver_file(file, 16min));
+    EXPECT_EQ(network.release_counts[file.file_id], 1);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(ErrorCodes, PermanentStoreErrorTest,
+                         testing::Values(ErrorCode::Io, ErrorCode::NoSpace, ErrorCode::Unavailable));
+
 }  // namespace
 }  // namespace crossflow
