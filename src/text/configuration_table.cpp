@@ -7,13 +7,13 @@
 #include <set>
 
 #include "text/text_file.hpp"
+#include "text/toml_key_depth.hpp"
 
 namespace crossflow {
 namespace {
 
 /// Keeps the sum of an origin and an offset within the range of WallTime.
 constexpr double kMaxTimeSeconds = 4.2e9;
-constexpr std::size_t kMaxKeyPartCount = 256;
 
 struct FileState {
   std::filesystem::path path;
@@ -40,21 +40,6 @@ std::optional<WallTime> to_wall_time(const toml::date_time& value) {
   if (!offset || date.year < 1970 || date.year > 2100) return std::nullopt;
   return sys_days(year(date.year) / date.month / date.day) + hours(time.hour) + minutes(time.minute - offset->minutes) +
          seconds(time.second) + nanoseconds(time.nanosecond);
-}
-
-/// toml++ limits the nesting of values, but recurses once for each part of a dotted key.
-Result<> check_key_depth(const std::filesystem::path& path, std::string_view text) {
-  std::size_t line_number = 1;
-  std::size_t part_count = 1;
-  for (char previous = '\0'; const char character : text) {
-    line_number += character == '\n';
-    if (character == '\n' || character == ',' || character == '=') part_count = 1;
-    if (std::exchange(previous, character) != '.' && character == '.' && ++part_count > kMaxKeyPartCount) {
-      return make_error(ErrorCode::InvalidArgument, "{}:{}: a dotted key has more than {} parts", path.string(),
-                        line_number, kMaxKeyPartCount);
-    }
-  }
-  return {};
 }
 
 }  // namespace
@@ -103,7 +88,7 @@ struct ConfigurationTable::State {
 
 Result<> ConfigurationTable::read_file(const std::filesystem::path& path, const Reader& reader) {
   ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
-  RETURN_IF_ERROR(check_key_depth(path, text));
+  RETURN_IF_ERROR(check_toml_key_depth(path.string(), text));
   toml::table root;
   try {
     root = toml::parse(text);

@@ -36,5 +36,40 @@ TEST(ConfigurationTableTest, RefusesADottedKeyThatWouldOverflowTheStack) {
   EXPECT_EQ(read_count(fmt::format("count = 1 # {:.<300}", "")), "1");
 }
 
+std::string repeat_text(std::string_view text, std::size_t count, std::string_view separator = "") {
+  return fmt::to_string(fmt::join(std::vector(count, text), separator));
+}
+
+TEST(ConfigurationTableTest, CountsQuotedKeyPartsWhateverTheyContain) {
+  for (const char* part : {R"(",")", R"("=")", "'='", R"("#")", R"("\",")", R"('\')", R"("")", R"("a.b")"}) {
+    EXPECT_THAT(read_count(repeat_text(part, 256, ".") + " = 1"), HasSubstr("unknown key")) << part;
+    EXPECT_THAT(read_count(repeat_text(part, 257, ".") + " = 1"), HasSubstr("more than 256 parts")) << part;
+    EXPECT_THAT(read_count(fmt::format("[[{}]]", repeat_text(part, 200'000, " . "))), HasSubstr("more than 256 parts"))
+        << part;
+  }
+}
+
+TEST(ConfigurationTableTest, QuotesInStringsAndCommentsDoNotHideALaterKey) {
+  for (const char* value : {"1 # it's", R"("""a"""")", R"("""\"""'""")", R"('''\''')", "''''a'''''"}) {
+    EXPECT_THAT(read_count(fmt::format("count = {}\n{} = 1", value, repeat_text("','", 257, "."))),
+                HasSubstr(":2: a dotted key has more than 256 parts"))
+        << value;
+  }
+}
+
+TEST(ConfigurationTableTest, AddsTheKeyPartsOfEnclosingInlineTables) {
+  const std::string key = repeat_text("a", 250, ".");
+  EXPECT_THAT(read_count(repeat_text(key + " = {b = 1, ", 250) + "c = 1" + repeat_text("}", 250)),
+              HasSubstr("more than 256 parts"));
+  EXPECT_THAT(read_count(fmt::format("{0} = [\n{{}},\n{{{0} = 1}}]", key)), HasSubstr("more than 256 parts"));
+  EXPECT_THAT(read_count(fmt::format("list = [{{{0} = 1}}, {{{0} = 1}}]", key)), HasSubstr("unknown key"));
+}
+
+TEST(ConfigurationTableTest, DoesNotCountDotsOutsideKeys) {
+  EXPECT_EQ(read_count("count = 1 # " + repeat_text("a.", 300)), "1");
+  EXPECT_THAT(read_count(fmt::format("count = '{}'", repeat_text("a.", 300))), HasSubstr("expected an integer"));
+  EXPECT_THAT(read_count(fmt::format("count = [{}]", repeat_text("0.5,", 300))), HasSubstr("expected an integer"));
+}
+
 }  // namespace
 }  // namespace crossflow
