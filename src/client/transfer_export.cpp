@@ -39,7 +39,8 @@ Result<> export_transfer(ApiClient& client, const TransferStatus& status, const 
   RETURN_IF_ERROR(output->sync_data());
   ASSIGN_OR_RETURN(const std::uint64_t size, output->get_size());
   if (result) {
-    RETURN_IF_ERROR(file_system.rename_path(partial_path, path));
+    result = rename_without_replacing(partial_path, path);
+    if (!result) result.error().message += fmt::format("; {} holds the verified copy", partial_path);
   } else if (size == 0) {
     RETURN_IF_ERROR(file_system.remove_path(partial_path));
   } else {

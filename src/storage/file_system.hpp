@@ -67,6 +67,8 @@ class FileSystem {
 
 /// The operating system's file system. Large transfers bypass the page cache where the volume allows it.
 FileSystem& get_posix_file_system();
+/// Atomically renames a file of the operating system's file system. Fails with AlreadyExists if `new_path` exists.
+Result<> rename_without_replacing(const std::string& path, const std::string& new_path);
 
 /// Returns "." for a relative path with one component.
 std::string get_parent_path(const std::string& path);

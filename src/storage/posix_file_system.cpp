@@ -246,4 +246,12 @@ FileSystem& get_posix_file_system() {
   return file_system;
 }
 
+Result<> rename_without_replacing(const std::string& path, const std::string& new_path) {
+  if (::renameat2(AT_FDCWD, path.c_str(), AT_FDCWD, new_path.c_str(), RENAME_NOREPLACE) == 0) return {};
+  if (errno != EINVAL && errno != ENOSYS) return make_system_error("rename to", new_path);
+  // NFS lacks RENAME_NOREPLACE, and FAT lacks hard links, so both methods are needed.
+  RETURN_IF_ERROR(get_posix_file_system().link_file(path, new_path));
+  return get_posix_file_system().remove_path(path);
+}
+
 }  // namespace crossflow

@@ -4,7 +4,7 @@
 #include <iconv.h>
 
 #include <array>
-#include <fstream>
+#include <random>
 
 #include "base/posix.hpp"
 
@@ -55,14 +55,27 @@ Result<std::string> read_text_file(const std::filesystem::path& path, std::size_
 }
 
 Result<> write_text_file(const std::filesystem::path& path, std::string_view text) {
-  const std::string temporary_path = path.string() + ".tmp";
-  std::ofstream file(temporary_path, std::ios::binary);
-  file << text;
-  file.close();
-  if (!file || ::rename(temporary_path.c_str(), path.c_str()) != 0) {
-    return make_errno_error(ErrorCode::Io, "cannot write {}", path.string());
+  return write_text_chunks(path, [&](const TextSink& append_text) { append_text(text); });
+}
+
+Result<> write_text_chunks(const std::filesystem::path& path,
+                           const std::function<void(const TextSink&)>& produce_text) {
+  if (std::error_code error; is_other(status(path, error))) {
+    return make_error(ErrorCode::InvalidArgument, "cannot replace {}: it is not a regular file", path.string());
   }
-  return {};
+  const auto make_write_error = [&] { return make_errno_error(ErrorCode::Io, "cannot write {}", path.string()); };
+  const std::filesystem::path temporary_path =
+      path.parent_path() / fmt::format(".partial-{:08x}", std::random_device()());
+  std::FILE* const file = std::fopen(temporary_path.c_str(), "wxe");
+  if (file == nullptr) return make_write_error();
+  Result<> result;
+  produce_text([&](std::string_view text) {
+    if (result && !text.empty() && std::fwrite(text.data(), text.size(), 1, file) != 1) result = make_write_error();
+  });
+  if (std::fclose(file) != 0 && result) result = make_write_error();
+  if (result && std::rename(temporary_path.c_str(), path.c_str()) != 0) result = make_write_error();
+  if (!result) ::unlink(temporary_path.c_str());
+  return result;
 }
 
 }  // namespace crossflow

@@ -2,10 +2,11 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <string_view>
 
-#include "base/error.hpp"
+#include "base/posix.hpp"
 
 namespace crossflow {
 
@@ -15,5 +16,9 @@ inline constexpr std::size_t kMaxTextFileBytes = 1 << 30;
 Result<std::string> read_text_file(const std::filesystem::path& path, std::size_t max_bytes = kMaxTextFileBytes);
 /// Replaces `path` by a rename, so a concurrent reader sees the old or the new contents. Does not sync.
 Result<> write_text_file(const std::filesystem::path& path, std::string_view text);
+
+using TextSink = std::function<void(std::string_view text)>;
+/// As write_text_file(), for the chunks that `produce_text` passes to its argument.
+Result<> write_text_chunks(const std::filesystem::path& path, const std::function<void(const TextSink&)>& produce_text);
 
 }  // namespace crossflow

@@ -1,10 +1,14 @@
 """`crossflow export` returns the spooled copy of a transfer that cannot be delivered."""
 
 import os
+import select
+import socket
+import socketserver
+import threading
 
 import pytest
 
-from local_fleet import TENANT, LocalFleet
+from local_fleet import TENANT, LocalFleet, run_crossflow
 
 
 @pytest.mark.parametrize("size", [0, 100, 2_500_000])
@@ -43,3 +47,35 @@ def test_damaged_copy_is_exported_only_as_a_partial_file(fleet: LocalFleet, dama
     assert "scene.tif.partial" in source.run_client("export", "scene", "--output", path, exit_code=1).stderr
     assert not path.exists()
     assert (fleet.directory / "scene.tif.partial").read_bytes() == damaged
+
+
+def test_file_created_during_the_copy_is_not_replaced(fleet: LocalFleet) -> None:
+    source = fleet.add_chain(1)
+    fleet.start_nodes()
+    fleet.nodes["relay-0"].send_files("--wait", "--file-id", "scene", "-", input="released")
+    source.send_files("--wait", "--file-id", "scene", "-", input="spooled", exit_code=6)
+    path, proxy_path = fleet.directory / "scene.tif", fleet.directory / "proxy.sock"
+
+    class ProxyHandler(socketserver.BaseRequestHandler):
+        """Forwards a connection to the source's API, and creates `path` at a request for content."""
+
+        def handle(self) -> None:
+            with socket.socket(socket.AF_UNIX) as upstream:
+                upstream.connect(str(source.socket_path))
+                while True:
+                    readable = select.select([self.request, upstream], [], [])[0][0]
+                    if not (data := readable.recv(1 << 16)):
+                        return
+                    if b"/content" in data:
+                        path.write_text("concurrent")
+                    (self.request if readable is upstream else upstream).sendall(data)
+
+    with socketserver.ThreadingUnixStreamServer(str(proxy_path), ProxyHandler) as proxy:
+        threading.Thread(target=proxy.serve_forever).start()
+        try:
+            result = run_crossflow("export", "scene", "--socket", proxy_path, "--output", path, exit_code=6)
+        finally:
+            proxy.shutdown()
+    assert path.read_text() == "concurrent"
+    assert "scene.tif.partial holds the verified copy" in result.stderr
+    assert (fleet.directory / "scene.tif.partial").read_text() == "spooled"

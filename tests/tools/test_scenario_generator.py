@@ -3,7 +3,9 @@
 import csv
 import json
 import math
+import os
 import subprocess
+import threading
 from collections import defaultdict
 from pathlib import Path
 
@@ -112,3 +114,20 @@ def test_bad_input_names_the_cause_and_writes_nothing(tmp_path, orbits, coordina
     assert result.returncode == 2
     assert expected_message in result.stderr
     assert not (tmp_path / "output").exists()
+
+
+@pytest.mark.parametrize("name", ["links.csv", "scenario.toml"])
+def test_file_created_during_generation_is_not_replaced(tmp_path: Path, name: str) -> None:
+    orbits_path, output_directory = tmp_path / "orbits.csv", tmp_path / "output"
+    os.mkfifo(orbits_path)
+
+    def write_orbits() -> None:
+        with orbits_path.open("w") as orbits:  # Blocks until the generator has checked its output directory.
+            output_directory.mkdir()
+            (output_directory / name).write_text("concurrent")
+            orbits.write(OMM_HEADER + OMM_ROWS)
+
+    threading.Thread(target=write_orbits, daemon=True).start()
+    result = run_generator(output_directory, "--orbits", orbits_path, "--random-stations", 2)
+    assert result.returncode == 2 and "File exists" in result.stderr
+    assert (output_directory / name).read_text() == "concurrent"

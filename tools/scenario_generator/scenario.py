@@ -23,7 +23,7 @@ SITE_STREAM, CROSSLINK_STREAM, DOWNLINK_STREAM, TENANT_STREAM, WORKLOAD_STREAM =
 
 
 def write_csv(path: Path, header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
-    with path.open("w", newline="", encoding="utf-8") as output:
+    with path.open("x", newline="", encoding="utf-8") as output:
         writer = csv.writer(output, lineterminator="\n")
         writer.writerow(header)
         writer.writerows(rows)
@@ -85,10 +85,11 @@ def generate_scenario(arguments: argparse.Namespace) -> str:
     write_csv(output / "transfers.csv", TransferRow._fields, transfers)
     position_header = ["time_s", "node", "latitude_deg", "longitude_deg"]
     write_csv(output / "positions.csv", position_header, list_positions(ephemeris, stations))
-    (output / "scenario.toml").write_text(
-        f'name = "{len(ephemeris.names)}-satellites-{len(stations)}-stations"\nseed = {arguments.seed}\n'
-        f"duration_s = {arguments.duration}\ndrain_s = {arguments.drain}\nmust_drain = false\n"
-    )
+    with (output / "scenario.toml").open("x", encoding="utf-8") as file:
+        file.write(
+            f'name = "{len(ephemeris.names)}-satellites-{len(stations)}-stations"\nseed = {arguments.seed}\n'
+            f"duration_s = {arguments.duration}\ndrain_s = {arguments.drain}\nmust_drain = false\n"
+        )
     return (
         f"Wrote {output}: {len(ephemeris.names)} satellites in {len(set(domains))} domains, {len(stations)} stations,"
         f" {len(links)} links, {len(transfers)} files ({sum(row.size_bytes for row in transfers) / 1e9:.1f} GB)"
