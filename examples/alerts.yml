@@ -32,6 +32,10 @@ groups:
         expr: increase(crossflow_link_handshakes_failed_total[10m]) > 10 and crossflow_link_is_up == 0
         labels: { severity: warning }
         annotations: { summary: "Port {{ $labels.port }} of {{ $labels.instance }} cannot complete a handshake." }
+      - alert: CrossflowMtuMismatch
+        expr: increase(crossflow_link_mtu_mismatches_total[10m]) > 10
+        labels: { severity: warning }
+        annotations: { summary: "The peer at port {{ $labels.port }} of {{ $labels.instance }} has another mtu." }
       - alert: CrossflowLinkLossHigh
         expr: rate(crossflow_link_lost_packets_total[5m]) / rate(crossflow_link_sent_packets_total[5m]) > 0.25
         for: 15m

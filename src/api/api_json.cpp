@@ -115,6 +115,7 @@ Json make_node_json(const NodeReport& report) {
   for (const PortStatistics& port : report.node.ports) {
     Json entry{{"peer", port.status.peer ? make_identity_json(*port.status.peer) : Json()}};
     visit_port_groups(port, [&](const auto& group) { entry = add_fields(group, std::move(entry)); });
+    if (!port.status.connection_error.empty()) entry["connection_error"] = port.status.connection_error;
     json["ports"].push_back(std::move(entry));
   }
   json["flows"] = Json::array();
@@ -131,6 +132,7 @@ NodeReport get_node_report(const Json& json) {
   for (const Json& entry : json.at("ports")) {
     PortStatistics& port = report.node.ports.emplace_back();
     if (!entry.at("peer").is_null()) port.status.peer = get_identity(entry.at("peer"));
+    port.status.connection_error = entry.value("connection_error", "");
     visit_port_groups(port, [&](auto& group) { read_fields(entry, group); });
   }
   for (const Json& entry : json.at("flows")) {

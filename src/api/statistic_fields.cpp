@@ -134,6 +134,7 @@ StatisticFields<LinkCounters> get_statistic_fields(const LinkCounters&) {
   static constexpr StatisticField<Record> kFields[] = {
       {"sessions_established", Counter, &Record::sessions_established, "Completed handshakes."},
       {"handshakes_failed", Counter, &Record::handshakes_failed, "Failed handshakes."},
+      {"mtu_mismatches", Counter, &Record::mtu_mismatches, "Connection packets refused because of the peer's mtu."},
       {"sent_packets", Counter, &Record::sent_packets, "Packets sent."},
       {"sent_bytes", Counter, &Record::sent_bytes, "UDP payload bytes sent."},
       {"sent_control_bytes", Counter, &Record::sent_control_bytes, "Sent bytes that are not in data packets."},

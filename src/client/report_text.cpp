@@ -18,8 +18,9 @@ std::string describe_port(const PortStatistics& port) {
                        1000 * to_seconds(status.round_trip));
   }
   if (port.counters.received_packets == 0) return "down, nothing received";
-  return fmt::format("down, {} failed handshakes, {} rejected packets", port.counters.handshakes_failed,
-                     port.counters.rejected_packets);
+  return fmt::format("down, {} failed handshakes, {} rejected packets{}", port.counters.handshakes_failed,
+                     port.counters.rejected_packets,
+                     status.connection_error.empty() ? "" : "; last error: " + status.connection_error);
 }
 
 }  // namespace

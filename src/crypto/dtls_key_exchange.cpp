@@ -45,8 +45,10 @@ class DtlsKeyExchange final : public KeyExchange {
     const int status = SSL_do_handshake(connection_.get());
     if (status == 1) return export_session_keys();
     if (SSL_get_error(connection_.get(), status) == SSL_ERROR_WANT_READ) return std::nullopt;
+    const bool is_refused = ERR_GET_REASON(ERR_peek_error()) == SSL_R_SSLV3_ALERT_BAD_CERTIFICATE;
     const std::string reason = take_openssl_error();
     if (peer_) RETURN_IF_ERROR(*peer_);
+    if (is_refused) return make_error(ErrorCode::Unauthenticated, "the peer refused this node's certificate");
     return make_error(ErrorCode::Unauthenticated, "the DTLS handshake failed: {}", reason);
   }
 

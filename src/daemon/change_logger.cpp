@@ -7,6 +7,7 @@ namespace {
 
 /// More than corruption causes between two comparisons on a link that carries no data.
 constexpr std::uint64_t kMinRejectedPackets = 10;
+constexpr Duration kConnectionErrorRepeatInterval = 1min;
 
 void log_port_changes(std::size_t port, const PortStatistics& previous, const PortStatistics& current) {
   const bool has_new_session = current.counters.sessions_established != previous.counters.sessions_established;
@@ -18,13 +19,9 @@ void log_port_changes(std::size_t port, const PortStatistics& previous, const Po
   const std::uint64_t rejected_count = current.counters.rejected_packets - previous.counters.rejected_packets;
   const std::uint64_t data_count = current.counters.received_data_packets - previous.counters.received_data_packets;
   if (current.status.peer && !has_new_session && rejected_count >= kMinRejectedPackets && data_count == 0) {
-    log_event(LogLevel::Warning, "packets_rejected",
-              {{"port", port}, {"count", rejected_count}, {"fix", "check that both nodes have the same mtu"}});
-  }
-  if (!current.status.peer && current.counters.handshakes_failed > previous.counters.handshakes_failed) {
     log_event(
-        LogLevel::Warning, "handshake_failed",
-        {{"port", port}, {"fix", "if this repeats, check that both nodes have unrevoked certificates of one CA"}});
+        LogLevel::Warning, "packets_rejected",
+        {{"port", port}, {"count", rejected_count}, {"fix", "check whether the path corrupts or truncates datagrams"}});
   }
 }
 
@@ -47,13 +44,33 @@ void log_fleet_changes(const FleetStatus& previous, const FleetStatus& current) 
 
 }  // namespace
 
+void ChangeLogger::log_connection_error(std::size_t port, const PortStatistics& current, TimePoint now) {
+  const LinkCounters& previous = previous_.ports[port].counters;
+  const bool has_mtu_mismatch = current.counters.mtu_mismatches > previous.mtu_mismatches;
+  const std::string& error = current.status.connection_error;
+  if (error.empty() || (!has_mtu_mismatch && current.counters.handshakes_failed == previous.handshakes_failed)) return;
+  if (!error_repeat_times_.try_emplace({port, error}, now + kConnectionErrorRepeatInterval).second) return;
+  if (has_mtu_mismatch) {
+    log_event(LogLevel::Error, "mtu_mismatch",
+              {{"port", port}, {"error", error}, {"fix", "configure the same mtu on every node"}});
+  } else {
+    log_event(LogLevel::Warning, "handshake_failed",
+              {{"port", port},
+               {"error", error},
+               {"fix", "if this repeats, check that both nodes have unrevoked certificates of one CA"}});
+  }
+}
+
 void ChangeLogger::log_changes(const Node& node, TimePoint now) {
   if (now < next_comparison_) return;
   next_comparison_ = now + 1s;
   NodeStatistics current = node.get_statistics();
+  std::erase_if(error_repeat_times_, [&](const auto& entry) { return entry.second <= now; });
   previous_.ports.resize(current.ports.size());
-  for (std::size_t port = 0; port < current.ports.size(); ++port)
+  for (std::size_t port = 0; port < current.ports.size(); ++port) {
     log_port_changes(port, previous_.ports[port], current.ports[port]);
+    log_connection_error(port, current.ports[port], now);
+  }
   if (current.hop_distance && !previous_.hop_distance)
     log_event(LogLevel::Info, "path_found", {{"hops", *current.hop_distance}});
   if (!current.hop_distance && previous_.hop_distance) log_event(LogLevel::Warning, "path_lost");

@@ -1,6 +1,8 @@
 // Derives log events from a node's statistics, because protocol code performs no I/O.
 #pragma once
 
+#include <map>
+
 #include "node/node.hpp"
 #include "node/node_statistics.hpp"
 
@@ -12,6 +14,10 @@ class ChangeLogger {
   void log_changes(const Node& node, TimePoint now);
 
  private:
+  /// Logs each distinct error of a port at most once a minute.
+  void log_connection_error(std::size_t port, const PortStatistics& current, TimePoint now);
+
+  std::map<std::pair<std::size_t, std::string>, TimePoint> error_repeat_times_;  ///< By port and error.
   NodeStatistics previous_;
   TimePoint next_comparison_;
 };

@@ -8,7 +8,9 @@ namespace crossflow {
 class Link::State {
  public:
   State(const LinkSettings& link_settings, Credentials& credentials, LinkObserver& link_observer, std::uint64_t seed)
-      : connector(link_settings, credentials, counters, seed), settings(link_settings), observer(link_observer) {}
+      : connector(link_settings, credentials, status, counters, seed),
+        settings(link_settings),
+        observer(link_observer) {}
 
   /// Unauthenticated packets cannot end a session. They cause a probe, and start a handshake only if the session is
   /// silent; only a completed handshake replaces it.

@@ -17,14 +17,26 @@ constexpr Duration kResponderPriorityDuration = 300ms;
 constexpr std::size_t kMaxAttemptCount = 4;
 constexpr Duration kMinAttemptInterval = 20ms;
 
+/// Removes the trailer from `datagram`. Returns nullopt if it is missing or corrupt.
+std::optional<std::size_t> take_mtu_trailer(ByteView& datagram) {
+  if (datagram.size() < kMtuTrailerBytes) return std::nullopt;
+  const ByteView trailer = datagram.last(kMtuTrailerBytes);
+  datagram = datagram.first(datagram.size() - kMtuTrailerBytes);
+  const auto mtu = load_little_endian<std::uint16_t>(trailer.data());
+  if ((mtu ^ load_little_endian<std::uint16_t>(&trailer[2])) != 0xffff || mtu < kMinMtu) return std::nullopt;
+  return mtu;
+}
+
 }  // namespace
 
-LinkConnector::LinkConnector(const LinkSettings& settings, const Credentials& credentials, LinkCounters& counters,
-                             std::uint64_t seed)
+LinkConnector::LinkConnector(const LinkSettings& settings, const Credentials& credentials, LinkStatus& status,
+                             LinkCounters& counters, std::uint64_t seed)
     : credentials_(credentials),
+      status_(status),
       counters_(counters),
       port_(settings.port),
-      max_payload_bytes_(settings.symbol_format.get_datagram_bytes() - kHandshakePrefixBytes),
+      symbol_format_(settings.symbol_format),
+      max_payload_bytes_(settings.symbol_format.get_datagram_bytes() - kHandshakePrefixBytes - kMtuTrailerBytes),
       random_(seed) {}
 
 void LinkConnector::start_discovery(TimePoint now) {
@@ -57,11 +69,12 @@ void LinkConnector::cancel_attempts() {
 
 std::optional<SessionKeys> LinkConnector::handle_packet(PacketType type, ByteView datagram, bool can_start_attempt,
                                                         TimePoint now) {
-  if (std::ranges::equal(datagram, kDiscoveryPacket)) {
-    if (can_start_attempt) handle_discovery(now);
+  const std::optional<std::size_t> peer_mtu = take_mtu_trailer(datagram);
+  if (peer_mtu && std::ranges::equal(datagram, kDiscoveryPrefix)) {
+    if (can_start_attempt && check_peer_mtu(*peer_mtu)) handle_discovery(now);
     return std::nullopt;
   }
-  if (type != PacketType::Discovery && datagram.size() > kHandshakePrefixBytes) {
+  if (peer_mtu && type != PacketType::Discovery && datagram.size() > kHandshakePrefixBytes) {
     const auto id = load_little_endian<std::uint64_t>(&datagram[1]);
     const ByteView payload = datagram.subspan(kHandshakePrefixBytes);
     const bool is_initiator = type == PacketType::ResponderHandshake;
@@ -69,6 +82,7 @@ std::optional<SessionKeys> LinkConnector::handle_packet(PacketType type, ByteVie
       if (attempt.id == id && attempt.is_initiator == is_initiator) return continue_attempt(attempt, payload, now);
     }
     if (!is_initiator && can_start_attempt) {
+      if (!check_peer_mtu(*peer_mtu)) return std::nullopt;
       const Attempt* own_attempt = find_pending_initiator();
       if ((own_attempt != nullptr && own_attempt->id >= id) || now < next_attempt_time_) return std::nullopt;
       next_attempt_time_ = now + kMinAttemptInterval;
@@ -77,6 +91,13 @@ std::optional<SessionKeys> LinkConnector::handle_packet(PacketType type, ByteVie
   }
   ++counters_.rejected_packets;
   return std::nullopt;
+}
+
+bool LinkConnector::check_peer_mtu(std::size_t peer_mtu) {
+  if (SymbolFormat{.mtu = peer_mtu}.get_symbol_bytes() == symbol_format_.get_symbol_bytes()) return true;
+  ++counters_.mtu_mismatches;
+  status_.connection_error = fmt::format("the peer has mtu {}, but this node has mtu {}", peer_mtu, symbol_format_.mtu);
+  return false;
 }
 
 void LinkConnector::handle_discovery(TimePoint now) {
@@ -101,7 +122,10 @@ std::optional<SessionKeys> LinkConnector::continue_attempt(Attempt& attempt, Byt
   deadline_ = now;
   if (previous_state != HandshakeState::Pending) return std::nullopt;
   attempt.activity_time = now;
-  if (attempt.handshake->get_state() == HandshakeState::Failed) ++counters_.handshakes_failed;
+  if (attempt.handshake->get_state() == HandshakeState::Failed) {
+    ++counters_.handshakes_failed;
+    status_.connection_error = attempt.handshake->get_error().message;
+  }
   if (attempt.handshake->get_state() != HandshakeState::Established) return std::nullopt;
 
   Attempt established = std::move(attempt);
@@ -109,6 +133,7 @@ std::optional<SessionKeys> LinkConnector::continue_attempt(Attempt& attempt, Byt
   attempts_.clear();
   if (!established.is_initiator) attempts_.push_back(std::move(established));
   discovery_time_.reset();
+  status_.connection_error.clear();
   return keys;
 }
 
@@ -116,7 +141,7 @@ void LinkConnector::poll_transmit(TimePoint now, DatagramSink& sink) {
   std::erase_if(attempts_, [&](const Attempt& attempt) { return now >= attempt.activity_time + kAttemptTimeout; });
   if (discovery_time_ && now >= *discovery_time_) {
     if (find_pending_initiator() == nullptr) {
-      std::ranges::copy(kDiscoveryPacket, append_datagram(kDiscoveryPacket.size(), sink).begin());
+      std::ranges::copy(kDiscoveryPrefix, append_datagram(kDiscoveryPrefix.size(), sink).begin());
     }
     discovery_time_ = get_next_discovery_time(now);
   }
@@ -152,9 +177,12 @@ TimePoint LinkConnector::get_next_discovery_time(TimePoint now) const {
 
 MutableByteView LinkConnector::append_datagram(std::size_t size, DatagramSink& sink) {
   ++counters_.sent_packets;
-  counters_.sent_bytes += size;
-  counters_.sent_control_bytes += size;
-  return sink.append_datagram(port_, size, /*omitted_bytes=*/0);
+  counters_.sent_bytes += size + kMtuTrailerBytes;
+  counters_.sent_control_bytes += size + kMtuTrailerBytes;
+  const MutableByteView datagram = sink.append_datagram(port_, size + kMtuTrailerBytes, /*omitted_bytes=*/0);
+  store_little_endian<std::uint16_t>(&datagram[size], static_cast<std::uint16_t>(symbol_format_.mtu));
+  store_little_endian<std::uint16_t>(&datagram[size + 2], static_cast<std::uint16_t>(~symbol_format_.mtu));
+  return datagram.first(size);
 }
 
 }  // namespace crossflow

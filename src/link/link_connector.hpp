@@ -14,8 +14,8 @@ namespace crossflow {
 /// The receiver of a discovery packet initiates a handshake. If both ends do, the higher attempt ID wins.
 class LinkConnector {
  public:
-  LinkConnector(const LinkSettings& settings, const Credentials& credentials, LinkCounters& counters,
-                std::uint64_t seed);
+  LinkConnector(const LinkSettings& settings, const Credentials& credentials, LinkStatus& status,
+                LinkCounters& counters, std::uint64_t seed);
 
   /// Sends discovery packets until a handshake succeeds.
   void start_discovery(TimePoint now);
@@ -42,18 +42,23 @@ class LinkConnector {
   };
 
   void advance_discovery_time(TimePoint now);
+  /// Records an error unless the peer has the same symbol size.
+  bool check_peer_mtu(std::size_t peer_mtu);
   void handle_discovery(TimePoint now);
   Attempt& start_attempt(std::uint64_t id, bool is_initiator, TimePoint now);
   std::optional<SessionKeys> continue_attempt(Attempt& attempt, ByteView payload, TimePoint now);
   [[nodiscard]] const Attempt* find_pending_initiator() const;
   [[nodiscard]] TimePoint get_next_discovery_time(TimePoint now) const;
+  /// Appends the MTU trailer, and returns the `size` bytes before it.
   MutableByteView append_datagram(std::size_t size, DatagramSink& sink);
 
   TimePoint deadline_ = TimePoint::max();
   std::vector<Attempt> attempts_;  // Oldest first.
   const Credentials& credentials_;
+  LinkStatus& status_;
   LinkCounters& counters_;
   PortIndex port_;
+  SymbolFormat symbol_format_;
   std::size_t max_payload_bytes_;
   Random random_;
   Deadline discovery_time_;  // Of the next discovery packet; nullopt while there is a session.

@@ -46,12 +46,14 @@ struct LinkStatus {
   std::size_t unconfirmed_symbols = 0;  ///< Held by this link until the peer confirms them.
   std::size_t receiving_symbols = 0;    ///< Held by this link in handoffs that have partly arrived.
   std::size_t credit_symbols = 0;       ///< What the peer's limit still allows.
+  std::string connection_error;         ///< The latest reason for refusing a session. A new session clears it.
 };
 
 /// Totals over all sessions. Byte counts are UDP payload bytes.
 struct LinkCounters {
   std::uint64_t sessions_established = 0;
   std::uint64_t handshakes_failed = 0;
+  std::uint64_t mtu_mismatches = 0;  ///< Discovery and handshake packets refused because of their sender's MTU.
   std::uint64_t sent_packets = 0;
   std::uint64_t sent_bytes = 0;
   std::uint64_t sent_control_bytes = 0;      ///< All but data packets: discovery, handshakes, feedback and messages.

@@ -27,10 +27,12 @@ constexpr std::optional<PacketType> parse_packet_type(ByteView datagram) {
   return static_cast<PacketType>(datagram[0] & 0xf);
 }
 
-inline constexpr std::array<std::uint8_t, 5> kDiscoveryPacket{encode_packet_type(PacketType::Discovery), 'X', 'F', 'L',
+inline constexpr std::array<std::uint8_t, 5> kDiscoveryPrefix{encode_packet_type(PacketType::Discovery), 'X', 'F', 'L',
                                                               'W'};
 /// The type and a 64-bit attempt ID.
 inline constexpr std::size_t kHandshakePrefixBytes = 9;
+/// Ends each discovery and handshake packet: the sender's 16-bit MTU, then its complement, which detects corruption.
+inline constexpr std::size_t kMtuTrailerBytes = 4;
 /// The type and a 32-bit packet number: the associated data of a data or control packet.
 inline constexpr std::size_t kSealedPrefixBytes = 5;
 /// The prefix and the authentication tag.

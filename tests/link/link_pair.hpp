@@ -128,6 +128,9 @@ class LinkEndpoint final : public LinkObserver {
   std::size_t down_count = 0;
   std::size_t wakeup_count = 0;
 
+  /// Takes effect at the next restart_link().
+  void set_mtu(std::size_t mtu) { settings_.symbol_format.mtu = mtu; }
+
   void restart_link(const NodeIdentity& identity, TimePoint now, std::uint64_t authority_id = 0) {
     link.reset();
     credentials = make_simulated_credentials(identity, {settings_.symbol_format.has_payload, authority_id});

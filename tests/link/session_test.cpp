@@ -64,6 +64,52 @@ TEST(LinkSessionTest, RefusesAForeignAuthority) {
   EXPECT_LT(failure_count, 50);
 }
 
+TEST(LinkSessionTest, RefusesAnotherSymbolSizeAndNamesBothMtus) {
+  LinkPair pair({});
+  const auto restart_receiver = [&](std::size_t mtu) {
+    pair.receiver.set_mtu(mtu);
+    pair.receiver.restart_link({2, Role::Satellite, "receiver"}, pair.now);
+  };
+  ASSERT_TRUE(pair.run_until_usable());
+  restart_receiver(9000);
+  pair.run_for(10s);
+  EXPECT_EQ(pair.sender.up_count + pair.receiver.up_count, 2);
+  EXPECT_FALSE(pair.sender.get_status().is_usable || pair.receiver.get_status().is_usable);
+  EXPECT_EQ(pair.sender.get_status().connection_error, "the peer has mtu 9000, but this node has mtu 1500");
+  EXPECT_EQ(pair.receiver.get_status().connection_error, "the peer has mtu 1500, but this node has mtu 9000");
+
+  restart_receiver(1520);  // The same symbol size as at 1500.
+  ASSERT_TRUE(pair.run_until_usable());
+  EXPECT_EQ(pair.sender.get_status().connection_error, "");
+}
+
+TEST(LinkSessionTest, RefusesAPeerWhoseMtuChangesAfterItsDiscoveryPacket) {
+  LinkPair pair({});
+  pair.run_step();
+  pair.receiver.set_mtu(1400);
+  pair.receiver.restart_link({3, Role::Satellite, "other"}, pair.now);
+  pair.run_for(10s);
+  EXPECT_EQ(pair.sender.up_count + pair.receiver.up_count, 0);
+}
+
+TEST(LinkSessionTest, CorruptDiscoveryPacketIsNotAnMtuMismatch) {
+  LinkPair pair({});
+  Bytes discovery;
+  pair.forward.filter = [&](ByteView datagram) {
+    discovery = to_bytes(datagram);
+    return false;
+  };
+  pair.run_step();
+  ASSERT_FALSE(discovery.empty());
+  for (std::size_t bit_index = 0; bit_index < 8 * discovery.size(); ++bit_index) {
+    Bytes corrupt = discovery;
+    corrupt[bit_index / 8] ^= 1 << bit_index % 8;
+    pair.receiver.link->handle_datagram(corrupt, pair.now, pair.now);
+  }
+  EXPECT_EQ(pair.receiver.get_counters().mtu_mismatches, 0);
+  EXPECT_EQ(pair.receiver.get_counters().rejected_packets, 8 * discovery.size());
+}
+
 TEST(LinkSessionTest, RevokedPeerDoesNotReconnect) {
   LinkPair pair({});
   ASSERT_TRUE(pair.run_until_usable());

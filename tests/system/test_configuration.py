@@ -73,12 +73,33 @@ def test_second_node_cannot_take_the_state_or_the_socket(fleet: LocalFleet) -> N
     assert first.get_report()["name"] == "first"
 
 
-def test_unequal_mtu_is_logged(fleet: LocalFleet) -> None:
+def test_unequal_mtu_is_refused_and_logged_once(fleet: LocalFleet) -> None:
     source = fleet.add_chain()
     source.settings["mtu"] = 1400
     fleet.start_nodes()
-    source.send_files("-", input="0123456789" * 10_000)
-    wait_until(lambda: fleet.nodes["station"].read_log_events("packets_rejected"))
+    for node, mtu, peer_mtu in (source, 1400, 1500), (fleet.nodes["station"], 1500, 1400):
+        wait_until(lambda: node.read_log_events("mtu_mismatch"))
+        count = node.get_report()["ports"][0]["mtu_mismatches"]
+        wait_until(lambda: node.get_report()["ports"][0]["mtu_mismatches"] > count + 4)
+        expected = f"the peer has mtu {peer_mtu}, but this node has mtu {mtu}"
+        assert [event["error"] for event in node.read_log_events("mtu_mismatch")] == [expected]
+        assert expected in node.run_client("status", "--node").stdout
+        assert node.get_report()["ports"][0]["sessions_established"] == 0
+
+
+def test_reason_of_failed_handshake_is_logged_on_both_nodes(fleet: LocalFleet) -> None:
+    source = fleet.add_chain()
+    run_crossflow("keys", "init", "--keys", fleet.directory / "foreign-keys")
+    run_crossflow("keys", "issue", "--keys", fleet.directory / "foreign-keys", "--role", "satellite", "source")
+    source.settings["keys"] = {name: f"foreign-{path}" for name, path in source.settings["keys"].items()}
+    fleet.start_nodes()
+    nodes = source, fleet.nodes["station"]
+
+    def read_errors() -> str:
+        return "\n".join(event["error"] for node in nodes for event in node.read_log_events("handshake_failed"))
+
+    wait_until(lambda: "not issued by the configured CA" in read_errors())
+    wait_until(lambda: "the peer refused this node's certificate" in read_errors())
 
 
 def test_smallest_s3_part_is_a_valid_segment_size(fleet: LocalFleet) -> None:
