@@ -7,8 +7,8 @@ import pytest
 
 LAYERS = [
     "base",
-    "bargaining coding crypto storage text wire",
-    "link",
+    "bargaining coding crypto text wire",
+    "link storage",
     "forwarding control",
     "transfer fleet",
     "node",

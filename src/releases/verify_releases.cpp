@@ -3,15 +3,14 @@
 
 #include "base/json_text.hpp"
 #include "crypto/secure_random.hpp"
-#include "crypto/sha256.hpp"
 #include "crypto/x509_credentials.hpp"
 #include "releases/release_selection.hpp"
 #include "storage/batch_results.hpp"
+#include "storage/file_hash.hpp"
 
 namespace crossflow {
 namespace {
 
-constexpr std::uint64_t kReadBytes = 8 << 20;
 constexpr std::uint64_t kMaxManifestBytes = 1 << 20;
 /// Results are printed after this many releases.
 constexpr std::size_t kBatchSize = 256;
@@ -21,15 +20,11 @@ Result<> verify_content(File& file, const ReleaseInfo& release, File* copy) {
   ASSIGN_OR_RETURN(const std::uint64_t size, file.get_size());
   if (size != release.size)
     return make_error(ErrorCode::Corrupt, "the file has {} bytes, expected {}", size, release.size);
-  Sha256 hash;
-  Bytes buffer;
-  for (std::uint64_t offset = 0; offset < size; offset += buffer.size()) {
-    buffer.resize(std::min(kReadBytes, size - offset));
-    RETURN_IF_ERROR(file.read_bytes(offset, buffer));
-    hash.update(buffer);
-    if (copy != nullptr) RETURN_IF_ERROR(copy->write_bytes(offset, buffer));
-  }
-  const Digest sha256 = hash.finish();
+  const auto read_chunk = [&](std::uint64_t offset, MutableByteView chunk) -> Result<> {
+    RETURN_IF_ERROR(file.read_bytes(offset, chunk));
+    return copy == nullptr ? Result<>() : copy->write_bytes(offset, chunk);
+  };
+  ASSIGN_OR_RETURN(const Digest sha256, compute_content_sha256(size, read_chunk));
   if (sha256 == release.sha256) return {};
   return make_error(ErrorCode::Corrupt, "the file has SHA-256 {}, expected {}", to_hex(sha256), to_hex(release.sha256));
 }

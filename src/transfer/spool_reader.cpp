@@ -1,7 +1,7 @@
 #include "transfer/spool_reader.hpp"
 
 #include "coding/encoder.hpp"
-#include "crypto/sha256.hpp"
+#include "storage/file_hash.hpp"
 
 namespace crossflow {
 namespace {
@@ -99,14 +99,11 @@ class SymbolRead {
 };
 
 Result<> verify_range(Spool& spool, const SpoolHandle& handle, ByteRange range, const Digest& expected_hash) {
-  Sha256 hash;
-  Bytes buffer(std::min<std::uint64_t>(kMaxReadBytes, range.length));
-  for (std::uint64_t offset = 0; offset < range.length; offset += buffer.size()) {
-    const MutableByteView chunk(buffer.data(), std::min<std::uint64_t>(buffer.size(), range.length - offset));
-    RETURN_IF_ERROR(spool.read_content(handle, range.offset + offset, {&chunk, 1}));
-    hash.update(chunk);
-  }
-  if (hash.finish() == expected_hash) return {};
+  const auto read_chunk = [&](std::uint64_t offset, MutableByteView chunk) {
+    return spool.read_content(handle, range.offset + offset, {&chunk, 1});
+  };
+  ASSIGN_OR_RETURN(const Digest hash, compute_content_sha256(range.length, read_chunk));
+  if (hash == expected_hash) return {};
   return make_error(ErrorCode::Corrupt, "the {} bytes at offset {} no longer match their SHA-256", range.length,
                     range.offset);
 }

@@ -1,27 +1,15 @@
 #include "testbed/simulator/store_auditor.hpp"
 
-#include "crypto/sha256.hpp"
+#include "storage/file_hash.hpp"
 #include "storage/store_backend.hpp"
 
 namespace crossflow {
 namespace {
 
 constexpr double kMaxRemovalDelaySeconds = 20;
-constexpr std::size_t kReadBytes = 64 << 10;
 
 std::string get_release_directory(const FileKey& key) {
   return fmt::format("{}/{}/{}", kSimulatedStoreDirectory, key.tenant, key.file_id);
-}
-
-Digest compute_file_hash(File& file, std::uint64_t size) {
-  Sha256 hash;
-  Bytes buffer(std::min<std::uint64_t>(size, kReadBytes));
-  for (std::uint64_t offset = 0; offset < size; offset += buffer.size()) {
-    buffer.resize(std::min<std::uint64_t>(buffer.size(), size - offset));
-    CROSSFLOW_CHECK(file.read_bytes(offset, buffer));
-    hash.update(buffer);
-  }
-  return hash.finish();
 }
 
 std::uint64_t sum_file_sizes(FileSystem& file_system, const std::string& path) {
@@ -107,7 +95,7 @@ std::optional<ObservedRelease> StoreAuditor::read_release(const FileKey& key) {
   release.name = names->front();
   const std::unique_ptr<File> file = file_system_->open_file(directory + "/" + release.name, OpenMode::Read).value();
   release.size_bytes = *file->get_size();
-  if (has_payload_) release.sha256 = compute_file_hash(*file, release.size_bytes);
+  if (has_payload_) release.sha256 = compute_file_sha256(*file, 0, release.size_bytes).value();
   return release;
 }
 
