@@ -2,6 +2,7 @@
 #include <tuple>
 
 #include "storage/buffer_cursor.hpp"
+#include "storage/file_hash.hpp"
 #include "storage/staging.hpp"
 
 namespace crossflow {
@@ -26,7 +27,7 @@ Result<> validate_layout(const StagedFile& file) {
 class BackendStore final : public DeliveryStore {
  public:
   BackendStore(std::unique_ptr<StoreBackend> backend, const DeliveryStoreSettings& settings)
-      : backend_(std::move(backend)), ledger_(*backend_), staging_(*backend_, ledger_, settings) {}
+      : settings_(settings), backend_(std::move(backend)), ledger_(*backend_), staging_(*backend_, ledger_, settings) {}
 
   std::vector<Result<LedgerRecord>> release_files(std::span<const WholeFile> files) override {
     std::vector<Result<LedgerRecord>> outcomes(files.size());
@@ -186,7 +187,7 @@ class BackendStore final : public DeliveryStore {
   Result<DeliveryStatus> write_to_attempt(const StagedFile& file, WallTime now, const auto& write) {
     ASSIGN_OR_RETURN(auto record, find_final_record(file.key));
     if (record) return DeliveryStatus{.record = std::move(record)};
-    ASSIGN_OR_RETURN(const Election election, staging_.elect_attempt(file));
+    ASSIGN_OR_RETURN(const Election election, staging_.elect_attempt(file, now));
     RETURN_IF_ERROR(write(election));
     // Listing the progress after every write would take quadratic time. Sources send the last segment last.
     DeliveryStatus status;
@@ -219,9 +220,40 @@ class BackendStore final : public DeliveryStore {
     const Result<> completion = backend_->complete_upload(election.upload, file, release.name);
     if (!completion && completion.error().code == ErrorCode::NotFound) return abandon();
     RETURN_IF_ERROR(completion);
+    Result<bool> is_verified =
+        read_back_segments(election.upload.attempt, progress, file, segment_hashes, release.name, now);
+    if (!is_verified && is_verified.error().code == ErrorCode::NotFound) return abandon();
+    // The caller still gets the error, because the operator must learn that the store damages data.
+    if (!is_verified && is_verified.error().code == ErrorCode::Corrupt) RETURN_IF_ERROR(abandon());
+    return is_verified;
+  }
+
+  /// Hashes the next segments that were neither written nor read within read_back_age. Returns whether none remain.
+  /// Fails with Corrupt if one is damaged or unreadable.
+  Result<bool> read_back_segments(const Attempt& attempt, const AttemptProgress& progress, const StagedFile& file,
+                                  std::span<const Digest> segment_hashes, const std::string& name, WallTime now) {
+    if (!settings_.read_back_age) return true;
+    std::size_t index = Staging::count_segments_verified_since(progress, now - *settings_.read_back_age);
+    if (index >= segment_hashes.size()) return true;
+    ASSIGN_OR_RETURN(const auto content, backend_->open_completed_upload(attempt, name));
+    for (std::uint64_t read_bytes = 0; index < segment_hashes.size(); ++index, read_bytes += file.segment_bytes) {
+      if (read_bytes >= settings_.read_back_bytes_per_call) {
+        RETURN_IF_ERROR(staging_.record_verified_count(attempt, index, now));
+        return false;
+      }
+      const Result<Digest> hash =
+          compute_file_sha256(*content, index * file.segment_bytes, file.get_segment_size(index));
+      if (!hash && hash.error().code != ErrorCode::Io) return tl::make_unexpected(hash.error());
+      if (hash != segment_hashes[index]) {
+        return make_error(ErrorCode::Corrupt, "segment {} of {} is damaged, so its source must send the file again: {}",
+                          index, attempt.get_key(kStagingArea),
+                          hash ? "its SHA-256 has changed" : hash.error().message);
+      }
+    }
     return true;
   }
 
+  const DeliveryStoreSettings settings_;
   const std::unique_ptr<StoreBackend> backend_;
   Ledger ledger_;
   Staging staging_;

@@ -75,6 +75,7 @@ class DeliveryStore {
   virtual Result<Bytes> read_manifest(const DeliveryKey& key) = 0;
   /// Commits and publishes the file if every segment is stored with its entry of `segment_hashes` (the manifest's).
   /// Otherwise the status has no record and lists what is stored; a differing hash discards the file's progress.
+  /// The read-back of an old attempt can need several calls, which list every segment but have no record.
   virtual Result<DeliveryStatus> commit_file(const StagedFile& file, std::span<const Digest> segment_hashes,
                                              const ReleaseInfo& release, WallTime now) = 0;
 
@@ -107,6 +108,10 @@ struct DeliveryStoreSettings {
   std::uint64_t seed = 0;
   /// Staging is collected after this long without a status query.
   Duration lease_duration = std::chrono::hours(7 * 24);
+  /// An attempt that is older than this is read back before its commit. nullopt is for content without payload.
+  std::optional<Duration> read_back_age = std::chrono::hours(12);
+  /// Bounds the duration of commit_file(): it stops reading back once it has read this much.
+  std::uint64_t read_back_bytes_per_call = 256 << 20;
   /// For tenants: opening creates and probes nothing, and fails if the store does not exist.
   bool is_read_only = false;
 };

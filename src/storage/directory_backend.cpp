@@ -130,17 +130,24 @@ class DirectoryBackend final : public StoreBackend {
   Result<> write_segment(const Upload& upload, const StagedFile& file, std::uint32_t index,
                          ContentPieces content) override {
     ASSIGN_OR_RETURN(const auto output, file_system_.open_file(get_upload_path(upload), OpenMode::Write));
+    // A write would extend a truncated file, and leave zeros where segments were.
+    RETURN_IF_ERROR(check_upload_size(*output, upload, file.size));
     RETURN_IF_ERROR(output->write_vectored(index * file.segment_bytes, content));
     return output->sync_data();
   }
 
-  Result<> complete_upload(const Upload& upload, const StagedFile& /*file*/, const std::string& name) override {
+  Result<> complete_upload(const Upload& upload, const StagedFile& file, const std::string& name) override {
     const std::string path = get_staging_path(upload.attempt) + "/" + name;
     RETURN_IF_ERROR(create_name_directories(upload.attempt, name));
     RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, file_system_.rename_path(get_upload_path(upload), path)));
-    RETURN_IF_ERROR(file_system_.open_file(path, OpenMode::Read));
+    ASSIGN_OR_RETURN(const auto content, open_completed_upload(upload.attempt, name));
+    RETURN_IF_ERROR(check_upload_size(*content, upload, file.size));
     DirectoryMemo synced;
     return sync_staged_path(synced, upload.attempt, name);
+  }
+
+  Result<std::unique_ptr<File>> open_completed_upload(const Attempt& attempt, const std::string& name) override {
+    return file_system_.open_file(get_staging_path(attempt) + "/" + name, OpenMode::Read);
   }
 
   BatchResults publish_attempts(std::span<const Attempt> attempts) override {

@@ -140,13 +140,13 @@ class S3Backend final : public StoreBackend {
   Result<> complete_upload(const Upload& upload, const StagedFile& file, const std::string& name) override {
     // NotFound is also the answer when another node, or a try whose reply was lost, has completed the upload.
     RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, assemble_parts(upload, file)));
-    ASSIGN_OR_RETURN(const auto object, open_release(get_release_path(upload.attempt, name)));
-    ASSIGN_OR_RETURN(const std::uint64_t size, object->get_size());
-    if (size != file.size) {
-      return make_error(ErrorCode::NotFound, "{} has {} bytes, expected {}", get_object_key(upload.attempt), size,
-                        file.size);
-    }
+    ASSIGN_OR_RETURN(const auto object, open_completed_upload(upload.attempt, name));
+    RETURN_IF_ERROR(check_upload_size(*object, upload, file.size));
     return abort_uploads(upload.attempt);  // A retry of start_upload() can have left a second one.
+  }
+
+  Result<std::unique_ptr<File>> open_completed_upload(const Attempt& attempt, const std::string& name) override {
+    return open_release(get_release_path(attempt, name));
   }
 
   BatchResults publish_attempts(std::span<const Attempt> attempts) override {

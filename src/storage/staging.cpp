@@ -82,11 +82,13 @@ Result<std::optional<Election>> Staging::find_election(const DeliveryKey& key) {
   return election;
 }
 
-Result<Election> Staging::elect_attempt(const StagedFile& file) {
+Result<Election> Staging::elect_attempt(const StagedFile& file, WallTime now) {
   ASSIGN_OR_RETURN(auto election, find_election(file.key));
   if (!election) {
     const Attempt attempt{file.key.file, kElectedAttemptPrefix + attempt_ids_.draw_name()};
     const Result<> result = backend_.start_upload(attempt, file.size).and_then([&](const std::string& upload_id) {
+      // An attempt without this record is read back, so a failure costs only time.
+      std::ignore = write_progress_record(attempt, fmt::format("start_{}", to_unix_seconds(now)));
       return backend_.create_record(get_election_key(file.key),
                                     fmt::format("{}_{}_{}_{}", attempt.id, file.size, file.segment_bytes, upload_id));
     });
@@ -113,8 +115,7 @@ Result<> Staging::write_segment(const Election& election, std::uint32_t index, c
   }
   const StagedFile file{election.key, election.size, election.segment_bytes};
   RETURN_IF_ERROR(backend_.write_segment(election.upload, file, index, content));
-  const std::string marker = fmt::format("segment_{}_{}", index, hash_hex);
-  return ignore_error(ErrorCode::AlreadyExists, backend_.create_record(get_progress_key(attempt, marker), ""));
+  return write_progress_record(attempt, fmt::format("segment_{}_{}", index, hash_hex));
 }
 
 Result<bool> Staging::has_claim(const Attempt& attempt, std::uint64_t index) {
@@ -122,8 +123,7 @@ Result<bool> Staging::has_claim(const Attempt& attempt, std::uint64_t index) {
 }
 
 Result<> Staging::write_manifest(const Attempt& attempt, ByteView manifest) {
-  return ignore_error(ErrorCode::AlreadyExists, backend_.create_record(get_progress_key(attempt, kManifestName),
-                                                                       std::string(as_string_view(manifest))));
+  return write_progress_record(attempt, kManifestName, as_string_view(manifest));
 }
 
 Result<std::optional<std::string>> Staging::read_manifest(const Attempt& attempt) {
@@ -137,14 +137,38 @@ Result<AttemptProgress> Staging::read_progress(const Attempt& attempt) {
     const std::string_view kind = take_field(fields, '_');
     progress.has_manifest |= kind == kManifestName;
     progress.has_decision |= kind == kDecisionName;
-    if (std::int64_t seconds = 0; kind == "lease" && take_number(fields, '_', seconds)) {
+    std::int64_t seconds = 0;
+    if (kind == "lease" && take_number(fields, '_', seconds)) {
       progress.lease_seconds = std::max(seconds, progress.lease_seconds.value_or(seconds));
     }
     if (std::uint32_t index = 0; kind == "segment" && take_number(fields, '_', index)) {
       progress.segments[index] = fields;
     }
+    if (kind == "start" && take_number(fields, '_', seconds)) progress.start_seconds = seconds;
+    if (std::uint32_t count = 0;
+        kind == "verified" && take_number(fields, '_', seconds) && take_number(fields, '_', count)) {
+      progress.verified_counts.emplace(seconds, count);
+    }
   }
   return progress;
+}
+
+std::size_t Staging::count_segments_verified_since(const AttemptProgress& progress, WallTime time) {
+  if (progress.start_seconds >= to_unix_seconds(time)) return progress.segments.size();
+  std::uint32_t max_count = 0;
+  for (const auto& [seconds, count] : progress.verified_counts) {
+    if (seconds >= to_unix_seconds(time)) max_count = std::max(max_count, count);
+  }
+  return max_count;
+}
+
+Result<> Staging::record_verified_count(const Attempt& attempt, std::size_t segment_count, WallTime now) {
+  return write_progress_record(attempt, fmt::format("verified_{}_{}", to_unix_seconds(now), segment_count));
+}
+
+Result<> Staging::write_progress_record(const Attempt& attempt, std::string_view name, std::string_view text) {
+  return ignore_error(ErrorCode::AlreadyExists,
+                      backend_.create_record(get_progress_key(attempt, name), std::string(text)));
 }
 
 Result<AttemptProgress> Staging::refresh_progress(const Election& election, WallTime now) {

@@ -20,6 +20,9 @@ struct AttemptProgress {
   bool has_manifest = false;
   bool has_decision = false;
   std::optional<std::int64_t> lease_seconds;  ///< Unix time of the latest renewal.
+  std::optional<std::int64_t> start_seconds;  ///< Unix time of the attempt's creation. A power loss can remove it.
+  /// By the Unix time of a read-back, the number of leading segments that were intact.
+  std::multimap<std::int64_t, std::uint32_t> verified_counts;
 };
 
 /// Commit and collection compete for one exclusive record of each elected attempt. Without it, an attempt that was
@@ -35,7 +38,7 @@ class Staging {
   Attempt make_private_attempt(const FileKey& key);
   Result<std::optional<Election>> find_election(const DeliveryKey& key);
   /// Returns the file's election, after starting an attempt if there is none.
-  Result<Election> elect_attempt(const StagedFile& file);
+  Result<Election> elect_attempt(const StagedFile& file, WallTime now);
 
   /// Fails with NotFound if the upload has ended, and with Conflict if `index` has been claimed for another hash.
   Result<> write_segment(const Election& election, std::uint32_t index, const Digest& hash, ContentPieces content);
@@ -45,6 +48,9 @@ class Staging {
   Result<std::optional<std::string>> read_manifest(const Attempt& attempt);
   /// Renews the lease. If the attempt has been collected or published, ends the election and returns no progress.
   Result<AttemptProgress> refresh_progress(const Election& election, WallTime now);
+  /// Returns the number of leading segments that were written or read back at or after `time`.
+  static std::size_t count_segments_verified_since(const AttemptProgress& progress, WallTime time);
+  Result<> record_verified_count(const Attempt& attempt, std::size_t segment_count, WallTime now);
 
   /// Returns whether `decision` is the attempt's decision.
   Result<bool> propose_decision(const Attempt& attempt, AttemptDecision decision);
@@ -60,6 +66,7 @@ class Staging {
 
  private:
   Result<AttemptProgress> read_progress(const Attempt& attempt);
+  Result<> write_progress_record(const Attempt& attempt, std::string_view name, std::string_view text = "");
   Result<> renew_lease(const Attempt& attempt, const AttemptProgress& progress, WallTime now);
   Result<> end_election(const Election& election);
   Result<bool> collect_attempt(const Attempt& attempt, WallTime now);

@@ -75,11 +75,13 @@ class StoreBackend {
   virtual BatchResults stage_files(std::span<const Attempt> attempts, std::span<const WholeFile* const> files) = 0;
   /// Creates the staging of a new attempt, and returns its upload ID.
   virtual Result<std::string> start_upload(const Attempt& attempt, std::uint64_t size) = 0;
-  /// Durably stores a segment. Creates no staging: fails with NotFound once the upload has ended.
+  /// Durably stores a segment. Creates no staging: fails with NotFound if the upload has ended or is lost.
   virtual Result<> write_segment(const Upload& upload, const StagedFile& file, std::uint32_t index,
                                  ContentPieces content) = 0;
   /// Makes the attempt ready for publication. Idempotent. Fails with NotFound if its content is lost.
   virtual Result<> complete_upload(const Upload& upload, const StagedFile& file, const std::string& name) = 0;
+  /// Opens the content after complete_upload(). May fail with NotFound once the attempt is published or discarded.
+  virtual Result<std::unique_ptr<File>> open_completed_upload(const Attempt& attempt, const std::string& name) = 0;
   /// Durably consumes the staging of each attempt. Succeeds if it has already been consumed.
   virtual BatchResults publish_attempts(std::span<const Attempt> attempts) = 0;
   /// Removes the content of an attempt that the ledger can never name.
@@ -98,6 +100,9 @@ class StoreBackend {
   /// Creates the record unless it exists, and returns the text that won.
   Result<std::string> elect_record(const std::string& key, const std::string& text);
 };
+
+/// Fails with NotFound, as for lost content, unless `content` has `expected_size`.
+Result<> check_upload_size(File& content, const Upload& upload, std::uint64_t expected_size);
 
 /// Which of the stores of one fleet a backend is.
 struct StorePosition {

@@ -116,6 +116,22 @@ TEST_P(DeliveryStoreTest, AnyNodeCommitsSegmentsThatSeveralNodesWrote) {
   EXPECT_THAT(require_value(store->list_file_ids(file.key.file.tenant)), ElementsAre(file.key.file.file_id));
 }
 
+TEST_P(DeliveryStoreTest, CommitsAnOldAttemptOnlyIfItsContentIsIntact) {
+  const SampleFile file = make_large_file(1);
+  SampleFile damaged = file;
+  damaged.content.back() ^= 1;
+  const auto commit_after_a_day = [&](const SampleFile& staged) {
+    for (const std::uint32_t index : {0, 1, 2}) require_value(staged.write_segment(*store, index));
+    return other_store->commit_file(file.layout, file.segment_hashes, file.release, kStartTime + 24h);
+  };
+  EXPECT_THAT(describe_result(commit_after_a_day(damaged)), StartsWith("corrupt: segment 2 of"));
+  const DeliveryStatus status = require_value(store->get_status(file.key, kStartTime));
+  EXPECT_FALSE(status.record);
+  EXPECT_THAT(status.stored_segments, IsEmpty());
+  expect_release(require_value(commit_after_a_day(file)).record.value(), file);
+  EXPECT_EQ(require_value(store->collect_staging(kStartTime)), 1U);
+}
+
 TEST_P(DeliveryStoreTest, TwoFilesWithOneIdNeverMix) {
   const SampleFile winner = make_large_file(1);
   const SampleFile loser = make_large_file(2);

@@ -7,6 +7,7 @@
 #include <stdexcept>
 
 #include "base/random.hpp"
+#include "crypto/sha256.hpp"
 #include "storage/delivery_store.hpp"
 #include "storage/spool.hpp"
 
@@ -65,7 +66,6 @@ std::vector<View> split_buffer(View buffer, std::size_t piece_bytes) {
   return pieces;
 }
 
-/// Storage treats digests as opaque.
 inline Digest generate_digest(std::uint64_t seed) { return *to_digest(generate_content(seed, sizeof(Digest))); }
 
 /// The manifest is the file ID.
@@ -96,7 +96,8 @@ struct SampleFile {
                 .certificate = {3}},
         content(generate_content(seed, size)) {
     for (std::uint64_t offset = 0; offset < size; offset += segment_bytes) {
-      segment_hashes.push_back(generate_digest(derive_seed(seed, offset)));
+      segment_hashes.push_back(
+          compute_sha256(ByteView(content).subspan(offset, std::min(segment_bytes, size - offset))));
     }
   }
 

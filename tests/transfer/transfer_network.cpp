@@ -67,9 +67,10 @@ void TransferNetwork::restart_ground(std::size_t index) {
   Ground& ground = grounds[index];
   ground.scratch = ground.scratch_disk.mount_file_system();
   ground.store_file_system = store_disk.mount_file_system();
-  ground.store = open_directory_store(*ground.store_file_system, "store",
-                                      {.seed = random(), .lease_duration = settings.lease_duration})
-                     .value();
+  DeliveryStoreSettings store_settings{
+      .seed = random(), .lease_duration = settings.lease_duration, .read_back_bytes_per_call = 1 << 20};
+  if (!settings.sender.symbol_format.has_payload) store_settings.read_back_age.reset();
+  ground.store = open_directory_store(*ground.store_file_system, "store", store_settings).value();
   ground.executor = std::make_unique<VirtualExecutor>(random(), now);
   ground.executor->set_max_delay(settings.max_job_delay);
   ReceiverObserver* observer = this;

@@ -109,8 +109,10 @@ Result<> SimulatedHost::start_process(TimePoint now) {
     ASSIGN_OR_RETURN(process.node, StationNode::open(settings, environment, process_time));
   } else {
     process.store_file_system = mount_disk(environment_.store_disk);
+    DeliveryStoreSettings store_settings{.seed = random_()};
+    if (!settings.symbol_format.has_payload) store_settings.read_back_age.reset();
     ASSIGN_OR_RETURN(process.store,
-                     open_directory_store(*process.store_file_system, kSimulatedStoreDirectory, {.seed = random_()}));
+                     open_directory_store(*process.store_file_system, kSimulatedStoreDirectory, store_settings));
     ASSIGN_OR_RETURN(process.node, GroundNode::open(settings, environment, *process.store, this, process_time));
   }
   if (process.has_crashed()) return make_error(ErrorCode::Io, "the process crashed while it started");

@@ -1,0 +1,61 @@
+// Damage to segments between their completion marker and the file's commit.
+#include "tests/transfer/transfer_network.hpp"
+
+namespace crossflow {
+namespace {
+
+class StagingDamageTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(network_.run_until_sent(file_, 0.8)); }
+
+  std::unique_ptr<File> open_staged_file() {
+    std::string path = "store/.crossflow/staging/alpha";
+    for (int depth = 0; depth < 2; ++depth) path += "/" + file_system_->list_directory(path).value().at(0);
+    return file_system_->open_file(path, OpenMode::Write).value();
+  }
+
+  void restart_ground_after_two_days() {
+    network_.stop_ground(0);
+    network_.now += 48h;
+    network_.restart_ground(0);
+  }
+
+  /// Returns the number of reads of staged content.
+  std::size_t deliver_and_count_reads() {
+    std::size_t read_count = 0;
+    network_.grounds[0].store_file_system->set_operation_hook([&](std::string_view operation, const std::string& path) {
+      read_count += operation == "read" && path.find("/staging/") != std::string::npos;
+      return Result<>();
+    });
+    EXPECT_TRUE(network_.deliver_file(file_, 5min));
+    network_.grounds[0].store_file_system->set_operation_hook(nullptr);
+    return read_count;
+  }
+
+  TransferNetwork network_{{.ground_count = 1}};
+  TestFile file_ = network_.submit_file({.size = 20 * network_.settings.intake.min_segment_bytes});
+  std::unique_ptr<FileSystem> file_system_ = network_.store_disk.mount_observer();
+};
+
+TEST_F(StagingDamageTest, DoesNotReadARecentAttempt) { EXPECT_EQ(deliver_and_count_reads(), 0); }
+
+TEST_F(StagingDamageTest, ReadsEachSegmentOfAnOldAttemptOnce) {
+  restart_ground_after_two_days();
+  EXPECT_EQ(deliver_and_count_reads(), 20);
+  EXPECT_EQ(network_.get_sender().get_counters().restarted_segments, 0);
+}
+
+TEST_F(StagingDamageTest, ResendsAnOldAttemptWithChangedBytes) {
+  ASSERT_TRUE(open_staged_file()->write_bytes(file_.size / 2, Bytes(100)));
+  restart_ground_after_two_days();
+  EXPECT_TRUE(network_.deliver_file(file_, 5min));
+  EXPECT_TRUE(network_.grounds[0].receiver->get_counters().last_store_error.starts_with("segment 10 of"));
+}
+
+TEST_F(StagingDamageTest, ResendsATruncatedAttemptOfAnyAge) {
+  ASSERT_TRUE(open_staged_file()->set_size(1000));
+  EXPECT_TRUE(network_.deliver_file(file_));
+}
+
+}  // namespace
+}  // namespace crossflow
