@@ -9,11 +9,10 @@ import sys
 import time
 from pathlib import Path
 
+from planned_links import generate_links
+
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/system"))
 from local_fleet import TENANT, LocalFleet, create_fleet, link_nodes, run_crossflow, wait_until  # noqa: E402
-
-CONTACT_INTERVAL_S = 350
-PLANNED_SATELLITE_COUNT = 600
 
 
 def add_torus(fleet: LocalFleet, plane_count: int, plane_size: int, station_count: int, uplink_mbps: float) -> None:
@@ -33,15 +32,10 @@ def add_torus(fleet: LocalFleet, plane_count: int, plane_size: int, station_coun
 
 
 def write_plan(path: Path, day_count: float) -> None:
-    """Every crosslink of the planned fleet changes its peer once per CONTACT_INTERVAL_S."""
     with path.open("w") as file:
         file.write("start_s,end_s,node_a,terminal_a,node_b,terminal_b,rate_mbps\n")
-        for round_index in range(int(day_count * 86_400 / CONTACT_INTERVAL_S)):
-            for link_index in range(2 * PLANNED_SATELLITE_COUNT):
-                first, terminal = divmod(link_index, 2)
-                second = (first + 1 + round_index % 20 + 30 * terminal) % PLANNED_SATELLITE_COUNT
-                start_s = round_index * CONTACT_INTERVAL_S + link_index % 10
-                file.write(f"{start_s},{start_s + 340},sat-{first},{terminal},sat-{second},{terminal + 2},1000\n")
+        for start_s, end_s, first, second, terminal in generate_links(day_count):
+            file.write(f"{start_s},{end_s},sat-{first},{terminal},sat-{second},{terminal + 2},1000\n")
 
 
 def measure_spread(fleet: LocalFleet, stored_file_name: str, *arguments: str | Path) -> None:

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <istream>
 #include <map>
 #include <optional>
 #include <set>
@@ -13,15 +14,16 @@ namespace crossflow {
 
 /// An ipn node number: ALLOCATOR x 2^32 + NODE.
 using DtnNodeNumber = std::uint64_t;
+using DtnNodePair = std::pair<DtnNodeNumber, DtnNodeNumber>;
 
-/// One direction of a link.
+/// One direction of a link. Its size determines the memory use of an import.
 struct DtnContact {
-  DtnNodeNumber source = 0;
-  DtnNodeNumber destination = 0;
   std::int64_t start_s = 0;
-  std::int64_t end_s = 0;
-  std::optional<double> rate_mbps;  ///< Positive; nullopt if unlimited.
-  std::optional<std::uint32_t> light_time_s;
+  std::int64_t end_s : 62 = 0;
+  bool is_reversed : 1 = false;  ///< Leads from the higher node number to the lower one.
+  bool has_light_time : 1 = true;
+  double rate_mbps = 0;  ///< 0 if unlimited.
+  std::uint32_t light_time_s = 0;
   std::uint32_t position = 0;  ///< See DtnPlan::position_name.
 };
 
@@ -33,7 +35,8 @@ struct DtnPlanNote {
 
 struct DtnPlan {
   std::string_view position_name;  ///< "line" or "contact"; both count from 1.
-  std::vector<DtnContact> contacts;
+  /// By the lower and the higher node number. No list is empty.
+  std::map<DtnNodePair, std::vector<DtnContact>> contacts;
   bool has_unix_times = false;    ///< Otherwise the times count from the start of the plan.
   std::size_t contact_count = 0;  ///< This and `nodes` include the skipped contacts.
   std::size_t range_count = 0;
@@ -52,7 +55,7 @@ std::string format_node_number(DtnNodeNumber number);
 
 /// `epoch_s` is the Unix time at which ionadmin would read the file. Only a file that mixes relative and absolute times
 /// needs it. As in ionadmin, an invalid contact is left out and the rest of the file applies.
-Result<DtnPlan> parse_ion_plan(std::string_view text, std::optional<std::int64_t> epoch_s);
-Result<DtnPlan> parse_hdtn_plan(std::string_view text);
+Result<DtnPlan> parse_ion_plan(std::istream& input, char line_end, std::optional<std::int64_t> epoch_s);
+Result<DtnPlan> parse_hdtn_plan(std::istream& input);
 
 }  // namespace crossflow

@@ -31,10 +31,10 @@ Result<> add_contact(const Json& element, std::uint32_t position, DtnPlan& plan)
   if (!element.contains("source") || !element.contains("dest")) {
     return make_error(ErrorCode::InvalidArgument, "it is not an object with the fields source and dest");
   }
-  DtnContact contact{.position = position};
-  ASSIGN_OR_RETURN(contact.source, read_field<DtnNodeNumber>(element, "source"));
-  ASSIGN_OR_RETURN(contact.destination, read_field<DtnNodeNumber>(element, "dest"));
-  plan.nodes.insert({contact.source, contact.destination});
+  ASSIGN_OR_RETURN(const auto source, read_field<DtnNodeNumber>(element, "source"));
+  ASSIGN_OR_RETURN(const auto destination, read_field<DtnNodeNumber>(element, "dest"));
+  plan.nodes.insert({source, destination});
+  DtnContact contact{.is_reversed = source > destination, .position = position};
   ASSIGN_OR_RETURN(contact.start_s, read_field<std::uint32_t>(element, "startTime"));
   ASSIGN_OR_RETURN(contact.end_s, read_field<std::uint32_t>(element, "endTime"));
   ASSIGN_OR_RETURN(contact.light_time_s, read_field<std::uint32_t>(element, "owlt"));
@@ -42,13 +42,13 @@ Result<> add_contact(const Json& element, std::uint32_t position, DtnPlan& plan)
   ASSIGN_OR_RETURN(const auto rate, read_field<std::uint64_t>(element, has_bit_rate ? "rateBitsPerSec" : "rate"));
   if (rate > 0) contact.rate_mbps = static_cast<double>(rate) / (has_bit_rate ? 1e6 : 1);
   plan.has_unix_times |= contact.start_s >= kMinUnixTime;
-  plan.contacts.push_back(contact);
+  plan.contacts[std::minmax(source, destination)].push_back(contact);
   return {};
 }
 
 }  // namespace
 
-Result<DtnPlan> parse_hdtn_plan(std::string_view text) {
+Result<DtnPlan> parse_hdtn_plan(std::istream& input) {
   using enum Json::parse_event_t;
   DtnPlan plan{.position_name = "contact"};
   bool is_in_contacts = false;
@@ -64,7 +64,7 @@ Result<DtnPlan> parse_hdtn_plan(std::string_view text) {
     return false;
   };
   try {
-    const Json root = Json::parse(text, handle_event);
+    const Json root = Json::parse(input, handle_event);
     if (root.contains("contacts") && root["contacts"].is_array()) return plan;
   } catch (const std::exception& exception) {
     return make_error(ErrorCode::InvalidArgument, "invalid JSON: {:.300}", exception.what());

@@ -4,13 +4,12 @@
 #include <span>
 
 #include "contact_plan/calendar_time.hpp"
-#include "contact_plan/dtn_plan.hpp"
+#include "contact_plan/ion_schedule.hpp"
 
 namespace crossflow {
 namespace {
 
 using Tokens = std::span<const std::string_view>;
-using NodePair = std::pair<DtnNodeNumber, DtnNodeNumber>;
 
 /// ION parses integers as C does: 010 is 8, and 0x10 is 16.
 template <typename Integer>
@@ -26,7 +25,7 @@ Result<Integer> parse_c_integer(std::string_view name, std::string_view text) {
 
 void split_tokens(std::string_view line, std::vector<std::string_view>& tokens) {
   constexpr std::size_t kMaxTokenCount = 9;  // One more than the longest command.
-  const auto is_space = [](char character) { return character == ' ' || character == '\t'; };
+  const auto is_space = [](char character) { return character == ' ' || character == '\t' || character == '\r'; };
   tokens.clear();
   for (auto end = line.begin(); tokens.size() < kMaxTokenCount;) {
     const auto start = std::find_if_not(end, line.end(), is_space);
@@ -41,36 +40,10 @@ Result<> check_argument_count(Tokens arguments, std::size_t minimum, std::size_t
   return make_error(ErrorCode::InvalidArgument, "expected '{}', with no comment after it", usage);
 }
 
-Result<NodePair> parse_node_pair(Tokens arguments) {
+Result<DtnNodePair> parse_node_pair(Tokens arguments) {
   ASSIGN_OR_RETURN(const DtnNodeNumber source, parse_node_number(arguments[0]));
   ASSIGN_OR_RETURN(const DtnNodeNumber destination, parse_node_number(arguments[1]));
-  return NodePair(source, destination);
-}
-
-/// A contact or a range.
-struct Interval {
-  std::int64_t end_s = 0;
-  std::uint32_t value = 0;  // Bytes a second, or seconds of light time.
-  std::uint32_t line_number = 0;
-};
-
-/// The intervals of one direction, keyed by their start. They do not overlap.
-using Timeline = std::map<std::int64_t, Interval>;
-using Timelines = std::map<NodePair, Timeline>;
-
-const Interval* find_overlap(const Timeline& timeline, std::int64_t start_s, std::int64_t end_s) {
-  if (timeline.empty() || timeline.rbegin()->second.end_s <= start_s) return nullptr;  // Most plans are in time order.
-  const auto later = timeline.lower_bound(end_s);
-  return later != timeline.begin() && std::prev(later)->second.end_s > start_s ? &std::prev(later)->second : nullptr;
-}
-
-Result<> insert_interval(Timeline& timeline, std::int64_t start_s, const Interval& interval) {
-  if (interval.end_s <= start_s) return make_error(ErrorCode::InvalidArgument, "it does not end after its start");
-  if (const Interval* other = find_overlap(timeline, start_s, interval.end_s)) {
-    return make_error(ErrorCode::InvalidArgument, "it overlaps line {}, so ION ignores it", other->line_number);
-  }
-  timeline.emplace_hint(timeline.end(), start_s, interval);
-  return {};
+  return DtnNodePair(source, destination);
 }
 
 class IonParser {
@@ -107,22 +80,7 @@ class IonParser {
       return make_error(ErrorCode::InvalidArgument,
                         "the plan has both relative and absolute times; give the time that +0 means with --epoch");
     }
-    plan_.contacts.reserve(plan_.contact_count);
-    for (auto& [nodes, timeline] : contacts_) {
-      const Timeline& ranges = ranges_[nodes];
-      // A range from the lower node number to the higher one also applies in reverse.
-      const Timeline& symmetric_ranges = ranges_[std::minmax(nodes.first, nodes.second)];
-      for (const auto& [start_s, contact] : std::exchange(timeline, {})) {
-        if (contact.value == 0) {
-          plan_.record_skip(contact.line_number, "its rate is 0");
-          continue;
-        }
-        const Interval* range = find_overlap(ranges, start_s, contact.end_s);
-        if (range == nullptr) range = find_overlap(symmetric_ranges, start_s, contact.end_s);
-        plan_.contacts.push_back({nodes.first, nodes.second, start_s, contact.end_s, contact.value * 8.0 / 1e6,
-                                  range != nullptr ? std::optional(range->value) : std::nullopt, contact.line_number});
-      }
-    }
+    apply_ion_commands(std::move(contacts_), std::move(ranges_), plan_);
     return std::move(plan_);
   }
 
@@ -157,14 +115,16 @@ class IonParser {
 
   Result<> add_contact(Tokens arguments) {
     RETURN_IF_ERROR(check_argument_count(arguments, 5, 6, "a contact START STOP FROM TO RATE [CONFIDENCE]"));
-    ASSIGN_OR_RETURN(const NodePair nodes, parse_node_pair(arguments.subspan(2)));
-    plan_.nodes.insert({nodes.first, nodes.second});
+    ASSIGN_OR_RETURN(const DtnNodePair nodes, parse_node_pair(arguments.subspan(2)));
+    std::vector<IonInterval>& additions = contacts_[nodes].additions;
+    if (additions.empty()) plan_.nodes.insert({nodes.first, nodes.second});
     if (arguments[0] == "-1") return make_error(ErrorCode::InvalidArgument, "a registration contact has no capacity");
     if (arguments[0] == "0") return make_error(ErrorCode::InvalidArgument, "a hypothetical contact has no capacity");
     ASSIGN_OR_RETURN(const std::int64_t start_s, read_plan_time(arguments[0]));
     ASSIGN_OR_RETURN(const std::int64_t end_s, read_plan_time(arguments[1]));
     ASSIGN_OR_RETURN(const std::uint32_t rate, read_rate(arguments.subspan(4)));
-    return insert_interval(contacts_[nodes], start_s, {end_s, rate, line_number_});
+    additions.push_back({start_s, end_s, rate, line_number_});
+    return {};
   }
 
   /// Reads RATE [CONFIDENCE].
@@ -185,43 +145,31 @@ class IonParser {
     RETURN_IF_ERROR(check_argument_count(arguments, 5, 5, "a range START STOP FROM TO SECONDS"));
     ASSIGN_OR_RETURN(const std::int64_t start_s, read_plan_time(arguments[0]));
     ASSIGN_OR_RETURN(const std::int64_t end_s, read_plan_time(arguments[1]));
-    ASSIGN_OR_RETURN(const NodePair nodes, parse_node_pair(arguments.subspan(2)));
+    ASSIGN_OR_RETURN(const DtnNodePair nodes, parse_node_pair(arguments.subspan(2)));
     ASSIGN_OR_RETURN(const auto light_time_s, parse_c_integer<std::uint32_t>("the light time", arguments[4]));
     ++plan_.range_count;
-    return insert_interval(ranges_[nodes], start_s, {end_s, light_time_s, line_number_});
+    ranges_[nodes].additions.push_back({start_s, end_s, light_time_s, line_number_});
+    return {};
   }
 
   Result<> change_contact(Tokens arguments) {
     RETURN_IF_ERROR(check_argument_count(arguments, 4, 5, "c contact START FROM TO RATE [CONFIDENCE]"));
-    ASSIGN_OR_RETURN(const NodePair nodes, parse_node_pair(arguments.subspan(1)));
-    ASSIGN_OR_RETURN(const auto contact, find_by_start(contacts_[nodes], arguments[0]));
-    ASSIGN_OR_RETURN(contact->second.value, read_rate(arguments.subspan(3)));
+    ASSIGN_OR_RETURN(const DtnNodePair nodes, parse_node_pair(arguments.subspan(1)));
+    ASSIGN_OR_RETURN(const std::int64_t start_s, read_plan_time(arguments[0]));
+    ASSIGN_OR_RETURN(const std::uint32_t rate, read_rate(arguments.subspan(3)));
+    contacts_[nodes].edits.push_back({line_number_, std::string(arguments[0]), start_s, rate});
     return {};
   }
 
-  Result<> delete_intervals(Timelines& timelines, Tokens arguments) {
+  Result<> delete_intervals(IonCommandTable& table, Tokens arguments) {
     RETURN_IF_ERROR(check_argument_count(arguments, 3, 3, "d contact|range START|* FROM TO"));
-    ASSIGN_OR_RETURN(const NodePair nodes, parse_node_pair(arguments.subspan(1)));
-    Timeline& timeline = timelines[nodes];
-    Timeline deleted;
-    if (arguments[0] == "*") {
-      deleted.swap(timeline);
-    } else {
-      ASSIGN_OR_RETURN(const auto interval, find_by_start(timeline, arguments[0]));
-      deleted.insert(timeline.extract(interval));
+    ASSIGN_OR_RETURN(const DtnNodePair nodes, parse_node_pair(arguments.subspan(1)));
+    IonEdit edit{line_number_, std::string(arguments[0])};
+    if (arguments[0] != "*") {
+      ASSIGN_OR_RETURN(edit.start_s, read_plan_time(arguments[0]));
     }
-    if (&timelines != &contacts_) return {};
-    for (const auto& [start_s, contact] : deleted)
-      plan_.record_skip(contact.line_number, fmt::format("line {} deletes it", line_number_));
+    table[nodes].edits.push_back(std::move(edit));
     return {};
-  }
-
-  Result<Timeline::iterator> find_by_start(Timeline& timeline, std::string_view start) {
-    ASSIGN_OR_RETURN(const std::int64_t start_s, read_plan_time(start));
-    const auto interval = timeline.find(start_s);
-    if (interval == timeline.end())
-      return make_error(ErrorCode::InvalidArgument, "nothing between these nodes starts at {}", start);
-    return interval;
   }
 
   Time initial_time_;
@@ -230,8 +178,8 @@ class IonParser {
   bool is_in_other_section_ = false;  // Of a combined .rc file.
   std::uint32_t line_number_ = 0;
   std::vector<std::string_view> tokens_;
-  Timelines contacts_;
-  Timelines ranges_;
+  IonCommandTable contacts_;
+  IonCommandTable ranges_;
   DtnPlan plan_{.position_name = "line"};
 };
 
@@ -249,12 +197,9 @@ std::string format_node_number(DtnNodeNumber number) {
   return number >> 32 == 0 ? std::to_string(number) : fmt::format("{}.{}", number >> 32, number & 0xffff'ffff);
 }
 
-Result<DtnPlan> parse_ion_plan(std::string_view text, std::optional<std::int64_t> epoch_s) {
+Result<DtnPlan> parse_ion_plan(std::istream& input, char line_end, std::optional<std::int64_t> epoch_s) {
   IonParser parser(epoch_s);
-  for (std::size_t start = 0, end = 0; start < text.size(); start = end + 1) {
-    end = std::min(text.find('\n', start), text.size());
-    RETURN_IF_ERROR(parser.parse_line(text.substr(start, end - start)));
-  }
+  for (std::string line; std::getline(input, line, line_end);) RETURN_IF_ERROR(parser.parse_line(line));
   return parser.take_plan();
 }
 

@@ -11,15 +11,12 @@ namespace {
 template <typename Value>
 using MinHeap = std::priority_queue<Value, std::vector<Value>, std::greater<>>;
 
-std::pair<DtnNodeNumber, DtnNodeNumber> get_node_pair(const DtnContact& contact) {
-  return std::minmax(contact.source, contact.destination);
-}
-
-const char* find_skip_reason(const DtnContact& contact, std::int64_t origin_s, const LinkAssumptions& assumptions) {
+const char* find_skip_reason(DtnNodePair nodes, const DtnContact& contact, std::int64_t origin_s,
+                             const LinkAssumptions& assumptions) {
   if (contact.end_s <= contact.start_s) return "it does not end after its start";
-  if (contact.source == contact.destination) return "it leads from a node to itself";
+  if (nodes.first == nodes.second) return "it leads from a node to itself";
   if (contact.end_s <= origin_s) return "it ends before the epoch";
-  if (assumptions.stations.contains(contact.source) && assumptions.stations.contains(contact.destination))
+  if (assumptions.stations.contains(nodes.first) && assumptions.stations.contains(nodes.second))
     return "it joins two stations";
   return nullptr;
 }
@@ -43,15 +40,23 @@ class ActiveContacts {
   std::priority_queue<const DtnContact*, std::vector<const DtnContact*>, IsSlower> contacts_;
 };
 
-/// Sweeps the contacts of one node pair, ordered by start, and appends a row for each interval of constant conditions.
-void append_pair_links(std::span<const DtnContact> contacts, const LinkAssumptions& assumptions, DtnPlan& plan,
-                       std::vector<ImportedLink>& links) {
-  auto [node_a, node_b] = get_node_pair(contacts.front());
-  if (assumptions.stations.contains(node_a)) std::swap(node_a, node_b);
+/// The contacts of one node pair that are not yet part of a link, ordered by start.
+struct PairCursor {
+  DtnNodePair nodes;
+  std::span<const DtnContact> contacts;
+};
+
+/// Consumes the contacts up to the next gap, and appends a row for each interval of constant conditions.
+void take_contiguous_links(PairCursor& cursor, const LinkAssumptions& assumptions, DtnPlan& plan,
+                           std::vector<ImportedLink>& links) {
+  std::span<const DtnContact>& contacts = cursor.contacts;
+  auto [node_a, node_b] = cursor.nodes;
+  const bool is_reversed = assumptions.stations.contains(node_a);
+  if (is_reversed) std::swap(node_a, node_b);
   ActiveContacts directions[2];
-  for (std::int64_t time_s = contacts.front().start_s; time_s != INT64_MAX;) {
+  for (std::int64_t time_s = contacts.front().start_s;;) {
     for (; !contacts.empty() && contacts.front().start_s == time_s; contacts = contacts.subspan(1)) {
-      ActiveContacts& direction = directions[contacts.front().source == node_a ? 0 : 1];
+      ActiveContacts& direction = directions[contacts.front().is_reversed == is_reversed ? 0 : 1];
       if (const DtnContact* other = direction.find_fastest(time_s)) {
         plan.record_warning(
             contacts.front().position,
@@ -64,13 +69,13 @@ void append_pair_links(std::span<const DtnContact> contacts, const LinkAssumptio
       const DtnContact* contact = directions[side].find_fastest(time_s);
       if (contact == nullptr) continue;
       link.end_s = std::min(link.end_s, contact->end_s);
-      link.ends[side].send_rate_mbps = *contact->rate_mbps;
-      link.light_time_s = std::max(link.light_time_s, contact->light_time_s.value_or(0));
+      link.ends[side].send_rate_mbps = contact->rate_mbps;
+      link.light_time_s = std::max(link.light_time_s, contact->light_time_s);
     }
     time_s = link.end_s;
 
     const double max_rate_mbps = std::max(link.ends[0].send_rate_mbps, link.ends[1].send_rate_mbps);
-    if (max_rate_mbps == 0) continue;
+    if (max_rate_mbps == 0) return;
     for (ImportedLink::End& end : link.ends) {
       if (end.send_rate_mbps > 0) continue;
       end.send_rate_mbps = std::min(max_rate_mbps, assumptions.return_rate_mbps);
@@ -114,64 +119,70 @@ class TerminalAllocator {
   MinHeap<std::pair<std::int64_t, std::uint32_t>> busy_terminals_;  // By the end of their links.
 };
 
-/// `links` are ordered by node pair, then start. Rows without a gap are one link and keep their terminals.
-void assign_terminals(std::span<ImportedLink> links, const std::set<DtnNodeNumber>& stations) {
-  struct Run {
-    std::int64_t start_s;
-    std::span<ImportedLink> rows;
-  };
-  std::vector<Run> runs;
-  while (!links.empty()) {
-    const auto last_row = std::ranges::adjacent_find(links, [](const ImportedLink& row, const ImportedLink& next) {
-      return row.end_s != next.start_s || row.ends[0].node != next.ends[0].node ||
-             row.ends[1].node != next.ends[1].node;
-    });
-    const std::size_t row_count = std::min<std::size_t>(last_row - links.begin() + 1, links.size());
-    runs.push_back({links.front().start_s, links.first(row_count)});
-    links = links.subspan(row_count);
-  }
-  std::ranges::stable_sort(runs, {}, &Run::start_s);
+using TerminalAllocators = std::unordered_map<DtnNodeNumber, TerminalAllocator>;
 
+/// `rows` join one node pair without a gap, so they are one link and keep their terminals.
+void assign_terminals(std::span<ImportedLink> rows, const std::set<DtnNodeNumber>& stations,
+                      TerminalAllocators& allocators) {
   using enum TerminalAllocator::Use;
-  std::unordered_map<DtnNodeNumber, TerminalAllocator> allocators;
-  for (const auto& [start_s, rows] : runs) {
-    const bool is_downlink = stations.contains(rows.front().ends[1].node);
-    for (const std::size_t side : {0, 1}) {
-      const auto use = is_downlink ? (side == 0 ? Downlink : Antenna) : Crosslink;
-      const std::uint32_t terminal =
-          allocators[rows.front().ends[side].node].allocate_terminal(use, start_s, rows.back().end_s);
-      for (ImportedLink& row : rows) row.ends[side].terminal = terminal;
-    }
+  const bool is_downlink = stations.contains(rows.front().ends[1].node);
+  for (const std::size_t side : {0, 1}) {
+    const auto use = is_downlink ? (side == 0 ? Downlink : Antenna) : Crosslink;
+    const std::uint32_t terminal =
+        allocators[rows.front().ends[side].node].allocate_terminal(use, rows.front().start_s, rows.back().end_s);
+    for (ImportedLink& row : rows) row.ends[side].terminal = terminal;
   }
 }
 
+struct IsLaterRow {
+  bool operator()(const ImportedLink& first, const ImportedLink& second) const {
+    return std::tie(first.start_s, first.ends[0].node, first.ends[1].node) >
+           std::tie(second.start_s, second.ends[0].node, second.ends[1].node);
+  }
+};
+
 }  // namespace
 
-std::vector<ImportedLink> build_links(DtnPlan& plan, std::int64_t origin_s, const LinkAssumptions& assumptions) {
-  std::erase_if(plan.contacts, [&](const DtnContact& contact) {
-    const char* const reason = find_skip_reason(contact, origin_s, assumptions);
-    if (reason != nullptr) plan.record_skip(contact.position, reason);
-    return reason != nullptr;
-  });
-  for (DtnContact& contact : plan.contacts) {
-    contact.start_s = std::max(contact.start_s, origin_s) - origin_s;
-    contact.end_s -= origin_s;
-    contact.rate_mbps = contact.rate_mbps.value_or(assumptions.unlimited_rate_mbps);
+void normalize_contacts(DtnPlan& plan, std::int64_t origin_s, const LinkAssumptions& assumptions) {
+  for (auto& [nodes, contacts] : plan.contacts) {
+    std::erase_if(contacts, [&](const DtnContact& contact) {
+      const char* const reason = find_skip_reason(nodes, contact, origin_s, assumptions);
+      if (reason != nullptr) plan.record_skip(contact.position, reason);
+      return reason != nullptr;
+    });
+    for (DtnContact& contact : contacts) {
+      contact.start_s = std::max(contact.start_s, origin_s) - origin_s;
+      contact.end_s -= origin_s;
+      if (contact.rate_mbps == 0) contact.rate_mbps = assumptions.unlimited_rate_mbps;
+    }
+    // A merge sort, because two concatenated sorted directions are a worst case of std::sort.
+    std::ranges::stable_sort(contacts, {},
+                             [](const DtnContact& contact) { return std::pair(contact.start_s, contact.position); });
   }
-  std::ranges::sort(plan.contacts, {}, [](const DtnContact& contact) {
-    return std::tuple(get_node_pair(contact), contact.start_s, contact.position);
-  });
+  std::erase_if(plan.contacts, [](const auto& entry) { return entry.second.empty(); });
+}
 
-  std::vector<ImportedLink> links;
-  for (auto first = plan.contacts.cbegin(), last = first; first != plan.contacts.cend(); first = last) {
-    while (last != plan.contacts.cend() && get_node_pair(*last) == get_node_pair(*first)) ++last;
-    append_pair_links({first, last}, assumptions, plan, links);
+void visit_links(DtnPlan& plan, const LinkAssumptions& assumptions,
+                 const std::function<void(const ImportedLink&)>& visit_link) {
+  std::vector<PairCursor> cursors;
+  MinHeap<std::pair<std::int64_t, std::size_t>> next_starts;  // With the index in `cursors`.
+  for (const auto& [nodes, contacts] : plan.contacts) {
+    next_starts.emplace(contacts.front().start_s, cursors.size());
+    cursors.push_back({nodes, contacts});
   }
-  assign_terminals(links, assumptions.stations);
-  std::ranges::sort(links, {}, [](const ImportedLink& link) {
-    return std::tuple(link.start_s, link.ends[0].node, link.ends[1].node);
-  });
-  return links;
+  TerminalAllocators allocators;
+  std::priority_queue<ImportedLink, std::vector<ImportedLink>, IsLaterRow> pending_rows;
+  for (std::vector<ImportedLink> rows; !next_starts.empty(); rows.clear()) {
+    const std::size_t index = next_starts.top().second;
+    next_starts.pop();
+    take_contiguous_links(cursors[index], assumptions, plan, rows);
+    if (!cursors[index].contacts.empty()) next_starts.emplace(cursors[index].contacts.front().start_s, index);
+    assign_terminals(rows, assumptions.stations, allocators);
+    for (const ImportedLink& row : rows) pending_rows.push(row);
+    const std::int64_t next_start_s = next_starts.empty() ? INT64_MAX : next_starts.top().first;
+    for (; !pending_rows.empty() && pending_rows.top().start_s < next_start_s; pending_rows.pop())
+      visit_link(pending_rows.top());
+  }
 }
 
 }  // namespace crossflow

@@ -33,8 +33,12 @@ struct ImportedLink {
   bool is_one_way = false;
 };
 
-/// Returns links ordered by start, with times relative to `origin_s`. Adds a note to `plan` for each contact that it
-/// leaves out or merges, and removes the former from `plan.contacts`.
-std::vector<ImportedLink> build_links(DtnPlan& plan, std::int64_t origin_s, const LinkAssumptions& assumptions);
+/// Makes the times relative to `origin_s`, replaces unlimited rates, and sorts each pair's contacts by start. Removes
+/// each contact that cannot be a link, with a note.
+void normalize_contacts(DtnPlan& plan, std::int64_t origin_s, const LinkAssumptions& assumptions);
+
+/// Visits the links of a normalized plan, ordered by start and nodes. Adds a note for each contact that it merges.
+void visit_links(DtnPlan& plan, const LinkAssumptions& assumptions,
+                 const std::function<void(const ImportedLink&)>& visit_link);
 
 }  // namespace crossflow

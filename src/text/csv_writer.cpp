@@ -3,6 +3,9 @@
 #include <csv.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
+#include <charconv>
 #include <cmath>
 
 namespace crossflow {
@@ -17,7 +20,7 @@ CsvWriter::CsvWriter(std::initializer_list<std::string_view> columns)
 
 void CsvWriter::add_cell(std::string_view text) {
   const std::string cell = (needs_text_prefix(text) ? "'" : "") + std::string(text);
-  if (cell.find_first_of(",;\"\t\r\n") == std::string::npos) {
+  if (std::ranges::find_first_of(cell, std::string_view(",;\"\t\r\n")) == cell.end()) {
     text_ += cell;
   } else {
     std::string quoted(2 * cell.size() + 2, '\0');
@@ -28,7 +31,8 @@ void CsvWriter::add_cell(std::string_view text) {
 
 void CsvWriter::add_cell(double value) {
   if (std::isfinite(value)) {
-    fmt::format_to(std::back_inserter(text_), "{:.6f}", value);
+    std::array<char, 320> digits;  // The largest double has 309 digits before the point.
+    text_.append(digits.data(), std::to_chars(digits.begin(), digits.end(), value, std::chars_format::fixed, 6).ptr);
     text_.erase(text_.find_last_not_of('0') + 1);
     if (text_.ends_with('.')) text_.pop_back();
   }

@@ -26,6 +26,8 @@ class CsvWriter {
   }
 
   [[nodiscard]] const std::string& get_text() const { return text_; }
+  /// Discards the text so far, once the caller has written it.
+  void clear_text() { text_.clear(); }
 
  private:
   void add_cell(std::string_view text);

@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/posix.hpp"
+#include "base/error.hpp"
 
 namespace crossflow {
 

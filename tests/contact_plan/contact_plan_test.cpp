@@ -96,6 +96,23 @@ TEST_F(ContactPlanTest, EachSkippedIonContactHasItsLineAndReason) {
                   HasSubstr("one direction")));
 }
 
+TEST_F(ContactPlanTest, IonEditsApplyOnlyToEarlierLines) {
+  options_.delay_ms = 0;
+  EXPECT_EQ(import_text("c contact +20 1 2 250000\n"
+                        "a contact +20 +30 1 2 125000\n"
+                        "a contact +0 +10 1 2 125000\n"
+                        "d contact +0 1 2\n"
+                        "a contact +0 +5 1 2 125000\n"),
+            "0,5,node-1,0,node-2,0,1,1,0,0\n20,30,node-1,0,node-2,0,1,1,0,0\n");
+  EXPECT_THAT(report_.notes, ElementsAre("line 1: warning: command ignored: nothing between these nodes starts at +20",
+                                         "line 3: skipped: line 4 deletes it", HasSubstr("one direction")));
+}
+
+TEST_F(ContactPlanTest, ReadErrorAfterValidContactsWritesNothing) {
+  EXPECT_THAT(import_text("a contact +0 +1 1 2 1" + std::string(1'000'000, '\n') + '\0'), HasSubstr("NUL byte"));
+  EXPECT_FALSE(exists(options_.output_path));
+}
+
 TEST_F(ContactPlanTest, AbsoluteTimesCountFromTheEpoch) {
   const std::string absolute = "a contact 2027/03/01-00:01:00 2027/03/01-00:02:00 1 2 125000\n";
   EXPECT_THAT(import_text(absolute), StartsWith("0,60,"));

@@ -38,5 +38,19 @@ TEST_F(TextFileTest, WriteDoesNotReplaceASpecialFile) {
   EXPECT_TRUE(std::filesystem::is_fifo(path_));
 }
 
+TEST_F(TextFileTest, ConvertsUtf16CharactersThatSpanChunks) {
+  std::string input = "\xFF\xFE";
+  std::string expected;
+  for (int index = 0; index < 50'000; ++index) {
+    input += "\x3D\xD8\xF0\xDE";
+    expected += "\U0001F6F0";
+  }
+  require_value(write_text_file(path_, input));
+  EXPECT_TRUE(require_value(read_text_file(path_, input.size())) == expected);
+  EXPECT_THAT(describe_result(read_text_file(path_, input.size() - 1)), HasSubstr("exceeds the limit"));
+  require_value(write_text_file(path_, input + "\x3D\xD8"));
+  EXPECT_THAT(describe_result(read_text_file(path_)), HasSubstr("invalid UTF-16"));
+}
+
 }  // namespace
 }  // namespace crossflow
