@@ -4,6 +4,7 @@
 #include "contact_plan/calendar_time.hpp"
 #include "contact_plan/plan_import.hpp"
 #include "contact_plan/plan_reader.hpp"
+#include "tests/storage/test_support.hpp"
 #include "text/text_file.hpp"
 
 namespace crossflow {
@@ -17,12 +18,6 @@ constexpr std::int64_t kMarch2027 = 1'803'859'200;
 
 class ContactPlanTest : public testing::Test {
  protected:
-  ContactPlanTest() {
-    CROSSFLOW_CHECK(mkdtemp(directory_.data()) != nullptr);
-    options_ = {.input_path = directory_ + "/input", .output_path = directory_ + "/links.csv"};
-  }
-  ~ContactPlanTest() override { std::filesystem::remove_all(directory_); }
-
   /// Returns the rows after the header, or the error message.
   std::string import_text(std::string_view text) {
     CROSSFLOW_CHECK(write_text_file(options_.input_path, text));
@@ -40,8 +35,9 @@ class ContactPlanTest : public testing::Test {
     return read_fleet_plan(options_.input_path, WallTime(1000s));
   }
 
-  std::string directory_ = testing::TempDir() + "crossflow-plan-XXXXXX";
-  PlanImportOptions options_;
+  TemporaryDirectory temporary_directory_;
+  std::string directory_ = temporary_directory_.get_path();
+  PlanImportOptions options_{.input_path = directory_ + "/input", .output_path = directory_ + "/links.csv"};
   PlanImportReport report_;
 };
 

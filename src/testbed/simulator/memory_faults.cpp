@@ -1,5 +1,6 @@
 #include "testbed/simulator/memory_faults.hpp"
 
+#include "testbed/simulated_credentials/credentials_decorator.hpp"
 #include "wire/packet.hpp"
 
 namespace crossflow {
@@ -30,48 +31,17 @@ class FlippingCipher final : public PacketCipher {
   MemoryFaults& faults_;
 };
 
-class FlippingHandshake final : public Handshake {
+class FlippingCredentials final : public CredentialsDecorator {
  public:
-  FlippingHandshake(std::unique_ptr<Handshake> inner, MemoryFaults& faults)
-      : inner_(std::move(inner)), faults_(faults) {}
+  FlippingCredentials(std::unique_ptr<Credentials> inner, MemoryFaults& faults)
+      : CredentialsDecorator(std::move(inner)), faults_(faults) {}
 
-  void handle_datagram(ByteView datagram, TimePoint now) override { inner_->handle_datagram(datagram, now); }
-  std::optional<Bytes> poll_datagram(TimePoint now) override { return inner_->poll_datagram(now); }
-  [[nodiscard]] Deadline get_deadline() const override { return inner_->get_deadline(); }
-  [[nodiscard]] HandshakeState get_state() const override { return inner_->get_state(); }
-  [[nodiscard]] const Error& get_error() const override { return inner_->get_error(); }
-
-  SessionKeys take_session_keys() override {
-    SessionKeys keys = inner_->take_session_keys();
+ private:
+  SessionKeys replace_ciphers(SessionKeys keys) const override {
     keys.receive_cipher = std::make_unique<FlippingCipher>(std::move(keys.receive_cipher), faults_);
     return keys;
   }
 
- private:
-  std::unique_ptr<Handshake> inner_;
-  MemoryFaults& faults_;
-};
-
-class FlippingCredentials final : public Credentials {
- public:
-  FlippingCredentials(std::unique_ptr<Credentials> inner, MemoryFaults& faults)
-      : inner_(std::move(inner)), faults_(faults) {}
-
-  const NodeIdentity& get_identity() const override { return inner_->get_identity(); }
-  ByteView get_certificate() const override { return inner_->get_certificate(); }
-  Bytes sign(SignaturePurpose purpose, ByteView message) const override { return inner_->sign(purpose, message); }
-  Result<NodeIdentity> verify(SignaturePurpose purpose, ByteView message, ByteView signature,
-                              ByteView certificate) const override {
-    return inner_->verify(purpose, message, signature, certificate);
-  }
-  std::unique_ptr<Handshake> start_handshake(bool is_initiator, std::size_t max_datagram_bytes, std::uint64_t seed,
-                                             TimePoint now) const override {
-    return std::make_unique<FlippingHandshake>(inner_->start_handshake(is_initiator, max_datagram_bytes, seed, now),
-                                               faults_);
-  }
-
- private:
-  std::unique_ptr<Credentials> inner_;
   MemoryFaults& faults_;
 };
 

@@ -1,0 +1,48 @@
+// Credentials that differ from others only in the ciphers of their sessions.
+#pragma once
+
+#include "crypto/credentials.hpp"
+
+namespace crossflow {
+
+class CredentialsDecorator : public Credentials {
+ public:
+  explicit CredentialsDecorator(std::unique_ptr<Credentials> inner) : inner_(std::move(inner)) {}
+
+  const NodeIdentity& get_identity() const override { return inner_->get_identity(); }
+  ByteView get_certificate() const override { return inner_->get_certificate(); }
+  Bytes sign(SignaturePurpose purpose, ByteView message) const override { return inner_->sign(purpose, message); }
+  Result<NodeIdentity> verify(SignaturePurpose purpose, ByteView message, ByteView signature,
+                              ByteView certificate) const override {
+    return inner_->verify(purpose, message, signature, certificate);
+  }
+  std::unique_ptr<Handshake> start_handshake(bool is_initiator, std::size_t max_datagram_bytes, std::uint64_t seed,
+                                             TimePoint now) const override {
+    return std::make_unique<HandshakeDecorator>(inner_->start_handshake(is_initiator, max_datagram_bytes, seed, now),
+                                                *this);
+  }
+
+ private:
+  class HandshakeDecorator final : public Handshake {
+   public:
+    HandshakeDecorator(std::unique_ptr<Handshake> inner, const CredentialsDecorator& credentials)
+        : inner_(std::move(inner)), credentials_(credentials) {}
+
+    void handle_datagram(ByteView datagram, TimePoint now) override { inner_->handle_datagram(datagram, now); }
+    std::optional<Bytes> poll_datagram(TimePoint now) override { return inner_->poll_datagram(now); }
+    [[nodiscard]] Deadline get_deadline() const override { return inner_->get_deadline(); }
+    [[nodiscard]] HandshakeState get_state() const override { return inner_->get_state(); }
+    [[nodiscard]] const Error& get_error() const override { return inner_->get_error(); }
+    SessionKeys take_session_keys() override { return credentials_.replace_ciphers(inner_->take_session_keys()); }
+
+   private:
+    std::unique_ptr<Handshake> inner_;
+    const CredentialsDecorator& credentials_;
+  };
+
+  [[nodiscard]] virtual SessionKeys replace_ciphers(SessionKeys keys) const = 0;
+
+  std::unique_ptr<Credentials> inner_;
+};
+
+}  // namespace crossflow
