@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Measures real node processes on loopback, checks every delivered byte, and prints one JSON object per run.
 
-Every link has a 20 ms round trip and 5% loss in each direction, unless a case says otherwise. The CPU time of
-Crossflow's nodes includes the link emulation; that of UFTP excludes its proxy.
+Every link has a 20 ms round trip and 5% loss in each direction, unless a case says otherwise. The single-file cases
+of Crossflow and UFTP use the same impairment proxy, one process for each link, whose CPU time is not counted.
 """
 
 import argparse
@@ -15,8 +15,9 @@ import sys
 import time
 import timeit
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from functools import partial
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -57,6 +58,37 @@ def get_process_statistics(fleet: LocalFleet) -> dict[str, Any]:
     return {name: node.get_report()["process"] for name, node in fleet.nodes.items()}
 
 
+@contextmanager
+def run_in_background(*command: object) -> Iterator[None]:
+    with subprocess.Popen(list(map(str, command)), stderr=subprocess.DEVNULL) as process:
+        try:
+            yield
+        finally:
+            process.terminate()
+
+
+@contextmanager
+def run_proxy(server_address: str, options: argparse.Namespace) -> Iterator[int]:
+    """Yields the port on 127.0.0.1 that leads to `server_address` over an impaired link."""
+    port = find_free_port()
+    arguments = [f"127.0.0.1:{port}", server_address, options.rate_mbps, DELAY_MS, LOSS]
+    with run_in_background(BINARY.parent / "impairment_proxy", *arguments):
+        yield port
+
+
+@contextmanager
+def create_impaired_chain(fleet: LocalFleet, relay_count: int, options: argparse.Namespace) -> Iterator[None]:
+    with ExitStack() as proxies:
+        if options.impairment == "in-process":
+            fleet.add_chain(relay_count, options.rate_mbps, delay_ms=DELAY_MS, loss=LOSS)
+        else:
+            fleet.add_chain(relay_count, options.rate_mbps)
+            for first, second in pairwise(node.settings for node in fleet.nodes.values()):
+                port = proxies.enter_context(run_proxy(second["listen"], options))
+                first["ports"][-1]["peer"] = second["ports"][0]["peer"] = f"127.0.0.1:{port}"
+        yield
+
+
 def start_connected(fleet: LocalFleet) -> None:
     fleet.start_nodes()
     wait_until(lambda: all(port["is_usable"] for node in fleet.nodes.values() for port in node.get_report()["ports"]))
@@ -88,11 +120,16 @@ def add_rates(figures: Figures, size_bytes: int) -> Figures:
     } | figures
 
 
-def measure_spooled_file(fleet: LocalFleet, source: Node, size_bytes: int) -> Figures:
-    path = write_random_file(fleet.directory / "input.bin", size_bytes)
-    source.settings["transmit_start"] = time.time() + 86_400
+def measure_spooled_file(fleet: LocalFleet, options: argparse.Namespace) -> Figures:
+    source = fleet.nodes["source"]
     start_connected(fleet)
+    if options.warmup_bytes > 0:
+        source.send_files("--wait", write_random_file(fleet.directory / "warmup.bin", options.warmup_bytes))
+    source.settings["transmit_start"] = time.time() + 86_400
+    source.reload()
+    path = write_random_file(fleet.directory / "input.bin", options.file_bytes)
     [transfer] = source.send_files(path, timeout=None)
+    sent_bytes = source.get_report()["network"]["sent_bytes"]
 
     def drain_spool() -> None:
         del source.settings["transmit_start"]
@@ -101,26 +138,28 @@ def measure_spooled_file(fleet: LocalFleet, source: Node, size_bytes: int) -> Fi
 
     figures = measure_action(fleet, drain_spool)
     check_contents(path, fleet.get_release_path(transfer))
-    return add_rates(figures, size_bytes)
+    sent_bytes = source.get_report()["network"]["sent_bytes"] - sent_bytes
+    return add_rates(figures, options.file_bytes) | {"sent_bytes_per_file_byte": sent_bytes / options.file_bytes}
 
 
 def run_file_case(fleet: LocalFleet, options: argparse.Namespace) -> Figures:
     """One spooled file from a satellite, through a station, to a synced release and its receipt."""
-    source = fleet.add_chain(0, options.rate_mbps, delay_ms=DELAY_MS, loss=LOSS)
-    return measure_spooled_file(fleet, source, options.file_bytes)
+    with create_impaired_chain(fleet, 0, options):
+        return measure_spooled_file(fleet, options)
 
 
 def run_relay_case(fleet: LocalFleet, options: argparse.Namespace, is_portable: bool = False) -> Figures:
     """The same with a relay. Its gbit_per_cpu_s is the rate that one core can relay."""
-    source = fleet.add_chain(1, options.rate_mbps, delay_ms=DELAY_MS, loss=LOSS)
-    if is_portable:
-        fleet.nodes["relay-0"].environment["CROSSFLOW_PORTABLE"] = "1"
-    return measure_spooled_file(fleet, source, options.file_bytes)
+    with create_impaired_chain(fleet, 1, options):
+        if is_portable:
+            fleet.nodes["relay-0"].environment["CROSSFLOW_PORTABLE"] = "1"
+        return measure_spooled_file(fleet, options)
 
 
 def run_unimpaired_relay_case(fleet: LocalFleet, options: argparse.Namespace) -> Figures:
-    """The same on plain UDP sockets, with no delay or loss."""
-    return measure_spooled_file(fleet, fleet.add_chain(1, options.rate_mbps), options.file_bytes)
+    """The same with no delay or loss."""
+    fleet.add_chain(1, options.rate_mbps)
+    return measure_spooled_file(fleet, options)
 
 
 def measure_send(fleet: LocalFleet, path: Path, file_count: int) -> Figures:
@@ -205,15 +244,6 @@ def run_idle_case(fleet: LocalFleet, options: argparse.Namespace) -> Figures:
     return {"node_count": len(fleet.nodes), "cores": figures["cores"]}
 
 
-@contextmanager
-def run_in_background(*command: object) -> Iterator[None]:
-    with subprocess.Popen(list(map(str, command)), stderr=subprocess.DEVNULL) as process:
-        try:
-            yield
-        finally:
-            process.terminate()
-
-
 def get_child_cpu_seconds() -> float:
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
     return usage.ru_utime + usage.ru_stime
@@ -223,17 +253,15 @@ def run_uftp_case(fleet: LocalFleet, options: argparse.Namespace, cipher: str = 
     """UFTP in unicast over one link, without a hash or fsync."""
     path = write_random_file(fleet.directory / "input.bin", options.file_bytes)
     fleet.store_directory.mkdir()
-    receiver_port, proxy_port = find_free_port(), find_free_port()
+    receiver_port = find_free_port()
     common = ["-I", "127.0.0.1", "-B", str(4 << 20), "-x", "0", "-L", os.devnull]
-    proxy = [f"127.0.0.1:{proxy_port}", f"127.0.0.1:{receiver_port}", options.rate_mbps, DELAY_MS, LOSS]
-    sender = ["-M", "127.0.0.1", "-p", str(proxy_port), "-H", "0x00000001", "-R", "-1", "-Y", cipher]
-    sender += ["-b", "1400", "-r", "0.021:0.02:1"]
+    sender = ["-M", "127.0.0.1", "-H", "0x00000001", "-R", "-1", "-Y", cipher, "-b", "1400", "-r", "0.021:0.02:1"]
     receiver = ["-d", "-U", "0x00000001", "-p", receiver_port, "-c", 100_000, "-D", fleet.store_directory]
-    with run_in_background(BINARY.parent / "impairment_proxy", *proxy):
+    with run_proxy(f"127.0.0.1:{receiver_port}", options) as proxy_port:
         with run_in_background("uftpd", *common, *receiver):
             time.sleep(1)  # uftpd does not announce that it is ready.
             start_cpu, start_time = get_child_cpu_seconds(), time.monotonic()
-            subprocess.run(["uftp", *common, *sender, path], check=True, timeout=600)
+            subprocess.run(["uftp", *common, *sender, "-p", str(proxy_port), path], check=True, timeout=600)
             seconds, sender_cpu = time.monotonic() - start_time, get_child_cpu_seconds() - start_cpu
         cpu_seconds = {"sender": sender_cpu, "receiver": get_child_cpu_seconds() - start_cpu - sender_cpu}
     check_contents(path, fleet.store_directory / path.name)
@@ -266,6 +294,18 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument("--directory", type=Path, help="for inputs, spools and the store; default $TMPDIR")
     parser.add_argument("--rate-mbps", type=float, default=12_000, help="of each link")
+    parser.add_argument(
+        "--impairment",
+        choices=["proxy", "in-process"],
+        default="proxy",
+        help="of the file, relay and relay_portable cases; in-process adds the link emulation to the nodes' CPU time",
+    )
+    parser.add_argument(
+        "--warmup-bytes",
+        type=int,
+        default=0,
+        help="of an unmeasured file before the spooled one, which excludes the page faults of newly started nodes",
+    )
     parser.add_argument("--file-bytes", type=int, default=4_000_000_000)
     parser.add_argument("--two-path-bytes", type=int, default=5_000_000_000)
     parser.add_argument("--file-count", type=int, default=20_000)
