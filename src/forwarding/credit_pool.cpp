@@ -3,6 +3,8 @@
 #include <span>
 #include <utility>
 
+#include "base/arithmetic.hpp"
+
 namespace crossflow {
 namespace {
 
@@ -16,10 +18,6 @@ constexpr std::size_t kPortReserveDivisor = 8;
 constexpr std::size_t kSendReserveDivisor = 16;
 /// This part belongs to no account, so that a buffer that returned symbols have filled can still start a handoff.
 constexpr std::size_t kDrainReserveDivisor = 128;
-
-constexpr std::size_t subtract_saturating(std::size_t value, std::size_t amount) {
-  return value - std::min(value, amount);
-}
 
 }  // namespace
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/arithmetic.hpp"
 #include "base/random.hpp"
 #include "crypto/credentials.hpp"
 
@@ -62,7 +63,8 @@ void PortSet::handle_datagram(PortIndex port, ByteView datagram, TimePoint arriv
 }
 
 void PortSet::update_links(TimePoint now) {
-  if (update_time_ && now >= *update_time_) apply_contact_plan(now);
+  if (plan_update_time_ && now >= *plan_update_time_) apply_contact_plan(now);
+  usability_change_time_.reset();
   std::size_t unconfirmed_symbols = 0;
   for (PortIndex port = 0; port < size(); ++port) {
     const LinkStatus& status = get_status(port);
@@ -79,12 +81,13 @@ void PortSet::transmit_datagrams(TimePoint now, DatagramSink& sink) {
   for (PortIndex port = 0; port < size(); ++port) {
     if (have_limits_changed) ports_[port].link.set_receive_limit(credit_pool_.get_limit(port));
     ports_[port].link.poll_transmit(now, sink);
-    if (ports_[port].was_usable != get_status(port).is_usable) update_time_ = now;
+    if (ports_[port].was_usable != get_status(port).is_usable) usability_change_time_ = now;
   }
 }
 
 Deadline PortSet::get_deadline() const {
-  Deadline deadline = get_earliest(update_time_, credit_pool_.get_deadline());
+  Deadline deadline =
+      get_earliest(get_earliest(plan_update_time_, usability_change_time_), credit_pool_.get_deadline());
   for (const Port& port : ports_) deadline = get_earliest(deadline, port.link.get_deadline());
   return deadline;
 }
@@ -97,8 +100,7 @@ std::optional<EgressLink> PortSet::get_egress_link(PortIndex port) const {
                     .outstanding_symbols = status.outstanding_symbols,
                     .allowed_symbols = std::min(status.credit_symbols, credit_pool_.get_free_send_symbols()),
                     .ready_time = ports_[port].link.get_ready_time(),
-                    .peer_queued_symbols =
-                        status.outstanding_symbols - std::min(status.outstanding_symbols, status.unconfirmed_symbols),
+                    .peer_queued_symbols = subtract_saturating(status.outstanding_symbols, status.unconfirmed_symbols),
                     .is_downlink = status.peer->role == Role::Station};
 }
 
@@ -131,13 +133,13 @@ std::uint64_t PortSet::get_buffered_bytes() const {
 
 void PortSet::on_link_up(PortIndex port, const NodeIdentity& peer, TimePoint now) {
   if (accepts_data(role_, peer.role)) credit_pool_.open_session(port);
-  update_time_ = now;
+  plan_update_time_ = now;
   observer_.on_session_change(port, &peer, now);
 }
 
 void PortSet::on_link_down(PortIndex port, TimePoint now) {
   credit_pool_.close_session(port);
-  update_time_ = now;
+  plan_update_time_ = now;
   observer_.on_session_change(port, nullptr, now);
 }
 
@@ -156,13 +158,13 @@ void PortSet::on_message(PortIndex port, MessageChannel channel, Bytes message, 
 }
 
 void PortSet::apply_contact_plan(TimePoint now) {
-  update_time_.reset();
+  plan_update_time_.reset();
   for (PortIndex port = 0; port < size(); ++port) {
     LinkPlan plan{ports_[port].settings.send_rate, ports_[port].settings.receive_rate};
     if (const PlannedContact* contact = schedule_.find_contact(port, wall_clock_.to_wall_time(now))) {
       const TimePoint start = wall_clock_.to_time_point(contact->start);
       const TimePoint end = wall_clock_.to_time_point(contact->end);
-      update_time_ = get_earliest(update_time_, now < start ? start : end);
+      plan_update_time_ = get_earliest(plan_update_time_, now < start ? start : end);
       // The contact does not describe a session with another peer, or one that precedes it.
       const std::optional<NodeIdentity>& peer = get_status(port).peer;
       if (!peer || (peer->name == contact->peer_name && now >= start)) {

@@ -74,7 +74,8 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
   std::vector<Port> ports_;
   std::vector<ReceivedMessage> received_messages_;
   std::uint64_t max_buffered_bytes_ = 0;
-  Deadline update_time_;  ///< When a planned contact starts or ends, or a link has changed.
+  Deadline plan_update_time_;       ///< When a planned contact or a session starts or ends.
+  Deadline usability_change_time_;  ///< Set while update_links() has a change of usability to report.
 };
 
 }  // namespace crossflow

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/arithmetic.hpp"
 #include "base/time.hpp"
 #include "wire/ground_message.hpp"
 #include "wire/symbol.hpp"
@@ -13,11 +14,6 @@
 namespace crossflow {
 
 inline constexpr std::size_t kMaxGenerationSymbols = 64;
-
-/// Returns a mask of the `count` lowest bits; `count` is at most 64.
-constexpr std::uint64_t make_low_mask(std::size_t count) {
-  return count >= 64 ? ~std::uint64_t{0} : (std::uint64_t{1} << count) - 1;
-}
 
 /// Names up to 64 rows, each a known linear combination of one generation's original symbols. Relays do not interpret
 /// it.
