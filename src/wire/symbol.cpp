@@ -3,15 +3,18 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <bit>
 #include <map>
 #include <mutex>
 #include <new>
+#include <queue>
+#include <utility>
 #include <vector>
+
+#include "base/arithmetic.hpp"
 
 namespace crossflow {
 namespace {
-
-using BlockList = std::vector<std::uint8_t*>;
 
 // AddressSanitizer can check only separate allocations.
 #ifdef __SANITIZE_ADDRESS__
@@ -22,20 +25,20 @@ constexpr bool kIsPooled = !__has_feature(address_sanitizer);
 constexpr bool kIsPooled = true;
 #endif
 
-/// A thread exchanges this many blocks with the shared pool at once, and caches at most kMaxCachedBlocks.
-constexpr std::size_t kTransferBlocks = 64;
-constexpr std::size_t kMaxCachedBlocks = 4 * kTransferBlocks;
+/// Adjacent blocks form a group with one bit for each. A thread allocates a group's free blocks in address order, so
+/// that the symbols of a handoff share pages and hardware prefetch streams (journal/node-speed.md).
+constexpr std::uint32_t kGroupBlocks = 64;
 /// A pool that outgrows kHugePageThreshold continues in huge pages, which a fast link needs to avoid a TLB miss for
 /// nearly every symbol (journal/relay-speed.md).
 constexpr std::size_t kSmallSlabBytes = 96 << 10;
 constexpr std::size_t kHugePageBytes = 2 << 20;
 constexpr std::size_t kHugePageThreshold = 6 << 20;
 
-void move_last_blocks(BlockList& source, BlockList& target, std::size_t max_count) {
-  const auto first = source.end() - static_cast<std::ptrdiff_t>(std::min(max_count, source.size()));
-  target.insert(target.end(), first, source.end());
-  source.erase(first, source.end());
-}
+/// Some of the blocks of one group.
+struct BlockSet {
+  std::uint32_t group_index = 0;
+  std::uint64_t mask = 0;
+};
 
 /// The free blocks of one size, for all threads. Its memory stays at the peak that was in use.
 class SharedPool {
@@ -51,18 +54,32 @@ class SharedPool {
       : block_bytes_((Symbol::kHeadroomBytes + symbol_size + kSymbolAlignment - 1) / kSymbolAlignment *
                      kSymbolAlignment) {}
 
-  void take_blocks(BlockList& target) {
+  [[nodiscard]] std::size_t get_block_bytes() const { return block_bytes_; }
+
+  /// Returns the free blocks of one group, and the address of that group's first block.
+  std::pair<BlockSet, std::uint8_t*> take_blocks() {
     const std::lock_guard lock(mutex_);
-    if (blocks_.empty()) add_slab();
-    move_last_blocks(blocks_, target, kTransferBlocks);
+    if (free_group_indexes_.empty()) add_slab();
+    const std::uint32_t index = free_group_indexes_.front();
+    free_group_indexes_.pop();
+    return {{index, std::exchange(groups_[index].free_mask, 0)}, groups_[index].address};
   }
 
-  void return_blocks(BlockList& source, std::size_t count) {
+  /// Empties `blocks`.
+  void return_blocks(BlockSet& blocks) {
+    if (blocks.mask == 0) return;
     const std::lock_guard lock(mutex_);
-    move_last_blocks(source, blocks_, count);
+    std::uint64_t& free_mask = groups_[blocks.group_index].free_mask;
+    if (free_mask == 0) free_group_indexes_.push(blocks.group_index);
+    free_mask |= std::exchange(blocks.mask, 0);
   }
 
  private:
+  struct Group {
+    std::uint8_t* address;
+    std::uint64_t free_mask;
+  };
+
   void add_slab() {
     const bool is_huge = total_bytes_ >= kHugePageThreshold;
     const std::size_t slab_bytes = std::max(block_bytes_, is_huge ? kHugePageBytes : kSmallSlabBytes);
@@ -70,33 +87,41 @@ class SharedPool {
         ::operator new(slab_bytes, std::align_val_t{is_huge ? kHugePageBytes : kSymbolAlignment}));
     if (is_huge) madvise(slab, slab_bytes, MADV_HUGEPAGE);  // Only a hint, so a failure is harmless.
     total_bytes_ += slab_bytes;
-    for (std::size_t index = slab_bytes / block_bytes_; index > 0; --index)
-      blocks_.push_back(slab + (index - 1) * block_bytes_);
+    const std::size_t block_count = slab_bytes / block_bytes_;
+    for (std::size_t index = 0; index < block_count; index += kGroupBlocks) {
+      free_group_indexes_.push(static_cast<std::uint32_t>(groups_.size()));
+      groups_.push_back(
+          {slab + index * block_bytes_, make_low_mask(std::min<std::size_t>(kGroupBlocks, block_count - index))});
+    }
   }
 
   const std::size_t block_bytes_;
   std::mutex mutex_;
   std::size_t total_bytes_ = 0;
-  BlockList blocks_;
+  std::vector<Group> groups_;
+  /// The groups with free blocks. FIFO order gives a group the most time to become completely free.
+  std::queue<std::uint32_t> free_group_indexes_;
 };
 
-/// One thread's free blocks of one size, most recently used last so that a reused block is likely to be in cache.
+/// One thread's free blocks of one size. It locks the pool once for each group.
 class ThreadCache {
  public:
   ~ThreadCache() { return_all_blocks(); }
 
-  std::uint8_t* allocate_block(std::size_t symbol_size) {
+  /// Returns the block's address and its index in the pool.
+  std::pair<std::uint8_t*, std::uint32_t> allocate_block(std::size_t symbol_size) {
     select_pool(symbol_size);
-    if (blocks_.empty()) pool_->take_blocks(blocks_);
-    std::uint8_t* block = blocks_.back();
-    blocks_.pop_back();
-    return block;
+    if (available_.mask == 0) std::tie(available_, group_address_) = pool_->take_blocks();
+    const auto offset = static_cast<std::uint32_t>(std::countr_zero(available_.mask));
+    available_.mask &= available_.mask - 1;
+    return {group_address_ + offset * pool_->get_block_bytes(), available_.group_index * kGroupBlocks + offset};
   }
 
-  void free_block(std::uint8_t* block, std::size_t symbol_size) {
+  void free_block(std::uint32_t block_index, std::size_t symbol_size) {
     select_pool(symbol_size);
-    if (blocks_.size() == kMaxCachedBlocks) pool_->return_blocks(blocks_, kTransferBlocks);
-    blocks_.push_back(block);
+    if (block_index / kGroupBlocks != freed_.group_index) pool_->return_blocks(freed_);
+    freed_.group_index = block_index / kGroupBlocks;
+    freed_.mask |= std::uint64_t{1} << (block_index % kGroupBlocks);
   }
 
  private:
@@ -108,29 +133,35 @@ class ThreadCache {
   }
 
   void return_all_blocks() {
-    if (pool_ != nullptr) pool_->return_blocks(blocks_, blocks_.size());
+    if (pool_ == nullptr) return;
+    pool_->return_blocks(available_);
+    pool_->return_blocks(freed_);
   }
 
   SharedPool* pool_ = nullptr;
   std::size_t symbol_size_ = 0;
-  BlockList blocks_;
+  BlockSet available_;
+  std::uint8_t* group_address_ = nullptr;  // Of available_.
+  BlockSet freed_;
 };
 
 thread_local ThreadCache thread_cache;
 
-std::uint8_t* allocate_block(std::size_t symbol_size) {
-  if (kIsPooled) return thread_cache.allocate_block(symbol_size);
-  return static_cast<std::uint8_t*>(
-      ::operator new(Symbol::kHeadroomBytes + symbol_size, std::align_val_t{kSymbolAlignment}));
-}
-
 }  // namespace
 
-Symbol::Symbol(std::size_t size) : block_(allocate_block(size), Recycler{size}) {}
+Symbol::Symbol(std::size_t size) : block_(nullptr, Recycler{static_cast<std::uint32_t>(size), 0}) {
+  if (kIsPooled) {
+    const auto [block, block_index] = thread_cache.allocate_block(size);
+    block_.reset(block);
+    block_.get_deleter().block_index = block_index;
+  } else {
+    block_.reset(static_cast<std::uint8_t*>(::operator new(kHeadroomBytes + size, std::align_val_t{kSymbolAlignment})));
+  }
+}
 
 void Symbol::Recycler::operator()(std::uint8_t* block) const {
   if (kIsPooled) {
-    thread_cache.free_block(block, size);
+    thread_cache.free_block(block_index, size);
   } else {
     ::operator delete(block, std::align_val_t{kSymbolAlignment});
   }

@@ -31,8 +31,7 @@ struct SymbolFormat {
 };
 
 /// An aligned, pooled, uninitialized buffer. kHeadroomBytes before data() belong to it too, so that a link encrypts and
-/// decrypts a header and the symbol in one pass without a copy. Any thread may allocate or destroy a Symbol; the pool
-/// is per thread, so it is cheapest to do both on the same one.
+/// decrypts a header and the symbol in one pass without a copy. Any thread may allocate or destroy a Symbol.
 class Symbol {
  public:
   static constexpr std::size_t kHeadroomBytes = kSymbolAlignment;
@@ -47,10 +46,11 @@ class Symbol {
 
  private:
   struct Recycler {
-    std::size_t size;
+    std::uint32_t size;
+    std::uint32_t block_index;
     void operator()(std::uint8_t* block) const;
   };
-  std::unique_ptr<std::uint8_t, Recycler> block_{nullptr, Recycler{0}};
+  std::unique_ptr<std::uint8_t, Recycler> block_{nullptr, Recycler{0, 0}};
 };
 
 }  // namespace crossflow
