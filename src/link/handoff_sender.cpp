@@ -11,6 +11,10 @@ namespace {
 /// Mixtures are computed in groups, so that the rows are read once for several of them.
 constexpr std::size_t kMixtureGroupSize = 12;
 
+[[gnu::always_inline]] inline void prefetch_row(const SymbolBatch& batch, std::size_t index) {
+  if (index < batch.symbols.size()) batch.symbols[index].prefetch_block();
+}
+
 }  // namespace
 
 HandoffSender::HandoffSender(const LinkSettings& settings, PacketSealer& sealer, LinkCounters& counters)
@@ -123,10 +127,10 @@ void HandoffSender::send_round_packets(Handoff& handoff, DataHeader& header, std
   for (; packet_count > 0 && handoff.queued_originals != 0; --packet_count) {
     header.coding_index = static_cast<std::uint16_t>(std::countr_zero(handoff.queued_originals));
     handoff.queued_originals &= handoff.queued_originals - 1;
-    if (has_payload_ && handoff.queued_originals != 0) {
-      const Symbol& next_symbol = handoff.batch.symbols[std::countr_zero(handoff.queued_originals)];
-      prefetch_bytes(next_symbol.data() - Symbol::kHeadroomBytes, Symbol::kHeadroomBytes + symbol_bytes_);
+    if (header.coding_index == 0) {
+      for (std::size_t index = 0; index < kPrefetchDistance; ++index) prefetch_row(handoff.batch, index);
     }
+    prefetch_row(handoff.batch, header.coding_index + kPrefetchDistance);
     send_symbol(handoff, header, has_payload_ ? handoff.batch.symbols[header.coding_index].data() : nullptr, now, sink);
   }
   header.is_mixture = true;

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "base/prefetch.hpp"
-
 namespace crossflow {
 namespace {
 
@@ -70,11 +68,12 @@ std::optional<std::uint32_t> LinkSession::open_packet(ByteView datagram, std::ui
   return is_accepted ? std::optional(number) : std::nullopt;
 }
 
-/// Allocates one packet ahead, so that the buffer is in the cache when the cipher writes to it.
+/// Allocates ahead, so that the buffer is in the cache when the cipher writes to it.
 Symbol LinkSession::take_receive_buffer() {
   const std::size_t symbol_bytes = settings_.symbol_format.get_symbol_bytes();
-  Symbol symbol = std::exchange(next_receive_buffer_, Symbol(symbol_bytes));
-  prefetch_bytes(next_receive_buffer_.data() - Symbol::kHeadroomBytes, Symbol::kHeadroomBytes + symbol_bytes);
+  Symbol& slot = receive_buffers_[receive_buffer_count_++ % receive_buffers_.size()];
+  Symbol symbol = std::exchange(slot, Symbol(symbol_bytes));
+  slot.prefetch_block();
   return symbol ? std::move(symbol) : Symbol(symbol_bytes);
 }
 

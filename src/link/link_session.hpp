@@ -70,7 +70,8 @@ class LinkSession {
   LinkCounters& counters_;
 
   std::unique_ptr<PacketCipher> receive_cipher_;
-  Symbol next_receive_buffer_;
+  std::array<Symbol, kPrefetchDistance> receive_buffers_;
+  std::size_t receive_buffer_count_ = 0;  // Total for the session.
   ArrivalRecorder arrivals_;
   FeedbackScheduler feedback_scheduler_;
   HandoffReceiver handoff_receiver_;

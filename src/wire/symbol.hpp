@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/bytes.hpp"
+#include "base/prefetch.hpp"
 
 namespace crossflow {
 
@@ -43,6 +44,7 @@ class Symbol {
   [[nodiscard]] std::uint8_t* data() const { return block_.get() + kHeadroomBytes; }
   [[nodiscard]] std::size_t size() const { return block_.get_deleter().size; }
   [[nodiscard]] MutableByteView get_bytes() const { return {data(), size()}; }
+  [[gnu::always_inline]] void prefetch_block() const { prefetch_bytes(block_.get(), kHeadroomBytes + size()); }
 
  private:
   struct Recycler {

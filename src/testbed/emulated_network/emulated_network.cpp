@@ -18,7 +18,6 @@ constexpr std::uint32_t kPrefixMagic = 0x31454643;  // "CFE1"
 /// A batch up to this size is copied, so that it does not occupy a whole receive buffer.
 constexpr std::size_t kMaxCopiedBytes = 2048;
 constexpr std::size_t kMaxHeldBytes = std::size_t{1} << 30;
-constexpr std::size_t kPrefetchDistance = 2;  // Datagrams.
 
 std::optional<Prefix> read_prefix(const ReceivedBatch& batch, std::size_t offset) {
   if (offset >= batch.total_bytes || batch.get_datagram(offset).size() < sizeof(Prefix)) return std::nullopt;
