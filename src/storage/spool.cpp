@@ -69,8 +69,24 @@ class DiskSpool final : public Spool {
 
   Result<> update_records(std::span<const SpoolUpdate> updates) override {
     ASSIGN_OR_RETURN(const auto freed_contents, index_.update_records(updates));
-    for (const SpooledContent& content : freed_contents) free_content(content);
+    for (const SpooledContent& content : freed_contents) {
+      // An unlinked file keeps its blocks until it is closed.
+      std::unique_ptr<File> file;
+      if (content.size >= kMinDeferredReclaimBytes)
+        file = file_system_.open_file(get_content_path(content.content_file), OpenMode::Read).value_or(nullptr);
+      free_content(content);
+      const std::lock_guard lock(mutex_);
+      if (file) unlinked_files_.push_back(std::move(file));
+    }
     return {};
+  }
+
+  void reclaim_space() override {
+    const std::lock_guard reclaim_lock(reclaim_mutex_);
+    std::unique_lock lock(mutex_);
+    auto files = std::exchange(unlinked_files_, {});
+    lock.unlock();
+    files.clear();
   }
 
   void set_quotas(TenantQuotas quotas) override { space_.set_quotas(std::move(quotas)); }
@@ -121,6 +137,13 @@ class DiskSpool final : public Spool {
                       available_bytes, kVolumeReserveBytes, size);
   }
 
+  Result<> ensure_volume_space(std::uint64_t size) {
+    Result<> result = check_volume_space(size);
+    if (result || result.error().code != ErrorCode::NoSpace) return result;
+    reclaim_space();
+    return check_volume_space(size);
+  }
+
   FileSystem& file_system_;
   const SpoolSettings settings_;
   const std::string content_directory_;
@@ -128,9 +151,11 @@ class DiskSpool final : public Spool {
   SpoolIndex index_;
   SpoolSpace space_;
 
+  std::mutex reclaim_mutex_;  // Makes reclaim_space() wait for the files that a concurrent call is closing.
   std::mutex mutex_;
   Random random_;
   std::vector<std::uint64_t> deferred_removals_;
+  std::vector<std::unique_ptr<File>> unlinked_files_;
 };
 
 class DiskSpool::Writer final : public SpoolWriter {
@@ -185,7 +210,7 @@ class DiskSpool::Writer final : public SpoolWriter {
     if (is_size_known_) {
       return make_error(ErrorCode::InvalidArgument, "the content exceeds the declared {} bytes", reservation_.size);
     }
-    RETURN_IF_ERROR(spool_.check_volume_space(count));
+    RETURN_IF_ERROR(spool_.ensure_volume_space(count));
     RETURN_IF_ERROR(spool_.space_.extend_file(reservation_.tenant, reservation_.size, count));
     reservation_.size += count;
     return {};
@@ -235,7 +260,7 @@ Result<std::unique_ptr<SpoolWriter>> DiskSpool::create_writer(const std::string&
   remove_deferred_files();
   RETURN_IF_ERROR(space_.reserve_file(tenant, size.value_or(0)));
   auto writer = std::make_unique<Writer>(*this, tenant, size);
-  RETURN_IF_ERROR(check_volume_space(size.value_or(0)));
+  RETURN_IF_ERROR(ensure_volume_space(size.value_or(0)));
   return writer;
 }
 

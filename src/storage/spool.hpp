@@ -16,6 +16,8 @@
 
 namespace crossflow {
 
+inline constexpr std::uint64_t kMinDeferredReclaimBytes = 64 << 20;
+
 /// The values are stored.
 enum class SpoolState : std::uint8_t {
   Active = 0,
@@ -143,6 +145,9 @@ class Spool {
   /// Applies `updates` in order in one transaction, then deletes the content and manifest of each file that became
   /// final. Skips an update whose record is absent or final.
   virtual Result<> update_records(std::span<const SpoolUpdate> updates) = 0;
+  /// Frees the blocks of deleted files of at least kMinDeferredReclaimBytes. That can take seconds, so update_records()
+  /// only unlinks such a file. Call this after it has made one final.
+  virtual void reclaim_space() = 0;
 
   /// Does not block. Replaces all quotas; files already accepted stay. A tenant without a quota may use 90% of the
   /// bytes that the other tenants leave, and may always store one file that fits.

@@ -58,13 +58,30 @@ Result<> SpoolUpdater::apply_edit(const Change& change, Transaction& transaction
   return {};
 }
 
+/// Runs one job at a time, so that slow deletions cannot occupy all workers.
+void SpoolUpdater::start_reclaim() {
+  if (is_reclaiming_ || !std::exchange(needs_reclaim_, false)) return;
+  is_reclaiming_ = true;
+  executor_.submit_work(
+      [this] {
+        spool_.reclaim_space();
+        return Result<>();
+      },
+      [this](const Result<>& /*result*/, TimePoint /*now*/) {
+        is_reclaiming_ = false;
+        start_reclaim();
+      });
+}
+
 void SpoolUpdater::finish_transaction(Transaction transaction, const Result<>& result, TimePoint now) {
   earliest_start_time_ = result ? now : now + kRetryDelay;
   if (result) {
     for (auto& [key, status] : transaction.statuses) {
       Transfer& transfer = *table_.find_transfer(key);  // The table evicts only final transfers.
+      needs_reclaim_ |= is_final(status.state) && transfer.record.size >= kMinDeferredReclaimBytes;
       events_.on_committed(transfer, std::exchange(transfer.record.status, std::move(status)).state, now);
     }
+    start_reclaim();
   } else {
     ++context_.counters.spool_errors;
   }

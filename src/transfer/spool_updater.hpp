@@ -37,6 +37,7 @@ class SpoolUpdater {
   };
 
   Result<> apply_edit(const Change& change, Transaction& transaction, TimePoint now) const;
+  void start_reclaim();
   void finish_transaction(Transaction transaction, const Result<>& result, TimePoint now);
 
   SendContext& context_;
@@ -46,6 +47,8 @@ class SpoolUpdater {
   TransferEvents& events_;
   std::deque<Change> changes_;    ///< At most one for each open transfer and each waiting client.
   Deadline earliest_start_time_;  ///< nullopt while a transaction runs.
+  bool needs_reclaim_ = false;
+  bool is_reclaiming_ = false;
 };
 
 }  // namespace crossflow

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <atomic>
+#include <filesystem>
 #include <thread>
 
 #include "storage/database.hpp"
@@ -147,6 +148,30 @@ TEST_F(SpoolTest, RefusesContentOfAnotherSizeThanDeclared) {
   EXPECT_THAT(describe_result(require_value(spool->create_writer("acme", 5))->commit_file({kKey, "name"}, {})),
               HasSubstr("ended after 0 of the declared 5 bytes"));
   EXPECT_EQ(spool->get_usage().file_count, 0U);
+}
+
+TEST(PosixSpoolTest, UnlinksALargeFileAtOnceAndClosesItInReclaimSpace) {
+  const TemporaryDirectory directory;
+  const auto spool = require_value(
+      Spool::open(get_posix_file_system(), {.directory = directory.get_path(), .capacity_bytes = 1000 * kMegabyte}));
+  const std::string content_directory = std::filesystem::canonical(get_spool_content_directory(directory.get_path()));
+  const auto count_open_content_files = [&] {
+    return std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/fd"), [&](const auto& entry) {
+      std::error_code ignored_error;
+      return std::filesystem::read_symlink(entry, ignored_error).string().starts_with(content_directory);
+    });
+  };
+  auto writer = require_value(spool->create_writer(kKey.tenant, kMinDeferredReclaimBytes));
+  require_value(writer->append_zeros(kMinDeferredReclaimBytes));
+  require_value(writer->commit_file({kKey, "large.tif"}, generate_content(1, 100)));
+  writer.reset();
+
+  require_value(set_spool_state(*spool, kKey, SpoolState::Acknowledged));
+  EXPECT_TRUE(std::filesystem::is_empty(content_directory));
+  EXPECT_EQ(spool->get_usage().used_bytes, 0U);
+  EXPECT_EQ(count_open_content_files(), 1);
+  spool->reclaim_space();
+  EXPECT_EQ(count_open_content_files(), 0);
 }
 
 TEST_F(SpoolTest, RefusesBeforeTheBodyWhenTheVolumeIsFull) {

@@ -31,6 +31,17 @@ def test_directory_is_moved_and_delivered(fleet: LocalFleet) -> None:
     assert not any((fleet.directory / name).exists() for name in sizes)
 
 
+def test_large_file_frees_its_disk_space_after_the_acknowledgement(fleet: LocalFleet) -> None:
+    source = fleet.add_chain(rate_mbps=1000)
+    fleet.start_nodes()
+    source.send_files("--wait", write_file(fleet.directory / "large.tif", 64 << 20))
+    assert not any((fleet.directory / "source/spool/content").iterdir())
+    assert source.process
+    descriptors = Path(f"/proc/{source.process.pid}/fd")
+    command = ["find", str(descriptors), "-lname", "*/spool/content/*"]
+    wait_until(lambda: not subprocess.run(command, capture_output=True).stdout)
+
+
 def test_move_refuses_a_file_that_is_open_for_writing(fleet: LocalFleet) -> None:
     source = fleet.add_node("source", "satellite")
     source.start()
