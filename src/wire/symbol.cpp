@@ -16,15 +16,6 @@
 namespace crossflow {
 namespace {
 
-// AddressSanitizer can check only separate allocations.
-#ifdef __SANITIZE_ADDRESS__
-constexpr bool kIsPooled = false;
-#elif defined(__has_feature)
-constexpr bool kIsPooled = !__has_feature(address_sanitizer);
-#else
-constexpr bool kIsPooled = true;
-#endif
-
 /// Adjacent blocks form a group with one bit for each. A thread allocates a group's free blocks in address order, so
 /// that the symbols of a handoff share pages and hardware prefetch streams (journal/node-speed.md).
 constexpr std::uint32_t kGroupBlocks = 64;

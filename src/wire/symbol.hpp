@@ -36,6 +36,14 @@ struct SymbolFormat {
 class Symbol {
  public:
   static constexpr std::size_t kHeadroomBytes = kSymbolAlignment;
+  // AddressSanitizer can check only separate allocations.
+#ifdef __SANITIZE_ADDRESS__
+  static constexpr bool kIsPooled = false;
+#elif defined(__has_feature)
+  static constexpr bool kIsPooled = !__has_feature(address_sanitizer);
+#else
+  static constexpr bool kIsPooled = true;
+#endif
 
   Symbol() = default;
   explicit Symbol(std::size_t size);
