@@ -19,7 +19,7 @@ namespace crossflow {
 namespace {
 
 constexpr std::size_t kBlockBytes = 4096;
-constexpr std::size_t kTransferBufferBytes = 1 << 20;
+constexpr std::size_t kTransferBufferBytes = 2 << 20;
 /// Smaller transfers use the page cache, so that they do not wait for the device (journal/storage-io.md).
 constexpr std::size_t kMinDirectBytes = 512 << 10;
 /// The kernel pins each page of a direct transfer, which is cheaper for one huge page (journal/node-speed.md). Only a

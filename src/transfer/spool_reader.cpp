@@ -6,7 +6,8 @@
 namespace crossflow {
 namespace {
 
-constexpr std::size_t kMaxReadBytes = 1 << 20;
+/// A fifth of a default segment. Rounded up to whole generations, a read still takes one system call.
+constexpr std::size_t kMaxReadBytes = 1'700'000;
 /// A flow keeps up to this many reads in progress, or more once they have reached kMaxReadBytes.
 constexpr std::size_t kReadsPerTarget = 4;
 constexpr Duration kRetryDelay = 500ms;
@@ -18,8 +19,7 @@ std::vector<Symbol> allocate_symbols(std::size_t count, std::size_t symbol_bytes
   return symbols;
 }
 
-/// Reads the spool directly into the symbols of a ReadPlan. They are allocated and freed on the node's thread, whose
-/// pool they return to after they have been sent.
+/// Reads the spool directly into the symbols of a ReadPlan.
 class SymbolRead {
  public:
   explicit SymbolRead(ReadPlan plan) : plan_(std::move(plan)) {
