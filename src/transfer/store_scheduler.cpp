@@ -73,7 +73,6 @@ void StoreScheduler::start_segment_job(SegmentQueue& queue, TimePoint now, WallT
         job->results = protocol_.store_segments(job->streams, wall_time);
         return std::ranges::any_of(job->results, is_store_failure) && store_.probe_write_access();
       },
-      // The completion releases the streams, so that their symbols return to the pool of the node's thread.
       [this, job, &queue](bool has_passed_probe, TimePoint finish_time) {
         finish_segment_job(queue, std::move(*job), has_passed_probe, finish_time);
       });
