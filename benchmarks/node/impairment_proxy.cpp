@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/prefetch.hpp"
+#include "daemon/clock.hpp"
 #include "daemon/udp_socket.hpp"
 #include "testbed/link_model/link_model.hpp"
 
@@ -17,11 +18,12 @@ class Direction {
   void set_destination(const SocketAddress& destination) { destination_ = destination; }
 
   /// Takes batch.buffer, and replaces it if a free one exists.
-  void add_batch(ReceivedBatch& batch, TimePoint now) {
+  void add_batch(ReceivedBatch& batch, TimePoint send_time) {
+    send_time_ = std::max(send_time_, send_time);
     const std::size_t previous_count = in_flight_.size();
     for (std::size_t offset = 0; offset < batch.total_bytes; offset += batch.datagram_bytes) {
       const ByteView datagram = batch.get_datagram(offset);
-      const PacketDelivery delivery = model_.send_packet(datagram.size(), now);
+      const PacketDelivery delivery = model_.send_packet(datagram.size(), send_time_);
       if (delivery.outcome == PacketOutcome::Delivered) in_flight_.push_back({delivery.arrival, datagram});
     }
     if (in_flight_.size() == previous_count) return;
@@ -50,6 +52,7 @@ class Direction {
 
   LinkModel model_;
   SocketAddress destination_;
+  TimePoint send_time_;
   std::deque<Datagram> in_flight_;
   std::vector<std::unique_ptr<std::uint8_t[]>> free_buffers_;
 };
@@ -67,13 +70,17 @@ Result<> run_proxy(std::span<char*> arguments) {
   Direction to_client(LinkModel({interval}, 2), {});
   NetworkCounters counters;
   ASSIGN_OR_RETURN(UdpSocket socket, UdpSocket::open(listen, {}, counters));
+  // With the kernel's timestamps, the time that a datagram waits for this process counts towards the link's delay.
+  socket.enable_timestamps();
+  const WallClock wall_clock = read_wall_clock();
   ReceiveSlots slots;
   while (true) {
     const std::span<ReceivedBatch> batches = socket.receive_batches(slots);
     const TimePoint now = TimePoint::clock::now();
     for (ReceivedBatch& batch : batches) {
       if (batch.sender != server) to_client.set_destination(batch.sender);
-      (batch.sender == server ? to_client : to_server).add_batch(batch, now);
+      const TimePoint send_time = batch.timestamp ? std::min(now, wall_clock.to_time_point(*batch.timestamp)) : now;
+      (batch.sender == server ? to_client : to_server).add_batch(batch, send_time);
     }
     to_server.send_due_datagrams(socket, now);
     to_client.send_due_datagrams(socket, now);
