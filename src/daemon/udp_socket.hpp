@@ -34,7 +34,7 @@ struct ReceivedBatch {
   }
 };
 
-using ReceiveSlots = std::array<ReceivedBatch, 3>;
+using ReceiveSlots = std::array<ReceivedBatch, 16>;
 
 class UdpSocket {
  public:
