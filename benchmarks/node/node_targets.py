@@ -22,9 +22,7 @@ from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/system"))
-from local_fleet import (  # noqa: E402
-    BINARY, TENANT, LocalFleet, Node, create_fleet, find_free_port, link_nodes, wait_until
-)
+from local_fleet import BINARY, TENANT, LocalFleet, create_fleet, find_free_port, link_nodes, wait_until  # noqa: E402
 
 DELAY_MS = 10
 LOSS = 0.05
