@@ -11,6 +11,8 @@ namespace {
 
 using Tokens = std::span<const std::string_view>;
 
+constexpr std::size_t kContactBatchSize = 1024;
+
 /// ION parses integers as C does: 010 is 8, and 0x10 is 16.
 template <typename Integer>
 Result<Integer> parse_c_integer(std::string_view name, std::string_view text) {
@@ -80,6 +82,7 @@ class IonParser {
       return make_error(ErrorCode::InvalidArgument,
                         "the plan has both relative and absolute times; give the time that +0 means with --epoch");
     }
+    flush_pending_contacts();
     apply_ion_commands(std::move(contacts_), std::move(ranges_), plan_);
     return std::move(plan_);
   }
@@ -116,15 +119,31 @@ class IonParser {
   Result<> add_contact(Tokens arguments) {
     RETURN_IF_ERROR(check_argument_count(arguments, 5, 6, "a contact START STOP FROM TO RATE [CONFIDENCE]"));
     ASSIGN_OR_RETURN(const DtnNodePair nodes, parse_node_pair(arguments.subspan(2)));
-    std::vector<IonInterval>& additions = contacts_[nodes].additions;
-    if (additions.empty()) plan_.nodes.insert({nodes.first, nodes.second});
+    const Result<IonInterval> contact = read_contact(arguments);
+    if (!contact) plan_.nodes.insert({nodes.first, nodes.second});
+    RETURN_IF_ERROR(contact);
+    pending_contacts_.emplace_back(nodes, *contact);
+    if (pending_contacts_.size() == kContactBatchSize) flush_pending_contacts();
+    return {};
+  }
+
+  /// In one short loop, the cache misses of the lookups overlap.
+  void flush_pending_contacts() {
+    for (const auto& [nodes, contact] : pending_contacts_) {
+      std::vector<IonInterval>& additions = contacts_[nodes].additions;
+      if (additions.empty()) plan_.nodes.insert({nodes.first, nodes.second});
+      additions.push_back(contact);
+    }
+    pending_contacts_.clear();
+  }
+
+  Result<IonInterval> read_contact(Tokens arguments) {
     if (arguments[0] == "-1") return make_error(ErrorCode::InvalidArgument, "a registration contact has no capacity");
     if (arguments[0] == "0") return make_error(ErrorCode::InvalidArgument, "a hypothetical contact has no capacity");
     ASSIGN_OR_RETURN(const std::int64_t start_s, read_plan_time(arguments[0]));
     ASSIGN_OR_RETURN(const std::int64_t end_s, read_plan_time(arguments[1]));
     ASSIGN_OR_RETURN(const std::uint32_t rate, read_rate(arguments.subspan(4)));
-    additions.push_back({start_s, end_s, rate, line_number_});
-    return {};
+    return IonInterval{start_s, end_s, rate, line_number_};
   }
 
   /// Reads RATE [CONFIDENCE].
@@ -178,6 +197,7 @@ class IonParser {
   bool is_in_other_section_ = false;  // Of a combined .rc file.
   std::uint32_t line_number_ = 0;
   std::vector<std::string_view> tokens_;
+  std::vector<std::pair<DtnNodePair, IonInterval>> pending_contacts_;
   IonCommandTable contacts_;
   IonCommandTable ranges_;
   DtnPlan plan_{.position_name = "line"};

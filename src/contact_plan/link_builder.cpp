@@ -5,6 +5,8 @@
 #include <span>
 #include <unordered_map>
 
+#include "base/prefetch.hpp"
+
 namespace crossflow {
 namespace {
 
@@ -44,6 +46,12 @@ class ActiveContacts {
 struct PairCursor {
   DtnNodePair nodes;
   std::span<const DtnContact> contacts;
+
+  /// Requests the contacts of the next link, and the one after them. They have left the cache since the last link.
+  [[gnu::always_inline]] void prefetch_contacts() const {
+    prefetch_bytes(reinterpret_cast<const std::uint8_t*>(contacts.data()),
+                   std::min(contacts.size_bytes(), 5 * sizeof(DtnContact)));
+  }
 };
 
 /// Consumes the contacts up to the next gap, and appends a row for each interval of constant conditions.
@@ -175,6 +183,7 @@ void visit_links(DtnPlan& plan, const LinkAssumptions& assumptions,
   for (std::vector<ImportedLink> rows; !next_starts.empty(); rows.clear()) {
     const std::size_t index = next_starts.top().second;
     next_starts.pop();
+    if (!next_starts.empty()) cursors[next_starts.top().second].prefetch_contacts();
     take_contiguous_links(cursors[index], assumptions, plan, rows);
     if (!cursors[index].contacts.empty()) next_starts.emplace(cursors[index].contacts.front().start_s, index);
     assign_terminals(rows, assumptions.stations, allocators);
