@@ -65,3 +65,27 @@ the previous plan stays in effect meanwhile.
 | `plan import` of ION text, CPU time and memory | 7.4 s, 0.7 GiB | 118 s, 7.2 GiB |
 | `plan publish` until the ground node uses the plan | 4.5 s | 43 s |
 | That node's memory | 30 MiB | 34 MiB |
+
+## The cost of an import
+
+The import held the whole text, a tree node and a 64-byte record for each contact, every link, and the output text. Ten
+weeks took about 16 times the CPU of one, although the input is 10.5 times as large.
+
+Input and output are now streamed. Commands are appended to an array for each direction, and ION's rules are applied
+afterwards, one node pair at a time. A sorted array alone would be quadratic for a plan in reverse order. A merge of the
+pairs yields the links in order, so they are not stored. Each contact still needs 32 bytes, because any later line can
+change or delete it. On 600 random ION and HDTN plans, the output and the messages equal those of 58a0ce5.
+
+`benchmarks/fleet/measure_import.py --binaries OLD NEW`, on 8 shared cores with a load average of 3 to 6:
+
+| Version | One week, CPU s | MiB | Ten weeks, CPU s | MiB |
+| --- | --- | --- | --- | --- |
+| 58a0ce5 | 11.2, 10.1, 10.4; later 6.9, 8.7, 9.0 | 737 | 102, 95, 89; earlier 115, 111, 108 | 7,385 |
+| Streaming | 6.6, 4.9, 4.9 | 181 | 63, 61, 69 | 1,544 |
+| And a prefetch of the next pair's contacts | 4.9, 4.7, 4.4 | 181 | | |
+| And table lookups in batches of 1,024 | 3.6, 3.6, 3.3 | 180 | | |
+| The same, alternating with the first row | 4.7, 4.6, 5.2; later 3.1, 3.7, 4.3 | 181 | 47, 46, 37 | 1,543 |
+
+A wrong guess: streaming alone was expected to remove the excess CPU, but the merge and the table lookups, which miss the
+cache, then took 45% of it. The ratio of the medians is now 10.2. The load changes one figure by up to 70%, so these runs
+cannot exclude a small excess over linear growth.

@@ -31,8 +31,8 @@ The first 5 s of libFuzzer found neither cast. The seeded test found both within
 mutations come from the edit operations, which put boundary values in numbers. The expectation that the link and transfer
 code would have most of the defects was wrong: all three input defects were in the use of a library.
 
-The limit on key parts counts dots between `,`, `=` and line ends. A key whose quoted parts contain those characters
-evades it. An exact count needs a second TOML lexer, and the file is the operator's own.
+The limit on key parts first counted dots between `,`, `=` and line ends, so a key whose quoted parts contained those
+characters evaded it. The count now skips strings and comments, and adds the keys of enclosing inline tables.
 
 TSan reported nothing in 60 system tests and a simulation of 51 nodes on four threads. ASan and UBSan reported nothing in
 100 seeds of `simulate-faults` (65 CPU seconds).

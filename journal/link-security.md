@@ -53,3 +53,11 @@ a revoked key until it has met one other neighbor.
 
 Issuing a certificate takes 0.67 ms, or 0.4 s for 643 nodes. Each then needs five syncs, which the emulator skips for its
 temporary keys (`KeyDirectory::Durability::Unsynced`).
+
+## Unequal MTU
+
+Nodes with different symbol sizes completed a handshake and exchanged feedback, so the link was usable although it
+rejected every data packet. Discovery and handshake packets now end with the sender's MTU. Discovery alone would not do,
+because the peer behind a port can change before the handshake. The field is not authenticated: a forged value can cause
+a log line, but cannot end a session. A message after the handshake would be authentic, but the link would come up and
+go down again at each discovery. Symbol sizes are compared, because MTU 1500 and 1520 already worked together.

@@ -90,13 +90,13 @@ Three more were seen in the code, and fixed later:
   store after it has opened one (`test_configuration.py`). A new node whose store is the empty mount point itself still
   creates one, with a warning.
 
-Seen in the code, and neither reproduced nor fixed:
+The last three were reproduced and fixed after 58a0ce5:
 
-- A permanent error on one file *before* its commit still counts towards the shared backlog.
-- The ground hashes segments in memory, and does not read staged ones again. Only `releases verify` would find damage
-  that the store causes in between.
-- `crossflow export` checks that its output path is unused only before it copies. It replaces a file that another
-  process creates there during the copy.
+- A permanent error on one file *before* its commit counted towards the shared backlog ([store faults](store-faults.md)).
+- A staged file that the store truncated or changed was released. Truncation is now always detected, and a change only
+  in an attempt older than 12 hours ([store faults](store-faults.md)).
+- `crossflow export` and `scenario generate` replaced a file that another process created at their output path while they
+  ran. Text outputs also overwrote `PATH.tmp`. `releases fetch` and `plan import` still replace their output, by design.
 
 The changes to `src/transfer`, `src/storage`, `src/daemon` and `src/node` from 1f3637f to 31d6938 were read separately.
 That review found no new way to lose, corrupt, release twice or falsely acknowledge a file.
