@@ -4,7 +4,7 @@
 
 `benchmarks/node/node_targets.py` missed four targets: one spooled file at 6 Gbit/s and 4.1 CPU s/GB, a relay at 10
 Gbit/s a core (3.5 on the portable path), and 2,000 small files a second. Figures are from a shared 8-vCPU Zen 5 guest
-unless they say otherwise.
+unless they say otherwise. [node-memory-layout.md](node-memory-layout.md) continues this entry.
 
 **Wrong guess:** a window, a credit limit or read-ahead limits the single file. On an otherwise idle 32-vCPU guest it
 reached 3.1, 3.3 and 4.1 Gbit/s, and the station's one thread was busy for 90-92% of each run. The station is a relay, so

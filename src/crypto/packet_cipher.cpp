@@ -33,7 +33,7 @@ Nonce make_nonce(Nonce iv, std::uint64_t packet_number) {
 }
 
 /// AES-256-GCM through OpenSSL's provider-cipher(7) interface. The EVP functions call the same code, but add parameter
-/// lookups that are a sixth of the cost of a packet in OpenSSL 3.0 (journal/node-speed.md).
+/// lookups that are a sixth of the cost of a packet in OpenSSL 3.0 (journal/node-memory-layout.md).
 struct ProviderFunctions {
   void* provider_context;
   OSSL_FUNC_cipher_newctx_fn* create_context;

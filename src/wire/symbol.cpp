@@ -17,7 +17,7 @@ namespace crossflow {
 namespace {
 
 /// Adjacent blocks form a group with one bit for each. A thread allocates a group's free blocks in address order, so
-/// that the symbols of a handoff share pages and hardware prefetch streams (journal/node-speed.md).
+/// that the symbols of a handoff share pages and hardware prefetch streams (journal/node-memory-layout.md).
 constexpr std::uint32_t kGroupBlocks = 64;
 /// A pool that outgrows kHugePageThreshold continues in huge pages, which a fast link needs to avoid a TLB miss for
 /// nearly every symbol (journal/relay-speed.md).
