@@ -5,7 +5,6 @@ namespace {
 
 /// Between these prices the level is positive and finite.
 constexpr double kMinEffectivePrice = 1e-4;
-constexpr double kRef0 = 1;
 constexpr double kMaxEffectivePrice = 100;
 /// The level, relative to the reference level, at which half of each minimum rate is granted.
 constexpr double kHalfMinRateLevel = 1e-5;
@@ -13,9 +12,8 @@ constexpr double kHalfMinRateLevel = 1e-5;
 }  // namespace
 
 ShareLevel::ShareLevel(double price, BytesPerSecond reference_level)
-    : level_(reference_level / (std::exp(std::clamp(price, kMinEffectivePrice, kMaxEffectivePrice)) -
-                                std::min(1.0, reference_level / kRef0))),
-      logarithmic_slope_(price < kMinEffectivePrice ? 0 : 1 + level_ / std::max(kRef0, reference_level)),
+    : level_(reference_level / std::expm1(std::clamp(price, kMinEffectivePrice, kMaxEffectivePrice))),
+      logarithmic_slope_(price < kMinEffectivePrice ? 0 : 1 + level_ / reference_level),
       min_rate_ratio_(level_ / (level_ + kHalfMinRateLevel * reference_level)) {}
 
 RateAndSlope ShareLevel::evaluate_claim(const FlowClaim& claim) const {

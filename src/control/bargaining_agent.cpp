@@ -11,12 +11,7 @@ constexpr Duration kIsolationTimeout = 600ms;
 /// Keeps a message under the link's size limit. The source of a dropped report repeats it.
 constexpr std::size_t kMaxPendingReportBytes = 32 << 10;
 /// A satellite that regains a route learns its neighbors' prices first. Its own price of 0 would attract their data.
-constexpr double kWarmUpSeconds = 0;
-constexpr double kFractionLimitSeconds = 0;
-constexpr double kKeepPrice = 0;
-constexpr double kExchangeDelay = 2;
-constexpr double kUrgentPrice = 1000;
-constexpr double kLinkLimited = 1000;
+constexpr int kExchangeDelayRounds = 2;
 constexpr unsigned kIncarnationBits = 16;
 
 double find_min_weight(const FleetPolicy& policy) {
@@ -100,13 +95,7 @@ void BargainingAgent::poll(bool has_ground_route, ControlOutbox& outbox, TimePoi
   // A satellite adds its report to those that pass through it, so that one message collects a whole branch.
   const Duration period = settings_.round_period;
   const bool joins_reports = !pending_reports_.empty() && now - sample_time_ >= period * 3 / 4;
-  if (kUrgentPrice < 1000 && are_rates_outdated_) {
-    update_rates(now);
-    is_idle_ = false;
-  }
-  const bool has_jumped = planner_.get_price() > sampled_price_ + kUrgentPrice && now - sample_time_ >= period / 8;
-  if (has_jumped) exchange_time_ = now - period;
-  const bool is_sample_due = has_jumped || joins_reports || now >= next_sample_time_ || reporter_.has_urgent_report();
+  const bool is_sample_due = joins_reports || now >= next_sample_time_ || reporter_.has_urgent_report();
   if (is_sample_due) {
     sample_state(now);
     next_sample_time_ = now + (joins_reports ? period * 5 / 4 : period);
@@ -141,11 +130,9 @@ void BargainingAgent::update_reachability(bool has_ground_route, TimePoint now) 
     isolation_deadline_ = now + kIsolationTimeout;
   }
   const bool is_isolated = isolation_deadline_ && now >= *isolation_deadline_;
-  if (is_isolated_) rejoin_time_ = now;
-  is_warming_up_ = to_seconds(now - rejoin_time_) < kWarmUpSeconds;
   if (std::exchange(is_isolated_, is_isolated) == is_isolated) return;
   reporter_.request_full_report();
-  exchange_start_time_ = now + static_cast<int>(kExchangeDelay) * settings_.round_period;
+  exchange_start_time_ = now + kExchangeDelayRounds * settings_.round_period;
 }
 
 void BargainingAgent::follow_coordinator() {
@@ -158,11 +145,10 @@ void BargainingAgent::follow_coordinator() {
 
 void BargainingAgent::update_rates(TimePoint now) {
   are_rates_outdated_ = false;
-  flows_.update_flows(inputs_.get_demands(), fleet_, planner_.get_price(),
-                      !is_isolated_ && to_seconds(now - rejoin_time_) < kFractionLimitSeconds, now);
+  flows_.update_flows(inputs_.get_demands(), fleet_, planner_.get_price(), now);
   if (is_isolated_) {
     claims_.clear();
-    planner_.reset_prices(kKeepPrice * connected_price_);
+    planner_.reset_prices();
     return;
   }
   const FleetScales& scales = fleet_.get_scales();
@@ -174,17 +160,10 @@ void BargainingAgent::update_rates(TimePoint now) {
 void BargainingAgent::sample_state(TimePoint now) {
   sample_time_ = now;
   update_rates(now);
-  sampled_price_ = planner_.get_price();
-  if (!isolation_deadline_) connected_price_ += std::clamp(planner_.get_price() - connected_price_, -0.1, 0.1);
   if (!reporter_.has_plan()) ++counters_.fallback_rounds;
   BytesPerSecond admitted_rate = 0;
   for (const FlowClaim& claim : claims_) admitted_rate += level_.evaluate_claim(claim).rate;
-  BytesPerSecond capacity = 0;
-  for (const auto& neighbor : neighbors_.get_neighbors()) capacity += neighbor.capacity.outward;
-  fleet_.set_local_usage(is_isolated_
-                             ? (kFractionLimitSeconds > 0 ? flows_.compute_usage(ShareLevel(100, 1)) : TenantUsageMap{})
-                             : flows_.compute_usage(level_, admitted_rate > kLinkLimited * capacity),
-                         admitted_rate);
+  fleet_.set_local_usage(is_isolated_ ? TenantUsageMap{} : flows_.compute_usage(level_), admitted_rate);
   if (auto report = reporter_.poll_report(claims_, now)) {
     control::ReportList list;
     *list.add_reports() = std::move(*report);

@@ -22,10 +22,7 @@ class BargainingAgent {
   void poll(bool has_ground_route, ControlOutbox& outbox, TimePoint now);
   [[nodiscard]] Deadline get_deadline() const;
 
-  [[nodiscard]] BytesPerSecond get_planned_rate(PortIndex port) const {
-    return is_warming_up_ ? 0 : planner_.get_rate(port);
-  }
-  [[nodiscard]] BytesPerSecond get_planned_inflow(PortIndex port) const { return planner_.get_inflow(port); }
+  [[nodiscard]] BytesPerSecond get_planned_rate(PortIndex port) const { return planner_.get_rate(port); }
   [[nodiscard]] BytesPerSecond get_share(std::size_t flow_index) const { return flows_.get_share(flow_index, level_); }
 
  private:
@@ -57,10 +54,6 @@ class BargainingAgent {
   ShareLevel level_;
   Deadline isolation_deadline_;  ///< Set while there is no route to the ground.
   bool is_isolated_ = true;
-  bool is_warming_up_ = false;
-  TimePoint rejoin_time_;
-  double connected_price_ = 0;
-  double sampled_price_ = 0;
   bool are_rates_outdated_ = true;
   bool is_idle_ = false;  ///< Nothing can change without an input, so no round is scheduled.
   TimePoint sample_time_;

@@ -113,10 +113,6 @@ BytesPerSecond Controller::get_planned_rate(PortIndex port) const {
   return state_->agent ? state_->agent->get_planned_rate(port) : 0;
 }
 
-BytesPerSecond Controller::get_planned_inflow(PortIndex port) const {
-  return state_->agent ? state_->agent->get_planned_inflow(port) : 0;
-}
-
 BytesPerSecond Controller::get_share(std::size_t flow_index) const {
   return std::max(1.0, state_->agent ? state_->agent->get_share(flow_index) : 0);
 }

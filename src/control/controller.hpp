@@ -53,7 +53,6 @@ class Controller {
   [[nodiscard]] BytesPerSecond get_planned_rate(PortIndex port) const;
   /// fraction x (min_rate + weight x level). Positive and finite for every index, that of a new flow included.
   [[nodiscard]] BytesPerSecond get_share(std::size_t flow_index) const;
-  [[nodiscard]] BytesPerSecond get_planned_inflow(PortIndex port) const;
   [[nodiscard]] const ControlCounters& get_counters() const;
 
  private:

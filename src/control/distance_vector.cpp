@@ -12,8 +12,6 @@ constexpr int kHoldDownRoundTrips = 5;
 constexpr int kMaxHoldDownRoundTrips = 20;
 /// A route that has lasted this long is not part of a loop.
 constexpr int kStableRoundTrips = 20;
-constexpr double kLostScopes = 4;
-constexpr double kHopsPerRoundTrip = 0.5;
 
 control::Route& add_route(control::Message& message, RouteScope scope) {
   if (scope == RouteScope::Ground) return *message.mutable_ground_route();
@@ -34,10 +32,7 @@ void DistanceVector::handle_route(PortIndex port, const control::Route& route) {
 void DistanceVector::poll(ControlOutbox& outbox, TimePoint now) {
   if (now >= hold_down_end_) {
     is_held_down_ = false;
-    has_rejected_route_ = false;
     select_route(now);
-    retry_time_ =
-        has_rejected_route_ && !is_held_down_ ? Deadline(now + 2 * neighbors_.get_max_round_trip()) : std::nullopt;
   }
   advertise_route(outbox);
 }
@@ -63,10 +58,6 @@ void DistanceVector::select_route(TimePoint now) {
   for (PortIndex port = 0; port < ports_.size(); ++port) {
     std::optional<Route> route = get_neighbor_route(port);
     if (!route || ports_[port].received.is_via_receiver || ++route->distance > kMaxRouteDistance) continue;
-    if (is_stale(*route, now)) {
-      has_rejected_route_ = true;
-      continue;
-    }
     if (!best_route || *route < *best_route || (*route == *best_route && port == parent_port_)) {
       best_route = route;
       best_port = port;
@@ -78,10 +69,6 @@ void DistanceVector::select_route(TimePoint now) {
     if (now - change_time_ > kStableRoundTrips * round_trip) best_recent_route_ = *route_;
     if (!best_route ||
         *best_route > Route{best_recent_route_.root, best_recent_route_.distance + kMaxDistanceIncrease}) {
-      if (!lost_route_ || best_recent_route_.root < lost_route_->root || now - loss_time_ > 100 * round_trip) {
-        lost_route_ = best_recent_route_;
-        loss_time_ = now;
-      }
       start_hold_down(now);
       best_route.reset();
       best_port.reset();
@@ -90,14 +77,6 @@ void DistanceVector::select_route(TimePoint now) {
   if (best_route) best_recent_route_ = route_ ? std::min(best_recent_route_, *best_route) : *best_route;
   if (std::exchange(route_, best_route) != best_route) change_time_ = now;
   parent_port_ = best_port;
-}
-
-bool DistanceVector::is_stale(const Route& route, TimePoint now) const {
-  if ((static_cast<int>(kLostScopes) >> static_cast<int>(scope_) & 1) == 0 || !lost_route_ ||
-      route.root != lost_route_->root)
-    return false;
-  const double round_trips = to_seconds(now - loss_time_) / to_seconds(neighbors_.get_max_round_trip());
-  return route.distance > lost_route_->distance + kMaxDistanceIncrease + kHopsPerRoundTrip * round_trips;
 }
 
 // A stale route can circle a ring ahead of its retraction. It ends at a node whose hold-down outlasts one lap.

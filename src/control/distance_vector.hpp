@@ -29,7 +29,7 @@ class DistanceVector {
   void reset_sent_state(PortIndex port) { ports_[port].sent.reset(); }
   void handle_route(PortIndex port, const control::Route& route);
   void poll(ControlOutbox& outbox, TimePoint now);
-  [[nodiscard]] Deadline get_deadline() const { return is_held_down_ ? Deadline(hold_down_end_) : retry_time_; }
+  [[nodiscard]] Deadline get_deadline() const { return is_held_down_ ? Deadline(hold_down_end_) : std::nullopt; }
 
   [[nodiscard]] const std::optional<Route>& get_route() const { return route_; }
   [[nodiscard]] bool is_root() const { return route_ && !parent_port_; }
@@ -50,7 +50,6 @@ class DistanceVector {
   };
 
   [[nodiscard]] bool is_in_scope(PortIndex port) const;
-  [[nodiscard]] bool is_stale(const Route& route, TimePoint now) const;
   void select_route(TimePoint now);
   void start_hold_down(TimePoint now);
   void advertise_route(ControlOutbox& outbox);
@@ -63,10 +62,6 @@ class DistanceVector {
   std::optional<PortIndex> parent_port_;
   Route best_recent_route_;
   TimePoint change_time_;
-  std::optional<Route> lost_route_;
-  TimePoint loss_time_;
-  Deadline retry_time_;
-  bool has_rejected_route_ = false;
   TimePoint hold_down_end_ = TimePoint::min();
   int hold_down_round_trips_ = 0;
   bool is_held_down_ = false;

@@ -11,7 +11,6 @@ constexpr Duration kReorderWindow = 500ms;
 constexpr Duration kReportLifetime = 60s;
 /// After a longer pause, another coordinator may have moved the prices.
 constexpr Duration kPriceLifetime = 1s;
-constexpr double kEarlyPrice = 1000;
 
 }  // namespace
 
@@ -48,7 +47,6 @@ void DomainCoordinator::handle_report(const control::Report& report, TimePoint n
   member.sequence = report.sequence();
   member.report_time = now;
   member.boundary_price_codes.assign(report.boundary_prices().begin(), report.boundary_prices().end());
-  is_round_urgent_ |= decode_price(report.price()) > member.price + kEarlyPrice;
   if (!member.index || now - round_time_ > kPriceLifetime) member.price = decode_price(report.price());
   member.claims.clear();
   for (int index = 0; index < report.claims_size(); index += kMagnitudesPerClaim) {
@@ -60,12 +58,11 @@ void DomainCoordinator::handle_report(const control::Report& report, TimePoint n
 }
 
 Deadline DomainCoordinator::get_deadline() const {
-  return has_new_report_ ? Deadline(round_time_ + round_period_ / (is_round_urgent_ ? 4 : 1)) : std::nullopt;
+  return has_new_report_ ? Deadline(round_time_ + round_period_) : std::nullopt;
 }
 
 DomainCoordinator::Round DomainCoordinator::run_round(const FleetScales& scales, TimePoint now) {
   has_new_report_ = false;
-  is_round_urgent_ = false;
   round_time_ = now;
   std::erase_if(members_, [&](const auto& entry) { return now - entry.second.report_time > kReportLifetime; });
   if (!members_.contains(id_)) return {};

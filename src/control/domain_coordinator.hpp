@@ -59,7 +59,6 @@ class DomainCoordinator {
   Duration round_period_;
   std::map<NodeId, Member> members_;
   TimePoint round_time_;
-  bool is_round_urgent_ = false;
   bool has_new_report_ = false;
 };
 

@@ -17,7 +17,6 @@ constexpr double kUncongestedPrice = 2.7;
 constexpr double kCongestedPrice = 4;
 /// The time constant of the measured send rate.
 constexpr double kSendRateSeconds = 0.2;
-constexpr double kLongBacklog = 0;
 constexpr double kNegligibleExpressBytes = 100;
 /// The ratios of demand to share that separate the merged claims.
 constexpr std::array<double, kMaxReportedClaims - 1> kClaimRatioBounds = {0.3, 1, 3, 10};
@@ -36,7 +35,7 @@ void FlowTable::set_policy(std::shared_ptr<const FleetPolicy> policy) {
 }
 
 void FlowTable::update_flows(std::span<const FlowDemand> demands, const FleetAggregator& fleet, double price,
-                             bool limits_fractions, TimePoint now) {
+                             TimePoint now) {
   const double congestion = std::clamp((price - kUncongestedPrice) / (kCongestedPrice - kUncongestedPrice), 0.0, 1.0);
   const double tail_seconds = std::lerp(kTailHorizonSeconds, kDemandHorizonSeconds, congestion);
   const double elapsed_seconds = to_seconds(now - std::exchange(update_time_, now).value_or(now));
@@ -47,9 +46,7 @@ void FlowTable::update_flows(std::span<const FlowDemand> demands, const FleetAgg
     const FlowDemand& input = demands[index];
     Flow& flow = flows_[index];
     if (!flow.tenant_key) load_terms(flow, input.tenant);
-    const double previous_fraction = flow.factors.fraction;
     flow.factors = fleet.get_factors(*flow.tenant_key);
-    if (limits_fractions) flow.factors.fraction = std::min(flow.factors.fraction, previous_fraction);
     const std::uint64_t sent_bytes =
         input.total_sent_bytes - std::exchange(flow.total_sent_bytes, input.total_sent_bytes);
     flow.send_rate =
@@ -83,7 +80,7 @@ std::vector<FlowClaim> FlowTable::build_claims(const ShareLevel& level) const {
   return claims;
 }
 
-TenantUsageMap FlowTable::compute_usage(const ShareLevel& level, bool is_link_limited) const {
+TenantUsageMap FlowTable::compute_usage(const ShareLevel& level) const {
   TenantUsageMap usage;
   for (const Flow& flow : flows_) {
     if (flow.demand == 0 || !flow.tenant_key) continue;
@@ -92,8 +89,6 @@ TenantUsageMap FlowTable::compute_usage(const ShareLevel& level, bool is_link_li
     usage[*flow.tenant_key] =
         flow.demand < share ? TenantUsage{.satisfied_fraction = flow.demand / tenant_share}
                             : TenantUsage{.backlogged_flow_count = 1, .share_rate = share, .send_rate = flow.send_rate};
-    if (is_link_limited || flow.demand * kDemandHorizonSeconds < kLongBacklog * share)
-      usage[*flow.tenant_key].share_rate = usage[*flow.tenant_key].send_rate = 0;
   }
   return usage;
 }

@@ -12,13 +12,12 @@ class FlowTable {
 
   void set_policy(std::shared_ptr<const FleetPolicy> policy);
   /// Updates each flow's demand estimate, terms and fraction.
-  void update_flows(std::span<const FlowDemand> demands, const FleetAggregator& fleet, double price,
-                    bool limits_fractions, TimePoint now);
+  void update_flows(std::span<const FlowDemand> demands, const FleetAggregator& fleet, double price, TimePoint now);
 
   /// Returns at most kMaxReportedClaims claims. Flows with a similar ratio of demand to share are merged, which leaves
   /// their total rate almost unchanged near `level`.
   [[nodiscard]] std::vector<FlowClaim> build_claims(const ShareLevel& level) const;
-  [[nodiscard]] TenantUsageMap compute_usage(const ShareLevel& level, bool is_link_limited = false) const;
+  [[nodiscard]] TenantUsageMap compute_usage(const ShareLevel& level) const;
   /// A flow that update_flows() has not seen yet has default terms.
   [[nodiscard]] BytesPerSecond get_share(std::size_t flow_index, const ShareLevel& level) const;
 

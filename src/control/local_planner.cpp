@@ -35,8 +35,8 @@ void LocalPlanner::discard_plan() {
   }
 }
 
-void LocalPlanner::reset_prices(double price) {
-  price_ = price;
+void LocalPlanner::reset_prices() {
+  price_ = 0;
   std::ranges::fill(ports_, Port{});
 }
 
@@ -68,7 +68,6 @@ void LocalPlanner::solve_rates(std::span<const FlowClaim> claims, const FleetSca
     const PriceProblem::Boundary& boundary = problem.boundaries[index];
     const BytesPerSecond rate = boundary.law.evaluate_drop(price_ - boundary.price).rate;
     if (rate > kMinIdleRateMultiple * boundary.law.get_idle_rate()) boundary_ports[index]->rate = rate;
-    boundary_ports[index]->inflow = -rate > kMinIdleRateMultiple * boundary.law.get_idle_rate() ? -rate : 0;
     boundary_ports[index]->peer_price = boundary.law.compute_peer_boundary_price(price_, boundary.price);
   }
   raise_rates_for_queue(queued_bytes);

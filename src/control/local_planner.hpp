@@ -24,7 +24,7 @@ class LocalPlanner {
   void set_planned_price(PortIndex port, double price, bool is_interior);
   void discard_plan();
   /// Forgets every price. Prices grow without bound while there is no path to the ground.
-  void reset_prices(double price);
+  void reset_prices();
 
   void solve_rates(std::span<const FlowClaim> claims, const FleetScales& scales, std::uint64_t queued_bytes);
   /// Sends the last solution's boundary prices over the border links. Returns whether any had changed.
@@ -32,7 +32,6 @@ class LocalPlanner {
 
   [[nodiscard]] double get_price() const { return price_; }
   [[nodiscard]] BytesPerSecond get_rate(PortIndex port) const { return ports_[port].rate; }
-  [[nodiscard]] BytesPerSecond get_inflow(PortIndex port) const { return ports_[port].inflow; }
   /// Returns the boundary price that applies to `port` as a border link.
   [[nodiscard]] double get_border_price(PortIndex port) const { return ports_[port].received_price.value_or(price_); }
 
@@ -44,7 +43,6 @@ class LocalPlanner {
     std::optional<double> peer_price;  ///< The boundary price that the last solution implies for the peer.
     bool is_interior = false;
     BytesPerSecond rate = 0;
-    BytesPerSecond inflow = 0;
   };
 
   void raise_rates_for_queue(std::uint64_t queued_bytes);

@@ -14,10 +14,6 @@ constexpr double kMaxLeadSeconds = 8;
 /// short.
 constexpr double kAdmissionLeadSeconds = 3;
 constexpr double kMaxAdmissionWaitSeconds = 0.1;
-constexpr double kBacklogOffsetSeconds = 0;
-constexpr double kHalfOffsetBacklogSeconds = 5;
-constexpr double kUsageSeconds = 0;
-constexpr double kFinishBytes = 0;
 constexpr double kBatchSeconds = 0.25;
 /// The express bucket holds kExpressBurstFiles of the largest express file, within these bounds in seconds of the
 /// share.
@@ -28,28 +24,21 @@ constexpr double kExpressRefillRatio = 0.3;
 
 }  // namespace
 
-void FlowClock::advance(BytesPerSecond share, double unsent_bytes, TimePoint now) {
+void FlowClock::advance(BytesPerSecond share, TimePoint now) {
   share_ = std::max(share, 1.0);
-  offset_seconds_ = kBacklogOffsetSeconds * unsent_bytes / (unsent_bytes + kHalfOffsetBacklogSeconds * share_);
   const double elapsed = std::max(0.0, to_seconds(now - std::exchange(update_time_, now)));
   const double retention = std::max(0.0, 1 - elapsed / kLeadDecaySeconds);
   lead_bytes_ = std::max(0.0, lead_bytes_ * retention - kLeadDrainRatio * share_ * elapsed);
-  if (kUsageSeconds > 0) {
-    recent_bytes_ *= std::max(0.0, 1 - elapsed / kUsageSeconds);
-    offset_seconds_ *= std::min(1.0, recent_bytes_ / (0.7 * share_ * kUsageSeconds));
-  }
-  offset_seconds_ = std::max(offset_seconds_, std::min(2.0, kFinishBytes / share_));
   express_debt_bytes_ = std::max(0.0, express_debt_bytes_ - kExpressRefillRatio * share_ * elapsed);
 }
 
 void FlowClock::record_sent(double byte_count, bool is_express) {
   lead_bytes_ += byte_count;
-  recent_bytes_ += byte_count;
   if (is_express) express_debt_bytes_ += byte_count;
 }
 
 TimePoint FlowClock::get_deadline() const {
-  return update_time_ + from_seconds(offset_seconds_ + std::min(kMaxLeadSeconds, lead_bytes_ / share_));
+  return update_time_ + from_seconds(std::min(kMaxLeadSeconds, lead_bytes_ / share_));
 }
 
 TimePoint FlowClock::get_admission_time() const {

@@ -10,7 +10,7 @@ namespace crossflow {
 class FlowClock {
  public:
   /// Accounts for the time since the last call at the rate `share`.
-  void advance(BytesPerSecond share, double unsent_bytes, TimePoint now);
+  void advance(BytesPerSecond share, TimePoint now);
   void record_sent(double byte_count, bool is_express);
 
   /// The deadline of the next batch, as of the last advance().
@@ -25,8 +25,6 @@ class FlowClock {
   TimePoint update_time_;
   BytesPerSecond share_ = 1;
   double lead_bytes_ = 0;
-  double recent_bytes_ = 0;
-  double offset_seconds_ = 0;
   double express_debt_bytes_ = 0;
 };
 

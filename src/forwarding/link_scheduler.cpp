@@ -10,14 +10,6 @@ constexpr double kPacingGain = 1.3;
 constexpr double kPacingFloor = 0.02;
 /// Data this close to its deadline is within its flow's share or has waited long. It gets a higher gain, and a further
 /// fraction of the capacity of each link that leads closer to the ground.
-constexpr double kDueUnplanned = 0;
-constexpr double kDueClock = 0;
-constexpr double kDuePrefersCloser = 0;
-constexpr double kSplitHorizon = 0;
-constexpr double kRelabelUtilization = 2;
-constexpr double kRelabelRatio = 0;
-constexpr double kRelabelFloor = 0;
-constexpr double kLateSeconds = 1000;
 constexpr double kDueSeconds = 0.2;
 constexpr double kDuePacingGain = 2;
 constexpr double kDueCloserFloor = 0.15;
@@ -48,10 +40,9 @@ constexpr double kOvertakingSeconds = 0.3;
 LinkScheduler::LinkScheduler(const ForwardingSettings& settings, const Egress& egress, const RoutingPlan& plan)
     : settings_(settings), egress_(egress), plan_(plan), ports_(settings.port_count) {}
 
-std::optional<HandoffSlot> LinkScheduler::select_link(bool is_express, TimePoint deadline,
-                                                      std::optional<PortIndex> arrival_port, TimePoint now,
+std::optional<HandoffSlot> LinkScheduler::select_link(bool is_express, TimePoint deadline, TimePoint now,
                                                       Deadline& retry_time) const {
-  const bool follows_plan = !is_express && has_planned_link() && to_seconds(now - deadline) < kLateSeconds;
+  const bool follows_plan = !is_express && has_planned_link();
   const bool is_due = to_seconds(deadline - now) < kDueSeconds;
   std::optional<HandoffSlot> best_slot;
   double best_preference = 0;
@@ -61,10 +52,7 @@ std::optional<HandoffSlot> LinkScheduler::select_link(bool is_express, TimePoint
     const bool is_planned = follows_plan && plan_.get_planned_rate(port) > 0;
     if (!is_planned && !plan_.is_closer_to_ground(port)) continue;
     const std::optional<EgressLink> link = egress_.get_egress_link(port);
-    if (!link || (follows_plan && !is_planned && !link->is_downlink &&
-                  !(is_due && kDueUnplanned > 0 && port != arrival_port &&
-                    (kDueUnplanned > 1 || !plan_.has_planned_inflow(port)))))
-      continue;
+    if (!link || (follows_plan && !is_planned && !link->is_downlink)) continue;
     has_candidate = true;
 
     const bool is_paced = follows_plan && !link->is_downlink;
@@ -75,27 +63,14 @@ std::optional<HandoffSlot> LinkScheduler::select_link(bool is_express, TimePoint
     const std::size_t handoff_symbols = get_handoff_symbols(rate);
     if (link->allowed_symbols < std::clamp<std::size_t>(link->outstanding_symbols / 4, 1, handoff_symbols)) continue;
 
-    const TimePoint ready_time = is_paced
-                                     ? std::max(link->ready_time, is_due && kDueClock > 0 ? ports_[port].due_paced_until
-                                                                                          : ports_[port].paced_until)
-                                     : link->ready_time;
+    const TimePoint ready_time = is_paced ? std::max(link->ready_time, ports_[port].paced_until) : link->ready_time;
     if (ready_time > now) {
       retry_time = get_earliest(retry_time, ready_time);
-    } else if (const double preference =
-                   get_preference(port, *link, follows_plan) +
-                   (follows_plan && is_due && plan_.is_closer_to_ground(port) ? kDuePrefersCloser : 0) -
-                   (port == arrival_port ? kSplitHorizon : 0);
+    } else if (const double preference = get_preference(port, *link, follows_plan);
                !best_slot || preference > best_preference) {
       best_preference = preference;
-      best_slot = {port,
-                   std::min(handoff_symbols, link->allowed_symbols),
-                   link->outstanding_symbols,
-                   pacing_rate,
-                   follows_plan,
-                   deadline};
-      if (!is_express && plan_.get_planned_rate(port) > kRelabelUtilization * link->capacity)
-        best_slot->deadline =
-            std::min(deadline, now + from_seconds(kRelabelFloor + kRelabelRatio * to_seconds(deadline - now)));
+      best_slot = {port, std::min(handoff_symbols, link->allowed_symbols), link->outstanding_symbols, pacing_rate,
+                   follows_plan};
     }
   }
   return best_slot;
@@ -109,11 +84,6 @@ void LinkScheduler::record_handoff(const HandoffSlot& slot, const SymbolBatch& b
   state.paced_until = std::clamp(state.paced_until, now - std::max(kMaxPacingCredit, 2 * settings_.poll_interval),
                                  now + kMaxPacingDebt) +
                       from_seconds(symbol_count / to_symbols(slot.pacing_rate, 1));
-  if (const auto link = egress_.get_egress_link(slot.port); link && kDueClock > 0)
-    state.due_paced_until =
-        std::clamp(state.due_paced_until, now - std::max(kMaxPacingCredit, 2 * settings_.poll_interval),
-                   now + kMaxPacingDebt) +
-        from_seconds(symbol_count / to_symbols(get_pacing_rate(slot.port, *link, true), 1));
   if (!slot.follows_plan) return;
 
   BytesPerSecond total_rate = 0;

@@ -24,7 +24,6 @@ struct HandoffSlot {
   std::size_t outstanding_symbols = 0;
   BytesPerSecond pacing_rate = 0;
   bool follows_plan = false;
-  TimePoint deadline;
 };
 
 /// Spreads bulk handoffs over the links in proportion to their planned rates, and sends express handoffs by fewest
@@ -34,14 +33,13 @@ class LinkScheduler {
   LinkScheduler(const ForwardingSettings& settings, const Egress& egress, const RoutingPlan& plan);
 
   /// Returns the link on which a batch can start now. Lowers `retry_time` for each link that only pacing excludes.
-  std::optional<HandoffSlot> select_link(bool is_express, TimePoint deadline, std::optional<PortIndex> arrival_port,
-                                         TimePoint now, Deadline& retry_time) const;
+  std::optional<HandoffSlot> select_link(bool is_express, TimePoint deadline, TimePoint now,
+                                         Deadline& retry_time) const;
   void record_handoff(const HandoffSlot& slot, const SymbolBatch& batch, TimePoint now);
 
  private:
   struct PortState {
     TimePoint paced_until = TimePoint::min();
-    TimePoint due_paced_until = TimePoint::min();
     double deficit_symbols = 0;  ///< How far the link is behind its planned proportion.
     OutstandingDeadlines outstanding;
   };

@@ -4,8 +4,6 @@ namespace crossflow {
 namespace {
 
 /// Smaller batches cost more feedback and CPU than they gain in fairness.
-constexpr double kPostpone = 0;
-constexpr double kExpressAdvantage = 100;
 constexpr double kMinOwnBatchSymbols = 8;
 
 }  // namespace
@@ -24,35 +22,14 @@ void MeshForwarder::enqueue_batch(RelayedBatch entry) {
 
 void MeshForwarder::poll(TimePoint now, bool may_send_own_data) {
   drop_batches(now);
-  bool has_path = false;
-  for (PortIndex port = 0; port < settings_.port_count && !has_path; ++port) has_path = plan_.is_closer_to_ground(port);
-  if (!has_path && !path_loss_time_) path_loss_time_ = now;
-  if (has_path && path_loss_time_) {
-    if (kPostpone > 0 && now - *path_loss_time_ > 1s) bulk_queue_.postpone_deadlines(now - *path_loss_time_);
-    path_loss_time_.reset();
-  }
   const std::span<const FlowBacklog> backlogs = source_.get_flows();
   flows_.resize(backlogs.size());
   for (std::size_t index = 0; index < backlogs.size(); ++index) {
-    if (backlogs[index].is_ready)
-      flows_[index].clock.advance(plan_.get_share(index), static_cast<double>(backlogs[index].unsent_bytes), now);
+    if (backlogs[index].is_ready) flows_[index].clock.advance(plan_.get_share(index), now);
   }
-  const auto get_first_deadline = [&](bool is_express) {
-    const RelayQueue& queue = is_express ? express_queue_ : bulk_queue_;
-    const auto flow = select_flow(is_express);
-    return get_earliest(flow ? Deadline(flow->deadline) : std::nullopt,
-                        queue.empty() ? std::nullopt : Deadline(queue.front().batch.header.deadline));
-  };
-  const auto is_bulk_first = [&] {
-    const Deadline express = get_first_deadline(true);
-    if (!express) return false;
-    const Deadline bulk = get_first_deadline(false);
-    return bulk && *bulk + from_seconds(kExpressAdvantage) < *express;
-  };
   do {
     retry_time_.reset();
-  } while ((kExpressAdvantage < 100 && is_bulk_first() && start_handoff(false, may_send_own_data, now)) ||
-           start_handoff(/*is_express=*/true, may_send_own_data, now) ||
+  } while (start_handoff(/*is_express=*/true, may_send_own_data, now) ||
            start_handoff(/*is_express=*/false, may_send_own_data, now));
 }
 
@@ -88,10 +65,7 @@ bool MeshForwarder::start_handoff(bool is_express, bool may_send_own_data, TimeP
   if (flow && !queue.empty() && queue.front().batch.header.deadline <= flow->deadline) flow.reset();
   if (!flow && queue.empty()) return false;
   const TimePoint deadline = flow ? flow->deadline : queue.front().batch.header.deadline;
-  const std::optional<HandoffSlot> slot = scheduler_.select_link(
-      is_express, deadline,
-      !flow && queue.front().credit_source ? std::optional(queue.front().credit_source->port) : std::nullopt, now,
-      retry_time_);
+  const std::optional<HandoffSlot> slot = scheduler_.select_link(is_express, deadline, now, retry_time_);
   if (!slot) return false;
 
   SymbolBatch batch;
@@ -104,7 +78,6 @@ bool MeshForwarder::start_handoff(bool is_express, bool may_send_own_data, TimeP
     counters_.relayed_symbols += batch.get_symbol_count();
   }
   ++batch.header.hop_count;
-  batch.header.deadline = slot->deadline;
   scheduler_.record_handoff(*slot, batch, now);
   egress_.send_batch(slot->port, std::move(batch), now);
   return true;

@@ -57,7 +57,6 @@ class MeshForwarder {
   std::vector<RelayedBatch> batches_over_hop_limit_;
   std::vector<Flow> flows_;
   Deadline retry_time_;
-  Deadline path_loss_time_;
   TimePoint next_age_check_time_;
   ForwarderCounters counters_;
 };

@@ -1,7 +1,5 @@
 #include "forwarding/relay_queue.hpp"
 
-#include <utility>
-
 namespace crossflow {
 
 void RelayQueue::push(RelayedBatch entry) {
@@ -15,13 +13,6 @@ RelayedBatch RelayQueue::pop(std::size_t max_symbol_count) {
     return {first.batch.extract_first_rows(max_symbol_count), first.credit_source, first.arrival_time};
   }
   return std::move(entries_.extract(entries_.begin()).mapped());
-}
-
-void RelayQueue::postpone_deadlines(Duration delay) {
-  for (auto& [deadline, entry] : std::exchange(entries_, {})) {
-    entry.batch.header.deadline += delay;
-    push(std::move(entry));
-  }
 }
 
 std::vector<RelayedBatch> RelayQueue::extract_arrived_before(TimePoint time) {

@@ -27,7 +27,6 @@ class RelayQueue {
   void push(RelayedBatch entry);
   /// Removes up to `max_symbol_count` symbols of the first batch. The queue must not be empty.
   RelayedBatch pop(std::size_t max_symbol_count = kMaxGenerationSymbols);
-  void postpone_deadlines(Duration delay);
   std::vector<RelayedBatch> extract_arrived_before(TimePoint time);
 
   [[nodiscard]] bool empty() const { return entries_.empty(); }

@@ -15,7 +15,6 @@ constexpr Duration kKeepAliveInterval = 60s;
 /// A stream whose symbols are still arriving is draining from a queue, so its repairs wait this many timeouts.
 constexpr int kTimeoutsDespiteProgress = 3;
 /// Under CodingMode::EndToEnd, in standard deviations of the loss. Bulk data prefers a later repair to any surplus.
-constexpr double kFlowMargin = 0;
 constexpr double kBulkRedundancyMargin = -0.5;
 constexpr double kExpressRedundancyMargin = 1;
 constexpr double kRepairRedundancyMargin = 0.5;
@@ -26,7 +25,6 @@ OutgoingStream::OutgoingStream(SendContext& context, BatchQueue& queue, StreamHe
                                GroundAddress destination)
     : context_(context),
       queue_(queue),
-      flow_backlog_start_(context.backlog_start_times[header.key.file.tenant]),
       is_express_(header.segmentation.file_size <= context.settings.express_file_bytes),
       must_send_prefix_(!context.settings.symbol_format.has_payload),
       destination_(destination) {
@@ -161,7 +159,7 @@ bool OutgoingStream::is_overdue(TimePoint deadline, bool is_loss_expected, TimeP
   const RepairTimeout& timeout = context_.repair_timeout;
   return timeout.get_lateness(deadline, query_time) >=
          timeout.get_timeout(now) * (has_recent_progress_ ? kTimeoutsDespiteProgress : 1) +
-             (is_loss_expected ? 0s : timeout.get_congestion_margin(now, kFlowMargin == 0 || flow_backlog_start_));
+             (is_loss_expected ? 0s : timeout.get_congestion_margin(now));
 }
 
 void OutgoingStream::queue_deficit(std::size_t index, BatchKind kind) {

@@ -70,7 +70,6 @@ class OutgoingStream {
 
   SendContext& context_;
   BatchQueue& queue_;
-  const Deadline& flow_backlog_start_;
   std::shared_ptr<const StreamSource> source_;
   bool is_express_;
   std::vector<Generation> generations_;

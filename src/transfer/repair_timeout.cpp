@@ -23,9 +23,9 @@ Duration RepairTimeout::get_timeout(TimePoint now) const {
                                                                                   kHeadroomRatio * peak_seconds)));
 }
 
-Duration RepairTimeout::get_congestion_margin(TimePoint now, bool has_backlog) const {
+Duration RepairTimeout::get_congestion_margin(TimePoint now) const {
   const double allowance = kRepairAllowanceSymbols + kRepairAllowancePerSentSymbol * sent_symbols_.get_value(now);
-  const Duration backlog_duration = has_backlog ? now - backlog_start_time_.value_or(now) : 0s;
+  const Duration backlog_duration = now - backlog_start_time_.value_or(now);
   return std::min(kMaxCongestionMargin, backlog_duration + from_seconds(repair_symbols_.get_value(now) / allowance));
 }
 

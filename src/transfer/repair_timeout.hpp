@@ -12,7 +12,7 @@ class RepairTimeout {
   [[nodiscard]] Duration get_timeout(TimePoint now) const;
   /// Returns how much longer to wait if the timeout is the only evidence of loss. Samples arrive only after a queue has
   /// drained, so the margin follows two earlier signs of congestion: a local backlog, and many recent repairs.
-  [[nodiscard]] Duration get_congestion_margin(TimePoint now, bool has_backlog = true) const;
+  [[nodiscard]] Duration get_congestion_margin(TimePoint now) const;
   [[nodiscard]] Duration get_lateness(TimePoint deadline, TimePoint now) const {
     return now - std::max(deadline, restart_time_);
   }

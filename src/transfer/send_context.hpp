@@ -2,7 +2,6 @@
 #pragma once
 
 #include <bit>
-#include <map>
 
 #include "transfer/path_loss_estimator.hpp"
 #include "transfer/repair_timeout.hpp"
@@ -18,7 +17,6 @@ struct SendContext {
   RepairTimeout repair_timeout;
   PathLossEstimator path_loss;
   SenderCounters counters;
-  std::map<std::string, Deadline> backlog_start_times;
   std::size_t buffered_symbols = 0;  ///< Read or being read, and not yet taken.
 
   [[nodiscard]] std::size_t get_symbol_bytes() const { return settings.symbol_format.get_symbol_bytes(); }
