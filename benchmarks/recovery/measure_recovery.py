@@ -29,7 +29,8 @@ def run_scenario(command: list[str], scenario: Path, directory: Path, killed_nod
     copy = shutil.copytree(scenario, directory / "scenario", dirs_exist_ok=True)
     fault_row = f"{FAULT_SECOND},{killed_node},kill,{DURATION_S}\n" if killed_node else ""
     (copy / "faults.csv").write_text("at_s,node,action,duration_s\n" + fault_row)
-    options = ["--output", str(directory / "run"), "--duration", str(DURATION_S), "--drain", "0", "--quiet"]
+    # Without a drain period, the shutdown would cut the last second short.
+    options = ["--output", str(directory / "run"), "--duration", str(DURATION_S), "--drain", "2", "--quiet"]
     subprocess.run([*command, str(copy), *options], check=True, stdout=subprocess.DEVNULL)
     rows = read_rows(directory / "run/goodput.csv")[FAULT_SECOND:]
     return [float(row["decoded_bytes"]) / float(row["bound_bytes"]) for row in rows]

@@ -1,7 +1,8 @@
-// The two fleet-wide parameters of the price model.
+// The fleet-wide parameters of the price model.
 //
 // Border exchange equalizes neighboring prices quickly, but moves their common value only in proportion to the ratio of
-// downlink capacity to border capacity. Scaling the reference level has the same effect without moving any price.
+// downlink capacity to border capacity. Scaling the reference level has the same effect without moving any price. Below
+// its range, where the cost of a hop would distort shares, an offset on all prices takes over.
 #pragma once
 
 #include "base/time.hpp"
@@ -11,6 +12,7 @@ namespace crossflow {
 struct FleetScales {
   BytesPerSecond reference_level = 1;  ///< Of ShareLevel.
   BytesPerSecond rate_scale = 1;       ///< Of LinkLaw.
+  double price_offset = 0;             ///< Added to a satellite's price to give that of ShareLevel. Never negative.
 
   bool operator==(const FleetScales&) const = default;
 };
@@ -21,11 +23,9 @@ struct FleetLoad {
   double satellite_count = 1;
 };
 
-/// Returns a reference level at which the admitted rate is closer to the downlink capacity. It stays near the level at
-/// which a tenant of `min_weight` would fill every downlink. `gain` in (0, 1] is the part of the error to correct.
-BytesPerSecond refine_reference_level(BytesPerSecond level, const FleetLoad& load, double min_weight, double gain);
-
-/// Returns the rate scale of LinkLaw, which follows the downlink capacity per satellite with hysteresis.
-BytesPerSecond refine_rate_scale(BytesPerSecond rate_scale, const FleetLoad& load);
+/// Returns scales at which the admitted rate is closer to the downlink capacity. The reference level stays near the
+/// level at which a tenant of `min_weight` would fill every downlink, and the rate scale follows the downlink capacity
+/// per satellite. `gain` in (0, 1] is the part of the error to correct.
+FleetScales refine_scales(const FleetScales& scales, const FleetLoad& load, double min_weight, double gain);
 
 }  // namespace crossflow

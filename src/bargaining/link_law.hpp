@@ -77,7 +77,7 @@ class LinkLaw {
 
  private:
   /// The ADMM penalty: the change in a border link's utilization per unit of disagreement on its price.
-  static constexpr double kBorderConductance = 0.5;
+  static constexpr double kBorderConductance = 0.4;
 
   LinkLaw(LinkCapacity capacity, BytesPerSecond rate_scale, double length, double resistance)
       : capacity_(capacity), rate_scale_(rate_scale), length_(length), resistance_(resistance) {}

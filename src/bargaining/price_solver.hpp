@@ -32,6 +32,7 @@ struct PriceProblem {
   };
 
   BytesPerSecond reference_level = 1;
+  double price_offset = 0;
   std::vector<Source> sources;
   std::vector<Edge> edges;
   std::vector<Boundary> boundaries;

@@ -10,8 +10,12 @@ namespace {
 constexpr Duration kIsolationTimeout = 600ms;
 /// Keeps a message under the link's size limit. The source of a dropped report repeats it.
 constexpr std::size_t kMaxPendingReportBytes = 32 << 10;
-/// A satellite that regains a route learns its neighbors' prices first. Its own price of 0 would attract their data.
+/// A satellite without a price of its own learns its neighbors' prices first. A price of 0 would attract their data.
 constexpr int kExchangeDelayRounds = 2;
+/// Prices rise for a second before a satellite knows that it has no path, so the price to return to follows slowly.
+constexpr double kMaxSettledPriceStep = 0.1;
+/// The fleet's fractions omit the flows of a returning region for about this long.
+constexpr int kRejoinRounds = 15;
 constexpr unsigned kIncarnationBits = 16;
 
 double find_min_weight(const FleetPolicy& policy) {
@@ -92,10 +96,14 @@ void BargainingAgent::poll(bool has_ground_route, ControlOutbox& outbox, TimePoi
   follow_coordinator();
   reporter_.expire_plan(now);
 
+  if (are_rates_outdated_) update_rates(now);
+
   // A satellite adds its report to those that pass through it, so that one message collects a whole branch.
   const Duration period = settings_.round_period;
   const bool joins_reports = !pending_reports_.empty() && now - sample_time_ >= period * 3 / 4;
-  const bool is_sample_due = joins_reports || now >= next_sample_time_ || reporter_.has_urgent_report();
+  const bool has_price_jumped = is_price_jump(sampled_price_, planner_.get_price()) && now - sample_time_ >= period / 8;
+  const bool is_sample_due =
+      has_price_jumped || joins_reports || now >= next_sample_time_ || reporter_.has_urgent_report();
   if (is_sample_due) {
     sample_state(now);
     next_sample_time_ = now + (joins_reports ? period * 5 / 4 : period);
@@ -103,13 +111,11 @@ void BargainingAgent::poll(bool has_ground_route, ControlOutbox& outbox, TimePoi
   forward_reports(outbox, now);
   run_due_round(now);
   const bool has_new_plan = distribute_plan(outbox, now);
-  if (has_new_plan || are_rates_outdated_) {
-    update_rates(now);
-    is_idle_ = false;
-  }
+  if (has_new_plan) update_rates(now);
   if (now < exchange_start_time_) {
     is_idle_ = false;
-  } else if (has_new_plan || (is_sample_due && (!reporter_.has_plan() || now - exchange_time_ >= period))) {
+  } else if (has_new_plan || has_price_jumped ||
+             (is_sample_due && (!reporter_.has_plan() || now - exchange_time_ >= period))) {
     exchange_time_ = now;
     if (planner_.send_boundary_prices(outbox)) is_idle_ = false;
   }
@@ -132,7 +138,8 @@ void BargainingAgent::update_reachability(bool has_ground_route, TimePoint now) 
   const bool is_isolated = isolation_deadline_ && now >= *isolation_deadline_;
   if (std::exchange(is_isolated_, is_isolated) == is_isolated) return;
   reporter_.request_full_report();
-  exchange_start_time_ = now + kExchangeDelayRounds * settings_.round_period;
+  if (settled_price_ == 0) exchange_start_time_ = now + kExchangeDelayRounds * settings_.round_period;
+  if (!is_isolated) flows_.limit_fractions(now + kRejoinRounds * settings_.round_period);
 }
 
 void BargainingAgent::follow_coordinator() {
@@ -145,31 +152,37 @@ void BargainingAgent::follow_coordinator() {
 
 void BargainingAgent::update_rates(TimePoint now) {
   are_rates_outdated_ = false;
-  flows_.update_flows(inputs_.get_demands(), fleet_, planner_.get_price(), now);
+  is_idle_ = false;
+  flows_.update_flows(inputs_.get_demands(), fleet_, now);
+  const FleetScales& scales = fleet_.get_scales();
   if (is_isolated_) {
     claims_.clear();
-    planner_.reset_prices();
+    planner_.reset_prices(settled_price_);
+    // Every flow counts as backlogged, so an isolated region has divided its tenants' weights when it returns.
+    level_ = ShareLevel(kMaxPrice, scales.reference_level);
     return;
   }
-  const FleetScales& scales = fleet_.get_scales();
   claims_ = flows_.build_claims(level_);
-  planner_.solve_rates(claims_, scales, inputs_.get_queued_bytes());
-  level_ = ShareLevel(planner_.get_price(), scales.reference_level);
+  planner_.solve_rates(claims_, scales);
+  level_ = ShareLevel(planner_.get_price() + scales.price_offset, scales.reference_level);
 }
 
 void BargainingAgent::sample_state(TimePoint now) {
   sample_time_ = now;
   update_rates(now);
+  sampled_price_ = planner_.get_price();
+  if (!isolation_deadline_)
+    settled_price_ += std::clamp(sampled_price_ - settled_price_, -kMaxSettledPriceStep, kMaxSettledPriceStep);
   if (!reporter_.has_plan()) ++counters_.fallback_rounds;
   BytesPerSecond admitted_rate = 0;
   for (const FlowClaim& claim : claims_) admitted_rate += level_.evaluate_claim(claim).rate;
-  fleet_.set_local_usage(is_isolated_ ? TenantUsageMap{} : flows_.compute_usage(level_), admitted_rate);
+  fleet_.set_local_usage(flows_.compute_usage(level_), admitted_rate);
   if (auto report = reporter_.poll_report(claims_, now)) {
     control::ReportList list;
     *list.add_reports() = std::move(*report);
     queue_reports(list.SerializeAsString());
   }
-  is_idle_ = claims_.empty() && inputs_.get_queued_bytes() == 0;
+  is_idle_ = claims_.empty();
 }
 
 void BargainingAgent::queue_reports(const std::string& reports) {

@@ -52,6 +52,8 @@ class BargainingAgent {
   std::optional<std::uint64_t> coordinator_key_;
   std::vector<FlowClaim> claims_;
   ShareLevel level_;
+  double sampled_price_ = 0;
+  double settled_price_ = 0;  ///< The price with which the satellite returns from isolation; 0 before its first route.
   Deadline isolation_deadline_;  ///< Set while there is no route to the ground.
   bool is_isolated_ = true;
   bool are_rates_outdated_ = true;

@@ -49,8 +49,6 @@ class ControlInputs {
   virtual std::optional<NeighborLink> get_link(PortIndex port) = 0;
   /// A flow keeps its index. The span must stay valid until the next call.
   virtual std::span<const FlowDemand> get_demands() = 0;
-  /// Returns the bytes of other nodes' data that wait here for a link.
-  virtual std::uint64_t get_queued_bytes() = 0;
   /// Returns a station's backhaul rate, or 0 while no ground node answers.
   virtual BytesPerSecond get_ground_capacity() = 0;
   /// Reliable and ordered within a session. Returns false if the channel's queue is full.

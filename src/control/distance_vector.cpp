@@ -12,6 +12,10 @@ constexpr int kHoldDownRoundTrips = 5;
 constexpr int kMaxHoldDownRoundTrips = 20;
 /// A route that has lasted this long is not part of a loop.
 constexpr int kStableRoundTrips = 20;
+/// A route that circles after its root has gone grows by at least two hops in a round trip, four times this limit.
+constexpr int kRoundTripsPerAddedHop = 2;
+/// By then no route to a lost root circles any more.
+constexpr int kLostRootRoundTrips = 100;
 
 control::Route& add_route(control::Message& message, RouteScope scope) {
   if (scope == RouteScope::Ground) return *message.mutable_ground_route();
@@ -31,7 +35,7 @@ void DistanceVector::handle_route(PortIndex port, const control::Route& route) {
 
 void DistanceVector::poll(ControlOutbox& outbox, TimePoint now) {
   if (now >= hold_down_end_) {
-    is_held_down_ = false;
+    deadline_.reset();
     select_route(now);
   }
   advertise_route(outbox);
@@ -55,16 +59,24 @@ void DistanceVector::select_route(TimePoint now) {
   std::optional<Route> best_route;
   std::optional<PortIndex> best_port;
   if (root_key_) best_route = Route{*root_key_, 0};
+  const Duration round_trip = neighbors_.get_max_round_trip();
   for (PortIndex port = 0; port < ports_.size(); ++port) {
     std::optional<Route> route = get_neighbor_route(port);
     if (!route || ports_[port].received.is_via_receiver || ++route->distance > kMaxRouteDistance) continue;
+    if (lost_route_ && route->root == lost_route_->root && route->distance > lost_route_->distance) {
+      const TimePoint accept_time =
+          loss_time_ + (route->distance - lost_route_->distance) * kRoundTripsPerAddedHop * round_trip;
+      if (now < accept_time) {
+        deadline_ = get_earliest(deadline_, accept_time);
+        continue;
+      }
+    }
     if (!best_route || *route < *best_route || (*route == *best_route && port == parent_port_)) {
       best_route = route;
       best_port = port;
     }
   }
 
-  const Duration round_trip = neighbors_.get_max_round_trip();
   if (route_) {
     if (now - change_time_ > kStableRoundTrips * round_trip) best_recent_route_ = *route_;
     if (!best_route ||
@@ -86,7 +98,15 @@ void DistanceVector::start_hold_down(TimePoint now) {
   hold_down_round_trips_ =
       is_repeated ? std::min(kMaxHoldDownRoundTrips, 2 * hold_down_round_trips_) : kHoldDownRoundTrips;
   hold_down_end_ = now + hold_down_round_trips_ * round_trip;
-  is_held_down_ = true;
+  deadline_ = hold_down_end_;
+
+  // The fleet has laps that outlast any hold-down, and the lowest root wins every election, even after it has gone.
+  if (scope_ != RouteScope::Fleet) return;
+  if (lost_route_ && lost_route_->root <= best_recent_route_.root &&
+      now < loss_time_ + kLostRootRoundTrips * round_trip)
+    return;
+  lost_route_ = {best_recent_route_.root, best_recent_route_.distance + kMaxDistanceIncrease};
+  loss_time_ = now;
 }
 
 void DistanceVector::advertise_route(ControlOutbox& outbox) {

@@ -29,7 +29,7 @@ class DistanceVector {
   void reset_sent_state(PortIndex port) { ports_[port].sent.reset(); }
   void handle_route(PortIndex port, const control::Route& route);
   void poll(ControlOutbox& outbox, TimePoint now);
-  [[nodiscard]] Deadline get_deadline() const { return is_held_down_ ? Deadline(hold_down_end_) : std::nullopt; }
+  [[nodiscard]] Deadline get_deadline() const { return deadline_; }
 
   [[nodiscard]] const std::optional<Route>& get_route() const { return route_; }
   [[nodiscard]] bool is_root() const { return route_ && !parent_port_; }
@@ -64,7 +64,10 @@ class DistanceVector {
   TimePoint change_time_;
   TimePoint hold_down_end_ = TimePoint::min();
   int hold_down_round_trips_ = 0;
-  bool is_held_down_ = false;
+  /// The longest route to a lost root that was acceptable at loss_time_. Longer ones become acceptable gradually.
+  std::optional<Route> lost_route_;
+  TimePoint loss_time_;
+  Deadline deadline_;
 };
 
 }  // namespace crossflow

@@ -1,5 +1,6 @@
 #include "control/domain_coordinator.hpp"
 
+#include "control/local_planner.hpp"
 #include "control/message_codec.hpp"
 
 namespace crossflow {
@@ -11,6 +12,7 @@ constexpr Duration kReorderWindow = 500ms;
 constexpr Duration kReportLifetime = 60s;
 /// After a longer pause, another coordinator may have moved the prices.
 constexpr Duration kPriceLifetime = 1s;
+constexpr int kMaxRoundsPerPeriod = 4;
 
 }  // namespace
 
@@ -47,6 +49,7 @@ void DomainCoordinator::handle_report(const control::Report& report, TimePoint n
   member.sequence = report.sequence();
   member.report_time = now;
   member.boundary_price_codes.assign(report.boundary_prices().begin(), report.boundary_prices().end());
+  has_price_jump_ |= is_price_jump(member.price, decode_price(report.price()));
   if (!member.index || now - round_time_ > kPriceLifetime) member.price = decode_price(report.price());
   member.claims.clear();
   for (int index = 0; index < report.claims_size(); index += kMagnitudesPerClaim) {
@@ -58,11 +61,13 @@ void DomainCoordinator::handle_report(const control::Report& report, TimePoint n
 }
 
 Deadline DomainCoordinator::get_deadline() const {
-  return has_new_report_ ? Deadline(round_time_ + round_period_) : std::nullopt;
+  if (!has_new_report_) return std::nullopt;
+  return round_time_ + round_period_ / (has_price_jump_ ? kMaxRoundsPerPeriod : 1);
 }
 
 DomainCoordinator::Round DomainCoordinator::run_round(const FleetScales& scales, TimePoint now) {
   has_new_report_ = false;
+  has_price_jump_ = false;
   round_time_ = now;
   std::erase_if(members_, [&](const auto& entry) { return now - entry.second.report_time > kReportLifetime; });
   if (!members_.contains(id_)) return {};
@@ -104,7 +109,7 @@ std::vector<DomainCoordinator::Member*> DomainCoordinator::find_connected_member
 }
 
 PriceProblem DomainCoordinator::build_problem(std::span<Member* const> members, const FleetScales& scales) {
-  PriceProblem problem{.reference_level = scales.reference_level};
+  PriceProblem problem{.reference_level = scales.reference_level, .price_offset = scales.price_offset};
   for (const Member* member : members) {
     const std::size_t node = *member->index;
     if (!member->claims.empty()) problem.sources.push_back({node, member->claims});

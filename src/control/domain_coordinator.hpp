@@ -60,6 +60,7 @@ class DomainCoordinator {
   std::map<NodeId, Member> members_;
   TimePoint round_time_;
   bool has_new_report_ = false;
+  bool has_price_jump_ = false;
 };
 
 }  // namespace crossflow

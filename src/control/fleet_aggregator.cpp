@@ -72,7 +72,8 @@ void FleetAggregator::handle_message(PortIndex port, const control::Message& mes
   if (message.has_scales()) {
     applied_satellite_count_ = satellite_count;
     skipped_sum_count_ = 0;
-    set_scales({decode_magnitude(message.scales().reference_level()), decode_magnitude(message.scales().rate_scale())});
+    set_scales({decode_magnitude(message.scales().reference_level()), decode_magnitude(message.scales().rate_scale()),
+                decode_price(message.scales().price_offset())});
   }
 }
 
@@ -87,6 +88,7 @@ void FleetAggregator::poll(ControlOutbox& outbox, TimePoint now) {
       control::Scales& scales = *outbox.get_message(port).mutable_scales();
       scales.set_reference_level(encode_magnitude(scales_.reference_level));
       scales.set_satellite_count(encode_magnitude(applied_satellite_count_));
+      scales.set_price_offset(encode_price(scales_.price_offset));
       scales.set_rate_scale(encode_magnitude(scales_.rate_scale));
     }
     if (!std::exchange(ports_[port].has_current_fractions, true) || sends_all) {
@@ -195,8 +197,7 @@ void FleetAggregator::apply_sums(const FleetLoad& load, unsigned height) {
 
   const Duration loop_delay = 2 * period_ + height * neighbors_.get_max_round_trip() * 4 / 3;
   const double gain = kLevelLoopGain * to_seconds(period_) / to_seconds(loop_delay);
-  set_scales({refine_reference_level(scales_.reference_level, load, min_weight_, gain),
-              refine_rate_scale(scales_.rate_scale, load)});
+  set_scales(refine_scales(scales_, load, min_weight_, gain));
 
   if (++fraction_age_periods_ < std::min(kMaxFractionAgePeriods, fractions_.tenant_keys_size() / kFractionsPerPeriod))
     return;

@@ -9,12 +9,9 @@ namespace crossflow {
 namespace {
 
 /// A flow demands the rate that would send its backlog in this time.
-constexpr double kDemandHorizonSeconds = 1;
+constexpr double kDemandHorizonSeconds = 0.7;
 /// Demand stays at its peak until the backlog would last only this long, so a file's rate does not decay with its tail.
-constexpr double kTailHorizonSeconds = 0.25;
-/// The hold fades out between these prices, because a plan that outlasts its file wastes capacity that others need.
-constexpr double kUncongestedPrice = 2.7;
-constexpr double kCongestedPrice = 4;
+constexpr double kTailHorizonSeconds = 0.35;
 /// The time constant of the measured send rate.
 constexpr double kSendRateSeconds = 0.2;
 constexpr double kNegligibleExpressBytes = 100;
@@ -34,10 +31,7 @@ void FlowTable::set_policy(std::shared_ptr<const FleetPolicy> policy) {
   for (Flow& flow : flows_) flow.tenant_key.reset();
 }
 
-void FlowTable::update_flows(std::span<const FlowDemand> demands, const FleetAggregator& fleet, double price,
-                             TimePoint now) {
-  const double congestion = std::clamp((price - kUncongestedPrice) / (kCongestedPrice - kUncongestedPrice), 0.0, 1.0);
-  const double tail_seconds = std::lerp(kTailHorizonSeconds, kDemandHorizonSeconds, congestion);
+void FlowTable::update_flows(std::span<const FlowDemand> demands, const FleetAggregator& fleet, TimePoint now) {
   const double elapsed_seconds = to_seconds(now - std::exchange(update_time_, now).value_or(now));
   const double retention = std::exp(-elapsed_seconds / kDemandHorizonSeconds);
   flows_.resize(demands.size());
@@ -46,7 +40,8 @@ void FlowTable::update_flows(std::span<const FlowDemand> demands, const FleetAgg
     const FlowDemand& input = demands[index];
     Flow& flow = flows_[index];
     if (!flow.tenant_key) load_terms(flow, input.tenant);
-    flow.factors = fleet.get_factors(*flow.tenant_key);
+    const TenantFactors previous = std::exchange(flow.factors, fleet.get_factors(*flow.tenant_key));
+    if (now < fraction_limit_end_) flow.factors.fraction = std::min(flow.factors.fraction, previous.fraction);
     const std::uint64_t sent_bytes =
         input.total_sent_bytes - std::exchange(flow.total_sent_bytes, input.total_sent_bytes);
     flow.send_rate =
@@ -58,7 +53,7 @@ void FlowTable::update_flows(std::span<const FlowDemand> demands, const FleetAgg
     flow.total_express_bytes = input.total_express_bytes;
     if (flow.recent_express_bytes < kNegligibleExpressBytes) flow.recent_express_bytes = 0;
     const auto unsent_bytes = static_cast<double>(input.unsent_bytes);
-    const BytesPerSecond held_demand = std::min(flow.demand, unsent_bytes / tail_seconds);
+    const BytesPerSecond held_demand = std::min(flow.demand, unsent_bytes / kTailHorizonSeconds);
     flow.demand = std::max(held_demand, std::max(unsent_bytes, flow.recent_express_bytes) / kDemandHorizonSeconds);
   }
 }

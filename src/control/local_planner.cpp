@@ -10,8 +10,6 @@ namespace {
 constexpr double kRelaxation = 0.8;
 /// A lower rate is an artifact of the link law. Data sent at that rate would take long detours and delay its file.
 constexpr double kMinIdleRateMultiple = 1.2;
-/// The planned rates suffice to empty the relay queue in this time.
-constexpr double kQueueDrainSeconds = 0.3;
 
 }  // namespace
 
@@ -35,14 +33,13 @@ void LocalPlanner::discard_plan() {
   }
 }
 
-void LocalPlanner::reset_prices() {
-  price_ = 0;
+void LocalPlanner::reset_prices(double price) {
+  price_ = price;
   std::ranges::fill(ports_, Port{});
 }
 
-void LocalPlanner::solve_rates(std::span<const FlowClaim> claims, const FleetScales& scales,
-                               std::uint64_t queued_bytes) {
-  PriceProblem problem{.reference_level = scales.reference_level};
+void LocalPlanner::solve_rates(std::span<const FlowClaim> claims, const FleetScales& scales) {
+  PriceProblem problem{.reference_level = scales.reference_level, .price_offset = scales.price_offset};
   if (!claims.empty()) problem.sources.push_back({0, claims});
   std::vector<Port*> boundary_ports;
   boundary_ports.reserve(ports_.size());
@@ -70,7 +67,6 @@ void LocalPlanner::solve_rates(std::span<const FlowClaim> claims, const FleetSca
     if (rate > kMinIdleRateMultiple * boundary.law.get_idle_rate()) boundary_ports[index]->rate = rate;
     boundary_ports[index]->peer_price = boundary.law.compute_peer_boundary_price(price_, boundary.price);
   }
-  raise_rates_for_queue(queued_bytes);
 }
 
 bool LocalPlanner::send_boundary_prices(ControlOutbox& outbox) {
@@ -84,19 +80,6 @@ bool LocalPlanner::send_boundary_prices(ControlOutbox& outbox) {
     has_sent = true;
   }
   return has_sent;
-}
-
-// A plan covers only data that is still at its source. Without this, the end of a file would wait in relays whose
-// planned rates have already fallen.
-void LocalPlanner::raise_rates_for_queue(std::uint64_t queued_bytes) {
-  BytesPerSecond total_rate = 0;
-  for (const Port& port : ports_) total_rate += port.rate;
-  const BytesPerSecond required_rate = static_cast<double>(queued_bytes) / kQueueDrainSeconds;
-  if (total_rate == 0 || total_rate >= required_rate) return;
-  for (PortIndex port = 0; port < ports_.size(); ++port) {
-    const BytesPerSecond capacity = neighbors_.get_neighbors()[port].capacity.outward;
-    ports_[port].rate = std::min(capacity, ports_[port].rate * required_rate / total_rate);
-  }
 }
 
 }  // namespace crossflow

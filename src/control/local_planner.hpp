@@ -13,6 +13,9 @@ namespace crossflow {
 /// A smaller change of a boundary price is not worth a message.
 inline constexpr double kBoundaryPriceTolerance = 0.003;
 
+/// Such a rise means new demand or lost capacity. Its report, exchange and round do not wait for the round period.
+constexpr bool is_price_jump(double previous_price, double price) { return price > previous_price + 0.1; }
+
 class LocalPlanner {
  public:
   explicit LocalPlanner(const NeighborTable& neighbors);
@@ -23,10 +26,10 @@ class LocalPlanner {
   /// `is_interior` states that the same plan covers the peer, so that the two need no exchange.
   void set_planned_price(PortIndex port, double price, bool is_interior);
   void discard_plan();
-  /// Forgets every price. Prices grow without bound while there is no path to the ground.
-  void reset_prices();
+  /// Forgets every boundary price and restarts from `price`. Prices grow without bound while there is no path.
+  void reset_prices(double price);
 
-  void solve_rates(std::span<const FlowClaim> claims, const FleetScales& scales, std::uint64_t queued_bytes);
+  void solve_rates(std::span<const FlowClaim> claims, const FleetScales& scales);
   /// Sends the last solution's boundary prices over the border links. Returns whether any had changed.
   bool send_boundary_prices(ControlOutbox& outbox);
 
@@ -44,8 +47,6 @@ class LocalPlanner {
     bool is_interior = false;
     BytesPerSecond rate = 0;
   };
-
-  void raise_rates_for_queue(std::uint64_t queued_bytes);
 
   const NeighborTable& neighbors_;
   std::vector<Port> ports_;

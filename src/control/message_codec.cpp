@@ -67,7 +67,7 @@ bool are_valid_fractions(const control::Fractions& table) {
 
 bool are_valid_scales(const control::Scales& scales) {
   return is_positive_magnitude(scales.reference_level()) && is_positive_magnitude(scales.rate_scale()) &&
-         is_magnitude(scales.satellite_count());
+         is_magnitude(scales.satellite_count()) && scales.price_offset() >= 0 && is_price(scales.price_offset());
 }
 
 }  // namespace

@@ -45,7 +45,6 @@ void CreditPool::close_session(PortIndex port) {
 
 CreditSource CreditPool::add_received(PortIndex port, std::size_t symbol_count) {
   Account& account = accounts_[port];
-  queued_symbols_ += symbol_count;
   needs_rebalancing_ = true;
   account.held_symbols += symbol_count;
   account.recent_symbols += static_cast<double>(symbol_count);
@@ -54,12 +53,10 @@ CreditSource CreditPool::add_received(PortIndex port, std::size_t symbol_count) 
 
 void CreditPool::add_returned(std::size_t symbol_count) {
   sessionless_symbols_ += symbol_count;
-  queued_symbols_ += symbol_count;
   needs_rebalancing_ = true;
 }
 
 bool CreditPool::remove_queued(const std::optional<CreditSource>& source, std::size_t symbol_count) {
-  queued_symbols_ -= symbol_count;
   needs_rebalancing_ = true;
   const bool is_live = source && accounts_[source->port].session_number == source->session_number;
   (is_live ? accounts_[source->port].held_symbols : sessionless_symbols_) -= symbol_count;
@@ -117,6 +114,12 @@ bool CreditPool::rebalance(TimePoint now) {
 }
 
 Deadline CreditPool::get_deadline() const { return needs_rebalancing_ ? Deadline(next_rebalance_time_) : std::nullopt; }
+
+std::size_t CreditPool::get_queued_symbols() const {
+  std::size_t symbol_count = sessionless_symbols_;
+  for (const Account& account : std::span(accounts_).first(accounts_.size() - 1)) symbol_count += account.held_symbols;
+  return symbol_count;
+}
 
 std::size_t CreditPool::get_free_send_symbols() const {
   const Account& account = accounts_.back();

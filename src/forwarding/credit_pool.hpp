@@ -33,7 +33,7 @@ class CreditPool {
   [[nodiscard]] Deadline get_deadline() const;
 
   [[nodiscard]] std::size_t get_limit(PortIndex port) const { return accounts_[port].limit; }
-  [[nodiscard]] std::size_t get_queued_symbols() const { return queued_symbols_; }
+  [[nodiscard]] std::size_t get_queued_symbols() const;
   [[nodiscard]] std::size_t get_free_send_symbols() const;
 
  private:
@@ -57,8 +57,7 @@ class CreditPool {
 
   std::vector<Account> accounts_;  ///< One for each port, then one for sending.
   std::size_t drain_reserve_symbols_;
-  std::size_t capacity_symbols_;  ///< Without the drain reserve.
-  std::size_t queued_symbols_ = 0;
+  std::size_t capacity_symbols_;         ///< Without the drain reserve.
   std::size_t sessionless_symbols_ = 0;  ///< Queued, and charged to no account: returned, or of an ended session.
   bool needs_rebalancing_ = false;
   TimePoint next_rebalance_time_;

@@ -14,9 +14,17 @@ constexpr double kMaxLeadSeconds = 8;
 /// short.
 constexpr double kAdmissionLeadSeconds = 3;
 constexpr double kMaxAdmissionWaitSeconds = 0.1;
+/// A flow with a long backlog postpones its deadlines by up to this, so that short backlogs overtake it. The delay
+/// shrinks with the flow's recent rate, so it cannot starve the flow.
+constexpr double kMaxYieldSeconds = 1.2;
+/// The backlog, in seconds of the share, at which half of that delay applies.
+constexpr double kHalfYieldBacklogSeconds = 3;
+/// The whole delay applies from this ratio of the rate to the share, averaged over kRecentRateSeconds.
+constexpr double kFullYieldRateRatio = 0.7;
+constexpr double kRecentRateSeconds = 3;
 constexpr double kBatchSeconds = 0.25;
 /// The express bucket holds kExpressBurstFiles of the largest express file, within these bounds in seconds of the
-/// share.
+/// share. A satellite without a path has no share, so the small files that it collects do not all return as express.
 constexpr double kExpressBurstFiles = 1.5;
 constexpr double kMinExpressBurstSeconds = 0.5;
 constexpr double kMaxExpressBurstSeconds = 60;
@@ -24,21 +32,27 @@ constexpr double kExpressRefillRatio = 0.3;
 
 }  // namespace
 
-void FlowClock::advance(BytesPerSecond share, TimePoint now) {
+void FlowClock::advance(BytesPerSecond share, double unsent_bytes, TimePoint now) {
   share_ = std::max(share, 1.0);
   const double elapsed = std::max(0.0, to_seconds(now - std::exchange(update_time_, now)));
   const double retention = std::max(0.0, 1 - elapsed / kLeadDecaySeconds);
   lead_bytes_ = std::max(0.0, lead_bytes_ * retention - kLeadDrainRatio * share_ * elapsed);
-  express_debt_bytes_ = std::max(0.0, express_debt_bytes_ - kExpressRefillRatio * share_ * elapsed);
+  const double bucket_bytes = std::clamp(kExpressBurstFiles * express_file_bytes_, kMinExpressBurstSeconds * share_,
+                                         kMaxExpressBurstSeconds * share_);
+  express_token_bytes_ = std::min(bucket_bytes, express_token_bytes_ + kExpressRefillRatio * share_ * elapsed);
+  recent_bytes_ *= std::max(0.0, 1 - elapsed / kRecentRateSeconds);
+  yield_seconds_ = kMaxYieldSeconds * unsent_bytes / (unsent_bytes + kHalfYieldBacklogSeconds * share_) *
+                   std::min(1.0, recent_bytes_ / (kFullYieldRateRatio * share_ * kRecentRateSeconds));
 }
 
 void FlowClock::record_sent(double byte_count, bool is_express) {
   lead_bytes_ += byte_count;
-  if (is_express) express_debt_bytes_ += byte_count;
+  recent_bytes_ += byte_count;
+  if (is_express) express_token_bytes_ -= byte_count;
 }
 
 TimePoint FlowClock::get_deadline() const {
-  return update_time_ + from_seconds(std::min(kMaxLeadSeconds, lead_bytes_ / share_));
+  return update_time_ + from_seconds(yield_seconds_ + std::min(kMaxLeadSeconds, lead_bytes_ / share_));
 }
 
 TimePoint FlowClock::get_admission_time() const {
@@ -46,10 +60,5 @@ TimePoint FlowClock::get_admission_time() const {
 }
 
 double FlowClock::get_max_batch_bytes() const { return kBatchSeconds * share_; }
-
-bool FlowClock::has_express_tokens(double express_file_bytes) const {
-  return express_debt_bytes_ < std::clamp(kExpressBurstFiles * express_file_bytes, kMinExpressBurstSeconds * share_,
-                                          kMaxExpressBurstSeconds * share_);
-}
 
 }  // namespace crossflow

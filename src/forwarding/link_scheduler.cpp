@@ -9,9 +9,9 @@ namespace {
 constexpr double kPacingGain = 1.3;
 constexpr double kPacingFloor = 0.02;
 /// Data this close to its deadline is within its flow's share or has waited long. It gets a higher gain, and a further
-/// fraction of the capacity of each link that leads closer to the ground.
+/// fraction of the capacity of each link that leads closer to the ground, even against the plan.
 constexpr double kDueSeconds = 0.2;
-constexpr double kDuePacingGain = 2;
+constexpr double kDuePacingGain = 1.5;
 constexpr double kDueCloserFloor = 0.15;
 /// Bounds the burst after an idle period.
 constexpr Duration kMaxPacingCredit = 20ms;
@@ -19,18 +19,21 @@ constexpr Duration kMaxPacingCredit = 20ms;
 constexpr Duration kMaxPacingDebt = 50ms;
 constexpr double kMaxDeficitSymbols = 128;
 /// A link with this planned utilization is part of a minimum cut, so its idle time is lost goodput.
-constexpr double kSaturatedUtilization = 0.85;
+constexpr double kSaturatedUtilization = 0.88;
+/// Data that has crossed such a link has left its bottleneck. It is then due in at most this time, so that the queues
+/// beyond the link do not block it.
+constexpr Duration kMaxLeadBeyondBottleneck = 200ms;
 
 /// A handoff lasts about this long at the pacing rate, so that data does not pool behind slow links.
 constexpr double kHandoffSeconds = 0.04;
 constexpr double kMinHandoffSymbols = 8;
 /// A handoff needs one round trip, one more if a packet was lost, and a margin for fades.
-constexpr double kWindowRoundTrips = 2.5;
+constexpr double kWindowRoundTrips = 3.5;
 constexpr double kMinRoundTripSeconds = 0.02;
 constexpr double kWindowHandoffs = 2;
 /// What may wait in a neighbor's queue: this many symbols, plus a time at the link's rate.
 constexpr double kPeerQueueSymbols = 24;
-constexpr double kPeerQueueSeconds = 0.065;
+constexpr double kPeerQueueSeconds = 0.08;
 constexpr double kSaturatedPeerQueueSeconds = 0.2;
 /// Outstanding data that is due this much later than a batch does not count against the batch's window.
 constexpr double kOvertakingSeconds = 0.3;
@@ -52,7 +55,7 @@ std::optional<HandoffSlot> LinkScheduler::select_link(bool is_express, TimePoint
     const bool is_planned = follows_plan && plan_.get_planned_rate(port) > 0;
     if (!is_planned && !plan_.is_closer_to_ground(port)) continue;
     const std::optional<EgressLink> link = egress_.get_egress_link(port);
-    if (!link || (follows_plan && !is_planned && !link->is_downlink)) continue;
+    if (!link || (follows_plan && !is_planned && !is_due && !link->is_downlink)) continue;
     has_candidate = true;
 
     const bool is_paced = follows_plan && !link->is_downlink;
@@ -69,8 +72,13 @@ std::optional<HandoffSlot> LinkScheduler::select_link(bool is_express, TimePoint
     } else if (const double preference = get_preference(port, *link, follows_plan);
                !best_slot || preference > best_preference) {
       best_preference = preference;
-      best_slot = {port, std::min(handoff_symbols, link->allowed_symbols), link->outstanding_symbols, pacing_rate,
-                   follows_plan};
+      const bool leaves_bottleneck = follows_plan && is_saturated(port, *link);
+      best_slot = {.port = port,
+                   .max_symbol_count = std::min(handoff_symbols, link->allowed_symbols),
+                   .outstanding_symbols = link->outstanding_symbols,
+                   .pacing_rate = pacing_rate,
+                   .follows_plan = follows_plan,
+                   .deadline = leaves_bottleneck ? std::min(deadline, now + kMaxLeadBeyondBottleneck) : deadline};
     }
   }
   return best_slot;

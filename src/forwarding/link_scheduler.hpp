@@ -24,6 +24,7 @@ struct HandoffSlot {
   std::size_t outstanding_symbols = 0;
   BytesPerSecond pacing_rate = 0;
   bool follows_plan = false;
+  TimePoint deadline;  ///< The one that the batch carries beyond this link.
 };
 
 /// Spreads bulk handoffs over the links in proportion to their planned rates, and sends express handoffs by fewest

@@ -23,9 +23,10 @@ void MeshForwarder::enqueue_batch(RelayedBatch entry) {
 void MeshForwarder::poll(TimePoint now, bool may_send_own_data) {
   drop_batches(now);
   const std::span<const FlowBacklog> backlogs = source_.get_flows();
-  flows_.resize(backlogs.size());
+  flows_.resize(backlogs.size(), {FlowClock(static_cast<double>(settings_.express_file_bytes))});
   for (std::size_t index = 0; index < backlogs.size(); ++index) {
-    if (backlogs[index].is_ready) flows_[index].clock.advance(plan_.get_share(index), now);
+    if (backlogs[index].is_ready)
+      flows_[index].clock.advance(plan_.get_share(index), static_cast<double>(backlogs[index].unsent_bytes), now);
   }
   do {
     retry_time_.reset();
@@ -78,6 +79,7 @@ bool MeshForwarder::start_handoff(bool is_express, bool may_send_own_data, TimeP
     counters_.relayed_symbols += batch.get_symbol_count();
   }
   ++batch.header.hop_count;
+  batch.header.deadline = slot->deadline;
   scheduler_.record_handoff(*slot, batch, now);
   egress_.send_batch(slot->port, std::move(batch), now);
   return true;
@@ -89,8 +91,7 @@ std::optional<MeshForwarder::FlowChoice> MeshForwarder::select_flow(bool is_expr
   for (std::size_t index = 0; index < flows_.size(); ++index) {
     if (!backlogs[index].is_ready) continue;
     const Flow& flow = flows_[index];
-    const bool is_flow_express = is_bargaining() && backlogs[index].is_next_express &&
-                                 flow.clock.has_express_tokens(static_cast<double>(settings_.express_file_bytes));
+    const bool is_flow_express = is_bargaining() && backlogs[index].is_next_express && flow.clock.has_express_tokens();
     if (is_flow_express != is_express) continue;
     // Under a baseline, a flow rejoins the FIFO order each time it sends.
     const TimePoint deadline = is_bargaining() ? flow.clock.get_deadline() : flow.last_send_time;
@@ -111,7 +112,6 @@ SymbolBatch MeshForwarder::take_own_batch(const FlowChoice& choice, bool is_expr
     max_symbol_count = static_cast<std::size_t>(std::min(share_symbols, static_cast<double>(max_symbol_count)));
   }
   SymbolBatch batch = source_.take_batch(choice.flow_index, max_symbol_count, choice.deadline, now);
-  batch.header.deadline = choice.deadline;
   batch.header.is_express = is_express;
   const std::uint64_t byte_count = batch.get_symbol_count() * settings_.symbol_bytes;
   flow.clock.record_sent(static_cast<double>(byte_count), is_express);

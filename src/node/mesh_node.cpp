@@ -68,8 +68,6 @@ std::optional<NeighborLink> MeshNode::get_link(PortIndex port) {
   return NeighborLink{status.peer->id, status.peer->role, status.capacity, status.round_trip, status.is_usable};
 }
 
-std::uint64_t MeshNode::get_queued_bytes() { return get_ports().get_queued_bytes(); }
-
 bool MeshNode::send_message(PortIndex port, Bytes message, TimePoint now) {
   return get_ports().get_link(port).send_message(MessageChannel::Control, std::move(message), now);
 }

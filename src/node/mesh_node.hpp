@@ -26,7 +26,6 @@ class MeshNode : public Node, private ControlInputs {
  private:
   std::optional<NeighborLink> get_link(PortIndex port) override;
   std::span<const FlowDemand> get_demands() override { return {}; }
-  std::uint64_t get_queued_bytes() override;
   BytesPerSecond get_ground_capacity() override { return 0; }
   bool send_message(PortIndex port, Bytes message, TimePoint now) override;
 

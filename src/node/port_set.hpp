@@ -40,7 +40,6 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
   [[nodiscard]] std::size_t size() const { return ports_.size(); }
   [[nodiscard]] Link& get_link(PortIndex port) { return ports_[port].link; }
   [[nodiscard]] const LinkStatus& get_status(PortIndex port) const { return ports_[port].link.get_status(); }
-  [[nodiscard]] std::uint64_t get_queued_bytes() const { return credit_pool_.get_queued_symbols() * symbol_bytes_; }
   [[nodiscard]] std::uint64_t get_buffered_bytes() const;
   [[nodiscard]] std::uint64_t get_max_buffered_bytes() const { return max_buffered_bytes_; }
 

@@ -25,6 +25,7 @@ OutgoingStream::OutgoingStream(SendContext& context, BatchQueue& queue, StreamHe
                                GroundAddress destination)
     : context_(context),
       queue_(queue),
+      tenant_(header.key.file.tenant),
       is_express_(header.segmentation.file_size <= context.settings.express_file_bytes),
       must_send_prefix_(!context.settings.symbol_format.has_payload),
       destination_(destination) {
@@ -159,7 +160,7 @@ bool OutgoingStream::is_overdue(TimePoint deadline, bool is_loss_expected, TimeP
   const RepairTimeout& timeout = context_.repair_timeout;
   return timeout.get_lateness(deadline, query_time) >=
          timeout.get_timeout(now) * (has_recent_progress_ ? kTimeoutsDespiteProgress : 1) +
-             (is_loss_expected ? 0s : timeout.get_congestion_margin(now));
+             (is_loss_expected ? 0s : timeout.get_congestion_margin(tenant_, now));
 }
 
 void OutgoingStream::queue_deficit(std::size_t index, BatchKind kind) {

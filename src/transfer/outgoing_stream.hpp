@@ -70,6 +70,7 @@ class OutgoingStream {
 
   SendContext& context_;
   BatchQueue& queue_;
+  std::string tenant_;
   std::shared_ptr<const StreamSource> source_;
   bool is_express_;
   std::vector<Generation> generations_;

@@ -23,9 +23,10 @@ Duration RepairTimeout::get_timeout(TimePoint now) const {
                                                                                   kHeadroomRatio * peak_seconds)));
 }
 
-Duration RepairTimeout::get_congestion_margin(TimePoint now) const {
+Duration RepairTimeout::get_congestion_margin(const std::string& tenant, TimePoint now) const {
   const double allowance = kRepairAllowanceSymbols + kRepairAllowancePerSentSymbol * sent_symbols_.get_value(now);
-  const Duration backlog_duration = now - backlog_start_time_.value_or(now);
+  const auto backlog = backlog_start_times_.find(tenant);
+  const Duration backlog_duration = backlog == backlog_start_times_.end() ? 0s : now - backlog->second;
   return std::min(kMaxCongestionMargin, backlog_duration + from_seconds(repair_symbols_.get_value(now) / allowance));
 }
 
@@ -33,8 +34,12 @@ void RepairTimeout::add_sample(Duration lateness, TimePoint now) {
   peak_lateness_seconds_.set_value(std::max(peak_lateness_seconds_.get_value(now), to_seconds(lateness)), now);
 }
 
-void RepairTimeout::set_backlog(bool has_backlog, TimePoint now) {
-  backlog_start_time_ = has_backlog ? backlog_start_time_.value_or(now) : Deadline();
+void RepairTimeout::set_backlog(const std::string& tenant, bool has_backlog, TimePoint now) {
+  if (has_backlog) {
+    backlog_start_times_.try_emplace(tenant, now);
+  } else {
+    backlog_start_times_.erase(tenant);
+  }
 }
 
 }  // namespace crossflow

@@ -279,7 +279,7 @@ class SpoolSender final : public Sender, private TransferEvents {
     flow.next_transfer = flow.queue.select_transfer(now);
     backlog.is_ready = flow.next_transfer != nullptr;
     backlog.is_next_express = backlog.is_ready && flow.next_transfer->file->is_next_express();
-    context_.repair_timeout.set_backlog(backlogged_flow_count_ > 0, now);
+    context_.repair_timeout.set_backlog(backlog.tenant, backlog.unsent_bytes > 0, now);
   }
 
   void open_file(Transfer& transfer, TimePoint now) {

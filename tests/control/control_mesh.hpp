@@ -26,7 +26,6 @@ class ControlMesh {
 
     std::optional<NeighborLink> get_link(PortIndex port) override { return ports[port].link; }
     std::span<const FlowDemand> get_demands() override { return demands; }
-    std::uint64_t get_queued_bytes() override { return queued_bytes; }
     BytesPerSecond get_ground_capacity() override { return ground_capacity; }
     bool send_message(PortIndex port, Bytes message, TimePoint now) override;
 
@@ -35,7 +34,6 @@ class ControlMesh {
     std::unique_ptr<Controller> controller;
     std::array<Port, kPortCount> ports;
     std::vector<FlowDemand> demands;
-    std::uint64_t queued_bytes = 0;
     BytesPerSecond ground_capacity = 1e12;
     bool refuses_messages = false;
     bool is_paused = false;

@@ -85,6 +85,7 @@ TEST_F(ControlMessageTest, MalformedMessageChangesNothing) {
       [](Message& message) { message.mutable_usage()->set_backlogged_flow_counts(0, UINT32_MAX); },
       [](Message& message) { message.mutable_fractions()->set_fractions(0, 0); },
       [](Message& message) { message.mutable_fractions()->set_compensations(0, INT32_MAX); },
+      [](Message& message) { message.mutable_scales()->set_price_offset(-1); },
       [](Message& message) { message.mutable_scales()->set_reference_level(0); }};
   using Report = control::Report;
   const std::vector<void (*)(Report&)> report_defects = {
