@@ -10,7 +10,7 @@ constexpr double kNominalLevelRatio = 3;
 constexpr double kMinLevelRatio = 0.25;
 constexpr double kMaxLevelRatio = 4;
 /// Bounds how long shares stay too low after the load has ended.
-constexpr double kMaxPriceOffset = 2.5;
+constexpr double kMaxPriceOffset = 1.8;
 /// The relative load error that is left per e-fold of distance from the nominal level, so that prices drift until the
 /// level is back in the middle of its range.
 constexpr double kRestoringError = 0.007;

@@ -71,7 +71,7 @@ void FleetAggregator::handle_message(PortIndex port, const control::Message& mes
   if (message.has_fractions()) set_fractions(message.fractions());
   if (message.has_scales()) {
     applied_satellite_count_ = satellite_count;
-    skipped_sum_count_ = 0;
+    skipped_sums_ = {};
     set_scales({decode_magnitude(message.scales().reference_level()), decode_magnitude(message.scales().rate_scale()),
                 decode_price(message.scales().price_offset())});
   }
@@ -189,10 +189,11 @@ void FleetAggregator::publish_sums(ControlOutbox& outbox, TimePoint now) {
 void FleetAggregator::apply_sums(const FleetLoad& load, unsigned height) {
   // While the tree changes, the sums omit a subtree or count it twice. That shows in the number of satellites.
   const bool is_suspect = differs_relatively(load.satellite_count, applied_satellite_count_, kSatelliteCountTolerance);
-  const unsigned max_skipped_count =
-      load.satellite_count < applied_satellite_count_ ? kMaxSkippedLowSums : kMaxSkippedHighSums;
-  if (is_suspect && ++skipped_sum_count_ <= max_skipped_count) return;
-  skipped_sum_count_ = 0;
+  const bool is_low = load.satellite_count < applied_satellite_count_;
+  if (is_suspect &&
+      (is_low ? ++skipped_sums_.low_count <= kMaxSkippedLowSums : ++skipped_sums_.high_count <= kMaxSkippedHighSums))
+    return;
+  skipped_sums_ = {};
   applied_satellite_count_ = load.satellite_count;
 
   const Duration loop_delay = 2 * period_ + height * neighbors_.get_max_round_trip() * 4 / 3;

@@ -274,6 +274,63 @@ TEST_F(ControllerTest, FlowWithoutPathLeavesItsFractionToTheOthers) {
   expect_weighted_shares();
 }
 
+TEST_F(ControllerTest, ReturningRegionDoesNotMultiplyItsTenantsShare) {
+  build_torus();
+  constexpr NodeId kRegionStart = kRingSize;
+  for (NodeId id = kRegionStart; id < kRegionStart + kRingSize; ++id) mesh.add_flow(id, "light", kLargeBacklog);
+  mesh.add_flow(8, "heavy", kLargeBacklog);
+  mesh.run_for(20s);
+  std::vector<std::pair<NodeId, NodeId>> border;
+  for (NodeId id = kRegionStart; id < kRegionStart + kRingSize; ++id)
+    border.insert(border.end(), {{id, id - kRingSize}, {id, id + kRingSize}});
+  for (const auto& [id, peer] : border) mesh.disconnect_nodes(id, peer);
+  mesh.run_for(20s);
+
+  for (const auto& [id, peer] : border) mesh.connect_nodes(id, peer, kCrosslinkRate);
+  for (int step = 0; step < 50; ++step) {
+    mesh.run_for(100ms);
+    BytesPerSecond total_share = 0;
+    for (NodeId id = kRegionStart; id < kRegionStart + kRingSize; ++id) total_share += get_share(id);
+    ASSERT_NEAR(total_share / (0.5 * kDownlinkRate), 1, 0.5) << "step " << step;
+  }
+}
+
+TEST_F(ControllerTest, NewFlowIsPlannedToADownlinkWithinOneRoundPeriod) {
+  mesh.get_default_settings().round_period = 2s;
+  build_torus(kSatelliteCount);
+  mesh.run_for(20s);
+  mesh.add_flow(31, "light", 1000);
+  mesh.run_for(2500ms);
+  mesh.add_flow(8, "heavy", kLargeBacklog);
+  mesh.run_for(800ms);
+  expect_full_downlinks();
+}
+
+// Long rings with few links between them have laps that outlast a hold-down.
+TEST(FleetRootTest, FractionsFollowWithinSecondsOfTheLossOfTheRoot) {
+  constexpr NodeId kLongRingSize = 30;
+  constexpr NodeId kFleetSize = 10 * kLongRingSize;
+  ControlMesh mesh;
+  for (NodeId id = 0; id < kFleetSize; ++id) mesh.add_satellite("domain-" + std::to_string(id / kLongRingSize));
+  Random random(1);
+  for (NodeId id = 0; id < kFleetSize; ++id) {
+    mesh.connect_nodes(id, id - id % kLongRingSize + (id + 1) % kLongRingSize, kCrosslinkRate);
+    if (random.draw_below(4) == 0) mesh.connect_nodes(id, (id + kLongRingSize) % kFleetSize, kCrosslinkRate);
+  }
+  mesh.connect_nodes(100, mesh.add_station(), kDownlinkRate);
+  mesh.add_flow(0, "split", kLargeBacklog);
+  const std::size_t split = mesh.add_flow(100, "split", kLargeBacklog);
+  const std::size_t whole = mesh.add_flow(100, "whole", kLargeBacklog);
+  const auto get_fraction = [&] {
+    return mesh.get_controller(100).get_share(split) / mesh.get_controller(100).get_share(whole);
+  };
+  mesh.run_for(10s);
+  ASSERT_NEAR(get_fraction(), 0.5, 0.02);
+  mesh.isolate_node(0);
+  mesh.run_for(5s);
+  EXPECT_NEAR(get_fraction(), 1, 0.02);
+}
+
 TEST_F(ControllerTest, RepeatsStateAfterRefusedMessages) {
   build_torus();
   for (const NodeId id : {0, 5, 8, 49}) mesh.get_node(id).refuses_messages = true;

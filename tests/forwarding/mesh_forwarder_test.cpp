@@ -121,6 +121,40 @@ TEST_F(MeshForwarderTest, DueDataOvertakesLateDataThatFillsTheWindow) {
   EXPECT_EQ(stream_bytes[2], kSymbolBytes);
 }
 
+TEST_F(MeshForwarderTest, ShortBacklogOvertakesLongBacklogThatIsWithinItsShare) {
+  links[0].planned_rate = kCapacity;
+  add_flow(1.3 * kCapacity);
+  MeshForwarder forwarder = make_forwarder();
+  run_for(forwarder, 10s);
+  add_flow(1.3 * kCapacity);
+  flows[1].unsent_bytes = 1'000'000;
+  run_for(forwarder, 1s);
+  EXPECT_GT(stream_bytes[1], 0.9 * kCapacity);
+}
+
+TEST_F(MeshForwarderTest, OnlyDataThatCrossesASaturatedLinkLosesItsLead) {
+  MeshForwarder forwarder = make_forwarder();
+  const auto forward_batch = [&](double utilization) {
+    links[0].planned_rate = utilization * kCapacity;
+    forwarder.enqueue_batch(make_relayed(1, 5s));
+    run_for(forwarder, 1s);
+    return sent_headers.back().deadline - (now - 1s);
+  };
+  EXPECT_EQ(forward_batch(0.5), 5s);
+  EXPECT_EQ(forward_batch(1), 200ms);
+}
+
+TEST_F(MeshForwarderTest, OnlyDueDataUsesAnUnplannedLinkTowardTheGround) {
+  links[0] = {.planned_rate = 0.5 * kCapacity, .allowed_symbols = 0};
+  links[1].is_closer = true;
+  MeshForwarder forwarder = make_forwarder();
+  forwarder.enqueue_batch(make_relayed(1, 2s));
+  run_for(forwarder, 1s);
+  EXPECT_EQ(links[1].sent_bytes, 0);
+  run_for(forwarder, 1s);
+  EXPECT_EQ(links[1].sent_bytes, kSymbolBytes);
+}
+
 TEST_F(MeshForwarderTest, UsesFewestHopsWhenThePlannedLinkIsDown) {
   links[0] = {.is_usable = false, .planned_rate = kCapacity};
   links[1].is_closer = true;
