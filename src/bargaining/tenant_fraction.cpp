@@ -26,7 +26,7 @@ double refine_tenant_fraction(double fraction, const TenantUsage& usage) {
 double refine_compensation(double compensation, const TenantUsage& usage, double fleet_ratio, Duration elapsed) {
   const BytesPerSecond expected_rate = fleet_ratio * usage.share_rate;
   const double shortfall =
-      expected_rate > 0 ? std::clamp(1 - usage.send_rate / expected_rate, -kMaxShortfall, kMaxShortfall) : 0;
+      expected_rate >= 1 ? std::clamp(1 - usage.send_rate / expected_rate, -kMaxShortfall, kMaxShortfall) : 0;
   const double growth_rate = shortfall / kCompensationSeconds - std::log(compensation) / kCompensationDecaySeconds;
   const double seconds = std::min(to_seconds(elapsed), kCompensationSeconds);
   return std::clamp(compensation * std::exp(growth_rate * seconds), kMinCompensation, kMaxCompensation);

@@ -15,7 +15,7 @@ constexpr int kExchangeDelayRounds = 2;
 /// Prices rise for a second before a satellite knows that it has no path, so the price to return to follows slowly.
 constexpr double kMaxSettledPriceStep = 0.1;
 /// The fleet's fractions omit the flows of a returning region for about this long.
-constexpr int kRejoinRounds = 15;
+constexpr int kRejoinRounds = 10;
 constexpr unsigned kIncarnationBits = 16;
 
 double find_min_weight(const FleetPolicy& policy) {
@@ -158,12 +158,10 @@ void BargainingAgent::update_rates(TimePoint now) {
   if (is_isolated_) {
     claims_.clear();
     planner_.reset_prices(settled_price_);
-    // Every flow counts as backlogged, so an isolated region has divided its tenants' weights when it returns.
-    level_ = ShareLevel(kMaxPrice, scales.reference_level);
-    return;
+  } else {
+    claims_ = flows_.build_claims(level_);
+    planner_.solve_rates(claims_, scales);
   }
-  claims_ = flows_.build_claims(level_);
-  planner_.solve_rates(claims_, scales);
   level_ = ShareLevel(planner_.get_price() + scales.price_offset, scales.reference_level);
 }
 
@@ -176,6 +174,7 @@ void BargainingAgent::sample_state(TimePoint now) {
   if (!reporter_.has_plan()) ++counters_.fallback_rounds;
   BytesPerSecond admitted_rate = 0;
   for (const FlowClaim& claim : claims_) admitted_rate += level_.evaluate_claim(claim).rate;
+  // An isolated region also reports, so that it has divided its tenants' weights when it returns.
   fleet_.set_local_usage(flows_.compute_usage(level_), admitted_rate);
   if (auto report = reporter_.poll_report(claims_, now)) {
     control::ReportList list;

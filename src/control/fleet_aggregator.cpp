@@ -11,9 +11,10 @@ constexpr BytesPerSecond kInitialReferenceLevel = kMegabitPerSecond;
 constexpr double kLevelLoopGain = 0.8;
 constexpr double kSubtreeTolerance = 0.05;
 constexpr double kSatelliteCountTolerance = 0.05;
-/// A subtree is omitted for as long as an election takes, but counted twice only for a moment.
-constexpr unsigned kMaxSkippedLowSums = 7;
-constexpr unsigned kMaxSkippedHighSums = 1;
+/// A new satellite count is accepted once this many consecutive sums agree on it, or after kMaxSkippedSums.
+constexpr unsigned kMinAgreeingSums = 3;
+constexpr double kAgreementTolerance = 0.025;
+constexpr unsigned kMaxSkippedSums = 7;
 /// Every satellite receives the whole table of fractions, so a longer table is updated less often.
 constexpr int kFractionsPerPeriod = 70;
 constexpr int kMaxFractionAgePeriods = 8;
@@ -71,7 +72,7 @@ void FleetAggregator::handle_message(PortIndex port, const control::Message& mes
   if (message.has_fractions()) set_fractions(message.fractions());
   if (message.has_scales()) {
     applied_satellite_count_ = satellite_count;
-    skipped_sums_ = {};
+    skipped_sum_count_ = 0;
     set_scales({decode_magnitude(message.scales().reference_level()), decode_magnitude(message.scales().rate_scale()),
                 decode_price(message.scales().price_offset())});
   }
@@ -189,11 +190,11 @@ void FleetAggregator::publish_sums(ControlOutbox& outbox, TimePoint now) {
 void FleetAggregator::apply_sums(const FleetLoad& load, unsigned height) {
   // While the tree changes, the sums omit a subtree or count it twice. That shows in the number of satellites.
   const bool is_suspect = differs_relatively(load.satellite_count, applied_satellite_count_, kSatelliteCountTolerance);
-  const bool is_low = load.satellite_count < applied_satellite_count_;
-  if (is_suspect &&
-      (is_low ? ++skipped_sums_.low_count <= kMaxSkippedLowSums : ++skipped_sums_.high_count <= kMaxSkippedHighSums))
-    return;
-  skipped_sums_ = {};
+  if (differs_relatively(load.satellite_count, published_load_.satellite_count, kAgreementTolerance))
+    agreeing_sum_count_ = 0;
+  agreeing_sum_count_ = std::min(kMinAgreeingSums, agreeing_sum_count_ + 1);
+  if (is_suspect && agreeing_sum_count_ < kMinAgreeingSums && ++skipped_sum_count_ <= kMaxSkippedSums) return;
+  skipped_sum_count_ = 0;
   applied_satellite_count_ = load.satellite_count;
 
   const Duration loop_delay = 2 * period_ + height * neighbors_.get_max_round_trip() * 4 / 3;

@@ -65,10 +65,8 @@ class FleetAggregator {
   FleetScales scales_;
   int fraction_age_periods_ = 0;
   double applied_satellite_count_ = 1;
-  struct {
-    unsigned low_count = 0;
-    unsigned high_count = 0;
-  } skipped_sums_;
+  unsigned skipped_sum_count_ = 0;
+  unsigned agreeing_sum_count_ = 0;
 
   TimePoint publish_time_;
   std::optional<PortIndex> published_port_;

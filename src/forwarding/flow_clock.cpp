@@ -13,6 +13,7 @@ constexpr double kMaxLeadSeconds = 8;
 /// Bulk data stays in the spool beyond this lead, which limits a flow to 1.1 times its share and keeps relay queues
 /// short.
 constexpr double kAdmissionLeadSeconds = 3;
+constexpr double kMaxResumedLeadSeconds = 2;
 constexpr double kMaxAdmissionWaitSeconds = 0.1;
 /// A flow with a long backlog postpones its deadlines by up to this, so that short backlogs overtake it. The delay
 /// shrinks with the flow's recent rate, so it cannot starve the flow.
@@ -24,7 +25,7 @@ constexpr double kFullYieldRateRatio = 0.7;
 constexpr double kRecentRateSeconds = 3;
 constexpr double kBatchSeconds = 0.25;
 /// The express bucket holds kExpressBurstFiles of the largest express file, within these bounds in seconds of the
-/// share. A satellite without a path has no share, so the small files that it collects do not all return as express.
+/// share.
 constexpr double kExpressBurstFiles = 1.5;
 constexpr double kMinExpressBurstSeconds = 0.5;
 constexpr double kMaxExpressBurstSeconds = 60;
@@ -37,18 +38,21 @@ void FlowClock::advance(BytesPerSecond share, double unsent_bytes, TimePoint now
   const double elapsed = std::max(0.0, to_seconds(now - std::exchange(update_time_, now)));
   const double retention = std::max(0.0, 1 - elapsed / kLeadDecaySeconds);
   lead_bytes_ = std::max(0.0, lead_bytes_ * retention - kLeadDrainRatio * share_ * elapsed);
-  const double bucket_bytes = std::clamp(kExpressBurstFiles * express_file_bytes_, kMinExpressBurstSeconds * share_,
-                                         kMaxExpressBurstSeconds * share_);
-  express_token_bytes_ = std::min(bucket_bytes, express_token_bytes_ + kExpressRefillRatio * share_ * elapsed);
+  express_debt_bytes_ = std::max(0.0, express_debt_bytes_ - kExpressRefillRatio * share_ * elapsed);
   recent_bytes_ *= std::max(0.0, 1 - elapsed / kRecentRateSeconds);
   yield_seconds_ = kMaxYieldSeconds * unsent_bytes / (unsent_bytes + kHalfYieldBacklogSeconds * share_) *
                    std::min(1.0, recent_bytes_ / (kFullYieldRateRatio * share_ * kRecentRateSeconds));
 }
 
+void FlowClock::resume_backlog(double batch_bytes) {
+  lead_bytes_ = std::min(batch_bytes, kMaxResumedLeadSeconds * share_);
+  recent_bytes_ = kRecentRateSeconds * share_;
+}
+
 void FlowClock::record_sent(double byte_count, bool is_express) {
   lead_bytes_ += byte_count;
   recent_bytes_ += byte_count;
-  if (is_express) express_token_bytes_ -= byte_count;
+  if (is_express) express_debt_bytes_ += byte_count;
 }
 
 TimePoint FlowClock::get_deadline() const {
@@ -60,5 +64,10 @@ TimePoint FlowClock::get_admission_time() const {
 }
 
 double FlowClock::get_max_batch_bytes() const { return kBatchSeconds * share_; }
+
+bool FlowClock::has_express_tokens(double express_file_bytes) const {
+  return express_debt_bytes_ < std::clamp(kExpressBurstFiles * express_file_bytes, kMinExpressBurstSeconds * share_,
+                                          kMaxExpressBurstSeconds * share_);
+}
 
 }  // namespace crossflow

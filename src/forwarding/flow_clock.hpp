@@ -1,8 +1,6 @@
 // The virtual clock that turns a flow's bargained share into deadlines, and its express token bucket.
 #pragma once
 
-#include <limits>
-
 #include "base/time.hpp"
 
 namespace crossflow {
@@ -11,10 +9,10 @@ namespace crossflow {
 /// that no other flow needs. `now` must not decrease.
 class FlowClock {
  public:
-  explicit FlowClock(double express_file_bytes) : express_file_bytes_(express_file_bytes) {}
-
   /// Accounts for the time since the last call at the rate `share`.
   void advance(BytesPerSecond share, double unsent_bytes, TimePoint now);
+  /// Continues as if the flow had been sending at its share, and had just sent `batch_bytes`.
+  void resume_backlog(double batch_bytes);
   void record_sent(double byte_count, bool is_express);
 
   /// The deadline of the next batch, as of the last advance().
@@ -23,16 +21,15 @@ class FlowClock {
   [[nodiscard]] TimePoint get_admission_time() const;
   /// The size of a bulk batch that adds little to the lead.
   [[nodiscard]] double get_max_batch_bytes() const;
-  [[nodiscard]] bool has_express_tokens() const { return express_token_bytes_ > 0; }
+  [[nodiscard]] bool has_express_tokens(double express_file_bytes) const;
 
  private:
-  double express_file_bytes_;
   TimePoint update_time_;
   BytesPerSecond share_ = 1;
   double lead_bytes_ = 0;
   double recent_bytes_ = 0;
   double yield_seconds_ = 0;
-  double express_token_bytes_ = std::numeric_limits<double>::max();
+  double express_debt_bytes_ = 0;
 };
 
 }  // namespace crossflow

@@ -25,7 +25,7 @@ constexpr double kSaturatedUtilization = 0.88;
 constexpr Duration kMaxLeadBeyondBottleneck = 200ms;
 
 /// A handoff lasts about this long at the pacing rate, so that data does not pool behind slow links.
-constexpr double kHandoffSeconds = 0.04;
+constexpr double kHandoffSeconds = 0.03;
 constexpr double kMinHandoffSymbols = 8;
 /// A handoff needs one round trip, one more if a packet was lost, and a margin for fades.
 constexpr double kWindowRoundTrips = 3.5;

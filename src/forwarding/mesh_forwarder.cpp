@@ -5,6 +5,9 @@ namespace {
 
 /// Smaller batches cost more feedback and CPU than they gain in fairness.
 constexpr double kMinOwnBatchSymbols = 8;
+/// After this long without a path, sources have begun to repair the data that waits here.
+constexpr Duration kMinOutage = 3s;
+constexpr Duration kStrandedDataLead = 2s;
 
 }  // namespace
 
@@ -23,11 +26,12 @@ void MeshForwarder::enqueue_batch(RelayedBatch entry) {
 void MeshForwarder::poll(TimePoint now, bool may_send_own_data) {
   drop_batches(now);
   const std::span<const FlowBacklog> backlogs = source_.get_flows();
-  flows_.resize(backlogs.size(), {FlowClock(static_cast<double>(settings_.express_file_bytes))});
+  flows_.resize(backlogs.size());
   for (std::size_t index = 0; index < backlogs.size(); ++index) {
     if (backlogs[index].is_ready)
       flows_[index].clock.advance(plan_.get_share(index), static_cast<double>(backlogs[index].unsent_bytes), now);
   }
+  detect_outage_end(now);
   do {
     retry_time_.reset();
   } while (start_handoff(/*is_express=*/true, may_send_own_data, now) ||
@@ -36,6 +40,22 @@ void MeshForwarder::poll(TimePoint now, bool may_send_own_data) {
 
 FlowTotals MeshForwarder::get_flow_totals(std::size_t flow_index) const {
   return flow_index < flows_.size() ? flows_[flow_index].totals : FlowTotals{};
+}
+
+// All data of a returning region would be due at once, which would leave the mesh's queues without an order.
+void MeshForwarder::detect_outage_end(TimePoint now) {
+  bool has_path = false;
+  for (PortIndex port = 0; port < settings_.port_count && !has_path; ++port) has_path = plan_.is_closer_to_ground(port);
+  const TimePoint start_time = outage_start_time_.value_or(now);
+  outage_start_time_ = has_path ? Deadline() : start_time;
+  if (!has_path || now - start_time < kMinOutage) return;
+
+  for (Flow& flow : flows_)
+    flow.clock.resume_backlog(static_cast<double>(kMaxGenerationSymbols * settings_.symbol_bytes));
+  for (RelayedBatch& entry : bulk_queue_.extract_arrived_before(now)) {
+    entry.batch.header.deadline = now + kStrandedDataLead;
+    enqueue_batch(std::move(entry));
+  }
 }
 
 void MeshForwarder::drop_batches(TimePoint now) {
@@ -91,7 +111,8 @@ std::optional<MeshForwarder::FlowChoice> MeshForwarder::select_flow(bool is_expr
   for (std::size_t index = 0; index < flows_.size(); ++index) {
     if (!backlogs[index].is_ready) continue;
     const Flow& flow = flows_[index];
-    const bool is_flow_express = is_bargaining() && backlogs[index].is_next_express && flow.clock.has_express_tokens();
+    const bool is_flow_express = is_bargaining() && backlogs[index].is_next_express &&
+                                 flow.clock.has_express_tokens(static_cast<double>(settings_.express_file_bytes));
     if (is_flow_express != is_express) continue;
     // Under a baseline, a flow rejoins the FIFO order each time it sends.
     const TimePoint deadline = is_bargaining() ? flow.clock.get_deadline() : flow.last_send_time;

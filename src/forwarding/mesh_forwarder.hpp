@@ -42,6 +42,7 @@ class MeshForwarder {
   };
 
   [[nodiscard]] bool is_bargaining() const { return settings_.routing == RoutingMode::Bargaining; }
+  void detect_outage_end(TimePoint now);
   void drop_batches(TimePoint now);
   bool start_handoff(bool is_express, bool may_send_own_data, TimePoint now);
   [[nodiscard]] std::optional<FlowChoice> select_flow(bool is_express) const;
@@ -57,6 +58,7 @@ class MeshForwarder {
   std::vector<RelayedBatch> batches_over_hop_limit_;
   std::vector<Flow> flows_;
   Deadline retry_time_;
+  Deadline outage_start_time_;
   TimePoint next_age_check_time_;
   ForwarderCounters counters_;
 };

@@ -155,6 +155,23 @@ TEST_F(MeshForwarderTest, OnlyDueDataUsesAnUnplannedLinkTowardTheGround) {
   EXPECT_EQ(links[1].sent_bytes, kSymbolBytes);
 }
 
+TEST_F(MeshForwarderTest, AfterAnOutageAShortBacklogPrecedesStrandedDataAndSmallShares) {
+  links[0] = {.is_usable = false, .planned_rate = kCapacity};
+  add_flow(0.01 * kCapacity);
+  add_flow(kCapacity);
+  flows[1].unsent_bytes = 1'000'000;
+  MeshForwarder forwarder = make_forwarder();
+  forwarder.enqueue_batch(make_relayed(2, 0s));
+  run_for(forwarder, 10s);
+  links[0].is_usable = links[0].is_closer = true;
+  run_for(forwarder, 500ms);
+  EXPECT_GT(stream_bytes[1], 0.4 * kCapacity);
+  EXPECT_EQ(stream_bytes[0] + stream_bytes[2], 0);
+  run_for(forwarder, 5s);
+  EXPECT_GT(stream_bytes[0], 0);
+  EXPECT_EQ(stream_bytes[2], kSymbolBytes);
+}
+
 TEST_F(MeshForwarderTest, UsesFewestHopsWhenThePlannedLinkIsDown) {
   links[0] = {.is_usable = false, .planned_rate = kCapacity};
   links[1].is_closer = true;
