@@ -12,7 +12,7 @@ constexpr double kMinFraction = 1e-6;
 /// A constant shortfall of 1% raises the compensation by 1% in this time.
 constexpr double kCompensationSeconds = 3;
 /// Bounds how long a shortfall that compensation cannot remove is remembered.
-constexpr double kCompensationDecaySeconds = 20;
+constexpr double kCompensationDecaySeconds = 40;
 constexpr double kMaxShortfall = 0.3;
 
 }  // namespace

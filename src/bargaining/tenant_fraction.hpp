@@ -11,7 +11,7 @@ namespace crossflow {
 /// tenant's weight. Unlike that total, the two terms stay valid while f changes, so they tolerate delay.
 struct TenantUsage {
   std::uint32_t backlogged_flow_count = 0;  ///< Flows whose demand exceeds their share.
-  double satisfied_fraction = 0;            ///< The sum of the fractions that the other flows' demands need.
+  double satisfied_fraction = 0;            ///< The sum of the fractions that the other flows' rates use.
   BytesPerSecond share_rate = 0;            ///< The backlogged flows' shares, without compensation.
   BytesPerSecond send_rate = 0;             ///< What the backlogged flows actually send.
 };

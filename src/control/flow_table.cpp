@@ -82,7 +82,7 @@ TenantUsageMap FlowTable::compute_usage(const ShareLevel& level) const {
     const BytesPerSecond tenant_share = level.get_share(flow.weight, flow.min_rate);
     const BytesPerSecond share = flow.factors.fraction * tenant_share;
     usage[*flow.tenant_key] =
-        flow.demand < share ? TenantUsage{.satisfied_fraction = flow.demand / tenant_share}
+        flow.demand < share ? TenantUsage{.satisfied_fraction = flow.send_rate / tenant_share}
                             : TenantUsage{.backlogged_flow_count = 1, .share_rate = share, .send_rate = flow.send_rate};
   }
   return usage;

@@ -17,7 +17,7 @@ constexpr double kMaxResumedLeadSeconds = 2;
 constexpr double kMaxAdmissionWaitSeconds = 0.1;
 /// A flow with a long backlog postpones its deadlines by up to this, so that short backlogs overtake it. The delay
 /// shrinks with the flow's recent rate, so it cannot starve the flow.
-constexpr double kMaxYieldSeconds = 1.2;
+constexpr double kMaxYieldSeconds = 0.7;
 /// The backlog, in seconds of the share, at which half of that delay applies.
 constexpr double kHalfYieldBacklogSeconds = 3;
 /// The whole delay applies from this ratio of the rate to the share, averaged over kRecentRateSeconds.

@@ -142,18 +142,21 @@ bool OutgoingStream::needs_store_query(TimePoint store_query_time, TimePoint now
 void OutgoingStream::queue_repairs(TimePoint store_query_time, TimePoint now) {
   // The segment cannot complete before its queued symbols are sent, so waiting costs nothing and avoids duplicates.
   if (!is_first_pass_sent_ || queued_count_ > 0 || may_be_stored(store_query_time)) return;
+  // Recorded at the end, because each repair lengthens the timeout, and one report must repair a whole loss.
+  std::size_t speculative_count = 0;
   for (std::size_t index = 0; index < generations_.size(); ++index) {
     const Generation& generation = generations_[index];
     const std::size_t size = source_->layout.get_generation_size(index);
     const bool is_path_lossy = context_.settings.coding == CodingMode::EndToEnd || generation.is_repaired;
     const bool is_loss_expected = has_revoked_progress() || (is_path_lossy && generation.rank > 0);
     if (generation.rank == size || !is_overdue(generation.deadline, is_loss_expected, report_time_, now)) continue;
-    if (!is_loss_expected) context_.repair_timeout.record_speculative_repair(size - generation.rank, now);
+    if (!is_loss_expected) speculative_count += size - generation.rank;
     if (!generation.is_repaired && generation.first_pass_count > 0 && !has_revoked_progress()) {
       context_.path_loss.add_sample(size, generation.rank, generation.first_pass_count);
     }
     queue_deficit(index, BatchKind::Repair);
   }
+  context_.repair_timeout.record_speculative_repair(speculative_count, now);
 }
 
 bool OutgoingStream::is_overdue(TimePoint deadline, bool is_loss_expected, TimePoint query_time, TimePoint now) const {

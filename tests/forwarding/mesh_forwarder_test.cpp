@@ -128,8 +128,8 @@ TEST_F(MeshForwarderTest, ShortBacklogOvertakesLongBacklogThatIsWithinItsShare) 
   run_for(forwarder, 10s);
   add_flow(1.3 * kCapacity);
   flows[1].unsent_bytes = 1'000'000;
-  run_for(forwarder, 1s);
-  EXPECT_GT(stream_bytes[1], 0.9 * kCapacity);
+  run_for(forwarder, 500ms);
+  EXPECT_GT(stream_bytes[1], 0.45 * kCapacity);
 }
 
 TEST_F(MeshForwarderTest, OnlyDataThatCrossesASaturatedLinkLosesItsLead) {
