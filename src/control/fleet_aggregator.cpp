@@ -189,7 +189,9 @@ void FleetAggregator::publish_sums(ControlOutbox& outbox, TimePoint now) {
 
 void FleetAggregator::apply_sums(const FleetLoad& load, unsigned height) {
   // While the tree changes, the sums omit a subtree or count it twice. That shows in the number of satellites.
-  const bool is_suspect = differs_relatively(load.satellite_count, applied_satellite_count_, kSatelliteCountTolerance);
+  // The initial scales are worse than those from any sums.
+  const bool is_suspect = scales_.reference_level != kInitialReferenceLevel &&
+                          differs_relatively(load.satellite_count, applied_satellite_count_, kSatelliteCountTolerance);
   if (differs_relatively(load.satellite_count, published_load_.satellite_count, kAgreementTolerance))
     agreeing_sum_count_ = 0;
   agreeing_sum_count_ = std::min(kMinAgreeingSums, agreeing_sum_count_ + 1);
