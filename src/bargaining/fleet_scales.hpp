@@ -12,7 +12,7 @@ namespace crossflow {
 struct FleetScales {
   BytesPerSecond reference_level = 1;  ///< Of ShareLevel.
   BytesPerSecond rate_scale = 1;       ///< Of LinkLaw.
-  double price_offset = 0;             ///< Added to a satellite's price to give that of ShareLevel. Never negative.
+  double price_offset = 0;             ///< Of ShareLevel. Never negative.
 
   bool operator==(const FleetScales&) const = default;
 };

@@ -31,7 +31,7 @@ void linearize_problem(const PriceProblem& problem, const Eigen::VectorXd& price
     result.diagonal[node] += slope;
   };
   for (const auto& source : problem.sources) {
-    const ShareLevel level(prices[source.node] + problem.price_offset, problem.reference_level);
+    const ShareLevel level(prices[source.node], problem.reference_level, problem.price_offset);
     for (const FlowClaim& claim : source.claims) {
       const auto [rate, slope] = level.evaluate_claim(claim);
       add_inflow(source.node, rate, slope);

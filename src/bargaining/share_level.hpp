@@ -17,7 +17,8 @@ struct FlowClaim {
 /// mesh within a few units, so that border exchange moves between the two in few rounds.
 class ShareLevel {
  public:
-  ShareLevel(double price, BytesPerSecond reference_level);
+  /// `price_offset` is added to the price.
+  ShareLevel(double price, BytesPerSecond reference_level, double price_offset = 0);
 
   /// Returns min_rate + weight x level. Minimum rates shrink in proportion as the level approaches 0.
   [[nodiscard]] BytesPerSecond get_share(double weight, BytesPerSecond min_rate) const {

@@ -162,7 +162,7 @@ void BargainingAgent::update_rates(TimePoint now) {
     claims_ = flows_.build_claims(level_);
     planner_.solve_rates(claims_, scales);
   }
-  level_ = ShareLevel(planner_.get_price() + scales.price_offset, scales.reference_level);
+  level_ = ShareLevel(planner_.get_price(), scales.reference_level, scales.price_offset);
 }
 
 void BargainingAgent::sample_state(TimePoint now) {

@@ -11,6 +11,7 @@ constexpr BytesPerSecond kInitialReferenceLevel = kMegabitPerSecond;
 constexpr double kLevelLoopGain = 0.8;
 constexpr double kSubtreeTolerance = 0.05;
 constexpr double kSatelliteCountTolerance = 0.05;
+constexpr double kLargerFleetRatio = 2;
 /// A new satellite count is accepted once this many consecutive sums agree on it, or after kMaxSkippedSums.
 constexpr unsigned kMinAgreeingSums = 3;
 constexpr double kAgreementTolerance = 0.025;
@@ -66,7 +67,7 @@ void FleetAggregator::handle_message(PortIndex port, const control::Message& mes
   }
   // A satellite that rejoins the fleet may become its root, and must not impose the values that it derived alone.
   const double satellite_count = decode_magnitude(message.scales().satellite_count());
-  const bool is_from_larger_fleet = satellite_count > 2 * applied_satellite_count_;
+  const bool is_from_larger_fleet = satellite_count > kLargerFleetRatio * applied_satellite_count_;
   if (port != tree_.get_parent_port() && !is_from_larger_fleet) return;
   for (Port& other : ports_) other.may_lack_state |= is_from_larger_fleet;
   if (message.has_fractions()) set_fractions(message.fractions());
@@ -189,8 +190,8 @@ void FleetAggregator::publish_sums(ControlOutbox& outbox, TimePoint now) {
 
 void FleetAggregator::apply_sums(const FleetLoad& load, unsigned height) {
   // While the tree changes, the sums omit a subtree or count it twice. That shows in the number of satellites.
-  // The initial scales are worse than those from any sums.
-  const bool is_suspect = scales_.reference_level != kInitialReferenceLevel &&
+  // Values that were derived from a much smaller fleet are worse than those from any such sums.
+  const bool is_suspect = load.satellite_count <= kLargerFleetRatio * applied_satellite_count_ &&
                           differs_relatively(load.satellite_count, applied_satellite_count_, kSatelliteCountTolerance);
   if (differs_relatively(load.satellite_count, published_load_.satellite_count, kAgreementTolerance))
     agreeing_sum_count_ = 0;
