@@ -1,59 +1,99 @@
 #!/usr/bin/env bash
 # Usage: scripts/benchmark.sh [SUITE...]
-# Reproduces the figures of docs/performance.md under runs/benchmark. The suites are node, emulated, simulated, shapes,
-# throughput, scale and endurance. All of them together take about four hours on 32 cores and need 70 GB of disk.
+# Reproduces the figures of docs/performance.md. The suites are node, emulated, recovery, simulated, shapes, throughput,
+# scale, endurance and operator. All of them together take about four hours on 32 cores and need 70 GB of disk.
+#
+# Environment variables:
+#   OUTPUT_DIRECTORY  default runs/benchmark
+#   SEEDS             default "11 12 13"
+#   SCENARIOS         a regular expression that selects scenarios by name; default all
+#   SCALE             of the emulated suite; default 0.02, and 0.01 needs half the disk and 8 cores
+#   JOB_COUNT         simulations that run at once; default one per core
+#   SKIP_BUILD        if set, build/release is used as it is
 source "$(dirname "$0")/common.sh"
 
-readonly output_directory=runs/benchmark
+readonly output_directory=${OUTPUT_DIRECTORY:-runs/benchmark}
 readonly mesh_scenarios=(nominal saturated huge_files narrow_mesh degraded policies small_flood steady)
 read -ra seeds <<<"${SEEDS:-11 12 13}"
+job_count=${JOB_COUNT:-$(get_job_count)}
+running_count=0
 
-# write_scenario SEED NAME prints the scenario's directory.
+is_selected() { [[ $1 =~ ^(${SCENARIOS:-.*})$ ]]; }
+
+# write_scenario SEED NAME prints the scenario's directory. Running simulations share it, so it is written only once.
 write_scenario() {
-  "$PYTHON" benchmarks/mesh/write_scenarios.py "$output_directory/scenarios" "$1" "$2"
-  echo "$output_directory/scenarios/seed$1/$2"
+  local directory=$output_directory/scenarios/seed$1/$2
+  [[ -d $directory ]] || "$PYTHON" benchmarks/mesh/write_scenarios.py "$output_directory/scenarios" "$1" "$2"
+  echo "$directory"
 }
 
 # run_scenario GROUP SEED NAME COMMAND OPTION... A violated promise (exit code 1) appears in the table.
 run_scenario() {
+  is_selected "$3" || return 0
   local scenario
   scenario=$(write_scenario "$2" "$3")
-  build/release/crossflow "$4" "$scenario" --output "$output_directory/runs/$1/$3/seed$2" "${@:5}" || (($? == 1))
+  build/release/crossflow "$4" "$scenario" --output "$output_directory/runs/$1/$3/seed$2" --quiet "${@:5}" || (($? == 1))
+}
+
+# wait_for_simulations COUNT returns when at most COUNT simulations are running.
+wait_for_simulations() {
+  for (( ; running_count > $1; --running_count)); do wait -n; done
+}
+
+# start_simulation GROUP SEED NAME OPTION... runs on one core in the background.
+start_simulation() {
+  is_selected "$3" || return 0
+  write_scenario "$2" "$3" >/dev/null
+  wait_for_simulations $((job_count - 1))
+  run_scenario "${@:1:3}" simulate --no-payload --threads 1 "${@:4}" &
+  ((++running_count))
 }
 
 run_node_suite() {
-  "$PYTHON" benchmarks/node/node_targets.py --repeats 3 | tee "$output_directory/node.jsonl"
+  local node_targets=("$PYTHON" benchmarks/node/node_targets.py --repeats 3)
+  "${node_targets[@]}" | tee "$output_directory/node.jsonl"
+  "${node_targets[@]}" --cases file relay relay_portable --warmup-bytes 1000000000 |
+    tee "$output_directory/node-warm.jsonl"
   build/release/link_benchmarks
   build/release/control_benchmarks
 }
 
 run_emulated_suite() {
   for seed in "${seeds[@]}"; do
-    for name in saturated huge_files degraded steady; do run_scenario emulated "$seed" "$name" emulate --scale 0.02; done
-    for name in nominal narrow_mesh policies small_flood faults; do
-      run_scenario emulated "$seed" "$name" emulate --scale 0.01
-    done
+    for name in "${mesh_scenarios[@]}"; do run_scenario emulated "$seed" "$name" emulate --scale "${SCALE:-0.02}"; done
   done
+}
+
+run_recovery_suite() {
+  for seed in "${seeds[@]}"; do run_scenario emulated "$seed" faults emulate --scale 0.01; done
+  is_selected saturated || return 0
   "$PYTHON" benchmarks/recovery/measure_recovery.py emulate "$(write_scenario "${seeds[0]}" saturated)" \
     --output "$output_directory/recovery" --scale 0.01 || (($? == 1))
 }
 
 run_simulated_suite() {
-  local simulate=(simulate --no-payload --scale 0.02)
   for seed in "${seeds[@]}"; do
-    for routing in bargaining ecmp shortest-path; do
-      for name in "${mesh_scenarios[@]}"; do run_scenario "$routing" "$seed" "$name" "${simulate[@]}" --routing "$routing"; done
+    for name in "${mesh_scenarios[@]}"; do
+      for routing in bargaining ecmp; do start_simulation "$routing" "$seed" "$name" --scale 0.02 --routing "$routing"; done
     done
-    for coding in none end-to-end; do run_scenario "coding-$coding" "$seed" nominal "${simulate[@]}" --coding "$coding"; done
+  done
+  for name in "${mesh_scenarios[@]}"; do
+    start_simulation shortest-path "${seeds[0]}" "$name" --scale 0.02 --routing shortest-path
+  done
+  for coding in none end-to-end; do
+    start_simulation "coding-$coding" "${seeds[0]}" nominal --scale 0.02 --coding "$coding"
   done
 }
 
 run_shapes_suite() {
-  for name in domains_of_15 domains_of_200 four_antennas long_fades cut_off_region; do
-    run_scenario shapes "${seeds[0]}" "$name" simulate --no-payload --scale 0.02
+  start_simulation full-rate "${seeds[0]}" saturated --duration 20 --drain 0
+  for name in small narrow_uplinks small_buffers; do start_simulation shapes "${seeds[0]}" "$name"; done
+  for name in domains_of_15 domains_of_200 four_antennas long_fades; do
+    start_simulation shapes "${seeds[0]}" "$name" --scale 0.02
   done
-  for name in small narrow_uplinks small_buffers; do run_scenario shapes "${seeds[0]}" "$name" simulate --no-payload; done
-  run_scenario full-rate "${seeds[0]}" saturated simulate --no-payload --duration 20 --drain 0
+  for seed in "${seeds[@]}"; do
+    for name in cut_off_region isolated_domain; do start_simulation shapes "$seed" "$name" --scale 0.02; done
+  done
 }
 
 run_throughput_suite() {
@@ -73,16 +113,28 @@ run_scale_suite() {
 run_endurance_suite() {
   run_scenario endurance "${seeds[0]}" orbit simulate --no-payload --scale 0.01
   run_scenario endurance "${seeds[0]}" soak emulate --scale 0.02
+  is_selected large-file || return 0
   build/release/crossflow simulate scenarios/large-file --output "$output_directory/runs/endurance/large-file/seed1"
 }
 
-(($# > 0)) || set -- node emulated simulated shapes throughput scale endurance
+run_operator_suite() {
+  "$PYTHON" benchmarks/fleet/measure_import.py
+  "$PYTHON" benchmarks/fleet/measure_spread.py --plan-days 7
+  build/release/storage_benchmarks
+}
+
+(($# > 0)) || set -- node emulated recovery simulated shapes throughput scale endurance operator
 for suite in "$@"; do
   declare -F "run_${suite}_suite" >/dev/null || { echo "Unknown suite '$suite'; see the top of $0." >&2 && exit 2; }
 done
-install_packages build test benchmark
-cmake --preset release --log-level=WARNING -DCROSSFLOW_BUILD_TESTS=ON
-cmake --build --preset release --parallel "$(get_job_count)"
+if [[ -z ${SKIP_BUILD:-} ]]; then
+  install_packages build test benchmark
+  cmake --preset release --log-level=WARNING -DCROSSFLOW_BUILD_TESTS=ON
+  cmake --build --preset release --parallel "$(get_job_count)"
+fi
 mkdir -p "$output_directory"
-for suite in "$@"; do "run_${suite}_suite"; done
+for suite in "$@"; do
+  "run_${suite}_suite"
+  wait_for_simulations 0
+done
 "$PYTHON" benchmarks/mesh/summarize_runs.py "$output_directory/runs" --plots "$output_directory"

@@ -13,12 +13,14 @@ from run_plots import Summaries, plot_endurance, plot_routing, plot_scaling
 COLUMNS = {
     "goodput_mbps": min, "efficiency": min, "min_share_ratio": min, "small_p99_s": max, "medium_p99_s": max,
     "non_innovative_fraction": max, "link_down_fraction": max, "control_fraction": max, "mean_hop_count": max,
+    "round_cpu_p99_s": max, "goodput_to_ecmp": min,
 }
+LATENCIES = {"small_p99_s", "medium_p99_s"}
 
 
 def format_cell(key: str, samples: list[float | None]) -> str:
     """Returns the median, and the worst value of several. A null latency means an unreleased file."""
-    values = [math.inf if value is None else value for value in samples if value is not None or key.endswith("_s")]
+    values = [math.inf if value is None else value for value in samples if value is not None or key in LATENCIES]
     if not values:
         return "-"
     return f"{statistics.median(values):.3g}" + (f" ({COLUMNS[key](values):.3g})" if len(values) > 1 else "")
@@ -31,18 +33,21 @@ def main() -> None:
     options = parser.parse_args()
     summaries: Summaries = defaultdict(list)
     for path in sorted(options.runs.glob("*/*/*/summary.json")):
-        summaries[path.parts[-4], path.parts[-3]].append(json.loads(path.read_text()))
+        group, name, seed = path.parts[-4:-1]
+        run = json.loads(path.read_text())
+        if group == "bargaining" and (ecmp_path := options.runs / "ecmp" / name / seed / path.name).exists():
+            run["goodput_to_ecmp"] = run["goodput_mbps"] / json.loads(ecmp_path.read_text())["goodput_mbps"]
+        summaries[group, name].append(run)
 
     print("| group | scenario | passed |", " | ".join(COLUMNS), "|\n" + "| --- " * (3 + len(COLUMNS)) + "|")
     for (group, name), runs in summaries.items():
-        cells = [format_cell(key, [run[key] for run in runs]) for key in COLUMNS]
+        cells = [format_cell(key, [run.get(key) for run in runs]) for key in COLUMNS]
         print(f"| {group} | {name} | {sum(run['passed'] for run in runs)} of {len(runs)} |", " | ".join(cells), "|")
-    groups = {group for group, _ in summaries}
-    if "ecmp" in groups:
+    if ("ecmp", "saturated") in summaries:
         plot_routing(summaries, options.plots / "routing.png")
-    if "scale" in groups:
+    if all(("scale", name) in summaries for name in ("small", "saturated", "giant")):
         plot_scaling(summaries, options.plots / "scaling.png")
-    if "endurance" in groups:
+    if all(("endurance", name) in summaries for name in ("orbit", "soak")):
         directories = [min((options.runs / "endurance" / name).iterdir()) for name in ("orbit", "soak")]
         plot_endurance(directories, options.plots / "endurance.png")
 

@@ -2,6 +2,7 @@
 
 import argparse
 import csv
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -10,7 +11,6 @@ from pathlib import Path
 from fleet_profiles import PROFILES, write_csv, write_scenario
 
 Row = dict[str, str]
-CUT_START_S, CUT_END_S, CUT_SATELLITE_COUNT = 40, 100, 120
 
 
 @dataclass(frozen=True)
@@ -37,14 +37,14 @@ def merge_stations(link: Row) -> list[Row]:
     return [link | {"node_b": f"gs-{station:03}", "terminal_b": str(antenna)}]
 
 
-def cut_off_region(link: Row) -> list[Row]:
-    """Interrupts, without notice, every link that leaves the first two domains."""
+def cut_off_region(satellite_count: int, start_s: float, end_s: float, link: Row) -> list[Row]:
+    """Interrupts, without notice, every link that leaves the first `satellite_count` satellites."""
     ends = [link["node_a"], link["node_b"]]
-    if sum(name.startswith("sat-") and get_node_index(name) < CUT_SATELLITE_COUNT for name in ends) != 1:
+    if sum(name.startswith("sat-") and get_node_index(name) < satellite_count for name in ends) != 1:
         return [link]
     parts = [
-        link | {"end_s": str(min(float(link["end_s"]), CUT_START_S))},
-        link | {"start_s": str(max(float(link["start_s"]), CUT_END_S)), "planned_end_s": "none"},
+        link | {"end_s": str(min(float(link["end_s"]), start_s))},
+        link | {"start_s": str(max(float(link["start_s"]), end_s)), "planned_end_s": "none"},
     ]
     return [part for part in parts if float(part["start_s"]) < float(part["end_s"])]
 
@@ -58,7 +58,8 @@ VARIANTS = {
     "domains_of_200": Variant("saturated", "nodes.csv", partial(resize_domain, 200)),
     "four_antennas": Variant("saturated", replace_row=merge_stations),
     "long_fades": Variant("saturated", replace_row=lambda link: [link | {"burst_ms": "200"}]),
-    "cut_off_region": Variant("saturated", replace_row=cut_off_region),
+    "cut_off_region": Variant("saturated", replace_row=partial(cut_off_region, 120, 40, 100)),
+    "isolated_domain": Variant("steady", replace_row=partial(cut_off_region, 60, 1, math.inf)),
     "narrow_uplinks": Variant("small", replace_row=limit_uplink),
     "small_buffers": Variant("small", settings="relay_buffer_bytes = 33_554_432\n"),
     "steady_mtu_9000": Variant("steady", settings="mtu = 9000\n"),
