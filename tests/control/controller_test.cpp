@@ -306,29 +306,33 @@ TEST_F(ControllerTest, NewFlowIsPlannedToADownlinkWithinOneRoundPeriod) {
   expect_full_downlinks();
 }
 
-// Long rings with few links between them have laps that outlast a hold-down.
+// A large torus has laps that outlast a hold-down.
 TEST(FleetRootTest, FractionsFollowWithinSecondsOfTheLossOfTheRoot) {
   constexpr NodeId kLongRingSize = 30;
-  constexpr NodeId kFleetSize = 10 * kLongRingSize;
+  constexpr NodeId kFleetSize = 20 * kLongRingSize;
   ControlMesh mesh;
   for (NodeId id = 0; id < kFleetSize; ++id) mesh.add_satellite("domain-" + std::to_string(id / kLongRingSize));
   Random random(1);
   for (NodeId id = 0; id < kFleetSize; ++id) {
-    mesh.connect_nodes(id, id - id % kLongRingSize + (id + 1) % kLongRingSize, kCrosslinkRate);
-    if (random.draw_below(4) == 0) mesh.connect_nodes(id, (id + kLongRingSize) % kFleetSize, kCrosslinkRate);
+    for (const NodeId peer : {id - id % kLongRingSize + (id + 1) % kLongRingSize, (id + kLongRingSize) % kFleetSize}) {
+      if (random.draw_below(10) > 0)
+        mesh.connect_nodes(id, peer, kCrosslinkRate, from_seconds(0.01 * random.draw_fraction()));
+    }
   }
   mesh.connect_nodes(100, mesh.add_station(), kDownlinkRate);
-  mesh.add_flow(0, "split", kLargeBacklog);
   const std::size_t split = mesh.add_flow(100, "split", kLargeBacklog);
   const std::size_t whole = mesh.add_flow(100, "whole", kLargeBacklog);
   const auto get_fraction = [&] {
     return mesh.get_controller(100).get_share(split) / mesh.get_controller(100).get_share(whole);
   };
-  mesh.run_for(10s);
-  ASSERT_NEAR(get_fraction(), 0.5, 0.02);
-  mesh.isolate_node(0);
-  mesh.run_for(5s);
-  EXPECT_NEAR(get_fraction(), 1, 0.02);
+  for (NodeId root = 0; root < 6; ++root) {
+    mesh.add_flow(root, "split", kLargeBacklog);
+    mesh.run_for(5s);
+    ASSERT_NEAR(get_fraction(), 0.5, 0.02) << "root " << root;
+    mesh.isolate_node(root);
+    mesh.run_for(5s);
+    ASSERT_NEAR(get_fraction(), 1, 0.02) << "root " << root;
+  }
 }
 
 TEST_F(ControllerTest, RepeatsStateAfterRefusedMessages) {

@@ -39,6 +39,24 @@ TEST(RepairTest, RepairsLostBatchWithDeficitPlusOneMixtures) {
   EXPECT_EQ(network.decoded_bytes["file"], 50'000);
 }
 
+TEST(RepairTest, RepairsManyLostGenerationsInOneRound) {
+  TransferNetwork network({.intake = {.min_segment_bytes = 1 << 20}});
+  network.batch_filter = [count = 0](SymbolBatch&) mutable {
+    ++count;
+    return count > 1 && count < 80 ? std::nullopt : std::optional(0s);
+  };
+  EXPECT_TRUE(network.deliver_file(network.submit_file({.size = 1'000'000}), 5s));
+}
+
+TEST(RepairTest, AnotherTenantsBacklogDoesNotDelayARepair) {
+  TransferNetwork network;
+  network.batch_filter = [count = 0](SymbolBatch&) mutable { return ++count == 2 ? std::nullopt : std::optional(0s); };
+  const TestFile file = network.submit_file({.size = 50'000});
+  network.run_for(200ms);
+  network.submit_file({.file_id = "large", .size = 20'000'000, .tenant = "beta"});
+  EXPECT_TRUE(network.deliver_file(file, 2s));
+}
+
 class CodingModeTest : public testing::TestWithParam<std::tuple<CodingMode, bool>> {};
 
 TEST_P(CodingModeTest, DeliversUnderSymbolLossWithLittleWaste) {
