@@ -1,6 +1,7 @@
 # The demand estimate, and latency on a lightly loaded mesh
 
-Tools and notation: [control-rounds.md](control-rounds.md).
+Tools and notation: [control-rounds.md](control-rounds.md). [cut-off-regions.md](cut-off-regions.md) continues this entry, and
+replaces the 0.3 s rule and the 1 s horizon.
 
 ## Problem
 
