@@ -150,6 +150,15 @@ class DirectoryBackend final : public StoreBackend {
     return file_system_.open_file(get_staging_path(attempt) + "/" + name, OpenMode::Read);
   }
 
+  Result<> check_unpublished_size(const Attempt& attempt, const std::string& name, std::uint64_t size) override {
+    const auto content = open_completed_upload(attempt, name);
+    if (!content && content.error().code == ErrorCode::NotFound) return {};  // Already published.
+    RETURN_IF_ERROR(content);
+    Result<> result = check_upload_size(**content, {.attempt = attempt}, size);
+    if (!result && result.error().code == ErrorCode::NotFound) result.error().code = ErrorCode::Corrupt;
+    return result;
+  }
+
   BatchResults publish_attempts(std::span<const Attempt> attempts) override {
     BatchResults results(attempts.size());
     DirectoryMemo created;

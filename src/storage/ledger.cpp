@@ -32,6 +32,8 @@ Result<> Ledger::finalize_record(const LedgerRecord& record) {
   RETURN_IF_ERROR(backend_.sync_records(get_tenant_directory(record.key.file.tenant)));
   if (!record.release) return {};
   const Attempt attempt = get_released_attempt(record);
+  // A crash or an unusable tenant directory can delay the publication for days after the commit's checks.
+  RETURN_IF_ERROR(backend_.check_unpublished_size(attempt, record.release->name, record.release->size));
   return backend_.publish_attempts({&attempt, 1})[0];
 }
 

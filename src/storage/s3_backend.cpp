@@ -149,6 +149,12 @@ class S3Backend final : public StoreBackend {
     return open_release(get_release_path(attempt, name));
   }
 
+  /// The ledger record is the release, so a committed object is already visible.
+  Result<> check_unpublished_size(const Attempt& /*attempt*/, const std::string& /*name*/,
+                                  std::uint64_t /*size*/) override {
+    return {};
+  }
+
   BatchResults publish_attempts(std::span<const Attempt> attempts) override {
     return run_in_parallel(attempts.size(),
                            [&](std::size_t index) { return remove_record(attempts[index].get_key(kStagingArea)); });

@@ -57,5 +57,25 @@ TEST_F(StagingDamageTest, ResendsATruncatedAttemptOfAnyAge) {
   EXPECT_TRUE(network_.deliver_file(file_));
 }
 
+TEST_F(StagingDamageTest, DoesNotPublishAnAttemptThatIsTruncatedAfterItsCommit) {
+  ASSERT_TRUE(file_system_->open_file("store/alpha", OpenMode::CreateExclusive));  // Makes the publication fail.
+  network_.run_for(20s);
+  ASSERT_TRUE(file_system_->has_path("store/.crossflow/ledger/alpha/file.json").value());
+  Bytes content(file_.size);
+  ASSERT_TRUE(open_staged_file()->read_bytes(0, content));
+  ASSERT_TRUE(open_staged_file()->set_size(1000));
+  ASSERT_TRUE(file_system_->remove_path("store/alpha"));
+  network_.run_for(60s);
+  EXPECT_TRUE(network_.finished_file_ids.empty());
+  EXPECT_EQ(network_.sources[0].spool->get_usage().file_count, 1);
+  EXPECT_TRUE(
+      network_.grounds[0].receiver->get_counters().last_store_error.ends_with("has 1000 bytes, expected 5242880"));
+  ASSERT_FALSE(network_.is_visible(file_));
+  EXPECT_TRUE(network_.deliver_file(network_.submit_file({"other"}), 5s));
+
+  ASSERT_TRUE(open_staged_file()->write_bytes(0, content));
+  EXPECT_TRUE(network_.deliver_file(file_));
+}
+
 }  // namespace
 }  // namespace crossflow
