@@ -93,7 +93,7 @@ Three more were seen in the code, and fixed later:
 The last three were reproduced and fixed after 58a0ce5:
 
 - A permanent error on one file *before* its commit counted towards the shared backlog ([store faults](store-faults.md)).
-- A staged file that the store truncated or changed was released. Truncation is now always detected, and a change only
+- A staged file that the store truncated or changed was released. Truncation is now detected, and a change only
   in an attempt older than 12 hours ([store faults](store-faults.md)).
 - `crossflow export` and `scenario generate` replaced a file that another process created at their output path while they
   ran. Text outputs also overwrote `PATH.tmp`. `releases fetch` and `plan import` still replace their output, by design.
@@ -136,3 +136,58 @@ Four more changes to the testbed and tests were reviewed at 31d6938, by reading 
 | a2d4365 | The link model drains its queue at the new rate after a change | Correct. The old model kept a link busy after its bottleneck had ended, and exceeded the rate after a decrease. No check changed |
 | 86a1278 | `CreditPoolTest` expects 1,985 of 2,000 symbols to be assigned, instead of all | Correct and as strict. The difference is the new reserve of 1/128, the tolerance is still 1, and the fault trials still require the exact `relay_buffer_bytes` bound |
 | 04eac62 | The audit's sources have no faults in the last third | Correct, and stricter for stalled transfers. It followed a missed defect, not a failing seed. No check changed, but a run of equal duration has a third fewer source faults; `--duration 180` restores their number |
+
+## Repetition on 2027-01-08
+
+This covers 58a0ce5 to 8c0926d. Each audit ran once, for 120 s, on four shared cores.
+
+| Seed | Code of | Faults | Submissions | Refused | Released | Violations | Share ratios |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 31 | 8c0926d | 83 | 3,596 | 323 | 1,969 | 0 | 0.89, 0.91, 0.97 |
+| 32 | 8c0926d | 89 | 4,446 | 721 | 2,319 | 0 | 0.95, 0.92, 0.98 |
+| 33 | 8c0926d | 82 | 3,952 | 532 | 2,086 | 0 | 0.89, 0.92, 0.97 |
+| 34 | 06fa9c2 | 90 | 3,966 | 760 | 1,890 | 0 | 0.95, 0.92, 0.96 |
+| 35 | 06fa9c2 | 97 | 4,243 | 537 | 2,136 | 0 | 0.95, 0.91, 0.97 |
+
+The audit does not reach the manual's new promises, so they were checked by reading and by these tests.
+
+| New promise | Check |
+| --- | --- |
+| The blocks of a deleted file of 64 MiB or more are freed in the background | `PosixSpoolTest`, `test_client.py` |
+| A file that the store refuses withholds no credit, and is sent again | `PermanentStoreErrorTest` |
+| A truncated attempt, or a changed one older than 12 hours, is not released | `StagingDamageTest`; one fault, below |
+| Unequal symbol sizes start no session; `export` never replaces a file; the TOML key limit | The first two were read, and the third was not checked |
+
+**A truncated file was released and acknowledged.** An unusable tenant directory keeps a committed file in staging for any
+time, and the retry of its publication checked nothing. 06fa9c2 checks the size there
+(`DoesNotPublishAnAttemptThatIsTruncatedAfterItsCommit`). The ledger already names the attempt, so the transfer waits for the
+operator. Changed bytes in that interval are still released, which the manual now states.
+
+Two more findings cost only time, and are not fixed:
+
+- A nearly full store that accepts the 5-byte probe but no segment causes deferrals instead of backpressure. After 13 minutes
+  of that, a file was delivered 834 s after the store had recovered.
+- By reading: one inquiry job can read back 256 MiB for each of its 32 files, which delays the other file queries.
+
+| Other check | Result |
+| --- | --- |
+| `wire`, `storage`, `daemon`, `crypto` and `transfer` tests, presets `fuzz` (ASan, UBSan) and `tsan` | Pass without a report. Only `transfer` includes 06fa9c2. ASan replaces the symbol pool, so only TSan covers it |
+| `test_promise_audit.py` and `test_client.py` with the TSan binary | 36 pass without a report |
+| OpenSSL provider calls | `PacketCipherTest` rejects every changed bit of the tag, data and packet number. Each call sets a nonce |
+| `plan import` against 58a0ce5, on 150 random ION plans with edits, three encodings and three line ends | Identical output and messages |
+| Planted defects | All 11 apply; `no-hash-check` needed new context for `git apply`. It and `no-store-fsync` were run, and are caught |
+| Changed lines of tests | None is loosened. 25f10da replaces the topology of `FleetRootTest`; both versions pass |
+
+**`measure_recovery.py` with `--drain 2` instead of 0** is a valid correction. Decoded rows are logged with their arrival
+time, but only once their stream's header is known, so the end of a run omits some. These are the ratios of the last second
+on `small`, seed 31, with a ground node killed at 10 s:
+
+| Run | `--drain 0` | `--drain 2` |
+| --- | --- | --- |
+| `emulate --scale 0.01`, twice | 0.933, 0.937 | 0.973, 0.967 |
+| `simulate --scale 0.01` | 0.965 | 0.970 |
+| `simulate --scale 0.02 --no-payload` | 0.950 | 0.950 |
+
+The emulated difference is within the variation between seconds, and no last second was under the limit. The script scores
+the same 25 seconds against the same 0.9, and the kill lasts until 45 s, after the run's end at 37 s. Late headers also
+raise earlier seconds: by 0.004 to 0.010 in seconds 11 to 13 of the simulation with payload.
