@@ -82,7 +82,7 @@ The other ten were within 0.005 of no effect.
 ## What remains
 
 The worst window of a cut ends a second or two after the return, for a tenant that had little other traffic in it. The region
-gets about a third of its share in the first second and two thirds in the next: sessions, routes and a plan take 0.5 s, and eight
+gets about a third of its share in the first second and two thirds in the next: by estimate, sessions, routes and a plan take 0.5 s, and eight
 hops another 0.4 s. On nine tuning runs of the last candidate, the ratio was 0.68 to 0.88, and four were under 0.80.
 
 On a lightly loaded mesh with an isolated domain, a window can contain nothing but the first second of one file, whose share is

@@ -32,3 +32,20 @@ capacity from.
 | Decay over 100 s | `narrow_mesh` 0.858 against 0.875 |
 | Counting satisfied flows and data in flight too | `narrow_mesh` 0.873 against 0.875, and on seed 2 0.888 against 0.880; `nominal` 0.895 against 0.903 |
 | Slowing a node's other links to keep its saturated link busy | `narrow_mesh` 0.834 against 0.841 |
+
+## The limit on `narrow_mesh`
+
+The median tenant's ratio cannot exceed the efficiency, 0.925 there, so the target of 0.88 leaves 0.045 for the worst of 30 tenants in
+the worst of 91 windows. Per-second records show where that tenant loses: for one to three seconds each time that one of its files ends or
+starts, until its fraction and the plan have followed. After the changes of [cut-off-regions.md](cut-off-regions.md):
+
+| Change | Efficiency / share, seed 3 | Change | Efficiency, first 40 s of seed 1 |
+| --- | --- | --- | --- |
+| None | 0.926 / 0.876 | None | 0.925 |
+| Scale 0.06, so that control traffic matters less | 0.928 / 0.876 | No mixtures ahead of feedback for bulk data | 0.926 |
+| Rounds of 100 ms | 0.927 / 0.876 | `--coding none` | 0.926 |
+| A neighbor's queue of 10 symbols, not 24 | 0.925 / 0.883 | Twice the window | 0.927 |
+| Due data stays close to the plan | 0.928 / 0.885 | Pacing at 1.8x | 0.928 |
+
+None exceeds the noise, so none was kept. The compensation now decays over 40 s, and a flow within its share is charged what it sends, not
+what it demands: alone, a decay of 80 s and that charge each took `policies` seed 1 from 0.859 to 0.888.
