@@ -23,6 +23,7 @@ class BargainingAgent {
   [[nodiscard]] Deadline get_deadline() const;
 
   [[nodiscard]] BytesPerSecond get_planned_rate(PortIndex port) const { return planner_.get_rate(port); }
+  [[nodiscard]] bool has_planned_inflow(PortIndex port) const { return planner_.has_planned_inflow(port); }
   [[nodiscard]] BytesPerSecond get_share(std::size_t flow_index) const { return flows_.get_share(flow_index, level_); }
 
  private:

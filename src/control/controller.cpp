@@ -113,6 +113,10 @@ BytesPerSecond Controller::get_planned_rate(PortIndex port) const {
   return state_->agent ? state_->agent->get_planned_rate(port) : 0;
 }
 
+bool Controller::has_planned_inflow(PortIndex port) const {
+  return state_->agent && state_->agent->has_planned_inflow(port);
+}
+
 BytesPerSecond Controller::get_share(std::size_t flow_index) const {
   return std::max(1.0, state_->agent ? state_->agent->get_share(flow_index) : 0);
 }

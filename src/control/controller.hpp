@@ -51,6 +51,8 @@ class Controller {
   [[nodiscard]] std::optional<unsigned> get_neighbor_distance(PortIndex port) const;
   /// Positive if data should leave through `port`, otherwise 0. Always 0 under a baseline RoutingMode.
   [[nodiscard]] BytesPerSecond get_planned_rate(PortIndex port) const;
+  /// Returns whether the plan uses a tenth or more of the link on `port` toward this node.
+  [[nodiscard]] bool has_planned_inflow(PortIndex port) const;
   /// fraction x (min_rate + weight x level). Positive and finite for every index, that of a new flow included.
   [[nodiscard]] BytesPerSecond get_share(std::size_t flow_index) const;
   [[nodiscard]] const ControlCounters& get_counters() const;

@@ -10,6 +10,8 @@ namespace {
 constexpr double kRelaxation = 0.8;
 /// A lower rate is an artifact of the link law. Data sent at that rate would take long detours and delay its file.
 constexpr double kMinIdleRateMultiple = 1.2;
+/// A lower inflow is not near a bottleneck.
+constexpr double kMinInflowUtilization = 0.1;
 
 }  // namespace
 
@@ -65,6 +67,7 @@ void LocalPlanner::solve_rates(std::span<const FlowClaim> claims, const FleetSca
     const PriceProblem::Boundary& boundary = problem.boundaries[index];
     const BytesPerSecond rate = boundary.law.evaluate_drop(price_ - boundary.price).rate;
     if (rate > kMinIdleRateMultiple * boundary.law.get_idle_rate()) boundary_ports[index]->rate = rate;
+    boundary_ports[index]->has_planned_inflow = -rate > kMinInflowUtilization * boundary.law.get_capacity().inward;
     boundary_ports[index]->peer_price = boundary.law.compute_peer_boundary_price(price_, boundary.price);
   }
 }

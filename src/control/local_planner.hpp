@@ -35,6 +35,7 @@ class LocalPlanner {
 
   [[nodiscard]] double get_price() const { return price_; }
   [[nodiscard]] BytesPerSecond get_rate(PortIndex port) const { return ports_[port].rate; }
+  [[nodiscard]] bool has_planned_inflow(PortIndex port) const { return ports_[port].has_planned_inflow; }
   /// Returns the boundary price that applies to `port` as a border link.
   [[nodiscard]] double get_border_price(PortIndex port) const { return ports_[port].received_price.value_or(price_); }
 
@@ -45,6 +46,7 @@ class LocalPlanner {
     std::optional<double> sent_price;
     std::optional<double> peer_price;  ///< The boundary price that the last solution implies for the peer.
     bool is_interior = false;
+    bool has_planned_inflow = false;
     BytesPerSecond rate = 0;
   };
 

@@ -9,7 +9,7 @@ namespace {
 constexpr double kPacingGain = 1.3;
 constexpr double kPacingFloor = 0.02;
 /// Data this close to its deadline is within its flow's share or has waited long. It gets a higher gain, and a further
-/// fraction of the capacity of each link that leads closer to the ground, even against the plan.
+/// fraction of the capacity of each link that leads closer to the ground, also one that the plan hardly uses.
 constexpr double kDueSeconds = 0.2;
 constexpr double kDuePacingGain = 1.5;
 constexpr double kDueCloserFloor = 0.15;
@@ -55,7 +55,8 @@ std::optional<HandoffSlot> LinkScheduler::select_link(bool is_express, TimePoint
     const bool is_planned = follows_plan && plan_.get_planned_rate(port) > 0;
     if (!is_planned && !plan_.is_closer_to_ground(port)) continue;
     const std::optional<EgressLink> link = egress_.get_egress_link(port);
-    if (!link || (follows_plan && !is_planned && !is_due && !link->is_downlink)) continue;
+    if (!link) continue;
+    if (follows_plan && !is_planned && !link->is_downlink && (!is_due || plan_.has_planned_inflow(port))) continue;
     has_candidate = true;
 
     const bool is_paced = follows_plan && !link->is_downlink;

@@ -132,6 +132,8 @@ std::span<const FlowDemand> SatelliteNode::get_demands() {
 
 BytesPerSecond SatelliteNode::get_planned_rate(PortIndex port) const { return get_controller().get_planned_rate(port); }
 
+bool SatelliteNode::has_planned_inflow(PortIndex port) const { return get_controller().has_planned_inflow(port); }
+
 bool SatelliteNode::is_closer_to_ground(PortIndex port) const {
   const std::optional<unsigned> neighbor_distance = get_controller().get_neighbor_distance(port);
   return neighbor_distance && neighbor_distance < get_controller().get_hop_distance();

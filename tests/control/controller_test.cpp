@@ -100,6 +100,13 @@ TEST_P(DomainSizeTest, FillsDownlinksAndSplitsThemByWeight) {
 
 INSTANTIATE_TEST_SUITE_P(Sizes, DomainSizeTest, testing::Values(1, kRingSize, 2 * kRingSize, kSatelliteCount));
 
+TEST_F(ControllerTest, OnlyTheReceivingEndOfABusyLinkHasPlannedInflow) {
+  build_torus();
+  start_competing_flows();
+  EXPECT_TRUE(mesh.get_controller(7).has_planned_inflow(mesh.find_port(7, 8)));
+  EXPECT_FALSE(mesh.get_controller(8).has_planned_inflow(mesh.find_port(8, 7)));
+}
+
 TEST_F(ControllerTest, MoreSatellitesDoNotIncreaseTenantShare) {
   build_torus();
   const std::vector<NodeId> light_sources = {2, 15, 21, 33, 40};

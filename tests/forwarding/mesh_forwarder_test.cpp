@@ -21,6 +21,7 @@ class MeshForwarderTest : public testing::Test, public Egress, public RoutingPla
     TimePoint ready_time;
     double sent_bytes = 0;
     bool is_peer_stalled = false;
+    bool has_planned_inflow = false;
   };
 
   std::optional<EgressLink> get_egress_link(PortIndex port) const override {
@@ -40,6 +41,7 @@ class MeshForwarderTest : public testing::Test, public Egress, public RoutingPla
     released_symbols += count;
   }
   BytesPerSecond get_planned_rate(PortIndex port) const override { return links[port].planned_rate; }
+  bool has_planned_inflow(PortIndex port) const override { return links[port].has_planned_inflow; }
   bool is_closer_to_ground(PortIndex port) const override { return links[port].is_closer; }
   BytesPerSecond get_share(std::size_t flow_index) const override { return shares[flow_index]; }
   std::span<const FlowBacklog> get_flows() const override { return flows; }
@@ -153,6 +155,15 @@ TEST_F(MeshForwarderTest, OnlyDueDataUsesAnUnplannedLinkTowardTheGround) {
   EXPECT_EQ(links[1].sent_bytes, 0);
   run_for(forwarder, 1s);
   EXPECT_EQ(links[1].sent_bytes, kSymbolBytes);
+}
+
+TEST_F(MeshForwarderTest, DueDataDoesNotReturnAcrossABottleneck) {
+  links[0] = {.planned_rate = 0.5 * kCapacity, .allowed_symbols = 0};
+  links[1] = {.is_closer = true, .has_planned_inflow = true};
+  MeshForwarder forwarder = make_forwarder();
+  forwarder.enqueue_batch(make_relayed(1, 0s));
+  run_for(forwarder, 1s);
+  EXPECT_EQ(links[1].sent_bytes, 0);
 }
 
 TEST_F(MeshForwarderTest, AfterAnOutageAShortBacklogPrecedesStrandedDataAndSmallShares) {
