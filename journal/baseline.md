@@ -27,3 +27,21 @@ Alternating with 31d6938: `benchmarks/node/node_targets.py`, on a processor with
 | Small files a second | 2,132, 1,885, 1,899 | 2,493, 2,050, 2,249 |
 
 Only the median for small files lies outside the baseline's range.
+
+Alternating with 8c0926d, on 32 cores without GFNI: `emulate saturated --scale 0.02` on seeds 11, 12 and 13, then
+`node_targets.py --file-bytes 2000000000` with in-process impairment, the baseline's only method.
+
+| Figure | fa2b981 | 8c0926d |
+| --- | --- | --- |
+| Efficiency | 0.952, 0.951, 0.952 | 0.950, 0.952, 0.952 |
+| Worst share ratio | 0.870, 0.901, 0.932 | 0.893, 0.920, 0.915 |
+| Small file p99, s | 14.2, 11.2, 7.2 | 4.2, 3.6, 3.0 |
+| CPU seconds (only 8c0926d disables address randomization) | 1,503, 1,543, 1,459 | 1,454, 1,418, 1,419 |
+| Largest satellite, MB | 42, 41, 40 | 52, 48, 47 |
+| One file, Gbit/s | 4.03, 3.98, 4.03 | 3.67, 3.82, 4.63 |
+| CPU for it, s/GB | 5.54, 5.33, 5.60 | 5.61, 5.59, 4.95 |
+| Relay, Gbit/s per core | 3.50, 4.12, 3.94 | 4.05, 4.94, 4.15 |
+| Portable relay | 3.33, 3.72, 3.83 | 3.94, 4.21, 3.70 |
+
+The share ratio is below df51bd5's, which took capacity from bursts ([cut-off-regions.md](cut-off-regions.md)). The ranges of every
+node figure overlap, and memory is 18% higher.

@@ -78,6 +78,10 @@ The other ten were within 0.005 of no effect.
   latency (with a wider definition of due), and no rule at all was as good as 0.3 s once due data may leave the plan. Removed.
 - **Accepting any sums until the first scales exist.** A count of 76 then blocked the fleet's for 2 s, prices overshot by 4, and
   `policies` lost 0.014 of efficiency. Sums from a fleet more than twice as large are accepted instead.
+- **Due data on every link toward the ground.** On `narrow_mesh` it returned across the bottleneck. The reporting runs with real
+  processes showed it (0.911 at scale 0.01). On seeds 1 to 3, efficiency was 0.912; with links excluded that carry planned inflow of
+  88%, 30% or 1% of their capacity, 0.921, 0.922 and 0.923. The product excludes them from 10%. **Wrong guess:** the early rounds'
+  control traffic; without them it was 0.911.
 
 ## What remains
 

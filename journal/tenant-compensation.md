@@ -47,5 +47,5 @@ starts, until its fraction and the plan have followed. After the changes of [cut
 | A neighbor's queue of 10 symbols, not 24 | 0.925 / 0.883 | Twice the window | 0.927 |
 | Due data stays close to the plan | 0.928 / 0.885 | Pacing at 1.8x | 0.928 |
 
-None exceeds the noise, so none was kept. The compensation now decays over 40 s, and a flow within its share is charged what it sends, not
+None exceeds the noise at this scale, so none was kept; the last row on the left mattered at scale 0.01 (see that entry). The compensation now decays over 40 s, and a flow within its share is charged what it sends, not
 what it demands: alone, a decay of 80 s and that charge each took `policies` seed 1 from 0.859 to 0.888.
