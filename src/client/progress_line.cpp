@@ -6,6 +6,7 @@
 
 #include <utility>
 
+#include "base/arithmetic.hpp"
 #include "base/format_units.hpp"
 
 namespace crossflow {
@@ -30,7 +31,7 @@ bool ProgressLine::needs_refresh() const {
 void ProgressLine::draw_line(std::uint64_t done_bytes, std::uint64_t total_bytes, std::string_view activity) {
   const TimePoint now = TimePoint::clock::now();
   const auto added_bytes =
-      static_cast<double>(done_bytes - std::min(done_bytes, std::exchange(drawn_bytes_, done_bytes)));
+      static_cast<double>(subtract_saturating(done_bytes, std::exchange(drawn_bytes_, done_bytes)));
   const BytesPerSecond sample = added_bytes / to_seconds(now - std::exchange(draw_time_, now));
   rate_ = rate_ == 0 ? sample : rate_ + kRateSmoothing * (sample - rate_);
   const std::uint64_t percent = done_bytes >= total_bytes ? 100 : 100 * done_bytes / total_bytes;

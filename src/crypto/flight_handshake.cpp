@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/arithmetic.hpp"
 #include "crypto/sha256.hpp"
 
 namespace crossflow {
@@ -16,8 +17,8 @@ constexpr std::size_t kMinDatagramBytes = 256;
 /// starts just above a low-orbit round trip, and grows only after more failures than random loss explains.
 Duration get_retransmission_timeout(unsigned retransmission_count) {
   constexpr unsigned kConstantTimeoutCount = 4;
-  constexpr unsigned kMaxDoublingCount = 3;
-  const unsigned excess_count = retransmission_count - std::min(retransmission_count, kConstantTimeoutCount);
+  constexpr std::size_t kMaxDoublingCount = 3;
+  const std::size_t excess_count = subtract_saturating(retransmission_count, kConstantTimeoutCount);
   return 100ms * (1 << std::min(excess_count, kMaxDoublingCount));
 }
 

@@ -131,7 +131,7 @@ class DirectoryBackend final : public StoreBackend {
                          ContentPieces content) override {
     ASSIGN_OR_RETURN(const auto output, file_system_.open_file(get_upload_path(upload), OpenMode::Write));
     // A write would extend a truncated file, and leave zeros where segments were.
-    RETURN_IF_ERROR(check_upload_size(*output, upload, file.size));
+    RETURN_IF_ERROR(check_staged_size(*output, upload.attempt, file.size, ErrorCode::NotFound));
     RETURN_IF_ERROR(output->write_vectored(index * file.segment_bytes, content));
     return output->sync_data();
   }
@@ -141,7 +141,7 @@ class DirectoryBackend final : public StoreBackend {
     RETURN_IF_ERROR(create_name_directories(upload.attempt, name));
     RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, file_system_.rename_path(get_upload_path(upload), path)));
     ASSIGN_OR_RETURN(const auto content, open_completed_upload(upload.attempt, name));
-    RETURN_IF_ERROR(check_upload_size(*content, upload, file.size));
+    RETURN_IF_ERROR(check_staged_size(*content, upload.attempt, file.size, ErrorCode::NotFound));
     DirectoryMemo synced;
     return sync_staged_path(synced, upload.attempt, name);
   }
@@ -154,9 +154,7 @@ class DirectoryBackend final : public StoreBackend {
     const auto content = open_completed_upload(attempt, name);
     if (!content && content.error().code == ErrorCode::NotFound) return {};  // Already published.
     RETURN_IF_ERROR(content);
-    Result<> result = check_upload_size(**content, {.attempt = attempt}, size);
-    if (!result && result.error().code == ErrorCode::NotFound) result.error().code = ErrorCode::Corrupt;
-    return result;
+    return check_staged_size(**content, attempt, size, ErrorCode::Corrupt);
   }
 
   BatchResults publish_attempts(std::span<const Attempt> attempts) override {

@@ -141,7 +141,7 @@ class S3Backend final : public StoreBackend {
     // NotFound is also the answer when another node, or a try whose reply was lost, has completed the upload.
     RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, assemble_parts(upload, file)));
     ASSIGN_OR_RETURN(const auto object, open_completed_upload(upload.attempt, name));
-    RETURN_IF_ERROR(check_upload_size(*object, upload, file.size));
+    RETURN_IF_ERROR(check_staged_size(*object, upload.attempt, file.size, ErrorCode::NotFound));
     return abort_uploads(upload.attempt);  // A retry of start_upload() can have left a second one.
   }
 

@@ -1,12 +1,14 @@
 #include "storage/spool_space.hpp"
 
+#include "base/arithmetic.hpp"
+
 namespace crossflow {
 namespace {
 
 /// A dynamic threshold, as in the shared buffer of a switch: a lone tenant gets most of the spool, and however many
 /// tenants are at their limit, some space remains for another.
 std::uint64_t get_default_limit(std::uint64_t capacity, std::uint64_t usage_of_others) {
-  const std::uint64_t remainder = capacity - std::min(capacity, usage_of_others);
+  const std::uint64_t remainder = subtract_saturating(capacity, usage_of_others);
   return remainder - remainder / 10;
 }
 

@@ -103,8 +103,8 @@ class StoreBackend {
   Result<std::string> elect_record(const std::string& key, const std::string& text);
 };
 
-/// Fails with NotFound, as for lost content, unless `content` has `expected_size`.
-Result<> check_upload_size(File& content, const Upload& upload, std::uint64_t expected_size);
+/// Fails with `mismatch_code` unless `content` has `expected_size`.
+Result<> check_staged_size(File& content, const Attempt& attempt, std::uint64_t expected_size, ErrorCode mismatch_code);
 
 /// Which of the stores of one fleet a backend is.
 struct StorePosition {

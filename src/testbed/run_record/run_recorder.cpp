@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "base/arithmetic.hpp"
+
 namespace crossflow {
 
 double get_sample_interval_s(const Scenario& scenario) {
@@ -87,7 +89,7 @@ void RunRecorder::record_node_report(NodeIndex node, double time_s, NodeReport r
       observations_.traffic.push_back({{node, port},
                                        latest.time_s,
                                        time_s,
-                                       sent_bytes - std::min(sent_bytes, previous.node.ports[port].counters.sent_bytes),
+                                       subtract_saturating(sent_bytes, previous.node.ports[port].counters.sent_bytes),
                                        statistics.status.capacity,
                                        statistics.planned_rate});
     }

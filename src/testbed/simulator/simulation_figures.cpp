@@ -5,6 +5,8 @@
 
 #include <numeric>
 
+#include "base/arithmetic.hpp"
+
 namespace crossflow {
 namespace {
 
@@ -69,7 +71,7 @@ void add_memory_figures(Simulation& simulation, RunRecord& record) {
       simulation.get_hosts()[node].kill_process();
       simulation.get_hosts()[node].get_exit_reports() = std::vector<NodeReport>();
     }
-    const std::uint64_t freed_bytes = heap_bytes - std::min(heap_bytes, get_heap_bytes());
+    const std::uint64_t freed_bytes = subtract_saturating(heap_bytes, get_heap_bytes());
     record.description.figures.emplace_back(fmt::format("mean_{}_heap_bytes", to_string(role)),
                                             freed_bytes / nodes.size());
   }
