@@ -208,7 +208,7 @@ class BackendStore final : public DeliveryStore {
                               const ReleaseInfo& release, WallTime now) {
     const auto abandon = [&] { return staging_.abandon_election(election).map([] { return false; }); };
     if (election.size != file.size || election.segment_bytes != file.segment_bytes) return abandon();
-    ASSIGN_OR_RETURN(const AttemptProgress progress, staging_.refresh_progress(election, now));
+    ASSIGN_OR_RETURN(AttemptProgress progress, staging_.refresh_progress(election, now));
     for (const auto& [index, hash_hex] : progress.segments) {
       if (index >= segment_hashes.size() || hash_hex != to_hex(segment_hashes[index])) return abandon();
     }
@@ -220,6 +220,9 @@ class BackendStore final : public DeliveryStore {
     const Result<> completion = backend_->complete_upload(election.upload, file, release.name);
     if (!completion && completion.error().code == ErrorCode::NotFound) return abandon();
     RETURN_IF_ERROR(completion);
+    ASSIGN_OR_RETURN(const bool has_foreign_write,
+                     staging_.record_foreign_write(election.upload.attempt, release.name));
+    if (has_foreign_write) progress.start_seconds.reset();
     Result<bool> is_verified =
         read_back_segments(election.upload.attempt, progress, file, segment_hashes, release.name, now);
     if (!is_verified && is_verified.error().code == ErrorCode::NotFound) return abandon();

@@ -4,6 +4,7 @@
 #include <set>
 #include <tuple>
 
+#include "storage/publication_verifier.hpp"
 #include "storage/store_backend.hpp"
 
 namespace crossflow {
@@ -45,8 +46,11 @@ BatchResults write_and_sync_files(std::size_t item_count, const auto& write_file
 
 class DirectoryBackend final : public StoreBackend {
  public:
-  DirectoryBackend(FileSystem& file_system, std::string root, std::uint64_t seed)
-      : file_system_(file_system), root_(std::move(root)), temporary_names_(seed) {}
+  DirectoryBackend(FileSystem& file_system, std::string root, const DeliveryStoreSettings& settings)
+      : file_system_(file_system),
+        root_(std::move(root)),
+        temporary_names_(settings.seed),
+        verifier_(settings.read_back_bytes_per_call) {}
 
   BatchResults create_records(std::span<const StoreRecord> records) override {
     std::vector<std::string> temporary_paths(records.size());
@@ -121,6 +125,7 @@ class DirectoryBackend final : public StoreBackend {
   Result<std::string> start_upload(const Attempt& attempt, std::uint64_t size) override {
     ASSIGN_OR_RETURN(const auto file, create_staged_file(attempt, attempt.id));
     RETURN_IF_ERROR(file->set_size(size));
+    RETURN_IF_ERROR(file->write_tracked(0, {}));  // Otherwise the creation would count as a foreign write.
     RETURN_IF_ERROR(file->sync_data());
     DirectoryMemo synced;
     RETURN_IF_ERROR(sync_staged_path(synced, attempt, attempt.id));
@@ -132,7 +137,7 @@ class DirectoryBackend final : public StoreBackend {
     ASSIGN_OR_RETURN(const auto output, file_system_.open_file(get_upload_path(upload), OpenMode::Write));
     // A write would extend a truncated file, and leave zeros where segments were.
     RETURN_IF_ERROR(check_staged_size(*output, upload.attempt, file.size, ErrorCode::NotFound));
-    RETURN_IF_ERROR(output->write_vectored(index * file.segment_bytes, content));
+    RETURN_IF_ERROR(output->write_tracked(index * file.segment_bytes, content));
     return output->sync_data();
   }
 
@@ -150,11 +155,21 @@ class DirectoryBackend final : public StoreBackend {
     return file_system_.open_file(get_staging_path(attempt) + "/" + name, OpenMode::Read);
   }
 
-  Result<> check_unpublished_size(const Attempt& attempt, const std::string& name, std::uint64_t size) override {
-    const auto content = open_completed_upload(attempt, name);
-    if (!content && content.error().code == ErrorCode::NotFound) return {};  // Already published.
-    RETURN_IF_ERROR(content);
-    return check_staged_size(**content, attempt, size, ErrorCode::Corrupt);
+  Result<bool> has_foreign_write(const Attempt& attempt, const std::string& name) override {
+    ASSIGN_OR_RETURN(const auto content, find_staged_file(attempt, name));
+    return content ? content->has_untracked_write() : false;
+  }
+
+  Result<> check_unpublished_content(const Attempt& attempt, const ReleaseInfo& release,
+                                     const std::string& record_key) override {
+    ASSIGN_OR_RETURN(const auto content, find_staged_file(attempt, release.name));
+    if (!content) return {};  // Already published.
+    RETURN_IF_ERROR(check_staged_size(*content, attempt, release.size, ErrorCode::Corrupt));
+    ASSIGN_OR_RETURN(const auto record, file_system_.open_file(get_path(record_key), OpenMode::Read));
+    ASSIGN_OR_RETURN(const WallTime commit_time, record->get_modification_time());
+    ASSIGN_OR_RETURN(const WallTime modification_time, content->get_modification_time());
+    if (modification_time <= commit_time) return {};
+    return verifier_.verify_content(attempt, release, *content, modification_time);
   }
 
   BatchResults publish_attempts(std::span<const Attempt> attempts) override {
@@ -197,6 +212,13 @@ class DirectoryBackend final : public StoreBackend {
   }
   [[nodiscard]] std::string get_published_path(const Attempt& attempt) const {
     return fmt::format("{}/{}/{}", root_, attempt.file.tenant, attempt.file.file_id);
+  }
+
+  /// Returns null if the file is absent.
+  Result<std::unique_ptr<File>> find_staged_file(const Attempt& attempt, const std::string& name) {
+    auto content = open_completed_upload(attempt, name);
+    if (!content && content.error().code == ErrorCode::NotFound) return nullptr;
+    return content;
   }
 
   Result<> sync_parent(DirectoryMemo& synced, const std::string& path) {
@@ -269,6 +291,7 @@ class DirectoryBackend final : public StoreBackend {
   FileSystem& file_system_;
   const std::string root_;
   RandomNames temporary_names_;
+  PublicationVerifier verifier_;
   std::mutex mutex_;
   std::set<std::string> permanent_directories_;
 };
@@ -278,8 +301,8 @@ class DirectoryBackend final : public StoreBackend {
 Result<std::unique_ptr<StoreBackend>> open_directory_backend(FileSystem& file_system, const std::string& directory,
                                                              const DeliveryStoreSettings& settings) {
   if (directory.empty()) return make_error(ErrorCode::InvalidArgument, "the delivery store's directory name is empty");
-  auto backend = std::make_unique<DirectoryBackend>(
-      file_system, directory.substr(0, directory.find_last_not_of('/') + 1), settings.seed);
+  auto backend = std::make_unique<DirectoryBackend>(file_system,
+                                                    directory.substr(0, directory.find_last_not_of('/') + 1), settings);
   if (!settings.is_read_only) RETURN_IF_ERROR(create_directories(file_system, backend->get_path(kTemporaryArea)));
   return backend;
 }

@@ -33,7 +33,7 @@ Result<> Ledger::finalize_record(const LedgerRecord& record) {
   if (!record.release) return {};
   const Attempt attempt = get_released_attempt(record);
   // A crash or an unusable tenant directory can delay the publication for days after the commit's checks.
-  RETURN_IF_ERROR(backend_.check_unpublished_size(attempt, record.release->name, record.release->size));
+  RETURN_IF_ERROR(backend_.check_unpublished_content(attempt, *record.release, get_record_key(record.key.file)));
   return backend_.publish_attempts({&attempt, 1})[0];
 }
 

@@ -65,8 +65,7 @@ class PosixFile final : public File {
   PosixFile(int descriptor, std::string path) : descriptor_(descriptor), path_(std::move(path)) {}
 
   Result<std::uint64_t> get_size() override {
-    struct stat status{};
-    if (::fstat(descriptor_.get(), &status) != 0) return make_system_error("stat", path_);
+    ASSIGN_OR_RETURN(const auto status, read_status());
     return status.st_size;
   }
 
@@ -122,7 +121,47 @@ class PosixFile final : public File {
   // Without a WAIT flag this does not consume a writeback error, so sync_data() still reports it.
   void start_writeback() override { ::sync_file_range(descriptor_.get(), 0, 0, SYNC_FILE_RANGE_WRITE); }
 
+  Result<WallTime> get_modification_time() override {
+    ASSIGN_OR_RETURN(const auto status, read_status());
+    return WallTime(std::chrono::seconds(status.st_mtim.tv_sec) + Duration(status.st_mtim.tv_nsec));
+  }
+
+  // A tracked write holds a shared lock, and ends by rounding the modification time down to a whole second. Any other
+  // write leaves a fraction. A failure of either step can only make has_untracked_write() true, so it is ignored.
+  Result<> write_tracked(std::uint64_t offset, std::span<const ByteView> buffers) override {
+    run_lock_command(F_OFD_SETLK, F_RDLCK);
+    Result<> result = write_vectored(offset, buffers);
+    if (const auto status = read_status()) {
+      const timespec times[] = {{.tv_nsec = UTIME_OMIT}, {.tv_sec = status->st_mtim.tv_sec}};
+      ::futimens(descriptor_.get(), times);
+    }
+    run_lock_command(F_OFD_SETLK, F_UNLCK);
+    return result;
+  }
+
+  Result<bool> has_untracked_write() override {
+    constexpr int kCheckCount = 3;  // A tracked write can end between the two system calls of one check.
+    for (int count = 0; count < kCheckCount; ++count) {
+      ASSIGN_OR_RETURN(const auto status, read_status());
+      if (status.st_mtim.tv_nsec == 0 || run_lock_command(F_OFD_GETLK, F_WRLCK) == F_RDLCK) return false;
+    }
+    return true;
+  }
+
  private:
+  Result<struct stat> read_status() {
+    struct stat status{};
+    if (::fstat(descriptor_.get(), &status) != 0) return make_system_error("stat", path_);
+    return status;
+  }
+
+  /// Applies `command` to the whole file, without waiting. Returns l_type, which a failure leaves as `lock_type`.
+  int run_lock_command(int command, std::int16_t lock_type) {
+    struct flock lock{.l_type = lock_type, .l_whence = SEEK_SET};
+    ::fcntl(descriptor_.get(), command, &lock);
+    return lock.l_type;
+  }
+
   bool should_bypass_cache(std::size_t size) {
     if (size < kMinDirectBytes) return false;
     std::call_once(direct_open_flag_, [this] {

@@ -149,9 +149,12 @@ class S3Backend final : public StoreBackend {
     return open_release(get_release_path(attempt, name));
   }
 
+  /// S3 cannot modify a range of a part or of an object.
+  Result<bool> has_foreign_write(const Attempt& /*attempt*/, const std::string& /*name*/) override { return false; }
+
   /// The ledger record is the release, so a committed object is already visible.
-  Result<> check_unpublished_size(const Attempt& /*attempt*/, const std::string& /*name*/,
-                                  std::uint64_t /*size*/) override {
+  Result<> check_unpublished_content(const Attempt& /*attempt*/, const ReleaseInfo& /*release*/,
+                                     const std::string& /*record_key*/) override {
     return {};
   }
 

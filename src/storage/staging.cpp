@@ -33,6 +33,8 @@ std::string get_lease_key(const Attempt& attempt, std::int64_t seconds) {
   return get_progress_key(attempt, fmt::format("lease_{}", seconds));
 }
 
+std::string get_start_name(std::int64_t seconds) { return fmt::format("start_{}", seconds); }
+
 std::string to_string(AttemptDecision decision) { return decision == AttemptDecision::Commit ? "commit" : "collect"; }
 
 std::int64_t to_unix_seconds(WallTime time) { return std::chrono::system_clock::to_time_t(time); }
@@ -88,7 +90,7 @@ Result<Election> Staging::elect_attempt(const StagedFile& file, WallTime now) {
     const Attempt attempt{file.key.file, kElectedAttemptPrefix + attempt_ids_.draw_name()};
     const Result<> result = backend_.start_upload(attempt, file.size).and_then([&](const std::string& upload_id) {
       // An attempt without this record is read back, so a failure costs only time.
-      std::ignore = write_progress_record(attempt, fmt::format("start_{}", to_unix_seconds(now)));
+      std::ignore = write_progress_record(attempt, get_start_name(to_unix_seconds(now)));
       return backend_.create_record(get_election_key(file.key),
                                     fmt::format("{}_{}_{}_{}", attempt.id, file.size, file.segment_bytes, upload_id));
     });
@@ -114,6 +116,7 @@ Result<> Staging::write_segment(const Election& election, std::uint32_t index, c
     return make_error(ErrorCode::Conflict, "segment {} has hash {}, expected {}", index, hash_hex, claimed_hash_hex);
   }
   const StagedFile file{election.key, election.size, election.segment_bytes};
+  RETURN_IF_ERROR(record_foreign_write(attempt, election.upload.upload_id));
   RETURN_IF_ERROR(backend_.write_segment(election.upload, file, index, content));
   return write_progress_record(attempt, fmt::format("segment_{}_{}", index, hash_hex));
 }
@@ -164,6 +167,17 @@ std::size_t Staging::count_segments_verified_since(const AttemptProgress& progre
 
 Result<> Staging::record_verified_count(const Attempt& attempt, std::size_t segment_count, WallTime now) {
   return write_progress_record(attempt, fmt::format("verified_{}_{}", to_unix_seconds(now), segment_count));
+}
+
+Result<bool> Staging::record_foreign_write(const Attempt& attempt, const std::string& name) {
+  ASSIGN_OR_RETURN(const bool has_foreign_write, backend_.has_foreign_write(attempt, name));
+  if (!has_foreign_write) return false;
+  ASSIGN_OR_RETURN(const AttemptProgress progress, read_progress(attempt));
+  if (progress.start_seconds) {
+    RETURN_IF_ERROR(backend_.remove_record(get_progress_key(attempt, get_start_name(*progress.start_seconds))));
+  }
+  RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, backend_.sync_records(attempt.get_key(kProgressArea))));
+  return true;
 }
 
 Result<> Staging::write_progress_record(const Attempt& attempt, std::string_view name, std::string_view text) {

@@ -51,6 +51,9 @@ class Staging {
   /// Returns the number of leading segments that were written or read back at or after `time`.
   static std::size_t count_segments_verified_since(const AttemptProgress& progress, WallTime time);
   Result<> record_verified_count(const Attempt& attempt, std::size_t segment_count, WallTime now);
+  /// Returns StoreBackend::has_foreign_write(). If true, durably removes the attempt's start time, which causes its
+  /// read-back even after the next segment has overwritten that evidence.
+  Result<bool> record_foreign_write(const Attempt& attempt, const std::string& name);
 
   /// Returns whether `decision` is the attempt's decision.
   Result<bool> propose_decision(const Attempt& attempt, AttemptDecision decision);

@@ -82,8 +82,13 @@ class StoreBackend {
   virtual Result<> complete_upload(const Upload& upload, const StagedFile& file, const std::string& name) = 0;
   /// Opens the content after complete_upload(). May fail with NotFound once the attempt is published or discarded.
   virtual Result<std::unique_ptr<File>> open_completed_upload(const Attempt& attempt, const std::string& name) = 0;
-  /// Fails with Corrupt if publish_attempts() would make content visible that does not have `size` bytes.
-  virtual Result<> check_unpublished_size(const Attempt& attempt, const std::string& name, std::uint64_t size) = 0;
+  /// Returns whether anything but a finished write_segment() may have modified the content since the last one. `name`
+  /// is the upload ID until complete_upload().
+  virtual Result<bool> has_foreign_write(const Attempt& attempt, const std::string& name) = 0;
+  /// Fails with Corrupt if publish_attempts() would make content visible that has the wrong size, or that was changed
+  /// after the creation of the ledger record `record_key`. Fails with Unavailable while that needs more calls.
+  virtual Result<> check_unpublished_content(const Attempt& attempt, const ReleaseInfo& release,
+                                             const std::string& record_key) = 0;
   /// Durably consumes the staging of each attempt. Succeeds if it has already been consumed.
   virtual BatchResults publish_attempts(std::span<const Attempt> attempts) = 0;
   /// Removes the content of an attempt that the ledger can never name.
