@@ -90,7 +90,7 @@ StatisticFields<ReceiverCounters> get_statistic_fields(const ReceiverCounters&) 
       {"corrupt_segments", Counter, &Record::corrupt_segments, "Segments that failed their hash or format check."},
       {"expired_segments", Counter, &Record::expired_segments, "Incomplete segments that were dropped."},
       {"deferred_segments", Counter, &Record::deferred_segments,
-       "Segments dropped because a working store refuses their file. Their source sends them again."},
+       "Segments dropped because their file cannot be stored while others can. Their source sends them again."},
       {"spilled_bytes", Counter, &Record::spilled_bytes, "Bytes of incomplete segments written to scratch space."},
       {"released_files", Counter, &Record::released_files, "Files published by this node."},
       {"collected_attempts", Counter, &Record::collected_attempts, "Abandoned staging entries removed."},
@@ -102,6 +102,7 @@ StatisticFields<ReceiverCounters> get_statistic_fields(const ReceiverCounters&) 
       {"signatures", Counter, &Record::signatures, "Signatures made."},
       {"assembly_bytes", Gauge, &Record::assembly_bytes, "Memory that incomplete segments use."},
       {"store_backlog_bytes", Gauge, &Record::store_backlog_bytes, "Bytes that wait for the delivery store."},
+      {"failed_stores", Gauge, &Record::failed_stores, "Delivery stores that failed while another one worked."},
       {"is_store_down", Gauge, &Record::is_store_down, "1 while the delivery store fails."},
   };
   return kFields;

@@ -13,6 +13,7 @@ class StoreHealth {
  public:
   static constexpr Duration kStallTimeout = 15s;
   /// A stalled node gets no new work that could succeed, and the cause may be one file, so the state expires.
+  /// It does not while one of several stores has failed, because probes detect that recovery.
   static constexpr Duration kMaxStallDuration = 5min;
 
   void update_state(const ReceiverCounters& counters, TimePoint now);

@@ -134,7 +134,9 @@ class BackendStore final : public DeliveryStore {
   }
 
   Result<std::size_t> collect_staging(WallTime now) override { return staging_.collect_attempts(now); }
-  Result<> probe_write_access() override { return staging_.probe_write_access(); }
+  Result<> probe_write_access(std::size_t /*store_index*/, std::uint64_t byte_count) override {
+    return staging_.probe_write_access(byte_count);
+  }
 
   Result<std::vector<std::string>> list_tenants() override { return ledger_.list_tenants(); }
   Result<std::vector<std::string>> list_file_ids(const std::string& tenant) override {

@@ -87,9 +87,13 @@ class DeliveryStore {
   /// Completes interrupted publications, and removes staging that lost its file ID or whose lease has expired. Returns
   /// the number of attempts removed. Call it at start-up and then every few minutes.
   virtual Result<std::size_t> collect_staging(WallTime now) = 0;
-  /// Durably creates and then removes a record that belongs to no tenant. This distinguishes an outage of the store
-  /// from an error of one file.
-  virtual Result<> probe_write_access() = 0;
+
+  /// File IDs can be spread over several stores, which fail independently.
+  [[nodiscard]] virtual std::size_t get_store_count() const { return 1; }
+  [[nodiscard]] virtual std::size_t get_store_index(const FileKey& /*key*/) const { return 0; }
+  /// Durably creates and then removes a record of `byte_count` > 0 bytes that belongs to no tenant. This distinguishes
+  /// an outage of the store from an error of one file.
+  virtual Result<> probe_write_access(std::size_t store_index, std::uint64_t byte_count) = 0;
 
   /// These need only read access and sync nothing, so they must not lead to a receipt. Lists are sorted.
   virtual Result<std::vector<std::string>> list_tenants() = 0;
@@ -123,6 +127,9 @@ inline constexpr std::string_view kStoreStateDirectory = ".crossflow";
 /// the file under its name.
 Result<std::unique_ptr<DeliveryStore>> open_directory_store(FileSystem& file_system, const std::string& directory,
                                                             const DeliveryStoreSettings& settings);
+
+/// Spreads file IDs over `stores`, of which there is at least one.
+std::unique_ptr<DeliveryStore> combine_stores(std::vector<std::unique_ptr<DeliveryStore>> stores);
 
 /// Each location is a directory, or s3://BUCKET[/PREFIX] with the AWS_* environment variables. File IDs are spread over
 /// several locations by hash; each store remembers its position in the list, and refuses to open in another.

@@ -52,9 +52,15 @@ class ShardedStore final : public DeliveryStore {
     return total_count;
   }
 
-  Result<> probe_write_access() override {
-    for (const auto& store : stores_) RETURN_IF_ERROR(store->probe_write_access());
-    return {};
+  [[nodiscard]] std::size_t get_store_count() const override { return stores_.size(); }
+  /// The hash is part of the store format.
+  [[nodiscard]] std::size_t get_store_index(const FileKey& key) const override {
+    std::uint64_t hash = 0;
+    for (const unsigned char byte : key.file_id) hash = mix_bits(hash ^ byte);
+    return hash % stores_.size();
+  }
+  Result<> probe_write_access(std::size_t store_index, std::uint64_t byte_count) override {
+    return stores_[store_index]->probe_write_access(0, byte_count);
   }
 
   Result<std::vector<std::string>> list_tenants() override {
@@ -77,12 +83,7 @@ class ShardedStore final : public DeliveryStore {
   }
 
  private:
-  /// The hash is part of the store format.
-  [[nodiscard]] DeliveryStore& select_store(const FileKey& key) const {
-    std::uint64_t hash = 0;
-    for (const unsigned char byte : key.file_id) hash = mix_bits(hash ^ byte);
-    return *stores_[hash % stores_.size()];
-  }
+  [[nodiscard]] DeliveryStore& select_store(const FileKey& key) const { return *stores_[get_store_index(key)]; }
 
   template <typename ListNames>
   Result<std::vector<std::string>> merge_lists(const ListNames& list_names) {
@@ -112,6 +113,11 @@ Result<std::unique_ptr<StoreBackend>> open_backend(const std::string& location, 
 
 }  // namespace
 
+std::unique_ptr<DeliveryStore> combine_stores(std::vector<std::unique_ptr<DeliveryStore>> stores) {
+  if (stores.size() == 1) return std::move(stores[0]);
+  return std::make_unique<ShardedStore>(std::move(stores));
+}
+
 Result<std::unique_ptr<DeliveryStore>> open_delivery_store(const std::vector<std::string>& locations,
                                                            const DeliveryStoreSettings& settings) {
   if (locations.empty()) return make_error(ErrorCode::InvalidArgument, "the list of delivery stores is empty");
@@ -121,8 +127,7 @@ Result<std::unique_ptr<DeliveryStore>> open_delivery_store(const std::vector<std
     ASSIGN_OR_RETURN(auto store, open_backend_store(std::move(backend), settings, {stores.size(), locations.size()}));
     stores.push_back(std::move(store));
   }
-  if (stores.size() == 1) return std::move(stores[0]);
-  return std::make_unique<ShardedStore>(std::move(stores));
+  return combine_stores(std::move(stores));
 }
 
 }  // namespace crossflow

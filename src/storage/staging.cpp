@@ -291,9 +291,9 @@ Result<> Staging::collect_election(const FileKey& file, const std::string& manif
   return is_staged ? Result<>() : end_election(*election);
 }
 
-Result<> Staging::probe_write_access() {
+Result<> Staging::probe_write_access(std::uint64_t byte_count) {
   const std::string key = fmt::format("{}/probe_{}", kTemporaryArea, attempt_ids_.draw_name());
-  RETURN_IF_ERROR(backend_.create_record(key, "probe"));
+  RETURN_IF_ERROR(backend_.create_record(key, std::string(byte_count, 'p')));
   return backend_.remove_record(key);
 }
 

@@ -65,7 +65,7 @@ class Staging {
   Result<> retire_attempt(const Attempt& attempt);
 
   Result<std::size_t> collect_attempts(WallTime now);
-  Result<> probe_write_access();
+  Result<> probe_write_access(std::uint64_t byte_count);
 
  private:
   Result<AttemptProgress> read_progress(const Attempt& attempt);

@@ -16,6 +16,7 @@ class FinishedStreams {
     std::optional<ReceiptEntry> receipt_entry;
     TimePoint expiry_time = TimePoint::max();
     Duration deferral{};
+    std::size_t store_index = 0;  ///< Of a deferred stream.
   };
 
   [[nodiscard]] const Record* find_record(std::uint64_t stream_id, TimePoint now) const {
@@ -23,11 +24,23 @@ class FinishedStreams {
     return position == records_.end() || now >= position->second.expiry_time ? nullptr : &position->second;
   }
   /// Reports a dropped stream as decoded for an exponentially growing time, which delays its retransmission.
-  void defer_stream(std::uint64_t stream_id, TimePoint now) {
+  void defer_stream(std::uint64_t stream_id, std::size_t store_index, TimePoint now) {
     const auto position = records_.find(stream_id);
     const Duration previous_deferral = position == records_.end() ? Duration() : position->second.deferral;
     const Duration deferral = std::clamp(4 * previous_deferral, kMinDeferral, kMaxDeferral);
-    add_record(stream_id, {.state = status_format::DECODED, .expiry_time = now + deferral, .deferral = deferral});
+    add_record(stream_id, {.state = status_format::DECODED,
+                           .expiry_time = now + deferral,
+                           .deferral = deferral,
+                           .store_index = store_index});
+  }
+  /// Reports a dropped stream as decoded until end_deferrals().
+  void defer_stream_indefinitely(std::uint64_t stream_id, std::size_t store_index) {
+    add_record(stream_id, {.state = status_format::DECODED, .store_index = store_index});
+  }
+  void end_deferrals(std::size_t store_index, TimePoint now) {
+    for (auto& [stream_id, record] : records_) {
+      if (record.state == status_format::DECODED && record.store_index == store_index) record.expiry_time = now;
+    }
   }
   void add_record(std::uint64_t stream_id, const Record& record) {
     if (records_.insert_or_assign(stream_id, record).second) stream_ids_.push_back(stream_id);
@@ -68,6 +81,7 @@ class Receiver::Implementation final : public StoreListener {
   Implementation(const ReceiverSettings& settings, DeliveryStore& store, FileSystem& scratch, Credentials& credentials,
                  Executor& executor, ReceiverObserver* observer, std::uint64_t seed, TimePoint now)
       : settings_(settings),
+        store_(store),
         observer_(observer),
         assemblies_(settings, scratch, executor, observer, counters_, now),
         scheduler_(ReleaseProtocol(store, scratch, credentials), store, executor, *this, counters_, seed, now),
@@ -87,13 +101,24 @@ class Receiver::Implementation final : public StoreListener {
     } else if (result.error().step == SegmentFailure::Step::Store) {
       // The source still has the file, so the segment need not occupy the backlog that all tenants share.
       ++counters_.deferred_segments;
-      finished_.defer_stream(assembly.get_stream_id(), now);
+      finished_.defer_stream(assembly.get_stream_id(), store_.get_store_index(header.key.file), now);
       assemblies_.remove_entry(assembly.get_stream_id());
     } else {
       ++counters_.scratch_errors;
       ++counters_.expired_segments;
       assemblies_.remove_entry(assembly.get_stream_id());
     }
+  }
+
+  void on_segment_dropped(const StreamAssembly& assembly) override {
+    ++counters_.deferred_segments;
+    finished_.defer_stream_indefinitely(assembly.get_stream_id(),
+                                        store_.get_store_index(assembly.get_header()->key.file));
+    assemblies_.remove_entry(assembly.get_stream_id());
+  }
+
+  void on_store_recovered(std::size_t store_index, TimePoint now) override {
+    finished_.end_deferrals(store_index, now);
   }
 
   void on_inquiry_finished(const FileInquiry& inquiry, const Result<FileProgress>& result, TimePoint now) override {
@@ -183,6 +208,7 @@ class Receiver::Implementation final : public StoreListener {
   }
 
   ReceiverSettings settings_;
+  const DeliveryStore& store_;
   ReceiverObserver* observer_;
   ReceiverCounters counters_;
   AssemblyTable assemblies_;

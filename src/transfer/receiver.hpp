@@ -63,7 +63,7 @@ struct ReceiverCounters {
   std::uint64_t stored_bytes = 0;
   std::uint64_t corrupt_segments = 0;   ///< Failed their hash or format check.
   std::uint64_t expired_segments = 0;   ///< Abandoned by their source, or dropped because scratch space failed.
-  std::uint64_t deferred_segments = 0;  ///< Dropped because a working store refuses their file.
+  std::uint64_t deferred_segments = 0;  ///< Dropped because their file cannot be stored while others can.
   std::uint64_t spilled_bytes = 0;
   std::uint64_t released_files = 0;
   std::uint64_t collected_attempts = 0;
@@ -76,6 +76,7 @@ struct ReceiverCounters {
   // Gauges.
   std::uint64_t assembly_bytes = 0;
   std::uint64_t store_backlog_bytes = 0;
+  std::uint64_t failed_stores = 0;  ///< Of several stores, those that failed while another one worked.
   bool is_store_down = false;
   std::string last_store_error;
 };
@@ -98,7 +99,7 @@ class Receiver {
   std::optional<GroundReply> poll_reply();
   [[nodiscard]] Deadline get_deadline() const;
 
-  /// True while the store is too slow or down. The node then withholds credit from the stations.
+  /// True while a store is too slow or all are down. The node then withholds credit from the stations.
   [[nodiscard]] bool is_backlogged() const;
   [[nodiscard]] const ReceiverCounters& get_counters() const;
 

@@ -96,9 +96,9 @@ std::vector<SegmentResult> ReleaseProtocol::store_segments(std::span<const Decod
   return results;
 }
 
-Result<FileProgress> ReleaseProtocol::query_file(const DeliveryKey& key, WallTime now) const {
+Result<FileProgress> ReleaseProtocol::query_file(const DeliveryKey& key, bool may_commit, WallTime now) const {
   ASSIGN_OR_RETURN(DeliveryStatus status, store_.get_status(key, now));
-  return commit_if_complete(key, std::move(status), now);
+  return commit_if_complete(key, std::move(status), may_commit, now);
 }
 
 Result<FileProgress> ReleaseProtocol::cancel_file(const DeliveryKey& key) const {
@@ -153,10 +153,10 @@ Result<FileProgress> ReleaseProtocol::stage_segment(const StreamHeader& header, 
   ASSIGN_OR_RETURN(DeliveryStatus status,
                    store_.write_segment(file, header.segment_index, header.segment_hash, segment.content, now));
   if (status.stored_segments.size() < file.get_segment_count()) return to_progress(header.key, std::move(status));
-  return commit_if_complete(header.key, std::move(status), now);
+  return commit_if_complete(header.key, std::move(status), /*may_commit=*/true, now);
 }
 
-Result<FileProgress> ReleaseProtocol::commit_if_complete(const DeliveryKey& key, DeliveryStatus status,
+Result<FileProgress> ReleaseProtocol::commit_if_complete(const DeliveryKey& key, DeliveryStatus status, bool may_commit,
                                                          WallTime now) const {
   if (status.record || !status.has_manifest) return to_progress(key, std::move(status));
   const Result<Bytes> stored_prefix = store_.read_manifest(key);
@@ -169,6 +169,7 @@ Result<FileProgress> ReleaseProtocol::commit_if_complete(const DeliveryKey& key,
   ASSIGN_OR_RETURN(const FilePrefix prefix, parse_file_prefix(*stored_prefix, key));
   const Segmentation& segmentation = prefix.manifest.segmentation;
   if (status.stored_segments.size() < segmentation.get_segment_count()) return to_progress(key, std::move(status));
+  if (!may_commit) return FileProgress{.stored_segments = std::move(status.stored_segments), .needs_commit = true};
 
   std::vector<Digest> hashes(segmentation.get_segment_count());
   for (std::uint32_t index = 0; index < hashes.size(); ++index) hashes[index] = prefix.manifest.get_segment_hash(index);

@@ -13,6 +13,7 @@ struct FileProgress {
   std::optional<DeliveryOutcome> outcome;      ///< Set once a receipt may be signed.
   std::vector<std::uint32_t> stored_segments;  ///< Ascending. Segment 0 counts only together with the manifest.
   std::optional<ReleasedFile> released_file;   ///< Set if this call released the file.
+  bool needs_commit = false;                   ///< The file is complete, but the call was not allowed to commit it.
 };
 
 struct DecodedStream {
@@ -39,8 +40,8 @@ class ReleaseProtocol {
   /// Verifies and stores each segment, and releases each file that is then complete. Files of one segment share their
   /// syncs. Returns one result for each of `streams`.
   [[nodiscard]] std::vector<SegmentResult> store_segments(std::span<const DecodedStream> streams, WallTime now) const;
-  /// Renews the file's lease, and releases the file if another node stopped before it did so.
-  [[nodiscard]] Result<FileProgress> query_file(const DeliveryKey& key, WallTime now) const;
+  /// Renews the file's lease. With `may_commit`, also releases a complete file or continues its read-back.
+  [[nodiscard]] Result<FileProgress> query_file(const DeliveryKey& key, bool may_commit, WallTime now) const;
   [[nodiscard]] Result<FileProgress> cancel_file(const DeliveryKey& key) const;
 
  private:
@@ -50,7 +51,7 @@ class ReleaseProtocol {
   [[nodiscard]] SegmentResult classify_result(const FileKey& key, Result<FileProgress> progress) const;
   [[nodiscard]] Result<FileProgress> stage_segment(const StreamHeader& header, const VerifiedSegment& segment,
                                                    WallTime now) const;
-  [[nodiscard]] Result<FileProgress> commit_if_complete(const DeliveryKey& key, DeliveryStatus status,
+  [[nodiscard]] Result<FileProgress> commit_if_complete(const DeliveryKey& key, DeliveryStatus status, bool may_commit,
                                                         WallTime now) const;
   [[nodiscard]] ReleaseInfo sign_release(const StreamHeader& header, const Manifest& manifest, WallTime now) const;
 

@@ -1,5 +1,7 @@
 #include "transfer/store_scheduler.hpp"
 
+#include <bit>
+
 namespace crossflow {
 namespace {
 
@@ -8,9 +10,10 @@ constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 3s;
 /// More than one, so that a transient error or the end of an outage causes no retransmission.
 constexpr int kMaxFileErrorCount = 3;
-constexpr std::size_t kMaxQueuedInquiries = 8192;
-constexpr std::size_t kMaxInquiryJobs = 2;
-constexpr std::size_t kMaxInquiriesPerJob = 32;
+constexpr std::size_t kMaxRetainedSegments = 32;
+constexpr Duration kRetainedRetryDelay = 10s;
+/// Exceeds the interval at which a source sends a refused segment again, which replaces the retained one.
+constexpr Duration kRetentionDuration = 30min;
 constexpr double kMeanCollectionIntervalSeconds = 300;
 /// After an error, a collection this much later finds out whether the store works again, even if there is no traffic.
 constexpr Duration kRecoveryCheckDelay = 10s;
@@ -29,6 +32,11 @@ StoreScheduler::StoreScheduler(ReleaseProtocol protocol, DeliveryStore& store, E
       listener_(listener),
       counters_(counters),
       random_(seed),
+      monitor_(store, executor,
+               [this](std::size_t store_index, TimePoint recovery_time) {
+                 record_store_result(nullptr, recovery_time);
+                 listener_.on_store_recovered(store_index, recovery_time);
+               }),
       collection_time_(now) {}
 
 void StoreScheduler::add_segment(const std::shared_ptr<const StreamAssembly>& assembly, std::string scratch_path,
@@ -38,57 +46,83 @@ void StoreScheduler::add_segment(const std::shared_ptr<const StreamAssembly>& as
   (is_small ? small_files_ : large_segments_).tasks.emplace(now, SegmentTask{assembly, std::move(scratch_path)});
 }
 
-void StoreScheduler::add_inquiry(FileInquiry inquiry) {
-  Inquiries::key_type key{inquiry.source, inquiry.key};
-  if (inquiries_.size() == kMaxQueuedInquiries && !inquiries_.contains(key)) return;
-  const auto [position, is_new] = inquiries_.insert_or_assign(std::move(key), std::move(inquiry));
-  if (is_new) inquiry_order_.push_back(position);
-}
-
 void StoreScheduler::poll(TimePoint now, WallTime wall_time) {
   for (SegmentQueue* queue : {&small_files_, &large_segments_}) {
     while (queue->get_start_time().value_or(TimePoint::max()) <= now) start_segment_job(*queue, now, wall_time);
   }
-  while (!inquiries_.empty() && inquiry_job_count_ < kMaxInquiryJobs) start_inquiry_job(wall_time);
+  for (InquiryQueue* queue : {&inquiries_, &commits_}) {
+    while (queue->can_start_job()) start_inquiry_job(*queue, wall_time);
+  }
+  monitor_.poll(now);
   if (collection_time_ && *collection_time_ <= now) start_collection_job(wall_time);
 }
 
 Deadline StoreScheduler::get_deadline() const {
-  return get_earliest(collection_time_, get_earliest(small_files_.get_start_time(), large_segments_.get_start_time()));
+  return get_earliest(get_earliest(collection_time_, monitor_.get_deadline()),
+                      get_earliest(small_files_.get_start_time(), large_segments_.get_start_time()));
 }
 
 void StoreScheduler::start_segment_job(SegmentQueue& queue, TimePoint now, WallTime wall_time) {
   auto job = std::make_shared<SegmentJob>();
   while (job->tasks.size() < queue.max_batch_size && !queue.tasks.empty() && queue.tasks.begin()->first <= now) {
     SegmentTask task = std::move(queue.tasks.extract(queue.tasks.begin()).mapped());
-    if (auto assembly = task.assembly.lock()) {
+    auto assembly = task.assembly.lock();
+    if (!assembly) continue;
+    if (!monitor_.is_failed(get_store_index(*assembly))) {
       job->streams.push_back({std::move(assembly), task.scratch_path});
       job->tasks.push_back(std::move(task));
+    } else if (task.retention_end_time) {
+      retained_segments_.erase(get_retention_key(*assembly));
+    } else {
+      listener_.on_segment_dropped(*assembly);
     }
   }
   if (job->tasks.empty()) return;
   ++queue.job_count;
   executor_.submit_work(
       [this, job, wall_time] {
-        job->results = protocol_.store_segments(job->streams, wall_time);
-        return std::ranges::any_of(job->results, is_store_failure) && store_.probe_write_access();
+        run_segment_job(*job, wall_time);
+        return std::move(*job);
       },
-      [this, job, &queue](bool has_passed_probe, TimePoint finish_time) {
-        finish_segment_job(queue, std::move(*job), has_passed_probe, finish_time);
+      [this, &queue](SegmentJob finished_job, TimePoint finish_time) {
+        finish_segment_job(queue, std::move(finished_job), finish_time);
       });
 }
 
-void StoreScheduler::finish_segment_job(SegmentQueue& queue, SegmentJob job, bool has_passed_probe, TimePoint now) {
+void StoreScheduler::run_segment_job(SegmentJob& job, WallTime wall_time) const {
+  job.results = protocol_.store_segments(job.streams, wall_time);
+  for (std::size_t index = 0; index < job.results.size(); ++index) {
+    if (!is_store_failure(job.results[index])) continue;
+    SegmentTask& task = job.tasks[index];
+    if (task.retention_end_time) continue;
+    const StreamAssembly& assembly = *job.streams[index].assembly;
+    task.probe = {get_store_index(assembly)};
+    // A nearly full store accepts a small record, so the probe that decides on a deferral is larger than the segment.
+    // Powers of two let the files of a batch share probes.
+    if (task.file_error_count + 1 == kMaxFileErrorCount && job.results[index].error().error.code == ErrorCode::NoSpace)
+      task.probe.byte_count = std::bit_ceil(std::max(2 * kMaxSmallFileBytes, assembly.get_layout().content.length + 1));
+    if (!job.probe_outcomes.contains(task.probe)) job.probe_outcomes[task.probe] = monitor_.run_probe(task.probe);
+  }
+}
+
+void StoreScheduler::finish_segment_job(SegmentQueue& queue, SegmentJob job, TimePoint now) {
   --queue.job_count;
+  for (const auto& [probe, outcome] : job.probe_outcomes) monitor_.record_outcome(probe, outcome, now);
   for (std::size_t index = 0; index < job.results.size(); ++index) {
     const SegmentResult& result = job.results[index];
+    const StreamAssembly& assembly = *job.streams[index].assembly;
+    SegmentTask& task = job.tasks[index];
+    if (task.retention_end_time) {
+      finish_retained_segment(queue, std::move(task), assembly, result, now);
+      continue;
+    }
     if (result) {
       record_store_result(nullptr, now);
     } else if (result.error().step == SegmentFailure::Step::Publish) {
       record_store_result(&result.error().error, now);
     } else if (is_store_failure(result)) {
       record_store_result(&result.error().error, now);
-      SegmentTask& task = job.tasks[index];
+      const bool has_passed_probe = job.probe_outcomes.at(task.probe) == ProbeOutcome::Working;
       task.file_error_count = has_passed_probe ? task.file_error_count + 1 : 0;
       if (task.file_error_count < kMaxFileErrorCount) {
         task.retry_delay = std::clamp(2 * task.retry_delay, kMinRetryDelay, kMaxRetryDelay);
@@ -96,36 +130,77 @@ void StoreScheduler::finish_segment_job(SegmentQueue& queue, SegmentJob job, boo
         queue.tasks.emplace(retry_time, std::move(task));
         continue;
       }
+      retain_segment(queue, std::move(task), job.streams[index], now);
     }
-    listener_.on_segment_finished(*job.streams[index].assembly, result, now);
+    listener_.on_segment_finished(assembly, result, now);
   }
 }
 
-void StoreScheduler::start_inquiry_job(WallTime wall_time) {
-  auto batch = std::make_shared<std::vector<FileInquiry>>();
-  for (; !inquiries_.empty() && batch->size() < kMaxInquiriesPerJob; inquiry_order_.pop_front()) {
-    batch->push_back(std::move(inquiries_.extract(inquiry_order_.front()).mapped()));
+void StoreScheduler::retain_segment(SegmentQueue& queue, SegmentTask task, const DecodedStream& stream, TimePoint now) {
+  if (stream.assembly->get_spilled_bytes() > 0) return;  // The listener removes its scratch file.
+  const RetentionKey key = get_retention_key(*stream.assembly);
+  if (retained_segments_.size() == kMaxRetainedSegments && !retained_segments_.contains(key)) return;
+  retained_segments_[key] = stream.assembly;
+  task.retention_end_time = now + kRetentionDuration;
+  queue.tasks.emplace(now + kRetainedRetryDelay, std::move(task));
+}
+
+void StoreScheduler::finish_retained_segment(SegmentQueue& queue, SegmentTask task, const StreamAssembly& assembly,
+                                             const SegmentResult& result, TimePoint now) {
+  if (is_store_failure(result) && now < task.retention_end_time) {
+    queue.tasks.emplace(now + kRetainedRetryDelay, std::move(task));
+    return;
   }
-  ++inquiry_job_count_;
+  std::erase_if(retained_segments_, [&](const auto& entry) { return entry.second.get() == &assembly; });
+  if (!is_store_failure(result)) listener_.on_store_recovered(get_store_index(assembly), now);
+  if (!result) return;
+  record_store_result(nullptr, now);
+  listener_.on_segment_finished(assembly, result, now);
+}
+
+auto StoreScheduler::get_retention_key(const StreamAssembly& assembly) const -> RetentionKey {
+  return {get_store_index(assembly), assembly.get_header()->key.file.tenant};
+}
+
+std::size_t StoreScheduler::get_store_index(const StreamAssembly& assembly) const {
+  return store_.get_store_index(assembly.get_header()->key.file);
+}
+
+void StoreScheduler::start_inquiry_job(InquiryQueue& queue, WallTime wall_time) {
+  const auto batch = std::make_shared<std::vector<FileInquiry>>(queue.start_job());
+  // Holds an error for each store that is not called, because every call would wait for the same timeout.
+  std::vector<Result<>> store_states(store_.get_store_count());
+  for (std::size_t index = 0; index < store_states.size(); ++index) {
+    if (monitor_.is_failed(index))
+      store_states[index] = tl::make_unexpected(Error{ErrorCode::Unavailable, counters_.last_store_error});
+  }
   executor_.submit_work(
-      [this, batch, wall_time] {
+      [this, batch, store_states, may_commit = &queue == &commits_, wall_time]() mutable {
         std::vector<Result<FileProgress>> results;
         for (const FileInquiry& inquiry : *batch) {
-          results.push_back(inquiry.is_cancellation ? protocol_.cancel_file(inquiry.key)
-                                                    : protocol_.query_file(inquiry.key, wall_time));
-          // Each further call would wait for the same timeout.
-          if (!results.back() && results.back().error().code == ErrorCode::Unavailable) break;
+          Result<>& store_state = store_states[store_.get_store_index(inquiry.key.file)];
+          const Result<FileProgress>& result = results.emplace_back(store_state.and_then([&] {
+            return inquiry.is_cancellation ? protocol_.cancel_file(inquiry.key)
+                                           : protocol_.query_file(inquiry.key, may_commit, wall_time);
+          }));
+          if (!result && result.error().code == ErrorCode::Unavailable)
+            store_state = tl::make_unexpected(result.error());
         }
         return results;
       },
-      [this, batch](const std::vector<Result<FileProgress>>& results, TimePoint now) {
-        --inquiry_job_count_;
-        for (std::size_t index = 0; index < batch->size(); ++index) {
-          const Result<FileProgress>& result = results[std::min(index, results.size() - 1)];
-          record_store_result(result ? nullptr : &result.error(), now);
-          listener_.on_inquiry_finished((*batch)[index], result, now);
-        }
+      [this, batch, &queue](const std::vector<Result<FileProgress>>& results, TimePoint now) {
+        queue.finish_job();
+        for (std::size_t index = 0; index < batch->size(); ++index)
+          finish_inquiry((*batch)[index], results[index], now);
       });
+}
+
+void StoreScheduler::finish_inquiry(const FileInquiry& inquiry, const Result<FileProgress>& result, TimePoint now) {
+  if (result && result->needs_commit) return commits_.add_inquiry(inquiry);
+  if (!result && result.error().code == ErrorCode::Unavailable)
+    monitor_.request_probe(store_.get_store_index(inquiry.key.file), now);
+  record_store_result(result ? nullptr : &result.error(), now);
+  listener_.on_inquiry_finished(inquiry, result, now);
 }
 
 void StoreScheduler::start_collection_job(WallTime wall_time) {
@@ -140,7 +215,8 @@ void StoreScheduler::start_collection_job(WallTime wall_time) {
 }
 
 void StoreScheduler::record_store_result(const Error* error, TimePoint now) {
-  counters_.is_store_down = error != nullptr;
+  counters_.failed_stores = monitor_.count_failed_stores();
+  counters_.is_store_down = error != nullptr || counters_.failed_stores > 0;
   if (error == nullptr) return;
   ++counters_.store_errors;
   counters_.last_store_error = error->message;

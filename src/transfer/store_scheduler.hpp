@@ -1,27 +1,25 @@
 // Runs a ground node's store operations on the executor, in batches, and retries them through outages.
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "base/random.hpp"
+#include "transfer/inquiry_queue.hpp"
 #include "transfer/release_protocol.hpp"
+#include "transfer/store_monitor.hpp"
 
 namespace crossflow {
-
-struct FileInquiry {
-  std::optional<NodeId> source;  ///< nullopt if the ground node asks for itself.
-  std::uint32_t query_id = 0;
-  DeliveryKey key;
-  bool is_cancellation = false;
-};
 
 class StoreListener {
  public:
   virtual ~StoreListener() = default;
-  /// The scheduler does not retry the segment after this call. A failure at Step::Store is specific to the file: it
+  /// The listener may free the segment after this call. A failure at Step::Store is specific to the file: it
   /// has recurred while the store accepted other writes.
   virtual void on_segment_finished(const StreamAssembly& assembly, const SegmentResult& result, TimePoint now) = 0;
+  /// Replaces on_segment_finished() if the segment's store has failed while another one works.
+  virtual void on_segment_dropped(const StreamAssembly& assembly) = 0;
+  /// The store accepts what it had refused, so the sources should send the segments of its files again.
+  virtual void on_store_recovered(std::size_t store_index, TimePoint now) = 0;
   /// An inquiry is not retried, because its source repeats it.
   virtual void on_inquiry_finished(const FileInquiry& inquiry, const Result<FileProgress>& result, TimePoint now) = 0;
 };
@@ -33,25 +31,26 @@ class StoreScheduler {
 
   /// The scheduler drops a queued segment once no other owner holds `assembly`.
   void add_segment(const std::shared_ptr<const StreamAssembly>& assembly, std::string scratch_path, TimePoint now);
-  /// Replaces a queued inquiry of the same source and file: a source repeats its query and ignores answers to old
-  /// ones, so repetitions would otherwise displace all useful work. Drops the inquiry if too many are queued.
-  void add_inquiry(FileInquiry inquiry);
+  void add_inquiry(FileInquiry inquiry) { inquiries_.add_inquiry(std::move(inquiry)); }
 
   void poll(TimePoint now, WallTime wall_time);
   [[nodiscard]] Deadline get_deadline() const;
 
  private:
-  using Inquiries = std::map<std::pair<std::optional<NodeId>, DeliveryKey>, FileInquiry>;
+  using RetentionKey = std::pair<std::size_t, std::string>;  ///< A store index and a tenant.
   struct SegmentTask {
     std::weak_ptr<const StreamAssembly> assembly;
     std::string scratch_path;
     Duration retry_delay{};
-    int file_error_count = 0;  ///< Consecutive failures after which the store passed its probe.
+    int file_error_count = 0;     ///< Consecutive failures after which the store passed its probe.
+    Deadline retention_end_time;  ///< Set for a segment of retained_segments_.
+    StoreProbe probe;             ///< Follows the latest failure.
   };
   struct SegmentJob {
     std::vector<SegmentTask> tasks;
     std::vector<DecodedStream> streams;  ///< One for each task.
     std::vector<SegmentResult> results;  ///< One for each task.
+    std::map<StoreProbe, ProbeOutcome> probe_outcomes;
   };
   /// Small files and large segments have separate queues, so that neither waits for the other.
   struct SegmentQueue {
@@ -66,8 +65,16 @@ class StoreScheduler {
   };
 
   void start_segment_job(SegmentQueue& queue, TimePoint now, WallTime wall_time);
-  void finish_segment_job(SegmentQueue& queue, SegmentJob job, bool has_passed_probe, TimePoint now);
-  void start_inquiry_job(WallTime wall_time);
+  /// Runs on a worker thread.
+  void run_segment_job(SegmentJob& job, WallTime wall_time) const;
+  void finish_segment_job(SegmentQueue& queue, SegmentJob job, TimePoint now);
+  void retain_segment(SegmentQueue& queue, SegmentTask task, const DecodedStream& stream, TimePoint now);
+  void finish_retained_segment(SegmentQueue& queue, SegmentTask task, const StreamAssembly& assembly,
+                               const SegmentResult& result, TimePoint now);
+  [[nodiscard]] RetentionKey get_retention_key(const StreamAssembly& assembly) const;
+  [[nodiscard]] std::size_t get_store_index(const StreamAssembly& assembly) const;
+  void start_inquiry_job(InquiryQueue& queue, WallTime wall_time);
+  void finish_inquiry(const FileInquiry& inquiry, const Result<FileProgress>& result, TimePoint now);
   void start_collection_job(WallTime wall_time);
   /// `error` is null after a success.
   void record_store_result(const Error* error, TimePoint now);
@@ -78,12 +85,16 @@ class StoreScheduler {
   StoreListener& listener_;
   ReceiverCounters& counters_;
   Random random_;
+  StoreMonitor monitor_;
   /// The syncs within one job are sequential, so max_job_count limits the release rate (journal/node-speed.md).
   SegmentQueue small_files_{.max_job_count = 6, .max_batch_size = 64};
   SegmentQueue large_segments_{.max_job_count = 6, .max_batch_size = 1};
-  Inquiries inquiries_;
-  std::deque<Inquiries::iterator> inquiry_order_;
-  std::size_t inquiry_job_count_ = 0;
+  /// The latest segments that a working store has refused. They are retried outside the backlog, so the end of the
+  /// refusal is detected without a retransmission.
+  std::map<RetentionKey, std::shared_ptr<const StreamAssembly>> retained_segments_;
+  InquiryQueue inquiries_{/*max_job_count=*/2, /*max_batch_size=*/32};
+  /// Inquiries that have found a complete file. Its commit can read it back, which must not delay the other inquiries.
+  InquiryQueue commits_{/*max_job_count=*/1, /*max_batch_size=*/1};
   Deadline collection_time_;  ///< nullopt while a collection runs.
 };
 

@@ -40,5 +40,15 @@ TEST_F(StoreHealthTest, StallExpiresAndReturnsWhileQueriesFail) {
   EXPECT_EQ(health_.get_deadline(), std::nullopt);
 }
 
+TEST_F(StoreHealthTest, OneFailedStoreOfSeveralStallsUntilItsRecoveryDespiteProgress) {
+  counters_ = {.failed_stores = 1, .is_store_down = true};
+  EXPECT_FALSE(is_stalled_after(0s));
+  ++counters_.stored_segments;
+  EXPECT_TRUE(is_stalled_after(15s));
+  EXPECT_TRUE(is_stalled_after(5min));
+  counters_ = {.stored_segments = counters_.stored_segments};
+  EXPECT_FALSE(is_stalled_after(0s));
+}
+
 }  // namespace
 }  // namespace crossflow

@@ -4,6 +4,10 @@
 namespace crossflow {
 namespace {
 
+bool is_staged_read(std::string_view operation, const std::string& path) {
+  return operation == "read" && path.find("/staging/") != std::string::npos;
+}
+
 class StagingDamageTest : public testing::Test {
  protected:
   void SetUp() override { ASSERT_TRUE(network_.run_until_sent(file_, 0.8)); }
@@ -24,7 +28,7 @@ class StagingDamageTest : public testing::Test {
   std::size_t deliver_and_count_reads() {
     std::size_t read_count = 0;
     network_.grounds[0].store_file_system->set_operation_hook([&](std::string_view operation, const std::string& path) {
-      read_count += operation == "read" && path.find("/staging/") != std::string::npos;
+      read_count += is_staged_read(operation, path);
       return Result<>();
     });
     EXPECT_TRUE(network_.deliver_file(file_, 5min));
@@ -75,6 +79,38 @@ TEST_F(StagingDamageTest, DoesNotPublishAnAttemptThatIsTruncatedAfterItsCommit) 
 
   ASSERT_TRUE(open_staged_file()->write_bytes(0, content));
   EXPECT_TRUE(network_.deliver_file(file_));
+}
+
+TEST(ReadBackTest, OneJobReadsBackOnlyOneOfManyOldAttempts) {
+  TransferNetwork network({.ground_count = 1});
+  TransferNetwork::Ground& ground = network.grounds[0];
+  ground.store_file_system->set_operation_hook([&](std::string_view, const std::string& path) -> Result<> {
+    if (path.find("/start_") == std::string::npos) return {};
+    return make_error(ErrorCode::Io, "cannot create {}", path);  // An attempt without a start time counts as old.
+  });
+  network.request_filter = [](GroundRequest&) { return false; };
+  std::vector<TestFile> files;
+  for (std::uint64_t index = 0; index < 8; ++index)
+    files.push_back(network.submit_file({std::to_string(index), 3 << 20, index}));
+  network.run_for(40s);
+
+  network.request_filter = nullptr;
+  network.restart_source();  // The source then asks for all files in one request.
+  ground.executor->set_max_delay(0s);
+  std::size_t read_count = 0;
+  ground.store_file_system->set_operation_hook([&](std::string_view operation, const std::string& path) {
+    read_count += is_staged_read(operation, path);
+    return Result<>();
+  });
+  std::size_t max_read_count = 0;
+  EXPECT_TRUE(network.run_until([&] {
+    network.now += network.settings.step_interval;
+    for (read_count = 0; ground.executor->advance_job(network.now); read_count = 0)
+      max_read_count = std::max(max_read_count, read_count);
+    return network.finished_file_ids.size() == files.size();
+  }));
+  EXPECT_EQ(max_read_count, 4);  // read_back_bytes_per_call / min_segment_bytes
+  for (const TestFile& file : files) EXPECT_TRUE(network.deliver_file(file));
 }
 
 }  // namespace

@@ -8,8 +8,6 @@ namespace {
 constexpr NodeId kFirstSourceId = 1;
 constexpr NodeId kFirstGroundId = 100;
 
-std::string get_release_directory(const TestFile& file) { return "store/" + file.tenant + "/" + file.file_id; }
-
 }  // namespace
 
 Result<std::size_t> TestContentReader::read_bytes(MutableByteView buffer) {
@@ -70,7 +68,10 @@ void TransferNetwork::restart_ground(std::size_t index) {
   DeliveryStoreSettings store_settings{
       .seed = random(), .lease_duration = settings.lease_duration, .read_back_bytes_per_call = 1 << 20};
   if (!settings.sender.symbol_format.has_payload) store_settings.read_back_age.reset();
-  ground.store = open_directory_store(*ground.store_file_system, "store", store_settings).value();
+  std::vector<std::unique_ptr<DeliveryStore>> stores;
+  for (const std::string& directory : settings.store_directories)
+    stores.push_back(open_directory_store(*ground.store_file_system, directory, store_settings).value());
+  ground.store = combine_stores(std::move(stores));
   ground.executor = std::make_unique<VirtualExecutor>(random(), now);
   ground.executor->set_max_delay(settings.max_job_delay);
   ReceiverObserver* observer = this;
@@ -189,6 +190,15 @@ std::size_t TransferNetwork::find_busiest_ground() const {
     return ground.receiver->get_counters().received_symbols;
   };
   return static_cast<std::size_t>(std::ranges::max_element(grounds, {}, get_received_symbols) - grounds.begin());
+}
+
+std::string TransferNetwork::get_release_directory(const TestFile& file) {
+  std::string path;
+  for (const std::string& directory : settings.store_directories) {
+    path = fmt::format("{}/{}/{}", directory, file.tenant, file.file_id);
+    if (store_disk.mount_observer()->has_path(path).value_or(false)) break;
+  }
+  return path;
 }
 
 Receiver* TransferNetwork::select_receiver(GroundAddress address) {

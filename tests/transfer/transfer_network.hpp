@@ -46,6 +46,7 @@ struct TestFile {
 struct TransferNetworkSettings {
   std::size_t source_count = 1;
   std::size_t ground_count = 2;
+  std::vector<std::string> store_directories{"store"};
   IntakeSettings intake{.min_segment_bytes = 256 << 10};
   SpoolSettings spool{.directory = "spool"};
   SenderSettings sender;  ///< Its symbol format applies to the intake and the receivers too.
@@ -134,6 +135,8 @@ class TransferNetwork : private ReceiverObserver {
   void on_decoded(const DecodedRange& range) override { decoded_bytes[std::string(range.file_id)] += range.length; }
   void on_released(const ReleasedFile& file, TimePoint) override { ++release_counts[file.key.file_id]; }
 
+  /// Returns the directory in the store that has the release, or else in the last one.
+  std::string get_release_directory(const TestFile& file);
   Receiver* select_receiver(GroundAddress address);
   void poll_source(Source& source);
   void poll_ground(Ground& ground);
