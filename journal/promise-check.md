@@ -93,8 +93,8 @@ Three more were seen in the code, and fixed later:
 The last three were reproduced and fixed after 58a0ce5:
 
 - A permanent error on one file *before* its commit counted towards the shared backlog ([store faults](store-faults.md)).
-- A staged file that the store truncated or changed was released. Truncation is now detected, and a change only
-  in an attempt older than 12 hours ([store faults](store-faults.md)).
+- A staged file that the store truncated or changed was released. Truncation is now detected, and a change
+  in an attempt that is older than 12 hours or has a foreign modification time ([store faults](store-faults.md)).
 - `crossflow export` and `scenario generate` replaced a file that another process created at their output path while they
   ran. Text outputs also overwrote `PATH.tmp`. `releases fetch` and `plan import` still replace their output, by design.
 
@@ -161,9 +161,9 @@ The audit does not reach the manual's new promises, so they were checked by read
 **A truncated file was released and acknowledged.** An unusable tenant directory keeps a committed file in staging for any
 time, and the retry of its publication checked nothing. 06fa9c2 checks the size there
 (`DoesNotPublishAnAttemptThatIsTruncatedAfterItsCommit`). The ledger already names the attempt, so the transfer waits for the
-operator. Changed bytes in that interval are still released, which the manual now states.
+operator. A write of equal size in that interval is now detected too (`ForeignWriteTest`).
 
-Two more findings cost only time, and are not fixed:
+Two more findings cost only time, and were fixed later ([store faults](store-faults.md)):
 
 - A nearly full store that accepts the 5-byte probe but no segment causes deferrals instead of backpressure. After 13 minutes
   of that, a file was delivered 834 s after the store had recovered.

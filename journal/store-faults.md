@@ -1,4 +1,4 @@
-# Store faults that affect one file
+# Store faults that affect only some files
 
 ## A permanent error before the commit
 
@@ -14,8 +14,35 @@ or a file size limit, therefore filled the backlog, and the ground node withheld
 | Drop the segment | The source would resend it at every repair timeout |
 | Probe the store. Drop the segment after three errors with a successful probe, and report it as decoded for 2 s to 15 min | Chosen. It needs no new message, and an outage still causes no retransmission |
 
-The cost is one retransmission of the file's open segments in each interval, and a delay of up to 15 minutes after the
-cause is removed. The outage of one of several stores still counts as an outage, and withholds credit.
+The cost is one retransmission of the file's open segments in each interval.
+
+## Resuming after a refusal
+
+The backoff delayed a file by up to 15 minutes after the cause was removed. A nearly full store suffered that too, because
+it passed the 5-byte probe. `StoreRecoveryTest` reproduced both.
+
+| Option | Verdict |
+| --- | --- |
+| Limit the backoff to 30 s | Up to 30 times the retransmissions |
+| Always probe with the segment's size | A limit on the size of requests would count as an outage, and stop the small files |
+| Probe with more than the segment's size after the third `ENOSPC` | Chosen. A nearly full store is then an outage, and nothing is sent twice. Alone it misses quotas, a lack of inodes and S3's errors |
+| Retain one refused segment for each tenant and store, and retry it every 10 s | Chosen too. Its success ends the store's deferrals |
+
+The backoff still decides if the retained segment is refused for another cause than the tenant's other files, if it had
+spilled to scratch space, or beyond 32 retained segments.
+
+## One failed store of several
+
+The probe required every store, so one failure counted as a full outage and withheld all credit. Stores are selected by
+file ID, so every tenant has files in the failed one. `FailedStoreTest` found a second cause: an inquiry job gave one
+store's timeout to all later inquiries, so a restarted source resumed 1 of the working store's 14 files in 20 s.
+
+Probing only the file's store would have sent its segments into the backoff, with a timeout for each try. The node instead
+marks the store as failed, calls it only to probe it, and defers its segments without a time limit. It also reports itself
+as stalled: it no longer has a backlog, so a node that alone had lost the store would keep its rendezvous keys.
+
+Sources do not know the stores. They send each waiting file once, and those files count towards their limits on
+unacknowledged files and on resuming files, so a long outage can still stop a source.
 
 ## Damage in staging
 
@@ -33,3 +60,23 @@ each write checks the size too.
 S3 parts cannot be read before the upload is complete, so the read-back follows the completion, and damage costs the whole
 file. One call reads 256 MiB and records its progress in the store. Otherwise the source's repeated file queries would
 occupy both inquiry jobs for as long as a 200 GB read takes.
+
+An inquiry job ran up to 32 such calls in a row (`ReadBackTest`). Inquiries now pass a complete file to a separate job,
+which commits one file at a time.
+
+## Writes of equal size
+
+`ForeignWriteTest` got a release after a write between two segments, after the last one, and between the commit and a
+delayed publication.
+
+| Option | Verdict |
+| --- | --- |
+| Read back the segments that the committing process did not write | Every striped file would be read back |
+| Remember the modification time after each write | Another ground node's writes look foreign |
+| Round the modification time to a whole second after each write, under a shared lock | Chosen before the commit. A fraction without a lock holder removes the start record, which causes the existing read-back. The format is unchanged |
+| Hash the file at every retried publication | A query that races with a normal commit would read the whole file, and so would each query of a blocked tenant |
+| Hash it if it is newer than its ledger record, and cache the result | Chosen after the commit |
+
+`storage_benchmarks --benchmark_filter=release_large_file/threads:4` used 562, 721 and 608 ms of CPU before and 582, 720 and
+589 ms after, alternately on a shared machine. A ground node that is killed during a write now causes a read-back of that
+file. The simulated disk has no modification times, so `simulate-faults` does not cover these checks.
