@@ -1,4 +1,4 @@
-"""A ground node that keeps running after it has lost the delivery store."""
+"""A ground node that keeps running after it has lost a delivery store."""
 
 from local_fleet import TENANT, LocalFleet, link_nodes, wait_until
 
@@ -23,3 +23,27 @@ def test_files_avoid_a_ground_node_until_its_store_works_again(fleet: LocalFleet
 
     mount_point.symlink_to(fleet.store_directory)
     submit_until_counter_grows("released_files")
+
+
+def test_one_failed_store_of_two_delays_only_its_own_files(fleet: LocalFleet) -> None:
+    volume, mount_point = fleet.directory / "volume", fleet.directory / "mount"
+    volume.mkdir()
+    mount_point.symlink_to(volume)
+    source, station = fleet.add_node("source", "satellite"), fleet.add_node("station", "station")
+    ground = fleet.add_node("ground", "ground", store={"locations": [fleet.store_directory, mount_point]})
+    link_nodes(source, station, 200)
+    link_nodes(station, ground, 200)
+    fleet.start_nodes()
+
+    mount_point.unlink()
+    file_count = 30
+    for _ in range(file_count):
+        assert source.send_request("POST", f"/v1/transfers?tenant={TENANT}", b"pixels").status == 201
+    wait_until(lambda: sum(ground.get_report()["receiver"][counter]
+                           for counter in ("released_files", "deferred_segments")) == file_count)
+    counters = ground.get_report()["receiver"]
+    assert (counters["failed_stores"], counters["store_backlog_bytes"]) == (1, 0)
+
+    mount_point.symlink_to(volume)
+    wait_until(lambda: source.get_report()["sender"]["open_transfers"] == 0, timeout_s=40)
+    assert sum(len(list(store.glob(f"{TENANT}/*"))) for store in (fleet.store_directory, volume)) == file_count
