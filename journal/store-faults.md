@@ -80,3 +80,28 @@ delayed publication.
 `storage_benchmarks --benchmark_filter=release_large_file/threads:4` used 562, 721 and 608 ms of CPU before and 582, 720 and
 589 ms after, alternately on a shared machine. A ground node that is killed during a write now causes a read-back of that
 file. The simulated disk has no modification times, so `simulate-faults` does not cover these checks.
+
+## Review of the read-back
+
+`ForeignWriteTest` still got a damaged release in two ways:
+
+- A second write changed a segment that had been read back. A progress record now ends with the modification time, and
+  counts only while that is unchanged. A record without it is ignored, which repeats the read-back.
+- A duplicate segment removed the start record and rounded the time after the committing node had listed the progress.
+  The commit now looks for the start record after it has checked the time.
+
+The hash after the commit reported `Unavailable`, which an inquiry job applies to all later inquiries of that store. It now
+reports `Conflict`. It still advances only with queries, because only a foreign write causes it.
+
+Real processes sent a 4 GiB file to ext4, on three shared cores, once for each figure. Three ground nodes that shared its 512
+segments read nothing back, before or after these changes. After `SIGKILL` of a single ground node during a write, the
+release followed the last segment by 41.2 s, because each 256 MiB step waited for the source's next query.
+
+| Option | Verdict |
+| --- | --- |
+| Queue the next step when one finishes | Chosen: 6.3 s, or 0.69 GB/s. Direct reads reach 1.4 GB/s and SHA-256 1.5 GB/s, so one thread allows 0.72 GB/s |
+| Overlap reads and hashes through the kernel's read-ahead | Not built. It gains at most a factor of two, and could verify the page cache instead of the disk |
+| Accept a fractional time if a claim has no marker | Not built. It would hide every foreign write while the node is down |
+
+NFS caches attributes, so a client could see another host's fraction after that host had released its lock. `statx` with
+`AT_STATX_FORCE_SYNC` replaces `fstat` for that reason. It has not been tested on NFS.

@@ -24,6 +24,8 @@ Result<> validate_layout(const StagedFile& file) {
   return {};
 }
 
+enum class CommitState : std::uint8_t { Incomplete, ReadingBack, Ready };
+
 class BackendStore final : public DeliveryStore {
  public:
   BackendStore(std::unique_ptr<StoreBackend> backend, const DeliveryStoreSettings& settings)
@@ -108,8 +110,12 @@ class BackendStore final : public DeliveryStore {
     }
     ASSIGN_OR_RETURN(const auto election, staging_.find_election(file.key));
     if (!election) return get_status(file.key, now);
-    ASSIGN_OR_RETURN(const bool is_ready, prepare_commit(*election, file, segment_hashes, release, now));
-    if (!is_ready) return get_status(file.key, now);
+    ASSIGN_OR_RETURN(const CommitState state, prepare_commit(*election, file, segment_hashes, release, now));
+    if (state != CommitState::Ready) {
+      ASSIGN_OR_RETURN(DeliveryStatus status, get_status(file.key, now));
+      status.is_reading_back = state == CommitState::ReadingBack && !status.record;
+      return status;
+    }
     ASSIGN_OR_RETURN(auto record, commit_record(ledger_.make_proposal(file.key, release, election->upload.attempt)));
     return DeliveryStatus{.record = std::move(record)};
   }
@@ -205,46 +211,53 @@ class BackendStore final : public DeliveryStore {
     return status;
   }
 
-  /// Returns whether the attempt is complete, safe from collection and ready for publication.
-  Result<bool> prepare_commit(const Election& election, const StagedFile& file, std::span<const Digest> segment_hashes,
-                              const ReleaseInfo& release, WallTime now) {
-    const auto abandon = [&] { return staging_.abandon_election(election).map([] { return false; }); };
+  /// Returns Ready if the attempt is complete, safe from collection and ready for publication.
+  Result<CommitState> prepare_commit(const Election& election, const StagedFile& file,
+                                     std::span<const Digest> segment_hashes, const ReleaseInfo& release, WallTime now) {
+    const auto abandon = [&] {
+      return staging_.abandon_election(election).map([] { return CommitState::Incomplete; });
+    };
     if (election.size != file.size || election.segment_bytes != file.segment_bytes) return abandon();
-    ASSIGN_OR_RETURN(AttemptProgress progress, staging_.refresh_progress(election, now));
+    ASSIGN_OR_RETURN(const AttemptProgress progress, staging_.refresh_progress(election, now));
     for (const auto& [index, hash_hex] : progress.segments) {
       if (index >= segment_hashes.size() || hash_hex != to_hex(segment_hashes[index])) return abandon();
     }
-    if (progress.segments.size() < segment_hashes.size()) return false;
+    if (progress.segments.size() < segment_hashes.size()) return CommitState::Incomplete;
     ASSIGN_OR_RETURN(const bool may_commit,
                      staging_.propose_decision(election.upload.attempt, AttemptDecision::Commit));
-    if (!may_commit) return false;
+    if (!may_commit) return CommitState::Incomplete;
     // A collector removes its decision after the content, so only this step shows that the content still exists.
     const Result<> completion = backend_->complete_upload(election.upload, file, release.name);
     if (!completion && completion.error().code == ErrorCode::NotFound) return abandon();
     RETURN_IF_ERROR(completion);
-    ASSIGN_OR_RETURN(const bool has_foreign_write,
-                     staging_.record_foreign_write(election.upload.attempt, release.name));
-    if (has_foreign_write) progress.start_seconds.reset();
-    Result<bool> is_verified =
+    Result<CommitState> state =
         read_back_segments(election.upload.attempt, progress, file, segment_hashes, release.name, now);
-    if (!is_verified && is_verified.error().code == ErrorCode::NotFound) return abandon();
+    if (!state && state.error().code == ErrorCode::NotFound) return abandon();
     // The caller still gets the error, because the operator must learn that the store damages data.
-    if (!is_verified && is_verified.error().code == ErrorCode::Corrupt) RETURN_IF_ERROR(abandon());
-    return is_verified;
+    if (!state && state.error().code == ErrorCode::Corrupt) RETURN_IF_ERROR(abandon());
+    return state;
   }
 
-  /// Hashes the next segments that were neither written nor read within read_back_age. Returns whether none remain.
-  /// Fails with Corrupt if one is damaged or unreadable.
-  Result<bool> read_back_segments(const Attempt& attempt, const AttemptProgress& progress, const StagedFile& file,
-                                  std::span<const Digest> segment_hashes, const std::string& name, WallTime now) {
-    if (!settings_.read_back_age) return true;
-    std::size_t index = Staging::count_segments_verified_since(progress, now - *settings_.read_back_age);
-    if (index >= segment_hashes.size()) return true;
+  /// Hashes the next segments of an attempt that is older than read_back_age or had a foreign write. Fails with Corrupt
+  /// if one is damaged or unreadable.
+  Result<CommitState> read_back_segments(const Attempt& attempt, const AttemptProgress& progress,
+                                         const StagedFile& file, std::span<const Digest> segment_hashes,
+                                         const std::string& name, WallTime now) {
+    if (!settings_.read_back_age) return CommitState::Ready;
+    const WallTime min_time = now - *settings_.read_back_age;
+    ASSIGN_OR_RETURN(const bool needs_read_back, staging_.needs_read_back(attempt, progress, name, min_time));
+    if (!needs_read_back) return CommitState::Ready;
     ASSIGN_OR_RETURN(const auto content, backend_->open_completed_upload(attempt, name));
+    ASSIGN_OR_RETURN(const WallTime modification_time, content->get_modification_time());
+    const auto verified_count = Staging::count_segments_verified_since(progress, min_time, modification_time);
+    std::size_t index = verified_count.value_or(0);
     for (std::uint64_t read_bytes = 0; index < segment_hashes.size(); ++index, read_bytes += file.segment_bytes) {
       if (read_bytes >= settings_.read_back_bytes_per_call) {
-        RETURN_IF_ERROR(staging_.record_verified_count(attempt, index, now));
-        return false;
+        RETURN_IF_ERROR(staging_.record_verified_count(attempt, index, modification_time, now));
+        if (verified_count) return CommitState::ReadingBack;
+        // A program that keeps writing prevents the release, so the operator must learn of it.
+        return make_error(ErrorCode::Conflict, "{} was modified during its read-back, which has restarted",
+                          attempt.get_key(kStagingArea));
       }
       const Result<Digest> hash =
           compute_file_sha256(*content, index * file.segment_bytes, file.get_segment_size(index));
@@ -255,7 +268,7 @@ class BackendStore final : public DeliveryStore {
                           hash ? "its SHA-256 has changed" : hash.error().message);
       }
     }
-    return true;
+    return CommitState::Ready;
   }
 
   const DeliveryStoreSettings settings_;

@@ -48,6 +48,7 @@ struct DeliveryStatus {
   /// Progress while there is no record. It is revocable: a later status may list less.
   std::vector<std::uint32_t> stored_segments;  ///< Ascending.
   bool has_manifest = false;
+  bool is_reading_back = false;  ///< commit_file() has advanced a read-back, and its next call continues it.
 };
 
 /// Blocking and thread-safe. Every call is idempotent, and any process may crash or pause at any point of any call.
@@ -75,7 +76,7 @@ class DeliveryStore {
   virtual Result<Bytes> read_manifest(const DeliveryKey& key) = 0;
   /// Commits and publishes the file if every segment is stored with its entry of `segment_hashes` (the manifest's).
   /// Otherwise the status has no record and lists what is stored; a differing hash discards the file's progress.
-  /// The read-back of an old attempt can need several calls, which list every segment but have no record.
+  /// A read-back can need several calls, which list every segment and set is_reading_back.
   virtual Result<DeliveryStatus> commit_file(const StagedFile& file, std::span<const Digest> segment_hashes,
                                              const ReleaseInfo& release, WallTime now) = 0;
 

@@ -66,7 +66,7 @@ class PosixFile final : public File {
 
   Result<std::uint64_t> get_size() override {
     ASSIGN_OR_RETURN(const auto status, read_status());
-    return status.st_size;
+    return status.stx_size;
   }
 
   Result<> read_vectored(std::uint64_t offset, std::span<const MutableByteView> buffers) override {
@@ -123,7 +123,7 @@ class PosixFile final : public File {
 
   Result<WallTime> get_modification_time() override {
     ASSIGN_OR_RETURN(const auto status, read_status());
-    return WallTime(std::chrono::seconds(status.st_mtim.tv_sec) + Duration(status.st_mtim.tv_nsec));
+    return WallTime(std::chrono::seconds(status.stx_mtime.tv_sec) + Duration(status.stx_mtime.tv_nsec));
   }
 
   // A tracked write holds a shared lock, and ends by rounding the modification time down to a whole second. Any other
@@ -132,7 +132,7 @@ class PosixFile final : public File {
     run_lock_command(F_OFD_SETLK, F_RDLCK);
     Result<> result = write_vectored(offset, buffers);
     if (const auto status = read_status()) {
-      const timespec times[] = {{.tv_nsec = UTIME_OMIT}, {.tv_sec = status->st_mtim.tv_sec}};
+      const timespec times[] = {{.tv_nsec = UTIME_OMIT}, {.tv_sec = status->stx_mtime.tv_sec}};
       ::futimens(descriptor_.get(), times);
     }
     run_lock_command(F_OFD_SETLK, F_UNLCK);
@@ -143,15 +143,17 @@ class PosixFile final : public File {
     constexpr int kCheckCount = 3;  // A tracked write can end between the two system calls of one check.
     for (int count = 0; count < kCheckCount; ++count) {
       ASSIGN_OR_RETURN(const auto status, read_status());
-      if (status.st_mtim.tv_nsec == 0 || run_lock_command(F_OFD_GETLK, F_WRLCK) == F_RDLCK) return false;
+      if (status.stx_mtime.tv_nsec == 0 || run_lock_command(F_OFD_GETLK, F_WRLCK) == F_RDLCK) return false;
     }
     return true;
   }
 
  private:
-  Result<struct stat> read_status() {
-    struct stat status{};
-    if (::fstat(descriptor_.get(), &status) != 0) return make_system_error("stat", path_);
+  /// Bypasses the attribute cache of a network file system, which could show another host's write as unfinished.
+  Result<struct statx> read_status() {
+    struct statx status{};
+    if (::statx(descriptor_.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE | STATX_MTIME, &status) != 0)
+      return make_system_error("stat", path_);
     return status;
   }
 

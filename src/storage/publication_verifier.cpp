@@ -11,7 +11,7 @@ Result<> PublicationVerifier::verify_content(const Attempt& attempt, const Relea
     return make_error(code, "{} was modified after its commit, and {}", attempt.get_key(kStagingArea), state);
   };
   const std::unique_lock lock(mutex_, std::try_to_lock);
-  if (!lock) return make_failure(ErrorCode::Unavailable, "waits for another read-back");
+  if (!lock) return make_failure(ErrorCode::Conflict, "waits for another read-back");
   if (progress_.size() > kMaxAttemptCount) progress_.clear();
   Progress& progress = progress_[attempt.id];
   if (progress.modification_time != modification_time) progress = {.modification_time = modification_time};
@@ -23,7 +23,7 @@ Result<> PublicationVerifier::verify_content(const Attempt& attempt, const Relea
     return content.read_bytes(progress.offset, chunk).map([&] { progress.offset += chunk.size(); });
   }));
   if (progress.offset == release.size) progress.digest = progress.hash.finish();
-  return make_failure(ErrorCode::Unavailable, "is being read back");
+  return make_failure(ErrorCode::Conflict, "is being read back");
 }
 
 }  // namespace crossflow

@@ -14,7 +14,8 @@ class PublicationVerifier {
   explicit PublicationVerifier(std::uint64_t bytes_per_call) : bytes_per_call_(bytes_per_call) {}
 
   /// Fails with Corrupt if `content` does not match release.sha256. Until that is known, each call reads up to
-  /// `bytes_per_call` and fails with Unavailable. Another `modification_time` starts the hash again.
+  /// `bytes_per_call` and fails with Conflict, because Unavailable would count as an outage of the whole store.
+  /// Another `modification_time` starts the hash again.
   Result<> verify_content(const Attempt& attempt, const ReleaseInfo& release, File& content,
                           WallTime modification_time);
 

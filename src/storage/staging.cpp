@@ -33,11 +33,15 @@ std::string get_lease_key(const Attempt& attempt, std::int64_t seconds) {
   return get_progress_key(attempt, fmt::format("lease_{}", seconds));
 }
 
-std::string get_start_name(std::int64_t seconds) { return fmt::format("start_{}", seconds); }
+std::string get_start_key(const Attempt& attempt, std::int64_t seconds) {
+  return get_progress_key(attempt, fmt::format("start_{}", seconds));
+}
 
 std::string to_string(AttemptDecision decision) { return decision == AttemptDecision::Commit ? "commit" : "collect"; }
 
 std::int64_t to_unix_seconds(WallTime time) { return std::chrono::system_clock::to_time_t(time); }
+
+std::int64_t to_unix_nanoseconds(WallTime time) { return time.time_since_epoch() / 1ns; }
 
 /// Calls `visit` for each entry AREA/TENANT/FILE_ID.SUFFIX. Continues after a failure, and returns the first one.
 Result<> visit_area(StoreBackend& backend, std::string_view area,
@@ -90,7 +94,7 @@ Result<Election> Staging::elect_attempt(const StagedFile& file, WallTime now) {
     const Attempt attempt{file.key.file, kElectedAttemptPrefix + attempt_ids_.draw_name()};
     const Result<> result = backend_.start_upload(attempt, file.size).and_then([&](const std::string& upload_id) {
       // An attempt without this record is read back, so a failure costs only time.
-      std::ignore = write_progress_record(attempt, get_start_name(to_unix_seconds(now)));
+      std::ignore = backend_.create_record(get_start_key(attempt, to_unix_seconds(now)), "");
       return backend_.create_record(get_election_key(file.key),
                                     fmt::format("{}_{}_{}_{}", attempt.id, file.size, file.segment_bytes, upload_id));
     });
@@ -148,34 +152,49 @@ Result<AttemptProgress> Staging::read_progress(const Attempt& attempt) {
       progress.segments[index] = fields;
     }
     if (kind == "start" && take_number(fields, '_', seconds)) progress.start_seconds = seconds;
-    if (std::uint32_t count = 0;
-        kind == "verified" && take_number(fields, '_', seconds) && take_number(fields, '_', count)) {
-      progress.verified_counts.emplace(seconds, count);
+    if (ReadBackRecord record; kind == "verified" && take_number(fields, '_', record.seconds) &&
+                               take_number(fields, '_', record.segment_count) &&
+                               take_number(fields, '_', record.modification_ns)) {
+      progress.read_backs.push_back(record);
     }
   }
   return progress;
 }
 
-std::size_t Staging::count_segments_verified_since(const AttemptProgress& progress, WallTime time) {
-  if (progress.start_seconds >= to_unix_seconds(time)) return progress.segments.size();
+Result<bool> Staging::needs_read_back(const Attempt& attempt, const AttemptProgress& progress, const std::string& name,
+                                      WallTime min_start_time) {
+  if (!progress.start_seconds || *progress.start_seconds < to_unix_seconds(min_start_time)) return true;
+  ASSIGN_OR_RETURN(const bool has_foreign_write, record_foreign_write(attempt, name));
+  if (has_foreign_write) return true;
+  // Since `progress` was read, another node may have recorded a foreign write and overwritten its evidence.
+  return backend_.has_entry(get_start_key(attempt, *progress.start_seconds)).map(std::logical_not());
+}
+
+std::optional<std::size_t> Staging::count_segments_verified_since(const AttemptProgress& progress, WallTime time,
+                                                                  WallTime modification_time) {
   std::uint32_t max_count = 0;
-  for (const auto& [seconds, count] : progress.verified_counts) {
-    if (seconds >= to_unix_seconds(time)) max_count = std::max(max_count, count);
+  bool has_recent_record = false;
+  for (const ReadBackRecord& record : progress.read_backs) {
+    if (record.seconds < to_unix_seconds(time)) continue;
+    has_recent_record = true;
+    if (record.modification_ns == to_unix_nanoseconds(modification_time))
+      max_count = std::max(max_count, record.segment_count);
   }
+  if (has_recent_record && max_count == 0) return std::nullopt;
   return max_count;
 }
 
-Result<> Staging::record_verified_count(const Attempt& attempt, std::size_t segment_count, WallTime now) {
-  return write_progress_record(attempt, fmt::format("verified_{}_{}", to_unix_seconds(now), segment_count));
+Result<> Staging::record_verified_count(const Attempt& attempt, std::size_t segment_count, WallTime modification_time,
+                                        WallTime now) {
+  return write_progress_record(attempt, fmt::format("verified_{}_{}_{}", to_unix_seconds(now), segment_count,
+                                                    to_unix_nanoseconds(modification_time)));
 }
 
 Result<bool> Staging::record_foreign_write(const Attempt& attempt, const std::string& name) {
   ASSIGN_OR_RETURN(const bool has_foreign_write, backend_.has_foreign_write(attempt, name));
   if (!has_foreign_write) return false;
   ASSIGN_OR_RETURN(const AttemptProgress progress, read_progress(attempt));
-  if (progress.start_seconds) {
-    RETURN_IF_ERROR(backend_.remove_record(get_progress_key(attempt, get_start_name(*progress.start_seconds))));
-  }
+  if (progress.start_seconds) RETURN_IF_ERROR(backend_.remove_record(get_start_key(attempt, *progress.start_seconds)));
   RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, backend_.sync_records(attempt.get_key(kProgressArea))));
   return true;
 }

@@ -15,14 +15,20 @@ struct Election {
   std::uint64_t segment_bytes = 0;
 };
 
+/// One step of a read-back.
+struct ReadBackRecord {
+  std::int64_t seconds = 0;          ///< Unix time of the step.
+  std::uint32_t segment_count = 0;   ///< The number of leading segments that were intact.
+  std::int64_t modification_ns = 0;  ///< The content's modification time before the step.
+};
+
 struct AttemptProgress {
   std::map<std::uint32_t, std::string> segments;  ///< The hexadecimal hash of each stored segment.
   bool has_manifest = false;
   bool has_decision = false;
   std::optional<std::int64_t> lease_seconds;  ///< Unix time of the latest renewal.
   std::optional<std::int64_t> start_seconds;  ///< Unix time of the attempt's creation. A power loss can remove it.
-  /// By the Unix time of a read-back, the number of leading segments that were intact.
-  std::multimap<std::int64_t, std::uint32_t> verified_counts;
+  std::vector<ReadBackRecord> read_backs;
 };
 
 /// Commit and collection compete for one exclusive record of each elected attempt. Without it, an attempt that was
@@ -48,12 +54,16 @@ class Staging {
   Result<std::optional<std::string>> read_manifest(const Attempt& attempt);
   /// Renews the lease. If the attempt has been collected or published, ends the election and returns no progress.
   Result<AttemptProgress> refresh_progress(const Election& election, WallTime now);
-  /// Returns the number of leading segments that were written or read back at or after `time`.
-  static std::size_t count_segments_verified_since(const AttemptProgress& progress, WallTime time);
-  Result<> record_verified_count(const Attempt& attempt, std::size_t segment_count, WallTime now);
-  /// Returns StoreBackend::has_foreign_write(). If true, durably removes the attempt's start time, which causes its
-  /// read-back even after the next segment has overwritten that evidence.
-  Result<bool> record_foreign_write(const Attempt& attempt, const std::string& name);
+  /// Returns false if the attempt began at or after `min_start_time`, and its completed upload `name` never had a
+  /// foreign write.
+  Result<bool> needs_read_back(const Attempt& attempt, const AttemptProgress& progress, const std::string& name,
+                               WallTime min_start_time);
+  /// Returns the number of leading segments that were read back at or after `time`. Returns nullopt if there were such
+  /// read-backs, but none of content with `modification_time`.
+  static std::optional<std::size_t> count_segments_verified_since(const AttemptProgress& progress, WallTime time,
+                                                                  WallTime modification_time);
+  Result<> record_verified_count(const Attempt& attempt, std::size_t segment_count, WallTime modification_time,
+                                 WallTime now);
 
   /// Returns whether `decision` is the attempt's decision.
   Result<bool> propose_decision(const Attempt& attempt, AttemptDecision decision);
@@ -69,6 +79,9 @@ class Staging {
 
  private:
   Result<AttemptProgress> read_progress(const Attempt& attempt);
+  /// Returns StoreBackend::has_foreign_write(). If true, durably removes the attempt's start time, which causes its
+  /// read-back even after the next segment has overwritten that evidence.
+  Result<bool> record_foreign_write(const Attempt& attempt, const std::string& name);
   Result<> write_progress_record(const Attempt& attempt, std::string_view name, std::string_view text = "");
   Result<> renew_lease(const Attempt& attempt, const AttemptProgress& progress, WallTime now);
   Result<> end_election(const Election& election);

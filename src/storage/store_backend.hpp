@@ -86,7 +86,7 @@ class StoreBackend {
   /// is the upload ID until complete_upload().
   virtual Result<bool> has_foreign_write(const Attempt& attempt, const std::string& name) = 0;
   /// Fails with Corrupt if publish_attempts() would make content visible that has the wrong size, or that was changed
-  /// after the creation of the ledger record `record_key`. Fails with Unavailable while that needs more calls.
+  /// after the creation of the ledger record `record_key`. Fails with Conflict while that needs more calls.
   virtual Result<> check_unpublished_content(const Attempt& attempt, const ReleaseInfo& release,
                                              const std::string& record_key) = 0;
   /// Durably consumes the staging of each attempt. Succeeds if it has already been consumed.

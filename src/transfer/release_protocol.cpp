@@ -27,7 +27,7 @@ Result<FilePrefix> parse_file_prefix(ByteView prefix, const DeliveryKey& key) {
 FileProgress to_progress(const DeliveryKey& key, DeliveryStatus status, const ReleaseInfo* proposed_release = nullptr) {
   if (!status.record) {
     if (!status.has_manifest) std::erase(status.stored_segments, 0U);
-    return {.stored_segments = std::move(status.stored_segments)};
+    return {.stored_segments = std::move(status.stored_segments), .needs_commit = status.is_reading_back};
   }
   FileProgress progress{.outcome = get_delivery_outcome(*status.record, key)};
   const std::optional<ReleaseInfo>& release = status.record->release;

@@ -13,7 +13,7 @@ struct FileProgress {
   std::optional<DeliveryOutcome> outcome;      ///< Set once a receipt may be signed.
   std::vector<std::uint32_t> stored_segments;  ///< Ascending. Segment 0 counts only together with the manifest.
   std::optional<ReleasedFile> released_file;   ///< Set if this call released the file.
-  bool needs_commit = false;                   ///< The file is complete, but the call was not allowed to commit it.
+  bool needs_commit = false;                   ///< The file is complete, and waits for query_file() with may_commit.
 };
 
 struct DecodedStream {

@@ -191,12 +191,17 @@ void StoreScheduler::start_inquiry_job(InquiryQueue& queue, WallTime wall_time) 
       [this, batch, &queue](const std::vector<Result<FileProgress>>& results, TimePoint now) {
         queue.finish_job();
         for (std::size_t index = 0; index < batch->size(); ++index)
-          finish_inquiry((*batch)[index], results[index], now);
+          finish_inquiry((*batch)[index], results[index], /*may_commit=*/&queue == &commits_, now);
       });
 }
 
-void StoreScheduler::finish_inquiry(const FileInquiry& inquiry, const Result<FileProgress>& result, TimePoint now) {
-  if (result && result->needs_commit) return commits_.add_inquiry(inquiry);
+void StoreScheduler::finish_inquiry(const FileInquiry& inquiry, const Result<FileProgress>& result, bool may_commit,
+                                    TimePoint now) {
+  if (result && result->needs_commit) {
+    commits_.add_inquiry(inquiry);
+    // Each query gets one report, however many steps follow. Only those steps show that the store is writable.
+    return may_commit ? record_store_result(nullptr, now) : listener_.on_inquiry_finished(inquiry, result, now);
+  }
   if (!result && result.error().code == ErrorCode::Unavailable)
     monitor_.request_probe(store_.get_store_index(inquiry.key.file), now);
   record_store_result(result ? nullptr : &result.error(), now);

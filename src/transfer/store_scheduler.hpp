@@ -74,7 +74,7 @@ class StoreScheduler {
   [[nodiscard]] RetentionKey get_retention_key(const StreamAssembly& assembly) const;
   [[nodiscard]] std::size_t get_store_index(const StreamAssembly& assembly) const;
   void start_inquiry_job(InquiryQueue& queue, WallTime wall_time);
-  void finish_inquiry(const FileInquiry& inquiry, const Result<FileProgress>& result, TimePoint now);
+  void finish_inquiry(const FileInquiry& inquiry, const Result<FileProgress>& result, bool may_commit, TimePoint now);
   void start_collection_job(WallTime wall_time);
   /// `error` is null after a success.
   void record_store_result(const Error* error, TimePoint now);
@@ -94,6 +94,7 @@ class StoreScheduler {
   std::map<RetentionKey, std::shared_ptr<const StreamAssembly>> retained_segments_;
   InquiryQueue inquiries_{/*max_job_count=*/2, /*max_batch_size=*/32};
   /// Inquiries that have found a complete file. Its commit can read it back, which must not delay the other inquiries.
+  /// After each step of a read-back, its inquiry returns to the end of this queue.
   InquiryQueue commits_{/*max_job_count=*/1, /*max_batch_size=*/1};
   Deadline collection_time_;  ///< nullopt while a collection runs.
 };

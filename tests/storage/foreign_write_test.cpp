@@ -13,6 +13,36 @@ using testing::StartsWith;
 
 constexpr std::uint64_t kSegmentBytes = 4096;
 
+/// The operating system's file system, with a callback that runs before the next rename.
+class RenameHookFileSystem final : public FileSystem {
+ public:
+  Result<> rename_path(const std::string& path, const std::string& new_path) override {
+    if (on_rename) std::exchange(on_rename, nullptr)();
+    return base_.rename_path(path, new_path);
+  }
+  Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) override {
+    return base_.open_file(path, mode);
+  }
+  Result<bool> has_path(const std::string& path) override { return base_.has_path(path); }
+  Result<> link_file(const std::string& path, const std::string& new_path) override {
+    return base_.link_file(path, new_path);
+  }
+  Result<> remove_path(const std::string& path) override { return base_.remove_path(path); }
+  Result<> create_directory(const std::string& path) override { return base_.create_directory(path); }
+  Result<std::vector<std::string>> list_directory(const std::string& path) override {
+    return base_.list_directory(path);
+  }
+  Result<> sync_directory(const std::string& path) override { return base_.sync_directory(path); }
+  Result<std::uint64_t> get_available_bytes(const std::string& path) override {
+    return base_.get_available_bytes(path);
+  }
+
+  std::function<void()> on_rename;
+
+ private:
+  FileSystem& base_ = get_posix_file_system();
+};
+
 class ForeignWriteTest : public testing::Test {
  protected:
   ForeignWriteTest() { file_.release.sha256 = compute_sha256(file_.content); }
@@ -38,12 +68,12 @@ class ForeignWriteTest : public testing::Test {
     std::this_thread::sleep_for(20ms);  // Exceeds the resolution of modification times.
   }
 
-  /// Repeats get_status() while a read-back is incomplete.
+  /// Repeats get_status() while a read-back is incomplete. Unavailable would count as an outage of the whole store.
   Result<DeliveryStatus> wait_for_status(const SampleFile& file) {
     Result<DeliveryStatus> status;
     for (int count = 0; count < 10; ++count) {
       status = store_->get_status(file.key, kStartTime);
-      if (status || status.error().code != ErrorCode::Unavailable) break;
+      if (status || status.error().code != ErrorCode::Conflict) break;
     }
     return status;
   }
@@ -73,6 +103,35 @@ TEST_F(ForeignWriteTest, DetectsAWriteAfterTheLastSegment) {
   for (const std::uint32_t index : {0, 1, 2}) require_value(file_.write_segment(*store_, index));
   overwrite_staged_file(Bytes(100));
   expect_rejection_and_new_attempt();
+}
+
+TEST_F(ForeignWriteTest, DetectsAWriteWhoseEvidenceADuplicateSegmentOverwritesDuringTheCommit) {
+  for (const std::uint32_t index : {0, 1, 2}) require_value(file_.write_segment(*store_, index));
+  overwrite_staged_file(Bytes(100));
+  RenameHookFileSystem file_system;
+  const auto store = require_value(open_directory_store(file_system, directory_.get_path(), {.seed = ++node_count_}));
+  file_system.on_rename = [&] { require_value(file_.write_segment(*store_, 2)); };
+  EXPECT_THAT(describe_result(file_.commit_file(*store)), StartsWith("corrupt: segment 0 of"));
+}
+
+TEST_F(ForeignWriteTest, DetectsAWriteToASegmentThatWasAlreadyReadBack) {
+  for (const std::uint32_t index : {0, 1, 2}) require_value(file_.write_segment(*store_, index));
+  overwrite_staged_file(file_.content);
+  ASSERT_FALSE(require_value(file_.commit_file(*store_)).record);
+  std::this_thread::sleep_for(20ms);
+  overwrite_staged_file(Bytes(100));
+  EXPECT_THAT(describe_result(file_.commit_file(*store_)), StartsWith("corrupt: segment 0 of"));
+}
+
+TEST_F(ForeignWriteTest, ReportsARestartedReadBack) {
+  for (const std::uint32_t index : {0, 1, 2}) require_value(file_.write_segment(*store_, index));
+  overwrite_staged_file(file_.content);
+  ASSERT_FALSE(require_value(file_.commit_file(*store_)).record);
+  std::this_thread::sleep_for(20ms);
+  overwrite_staged_file(file_.content);
+  EXPECT_THAT(describe_result(file_.commit_file(*store_)), HasSubstr("was modified during its read-back"));
+  EXPECT_FALSE(require_value(file_.commit_file(*store_)).record);
+  EXPECT_TRUE(require_value(file_.commit_file(*store_)).record);
 }
 
 TEST_F(ForeignWriteTest, KeepsProgressAfterAWriteOfEqualBytes) {

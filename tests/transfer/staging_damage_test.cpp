@@ -49,6 +49,19 @@ TEST_F(StagingDamageTest, ReadsEachSegmentOfAnOldAttemptOnce) {
   EXPECT_EQ(network_.get_sender().get_counters().restarted_segments, 0);
 }
 
+TEST_F(StagingDamageTest, ReadBackContinuesWithoutFurtherQueries) {
+  restart_ground_after_two_days();
+  std::size_t read_count = 0;
+  network_.grounds[0].store_file_system->set_operation_hook([&](std::string_view operation, const std::string& path) {
+    read_count += is_staged_read(operation, path);
+    return Result<>();
+  });
+  // The write of the last segment reads 4 segments, and the first file query reads the next ones.
+  ASSERT_TRUE(network_.run_until([&] { return read_count > 4; }, 5min));
+  network_.request_filter = [](GroundRequest&) { return false; };
+  EXPECT_TRUE(network_.deliver_file(file_, 500ms));
+}
+
 TEST_F(StagingDamageTest, ResendsAnOldAttemptWithChangedBytes) {
   ASSERT_TRUE(open_staged_file()->write_bytes(file_.size / 2, Bytes(100)));
   restart_ground_after_two_days();
