@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/arithmetic.hpp"
 #include "base/prefetch.hpp"
 #include "coding/encoder.hpp"
 
@@ -26,7 +27,7 @@ HandoffSender::HandoffSender(const LinkSettings& settings, PacketSealer& sealer,
 
 std::size_t HandoffSender::get_credit_symbols() const {
   if (next_id_ - first_id_ >= kMaxOpenHandoffs) return 0;
-  return peer_limit_ - std::min(peer_limit_, get_outstanding_symbols());
+  return subtract_saturating(peer_limit_, get_outstanding_symbols());
 }
 
 void HandoffSender::add_batch(SymbolBatch batch, const ProactiveRepair& proactive) {
@@ -55,9 +56,8 @@ void HandoffSender::start_round(std::uint32_t id, Handoff& handoff, std::size_t 
 
 void HandoffSender::handle_feedback(const Feedback& feedback, std::uint32_t data_packet_count,
                                     const ProactiveRepair& proactive) {
-  const std::size_t lost_symbols = coding_ == CodingMode::EndToEnd
-                                       ? data_packet_count - std::min(data_packet_count, feedback.unrepaired_symbols)
-                                       : 0;
+  const std::size_t lost_symbols =
+      coding_ == CodingMode::EndToEnd ? subtract_saturating(data_packet_count, feedback.unrepaired_symbols) : 0;
   settled_symbols_ = std::min(feedback.released_symbols + lost_symbols, added_symbols_);
   peer_limit_ = feedback.receive_limit;
   if (coding_ == CodingMode::EndToEnd) return;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/arithmetic.hpp"
+
 namespace crossflow {
 namespace {
 
@@ -341,7 +343,7 @@ std::size_t LinkSession::get_sendable_packets() const {
   const std::size_t window =
       std::max(window_bytes / settings_.symbol_format.get_datagram_bytes(), kInitialWindowPackets);
   // A window that opens one packet at a time would never produce a pair.
-  const std::size_t free_packets = window - std::min(window, sent_packets_.get_data_packets_in_flight());
+  const std::size_t free_packets = subtract_saturating(window, sent_packets_.get_data_packets_in_flight());
   return free_packets < kMinBurstPackets ? 0 : std::min(queued_packets, free_packets);
 }
 
