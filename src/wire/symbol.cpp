@@ -76,7 +76,12 @@ class SharedPool {
     const std::size_t slab_bytes = std::max(block_bytes_, is_huge ? kHugePageBytes : kSmallSlabBytes);
     auto* slab = static_cast<std::uint8_t*>(
         ::operator new(slab_bytes, std::align_val_t{is_huge ? kHugePageBytes : kSymbolAlignment}));
-    if (is_huge) madvise(slab, slab_bytes, MADV_HUGEPAGE);  // Only a hint, so a failure is harmless.
+    if (is_huge) {
+      // Populating first maps small pages, which khugepaged merges later. A huge page fault can block for milliseconds,
+      // on compaction or on a hypervisor (journal/node-speed.md). Both calls are hints, so a failure is harmless.
+      madvise(slab, slab_bytes, MADV_POPULATE_WRITE);
+      madvise(slab, slab_bytes, MADV_HUGEPAGE);
+    }
     total_bytes_ += slab_bytes;
     const std::size_t block_count = slab_bytes / block_bytes_;
     for (std::size_t index = 0; index < block_count; index += kGroupBlocks) {
