@@ -11,7 +11,7 @@ namespace crossflow {
 
 class Network {
  public:
-  /// Limit on the receive calls per socket and step, so that a flood cannot starve the timers.
+  /// A step reads at most this many full ReceiveSlots from a socket, so that a flood cannot starve the timers.
   static constexpr int kMaxReceiveCalls = 32;
 
   using DatagramHandler = std::function<void(PortIndex port, ByteView datagram, TimePoint arrival, TimePoint now)>;

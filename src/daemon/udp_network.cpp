@@ -7,6 +7,16 @@
 namespace crossflow {
 namespace {
 
+/// Small enough that the datagrams of one call are still in the cache when they are decrypted (journal/node-speed.md).
+constexpr std::size_t kReceiveCallBytes = 2 * ReceivedBatch::kBufferBytes;
+
+/// Returns how many batches of the largest size in `batches` fit in kReceiveCallBytes and in a ReceiveSlots.
+std::size_t choose_slot_count(std::span<const ReceivedBatch> batches) {
+  std::size_t batch_bytes = kReceiveCallBytes / std::tuple_size_v<ReceiveSlots>;
+  for (const ReceivedBatch& batch : batches) batch_bytes = std::max(batch_bytes, batch.total_bytes);
+  return kReceiveCallBytes / batch_bytes;
+}
+
 class UdpNetwork final : public Network, private DatagramSink {
  public:
   Result<> add_port(const PortAddresses& addresses, const UdpSettings& settings) {
@@ -31,10 +41,13 @@ class UdpNetwork final : public Network, private DatagramSink {
 
   void receive_datagrams(const WallClock& wall_clock, const DatagramHandler& handler) override {
     for (auto& [address, listener] : listeners_) {
-      for (int call = 0; call < kMaxReceiveCalls; ++call) {
-        const std::span<ReceivedBatch> batches = listener.socket.receive_batches(slots_);
+      for (std::size_t batch_count = 0; batch_count < kMaxReceiveCalls * slots_.size();) {
+        const std::span<ReceivedBatch> slots = std::span(slots_).first(listener.slot_count);
+        const std::span<ReceivedBatch> batches = listener.socket.receive_batches(slots);
         for (const ReceivedBatch& batch : batches) deliver_batch(listener, batch, wall_clock, handler);
-        if (batches.size() < slots_.size()) break;
+        if (!batches.empty()) listener.slot_count = choose_slot_count(batches);
+        if (batches.size() < slots.size()) break;
+        batch_count += batches.size();
       }
     }
   }
@@ -51,6 +64,7 @@ class UdpNetwork final : public Network, private DatagramSink {
   struct Listener {
     UdpSocket socket;
     std::map<SocketAddress, PortIndex> ports;
+    std::size_t slot_count = std::tuple_size_v<ReceiveSlots>;  ///< For the next receive call.
   };
   struct Port {
     UdpSocket* socket;

@@ -150,12 +150,13 @@ void UdpSocket::handle_send_error(const PendingBatch& batch, int error_number) {
             {{"peer", to_string(batch.destination)}, {"error", std::generic_category().message(error_number)}});
 }
 
-std::span<ReceivedBatch> UdpSocket::receive_batches(ReceiveSlots& slots) {
+std::span<ReceivedBatch> UdpSocket::receive_batches(std::span<ReceivedBatch> slots) {
   constexpr std::size_t kSlotCount = std::tuple_size_v<ReceiveSlots>;
+  CROSSFLOW_CHECK(slots.size() <= kSlotCount);
   std::array<mmsghdr, kSlotCount> messages;
   std::array<iovec, kSlotCount> vectors;
   std::array<ControlBuffer<CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))>, kSlotCount> controls;
-  for (std::size_t index = 0; index < kSlotCount; ++index) {
+  for (std::size_t index = 0; index < slots.size(); ++index) {
     ReceivedBatch& slot = slots[index];
     if (!slot.buffer) slot.buffer = std::make_unique_for_overwrite<std::uint8_t[]>(ReceivedBatch::kBufferBytes);
     vectors[index] = {slot.buffer.get(), ReceivedBatch::kBufferBytes};
@@ -166,14 +167,14 @@ std::span<ReceivedBatch> UdpSocket::receive_batches(ReceiveSlots& slots) {
                                .msg_control = &controls[index],
                                .msg_controllen = sizeof(controls[index])};
   }
-  const int result = recvmmsg(descriptor_.get(), messages.data(), kSlotCount, 0, nullptr);
+  const int result = recvmmsg(descriptor_.get(), messages.data(), static_cast<unsigned>(slots.size()), 0, nullptr);
   const auto count = static_cast<std::size_t>(std::max(result, 0));
   for (std::size_t index = 0; index < count; ++index) {
     slots[index].total_bytes = slots[index].datagram_bytes = messages[index].msg_len;
     slots[index].timestamp.reset();
     read_control_messages(messages[index].msg_hdr, slots[index]);
   }
-  return std::span(slots).first(count);
+  return slots.first(count);
 }
 
 }  // namespace crossflow

@@ -50,7 +50,8 @@ class UdpSocket {
   void flush_datagrams();
 
   /// Makes one system call, and returns the slots that it filled. If those are all slots, more may be pending.
-  std::span<ReceivedBatch> receive_batches(ReceiveSlots& slots);
+  /// `slots` is all or part of a ReceiveSlots.
+  std::span<ReceivedBatch> receive_batches(std::span<ReceivedBatch> slots);
 
  private:
   struct PendingBatch {
