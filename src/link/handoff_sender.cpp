@@ -9,11 +9,12 @@
 namespace crossflow {
 namespace {
 
-/// Mixtures are computed in groups, so that the rows are read once for several of them.
-constexpr std::size_t kMixtureGroupSize = 12;
-
 [[gnu::always_inline]] inline void prefetch_row(const SymbolBatch& batch, std::size_t index) {
   if (index < batch.symbols.size()) batch.symbols[index].prefetch_block();
+}
+
+[[gnu::always_inline]] inline void prefetch_row_addresses(const SymbolBatch& batch) {
+  prefetch_bytes(reinterpret_cast<const std::uint8_t*>(batch.symbols.data()), std::span(batch.symbols).size_bytes());
 }
 
 }  // namespace
@@ -105,6 +106,7 @@ void HandoffSender::send_packets(std::size_t packet_count, TimePoint now, Datagr
   for (auto& queue : send_queues_) {
     while (packet_count > 0 && !queue.empty()) {
       // A handoff can be confirmed while it is queued.
+      if (queue.size() > 1 && queue[1] >= first_id_) prefetch_row_addresses(handoffs_[queue[1] - first_id_].batch);
       if (queue.front() >= first_id_) {
         Handoff& handoff = handoffs_[queue.front() - first_id_];
         const std::size_t round_count = std::min<std::size_t>(packet_count, handoff.queued_packets);
@@ -143,14 +145,13 @@ void HandoffSender::send_round_packets(Handoff& handoff, DataHeader& header, std
 
 void HandoffSender::send_mixtures(Handoff& handoff, DataHeader& header, std::size_t packet_count, TimePoint now,
                                   DatagramSink& sink) {
-  std::array<Symbol, kMixtureGroupSize> mixtures;
   std::array<std::uint8_t*, kMixtureGroupSize> outputs{};
   if (has_payload_) {
     std::array<const std::uint8_t*, kMaxGenerationSymbols> inputs;
     std::ranges::transform(handoff.batch.symbols, inputs.begin(), &Symbol::data);
     for (std::size_t index = 0; index < packet_count; ++index) {
-      mixtures[index] = Symbol(symbol_bytes_);
-      outputs[index] = mixtures[index].data();
+      if (!mixture_buffers_[index]) mixture_buffers_[index] = Symbol(symbol_bytes_);
+      outputs[index] = mixture_buffers_[index].data();
     }
     encode_mixtures(header.handoff_id, handoff.next_mixture_index, {inputs.data(), handoff.symbol_count},
                     {outputs.data(), packet_count}, symbol_bytes_);

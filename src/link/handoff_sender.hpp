@@ -35,6 +35,9 @@ class HandoffSender {
   [[nodiscard]] bool has_diverged() const { return has_diverged_; }
 
  private:
+  /// Mixtures are computed in groups, so that the rows are read once for several of them.
+  static constexpr std::size_t kMixtureGroupSize = 12;
+
   struct Handoff {
     SymbolBatch batch;
     // Bit i of these masks is the i-th row of the batch.
@@ -74,6 +77,8 @@ class HandoffSender {
   std::size_t peer_limit_ = 0;
   std::deque<Handoff> handoffs_;
   std::array<std::deque<std::uint32_t>, kQueueCount> send_queues_;  // Handoff IDs.
+  /// Allocated on first use and reused, because a new Symbol is not in the cache.
+  std::array<Symbol, kMixtureGroupSize> mixture_buffers_;
 };
 
 }  // namespace crossflow
