@@ -70,7 +70,58 @@ Such a file system avoids recently deleted inodes, and scans past them at each c
 deleted its files, `__ext4_new_inode` was 43% of the ground node's CPU time and waiting for the directory's lock 17%: 2.0 ms
 a file, against 0.6-0.9 ms in other runs. Leave a few minutes between runs of this case.
 
-## Not built
+## After the memory layout
 
-A thread for socket calls could take at most the kernel's 32% off a station's loop. That would raise the single file's
-rate, but not the rate per core, and every buffer would move between two cores' caches.
+A relay still missed 10 Gbit/s a core, and a file on new nodes missed 6 Gbit/s. A new station took 1.34 s/GB: socket calls
+29%, the cipher 26%, huge page faults 14%, mixing 10%. The target allows 0.8 s/GB, and the socket calls, the cipher and
+mixing alone took 0.87. The kernel's largest parts are the copy to the reader (8%) and zeroing new socket pages (3.5%).
+
+**Method for small gains.** A temporary build chose each variant at random in every step of the event loop, and logged
+the thread's CPU time for each packet. A regression over 6,000-8,000 steps of a relay and a station has a standard error
+of 0.5-1%. A packet takes about 700 ns to receive and 750 to send; an input takes 50 ns to solve and 90 to recode.
+
+| Change | Time of the named phase, alone | Kept |
+| --- | --- | --- |
+| One, two or four batches for each `recvmmsg` instead of 16 | Receive -3% and -7% in two series | Yes, as 128 KiB a call, so slow links keep 16 |
+| Prefetch the next handoff's array of row addresses | Send -2% | Yes |
+| Also prefetch its first rows | No further gain | No |
+| Reuse the mixtures' buffers | Recode -11% | Yes |
+| Tiles of five or six rows; prefetch each input's first line | Recode -2% to -4%; 0% to -2%. Under 0.5% of a relay | No |
+| Prefetch two tiles ahead; in address order | No change; recode +10% | No |
+| Prefetch symbols into L2 only | Receive +6%, send +14%, recode +8% | No |
+| No software prefetch, now that symbols are adjacent | Receive +15%, send +23% | No |
+| `prefetchw`, `prefetchnta`, or distances of 1, 3 and 5 | No gain | No |
+| Prefetch the socket buffers, or the handoffs that feedback names | No gain | No |
+| Align the cipher's output; send buffers of 68, 132 and 390 KiB | Send -1%; 0%, -1% and +3% | No |
+| Prepare the nonce and associated data one packet ahead | No gain, although the profile shows store-forwarding stalls there | No |
+
+**Wrong guess:** all new memory is slow on this guest. Populating 128 MiB took 3.7 s/GB in huge pages and 0.45 in small
+ones, probably because the guest returns only large free blocks to its host. One step of a station was 175 ms late. The
+pool now populates a slab before it asks for huge pages, and `khugepaged` merges 128 MiB in 80 s. That removes the stall,
+but only defers the CPU time of the huge pages to that kernel thread, which the benchmark does not count.
+
+| Mean s/GB of nine chains, with three binaries in rotated positions | New nodes | After 0.7 GB |
+| --- | --- | --- |
+| Before | 1.27 | 1.19 |
+| The three changes above | 1.21 | 1.16 |
+| Also small pages first, before they are merged | 1.15 | 1.19 |
+
+| Other attempt | Result | Kept |
+| --- | --- | --- |
+| A station's `sendmmsg` on a second thread, with 192 KiB buffers | 4.4, 5.2, 3.8 and 4.5 to 3.9, 5.6, 5.9 and 4.9 Gbit/s, for 7-17% more of its CPU time | No |
+| The same with 512 KiB | 3.9, 5.9, 4.1 and 5.0 Gbit/s | No |
+| `SCHED_BATCH` for workers | 5.1, 5.2 and 5.0 to 5.4, 4.9 and 5.5 Gbit/s, within the noise | No |
+| Multi-buffer SHA-256 of intel-ipsec-mb 1.3 | Returned no digest for 8 MiB, and a job needs contiguous input | No |
+| Prefetch the direct I/O buffer in `scatter_bytes` | The source's copy takes 0.18 instead of 0.24 s/GB | Not yet |
+| Also non-temporal stores | 0.14 s/GB, but only for x86-64, and the cost to the reader was not measured | No |
+| Prefetch the output of `gather_bytes`, or five symbols ahead | 0.21 to 0.20-0.21 s/GB | No |
+
+Three alternating runs of `node_targets.py` on new nodes, at a load average of 2-4. All three targets are still missed.
+
+| Figure | Before | After |
+| --- | --- | --- |
+| Relay, Gbit/s a core | 6.76, 6.41, 6.14 | 7.01, 6.95, 7.22 |
+| One 4 GB file, Gbit/s | 4.82, 3.67, 4.74 | 5.08, 5.65, 5.97 |
+| Its CPU s/GB | 5.03, 4.61, 4.90 | 4.44, 4.78, 4.42 |
+
+Two earlier pairs, at a load average of 5-7, gave 3.11 and 4.79 Gbit/s before, and 5.12 and 3.45 after.
