@@ -15,7 +15,6 @@ constexpr int kExchangeDelayRounds = 2;
 /// Prices rise for a second before a satellite knows that it has no path, so the price to return to follows slowly.
 constexpr double kMaxSettledPriceStep = 0.1;
 /// The fleet's fractions omit the flows of a returning region for about this long.
-constexpr double kReturnPrice = 0;
 constexpr int kRejoinRounds = 10;
 constexpr unsigned kIncarnationBits = 16;
 
@@ -86,7 +85,6 @@ void BargainingAgent::handle_message(PortIndex port, const control::Message& mes
   if (message.has_boundary_price()) {
     planner_.handle_boundary_price(port, decode_price(message.boundary_price()));
     is_idle_ = false;
-    if (kWave < 100) invalidate_rates();
   }
   queue_reports(message.reports());
 }
@@ -104,8 +102,8 @@ void BargainingAgent::poll(bool has_ground_route, ControlOutbox& outbox, TimePoi
   const Duration period = settings_.round_period;
   const bool joins_reports = !pending_reports_.empty() && now - sample_time_ >= period * 3 / 4;
   const bool has_price_jumped = is_price_jump(sampled_price_, planner_.get_price()) && now - sample_time_ >= period / 8;
-  const bool is_sample_due = has_price_jumped || (reporter_.has_border_jump() && now - sample_time_ >= period / 8) ||
-                             joins_reports || now >= next_sample_time_ || reporter_.has_urgent_report();
+  const bool is_sample_due =
+      has_price_jumped || joins_reports || now >= next_sample_time_ || reporter_.has_urgent_report();
   if (is_sample_due) {
     sample_state(now);
     next_sample_time_ = now + (joins_reports ? period * 5 / 4 : period);
@@ -121,8 +119,6 @@ void BargainingAgent::poll(bool has_ground_route, ControlOutbox& outbox, TimePoi
     exchange_time_ = now;
     if (planner_.send_boundary_prices(outbox)) is_idle_ = false;
   }
-  if (has_price_jumped && !claims_.empty() && reporter_.has_plan() && now > rejoin_end_) planner_.start_wave();
-  planner_.send_wave(outbox, has_new_plan);
   fleet_.poll(outbox, now);
 }
 
@@ -143,7 +139,6 @@ void BargainingAgent::update_reachability(bool has_ground_route, TimePoint now) 
   if (std::exchange(is_isolated_, is_isolated) == is_isolated) return;
   reporter_.request_full_report();
   if (settled_price_ == 0) exchange_start_time_ = now + kExchangeDelayRounds * settings_.round_period;
-  rejoin_end_ = now + kRejoinRounds * settings_.round_period;
   if (!is_isolated) flows_.limit_fractions(now + kRejoinRounds * settings_.round_period);
 }
 
@@ -162,7 +157,7 @@ void BargainingAgent::update_rates(TimePoint now) {
   const FleetScales& scales = fleet_.get_scales();
   if (is_isolated_) {
     claims_.clear();
-    planner_.reset_prices(settled_price_ > 0 ? settled_price_ + kReturnPrice : 0);
+    planner_.reset_prices(settled_price_);
   } else {
     claims_ = flows_.build_claims(level_);
     planner_.solve_rates(claims_, scales);

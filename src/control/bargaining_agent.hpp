@@ -26,8 +26,6 @@ class BargainingAgent {
   [[nodiscard]] bool has_planned_inflow(PortIndex port) const { return planner_.has_planned_inflow(port); }
   [[nodiscard]] BytesPerSecond get_share(std::size_t flow_index) const { return flows_.get_share(flow_index, level_); }
 
-  double get_advance(std::size_t i) const { return flows_.get_advance(i); }
-
  private:
   void update_reachability(bool has_ground_route, TimePoint now);
   void follow_coordinator();
@@ -64,7 +62,6 @@ class BargainingAgent {
   TimePoint sample_time_;
   TimePoint next_sample_time_;
   TimePoint exchange_time_;
-  TimePoint rejoin_end_ = TimePoint::min();
   TimePoint exchange_start_time_;
 };
 

@@ -121,7 +121,6 @@ BytesPerSecond Controller::get_share(std::size_t flow_index) const {
   return std::max(1.0, state_->agent ? state_->agent->get_share(flow_index) : 0);
 }
 
-double Controller::get_advance(std::size_t i) const { return state_->agent ? state_->agent->get_advance(i) : 0; }
 const ControlCounters& Controller::get_counters() const { return state_->counters; }
 
 }  // namespace crossflow

@@ -57,8 +57,6 @@ class Controller {
   [[nodiscard]] BytesPerSecond get_share(std::size_t flow_index) const;
   [[nodiscard]] const ControlCounters& get_counters() const;
 
-  double get_advance(std::size_t i) const;
-
  private:
   struct State;
   std::unique_ptr<State> state_;

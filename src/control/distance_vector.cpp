@@ -15,7 +15,6 @@ constexpr int kStableRoundTrips = 20;
 /// A route that circles after its root has gone grows by at least two hops in a round trip, four times this limit.
 constexpr int kRoundTripsPerAddedHop = 2;
 /// By then no route to a lost root circles any more.
-constexpr int kGroundSlack = 6;
 constexpr int kLostRootRoundTrips = 100;
 
 control::Route& add_route(control::Message& message, RouteScope scope) {
@@ -102,12 +101,11 @@ void DistanceVector::start_hold_down(TimePoint now) {
   deadline_ = hold_down_end_;
 
   // The fleet has laps that outlast any hold-down, and the lowest root wins every election, even after it has gone.
-  if (scope_ == RouteScope::Domain || (scope_ == RouteScope::Ground && kGroundSlack == 0)) return;
+  if (scope_ != RouteScope::Fleet) return;
   if (lost_route_ && lost_route_->root <= best_recent_route_.root &&
       now < loss_time_ + kLostRootRoundTrips * round_trip)
     return;
-  lost_route_ = {best_recent_route_.root,
-                 best_recent_route_.distance + (scope_ == RouteScope::Ground ? kGroundSlack : kMaxDistanceIncrease)};
+  lost_route_ = {best_recent_route_.root, best_recent_route_.distance + kMaxDistanceIncrease};
   loss_time_ = now;
 }
 

@@ -48,9 +48,6 @@ void DomainCoordinator::handle_report(const control::Report& report, TimePoint n
   member.id = report.node();
   member.sequence = report.sequence();
   member.report_time = now;
-  for (int i = 0; i < std::min<int>(report.boundary_prices_size(), member.boundary_price_codes.size()); ++i)
-    has_price_jump_ |=
-        std::abs(decode_price(report.boundary_prices(i)) - decode_price(member.boundary_price_codes[i])) > kBorderJump;
   member.boundary_price_codes.assign(report.boundary_prices().begin(), report.boundary_prices().end());
   has_price_jump_ |= is_price_jump(member.price, decode_price(report.price()));
   if (!member.index || now - round_time_ > kPriceLifetime) member.price = decode_price(report.price());

@@ -40,14 +40,6 @@ bool DomainReporter::has_urgent_report() const {
   return needs_full_report_;
 }
 
-bool DomainReporter::has_border_jump() const {
-  for (PortIndex port = 0; port < ports_.size(); ++port) {
-    if (ports_[port].is_interior || !neighbors_.get_neighbors()[port].is_active_crosslink()) continue;
-    if (std::abs(planner_.get_border_price(port) - ports_[port].boundary_price) > kBorderJump) return true;
-  }
-  return false;
-}
-
 std::optional<control::Report> DomainReporter::poll_report(std::span<const FlowClaim> claims, TimePoint now) {
   for (PortIndex port = 0; port < ports_.size(); ++port)
     needs_full_report_ |= ports_[port].link != get_link_state(port);

@@ -23,8 +23,6 @@ class DomainReporter {
   void expire_plan(TimePoint now);
   [[nodiscard]] bool has_plan() const { return has_plan_; }
 
-  bool has_border_jump() const;
-
  private:
   struct LinkState {
     NodeId peer = 0;

@@ -19,8 +19,6 @@ constexpr unsigned kMaxSkippedSums = 7;
 /// Every satellite receives the whole table of fractions, so a longer table is updated less often.
 constexpr int kFractionsPerPeriod = 70;
 constexpr int kMaxFractionAgePeriods = 8;
-constexpr double kActivitySeconds = 25;
-constexpr double kSuspect = 0;
 constexpr double kFractionTolerance = 0.02;
 
 void encode_usage(const TenantUsageMap& usage, control::Usage& encoded) {
@@ -106,8 +104,7 @@ TenantFactors FleetAggregator::get_factors(TenantKey key) const {
   const auto entry = std::ranges::lower_bound(keys, key);
   if (entry == keys.end() || *entry != key) return {};
   const auto index = static_cast<int>(entry - keys.begin());
-  return {decode_magnitude(fractions_.fractions(index)), std::exp(decode_price(fractions_.compensations(index))),
-          index < fractions_.activities_size() ? decode_price(fractions_.activities(index)) : 0};
+  return {decode_magnitude(fractions_.fractions(index)), std::exp(decode_price(fractions_.compensations(index)))};
 }
 
 std::optional<PortIndex> FleetAggregator::find_tallest_child() const {
@@ -199,11 +196,7 @@ void FleetAggregator::apply_sums(const FleetLoad& load, unsigned height) {
   if (differs_relatively(load.satellite_count, published_load_.satellite_count, kAgreementTolerance))
     agreeing_sum_count_ = 0;
   agreeing_sum_count_ = std::min(kMinAgreeingSums, agreeing_sum_count_ + 1);
-  if (is_suspect && agreeing_sum_count_ < kMinAgreeingSums && ++skipped_sum_count_ <= kMaxSkippedSums) {
-    if (kSuspect > 0 && load.satellite_count > kSuspect * applied_satellite_count_)
-      update_fractions(sum_usage(), period_);
-    return;
-  }
+  if (is_suspect && agreeing_sum_count_ < kMinAgreeingSums && ++skipped_sum_count_ <= kMaxSkippedSums) return;
   skipped_sum_count_ = 0;
   applied_satellite_count_ = load.satellite_count;
 
@@ -224,16 +217,8 @@ void FleetAggregator::update_fractions(const TenantUsageMap& usage, Duration ela
     send_rate += tenant.send_rate;
   }
   control::Fractions updated;
-  TenantUsageMap all = usage;
-  for (const TenantKey key : fractions_.tenant_keys())
-    if (get_factors(key).activity > 0.3) all[key];
-  for (const auto& [key, tenant] : all) {
-    auto [fraction, compensation, activity] = get_factors(key);
-    if (!usage.contains(key)) fraction = compensation = 1;
-    updated.add_activities(encode_price(
-        activity + to_seconds(elapsed) *
-                       ((send_rate > 1 ? std::min(1.0, tenant.satisfied_fraction + tenant.backlogged_flow_count) : 0) -
-                        activity / kActivitySeconds)));
+  for (const auto& [key, tenant] : usage) {
+    const auto [fraction, compensation] = get_factors(key);
     const double refined = refine_tenant_fraction(fraction, tenant);
     updated.add_tenant_keys(key);
     updated.add_compensations(

@@ -17,7 +17,6 @@ using TenantUsageMap = boost::container::flat_map<TenantKey, TenantUsage>;
 struct TenantFactors {
   double fraction = 1;
   double compensation = 1;
-  double activity = 0;
 };
 
 class FleetAggregator {

@@ -18,15 +18,6 @@ constexpr double kNegligibleExpressBytes = 100;
 /// The ratios of demand to share that separate the merged claims.
 constexpr std::array<double, kMaxReportedClaims - 1> kClaimRatioBounds = {0.3, 1, 3, 10};
 
-constexpr double kBoost = 0;
-constexpr double kHalfActivity = 4;
-constexpr double kAdvN = 0;
-constexpr double kAdvF = 0;
-constexpr double kAdvC = 0;
-double get_novelty(const TenantFactors& f) {
-  return 1 / (1 + f.activity * f.activity / (kHalfActivity * kHalfActivity));
-}
-double get_boost(const TenantFactors& f) { return 1 + kBoost * get_novelty(f); }
 TenantKey hash_tenant_name(std::string_view name) {
   boost::crc_32_type checksum;
   checksum.process_bytes(name.data(), name.size());
@@ -74,7 +65,7 @@ std::vector<FlowClaim> FlowTable::build_claims(const ShareLevel& level) const {
     if (flow.demand == 0) continue;
     const auto bound = std::ranges::lower_bound(kClaimRatioBounds, flow.demand / get_share(index, level));
     FlowClaim& group = groups[bound - kClaimRatioBounds.begin()];
-    const double factor = flow.factors.fraction * flow.factors.compensation * get_boost(flow.factors);
+    const double factor = flow.factors.fraction * flow.factors.compensation;
     group.weight += factor * flow.weight;
     group.min_rate += factor * flow.min_rate;
     group.demand += flow.demand;
@@ -88,7 +79,7 @@ TenantUsageMap FlowTable::compute_usage(const ShareLevel& level) const {
   TenantUsageMap usage;
   for (const Flow& flow : flows_) {
     if (flow.demand == 0 || !flow.tenant_key) continue;
-    const BytesPerSecond tenant_share = get_boost(flow.factors) * level.get_share(flow.weight, flow.min_rate);
+    const BytesPerSecond tenant_share = level.get_share(flow.weight, flow.min_rate);
     const BytesPerSecond share = flow.factors.fraction * tenant_share;
     usage[*flow.tenant_key] =
         flow.demand < share ? TenantUsage{.satisfied_fraction = flow.send_rate / tenant_share}
@@ -100,14 +91,7 @@ TenantUsageMap FlowTable::compute_usage(const ShareLevel& level) const {
 BytesPerSecond FlowTable::get_share(std::size_t flow_index, const ShareLevel& level) const {
   if (flow_index >= flows_.size()) return level.get_share(1, 0);
   const Flow& flow = flows_[flow_index];
-  return get_boost(flow.factors) * flow.factors.fraction * flow.factors.compensation *
-         level.get_share(flow.weight, flow.min_rate);
-}
-
-double FlowTable::get_advance(std::size_t flow_index) const {
-  if (flow_index >= flows_.size()) return 0;
-  const TenantFactors& f = flows_[flow_index].factors;
-  return kAdvN * get_novelty(f) + kAdvF * std::sqrt(f.fraction) + kAdvC * std::log(f.compensation);
+  return flow.factors.fraction * flow.factors.compensation * level.get_share(flow.weight, flow.min_rate);
 }
 
 void FlowTable::load_terms(Flow& flow, std::string_view tenant) const {

@@ -23,8 +23,6 @@ class FlowTable {
   /// A flow that update_flows() has not seen yet has default terms.
   [[nodiscard]] BytesPerSecond get_share(std::size_t flow_index, const ShareLevel& level) const;
 
-  double get_advance(std::size_t flow_index) const;
-
  private:
   struct Flow {
     std::optional<TenantKey> tenant_key;  ///< nullopt until the terms are read from the current policy.

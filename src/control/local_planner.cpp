@@ -7,7 +7,6 @@ namespace crossflow {
 namespace {
 
 /// Below 1, so that the exchange of boundary prices is damped.
-constexpr int kAnchor = 1;
 constexpr double kRelaxation = 0.8;
 /// A lower rate is an artifact of the link law. Data sent at that rate would take long detours and delay its file.
 constexpr double kMinIdleRateMultiple = 1.2;
@@ -38,7 +37,7 @@ void LocalPlanner::discard_plan() {
 
 void LocalPlanner::reset_prices(double price) {
   price_ = price;
-  std::ranges::fill(ports_, kAnchor && price > 0 ? Port{.received_price = price} : Port{});
+  std::ranges::fill(ports_, Port{});
 }
 
 void LocalPlanner::solve_rates(std::span<const FlowClaim> claims, const FleetScales& scales) {
@@ -70,19 +69,6 @@ void LocalPlanner::solve_rates(std::span<const FlowClaim> claims, const FleetSca
     if (rate > kMinIdleRateMultiple * boundary.law.get_idle_rate()) boundary_ports[index]->rate = rate;
     boundary_ports[index]->has_planned_inflow = -rate > kMinInflowUtilization * boundary.law.get_capacity().inward;
     boundary_ports[index]->peer_price = boundary.law.compute_peer_boundary_price(price_, boundary.price);
-  }
-}
-
-void LocalPlanner::send_wave(ControlOutbox& outbox, bool has_new_plan) {
-  const bool has_wave = std::exchange(has_wave_, false);
-  for (PortIndex port = 0; port < ports_.size(); ++port) {
-    Port& state = ports_[port];
-    if (!state.peer_price || !neighbors_.get_neighbors()[port].is_active_crosslink()) continue;
-    if (has_new_plan) state.announced_price = *state.peer_price;
-    if (!has_wave || state.rate <= 0 || *state.peer_price < state.announced_price + kWave) continue;
-    state.announced_price = *state.peer_price;
-    if (!state.is_interior) state.sent_price = *state.peer_price;
-    outbox.get_message(port).set_boundary_price(encode_price(*state.peer_price));
   }
 }
 

@@ -14,13 +14,7 @@ namespace crossflow {
 inline constexpr double kBoundaryPriceTolerance = 0.003;
 
 /// Such a rise means new demand or lost capacity. Its report, exchange and round do not wait for the round period.
-inline constexpr double kPriceJump = 0.1;
-inline constexpr double kBorderJump = 1e9;
-inline constexpr double kWave = 1e9;
-inline constexpr double kPriceFall = 1e9;
-constexpr bool is_price_jump(double previous_price, double price) {
-  return price > previous_price + kPriceJump || price < previous_price - kPriceFall;
-}
+constexpr bool is_price_jump(double previous_price, double price) { return price > previous_price + 0.1; }
 
 class LocalPlanner {
  public:
@@ -28,16 +22,7 @@ class LocalPlanner {
 
   void reset_session(PortIndex port) { ports_[port] = {}; }
   void reset_sent_state(PortIndex port) { ports_[port].sent_price.reset(); }
-  void handle_boundary_price(PortIndex port, double price) {
-    Port& state = ports_[port];
-    if (state.planned_price && price > *state.planned_price + kWave) {
-      state.planned_price = price;
-      has_wave_ = true;
-    }
-    state.received_price = price;
-  }
-  void start_wave() { has_wave_ = true; }
-  void send_wave(ControlOutbox& outbox, bool has_new_plan);
+  void handle_boundary_price(PortIndex port, double price) { ports_[port].received_price = price; }
   /// `is_interior` states that the same plan covers the peer, so that the two need no exchange.
   void set_planned_price(PortIndex port, double price, bool is_interior);
   void discard_plan();
@@ -61,7 +46,6 @@ class LocalPlanner {
     std::optional<double> sent_price;
     std::optional<double> peer_price;  ///< The boundary price that the last solution implies for the peer.
     bool is_interior = false;
-    double announced_price = 0;
     bool has_planned_inflow = false;
     BytesPerSecond rate = 0;
   };
@@ -69,7 +53,6 @@ class LocalPlanner {
   const NeighborTable& neighbors_;
   std::vector<Port> ports_;
   double price_ = 0;
-  bool has_wave_ = false;
 };
 
 }  // namespace crossflow

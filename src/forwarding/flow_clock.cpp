@@ -23,9 +23,6 @@ constexpr double kHalfYieldBacklogSeconds = 3;
 /// The whole delay applies from this ratio of the rate to the share, averaged over kRecentRateSeconds.
 constexpr double kFullYieldRateRatio = 0.7;
 constexpr double kRecentRateSeconds = 3;
-constexpr double kResumeYield = 1;
-constexpr double kMaxLag = 0;
-constexpr double kLagDrain = 0.85;
 constexpr double kBatchSeconds = 0.25;
 /// The express bucket holds kExpressBurstFiles of the largest express file, within these bounds in seconds of the
 /// share.
@@ -40,8 +37,7 @@ void FlowClock::advance(BytesPerSecond share, double unsent_bytes, TimePoint now
   share_ = std::max(share, 1.0);
   const double elapsed = std::max(0.0, to_seconds(now - std::exchange(update_time_, now)));
   const double retention = std::max(0.0, 1 - elapsed / kLeadDecaySeconds);
-  lead_bytes_ = std::max(std::exchange(is_idle_, false) ? 0.0 : -kMaxLag * share_,
-                         lead_bytes_ * retention - (lead_bytes_ <= 0 ? kLagDrain : kLeadDrainRatio) * share_ * elapsed);
+  lead_bytes_ = std::max(0.0, lead_bytes_ * retention - kLeadDrainRatio * share_ * elapsed);
   express_debt_bytes_ = std::max(0.0, express_debt_bytes_ - kExpressRefillRatio * share_ * elapsed);
   recent_bytes_ *= std::max(0.0, 1 - elapsed / kRecentRateSeconds);
   yield_seconds_ = kMaxYieldSeconds * unsent_bytes / (unsent_bytes + kHalfYieldBacklogSeconds * share_) *
@@ -50,7 +46,7 @@ void FlowClock::advance(BytesPerSecond share, double unsent_bytes, TimePoint now
 
 void FlowClock::resume_backlog(double batch_bytes) {
   lead_bytes_ = std::min(batch_bytes, kMaxResumedLeadSeconds * share_);
-  recent_bytes_ = kResumeYield * kRecentRateSeconds * share_;
+  recent_bytes_ = kRecentRateSeconds * share_;
 }
 
 void FlowClock::record_sent(double byte_count, bool is_express) {

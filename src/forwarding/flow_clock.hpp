@@ -23,10 +23,7 @@ class FlowClock {
   [[nodiscard]] double get_max_batch_bytes() const;
   [[nodiscard]] bool has_express_tokens(double express_file_bytes) const;
 
-  void suspend() { is_idle_ = true; }
-
  private:
-  bool is_idle_ = true;
   TimePoint update_time_;
   BytesPerSecond share_ = 1;
   double lead_bytes_ = 0;

@@ -9,13 +9,6 @@ constexpr double kMinOwnBatchSymbols = 8;
 constexpr Duration kMinOutage = 3s;
 constexpr Duration kStrandedDataLead = 2s;
 
-constexpr int kStartExpress = 0;
-constexpr int kNoExpress = 0;
-constexpr int kLoopMode = 1;
-constexpr int kExpressHops = 250;
-std::uint64_t hash_block(const BlockKey& b) {
-  return ((b.stream_id + b.generation_index) * 0x9e3779b97f4a7c15 + b.repair_seed) * 0x9e3779b97f4a7c15 >> 20;
-}
 }  // namespace
 
 MeshForwarder::MeshForwarder(const ForwardingSettings& settings, Egress& egress, const RoutingPlan& plan,
@@ -26,13 +19,6 @@ void MeshForwarder::enqueue_batch(RelayedBatch entry) {
   BatchHeader& header = entry.batch.header;
   if (header.hop_count >= kMaxHopCount) return batches_over_hop_limit_.push_back(std::move(entry));
   if (!is_bargaining()) header.deadline = entry.arrival_time;  // The baselines' relays are FIFO.
-  const std::uint64_t key = hash_block(header.block);
-  const Visit& visit = visits_[key % visits_.size()];
-  const bool looped = visit.key == key && (visit.rows & header.row_mask) && header.hop_count > visit.hop;
-  if (looped && kLoopMode == 1) entry.has_looped = true;
-  if (looped && kLoopMode == 2) header.is_express = true;
-  if (looped && kLoopMode == 3 && header.deadline < entry.arrival_time) header.is_express = true;
-  if (header.hop_count >= kExpressHops) header.is_express = true;
   RelayQueue& queue = header.is_express ? express_queue_ : bulk_queue_;
   queue.push(std::move(entry));
 }
@@ -42,12 +28,10 @@ void MeshForwarder::poll(TimePoint now, bool may_send_own_data) {
   const std::span<const FlowBacklog> backlogs = source_.get_flows();
   flows_.resize(backlogs.size());
   for (std::size_t index = 0; index < backlogs.size(); ++index) {
-    if (backlogs[index].unsent_bytes == 0 || !may_send_own_data) flows_[index].clock.suspend();
     if (backlogs[index].is_ready)
       flows_[index].clock.advance(plan_.get_share(index), static_cast<double>(backlogs[index].unsent_bytes), now);
   }
   detect_outage_end(now);
-  is_resuming_ = now < resume_end_;
   do {
     retry_time_.reset();
   } while (start_handoff(/*is_express=*/true, may_send_own_data, now) ||
@@ -66,7 +50,6 @@ void MeshForwarder::detect_outage_end(TimePoint now) {
   outage_start_time_ = has_path ? Deadline() : start_time;
   if (!has_path || now - start_time < kMinOutage) return;
 
-  resume_end_ = now + 2s;
   for (Flow& flow : flows_)
     flow.clock.resume_backlog(static_cast<double>(kMaxGenerationSymbols * settings_.symbol_bytes));
   for (RelayedBatch& entry : bulk_queue_.extract_arrived_before(now)) {
@@ -103,8 +86,7 @@ bool MeshForwarder::start_handoff(bool is_express, bool may_send_own_data, TimeP
   if (flow && !queue.empty() && queue.front().batch.header.deadline <= flow->deadline) flow.reset();
   if (!flow && queue.empty()) return false;
   const TimePoint deadline = flow ? flow->deadline : queue.front().batch.header.deadline;
-  const std::optional<HandoffSlot> slot =
-      scheduler_.select_link(is_express || (!flow && queue.front().has_looped), deadline, now, retry_time_);
+  const std::optional<HandoffSlot> slot = scheduler_.select_link(is_express, deadline, now, retry_time_);
   if (!slot) return false;
 
   SymbolBatch batch;
@@ -117,10 +99,6 @@ bool MeshForwarder::start_handoff(bool is_express, bool may_send_own_data, TimeP
     counters_.relayed_symbols += batch.get_symbol_count();
   }
   ++batch.header.hop_count;
-  const std::uint64_t key = hash_block(batch.header.block);
-  Visit& visit = visits_[key % visits_.size()];
-  if (visit.key != key) visit = {key, 0, batch.header.hop_count};
-  visit.rows |= batch.header.row_mask;
   batch.header.deadline = slot->deadline;
   scheduler_.record_handoff(*slot, batch, now);
   egress_.send_batch(slot->port, std::move(batch), now);
@@ -133,14 +111,11 @@ std::optional<MeshForwarder::FlowChoice> MeshForwarder::select_flow(bool is_expr
   for (std::size_t index = 0; index < flows_.size(); ++index) {
     if (!backlogs[index].is_ready) continue;
     const Flow& flow = flows_[index];
-    const bool is_flow_express =
-        is_bargaining() && !(kNoExpress && is_resuming_) &&
-        (backlogs[index].is_next_express || (kStartExpress && is_resuming_ && plan_.get_advance(index) > 0.7)) &&
-        flow.clock.has_express_tokens(static_cast<double>(settings_.express_file_bytes));
+    const bool is_flow_express = is_bargaining() && backlogs[index].is_next_express &&
+                                 flow.clock.has_express_tokens(static_cast<double>(settings_.express_file_bytes));
     if (is_flow_express != is_express) continue;
     // Under a baseline, a flow rejoins the FIFO order each time it sends.
-    const TimePoint deadline =
-        is_bargaining() ? flow.clock.get_deadline() - from_seconds(plan_.get_advance(index)) : flow.last_send_time;
+    const TimePoint deadline = is_bargaining() ? flow.clock.get_deadline() : flow.last_send_time;
     if (!best ||
         std::pair(deadline, flow.last_send_time) < std::pair(best->deadline, flows_[best->flow_index].last_send_time)) {
       best = {index, deadline};

@@ -53,18 +53,11 @@ class MeshForwarder {
   const RoutingPlan& plan_;
   FlowSource& source_;
   LinkScheduler scheduler_;
-  struct Visit {
-    std::uint64_t key = 0, rows = 0;
-    int hop = 0;
-  };
-  std::vector<Visit> visits_{512};
   RelayQueue express_queue_;
   RelayQueue bulk_queue_;
   std::vector<RelayedBatch> batches_over_hop_limit_;
   std::vector<Flow> flows_;
   Deadline retry_time_;
-  TimePoint resume_end_ = TimePoint::min();
-  bool is_resuming_ = false;
   Deadline outage_start_time_;
   TimePoint next_age_check_time_;
   ForwarderCounters counters_;

@@ -59,7 +59,6 @@ class SatelliteNode final : public MeshNode, private RoutingPlan {
   [[nodiscard]] BytesPerSecond get_planned_rate(PortIndex port) const override;
   [[nodiscard]] bool has_planned_inflow(PortIndex port) const override;
   [[nodiscard]] bool is_closer_to_ground(PortIndex port) const override;
-  double get_advance(std::size_t i) const override { return get_controller().get_advance(i); }
   [[nodiscard]] BytesPerSecond get_share(std::size_t flow_index) const override;
 
   void report_new_demand(TimePoint now);
