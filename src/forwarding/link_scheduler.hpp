@@ -34,7 +34,7 @@ class LinkScheduler {
   LinkScheduler(const ForwardingSettings& settings, const Egress& egress, const RoutingPlan& plan);
 
   /// Returns the link on which a batch can start now. Lowers `retry_time` for each link that only pacing excludes.
-  std::optional<HandoffSlot> select_link(bool is_express, TimePoint deadline, TimePoint now,
+  std::optional<HandoffSlot> select_link(bool takes_fewest_hops, TimePoint deadline, TimePoint now,
                                          Deadline& retry_time) const;
   void record_handoff(const HandoffSlot& slot, const SymbolBatch& batch, TimePoint now);
 

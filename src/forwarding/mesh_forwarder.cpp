@@ -19,6 +19,7 @@ void MeshForwarder::enqueue_batch(RelayedBatch entry) {
   BatchHeader& header = entry.batch.header;
   if (header.hop_count >= kMaxHopCount) return batches_over_hop_limit_.push_back(std::move(entry));
   if (!is_bargaining()) header.deadline = entry.arrival_time;  // The baselines' relays are FIFO.
+  entry.has_looped = is_bargaining() && loop_detector_.has_looped(header);
   RelayQueue& queue = header.is_express ? express_queue_ : bulk_queue_;
   queue.push(std::move(entry));
 }
@@ -86,7 +87,9 @@ bool MeshForwarder::start_handoff(bool is_express, bool may_send_own_data, TimeP
   if (flow && !queue.empty() && queue.front().batch.header.deadline <= flow->deadline) flow.reset();
   if (!flow && queue.empty()) return false;
   const TimePoint deadline = flow ? flow->deadline : queue.front().batch.header.deadline;
-  const std::optional<HandoffSlot> slot = scheduler_.select_link(is_express, deadline, now, retry_time_);
+  // A plan that is fading out, and the fewest-hops route of a node without one, can form a cycle.
+  const bool takes_fewest_hops = is_express || (!flow && queue.front().has_looped);
+  const std::optional<HandoffSlot> slot = scheduler_.select_link(takes_fewest_hops, deadline, now, retry_time_);
   if (!slot) return false;
 
   SymbolBatch batch;
@@ -100,6 +103,7 @@ bool MeshForwarder::start_handoff(bool is_express, bool may_send_own_data, TimeP
   }
   ++batch.header.hop_count;
   batch.header.deadline = slot->deadline;
+  loop_detector_.record_forwarded(batch.header);
   scheduler_.record_handoff(*slot, batch, now);
   egress_.send_batch(slot->port, std::move(batch), now);
   return true;

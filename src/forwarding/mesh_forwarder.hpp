@@ -5,6 +5,7 @@
 #include "forwarding/flow_source.hpp"
 #include "forwarding/forwarder_counters.hpp"
 #include "forwarding/link_scheduler.hpp"
+#include "forwarding/loop_detector.hpp"
 
 namespace crossflow {
 
@@ -53,6 +54,7 @@ class MeshForwarder {
   const RoutingPlan& plan_;
   FlowSource& source_;
   LinkScheduler scheduler_;
+  LoopDetector loop_detector_;
   RelayQueue express_queue_;
   RelayQueue bulk_queue_;
   std::vector<RelayedBatch> batches_over_hop_limit_;

@@ -10,7 +10,8 @@ void RelayQueue::push(RelayedBatch entry) {
 RelayedBatch RelayQueue::pop(std::size_t max_symbol_count) {
   RelayedBatch& first = entries_.begin()->second;
   if (first.batch.get_symbol_count() > max_symbol_count) {
-    return {first.batch.extract_first_rows(max_symbol_count), first.credit_source, first.arrival_time};
+    return {first.batch.extract_first_rows(max_symbol_count), first.credit_source, first.arrival_time,
+            first.has_looped};
   }
   return std::move(entries_.extract(entries_.begin()).mapped());
 }

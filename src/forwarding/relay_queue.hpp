@@ -19,6 +19,7 @@ struct RelayedBatch {
   SymbolBatch batch;
   std::optional<CreditSource> credit_source;  ///< nullopt for a batch that a failed link returned.
   TimePoint arrival_time;
+  bool has_looped = false;
 };
 
 /// Batches with equal deadlines leave in arrival order. Link credits bound the size.

@@ -183,6 +183,25 @@ TEST_F(MeshForwarderTest, AfterAnOutageAShortBacklogPrecedesStrandedDataAndSmall
   EXPECT_EQ(stream_bytes[2], kSymbolBytes);
 }
 
+TEST_F(MeshForwarderTest, OnlyRowsThatHaveLoopedLeaveThePlan) {
+  links[0].planned_rate = 0.5 * kCapacity;
+  links[1].is_closer = true;
+  MeshForwarder forwarder = make_forwarder();
+  const auto forward_rows = [&](std::uint64_t row_mask, std::uint8_t hop_count) {
+    RelayedBatch entry = make_relayed(1, 5s, hop_count);
+    entry.batch.header.row_mask = row_mask;
+    forwarder.enqueue_batch(std::move(entry));
+    run_for(forwarder, 100ms);
+  };
+  forward_rows(/*row_mask=*/1, /*hop_count=*/1);
+  forward_rows(/*row_mask=*/1, /*hop_count=*/2);  // Returned by a failed link.
+  forward_rows(/*row_mask=*/2, /*hop_count=*/5);
+  EXPECT_EQ(links[1].sent_bytes, 0);
+  forward_rows(/*row_mask=*/1, /*hop_count=*/3);
+  EXPECT_EQ(links[0].sent_bytes, 3 * kSymbolBytes);
+  EXPECT_EQ(links[1].sent_bytes, kSymbolBytes);
+}
+
 TEST_F(MeshForwarderTest, UsesFewestHopsWhenThePlannedLinkIsDown) {
   links[0] = {.is_usable = false, .planned_rate = kCapacity};
   links[1].is_closer = true;
