@@ -10,6 +10,9 @@ constexpr double kLeadDrainRatio = 0.85;
 /// Bounds how long the use of idle capacity counts against a flow.
 constexpr double kLeadDecaySeconds = 12;
 constexpr double kMaxLeadSeconds = 8;
+/// A negative lead lets a flow that has had to wait compete with relayed data that is overdue. It is below
+/// kMaxYieldSeconds, so that short backlogs still overtake.
+constexpr double kMaxLagSeconds = 0.5;
 /// Bulk data stays in the spool beyond this lead, which limits a flow to 1.1 times its share and keeps relay queues
 /// short.
 constexpr double kAdmissionLeadSeconds = 3;
@@ -37,7 +40,8 @@ void FlowClock::advance(BytesPerSecond share, double unsent_bytes, TimePoint now
   share_ = std::max(share, 1.0);
   const double elapsed = std::max(0.0, to_seconds(now - std::exchange(update_time_, now)));
   const double retention = std::max(0.0, 1 - elapsed / kLeadDecaySeconds);
-  lead_bytes_ = std::max(0.0, lead_bytes_ * retention - kLeadDrainRatio * share_ * elapsed);
+  const double max_lag_bytes = std::exchange(is_suspended_, false) ? 0 : kMaxLagSeconds * share_;
+  lead_bytes_ = std::max(-max_lag_bytes, lead_bytes_ * retention - kLeadDrainRatio * share_ * elapsed);
   express_debt_bytes_ = std::max(0.0, express_debt_bytes_ - kExpressRefillRatio * share_ * elapsed);
   recent_bytes_ *= std::max(0.0, 1 - elapsed / kRecentRateSeconds);
   yield_seconds_ = kMaxYieldSeconds * unsent_bytes / (unsent_bytes + kHalfYieldBacklogSeconds * share_) *

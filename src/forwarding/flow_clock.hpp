@@ -11,6 +11,8 @@ class FlowClock {
  public:
   /// Accounts for the time since the last call at the rate `share`.
   void advance(BytesPerSecond share, double unsent_bytes, TimePoint now);
+  /// The flow has nothing to send, so the time until the next advance() adds no lag.
+  void suspend_backlog() { is_suspended_ = true; }
   /// Continues as if the flow had been sending at its share, and had just sent `batch_bytes`.
   void resume_backlog(double batch_bytes);
   void record_sent(double byte_count, bool is_express);
@@ -30,6 +32,7 @@ class FlowClock {
   double recent_bytes_ = 0;
   double yield_seconds_ = 0;
   double express_debt_bytes_ = 0;
+  bool is_suspended_ = true;
 };
 
 }  // namespace crossflow

@@ -29,6 +29,7 @@ void MeshForwarder::poll(TimePoint now, bool may_send_own_data) {
   const std::span<const FlowBacklog> backlogs = source_.get_flows();
   flows_.resize(backlogs.size());
   for (std::size_t index = 0; index < backlogs.size(); ++index) {
+    if (backlogs[index].unsent_bytes == 0 || !may_send_own_data) flows_[index].clock.suspend_backlog();
     if (backlogs[index].is_ready)
       flows_[index].clock.advance(plan_.get_share(index), static_cast<double>(backlogs[index].unsent_bytes), now);
   }
@@ -136,7 +137,8 @@ SymbolBatch MeshForwarder::take_own_batch(const FlowChoice& choice, bool is_expr
         std::max(kMinOwnBatchSymbols, flow.clock.get_max_batch_bytes() / static_cast<double>(settings_.symbol_bytes));
     max_symbol_count = static_cast<std::size_t>(std::min(share_symbols, static_cast<double>(max_symbol_count)));
   }
-  SymbolBatch batch = source_.take_batch(choice.flow_index, max_symbol_count, choice.deadline, now);
+  // The repair timeout starts at the deadline, so one in the past would cause needless repair.
+  SymbolBatch batch = source_.take_batch(choice.flow_index, max_symbol_count, std::max(choice.deadline, now), now);
   batch.header.is_express = is_express;
   const std::uint64_t byte_count = batch.get_symbol_count() * settings_.symbol_bytes;
   flow.clock.record_sent(static_cast<double>(byte_count), is_express);

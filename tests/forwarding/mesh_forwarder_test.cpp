@@ -202,6 +202,32 @@ TEST_F(MeshForwarderTest, OnlyRowsThatHaveLoopedLeaveThePlan) {
   EXPECT_EQ(links[1].sent_bytes, kSymbolBytes);
 }
 
+TEST_F(MeshForwarderTest, OverdueRelayedDataDoesNotStarveALocalFlow) {
+  links[0].planned_rate = kCapacity;
+  add_flow(0.3 * kCapacity);
+  flows[0].unsent_bytes = 100'000;
+  MeshForwarder forwarder = make_forwarder();
+  for (int count = 0; count < 100; ++count) forwarder.enqueue_batch(make_relayed(1, 0s));
+  for (int step = 0; step < 20'000; ++step) {
+    for (; released_symbols > 0; --released_symbols) forwarder.enqueue_batch(make_relayed(1, 0s));
+    run_for(forwarder, 1ms);
+  }
+  EXPECT_GT(stream_bytes[0] / (20 * 0.3 * kCapacity), 0.8);
+}
+
+TEST_F(MeshForwarderTest, AnIdleFlowAccumulatesNoLag) {
+  links[0].planned_rate = 0.5 * kCapacity;
+  add_flow(kCapacity);
+  MeshForwarder forwarder = make_forwarder();
+  run_for(forwarder, 1s);
+  const FlowBacklog backlog = std::exchange(flows[0], {"tenant"});
+  run_for(forwarder, 20s);
+  flows[0] = backlog;
+  sent_headers.clear();
+  forwarder.poll(now, /*may_send_own_data=*/true);
+  EXPECT_EQ(sent_headers.at(0).deadline, now);
+}
+
 TEST_F(MeshForwarderTest, UsesFewestHopsWhenThePlannedLinkIsDown) {
   links[0] = {.is_usable = false, .planned_rate = kCapacity};
   links[1].is_closer = true;
