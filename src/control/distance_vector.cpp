@@ -7,6 +7,8 @@ namespace {
 
 /// The detour around one failed link of a grid. A larger increase may be a routing loop.
 constexpr unsigned kMaxDistanceIncrease = 2;
+/// When a contact ends, the next station is usually at most this much farther.
+constexpr unsigned kMaxGroundDistanceIncrease = 6;
 /// Long enough for a retraction that needs several retransmissions.
 constexpr int kHoldDownRoundTrips = 5;
 constexpr int kMaxHoldDownRoundTrips = 20;
@@ -100,12 +102,13 @@ void DistanceVector::start_hold_down(TimePoint now) {
   hold_down_end_ = now + hold_down_round_trips_ * round_trip;
   deadline_ = hold_down_end_;
 
-  // The fleet has laps that outlast any hold-down, and the lowest root wins every election, even after it has gone.
-  if (scope_ != RouteScope::Fleet) return;
+  // Beyond one domain, laps can outlast any hold-down.
+  if (scope_ == RouteScope::Domain) return;
   if (lost_route_ && lost_route_->root <= best_recent_route_.root &&
       now < loss_time_ + kLostRootRoundTrips * round_trip)
     return;
-  lost_route_ = {best_recent_route_.root, best_recent_route_.distance + kMaxDistanceIncrease};
+  const unsigned max_increase = scope_ == RouteScope::Ground ? kMaxGroundDistanceIncrease : kMaxDistanceIncrease;
+  lost_route_ = {best_recent_route_.root, best_recent_route_.distance + max_increase};
   loss_time_ = now;
 }
 

@@ -313,11 +313,11 @@ TEST_F(ControllerTest, NewFlowIsPlannedToADownlinkWithinOneRoundPeriod) {
   expect_full_downlinks();
 }
 
+constexpr NodeId kLongRingSize = 30;
+constexpr NodeId kFleetSize = 20 * kLongRingSize;
+
 // A large torus has laps that outlast a hold-down.
-TEST(FleetRootTest, FractionsFollowWithinSecondsOfTheLossOfTheRoot) {
-  constexpr NodeId kLongRingSize = 30;
-  constexpr NodeId kFleetSize = 20 * kLongRingSize;
-  ControlMesh mesh;
+void build_large_torus(ControlMesh& mesh) {
   for (NodeId id = 0; id < kFleetSize; ++id) mesh.add_satellite("domain-" + std::to_string(id / kLongRingSize));
   Random random(1);
   for (NodeId id = 0; id < kFleetSize; ++id) {
@@ -326,6 +326,27 @@ TEST(FleetRootTest, FractionsFollowWithinSecondsOfTheLossOfTheRoot) {
         mesh.connect_nodes(id, peer, kCrosslinkRate, from_seconds(0.01 * random.draw_fraction()));
     }
   }
+}
+
+TEST(GroundRouteTest, LargeRegionWithdrawsItsRoutesSoonAfterItsLastContact) {
+  ControlMesh mesh;
+  mesh.get_default_settings().routing = RoutingMode::Ecmp;
+  build_large_torus(mesh);
+  const NodeId station = mesh.add_station();
+  for (NodeId gateway = 100; gateway < kFleetSize; gateway += 100) {
+    mesh.connect_nodes(gateway, station, kDownlinkRate);
+    mesh.run_for(10s);
+    ASSERT_NE(mesh.get_controller(0).get_hop_distance(), std::nullopt);
+    mesh.disconnect_nodes(gateway, station);
+    mesh.run_for(2s);
+    for (NodeId id = 0; id < kFleetSize; ++id)
+      ASSERT_EQ(mesh.get_controller(id).get_hop_distance(), std::nullopt) << "gateway " << gateway;
+  }
+}
+
+TEST(FleetRootTest, FractionsFollowWithinSecondsOfTheLossOfTheRoot) {
+  ControlMesh mesh;
+  build_large_torus(mesh);
   mesh.connect_nodes(100, mesh.add_station(), kDownlinkRate);
   const std::size_t split = mesh.add_flow(100, "split", kLargeBacklog);
   const std::size_t whole = mesh.add_flow(100, "whole", kLargeBacklog);
