@@ -196,14 +196,20 @@ void FleetAggregator::apply_sums(const FleetLoad& load, unsigned height) {
   if (differs_relatively(load.satellite_count, published_load_.satellite_count, kAgreementTolerance))
     agreeing_sum_count_ = 0;
   agreeing_sum_count_ = std::min(kMinAgreeingSums, agreeing_sum_count_ + 1);
-  if (is_suspect && agreeing_sum_count_ < kMinAgreeingSums && ++skipped_sum_count_ <= kMaxSkippedSums) return;
+  const bool is_skipped =
+      is_suspect && agreeing_sum_count_ < kMinAgreeingSums && ++skipped_sum_count_ <= kMaxSkippedSums;
+  // A fraction moves in bounded steps, so a wrong sum harms it less than waiting does.
+  if (!is_skipped || kLargerFleetRatio * load.satellite_count > applied_satellite_count_) update_due_fractions();
+  if (is_skipped) return;
   skipped_sum_count_ = 0;
   applied_satellite_count_ = load.satellite_count;
 
   const Duration loop_delay = 2 * period_ + height * neighbors_.get_max_round_trip() * 4 / 3;
   const double gain = kLevelLoopGain * to_seconds(period_) / to_seconds(loop_delay);
   set_scales(refine_scales(scales_, load, min_weight_, gain));
+}
 
+void FleetAggregator::update_due_fractions() {
   if (++fraction_age_periods_ < std::min(kMaxFractionAgePeriods, fractions_.tenant_keys_size() / kFractionsPerPeriod))
     return;
   update_fractions(sum_usage(), std::exchange(fraction_age_periods_, 0) * period_);

@@ -49,6 +49,7 @@ class FleetAggregator {
   [[nodiscard]] TenantUsageMap sum_usage() const;
   void publish_sums(ControlOutbox& outbox, TimePoint now);
   void apply_sums(const FleetLoad& load, unsigned height);
+  void update_due_fractions();
   void update_fractions(const TenantUsageMap& usage, Duration elapsed);
 
   void set_scales(const FleetScales& scales);

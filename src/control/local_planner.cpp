@@ -37,7 +37,8 @@ void LocalPlanner::discard_plan() {
 
 void LocalPlanner::reset_prices(double price) {
   price_ = price;
-  std::ranges::fill(ports_, Port{});
+  // An unknown boundary price follows this node's price, which would then rise with every solution.
+  std::ranges::fill(ports_, price > 0 ? Port{.received_price = price} : Port{});
 }
 
 void LocalPlanner::solve_rates(std::span<const FlowClaim> claims, const FleetScales& scales) {

@@ -26,7 +26,7 @@ class LocalPlanner {
   /// `is_interior` states that the same plan covers the peer, so that the two need no exchange.
   void set_planned_price(PortIndex port, double price, bool is_interior);
   void discard_plan();
-  /// Forgets every boundary price and restarts from `price`. Prices grow without bound while there is no path.
+  /// Restarts from `price`, also at the boundaries unless it is 0. Prices grow without bound while there is no path.
   void reset_prices(double price);
 
   void solve_rates(std::span<const FlowClaim> claims, const FleetScales& scales);
