@@ -83,7 +83,8 @@ void BargainingAgent::handle_message(PortIndex port, const control::Message& mes
   fleet_.handle_message(port, message);
   if (message.has_capacity() || message.has_backhaul_ratio()) invalidate_rates();
   if (message.has_boundary_price()) {
-    planner_.handle_boundary_price(port, decode_price(message.boundary_price()));
+    has_received_surge_ |= planner_.handle_boundary_price(port, decode_price(message.boundary_price()));
+    if (has_received_surge_) invalidate_rates();
     is_idle_ = false;
   }
   queue_reports(message.reports());
@@ -101,9 +102,11 @@ void BargainingAgent::poll(bool has_ground_route, ControlOutbox& outbox, TimePoi
   // A satellite adds its report to those that pass through it, so that one message collects a whole branch.
   const Duration period = settings_.round_period;
   const bool joins_reports = !pending_reports_.empty() && now - sample_time_ >= period * 3 / 4;
-  const bool has_price_jumped = is_price_jump(sampled_price_, planner_.get_price()) && now - sample_time_ >= period / 8;
-  const bool is_sample_due =
-      has_price_jumped || joins_reports || now >= next_sample_time_ || reporter_.has_urgent_report();
+  const bool may_sample_early = now - sample_time_ >= period / 8;
+  const bool has_price_jumped = may_sample_early && is_price_jump(sampled_price_, planner_.get_price());
+  const bool has_border_jumped = may_sample_early && reporter_.has_border_price_changed(kBoundaryPriceJump);
+  const bool is_sample_due = has_price_jumped || has_border_jumped || joins_reports || now >= next_sample_time_ ||
+                             reporter_.has_urgent_report();
   if (is_sample_due) {
     sample_state(now);
     next_sample_time_ = now + (joins_reports ? period * 5 / 4 : period);
@@ -111,7 +114,10 @@ void BargainingAgent::poll(bool has_ground_route, ControlOutbox& outbox, TimePoi
   forward_reports(outbox, now);
   run_due_round(now);
   const bool has_new_plan = distribute_plan(outbox, now);
-  if (has_new_plan) update_rates(now);
+  if (has_new_plan) {
+    update_rates(now);
+    planner_.record_planned_solution();
+  }
   if (now < exchange_start_time_) {
     is_idle_ = false;
   } else if (has_new_plan || has_price_jumped ||
@@ -119,6 +125,9 @@ void BargainingAgent::poll(bool has_ground_route, ControlOutbox& outbox, TimePoi
     exchange_time_ = now;
     if (planner_.send_boundary_prices(outbox)) is_idle_ = false;
   }
+  // A plan needs a round trip to the coordinator. Until then, surges spread new demand ahead of its data.
+  const bool starts_surge = has_price_jumped && !claims_.empty() && reporter_.has_plan() && now >= rejoin_end_;
+  if (std::exchange(has_received_surge_, false) || starts_surge) planner_.send_surges(outbox);
   fleet_.poll(outbox, now);
 }
 
@@ -139,7 +148,7 @@ void BargainingAgent::update_reachability(bool has_ground_route, TimePoint now) 
   if (std::exchange(is_isolated_, is_isolated) == is_isolated) return;
   reporter_.request_full_report();
   if (settled_price_ == 0) exchange_start_time_ = now + kExchangeDelayRounds * settings_.round_period;
-  if (!is_isolated) flows_.limit_fractions(now + kRejoinRounds * settings_.round_period);
+  if (!is_isolated) rejoin_end_ = now + kRejoinRounds * settings_.round_period;
 }
 
 void BargainingAgent::follow_coordinator() {
@@ -153,7 +162,7 @@ void BargainingAgent::follow_coordinator() {
 void BargainingAgent::update_rates(TimePoint now) {
   are_rates_outdated_ = false;
   is_idle_ = false;
-  flows_.update_flows(inputs_.get_demands(), fleet_, now);
+  flows_.update_flows(inputs_.get_demands(), fleet_, /*may_raise_fractions=*/now >= rejoin_end_, now);
   const FleetScales& scales = fleet_.get_scales();
   if (is_isolated_) {
     claims_.clear();

@@ -58,11 +58,13 @@ class BargainingAgent {
   Deadline isolation_deadline_;  ///< Set while there is no route to the ground.
   bool is_isolated_ = true;
   bool are_rates_outdated_ = true;
+  bool has_received_surge_ = false;
   bool is_idle_ = false;  ///< Nothing can change without an input, so no round is scheduled.
   TimePoint sample_time_;
   TimePoint next_sample_time_;
   TimePoint exchange_time_;
   TimePoint exchange_start_time_;
+  TimePoint rejoin_end_ = TimePoint::min();
 };
 
 }  // namespace crossflow

@@ -14,6 +14,10 @@ constexpr Duration kReportLifetime = 60s;
 constexpr Duration kPriceLifetime = 1s;
 constexpr int kMaxRoundsPerPeriod = 4;
 
+bool are_within_jump(std::int32_t first_code, std::int32_t second_code) {
+  return std::abs(decode_price(first_code) - decode_price(second_code)) <= kBoundaryPriceJump;
+}
+
 }  // namespace
 
 DomainCoordinator::DomainCoordinator(NodeId id, Duration round_period, TimePoint now)
@@ -48,6 +52,7 @@ void DomainCoordinator::handle_report(const control::Report& report, TimePoint n
   member.id = report.node();
   member.sequence = report.sequence();
   member.report_time = now;
+  has_price_jump_ |= !std::ranges::equal(member.boundary_price_codes, report.boundary_prices(), are_within_jump);
   member.boundary_price_codes.assign(report.boundary_prices().begin(), report.boundary_prices().end());
   has_price_jump_ |= is_price_jump(member.price, decode_price(report.price()));
   if (!member.index || now - round_time_ > kPriceLifetime) member.price = decode_price(report.price());

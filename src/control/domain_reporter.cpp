@@ -43,7 +43,8 @@ bool DomainReporter::has_urgent_report() const {
 std::optional<control::Report> DomainReporter::poll_report(std::span<const FlowClaim> claims, TimePoint now) {
   for (PortIndex port = 0; port < ports_.size(); ++port)
     needs_full_report_ |= ports_[port].link != get_link_state(port);
-  if (!needs_full_report_ && now - report_time_ < kRefreshInterval && !has_border_price_changed() &&
+  if (!needs_full_report_ && now - report_time_ < kRefreshInterval &&
+      !has_border_price_changed(kBoundaryPriceTolerance / 2) &&
       std::ranges::equal(claims, claims_, are_claims_similar)) {
     return std::nullopt;
   }
@@ -92,11 +93,10 @@ std::optional<DomainReporter::LinkState> DomainReporter::get_link_state(PortInde
   return neighbor.is_active ? std::optional(LinkState{neighbor.id, neighbor.capacity}) : std::nullopt;
 }
 
-bool DomainReporter::has_border_price_changed() const {
+bool DomainReporter::has_border_price_changed(double tolerance) const {
   for (PortIndex port = 0; port < ports_.size(); ++port) {
     if (ports_[port].is_interior || !neighbors_.get_neighbors()[port].is_active_crosslink()) continue;
-    if (std::abs(planner_.get_border_price(port) - ports_[port].boundary_price) > kBoundaryPriceTolerance / 2)
-      return true;
+    if (std::abs(planner_.get_border_price(port) - ports_[port].boundary_price) > tolerance) return true;
   }
   return false;
 }

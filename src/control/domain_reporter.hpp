@@ -15,6 +15,8 @@ class DomainReporter {
   void request_full_report() { needs_full_report_ = true; }
   /// Returns whether the next report should not wait for the next round.
   [[nodiscard]] bool has_urgent_report() const;
+  /// Returns whether a received boundary price differs from the reported one by more than `tolerance`.
+  [[nodiscard]] bool has_border_price_changed(double tolerance) const;
   /// Returns a report if anything has changed since the last one.
   std::optional<control::Report> poll_report(std::span<const FlowClaim> claims, TimePoint now);
   /// Passes the plan's boundary prices to the planner. Returns false for an outdated plan.
@@ -39,7 +41,6 @@ class DomainReporter {
   };
 
   [[nodiscard]] std::optional<LinkState> get_link_state(PortIndex port) const;
-  [[nodiscard]] bool has_border_price_changed() const;
   [[nodiscard]] Duration get_plan_timeout() const;
   void record_links();
   [[nodiscard]] control::Report encode_report() const;

@@ -31,7 +31,8 @@ void FlowTable::set_policy(std::shared_ptr<const FleetPolicy> policy) {
   for (Flow& flow : flows_) flow.tenant_key.reset();
 }
 
-void FlowTable::update_flows(std::span<const FlowDemand> demands, const FleetAggregator& fleet, TimePoint now) {
+void FlowTable::update_flows(std::span<const FlowDemand> demands, const FleetAggregator& fleet,
+                             bool may_raise_fractions, TimePoint now) {
   const double elapsed_seconds = to_seconds(now - std::exchange(update_time_, now).value_or(now));
   const double retention = std::exp(-elapsed_seconds / kDemandHorizonSeconds);
   flows_.resize(demands.size());
@@ -41,7 +42,7 @@ void FlowTable::update_flows(std::span<const FlowDemand> demands, const FleetAgg
     Flow& flow = flows_[index];
     if (!flow.tenant_key) load_terms(flow, input.tenant);
     const TenantFactors previous = std::exchange(flow.factors, fleet.get_factors(*flow.tenant_key));
-    if (now < fraction_limit_end_) flow.factors.fraction = std::min(flow.factors.fraction, previous.fraction);
+    if (!may_raise_fractions) flow.factors.fraction = std::min(flow.factors.fraction, previous.fraction);
     const std::uint64_t sent_bytes =
         input.total_sent_bytes - std::exchange(flow.total_sent_bytes, input.total_sent_bytes);
     flow.send_rate =

@@ -12,9 +12,8 @@ class FlowTable {
 
   void set_policy(std::shared_ptr<const FleetPolicy> policy);
   /// Updates each flow's demand estimate, terms and fraction.
-  void update_flows(std::span<const FlowDemand> demands, const FleetAggregator& fleet, TimePoint now);
-  /// Until `end`, no flow's fraction increases.
-  void limit_fractions(TimePoint end) { fraction_limit_end_ = end; }
+  void update_flows(std::span<const FlowDemand> demands, const FleetAggregator& fleet, bool may_raise_fractions,
+                    TimePoint now);
 
   /// Returns at most kMaxReportedClaims claims. Flows with a similar ratio of demand to share are merged, which leaves
   /// their total rate almost unchanged near `level`.
@@ -42,7 +41,6 @@ class FlowTable {
   std::shared_ptr<const FleetPolicy> policy_ = std::make_shared<FleetPolicy>();
   std::vector<Flow> flows_;
   std::optional<TimePoint> update_time_;
-  TimePoint fraction_limit_end_ = TimePoint::min();
 };
 
 }  // namespace crossflow

@@ -18,6 +18,14 @@ constexpr double kMinInflowUtilization = 0.1;
 LocalPlanner::LocalPlanner(const NeighborTable& neighbors)
     : neighbors_(neighbors), ports_(neighbors.get_neighbors().size()) {}
 
+bool LocalPlanner::handle_boundary_price(PortIndex port, double price) {
+  Port& state = ports_[port];
+  state.received_price = price;
+  const bool is_surge = state.planned_price && price > *state.planned_price + kBoundaryPriceJump;
+  if (is_surge) state.planned_price = price;
+  return is_surge;
+}
+
 void LocalPlanner::set_planned_price(PortIndex port, double price, bool is_interior) {
   Port& state = ports_[port];
   state.planned_price = price;
@@ -84,6 +92,21 @@ bool LocalPlanner::send_boundary_prices(ControlOutbox& outbox) {
     has_sent = true;
   }
   return has_sent;
+}
+
+void LocalPlanner::record_planned_solution() {
+  for (Port& port : ports_) port.expected_peer_price = port.peer_price.value_or(port.expected_peer_price);
+}
+
+void LocalPlanner::send_surges(ControlOutbox& outbox) {
+  for (PortIndex port = 0; port < ports_.size(); ++port) {
+    Port& state = ports_[port];
+    if (state.rate == 0 || !state.peer_price || !neighbors_.get_neighbors()[port].is_active_crosslink()) continue;
+    if (*state.peer_price < state.expected_peer_price + kBoundaryPriceJump) continue;
+    state.expected_peer_price = *state.peer_price;
+    if (!state.is_interior) state.sent_price = state.peer_price;
+    outbox.get_message(port).set_boundary_price(encode_price(*state.peer_price));
+  }
 }
 
 }  // namespace crossflow

@@ -16,13 +16,17 @@ inline constexpr double kBoundaryPriceTolerance = 0.003;
 /// Such a rise means new demand or lost capacity. Its report, exchange and round do not wait for the round period.
 constexpr bool is_price_jump(double previous_price, double price) { return price > previous_price + 0.1; }
 
+/// Such a change of a boundary price does not wait for the round period either.
+inline constexpr double kBoundaryPriceJump = 0.25;
+
 class LocalPlanner {
  public:
   explicit LocalPlanner(const NeighborTable& neighbors);
 
   void reset_session(PortIndex port) { ports_[port] = {}; }
   void reset_sent_state(PortIndex port) { ports_[port].sent_price.reset(); }
-  void handle_boundary_price(PortIndex port, double price) { ports_[port].received_price = price; }
+  /// Returns whether `price` is a surge: a jump above the plan, which applies at once and until the next plan.
+  bool handle_boundary_price(PortIndex port, double price);
   /// `is_interior` states that the same plan covers the peer, so that the two need no exchange.
   void set_planned_price(PortIndex port, double price, bool is_interior);
   void discard_plan();
@@ -32,6 +36,10 @@ class LocalPlanner {
   void solve_rates(std::span<const FlowClaim> claims, const FleetScales& scales);
   /// Sends the last solution's boundary prices over the border links. Returns whether any had changed.
   bool send_boundary_prices(ControlOutbox& outbox);
+  /// Records the last solution as the one that the neighbors expect.
+  void record_planned_solution();
+  /// Sends the last solution's boundary price over each crosslink whose outflow has jumped above what the peer expects.
+  void send_surges(ControlOutbox& outbox);
 
   [[nodiscard]] double get_price() const { return price_; }
   [[nodiscard]] BytesPerSecond get_rate(PortIndex port) const { return ports_[port].rate; }
@@ -45,6 +53,7 @@ class LocalPlanner {
     std::optional<double> planned_price;
     std::optional<double> sent_price;
     std::optional<double> peer_price;  ///< The boundary price that the last solution implies for the peer.
+    double expected_peer_price = 0;
     bool is_interior = false;
     bool has_planned_inflow = false;
     BytesPerSecond rate = 0;

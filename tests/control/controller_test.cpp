@@ -313,6 +313,27 @@ TEST_F(ControllerTest, NewFlowIsPlannedToADownlinkWithinOneRoundPeriod) {
   expect_full_downlinks();
 }
 
+TEST_F(ControllerTest, NewFlowSpreadsThroughItsNeighborsBeforeAPlanArrives) {
+  build_torus(kSatelliteCount);
+  mesh.run_for(20s);
+  mesh.get_node(0).is_paused = true;
+  mesh.add_flow(20, "heavy", kLargeBacklog);
+  mesh.run_for(150ms);
+  for (const auto& [from, to] : {std::pair(21, 22), {19, 18}, {8, 44}, {32, 44}})
+    EXPECT_GT(mesh.get_planned_rate(from, to), 0.1 * kCrosslinkRate) << "from " << from;
+}
+
+TEST_F(ControllerTest, NewFlowIsPlannedInTheNextDomainWithinOneRoundPeriod) {
+  mesh.get_default_settings().round_period = 2s;
+  build_torus();
+  mesh.run_for(20s);
+  mesh.add_flow(31, "light", 1000);
+  mesh.run_for(2500ms);
+  mesh.add_flow(0, "heavy", kLargeBacklog);
+  mesh.run_for(800ms);
+  expect_full_downlinks();
+}
+
 constexpr NodeId kLongRingSize = 30;
 constexpr NodeId kFleetSize = 20 * kLongRingSize;
 
