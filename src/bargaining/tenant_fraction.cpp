@@ -14,6 +14,9 @@ constexpr double kCompensationSeconds = 3;
 /// Bounds how long a shortfall that compensation cannot remove is remembered.
 constexpr double kCompensationDecaySeconds = 40;
 constexpr double kMaxShortfall = 0.3;
+constexpr double kMaxAdvanceSeconds = 1.5;
+/// The activity at which half of that advance applies.
+constexpr double kHalfAdvanceActivity = 3;
 
 }  // namespace
 
@@ -30,6 +33,17 @@ double refine_compensation(double compensation, const TenantUsage& usage, double
   const double growth_rate = shortfall / kCompensationSeconds - std::log(compensation) / kCompensationDecaySeconds;
   const double seconds = std::min(to_seconds(elapsed), kCompensationSeconds);
   return std::clamp(compensation * std::exp(growth_rate * seconds), kMinCompensation, kMaxCompensation);
+}
+
+double refine_activity(double activity, const TenantUsage& usage, Duration elapsed) {
+  // Backlogged flows without a path send nothing.
+  const double used_fraction = usage.send_rate >= 1 ? 1 : std::min(1.0, usage.satisfied_fraction);
+  return std::lerp(used_fraction * kMaxActivitySeconds, activity, std::exp(-to_seconds(elapsed) / kMaxActivitySeconds));
+}
+
+Duration compute_deadline_advance(double activity) {
+  const double ratio = activity / kHalfAdvanceActivity;
+  return from_seconds(kMaxAdvanceSeconds / (1 + ratio * ratio));
 }
 
 }  // namespace crossflow

@@ -25,6 +25,9 @@ class BargainingAgent {
   [[nodiscard]] BytesPerSecond get_planned_rate(PortIndex port) const { return planner_.get_rate(port); }
   [[nodiscard]] bool has_planned_inflow(PortIndex port) const { return planner_.has_planned_inflow(port); }
   [[nodiscard]] BytesPerSecond get_share(std::size_t flow_index) const { return flows_.get_share(flow_index, level_); }
+  [[nodiscard]] Duration get_deadline_advance(std::size_t flow_index) const {
+    return flows_.get_deadline_advance(flow_index);
+  }
 
  private:
   void update_reachability(bool has_ground_route, TimePoint now);

@@ -121,6 +121,10 @@ BytesPerSecond Controller::get_share(std::size_t flow_index) const {
   return std::max(1.0, state_->agent ? state_->agent->get_share(flow_index) : 0);
 }
 
+Duration Controller::get_deadline_advance(std::size_t flow_index) const {
+  return state_->agent ? state_->agent->get_deadline_advance(flow_index) : Duration{};
+}
+
 const ControlCounters& Controller::get_counters() const { return state_->counters; }
 
 }  // namespace crossflow

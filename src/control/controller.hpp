@@ -55,6 +55,8 @@ class Controller {
   [[nodiscard]] bool has_planned_inflow(PortIndex port) const;
   /// fraction x (min_rate + weight x level). Positive and finite for every index, that of a new flow included.
   [[nodiscard]] BytesPerSecond get_share(std::size_t flow_index) const;
+  /// How much earlier the deadlines of a flow are, because its tenant has recently sent little.
+  [[nodiscard]] Duration get_deadline_advance(std::size_t flow_index) const;
   [[nodiscard]] const ControlCounters& get_counters() const;
 
  private:

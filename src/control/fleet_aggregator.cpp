@@ -20,6 +20,8 @@ constexpr unsigned kMaxSkippedSums = 7;
 constexpr int kFractionsPerPeriod = 70;
 constexpr int kMaxFractionAgePeriods = 8;
 constexpr double kFractionTolerance = 0.02;
+/// A tenant without flows stays in the table of fractions until its activity is below this.
+constexpr double kMinListedActivity = 0.3;
 
 void encode_usage(const TenantUsageMap& usage, control::Usage& encoded) {
   for (const auto& [key, tenant] : usage) {
@@ -104,7 +106,8 @@ TenantFactors FleetAggregator::get_factors(TenantKey key) const {
   const auto entry = std::ranges::lower_bound(keys, key);
   if (entry == keys.end() || *entry != key) return {};
   const auto index = static_cast<int>(entry - keys.begin());
-  return {decode_magnitude(fractions_.fractions(index)), std::exp(decode_price(fractions_.compensations(index)))};
+  return {decode_magnitude(fractions_.fractions(index)), std::exp(decode_price(fractions_.compensations(index))),
+          decode_magnitude(fractions_.activities(index))};
 }
 
 std::optional<PortIndex> FleetAggregator::find_tallest_child() const {
@@ -215,7 +218,10 @@ void FleetAggregator::update_due_fractions() {
   update_fractions(sum_usage(), std::exchange(fraction_age_periods_, 0) * period_);
 }
 
-void FleetAggregator::update_fractions(const TenantUsageMap& usage, Duration elapsed) {
+void FleetAggregator::update_fractions(TenantUsageMap usage, Duration elapsed) {
+  for (const TenantKey key : fractions_.tenant_keys()) {
+    if (usage.size() < kMaxActiveTenants && get_factors(key).activity >= kMinListedActivity) usage.try_emplace(key);
+  }
   BytesPerSecond share_rate = 1;
   BytesPerSecond send_rate = 0;
   for (const auto& [key, tenant] : usage) {
@@ -224,11 +230,13 @@ void FleetAggregator::update_fractions(const TenantUsageMap& usage, Duration ela
   }
   control::Fractions updated;
   for (const auto& [key, tenant] : usage) {
-    const auto [fraction, compensation] = get_factors(key);
+    auto [fraction, compensation, activity] = get_factors(key);
+    if (tenant.backlogged_flow_count == 0 && tenant.satisfied_fraction == 0) fraction = compensation = 1;
     const double refined = refine_tenant_fraction(fraction, tenant);
     updated.add_tenant_keys(key);
     updated.add_compensations(
         encode_price(std::log(refine_compensation(compensation, tenant, send_rate / share_rate, elapsed))));
+    updated.add_activities(encode_magnitude(refine_activity(activity, tenant, elapsed)));
     updated.add_fractions(
         encode_magnitude(differs_relatively(fraction, refined, kFractionTolerance) ? refined : fraction));
   }

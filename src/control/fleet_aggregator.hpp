@@ -17,6 +17,7 @@ using TenantUsageMap = boost::container::flat_map<TenantKey, TenantUsage>;
 struct TenantFactors {
   double fraction = 1;
   double compensation = 1;
+  double activity = 0;
 };
 
 class FleetAggregator {
@@ -50,7 +51,7 @@ class FleetAggregator {
   void publish_sums(ControlOutbox& outbox, TimePoint now);
   void apply_sums(const FleetLoad& load, unsigned height);
   void update_due_fractions();
-  void update_fractions(const TenantUsageMap& usage, Duration elapsed);
+  void update_fractions(TenantUsageMap usage, Duration elapsed);
 
   void set_scales(const FleetScales& scales);
   void set_fractions(const control::Fractions& fractions);

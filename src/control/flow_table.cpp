@@ -95,6 +95,10 @@ BytesPerSecond FlowTable::get_share(std::size_t flow_index, const ShareLevel& le
   return flow.factors.fraction * flow.factors.compensation * level.get_share(flow.weight, flow.min_rate);
 }
 
+Duration FlowTable::get_deadline_advance(std::size_t flow_index) const {
+  return flow_index < flows_.size() ? compute_deadline_advance(flows_[flow_index].factors.activity) : Duration{};
+}
+
 void FlowTable::load_terms(Flow& flow, std::string_view tenant) const {
   const auto entry = policy_->find(tenant);
   const TenantTerms terms = entry == policy_->end() ? TenantTerms{} : entry->second.get_terms(domain_);

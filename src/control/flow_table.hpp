@@ -21,6 +21,7 @@ class FlowTable {
   [[nodiscard]] TenantUsageMap compute_usage(const ShareLevel& level) const;
   /// A flow that update_flows() has not seen yet has default terms.
   [[nodiscard]] BytesPerSecond get_share(std::size_t flow_index, const ShareLevel& level) const;
+  [[nodiscard]] Duration get_deadline_advance(std::size_t flow_index) const;
 
  private:
   struct Flow {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "bargaining/tenant_fraction.hpp"
+
 namespace crossflow {
 namespace {
 
@@ -40,6 +42,7 @@ bool is_valid_report(const control::Report& report) {
          std::ranges::all_of(report.claims(), is_magnitude);
 }
 
+bool is_activity(std::uint32_t code) { return code <= encode_magnitude(kMaxActivitySeconds); }
 bool is_compensation(std::int32_t code) { return std::abs(decode_price(code)) <= 1; }
 
 template <typename Column, typename Predicate>
@@ -62,7 +65,8 @@ bool is_valid_usage(const control::Usage& usage) {
 bool are_valid_fractions(const control::Fractions& table) {
   const int row_count = table.tenant_keys_size();
   return are_tenant_keys(table.tenant_keys()) && is_valid_column(table.fractions(), row_count, is_fraction) &&
-         is_valid_column(table.compensations(), row_count, is_compensation);
+         is_valid_column(table.compensations(), row_count, is_compensation) &&
+         is_valid_column(table.activities(), row_count, is_activity);
 }
 
 bool are_valid_scales(const control::Scales& scales) {

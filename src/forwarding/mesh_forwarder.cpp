@@ -120,7 +120,8 @@ std::optional<MeshForwarder::FlowChoice> MeshForwarder::select_flow(bool is_expr
                                  flow.clock.has_express_tokens(static_cast<double>(settings_.express_file_bytes));
     if (is_flow_express != is_express) continue;
     // Under a baseline, a flow rejoins the FIFO order each time it sends.
-    const TimePoint deadline = is_bargaining() ? flow.clock.get_deadline() : flow.last_send_time;
+    const TimePoint deadline =
+        is_bargaining() ? flow.clock.get_deadline() - plan_.get_deadline_advance(index) : flow.last_send_time;
     if (!best ||
         std::pair(deadline, flow.last_send_time) < std::pair(best->deadline, flows_[best->flow_index].last_send_time)) {
       best = {index, deadline};

@@ -17,6 +17,7 @@ class RoutingPlan {
   /// True if the peer on `port` is fewer hops from a working station than this node.
   [[nodiscard]] virtual bool is_closer_to_ground(PortIndex port) const = 0;
   [[nodiscard]] virtual BytesPerSecond get_share(std::size_t flow_index) const = 0;
+  [[nodiscard]] virtual Duration get_deadline_advance(std::size_t flow_index) const = 0;
 };
 
 }  // namespace crossflow

@@ -141,6 +141,10 @@ bool SatelliteNode::is_closer_to_ground(PortIndex port) const {
 
 BytesPerSecond SatelliteNode::get_share(std::size_t flow_index) const { return get_controller().get_share(flow_index); }
 
+Duration SatelliteNode::get_deadline_advance(std::size_t flow_index) const {
+  return get_controller().get_deadline_advance(flow_index);
+}
+
 void SatelliteNode::report_new_demand(TimePoint now) {
   const std::span<const FlowBacklog> flows = sender_->get_flows();
   had_backlog_.resize(flows.size());

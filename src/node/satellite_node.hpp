@@ -60,6 +60,7 @@ class SatelliteNode final : public MeshNode, private RoutingPlan {
   [[nodiscard]] bool has_planned_inflow(PortIndex port) const override;
   [[nodiscard]] bool is_closer_to_ground(PortIndex port) const override;
   [[nodiscard]] BytesPerSecond get_share(std::size_t flow_index) const override;
+  [[nodiscard]] Duration get_deadline_advance(std::size_t flow_index) const override;
 
   void report_new_demand(TimePoint now);
   [[nodiscard]] std::optional<PortIndex> find_port_to_ground() const;

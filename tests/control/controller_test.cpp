@@ -141,6 +141,25 @@ TEST_F(ControllerTest, CompensatesTenantThatSendsLessThanItsShare) {
   EXPECT_GT(controller.get_share(heavy), 0.4 * 2 * kDownlinkRate);
 }
 
+TEST_F(ControllerTest, OnlyATenantThatHasRecentlySentLittleAnywhereGetsEarlierDeadlines) {
+  build_torus();
+  mesh.add_flow(40, "light", kLargeBacklog);
+  mesh.add_flow(8, "heavy", kLargeBacklog);
+  const std::size_t idle_flow = mesh.add_flow(40, "heavy", 0);
+  FlowDemand& demand = mesh.get_node(8).demands[0];
+  for (int step = 0; step < 300; ++step) {
+    demand.total_sent_bytes += static_cast<std::uint64_t>(0.1 * get_share(8));
+    mesh.run_for(100ms);
+  }
+  const Controller& controller = mesh.get_controller(40);
+  EXPECT_GT(controller.get_deadline_advance(0), 700ms);
+  EXPECT_LT(controller.get_deadline_advance(idle_flow), 100ms);
+
+  demand.unsent_bytes = 0;
+  mesh.run_for(120s);
+  EXPECT_GT(controller.get_deadline_advance(idle_flow), 700ms);
+}
+
 TEST_F(ControllerTest, SharesFollowFleetWideChangeWithinSeconds) {
   build_torus();
   start_competing_flows();

@@ -43,6 +43,7 @@ control::Message make_complete_message() {
   message.mutable_fractions()->add_tenant_keys(7);
   message.mutable_fractions()->add_compensations(encode_price(0.1));
   message.mutable_fractions()->add_fractions(encode_magnitude(0.5));
+  message.mutable_fractions()->add_activities(encode_magnitude(5));
   message.mutable_scales()->set_reference_level(encode_magnitude(1e6));
   message.mutable_scales()->set_rate_scale(encode_magnitude(1e6));
   return message;
@@ -85,6 +86,8 @@ TEST_F(ControlMessageTest, MalformedMessageChangesNothing) {
       [](Message& message) { message.mutable_usage()->set_backlogged_flow_counts(0, UINT32_MAX); },
       [](Message& message) { message.mutable_fractions()->set_fractions(0, 0); },
       [](Message& message) { message.mutable_fractions()->set_compensations(0, INT32_MAX); },
+      [](Message& message) { message.mutable_fractions()->set_activities(0, UINT32_MAX); },
+      [](Message& message) { message.mutable_fractions()->clear_activities(); },
       [](Message& message) { message.mutable_scales()->set_price_offset(-1); },
       [](Message& message) { message.mutable_scales()->set_reference_level(0); }};
   using Report = control::Report;

@@ -44,6 +44,7 @@ class MeshForwarderTest : public testing::Test, public Egress, public RoutingPla
   bool has_planned_inflow(PortIndex port) const override { return links[port].has_planned_inflow; }
   bool is_closer_to_ground(PortIndex port) const override { return links[port].is_closer; }
   BytesPerSecond get_share(std::size_t flow_index) const override { return shares[flow_index]; }
+  Duration get_deadline_advance(std::size_t flow_index) const override { return deadline_advances[flow_index]; }
   std::span<const FlowBacklog> get_flows() const override { return flows; }
   SymbolBatch take_batch(std::size_t flow_index, std::size_t max_symbol_count, TimePoint, TimePoint) override {
     return {{.block = {.stream_id = flow_index}, .row_mask = make_low_mask(max_symbol_count)}};
@@ -55,6 +56,7 @@ class MeshForwarderTest : public testing::Test, public Egress, public RoutingPla
   void add_flow(BytesPerSecond share, bool is_express = false) {
     flows.push_back({"tenant", 1 << 30, true, is_express});
     shares.push_back(share);
+    deadline_advances.emplace_back();
   }
   RelayedBatch make_relayed(std::uint64_t stream_id, Duration time_remaining, std::uint8_t hop_count = 1) const {
     return {
@@ -69,6 +71,7 @@ class MeshForwarderTest : public testing::Test, public Egress, public RoutingPla
   std::array<FakeLink, 2> links;
   std::vector<FlowBacklog> flows;
   std::vector<BytesPerSecond> shares;
+  std::vector<Duration> deadline_advances;
   std::map<std::uint64_t, double> stream_bytes;
   std::vector<BatchHeader> sent_headers;
   std::size_t released_symbols = 0;
@@ -226,6 +229,20 @@ TEST_F(MeshForwarderTest, AnIdleFlowAccumulatesNoLag) {
   sent_headers.clear();
   forwarder.poll(now, /*may_send_own_data=*/true);
   EXPECT_EQ(sent_headers.at(0).deadline, now);
+}
+
+TEST_F(MeshForwarderTest, ADeadlineAdvanceServesAFlowFirstWithoutRaisingItsLongTermRate) {
+  links[0].planned_rate = kCapacity;
+  add_flow(0.5 * kCapacity);
+  add_flow(0.5 * kCapacity);
+  deadline_advances[1] = 1500ms;
+  MeshForwarder forwarder = make_forwarder();
+  run_for(forwarder, 500ms);
+  EXPECT_EQ(stream_bytes[0], 0);
+  run_for(forwarder, 2500ms);
+  deadline_advances[1] = 0s;
+  run_for(forwarder, 57s);
+  EXPECT_NEAR(stream_bytes[1] / stream_bytes[0], 1, 0.02);
 }
 
 TEST_F(MeshForwarderTest, UsesFewestHopsWhenThePlannedLinkIsDown) {
