@@ -14,7 +14,7 @@ constexpr double kCompensationSeconds = 3;
 /// Bounds how long a shortfall that compensation cannot remove is remembered.
 constexpr double kCompensationDecaySeconds = 40;
 constexpr double kMaxShortfall = 0.3;
-constexpr double kMaxAdvanceSeconds = 1.5;
+constexpr double kMaxAdvanceSeconds = 0.8;
 /// The activity at which half of that advance applies.
 constexpr double kHalfAdvanceActivity = 3;
 

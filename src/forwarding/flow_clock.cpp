@@ -17,6 +17,10 @@ constexpr double kMaxLagSeconds = 0.5;
 /// short.
 constexpr double kAdmissionLeadSeconds = 3;
 constexpr double kMaxResumedLeadSeconds = 2;
+/// A returning region would fill the relays before its plan has settled, so its limit starts at this lead and grows by
+/// kAdmissionRecoveryRate seconds per second.
+constexpr double kResumedAdmissionLeadSeconds = 0.3;
+constexpr double kAdmissionRecoveryRate = 0.5;
 constexpr double kMaxAdmissionWaitSeconds = 0.1;
 /// A flow with a long backlog postpones its deadlines by up to this, so that short backlogs overtake it. The delay
 /// shrinks with the flow's recent rate, so it cannot starve the flow.
@@ -43,6 +47,7 @@ void FlowClock::advance(BytesPerSecond share, double unsent_bytes, TimePoint now
   const double max_lag_bytes = std::exchange(is_suspended_, false) ? 0 : kMaxLagSeconds * share_;
   lead_bytes_ = std::max(-max_lag_bytes, lead_bytes_ * retention - kLeadDrainRatio * share_ * elapsed);
   express_debt_bytes_ = std::max(0.0, express_debt_bytes_ - kExpressRefillRatio * share_ * elapsed);
+  admission_reduction_seconds_ = std::max(0.0, admission_reduction_seconds_ - kAdmissionRecoveryRate * elapsed);
   recent_bytes_ *= std::max(0.0, 1 - elapsed / kRecentRateSeconds);
   yield_seconds_ = kMaxYieldSeconds * unsent_bytes / (unsent_bytes + kHalfYieldBacklogSeconds * share_) *
                    std::min(1.0, recent_bytes_ / (kFullYieldRateRatio * share_ * kRecentRateSeconds));
@@ -51,6 +56,7 @@ void FlowClock::advance(BytesPerSecond share, double unsent_bytes, TimePoint now
 void FlowClock::resume_backlog(double batch_bytes) {
   lead_bytes_ = std::min(batch_bytes, kMaxResumedLeadSeconds * share_);
   recent_bytes_ = kRecentRateSeconds * share_;
+  admission_reduction_seconds_ = kAdmissionLeadSeconds - kResumedAdmissionLeadSeconds;
 }
 
 void FlowClock::record_sent(double byte_count, bool is_express) {
@@ -64,7 +70,9 @@ TimePoint FlowClock::get_deadline() const {
 }
 
 TimePoint FlowClock::get_admission_time() const {
-  return update_time_ + from_seconds(std::min(kMaxAdmissionWaitSeconds, lead_bytes_ / share_ - kAdmissionLeadSeconds));
+  return update_time_ +
+         from_seconds(std::min(kMaxAdmissionWaitSeconds,
+                               lead_bytes_ / share_ + admission_reduction_seconds_ - kAdmissionLeadSeconds));
 }
 
 double FlowClock::get_max_batch_bytes() const { return kBatchSeconds * share_; }

@@ -30,6 +30,7 @@ class FlowClock {
   BytesPerSecond share_ = 1;
   double lead_bytes_ = 0;
   double recent_bytes_ = 0;
+  double admission_reduction_seconds_ = 0;
   double yield_seconds_ = 0;
   double express_debt_bytes_ = 0;
   bool is_suspended_ = true;

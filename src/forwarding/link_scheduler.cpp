@@ -12,14 +12,14 @@ constexpr double kPacingFloor = 0.02;
 /// fraction of the capacity of each link that leads closer to the ground, also one that the plan hardly uses.
 constexpr double kDueSeconds = 0.2;
 constexpr double kDuePacingGain = 1.5;
-constexpr double kDueCloserFloor = 0.15;
+constexpr double kDueCloserFloor = 0.08;
 /// Bounds the burst after an idle period.
 constexpr Duration kMaxPacingCredit = 20ms;
 /// Bounds how long express handoffs, which are not paced, delay bulk data.
 constexpr Duration kMaxPacingDebt = 50ms;
 constexpr double kMaxDeficitSymbols = 128;
 /// A link with this planned utilization is part of a minimum cut, so its idle time is lost goodput.
-constexpr double kSaturatedUtilization = 0.88;
+constexpr double kSaturatedUtilization = 0.75;
 /// Data that has crossed such a link has left its bottleneck. It is then due in at most this time, so that the queues
 /// beyond the link do not block it.
 constexpr Duration kMaxLeadBeyondBottleneck = 200ms;

@@ -245,6 +245,16 @@ TEST_F(MeshForwarderTest, ADeadlineAdvanceServesAFlowFirstWithoutRaisingItsLongT
   EXPECT_NEAR(stream_bytes[1] / stream_bytes[0], 1, 0.02);
 }
 
+TEST_F(MeshForwarderTest, AfterAnOutageAFlowDoesNotSendItsWholeLeadAtOnce) {
+  links[0] = {.is_usable = false, .planned_rate = kCapacity};
+  add_flow(0.25 * kCapacity);
+  MeshForwarder forwarder = make_forwarder();
+  run_for(forwarder, 10s);
+  links[0].is_usable = links[0].is_closer = true;
+  run_for(forwarder, 1s);
+  EXPECT_NEAR(stream_bytes[0] / (0.25 * kCapacity), 1.4, 0.4);
+}
+
 TEST_F(MeshForwarderTest, UsesFewestHopsWhenThePlannedLinkIsDown) {
   links[0] = {.is_usable = false, .planned_rate = kCapacity};
   links[1].is_closer = true;
