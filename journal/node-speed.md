@@ -112,7 +112,7 @@ but only defers the CPU time of the huge pages to that kernel thread, which the 
 | The same with 512 KiB | 3.9, 5.9, 4.1 and 5.0 Gbit/s | No |
 | `SCHED_BATCH` for workers | 5.1, 5.2 and 5.0 to 5.4, 4.9 and 5.5 Gbit/s, within the noise | No |
 | Multi-buffer SHA-256 of intel-ipsec-mb 1.3 | Returned no digest for 8 MiB, and a job needs contiguous input | No |
-| Prefetch the direct I/O buffer in `scatter_bytes` | The source's copy takes 0.18 instead of 0.24 s/GB | Not yet |
+| Prefetch the direct I/O buffer in `scatter_bytes` | The source's copy takes 0.18 instead of 0.24 s/GB | Yes |
 | Also non-temporal stores | 0.14 s/GB, but only for x86-64, and the cost to the reader was not measured | No |
 | Prefetch the output of `gather_bytes`, or five symbols ahead | 0.21 to 0.20-0.21 s/GB | No |
 

@@ -46,6 +46,9 @@ class BufferCursor {
   void scatter_bytes(ByteView input) {
     while (!input.empty()) {
       const View piece = take_piece(input.size());
+      // A direct read leaves `input` outside the cache (journal/node-speed.md).
+      const ByteView upcoming = input.subspan(std::min(input.size(), kPrefetchDistance * kMaxPrefetchBytes));
+      prefetch_bytes(upcoming.data(), std::min({upcoming.size(), piece.size(), kMaxPrefetchBytes}));
       std::memcpy(piece.data(), input.data(), piece.size());
       input = input.subspan(piece.size());
     }
