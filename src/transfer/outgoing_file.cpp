@@ -1,5 +1,6 @@
 #include "transfer/outgoing_file.hpp"
 
+#include "base/arithmetic.hpp"
 #include "transfer/receipt.hpp"
 #include "transfer/status_format.pb.h"
 #include "wire/protobuf_bytes.hpp"
@@ -56,7 +57,7 @@ std::uint64_t OutgoingFile::get_unsent_bytes() const {
 
 std::uint64_t OutgoingFile::get_sent_bytes() const {
   const std::uint64_t unsent_bytes = unsent_segment_bytes_ + queue_.get_original_count() * context_.get_symbol_bytes();
-  return record_.size - std::min(record_.size, unsent_bytes);
+  return subtract_saturating(record_.size, unsent_bytes);
 }
 
 std::uint64_t OutgoingFile::get_confirmed_bytes() const {

@@ -3,6 +3,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/arithmetic.hpp"
 #include "transfer/record_status.hpp"
 
 namespace crossflow {
@@ -81,7 +82,8 @@ std::vector<TenantFlow::ReadTarget> TenantFlow::plan_read_ahead(std::size_t max_
     auto& next = has_open && (!has_closed || next_open->first < next_closed->first) ? next_open : next_closed;
     const auto& [order, transfer] = *next++;
     targets.push_back({transfer, remaining_count});
-    remaining_count -= std::min(remaining_count, divide_rounding_up(order.unsent_bytes, context_.get_symbol_bytes()));
+    remaining_count =
+        subtract_saturating(remaining_count, divide_rounding_up(order.unsent_bytes, context_.get_symbol_bytes()));
   }
   if (Transfer* aged = find_aged_transfer(now); aged != nullptr && (aged->file || may_open_files)) {
     targets.push_back({aged, total_count / kAgeingRatio});
