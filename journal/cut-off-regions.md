@@ -83,7 +83,9 @@ The other ten were within 0.005 of no effect.
   88%, 30% or 1% of their capacity, 0.921, 0.922 and 0.923. The product excludes them from 10%. **Wrong guess:** the early rounds'
   control traffic; without them it was 0.911.
 
-## What remains
+## What remained
+
+[backlog-start.md](backlog-start.md) continues from here, and changes some of the constants above.
 
 The worst window of a cut ends a second or two after the return, for a tenant that had little other traffic in it. The region
 gets about a third of its share in the first second and two thirds in the next: by estimate, sessions, routes and a plan take 0.5 s, and eight
