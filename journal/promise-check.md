@@ -191,3 +191,9 @@ on `small`, seed 31, with a ground node killed at 10 s:
 The emulated difference is within the variation between seconds, and no last second was under the limit. The script scores
 the same 25 seconds against the same 0.9, and the kill lasts until 45 s, after the run's end at 37 s. Late headers also
 raise earlier seconds: by 0.004 to 0.010 in seconds 11 to 13 of the simulation with payload.
+
+## Repetition for 73abed5 to b8e2046
+
+Audit seeds 41 to 44 pass (370 faults, 8,570 releases, share ratios 0.89 to 0.97), as do 10,000 seeds of `simulate-faults`. No
+fault test was loosened. Of eight new control and forwarding mechanisms, seven failed a test when disabled. The test of the early
+border report passed without it, and was replaced. By reading: with `round_period_ms` below 34, rounding stops the decay of activity.

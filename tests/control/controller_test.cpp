@@ -342,15 +342,19 @@ TEST_F(ControllerTest, NewFlowSpreadsThroughItsNeighborsBeforeAPlanArrives) {
     EXPECT_GT(mesh.get_planned_rate(from, to), 0.1 * kCrosslinkRate) << "from " << from;
 }
 
-TEST_F(ControllerTest, NewFlowIsPlannedInTheNextDomainWithinOneRoundPeriod) {
+// A falling price causes no surge, so only the early reports and rounds carry it.
+TEST_F(ControllerTest, NewDownlinkRaisesAShareAcrossFourBordersWithinTwoRoundPeriods) {
+  constexpr NodeId kGateway = 4;
   mesh.get_default_settings().round_period = 2s;
-  build_torus();
-  mesh.run_for(20s);
-  mesh.add_flow(31, "light", 1000);
-  mesh.run_for(2500ms);
+  for (NodeId id = 0; id <= kGateway; ++id) mesh.add_satellite("domain-" + std::to_string(id));
+  for (NodeId id = 0; id < kGateway; ++id) mesh.connect_nodes(id, id + 1, kCrosslinkRate);
+  mesh.connect_nodes(kGateway, mesh.add_station(), kDownlinkRate);
   mesh.add_flow(0, "heavy", kLargeBacklog);
-  mesh.run_for(800ms);
-  expect_full_downlinks();
+  mesh.run_for(120s);
+  ASSERT_NEAR(get_share(0) / kDownlinkRate, 1, 0.02);
+  mesh.connect_nodes(kGateway, mesh.add_station(), kCrosslinkRate);
+  mesh.run_for(4s);
+  EXPECT_GT(get_share(0) / kDownlinkRate, 1.1);
 }
 
 constexpr NodeId kLongRingSize = 30;

@@ -231,6 +231,17 @@ TEST_F(MeshForwarderTest, AnIdleFlowAccumulatesNoLag) {
   EXPECT_EQ(sent_headers.at(0).deadline, now);
 }
 
+TEST_F(MeshForwarderTest, AFlowThatMayNotSendAccumulatesNoLag) {
+  links[0].planned_rate = 0.5 * kCapacity;
+  add_flow(kCapacity);
+  MeshForwarder forwarder = make_forwarder();
+  forwarder.poll(now, /*may_send_own_data=*/false);
+  now += 1s;
+  forwarder.poll(now, /*may_send_own_data=*/false);
+  forwarder.poll(now, /*may_send_own_data=*/true);
+  EXPECT_EQ(sent_headers.at(0).deadline, now);
+}
+
 TEST_F(MeshForwarderTest, ADeadlineAdvanceServesAFlowFirstWithoutRaisingItsLongTermRate) {
   links[0].planned_rate = kCapacity;
   add_flow(0.5 * kCapacity);
