@@ -100,13 +100,24 @@ bool CreditPool::rebalance(TimePoint now) {
   const auto shared_symbols = static_cast<double>(subtract_saturating(usable_symbols, reserved_symbols));
   std::size_t free_symbols = subtract_saturating(usable_symbols, get_committed_symbols());
 
+  const auto get_target = [&](const Account& account) {
+    return account.reserve_symbols + static_cast<std::size_t>(shared_symbols * get_weight(account) / total_weight);
+  };
+  std::size_t total_deficit = 0;
+  for (const Account& account : accounts_) {
+    if (account.is_open) total_deficit += subtract_saturating(get_target(account), account.get_committed_symbols());
+  }
+
+  // Free symbols are divided in proportion to the deficits. Under fluctuating traffic, serving the accounts in order
+  // would leave none for the last ones.
   for (Account& account : accounts_) {
     if (!account.is_open) continue;
-    const std::size_t target =
-        account.reserve_symbols + static_cast<std::size_t>(shared_symbols * get_weight(account) / total_weight);
-    const std::size_t committed = account.get_committed_symbols();
-    account.limit = std::min(target, committed + free_symbols);
-    free_symbols -= subtract_saturating(account.limit, committed);
+    const std::size_t target = get_target(account);
+    const std::size_t deficit = subtract_saturating(target, account.get_committed_symbols());
+    const std::size_t increase = free_symbols >= total_deficit ? deficit : deficit * free_symbols / total_deficit;
+    account.limit = target - deficit + increase;
+    free_symbols -= increase;
+    total_deficit -= deficit;
     account.recent_symbols *= kTrafficRetention;
     needs_rebalancing_ |= account.limit < target;
   }

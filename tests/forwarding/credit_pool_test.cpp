@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/random.hpp"
+
 namespace crossflow {
 namespace {
 
@@ -34,6 +36,22 @@ TEST(CreditPoolTest, ASourceUsesMostOfItsBufferForSending) {
   const CreditPool pool = run_traffic(0, 500);
   EXPECT_GT(pool.get_free_send_symbols(), 0.8 * kCapacity);
   EXPECT_GE(pool.get_limit(0), kMaxGenerationSymbols);
+}
+
+TEST(CreditPoolTest, ALateSessionGetsCreditWhileTheTrafficOfOtherPortsFluctuates) {
+  constexpr PortIndex kLatePort = 39;
+  CreditPool pool(kLatePort + 1, /*capacity_symbols=*/12'000);
+  for (PortIndex port = 0; port < kLatePort; ++port) pool.open_session(port);
+  Random random(1);
+  for (TimePoint now{1s}; now < TimePoint{20s}; now += 100ms) {
+    if (now == TimePoint{15s}) pool.open_session(kLatePort);
+    for (PortIndex port = 0; port < kLatePort; ++port) {
+      const std::size_t symbol_count = random.draw_below(100);
+      pool.remove_queued(pool.add_received(port, symbol_count), symbol_count);
+    }
+    pool.rebalance(now);
+  }
+  EXPECT_GE(pool.get_limit(kLatePort), 16);
 }
 
 TEST(CreditPoolTest, ReturnedSymbolsMakeNoRoomForFurtherHandoffs) {
