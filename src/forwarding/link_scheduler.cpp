@@ -43,9 +43,9 @@ constexpr double kOvertakingSeconds = 0.3;
 LinkScheduler::LinkScheduler(const ForwardingSettings& settings, const Egress& egress, const RoutingPlan& plan)
     : settings_(settings), egress_(egress), plan_(plan), ports_(settings.port_count) {}
 
-std::optional<HandoffSlot> LinkScheduler::select_link(bool takes_fewest_hops, TimePoint deadline, TimePoint now,
+std::optional<HandoffSlot> LinkScheduler::select_link(BatchClass batch_class, TimePoint deadline, TimePoint now,
                                                       Deadline& retry_time) const {
-  const bool follows_plan = !takes_fewest_hops && has_planned_link();
+  const bool follows_plan = batch_class == BatchClass::Bulk && has_planned_link();
   const bool is_due = to_seconds(deadline - now) < kDueSeconds;
   std::optional<HandoffSlot> best_slot;
   double best_preference = 0;
@@ -62,7 +62,8 @@ std::optional<HandoffSlot> LinkScheduler::select_link(bool takes_fewest_hops, Ti
     const bool is_paced = follows_plan && !link->is_downlink;
     const BytesPerSecond pacing_rate = get_pacing_rate(port, *link, is_due);
     const BytesPerSecond rate = is_paced ? std::min(pacing_rate, link->capacity) : link->capacity;
-    if (!takes_fewest_hops && !link->is_downlink && !is_window_open(port, *link, rate, deadline)) continue;
+    const bool has_window = batch_class != BatchClass::Express && !link->is_downlink;
+    if (has_window && !is_window_open(port, *link, rate, deadline)) continue;
     // Waiting for more credit avoids fragmenting batches; credit is certain to come only while symbols are outstanding.
     const std::size_t handoff_symbols = get_handoff_symbols(rate);
     if (link->allowed_symbols < std::clamp<std::size_t>(link->outstanding_symbols / 4, 1, handoff_symbols)) continue;

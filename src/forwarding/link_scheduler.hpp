@@ -18,6 +18,9 @@ struct ForwardingSettings {
   std::uint64_t express_file_bytes = 0;
 };
 
+/// Looped and express batches take the fewest hops. Only express batches ignore the windows.
+enum class BatchClass : std::uint8_t { Bulk, Looped, Express };
+
 struct HandoffSlot {
   PortIndex port = 0;
   std::size_t max_symbol_count = 0;
@@ -34,7 +37,7 @@ class LinkScheduler {
   LinkScheduler(const ForwardingSettings& settings, const Egress& egress, const RoutingPlan& plan);
 
   /// Returns the link on which a batch can start now. Lowers `retry_time` for each link that only pacing excludes.
-  std::optional<HandoffSlot> select_link(bool takes_fewest_hops, TimePoint deadline, TimePoint now,
+  std::optional<HandoffSlot> select_link(BatchClass batch_class, TimePoint deadline, TimePoint now,
                                          Deadline& retry_time) const;
   void record_handoff(const HandoffSlot& slot, const SymbolBatch& batch, TimePoint now);
 

@@ -88,9 +88,11 @@ bool MeshForwarder::start_handoff(bool is_express, bool may_send_own_data, TimeP
   if (flow && !queue.empty() && queue.front().batch.header.deadline <= flow->deadline) flow.reset();
   if (!flow && queue.empty()) return false;
   const TimePoint deadline = flow ? flow->deadline : queue.front().batch.header.deadline;
+  std::optional<HandoffSlot> slot;
   // A plan that is fading out, and the fewest-hops route of a node without one, can form a cycle.
-  const bool takes_fewest_hops = is_express || (!flow && queue.front().has_looped);
-  const std::optional<HandoffSlot> slot = scheduler_.select_link(takes_fewest_hops, deadline, now, retry_time_);
+  if (!flow && queue.front().has_looped) slot = scheduler_.select_link(BatchClass::Looped, deadline, now, retry_time_);
+  if (!slot)
+    slot = scheduler_.select_link(is_express ? BatchClass::Express : BatchClass::Bulk, deadline, now, retry_time_);
   if (!slot) return false;
 
   SymbolBatch batch;

@@ -266,6 +266,18 @@ TEST_F(MeshForwarderTest, AfterAnOutageAFlowDoesNotSendItsWholeLeadAtOnce) {
   EXPECT_NEAR(stream_bytes[0] / (0.25 * kCapacity), 1.4, 0.4);
 }
 
+TEST_F(MeshForwarderTest, LoopedDataReturnsToThePlanWhenTheCloserNeighborIsStalled) {
+  links[0].planned_rate = 0.5 * kCapacity;
+  links[1] = {.is_closer = true, .is_peer_stalled = true};
+  MeshForwarder forwarder = make_forwarder();
+  for (int count = 0; count < 500; ++count) {
+    forwarder.enqueue_batch(make_relayed(1, 5s, /*hop_count=*/count == 0 ? 1 : 5));
+    run_for(forwarder, 10ms);
+  }
+  EXPECT_GT(links[1].sent_bytes, 0);
+  EXPECT_GT(links[0].sent_bytes, 400 * kSymbolBytes);
+}
+
 TEST_F(MeshForwarderTest, UsesFewestHopsWhenThePlannedLinkIsDown) {
   links[0] = {.is_usable = false, .planned_rate = kCapacity};
   links[1].is_closer = true;
