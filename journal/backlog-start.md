@@ -80,8 +80,9 @@ Earlier deadlines are a real trade-off. Over six seeds of the whole scenarios:
 
 ## What remains
 
-The reporting seeds of `cut_off_region` pass, but they are milder than the tuning seeds. The six lowest of those scored 0.78, 0.86,
+The reporting seeds of `cut_off_region` scored 0.845, 0.837 and 0.859 at 5d87b50; seed 12 fell to 0.788 at 6129de9. They are milder than
+the tuning seeds. Six of those scored 0.78, 0.86,
 0.58, 0.75, 0.83 and 0.61 shortly before the last changes. On seed 8 the loss is at the cut: the fleet root is in the region, so
 fractions follow after 2.5 s, and 1.3 MB that had entered the region waits for the repair margin.
 
-After the reporting runs I tried eight more variants on seeds 1 to 3, and changed nothing.
+After the reporting runs I tried eight more variants on seeds 1 to 3, and changed no constant.

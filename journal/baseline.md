@@ -45,3 +45,17 @@ Alternating with 8c0926d, on 32 cores without GFNI: `emulate saturated --scale 0
 
 The share ratio is below df51bd5's, which took capacity from bursts ([cut-off-regions.md](cut-off-regions.md)). The ranges of every
 node figure overlap, and memory is 18% higher.
+
+The same method, alternating with 5d87b50; and the first 75 s of `saturated`, alternating with 6129de9.
+
+| Figure | fa2b981 | 5d87b50 | fa2b981, 75 s | 6129de9, 75 s |
+| --- | --- | --- | --- | --- |
+| Efficiency | 0.952, 0.951, 0.952 | 0.952, 0.948, 0.952 | 0.950, 0.951, 0.950 | 0.950, 0.951, 0.951 |
+| Worst share ratio | 0.876, 0.866, 0.933 | 0.914, 0.920, 0.902 | 0.887, 0.890, 0.924 | 0.899, 0.926, 0.918 |
+| Small file p99, s | 13.8, 11.1, 7.3 | 4.5, 3.5, 3.0 | 17.2, 12.9, 8.5 | 4.7, 3.8, 3.1 |
+| CPU seconds | 1,451, 1,508, 1,497 | 1,428, 1,408, 1,490 | 712, 663, 653 | 653, 653, 628 |
+| Largest satellite, MB | 41, 44, 41 | 52, 47, 45 | 46, 44, 44 | 52, 51, 50 |
+| One file, Gbit/s | 4.08, 4.00, 4.21 | 4.12, 4.29, 4.08 | | |
+| CPU for it, s/GB | 5.68, 5.53, 5.60 | 5.25, 5.07, 5.27 | | |
+| Relay, Gbit/s per core | 4.47, 4.25, 4.28 | 4.50, 4.27, 4.26 | | |
+| Portable relay | 3.56, 3.81, 3.44 | 3.84, 4.11, 3.91 | | |

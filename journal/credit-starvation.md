@@ -28,3 +28,9 @@ piled up in front of the blocked station.
 | --- | --- | --- | --- |
 | Efficiency | 0.862 | 0.846 | 0.907 |
 | Fullest buffer at 115 s, MB | 2.5 | 2.4 | 1.3 |
+
+## What remains
+
+With real processes, seeds 11 and 13 now pass, and seed 12 scores 0.753. No buffer is stuck there. One tenant's share rises from 3 to
+30 MB/s twice, for 3 s each time, and it gets 8 to 14; the fleet then decodes 29 of 47 MB/s. The level would have to rise faster, or
+sources would have to use idle downlinks beyond their admission limit. Neither has been tried.
