@@ -60,6 +60,14 @@ class ForeignWriteTest : public testing::Test {
     }
   }
 
+  /// Stores every segment of file_, and reads back the first.
+  void start_read_back() {
+    for (const std::uint32_t index : {0, 1, 2}) require_value(file_.write_segment(*store_, index));
+    overwrite_staged_file(file_.content);
+    ASSERT_FALSE(require_value(file_.commit_file(*store_)).record);
+    std::this_thread::sleep_for(20ms);  // Exceeds the resolution of modification times.
+  }
+
   void commit_without_publication(const SampleFile& file) {
     require_value(file_system_.open_file(get_path("acme"), OpenMode::Create));
     ASSERT_FALSE(file.deliver_file(*store_));
@@ -115,19 +123,13 @@ TEST_F(ForeignWriteTest, DetectsAWriteWhoseEvidenceADuplicateSegmentOverwritesDu
 }
 
 TEST_F(ForeignWriteTest, DetectsAWriteToASegmentThatWasAlreadyReadBack) {
-  for (const std::uint32_t index : {0, 1, 2}) require_value(file_.write_segment(*store_, index));
-  overwrite_staged_file(file_.content);
-  ASSERT_FALSE(require_value(file_.commit_file(*store_)).record);
-  std::this_thread::sleep_for(20ms);
+  ASSERT_NO_FATAL_FAILURE(start_read_back());
   overwrite_staged_file(Bytes(100));
   EXPECT_THAT(describe_result(file_.commit_file(*store_)), StartsWith("corrupt: segment 0 of"));
 }
 
 TEST_F(ForeignWriteTest, ReportsARestartedReadBack) {
-  for (const std::uint32_t index : {0, 1, 2}) require_value(file_.write_segment(*store_, index));
-  overwrite_staged_file(file_.content);
-  ASSERT_FALSE(require_value(file_.commit_file(*store_)).record);
-  std::this_thread::sleep_for(20ms);
+  ASSERT_NO_FATAL_FAILURE(start_read_back());
   overwrite_staged_file(file_.content);
   EXPECT_THAT(describe_result(file_.commit_file(*store_)), HasSubstr("was modified during its read-back"));
   EXPECT_FALSE(require_value(file_.commit_file(*store_)).record);
