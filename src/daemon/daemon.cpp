@@ -29,7 +29,8 @@ namespace {
 
 constexpr HttpLimits kApiLimits{.max_connections = 256, .idle_timeout = 10min};
 constexpr HttpLimits kMetricsLimits{.max_connections = 16, .idle_timeout = 10s};
-constexpr std::size_t kGroundWorkerCount = 16;
+/// The most jobs that run for one delivery store, so a store that hangs cannot occupy the threads of another.
+constexpr std::size_t kWorkerCountPerStore = 16;
 constexpr std::size_t kOtherWorkerCount = 4;
 
 /// Creates a private directory if none exists, and returns its lock.
@@ -64,7 +65,8 @@ class Daemon {
         credentials_(credentials),
         store_(store),
         emulation_(emulation),
-        workers_(configuration.worker_thread_count.value_or(store != nullptr ? kGroundWorkerCount : kOtherWorkerCount),
+        workers_(configuration.worker_thread_count.value_or(
+                     store != nullptr ? kWorkerCountPerStore * store->get_store_count() : kOtherWorkerCount),
                  tasks_) {}
 
   /// Releases the threads that wait for the node. The members then stop in the reverse order of their declaration.

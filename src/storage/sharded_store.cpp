@@ -20,6 +20,7 @@ class ShardedStore final : public DeliveryStore {
         batch.push_back(files[index]);
         indices.push_back(index);
       }
+      if (batch.empty()) continue;
       auto records = store->release_files(batch);
       for (std::size_t index = 0; index < batch.size(); ++index) outcomes[indices[index]] = std::move(records[index]);
     }

@@ -110,11 +110,10 @@ class Receiver::Implementation final : public StoreListener {
     }
   }
 
-  void on_segment_dropped(const StreamAssembly& assembly) override {
-    ++counters_.deferred_segments;
-    finished_.defer_stream_indefinitely(assembly.get_stream_id(),
-                                        store_.get_store_index(assembly.get_header()->key.file));
-    assemblies_.remove_entry(assembly.get_stream_id());
+  void on_store_failed(std::size_t store_index) override {
+    for (const std::shared_ptr<StreamAssembly>& assembly : assemblies_.list_decoded_streams()) {
+      if (store_.get_store_index(assembly->get_header()->key.file) == store_index) drop_segment(*assembly);
+    }
   }
 
   void on_store_recovered(std::size_t store_index, TimePoint now) override {
@@ -140,8 +139,17 @@ class Receiver::Implementation final : public StoreListener {
     if (entry == nullptr || entry->assembly->is_decoded()) return;
     if (!change(*entry->assembly)) return reject_stream(stream_id);
     assemblies_.update_entry(*entry);
-    if (entry->assembly->is_decoded())
-      scheduler_.add_segment(entry->assembly, assemblies_.get_scratch_path(*entry), now);
+    if (!entry->assembly->is_decoded()) return;
+    if (scheduler_.is_store_failed(entry->assembly->get_header()->key.file)) return drop_segment(*entry->assembly);
+    scheduler_.add_segment(entry->assembly, assemblies_.get_scratch_path(*entry), now);
+  }
+
+  /// Frees a decoded segment whose store has failed, so that it does not occupy the backlog that all stores share.
+  void drop_segment(const StreamAssembly& assembly) {
+    ++counters_.deferred_segments;
+    finished_.defer_stream_indefinitely(assembly.get_stream_id(),
+                                        store_.get_store_index(assembly.get_header()->key.file));
+    assemblies_.remove_entry(assembly.get_stream_id());
   }
 
   Result<> handle_query(NodeId source, ByteView payload, TimePoint now) {

@@ -1,4 +1,4 @@
-// Tracks which of several delivery stores have failed while another one works, and probes them until they recover.
+// Detects which of several delivery stores fail or hang while another one works, and probes them until they recover.
 #pragma once
 
 #include <functional>
@@ -15,42 +15,53 @@ struct StoreProbe {
   auto operator<=>(const StoreProbe&) const = default;
 };
 
-enum class ProbeOutcome : std::uint8_t {
-  Working,
-  PartialOutage,  ///< The store refuses the write, but another one accepts it.
-  FullOutage
-};
-
+/// A store is failed once its probe has failed or timed out both before and after a successful probe of another store,
+/// so neither the start nor the end of a full outage counts. It recovers when a probe of that size succeeds.
+/// Does nothing if there is only one store.
 class StoreMonitor {
  public:
-  using RecoveryListener = std::function<void(std::size_t store_index, TimePoint now)>;
+  /// Called after each change of is_failed(). `error` is null for a recovery.
+  using ChangeListener = std::function<void(std::size_t store_index, const Error* error, TimePoint now)>;
 
-  StoreMonitor(DeliveryStore& store, Executor& executor, RecoveryListener on_recovered);
+  StoreMonitor(DeliveryStore& store, Executor& executor, ChangeListener on_changed);
 
-  /// Blocking and thread-safe. The other functions run on the node's thread.
-  [[nodiscard]] ProbeOutcome run_probe(StoreProbe probe) const;
-  /// A store is failed from a PartialOutage until a probe of at least that size returns Working.
-  void record_outcome(StoreProbe probe, ProbeOutcome outcome, TimePoint now);
-  /// Schedules a probe, unless there is only one store.
-  void request_probe(std::size_t store_index, TimePoint now);
+  /// A store is probed while it has running jobs of which none finishes.
+  void record_job_start(std::size_t store_index, TimePoint now);
+  void record_job_finish(std::size_t store_index, TimePoint now);
+  void record_probe(StoreProbe probe, const Result<>& result, TimePoint now);
+  void request_probe(StoreProbe probe, TimePoint now);
 
   void poll(TimePoint now);
   [[nodiscard]] Deadline get_deadline() const;
-  [[nodiscard]] bool is_failed(std::size_t store_index) const { return states_[store_index].failed_probe.has_value(); }
+  [[nodiscard]] bool is_failed(std::size_t store_index) const { return states_[store_index].health == Health::Failed; }
   [[nodiscard]] std::size_t count_failed_stores() const;
 
  private:
-  struct State {
-    std::optional<StoreProbe> failed_probe;
-    Deadline probe_time;
-    bool is_probing = false;
+  static constexpr Duration kMinProbeTimeout = 2s;
 
-    [[nodiscard]] Deadline get_start_time() const { return is_probing ? std::nullopt : probe_time; }
+  enum class Health : std::uint8_t {
+    Working,
+    Suspected,   ///< Its last probe has failed.
+    Confirming,  ///< Since then, a probe of another store has succeeded.
+    Failed
   };
+  struct State {
+    Health health = Health::Working;
+    std::uint64_t probe_bytes = 1;
+    bool is_probing = false;
+    Deadline probe_time;  ///< The start of the next probe, or the timeout of the running one.
+    Duration probe_timeout = kMinProbeTimeout;
+    std::size_t job_count = 0;
+    Deadline stall_time;  ///< When a probe is requested unless a job finishes.
+  };
+
+  void start_probe(std::size_t store_index, TimePoint now);
+  void record_success(StoreProbe probe, TimePoint now);
+  void record_failure(StoreProbe probe, const Error& error, TimePoint now);
 
   DeliveryStore& store_;
   Executor& executor_;
-  RecoveryListener on_recovered_;
+  ChangeListener on_changed_;
   std::vector<State> states_;  ///< By store index.
 };
 

@@ -32,59 +32,76 @@ StoreScheduler::StoreScheduler(ReleaseProtocol protocol, DeliveryStore& store, E
       listener_(listener),
       counters_(counters),
       random_(seed),
-      monitor_(store, executor,
-               [this](std::size_t store_index, TimePoint recovery_time) {
-                 record_store_result(nullptr, recovery_time);
-                 listener_.on_store_recovered(store_index, recovery_time);
-               }),
+      monitor_(store, executor, std::bind_front(&StoreScheduler::handle_store_change, this)),
+      queues_(store.get_store_count()),
       collection_time_(now) {}
 
 void StoreScheduler::add_segment(const std::shared_ptr<const StreamAssembly>& assembly, std::string scratch_path,
                                  TimePoint now) {
   const Segmentation& segmentation = assembly->get_header()->segmentation;
   const bool is_small = segmentation.file_size <= std::min(kMaxSmallFileBytes, segmentation.segment_bytes);
-  (is_small ? small_files_ : large_segments_).tasks.emplace(now, SegmentTask{assembly, std::move(scratch_path)});
+  StoreQueues& queues = queues_[get_store_index(*assembly)];
+  (is_small ? queues.small_files : queues.large_segments)
+      .tasks.emplace(now, SegmentTask{assembly, std::move(scratch_path)});
+}
+
+void StoreScheduler::add_inquiry(FileInquiry inquiry) {
+  InquiryQueue& queue = queues_[store_.get_store_index(inquiry.key.file)].inquiries;
+  queue.add_inquiry(std::move(inquiry));
 }
 
 void StoreScheduler::poll(TimePoint now, WallTime wall_time) {
-  for (SegmentQueue* queue : {&small_files_, &large_segments_}) {
-    while (queue->get_start_time().value_or(TimePoint::max()) <= now) start_segment_job(*queue, now, wall_time);
-  }
-  for (InquiryQueue* queue : {&inquiries_, &commits_}) {
-    while (queue->can_start_job()) start_inquiry_job(*queue, wall_time);
-  }
   monitor_.poll(now);
+  for (std::size_t index = 0; index < queues_.size(); ++index) {
+    if (monitor_.is_failed(index)) continue;
+    for (SegmentQueue* queue : {&queues_[index].small_files, &queues_[index].large_segments}) {
+      while (queue->get_start_time().value_or(TimePoint::max()) <= now)
+        start_segment_job(index, *queue, now, wall_time);
+    }
+    for (InquiryQueue* queue : {&queues_[index].inquiries, &queues_[index].commits}) {
+      while (queue->can_start_job()) start_inquiry_job(index, *queue, now, wall_time);
+    }
+  }
   if (collection_time_ && *collection_time_ <= now) start_collection_job(wall_time);
 }
 
 Deadline StoreScheduler::get_deadline() const {
-  return get_earliest(get_earliest(collection_time_, monitor_.get_deadline()),
-                      get_earliest(small_files_.get_start_time(), large_segments_.get_start_time()));
+  Deadline deadline = get_earliest(collection_time_, monitor_.get_deadline());
+  for (std::size_t index = 0; index < queues_.size(); ++index) {
+    if (monitor_.is_failed(index)) continue;
+    for (const SegmentQueue* queue : {&queues_[index].small_files, &queues_[index].large_segments})
+      deadline = get_earliest(deadline, queue->get_start_time());
+  }
+  return deadline;
 }
 
-void StoreScheduler::start_segment_job(SegmentQueue& queue, TimePoint now, WallTime wall_time) {
+void StoreScheduler::handle_store_change(std::size_t store_index, const Error* error, TimePoint now) {
+  record_store_result(error, now);
+  if (error == nullptr) return listener_.on_store_recovered(store_index, now);
+  std::erase_if(retained_segments_, [&](const auto& entry) { return entry.first.first == store_index; });
+  listener_.on_store_failed(store_index);
+}
+
+void StoreScheduler::start_segment_job(std::size_t store_index, SegmentQueue& queue, TimePoint now,
+                                       WallTime wall_time) {
   auto job = std::make_shared<SegmentJob>();
   while (job->tasks.size() < queue.max_batch_size && !queue.tasks.empty() && queue.tasks.begin()->first <= now) {
     SegmentTask task = std::move(queue.tasks.extract(queue.tasks.begin()).mapped());
     auto assembly = task.assembly.lock();
     if (!assembly) continue;
-    if (!monitor_.is_failed(get_store_index(*assembly))) {
-      job->streams.push_back({std::move(assembly), task.scratch_path});
-      job->tasks.push_back(std::move(task));
-    } else if (task.retention_end_time) {
-      retained_segments_.erase(get_retention_key(*assembly));
-    } else {
-      listener_.on_segment_dropped(*assembly);
-    }
+    job->streams.push_back({std::move(assembly), task.scratch_path});
+    job->tasks.push_back(std::move(task));
   }
   if (job->tasks.empty()) return;
   ++queue.job_count;
+  monitor_.record_job_start(store_index, now);
   executor_.submit_work(
       [this, job, wall_time] {
         run_segment_job(*job, wall_time);
         return std::move(*job);
       },
-      [this, &queue](SegmentJob finished_job, TimePoint finish_time) {
+      [this, store_index, &queue](SegmentJob finished_job, TimePoint finish_time) {
+        monitor_.record_job_finish(store_index, finish_time);
         finish_segment_job(queue, std::move(finished_job), finish_time);
       });
 }
@@ -101,13 +118,14 @@ void StoreScheduler::run_segment_job(SegmentJob& job, WallTime wall_time) const 
     // Powers of two let the files of a batch share probes.
     if (task.file_error_count + 1 == kMaxFileErrorCount && job.results[index].error().error.code == ErrorCode::NoSpace)
       task.probe.byte_count = std::bit_ceil(std::max(2 * kMaxSmallFileBytes, assembly.get_layout().content.length + 1));
-    if (!job.probe_outcomes.contains(task.probe)) job.probe_outcomes[task.probe] = monitor_.run_probe(task.probe);
+    if (!job.probe_results.contains(task.probe))
+      job.probe_results[task.probe] = store_.probe_write_access(task.probe.store_index, task.probe.byte_count);
   }
 }
 
 void StoreScheduler::finish_segment_job(SegmentQueue& queue, SegmentJob job, TimePoint now) {
   --queue.job_count;
-  for (const auto& [probe, outcome] : job.probe_outcomes) monitor_.record_outcome(probe, outcome, now);
+  for (const auto& [probe, result] : job.probe_results) monitor_.record_probe(probe, result, now);
   for (std::size_t index = 0; index < job.results.size(); ++index) {
     const SegmentResult& result = job.results[index];
     const StreamAssembly& assembly = *job.streams[index].assembly;
@@ -122,7 +140,7 @@ void StoreScheduler::finish_segment_job(SegmentQueue& queue, SegmentJob job, Tim
       record_store_result(&result.error().error, now);
     } else if (is_store_failure(result)) {
       record_store_result(&result.error().error, now);
-      const bool has_passed_probe = job.probe_outcomes.at(task.probe) == ProbeOutcome::Working;
+      const bool has_passed_probe = job.probe_results.at(task.probe).has_value();
       task.file_error_count = has_passed_probe ? task.file_error_count + 1 : 0;
       if (task.file_error_count < kMaxFileErrorCount) {
         task.retry_delay = std::clamp(2 * task.retry_delay, kMinRetryDelay, kMaxRetryDelay);
@@ -166,19 +184,17 @@ std::size_t StoreScheduler::get_store_index(const StreamAssembly& assembly) cons
   return store_.get_store_index(assembly.get_header()->key.file);
 }
 
-void StoreScheduler::start_inquiry_job(InquiryQueue& queue, WallTime wall_time) {
+void StoreScheduler::start_inquiry_job(std::size_t store_index, InquiryQueue& queue, TimePoint now,
+                                       WallTime wall_time) {
   const auto batch = std::make_shared<std::vector<FileInquiry>>(queue.start_job());
-  // Holds an error for each store that is not called, because every call would wait for the same timeout.
-  std::vector<Result<>> store_states(store_.get_store_count());
-  for (std::size_t index = 0; index < store_states.size(); ++index) {
-    if (monitor_.is_failed(index))
-      store_states[index] = tl::make_unexpected(Error{ErrorCode::Unavailable, counters_.last_store_error});
-  }
+  const bool may_commit = &queue == &queues_[store_index].commits;
+  monitor_.record_job_start(store_index, now);
   executor_.submit_work(
-      [this, batch, store_states, may_commit = &queue == &commits_, wall_time]() mutable {
+      [this, batch, may_commit, wall_time] {
         std::vector<Result<FileProgress>> results;
+        // After Unavailable the store is not called, because every call would wait for the same timeout.
+        Result<> store_state;
         for (const FileInquiry& inquiry : *batch) {
-          Result<>& store_state = store_states[store_.get_store_index(inquiry.key.file)];
           const Result<FileProgress>& result = results.emplace_back(store_state.and_then([&] {
             return inquiry.is_cancellation ? protocol_.cancel_file(inquiry.key)
                                            : protocol_.query_file(inquiry.key, may_commit, wall_time);
@@ -188,22 +204,24 @@ void StoreScheduler::start_inquiry_job(InquiryQueue& queue, WallTime wall_time) 
         }
         return results;
       },
-      [this, batch, &queue](const std::vector<Result<FileProgress>>& results, TimePoint now) {
+      [this, batch, store_index, may_commit, &queue](const std::vector<Result<FileProgress>>& results,
+                                                     TimePoint finish_time) {
         queue.finish_job();
+        monitor_.record_job_finish(store_index, finish_time);
         for (std::size_t index = 0; index < batch->size(); ++index)
-          finish_inquiry((*batch)[index], results[index], /*may_commit=*/&queue == &commits_, now);
+          finish_inquiry((*batch)[index], results[index], may_commit, finish_time);
       });
 }
 
 void StoreScheduler::finish_inquiry(const FileInquiry& inquiry, const Result<FileProgress>& result, bool may_commit,
                                     TimePoint now) {
   if (result && result->needs_commit) {
-    commits_.add_inquiry(inquiry);
+    queues_[store_.get_store_index(inquiry.key.file)].commits.add_inquiry(inquiry);
     // Each query gets one report, however many steps follow. Only those steps show that the store is writable.
     return may_commit ? record_store_result(nullptr, now) : listener_.on_inquiry_finished(inquiry, result, now);
   }
-  if (!result && result.error().code == ErrorCode::Unavailable)
-    monitor_.request_probe(store_.get_store_index(inquiry.key.file), now);
+  if (!result && result.error().code != ErrorCode::Conflict)
+    monitor_.request_probe({store_.get_store_index(inquiry.key.file)}, now);
   record_store_result(result ? nullptr : &result.error(), now);
   listener_.on_inquiry_finished(inquiry, result, now);
 }

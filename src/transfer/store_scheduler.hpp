@@ -16,8 +16,8 @@ class StoreListener {
   /// The listener may free the segment after this call. A failure at Step::Store is specific to the file: it
   /// has recurred while the store accepted other writes.
   virtual void on_segment_finished(const StreamAssembly& assembly, const SegmentResult& result, TimePoint now) = 0;
-  /// Replaces on_segment_finished() if the segment's store has failed while another one works.
-  virtual void on_segment_dropped(const StreamAssembly& assembly) = 0;
+  /// The store fails or hangs while another one works. The listener must free its segments.
+  virtual void on_store_failed(std::size_t store_index) = 0;
   /// The store accepts what it had refused, so the sources should send the segments of its files again.
   virtual void on_store_recovered(std::size_t store_index, TimePoint now) = 0;
   /// An inquiry is not retried, because its source repeats it.
@@ -31,7 +31,11 @@ class StoreScheduler {
 
   /// The scheduler drops a queued segment once no other owner holds `assembly`.
   void add_segment(const std::shared_ptr<const StreamAssembly>& assembly, std::string scratch_path, TimePoint now);
-  void add_inquiry(FileInquiry inquiry) { inquiries_.add_inquiry(std::move(inquiry)); }
+  void add_inquiry(FileInquiry inquiry);
+  /// True from on_store_failed() until a probe succeeds. No job starts for the store of `key` in that time.
+  [[nodiscard]] bool is_store_failed(const FileKey& key) const {
+    return monitor_.is_failed(store_.get_store_index(key));
+  }
 
   void poll(TimePoint now, WallTime wall_time);
   [[nodiscard]] Deadline get_deadline() const;
@@ -50,7 +54,7 @@ class StoreScheduler {
     std::vector<SegmentTask> tasks;
     std::vector<DecodedStream> streams;  ///< One for each task.
     std::vector<SegmentResult> results;  ///< One for each task.
-    std::map<StoreProbe, ProbeOutcome> probe_outcomes;
+    std::map<StoreProbe, Result<>> probe_results;
   };
   /// Small files and large segments have separate queues, so that neither waits for the other.
   struct SegmentQueue {
@@ -64,7 +68,19 @@ class StoreScheduler {
     }
   };
 
-  void start_segment_job(SegmentQueue& queue, TimePoint now, WallTime wall_time);
+  /// Each store has its own job limits, so one that hangs delays no job of another.
+  struct StoreQueues {
+    /// The syncs within one job are sequential, so max_job_count limits the release rate (journal/node-speed.md).
+    SegmentQueue small_files{.max_job_count = 6, .max_batch_size = 64};
+    SegmentQueue large_segments{.max_job_count = 6, .max_batch_size = 1};
+    InquiryQueue inquiries{/*max_job_count=*/2, /*max_batch_size=*/32};
+    /// Inquiries that have found a complete file. Its commit can read it back, which must not delay the other
+    /// inquiries. After each step of a read-back, its inquiry returns to the end of this queue.
+    InquiryQueue commits{/*max_job_count=*/1, /*max_batch_size=*/1};
+  };
+
+  void handle_store_change(std::size_t store_index, const Error* error, TimePoint now);
+  void start_segment_job(std::size_t store_index, SegmentQueue& queue, TimePoint now, WallTime wall_time);
   /// Runs on a worker thread.
   void run_segment_job(SegmentJob& job, WallTime wall_time) const;
   void finish_segment_job(SegmentQueue& queue, SegmentJob job, TimePoint now);
@@ -73,7 +89,7 @@ class StoreScheduler {
                                const SegmentResult& result, TimePoint now);
   [[nodiscard]] RetentionKey get_retention_key(const StreamAssembly& assembly) const;
   [[nodiscard]] std::size_t get_store_index(const StreamAssembly& assembly) const;
-  void start_inquiry_job(InquiryQueue& queue, WallTime wall_time);
+  void start_inquiry_job(std::size_t store_index, InquiryQueue& queue, TimePoint now, WallTime wall_time);
   void finish_inquiry(const FileInquiry& inquiry, const Result<FileProgress>& result, bool may_commit, TimePoint now);
   void start_collection_job(WallTime wall_time);
   /// `error` is null after a success.
@@ -86,16 +102,10 @@ class StoreScheduler {
   ReceiverCounters& counters_;
   Random random_;
   StoreMonitor monitor_;
-  /// The syncs within one job are sequential, so max_job_count limits the release rate (journal/node-speed.md).
-  SegmentQueue small_files_{.max_job_count = 6, .max_batch_size = 64};
-  SegmentQueue large_segments_{.max_job_count = 6, .max_batch_size = 1};
+  std::vector<StoreQueues> queues_;  ///< By store index.
   /// The latest segments that a working store has refused. They are retried outside the backlog, so the end of the
   /// refusal is detected without a retransmission.
   std::map<RetentionKey, std::shared_ptr<const StreamAssembly>> retained_segments_;
-  InquiryQueue inquiries_{/*max_job_count=*/2, /*max_batch_size=*/32};
-  /// Inquiries that have found a complete file. Its commit can read it back, which must not delay the other inquiries.
-  /// After each step of a read-back, its inquiry returns to the end of this queue.
-  InquiryQueue commits_{/*max_job_count=*/1, /*max_batch_size=*/1};
   Deadline collection_time_;  ///< nullopt while a collection runs.
 };
 

@@ -18,6 +18,24 @@ Result<std::size_t> TestContentReader::read_bytes(MutableByteView buffer) {
   return count;
 }
 
+void BlockingExecutor::submit_job(std::unique_ptr<Job> job) {
+  const std::shared_ptr<Job> shared_job = std::move(job);
+  executor_.submit_work(
+      [this, shared_job] {
+        shared_job->run();
+        return std::exchange(block_duration_, 0s);
+      },
+      [this, shared_job](Duration duration, TimePoint now) {
+        if (duration == 0s) return shared_job->complete(now);
+        blocked_jobs_.emplace(now + duration, shared_job);
+      });
+}
+
+void BlockingExecutor::complete_jobs(TimePoint end_time, TimePoint now) {
+  while (!blocked_jobs_.empty() && blocked_jobs_.begin()->first <= end_time)
+    blocked_jobs_.extract(blocked_jobs_.begin()).mapped()->complete(now);
+}
+
 TransferNetwork::TransferNetwork(TransferNetworkSettings initial_settings)
     : settings(std::move(initial_settings)), random(settings.seed), store_disk(random()) {
   settings.intake.has_payload = settings.sender.symbol_format.has_payload;
@@ -56,6 +74,7 @@ void TransferNetwork::stop_ground(std::size_t index) {
   Ground& ground = grounds[index];
   if (ground.store_file_system) ground.store_file_system->kill_process();
   ground.executor.reset();
+  ground.blocking_executor.reset();
   ground.receiver.reset();
   ground.store.reset();
 }
@@ -74,9 +93,10 @@ void TransferNetwork::restart_ground(std::size_t index) {
   ground.store = combine_stores(std::move(stores));
   ground.executor = std::make_unique<VirtualExecutor>(random(), now);
   ground.executor->set_max_delay(settings.max_job_delay);
+  ground.blocking_executor = std::make_unique<BlockingExecutor>(*ground.executor);
   ReceiverObserver* observer = this;
   ground.receiver = std::make_unique<Receiver>(settings.receiver, *ground.store, *ground.scratch, *ground.credentials,
-                                               *ground.executor, observer, random(), now);
+                                               *ground.blocking_executor, observer, random(), now);
 }
 
 void TransferNetwork::restart_all_grounds() {
@@ -244,6 +264,7 @@ void TransferNetwork::poll_source(Source& source) {
 void TransferNetwork::poll_ground(Ground& ground) {
   while (ground.executor->advance_job(now)) {
   }
+  ground.blocking_executor->complete_jobs(now, now);
   ground.receiver->poll(now);
   while (std::optional<GroundReply> reply = ground.receiver->poll_reply()) {
     EXPECT_LE(reply->payload.size(), kMaxGroundMessageBytes);

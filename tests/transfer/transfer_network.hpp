@@ -31,6 +31,21 @@ class TestContentReader final : public ContentReader {
   std::uint64_t offset_ = 0;
 };
 
+/// Simulates blocked calls: it withholds the completion of each job during which block_running_job() is called.
+class BlockingExecutor final : public Executor {
+ public:
+  explicit BlockingExecutor(Executor& executor) : executor_(executor) {}
+  void submit_job(std::unique_ptr<Job> job) override;
+  void block_running_job(Duration duration) { block_duration_ = duration; }
+  /// Completes the jobs that are blocked until `end_time` or earlier.
+  void complete_jobs(TimePoint end_time, TimePoint now);
+
+ private:
+  Executor& executor_;
+  Duration block_duration_{};
+  std::multimap<TimePoint, std::shared_ptr<Job>> blocked_jobs_;
+};
+
 struct TestFile {
   std::string file_id = "file";
   std::uint64_t size = 1'000'000;
@@ -78,6 +93,7 @@ class TransferNetwork : private ReceiverObserver {
     std::unique_ptr<DeliveryStore> store;
     std::unique_ptr<Receiver> receiver;  ///< Null while the node is stopped.
     std::unique_ptr<VirtualExecutor> executor;
+    std::unique_ptr<BlockingExecutor> blocking_executor;  ///< Between the receiver and `executor`.
   };
 
   explicit TransferNetwork(TransferNetworkSettings initial_settings = {});
