@@ -17,6 +17,7 @@ class FinishedStreams {
     TimePoint expiry_time = TimePoint::max();
     Duration deferral{};
     std::size_t store_index = 0;  ///< Of a deferred stream.
+    bool is_store_failed = false;
   };
 
   [[nodiscard]] const Record* find_record(std::uint64_t stream_id, TimePoint now) const {
@@ -33,9 +34,9 @@ class FinishedStreams {
                            .deferral = deferral,
                            .store_index = store_index});
   }
-  /// Reports a dropped stream as decoded until end_deferrals().
+  /// Defers the file of a dropped stream until end_deferrals().
   void defer_stream_indefinitely(std::uint64_t stream_id, std::size_t store_index) {
-    add_record(stream_id, {.state = status_format::DECODED, .store_index = store_index});
+    add_record(stream_id, {.state = status_format::DECODED, .store_index = store_index, .is_store_failed = true});
   }
   void end_deferrals(std::size_t store_index, TimePoint now) {
     for (auto& [stream_id, record] : records_) {
@@ -160,6 +161,10 @@ class Receiver::Implementation final : public StoreListener {
       FileKey key{query.file().tenant(), query.file().file_id()};
       RETURN_IF_ERROR(validate_file_key(key));
       ASSIGN_OR_RETURN(const Digest manifest_hash, to_digest(as_byte_view(query.file().manifest_hash())));
+      if (scheduler_.is_store_failed(key)) {
+        outbox_.add_deferral(source, query.query_id());
+        return {};
+      }
       scheduler_.add_inquiry(
           {source, query.query_id(), {std::move(key), manifest_hash}, query.file().is_cancellation()});
     }
@@ -177,6 +182,7 @@ class Receiver::Implementation final : public StoreListener {
     report.set_query_id(query_id);
     if (const FinishedStreams::Record* record = finished_.find_record(query.stream_id(), now)) {
       if (record->receipt_entry) return outbox_.add_receipt_entry(source, *record->receipt_entry);
+      if (record->is_store_failed) return outbox_.add_deferral(source, query_id);
       report.set_state(record->state);
     } else if (AssemblyTable::Entry* entry = assemblies_.find_entry(query.stream_id())) {
       entry->activity_time = now;

@@ -29,6 +29,10 @@ void ReplyOutbox::add_file_report(NodeId source, status_format::FileReport repor
   *reply.message.add_files() = std::move(report);
 }
 
+void ReplyOutbox::add_deferral(NodeId source, std::uint32_t query_id) {
+  reserve_bytes(source, sizeof(query_id)).message.add_deferred_query_ids(query_id);
+}
+
 void ReplyOutbox::add_receipt_entry(NodeId source, const ReceiptEntry& entry) {
   std::vector<ReceiptEntry>& entries = reserve_bytes(source, kReceiptEntryBytes).receipt_entries;
   if (entries.empty() || entries.back() != entry) entries.push_back(entry);

@@ -22,6 +22,8 @@ class ReplyOutbox {
   void request_certificate(NodeId source);
   void add_stream_report(NodeId source, status_format::StreamReport report);
   void add_file_report(NodeId source, status_format::FileReport report);
+  /// Answers a query about a file whose store has failed.
+  void add_deferral(NodeId source, std::uint32_t query_id);
   /// The entries of one reply share a signature. Without a route, a bounded number of them wait for one.
   void add_receipt_entry(NodeId source, const ReceiptEntry& entry);
   /// Sends a reply even if it has no report, so that `source` learns whether the store is down.

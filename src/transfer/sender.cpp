@@ -20,6 +20,10 @@ constexpr std::size_t kMaxInquiringFiles = 256;
 constexpr std::size_t kMinInquiringFilesPerFlow = 32;
 /// Asking about a smaller file after a restart would cost about as much as sending it again.
 constexpr std::uint64_t kMinResumedFileBytes = 4096;
+/// A file whose store has failed is closed for at least this long, and then resumes.
+constexpr Duration kMinDeferral = 3s;
+/// The time between two such resumptions. It bounds the queries and manifest reads during an outage.
+constexpr Duration kDeferralSpacing = 10ms;
 
 constexpr bool is_in_progress(SpoolState state) {
   return state == SpoolState::Active || state == SpoolState::Cancelling;
@@ -43,6 +47,13 @@ void apply_outcome(DeliveryOutcome outcome, SpoolStatus& status) {
                                 ? "the ground has released another file under this file ID"
                                 : "the ground has cancelled this file ID for another submission";
   }
+}
+
+/// Deferred files come last and in rotation, so they cannot starve another file.
+using InquiryOrder = std::tuple<TimePoint, int, std::int64_t>;
+
+InquiryOrder make_inquiry_order(const Transfer& transfer, Priority priority) {
+  return {transfer.deferral_end_time, -static_cast<int>(priority), transfer.record.handle.sequence};
 }
 
 class SpoolSender final : public Sender, private TransferEvents {
@@ -127,6 +138,7 @@ class SpoolSender final : public Sender, private TransferEvents {
   }
 
   std::optional<GroundRequest> poll_request(TimePoint now) override {
+    end_deferrals(now);
     while (!changed_flow_indices_.empty()) {
       const std::size_t flow_index = *changed_flow_indices_.begin();
       start_inquiries(flows_[flow_index], now);
@@ -139,10 +151,15 @@ class SpoolSender final : public Sender, private TransferEvents {
   }
   void handle_reply(ByteView payload, TimePoint now) override { exchange_.handle_reply(payload, now); }
   [[nodiscard]] Deadline get_deadline() const override {
-    return get_earliest(exchange_.get_deadline(), get_earliest(reader_.get_deadline(), updater_.get_deadline()));
+    const Deadline deferral_end_time = deferrals_.empty() ? Deadline() : deferrals_.front()->deferral_end_time;
+    return get_earliest(get_earliest(exchange_.get_deadline(), deferral_end_time),
+                        get_earliest(reader_.get_deadline(), updater_.get_deadline()));
   }
 
-  [[nodiscard]] GroundCondition get_ground_condition() const override { return exchange_.get_ground_condition(); }
+  [[nodiscard]] GroundCondition get_ground_condition() const override {
+    const bool is_waiting = exchange_.get_transfer_count() > 0 || !deferrals_.empty();
+    return is_waiting ? exchange_.get_ground_condition() : GroundCondition{};
+  }
   [[nodiscard]] const SenderCounters& get_counters() const override { return context_.counters; }
 
  private:
@@ -150,8 +167,8 @@ class SpoolSender final : public Sender, private TransferEvents {
     TenantFlow queue;
     Transfer* next_transfer = nullptr;
     std::size_t open_file_count = 0;
-    /// Closed transfers that must ask the ground for their progress or cancellation, by priority and spool sequence.
-    std::array<std::map<std::int64_t, Transfer*>, static_cast<std::size_t>(Priority::Urgent) + 1> waiting_inquiries;
+    /// Closed transfers that must ask the ground for their progress or cancellation.
+    std::map<InquiryOrder, Transfer*> waiting_inquiries;
     std::set<std::int64_t> inquiring_sequences;
   };
 
@@ -164,15 +181,10 @@ class SpoolSender final : public Sender, private TransferEvents {
       if (status.is_paused) transfer.file->discard_buffers();
       if (status.state == SpoolState::Cancelling) transfer.file->start_cancellation(now);
       const bool has_resumed = !transfer.file->is_awaiting_ground() && std::exchange(transfer.must_resume, false);
-      if (has_resumed || !is_in_progress(status.state)) {
-        inquiring_file_count_ -= flows_[flow_index].inquiring_sequences.erase(sequence);
-      }
+      if (has_resumed) inquiring_file_count_ -= flows_[flow_index].inquiring_sequences.erase(sequence);
       // A resumed file without progress waits for its turn like a new one.
       if (!is_in_progress(status.state) || (has_resumed && transfer.file->get_confirmed_bytes() == 0)) {
-        exchange_.remove_transfer(transfer);
-        transfer.file.reset();
-        transfer.read_error.reset();
-        --flows_[flow_index].open_file_count;
+        close_file(transfer);
       } else {
         exchange_.update_query_time(transfer);
       }
@@ -180,10 +192,10 @@ class SpoolSender final : public Sender, private TransferEvents {
     const bool must_inquire =
         status.state == SpoolState::Cancelling || (status.state == SpoolState::Active && transfer.must_resume);
     auto& waiting_inquiries = flows_[flow_index].waiting_inquiries;
-    for (auto& queue : waiting_inquiries) queue.erase(sequence);
-    if (!transfer.file && must_inquire) {
-      waiting_inquiries[static_cast<std::size_t>(get_priority(transfer.record))][sequence] = &transfer;
-    }
+    for (const Priority priority : {Priority::Bulk, Priority::Normal, Priority::Urgent})
+      waiting_inquiries.erase(make_inquiry_order(transfer, priority));
+    if (!transfer.file && must_inquire && !transfer.is_deferred)
+      waiting_inquiries[make_inquiry_order(transfer, get_priority(transfer.record))] = &transfer;
 
     const bool may_send = status.state == SpoolState::Active && !status.is_paused && !transfer.must_resume &&
                           !transfer.is_finishing && !transfer.read_error;
@@ -195,6 +207,16 @@ class SpoolSender final : public Sender, private TransferEvents {
 
   void on_segment_rejected(Transfer& transfer, std::uint32_t segment_index) override {
     reader_.verify_segment(transfer, segment_index);
+  }
+
+  void on_deferred(Transfer& transfer, TimePoint now) override {
+    close_file(transfer);
+    transfer.must_resume = true;
+    transfer.is_deferred = true;
+    transfer.deferral_end_time = std::max(
+        now + kMinDeferral, deferrals_.empty() ? now : deferrals_.back()->deferral_end_time + kDeferralSpacing);
+    deferrals_.push_back(&transfer);
+    on_changed(transfer, now);
   }
 
   void on_damaged(Transfer& transfer, const Error& error, TimePoint now) override {
@@ -290,14 +312,29 @@ class SpoolSender final : public Sender, private TransferEvents {
     on_changed(transfer, now);
   }
 
+  void close_file(Transfer& transfer) {
+    Flow& flow = flows_[find_or_add_flow(transfer.record.key.tenant)];
+    inquiring_file_count_ -= flow.inquiring_sequences.erase(transfer.record.handle.sequence);
+    --flow.open_file_count;
+    exchange_.remove_transfer(transfer);
+    transfer.file.reset();
+    transfer.read_error.reset();
+  }
+
+  void end_deferrals(TimePoint now) {
+    for (; !deferrals_.empty() && deferrals_.front()->deferral_end_time <= now; deferrals_.pop_front()) {
+      deferrals_.front()->is_deferred = false;
+      on_changed(*deferrals_.front(), now);
+    }
+  }
+
   void start_inquiries(Flow& flow, TimePoint now) {
-    for (auto queue = flow.waiting_inquiries.rbegin(); queue != flow.waiting_inquiries.rend(); ++queue) {
-      while (!queue->empty() && (inquiring_file_count_ < kMaxInquiringFiles ||
-                                 flow.inquiring_sequences.size() < kMinInquiringFilesPerFlow)) {
-        flow.inquiring_sequences.insert(queue->begin()->first);
-        ++inquiring_file_count_;
-        open_file(*queue->begin()->second, now);
-      }
+    while (!flow.waiting_inquiries.empty() && (inquiring_file_count_ < kMaxInquiringFiles ||
+                                               flow.inquiring_sequences.size() < kMinInquiringFilesPerFlow)) {
+      Transfer& transfer = *flow.waiting_inquiries.begin()->second;
+      flow.inquiring_sequences.insert(transfer.record.handle.sequence);
+      ++inquiring_file_count_;
+      open_file(transfer, now);
     }
   }
 
@@ -331,6 +368,8 @@ class SpoolSender final : public Sender, private TransferEvents {
   std::size_t backlogged_flow_count_ = 0;
   std::set<std::size_t> changed_flow_indices_;
   std::size_t inquiring_file_count_ = 0;
+  /// By deferral_end_time. A closed transfer gets no receipt, so table_ forgets none of these.
+  std::deque<Transfer*> deferrals_;
 };
 
 }  // namespace

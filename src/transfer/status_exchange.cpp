@@ -96,10 +96,6 @@ Deadline StatusExchange::get_deadline() const {
                                : earliest_request_time_;
 }
 
-GroundCondition StatusExchange::get_ground_condition() const {
-  return transfers_.empty() ? GroundCondition{} : condition_;
-}
-
 void StatusExchange::set_query_time(Transfer& transfer, Deadline time) {
   if (time == transfer.query_time) return;
   if (transfer.query_time) schedule_.erase({*transfer.query_time, transfer.record.handle.sequence});
@@ -153,6 +149,9 @@ Result<> StatusExchange::dispatch_reply(ByteView payload, TimePoint now) {
     if (transfer == nullptr || query.stream) continue;
     transfer->file->handle_file_report(report, query.time, now);
     events_.on_changed(*transfer, now);
+  }
+  for (const std::uint32_t query_id : reply.deferred_query_ids()) {
+    if (Transfer* transfer = claim_query(query_id).second) events_.on_deferred(*transfer, now);
   }
   return reply.has_receipt() ? handle_receipt(reply.receipt(), reply.ground_node(), now) : Result<>();
 }

@@ -30,7 +30,7 @@ class StatusExchange {
   std::optional<GroundRequest> poll_request(TimePoint now);
   void handle_reply(ByteView payload, TimePoint now);
   [[nodiscard]] Deadline get_deadline() const;
-  [[nodiscard]] GroundCondition get_ground_condition() const;
+  [[nodiscard]] GroundCondition get_ground_condition() const { return condition_; }
 
  private:
   struct SentQuery {

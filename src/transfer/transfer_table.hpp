@@ -24,7 +24,9 @@ struct Transfer {
   /// Set only while the transfer is open, so that a long queue costs little memory. Jobs hold weak pointers to it.
   std::shared_ptr<OutgoingFile> file;
   TimePoint load_time;
-  bool must_resume = false;             ///< An earlier process may have sent part of the file.
+  TimePoint deferral_end_time = TimePoint::min();  ///< Of its latest deferral.
+  bool is_deferred = false;                        ///< It stays closed, because its store has failed.
+  bool must_resume = false;             ///< Part of the file may have been sent before a restart or a deferral.
   bool is_finishing = false;            ///< A final state waits to be committed.
   std::unique_ptr<Error> read_error;    ///< Set while a read of the spool is being retried.
   std::optional<SendOrder> send_order;  ///< Its key in its TenantFlow.
@@ -40,6 +42,8 @@ class TransferEvents {
   /// The transfer's record, queue or query time may have changed. It may be closed during the call.
   virtual void on_changed(Transfer& transfer, TimePoint now) = 0;
   virtual void on_segment_rejected(Transfer& transfer, std::uint32_t segment_index) = 0;
+  /// The file's store has failed while another one works. The transfer is closed during the call.
+  virtual void on_deferred(Transfer& transfer, TimePoint now) = 0;
   virtual void on_damaged(Transfer& transfer, const Error& error, TimePoint now) = 0;
   /// `outcome` has a verified signature.
   virtual void on_receipt(Transfer& transfer, DeliveryOutcome outcome, TimePoint now) = 0;

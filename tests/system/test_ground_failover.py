@@ -1,5 +1,8 @@
 """A ground node that keeps running after it has lost a delivery store."""
 
+import os
+import time
+
 from local_fleet import TENANT, LocalFleet, link_nodes, wait_until
 
 
@@ -47,3 +50,32 @@ def test_one_failed_store_of_two_delays_only_its_own_files(fleet: LocalFleet) ->
     mount_point.symlink_to(volume)
     wait_until(lambda: source.get_report()["sender"]["open_transfers"] == 0, timeout_s=40)
     assert sum(len(list(store.glob(f"{TENANT}/*"))) for store in (fleet.store_directory, volume)) == file_count
+
+
+def test_blocked_calls_to_two_stores_do_not_delay_the_third(fleet: LocalFleet) -> None:
+    volumes = [fleet.directory / name for name in ("second", "third")]
+    for volume in volumes:
+        volume.mkdir()
+    source, station = fleet.add_node("source", "satellite"), fleet.add_node("station", "station")
+    ground = fleet.add_node("ground", "ground", store={"locations": [fleet.store_directory, *volumes]})
+    link_nodes(source, station, 200)
+    link_nodes(station, ground, 200)
+    fleet.start_nodes()
+
+    # The read of a ledger record blocks while that is a FIFO without a writer.
+    file_ids = range(90)
+    fifos = [volume / f".crossflow/ledger/{TENANT}/{file_id}.json" for volume in volumes for file_id in file_ids]
+    for fifo in fifos:
+        fifo.parent.mkdir(parents=True, exist_ok=True)
+        os.mkfifo(fifo)
+    try:
+        for file_id in file_ids:
+            assert source.send_request("POST", f"/v1/transfers?tenant={TENANT}&file_id={file_id}", b"x").status == 201
+            time.sleep(0.05)  # Separate jobs for the files occupy every thread that their store may use.
+        first_store_file_count = 21  # By the hash of the IDs.
+        wait_until(lambda: source.get_report()["sender"]["acknowledged_files"] == first_store_file_count, timeout_s=20)
+    finally:
+        for fifo in fifos:
+            with open(fifo, "r+b", buffering=0):
+                fifo.unlink()
+    wait_until(lambda: source.get_report()["sender"]["acknowledged_files"] == len(file_ids), timeout_s=40)

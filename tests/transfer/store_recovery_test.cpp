@@ -11,6 +11,18 @@ std::vector<TestFile> submit_mixed_files(TransferNetwork& network, std::uint64_t
   return files;
 }
 
+/// Submits `count` files of `size` bytes whose IDs select the store at `store_index`.
+std::vector<TestFile> submit_files_to_store(TransferNetwork& network, std::size_t store_index, std::size_t count,
+                                            std::uint64_t size) {
+  std::vector<TestFile> files;
+  for (std::uint64_t index = 0; files.size() < count; ++index) {
+    const TestFile file{fmt::format("{}-{}", size, index), size, index};
+    if (network.grounds[0].store->get_store_index(file.get_key()) == store_index)
+      files.push_back(network.submit_file(file));
+  }
+  return files;
+}
+
 void expect_delivery_after_recovery(TransferNetwork& network, const std::vector<TestFile>& files) {
   network.grounds[0].store_file_system->set_operation_hook(nullptr);
   ASSERT_TRUE(network.run_until([&] { return network.finished_file_ids.size() == files.size(); }, 40s));
@@ -69,6 +81,115 @@ TEST_P(FailedStoreTest, BackpressureLastsOnlyWhileAllStoresFail) {
   network_.run_for(5s);
   EXPECT_FALSE(receiver_.is_backlogged());
   expect_delivery_after_recovery(network_, files_);
+}
+
+TEST_P(FailedStoreTest, ResumingFilesOfTheFailedStoreDoNotBlockLaterFiles) {
+  fail_paths("store-b");
+  std::ranges::copy(submit_files_to_store(network_, 1, 600, 5000), std::back_inserter(files_));
+  files_.push_back(submit_files_to_store(network_, 0, 1, 5000).front());
+  network_.restart_source();
+  EXPECT_TRUE(network_.deliver_file(files_.back(), 10s));
+  network_.run_for(1min);
+  EXPECT_TRUE(network_.get_sender().get_ground_condition().is_store_down);
+  expect_delivery_after_recovery(network_, files_);
+}
+
+TEST_P(FailedStoreTest, SourceStopsSendingALargeFileOfTheFailedStore) {
+  expect_delivery_after_recovery(network_, files_);
+  fail_paths("store-b");
+  files_.push_back(submit_files_to_store(network_, 1, 1, 20'000'000).front());
+  network_.run_for(1min);
+  EXPECT_LT(network_.decoded_bytes[files_.back().file_id], 2'000'000);
+  EXPECT_TRUE(network_.get_sender().get_ground_condition().is_store_down);
+  expect_delivery_after_recovery(network_, files_);
+}
+
+TEST_P(FailedStoreTest, CancellationOfADeferredFileCompletesAfterTheRecovery) {
+  fail_paths("store-b");
+  const TestFile file = submit_files_to_store(network_, 1, 1, 5000).front();
+  network_.run_for(20s);
+  ASSERT_TRUE(network_.cancel_file(file));
+  EXPECT_EQ(network_.run_until_final(file, 20s), TransferState::Cancelling);
+  network_.grounds[0].store_file_system->set_operation_hook(nullptr);
+  EXPECT_EQ(network_.run_until_final(file, 10s), TransferState::Cancelled);
+}
+
+class StoreIsolationTest : public testing::Test {
+ protected:
+  /// Calls to `hung_store` time out after an hour, and calls to `failed_store` fail at once.
+  void set_faults(const std::optional<std::string>& hung_store, const std::optional<std::string>& failed_store = {}) {
+    ground_.store_file_system->set_operation_hook([=, this](std::string_view, const std::string& path) -> Result<> {
+      if (failed_store && path.starts_with(*failed_store)) return make_error(ErrorCode::Io, "cannot access {}", path);
+      if (!hung_store || !path.starts_with(*hung_store)) return {};
+      ground_.blocking_executor->block_running_job(1h);
+      return make_error(ErrorCode::Unavailable, "timeout on {}", path);
+    });
+  }
+
+  void set_job_duration(const std::string& store, Duration duration) {
+    ground_.store_file_system->set_operation_hook([=, this](std::string_view, const std::string& path) {
+      if (path.starts_with(store)) ground_.blocking_executor->block_running_job(duration);
+      return Result<>();
+    });
+  }
+
+  void expect_delivery_to_store(std::size_t store_index, const std::vector<TestFile>& files) {
+    for (const TestFile& file : files) {
+      if (ground_.store->get_store_index(file.get_key()) != store_index) continue;
+      EXPECT_TRUE(network_.deliver_file(file, 0s));
+    }
+  }
+
+  TransferNetwork network_{{.ground_count = 1,
+                            .store_directories = {"store-a", "store-b", "store-c"},
+                            .receiver = {.max_store_backlog_bytes = 1'000'000}}};
+  TransferNetwork::Ground& ground_ = network_.grounds[0];
+};
+
+TEST_F(StoreIsolationTest, HungStoreOccupiesNeitherJobsNorBacklogOfTheOthers) {
+  set_faults("store-b");
+  const std::vector<TestFile> files = submit_mixed_files(network_, 60);
+  network_.run_for(6s);
+  EXPECT_EQ(ground_.receiver->get_counters().failed_stores, 1);
+  EXPECT_FALSE(network_.run_until([&] { return ground_.receiver->is_backlogged(); }, 20s));
+  for (const std::size_t store_index : {0, 2}) expect_delivery_to_store(store_index, files);
+  ground_.blocking_executor->complete_jobs(TimePoint::max(), network_.now);
+  expect_delivery_after_recovery(network_, files);
+}
+
+TEST_F(StoreIsolationTest, FailedStoreRecoversWhileAnotherHangs) {
+  set_faults("store-a", "store-b");
+  const std::vector<TestFile> files = submit_mixed_files(network_, 60);
+  network_.run_for(30s);
+  expect_delivery_to_store(2, files);
+  set_faults("store-a");
+  network_.run_for(20s);
+  expect_delivery_to_store(1, files);
+}
+
+TEST_F(StoreIsolationTest, HangOfAllStoresCausesBackpressureInsteadOfRetransmission) {
+  set_job_duration("store", 1min);
+  const std::vector<TestFile> files = submit_mixed_files(network_, 30);
+  network_.run_for(50s);
+  EXPECT_TRUE(ground_.receiver->is_backlogged());
+  ground_.blocking_executor->complete_jobs(TimePoint::max(), network_.now);
+  expect_delivery_after_recovery(network_, files);
+  EXPECT_EQ(ground_.receiver->get_counters().deferred_segments, 0);
+}
+
+TEST_F(StoreIsolationTest, SlowStoreCountsAsFailedOnlyUntilItsFirstProbeReturns) {
+  set_job_duration("store-b", 12s);
+  const std::vector<TestFile> files = submit_mixed_files(network_, 30);
+  network_.run_for(15s);
+  EXPECT_FALSE(network_.run_until([&] { return ground_.receiver->get_counters().failed_stores > 0; }, 3min));
+  expect_delivery_to_store(1, files);
+}
+
+TEST_F(StoreIsolationTest, FilesOfAFailedStoreDoNotExhaustTheLimitOnOpenFiles) {
+  set_faults(std::nullopt, "store-b");
+  submit_files_to_store(network_, 1, 16'500, 0);
+  network_.run_for(40s);
+  EXPECT_TRUE(network_.deliver_file(submit_files_to_store(network_, 0, 1, 5000).front(), 2s));
 }
 
 TEST(StoreRecoveryTest, NearlyFullStoreCausesBackpressureInsteadOfRetransmission) {
