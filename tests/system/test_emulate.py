@@ -17,6 +17,7 @@ from emulation import (
     check_kept_files,
     find_node_processes,
     read_summary,
+    read_table,
     read_until,
     run_emulation,
     start_emulation,
@@ -53,6 +54,14 @@ def test_files_are_released_once_although_every_role_is_killed(tmp_path: Path, k
     assert (output / "store").exists() == keeps_files
     assert not list(output.glob("nodes/*/state")) and not list(output.rglob("*.key"))
     assert not find_node_processes(output)
+
+
+def test_restarted_node_inherits_no_descriptors(tmp_path: Path) -> None:
+    output = tmp_path / "run"
+    run_emulation(write_scenario(tmp_path, "6,sat-0,imaging,1\n", "2.5,gs-0,kill,0.2\n"), output)
+    counts = [int(row["open_descriptors"]) for row in read_table(output, "resources.csv") if row["node"] == "gs-0"]
+    assert (output / "nodes/gs-0/node.log").read_text().count("node_started") == 2
+    assert counts[-1] <= counts[0]
 
 
 def test_overlapping_pauses_isolations_and_wipes_lose_nothing(tmp_path: Path) -> None:

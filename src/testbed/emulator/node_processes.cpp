@@ -30,6 +30,7 @@ constexpr int kMeshNiceIncrement = 10;
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && ::getppid() == parent_id && ::setpgid(0, 0) == 0 &&
       ::chdir(working_directory) == 0 && ::dup2(log_descriptor, STDOUT_FILENO) >= 0 &&
       ::dup2(log_descriptor, STDERR_FILENO) >= 0) {
+    ::closefrom(STDERR_FILENO + 1);  // libcurl opens its sockets without SOCK_CLOEXEC.
     ::sigprocmask(SIG_SETMASK, &no_signals, nullptr);
     ::execv(arguments[0], const_cast<char* const*>(arguments));
   }
