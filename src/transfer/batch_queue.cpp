@@ -2,10 +2,11 @@
 
 namespace crossflow {
 
-void BatchQueue::push_batch(QueuedBatch batch) {
-  symbol_count_ += batch.batch.get_symbol_count();
-  if (batch.kind == BatchKind::Original) original_count_ += batch.batch.get_symbol_count();
-  batches_.push_back(std::move(batch));
+void BatchQueue::append_batch(QueuedBatch batch) { count_added_batch(batches_.emplace_back(std::move(batch))); }
+
+void BatchQueue::prepend_batch(QueuedBatch batch) {
+  discard_buffers();
+  count_added_batch(batches_.emplace_front(std::move(batch)));
 }
 
 QueuedBatch BatchQueue::pop_rows(std::size_t max_symbol_count) {
@@ -50,6 +51,11 @@ void BatchQueue::discard_buffers() {
   buffered_batch_count_ = 0;
   ++buffer_version_;
   set_buffered_symbols(0);
+}
+
+void BatchQueue::count_added_batch(const QueuedBatch& batch) {
+  symbol_count_ += batch.batch.get_symbol_count();
+  if (batch.kind == BatchKind::Original) original_count_ += batch.batch.get_symbol_count();
 }
 
 void BatchQueue::set_buffered_symbols(std::size_t count) {

@@ -47,7 +47,9 @@ class BatchQueue {
   /// Returns the symbols that are in memory or being read.
   [[nodiscard]] std::size_t get_buffered_symbols() const { return buffered_symbols_; }
 
-  void push_batch(QueuedBatch batch);
+  void append_batch(QueuedBatch batch);
+  /// Calls discard_buffers(), because only a prefix of the queue can have symbols.
+  void prepend_batch(QueuedBatch batch);
   /// Removes up to `max_symbol_count` rows of the first batch.
   QueuedBatch pop_rows(std::size_t max_symbol_count = kMaxGenerationSymbols);
 
@@ -59,6 +61,7 @@ class BatchQueue {
   void discard_buffers();
 
  private:
+  void count_added_batch(const QueuedBatch& batch);
   void set_buffered_symbols(std::size_t count);
 
   std::size_t& total_buffered_symbols_;

@@ -10,6 +10,8 @@ namespace {
 
 /// Also the interval while the first pass is being sent, when a report only updates progress and estimates.
 constexpr Duration kMaxQueryInterval = 3s;
+/// Follows a report from another node than the owner, because the next one decides whether the stream moves.
+constexpr Duration kOwnerQueryInterval = 400ms;
 /// Keeps the ground from expiring a stream that is paused or preempted.
 constexpr Duration kKeepAliveInterval = 60s;
 /// A stream whose symbols are still arriving is draining from a queue, so its repairs wait this many timeouts.
@@ -87,6 +89,7 @@ void OutgoingStream::record_sent(const QueuedBatch& sent, TimePoint deadline, Ti
 
 void OutgoingStream::record_dropped(const QueuedBatch& dropped, TimePoint now) {
   queued_count_ -= dropped.batch.get_symbol_count();
+  generations_[dropped.batch.header.block.generation_index].queued_count -= dropped.batch.get_symbol_count();
   if (queued_count_ == 0) is_first_pass_sent_ = true;
   const Duration interval = queued_count_ == 0 ? get_query_interval(now) : kMaxQueryInterval;
   query_time_ = get_earliest(query_time_, context_.align_query_time(now, interval));
@@ -103,7 +106,11 @@ void OutgoingStream::write_query(status_format::StreamQuery& query, TimePoint no
 void OutgoingStream::handle_report(const status_format::StreamReport& report, NodeId ground_node, TimePoint query_time,
                                    TimePoint now) {
   const bool is_decoded = report.state() == status_format::DECODED;
-  if (query_time < report_time_ || !update_owner(ground_node, is_decoded || !report.rank_runs().empty())) return;
+  if (query_time < report_time_) return;
+  if (!update_owner(ground_node, is_decoded || !report.rank_runs().empty())) {
+    query_time_ = get_earliest(query_time_, context_.align_query_time(now, kOwnerQueryInterval));
+    return;
+  }
   must_send_prefix_ = !context_.settings.symbol_format.has_payload && report.lacks_header();
   const std::size_t previous_rank = total_rank_;
   if (is_decoded) {
@@ -123,6 +130,7 @@ void OutgoingStream::handle_report(const status_format::StreamReport& report, No
     for (; index < generations_.size(); ++index) set_rank(index, 0, ground_node, now);
   }
   if (reporter_ && ground_node != reporter_) revocation_time_ = now;
+  if (revocation_time_ == now) query_time_ = now;  // That query also starts one to the store.
   has_recent_progress_ = total_rank_ > previous_rank;
   report_time_ = query_time;
   reporter_ = ground_node;
@@ -135,13 +143,17 @@ void OutgoingStream::confirm_all(NodeId ground_node, TimePoint now) {
 }
 
 bool OutgoingStream::needs_store_query(TimePoint store_query_time, TimePoint now) const {
+  if (store_query_time < revocation_time_) return true;
   return is_first_pass_sent_ && queued_count_ == 0 && may_be_stored(store_query_time) &&
          is_overdue(last_deadline_, has_revoked_progress(), now, now);
 }
 
 void OutgoingStream::queue_repairs(TimePoint store_query_time, TimePoint now) {
-  // The segment cannot complete before its queued symbols are sent, so waiting costs nothing and avoids duplicates.
-  if (!is_first_pass_sent_ || queued_count_ > 0 || may_be_stored(store_query_time)) return;
+  // The segment cannot complete before its queued symbols are sent, so waiting avoids duplicates at no cost. After a
+  // revocation the loss is certain, and only the store's answer is awaited.
+  const bool is_sent = is_first_pass_sent_ && queued_count_ == 0;
+  if (is_sent ? may_be_stored(store_query_time) : store_query_time < revocation_time_.value_or(TimePoint::max()))
+    return;
   // Recorded at the end, because each repair lengthens the timeout, and one report must repair a whole loss.
   std::size_t speculative_count = 0;
   for (std::size_t index = 0; index < generations_.size(); ++index) {
@@ -149,7 +161,8 @@ void OutgoingStream::queue_repairs(TimePoint store_query_time, TimePoint now) {
     const std::size_t size = source_->layout.get_generation_size(index);
     const bool is_path_lossy = context_.settings.coding == CodingMode::EndToEnd || generation.is_repaired;
     const bool is_loss_expected = has_revoked_progress() || (is_path_lossy && generation.rank > 0);
-    if (generation.rank == size || !is_overdue(generation.deadline, is_loss_expected, report_time_, now)) continue;
+    if (generation.rank == size || generation.queued_count > 0) continue;
+    if (!is_overdue(generation.deadline, is_loss_expected, report_time_, now)) continue;
     if (!is_loss_expected) speculative_count += size - generation.rank;
     if (!generation.is_repaired && generation.first_pass_count > 0 && !has_revoked_progress()) {
       context_.path_loss.add_sample(size, generation.rank, generation.first_pass_count);
@@ -161,8 +174,9 @@ void OutgoingStream::queue_repairs(TimePoint store_query_time, TimePoint now) {
 
 bool OutgoingStream::is_overdue(TimePoint deadline, bool is_loss_expected, TimePoint query_time, TimePoint now) const {
   const RepairTimeout& timeout = context_.repair_timeout;
+  const bool may_be_draining = has_recent_progress_ && deadline >= revocation_time_;
   return timeout.get_lateness(deadline, query_time) >=
-         timeout.get_timeout(now) * (has_recent_progress_ ? kTimeoutsDespiteProgress : 1) +
+         timeout.get_timeout(now) * (may_be_draining ? kTimeoutsDespiteProgress : 1) +
              (is_loss_expected ? 0s : timeout.get_congestion_margin(tenant_, now));
 }
 
@@ -202,7 +216,10 @@ void OutgoingStream::queue_rows(std::size_t index, std::uint32_t repair_seed, st
   const BlockKey block{source_->stream_id, static_cast<std::uint16_t>(index),
                        static_cast<std::uint8_t>(source_->layout.get_generation_size(index)), repair_seed};
   queued_count_ += static_cast<std::size_t>(std::popcount(row_mask));
-  queue_.push_batch({source_, kind, {.header = {.block = block, .row_mask = row_mask}}});
+  generations_[index].queued_count += std::popcount(row_mask);
+  QueuedBatch batch{source_, kind, {.header = {.block = block, .row_mask = row_mask}}};
+  // Behind a segment of originals, the repair would leave the rest of its own segment unstored for that much longer.
+  has_revoked_progress() ? queue_.prepend_batch(std::move(batch)) : queue_.append_batch(std::move(batch));
 }
 
 bool OutgoingStream::update_owner(NodeId ground_node, bool has_data) {

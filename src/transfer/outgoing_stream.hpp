@@ -42,8 +42,8 @@ class OutgoingStream {
   /// Records that the whole stream has arrived at `ground_node`.
   void confirm_all(NodeId ground_node, TimePoint now);
 
-  /// True if a repair is due, but a ground node that has failed since may have stored the segment. `store_query_time`
-  /// is that of the last answered query to the delivery store.
+  /// True if progress is revoked or a repair is due, but a ground node that has failed since may have stored the
+  /// segment. `store_query_time` is that of the last answered query to the delivery store.
   [[nodiscard]] bool needs_store_query(TimePoint store_query_time, TimePoint now) const;
   /// Queues what the last report shows to be lost.
   void queue_repairs(TimePoint store_query_time, TimePoint now);
@@ -54,6 +54,7 @@ class OutgoingStream {
     /// CodingMode::None only: the originals that have arrived, or 0 if the report omitted them.
     std::uint64_t original_mask = 0;
     std::uint16_t first_pass_count = 0;  ///< Symbols sent before any repair.
+    std::uint16_t queued_count = 0;
     std::uint8_t rank = 0;
     bool is_repaired = false;
   };

@@ -273,6 +273,18 @@ TEST(GroundFaultTest, DoesNotResendWhatFailedNodeHadStored) {
             2 * network.settings.intake.min_segment_bytes);
 }
 
+TEST(GroundFaultTest, SlowFlowRepairsWhatAFailedNodeHeldBeforeTheRestOfItsSegment) {
+  TransferNetwork network({.intake = {.min_segment_bytes = 8 << 20}, .symbols_per_step = 1});
+  const TestFile file = network.submit_file({.size = 4'000'000});
+  ASSERT_TRUE(network.run_until_sent(file, 0.2));
+  const std::uint64_t lost_bytes = network.get_status(file).sent_bytes;
+  network.stop_ground(network.find_busiest_ground());
+  const SenderCounters& counters = network.get_sender().get_counters();
+  EXPECT_TRUE(network.run_until([&] { return counters.repair_symbols > 0; }, 5s));
+  ASSERT_TRUE(network.deliver_file(file));
+  EXPECT_LT(counters.repair_symbols * kSymbolBytes, lost_bytes * 21 / 20);
+}
+
 TEST(GroundFaultTest, CompletesWhileStationsDisagreeAboutGroundNodes) {
   TransferNetwork network({.ground_count = 3, .sender = {.striped_file_bytes = 0}});
   network.disagreement_probability = 0.4;
