@@ -54,6 +54,55 @@ is 0.37%. The cost is latency after a real loss on a busy satellite: up to 12 s 
   `saturated`, the lowest share ratio went from 0.921 to 0.930 and efficiency from 0.929 to 0.927. Removed; the code is
   in commit 41b52a0.
 
+## After a ground node dies
+
+Real processes needed 13 s to stay above 0.90 of the bound, against a target of 10. These runs are `simulate` of
+`saturated` at scale 0.01 for 35 s, with `ground-0` killed at 10 s, once for each cell. Temporary logging matched each
+repair to what that node held.
+
+| Repair symbols, with payload | Seed 1 | Seed 2 | Seed 3 |
+| --- | --- | --- | --- |
+| For segments that were incomplete on the dead node | 19,069 | 20,376 | 29,083 |
+| For segments that it had stored, including repairs before the fault | 376 | 157 | 85 |
+| Others | 572 | 105 | 87 |
+
+So repeats of stored data are not the cause. On seed 1 the node held 22,546 symbols, 0.7 s of the fleet's capacity, in 269
+segments of 245 flows. That is about one segment for each flow, so finishing segments in another order gains little. Only
+smaller units of storage reduce it (seed 1, without payload):
+
+| Segment | Symbols lost | Segments stored | Efficiency |
+| --- | --- | --- | --- |
+| 272 KiB | 21,512 | 6,835 | 0.930 |
+| 136 KiB | 15,662 | 11,911 | 0.933 |
+| 80 KiB | 11,886 | 18,184 | 0.925 |
+
+Neither was kept: 27% fewer lost symbols cost 74% more durable writes. Storing parts of segments would cost as many, and
+S3 has no part below 5 MiB, so it was not built.
+
+What could change is when the repairs are sent. A source needed two reports, 3 s or more apart, to accept the new node. It then
+finished the segment, and queued the repair behind the whole next one. A mean flow needs about 5 s for each.
+
+| Variant, with payload | Seconds until none is below 0.90: seed 1, 2, 3 |
+| --- | --- |
+| Before | 16, 8, 15 |
+| A: the second query follows after 0.4 s | 16, -, - |
+| B: a first query 0.4 s after a stream starts, so that a young stream sees the change of node | 13, -, - |
+| A, B | 13, 11, 14 |
+| A, B, C: after a revocation, ask the store at once and repair each generation that is sent | 9, -, - |
+| A, B, C, D: progress does not triple the timeout of symbols sent before the revocation | 10, 6, 14 |
+| The same, but B only for a file's first segment, and the others inherit its node | 10, 8, 14 |
+| C, E: those repairs go to the front of the file's queue | -, -, 9 |
+| A, B, C, D, E | 7, 8, 8 |
+| **A, C, D, E (chosen)** | 9, 9, 8 |
+
+B lost because it adds 42% more replies, with or without a fault, or about 20% with inheritance. Runs without payload
+mislead here (10 s before, 8 s with A), because their streams send an early query for the prefix.
+
+On seeds 9, 10 and 11, which were not used for tuning, recovery went from 10, 12 and 1 s to 6, 8 and 8 s. **No fewer bytes are
+repeated.** The dip is shorter and deeper: its lowest second from 3 s after the fault went from 0.86-0.91 to 0.79-0.85, and to
+0.71 on seed 3. Seed 11 had stayed just above 0.90 throughout. Efficiency rose by 0.002 on each of the three. Over 75 s
+of seed 3 without payload, it went from 0.937 to 0.936, and the lowest share ratio from 0.919 to 0.906.
+
 ## Redundancy of the `end-to-end` baseline
 
 The source estimates the path loss from first-pass ranks, and adds mixtures for the mean plus a margin in standard

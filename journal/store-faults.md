@@ -41,8 +41,39 @@ Probing only the file's store would have sent its segments into the backoff, wit
 marks the store as failed, calls it only to probe it, and defers its segments without a time limit. It also reports itself
 as stalled: it no longer has a backlog, so a node that alone had lost the store would keep its rendezvous keys.
 
-Sources do not know the stores. They send each waiting file once, and those files count towards their limits on
-unacknowledged files and on resuming files, so a long outage can still stop a source.
+## A long outage of one store
+
+Sources did not know which files were waiting for the failed store. Three tests reproduced the effects: 600 such files
+held all 256 slots for resuming, 16,500 exhausted the 16,384 open files, and a 20 MB file was sent whole and dropped.
+
+| Option | Verdict |
+| --- | --- |
+| Free a slot after a timeout | Not built. A short timeout discards every answer of a slow ground node, and a long one passes 256 files in each period |
+| Limits for each store | Not built. Sources would need the list of stores, and would still send data that is dropped |
+| The ground answers with a deferral. The source closes the file, and later resumes it as after a restart | Chosen. The later file arrives within 10 s and 2 s in the first two tests, and less than 2 MB of the 20 is sent |
+
+Deferred files are retried in rotation, because two stores can fail and one recover. The limit of 100 a second is about
+the query rate that 256 blocked slots had. It also limits the recovery: 16,000 files need 160 s. An older source ignores
+the new field and sees silence, which never causes a repair.
+
+## A store that hangs
+
+All stores shared 15 jobs, 16 threads and the backlog, and a failure was noticed only when a call returned. A probe also
+tried the other stores in sequence, so a hung store blocked the diagnosis of a failed one. `StoreIsolationTest` reproduced
+these in virtual time, and `test_blocked_calls_to_two_stores_do_not_delay_the_third` with real processes.
+
+| Option | Verdict |
+| --- | --- |
+| Shorter timeouts in the backends | Not built. A system call on a directory has none |
+| Jobs and threads for each store | Chosen. Alone, it leaves the hung store's segments in the backlog |
+| A time limit on each job | Not built. A read-back or a full queue is slow without being a fault |
+| Probe a store whose jobs have stopped finishing, and count an overdue probe as failed | Chosen too. The store is failed after 5 s |
+
+Each probe now calls one store. A store must fail before and after another's success; otherwise the first store to return
+from a full outage would make the node drop the segments of the rest. With a fixed timeout, a store whose calls all take
+12 s would fail at every job, so the timeout follows the last successful probe.
+
+Not solved: calls that hang while the probe succeeds still fill the backlog, and one job collects all stores in sequence.
 
 ## Damage in staging
 
