@@ -103,6 +103,16 @@ repeated.** The dip is shorter and deeper: its lowest second from 3 s after the 
 0.71 on seed 3. Seed 11 had stayed just above 0.90 throughout. Efficiency rose by 0.002 on each of the three. Over 75 s
 of seed 3 without payload, it went from 0.937 to 0.936, and the lowest share ratio from 0.919 to 0.906.
 
+The first 170 s of `faults`, without payload, in which ground nodes are killed, paused and wiped:
+
+| Before, after | Seed 1 | Seed 2 | Seed 3 |
+| --- | --- | --- | --- |
+| Efficiency | 0.922, 0.924 | 0.922, 0.921 | 0.919, 0.918 |
+| Lowest share ratio | 0.96, 1.01 | 1.53, 1.45 | 1.16, 1.18 |
+| Small file p99, s | 2.48, 3.36 | 3.34, 3.33 | 2.85, 2.70 |
+
+On seed 1, 28 small files instead of 21 took more than 2 s. The cause was not found.
+
 ## Redundancy of the `end-to-end` baseline
 
 The source estimates the path loss from first-pass ranks, and adds mixtures for the mean plus a margin in standard
