@@ -1,29 +1,21 @@
 #include "bargaining/fleet_scales.hpp"
 
 #include <cmath>
-#include <utility>
 
 namespace crossflow {
 namespace {
 
-constexpr double kUsePlanned = 1;
-constexpr double kIdleDecay = 0.9;
-constexpr double kFullRatio = 0.9;
-constexpr double kBusyLevelRatio = 40;
-constexpr double kProportional = 0.4;
-constexpr double kExtraGain = 1.5;
-constexpr double kDeadBand = 0.1;
 constexpr double kNominalLevelRatio = 3;
 /// The range of the level, relative to its nominal value. At a lower level the cost of a hop would distort shares.
 constexpr double kMinLevelRatio = 0.25;
-constexpr double kMaxLevelRatio = 1;
+constexpr double kMaxLevelRatio = 4;
 /// Bounds how long shares stay too low after the load has ended.
 constexpr double kMaxPriceOffset = 1.8;
 /// The relative load error that is left per e-fold of distance from the nominal level, so that prices drift until the
 /// level is back in the middle of its range.
-constexpr double kRestoringError = 0.03;
+constexpr double kRestoringError = 0.007;
 /// Limits the harm of one wrong sum.
-constexpr double kMaxLevelStepRatio = 2;
+constexpr double kMaxLevelStepRatio = 1.25;
 /// A level that is this far below its nominal value is the initial one, and is replaced at once.
 constexpr double kResetRatio = 30;
 constexpr double kRateScaleRatio = 40;
@@ -38,8 +30,7 @@ BytesPerSecond refine_rate_scale(BytesPerSecond rate_scale, const FleetLoad& loa
 
 }  // namespace
 
-FleetScales refine_scales(const FleetScales& scales, const FleetLoad& load, double min_weight, double gain,
-                          double& last_error) {
+FleetScales refine_scales(const FleetScales& scales, const FleetLoad& load, double min_weight, double gain) {
   if (load.downlink_capacity == 0) return scales;
   const BytesPerSecond rate_scale = refine_rate_scale(scales.rate_scale, load);
   const BytesPerSecond nominal_level = kNominalLevelRatio * load.downlink_capacity / min_weight;
@@ -48,19 +39,9 @@ FleetScales refine_scales(const FleetScales& scales, const FleetLoad& load, doub
     return {ratio < 0.5 || ratio > kMaxLevelRatio ? nominal_level : scales.reference_level, rate_scale};
   if (scales.reference_level < nominal_level / kResetRatio) return {nominal_level, rate_scale};
 
-  const double error =
-      std::log((kUsePlanned > 1   ? std::max(1.0, load.downlink_rate)
-                : kUsePlanned > 0 ? std::min(load.downlink_capacity, std::max(load.admitted_rate, load.downlink_rate))
-                                  : load.downlink_capacity) /
-               load.admitted_rate) -
-      kRestoringError * std::log(ratio);
-  const double large = std::clamp(error - std::clamp(error, -kDeadBand, kDeadBand), -1.0, 1.0);
-  const double max_ratio = load.downlink_rate > kFullRatio * load.downlink_capacity
-                               ? kBusyLevelRatio
-                               : std::max(kMaxLevelRatio, ratio * kIdleDecay);
-  const double target_ratio = std::clamp(ratio * std::exp(gain * (error + kExtraGain * large) +
-                                                          kProportional * (large - std::exchange(last_error, large))),
-                                         kMinLevelRatio * std::exp(-kMaxPriceOffset), max_ratio);
+  const double error = std::log(load.downlink_capacity / load.admitted_rate) - kRestoringError * std::log(ratio);
+  const double target_ratio =
+      std::clamp(ratio * std::exp(gain * error), kMinLevelRatio * std::exp(-kMaxPriceOffset), kMaxLevelRatio);
   const double next_ratio = std::clamp(target_ratio, ratio / kMaxLevelStepRatio, ratio * kMaxLevelStepRatio);
   const double price_offset = std::max(0.0, std::log(kMinLevelRatio / next_ratio));
   return {nominal_level * std::max(next_ratio, kMinLevelRatio), rate_scale, price_offset};

@@ -21,13 +21,11 @@ struct FleetLoad {
   BytesPerSecond admitted_rate = 0;  ///< The sum of the flows' planned rates.
   BytesPerSecond downlink_capacity = 0;
   double satellite_count = 1;
-  BytesPerSecond downlink_rate = 0;
 };
 
 /// Returns scales at which the admitted rate is closer to the downlink capacity. The reference level stays near the
 /// level at which a tenant of `min_weight` would fill every downlink, and the rate scale follows the downlink capacity
 /// per satellite. `gain` in (0, 1] is the part of the error to correct.
-FleetScales refine_scales(const FleetScales& scales, const FleetLoad& load, double min_weight, double gain,
-                          double& last_error);
+FleetScales refine_scales(const FleetScales& scales, const FleetLoad& load, double min_weight, double gain);
 
 }  // namespace crossflow

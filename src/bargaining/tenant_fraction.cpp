@@ -17,41 +17,22 @@ constexpr double kMaxShortfall = 0.3;
 constexpr double kMaxAdvanceSeconds = 0.8;
 /// The activity at which half of that advance applies.
 constexpr double kHalfAdvanceActivity = 3;
-constexpr double kFloorActivity = 10;
-constexpr double kRiseRatio = 0;
-constexpr double kRiseStep = 1.5;
-constexpr double kReturnBoost = 0;
-constexpr double kReturnAdvance = 0;
-constexpr double kReturnHalf = 8;
-constexpr double kBoost = 0;
-constexpr double kBoostHalf = 5;
 
 }  // namespace
-
-double compute_boost(double activity, double recency) {
-  return 1 + recency * kReturnBoost / (1 + activity * activity / kReturnHalf / kReturnHalf) +
-         kBoost / (1 + activity * activity / kBoostHalf / kBoostHalf);
-}
 
 double refine_tenant_fraction(double fraction, const TenantUsage& usage) {
   const double total = usage.satisfied_fraction + fraction * usage.backlogged_flow_count;
   const double max_fraction = 1.0 / std::max(1U, usage.backlogged_flow_count);
-  if (total < 1 && kRiseRatio > 0)
-    return std::min(fraction * kRiseRatio, usage.backlogged_flow_count ? (1 - usage.satisfied_fraction) * max_fraction
-                                                                       : std::min(1.0, fraction / total));
-  return std::min(max_fraction, std::max(kMinFraction, fraction / std::clamp(total, 1 / kRiseStep, kMaxStepRatio)));
+  return std::min(max_fraction, std::max(kMinFraction, fraction / std::clamp(total, 1 / kMaxStepRatio, kMaxStepRatio)));
 }
 
-double refine_compensation(double compensation, const TenantUsage& usage, double fleet_ratio, Duration elapsed,
-                           double activity) {
+double refine_compensation(double compensation, const TenantUsage& usage, double fleet_ratio, Duration elapsed) {
   const BytesPerSecond expected_rate = fleet_ratio * usage.share_rate;
   const double shortfall =
       expected_rate >= 1 ? std::clamp(1 - usage.send_rate / expected_rate, -kMaxShortfall, kMaxShortfall) : 0;
   const double growth_rate = shortfall / kCompensationSeconds - std::log(compensation) / kCompensationDecaySeconds;
   const double seconds = std::min(to_seconds(elapsed), kCompensationSeconds);
-  return std::clamp(compensation * std::exp(growth_rate * seconds),
-                    std::lerp(1.0, kMinCompensation, std::clamp((activity - kFloorActivity) / 8, 0.0, 1.0)),
-                    kMaxCompensation);
+  return std::clamp(compensation * std::exp(growth_rate * seconds), kMinCompensation, kMaxCompensation);
 }
 
 double refine_activity(double activity, const TenantUsage& usage, Duration elapsed) {
@@ -60,10 +41,9 @@ double refine_activity(double activity, const TenantUsage& usage, Duration elaps
   return std::lerp(used_fraction * kMaxActivitySeconds, activity, std::exp(-to_seconds(elapsed) / kMaxActivitySeconds));
 }
 
-Duration compute_deadline_advance(double activity, double recency) {
+Duration compute_deadline_advance(double activity) {
   const double ratio = activity / kHalfAdvanceActivity;
-  return from_seconds(recency * kReturnAdvance / (1 + activity * activity / kReturnHalf / kReturnHalf) +
-                      kMaxAdvanceSeconds / (1 + ratio * ratio));
+  return from_seconds(kMaxAdvanceSeconds / (1 + ratio * ratio));
 }
 
 }  // namespace crossflow

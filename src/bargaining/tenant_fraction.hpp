@@ -24,9 +24,7 @@ inline constexpr double kMinCompensation = 0.5;
 inline constexpr double kMaxCompensation = 2;
 
 /// Integrates the tenant's shortfall against `fleet_ratio`, the ratio of send_rate to share_rate over all tenants.
-double refine_compensation(double compensation, const TenantUsage& usage, double fleet_ratio, Duration elapsed,
-                           double activity);
-double compute_boost(double activity, double recency);
+double refine_compensation(double compensation, const TenantUsage& usage, double fleet_ratio, Duration elapsed);
 
 /// A tenant's activity is the time for which it has recently used its share, in seconds up to this limit.
 inline constexpr double kMaxActivitySeconds = 25;
@@ -34,6 +32,6 @@ inline constexpr double kMaxActivitySeconds = 25;
 double refine_activity(double activity, const TenantUsage& usage, Duration elapsed);
 /// Returns how much earlier the tenant's deadlines are. A start-up delay is a large part of the recent share of a
 /// tenant with little activity, and serving that tenant first costs the others little.
-Duration compute_deadline_advance(double activity, double recency);
+Duration compute_deadline_advance(double activity);
 
 }  // namespace crossflow

@@ -16,8 +16,6 @@ constexpr int kExchangeDelayRounds = 2;
 constexpr double kMaxSettledPriceStep = 0.1;
 /// The fleet's fractions omit the flows of a returning region for about this long.
 constexpr int kRejoinRounds = 10;
-constexpr double kFleetRounds = 2;
-constexpr double kReturnSeconds = 10;
 constexpr unsigned kIncarnationBits = 16;
 
 double find_min_weight(const FleetPolicy& policy) {
@@ -39,7 +37,7 @@ BargainingAgent::BargainingAgent(const ControlSettings& settings, ControlInputs&
       counters_(counters),
       domain_tree_(RouteScope::Domain, neighbors),
       fleet_tree_(RouteScope::Fleet, neighbors),
-      fleet_(neighbors, fleet_tree_, from_seconds(kFleetRounds * to_seconds(settings.round_period)), now),
+      fleet_(neighbors, fleet_tree_, 2 * settings.round_period, now),
       flows_(settings.domain),
       planner_(neighbors),
       reporter_(settings, neighbors, planner_, now),
@@ -125,7 +123,7 @@ void BargainingAgent::poll(bool has_ground_route, ControlOutbox& outbox, TimePoi
   } else if (has_new_plan || has_price_jumped ||
              (is_sample_due && (!reporter_.has_plan() || now - exchange_time_ >= period))) {
     exchange_time_ = now;
-    if (planner_.send_boundary_prices(outbox, now)) is_idle_ = false;
+    if (planner_.send_boundary_prices(outbox)) is_idle_ = false;
   }
   // A plan needs a round trip to the coordinator. Until then, surges spread new demand ahead of its data.
   const bool starts_surge = has_price_jumped && !claims_.empty() && reporter_.has_plan() && now >= rejoin_end_;
@@ -150,7 +148,6 @@ void BargainingAgent::update_reachability(bool has_ground_route, TimePoint now) 
   if (std::exchange(is_isolated_, is_isolated) == is_isolated) return;
   reporter_.request_full_report();
   if (settled_price_ == 0) exchange_start_time_ = now + kExchangeDelayRounds * settings_.round_period;
-  if (!is_isolated && settled_price_ > 0) return_time_ = now;
   if (!is_isolated) rejoin_end_ = now + kRejoinRounds * settings_.round_period;
 }
 
@@ -165,7 +162,6 @@ void BargainingAgent::follow_coordinator() {
 void BargainingAgent::update_rates(TimePoint now) {
   are_rates_outdated_ = false;
   is_idle_ = false;
-  flows_.recency_ = return_time_ ? std::clamp(2 - 2 * to_seconds(now - *return_time_) / kReturnSeconds, 0.0, 1.0) : 0;
   flows_.update_flows(inputs_.get_demands(), fleet_, /*may_raise_fractions=*/now >= rejoin_end_, now);
   const FleetScales& scales = fleet_.get_scales();
   if (is_isolated_) {
@@ -188,10 +184,7 @@ void BargainingAgent::sample_state(TimePoint now) {
   BytesPerSecond admitted_rate = 0;
   for (const FlowClaim& claim : claims_) admitted_rate += level_.evaluate_claim(claim).rate;
   // An isolated region also reports, so that it has divided its tenants' weights when it returns.
-  BytesPerSecond downlink_rate = 0;
-  for (PortIndex port = 0; port < settings_.port_count; ++port)
-    if (neighbors_.get_neighbors()[port].is_station) downlink_rate += planner_.get_rate(port);
-  fleet_.set_local_usage(flows_.compute_usage(level_), admitted_rate, downlink_rate);
+  fleet_.set_local_usage(flows_.compute_usage(level_), admitted_rate);
   if (auto report = reporter_.poll_report(claims_, now)) {
     control::ReportList list;
     *list.add_reports() = std::move(*report);

@@ -63,7 +63,6 @@ class BargainingAgent {
   bool are_rates_outdated_ = true;
   bool has_received_surge_ = false;
   bool is_idle_ = false;  ///< Nothing can change without an input, so no round is scheduled.
-  Deadline return_time_;
   TimePoint sample_time_;
   TimePoint next_sample_time_;
   TimePoint exchange_time_;

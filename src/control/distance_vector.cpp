@@ -13,8 +13,6 @@ constexpr unsigned kMaxGroundDistanceIncrease = 6;
 constexpr int kHoldDownRoundTrips = 5;
 constexpr int kMaxHoldDownRoundTrips = 20;
 /// A route that has lasted this long is not part of a loop.
-constexpr int kConcurrent = 1;
-constexpr int kFleetHoldDown = 11;
 constexpr int kStableRoundTrips = 20;
 /// A route that circles after its root has gone grows by at least two hops in a round trip, four times this limit.
 constexpr int kRoundTripsPerAddedHop = 2;
@@ -38,9 +36,8 @@ void DistanceVector::handle_route(PortIndex port, const control::Route& route) {
 }
 
 void DistanceVector::poll(ControlOutbox& outbox, TimePoint now) {
-  if (now >= hold_down_end_ || (kConcurrent > 0 && scope_ == RouteScope::Fleet)) {
+  if (now >= hold_down_end_) {
     deadline_.reset();
-    if (now < hold_down_end_) deadline_ = hold_down_end_;
     select_route(now);
   }
   advertise_route(outbox);
@@ -68,7 +65,6 @@ void DistanceVector::select_route(TimePoint now) {
   for (PortIndex port = 0; port < ports_.size(); ++port) {
     std::optional<Route> route = get_neighbor_route(port);
     if (!route || ports_[port].received.is_via_receiver || ++route->distance > kMaxRouteDistance) continue;
-    if (now < hold_down_end_ && route->root <= held_root_) continue;
     if (lost_route_ && route->root == lost_route_->root && route->distance > lost_route_->distance) {
       const TimePoint accept_time =
           loss_time_ + (route->distance - lost_route_->distance) * kRoundTripsPerAddedHop * round_trip;
@@ -101,13 +97,10 @@ void DistanceVector::select_route(TimePoint now) {
 void DistanceVector::start_hold_down(TimePoint now) {
   const Duration round_trip = neighbors_.get_max_round_trip();
   const bool is_repeated = now < hold_down_end_ + kStableRoundTrips * round_trip;
-  hold_down_round_trips_ = is_repeated                   ? std::min(kMaxHoldDownRoundTrips, 2 * hold_down_round_trips_)
-                           : scope_ == RouteScope::Fleet ? kFleetHoldDown
-                                                         : kHoldDownRoundTrips;
+  hold_down_round_trips_ =
+      is_repeated ? std::min(kMaxHoldDownRoundTrips, 2 * hold_down_round_trips_) : kHoldDownRoundTrips;
   hold_down_end_ = now + hold_down_round_trips_ * round_trip;
-  deadline_ = kConcurrent > 0 ? now + 1ns : hold_down_end_;
-  if (scope_ != RouteScope::Fleet) deadline_ = hold_down_end_;
-  held_root_ = best_recent_route_.root;
+  deadline_ = hold_down_end_;
 
   // Beyond one domain, laps can outlast any hold-down.
   if (scope_ == RouteScope::Domain) return;

@@ -67,7 +67,6 @@ class DistanceVector {
   /// The longest route to a lost root that was acceptable at loss_time_. Longer ones become acceptable gradually.
   std::optional<Route> lost_route_;
   TimePoint loss_time_;
-  std::uint64_t held_root_ = 0;
   Deadline deadline_;
 };
 

@@ -15,7 +15,6 @@ constexpr double kLargerFleetRatio = 2;
 /// A new satellite count is accepted once this many consecutive sums agree on it, or after kMaxSkippedSums.
 constexpr unsigned kMinAgreeingSums = 3;
 constexpr double kAgreementTolerance = 0.025;
-constexpr unsigned kMaxFragmentSums = 15;
 constexpr unsigned kMaxSkippedSums = 7;
 /// Every satellite receives the whole table of fractions, so a longer table is updated less often.
 constexpr int kFractionsPerPeriod = 70;
@@ -46,9 +45,7 @@ FleetAggregator::FleetAggregator(const NeighborTable& neighbors, const DistanceV
   scales_ = {.reference_level = kInitialReferenceLevel, .rate_scale = std::numeric_limits<BytesPerSecond>::max()};
 }
 
-void FleetAggregator::set_local_usage(TenantUsageMap usage, BytesPerSecond admitted_rate,
-                                      BytesPerSecond downlink_rate) {
-  local_downlink_rate_ = downlink_rate;
+void FleetAggregator::set_local_usage(TenantUsageMap usage, BytesPerSecond admitted_rate) {
   local_usage_ = std::move(usage);
   local_admitted_rate_ = admitted_rate;
 }
@@ -124,14 +121,13 @@ std::optional<PortIndex> FleetAggregator::find_tallest_child() const {
 }
 
 FleetLoad FleetAggregator::sum_load() const {
-  FleetLoad load{.admitted_rate = local_admitted_rate_, .downlink_rate = local_downlink_rate_};
+  FleetLoad load{.admitted_rate = local_admitted_rate_};
   for (PortIndex port = 0; port < ports_.size(); ++port) {
     const ControlNeighbor& neighbor = neighbors_.get_neighbors()[port];
     if (neighbor.is_station) load.downlink_capacity += neighbor.capacity.outward;
     if (!ports_[port].usage || !tree_.is_child(port)) continue;
     load.satellite_count += decode_magnitude(ports_[port].usage->satellite_count());
     load.admitted_rate += decode_magnitude(ports_[port].usage->admitted_rate());
-    load.downlink_rate += decode_magnitude(ports_[port].usage->downlink_rate());
     load.downlink_capacity += decode_magnitude(ports_[port].usage->downlink_capacity());
   }
   return load;
@@ -184,7 +180,6 @@ void FleetAggregator::publish_sums(ControlOutbox& outbox, TimePoint now) {
     encoded.set_downlink_capacity(encode_magnitude(load.downlink_capacity));
     encoded.set_admitted_rate(encode_magnitude(load.admitted_rate));
     encoded.set_satellite_count(encode_magnitude(load.satellite_count));
-    encoded.set_downlink_rate(encode_magnitude(load.downlink_rate));
     encoded.set_height(height);
   } else {
     apply_sums(load, height);
@@ -204,10 +199,8 @@ void FleetAggregator::apply_sums(const FleetLoad& load, unsigned height) {
   if (differs_relatively(load.satellite_count, published_load_.satellite_count, kAgreementTolerance))
     agreeing_sum_count_ = 0;
   agreeing_sum_count_ = std::min(kMinAgreeingSums, agreeing_sum_count_ + 1);
-  const bool is_fragment = kLargerFleetRatio * load.satellite_count <= applied_satellite_count_;
   const bool is_skipped =
-      is_fragment ? ++skipped_sum_count_ <= kMaxFragmentSums
-                  : is_suspect && agreeing_sum_count_ < kMinAgreeingSums && ++skipped_sum_count_ <= kMaxSkippedSums;
+      is_suspect && agreeing_sum_count_ < kMinAgreeingSums && ++skipped_sum_count_ <= kMaxSkippedSums;
   // A fraction moves in bounded steps, so a wrong sum harms it less than waiting does.
   if (!is_skipped || kLargerFleetRatio * load.satellite_count > applied_satellite_count_) update_due_fractions();
   if (is_skipped) return;
@@ -216,7 +209,7 @@ void FleetAggregator::apply_sums(const FleetLoad& load, unsigned height) {
 
   const Duration loop_delay = 2 * period_ + height * neighbors_.get_max_round_trip() * 4 / 3;
   const double gain = kLevelLoopGain * to_seconds(period_) / to_seconds(loop_delay);
-  set_scales(refine_scales(scales_, load, min_weight_, gain, last_error_));
+  set_scales(refine_scales(scales_, load, min_weight_, gain));
 }
 
 void FleetAggregator::update_due_fractions() {
@@ -242,7 +235,7 @@ void FleetAggregator::update_fractions(TenantUsageMap usage, Duration elapsed) {
     const double refined = refine_tenant_fraction(fraction, tenant);
     updated.add_tenant_keys(key);
     updated.add_compensations(
-        encode_price(std::log(refine_compensation(compensation, tenant, send_rate / share_rate, elapsed, activity))));
+        encode_price(std::log(refine_compensation(compensation, tenant, send_rate / share_rate, elapsed))));
     updated.add_activities(encode_magnitude(refine_activity(activity, tenant, elapsed)));
     updated.add_fractions(
         encode_magnitude(differs_relatively(fraction, refined, kFractionTolerance) ? refined : fraction));

@@ -26,7 +26,7 @@ class FleetAggregator {
 
   /// Sets the lowest weight in the policy, which scales the reference level.
   void set_min_weight(double weight) { min_weight_ = weight; }
-  void set_local_usage(TenantUsageMap usage, BytesPerSecond admitted_rate, BytesPerSecond downlink_rate);
+  void set_local_usage(TenantUsageMap usage, BytesPerSecond admitted_rate);
   void reset_session(PortIndex port);
   void reset_sent_state(PortIndex port);
   void handle_message(PortIndex port, const control::Message& message);
@@ -63,10 +63,8 @@ class FleetAggregator {
   std::vector<Port> ports_;
   TenantUsageMap local_usage_;
   BytesPerSecond local_admitted_rate_ = 0;
-  BytesPerSecond local_downlink_rate_ = 0;
   control::Fractions fractions_;
   FleetScales scales_;
-  double last_error_ = 0;
   int fraction_age_periods_ = 0;
   double applied_satellite_count_ = 1;
   unsigned skipped_sum_count_ = 0;

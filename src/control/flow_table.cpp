@@ -66,8 +66,7 @@ std::vector<FlowClaim> FlowTable::build_claims(const ShareLevel& level) const {
     if (flow.demand == 0) continue;
     const auto bound = std::ranges::lower_bound(kClaimRatioBounds, flow.demand / get_share(index, level));
     FlowClaim& group = groups[bound - kClaimRatioBounds.begin()];
-    const double factor =
-        compute_boost(flow.factors.activity, recency_) * flow.factors.fraction * flow.factors.compensation;
+    const double factor = flow.factors.fraction * flow.factors.compensation;
     group.weight += factor * flow.weight;
     group.min_rate += factor * flow.min_rate;
     group.demand += flow.demand;
@@ -83,11 +82,9 @@ TenantUsageMap FlowTable::compute_usage(const ShareLevel& level) const {
     if (flow.demand == 0 || !flow.tenant_key) continue;
     const BytesPerSecond tenant_share = level.get_share(flow.weight, flow.min_rate);
     const BytesPerSecond share = flow.factors.fraction * tenant_share;
-    usage[*flow.tenant_key] = flow.demand < share
-                                  ? TenantUsage{.satisfied_fraction = flow.send_rate / tenant_share}
-                                  : TenantUsage{.backlogged_flow_count = 1,
-                                                .share_rate = share * compute_boost(flow.factors.activity, recency_),
-                                                .send_rate = flow.send_rate};
+    usage[*flow.tenant_key] =
+        flow.demand < share ? TenantUsage{.satisfied_fraction = flow.send_rate / tenant_share}
+                            : TenantUsage{.backlogged_flow_count = 1, .share_rate = share, .send_rate = flow.send_rate};
   }
   return usage;
 }
@@ -95,13 +92,11 @@ TenantUsageMap FlowTable::compute_usage(const ShareLevel& level) const {
 BytesPerSecond FlowTable::get_share(std::size_t flow_index, const ShareLevel& level) const {
   if (flow_index >= flows_.size()) return level.get_share(1, 0);
   const Flow& flow = flows_[flow_index];
-  return compute_boost(flow.factors.activity, recency_) * flow.factors.fraction * flow.factors.compensation *
-         level.get_share(flow.weight, flow.min_rate);
+  return flow.factors.fraction * flow.factors.compensation * level.get_share(flow.weight, flow.min_rate);
 }
 
 Duration FlowTable::get_deadline_advance(std::size_t flow_index) const {
-  return flow_index < flows_.size() ? compute_deadline_advance(flows_[flow_index].factors.activity, recency_)
-                                    : Duration{};
+  return flow_index < flows_.size() ? compute_deadline_advance(flows_[flow_index].factors.activity) : Duration{};
 }
 
 void FlowTable::load_terms(Flow& flow, std::string_view tenant) const {

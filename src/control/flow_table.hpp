@@ -10,7 +10,6 @@ class FlowTable {
  public:
   explicit FlowTable(std::string_view domain) : domain_(domain) {}
 
-  double recency_ = 0;
   void set_policy(std::shared_ptr<const FleetPolicy> policy);
   /// Updates each flow's demand estimate, terms and fraction.
   void update_flows(std::span<const FlowDemand> demands, const FleetAggregator& fleet, bool may_raise_fractions,

@@ -12,10 +12,6 @@ constexpr double kRelaxation = 0.8;
 constexpr double kMinIdleRateMultiple = 1.2;
 /// A lower inflow is not near a bottleneck.
 constexpr double kMinInflowUtilization = 0.1;
-constexpr double kMomentum = 0;
-constexpr double kMomentumUp = 0;
-constexpr double kMaxTrend = 0.5;
-constexpr double kMomentumSeconds = 0.5;
 
 }  // namespace
 
@@ -85,18 +81,13 @@ void LocalPlanner::solve_rates(std::span<const FlowClaim> claims, const FleetSca
   }
 }
 
-bool LocalPlanner::send_boundary_prices(ControlOutbox& outbox, TimePoint now) {
-  slow_price_ =
-      std::lerp(price_, slow_price_, std::exp(-to_seconds(now - std::exchange(slow_time_, now)) / kMomentumSeconds));
-  slow_price_ = std::clamp(slow_price_, price_ - kMaxTrend, price_ + kMaxTrend);
-  const double trend = (price_ - slow_price_) / kMomentumSeconds;
-  const double push = (trend < 0 ? kMomentum : kMomentumUp) * trend * std::clamp(price_ - 0.2, 0.0, 1.0);
+bool LocalPlanner::send_boundary_prices(ControlOutbox& outbox) {
   bool has_sent = false;
   for (PortIndex port = 0; port < ports_.size(); ++port) {
     Port& state = ports_[port];
     if (state.is_interior || !state.peer_price || !neighbors_.get_neighbors()[port].is_active_crosslink()) continue;
     if (state.sent_price && std::abs(*state.peer_price - *state.sent_price) < kBoundaryPriceTolerance) continue;
-    state.sent_price = std::lerp(state.sent_price.value_or(*state.peer_price), *state.peer_price + push, kRelaxation);
+    state.sent_price = std::lerp(state.sent_price.value_or(*state.peer_price), *state.peer_price, kRelaxation);
     outbox.get_message(port).set_boundary_price(encode_price(*state.sent_price));
     has_sent = true;
   }

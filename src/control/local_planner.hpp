@@ -35,7 +35,7 @@ class LocalPlanner {
 
   void solve_rates(std::span<const FlowClaim> claims, const FleetScales& scales);
   /// Sends the last solution's boundary prices over the border links. Returns whether any had changed.
-  bool send_boundary_prices(ControlOutbox& outbox, TimePoint now);
+  bool send_boundary_prices(ControlOutbox& outbox);
   /// Records the last solution as the one that the neighbors expect.
   void record_planned_solution();
   /// Sends the last solution's boundary price over each crosslink whose outflow has jumped above what the peer expects.
@@ -62,8 +62,6 @@ class LocalPlanner {
   const NeighborTable& neighbors_;
   std::vector<Port> ports_;
   double price_ = 0;
-  double slow_price_ = 0;
-  TimePoint slow_time_;
 };
 
 }  // namespace crossflow

@@ -69,11 +69,10 @@ TimePoint FlowClock::get_deadline() const {
   return update_time_ + from_seconds(yield_seconds_ + std::min(kMaxLeadSeconds, lead_bytes_ / share_));
 }
 
-TimePoint FlowClock::get_admission_time(double extra) const {
+TimePoint FlowClock::get_admission_time() const {
   return update_time_ +
-         from_seconds(std::min(
-             kMaxAdmissionWaitSeconds,
-             lead_bytes_ / share_ + std::max(0.0, admission_reduction_seconds_ - extra) - kAdmissionLeadSeconds));
+         from_seconds(std::min(kMaxAdmissionWaitSeconds,
+                               lead_bytes_ / share_ + admission_reduction_seconds_ - kAdmissionLeadSeconds));
 }
 
 double FlowClock::get_max_batch_bytes() const { return kBatchSeconds * share_; }

@@ -20,7 +20,7 @@ class FlowClock {
   /// The deadline of the next batch, as of the last advance().
   [[nodiscard]] TimePoint get_deadline() const;
   /// When the lead next allows bulk data. An increase of the share can make that earlier, so the wait is bounded.
-  [[nodiscard]] TimePoint get_admission_time(double extra = 0) const;
+  [[nodiscard]] TimePoint get_admission_time() const;
   /// The size of a bulk batch that adds little to the lead.
   [[nodiscard]] double get_max_batch_bytes() const;
   [[nodiscard]] bool has_express_tokens(double express_file_bytes) const;

@@ -37,8 +37,6 @@ constexpr double kPeerQueueSeconds = 0.08;
 constexpr double kSaturatedPeerQueueSeconds = 0.2;
 /// Outstanding data that is due this much later than a batch does not count against the batch's window.
 constexpr double kOvertakingSeconds = 0.3;
-constexpr double kSmallDue = 0.2;
-constexpr double kSmallRatio = 1;
 
 }  // namespace
 
@@ -77,15 +75,12 @@ std::optional<HandoffSlot> LinkScheduler::select_link(BatchClass batch_class, Ti
                !best_slot || preference > best_preference) {
       best_preference = preference;
       const bool leaves_bottleneck = follows_plan && is_saturated(port, *link);
-      best_slot = {
-          .port = port,
-          .max_symbol_count = std::min(
-              to_seconds(deadline - now) < kSmallDue ? get_handoff_symbols(rate * kSmallRatio) : handoff_symbols,
-              link->allowed_symbols),
-          .outstanding_symbols = link->outstanding_symbols,
-          .pacing_rate = pacing_rate,
-          .follows_plan = follows_plan,
-          .deadline = leaves_bottleneck ? std::min(deadline, now + kMaxLeadBeyondBottleneck) : deadline};
+      best_slot = {.port = port,
+                   .max_symbol_count = std::min(handoff_symbols, link->allowed_symbols),
+                   .outstanding_symbols = link->outstanding_symbols,
+                   .pacing_rate = pacing_rate,
+                   .follows_plan = follows_plan,
+                   .deadline = leaves_bottleneck ? std::min(deadline, now + kMaxLeadBeyondBottleneck) : deadline};
     }
   }
   return best_slot;

@@ -8,7 +8,6 @@ constexpr double kMinOwnBatchSymbols = 8;
 /// After this long without a path, sources have begun to repair the data that waits here.
 constexpr Duration kMinOutage = 3s;
 constexpr Duration kStrandedDataLead = 2s;
-constexpr double kAdmitAdvance = 0;
 
 }  // namespace
 
@@ -81,9 +80,7 @@ bool MeshForwarder::start_handoff(bool is_express, bool may_send_own_data, TimeP
   RelayQueue& queue = is_express ? express_queue_ : bulk_queue_;
   std::optional<FlowChoice> flow = may_send_own_data ? select_flow(is_express) : std::nullopt;
   if (flow && !is_express && is_bargaining()) {
-    if (const TimePoint admission_time = flows_[flow->flow_index].clock.get_admission_time(
-            kAdmitAdvance * to_seconds(plan_.get_deadline_advance(flow->flow_index)));
-        admission_time > now) {
+    if (const TimePoint admission_time = flows_[flow->flow_index].clock.get_admission_time(); admission_time > now) {
       retry_time_ = get_earliest(retry_time_, admission_time);
       flow.reset();
     }

@@ -47,9 +47,7 @@ void HandoffSender::start_round(std::uint32_t id, Handoff& handoff, std::size_t 
                                 const ProactiveRepair& proactive) {
   const bool is_express = handoff.batch.header.is_express;
   const std::size_t mixture_count =
-      coding_ == CodingMode::Recode
-          ? proactive.get_mixture_count(deficit, is_express || handoff.batch.header.deadline < proactive.urgent_before)
-          : 0;
+      coding_ == CodingMode::Recode ? proactive.get_mixture_count(deficit, is_express) : 0;
   handoff.proactive_packets = static_cast<std::uint8_t>(mixture_count);
   handoff.queued_packets = static_cast<std::uint8_t>(deficit + mixture_count);
   queued_packets_ += handoff.queued_packets;

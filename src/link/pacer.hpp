@@ -1,14 +1,12 @@
 // Models the queue of a terminal, so that a sender keeps it short but never empty.
 #pragma once
 
-#include <algorithm>
 #include <cstddef>
 
 #include "base/time.hpp"
 
 namespace crossflow {
 
-inline constexpr double kIdleQueue = 1;
 class Pacer {
  public:
   /// Sending is allowed while the modelled queue is no longer than `queue_target`. Call set_rate() before any send.
@@ -36,16 +34,13 @@ class Pacer {
     return Duration(static_cast<Duration::rep>(static_cast<double>(byte_count) * nanoseconds_per_byte_));
   }
   /// Returns the earliest time at which sending is allowed.
-  [[nodiscard]] TimePoint get_send_time() const { return busy_until_ - get_queue_target(); }
+  [[nodiscard]] TimePoint get_send_time() const { return busy_until_ - queue_target_; }
   /// Returns the bytes that fill the modelled queue to its target. Requires get_send_time() <= now.
   [[nodiscard]] std::size_t get_allowed_bytes(TimePoint now) const {
-    const Duration free_time = std::min(get_queue_target(), now - get_send_time());
+    const Duration free_time = std::min(queue_target_, now - get_send_time());
     return static_cast<std::size_t>(static_cast<double>(free_time.count()) / nanoseconds_per_byte_);
   }
-  [[nodiscard]] Duration get_queue_target() const {
-    return from_seconds(to_seconds(queue_target_) *
-                        (kIdleQueue + (1 - kIdleQueue) * std::clamp((utilization_ - 0.7) / 0.2, 0.0, 1.0)));
-  }
+  [[nodiscard]] Duration get_queue_target() const { return queue_target_; }
   /// Returns the busy fraction of the recent past.
   [[nodiscard]] double get_utilization() const { return utilization_; }
 

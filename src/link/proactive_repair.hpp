@@ -5,16 +5,12 @@
 #include <cmath>
 #include <cstddef>
 
-#include "base/time.hpp"
-
 namespace crossflow {
 
-inline constexpr double kBulkSigma = 1;
 struct ProactiveRepair {
   /// 0 disables proactive mixtures. A fade counts as one event, because a few mixtures cannot cover it.
   double loss_event_rate = 0;
   bool has_spare_capacity = false;
-  TimePoint urgent_before = TimePoint::min();
 
   /// Returns the mixtures, at most 64, to add to a round of `packet_count` packets. They save a round trip, but each
   /// one that was not needed displaces data on a full link.
@@ -23,7 +19,7 @@ struct ProactiveRepair {
     // The divisor accounts for adjacent losses and for the loss of the mixtures themselves.
     const double expected_losses =
         static_cast<double>(packet_count) * loss_event_rate / std::max(1 - 2 * loss_event_rate, 0.5);
-    const double standard_deviations = is_express ? 2.5 : kBulkSigma;
+    const double standard_deviations = is_express ? 2.5 : 1;
     const double margin = has_spare_capacity ? standard_deviations * std::sqrt(expected_losses) + 0.5 : 0;
     return static_cast<std::size_t>(std::min(expected_losses + margin, 64.0));
   }
