@@ -19,7 +19,7 @@ void MeshForwarder::enqueue_batch(RelayedBatch entry) {
   BatchHeader& header = entry.batch.header;
   if (header.hop_count >= kMaxHopCount) return batches_over_hop_limit_.push_back(std::move(entry));
   if (!is_bargaining()) header.deadline = entry.arrival_time;  // The baselines' relays are FIFO.
-  entry.has_looped = is_bargaining() && loop_detector_.has_looped(header);
+  entry.has_looped = !header.is_express && loop_detector_.has_looped(header);
   RelayQueue& queue = header.is_express ? express_queue_ : bulk_queue_;
   queue.push(std::move(entry));
 }
@@ -106,7 +106,7 @@ bool MeshForwarder::start_handoff(bool is_express, bool may_send_own_data, TimeP
   }
   ++batch.header.hop_count;
   batch.header.deadline = slot->deadline;
-  loop_detector_.record_forwarded(batch.header);
+  if (is_bargaining() && !is_express) loop_detector_.record_forwarded(batch.header);
   scheduler_.record_handoff(*slot, batch, now);
   egress_.send_batch(slot->port, std::move(batch), now);
   return true;
