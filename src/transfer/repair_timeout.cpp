@@ -13,7 +13,7 @@ constexpr double kMaxHeadroomSeconds = 5;
 constexpr Duration kMaxCongestionMargin = 12s;
 /// The margin grows by a second for each time that recent repairs use up this allowance.
 constexpr double kRepairAllowanceSymbols = 32;
-constexpr double kRepairAllowancePerSentSymbol = 0.005;
+constexpr double kRepairAllowancePerSentSymbol = 0.05;
 
 }  // namespace
 
