@@ -9,14 +9,26 @@ constexpr double kNominalLevelRatio = 3;
 /// The range of the level, relative to its nominal value. At a lower level the cost of a hop would distort shares.
 constexpr double kMinLevelRatio = 0.25;
 constexpr double kMaxLevelRatio = 4;
+/// Prices that are too high plan full downlinks for little admitted data, and need seconds to fall. The level may
+/// then rise to this ratio, and returns to its range by kExcessLevelRetention in each step.
+constexpr double kMaxCongestedLevelRatio = 40;
+constexpr double kCongestedUtilization = 0.9;
+constexpr double kExcessLevelRetention = 0.9;
+/// The price decrement per e-fold by which the level exceeds its nominal value.
+constexpr double kPriceDecrement = 0.03;
 /// Bounds how long shares stay too low after the load has ended.
 constexpr double kMaxPriceOffset = 1.8;
 /// The relative load error that is left per e-fold of distance from the nominal level, so that prices drift until the
 /// level is back in the middle of its range.
 constexpr double kRestoringError = 0.007;
+/// A deficit of admitted data beyond this error is not noise in the sums, and that part counts kLargeErrorWeight times.
+/// An excess needs no such weight, because prices and fractions correct it quickly too.
+constexpr double kNoiseError = 0.1;
+constexpr double kLargeErrorWeight = 2.5;
 /// Limits the harm of one wrong sum.
-constexpr double kMaxLevelStepRatio = 1.25;
-/// A level that is this far below its nominal value is the initial one, and is replaced at once.
+constexpr double kMaxLevelStepRatio = 1.6;
+/// A level that is this far below its nominal value comes from a small part of a starting fleet, and is replaced at
+/// once.
 constexpr double kResetRatio = 30;
 constexpr double kRateScaleRatio = 40;
 /// A new rate scale changes the meaning of every boundary price, which disturbs the plans for one round.
@@ -37,14 +49,20 @@ FleetScales refine_scales(const FleetScales& scales, const FleetLoad& load, doub
   const double ratio = scales.reference_level / nominal_level * std::exp(-scales.price_offset);
   if (load.admitted_rate == 0)
     return {ratio < 0.5 || ratio > kMaxLevelRatio ? nominal_level : scales.reference_level, rate_scale};
-  if (scales.reference_level < nominal_level / kResetRatio) return {nominal_level, rate_scale};
+  if (scales == kInitialScales || scales.reference_level < nominal_level / kResetRatio)
+    return {nominal_level, rate_scale};
 
   const double error = std::log(load.downlink_capacity / load.admitted_rate) - kRestoringError * std::log(ratio);
+  const double weighted_error = std::lerp(std::min(error, kNoiseError), error, kLargeErrorWeight);
+  const bool is_congested = load.downlink_rate > kCongestedUtilization * load.downlink_capacity;
+  const double max_ratio =
+      is_congested ? kMaxCongestedLevelRatio : std::max(kMaxLevelRatio, kExcessLevelRetention * ratio);
   const double target_ratio =
-      std::clamp(ratio * std::exp(gain * error), kMinLevelRatio * std::exp(-kMaxPriceOffset), kMaxLevelRatio);
+      std::clamp(ratio * std::exp(gain * weighted_error), kMinLevelRatio * std::exp(-kMaxPriceOffset), max_ratio);
   const double next_ratio = std::clamp(target_ratio, ratio / kMaxLevelStepRatio, ratio * kMaxLevelStepRatio);
   const double price_offset = std::max(0.0, std::log(kMinLevelRatio / next_ratio));
-  return {nominal_level * std::max(next_ratio, kMinLevelRatio), rate_scale, price_offset};
+  const double price_decrement = is_congested ? kPriceDecrement * std::max(0.0, std::log(next_ratio)) : 0;
+  return {nominal_level * std::max(next_ratio, kMinLevelRatio), rate_scale, price_offset, price_decrement};
 }
 
 }  // namespace crossflow

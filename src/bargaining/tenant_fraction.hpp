@@ -24,7 +24,8 @@ inline constexpr double kMinCompensation = 0.5;
 inline constexpr double kMaxCompensation = 2;
 
 /// Integrates the tenant's shortfall against `fleet_ratio`, the ratio of send_rate to share_rate over all tenants.
-double refine_compensation(double compensation, const TenantUsage& usage, double fleet_ratio, Duration elapsed);
+double refine_compensation(double compensation, const TenantUsage& usage, double fleet_ratio, double activity,
+                           Duration elapsed);
 
 /// A tenant's activity is the time for which it has recently used its share, in seconds up to this limit.
 inline constexpr double kMaxActivitySeconds = 25;
@@ -33,5 +34,8 @@ double refine_activity(double activity, const TenantUsage& usage, Duration elaps
 /// Returns how much earlier the tenant's deadlines are. A start-up delay is a large part of the recent share of a
 /// tenant with little activity, and serving that tenant first costs the others little.
 Duration compute_deadline_advance(double activity);
+/// Returns the priority, from 0 to 1, of a flow whose path has returned. All flows of a region start together, and the
+/// tenants with little activity have no other flows that make up for the wait.
+double compute_return_priority(double activity, Duration time_since_return);
 
 }  // namespace crossflow

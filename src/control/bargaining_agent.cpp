@@ -16,6 +16,8 @@ constexpr int kExchangeDelayRounds = 2;
 constexpr double kMaxSettledPriceStep = 0.1;
 /// The fleet's fractions omit the flows of a returning region for about this long.
 constexpr int kRejoinRounds = 10;
+/// In a much shorter period, a tenant's activity would change by less than the resolution of its encoding.
+constexpr Duration kMinFleetPeriod = 200ms;
 constexpr unsigned kIncarnationBits = 16;
 
 double find_min_weight(const FleetPolicy& policy) {
@@ -37,7 +39,7 @@ BargainingAgent::BargainingAgent(const ControlSettings& settings, ControlInputs&
       counters_(counters),
       domain_tree_(RouteScope::Domain, neighbors),
       fleet_tree_(RouteScope::Fleet, neighbors),
-      fleet_(neighbors, fleet_tree_, 2 * settings.round_period, now),
+      fleet_(neighbors, fleet_tree_, std::max(kMinFleetPeriod, 2 * settings.round_period), now),
       flows_(settings.domain),
       planner_(neighbors),
       reporter_(settings, neighbors, planner_, now),
@@ -123,7 +125,7 @@ void BargainingAgent::poll(bool has_ground_route, ControlOutbox& outbox, TimePoi
   } else if (has_new_plan || has_price_jumped ||
              (is_sample_due && (!reporter_.has_plan() || now - exchange_time_ >= period))) {
     exchange_time_ = now;
-    if (planner_.send_boundary_prices(outbox)) is_idle_ = false;
+    if (planner_.send_boundary_prices(fleet_.get_scales().price_decrement, outbox)) is_idle_ = false;
   }
   // A plan needs a round trip to the coordinator. Until then, surges spread new demand ahead of its data.
   const bool starts_surge = has_price_jumped && !claims_.empty() && reporter_.has_plan() && now >= rejoin_end_;
@@ -148,7 +150,9 @@ void BargainingAgent::update_reachability(bool has_ground_route, TimePoint now) 
   if (std::exchange(is_isolated_, is_isolated) == is_isolated) return;
   reporter_.request_full_report();
   if (settled_price_ == 0) exchange_start_time_ = now + kExchangeDelayRounds * settings_.round_period;
-  if (!is_isolated) rejoin_end_ = now + kRejoinRounds * settings_.round_period;
+  if (is_isolated) return;
+  rejoin_end_ = now + kRejoinRounds * settings_.round_period;
+  if (settled_price_ > 0) flows_.record_return(now);
 }
 
 void BargainingAgent::follow_coordinator() {
@@ -184,7 +188,7 @@ void BargainingAgent::sample_state(TimePoint now) {
   BytesPerSecond admitted_rate = 0;
   for (const FlowClaim& claim : claims_) admitted_rate += level_.evaluate_claim(claim).rate;
   // An isolated region also reports, so that it has divided its tenants' weights when it returns.
-  fleet_.set_local_usage(flows_.compute_usage(level_), admitted_rate);
+  fleet_.set_local_usage(flows_.compute_usage(level_), admitted_rate, planner_.sum_downlink_rates());
   if (auto report = reporter_.poll_report(claims_, now)) {
     control::ReportList list;
     *list.add_reports() = std::move(*report);

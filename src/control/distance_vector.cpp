@@ -11,6 +11,8 @@ constexpr unsigned kMaxDistanceIncrease = 2;
 constexpr unsigned kMaxGroundDistanceIncrease = 6;
 /// Long enough for a retraction that needs several retransmissions.
 constexpr int kHoldDownRoundTrips = 5;
+/// Lasts until the other satellites have also given up a lost fleet root.
+constexpr int kFleetHoldDownRoundTrips = 11;
 constexpr int kMaxHoldDownRoundTrips = 20;
 /// A route that has lasted this long is not part of a loop.
 constexpr int kStableRoundTrips = 20;
@@ -36,10 +38,8 @@ void DistanceVector::handle_route(PortIndex port, const control::Route& route) {
 }
 
 void DistanceVector::poll(ControlOutbox& outbox, TimePoint now) {
-  if (now >= hold_down_end_) {
-    deadline_.reset();
-    select_route(now);
-  }
+  deadline_ = now < hold_down_end_ ? Deadline(hold_down_end_) : std::nullopt;
+  select_route(now);
   advertise_route(outbox);
 }
 
@@ -65,6 +65,7 @@ void DistanceVector::select_route(TimePoint now) {
   for (PortIndex port = 0; port < ports_.size(); ++port) {
     std::optional<Route> route = get_neighbor_route(port);
     if (!route || ports_[port].received.is_via_receiver || ++route->distance > kMaxRouteDistance) continue;
+    if (now < hold_down_end_ && route->root <= held_root_) continue;
     if (lost_route_ && route->root == lost_route_->root && route->distance > lost_route_->distance) {
       const TimePoint accept_time =
           loss_time_ + (route->distance - lost_route_->distance) * kRoundTripsPerAddedHop * round_trip;
@@ -97,10 +98,12 @@ void DistanceVector::select_route(TimePoint now) {
 void DistanceVector::start_hold_down(TimePoint now) {
   const Duration round_trip = neighbors_.get_max_round_trip();
   const bool is_repeated = now < hold_down_end_ + kStableRoundTrips * round_trip;
+  const int initial_round_trips = scope_ == RouteScope::Fleet ? kFleetHoldDownRoundTrips : kHoldDownRoundTrips;
   hold_down_round_trips_ =
-      is_repeated ? std::min(kMaxHoldDownRoundTrips, 2 * hold_down_round_trips_) : kHoldDownRoundTrips;
+      is_repeated ? std::min(kMaxHoldDownRoundTrips, 2 * hold_down_round_trips_) : initial_round_trips;
   hold_down_end_ = now + hold_down_round_trips_ * round_trip;
-  deadline_ = hold_down_end_;
+  held_root_ = best_recent_route_.root;
+  deadline_ = now + 1ns;  // The next poll selects among the other roots.
 
   // Beyond one domain, laps can outlast any hold-down.
   if (scope_ == RouteScope::Domain) return;

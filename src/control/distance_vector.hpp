@@ -11,7 +11,8 @@ namespace crossflow {
 enum class RouteScope : std::uint8_t { Ground, Domain, Fleet };
 
 /// Counting to infinity is cut short by poisoned reverse, and by a hold-down: a node whose route vanishes or lengthens
-/// by more than a few hops retracts it, and selects none until the retraction has passed its neighbors.
+/// by more than a few hops retracts it, and selects none to that root until the retraction has passed its neighbors.
+/// The election of the next root proceeds meanwhile.
 class DistanceVector {
  public:
   struct Route {
@@ -63,6 +64,7 @@ class DistanceVector {
   Route best_recent_route_;
   TimePoint change_time_;
   TimePoint hold_down_end_ = TimePoint::min();
+  std::uint64_t held_root_ = 0;  ///< The hold-down applies to this key and to lower ones.
   int hold_down_round_trips_ = 0;
   /// The longest route to a lost root that was acceptable at loss_time_. Longer ones become acceptable gradually.
   std::optional<Route> lost_route_;

@@ -25,7 +25,7 @@ DomainReporter::DomainReporter(const ControlSettings& settings, const NeighborTa
       neighbors_(neighbors),
       planner_(planner),
       ports_(std::min(settings.port_count, kMaxPlannedPorts)),
-      report_time_(now) {}
+      refresh_time_(now + kRefreshInterval) {}
 
 void DomainReporter::reset_session(PortIndex port) {
   if (port >= ports_.size()) return;
@@ -43,8 +43,7 @@ bool DomainReporter::has_urgent_report() const {
 std::optional<control::Report> DomainReporter::poll_report(std::span<const FlowClaim> claims, TimePoint now) {
   for (PortIndex port = 0; port < ports_.size(); ++port)
     needs_full_report_ |= ports_[port].link != get_link_state(port);
-  if (!needs_full_report_ && now - report_time_ < kRefreshInterval &&
-      !has_border_price_changed(kBoundaryPriceTolerance / 2) &&
+  if (!needs_full_report_ && now < refresh_time_ && !has_border_price_changed(kBoundaryPriceTolerance / 2) &&
       std::ranges::equal(claims, claims_, are_claims_similar)) {
     return std::nullopt;
   }
@@ -55,7 +54,7 @@ std::optional<control::Report> DomainReporter::poll_report(std::span<const FlowC
         neighbors_.get_neighbors()[port].is_active_crosslink() ? planner_.get_border_price(port) : 0;
   }
   claims_.assign(claims.begin(), claims.end());
-  report_time_ = now;
+  refresh_time_ = now + kRefreshInterval;
   if (!acknowledgement_deadline_) acknowledgement_deadline_ = now + get_plan_timeout();
   return encode_report();
 }
@@ -70,6 +69,8 @@ bool DomainReporter::apply_plan(const control::Plan& plan, TimePoint now) {
     acknowledgement_deadline_ = sequence == sequence_ ? std::nullopt : Deadline(now + get_plan_timeout());
   }
   if (!has_plan_) return false;
+  // Each refresh causes a round, so the satellites of an idle domain refresh together.
+  if (refresh_time_ - now < kRefreshInterval / 2) refresh_time_ = now;
   planner_.discard_plan();
   for (PortIndex port = 0; port < ports_.size(); ++port) {
     Port& state = ports_[port];

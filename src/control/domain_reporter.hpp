@@ -55,7 +55,7 @@ class DomainReporter {
   std::uint64_t acknowledged_sequence_ = 0;
   bool needs_full_report_ = true;
   bool has_plan_ = false;
-  TimePoint report_time_;
+  TimePoint refresh_time_;
   Deadline acknowledgement_deadline_;
 };
 

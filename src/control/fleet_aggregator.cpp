@@ -5,17 +5,9 @@
 namespace crossflow {
 namespace {
 
-/// Low, because prices rise quickly with an excess of supply but fall slowly.
-constexpr BytesPerSecond kInitialReferenceLevel = kMegabitPerSecond;
 /// The part of the load error that the reference level corrects in the time that the effect takes to reach the root.
 constexpr double kLevelLoopGain = 0.8;
 constexpr double kSubtreeTolerance = 0.05;
-constexpr double kSatelliteCountTolerance = 0.05;
-constexpr double kLargerFleetRatio = 2;
-/// A new satellite count is accepted once this many consecutive sums agree on it, or after kMaxSkippedSums.
-constexpr unsigned kMinAgreeingSums = 3;
-constexpr double kAgreementTolerance = 0.025;
-constexpr unsigned kMaxSkippedSums = 7;
 /// Every satellite receives the whole table of fractions, so a longer table is updated less often.
 constexpr int kFractionsPerPeriod = 70;
 constexpr int kMaxFractionAgePeriods = 8;
@@ -41,13 +33,13 @@ FleetAggregator::FleetAggregator(const NeighborTable& neighbors, const DistanceV
       tree_(tree),
       period_(period),
       ports_(neighbors.get_neighbors().size()),
-      publish_time_(now - 2 * period) {
-  scales_ = {.reference_level = kInitialReferenceLevel, .rate_scale = std::numeric_limits<BytesPerSecond>::max()};
-}
+      publish_time_(now - 2 * period) {}
 
-void FleetAggregator::set_local_usage(TenantUsageMap usage, BytesPerSecond admitted_rate) {
+void FleetAggregator::set_local_usage(TenantUsageMap usage, BytesPerSecond admitted_rate,
+                                      BytesPerSecond downlink_rate) {
   local_usage_ = std::move(usage);
   local_admitted_rate_ = admitted_rate;
+  local_downlink_rate_ = downlink_rate;
 }
 
 void FleetAggregator::reset_session(PortIndex port) {
@@ -69,15 +61,14 @@ void FleetAggregator::handle_message(PortIndex port, const control::Message& mes
   }
   // A satellite that rejoins the fleet may become its root, and must not impose the values that it derived alone.
   const double satellite_count = decode_magnitude(message.scales().satellite_count());
-  const bool is_from_larger_fleet = satellite_count > kLargerFleetRatio * applied_satellite_count_;
+  const bool is_from_larger_fleet = size_filter_.is_much_larger(satellite_count);
   if (port != tree_.get_parent_port() && !is_from_larger_fleet) return;
   for (Port& other : ports_) other.may_lack_state |= is_from_larger_fleet;
   if (message.has_fractions()) set_fractions(message.fractions());
   if (message.has_scales()) {
-    applied_satellite_count_ = satellite_count;
-    skipped_sum_count_ = 0;
+    size_filter_.set_confirmed_count(satellite_count);
     set_scales({decode_magnitude(message.scales().reference_level()), decode_magnitude(message.scales().rate_scale()),
-                decode_price(message.scales().price_offset())});
+                decode_price(message.scales().price_offset()), decode_price(message.scales().price_decrement())});
   }
 }
 
@@ -91,8 +82,9 @@ void FleetAggregator::poll(ControlOutbox& outbox, TimePoint now) {
     if (!std::exchange(ports_[port].has_current_scales, true) || sends_all) {
       control::Scales& scales = *outbox.get_message(port).mutable_scales();
       scales.set_reference_level(encode_magnitude(scales_.reference_level));
-      scales.set_satellite_count(encode_magnitude(applied_satellite_count_));
+      scales.set_satellite_count(encode_magnitude(size_filter_.get_confirmed_count()));
       scales.set_price_offset(encode_price(scales_.price_offset));
+      scales.set_price_decrement(encode_price(scales_.price_decrement));
       scales.set_rate_scale(encode_magnitude(scales_.rate_scale));
     }
     if (!std::exchange(ports_[port].has_current_fractions, true) || sends_all) {
@@ -121,13 +113,14 @@ std::optional<PortIndex> FleetAggregator::find_tallest_child() const {
 }
 
 FleetLoad FleetAggregator::sum_load() const {
-  FleetLoad load{.admitted_rate = local_admitted_rate_};
+  FleetLoad load{.admitted_rate = local_admitted_rate_, .downlink_rate = local_downlink_rate_};
   for (PortIndex port = 0; port < ports_.size(); ++port) {
     const ControlNeighbor& neighbor = neighbors_.get_neighbors()[port];
     if (neighbor.is_station) load.downlink_capacity += neighbor.capacity.outward;
     if (!ports_[port].usage || !tree_.is_child(port)) continue;
     load.satellite_count += decode_magnitude(ports_[port].usage->satellite_count());
     load.admitted_rate += decode_magnitude(ports_[port].usage->admitted_rate());
+    load.downlink_rate += decode_magnitude(ports_[port].usage->downlink_rate());
     load.downlink_capacity += decode_magnitude(ports_[port].usage->downlink_capacity());
   }
   return load;
@@ -179,6 +172,7 @@ void FleetAggregator::publish_sums(ControlOutbox& outbox, TimePoint now) {
     encode_usage(sum_usage(), encoded);
     encoded.set_downlink_capacity(encode_magnitude(load.downlink_capacity));
     encoded.set_admitted_rate(encode_magnitude(load.admitted_rate));
+    encoded.set_downlink_rate(encode_magnitude(load.downlink_rate));
     encoded.set_satellite_count(encode_magnitude(load.satellite_count));
     encoded.set_height(height);
   } else {
@@ -192,20 +186,11 @@ void FleetAggregator::publish_sums(ControlOutbox& outbox, TimePoint now) {
 }
 
 void FleetAggregator::apply_sums(const FleetLoad& load, unsigned height) {
-  // While the tree changes, the sums omit a subtree or count it twice. That shows in the number of satellites.
-  // Values that were derived from a much smaller fleet are worse than those from any such sums.
-  const bool is_suspect = load.satellite_count <= kLargerFleetRatio * applied_satellite_count_ &&
-                          differs_relatively(load.satellite_count, applied_satellite_count_, kSatelliteCountTolerance);
-  if (differs_relatively(load.satellite_count, published_load_.satellite_count, kAgreementTolerance))
-    agreeing_sum_count_ = 0;
-  agreeing_sum_count_ = std::min(kMinAgreeingSums, agreeing_sum_count_ + 1);
-  const bool is_skipped =
-      is_suspect && agreeing_sum_count_ < kMinAgreeingSums && ++skipped_sum_count_ <= kMaxSkippedSums;
-  // A fraction moves in bounded steps, so a wrong sum harms it less than waiting does.
-  if (!is_skipped || kLargerFleetRatio * load.satellite_count > applied_satellite_count_) update_due_fractions();
-  if (is_skipped) return;
-  skipped_sum_count_ = 0;
-  applied_satellite_count_ = load.satellite_count;
+  // The scales carry the confirmed count, which the other satellites need even if no scale changes.
+  for (Port& port : ports_) port.has_current_scales &= !size_filter_.is_much_larger(load.satellite_count);
+  const FleetSizeFilter::Verdict verdict = size_filter_.add_count(load.satellite_count);
+  if (verdict.updates_fractions) update_due_fractions();
+  if (!verdict.updates_scales) return;
 
   const Duration loop_delay = 2 * period_ + height * neighbors_.get_max_round_trip() * 4 / 3;
   const double gain = kLevelLoopGain * to_seconds(period_) / to_seconds(loop_delay);
@@ -235,7 +220,7 @@ void FleetAggregator::update_fractions(TenantUsageMap usage, Duration elapsed) {
     const double refined = refine_tenant_fraction(fraction, tenant);
     updated.add_tenant_keys(key);
     updated.add_compensations(
-        encode_price(std::log(refine_compensation(compensation, tenant, send_rate / share_rate, elapsed))));
+        encode_price(std::log(refine_compensation(compensation, tenant, send_rate / share_rate, activity, elapsed))));
     updated.add_activities(encode_magnitude(refine_activity(activity, tenant, elapsed)));
     updated.add_fractions(
         encode_magnitude(differs_relatively(fraction, refined, kFractionTolerance) ? refined : fraction));

@@ -7,6 +7,7 @@
 #include "bargaining/fleet_scales.hpp"
 #include "bargaining/tenant_fraction.hpp"
 #include "control/distance_vector.hpp"
+#include "control/fleet_size_filter.hpp"
 
 namespace crossflow {
 
@@ -26,7 +27,7 @@ class FleetAggregator {
 
   /// Sets the lowest weight in the policy, which scales the reference level.
   void set_min_weight(double weight) { min_weight_ = weight; }
-  void set_local_usage(TenantUsageMap usage, BytesPerSecond admitted_rate);
+  void set_local_usage(TenantUsageMap usage, BytesPerSecond admitted_rate, BytesPerSecond downlink_rate);
   void reset_session(PortIndex port);
   void reset_sent_state(PortIndex port);
   void handle_message(PortIndex port, const control::Message& message);
@@ -63,12 +64,11 @@ class FleetAggregator {
   std::vector<Port> ports_;
   TenantUsageMap local_usage_;
   BytesPerSecond local_admitted_rate_ = 0;
+  BytesPerSecond local_downlink_rate_ = 0;
   control::Fractions fractions_;
-  FleetScales scales_;
+  FleetScales scales_ = kInitialScales;
   int fraction_age_periods_ = 0;
-  double applied_satellite_count_ = 1;
-  unsigned skipped_sum_count_ = 0;
-  unsigned agreeing_sum_count_ = 0;
+  FleetSizeFilter size_filter_;
 
   TimePoint publish_time_;
   std::optional<PortIndex> published_port_;

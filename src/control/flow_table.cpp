@@ -15,6 +15,8 @@ constexpr double kTailHorizonSeconds = 0.35;
 /// The time constant of the measured send rate.
 constexpr double kSendRateSeconds = 0.2;
 constexpr double kNegligibleExpressBytes = 100;
+/// A return priority of 1 advances deadlines by this time.
+constexpr double kReturnAdvanceSeconds = 1;
 /// The ratios of demand to share that separate the merged claims.
 constexpr std::array<double, kMaxReportedClaims - 1> kClaimRatioBounds = {0.3, 1, 3, 10};
 
@@ -43,6 +45,7 @@ void FlowTable::update_flows(std::span<const FlowDemand> demands, const FleetAgg
     if (!flow.tenant_key) load_terms(flow, input.tenant);
     const TenantFactors previous = std::exchange(flow.factors, fleet.get_factors(*flow.tenant_key));
     if (!may_raise_fractions) flow.factors.fraction = std::min(flow.factors.fraction, previous.fraction);
+    if (return_time_) flow.return_priority = compute_return_priority(flow.factors.activity, now - *return_time_);
     const std::uint64_t sent_bytes =
         input.total_sent_bytes - std::exchange(flow.total_sent_bytes, input.total_sent_bytes);
     flow.send_rate =
@@ -96,7 +99,9 @@ BytesPerSecond FlowTable::get_share(std::size_t flow_index, const ShareLevel& le
 }
 
 Duration FlowTable::get_deadline_advance(std::size_t flow_index) const {
-  return flow_index < flows_.size() ? compute_deadline_advance(flows_[flow_index].factors.activity) : Duration{};
+  if (flow_index >= flows_.size()) return {};
+  const Flow& flow = flows_[flow_index];
+  return compute_deadline_advance(flow.factors.activity) + from_seconds(kReturnAdvanceSeconds * flow.return_priority);
 }
 
 void FlowTable::load_terms(Flow& flow, std::string_view tenant) const {

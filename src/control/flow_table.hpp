@@ -11,6 +11,8 @@ class FlowTable {
   explicit FlowTable(std::string_view domain) : domain_(domain) {}
 
   void set_policy(std::shared_ptr<const FleetPolicy> policy);
+  /// The satellite has a path to the ground again.
+  void record_return(TimePoint now) { return_time_ = now; }
   /// Updates each flow's demand estimate, terms and fraction.
   void update_flows(std::span<const FlowDemand> demands, const FleetAggregator& fleet, bool may_raise_fractions,
                     TimePoint now);
@@ -29,6 +31,7 @@ class FlowTable {
     double weight = 1;
     BytesPerSecond min_rate = 0;
     TenantFactors factors;
+    double return_priority = 0;
     BytesPerSecond send_rate = 0;
     BytesPerSecond demand = 0;
     double recent_express_bytes = 0;
@@ -42,6 +45,7 @@ class FlowTable {
   std::shared_ptr<const FleetPolicy> policy_ = std::make_shared<FleetPolicy>();
   std::vector<Flow> flows_;
   std::optional<TimePoint> update_time_;
+  std::optional<TimePoint> return_time_;
 };
 
 }  // namespace crossflow

@@ -81,13 +81,22 @@ void LocalPlanner::solve_rates(std::span<const FlowClaim> claims, const FleetSca
   }
 }
 
-bool LocalPlanner::send_boundary_prices(ControlOutbox& outbox) {
+BytesPerSecond LocalPlanner::sum_downlink_rates() const {
+  BytesPerSecond sum = 0;
+  for (PortIndex port = 0; port < ports_.size(); ++port) {
+    if (neighbors_.get_neighbors()[port].is_station) sum += ports_[port].rate;
+  }
+  return sum;
+}
+
+bool LocalPlanner::send_boundary_prices(double price_decrement, ControlOutbox& outbox) {
   bool has_sent = false;
   for (PortIndex port = 0; port < ports_.size(); ++port) {
     Port& state = ports_[port];
     if (state.is_interior || !state.peer_price || !neighbors_.get_neighbors()[port].is_active_crosslink()) continue;
-    if (state.sent_price && std::abs(*state.peer_price - *state.sent_price) < kBoundaryPriceTolerance) continue;
-    state.sent_price = std::lerp(state.sent_price.value_or(*state.peer_price), *state.peer_price, kRelaxation);
+    const double price = *state.peer_price - price_decrement * std::clamp(price_, 0.0, 1.0);
+    if (state.sent_price && std::abs(price - *state.sent_price) < kBoundaryPriceTolerance) continue;
+    state.sent_price = std::lerp(state.sent_price.value_or(price), price, kRelaxation);
     outbox.get_message(port).set_boundary_price(encode_price(*state.sent_price));
     has_sent = true;
   }

@@ -35,7 +35,7 @@ class LocalPlanner {
 
   void solve_rates(std::span<const FlowClaim> claims, const FleetScales& scales);
   /// Sends the last solution's boundary prices over the border links. Returns whether any had changed.
-  bool send_boundary_prices(ControlOutbox& outbox);
+  bool send_boundary_prices(double price_decrement, ControlOutbox& outbox);
   /// Records the last solution as the one that the neighbors expect.
   void record_planned_solution();
   /// Sends the last solution's boundary price over each crosslink whose outflow has jumped above what the peer expects.
@@ -43,6 +43,7 @@ class LocalPlanner {
 
   [[nodiscard]] double get_price() const { return price_; }
   [[nodiscard]] BytesPerSecond get_rate(PortIndex port) const { return ports_[port].rate; }
+  [[nodiscard]] BytesPerSecond sum_downlink_rates() const;
   [[nodiscard]] bool has_planned_inflow(PortIndex port) const { return ports_[port].has_planned_inflow; }
   /// Returns the boundary price that applies to `port` as a border link.
   [[nodiscard]] double get_border_price(PortIndex port) const { return ports_[port].received_price.value_or(price_); }

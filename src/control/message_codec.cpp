@@ -42,7 +42,10 @@ bool is_valid_report(const control::Report& report) {
          std::ranges::all_of(report.claims(), is_magnitude);
 }
 
-bool is_activity(std::uint32_t code) { return code <= encode_magnitude(kMaxActivitySeconds); }
+bool is_activity(std::uint32_t code) {
+  static const std::uint32_t kMaxActivityCode = encode_magnitude(kMaxActivitySeconds);
+  return code <= kMaxActivityCode;
+}
 bool is_compensation(std::int32_t code) { return std::abs(decode_price(code)) <= 1; }
 
 template <typename Column, typename Predicate>
@@ -58,8 +61,8 @@ bool is_valid_usage(const control::Usage& usage) {
          is_valid_column(usage.satisfied_fractions(), row_count, is_magnitude) &&
          is_valid_column(usage.share_rates(), row_count, is_magnitude) &&
          is_valid_column(usage.send_rates(), row_count, is_magnitude) && is_magnitude(usage.downlink_capacity()) &&
-         is_magnitude(usage.admitted_rate()) && is_magnitude(usage.satellite_count()) &&
-         usage.height() <= kMaxRouteDistance;
+         is_magnitude(usage.admitted_rate()) && is_magnitude(usage.downlink_rate()) &&
+         is_magnitude(usage.satellite_count()) && usage.height() <= kMaxRouteDistance;
 }
 
 bool are_valid_fractions(const control::Fractions& table) {
@@ -71,7 +74,8 @@ bool are_valid_fractions(const control::Fractions& table) {
 
 bool are_valid_scales(const control::Scales& scales) {
   return is_positive_magnitude(scales.reference_level()) && is_positive_magnitude(scales.rate_scale()) &&
-         is_magnitude(scales.satellite_count()) && scales.price_offset() >= 0 && is_price(scales.price_offset());
+         is_magnitude(scales.satellite_count()) && scales.price_offset() >= 0 && is_price(scales.price_offset()) &&
+         scales.price_decrement() >= 0 && decode_price(scales.price_decrement()) <= 1;
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "bargaining/fleet_scales.hpp"
 #include "bargaining/price_solver.hpp"
 #include "bargaining/tenant_fraction.hpp"
 #include "base/random.hpp"
@@ -153,6 +154,47 @@ TEST(TenantFractionTest, GivesBackloggedFlowsWhatSatisfiedFlowsLeave) {
   }
   EXPECT_EQ(refine_tenant_fraction(0.9, {.satisfied_fraction = 0.1}), 1);
   EXPECT_EQ(refine_tenant_fraction(1, {.backlogged_flow_count = 100}), 0.01);
+}
+
+TEST(TenantFractionTest, OnlyALongActiveTenantIsReducedForSendingAboveItsShare) {
+  const TenantUsage usage{.backlogged_flow_count = 1, .share_rate = 1e6, .send_rate = 2e6};
+  EXPECT_EQ(refine_compensation(1, usage, /*fleet_ratio=*/1, /*activity=*/5, 1s), 1);
+  EXPECT_LT(refine_compensation(1, usage, /*fleet_ratio=*/1, /*activity=*/18, 1s), 0.95);
+}
+
+TEST(TenantFractionTest, ReturnPriorityFadesWithActivityAndTime) {
+  EXPECT_EQ(compute_return_priority(/*activity=*/0, 1s), 1);
+  EXPECT_LT(compute_return_priority(kMaxActivitySeconds, 1s), 0.1);
+  EXPECT_EQ(compute_return_priority(/*activity=*/0, 10s), 0);
+}
+
+class FleetScalesTest : public testing::Test {
+ protected:
+  /// Returns the reference level in units of the downlink capacity.
+  double apply_load(double admitted_ratio, double downlink_utilization, int step_count) {
+    const FleetLoad load{.admitted_rate = admitted_ratio * kRateScale,
+                         .downlink_rate = downlink_utilization * kRateScale,
+                         .downlink_capacity = kRateScale};
+    for (int step = 0; step < step_count; ++step) scales = refine_scales(scales, load, /*min_weight=*/1, /*gain=*/0.12);
+    return scales.reference_level / kRateScale;
+  }
+
+  FleetScales scales = kInitialScales;
+};
+
+TEST_F(FleetScalesTest, LevelExceedsItsRangeOnlyWhilePricesPlanFullDownlinks) {
+  const double idle_level = apply_load(/*admitted_ratio=*/0.3, /*downlink_utilization=*/0.3, 100);
+  EXPECT_GT(apply_load(/*admitted_ratio=*/0.3, /*downlink_utilization=*/1, 5), 4 * idle_level);
+  EXPECT_DOUBLE_EQ(apply_load(/*admitted_ratio=*/0.3, /*downlink_utilization=*/0.3, 30), idle_level);
+}
+
+TEST_F(FleetScalesTest, PricesAreLoweredOnlyIfTheyPlanFullDownlinksAtAHighLevel) {
+  apply_load(/*admitted_ratio=*/0.3, /*downlink_utilization=*/0.3, 30);
+  EXPECT_EQ(scales.price_decrement, 0);
+  apply_load(/*admitted_ratio=*/1, /*downlink_utilization=*/1, 1);
+  EXPECT_GT(scales.price_decrement, 0);
+  apply_load(/*admitted_ratio=*/2, /*downlink_utilization=*/1, 30);
+  EXPECT_EQ(scales.price_decrement, 0);
 }
 
 }  // namespace

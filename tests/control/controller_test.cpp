@@ -141,7 +141,10 @@ TEST_F(ControllerTest, CompensatesTenantThatSendsLessThanItsShare) {
   EXPECT_GT(controller.get_share(heavy), 0.4 * 2 * kDownlinkRate);
 }
 
-TEST_F(ControllerTest, OnlyATenantThatHasRecentlySentLittleAnywhereGetsEarlierDeadlines) {
+class RoundPeriodTest : public ControllerTest, public testing::WithParamInterface<int> {};
+
+TEST_P(RoundPeriodTest, OnlyATenantThatHasRecentlySentLittleAnywhereGetsEarlierDeadlines) {
+  mesh.get_default_settings().round_period = GetParam() * 1ms;
   build_torus();
   mesh.add_flow(40, "light", kLargeBacklog);
   mesh.add_flow(8, "heavy", kLargeBacklog);
@@ -159,6 +162,8 @@ TEST_F(ControllerTest, OnlyATenantThatHasRecentlySentLittleAnywhereGetsEarlierDe
   mesh.run_for(120s);
   EXPECT_GT(controller.get_deadline_advance(idle_flow), 700ms);
 }
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, RoundPeriodTest, testing::Values(20, 200));
 
 TEST_F(ControllerTest, SharesFollowFleetWideChangeWithinSeconds) {
   build_torus();
@@ -321,6 +326,21 @@ TEST_F(ControllerTest, ReturningRegionDoesNotMultiplyItsTenantsShare) {
   }
 }
 
+TEST_F(ControllerTest, OnlyAFlowWhosePathHasJustReturnedGetsAFurtherDeadlineAdvance) {
+  mesh.add_satellite();
+  mesh.connect_nodes(0, mesh.add_station(), kDownlinkRate);
+  mesh.add_flow(0, "light", kLargeBacklog);
+  mesh.run_for(2s);
+  const Duration initial_advance = mesh.get_controller(0).get_deadline_advance(0);
+  mesh.disconnect_nodes(0, 1);
+  mesh.run_for(20s);
+  mesh.connect_nodes(0, 1, kDownlinkRate);
+  mesh.run_for(2s);
+  EXPECT_GT(mesh.get_controller(0).get_deadline_advance(0), initial_advance + 900ms);
+  mesh.run_for(10s);
+  EXPECT_EQ(mesh.get_controller(0).get_deadline_advance(0), initial_advance);
+}
+
 TEST_F(ControllerTest, NewFlowIsPlannedToADownlinkWithinOneRoundPeriod) {
   mesh.get_default_settings().round_period = 2s;
   build_torus(kSatelliteCount);
@@ -404,6 +424,23 @@ TEST(FleetRootTest, FractionsFollowWithinSecondsOfTheLossOfTheRoot) {
     mesh.isolate_node(root);
     mesh.run_for(5s);
     ASSERT_NEAR(get_fraction(), 1, 0.02) << "root " << root;
+  }
+}
+
+TEST(FleetRootTest, TheNextRootIsElectedDuringTheHoldDown) {
+  for (const NodeId lost_count : {60, 180}) {
+    ControlMesh mesh;
+    build_large_torus(mesh);
+    mesh.connect_nodes(400, mesh.add_station(), kDownlinkRate);
+    const std::size_t split = mesh.add_flow(400, "split", kLargeBacklog);
+    const std::size_t whole = mesh.add_flow(400, "whole", kLargeBacklog);
+    mesh.add_flow(0, "split", kLargeBacklog);
+    mesh.run_for(8s);
+    const Controller& controller = mesh.get_controller(400);
+    ASSERT_NEAR(controller.get_share(split) / controller.get_share(whole), 0.5, 0.02);
+    for (NodeId id = 0; id < lost_count; ++id) mesh.isolate_node(id);
+    mesh.run_for(1300ms);
+    EXPECT_NEAR(controller.get_share(split) / controller.get_share(whole), 1, 0.02) << "lost_count " << lost_count;
   }
 }
 

@@ -1,0 +1,48 @@
+#include "control/fleet_size_filter.hpp"
+
+#include "control/message_codec.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr double kSatelliteCountTolerance = 0.05;
+constexpr double kLargerFleetRatio = 2;
+/// A new count is confirmed once this many consecutive sums agree on it, or after kMaxUnconfirmedSums.
+constexpr unsigned kMinAgreeingSums = 3;
+constexpr double kAgreementTolerance = 0.025;
+constexpr unsigned kMaxUnconfirmedSums = 7;
+/// Outlasts an election, during which the future root can be alone. Its sums then omit most tenants.
+constexpr unsigned kMaxFragmentSums = 15;
+
+}  // namespace
+
+FleetSizeFilter::Verdict FleetSizeFilter::add_count(double satellite_count) {
+  if (differs_relatively(satellite_count, std::exchange(previous_count_, satellite_count), kAgreementTolerance))
+    agreeing_sum_count_ = 0;
+  agreeing_sum_count_ = std::min(kMinAgreeingSums, agreeing_sum_count_ + 1);
+
+  const bool is_fragment = kLargerFleetRatio * satellite_count <= confirmed_count_;
+  if (is_fragment && ++fragment_sum_count_ <= kMaxFragmentSums) return {};
+  if (!is_fragment && agreeing_sum_count_ < kMinAgreeingSums) {
+    // Values that were derived from a much smaller fleet are worse than those from any such sums.
+    if (is_much_larger(satellite_count)) return {.updates_fractions = true, .updates_scales = true};
+    // The next sums correct a fraction, so a wrong sum harms it less than waiting does.
+    if (differs_relatively(satellite_count, confirmed_count_, kSatelliteCountTolerance) &&
+        ++unconfirmed_sum_count_ <= kMaxUnconfirmedSums) {
+      return {.updates_fractions = true};
+    }
+  }
+  set_confirmed_count(satellite_count);
+  return {.updates_fractions = true, .updates_scales = true};
+}
+
+void FleetSizeFilter::set_confirmed_count(double satellite_count) {
+  confirmed_count_ = satellite_count;
+  unconfirmed_sum_count_ = fragment_sum_count_ = 0;
+}
+
+bool FleetSizeFilter::is_much_larger(double satellite_count) const {
+  return satellite_count > kLargerFleetRatio * confirmed_count_;
+}
+
+}  // namespace crossflow
