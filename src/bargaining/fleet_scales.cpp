@@ -21,10 +21,11 @@ constexpr double kMaxPriceOffset = 1.8;
 /// The relative load error that is left per e-fold of distance from the nominal level, so that prices drift until the
 /// level is back in the middle of its range.
 constexpr double kRestoringError = 0.007;
-/// A deficit of admitted data beyond this error is not noise in the sums, and that part counts kLargeErrorWeight times.
-/// An excess needs no such weight, because prices and fractions correct it quickly too.
+/// A load error beyond this is not noise in the sums, and that part counts kLargeErrorWeight times.
 constexpr double kNoiseError = 0.1;
 constexpr double kLargeErrorWeight = 2.5;
+/// Even in a small fleet, a correction can take two steps to appear in the sums.
+constexpr double kMaxLargeErrorGain = 0.5;
 /// Limits the harm of one wrong sum.
 constexpr double kMaxLevelStepRatio = 1.6;
 /// A level that is this far below its nominal value comes from a small part of a starting fleet, and is replaced at
@@ -53,12 +54,14 @@ FleetScales refine_scales(const FleetScales& scales, const FleetLoad& load, doub
     return {nominal_level, rate_scale};
 
   const double error = std::log(load.downlink_capacity / load.admitted_rate) - kRestoringError * std::log(ratio);
-  const double weighted_error = std::lerp(std::min(error, kNoiseError), error, kLargeErrorWeight);
+  const double small_error = std::clamp(error, -kNoiseError, kNoiseError);
+  const double correction =
+      gain * small_error + std::min(kLargeErrorWeight * gain, kMaxLargeErrorGain) * (error - small_error);
   const bool is_congested = load.downlink_rate > kCongestedUtilization * load.downlink_capacity;
   const double max_ratio =
       is_congested ? kMaxCongestedLevelRatio : std::max(kMaxLevelRatio, kExcessLevelRetention * ratio);
   const double target_ratio =
-      std::clamp(ratio * std::exp(gain * weighted_error), kMinLevelRatio * std::exp(-kMaxPriceOffset), max_ratio);
+      std::clamp(ratio * std::exp(correction), kMinLevelRatio * std::exp(-kMaxPriceOffset), max_ratio);
   const double next_ratio = std::clamp(target_ratio, ratio / kMaxLevelStepRatio, ratio * kMaxLevelStepRatio);
   const double price_offset = std::max(0.0, std::log(kMinLevelRatio / next_ratio));
   const double price_decrement = is_congested ? kPriceDecrement * std::max(0.0, std::log(next_ratio)) : 0;
