@@ -18,6 +18,9 @@ constexpr double kMaxSettledPriceStep = 0.1;
 constexpr int kRejoinRounds = 10;
 /// In a much shorter period, a tenant's activity would change by less than the resolution of its encoding.
 constexpr Duration kMinFleetPeriod = 200ms;
+/// Surges only raise prices, so they can sustain one another around a loop. A satellite sends them for one round
+/// period, and then pauses for this many.
+constexpr int kSurgePauseRounds = 4;
 constexpr unsigned kIncarnationBits = 16;
 
 double find_min_weight(const FleetPolicy& policy) {
@@ -129,7 +132,10 @@ void BargainingAgent::poll(bool has_ground_route, ControlOutbox& outbox, TimePoi
   }
   // A plan needs a round trip to the coordinator. Until then, surges spread new demand ahead of its data.
   const bool starts_surge = has_price_jumped && !claims_.empty() && reporter_.has_plan() && now >= rejoin_end_;
-  if (std::exchange(has_received_surge_, false) || starts_surge) planner_.send_surges(outbox);
+  if (std::exchange(has_received_surge_, false) || starts_surge) {
+    if (now >= surge_end_ + kSurgePauseRounds * period) surge_end_ = now + period;
+    if (now < surge_end_) planner_.send_surges(outbox);
+  }
   fleet_.poll(outbox, now);
 }
 

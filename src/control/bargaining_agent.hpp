@@ -67,6 +67,7 @@ class BargainingAgent {
   TimePoint next_sample_time_;
   TimePoint exchange_time_;
   TimePoint exchange_start_time_;
+  TimePoint surge_end_ = TimePoint::min();
   TimePoint rejoin_end_ = TimePoint::min();
 };
 

@@ -408,6 +408,21 @@ TEST(GroundRouteTest, LargeRegionWithdrawsItsRoutesSoonAfterItsLastContact) {
   }
 }
 
+TEST(SurgeTest, SharesStayNearTheCapacityOfALargeFleetWithFewDownlinks) {
+  ControlMesh mesh;
+  build_large_torus(mesh);
+  for (const NodeId gateway : {100, 237, 374, 511}) mesh.connect_nodes(gateway, mesh.add_station(), kDownlinkRate);
+  mesh.run_for(3s);
+  mesh.add_flow(0, "far", kLargeBacklog);
+  mesh.add_flow(100, "near", kLargeBacklog);
+  mesh.run_for(5s);
+  for (int second = 0; second < 10; ++second) {
+    mesh.run_for(1s);
+    const BytesPerSecond total_share = mesh.get_controller(0).get_share(0) + mesh.get_controller(100).get_share(0);
+    ASSERT_NEAR(total_share / (4 * kDownlinkRate), 1, 0.4) << "second " << second;
+  }
+}
+
 TEST(FleetRootTest, FractionsFollowWithinSecondsOfTheLossOfTheRoot) {
   ControlMesh mesh;
   build_large_torus(mesh);
