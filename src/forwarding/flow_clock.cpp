@@ -1,5 +1,6 @@
 #include "forwarding/flow_clock.hpp"
 
+#include <cmath>
 #include <utility>
 
 namespace crossflow {
@@ -13,6 +14,10 @@ constexpr double kMaxLeadSeconds = 8;
 /// A negative lead lets a flow that has had to wait compete with relayed data that is overdue. It is below
 /// kMaxYieldSeconds, so that short backlogs still overtake.
 constexpr double kMaxLagSeconds = 0.5;
+/// Relayed data can stay more overdue than that. So the limit grows to this as the rate falls below kStarvedRateRatio
+/// of the share.
+constexpr double kMaxStarvedLagSeconds = 5;
+constexpr double kStarvedRateRatio = 0.5;
 /// Bulk data stays in the spool beyond this lead, which limits a flow to 1.1 times its share and keeps relay queues
 /// short.
 constexpr double kAdmissionLeadSeconds = 3;
@@ -44,7 +49,9 @@ void FlowClock::advance(BytesPerSecond share, double unsent_bytes, TimePoint now
   share_ = std::max(share, 1.0);
   const double elapsed = std::max(0.0, to_seconds(now - std::exchange(update_time_, now)));
   const double retention = std::max(0.0, 1 - elapsed / kLeadDecaySeconds);
-  const double max_lag_bytes = std::exchange(is_suspended_, false) ? 0 : kMaxLagSeconds * share_;
+  const double starvation = std::max(0.0, 1 - recent_bytes_ / (kStarvedRateRatio * share_ * kRecentRateSeconds));
+  const double max_lag_seconds = std::lerp(kMaxLagSeconds, kMaxStarvedLagSeconds, starvation);
+  const double max_lag_bytes = std::exchange(is_suspended_, false) ? 0 : max_lag_seconds * share_;
   lead_bytes_ = std::max(-max_lag_bytes, lead_bytes_ * retention - kLeadDrainRatio * share_ * elapsed);
   express_debt_bytes_ = std::max(0.0, express_debt_bytes_ - kExpressRefillRatio * share_ * elapsed);
   admission_reduction_seconds_ = std::max(0.0, admission_reduction_seconds_ - kAdmissionRecoveryRate * elapsed);

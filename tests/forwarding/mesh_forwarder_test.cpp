@@ -205,18 +205,26 @@ TEST_F(MeshForwarderTest, OnlyRowsThatHaveLoopedLeaveThePlan) {
   EXPECT_EQ(links[1].sent_bytes, kSymbolBytes);
 }
 
-TEST_F(MeshForwarderTest, OverdueRelayedDataDoesNotStarveALocalFlow) {
-  links[0].planned_rate = kCapacity;
-  add_flow(0.3 * kCapacity);
-  flows[0].unsent_bytes = 100'000;
-  MeshForwarder forwarder = make_forwarder();
-  for (int count = 0; count < 100; ++count) forwarder.enqueue_batch(make_relayed(1, 0s));
-  for (int step = 0; step < 20'000; ++step) {
-    for (; released_symbols > 0; --released_symbols) forwarder.enqueue_batch(make_relayed(1, 0s));
-    run_for(forwarder, 1ms);
+class OverdueDataTest : public MeshForwarderTest {
+ protected:
+  /// Returns the part of its share that a local flow gets while relayed data fills the link.
+  double measure_share_ratio(Duration lateness_on_arrival) {
+    links[0].planned_rate = kCapacity;
+    add_flow(0.3 * kCapacity);
+    flows[0].unsent_bytes = 100'000;
+    MeshForwarder forwarder = make_forwarder();
+    for (int count = 0; count < 100; ++count) forwarder.enqueue_batch(make_relayed(1, -lateness_on_arrival));
+    for (int step = 0; step < 20'000; ++step) {
+      for (; released_symbols > 0; --released_symbols) forwarder.enqueue_batch(make_relayed(1, -lateness_on_arrival));
+      run_for(forwarder, 1ms);
+    }
+    return stream_bytes[0] / (20 * 0.3 * kCapacity);
   }
-  EXPECT_GT(stream_bytes[0] / (20 * 0.3 * kCapacity), 0.8);
-}
+};
+
+TEST_F(OverdueDataTest, DoesNotStarveALocalFlow) { EXPECT_GT(measure_share_ratio(0s), 0.8); }
+
+TEST_F(OverdueDataTest, DoesNotStopALocalFlowEvenIfItIsSecondsLate) { EXPECT_GT(measure_share_ratio(2s), 0.25); }
 
 TEST_F(MeshForwarderTest, AnIdleFlowAccumulatesNoLag) {
   links[0].planned_rate = 0.5 * kCapacity;
