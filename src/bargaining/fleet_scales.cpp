@@ -21,11 +21,8 @@ constexpr double kMaxPriceOffset = 1.8;
 /// The relative load error that is left per e-fold of distance from the nominal level, so that prices drift until the
 /// level is back in the middle of its range.
 constexpr double kRestoringError = 0.007;
-/// A load error beyond this is not noise in the sums, and that part counts kLargeErrorWeight times.
-constexpr double kNoiseError = 0.1;
-constexpr double kLargeErrorWeight = 2.5;
-/// Even in a small fleet, a correction can take two steps to appear in the sums.
-constexpr double kMaxLargeErrorGain = 0.5;
+/// A load error up to this can be noise in the sums.
+constexpr double kMaxSmallError = 0.1;
 /// Limits the harm of one wrong sum.
 constexpr double kMaxLevelStepRatio = 1.6;
 /// A level that is this far below its nominal value comes from a small part of a starting fleet, and is replaced at
@@ -43,7 +40,7 @@ BytesPerSecond refine_rate_scale(BytesPerSecond rate_scale, const FleetLoad& loa
 
 }  // namespace
 
-FleetScales refine_scales(const FleetScales& scales, const FleetLoad& load, double min_weight, double gain) {
+FleetScales refine_scales(const FleetScales& scales, const FleetLoad& load, double min_weight, LevelGains gains) {
   if (load.downlink_capacity == 0) return scales;
   const BytesPerSecond rate_scale = refine_rate_scale(scales.rate_scale, load);
   const BytesPerSecond nominal_level = kNominalLevelRatio * load.downlink_capacity / min_weight;
@@ -54,9 +51,8 @@ FleetScales refine_scales(const FleetScales& scales, const FleetLoad& load, doub
     return {nominal_level, rate_scale};
 
   const double error = std::log(load.downlink_capacity / load.admitted_rate) - kRestoringError * std::log(ratio);
-  const double small_error = std::clamp(error, -kNoiseError, kNoiseError);
-  const double correction =
-      gain * small_error + std::min(kLargeErrorWeight * gain, kMaxLargeErrorGain) * (error - small_error);
+  const double small_error = std::clamp(error, -kMaxSmallError, kMaxSmallError);
+  const double correction = gains.small_error * small_error + gains.large_error * (error - small_error);
   const bool is_congested = load.downlink_rate > kCongestedUtilization * load.downlink_capacity;
   const double max_ratio =
       is_congested ? kMaxCongestedLevelRatio : std::max(kMaxLevelRatio, kExcessLevelRetention * ratio);

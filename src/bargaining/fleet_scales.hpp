@@ -32,9 +32,15 @@ struct FleetLoad {
   double satellite_count = 1;
 };
 
+/// The parts of a load error that one step corrects, in (0, 1].
+struct LevelGains {
+  double small_error = 0;
+  double large_error = 0;  ///< Applies to what exceeds a small error.
+};
+
 /// Returns scales at which the admitted rate is closer to the downlink capacity. The reference level stays near the
 /// level at which a tenant of `min_weight` would fill every downlink, and the rate scale follows the downlink capacity
-/// per satellite. `gain` in (0, 1] is the part of a small error to correct.
-FleetScales refine_scales(const FleetScales& scales, const FleetLoad& load, double min_weight, double gain);
+/// per satellite.
+FleetScales refine_scales(const FleetScales& scales, const FleetLoad& load, double min_weight, LevelGains gains);
 
 }  // namespace crossflow

@@ -7,6 +7,8 @@ namespace {
 
 /// The part of the load error that the reference level corrects in the time that the effect takes to reach the root.
 constexpr double kLevelLoopGain = 0.8;
+/// Even in a small fleet, a correction can take two steps to appear in the sums.
+constexpr double kMaxLevelGain = 0.5;
 constexpr double kSubtreeTolerance = 0.05;
 /// Every satellite receives the whole table of fractions, so a longer table is updated less often.
 constexpr int kFractionsPerPeriod = 70;
@@ -158,7 +160,10 @@ void FleetAggregator::publish_sums(ControlOutbox& outbox, TimePoint now) {
   const bool has_subtree_changed =
       differs_relatively(load.downlink_capacity, published_load_.downlink_capacity, kSubtreeTolerance) ||
       differs_relatively(load.satellite_count, published_load_.satellite_count, kSubtreeTolerance);
-  if (!has_new_parent && !has_subtree_changed && !has_flows && !has_published_flows_) return;
+  const bool has_downlink_rate_changed =
+      std::abs(load.downlink_rate - published_load_.downlink_rate) > kSubtreeTolerance * load.downlink_capacity;
+  if (!has_new_parent && !has_subtree_changed && !has_downlink_rate_changed && !has_flows && !has_published_flows_)
+    return;
 
   // Sending right after the tallest child lets the sums cross the longest path without waiting a period at each hop.
   const Duration timeout = tallest_child ? period_ * 3 / 2 : period_;
@@ -192,9 +197,13 @@ void FleetAggregator::apply_sums(const FleetLoad& load, unsigned height) {
   if (verdict.updates_fractions) update_due_fractions();
   if (!verdict.updates_scales) return;
 
-  const Duration loop_delay = 2 * period_ + height * neighbors_.get_max_round_trip() * 4 / 3;
-  const double gain = kLevelLoopGain * to_seconds(period_) / to_seconds(loop_delay);
-  set_scales(refine_scales(scales_, load, min_weight_, gain));
+  const auto compute_gain = [&](Duration loop_delay) {
+    return std::min(kMaxLevelGain, kLevelLoopGain * to_seconds(period_) / to_seconds(std::max(period_, loop_delay)));
+  };
+  // A margin of two periods averages the noise in the sums. A large error does not need it.
+  const Duration tree_delay = height * neighbors_.get_max_round_trip() * 4 / 3;
+  set_scales(
+      refine_scales(scales_, load, min_weight_, {compute_gain(tree_delay + 2 * period_), compute_gain(tree_delay)}));
 }
 
 void FleetAggregator::update_due_fractions() {

@@ -17,8 +17,8 @@ constexpr unsigned kMaxFragmentSums = 15;
 }  // namespace
 
 FleetSizeFilter::Verdict FleetSizeFilter::add_count(double satellite_count) {
-  if (differs_relatively(satellite_count, std::exchange(previous_count_, satellite_count), kAgreementTolerance))
-    agreeing_sum_count_ = 0;
+  const double previous_count = std::exchange(previous_count_, satellite_count);
+  if (differs_relatively(satellite_count, previous_count, kAgreementTolerance)) agreeing_sum_count_ = 0;
   agreeing_sum_count_ = std::min(kMinAgreeingSums, agreeing_sum_count_ + 1);
 
   const bool is_fragment = kLargerFleetRatio * satellite_count <= confirmed_count_;
@@ -26,10 +26,11 @@ FleetSizeFilter::Verdict FleetSizeFilter::add_count(double satellite_count) {
   if (!is_fragment && agreeing_sum_count_ < kMinAgreeingSums) {
     // Values that were derived from a much smaller fleet are worse than those from any such sums.
     if (is_much_larger(satellite_count)) return {.updates_fractions = true, .updates_scales = true};
-    // The next sums correct a fraction, so a wrong sum harms it less than waiting does.
     if (differs_relatively(satellite_count, confirmed_count_, kSatelliteCountTolerance) &&
         ++unconfirmed_sum_count_ <= kMaxUnconfirmedSums) {
-      return {.updates_fractions = true};
+      // A wrong sum harms a fraction less than waiting does, but a single high count is usually a repeated subtree.
+      const double high_count = (1 + kSatelliteCountTolerance) * confirmed_count_;
+      return {.updates_fractions = satellite_count < high_count || previous_count >= high_count};
     }
   }
   set_confirmed_count(satellite_count);

@@ -175,7 +175,8 @@ class FleetScalesTest : public testing::Test {
     const FleetLoad load{.admitted_rate = admitted_ratio * kRateScale,
                          .downlink_rate = downlink_utilization * kRateScale,
                          .downlink_capacity = kRateScale};
-    for (int step = 0; step < step_count; ++step) scales = refine_scales(scales, load, /*min_weight=*/1, /*gain=*/0.12);
+    for (int step = 0; step < step_count; ++step)
+      scales = refine_scales(scales, load, /*min_weight=*/1, {.small_error = 0.1, .large_error = 0.3});
     return scales.reference_level / kRateScale;
   }
 

@@ -21,6 +21,11 @@ TEST_F(FleetSizeFilterTest, ScalesWaitForThreeAgreeingSumsButFractionsDoNot) {
   EXPECT_TRUE(filter.add_count(480).updates_scales);
 }
 
+TEST_F(FleetSizeFilterTest, FractionsFollowTheSecondHighCount) {
+  EXPECT_FALSE(filter.add_count(800).updates_fractions);
+  EXPECT_TRUE(filter.add_count(720).updates_fractions);
+}
+
 TEST_F(FleetSizeFilterTest, ARootThatIsAloneDuringAnElectionChangesNothing) {
   for (int index = 0; index < 15; ++index) {
     const FleetSizeFilter::Verdict verdict = filter.add_count(1);
