@@ -92,7 +92,9 @@ run_shapes_suite() {
     start_simulation shapes "${seeds[0]}" "$name" --scale 0.02
   done
   for seed in "${seeds[@]}"; do
-    for name in cut_off_region isolated_domain; do start_simulation shapes "$seed" "$name" --scale 0.02; done
+    for name in four_stations cut_off_region isolated_domain; do
+      start_simulation shapes "$seed" "$name" --scale 0.02
+    done
   done
 }
 

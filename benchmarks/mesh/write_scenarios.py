@@ -37,6 +37,11 @@ def merge_stations(link: Row) -> list[Row]:
     return [link | {"node_b": f"gs-{station:03}", "terminal_b": str(antenna)}]
 
 
+def limit_stations(station_count: int, link: Row) -> list[Row]:
+    is_excess = link["node_b"].startswith("gs-") and get_node_index(link["node_b"]) >= station_count
+    return [] if is_excess else [link]
+
+
 def cut_off_region(satellite_count: int, start_s: float, end_s: float, link: Row) -> list[Row]:
     """Interrupts, without notice, every link that leaves the first `satellite_count` satellites."""
     ends = [link["node_a"], link["node_b"]]
@@ -57,6 +62,7 @@ VARIANTS = {
     "domains_of_15": Variant("saturated", "nodes.csv", partial(resize_domain, 15)),
     "domains_of_200": Variant("saturated", "nodes.csv", partial(resize_domain, 200)),
     "four_antennas": Variant("saturated", replace_row=merge_stations),
+    "four_stations": Variant("nominal", replace_row=partial(limit_stations, 4)),
     "long_fades": Variant("saturated", replace_row=lambda link: [link | {"burst_ms": "200"}]),
     "cut_off_region": Variant("saturated", replace_row=partial(cut_off_region, 120, 40, 100)),
     "isolated_domain": Variant("steady", replace_row=partial(cut_off_region, 60, 1, math.inf)),
