@@ -86,3 +86,4 @@ the tuning seeds. Six of those scored 0.78, 0.86,
 fractions follow after 2.5 s, and 1.3 MB that had entered the region waits for the repair margin.
 
 After the reporting runs I tried eight more variants on seeds 1 to 3, and changed no constant.
+[share-dynamics.md](share-dynamics.md) continues from here.
