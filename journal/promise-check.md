@@ -197,3 +197,24 @@ raise earlier seconds: by 0.004 to 0.010 in seconds 11 to 13 of the simulation w
 Audit seeds 41 to 44 pass (370 faults, 8,570 releases, share ratios 0.89 to 0.97), as do 10,000 seeds of `simulate-faults`. No
 fault test was loosened. Of eight new control and forwarding mechanisms, seven failed a test when disabled. The test of the early
 border report passed without it, and was replaced. By reading: with `round_period_ms` below 34, rounding stops the decay of activity.
+
+## Repetition for dc147bb to 148c976
+
+Each check ran once, on four shared cores. No fault test was loosened. The audit and `simulate-faults` use one store, so
+they never defer a file. The last three checks cover that, and are not in the repository.
+
+| Check | Result |
+| --- | --- |
+| `tests/system/audit_promises.py --seed N --duration 120`, seeds 51 to 54 | No violation in 347 faults, 13,721 submissions and 6,963 releases. Share ratios 0.89 to 0.99 |
+| `crossflow simulate-faults --count 4000` | All pass, with 79,327 releases |
+| The audit's workload on three directory stores, of which one is unreachable for 40 s. Meanwhile its files get 134 cancellations, 210 pauses and 226 resumptions, and a ground node and a source are killed | No violation of promises 1, 2, 3 and 5 in 2,959 submissions and 1,700 releases, of which 508 are during the outage. As documented, the ground node cannot restart in that time |
+| The audit's share run on three stores, of which one is unreachable for the first 40 s of the window | **Ratios 0.54, 0.71 and 0.76**, against 0.95, 0.90 and 0.97 without the outage. Promise 4 assumes that the store keeps up. By reading, a new file of the failed store is sent before it is deferred, and then again |
+| 300 `TransferNetwork` seeds with failing and hanging stores, restarts and client changes | All 12,136 files end correctly. With spilling, the receiver's deadline was in the past after 95 polls. By reading, `on_store_failed` queues a scratch removal after `AssemblyTable::poll`, which costs one more poll |
+
+The review found three faults at 148c976. Each was reproduced on a `TransferNetwork`.
+
+| Fault | Reproduction |
+| --- | --- |
+| **A cancellation cannot free a nearly full store that is one of several.** The large probe fails, so the store counts as failed and its cancellations are deferred. dc147bb has the fault too | A staged file leaves room for writes of 50 kB. With one store, it is cancelled in 0.1 s. With two, it is still `cancelling` after 20 minutes, and the store's next file stays `queued` |
+| **Use after free in the sender's `deferrals_`.** A receipt arrives during the commit of a cancellation, which then clears `is_finishing`. A deferral can now queue the transfer before the receipt's commit makes it final | With `max_final_record_count = 1`, a repeated submission frees the queued transfer, and Valgrind reports invalid reads and a write. By default, 100,000 transfers must finish during the deferral |
+| **A recovered store waits for the files of a failed one**, because all stores share one deferral queue | With 10,000 files deferred for one store, a 2 s outage of another delays an urgent file by a further 99 s |
