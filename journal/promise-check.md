@@ -218,3 +218,6 @@ The review found three faults at 148c976. Each was reproduced on a `TransferNetw
 | **A cancellation cannot free a nearly full store that is one of several.** The large probe fails, so the store counts as failed and its cancellations are deferred. dc147bb has the fault too | A staged file leaves room for writes of 50 kB. With one store, it is cancelled in 0.1 s. With two, it is still `cancelling` after 20 minutes, and the store's next file stays `queued` |
 | **Use after free in the sender's `deferrals_`.** A receipt arrives during the commit of a cancellation, which then clears `is_finishing`. A deferral can now queue the transfer before the receipt's commit makes it final | With `max_final_record_count = 1`, a repeated submission frees the queued transfer, and Valgrind reports invalid reads and a write. By default, 100,000 transfers must finish during the deferral |
 | **A recovered store waits for the files of a failed one**, because all stores share one deferral queue | With 10,000 files deferred for one store, a 2 s outage of another delays an urgent file by a further 99 s |
+
+The next commit fixes the first two. `CancellationFreesAStoreThatItsFileHasFilled` covers the first; the second has only the
+Valgrind reproduction. The third remains, and docs/storage.md states it.

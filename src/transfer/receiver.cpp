@@ -163,7 +163,7 @@ class Receiver::Implementation final : public StoreListener {
       ASSIGN_OR_RETURN(const Digest manifest_hash, to_digest(as_byte_view(query.file().manifest_hash())));
       if (scheduler_.is_store_failed(key)) {
         outbox_.add_deferral(source, query.query_id());
-        return {};
+        if (!query.file().is_cancellation()) return {};  // A cancellation can free a full store.
       }
       scheduler_.add_inquiry(
           {source, query.query_id(), {std::move(key), manifest_hash}, query.file().is_cancellation()});

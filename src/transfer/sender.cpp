@@ -189,6 +189,7 @@ class SpoolSender final : public Sender, private TransferEvents {
         exchange_.update_query_time(transfer);
       }
     }
+    if (!is_in_progress(status.state) && std::exchange(transfer.is_deferred, false)) std::erase(deferrals_, &transfer);
     const bool must_inquire =
         status.state == SpoolState::Cancelling || (status.state == SpoolState::Active && transfer.must_resume);
     auto& waiting_inquiries = flows_[flow_index].waiting_inquiries;
@@ -368,7 +369,7 @@ class SpoolSender final : public Sender, private TransferEvents {
   std::size_t backlogged_flow_count_ = 0;
   std::set<std::size_t> changed_flow_indices_;
   std::size_t inquiring_file_count_ = 0;
-  /// By deferral_end_time. A closed transfer gets no receipt, so table_ forgets none of these.
+  /// By deferral_end_time. All are in progress, so table_ forgets none of them.
   std::deque<Transfer*> deferrals_;
 };
 

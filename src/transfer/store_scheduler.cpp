@@ -53,14 +53,14 @@ void StoreScheduler::add_inquiry(FileInquiry inquiry) {
 void StoreScheduler::poll(TimePoint now, WallTime wall_time) {
   monitor_.poll(now);
   for (std::size_t index = 0; index < queues_.size(); ++index) {
+    StoreQueues& queues = queues_[index];
+    while (queues.inquiries.can_start_job()) start_inquiry_job(index, queues.inquiries, now, wall_time);
     if (monitor_.is_failed(index)) continue;
-    for (SegmentQueue* queue : {&queues_[index].small_files, &queues_[index].large_segments}) {
+    for (SegmentQueue* queue : {&queues.small_files, &queues.large_segments}) {
       while (queue->get_start_time().value_or(TimePoint::max()) <= now)
         start_segment_job(index, *queue, now, wall_time);
     }
-    for (InquiryQueue* queue : {&queues_[index].inquiries, &queues_[index].commits}) {
-      while (queue->can_start_job()) start_inquiry_job(index, *queue, now, wall_time);
-    }
+    while (queues.commits.can_start_job()) start_inquiry_job(index, queues.commits, now, wall_time);
   }
   if (collection_time_ && *collection_time_ <= now) start_collection_job(wall_time);
 }

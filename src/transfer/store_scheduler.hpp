@@ -32,7 +32,7 @@ class StoreScheduler {
   /// The scheduler drops a queued segment once no other owner holds `assembly`.
   void add_segment(const std::shared_ptr<const StreamAssembly>& assembly, std::string scratch_path, TimePoint now);
   void add_inquiry(FileInquiry inquiry);
-  /// True from on_store_failed() until a probe succeeds. No job starts for the store of `key` in that time.
+  /// True from on_store_failed() until a probe succeeds. Only inquiries start for the store of `key` then.
   [[nodiscard]] bool is_store_failed(const FileKey& key) const {
     return monitor_.is_failed(store_.get_store_index(key));
   }

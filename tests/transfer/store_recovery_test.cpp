@@ -192,6 +192,23 @@ TEST_F(StoreIsolationTest, FilesOfAFailedStoreDoNotExhaustTheLimitOnOpenFiles) {
   EXPECT_TRUE(network_.deliver_file(submit_files_to_store(network_, 0, 1, 5000).front(), 2s));
 }
 
+TEST_F(StoreIsolationTest, CancellationFreesAStoreThatItsFileHasFilled) {
+  constexpr std::uint64_t kFreeBytes = 50'000;
+  const TestFile file = submit_files_to_store(network_, 1, 1, 10'000'000).front();
+  ASSERT_TRUE(network_.run_until_sent(file, 0.5));
+  ground_.store_file_system->set_operation_hook([&](std::string_view operation, const std::string& path) -> Result<> {
+    const bool is_full = operation == "sync" && path.starts_with("store-b") &&
+                         measure_tree_bytes(network_.store_disk, path) > kFreeBytes &&
+                         measure_tree_bytes(network_.store_disk, "store-b/.crossflow/staging") >= file.size;
+    if (is_full) return make_error(ErrorCode::NoSpace, "cannot sync {}", path);
+    return {};
+  });
+  ASSERT_TRUE(network_.run_until([&] { return ground_.receiver->get_counters().failed_stores == 1; }));
+  ASSERT_TRUE(network_.cancel_file(file));
+  EXPECT_EQ(network_.run_until_final(file, 20s), TransferState::Cancelled);
+  EXPECT_TRUE(network_.deliver_file(submit_files_to_store(network_, 1, 1, 100'000).front()));
+}
+
 TEST(StoreRecoveryTest, NearlyFullStoreCausesBackpressureInsteadOfRetransmission) {
   constexpr std::uint64_t kFreeBytes = 50'000;
   TransferNetwork network({.ground_count = 1, .receiver = {.max_store_backlog_bytes = 1'000'000}});
