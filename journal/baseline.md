@@ -59,3 +59,23 @@ The same method, alternating with 5d87b50; and the first 75 s of `saturated`, al
 | CPU for it, s/GB | 5.68, 5.53, 5.60 | 5.25, 5.07, 5.27 | | |
 | Relay, Gbit/s per core | 4.47, 4.25, 4.28 | 4.50, 4.27, 4.26 | | |
 | Portable relay | 3.56, 3.81, 3.44 | 3.84, 4.11, 3.91 | | |
+
+The whole of `saturated` again, alternating with 8580485.
+
+| Figure | fa2b981 | 8580485 |
+| --- | --- | --- |
+| Efficiency | 0.952, 0.951, 0.688 | 0.952, 0.952, 0.952 |
+| Worst share ratio | 0.885, 0.847, 0.588 | 0.903, 0.919, 0.909 |
+| Small file p99, s | 15.0, 12.1, unreleased | 4.3, 3.5, 2.9 |
+| CPU seconds | 1,449, 1,376, 1,303 | 1,420, 1,329, 1,263 |
+| Largest satellite, MB | 44, 45, 43 | 51, 54, 48 |
+
+The baseline's third run took 70 s longer than the others. It had passed that seed three times, so I suspect the machine, and
+do not count the difference as a gain.
+
+On the 8-core machine of that day, one 4 GB file reached 4.69 and 4.02 Gbit/s, and small files 2,132, 1,501 and 1,513 a second.
+In two alternating pairs, dc147bb moved the file at 4.56 and 4.60 Gbit/s for 5.53 and 4.96 s/GB, and 8580485 at 4.62 and 4.09
+for 5.36 and 5.45. So the 6 Gbit/s target is met only on the faster machines.
+
+That machine also lacked CPU time for `faults`: a quarter of the timers ran late, and efficiency was 0.83 to 0.86. All promises held
+on the three seeds. Its recovery runs missed every target, and so did the run without a fault, so both were repeated on 32 cores.
