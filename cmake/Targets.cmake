@@ -14,7 +14,7 @@ if(CROSSFLOW_PRECOMPILE_HEADERS)
 endif()
 
 function(crossflow_add_subdirectories parent_directory)
-  file(GLOB list_files CONFIGURE_DEPENDS ${parent_directory}/*/CMakeLists.txt)
+  file(GLOB_RECURSE list_files CONFIGURE_DEPENDS ${parent_directory}/CMakeLists.txt)
   foreach(list_file IN LISTS list_files)
     cmake_path(GET list_file PARENT_PATH directory)
     add_subdirectory(${directory})

@@ -172,7 +172,7 @@ paths:
       operationId: getPolicyDocuments
       summary: Get the signed settings and revocations.
       responses:
-        "200": { description: A DocumentList (src/fleet/fleet.proto)., content: { application/x-protobuf: {} } }
+        "200": { description: A DocumentList (src/fleet_documents/fleet.proto)., content: { application/x-protobuf: {} } }
         default: { $ref: "#/components/responses/Error" }
     post:
       operationId: publishPolicyDocuments

@@ -47,9 +47,9 @@ def test_includes_point_to_lower_layers() -> None:
 @pytest.mark.parametrize(
     "module, header, expected",
     [
-        ("link", "node/node.hpp", "link/sample.cpp includes node/node.hpp"),
+        ("link", "node/common/node.hpp", "link/sample.cpp includes node/common/node.hpp"),
         ("coding", "wire/symbol.hpp", "coding/sample.cpp includes wire/symbol.hpp"),
-        ("link", "../node/node.hpp", "link/sample.cpp includes ../node/node.hpp"),
+        ("link", "../node/common/node.hpp", "link/sample.cpp includes ../node/common/node.hpp"),
         ("unlisted", "base/time.hpp", "unlisted is not in LAYERS"),
     ],
 )

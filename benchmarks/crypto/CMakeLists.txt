@@ -1,1 +1,1 @@
-crossflow_add_benchmarks(crypto crossflow_crypto)
+crossflow_add_benchmarks(crypto crossflow_authority)

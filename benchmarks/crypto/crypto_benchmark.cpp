@@ -1,6 +1,6 @@
 #include <benchmark/benchmark.h>
 
-#include "crypto/certificate_authority.hpp"
+#include "authority/certificate_authority.hpp"
 #include "crypto/sha256.hpp"
 
 namespace crossflow {

@@ -1,2 +1,2 @@
 add_executable(impairment_proxy impairment_proxy.cpp)
-target_link_libraries(impairment_proxy PRIVATE crossflow_daemon crossflow_link_model)
+target_link_libraries(impairment_proxy PRIVATE crossflow_daemon_udp crossflow_link_model)

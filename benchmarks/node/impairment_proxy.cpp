@@ -3,8 +3,8 @@
 #include <thread>
 
 #include "base/prefetch.hpp"
-#include "daemon/clock.hpp"
-#include "daemon/udp_socket.hpp"
+#include "daemon/runtime/clock.hpp"
+#include "daemon/udp/udp_socket.hpp"
 #include "testbed/link_model/link_model.hpp"
 
 namespace crossflow {

@@ -2,11 +2,11 @@
 #include <benchmark/benchmark.h>
 #include <fcntl.h>
 
+#include "authority/key_directory.hpp"
 #include "base/posix.hpp"
-#include "crypto/key_directory.hpp"
 #include "crypto/sha256.hpp"
 #include "releases/release_commands.hpp"
-#include "storage/batch_results.hpp"
+#include "storage/store/batch_results.hpp"
 #include "tests/storage/test_support.hpp"
 
 namespace crossflow {

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "transfer/transfer_types.hpp"
+#include "transfer/format/transfer_types.hpp"
 
 namespace crossflow {
 

@@ -4,7 +4,7 @@
 #include <sys/stat.h>
 
 #include "base/posix.hpp"
-#include "transfer/intake.hpp"
+#include "transfer/source/intake.hpp"
 
 namespace crossflow {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "api/driver_statistics.hpp"
-#include "node/node_statistics.hpp"
+#include "node/common/node_statistics.hpp"
 
 namespace crossflow {
 

@@ -1,1 +1,1 @@
-crossflow_add_module(client crossflow_api crossflow_crypto crossflow_fleet crossflow_storage)
+crossflow_add_module(client crossflow_api crossflow_storage_file_system)

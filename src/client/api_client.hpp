@@ -5,7 +5,7 @@
 #include <string>
 
 #include "api/api_types.hpp"
-#include "transfer/intake.hpp"
+#include "transfer/source/intake.hpp"
 
 namespace crossflow {
 

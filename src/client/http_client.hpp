@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "transfer/intake.hpp"
+#include "transfer/source/intake.hpp"
 
 namespace crossflow {
 

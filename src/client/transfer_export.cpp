@@ -1,7 +1,7 @@
 #include "client/transfer_export.hpp"
 
 #include "crypto/sha256.hpp"
-#include "storage/file_system.hpp"
+#include "storage/file_system/file_system.hpp"
 
 namespace crossflow {
 namespace {

@@ -1,1 +1,1 @@
-crossflow_add_module(contact_plan crossflow_fleet crossflow_text nlohmann_json::nlohmann_json)
+crossflow_add_module(contact_plan crossflow_fleet_documents crossflow_text nlohmann_json::nlohmann_json)

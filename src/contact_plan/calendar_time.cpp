@@ -2,7 +2,7 @@
 
 #include <ctime>
 
-#include "fleet/fleet_plan.hpp"
+#include "fleet_documents/fleet_plan.hpp"
 
 namespace crossflow {
 namespace {

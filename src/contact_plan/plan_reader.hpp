@@ -3,7 +3,7 @@
 
 #include <filesystem>
 
-#include "fleet/fleet_plan.hpp"
+#include "fleet_documents/fleet_plan.hpp"
 
 namespace crossflow {
 

@@ -7,7 +7,7 @@
 #include "base/posix.hpp"
 #include "base/timestamp.hpp"
 #include "releases/release_selection.hpp"
-#include "storage/batch_results.hpp"
+#include "storage/store/batch_results.hpp"
 
 namespace crossflow {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "releases/release_commands.hpp"
-#include "storage/delivery_store.hpp"
+#include "storage/store/delivery_store.hpp"
 
 namespace crossflow {
 

@@ -5,8 +5,8 @@
 #include "crypto/secure_random.hpp"
 #include "crypto/x509_credentials.hpp"
 #include "releases/release_selection.hpp"
-#include "storage/batch_results.hpp"
-#include "storage/file_hash.hpp"
+#include "storage/file_system/file_hash.hpp"
+#include "storage/store/batch_results.hpp"
 
 namespace crossflow {
 namespace {

@@ -1,1 +1,1 @@
-crossflow_add_tests(crypto crossflow_crypto crossflow_simulated_credentials)
+crossflow_add_tests(crypto crossflow_authority crossflow_simulated_credentials)

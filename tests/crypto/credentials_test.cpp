@@ -1,8 +1,8 @@
 // The contract that X.509 and simulated credentials share.
 #include <gmock/gmock.h>
 
+#include "authority/certificate_authority.hpp"
 #include "base/random.hpp"
-#include "crypto/certificate_authority.hpp"
 #include "crypto/openssl_objects.hpp"
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
 

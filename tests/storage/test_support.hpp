@@ -8,8 +8,8 @@
 
 #include "base/random.hpp"
 #include "crypto/sha256.hpp"
-#include "storage/delivery_store.hpp"
-#include "storage/spool.hpp"
+#include "storage/spool/spool.hpp"
+#include "storage/store/delivery_store.hpp"
 
 namespace crossflow {
 

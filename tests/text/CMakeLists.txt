@@ -1,1 +1,1 @@
-crossflow_add_tests(text crossflow_text crossflow_storage)
+crossflow_add_tests(text crossflow_text crossflow_storage_file_system)

@@ -1,1 +1,3 @@
-crossflow_add_tests(transfer crossflow_transfer crossflow_simulator)
+add_library(transfer_network STATIC transfer_network.cpp)
+target_include_directories(transfer_network PUBLIC ${PROJECT_SOURCE_DIR})
+target_link_libraries(transfer_network PUBLIC crossflow_simulator GTest::gtest)

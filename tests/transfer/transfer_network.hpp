@@ -7,13 +7,13 @@
 #include <functional>
 #include <map>
 
-#include "storage/delivery_store.hpp"
+#include "storage/store/delivery_store.hpp"
 #include "testbed/scenario/generated_content.hpp"
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 #include "testbed/simulator/virtual_executor.hpp"
-#include "transfer/receiver.hpp"
-#include "transfer/sender.hpp"
+#include "transfer/ground/receiver.hpp"
+#include "transfer/source/sender.hpp"
 
 namespace crossflow {
 

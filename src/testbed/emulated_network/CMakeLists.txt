@@ -1,1 +1,1 @@
-crossflow_add_module(emulated_network crossflow_coding crossflow_daemon crossflow_link_model)
+crossflow_add_module(emulated_network crossflow_coding crossflow_daemon_configuration crossflow_transfer_ground crossflow_link_model)

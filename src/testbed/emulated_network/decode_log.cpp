@@ -6,8 +6,8 @@
 
 #include "base/field_parser.hpp"
 #include "base/posix.hpp"
-#include "daemon/clock.hpp"
-#include "daemon/log.hpp"
+#include "daemon/runtime/clock.hpp"
+#include "daemon/runtime/log.hpp"
 
 namespace crossflow {
 namespace {

@@ -6,7 +6,7 @@
 #include <memory>
 #include <string>
 
-#include "transfer/receiver.hpp"
+#include "transfer/ground/receiver.hpp"
 
 namespace crossflow {
 

@@ -3,8 +3,8 @@
 
 #include <map>
 
-#include "daemon/network.hpp"
-#include "daemon/udp_socket.hpp"
+#include "daemon/runtime/network.hpp"
+#include "daemon/udp/udp_socket.hpp"
 #include "testbed/link_model/link_model.hpp"
 
 namespace crossflow {

@@ -1,7 +1,7 @@
 #include "testbed/emulated_network/link_emulation.hpp"
 
-#include "daemon/configuration.hpp"
-#include "daemon/node_settings_reader.hpp"
+#include "daemon/configuration/configuration.hpp"
+#include "daemon/configuration/node_settings_reader.hpp"
 #include "testbed/emulated_network/decode_log.hpp"
 #include "testbed/emulated_network/emulated_network.hpp"
 
@@ -43,7 +43,7 @@ void read_link(ConfigurationTable& table, const NodeConfiguration& configuration
   links.ports[*port].intervals.push_back({to_model_time(start), to_model_time(end), destination, conditions});
 }
 
-class LinkEmulation final : public Emulation {
+class ConfiguredEmulation final : public LinkEmulation {
  public:
   void read_settings(ConfigurationTable& section, const NodeConfiguration& configuration) override {
     decode_log_path_ = section.get_path("decode_log");
@@ -79,6 +79,6 @@ class LinkEmulation final : public Emulation {
 
 }  // namespace
 
-std::unique_ptr<Emulation> make_link_emulation() { return std::make_unique<LinkEmulation>(); }
+std::unique_ptr<LinkEmulation> make_link_emulation() { return std::make_unique<ConfiguredEmulation>(); }
 
 }  // namespace crossflow

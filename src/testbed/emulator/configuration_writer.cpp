@@ -4,8 +4,8 @@
 
 #include <sstream>
 
+#include "authority/key_directory.hpp"
 #include "base/random.hpp"
-#include "crypto/key_directory.hpp"
 #include "text/text_file.hpp"
 
 namespace crossflow {

@@ -3,10 +3,10 @@
 #include <fcntl.h>
 #include <sys/resource.h>
 
-#include "crypto/key_directory.hpp"
-#include "daemon/socket_address.hpp"
-#include "storage/file_system.hpp"
-#include "storage/s3_client.hpp"
+#include "authority/key_directory.hpp"
+#include "daemon/runtime/socket_address.hpp"
+#include "storage/file_system/file_system.hpp"
+#include "storage/store/s3_client.hpp"
 #include "testbed/emulator/placement.hpp"
 #include "testbed/run_record/run_directory.hpp"
 

@@ -3,7 +3,7 @@
 #include <numeric>
 
 #include "base/format_units.hpp"
-#include "storage/file_system.hpp"
+#include "storage/file_system/file_system.hpp"
 #include "testbed/run_record/link_capacities.hpp"
 
 namespace crossflow {

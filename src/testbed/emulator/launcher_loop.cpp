@@ -4,7 +4,7 @@
 
 #include <csignal>
 
-#include "daemon/clock.hpp"
+#include "daemon/runtime/clock.hpp"
 
 namespace crossflow {
 namespace {

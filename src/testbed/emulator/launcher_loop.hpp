@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "daemon/worker_pool.hpp"
+#include "daemon/runtime/worker_pool.hpp"
 
 namespace crossflow {
 

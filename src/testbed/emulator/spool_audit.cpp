@@ -1,6 +1,6 @@
 #include "testbed/emulator/spool_audit.hpp"
 
-#include "node/satellite_node.hpp"
+#include "node/satellite/satellite_node.hpp"
 #include "testbed/scenario/spooled_content.hpp"
 
 namespace crossflow {

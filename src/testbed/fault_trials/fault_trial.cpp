@@ -1,6 +1,6 @@
 #include "testbed/fault_trials/fault_trial.hpp"
 
-#include "node/satellite_node.hpp"
+#include "node/satellite/satellite_node.hpp"
 #include "testbed/fault_trials/random_plan.hpp"
 #include "testbed/fault_trials/random_scenario.hpp"
 #include "testbed/run_record/promise_checker.hpp"

@@ -17,4 +17,4 @@ string(CONFIGURE "${page}" page @ONLY)
 file(CONFIGURE OUTPUT ${PROJECT_BINARY_DIR}/generated/testbed/report/page_template.inc
      CONTENT "R\"page(@page@)page\"" @ONLY)
 
-crossflow_add_module(report crossflow_daemon crossflow_run_record crossflow_text nlohmann_json::nlohmann_json)
+crossflow_add_module(report crossflow_daemon_http crossflow_run_record crossflow_text nlohmann_json::nlohmann_json)

@@ -1,6 +1,6 @@
 #include "testbed/report/live_report.hpp"
 
-#include "daemon/http_server.hpp"
+#include "daemon/http/http_server.hpp"
 #include "testbed/report/report_data.hpp"
 #include "testbed/report/report_page.hpp"
 

@@ -4,7 +4,7 @@
 // node, and a ground node one per station, in the order of Scenario::nodes.
 #pragma once
 
-#include "node/node_settings.hpp"
+#include "node/common/node_settings.hpp"
 #include "testbed/scenario/scenario.hpp"
 
 namespace crossflow {

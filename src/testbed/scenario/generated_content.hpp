@@ -2,7 +2,7 @@
 #pragma once
 
 #include "testbed/scenario/scenario.hpp"
-#include "transfer/intake.hpp"
+#include "transfer/source/intake.hpp"
 
 namespace crossflow {
 

@@ -10,7 +10,7 @@
 #include "base/identity.hpp"
 #include "base/policy.hpp"
 #include "testbed/link_model/link_model.hpp"
-#include "transfer/transfer_types.hpp"
+#include "transfer/format/transfer_types.hpp"
 
 namespace crossflow {
 

@@ -1,1 +1,1 @@
-crossflow_add_module(simulated_disk crossflow_storage)
+crossflow_add_module(simulated_disk crossflow_storage_file_system)

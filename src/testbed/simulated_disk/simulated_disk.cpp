@@ -1,6 +1,6 @@
 #include "testbed/simulated_disk/simulated_disk.hpp"
 
-#include "storage/buffer_cursor.hpp"
+#include "storage/file_system/buffer_cursor.hpp"
 #include "testbed/simulated_disk/disk_state.hpp"
 
 namespace crossflow {

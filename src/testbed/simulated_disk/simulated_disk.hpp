@@ -6,7 +6,7 @@
 #include <memory>
 #include <string>
 
-#include "storage/file_system.hpp"
+#include "storage/file_system/file_system.hpp"
 
 namespace crossflow {
 

@@ -5,7 +5,7 @@
 
 #include "base/random.hpp"
 #include "base/time.hpp"
-#include "node/control_timer.hpp"
+#include "node/common/control_timer.hpp"
 
 namespace crossflow {
 

@@ -1,6 +1,6 @@
 #include "testbed/simulator/fault_injector.hpp"
 
-#include "node/satellite_node.hpp"
+#include "node/satellite/satellite_node.hpp"
 
 namespace crossflow {
 namespace {

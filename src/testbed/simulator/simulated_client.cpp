@@ -1,6 +1,6 @@
 #include "testbed/simulator/simulated_client.hpp"
 
-#include "node/satellite_node.hpp"
+#include "node/satellite/satellite_node.hpp"
 #include "testbed/scenario/generated_content.hpp"
 
 namespace crossflow {

@@ -1,9 +1,9 @@
 #include "testbed/simulator/simulated_host.hpp"
 
-#include "node/ground_node.hpp"
-#include "node/satellite_node.hpp"
-#include "node/station_node.hpp"
-#include "storage/delivery_store.hpp"
+#include "node/ground/ground_node.hpp"
+#include "node/ground/station_node.hpp"
+#include "node/satellite/satellite_node.hpp"
+#include "storage/store/delivery_store.hpp"
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
 #include "testbed/simulator/virtual_executor.hpp"
 

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "api/node_report.hpp"
-#include "node/node_settings.hpp"
+#include "node/common/node_settings.hpp"
 #include "testbed/run_record/run_recorder.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 #include "testbed/simulator/control_profile.hpp"

@@ -1,6 +1,6 @@
 #include "testbed/simulator/spool_inspection.hpp"
 
-#include "node/satellite_node.hpp"
+#include "node/satellite/satellite_node.hpp"
 #include "testbed/scenario/spooled_content.hpp"
 #include "testbed/simulator/simulated_host.hpp"
 

@@ -5,12 +5,12 @@
 
 #include "api/api_json.hpp"
 #include "api/node_report.hpp"
-#include "daemon/fleet_routes.hpp"
-#include "daemon/http_connection.hpp"
-#include "daemon/task_queue.hpp"
-#include "daemon/transfer_routes.hpp"
-#include "daemon/transfer_service.hpp"
-#include "node/satellite_node.hpp"
+#include "daemon/http/http_connection.hpp"
+#include "daemon/process/fleet_routes.hpp"
+#include "daemon/runtime/task_queue.hpp"
+#include "daemon/satellite/transfer_routes.hpp"
+#include "daemon/satellite/transfer_service.hpp"
+#include "node/satellite/satellite_node.hpp"
 #include "tests/fuzz/targets/fuzz_host.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
 

@@ -1,5 +1,5 @@
 // What anyone without a key can send: the datagrams of a DTLS handshake, and receipts with their certificates.
-#include "crypto/certificate_authority.hpp"
+#include "authority/certificate_authority.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
 
 namespace crossflow {

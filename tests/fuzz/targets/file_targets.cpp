@@ -7,7 +7,7 @@
 #include "contact_plan/calendar_time.hpp"
 #include "contact_plan/plan_import.hpp"
 #include "contact_plan/plan_reader.hpp"
-#include "daemon/configuration.hpp"
+#include "daemon/configuration/configuration.hpp"
 #include "testbed/emulated_network/decode_log.hpp"
 #include "testbed/emulated_network/link_emulation.hpp"
 #include "testbed/scenario/scenario_reader.hpp"
@@ -94,7 +94,7 @@ bool run_csv_file(std::string_view text) {
 }
 
 bool run_node_configuration(std::string_view text) {
-  return load_node_configuration(write_input_file(text), *make_link_emulation()).has_value();
+  return load_node_configuration(write_input_file(text), make_link_emulation().get()).has_value();
 }
 
 /// Form feeds separate the scenario's files.

@@ -1,8 +1,8 @@
 // What one node needs to run in virtual time.
 #pragma once
 
-#include "node/node.hpp"
-#include "node/node_settings.hpp"
+#include "node/common/node.hpp"
+#include "node/common/node_settings.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 #include "testbed/simulator/virtual_executor.hpp"
 #include "tests/fuzz/targets/plaintext_credentials.hpp"

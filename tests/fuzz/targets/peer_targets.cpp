@@ -2,10 +2,10 @@
 // input alters one layer of their traffic behind the cipher, as an authenticated but faulty peer would.
 #include <deque>
 
-#include "fleet/fleet_agent.hpp"
-#include "node/ground_node.hpp"
-#include "node/satellite_node.hpp"
-#include "node/station_node.hpp"
+#include "fleet_documents/fleet_agent.hpp"
+#include "node/ground/ground_node.hpp"
+#include "node/ground/station_node.hpp"
+#include "node/satellite/satellite_node.hpp"
 #include "tests/fuzz/targets/fuzz_host.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
 #include "wire/control_packet.hpp"

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "crypto/certificate_subject.hpp"
-#include "fleet/fleet_plan.hpp"
-#include "fleet/policy_replica.hpp"
+#include "fleet_documents/fleet_plan.hpp"
+#include "fleet_documents/policy_replica.hpp"
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
 #include "tests/storage/test_support.hpp"
 

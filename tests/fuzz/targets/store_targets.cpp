@@ -4,7 +4,7 @@
 #include "base/timestamp.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
-#include "tests/storage/mock_s3_server.hpp"
+#include "tests/storage/store/mock_s3_server.hpp"
 
 namespace crossflow {
 namespace {

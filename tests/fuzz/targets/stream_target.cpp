@@ -2,9 +2,9 @@
 #include "crypto/sha256.hpp"
 #include "tests/fuzz/targets/fuzz_host.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
-#include "transfer/receiver.hpp"
-#include "transfer/status_format.pb.h"
-#include "transfer/stream_header.hpp"
+#include "transfer/format/status_format.pb.h"
+#include "transfer/format/stream_header.hpp"
+#include "transfer/ground/receiver.hpp"
 #include "wire/packet.hpp"
 #include "wire/protobuf_bytes.hpp"
 

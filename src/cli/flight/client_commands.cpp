@@ -1,0 +1,106 @@
+#include <CLI/CLI.hpp>
+
+#include "cli/common/exit_code.hpp"
+#include "cli/flight/flight_commands.hpp"
+#include "client/send_command.hpp"
+#include "client/transfer_commands.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr const char* kExitCodeHelp =
+    "Exit codes: 0 success, 1 failure, 2 bad input, 3 refused for lack of space, 4 no answer or timeout, 5 not found, "
+    "6 conflict.";
+
+int to_exit_code(CommandOutcome outcome) { return outcome ? get_exit_code(*outcome) : kExitSuccess; }
+
+CLI::App* add_client_command(CLI::App& app, const char* name, const char* description, ClientOptions& options) {
+  CLI::App* command = app.add_subcommand(name, description)->footer(kExitCodeHelp);
+  command->add_option("-s,--socket", options.socket_path, "The node's API socket")
+      ->envname("CROSSFLOW_SOCKET")
+      ->capture_default_str();
+  command->add_option("-t,--tenant", options.tenant, "The tenant")->envname("CROSSFLOW_TENANT");
+  command->add_flag("--json", options.prints_json, "Print one JSON object per line");
+  return command;
+}
+
+/// CLI11 reads "[a,b]" as the two arguments a and b, which would select other files or transfers than the user's.
+CLI::Option* add_literal_arguments(CLI::App& command, const char* name, std::vector<std::string>& values,
+                                   const char* description, const char* escape_prefix) {
+  command.validate_positionals();
+  return command.add_option(name, values, description)->check([escape_prefix](const std::string& text) {
+    if (text.starts_with('[') && text.ends_with(']')) {
+      throw CLI::ConversionError(fmt::format("{0} looks like a list; write {1}{0}", text, escape_prefix));
+    }
+    return std::string();
+  });
+}
+
+void add_timeout_option(CLI::App& command, std::optional<double>& seconds) {
+  command.add_option("--timeout", seconds, "Stop retrying and waiting after this many seconds")
+      ->check(CLI::PositiveNumber.description(""));
+}
+
+void add_send_command(CLI::App& app, int& exit_code) {
+  const auto client_options = std::make_shared<ClientOptions>();
+  const auto options = std::make_shared<SendOptions>();
+  CLI::App* command = add_client_command(app, "send", "Submit files to a satellite's spool", *client_options);
+  command->get_option("--tenant")->required();
+  add_literal_arguments(*command, "paths", options->paths, "Files, directories, or - for standard input", "./")
+      ->required();
+  command->add_option("-p,--priority", options->priority, "bulk, normal or urgent")->capture_default_str();
+  command->add_option("--file-id", options->file_id, "ID of a single file; repeating the command is then safe");
+  command->add_option("--name", options->name, "Name of a single file on the ground");
+  command->add_option("-m,--metadata", options->metadata, "KEY=VALUE for the manifest; repeatable")
+      ->allow_extra_args(false);
+  command->add_flag("-w,--wait", options->waits, "Retry refusals, and wait for the ground's receipts");
+  command->add_flag("--retry", options->retries, "Retry while the spool is full or the node is down");
+  command->add_flag("--move", options->removes_files, "Remove each file once the spool holds it durably");
+  command->add_option("-j,--jobs", options->job_count, "Concurrent uploads")
+      ->check(CLI::Range(1, 128))
+      ->capture_default_str();
+  add_timeout_option(*command, options->timeout_seconds);
+  command->callback([=, &exit_code] { exit_code = to_exit_code(run_send_command(*client_options, *options)); });
+}
+
+void add_transfer_command(CLI::App& app, int& exit_code, TransferAction action, const char* name,
+                          const char* description) {
+  const auto client_options = std::make_shared<ClientOptions>();
+  const auto options = std::make_shared<TransferOptions>();
+  CLI::App* command = add_client_command(app, name, description, *client_options);
+  if (action == TransferAction::SetPriority)
+    command->add_option("priority", options->priority, "bulk, normal or urgent")->required();
+  CLI::Option* transfers =
+      add_literal_arguments(*command, "transfers", options->transfers, "Each is FILE_ID or TENANT/FILE_ID", "TENANT/");
+  if (action == TransferAction::Show) {
+    command->add_option("--state", options->state, "List only the transfers in this state")->excludes(transfers);
+    command->add_flag("--node", options->describes_only_node, "List no transfers")->excludes(transfers);
+  } else {
+    transfers->required();
+  }
+  if (action == TransferAction::Export) {
+    transfers->expected(1);
+    command->add_option("-o,--output", options->output_path, "The file to create")->required();
+  }
+  if (action == TransferAction::Show || action == TransferAction::Cancel) {
+    command->add_flag("-w,--wait", options->waits, "Wait until each transfer is final")->needs(transfers);
+    add_timeout_option(*command, options->timeout_seconds);
+  }
+  command->callback(
+      [=, &exit_code] { exit_code = to_exit_code(run_transfer_command(*client_options, action, *options)); });
+}
+
+}  // namespace
+
+void add_client_commands(CLI::App& app, int& exit_code) {
+  using enum TransferAction;
+  add_send_command(app, exit_code);
+  add_transfer_command(app, exit_code, Show, "status", "Show a node, its transfers and why they wait");
+  add_transfer_command(app, exit_code, Cancel, "cancel", "Cancel transfers that the ground has not released");
+  add_transfer_command(app, exit_code, Pause, "pause", "Stop sending transfers, and keep them");
+  add_transfer_command(app, exit_code, Resume, "resume", "Continue paused transfers");
+  add_transfer_command(app, exit_code, SetPriority, "priority", "Change the priority of transfers");
+  add_transfer_command(app, exit_code, Export, "export", "Copy a conflict or failed transfer out of the spool");
+}
+
+}  // namespace crossflow

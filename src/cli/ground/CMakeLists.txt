@@ -1,0 +1,1 @@
+crossflow_add_module(cli_ground crossflow_cli_common crossflow_contact_plan crossflow_publishing crossflow_releases)

@@ -1,0 +1,19 @@
+// `crossflow report`.
+#include <CLI/CLI.hpp>
+
+#include "cli/common/exit_code.hpp"
+#include "cli/testbed/testbed_commands.hpp"
+#include "testbed/report/report_page.hpp"
+
+namespace crossflow {
+
+void add_report_commands(CLI::App& app, int& exit_code) {
+  CLI::App* report = app.add_subcommand("report", "Write DIRECTORY/report.html for a run");
+  const CLI::Option* directory = report->add_option("DIRECTORY", "The --output of emulate or simulate")->required();
+  report->callback([directory, &exit_code] {
+    const auto print_path = [](const std::filesystem::path& path) { fmt::print("Wrote {}\n", path.string()); };
+    exit_code = report_result(write_report_page(directory->as<std::string>()).map(print_path));
+  });
+}
+
+}  // namespace crossflow

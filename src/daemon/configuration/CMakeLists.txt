@@ -1,0 +1,1 @@
+crossflow_add_module(daemon_configuration crossflow_daemon_udp crossflow_text)

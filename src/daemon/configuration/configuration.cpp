@@ -1,0 +1,173 @@
+#include "daemon/configuration/configuration.hpp"
+
+#include <sys/un.h>
+
+#include <set>
+
+#include "daemon/configuration/emulation.hpp"
+#include "daemon/configuration/node_settings_reader.hpp"
+#include "storage/naming/delivery_key.hpp"
+#include "text/configuration_table.hpp"
+
+namespace crossflow {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t kMaxPortCount = 4096;
+constexpr std::size_t kMaxSocketPathBytes = sizeof(sockaddr_un::sun_path) - 1;
+
+void read_ports(ConfigurationTable& root, NodeConfiguration& configuration) {
+  std::set<std::pair<SocketAddress, SocketAddress>> used_addresses;
+  root.read_tables("ports", [&](ConfigurationTable& table) {
+    table.require_keys({"rate_mbps"});
+    const BytesPerSecond rate = table.get_rate("rate_mbps").value_or(0);
+    configuration.node.ports.push_back({rate, table.get_rate("receive_rate_mbps").value_or(rate)});
+    if (configuration.is_emulated) return;
+
+    table.require_keys({"peer"});
+    std::optional<SocketAddress> listen = table.get_parsed("listen", SocketAddress::parse);
+    if (!listen) listen = configuration.listen;
+    if (!listen) table.reject_key("listen", "this key is required, here or at the top level");
+    const std::optional<SocketAddress> peer = read_peer_address(table, listen);
+    if (!listen || !peer) return;
+    configuration.port_addresses.push_back({*listen, *peer});
+    if (*listen == *peer) table.reject_key("peer", "this is the port's own address; give the other node's");
+    if (!used_addresses.emplace(*listen, *peer).second) {
+      table.reject_key("peer", "an earlier port has the same listen and peer addresses; change one of them");
+    }
+  });
+  if (configuration.node.ports.size() > kMaxPortCount)
+    root.reject_key("ports", fmt::format("a node has at most {} ports", kMaxPortCount));
+}
+
+void read_api(ConfigurationTable& root, NodeConfiguration& configuration) {
+  ApiSettings& api = configuration.api;
+  api.socket_path = configuration.state_directory + "/api.sock";
+  root.read_table("api", [&](ConfigurationTable& table) {
+    api.socket_path = table.get_path("socket").value_or(api.socket_path);
+    api.allows_group = table.get_bool("allow_group").value_or(false);
+    api.metrics_address = table.get_parsed("metrics_listen", SocketAddress::parse);
+  });
+  if (api.socket_path.size() > kMaxSocketPathBytes) {
+    root.reject_key("api", fmt::format("the socket path {} exceeds {} bytes; set a shorter api.socket", api.socket_path,
+                                       kMaxSocketPathBytes));
+  }
+}
+
+void read_store(ConfigurationTable& table, StoreSettings& store) {
+  table.require_keys({"locations"});
+  for (const std::string& location : table.get_strings("locations").value_or(std::vector<std::string>())) {
+    store.locations.push_back(location.find("://") == std::string::npos ? table.resolve_path(location) : location);
+  }
+  store.lease_duration = table.get_duration("lease_hours", 1h, 0.01, 100'000);
+}
+
+/// Both paths must be canonical.
+bool is_nested(const fs::path& first, const fs::path& second) {
+  const auto [first_end, second_end] = std::mismatch(first.begin(), first.end(), second.begin(), second.end());
+  return first_end == first.end() || second_end == second.end();
+}
+
+void read_watch(ConfigurationTable& table, NodeConfiguration& configuration) {
+  table.require_keys({"directory", "tenant"});
+  WatchSettings watch{.tenant = table.get_string("tenant").value_or("")};
+  if (const Result<> valid = validate_tenant_name(watch.tenant); !valid)
+    table.reject_key("tenant", valid.error().message);
+  watch.priority = table.get_parsed("priority", parse_priority).value_or(watch.priority);
+  watch.removes_files = table.get_bool("move").value_or(false);
+  watch.settle_time = table.get_duration("settle_s", 1s, 0.01, 86'400).value_or(watch.settle_time);
+  watch.rescan_interval = table.get_duration("rescan_s", 1s, 1, 86'400).value_or(watch.rescan_interval);
+  watch.ignore_patterns = table.get_strings("ignore").value_or(watch.ignore_patterns);
+
+  const std::string directory = table.get_path("directory").value_or("");
+  std::error_code error;
+  watch.directory = fs::canonical(directory, error);
+  if (error || !fs::is_directory(watch.directory, error)) {
+    table.reject_key("directory", fmt::format("{} is not an accessible directory; create it", directory));
+  }
+  // A watcher must never send, or remove, the node's own files.
+  std::vector<fs::path> other_paths{configuration.state_directory, configuration.credential_files.private_key,
+                                    configuration.path};
+  for (const WatchSettings& other : configuration.watches) other_paths.emplace_back(other.directory);
+  for (const fs::path& other_path : other_paths) {
+    if (is_nested(watch.directory, fs::weakly_canonical(other_path, error))) {
+      table.reject_key("directory", fmt::format("it overlaps {}; use a separate directory", other_path.string()));
+    }
+  }
+  configuration.watches.push_back(std::move(watch));
+}
+
+void read_root(ConfigurationTable& root, NodeConfiguration& configuration, Emulation* emulation) {
+  root.require_keys({"state_directory", "keys"});
+  configuration.state_directory = root.get_path("state_directory").value_or("");
+  configuration.listen = root.get_parsed("listen", SocketAddress::parse);
+  configuration.time_origin = root.get_time("time_origin", WallTime()).value_or(WallTime());
+  configuration.worker_thread_count = root.get_integer("worker_threads", 1, 256);
+  UdpSettings& udp = configuration.udp;
+  udp.buffer_bytes =
+      static_cast<int>(root.get_integer("socket_buffer_bytes", 64 << 10, 512 << 20).value_or(udp.buffer_bytes));
+  udp.use_offload = root.get_bool("udp_offload").value_or(udp.use_offload);
+  root.read_table("keys", [&](ConfigurationTable& table) {
+    table.require_keys({"ca_certificate", "certificate", "private_key"});
+    configuration.credential_files = {table.get_path("ca_certificate").value_or(""),
+                                      table.get_path("certificate").value_or(""),
+                                      table.get_path("private_key").value_or("")};
+  });
+  root.read_table("log", [&log = configuration.log](ConfigurationTable& table) {
+    log.level = table.get_parsed("level", parse_log_level).value_or(log.level);
+    log.format = table.get_parsed("format", parse_log_format).value_or(log.format);
+  });
+
+  configuration.is_emulated = root.has_key("emulation");
+  if (configuration.is_emulated && emulation == nullptr)
+    root.reject_key("emulation", "this executable has no link emulation; run the node with crossflow");
+  if (configuration.is_emulated) root.require_keys({"listen"});
+  read_ports(root, configuration);
+  read_node_settings(root, configuration.time_origin, configuration.node);
+  // A satellite cannot know the type of the ground's store. Only scaled-down emulations need smaller segments.
+  if (!configuration.is_emulated && configuration.node.min_segment_bytes < kMinS3SegmentBytes) {
+    root.reject_key("min_segment_bytes", fmt::format("expected at least {}, the smallest part that an S3 store accepts",
+                                                     kMinS3SegmentBytes));
+  }
+  read_api(root, configuration);
+  root.read_table("store", [&](ConfigurationTable& table) { read_store(table, configuration.store); });
+  root.read_tables("watch", [&](ConfigurationTable& table) { read_watch(table, configuration); });
+  if (emulation != nullptr)
+    root.read_table("emulation", [&](ConfigurationTable& table) { emulation->read_settings(table, configuration); });
+}
+
+}  // namespace
+
+std::optional<SocketAddress> read_peer_address(ConfigurationTable& table, const std::optional<SocketAddress>& listen) {
+  return table.get_parsed("peer", [&](std::string_view text) {
+    return SocketAddress::parse_for_family(text, listen ? listen->get_family() : AF_UNSPEC);
+  });
+}
+
+Result<NodeConfiguration> load_node_configuration(const fs::path& path, Emulation* emulation) {
+  NodeConfiguration configuration{.path = path};
+  RETURN_IF_ERROR(ConfigurationTable::read_file(
+      path, [&](ConfigurationTable& root) { read_root(root, configuration, emulation); }));
+  return configuration;
+}
+
+Result<std::unique_ptr<Credentials>> load_node_credentials(const NodeConfiguration& configuration) {
+  const auto make_key_error = [&](std::string_view key, std::string_view problem) {
+    return make_error(ErrorCode::InvalidArgument, "{}: {}: {}", configuration.path.string(), key, problem);
+  };
+  Result<std::unique_ptr<Credentials>> credentials = load_credentials(configuration.credential_files);
+  if (!credentials) return make_key_error("keys", credentials.error().message);
+  const Role role = (*credentials)->get_identity().role;
+  const std::string wrong_role = fmt::format("the certificate has the role {}; remove this section", to_string(role));
+  const bool has_store = !configuration.store.locations.empty();
+  if (role == Role::Ground && !has_store) {
+    return make_key_error("store",
+                          R"(a ground node needs a delivery store; add [store] with locations = ["DIRECTORY"])");
+  }
+  if (role != Role::Ground && has_store) return make_key_error("store", wrong_role);
+  if (role != Role::Satellite && !configuration.watches.empty()) return make_key_error("watch", wrong_role);
+  return credentials;
+}
+
+}  // namespace crossflow

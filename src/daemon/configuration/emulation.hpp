@@ -1,0 +1,26 @@
+// How the testbed replaces a node's network without the daemon depending on it.
+#pragma once
+
+#include <memory>
+
+#include "base/error.hpp"
+
+namespace crossflow {
+
+class ConfigurationTable;
+class Network;
+struct NodeConfiguration;
+
+/// The daemon uses it only if the configuration has an [emulation] section.
+class Emulation {
+ public:
+  virtual ~Emulation() = default;
+
+  /// Runs at the start and at each reload. It does not change an open network.
+  virtual void read_settings(ConfigurationTable& section, const NodeConfiguration& configuration) = 0;
+  virtual Result<std::unique_ptr<Network>> open_network(const NodeConfiguration& configuration) = 0;
+  /// Gives the settings that were read last to the open network. Runs on the node's thread.
+  virtual void apply_settings() = 0;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,88 @@
+#include "daemon/configuration/node_settings_reader.hpp"
+
+#include <set>
+
+#include "storage/naming/names.hpp"
+#include "wire/symbol_batch.hpp"
+
+namespace crossflow {
+namespace {
+
+void read_contacts(ConfigurationTable& root, WallTime time_origin, NodeSettings& settings) {
+  PortIntervals intervals;
+  root.read_tables("contacts", [&](ConfigurationTable& table) {
+    table.require_keys({"peer_name", "start", "end"});
+    const std::optional<PortIndex> port = read_port_index(table, "port", settings.ports.size());
+    const PortSettings defaults = port ? settings.ports[*port] : PortSettings();
+    const PlannedContact contact{.port = port.value_or(0),
+                                 .peer_name = table.get_string("peer_name").value_or(""),
+                                 .start = table.get_time("start", time_origin).value_or(WallTime()),
+                                 .end = table.get_time("end", time_origin).value_or(WallTime()),
+                                 .send_rate = table.get_rate("rate_mbps").value_or(defaults.send_rate),
+                                 .receive_rate = table.get_rate("receive_rate_mbps").value_or(defaults.receive_rate)};
+    intervals.add_interval(table, contact.port, contact.start, contact.end);
+    settings.contacts.push_back(contact);
+  });
+}
+
+FleetPolicy read_tenants(ConfigurationTable& root) {
+  FleetPolicy policy;
+  std::set<std::pair<std::string, std::optional<std::string>>> seen_entries;
+  root.read_tables("tenants", [&](ConfigurationTable& table) {
+    table.require_keys({"name"});
+    const std::string name = table.get_string("name").value_or("");
+    if (const Result<> valid = validate_tenant_name(name); !valid) table.reject_key("name", valid.error().message);
+    const std::optional<std::string> domain = table.get_string("domain");
+    if (!seen_entries.emplace(name, domain).second)
+      table.reject_key("name", "an earlier entry has the same name and domain; remove one of them");
+    TenantTerms& terms = domain ? policy[name].domain_terms[*domain] : policy[name].fleet_terms;
+    terms = {.weight = table.get_number("weight", 1e-9, 1e9).value_or(terms.weight),
+             .min_rate = table.get_number("min_rate_mbps", 0, 1e9).value_or(0) * kMegabitPerSecond,
+             .spool_quota_bytes = table.get_integer("spool_quota_bytes", 0)};
+  });
+  return policy;
+}
+
+}  // namespace
+
+void read_node_settings(ConfigurationTable& root, WallTime time_origin, NodeSettings& settings) {
+  settings.domain = root.get_string("domain").value_or("default");
+  settings.spool_bytes = root.get_integer("spool_bytes", 0).value_or(settings.spool_bytes);
+  settings.relay_buffer_bytes =
+      root.get_integer("relay_buffer_bytes", 64 << 10, std::uint64_t{1} << 40).value_or(settings.relay_buffer_bytes);
+  settings.max_assembly_bytes = root.get_integer("assembly_bytes", 1 << 20).value_or(settings.max_assembly_bytes);
+  settings.express_file_bytes = root.get_integer("express_file_bytes", 0).value_or(settings.express_file_bytes);
+  settings.striped_file_bytes = root.get_integer("striped_file_bytes", 0).value_or(settings.striped_file_bytes);
+  settings.min_segment_bytes =
+      root.get_integer("min_segment_bytes", 64 << 10, 16 << 20).value_or(settings.min_segment_bytes);
+  settings.poll_interval = root.get_duration("poll_interval_ms", 1ms, 0.1, 100).value_or(settings.poll_interval);
+  settings.transmit_start = root.get_time("transmit_start", time_origin);
+  settings.symbol_format.mtu = root.get_integer("mtu", kMinMtu, kMaxMtu).value_or(settings.symbol_format.mtu);
+  settings.generation_size =
+      root.get_integer("generation_size", 1, kMaxGenerationSymbols).value_or(settings.generation_size);
+  settings.round_period = root.get_duration("round_period_ms", 1ms, 10, 60'000).value_or(settings.round_period);
+  settings.routing = root.get_parsed("routing", parse_routing_mode).value_or(settings.routing);
+  settings.coding = root.get_parsed("coding", parse_coding_mode).value_or(settings.coding);
+  settings.policy = std::make_shared<const FleetPolicy>(read_tenants(root));
+  read_contacts(root, time_origin, settings);
+}
+
+std::optional<PortIndex> read_port_index(ConfigurationTable& table, std::string_view key, std::size_t port_count) {
+  table.require_keys({key});
+  const std::optional<std::uint64_t> index = table.get_integer(key, 0);
+  if (index && *index < port_count) return static_cast<PortIndex>(*index);
+  table.reject_key(key, fmt::format("no such port; the file has {} [[ports]], numbered from 0", port_count));
+  return std::nullopt;
+}
+
+void PortIntervals::add_interval(ConfigurationTable& table, PortIndex port, WallTime start, WallTime end) {
+  if (end <= start) table.reject_key("end", "expected a time after start");
+  const auto next = starts_.upper_bound({port, start});
+  if (next != starts_.end() && next->first.first == port && next->second < end) {
+    table.reject_key("start",
+                     fmt::format("the interval overlaps an earlier one of port {}; shorten one of them", port));
+  }
+  starts_[{port, end}] = start;
+}
+
+}  // namespace crossflow

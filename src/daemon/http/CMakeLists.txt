@@ -1,0 +1,2 @@
+find_package(Boost 1.74 REQUIRED)
+crossflow_add_module(daemon_http crossflow_daemon_runtime Boost::headers)

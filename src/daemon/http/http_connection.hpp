@@ -1,0 +1,13 @@
+// HTTP/1.1 on one blocking stream socket.
+#pragma once
+
+#include "daemon/http/http_router.hpp"
+
+namespace crossflow {
+
+/// Serves requests until the peer closes the connection, sends a malformed request or is silent for `timeout`.
+void serve_http_connection(int descriptor, const HttpRouter& router, Duration timeout);
+/// Sends status 503 on a new connection, without reading a request. Does not block.
+void refuse_http_connection(int descriptor, std::string reason);
+
+}  // namespace crossflow

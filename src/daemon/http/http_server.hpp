@@ -1,0 +1,50 @@
+// An HTTP server with a thread for each connection, because an upload blocks on the disk.
+#pragma once
+
+#include <condition_variable>
+#include <list>
+#include <mutex>
+#include <thread>
+
+#include "base/posix.hpp"
+#include "daemon/http/http_router.hpp"
+#include "daemon/runtime/socket_address.hpp"
+
+namespace crossflow {
+
+struct HttpLimits {
+  std::size_t max_connections;  ///< Further connections get status 503.
+  Duration idle_timeout;
+};
+
+/// Replaces a socket file that no process listens on. `mode` gives the file's permissions.
+Result<FileDescriptor> listen_on_unix_socket(const std::string& path, mode_t mode);
+Result<FileDescriptor> listen_on_tcp(const SocketAddress& address);
+
+class HttpServer {
+ public:
+  HttpServer(FileDescriptor listener, HttpRouter router, HttpLimits limits);
+  /// Ends each upload in progress with an error, and waits for the handlers to return.
+  ~HttpServer();
+
+ private:
+  struct Connection {
+    FileDescriptor descriptor;
+    std::jthread thread;
+  };
+
+  void accept_connections(const std::stop_token& stop_token);
+  void start_connection(FileDescriptor descriptor);
+  void serve_connection(std::list<Connection>::iterator connection);
+
+  FileDescriptor listener_;
+  HttpRouter router_;
+  HttpLimits limits_;
+  std::condition_variable has_finished_;
+  std::mutex mutex_;  // Guards the next two members.
+  std::list<Connection> connections_;
+  std::jthread finished_thread_;  // Joined by the next thread that finishes, or by the destructor.
+  std::jthread accept_thread_;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,3 @@
+pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
+crossflow_add_module(daemon_process crossflow_daemon_configuration crossflow_daemon_http PkgConfig::prometheus)
+set_source_files_properties(daemon.cpp metrics.cpp PROPERTIES COMPILE_DEFINITIONS CROSSFLOW_VERSION="${PROJECT_VERSION}")

@@ -1,0 +1,26 @@
+// The process of one node.
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "base/identity.hpp"
+#include "daemon/configuration/emulation.hpp"
+#include "daemon/process/role_service.hpp"
+
+namespace crossflow {
+
+/// What an executable has linked.
+struct DaemonComponents {
+  std::map<Role, RoleFactory> role_factories;
+  Emulation* emulation = nullptr;  ///< Optional.
+};
+
+/// Runs until SIGTERM or SIGINT. Call it before the process has other threads, because it sets the signal mask.
+Result<> run_daemon(const std::filesystem::path& configuration_path, const DaemonComponents& components);
+
+/// Validates the configuration and the keys, and returns a description of the node. Creates and opens nothing.
+Result<std::string> check_daemon_configuration(const std::filesystem::path& configuration_path,
+                                               const DaemonComponents& components);
+
+}  // namespace crossflow

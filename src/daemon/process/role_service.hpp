@@ -1,0 +1,44 @@
+// The part of a node's process that depends on its role. An executable links only the roles that it can run.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/error.hpp"
+
+namespace crossflow {
+
+class HttpRouter;
+class Node;
+class TaskQueue;
+struct NodeConfiguration;
+struct NodeEnvironment;
+struct NodeReport;
+
+/// The referenced objects outlive the service.
+struct RoleEnvironment {
+  const NodeConfiguration& configuration;
+  const NodeEnvironment& node;
+  TaskQueue& tasks;
+};
+
+/// Runs on the node's thread, except where a member states otherwise.
+class RoleService {
+ public:
+  virtual ~RoleService() = default;
+
+  [[nodiscard]] virtual Node& get_node() = 0;
+  virtual void add_routes(HttpRouter& router) = 0;
+  /// Thread-safe.
+  virtual void add_counters(NodeReport& /*report*/) const {}
+  /// Runs after each step of the event loop.
+  virtual void finish_step() {}
+  virtual void apply_configuration(const NodeConfiguration& /*changed*/) {}
+  /// Releases the threads that wait for the node.
+  virtual void close() {}
+};
+
+/// Returns null if a stop signal arrived while it waited for a resource.
+using RoleFactory = std::function<Result<std::unique_ptr<RoleService>>(const RoleEnvironment&)>;
+
+}  // namespace crossflow

@@ -1,0 +1,1 @@
+crossflow_add_module(daemon_runtime crossflow_api crossflow_node_common Threads::Threads)

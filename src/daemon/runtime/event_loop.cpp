@@ -1,0 +1,80 @@
+#include "daemon/runtime/event_loop.hpp"
+
+#include "daemon/runtime/clock.hpp"
+
+namespace crossflow {
+namespace {
+
+/// A step that delivers this many datagrams predicts more within the next poll interval.
+constexpr std::size_t kBusyDatagramCount = 8;
+/// The offset between the clocks changes only when the wall clock is set. Smaller differences are measurement noise.
+constexpr Duration kMinClockStep = 500us;
+
+}  // namespace
+
+EventLoop::EventLoop(Node& node, Network& network, TaskQueue& tasks, Duration poll_interval, WallClock wall_clock)
+    : node_(node),
+      network_(network),
+      tasks_(tasks),
+      poll_interval_(poll_interval),
+      wall_clock_(wall_clock),
+      descriptors_(network.get_descriptors()) {}
+
+void EventLoop::run(const TaskQueue::Task& after_poll) {
+  std::size_t datagram_count = 0;
+  const Network::DatagramHandler handler = [&](PortIndex port, ByteView datagram, TimePoint arrival, TimePoint now) {
+    ++datagram_count;
+    node_.handle_datagram(port, datagram, arrival, now);
+  };
+  TimePoint busy_until;
+  while (true) {
+    const TimePoint step_start = TimePoint::clock::now();
+    update_wall_clock(step_start);
+    const bool has_run_tasks = tasks_.run_tasks(step_start);
+    if (is_stopping_) return;
+    datagram_count = 0;
+    network_.receive_datagrams(wall_clock_, handler);
+    if (datagram_count >= kBusyDatagramCount) busy_until = round_up(step_start + 1ns);
+
+    const TimePoint now = TimePoint::clock::now();
+    if (has_run_tasks || datagram_count > 0 || (node_deadline_ && *node_deadline_ <= now)) {
+      node_.poll(now, network_.get_sink(wall_clock_.to_wall_time(now)));
+      network_.flush_datagrams();
+      node_deadline_ = node_.get_deadline();
+      ++statistics_.polls;
+      after_poll(now);
+    }
+    wait_for_work(step_start, step_start < busy_until);
+  }
+}
+
+void EventLoop::update_wall_clock(TimePoint now) {
+  const WallClock wall_clock = read_wall_clock();
+  if (std::chrono::abs(wall_clock.offset - wall_clock_.offset) < kMinClockStep) return;
+  wall_clock_ = wall_clock;
+  node_.set_wall_clock(wall_clock, now);
+  node_deadline_ = now;
+}
+
+void EventLoop::wait_for_work(TimePoint step_start, bool is_busy) {
+  const TimePoint next_step = round_up(step_start + 1ns);
+  Deadline wake_time = is_busy ? next_step : get_earliest(node_deadline_, network_.get_deadline());
+  if (wake_time) wake_time = round_up(std::clamp(*wake_time, next_step, next_step + 24h));
+  tasks_.wait_for_input(wake_time == next_step ? std::span<const int>() : descriptors_, wake_time);
+  ++statistics_.wakeups;
+  if (wake_time) record_lateness(TimePoint::clock::now() - *wake_time);
+}
+
+void EventLoop::record_lateness(Duration lateness) {
+  if (lateness < 0ns) return;
+  ++statistics_.timed_steps;
+  if (lateness > poll_interval_) ++statistics_.late_steps;
+  statistics_.total_lateness += lateness;
+  statistics_.max_lateness = std::max(statistics_.max_lateness, lateness);
+}
+
+TimePoint EventLoop::round_up(TimePoint time) const {
+  return TimePoint((time.time_since_epoch() + poll_interval_ - 1ns) / poll_interval_ * poll_interval_);
+}
+
+}  // namespace crossflow

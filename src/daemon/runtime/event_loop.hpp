@@ -1,0 +1,40 @@
+// Drives a node with the real clock and network (journal/event-loop.md).
+#pragma once
+
+#include "daemon/runtime/network.hpp"
+#include "daemon/runtime/task_queue.hpp"
+#include "node/common/node.hpp"
+
+namespace crossflow {
+
+/// A step delivers all pending datagrams and tasks, then polls the node once. Deadlines are rounded up to a multiple of
+/// `poll_interval` on the monotonic clock, which all processes of a machine share. Datagrams wake an idle node at once,
+/// and wait for the next multiple on a busy one. Only the loop's thread may call any member.
+class EventLoop {
+ public:
+  EventLoop(Node& node, Network& network, TaskQueue& tasks, Duration poll_interval, WallClock wall_clock);
+
+  /// Runs until a task calls stop(). Calls `after_poll` after each poll of the node.
+  void run(const TaskQueue::Task& after_poll);
+  void stop() { is_stopping_ = true; }
+
+  [[nodiscard]] const LoopStatistics& get_statistics() const { return statistics_; }
+
+ private:
+  void update_wall_clock(TimePoint now);
+  void wait_for_work(TimePoint step_start, bool is_busy);
+  void record_lateness(Duration lateness);
+  [[nodiscard]] TimePoint round_up(TimePoint time) const;
+
+  Node& node_;
+  Network& network_;
+  TaskQueue& tasks_;
+  Duration poll_interval_;
+  WallClock wall_clock_;
+  std::vector<int> descriptors_;
+  Deadline node_deadline_ = TimePoint();
+  LoopStatistics statistics_;
+  bool is_stopping_ = false;
+};
+
+}  // namespace crossflow

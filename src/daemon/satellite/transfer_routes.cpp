@@ -1,0 +1,148 @@
+#include "daemon/satellite/transfer_routes.hpp"
+
+#include <charconv>
+
+#include "api/api_json.hpp"
+#include "daemon/runtime/log.hpp"
+#include "daemon/satellite/transfer_service.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr int kStatusCreated = 201;
+
+template <typename Value>
+Result<HttpResponse> make_response(const Result<Value>& result) {
+  return result.map([](const Value& value) { return HttpResponse{.body = encode_json(value)}; });
+}
+
+Result<std::string> get_required_parameter(const HttpRequest& request, std::string_view name) {
+  if (std::optional<std::string> value = request.find_parameter(name)) return std::move(*value);
+  return make_error(ErrorCode::InvalidArgument, "the query parameter \"{}\" is required", name);
+}
+
+template <typename Number>
+Result<Number> get_number_parameter(const HttpRequest& request, std::string_view name, Number fallback,
+                                    Number maximum) {
+  const std::optional<std::string> text = request.find_parameter(name);
+  if (!text) return fallback;
+  Number value{};
+  const auto [end, error] = std::from_chars(text->data(), text->data() + text->size(), value);
+  if (error == std::errc() && end == text->data() + text->size() && value >= Number{} && value <= maximum) return value;
+  return make_error(ErrorCode::InvalidArgument, "{} is \"{}\"; expected a number from 0 to {}", name, *text, maximum);
+}
+
+Result<TimePoint> get_poll_deadline(const HttpRequest& request) {
+  ASSIGN_OR_RETURN(const double seconds,
+                   get_number_parameter(request, "timeout_s", 0.0, to_seconds(kMaxLongPollTimeout)));
+  return TimePoint::clock::now() + from_seconds(seconds);
+}
+
+TransferKey get_key(const HttpRequest& request) { return {request.path_arguments[0], request.path_arguments[1]}; }
+
+Result<HttpResponse> submit_file(TransferService& service, const HttpRequest& request) {
+  // HTTP gives such a request an empty body, and releasing that would consume the file ID.
+  if (!request.body_bytes && !request.is_chunked) {
+    return make_error(ErrorCode::InvalidArgument, "a submission needs Content-Length or Transfer-Encoding: chunked");
+  }
+  SubmitRequest submission{.file_id = request.find_parameter("file_id"),
+                           .name = request.find_parameter("name").value_or(""),
+                           .size = request.body_bytes};
+  ASSIGN_OR_RETURN(submission.tenant, get_required_parameter(request, "tenant"));
+  ASSIGN_OR_RETURN(submission.priority, parse_priority(request.find_parameter("priority").value_or("normal")));
+  for (const auto& [name, value] : request.query) {
+    if (name.starts_with(kMetadataParameterPrefix))
+      submission.metadata[name.substr(kMetadataParameterPrefix.size())] = value;
+  }
+  ASSIGN_OR_RETURN(const SubmitResponse accepted, service.submit_file(submission, request.body));
+  HttpResponse response{.body = encode_json(accepted)};
+  if (!accepted.is_duplicate) response.status = kStatusCreated;
+  return response;
+}
+
+Result<HttpResponse> list_transfers(TransferService& service, const HttpRequest& request) {
+  TransferFilter filter{.tenant = request.find_parameter("tenant")};
+  if (const std::optional<std::string> state = request.find_parameter("state")) {
+    ASSIGN_OR_RETURN(filter.state, parse_transfer_state(*state));
+  }
+  TransferPage page;
+  ASSIGN_OR_RETURN(page.max_count, get_number_parameter(request, "limit", kMaxPageSize, kMaxPageSize));
+  if (const std::optional<std::string> after = request.find_parameter("after")) {
+    const std::size_t separator = after->find('/');
+    if (separator == std::string::npos)
+      return make_error(ErrorCode::InvalidArgument, "after is \"{}\"; expected TENANT/FILE_ID", *after);
+    page.after = TransferKey{after->substr(0, separator), after->substr(separator + 1)};
+  }
+  return make_response(service.list_transfers(filter, page));
+}
+
+Result<HttpResponse> get_transfer(TransferService& service, const HttpRequest& request) {
+  ASSIGN_OR_RETURN(const TimePoint deadline, get_poll_deadline(request));
+  return make_response(service.wait_for_transfer(get_key(request), deadline));
+}
+
+Result<HttpResponse> read_content(TransferService& service, const HttpRequest& request) {
+  ASSIGN_OR_RETURN(const auto offset, get_number_parameter<std::uint64_t>(request, "offset", 0, kMaxFileBytes));
+  ASSIGN_OR_RETURN(const auto length,
+                   get_number_parameter(request, "length", kMaxContentReadBytes, kMaxContentReadBytes));
+  HttpResponse response{.content_type = "application/octet-stream"};
+  ASSIGN_OR_RETURN(response.body, service.read_content(get_key(request), offset, length));
+  return response;
+}
+
+Result<HttpResponse> set_priority(TransferService& service, const HttpRequest& request) {
+  ASSIGN_OR_RETURN(const Priority priority, get_required_parameter(request, "priority").and_then(parse_priority));
+  const auto change = [priority](Sender& sender, const TransferKey& key, Sender::ChangeCallback callback,
+                                 TimePoint now) { sender.set_priority(key, priority, std::move(callback), now); };
+  return make_response(service.change_transfer(get_key(request), change));
+}
+
+Result<HttpResponse> poll_events(TransferService& service, const HttpRequest& request) {
+  ASSIGN_OR_RETURN(const TimePoint deadline, get_poll_deadline(request));
+  return make_response(service.get_events().wait_for_events(request.find_parameter("cursor").value_or(""), deadline));
+}
+
+using TransferHandler = std::function<Result<HttpResponse>(TransferService&, const HttpRequest&)>;
+
+TransferHandler make_change_handler(const TransferService::Change& change) {
+  return [change](TransferService& service, const HttpRequest& request) {
+    return make_response(service.change_transfer(get_key(request), change));
+  };
+}
+
+TransferHandler make_submit_handler(const std::function<void()>& on_refusal) {
+  return [on_refusal](TransferService& service, const HttpRequest& request) {
+    Result<HttpResponse> response = submit_file(service, request);
+    if (!response && response.error().code == ErrorCode::NoSpace) {
+      on_refusal();
+      log_event(LogLevel::Warning, "transfer_refused", {{"reason", response.error().message}});
+    }
+    return response;
+  };
+}
+
+}  // namespace
+
+void add_transfer_routes(HttpRouter& router, TransferService* service, const std::function<void()>& on_refusal) {
+  const auto add_route = [&](const char* method, const char* path, std::vector<std::string> parameters,
+                             const TransferHandler& handler) {
+    const auto checked_handler = [service, handler](const HttpRequest& request) -> Result<HttpResponse> {
+      if (service == nullptr)
+        return make_error(ErrorCode::InvalidArgument, "this node has no transfers, because it is not a satellite");
+      return handler(*service, request);
+    };
+    router.add_route({method, path, std::move(parameters), checked_handler});
+  };
+  add_route("POST", "/v1/transfers", {"tenant", "file_id", "name", "priority", std::string(kMetadataParameterPrefix)},
+            make_submit_handler(on_refusal));
+  add_route("GET", "/v1/transfers", {"tenant", "state", "after", "limit"}, list_transfers);
+  add_route("GET", "/v1/transfers/{tenant}/{file_id}", {"timeout_s"}, get_transfer);
+  add_route("GET", "/v1/transfers/{tenant}/{file_id}/content", {"offset", "length"}, read_content);
+  add_route("POST", "/v1/transfers/{tenant}/{file_id}/cancel", {}, make_change_handler(&Sender::cancel_transfer));
+  add_route("POST", "/v1/transfers/{tenant}/{file_id}/pause", {}, make_change_handler(&Sender::pause_transfer));
+  add_route("POST", "/v1/transfers/{tenant}/{file_id}/resume", {}, make_change_handler(&Sender::resume_transfer));
+  add_route("POST", "/v1/transfers/{tenant}/{file_id}/priority", {"priority"}, set_priority);
+  add_route("GET", "/v1/events", {"cursor", "timeout_s"}, poll_events);
+}
+
+}  // namespace crossflow

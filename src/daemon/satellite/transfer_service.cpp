@@ -1,0 +1,109 @@
+#include "daemon/satellite/transfer_service.hpp"
+
+#include "crypto/secure_random.hpp"
+#include "daemon/runtime/log.hpp"
+#include "node/satellite/satellite_node.hpp"
+
+namespace crossflow {
+namespace {
+
+void log_final_state(const TransferStatus& status) {
+  const std::string event = fmt::format("transfer_{}", to_string(status.state));
+  const LogField tenant("tenant", status.key.tenant);
+  const LogField file_id("file_id", status.key.file_id);
+  if (status.state == TransferState::Conflict || status.state == TransferState::Failed) {
+    log_event(LogLevel::Error, event, {tenant, file_id, {"name", status.name}, {"reason", status.failure_reason}});
+  } else {
+    log_event(LogLevel::Info, event, {tenant, file_id, {"name", status.name}, {"bytes", status.size}});
+  }
+}
+
+tl::unexpected<Error> make_not_found_error(const TransferKey& key) {
+  return make_error(ErrorCode::NotFound, R"(tenant "{}" has no transfer "{}" on this node)", key.tenant, key.file_id);
+}
+
+}  // namespace
+
+TransferService::TransferService(SatelliteNode& node, TaskQueue& tasks)
+    : node_(node), tasks_(tasks), events_(draw_secure_seed()) {
+  node_.get_sender().set_state_listener([this](const TransferStatus& status, TimePoint /*now*/) {
+    events_.add_event(status);
+    log_final_state(status);
+  });
+}
+
+Result<SubmitResponse> TransferService::submit_file(const SubmitRequest& request, ContentReader& contents) {
+  ASSIGN_OR_RETURN(AcceptedFile file, node_.get_intake().accept_file(request, contents, WallTime::clock::now()));
+  SubmitResponse response{file.status, file.is_duplicate};
+  log_event(LogLevel::Debug, "transfer_accepted",
+            {{"tenant", request.tenant}, {"file_id", file.status.key.file_id}, {"bytes", file.status.size}});
+  // Tasks run in order, so the response need not wait. If the node stops first, its next start loads the file.
+  tasks_.post_task([this, accepted = std::move(file)](TimePoint now) mutable {
+    node_.get_sender().handle_accepted(std::move(accepted), now);
+  });
+  if (response.is_duplicate) {
+    if (Result<TransferReport> current = get_transfer(response.status.key))
+      response.status = std::move(current->status);
+  }
+  return response;
+}
+
+Result<TransferReport> TransferService::get_transfer(const TransferKey& key) {
+  return tasks_.await_result<TransferReport>([&](TimePoint now) -> Result<TransferReport> {
+    std::optional<TransferStatus> status = node_.get_sender().get_status(key);
+    if (!status) return make_not_found_error(key);
+    return make_report(std::move(*status), now);
+  });
+}
+
+Result<TransferReport> TransferService::wait_for_transfer(const TransferKey& key, TimePoint deadline) {
+  ASSIGN_OR_RETURN(EventPage page, events_.wait_for_events("latest", TimePoint()));
+  ASSIGN_OR_RETURN(TransferReport report, get_transfer(key));
+  while (!is_final(report.status.state) && TimePoint::clock::now() < deadline) {
+    ASSIGN_OR_RETURN(page, events_.wait_for_events(page.cursor, deadline));
+    const bool has_event = std::ranges::find(page.events, key, &TransferStatus::key) != page.events.end();
+    if (has_event || page.has_gap || TimePoint::clock::now() >= deadline) {
+      ASSIGN_OR_RETURN(report, get_transfer(key));
+    }
+  }
+  return report;
+}
+
+Result<std::vector<TransferReport>> TransferService::list_transfers(const TransferFilter& filter,
+                                                                    const TransferPage& page) {
+  return tasks_.await_result<std::vector<TransferReport>>([&](TimePoint now) {
+    std::vector<TransferReport> reports;
+    for (TransferStatus& status : node_.get_sender().list_transfers(filter, page))
+      reports.push_back(make_report(std::move(status), now));
+    return reports;
+  });
+}
+
+Result<TransferReport> TransferService::change_transfer(const TransferKey& key, const Change& change) {
+  return tasks_.await_callback<TransferReport>([&](auto finish, TimePoint now) {
+    const auto callback = [this, finish, now](const Result<TransferStatus>& result) {
+      finish(result.map([&](const TransferStatus& status) { return make_report(status, now); }));
+    };
+    change(node_.get_sender(), key, callback, now);
+  });
+}
+
+Result<std::string> TransferService::read_content(const TransferKey& key, std::uint64_t offset, std::size_t length) {
+  ASSIGN_OR_RETURN(const std::optional<SpoolRecord> record, node_.get_spool().find_record(key));
+  if (!record) return make_not_found_error(key);
+  if (record->status.state != SpoolState::Conflict && record->status.state != SpoolState::Failed) {
+    return make_error(ErrorCode::Conflict, "transfer {}/{} can be exported only in the state conflict or failed",
+                      key.tenant, key.file_id);
+  }
+  if (offset >= record->size) return std::string();
+  Bytes content(std::min<std::uint64_t>(length, record->size - offset));
+  RETURN_IF_ERROR(node_.get_spool().read_content(record->handle, offset, std::array{MutableByteView(content)}));
+  return std::string(as_string_view(content));
+}
+
+TransferReport TransferService::make_report(TransferStatus status, TimePoint now) const {
+  const WaitReason reason = node_.get_wait_reason(status.state, now);
+  return {std::move(status), std::string(reason == WaitReason::None ? "" : to_string(reason))};
+}
+
+}  // namespace crossflow

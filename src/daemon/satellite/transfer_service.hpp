@@ -1,0 +1,41 @@
+// A satellite's transfers, for threads other than the node's.
+#pragma once
+
+#include "daemon/runtime/task_queue.hpp"
+#include "daemon/satellite/transfer_events.hpp"
+#include "transfer/source/sender.hpp"
+
+namespace crossflow {
+
+class SatelliteNode;
+
+/// Construct it on the node's thread. Its members are thread-safe, and those that return a Result block.
+class TransferService {
+ public:
+  /// Calls one of the Sender's members that take a ChangeCallback.
+  using Change = std::function<void(Sender&, const TransferKey&, Sender::ChangeCallback, TimePoint now)>;
+
+  TransferService(SatelliteNode& node, TaskQueue& tasks);
+
+  /// Returns once the file is durable. Any later call finds the transfer.
+  Result<SubmitResponse> submit_file(const SubmitRequest& request, ContentReader& contents);
+  /// Waits until the transfer is final or `deadline` has passed.
+  Result<TransferReport> wait_for_transfer(const TransferKey& key, TimePoint deadline);
+  Result<std::vector<TransferReport>> list_transfers(const TransferFilter& filter, const TransferPage& page);
+  Result<TransferReport> change_transfer(const TransferKey& key, const Change& change);
+  /// Returns up to `length` bytes of the spooled copy. Fails with Conflict unless the state is Conflict or Failed, so
+  /// that the API's clients cannot read one another's ordinary files.
+  Result<std::string> read_content(const TransferKey& key, std::uint64_t offset, std::size_t length);
+
+  [[nodiscard]] TransferEvents& get_events() { return events_; }
+
+ private:
+  Result<TransferReport> get_transfer(const TransferKey& key);
+  [[nodiscard]] TransferReport make_report(TransferStatus status, TimePoint now) const;
+
+  SatelliteNode& node_;
+  TaskQueue& tasks_;
+  TransferEvents events_;
+};
+
+}  // namespace crossflow

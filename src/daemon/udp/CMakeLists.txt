@@ -1,0 +1,1 @@
+crossflow_add_module(daemon_udp crossflow_daemon_runtime)

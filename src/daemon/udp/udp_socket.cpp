@@ -1,0 +1,180 @@
+#include "daemon/udp/udp_socket.hpp"
+
+#include <netinet/udp.h>
+
+#include "daemon/runtime/log.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr std::size_t kMaxBatchBytes = 65'507;  // The largest UDP payload over IPv4.
+/// Older kernels limit a batch, with its headers, to the size of 64 datagrams (journal/assumptions.md).
+constexpr std::size_t kMaxBatchDatagrams = 63;
+constexpr std::size_t kMaxPendingBatches = 64;
+/// Small enough that the kernel copies the datagrams out of the L2 cache.
+constexpr std::size_t kSendBufferBytes = 192 << 10;
+
+template <std::size_t Size>
+struct alignas(cmsghdr) ControlBuffer {
+  char bytes[Size];
+};
+
+bool set_option(int descriptor, int level, int name, int value) {
+  return setsockopt(descriptor, level, name, &value, sizeof(value)) == 0;
+}
+
+void set_buffer_sizes(int descriptor, int size) {
+  if (!set_option(descriptor, SOL_SOCKET, SO_SNDBUFFORCE, size)) set_option(descriptor, SOL_SOCKET, SO_SNDBUF, size);
+  if (!set_option(descriptor, SOL_SOCKET, SO_RCVBUFFORCE, size)) set_option(descriptor, SOL_SOCKET, SO_RCVBUF, size);
+  int doubled_size = 0;  // The kernel doubles the value, to allow for its own bookkeeping.
+  socklen_t length = sizeof(doubled_size);
+  getsockopt(descriptor, SOL_SOCKET, SO_RCVBUF, &doubled_size, &length);
+  if (doubled_size / 2 < size) {
+    log_event(LogLevel::Info, "socket_buffer_limited",
+              {{"bytes", doubled_size / 2}, {"fix", fmt::format("for gigabit links, set net.core.rmem_max={}", size)}});
+  }
+}
+
+void read_control_messages(msghdr& header, ReceivedBatch& batch) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr; control = CMSG_NXTHDR(&header, control)) {
+    if (control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) {
+      int size = 0;
+      std::memcpy(&size, CMSG_DATA(control), sizeof(size));
+      if (size > 0) batch.datagram_bytes = static_cast<std::size_t>(size);
+    } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMPNS) {
+      timespec time{};
+      std::memcpy(&time, CMSG_DATA(control), sizeof(time));
+      batch.timestamp = WallTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+    }
+  }
+}
+
+}  // namespace
+
+Result<UdpSocket> UdpSocket::open(const SocketAddress& address, const UdpSettings& settings,
+                                  NetworkCounters& counters) {
+  FileDescriptor descriptor(socket(address.get_family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!descriptor) return make_errno_error(ErrorCode::Io, "cannot create a UDP socket for {}", to_string(address));
+  if (address.get_family() == AF_INET6) set_option(descriptor.get(), IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  if (bind(descriptor.get(), address.data(), address.size()) != 0) {
+    return make_errno_error(ErrorCode::Io, "cannot listen on UDP address {}", to_string(address));
+  }
+  set_buffer_sizes(descriptor.get(), settings.buffer_bytes);
+  if (settings.use_offload) set_option(descriptor.get(), SOL_UDP, UDP_GRO, 1);
+  const bool has_segmentation = settings.use_offload && set_option(descriptor.get(), SOL_UDP, UDP_SEGMENT, 0);
+  return UdpSocket(std::move(descriptor), has_segmentation, counters);
+}
+
+UdpSocket::UdpSocket(FileDescriptor descriptor, bool has_segmentation, NetworkCounters& counters)
+    : descriptor_(std::move(descriptor)),
+      has_segmentation_(has_segmentation),
+      counters_(&counters),
+      send_buffer_(std::make_unique_for_overwrite<std::uint8_t[]>(kSendBufferBytes)) {}
+
+void UdpSocket::enable_timestamps() { set_option(descriptor_.get(), SOL_SOCKET, SO_TIMESTAMPNS, 1); }
+
+bool UdpSocket::can_extend_batch(const SocketAddress& destination, std::size_t size) const {
+  if (!has_segmentation_ || pending_batches_.empty()) return false;
+  const PendingBatch& batch = pending_batches_.back();
+  const bool ends_with_short_datagram = batch.total_bytes != batch.datagram_count * batch.datagram_bytes;
+  return !ends_with_short_datagram && size <= batch.datagram_bytes && batch.datagram_count < kMaxBatchDatagrams &&
+         batch.total_bytes + size <= kMaxBatchBytes && batch.destination == destination;
+}
+
+MutableByteView UdpSocket::append_datagram(const SocketAddress& destination, std::size_t size) {
+  CROSSFLOW_CHECK(size > 0 && size <= kMaxBatchBytes);
+  if (!can_extend_batch(destination, size)) {
+    if (pending_batches_.size() == kMaxPendingBatches || used_bytes_ + kMaxBatchBytes > kSendBufferBytes) {
+      flush_datagrams();
+    }
+    pending_batches_.push_back({.destination = destination, .offset = used_bytes_, .datagram_bytes = size});
+  }
+  pending_batches_.back().total_bytes += size;
+  ++pending_batches_.back().datagram_count;
+  used_bytes_ += size;
+  return {send_buffer_.get() + used_bytes_ - size, size};
+}
+
+void UdpSocket::flush_datagrams() {
+  std::array<mmsghdr, kMaxPendingBatches> messages;
+  std::array<iovec, kMaxPendingBatches> vectors;
+  std::array<ControlBuffer<CMSG_SPACE(sizeof(std::uint16_t))>, kMaxPendingBatches> controls;
+  const std::size_t count = pending_batches_.size();
+  for (std::size_t index = 0; index < count; ++index) {
+    PendingBatch& batch = pending_batches_[index];
+    vectors[index] = {send_buffer_.get() + batch.offset, batch.total_bytes};
+    msghdr& header = messages[index].msg_hdr;
+    header = {.msg_name = &batch.destination.storage,
+              .msg_namelen = batch.destination.size(),
+              .msg_iov = &vectors[index],
+              .msg_iovlen = 1};
+    if (batch.datagram_count == 1) continue;
+    controls[index] = {};
+    header.msg_control = &controls[index];
+    header.msg_controllen = sizeof(controls[index]);
+    const auto segment_size = static_cast<std::uint16_t>(batch.datagram_bytes);
+    cmsghdr* control = CMSG_FIRSTHDR(&header);
+    control->cmsg_level = SOL_UDP;
+    control->cmsg_type = UDP_SEGMENT;
+    control->cmsg_len = CMSG_LEN(sizeof(segment_size));
+    std::memcpy(CMSG_DATA(control), &segment_size, sizeof(segment_size));
+  }
+  for (std::size_t index = 0; index < count;) {
+    const int sent_count = sendmmsg(descriptor_.get(), &messages[index], static_cast<unsigned>(count - index), 0);
+    if (sent_count > 0) {
+      index += static_cast<std::size_t>(sent_count);
+    } else {
+      handle_send_error(pending_batches_[index++], errno);
+    }
+  }
+  counters_->sent_batches += count;
+  pending_batches_.clear();
+  used_bytes_ = 0;
+}
+
+void UdpSocket::handle_send_error(const PendingBatch& batch, int error_number) {
+  std::size_t failed_count = batch.datagram_count;
+  // Segmentation fails on a device without checksum offload (EIO), and if a datagram exceeds the path MTU.
+  if (batch.datagram_count > 1 && (error_number == EIO || error_number == EINVAL || error_number == EMSGSIZE)) {
+    for (std::size_t offset = 0; offset < batch.total_bytes; offset += batch.datagram_bytes) {
+      const std::size_t size = std::min(batch.datagram_bytes, batch.total_bytes - offset);
+      if (sendto(descriptor_.get(), send_buffer_.get() + batch.offset + offset, size, 0, batch.destination.data(),
+                 batch.destination.size()) > 0) {
+        --failed_count;
+      }
+    }
+    if (failed_count == 0) has_segmentation_ = false;
+  }
+  counters_->failed_datagrams += failed_count;
+  log_event(LogLevel::Warning, failed_count == 0 ? "udp_segmentation_disabled" : "udp_send_failed",
+            {{"peer", to_string(batch.destination)}, {"error", std::generic_category().message(error_number)}});
+}
+
+std::span<ReceivedBatch> UdpSocket::receive_batches(std::span<ReceivedBatch> slots) {
+  constexpr std::size_t kSlotCount = std::tuple_size_v<ReceiveSlots>;
+  CROSSFLOW_CHECK(slots.size() <= kSlotCount);
+  std::array<mmsghdr, kSlotCount> messages;
+  std::array<iovec, kSlotCount> vectors;
+  std::array<ControlBuffer<CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))>, kSlotCount> controls;
+  for (std::size_t index = 0; index < slots.size(); ++index) {
+    ReceivedBatch& slot = slots[index];
+    if (!slot.buffer) slot.buffer = std::make_unique_for_overwrite<std::uint8_t[]>(ReceivedBatch::kBufferBytes);
+    vectors[index] = {slot.buffer.get(), ReceivedBatch::kBufferBytes};
+    messages[index].msg_hdr = {.msg_name = &slot.sender.storage,
+                               .msg_namelen = sizeof(slot.sender.storage),
+                               .msg_iov = &vectors[index],
+                               .msg_iovlen = 1,
+                               .msg_control = &controls[index],
+                               .msg_controllen = sizeof(controls[index])};
+  }
+  const int result = recvmmsg(descriptor_.get(), messages.data(), static_cast<unsigned>(slots.size()), 0, nullptr);
+  const auto count = static_cast<std::size_t>(std::max(result, 0));
+  for (std::size_t index = 0; index < count; ++index) {
+    slots[index].total_bytes = slots[index].datagram_bytes = messages[index].msg_len;
+    slots[index].timestamp.reset();
+    read_control_messages(messages[index].msg_hdr, slots[index]);
+  }
+  return slots.first(count);
+}
+
+}  // namespace crossflow

@@ -1,0 +1,1 @@
+crossflow_add_module(daemon_watch crossflow_daemon_runtime)

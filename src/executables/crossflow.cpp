@@ -1,0 +1,35 @@
+// The executable with every role and every command.
+#include "cli/flight/flight_commands.hpp"
+#include "cli/ground/ground_commands.hpp"
+#include "cli/testbed/testbed_commands.hpp"
+#include "daemon/ground/ground_services.hpp"
+#include "daemon/process/daemon.hpp"
+#include "daemon/satellite/satellite_service.hpp"
+#include "testbed/emulated_network/link_emulation.hpp"
+
+int main(int argument_count, char** arguments) {
+  using namespace crossflow;
+  const std::unique_ptr<LinkEmulation> emulation = make_link_emulation();
+  const RoleFactory open_observed_ground_service = [&](const RoleEnvironment& environment) {
+    return emulation->open_observer().and_then(std::bind_front(open_ground_service, std::cref(environment)));
+  };
+  const DaemonComponents components{.role_factories = {{Role::Satellite, open_satellite_service},
+                                                       {Role::Station, open_station_service},
+                                                       {Role::Ground, open_observed_ground_service}},
+                                    .emulation = emulation.get()};
+
+  return run_command_line("crossflow", argument_count, arguments, [&](CLI::App& app, int& exit_code) {
+    add_node_commands(app, exit_code, components);
+    add_client_commands(app, exit_code);
+
+    add_releases_commands(app, exit_code);
+    add_keys_commands(app, exit_code);
+    add_policy_commands(app, exit_code);
+    add_plan_commands(app, exit_code);
+
+    add_emulate_commands(app, exit_code);
+    add_simulate_commands(app, exit_code);
+    add_scenario_commands(app, exit_code);
+    add_report_commands(app, exit_code);
+  });
+}

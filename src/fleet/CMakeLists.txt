@@ -1,2 +1,0 @@
-find_package(Boost REQUIRED)
-crossflow_add_module(fleet crossflow_crypto crossflow_storage Boost::headers)

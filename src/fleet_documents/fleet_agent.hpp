@@ -1,0 +1,68 @@
+// Receives, stores and forwards the operator's signed documents: tenant settings, revocations and contact plans.
+#pragma once
+
+#include <memory>
+
+#include "base/policy.hpp"
+#include "fleet_documents/fleet_status.hpp"
+#include "fleet_documents/fleet_transport.hpp"
+
+namespace crossflow {
+
+class Credentials;
+class Executor;
+class FileSystem;
+class PolicyReplica;
+
+struct FleetAgentSettings {
+  std::string directory;  ///< Created when the first document arrives.
+  /// The published settings are applied on top of it.
+  std::shared_ptr<const FleetPolicy> configured_policy;
+  std::uint64_t seed = 0;
+};
+
+/// What the node must apply.
+struct FleetChanges {
+  std::shared_ptr<const FleetPolicy> policy;  ///< Null if unchanged.
+  std::optional<std::vector<PlannedContact>> contacts;
+  bool has_new_revocations = false;  ///< The credentials already have them; the node ends the affected sessions.
+};
+
+/// Runs on the node's thread. A document that the disk lost or damaged comes from a neighbor again.
+class FleetAgent {
+ public:
+  /// Blocks while it loads the stored documents, and passes their revocations to `credentials`. The first poll()
+  /// returns the stored policy and contacts. The referenced objects must outlive the agent.
+  FleetAgent(FleetAgentSettings settings, Credentials& credentials, FileSystem& file_system, Executor& executor,
+             FleetTransport& transport);
+  ~FleetAgent();
+
+  /// These two do not call the transport.
+  void handle_session_change(PortIndex port, bool is_up);
+  void handle_message(PortIndex port, ByteView message);
+
+  /// Publishes settings and revocations, all or none (see PolicyReplica::publish_documents). If only the write to disk
+  /// fails, they stay published and the write is repeated.
+  void publish_policy_documents(std::span<const Bytes> documents, PublishCallback callback);
+  /// Publishes some chunks of a plan. The plan takes effect once all of its chunks are published.
+  void publish_plan_chunks(std::vector<Bytes> documents, PublishCallback callback);
+
+  /// Call after each input, job completion or acknowledgement on a link, and at get_deadline().
+  [[nodiscard]] FleetChanges poll(TimePoint now);
+  [[nodiscard]] Deadline get_deadline() const;
+
+  [[nodiscard]] const FleetPolicy& get_effective_policy() const;
+  [[nodiscard]] const PolicyReplica& get_policy_replica() const;
+  [[nodiscard]] FleetStatus get_status() const;
+
+ private:
+  struct State;
+
+  void load_policy();
+  void apply_replica();
+  void store_policy();
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,16 @@
+// Converts the messages of fleet.proto to and from bytes. Internal to this module.
+#pragma once
+
+#include "fleet_documents/fleet.pb.h"
+#include "wire/protobuf_bytes.hpp"
+
+namespace crossflow::fleet {
+
+/// As parse_protobuf(), but fails with InvalidArgument, because the API also receives fleet documents.
+template <typename MessageType>
+Result<MessageType> decode_message(ByteView bytes) {
+  return parse_protobuf<MessageType>(bytes).map_error(
+      [](const Error& error) { return Error{ErrorCode::InvalidArgument, error.message}; });
+}
+
+}  // namespace crossflow::fleet

@@ -1,0 +1,175 @@
+#include "fleet_documents/plan_store.hpp"
+
+#include <boost/endian/conversion.hpp>
+
+#include "crypto/sha256.hpp"
+#include "fleet_documents/fleet_messages.hpp"
+#include "fleet_documents/signed_document.hpp"
+
+namespace crossflow {
+namespace {
+
+// The suffix of each file name is its format version.
+constexpr const char* kChunkFileName = "/plan-chunks.1";
+constexpr const char* kContactsFileName = "/contacts.1";  // A SHA-256, then the StoredContacts that it covers.
+constexpr std::size_t kLengthBytes = 4;
+constexpr std::uint64_t kSlotBytes = kLengthBytes + kMaxPlanChunkBytes;
+
+Bytes encode_active_plan(const ActivePlan& active) {
+  fleet::StoredContacts stored;
+  write_plan_id(active.plan, *stored.mutable_plan());
+  for (const PlannedContact& contact : active.contacts) {
+    auto& entry = *stored.add_contacts();
+    entry.set_port(contact.port);
+    entry.set_peer_name(contact.peer_name);
+    entry.set_start_ns(contact.start.time_since_epoch() / 1ns);
+    entry.set_end_ns(contact.end.time_since_epoch() / 1ns);
+    entry.set_send_rate(contact.send_rate);
+    entry.set_receive_rate(contact.receive_rate);
+  }
+  Bytes bytes = encode_protobuf(stored);
+  const Digest digest = compute_sha256(bytes);
+  bytes.insert(bytes.begin(), digest.begin(), digest.end());
+  return bytes;
+}
+
+Result<ActivePlan> decode_active_plan(ByteView bytes) {
+  if (bytes.size() < sizeof(Digest) ||
+      to_digest(bytes.first(sizeof(Digest))) != compute_sha256(bytes.subspan(sizeof(Digest)))) {
+    return make_error(ErrorCode::Corrupt, "the stored contacts fail their checksum");
+  }
+  ASSIGN_OR_RETURN(const auto stored, fleet::decode_message<fleet::StoredContacts>(bytes.subspan(sizeof(Digest))));
+  ActivePlan active;
+  ASSIGN_OR_RETURN(active.plan, read_plan_id(stored.plan()));
+  for (const auto& entry : stored.contacts()) {
+    active.contacts.push_back({entry.port(), entry.peer_name(), WallTime(Duration(entry.start_ns())),
+                               WallTime(Duration(entry.end_ns())), entry.send_rate(), entry.receive_rate()});
+  }
+  return active;
+}
+
+}  // namespace
+
+struct PlanStore::Chunk {
+  Bytes document;
+  PlanId plan;
+  std::uint32_t index;
+  NodeId signer_id;
+  std::string links;
+};
+
+PlanStore::PlanStore(FileSystem& file_system, std::string directory, const Credentials& credentials)
+    : file_system_(file_system), directory_(std::move(directory)), credentials_(credentials) {}
+
+bool PlanStore::has_chunk_file() const { return file_system_.has_path(directory_ + kChunkFileName).value_or(false); }
+
+Result<> PlanStore::open_chunk_file() {
+  if (chunk_file_) return {};
+  RETURN_IF_ERROR(create_directories(file_system_, directory_));
+  ASSIGN_OR_RETURN(chunk_file_, file_system_.open_file(directory_ + kChunkFileName, OpenMode::Create));
+  return {};
+}
+
+Result<PlanStore::Chunk> PlanStore::verify_chunk(Bytes document) const {
+  fleet::DocumentBody body;
+  ASSIGN_OR_RETURN(const DocumentOrigin origin, verify_document(credentials_, document, body));
+  fleet::PlanChunk& chunk = *body.mutable_plan_chunk();
+  ASSIGN_OR_RETURN(const PlanId plan, read_plan_id(chunk.plan()));
+  if (chunk.index() >= plan.chunk_count || document.size() > kMaxPlanChunkBytes) {
+    return make_error(ErrorCode::InvalidArgument, "the document is not a plan chunk of at most {} bytes",
+                      kMaxPlanChunkBytes);
+  }
+  return Chunk{std::move(document), plan, chunk.index(), origin.signer.id, std::move(*chunk.mutable_links())};
+}
+
+Result<PlanStore::Chunk> PlanStore::read_slot(std::uint32_t index) {
+  Bytes slot(kSlotBytes);
+  RETURN_IF_ERROR(chunk_file_->read_bytes(index * kSlotBytes, slot));
+  const std::size_t length = std::min<std::size_t>(boost::endian::load_little_u32(slot.data()), kMaxPlanChunkBytes);
+  return verify_chunk(to_bytes(ByteView(slot).subspan(kLengthBytes, length)));
+}
+
+void PlanStore::adopt_newer_plan(const Chunk& chunk) {
+  if (chunk.plan <= inventory_.plan) return;
+  inventory_ = {chunk.plan, ChunkSet(chunk.plan.chunk_count)};
+  signer_id_ = chunk.signer_id;
+}
+
+Result<> PlanStore::scan_chunks() {
+  RETURN_IF_ERROR(open_chunk_file());
+  ASSIGN_OR_RETURN(const std::uint64_t size, chunk_file_->get_size());
+  for (std::uint32_t index = 0; index < std::min<std::uint64_t>(size / kSlotBytes, kMaxPlanChunkCount); ++index) {
+    const Result<Chunk> chunk = read_slot(index);
+    if (!chunk || chunk->index != index) continue;
+    adopt_newer_plan(*chunk);
+    if (chunk->plan == inventory_.plan) inventory_.chunks.set(index);
+  }
+  return {};
+}
+
+Result<> PlanStore::add_chunk(ByteView document) {
+  ASSIGN_OR_RETURN(const Chunk chunk, verify_chunk(to_bytes(document)));
+  if (chunk.plan < inventory_.plan) {
+    return make_error(ErrorCode::Conflict, "plan {} was replaced by plan {} during its publication", chunk.plan.version,
+                      inventory_.plan.version);
+  }
+  RETURN_IF_ERROR(open_chunk_file());
+  if (chunk.plan > inventory_.plan) RETURN_IF_ERROR(chunk_file_->set_size(chunk.plan.chunk_count * kSlotBytes));
+  adopt_newer_plan(chunk);
+  Bytes slot(kSlotBytes);
+  boost::endian::store_little_u32(slot.data(), static_cast<std::uint32_t>(document.size()));
+  std::ranges::copy(document, slot.begin() + kLengthBytes);
+  RETURN_IF_ERROR(chunk_file_->write_bytes(chunk.index * kSlotBytes, slot));
+  inventory_.chunks.set(chunk.index);
+  return {};
+}
+
+Result<> PlanStore::sync_chunks() {
+  RETURN_IF_ERROR(open_chunk_file());
+  RETURN_IF_ERROR(chunk_file_->sync_data());
+  return file_system_.sync_directory(directory_);
+}
+
+Result<PlanStore::Chunk> PlanStore::read_listed_chunk(std::uint32_t index) {
+  Result<Chunk> chunk = read_slot(index);
+  if (chunk && chunk->plan == inventory_.plan && chunk->index == index) return chunk;
+  inventory_.chunks.reset(index);
+  return make_error(ErrorCode::Corrupt, "chunk {} of plan {} is unreadable: {}", index, inventory_.plan.version,
+                    chunk ? "its slot holds another chunk" : chunk.error().message);
+}
+
+Result<Bytes> PlanStore::read_chunk(const PlanId& plan, std::uint32_t index) {
+  if (plan != inventory_.plan || index >= plan.chunk_count || !inventory_.chunks.test(index)) {
+    return make_error(ErrorCode::NotFound, "chunk {} of plan {} is not stored", index, plan.version);
+  }
+  ASSIGN_OR_RETURN(Chunk chunk, read_listed_chunk(index));
+  return std::move(chunk.document);
+}
+
+void PlanStore::discard_revoked_plan() {
+  if (credentials_.is_revoked(signer_id_)) inventory_ = {};
+}
+
+Result<ActivePlan> PlanStore::activate_plan() {
+  if (!inventory_.is_complete())
+    return make_error(ErrorCode::NotFound, "plan {} is incomplete", inventory_.plan.version);
+  ContactExtractor extractor(credentials_.get_identity().name);
+  Result<> extraction;
+  // Reading continues after a failure, so that one pass finds every damaged chunk.
+  for (std::uint32_t index = 0; index < inventory_.plan.chunk_count; ++index) {
+    const Result<Chunk> chunk = read_listed_chunk(index);
+    if (extraction)
+      extraction = chunk ? extractor.add_block(as_byte_view(chunk->links)) : tl::make_unexpected(chunk.error());
+  }
+  RETURN_IF_ERROR(extraction);
+  ActivePlan active{inventory_.plan, extractor.take_contacts()};
+  RETURN_IF_ERROR(replace_file(file_system_, directory_ + kContactsFileName, encode_active_plan(active)));
+  return active;
+}
+
+Result<ActivePlan> PlanStore::load_active_plan() const {
+  ASSIGN_OR_RETURN(const Bytes bytes, read_whole_file(file_system_, directory_ + kContactsFileName));
+  return decode_active_plan(bytes);
+}
+
+}  // namespace crossflow

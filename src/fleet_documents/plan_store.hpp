@@ -1,0 +1,69 @@
+// A node's copy of the newest contact plan, on disk.
+#pragma once
+
+#include <boost/dynamic_bitset.hpp>
+
+#include "crypto/credentials.hpp"
+#include "fleet_documents/fleet_plan.hpp"
+#include "storage/file_system/file_system.hpp"
+
+namespace crossflow {
+
+using ChunkSet = boost::dynamic_bitset<std::uint8_t>;
+
+struct PlanInventory {
+  PlanId plan;
+  ChunkSet chunks;  ///< Has plan.chunk_count bits.
+
+  [[nodiscard]] bool is_complete() const { return !chunks.empty() && chunks.all(); }
+  bool operator==(const PlanInventory&) const = default;
+};
+
+struct ActivePlan {
+  PlanId plan;
+  std::vector<PlannedContact> contacts;
+};
+
+/// Blocking; calls must not overlap. The file plan-chunks has one fixed-size slot per chunk. It is never synced for a
+/// neighbor's chunk, because each read verifies the signature and a bad chunk is fetched again. The file contacts holds
+/// this node's part of the last complete plan, which stays in effect while a newer plan overwrites the slots.
+class PlanStore {
+ public:
+  PlanStore(FileSystem& file_system, std::string directory, const Credentials& credentials);
+
+  [[nodiscard]] const PlanInventory& get_inventory() const { return inventory_; }
+
+  [[nodiscard]] bool has_chunk_file() const;
+  /// Rebuilds the inventory from the valid slots.
+  Result<> scan_chunks();
+  /// A chunk of a newer plan discards the stored plan. A chunk of an older plan fails with Conflict.
+  Result<> add_chunk(ByteView document);
+  Result<> sync_chunks();
+  /// Fails with NotFound if the chunk is not in the inventory. Any other failure removes it from the inventory.
+  Result<Bytes> read_chunk(const PlanId& plan, std::uint32_t index);
+  /// Forgets a plan whose signer is revoked, so that its version blocks no later plan.
+  void discard_revoked_plan();
+
+  /// Extracts this node's contacts from the complete plan and stores them durably.
+  Result<ActivePlan> activate_plan();
+  /// Returns the result of the last activate_plan(), or NotFound.
+  [[nodiscard]] Result<ActivePlan> load_active_plan() const;
+
+ private:
+  struct Chunk;
+
+  Result<> open_chunk_file();
+  [[nodiscard]] Result<Chunk> verify_chunk(Bytes document) const;
+  Result<Chunk> read_slot(std::uint32_t index);
+  Result<Chunk> read_listed_chunk(std::uint32_t index);
+  void adopt_newer_plan(const Chunk& chunk);
+
+  FileSystem& file_system_;
+  std::string directory_;
+  const Credentials& credentials_;
+  std::unique_ptr<File> chunk_file_;
+  PlanInventory inventory_;
+  NodeId signer_id_ = 0;
+};
+
+}  // namespace crossflow

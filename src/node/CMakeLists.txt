@@ -1,1 +1,0 @@
-crossflow_add_module(node crossflow_control crossflow_crypto crossflow_fleet crossflow_forwarding crossflow_link crossflow_storage crossflow_transfer)

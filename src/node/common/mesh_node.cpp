@@ -1,0 +1,75 @@
+#include "node/common/mesh_node.hpp"
+
+#include "crypto/credentials.hpp"
+#include "node/common/control_timer.hpp"
+#include "node/common/node_seeds.hpp"
+#include "node/common/node_statistics.hpp"
+#include "node/common/port_set.hpp"
+
+namespace crossflow {
+
+MeshNode::MeshNode(const NodeSettings& settings, const NodeEnvironment& environment, TimePoint now)
+    : Node(settings, environment, now),
+      controller_({.id = environment.credentials.get_identity().id,
+                   .role = environment.credentials.get_identity().role,
+                   .domain = settings.domain,
+                   .port_count = settings.ports.size(),
+                   .routing = settings.routing,
+                   .round_period = settings.round_period,
+                   .poll_interval = settings.poll_interval},
+                  *this, derive_seed(environment, SeedLabel::Control), now),
+      control_timer_(environment.control_timer) {
+  controller_.set_policy(settings.policy);
+}
+
+Deadline MeshNode::get_deadline() const { return get_earliest(Node::get_deadline(), controller_.get_deadline()); }
+
+NodeStatistics MeshNode::get_statistics() const {
+  NodeStatistics statistics = Node::get_statistics();
+  statistics.hop_distance = controller_.get_hop_distance();
+  statistics.control = controller_.get_counters();
+  for (PortIndex port = 0; port < statistics.ports.size(); ++port) {
+    statistics.ports[port].planned_rate = controller_.get_planned_rate(port);
+  }
+  return statistics;
+}
+
+void MeshNode::poll_controller(TimePoint now) {
+  const bool is_timed = control_timer_ != nullptr && controller_.get_deadline().value_or(TimePoint::max()) <= now;
+  if (!is_timed) return controller_.poll(now);
+  const std::uint64_t round_count = controller_.get_counters().coordinated_rounds;
+  control_timer_->start_interval();
+  controller_.poll(now);
+  control_timer_->stop_interval(controller_.get_counters().coordinated_rounds > round_count);
+}
+
+void MeshNode::set_policy(const std::shared_ptr<const FleetPolicy>& policy) { controller_.set_policy(policy); }
+
+void MeshNode::on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) {
+  Node::on_session_change(port, peer, now);
+  controller_.handle_session_change(port, now);
+}
+
+void MeshNode::on_usability_change(PortIndex port, TimePoint now) { controller_.handle_link_change(port, now); }
+
+void MeshNode::on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) {
+  if (channel == MessageChannel::Control) {
+    if (control_timer_ != nullptr) control_timer_->start_interval();
+    controller_.handle_message(port, message, now);
+    if (control_timer_ != nullptr) control_timer_->stop_interval(/*has_solved_round=*/false);
+  } else {
+    Node::on_message(port, channel, message, now);
+  }
+}
+
+std::optional<NeighborLink> MeshNode::get_link(PortIndex port) {
+  const LinkStatus& status = get_ports().get_status(port);
+  if (!status.peer) return std::nullopt;
+  return NeighborLink{status.peer->id, status.peer->role, status.capacity, status.round_trip, status.is_usable};
+}
+
+bool MeshNode::send_message(PortIndex port, Bytes message, TimePoint now) {
+  return get_ports().get_link(port).send_message(MessageChannel::Control, std::move(message), now);
+}
+
+}  // namespace crossflow

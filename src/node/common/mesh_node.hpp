@@ -1,0 +1,36 @@
+// What satellites and stations have in common: they take part in the control plane.
+#pragma once
+
+#include "control/controller.hpp"
+#include "node/common/node.hpp"
+
+namespace crossflow {
+
+class MeshNode : public Node, private ControlInputs {
+ public:
+  [[nodiscard]] Deadline get_deadline() const override;
+  [[nodiscard]] NodeStatistics get_statistics() const override;
+
+ protected:
+  MeshNode(const NodeSettings& settings, const NodeEnvironment& environment, TimePoint now);
+
+  void set_policy(const std::shared_ptr<const FleetPolicy>& policy) override;
+  void on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) override;
+  void on_usability_change(PortIndex port, TimePoint now) override;
+  void on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) override;
+
+  void poll_controller(TimePoint now);
+  [[nodiscard]] Controller& get_controller() { return controller_; }
+  [[nodiscard]] const Controller& get_controller() const { return controller_; }
+
+ private:
+  std::optional<NeighborLink> get_link(PortIndex port) override;
+  std::span<const FlowDemand> get_demands() override { return {}; }
+  BytesPerSecond get_ground_capacity() override { return 0; }
+  bool send_message(PortIndex port, Bytes message, TimePoint now) override;
+
+  Controller controller_;
+  ControlTimer* control_timer_;
+};
+
+}  // namespace crossflow

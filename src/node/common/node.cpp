@@ -1,0 +1,89 @@
+#include "node/common/node.hpp"
+
+#include "fleet_documents/fleet_agent.hpp"
+#include "forwarding/routed_message.hpp"
+#include "node/common/node_seeds.hpp"
+#include "node/common/node_statistics.hpp"
+#include "node/common/port_set.hpp"
+
+namespace crossflow {
+
+Node::Node(const NodeSettings& settings, const NodeEnvironment& environment, TimePoint now)
+    : ports_(std::make_unique<PortSet>(settings, environment.credentials, static_cast<PortObserver&>(*this),
+                                       derive_seed(environment, SeedLabel::Ports), now)),
+      fleet_agent_(std::make_unique<FleetAgent>(
+          FleetAgentSettings{environment.state_directory + "/fleet", settings.policy,
+                             derive_seed(environment, SeedLabel::Fleet)},
+          environment.credentials, environment.file_system, environment.executor, *ports_)) {
+  ports_->set_wall_clock(environment.wall_clock, now);
+}
+
+Node::~Node() = default;
+
+void Node::handle_datagram(PortIndex port, ByteView datagram, TimePoint arrival, TimePoint now) {
+  ports_->handle_datagram(port, datagram, arrival, now);
+}
+
+void Node::poll(TimePoint now, DatagramSink& sink) {
+  poll_fleet_agent(now);
+  ports_->update_links(now);
+  poll_role(now);
+  ports_->transmit_datagrams(now, sink);
+}
+
+void Node::poll_fleet_agent(TimePoint now) {
+  FleetChanges changes = fleet_agent_->poll(now);
+  if (changes.policy) set_policy(changes.policy);
+  if (changes.contacts) ports_->set_contacts(std::move(*changes.contacts), now);
+  if (changes.has_new_revocations) ports_->close_revoked_sessions(now);
+}
+
+Deadline Node::get_deadline() const { return get_earliest(ports_->get_deadline(), fleet_agent_->get_deadline()); }
+
+void Node::set_wall_clock(WallClock wall_clock, TimePoint now) { ports_->set_wall_clock(wall_clock, now); }
+
+void Node::set_configured_contacts(std::vector<PlannedContact> contacts, TimePoint now) {
+  if (fleet_agent_->get_status().plan.active_plan.chunk_count == 0) ports_->set_contacts(std::move(contacts), now);
+}
+
+NodeStatistics Node::get_statistics() const {
+  NodeStatistics statistics{.relay_buffer_bytes = ports_->get_buffered_bytes(),
+                            .max_relay_buffer_bytes = ports_->get_max_buffered_bytes(),
+                            .dropped_messages = dropped_message_count_,
+                            .fleet = fleet_agent_->get_status()};
+  for (PortIndex port = 0; port < ports_->size(); ++port) {
+    statistics.ports.push_back({ports_->get_status(port), ports_->get_link(port).get_counters()});
+  }
+  return statistics;
+}
+
+void Node::on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint /*now*/) {
+  fleet_agent_->handle_session_change(port, /*is_up=*/peer != nullptr);
+}
+
+void Node::on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) {
+  if (channel == MessageChannel::Fleet) fleet_agent_->handle_message(port, message);
+  if (channel != MessageChannel::Ground) return;
+  Result<RoutedMessage> routed = decode_routed_message(message, port);
+  if (!routed) {
+    ++dropped_message_count_;
+  } else if (routed->is_request() || routed->route.arrival_ports.empty()) {
+    handle_routed_message(std::move(*routed), now);
+  } else {
+    forward_reply(std::move(*routed), now);
+  }
+}
+
+void Node::send_routed_message(std::optional<PortIndex> port, const RoutedMessage& message, TimePoint now) {
+  if (!port || *port >= ports_->size() ||
+      !ports_->get_link(*port).send_message(MessageChannel::Ground, encode_routed_message(message), now)) {
+    ++dropped_message_count_;
+  }
+}
+
+void Node::forward_reply(RoutedMessage reply, TimePoint now) {
+  const std::optional<PortIndex> port = reply.pop_return_port();
+  send_routed_message(port, reply, now);
+}
+
+}  // namespace crossflow

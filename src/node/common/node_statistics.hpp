@@ -1,0 +1,56 @@
+// A snapshot of a node's counters and gauges. Counters start at 0 in each process.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "control/controller.hpp"
+#include "fleet_documents/fleet_status.hpp"
+#include "forwarding/forwarder_counters.hpp"
+#include "link/link_types.hpp"
+#include "storage/spool/spool.hpp"
+#include "transfer/format/receiver_counters.hpp"
+#include "transfer/source/sender.hpp"
+
+namespace crossflow {
+
+struct PortStatistics {
+  LinkStatus status;
+  LinkCounters counters;
+  BytesPerSecond planned_rate = 0;
+};
+
+struct FlowStatistics {
+  std::string tenant;
+  std::uint64_t unsent_bytes = 0;
+  std::uint64_t sent_bytes = 0;
+  BytesPerSecond share = 0;
+};
+
+/// The members that do not apply to the node's role keep their defaults.
+struct NodeStatistics {
+  std::vector<PortStatistics> ports;
+  /// Symbols in transit: queued, partly received, or sent and not confirmed.
+  std::uint64_t relay_buffer_bytes = 0;
+  std::uint64_t max_relay_buffer_bytes = 0;
+  std::uint64_t dropped_messages = 0;  ///< Status requests and replies without a route.
+  FleetStatus fleet;
+
+  // Satellites and stations.
+  std::optional<unsigned> hop_distance;
+  ControlCounters control;
+
+  // Satellites.
+  ForwarderCounters forwarder;
+  SenderCounters sender;
+  SpoolUsage spool;
+  std::vector<FlowStatistics> flows;
+
+  // Ground nodes.
+  ReceiverCounters receiver;
+  /// Crosslinks and downlinks crossed, summed over receiver.received_symbols.
+  std::uint64_t received_symbol_hops = 0;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,179 @@
+#include "node/common/port_set.hpp"
+
+#include <utility>
+
+#include "base/arithmetic.hpp"
+#include "base/random.hpp"
+#include "crypto/credentials.hpp"
+
+namespace crossflow {
+namespace {
+
+/// A ground node relays nothing, so its credit bounds only the data that arrives after its store has become slow.
+constexpr std::uint64_t kGroundCreditMultiple = 4;
+
+std::uint64_t get_pool_bytes(Role role, std::uint64_t relay_buffer_bytes) {
+  return relay_buffer_bytes * (role == Role::Ground ? kGroundCreditMultiple : 1);
+}
+
+bool accepts_data(Role receiver, Role sender) {
+  return sender == (receiver == Role::Ground ? Role::Station : Role::Satellite);
+}
+
+}  // namespace
+
+PortSet::PortSet(const NodeSettings& settings, Credentials& credentials, PortObserver& observer, std::uint64_t seed,
+                 TimePoint now)
+    : observer_(observer),
+      credentials_(credentials),
+      role_(credentials.get_identity().role),
+      symbol_bytes_(settings.symbol_format.get_symbol_bytes()),
+      credit_pool_(settings.ports.size(), get_pool_bytes(role_, settings.relay_buffer_bytes) / symbol_bytes_),
+      schedule_(settings.contacts) {
+  ports_.reserve(settings.ports.size());
+  for (PortIndex port = 0; port < settings.ports.size(); ++port) {
+    const LinkSettings link_settings{port, settings.symbol_format, settings.coding, settings.poll_interval};
+    ports_.push_back({Link(link_settings, credentials, *this, derive_seed(seed, port), now), settings.ports[port]});
+  }
+}
+
+void PortSet::set_wall_clock(WallClock wall_clock, TimePoint now) {
+  wall_clock_ = wall_clock;
+  apply_contact_plan(now);
+}
+
+void PortSet::set_contacts(std::vector<PlannedContact> contacts, TimePoint now) {
+  schedule_ = ContactSchedule(std::move(contacts));
+  apply_contact_plan(now);
+}
+
+void PortSet::close_revoked_sessions(TimePoint now) {
+  for (Port& port : ports_) {
+    const std::optional<NodeIdentity>& peer = port.link.get_status().peer;
+    if (peer && credentials_.is_revoked(peer->id)) port.link.close_session(now);
+  }
+}
+
+void PortSet::handle_datagram(PortIndex port, ByteView datagram, TimePoint arrival, TimePoint now) {
+  ports_[port].link.handle_datagram(datagram, arrival, now);
+  // Dispatched outside the link's callback, so that the observer may answer on the same link.
+  for (const ReceivedMessage& message : received_messages_)
+    observer_.on_message(message.port, message.channel, message.bytes, now);
+  received_messages_.clear();
+}
+
+void PortSet::update_links(TimePoint now) {
+  if (plan_update_time_ && now >= *plan_update_time_) apply_contact_plan(now);
+  usability_change_time_.reset();
+  std::size_t unconfirmed_symbols = 0;
+  for (PortIndex port = 0; port < size(); ++port) {
+    const LinkStatus& status = get_status(port);
+    unconfirmed_symbols += status.unconfirmed_symbols;
+    if (std::exchange(ports_[port].was_usable, status.is_usable) != status.is_usable)
+      observer_.on_usability_change(port, now);
+  }
+  credit_pool_.set_unconfirmed(unconfirmed_symbols);
+}
+
+void PortSet::transmit_datagrams(TimePoint now, DatagramSink& sink) {
+  max_buffered_bytes_ = std::max(max_buffered_bytes_, get_buffered_bytes());
+  const bool have_limits_changed = credit_pool_.rebalance(now);
+  for (PortIndex port = 0; port < size(); ++port) {
+    if (have_limits_changed) ports_[port].link.set_receive_limit(credit_pool_.get_limit(port));
+    ports_[port].link.poll_transmit(now, sink);
+    if (ports_[port].was_usable != get_status(port).is_usable) usability_change_time_ = now;
+  }
+}
+
+Deadline PortSet::get_deadline() const {
+  Deadline deadline =
+      get_earliest(get_earliest(plan_update_time_, usability_change_time_), credit_pool_.get_deadline());
+  for (const Port& port : ports_) deadline = get_earliest(deadline, port.link.get_deadline());
+  return deadline;
+}
+
+std::optional<EgressLink> PortSet::get_egress_link(PortIndex port) const {
+  const LinkStatus& status = get_status(port);
+  if (!status.is_usable) return std::nullopt;
+  return EgressLink{.capacity = status.capacity,
+                    .round_trip = status.round_trip,
+                    .outstanding_symbols = status.outstanding_symbols,
+                    .allowed_symbols = std::min(status.credit_symbols, credit_pool_.get_free_send_symbols()),
+                    .ready_time = ports_[port].link.get_ready_time(),
+                    .peer_queued_symbols = subtract_saturating(status.outstanding_symbols, status.unconfirmed_symbols),
+                    .is_downlink = status.peer->role == Role::Station};
+}
+
+void PortSet::send_batch(PortIndex port, SymbolBatch batch, TimePoint now) {
+  credit_pool_.add_sent(batch.get_symbol_count());
+  ports_[port].link.send_batch(std::move(batch), now);
+}
+
+void PortSet::release_credit(const std::optional<CreditSource>& source, std::size_t symbol_count, TimePoint now) {
+  if (credit_pool_.remove_queued(source, symbol_count)) ports_[source->port].link.release_symbols(symbol_count, now);
+}
+
+bool PortSet::send_fleet_message(PortIndex port, Bytes message, TimePoint now) {
+  return ports_[port].link.send_message(MessageChannel::Fleet, std::move(message), now);
+}
+
+std::size_t PortSet::get_queued_fleet_bytes(PortIndex port) const {
+  return ports_[port].link.get_queued_message_bytes(MessageChannel::Fleet);
+}
+
+std::uint64_t PortSet::get_buffered_bytes() const {
+  // A ground node has no queue: the symbols for which it withholds credit are already in its receiver.
+  std::size_t symbol_count = role_ == Role::Ground ? 0 : credit_pool_.get_queued_symbols();
+  for (PortIndex port = 0; port < size(); ++port) {
+    const LinkStatus& status = get_status(port);
+    symbol_count += status.unconfirmed_symbols + status.receiving_symbols;
+  }
+  return symbol_count * symbol_bytes_;
+}
+
+void PortSet::on_link_up(PortIndex port, const NodeIdentity& peer, TimePoint now) {
+  if (accepts_data(role_, peer.role)) credit_pool_.open_session(port);
+  plan_update_time_ = now;
+  observer_.on_session_change(port, &peer, now);
+}
+
+void PortSet::on_link_down(PortIndex port, TimePoint now) {
+  credit_pool_.close_session(port);
+  plan_update_time_ = now;
+  observer_.on_session_change(port, nullptr, now);
+}
+
+void PortSet::on_batch_received(PortIndex port, SymbolBatch batch, TimePoint now) {
+  const CreditSource source = credit_pool_.add_received(port, batch.get_symbol_count());
+  observer_.on_batch({std::move(batch), source, now}, now);
+}
+
+void PortSet::on_batch_returned(PortIndex /*port*/, SymbolBatch batch, TimePoint now) {
+  credit_pool_.add_returned(batch.get_symbol_count());
+  observer_.on_batch({std::move(batch), std::nullopt, now}, now);
+}
+
+void PortSet::on_message(PortIndex port, MessageChannel channel, Bytes message, TimePoint /*now*/) {
+  received_messages_.push_back({port, channel, std::move(message)});
+}
+
+void PortSet::apply_contact_plan(TimePoint now) {
+  plan_update_time_.reset();
+  for (PortIndex port = 0; port < size(); ++port) {
+    LinkPlan plan{ports_[port].settings.send_rate, ports_[port].settings.receive_rate};
+    if (const PlannedContact* contact = schedule_.find_contact(port, wall_clock_.to_wall_time(now))) {
+      const TimePoint start = wall_clock_.to_time_point(contact->start);
+      const TimePoint end = wall_clock_.to_time_point(contact->end);
+      plan_update_time_ = get_earliest(plan_update_time_, now < start ? start : end);
+      // The contact does not describe a session with another peer, or one that precedes it.
+      const std::optional<NodeIdentity>& peer = get_status(port).peer;
+      if (!peer || (peer->name == contact->peer_name && now >= start)) {
+        plan = {contact->send_rate, contact->receive_rate, start,
+                schedule_.is_continued(*contact) ? std::nullopt : Deadline(end)};
+      }
+    }
+    ports_[port].link.set_plan(plan, now);
+  }
+}
+
+}  // namespace crossflow

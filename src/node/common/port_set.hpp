@@ -1,0 +1,80 @@
+// A node's links, with the contact plan and the memory budget that they share.
+#pragma once
+
+#include <vector>
+
+#include "fleet_documents/fleet_transport.hpp"
+#include "forwarding/credit_pool.hpp"
+#include "forwarding/egress.hpp"
+#include "link/link.hpp"
+#include "node/common/contact_schedule.hpp"
+#include "node/common/node_settings.hpp"
+#include "node/common/port_observer.hpp"
+
+namespace crossflow {
+
+class PortSet final : public Egress, public FleetTransport, private LinkObserver {
+ public:
+  /// Does not call `observer`. Call set_wall_clock() next.
+  PortSet(const NodeSettings& settings, Credentials& credentials, PortObserver& observer, std::uint64_t seed,
+          TimePoint now);
+
+  void set_wall_clock(WallClock wall_clock, TimePoint now);
+  /// Replaces the contact plan. Sessions stay up, whether or not the new plan lists them.
+  void set_contacts(std::vector<PlannedContact> contacts, TimePoint now);
+  void close_revoked_sessions(TimePoint now);
+
+  void handle_datagram(PortIndex port, ByteView datagram, TimePoint arrival, TimePoint now);
+  /// Applies the contact plan and reports changes of usability. Call it before choosing links.
+  void update_links(TimePoint now);
+  void transmit_datagrams(TimePoint now, DatagramSink& sink);
+  [[nodiscard]] Deadline get_deadline() const;
+
+  [[nodiscard]] std::optional<EgressLink> get_egress_link(PortIndex port) const override;
+  void send_batch(PortIndex port, SymbolBatch batch, TimePoint now) override;
+  void release_credit(const std::optional<CreditSource>& source, std::size_t symbol_count, TimePoint now) override;
+
+  bool send_fleet_message(PortIndex port, Bytes message, TimePoint now) override;
+  [[nodiscard]] std::size_t get_queued_fleet_bytes(PortIndex port) const override;
+
+  [[nodiscard]] std::size_t size() const { return ports_.size(); }
+  [[nodiscard]] Link& get_link(PortIndex port) { return ports_[port].link; }
+  [[nodiscard]] const LinkStatus& get_status(PortIndex port) const { return ports_[port].link.get_status(); }
+  [[nodiscard]] std::uint64_t get_buffered_bytes() const;
+  [[nodiscard]] std::uint64_t get_max_buffered_bytes() const { return max_buffered_bytes_; }
+
+ private:
+  struct Port {
+    Link link;
+    PortSettings settings;
+    bool was_usable = false;
+  };
+  struct ReceivedMessage {
+    PortIndex port;
+    MessageChannel channel;
+    Bytes bytes;
+  };
+
+  void on_link_up(PortIndex port, const NodeIdentity& peer, TimePoint now) override;
+  void on_link_down(PortIndex port, TimePoint now) override;
+  void on_batch_received(PortIndex port, SymbolBatch batch, TimePoint now) override;
+  void on_batch_returned(PortIndex port, SymbolBatch batch, TimePoint now) override;
+  void on_message(PortIndex port, MessageChannel channel, Bytes message, TimePoint now) override;
+
+  void apply_contact_plan(TimePoint now);
+
+  PortObserver& observer_;
+  const Credentials& credentials_;
+  Role role_;
+  std::size_t symbol_bytes_;
+  CreditPool credit_pool_;
+  ContactSchedule schedule_;
+  WallClock wall_clock_;
+  std::vector<Port> ports_;
+  std::vector<ReceivedMessage> received_messages_;
+  std::uint64_t max_buffered_bytes_ = 0;
+  Deadline plan_update_time_;       ///< When a planned contact or a session starts or ends.
+  Deadline usability_change_time_;  ///< Set while update_links() has a change of usability to report.
+};
+
+}  // namespace crossflow

@@ -1,0 +1,1 @@
+crossflow_add_module(node_ground crossflow_node_common crossflow_transfer_ground)

@@ -1,0 +1,43 @@
+// A ground node: decodes what the stations send, releases files to the delivery store and signs receipts.
+#pragma once
+
+#include "forwarding/relay_queue.hpp"
+#include "node/common/node.hpp"
+#include "node/ground/store_health.hpp"
+#include "transfer/ground/receiver.hpp"
+
+namespace crossflow {
+
+class GroundNode final : public Node {
+ public:
+  /// `store` and `observer`, which may be null, must outlive the node.
+  static Result<std::unique_ptr<GroundNode>> open(const NodeSettings& settings, const NodeEnvironment& environment,
+                                                  DeliveryStore& store, ReceiverObserver* observer, TimePoint now);
+
+  [[nodiscard]] Deadline get_deadline() const override;
+  void set_wall_clock(WallClock wall_clock, TimePoint now) override;
+  [[nodiscard]] NodeStatistics get_statistics() const override;
+
+ private:
+  struct WithheldCredit {
+    std::optional<CreditSource> source;
+    std::size_t symbol_count;
+  };
+
+  GroundNode(const NodeSettings& settings, const NodeEnvironment& environment, DeliveryStore& store,
+             ReceiverObserver* observer, TimePoint now);
+
+  void poll_role(TimePoint now) override;
+  void handle_routed_message(RoutedMessage message, TimePoint now) override;
+  void on_batch(RelayedBatch entry, TimePoint now) override;
+  void on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) override;
+  void announce_store_state(TimePoint now);
+
+  Receiver receiver_;
+  StoreHealth store_health_;
+  std::vector<StoreState> announced_states_;  ///< By port.
+  std::vector<WithheldCredit> withheld_credits_;
+  std::uint64_t received_symbol_hops_ = 0;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,57 @@
+#include "node/ground/station_node.hpp"
+
+#include "forwarding/routed_message.hpp"
+#include "node/common/port_set.hpp"
+#include "node/ground/store_health.hpp"
+
+namespace crossflow {
+
+Result<std::unique_ptr<StationNode>> StationNode::open(const NodeSettings& settings, const NodeEnvironment& environment,
+                                                       TimePoint now) {
+  return std::unique_ptr<StationNode>(new StationNode(settings, environment, now));
+}
+
+StationNode::StationNode(const NodeSettings& settings, const NodeEnvironment& environment, TimePoint now)
+    : MeshNode(settings, environment, now), forwarder_(settings.ports.size(), get_ports(), selector_) {}
+
+Deadline StationNode::get_deadline() const { return get_earliest(MeshNode::get_deadline(), forwarder_.get_deadline()); }
+
+void StationNode::poll_role(TimePoint now) {
+  poll_controller(now);
+  forwarder_.poll(now);
+}
+
+void StationNode::handle_routed_message(RoutedMessage message, TimePoint now) {
+  std::map<std::optional<PortIndex>, GroundRequest> requests;
+  for (GroundQuery& query : message.queries)
+    requests[selector_.select_port(query.destination)].push_back(std::move(query));
+  for (auto& [port, queries] : requests) send_routed_message(port, {message.route, std::move(queries)}, now);
+}
+
+void StationNode::on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) {
+  MeshNode::on_session_change(port, peer, now);
+  selector_.remove_port(port);
+  if (peer != nullptr && peer->role == Role::Ground) selector_.add_ground_node(port, peer->id);
+  forwarder_.reassign_batches();
+  get_controller().handle_ground_change(now);
+}
+
+void StationNode::on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) {
+  if (channel != MessageChannel::Control || !selector_.has_port(port))
+    return MeshNode::on_message(port, channel, message, now);
+  selector_.set_stalled(port, !message.empty() && StoreState{message[0]} == StoreState::Stalled);
+  forwarder_.reassign_batches();
+}
+
+void StationNode::on_batch(RelayedBatch entry, TimePoint /*now*/) { forwarder_.enqueue_batch(std::move(entry)); }
+
+BytesPerSecond StationNode::get_ground_capacity() {
+  BytesPerSecond capacity = 0;  // The ground nodes share one backhaul, so their capacities do not add.
+  for (PortIndex port = 0; port < get_ports().size(); ++port) {
+    const LinkStatus& status = get_ports().get_status(port);
+    if (status.peer && status.peer->role == Role::Ground) capacity = std::max(capacity, status.capacity);
+  }
+  return capacity;
+}
+
+}  // namespace crossflow

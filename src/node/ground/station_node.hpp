@@ -1,0 +1,30 @@
+// A ground station: passes data and requests from its antennas to the ground nodes. It has no durable state.
+#pragma once
+
+#include "forwarding/station_forwarder.hpp"
+#include "node/common/mesh_node.hpp"
+
+namespace crossflow {
+
+class StationNode final : public MeshNode {
+ public:
+  static Result<std::unique_ptr<StationNode>> open(const NodeSettings& settings, const NodeEnvironment& environment,
+                                                   TimePoint now);
+
+  [[nodiscard]] Deadline get_deadline() const override;
+
+ private:
+  StationNode(const NodeSettings& settings, const NodeEnvironment& environment, TimePoint now);
+
+  void poll_role(TimePoint now) override;
+  void handle_routed_message(RoutedMessage message, TimePoint now) override;
+  void on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) override;
+  void on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) override;
+  void on_batch(RelayedBatch entry, TimePoint now) override;
+  BytesPerSecond get_ground_capacity() override;
+
+  GroundSelector selector_;
+  StationForwarder forwarder_;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,29 @@
+// Decides when a ground node asks its stations to prefer the other ground nodes.
+#pragma once
+
+#include "transfer/ground/receiver.hpp"
+
+namespace crossflow {
+
+/// A ground node sends its station this byte on the control channel at each change. A session starts as Working.
+enum class StoreState : std::uint8_t { Working = 0, Stalled = 1 };
+
+/// The store is stalled once work has waited for kStallTimeout without a success, whether its calls fail or hang.
+class StoreHealth {
+ public:
+  static constexpr Duration kStallTimeout = 15s;
+  /// A stalled node gets no new work that could succeed, and the cause may be one file, so the state expires.
+  /// It does not while one of several stores has failed, because probes detect that recovery.
+  static constexpr Duration kMaxStallDuration = 5min;
+
+  void update_state(const ReceiverCounters& counters, TimePoint now);
+  [[nodiscard]] StoreState get_state() const { return state_; }
+  [[nodiscard]] Deadline get_deadline() const { return change_time_; }
+
+ private:
+  StoreState state_ = StoreState::Working;
+  Deadline change_time_;
+  std::uint64_t stored_segments_ = 0;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,165 @@
+#include "node/satellite/satellite_node.hpp"
+
+#include "crypto/credentials.hpp"
+#include "forwarding/mesh_forwarder.hpp"
+#include "forwarding/routed_message.hpp"
+#include "node/common/node_seeds.hpp"
+#include "node/common/node_statistics.hpp"
+#include "node/common/port_set.hpp"
+
+namespace crossflow {
+
+std::string_view to_string(WaitReason reason) {
+  static constexpr std::string_view kNames[] = {"none",       "transmit_start", "no_feedback", "no_path",
+                                                "store_down", "ground_silent",  "share",       "receipt"};
+  return kNames[static_cast<std::size_t>(reason)];
+}
+
+std::string get_spool_directory(const std::string& state_directory) { return state_directory + "/spool"; }
+
+Result<std::unique_ptr<SatelliteNode>> SatelliteNode::open(const NodeSettings& settings,
+                                                           const NodeEnvironment& environment, TimePoint now) {
+  const SpoolSettings spool_settings{.directory = get_spool_directory(environment.state_directory),
+                                     .capacity_bytes = settings.spool_bytes,
+                                     .seed = derive_seed(environment, SeedLabel::Spool)};
+  ASSIGN_OR_RETURN(std::unique_ptr<Spool> spool, Spool::open(environment.file_system, spool_settings));
+  const SenderSettings sender_settings{.symbol_format = settings.symbol_format,
+                                       .generation_size = settings.generation_size,
+                                       .coding = settings.coding,
+                                       .express_file_bytes = settings.express_file_bytes,
+                                       .striped_file_bytes = settings.striped_file_bytes,
+                                       .poll_interval = settings.poll_interval,
+                                       .wall_clock = environment.wall_clock};
+  ASSIGN_OR_RETURN(std::unique_ptr<Sender> sender,
+                   Sender::open(sender_settings, *spool, environment.credentials, environment.executor,
+                                derive_seed(environment, SeedLabel::Sender), now));
+  return std::unique_ptr<SatelliteNode>(
+      new SatelliteNode(settings, environment, std::move(spool), std::move(sender), now));
+}
+
+SatelliteNode::SatelliteNode(const NodeSettings& settings, const NodeEnvironment& environment,
+                             std::unique_ptr<Spool> spool, std::unique_ptr<Sender> sender, TimePoint now)
+    : MeshNode(settings, environment, now),
+      id_(environment.credentials.get_identity().id),
+      spool_(std::move(spool)),
+      intake_({settings.domain, settings.symbol_format.has_payload, settings.min_segment_bytes}, *spool_,
+              settings.policy, derive_seed(environment, SeedLabel::Intake)),
+      sender_(std::move(sender)),
+      forwarder_(std::make_unique<MeshForwarder>(
+          ForwardingSettings{settings.ports.size(), settings.symbol_format.get_symbol_bytes(), settings.routing,
+                             settings.poll_interval, settings.express_file_bytes},
+          get_ports(), static_cast<const RoutingPlan&>(*this), *sender_)),
+      wall_clock_(environment.wall_clock),
+      transmit_start_(settings.transmit_start) {}
+
+SatelliteNode::~SatelliteNode() = default;
+
+Deadline SatelliteNode::get_deadline() const {
+  Deadline deadline = get_earliest(MeshNode::get_deadline(), sender_->get_deadline());
+  if (transmit_start_) deadline = get_earliest(deadline, wall_clock_.to_time_point(*transmit_start_));
+  return get_earliest(deadline, forwarder_->get_deadline());
+}
+
+void SatelliteNode::set_wall_clock(WallClock wall_clock, TimePoint now) {
+  MeshNode::set_wall_clock(wall_clock, now);
+  sender_->set_wall_clock(wall_clock);
+  wall_clock_ = wall_clock;
+}
+
+NodeStatistics SatelliteNode::get_statistics() const {
+  NodeStatistics statistics = MeshNode::get_statistics();
+  statistics.forwarder = forwarder_->get_counters();
+  statistics.sender = sender_->get_counters();
+  statistics.spool = spool_->get_usage();
+  for (const FlowBacklog& flow : sender_->get_flows()) {
+    const std::size_t index = statistics.flows.size();
+    statistics.flows.push_back(
+        {flow.tenant, flow.unsent_bytes, forwarder_->get_flow_totals(index).sent_bytes, get_share(index)});
+  }
+  return statistics;
+}
+
+WaitReason SatelliteNode::get_wait_reason(TransferState state, TimePoint now) const {
+  if (is_final(state) || state == TransferState::Paused) return WaitReason::None;
+  if (transmit_start_ && wall_clock_.to_wall_time(now) < *transmit_start_) return WaitReason::TransmitStart;
+  if (!find_port_to_ground()) {
+    for (PortIndex port = 0; port < get_ports().size(); ++port) {
+      if (get_ports().get_status(port).is_silent) return WaitReason::NoFeedback;
+    }
+    return WaitReason::NoPath;
+  }
+  const GroundCondition ground = sender_->get_ground_condition();
+  if (ground.is_store_down) return WaitReason::StoreDown;
+  if (ground.is_silent) return WaitReason::GroundSilent;
+  return state == TransferState::Queued || state == TransferState::Sending ? WaitReason::Share : WaitReason::Receipt;
+}
+
+void SatelliteNode::poll_role(TimePoint now) {
+  if (transmit_start_ && wall_clock_.to_wall_time(now) >= *transmit_start_) transmit_start_.reset();
+  report_new_demand(now);
+  poll_controller(now);
+  const std::optional<PortIndex> port_to_ground = find_port_to_ground();
+  sender_->set_path_available(port_to_ground.has_value(), now);
+  forwarder_->poll(now, /*may_send_own_data=*/!transmit_start_);
+  while (std::optional<GroundRequest> request = sender_->poll_request(now)) {
+    send_routed_message(port_to_ground, {.route = {.source = id_}, .queries = std::move(*request)}, now);
+  }
+}
+
+void SatelliteNode::handle_routed_message(RoutedMessage message, TimePoint now) {
+  if (message.is_request()) {
+    send_routed_message(find_port_to_ground(), message, now);
+  } else if (message.route.source == id_) {
+    sender_->handle_reply(message.reply_payload, now);
+  }
+}
+
+void SatelliteNode::set_policy(const std::shared_ptr<const FleetPolicy>& policy) {
+  MeshNode::set_policy(policy);
+  intake_.set_policy(policy);
+}
+
+void SatelliteNode::on_batch(RelayedBatch entry, TimePoint /*now*/) { forwarder_->enqueue_batch(std::move(entry)); }
+
+std::span<const FlowDemand> SatelliteNode::get_demands() {
+  demands_.clear();
+  for (const FlowBacklog& flow : sender_->get_flows()) {
+    const FlowTotals totals = forwarder_->get_flow_totals(demands_.size());
+    demands_.push_back({flow.tenant, flow.unsent_bytes, totals.sent_bytes, totals.express_bytes});
+  }
+  return demands_;
+}
+
+BytesPerSecond SatelliteNode::get_planned_rate(PortIndex port) const { return get_controller().get_planned_rate(port); }
+
+bool SatelliteNode::has_planned_inflow(PortIndex port) const { return get_controller().has_planned_inflow(port); }
+
+bool SatelliteNode::is_closer_to_ground(PortIndex port) const {
+  const std::optional<unsigned> neighbor_distance = get_controller().get_neighbor_distance(port);
+  return neighbor_distance && neighbor_distance < get_controller().get_hop_distance();
+}
+
+BytesPerSecond SatelliteNode::get_share(std::size_t flow_index) const { return get_controller().get_share(flow_index); }
+
+Duration SatelliteNode::get_deadline_advance(std::size_t flow_index) const {
+  return get_controller().get_deadline_advance(flow_index);
+}
+
+void SatelliteNode::report_new_demand(TimePoint now) {
+  const std::span<const FlowBacklog> flows = sender_->get_flows();
+  had_backlog_.resize(flows.size());
+  for (std::size_t index = 0; index < flows.size(); ++index) {
+    const bool has_backlog = flows[index].unsent_bytes > 0;
+    if (has_backlog && !had_backlog_[index]) get_controller().handle_demand_change(now);
+    had_backlog_[index] = has_backlog;
+  }
+}
+
+std::optional<PortIndex> SatelliteNode::find_port_to_ground() const {
+  for (PortIndex port = 0; port < get_ports().size(); ++port) {
+    if (get_ports().get_status(port).is_usable && is_closer_to_ground(port)) return port;
+  }
+  return std::nullopt;
+}
+
+}  // namespace crossflow

@@ -1,0 +1,79 @@
+// A satellite: spools and sends its own files, and relays those of others.
+#pragma once
+
+#include "forwarding/routing_plan.hpp"
+#include "node/common/mesh_node.hpp"
+#include "transfer/source/sender.hpp"
+
+namespace crossflow {
+
+class MeshForwarder;
+
+/// What limits an open transfer.
+enum class WaitReason : std::uint8_t {
+  None,           ///< The transfer is final or paused.
+  TransmitStart,  ///< NodeSettings::transmit_start is in the future.
+  NoFeedback,     ///< There is no path, and a link is up but its peer does not answer.
+  NoPath,         ///< No neighbor has a path to a working station.
+  StoreDown,      ///< A ground node reports that the delivery store fails.
+  GroundSilent,   ///< Status requests get no reply.
+  Share,          ///< The tenant's files are leaving at the rate that its share and the links allow.
+  Receipt         ///< Everything is sent, and the ground has not yet confirmed the result.
+};
+
+/// Returns the stable snake_case name that the API uses.
+std::string_view to_string(WaitReason reason);
+
+/// Returns the directory of the spool of a satellite with this state directory.
+std::string get_spool_directory(const std::string& state_directory);
+
+class SatelliteNode final : public MeshNode, private RoutingPlan {
+ public:
+  /// Blocks while it opens and loads the spool.
+  static Result<std::unique_ptr<SatelliteNode>> open(const NodeSettings& settings, const NodeEnvironment& environment,
+                                                     TimePoint now);
+  ~SatelliteNode() override;
+
+  [[nodiscard]] Deadline get_deadline() const override;
+  void set_wall_clock(WallClock wall_clock, TimePoint now) override;
+  /// Replaces NodeSettings::transmit_start.
+  void set_transmit_start(std::optional<WallTime> time) { transmit_start_ = time; }
+  [[nodiscard]] NodeStatistics get_statistics() const override;
+
+  /// Any thread may use these two.
+  [[nodiscard]] Intake& get_intake() { return intake_; }
+  [[nodiscard]] Spool& get_spool() { return *spool_; }
+  /// Poll the node after each non-const call.
+  [[nodiscard]] Sender& get_sender() { return *sender_; }
+  [[nodiscard]] WaitReason get_wait_reason(TransferState state, TimePoint now) const;
+
+ private:
+  SatelliteNode(const NodeSettings& settings, const NodeEnvironment& environment, std::unique_ptr<Spool> spool,
+                std::unique_ptr<Sender> sender, TimePoint now);
+
+  void poll_role(TimePoint now) override;
+  void handle_routed_message(RoutedMessage message, TimePoint now) override;
+  void set_policy(const std::shared_ptr<const FleetPolicy>& policy) override;
+  void on_batch(RelayedBatch entry, TimePoint now) override;
+  std::span<const FlowDemand> get_demands() override;
+  [[nodiscard]] BytesPerSecond get_planned_rate(PortIndex port) const override;
+  [[nodiscard]] bool has_planned_inflow(PortIndex port) const override;
+  [[nodiscard]] bool is_closer_to_ground(PortIndex port) const override;
+  [[nodiscard]] BytesPerSecond get_share(std::size_t flow_index) const override;
+  [[nodiscard]] Duration get_deadline_advance(std::size_t flow_index) const override;
+
+  void report_new_demand(TimePoint now);
+  [[nodiscard]] std::optional<PortIndex> find_port_to_ground() const;
+
+  NodeId id_;
+  std::unique_ptr<Spool> spool_;
+  Intake intake_;
+  std::unique_ptr<Sender> sender_;
+  std::unique_ptr<MeshForwarder> forwarder_;
+  WallClock wall_clock_;
+  std::optional<WallTime> transmit_start_;  ///< nullopt once it has passed.
+  std::vector<bool> had_backlog_;
+  std::vector<FlowDemand> demands_;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,1 @@
+crossflow_add_module(publishing crossflow_authority crossflow_client crossflow_fleet_documents)

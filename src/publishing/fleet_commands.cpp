@@ -1,0 +1,208 @@
+#include "publishing/fleet_commands.hpp"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "authority/key_directory.hpp"
+#include "base/format_units.hpp"
+#include "client/http_client.hpp"
+#include "fleet_documents/policy_replica.hpp"
+
+namespace crossflow {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr Duration kTimeout = 120s;
+constexpr const char* kPolicyDocumentsPath = "/v1/fleet/policy-documents";
+constexpr std::size_t kChunksPerRequest = 256;
+
+Result<Json> fetch_report(HttpClient& client) {
+  ASSIGN_OR_RETURN(const std::string text, client.send_get("/v1/fleet"));
+  Json report = Json::parse(text, nullptr, /*allow_exceptions=*/false);
+  if (!report.is_object()) return make_error(ErrorCode::Corrupt, "the node's fleet report is not a JSON object");
+  return report;
+}
+
+Result<PolicyReplica> fetch_replica(HttpClient& client, const SignatureVerifier& verifier) {
+  ASSIGN_OR_RETURN(const std::string encoded, client.send_get(kPolicyDocumentsPath));
+  ASSIGN_OR_RETURN(const std::vector<Bytes> documents, decode_document_list(as_byte_view(encoded)));
+  PolicyReplica replica(verifier);
+  for (const Bytes& document : documents) RETURN_IF_ERROR(replica.merge_document(document));
+  return replica;
+}
+
+Result<> post_documents(HttpClient& client, const char* path, std::span<const Bytes> documents) {
+  RETURN_IF_ERROR(client.send_post(path, as_string_view(encode_document_list(documents))));
+  return {};
+}
+
+/// Returns "-" for null.
+std::string format_cell(const Json& value) {
+  if (value.is_number_float()) return fmt::to_string(value.get<double>());
+  if (value.is_string()) return value;
+  return value.is_null() ? "-" : value.dump();
+}
+
+void print_table(std::string_view title, const Json& rows, std::initializer_list<const char*> columns) {
+  fmt::print("\n{}:{}\n", title, rows.empty() ? " none" : "");
+  if (rows.empty()) return;
+  std::vector<std::string> lines(rows.size() + 1);
+  for (const char* column : columns) {
+    std::vector<std::string> cells{column};
+    for (const Json& row : rows) cells.push_back(format_cell(row.at(column)));
+    const std::size_t width = std::ranges::max(cells, {}, &std::string::size).size();
+    for (std::size_t index = 0; index < lines.size(); ++index)
+      lines[index] += fmt::format("  {:<{}}", cells[index], width);
+  }
+  for (const std::string& line : lines) fmt::print("{}\n", line.substr(0, line.find_last_not_of(' ') + 1));
+}
+
+void print_setting(std::string_view action, const TenantSetting& setting) {
+  fmt::print("{} tenant {}, {}: {} {}\n", action, setting.key.tenant,
+             setting.key.domain.empty() ? "whole fleet" : "domain " + setting.key.domain, to_string(setting.key.field),
+             setting.value ? fmt::format("= {}", *setting.value) : "as configured");
+}
+
+void warn_if_isolated(const Json& report) {
+  if (report.at("neighbor_count") != 0) return;
+  fmt::print(stderr, "crossflow: warning: {} has no link now; it forwards the change once it has one\n",
+             format_cell(report.at("node")));
+}
+
+Result<NodeIdentity> find_subject(std::span<const CertificateSubject> issued, const std::string& name_or_id) {
+  std::vector<NodeIdentity> matches;
+  for (const auto& [identity, is_operator] : issued) {
+    if (identity.name == name_or_id || fmt::format("id:{}", identity.id) == name_or_id) matches.push_back(identity);
+  }
+  if (matches.size() == 1) return matches.front();
+  return make_error(ErrorCode::InvalidArgument,
+                    "{} certificates match '{}', expected 1; give a name or id:ID from 'crossflow keys list'",
+                    matches.size(), name_or_id);
+}
+
+}  // namespace
+
+Result<> publish_settings(const FleetOptions& options, std::span<const TenantSetting> settings) {
+  for (const TenantSetting& setting : settings) RETURN_IF_ERROR(validate_setting(setting));
+  ASSIGN_OR_RETURN(const auto signer,
+                   load_credentials(get_credential_files(options.key_directory, options.operator_name)));
+  HttpClient client(options.socket_path, kTimeout);
+  ASSIGN_OR_RETURN(const Json report, fetch_report(client));
+  ASSIGN_OR_RETURN(const PolicyReplica replica, fetch_replica(client, *signer));
+  std::vector<Bytes> documents;
+  for (const TenantSetting& setting : settings)
+    documents.push_back(replica.sign_setting(*signer, setting, report.at("node_id"), WallTime::clock::now()));
+  RETURN_IF_ERROR(post_documents(client, kPolicyDocumentsPath, documents));
+
+  std::set<std::string> known_tenants;
+  for (const Json& terms : report.at("tenants")) known_tenants.insert(format_cell(terms.at("tenant")));
+  for (const TenantSetting& setting : settings) {
+    print_setting("Published for", setting);
+    if (known_tenants.insert(setting.key.tenant).second) {
+      fmt::print(stderr, "crossflow: note: {} did not list tenant {} before; check its spelling\n",
+                 format_cell(report.at("node")), setting.key.tenant);
+    }
+  }
+  warn_if_isolated(report);
+  return {};
+}
+
+Result<> publish_revocations(const FleetOptions& options, std::span<const std::string> subjects) {
+  ASSIGN_OR_RETURN(const auto issued, list_issued_subjects(options.key_directory));
+  ASSIGN_OR_RETURN(const KeyDirectory keys, KeyDirectory::open(options.key_directory));
+  ASSIGN_OR_RETURN(const auto signer, keys.issue_revocation_signer());
+  std::map<NodeId, std::string> revoked_names;
+  std::vector<Bytes> documents;
+  for (const std::string& subject : subjects) {
+    ASSIGN_OR_RETURN(const NodeIdentity identity, find_subject(issued, subject));
+    revoked_names.emplace(identity.id, identity.name);
+    documents.push_back(sign_revocation(*signer, identity));
+  }
+
+  HttpClient client(options.socket_path, kTimeout);
+  ASSIGN_OR_RETURN(const Json report, fetch_report(client));
+  ASSIGN_OR_RETURN(PolicyReplica replica, fetch_replica(client, *signer));
+  std::vector<PublishedSetting> affected = replica.get_settings();
+  std::erase_if(affected, [&](const PublishedSetting& published) {
+    return published.is_overridden || !revoked_names.contains(published.signer.id);
+  });
+  RETURN_IF_ERROR(replica.publish_documents(documents));  // The revoked keys' versions then count for nothing.
+  for (const PublishedSetting& published : affected)
+    documents.push_back(replica.sign_setting(*signer, published.setting, report.at("node_id"), WallTime::clock::now()));
+  RETURN_IF_ERROR(post_documents(client, kPolicyDocumentsPath, documents));
+
+  for (const auto& [id, name] : revoked_names) fmt::print("Revoked {} (ID {})\n", name, id);
+  for (const PublishedSetting& published : affected) print_setting("Kept, please review:", published.setting);
+  warn_if_isolated(report);
+  return {};
+}
+
+Result<> publish_plan(const FleetOptions& options, const std::function<Result<FleetPlan>()>& read_plan) {
+  ASSIGN_OR_RETURN(const auto signer,
+                   load_credentials(get_credential_files(options.key_directory, options.operator_name)));
+  HttpClient client(options.socket_path, kTimeout);
+  ASSIGN_OR_RETURN(const Json report, fetch_report(client));
+  ASSIGN_OR_RETURN(FleetPlan plan, read_plan());
+  const std::string summary = fmt::format("{} links of {} nodes", plan.links.size(), plan.node_names.size());
+  const Json& newest_plan = report.at("newest_plan");
+  const std::uint64_t latest_version = newest_plan.is_null() ? 0 : newest_plan.at("version").get<std::uint64_t>();
+  ASSIGN_OR_RETURN(const SignedPlan signed_plan,
+                   sign_plan(*signer, std::move(plan), get_next_version(latest_version, WallTime::clock::now())));
+
+  for (std::span<const Bytes> chunks = signed_plan.chunks; !chunks.empty();) {
+    const std::size_t count = std::min(chunks.size(), kChunksPerRequest);
+    RETURN_IF_ERROR(post_documents(client, "/v1/fleet/plan-chunks", chunks.first(count)));
+    chunks = chunks.subspan(count);
+  }
+  std::uint64_t plan_bytes = 0;
+  for (const Bytes& chunk : signed_plan.chunks) plan_bytes += chunk.size();
+  fmt::print("Published plan {}: {}, {}\n", signed_plan.id.version, summary, format_bytes(plan_bytes));
+  warn_if_isolated(report);
+  return {};
+}
+
+Result<> show_policy(const FleetOptions& options) {
+  HttpClient client(options.socket_path, kTimeout);
+  ASSIGN_OR_RETURN(const Json report, fetch_report(client));
+  if (options.prints_json) {
+    fmt::print("{}\n", report.dump());
+    return {};
+  }
+  fmt::print("Policy {} on {}\n", format_cell(report.at("policy_hash")), format_cell(report.at("node")));
+  print_table("In effect (this node's configuration, then the published settings)", report.at("tenants"),
+              {"tenant", "domain", "weight", "min_rate_mbps", "spool_quota_bytes"});
+  Json applied;
+  Json overridden;
+  for (const Json& setting : report.at("settings"))
+    (setting.at("is_overridden") ? overridden : applied).push_back(setting);
+  const auto setting_columns = {"tenant", "domain", "field", "value", "version", "signer"};
+  print_table("Published settings", applied, setting_columns);
+  if (!overridden.empty())
+    print_table("Overridden by a concurrent change (set the field again to resolve)", overridden, setting_columns);
+  print_table("Revoked certificates", report.at("revoked"), {"id", "name"});
+  return {};
+}
+
+Result<> show_plan(const FleetOptions& options) {
+  if (options.prints_json) return show_policy(options);  // One report covers both.
+  HttpClient client(options.socket_path, kTimeout);
+  ASSIGN_OR_RETURN(const Json report, fetch_report(client));
+  const std::string node = report.at("node");
+  const Json& active = report.at("active_plan");
+  const Json& newest = report.at("newest_plan");
+  if (active.is_null()) {
+    fmt::print("{} uses the contacts of its configuration\n", node);
+  } else {
+    fmt::print("{} uses plan {}, which gives it {} contacts\n", node, format_cell(active.at("version")),
+               format_cell(report.at("contact_count")));
+  }
+  if (!newest.is_null() && newest != active) {
+    fmt::print("Plan {} is arriving: {} of {} chunks\n", format_cell(newest.at("version")),
+               format_cell(report.at("stored_chunk_count")), format_cell(newest.at("chunk_count")));
+  }
+  return {};
+}
+
+}  // namespace crossflow

@@ -1,0 +1,1 @@
+crossflow_add_module(storage_naming crossflow_base nlohmann_json::nlohmann_json)

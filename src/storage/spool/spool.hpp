@@ -1,0 +1,162 @@
+// A satellite's durable copy of every file that the ground has not acknowledged (docs/storage.md).
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/time.hpp"
+#include "storage/file_system/file_system.hpp"
+#include "storage/naming/names.hpp"
+
+namespace crossflow {
+
+inline constexpr std::uint64_t kMinDeferredReclaimBytes = 64 << 20;
+
+/// The values are stored.
+enum class SpoolState : std::uint8_t {
+  Active = 0,
+  Cancelling = 1,  ///< The user has cancelled, and the ground has not answered.
+  Failed = 2,
+  Conflict = 3,
+  Acknowledged = 4,
+  Cancelled = 5
+};
+
+/// A final state never changes, and is the only kind of state in which the spool does not hold the content.
+constexpr bool is_final(SpoolState state) { return state >= SpoolState::Acknowledged; }
+
+/// The part of a record that can change.
+struct SpoolStatus {
+  SpoolState state = SpoolState::Active;
+  std::uint8_t priority = 0;  ///< Opaque.
+  bool is_paused = false;
+  std::string failure_reason;
+  WallTime update_time;
+
+  bool operator==(const SpoolStatus&) const = default;
+};
+
+/// Locates a file's content and manifest.
+struct SpoolHandle {
+  std::int64_t sequence = 0;       ///< Positive, and increasing in the order of acceptance.
+  std::uint64_t content_file = 0;  ///< Names the content file; 0 if the content is in the database.
+
+  bool operator==(const SpoolHandle&) const = default;
+};
+
+struct SpoolRecord {
+  FileKey key;
+  std::string name;
+  Digest manifest_hash{};
+  Digest sha256{};
+  WallTime accept_time;
+  SpoolStatus status;
+  std::uint64_t size = 0;  ///< Set by SpoolWriter::commit_file().
+  SpoolHandle handle;      ///< Set by SpoolWriter::commit_file().
+
+  bool operator==(const SpoolRecord&) const = default;
+};
+
+struct SpoolCommit {
+  SpoolRecord record;
+  /// False if the key already had a record: `record` is that record, and the new content is discarded.
+  bool is_new = false;
+};
+
+/// Receives one file, on one thread. Destroying it before commit_file() frees the content and the reservation. After an
+/// error, every later call fails. It must not outlive its spool.
+class SpoolWriter {
+ public:
+  virtual ~SpoolWriter() = default;
+
+  /// Buffers internally, so `bytes` may have any size. Fails with InvalidArgument beyond the declared size, and with
+  /// NoSpace if a file of unknown size outgrows the spool or the quota.
+  virtual Result<> append_bytes(ByteView bytes) = 0;
+  /// Appends bytes that count against the quota but are not stored, for `simulate --no-payload`.
+  virtual Result<> append_zeros(std::uint64_t count) = 0;
+  /// Returns when the content, `record` and the opaque `manifest` (segment hashes and metadata) are durable. Fails with
+  /// InvalidArgument if less than the declared size was appended. Concurrent commits share one sync.
+  virtual Result<SpoolCommit> commit_file(SpoolRecord record, ByteView manifest) = 0;
+};
+
+struct SpoolUpdate {
+  FileKey key;
+  SpoolStatus status;
+};
+
+struct SpoolQuery {
+  std::optional<std::string> tenant;
+  std::vector<SpoolState> states;   ///< Empty selects every state.
+  std::int64_t after_sequence = 0;  ///< For the next page, the handle.sequence of the last record.
+  std::size_t limit = 1000;
+};
+
+/// Files that are not final, and reservations.
+struct SpoolUsage {
+  std::uint64_t capacity_bytes = 0;
+  std::uint64_t used_bytes = 0;
+  std::uint64_t file_count = 0;
+  std::map<std::string, std::uint64_t, std::less<>> tenant_bytes;
+};
+
+using TenantQuotas = std::map<std::string, std::uint64_t, std::less<>>;
+
+struct SpoolSettings {
+  std::string directory;  ///< Created if absent.
+  std::uint64_t capacity_bytes = 512'000'000'000;
+  std::uint64_t seed = 0;  ///< For the names of content files.
+  /// Files that are not final. This bounds the sender's memory.
+  std::uint64_t max_file_count = 200'000;
+  /// The newest final records are kept, so that `status` finds them and a client's retry is answered locally. An older
+  /// retry is sent again, and the ground's ledger answers it without a second release.
+  std::uint64_t max_final_record_count = 100'000;
+  /// Content up to this size is stored in the database, which saves a file and two syncs.
+  std::uint64_t max_inline_bytes = 32 << 10;
+};
+
+/// Blocking (except where stated) and thread-safe. Everything that a call returns is durable. A change that fails is
+/// not visible, but can take effect at the next start.
+class Spool {
+ public:
+  /// Recovers from a crash and removes orphaned content. Fails with Conflict if another process has the spool open.
+  static Result<std::unique_ptr<Spool>> open(FileSystem& file_system, SpoolSettings settings);
+  virtual ~Spool() = default;
+
+  /// Reserves `size` bytes, or refuses with NoSpace and the reason. A `size` above the capacity of the empty spool is
+  /// InvalidArgument. With an unknown size, the reservation grows as bytes arrive.
+  virtual Result<std::unique_ptr<SpoolWriter>> create_writer(const std::string& tenant,
+                                                             std::optional<std::uint64_t> size) = 0;
+
+  virtual Result<std::optional<SpoolRecord>> find_record(const FileKey& key) = 0;
+  /// Returns records in the order of acceptance.
+  virtual Result<std::vector<SpoolRecord>> list_records(const SpoolQuery& query) = 0;
+  /// Fails with NotFound once the file is final.
+  virtual Result<Bytes> read_manifest(const SpoolHandle& handle) = 0;
+  /// Fills `buffers` (any number) in order. Fails with NotFound if the content is absent, and with Corrupt if it is too
+  /// short. Reads of 1 MiB or more cost the least CPU; they have no read-ahead, so a fast sender overlaps several.
+  virtual Result<> read_content(const SpoolHandle& handle, std::uint64_t offset,
+                                std::span<const MutableByteView> buffers) = 0;
+  /// Applies `updates` in order in one transaction, then deletes the content and manifest of each file that became
+  /// final. Skips an update whose record is absent or final.
+  virtual Result<> update_records(std::span<const SpoolUpdate> updates) = 0;
+  /// Frees the blocks of deleted files of at least kMinDeferredReclaimBytes. That can take seconds, so update_records()
+  /// only unlinks such a file. Call this after it has made one final.
+  virtual void reclaim_space() = 0;
+
+  /// Does not block. Replaces all quotas; files already accepted stay. A tenant without a quota may use 90% of the
+  /// bytes that the other tenants leave, and may always store one file that fits.
+  virtual void set_quotas(TenantQuotas quotas) = 0;
+  /// Does not block.
+  [[nodiscard]] virtual SpoolUsage get_usage() const = 0;
+};
+
+/// Returns the directory that holds the content files of the spool in `spool_directory`.
+std::string get_spool_content_directory(const std::string& spool_directory);
+
+}  // namespace crossflow

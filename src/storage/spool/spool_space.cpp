@@ -1,0 +1,96 @@
+#include "storage/spool/spool_space.hpp"
+
+#include "base/arithmetic.hpp"
+
+namespace crossflow {
+namespace {
+
+/// A dynamic threshold, as in the shared buffer of a switch: a lone tenant gets most of the spool, and however many
+/// tenants are at their limit, some space remains for another.
+std::uint64_t get_default_limit(std::uint64_t capacity, std::uint64_t usage_of_others) {
+  const std::uint64_t remainder = subtract_saturating(capacity, usage_of_others);
+  return remainder - remainder / 10;
+}
+
+}  // namespace
+
+Result<> SpoolSpace::reserve_file(const std::string& tenant, std::uint64_t size) {
+  return reserve_amount(tenant, 0, {.bytes = size, .file_count = 1});
+}
+
+Result<> SpoolSpace::extend_file(const std::string& tenant, std::uint64_t old_size, std::uint64_t added_bytes) {
+  return reserve_amount(tenant, old_size, {.bytes = added_bytes, .file_count = 0});
+}
+
+Result<> SpoolSpace::reserve_amount(const std::string& tenant, std::uint64_t old_size, Amount amount) {
+  if (amount.bytes > capacity_.bytes - old_size) {
+    return make_error(ErrorCode::InvalidArgument, "a file of {} bytes exceeds the spool's capacity of {} bytes",
+                      old_size + amount.bytes, capacity_.bytes);
+  }
+  const std::lock_guard lock(mutex_);
+  RETURN_IF_ERROR(check_limits(tenant, amount));
+  add_amount(tenant, amount);
+  return {};
+}
+
+Result<> SpoolSpace::check_limits(const std::string& tenant, Amount amount) const {
+  if (total_.bytes > capacity_.bytes - amount.bytes) {
+    return make_error(ErrorCode::NoSpace, "the spool is full: {} of {} bytes are in use, and the file needs {}",
+                      total_.bytes, capacity_.bytes, amount.bytes);
+  }
+  const auto entry = tenants_.find(tenant);
+  const Amount usage = entry == tenants_.end() ? Amount{} : entry->second;
+  const std::uint64_t file_count = usage.file_count + amount.file_count;
+  const std::uint64_t max_file_count = get_default_limit(capacity_.file_count, total_.file_count - usage.file_count);
+  if (amount.file_count > 0 && file_count > max_file_count) {
+    return make_error(ErrorCode::NoSpace, R"(tenant "{}" has reached its limit of {} files in the spool)", tenant,
+                      max_file_count);
+  }
+  const auto quota = quotas_.find(tenant);
+  const bool has_quota = quota != quotas_.end();
+  const std::uint64_t max_bytes =
+      has_quota ? quota->second : get_default_limit(capacity_.bytes, total_.bytes - usage.bytes);
+  if ((has_quota || file_count > 1) && usage.bytes + amount.bytes > max_bytes) {
+    return make_error(ErrorCode::NoSpace,
+                      R"(the {}spool quota of tenant "{}" is full: {} of {} bytes are in use, and the file needs {})",
+                      has_quota ? "" : "default ", tenant, usage.bytes, max_bytes, amount.bytes);
+  }
+  return {};
+}
+
+void SpoolSpace::add_amount(const std::string& tenant, Amount amount) {
+  for (Amount* usage : {&total_, &tenants_[tenant]}) {
+    usage->bytes += amount.bytes;
+    usage->file_count += amount.file_count;
+  }
+}
+
+void SpoolSpace::restore_file(const std::string& tenant, std::uint64_t size) {
+  const std::lock_guard lock(mutex_);
+  add_amount(tenant, {.bytes = size, .file_count = 1});
+}
+
+void SpoolSpace::release_file(const std::string& tenant, std::uint64_t size) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = tenants_.find(tenant);
+  CROSSFLOW_CHECK(entry != tenants_.end());
+  for (Amount* usage : {&total_, &entry->second}) {
+    usage->bytes -= size;
+    --usage->file_count;
+  }
+  if (entry->second.file_count == 0) tenants_.erase(entry);
+}
+
+void SpoolSpace::set_quotas(TenantQuotas quotas) {
+  const std::lock_guard lock(mutex_);
+  quotas_ = std::move(quotas);
+}
+
+SpoolUsage SpoolSpace::get_usage() const {
+  const std::lock_guard lock(mutex_);
+  SpoolUsage usage{.capacity_bytes = capacity_.bytes, .used_bytes = total_.bytes, .file_count = total_.file_count};
+  for (const auto& [tenant, amount] : tenants_) usage.tenant_bytes.emplace(tenant, amount.bytes);
+  return usage;
+}
+
+}  // namespace crossflow

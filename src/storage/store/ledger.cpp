@@ -1,0 +1,91 @@
+#include "storage/store/ledger.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr std::string_view kLedgerArea = "ledger";
+constexpr std::string_view kRecordSuffix = ".json";
+
+std::string get_tenant_directory(const std::string& tenant) { return fmt::format("{}/{}", kLedgerArea, tenant); }
+
+std::string get_record_key(const FileKey& key) {
+  return fmt::format("{}/{}{}", get_tenant_directory(key.tenant), key.file_id, kRecordSuffix);
+}
+
+}  // namespace
+
+Result<std::optional<LedgerRecord>> Ledger::read_record(const FileKey& key) {
+  RETURN_IF_ERROR(validate_file_key(key));
+  const std::string record_key = get_record_key(key);
+  ASSIGN_OR_RETURN(const auto text, backend_.read_record(record_key));
+  if (!text) return std::nullopt;
+  auto record = parse_ledger_record(*text);
+  if (!record) return make_error(record.error().code, "{}: {}", record_key, record.error().message);
+  if (record->key.file != key) {
+    return make_error(ErrorCode::Corrupt, "{} holds the record {}", record_key, get_record_key(record->key.file));
+  }
+  return std::move(*record);
+}
+
+Result<> Ledger::finalize_record(const LedgerRecord& record) {
+  // Its creator may have crashed before the sync. A publication that outlived the record could be repeated.
+  RETURN_IF_ERROR(backend_.sync_records(get_tenant_directory(record.key.file.tenant)));
+  if (!record.release) return {};
+  const Attempt attempt = get_released_attempt(record);
+  // A crash or an unusable tenant directory can delay the publication for days after the commit's checks.
+  RETURN_IF_ERROR(backend_.check_unpublished_content(attempt, *record.release, get_record_key(record.key.file)));
+  return backend_.publish_attempts({&attempt, 1})[0];
+}
+
+Result<LedgerRecord> Ledger::finalize_winner(const FileKey& key) {
+  ASSIGN_OR_RETURN(auto record, read_record(key));
+  if (!record) return make_error(ErrorCode::Unavailable, "{} exists, but is not readable yet", get_record_key(key));
+  RETURN_IF_ERROR(finalize_record(*record));
+  return std::move(*record);
+}
+
+std::vector<Result<LedgerRecord>> Ledger::commit_records(std::vector<LedgerRecord> proposals) {
+  std::vector<StoreRecord> records;
+  for (const LedgerRecord& proposal : proposals) {
+    records.push_back({get_record_key(proposal.key.file), encode_ledger_record(proposal)});
+  }
+  const BatchResults created = backend_.create_records(records);
+
+  std::vector<Attempt> winners;
+  for (std::size_t index = 0; index < proposals.size(); ++index) {
+    if (created[index] && proposals[index].release) winners.push_back(get_released_attempt(proposals[index]));
+  }
+  const BatchResults published = backend_.publish_attempts(winners);
+
+  std::size_t winner_index = 0;
+  const auto get_outcome = [&](std::size_t index) -> Result<LedgerRecord> {
+    RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, created[index]));
+    if (!created[index]) return finalize_winner(proposals[index].key.file);
+    if (proposals[index].release) RETURN_IF_ERROR(published[winner_index++]);
+    return std::move(proposals[index]);
+  };
+  std::vector<Result<LedgerRecord>> outcomes;
+  for (std::size_t index = 0; index < proposals.size(); ++index) outcomes.push_back(get_outcome(index));
+  return outcomes;
+}
+
+LedgerRecord Ledger::make_proposal(const DeliveryKey& key, const ReleaseInfo& release, const Attempt& attempt) const {
+  return {key, release, attempt.id, backend_.get_release_path(attempt, release.name)};
+}
+
+Result<std::vector<std::string>> Ledger::list_tenants() {
+  ASSIGN_OR_RETURN(auto tenants, backend_.list_entries(std::string(kLedgerArea)));
+  std::erase_if(tenants, [](const std::string& name) { return !validate_tenant_name(name); });
+  return tenants;
+}
+
+Result<std::vector<std::string>> Ledger::list_file_ids(const std::string& tenant) {
+  RETURN_IF_ERROR(validate_tenant_name(tenant));
+  ASSIGN_OR_RETURN(auto names, backend_.list_entries(get_tenant_directory(tenant)));
+  std::erase_if(names, [](const std::string& name) { return name.starts_with('.') || !name.ends_with(kRecordSuffix); });
+  for (std::string& name : names) name.resize(name.size() - kRecordSuffix.size());
+  std::ranges::sort(names);
+  return names;
+}
+
+}  // namespace crossflow

@@ -1,0 +1,34 @@
+// The commit point of the release protocol: one exclusive, permanent record for each file ID.
+#pragma once
+
+#include "storage/store/store_backend.hpp"
+
+namespace crossflow {
+
+/// Blocking and thread-safe.
+class Ledger {
+ public:
+  explicit Ledger(StoreBackend& backend) : backend_(backend) {}
+
+  /// The record is visible, but may not be durable or published.
+  Result<std::optional<LedgerRecord>> read_record(const FileKey& key);
+  /// Syncs a visible record, then publishes its attempt. Afterwards a receipt may be signed.
+  Result<> finalize_record(const LedgerRecord& record);
+  /// Offers each proposal, whose attempt must be ready for publication, and returns the finalized record that won its
+  /// file ID. After Unavailable a proposal may still win later.
+  std::vector<Result<LedgerRecord>> commit_records(std::vector<LedgerRecord> proposals);
+  [[nodiscard]] LedgerRecord make_proposal(const DeliveryKey& key, const ReleaseInfo& release,
+                                           const Attempt& attempt) const;
+
+  Result<std::vector<std::string>> list_tenants();
+  Result<std::vector<std::string>> list_file_ids(const std::string& tenant);
+
+ private:
+  Result<LedgerRecord> finalize_winner(const FileKey& key);
+
+  StoreBackend& backend_;
+};
+
+inline Attempt get_released_attempt(const LedgerRecord& record) { return {record.key.file, record.attempt_id}; }
+
+}  // namespace crossflow

@@ -1,0 +1,102 @@
+#include "storage/store/ledger_record.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include "base/json_text.hpp"
+#include "base/timestamp.hpp"
+
+namespace crossflow {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr int kRecordFormatVersion = 1;
+
+Json make_key_json(const DeliveryKey& key) {
+  return {{"format_version", kRecordFormatVersion},
+          {"tenant", key.file.tenant},
+          {"file_id", key.file.file_id},
+          {"manifest_hash", to_hex(key.manifest_hash)}};
+}
+
+Json make_statement_json(const DeliveryKey& key, const ReleaseInfo& release) {
+  Json json = make_key_json(key);
+  json["state"] = "released";
+  json["name"] = release.name;
+  json["size"] = release.size;
+  json["sha256"] = to_hex(release.sha256);
+  json["satellite"] = release.satellite;
+  json["accept_time"] = format_timestamp(release.accept_time);
+  json["release_time"] = format_timestamp(release.release_time);
+  json["metadata"] = release.metadata;
+  return json;
+}
+
+Result<Bytes> get_hex_field(const Json& json, const char* name) { return parse_hex(json.at(name).get<std::string>()); }
+
+Result<ReleaseInfo> parse_release(const Json& json) {
+  ReleaseInfo release;
+  json.at("name").get_to(release.name);
+  RETURN_IF_ERROR(validate_file_name(release.name));
+  if (!json.at("size").is_number_unsigned()) return make_error(ErrorCode::Corrupt, "size is not an unsigned integer");
+  json.at("size").get_to(release.size);
+  json.at("satellite").get_to(release.satellite);
+  json.at("metadata").get_to(release.metadata);
+  ASSIGN_OR_RETURN(release.sha256, get_hex_field(json, "sha256").and_then(to_digest));
+  ASSIGN_OR_RETURN(release.accept_time, parse_timestamp(json.at("accept_time")));
+  ASSIGN_OR_RETURN(release.release_time, parse_timestamp(json.at("release_time")));
+  ASSIGN_OR_RETURN(release.signature, get_hex_field(json.at("receipt"), "signature"));
+  ASSIGN_OR_RETURN(release.certificate, get_hex_field(json.at("receipt"), "certificate"));
+  return release;
+}
+
+Result<LedgerRecord> parse_fields(const Json& json) {
+  LedgerRecord record;
+  json.at("tenant").get_to(record.key.file.tenant);
+  json.at("file_id").get_to(record.key.file.file_id);
+  RETURN_IF_ERROR(validate_file_key(record.key.file));
+  ASSIGN_OR_RETURN(record.key.manifest_hash, get_hex_field(json, "manifest_hash").and_then(to_digest));
+  if (json.at("state") == "cancelled") return record;
+  if (json.at("state") != "released") return make_error(ErrorCode::Corrupt, "state is not released or cancelled");
+  ASSIGN_OR_RETURN(record.release, parse_release(json));
+  json.at("attempt").get_to(record.attempt_id);
+  if (!validate_file_id(record.attempt_id)) return make_error(ErrorCode::Corrupt, "attempt is not an attempt ID");
+  json.at("path").get_to(record.path);
+  return record;
+}
+
+}  // namespace
+
+Bytes encode_release_statement(const DeliveryKey& key, const ReleaseInfo& release) {
+  return to_bytes(as_byte_view(dump_json(make_statement_json(key, release))));
+}
+
+std::string encode_ledger_record(const LedgerRecord& record) {
+  Json json = record.release ? make_statement_json(record.key, *record.release) : make_key_json(record.key);
+  if (record.release) {
+    json["attempt"] = record.attempt_id;
+    json["path"] = record.path;
+    json["receipt"] = {{"signature", to_hex(record.release->signature)},
+                       {"certificate", to_hex(record.release->certificate)}};
+  } else {
+    json["state"] = "cancelled";
+  }
+  return dump_json(json) + "\n";
+}
+
+Result<LedgerRecord> parse_ledger_record(std::string_view text) {
+  try {
+    const Json json = Json::parse(text);
+    if (const double version = json.at("format_version"); version != kRecordFormatVersion) {
+      return make_error(ErrorCode::UnsupportedFormat, "the ledger record has format version {}, expected {}", version,
+                        kRecordFormatVersion);
+    }
+    auto record = parse_fields(json);
+    if (!record) return make_error(ErrorCode::Corrupt, "invalid ledger record: {}", record.error().message);
+    return record;
+  } catch (const Json::exception& exception) {
+    return make_error(ErrorCode::Corrupt, "invalid ledger record: {}", exception.what());
+  }
+}
+
+}  // namespace crossflow

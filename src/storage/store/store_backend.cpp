@@ -1,0 +1,21 @@
+#include "storage/store/store_backend.hpp"
+
+namespace crossflow {
+
+Result<std::string> StoreBackend::elect_record(const std::string& key, const std::string& text) {
+  const Result<> result = create_record(key, text);
+  if (result) return text;
+  RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, result));
+  ASSIGN_OR_RETURN(auto elected_text, read_record(key));
+  if (!elected_text) return make_error(ErrorCode::Unavailable, "another ground node has just removed {}", key);
+  return std::move(*elected_text);
+}
+
+Result<> check_staged_size(File& content, const Attempt& attempt, std::uint64_t expected_size,
+                           ErrorCode mismatch_code) {
+  ASSIGN_OR_RETURN(const std::uint64_t size, content.get_size());
+  if (size == expected_size) return {};
+  return make_error(mismatch_code, "{} has {} bytes, expected {}", attempt.get_key(kStagingArea), size, expected_size);
+}
+
+}  // namespace crossflow

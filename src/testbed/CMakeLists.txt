@@ -1,1 +1,0 @@
-crossflow_add_subdirectories(${CMAKE_CURRENT_SOURCE_DIR})

@@ -1,1 +1,0 @@
-crossflow_add_module(transfer crossflow_coding crossflow_crypto crossflow_storage crossflow_wire)

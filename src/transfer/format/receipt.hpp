@@ -1,0 +1,30 @@
+// The statement that a ground node signs for a source. It reports ledger records, which never change, so a replayed
+// receipt is still true.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "storage/naming/delivery_key.hpp"
+
+namespace crossflow {
+
+/// The values are part of the statement.
+enum class DeliveryOutcome : std::uint8_t { Released = 1, Cancelled = 2, Conflict = 3 };
+
+struct ReceiptEntry {
+  Digest file_digest{};  ///< See compute_file_digest().
+  DeliveryOutcome outcome = DeliveryOutcome::Conflict;
+
+  bool operator==(const ReceiptEntry&) const = default;
+};
+
+inline constexpr std::size_t kReceiptEntryBytes = sizeof(Digest) + 1;
+
+/// Returns a hash of the tenant, the file ID and the manifest hash.
+Digest compute_file_digest(const DeliveryKey& key);
+
+Bytes encode_receipt_statement(std::span<const ReceiptEntry> entries);
+Result<std::vector<ReceiptEntry>> parse_receipt_statement(ByteView statement);
+
+}  // namespace crossflow

@@ -1,0 +1,83 @@
+// A stream carries one epoch of one segment: a header, the manifest (in segment 0 only), the segment's bytes, and zeros
+// up to the end of a symbol. The header and the manifest together are the stream's prefix.
+#pragma once
+
+#include "base/identity.hpp"
+#include "storage/naming/delivery_key.hpp"
+#include "transfer/format/manifest.hpp"
+
+namespace crossflow {
+
+/// Bounds a stream's state and the size of its report. A source uses larger generations than configured to keep it.
+inline constexpr std::size_t kMaxStreamGenerations = 5000;
+
+struct StreamHeader {
+  DeliveryKey key;
+  NodeId source_id = 0;
+  std::string source_name;
+  WallTime accept_time;
+  Segmentation segmentation;
+  std::uint32_t segment_index = 0;
+  Digest segment_hash{};
+  std::uint32_t generation_size = 0;  ///< Symbols in every generation but the last.
+  std::uint32_t manifest_bytes = 0;   ///< Positive exactly in segment 0.
+  /// 0 at first, so that a restarted source continues the same stream. Random after the ground has discarded the data.
+  std::uint64_t epoch = 0;
+
+  bool operator==(const StreamHeader&) const = default;
+};
+
+/// Returns the header with its length field. The result fits the smallest symbol.
+Bytes encode_stream_header(const StreamHeader& header);
+
+struct ParsedStreamHeader {
+  StreamHeader header;
+  std::size_t encoded_bytes = 0;
+  std::uint64_t stream_id = 0;
+};
+/// Ignores the bytes of `stream_start` that follow the header.
+Result<ParsedStreamHeader> parse_stream_header(ByteView stream_start);
+
+/// A stream's ID is a hash of its header, so it also serves as the header's checksum.
+std::uint64_t compute_stream_id(ByteView encoded_header);
+/// Returns the first 8 bytes as a big-endian number.
+std::uint64_t truncate_digest(const Digest& digest);
+
+struct ByteRange {
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
+};
+
+/// Returns the part of `range` that is inside `window`, with its offset relative to `window`.
+constexpr ByteRange clip_range(ByteRange range, ByteRange window) {
+  const std::uint64_t begin = std::clamp(range.offset, window.offset, window.offset + window.length);
+  const std::uint64_t end = std::clamp(range.offset + range.length, begin, window.offset + window.length);
+  return {begin - window.offset, end - begin};
+}
+
+/// Maps symbols and generations to bytes.
+struct StreamLayout {
+  std::size_t symbol_bytes = 0;
+  std::size_t generation_size = 0;
+  ByteRange content;              ///< The segment's bytes in the stream.
+  std::uint64_t file_offset = 0;  ///< Of the segment.
+
+  [[nodiscard]] std::size_t get_symbol_count() const {
+    return divide_rounding_up(content.offset + content.length, symbol_bytes);
+  }
+  [[nodiscard]] std::size_t get_generation_count() const {
+    return divide_rounding_up(get_symbol_count(), generation_size);
+  }
+  [[nodiscard]] std::size_t get_generation_size(std::size_t generation_index) const {
+    return std::min(generation_size, get_symbol_count() - generation_index * generation_size);
+  }
+  /// Returns the stream bytes of `row_count` consecutive original symbols.
+  [[nodiscard]] ByteRange get_row_range(std::size_t generation_index, std::size_t first_row,
+                                        std::size_t row_count) const {
+    return {(generation_index * generation_size + first_row) * symbol_bytes, row_count * symbol_bytes};
+  }
+};
+
+StreamLayout make_stream_layout(const StreamHeader& header, std::size_t encoded_header_bytes, std::size_t symbol_bytes);
+
+}  // namespace crossflow

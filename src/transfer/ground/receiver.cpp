@@ -1,0 +1,281 @@
+#include "transfer/ground/receiver.hpp"
+
+#include "transfer/ground/assembly_table.hpp"
+#include "transfer/ground/reply_outbox.hpp"
+#include "transfer/ground/store_scheduler.hpp"
+#include "wire/protobuf_bytes.hpp"
+
+namespace crossflow {
+namespace {
+
+/// Caches the most recently finished streams, so that late data and repeated queries cost one lookup.
+class FinishedStreams {
+ public:
+  struct Record {
+    status_format::StreamState state = status_format::STORED;
+    std::optional<ReceiptEntry> receipt_entry;
+    TimePoint expiry_time = TimePoint::max();
+    Duration deferral{};
+    std::size_t store_index = 0;  ///< Of a deferred stream.
+    bool is_store_failed = false;
+  };
+
+  [[nodiscard]] const Record* find_record(std::uint64_t stream_id, TimePoint now) const {
+    const auto position = records_.find(stream_id);
+    return position == records_.end() || now >= position->second.expiry_time ? nullptr : &position->second;
+  }
+  /// Reports a dropped stream as decoded for an exponentially growing time, which delays its retransmission.
+  void defer_stream(std::uint64_t stream_id, std::size_t store_index, TimePoint now) {
+    const auto position = records_.find(stream_id);
+    const Duration previous_deferral = position == records_.end() ? Duration() : position->second.deferral;
+    const Duration deferral = std::clamp(4 * previous_deferral, kMinDeferral, kMaxDeferral);
+    add_record(stream_id, {.state = status_format::DECODED,
+                           .expiry_time = now + deferral,
+                           .deferral = deferral,
+                           .store_index = store_index});
+  }
+  /// Defers the file of a dropped stream until end_deferrals().
+  void defer_stream_indefinitely(std::uint64_t stream_id, std::size_t store_index) {
+    add_record(stream_id, {.state = status_format::DECODED, .store_index = store_index, .is_store_failed = true});
+  }
+  void end_deferrals(std::size_t store_index, TimePoint now) {
+    for (auto& [stream_id, record] : records_) {
+      if (record.state == status_format::DECODED && record.store_index == store_index) record.expiry_time = now;
+    }
+  }
+  void add_record(std::uint64_t stream_id, const Record& record) {
+    if (records_.insert_or_assign(stream_id, record).second) stream_ids_.push_back(stream_id);
+    if (stream_ids_.size() <= kMaxRecordCount) return;
+    records_.erase(stream_ids_.front());
+    stream_ids_.pop_front();
+  }
+
+ private:
+  static constexpr std::size_t kMaxRecordCount = 100'000;
+  static constexpr Duration kMinDeferral = 2s;
+  static constexpr Duration kMaxDeferral = 15min;
+
+  std::unordered_map<std::uint64_t, Record> records_;
+  std::deque<std::uint64_t> stream_ids_;  ///< Oldest first.
+};
+
+status_format::FileReport make_file_report(std::uint32_t query_id, std::span<const std::uint32_t> stored_segments) {
+  status_format::FileReport report;
+  report.set_query_id(query_id);
+  auto& runs = *report.mutable_segment_runs();
+  std::uint32_t next_index = 0;
+  for (const std::uint32_t index : stored_segments) {
+    if (runs.empty() || index != next_index) {
+      runs.Add(index - next_index);
+      runs.Add(0);
+    }
+    ++runs[runs.size() - 1];
+    next_index = index + 1;
+  }
+  return report;
+}
+
+}  // namespace
+
+class Receiver::Implementation final : public StoreListener {
+ public:
+  Implementation(const ReceiverSettings& settings, DeliveryStore& store, FileSystem& scratch, Credentials& credentials,
+                 Executor& executor, ReceiverObserver* observer, std::uint64_t seed, TimePoint now)
+      : settings_(settings),
+        store_(store),
+        observer_(observer),
+        assemblies_(settings, scratch, executor, observer, counters_, now),
+        scheduler_(ReleaseProtocol(store, scratch, credentials), store, executor, *this, counters_, seed, now),
+        outbox_(credentials, counters_) {}
+
+  void on_segment_finished(const StreamAssembly& assembly, const SegmentResult& result, TimePoint now) override {
+    const StreamHeader& header = *assembly.get_header();
+    if (result) {
+      ++counters_.stored_segments;
+      counters_.stored_bytes += assembly.get_layout().content.length;
+      if (result->outcome) return finish_file(header.source_id, header.key, *result, now);
+      finish_stream(assembly.get_stream_id(), {status_format::STORED});
+    } else if (result.error().step == SegmentFailure::Step::Verify) {
+      reject_stream(assembly.get_stream_id());
+    } else if (result.error().step == SegmentFailure::Step::Publish) {
+      assemblies_.remove_entry(assembly.get_stream_id());
+    } else if (result.error().step == SegmentFailure::Step::Store) {
+      // The source still has the file, so the segment need not occupy the backlog that all tenants share.
+      ++counters_.deferred_segments;
+      finished_.defer_stream(assembly.get_stream_id(), store_.get_store_index(header.key.file), now);
+      assemblies_.remove_entry(assembly.get_stream_id());
+    } else {
+      ++counters_.scratch_errors;
+      ++counters_.expired_segments;
+      assemblies_.remove_entry(assembly.get_stream_id());
+    }
+  }
+
+  void on_store_failed(std::size_t store_index) override {
+    for (const std::shared_ptr<StreamAssembly>& assembly : assemblies_.list_decoded_streams()) {
+      if (store_.get_store_index(assembly->get_header()->key.file) == store_index) drop_segment(*assembly);
+    }
+  }
+
+  void on_store_recovered(std::size_t store_index, TimePoint now) override {
+    finished_.end_deferrals(store_index, now);
+  }
+
+  void on_inquiry_finished(const FileInquiry& inquiry, const Result<FileProgress>& result, TimePoint now) override {
+    if (result && result->outcome) return finish_file(inquiry.source, inquiry.key, *result, now);
+    if (!inquiry.source) return;
+    if (!result) return outbox_.add_store_notice(*inquiry.source);
+    outbox_.add_file_report(*inquiry.source, make_file_report(inquiry.query_id, result->stored_segments));
+  }
+
+ private:
+  friend class Receiver;
+
+  /// Calls `change(assembly)`, which returns a Result, unless the stream is finished. Then stores or rejects the stream
+  /// if it has become decoded or corrupt.
+  template <typename Change>
+  void change_stream(std::uint64_t stream_id, TimePoint now, Change change) {
+    if (finished_.find_record(stream_id, now) != nullptr) return;
+    AssemblyTable::Entry* entry = assemblies_.find_or_add_entry(stream_id, now);
+    if (entry == nullptr || entry->assembly->is_decoded()) return;
+    if (!change(*entry->assembly)) return reject_stream(stream_id);
+    assemblies_.update_entry(*entry);
+    if (!entry->assembly->is_decoded()) return;
+    if (scheduler_.is_store_failed(entry->assembly->get_header()->key.file)) return drop_segment(*entry->assembly);
+    scheduler_.add_segment(entry->assembly, assemblies_.get_scratch_path(*entry), now);
+  }
+
+  /// Frees a decoded segment whose store has failed, so that it does not occupy the backlog that all stores share.
+  void drop_segment(const StreamAssembly& assembly) {
+    ++counters_.deferred_segments;
+    finished_.defer_stream_indefinitely(assembly.get_stream_id(),
+                                        store_.get_store_index(assembly.get_header()->key.file));
+    assemblies_.remove_entry(assembly.get_stream_id());
+  }
+
+  Result<> handle_query(NodeId source, ByteView payload, TimePoint now) {
+    ASSIGN_OR_RETURN(const auto query, parse_protobuf<status_format::Query>(payload));
+    if (query.needs_certificate()) outbox_.request_certificate(source);
+    if (query.has_stream()) answer_stream_query(source, query.query_id(), query.stream(), now);
+    if (query.has_file()) {
+      FileKey key{query.file().tenant(), query.file().file_id()};
+      RETURN_IF_ERROR(validate_file_key(key));
+      ASSIGN_OR_RETURN(const Digest manifest_hash, to_digest(as_byte_view(query.file().manifest_hash())));
+      if (scheduler_.is_store_failed(key)) {
+        outbox_.add_deferral(source, query.query_id());
+        if (!query.file().is_cancellation()) return {};  // A cancellation can free a full store.
+      }
+      scheduler_.add_inquiry(
+          {source, query.query_id(), {std::move(key), manifest_hash}, query.file().is_cancellation()});
+    }
+    return {};
+  }
+
+  void answer_stream_query(NodeId source, std::uint32_t query_id, const status_format::StreamQuery& query,
+                           TimePoint now) {
+    if (!query.prefix().empty()) {
+      change_stream(query.stream_id(), now, [&](StreamAssembly& assembly) {
+        return assembly.add_detached_prefix(as_byte_view(query.prefix()));
+      });
+    }
+    status_format::StreamReport report;
+    report.set_query_id(query_id);
+    if (const FinishedStreams::Record* record = finished_.find_record(query.stream_id(), now)) {
+      if (record->receipt_entry) return outbox_.add_receipt_entry(source, *record->receipt_entry);
+      if (record->is_store_failed) return outbox_.add_deferral(source, query_id);
+      report.set_state(record->state);
+    } else if (AssemblyTable::Entry* entry = assemblies_.find_entry(query.stream_id())) {
+      entry->activity_time = now;
+      entry->is_queried = true;
+      if (entry->assembly->is_decoded()) {
+        report.set_state(status_format::DECODED);
+      } else {
+        entry->assembly->write_ranks(query.needs_original_masks(), report);
+        report.set_lacks_header(!entry->assembly->get_header());
+      }
+    } else {
+      report.set_lacks_header(true);
+    }
+    outbox_.add_stream_report(source, std::move(report));
+  }
+
+  /// Sends the receipt, and frees every stream of the file.
+  void finish_file(std::optional<NodeId> source, const DeliveryKey& key, const FileProgress& progress, TimePoint now) {
+    const ReceiptEntry entry{compute_file_digest(key), *progress.outcome};
+    if (source) outbox_.add_receipt_entry(*source, entry);
+    for (const std::uint64_t stream_id : assemblies_.list_file_streams(entry.file_digest)) {
+      finish_stream(stream_id, {.receipt_entry = entry});
+    }
+    if (!progress.released_file) return;
+    ++counters_.released_files;
+    if (observer_ != nullptr) observer_->on_released(*progress.released_file, now);
+  }
+
+  void reject_stream(std::uint64_t stream_id) {
+    ++counters_.corrupt_segments;
+    finish_stream(stream_id, {status_format::CORRUPT});
+  }
+
+  void finish_stream(std::uint64_t stream_id, const FinishedStreams::Record& record) {
+    finished_.add_record(stream_id, record);
+    assemblies_.remove_entry(stream_id);
+  }
+
+  ReceiverSettings settings_;
+  const DeliveryStore& store_;
+  ReceiverObserver* observer_;
+  ReceiverCounters counters_;
+  AssemblyTable assemblies_;
+  FinishedStreams finished_;
+  StoreScheduler scheduler_;
+  ReplyOutbox outbox_;
+};
+
+Receiver::Receiver(const ReceiverSettings& settings, DeliveryStore& store, FileSystem& scratch,
+                   Credentials& credentials, Executor& executor, ReceiverObserver* observer, std::uint64_t seed,
+                   TimePoint now)
+    : implementation_(
+          std::make_unique<Implementation>(settings, store, scratch, credentials, executor, observer, seed, now)) {}
+
+Receiver::~Receiver() = default;
+
+void Receiver::set_wall_clock(WallClock wall_clock) { implementation_->settings_.wall_clock = wall_clock; }
+
+void Receiver::handle_batch(SymbolBatch batch, TimePoint now) {
+  const std::size_t symbol_count = batch.get_symbol_count();
+  Result<std::size_t> innovative_count = 0;
+  implementation_->change_stream(batch.header.block.stream_id, now, [&](StreamAssembly& assembly) {
+    innovative_count = assembly.add_batch(std::move(batch), now);
+    return innovative_count;
+  });
+  implementation_->counters_.received_symbols += symbol_count;
+  implementation_->counters_.non_innovative_symbols += symbol_count - innovative_count.value_or(0);
+}
+
+void Receiver::handle_queries(const ReturnRoute& route, std::vector<Bytes> payloads, TimePoint now) {
+  implementation_->outbox_.set_route(route);
+  for (const Bytes& payload : payloads) {
+    if (!implementation_->handle_query(route.source, payload, now)) ++implementation_->counters_.malformed_queries;
+  }
+}
+
+void Receiver::poll(TimePoint now) {
+  for (const DeliveryKey& key : implementation_->assemblies_.poll(now)) {
+    implementation_->scheduler_.add_inquiry({.key = key});
+  }
+  implementation_->scheduler_.poll(now, implementation_->settings_.wall_clock.to_wall_time(now));
+}
+
+std::optional<GroundReply> Receiver::poll_reply() { return implementation_->outbox_.poll_reply(); }
+
+Deadline Receiver::get_deadline() const {
+  return get_earliest(implementation_->assemblies_.get_deadline(), implementation_->scheduler_.get_deadline());
+}
+
+bool Receiver::is_backlogged() const {
+  return implementation_->counters_.store_backlog_bytes > implementation_->settings_.max_store_backlog_bytes;
+}
+
+const ReceiverCounters& Receiver::get_counters() const { return implementation_->counters_; }
+
+}  // namespace crossflow

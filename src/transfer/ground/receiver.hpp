@@ -1,0 +1,87 @@
+// A ground node's side of every transfer: decoding, verification, release, status replies and receipts.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/executor.hpp"
+#include "transfer/format/receiver_counters.hpp"
+#include "transfer/format/transfer_types.hpp"
+#include "wire/ground_message.hpp"
+#include "wire/symbol_batch.hpp"
+
+namespace crossflow {
+
+class Credentials;
+class DeliveryStore;
+class FileSystem;
+
+struct ReceiverSettings {
+  SymbolFormat symbol_format;
+  /// A directory on the scratch file system that only this receiver uses. It is created, and emptied at the start.
+  std::string scratch_directory = "scratch";
+  /// Incomplete segments beyond this size spill to the scratch directory.
+  std::uint64_t max_assembly_bytes = 512 << 20;
+  /// is_backlogged() is true while more bytes than this wait for the delivery store.
+  std::uint64_t max_store_backlog_bytes = 256 << 20;
+  WallClock wall_clock;
+};
+
+/// File bytes that have become known, before their hash check. A receiver reports each byte once for each epoch of its
+/// segment, so ranges can overlap after a restart or a failed check. The views are valid only during the call.
+struct DecodedRange {
+  std::string_view source_name;
+  std::string_view tenant;
+  std::string_view file_id;
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
+  /// Earlier than the call if the bytes arrived before the header that names their file.
+  TimePoint decode_time;
+};
+
+struct ReleasedFile {
+  std::string source_name;
+  TransferKey key;
+  std::string name;
+  std::uint64_t size = 0;
+};
+
+/// For measurements only. Runs on the node's thread, and must not call the receiver.
+class ReceiverObserver {
+ public:
+  virtual ~ReceiverObserver() = default;
+  virtual void on_decoded(const DecodedRange& range) = 0;
+  /// This node has published the file. A crash can omit the call, so the delivery store is the authority.
+  virtual void on_released(const ReleasedFile& file, TimePoint now) = 0;
+};
+
+/// Runs on the node's thread.
+class Receiver {
+ public:
+  Receiver(const ReceiverSettings& settings, DeliveryStore& store, FileSystem& scratch, Credentials& credentials,
+           Executor& executor, ReceiverObserver* observer, std::uint64_t seed, TimePoint now);
+  ~Receiver();
+
+  void set_wall_clock(WallClock wall_clock);
+
+  void handle_batch(SymbolBatch batch, TimePoint now);
+  /// `payloads` are those of one GroundRequest that a station has assigned to this node.
+  void handle_queries(const ReturnRoute& route, std::vector<Bytes> payloads, TimePoint now);
+
+  /// Runs the timers and starts store operations. Call it in every poll of the node, then poll_reply() until nullopt.
+  void poll(TimePoint now);
+  std::optional<GroundReply> poll_reply();
+  [[nodiscard]] Deadline get_deadline() const;
+
+  /// True while a store is too slow or all are down. The node then withholds credit from the stations.
+  [[nodiscard]] bool is_backlogged() const;
+  [[nodiscard]] const ReceiverCounters& get_counters() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,201 @@
+#include "transfer/ground/release_protocol.hpp"
+
+#include "base/prefetch.hpp"
+#include "crypto/sha256.hpp"
+
+namespace crossflow {
+namespace {
+
+/// Returns what the ledger's `record` for a file ID means for the file with `key`.
+DeliveryOutcome get_delivery_outcome(const LedgerRecord& record, const DeliveryKey& key) {
+  if (!record.release) return DeliveryOutcome::Cancelled;
+  return record.key == key ? DeliveryOutcome::Released : DeliveryOutcome::Conflict;
+}
+
+/// The prefix of segment 0, which is what the store keeps as the file's manifest.
+struct FilePrefix {
+  StreamHeader header;
+  Manifest manifest;
+};
+
+Result<FilePrefix> parse_file_prefix(ByteView prefix, const DeliveryKey& key) {
+  ASSIGN_OR_RETURN(ParsedStreamHeader parsed, parse_stream_header(prefix));
+  ASSIGN_OR_RETURN(Manifest manifest, parse_manifest(prefix.subspan(parsed.encoded_bytes), key.manifest_hash));
+  if (parsed.header.key != key || parsed.header.segmentation != manifest.segmentation ||
+      parsed.header.segment_hash != manifest.get_segment_hash(0)) {
+    return make_error(ErrorCode::Corrupt, "the stream header of file ID '{}' contradicts its manifest",
+                      key.file.file_id);
+  }
+  return FilePrefix{std::move(parsed.header), std::move(manifest)};
+}
+
+/// `proposed_release` is what this call tried to commit, or null.
+FileProgress to_progress(const DeliveryKey& key, DeliveryStatus status, const ReleaseInfo* proposed_release = nullptr) {
+  if (!status.record) {
+    if (!status.has_manifest) std::erase(status.stored_segments, 0U);
+    return {.stored_segments = std::move(status.stored_segments), .needs_commit = status.is_reading_back};
+  }
+  FileProgress progress{.outcome = get_delivery_outcome(*status.record, key)};
+  const std::optional<ReleaseInfo>& release = status.record->release;
+  if (proposed_release != nullptr && release && release->signature == proposed_release->signature) {
+    progress.released_file = ReleasedFile{release->satellite, key.file, release->name, release->size};
+  }
+  return progress;
+}
+
+tl::unexpected<SegmentFailure> make_failure(SegmentFailure::Step step, Error error) {
+  return tl::make_unexpected(SegmentFailure{step, std::move(error)});
+}
+
+/// Symbols are scattered and no longer in cache, so the hardware prefetcher would start late at each one.
+[[gnu::always_inline]] inline void prefetch_start(ByteView bytes) {
+  constexpr std::size_t kMaxPrefetchBytes = 512;
+  prefetch_bytes(bytes.data(), std::min(bytes.size(), kMaxPrefetchBytes));
+}
+
+Result<Bytes> read_scratch(FileSystem& scratch, const DecodedStream& stream) {
+  Bytes bytes(stream.assembly->get_spilled_bytes());
+  if (bytes.empty()) return bytes;
+  ASSIGN_OR_RETURN(const std::unique_ptr<File> file, scratch.open_file(stream.scratch_path, OpenMode::Read));
+  RETURN_IF_ERROR(file->read_bytes(0, bytes));
+  return bytes;
+}
+
+}  // namespace
+
+struct ReleaseProtocol::VerifiedSegment {
+  Bytes scratch;
+  std::vector<ByteView> content;  ///< Views of `scratch` and of the assembly.
+  Bytes prefix;                   ///< Segment 0 only.
+  Manifest manifest;              ///< Segment 0 only.
+};
+
+std::vector<SegmentResult> ReleaseProtocol::store_segments(std::span<const DecodedStream> streams, WallTime now) const {
+  std::vector<SegmentResult> results(streams.size());
+  const auto set_store_result = [&](std::size_t index, Result<FileProgress> progress) {
+    results[index] = classify_result(streams[index].assembly->get_header()->key.file, std::move(progress));
+  };
+  std::map<std::size_t, VerifiedSegment> whole_segments;  // By index in `streams`.
+  std::vector<WholeFile> whole_files;
+  for (std::size_t index = 0; index < streams.size(); ++index) {
+    const StreamHeader& header = *streams[index].assembly->get_header();
+    auto segment = verify_segment(streams[index]);
+    if (!segment) {
+      results[index] = tl::make_unexpected(std::move(segment.error()));
+    } else if (header.segmentation.get_segment_count() > 1) {
+      set_store_result(index, stage_segment(header, *segment, now));
+    } else {
+      const VerifiedSegment& retained = whole_segments[index] = std::move(*segment);
+      whole_files.push_back({header.key, sign_release(header, retained.manifest, now), retained.content});
+    }
+  }
+  if (whole_files.empty()) return results;
+
+  const std::vector<Result<LedgerRecord>> records = store_.release_files(whole_files);
+  std::size_t file_index = 0;
+  for (const auto& [index, segment] : whole_segments) {
+    const WholeFile& file = whole_files[file_index];
+    set_store_result(index, records[file_index++].map([&](const LedgerRecord& record) {
+      return to_progress(file.key, {.record = record}, &file.release);
+    }));
+  }
+  return results;
+}
+
+Result<FileProgress> ReleaseProtocol::query_file(const DeliveryKey& key, bool may_commit, WallTime now) const {
+  ASSIGN_OR_RETURN(DeliveryStatus status, store_.get_status(key, now));
+  return commit_if_complete(key, std::move(status), may_commit, now);
+}
+
+Result<FileProgress> ReleaseProtocol::cancel_file(const DeliveryKey& key) const {
+  ASSIGN_OR_RETURN(LedgerRecord record, store_.cancel_file(key));
+  return to_progress(key, {.record = std::move(record)});
+}
+
+auto ReleaseProtocol::verify_segment(const DecodedStream& stream) const
+    -> tl::expected<VerifiedSegment, SegmentFailure> {
+  const StreamAssembly& assembly = *stream.assembly;
+  const StreamHeader& header = *assembly.get_header();
+  const ByteRange content_range = assembly.get_layout().content;
+  Result<Bytes> scratch = read_scratch(scratch_, stream);
+  if (!scratch) return make_failure(SegmentFailure::Step::ReadScratch, scratch.error());
+
+  VerifiedSegment segment{.scratch = std::move(*scratch)};
+  if (assembly.has_payload()) {
+    segment.content = assembly.get_pieces(content_range, segment.scratch);
+    Sha256 hash;
+    for (std::size_t index = 0; index < segment.content.size(); ++index) {
+      if (index + 1 < segment.content.size()) prefetch_start(segment.content[index + 1]);
+      hash.update(segment.content[index]);
+    }
+    if (hash.finish() != header.segment_hash) {
+      return make_failure(SegmentFailure::Step::Verify,
+                          {ErrorCode::Corrupt, "the segment does not match segment_hash"});
+    }
+  }
+  if (header.segment_index == 0) {
+    for (const ByteView piece : assembly.get_pieces({0, content_range.offset}, segment.scratch)) {
+      segment.prefix.insert(segment.prefix.end(), piece.begin(), piece.end());
+    }
+    Result<FilePrefix> prefix = parse_file_prefix(segment.prefix, header.key);
+    if (!prefix) return make_failure(SegmentFailure::Step::Verify, prefix.error());
+    segment.manifest = std::move(prefix->manifest);
+  }
+  return segment;
+}
+
+SegmentResult ReleaseProtocol::classify_result(const FileKey& key, Result<FileProgress> progress) const {
+  if (progress) return std::move(*progress);
+  // A tenant can make its own directory unusable. Its segments must not fill the backlog that all tenants share.
+  const bool is_committed =
+      progress.error().code != ErrorCode::Unavailable && store_.read_record(key).value_or(std::nullopt);
+  return make_failure(is_committed ? SegmentFailure::Step::Publish : SegmentFailure::Step::Store, progress.error());
+}
+
+Result<FileProgress> ReleaseProtocol::stage_segment(const StreamHeader& header, const VerifiedSegment& segment,
+                                                    WallTime now) const {
+  const StagedFile file{header.key, header.segmentation.file_size, header.segmentation.segment_bytes};
+  if (header.segment_index == 0) RETURN_IF_ERROR(store_.write_manifest(file, segment.prefix, now));
+  ASSIGN_OR_RETURN(DeliveryStatus status,
+                   store_.write_segment(file, header.segment_index, header.segment_hash, segment.content, now));
+  if (status.stored_segments.size() < file.get_segment_count()) return to_progress(header.key, std::move(status));
+  return commit_if_complete(header.key, std::move(status), /*may_commit=*/true, now);
+}
+
+Result<FileProgress> ReleaseProtocol::commit_if_complete(const DeliveryKey& key, DeliveryStatus status, bool may_commit,
+                                                         WallTime now) const {
+  if (status.record || !status.has_manifest) return to_progress(key, std::move(status));
+  const Result<Bytes> stored_prefix = store_.read_manifest(key);
+  if (!stored_prefix && stored_prefix.error().code == ErrorCode::NotFound) {
+    // Another node has released or collected the file since `status`.
+    ASSIGN_OR_RETURN(status, store_.get_status(key, now));
+    return to_progress(key, std::move(status));
+  }
+  RETURN_IF_ERROR(stored_prefix);
+  ASSIGN_OR_RETURN(const FilePrefix prefix, parse_file_prefix(*stored_prefix, key));
+  const Segmentation& segmentation = prefix.manifest.segmentation;
+  if (status.stored_segments.size() < segmentation.get_segment_count()) return to_progress(key, std::move(status));
+  if (!may_commit) return FileProgress{.stored_segments = std::move(status.stored_segments), .needs_commit = true};
+
+  std::vector<Digest> hashes(segmentation.get_segment_count());
+  for (std::uint32_t index = 0; index < hashes.size(); ++index) hashes[index] = prefix.manifest.get_segment_hash(index);
+  const ReleaseInfo release = sign_release(prefix.header, prefix.manifest, now);
+  ASSIGN_OR_RETURN(status,
+                   store_.commit_file({key, segmentation.file_size, segmentation.segment_bytes}, hashes, release, now));
+  return to_progress(key, std::move(status), &release);
+}
+
+ReleaseInfo ReleaseProtocol::sign_release(const StreamHeader& header, const Manifest& manifest, WallTime now) const {
+  ReleaseInfo release{.name = manifest.name,
+                      .size = manifest.segmentation.file_size,
+                      .sha256 = manifest.content_hash,
+                      .satellite = header.source_name,
+                      .accept_time = header.accept_time,
+                      .release_time = now,
+                      .metadata = manifest.metadata,
+                      .certificate = to_bytes(credentials_.get_certificate())};
+  release.signature = credentials_.sign(SignaturePurpose::Release, encode_release_statement(header.key, release));
+  return release;
+}
+
+}  // namespace crossflow

@@ -1,0 +1,63 @@
+// The blocking steps from a decoded stream to a ledger record: verify, store, commit.
+#pragma once
+
+#include "crypto/credentials.hpp"
+#include "storage/store/delivery_store.hpp"
+#include "transfer/format/receipt.hpp"
+#include "transfer/ground/stream_assembly.hpp"
+
+namespace crossflow {
+
+/// What the delivery store holds of one file.
+struct FileProgress {
+  std::optional<DeliveryOutcome> outcome;      ///< Set once a receipt may be signed.
+  std::vector<std::uint32_t> stored_segments;  ///< Ascending. Segment 0 counts only together with the manifest.
+  std::optional<ReleasedFile> released_file;   ///< Set if this call released the file.
+  bool needs_commit = false;                   ///< The file is complete, and waits for query_file() with may_commit.
+};
+
+struct DecodedStream {
+  std::shared_ptr<const StreamAssembly> assembly;
+  std::string scratch_path;
+};
+
+struct SegmentFailure {
+  /// After Publish, the ledger has a record, so the segment is no longer needed. A query or a collection retries.
+  enum class Step : std::uint8_t { ReadScratch, Verify, Store, Publish };
+
+  Step step;
+  Error error;
+};
+
+using SegmentResult = tl::expected<FileProgress, SegmentFailure>;
+
+/// Thread-safe. Every call is idempotent.
+class ReleaseProtocol {
+ public:
+  ReleaseProtocol(DeliveryStore& store, FileSystem& scratch, const Credentials& credentials)
+      : store_(store), scratch_(scratch), credentials_(credentials) {}
+
+  /// Verifies and stores each segment, and releases each file that is then complete. Files of one segment share their
+  /// syncs. Returns one result for each of `streams`.
+  [[nodiscard]] std::vector<SegmentResult> store_segments(std::span<const DecodedStream> streams, WallTime now) const;
+  /// Renews the file's lease. With `may_commit`, also releases a complete file or continues its read-back.
+  [[nodiscard]] Result<FileProgress> query_file(const DeliveryKey& key, bool may_commit, WallTime now) const;
+  [[nodiscard]] Result<FileProgress> cancel_file(const DeliveryKey& key) const;
+
+ private:
+  struct VerifiedSegment;
+
+  [[nodiscard]] tl::expected<VerifiedSegment, SegmentFailure> verify_segment(const DecodedStream& stream) const;
+  [[nodiscard]] SegmentResult classify_result(const FileKey& key, Result<FileProgress> progress) const;
+  [[nodiscard]] Result<FileProgress> stage_segment(const StreamHeader& header, const VerifiedSegment& segment,
+                                                   WallTime now) const;
+  [[nodiscard]] Result<FileProgress> commit_if_complete(const DeliveryKey& key, DeliveryStatus status, bool may_commit,
+                                                        WallTime now) const;
+  [[nodiscard]] ReleaseInfo sign_release(const StreamHeader& header, const Manifest& manifest, WallTime now) const;
+
+  DeliveryStore& store_;
+  FileSystem& scratch_;
+  const Credentials& credentials_;
+};
+
+}  // namespace crossflow

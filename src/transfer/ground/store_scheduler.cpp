@@ -1,0 +1,249 @@
+#include "transfer/ground/store_scheduler.hpp"
+
+#include <bit>
+
+namespace crossflow {
+namespace {
+
+constexpr std::uint64_t kMaxSmallFileBytes = 256 << 10;
+constexpr Duration kMinRetryDelay = 100ms;
+constexpr Duration kMaxRetryDelay = 3s;
+/// More than one, so that a transient error or the end of an outage causes no retransmission.
+constexpr int kMaxFileErrorCount = 3;
+constexpr std::size_t kMaxRetainedSegments = 32;
+constexpr Duration kRetainedRetryDelay = 10s;
+/// Exceeds the interval at which a source sends a refused segment again, which replaces the retained one.
+constexpr Duration kRetentionDuration = 30min;
+constexpr double kMeanCollectionIntervalSeconds = 300;
+/// After an error, a collection this much later finds out whether the store works again, even if there is no traffic.
+constexpr Duration kRecoveryCheckDelay = 10s;
+
+bool is_store_failure(const SegmentResult& result) {
+  return !result && result.error().step == SegmentFailure::Step::Store;
+}
+
+}  // namespace
+
+StoreScheduler::StoreScheduler(ReleaseProtocol protocol, DeliveryStore& store, Executor& executor,
+                               StoreListener& listener, ReceiverCounters& counters, std::uint64_t seed, TimePoint now)
+    : protocol_(protocol),
+      store_(store),
+      executor_(executor),
+      listener_(listener),
+      counters_(counters),
+      random_(seed),
+      monitor_(store, executor, std::bind_front(&StoreScheduler::handle_store_change, this)),
+      queues_(store.get_store_count()),
+      collection_time_(now) {}
+
+void StoreScheduler::add_segment(const std::shared_ptr<const StreamAssembly>& assembly, std::string scratch_path,
+                                 TimePoint now) {
+  const Segmentation& segmentation = assembly->get_header()->segmentation;
+  const bool is_small = segmentation.file_size <= std::min(kMaxSmallFileBytes, segmentation.segment_bytes);
+  StoreQueues& queues = queues_[get_store_index(*assembly)];
+  (is_small ? queues.small_files : queues.large_segments)
+      .tasks.emplace(now, SegmentTask{assembly, std::move(scratch_path)});
+}
+
+void StoreScheduler::add_inquiry(FileInquiry inquiry) {
+  InquiryQueue& queue = queues_[store_.get_store_index(inquiry.key.file)].inquiries;
+  queue.add_inquiry(std::move(inquiry));
+}
+
+void StoreScheduler::poll(TimePoint now, WallTime wall_time) {
+  monitor_.poll(now);
+  for (std::size_t index = 0; index < queues_.size(); ++index) {
+    StoreQueues& queues = queues_[index];
+    while (queues.inquiries.can_start_job()) start_inquiry_job(index, queues.inquiries, now, wall_time);
+    if (monitor_.is_failed(index)) continue;
+    for (SegmentQueue* queue : {&queues.small_files, &queues.large_segments}) {
+      while (queue->get_start_time().value_or(TimePoint::max()) <= now)
+        start_segment_job(index, *queue, now, wall_time);
+    }
+    while (queues.commits.can_start_job()) start_inquiry_job(index, queues.commits, now, wall_time);
+  }
+  if (collection_time_ && *collection_time_ <= now) start_collection_job(wall_time);
+}
+
+Deadline StoreScheduler::get_deadline() const {
+  Deadline deadline = get_earliest(collection_time_, monitor_.get_deadline());
+  for (std::size_t index = 0; index < queues_.size(); ++index) {
+    if (monitor_.is_failed(index)) continue;
+    for (const SegmentQueue* queue : {&queues_[index].small_files, &queues_[index].large_segments})
+      deadline = get_earliest(deadline, queue->get_start_time());
+  }
+  return deadline;
+}
+
+void StoreScheduler::handle_store_change(std::size_t store_index, const Error* error, TimePoint now) {
+  record_store_result(error, now);
+  if (error == nullptr) return listener_.on_store_recovered(store_index, now);
+  std::erase_if(retained_segments_, [&](const auto& entry) { return entry.first.first == store_index; });
+  listener_.on_store_failed(store_index);
+}
+
+void StoreScheduler::start_segment_job(std::size_t store_index, SegmentQueue& queue, TimePoint now,
+                                       WallTime wall_time) {
+  auto job = std::make_shared<SegmentJob>();
+  while (job->tasks.size() < queue.max_batch_size && !queue.tasks.empty() && queue.tasks.begin()->first <= now) {
+    SegmentTask task = std::move(queue.tasks.extract(queue.tasks.begin()).mapped());
+    auto assembly = task.assembly.lock();
+    if (!assembly) continue;
+    job->streams.push_back({std::move(assembly), task.scratch_path});
+    job->tasks.push_back(std::move(task));
+  }
+  if (job->tasks.empty()) return;
+  ++queue.job_count;
+  monitor_.record_job_start(store_index, now);
+  executor_.submit_work(
+      [this, job, wall_time] {
+        run_segment_job(*job, wall_time);
+        return std::move(*job);
+      },
+      [this, store_index, &queue](SegmentJob finished_job, TimePoint finish_time) {
+        monitor_.record_job_finish(store_index, finish_time);
+        finish_segment_job(queue, std::move(finished_job), finish_time);
+      });
+}
+
+void StoreScheduler::run_segment_job(SegmentJob& job, WallTime wall_time) const {
+  job.results = protocol_.store_segments(job.streams, wall_time);
+  for (std::size_t index = 0; index < job.results.size(); ++index) {
+    if (!is_store_failure(job.results[index])) continue;
+    SegmentTask& task = job.tasks[index];
+    if (task.retention_end_time) continue;
+    const StreamAssembly& assembly = *job.streams[index].assembly;
+    task.probe = {get_store_index(assembly)};
+    // A nearly full store accepts a small record, so the probe that decides on a deferral is larger than the segment.
+    // Powers of two let the files of a batch share probes.
+    if (task.file_error_count + 1 == kMaxFileErrorCount && job.results[index].error().error.code == ErrorCode::NoSpace)
+      task.probe.byte_count = std::bit_ceil(std::max(2 * kMaxSmallFileBytes, assembly.get_layout().content.length + 1));
+    if (!job.probe_results.contains(task.probe))
+      job.probe_results[task.probe] = store_.probe_write_access(task.probe.store_index, task.probe.byte_count);
+  }
+}
+
+void StoreScheduler::finish_segment_job(SegmentQueue& queue, SegmentJob job, TimePoint now) {
+  --queue.job_count;
+  for (const auto& [probe, result] : job.probe_results) monitor_.record_probe(probe, result, now);
+  for (std::size_t index = 0; index < job.results.size(); ++index) {
+    const SegmentResult& result = job.results[index];
+    const StreamAssembly& assembly = *job.streams[index].assembly;
+    SegmentTask& task = job.tasks[index];
+    if (task.retention_end_time) {
+      finish_retained_segment(queue, std::move(task), assembly, result, now);
+      continue;
+    }
+    if (result) {
+      record_store_result(nullptr, now);
+    } else if (result.error().step == SegmentFailure::Step::Publish) {
+      record_store_result(&result.error().error, now);
+    } else if (is_store_failure(result)) {
+      record_store_result(&result.error().error, now);
+      const bool has_passed_probe = job.probe_results.at(task.probe).has_value();
+      task.file_error_count = has_passed_probe ? task.file_error_count + 1 : 0;
+      if (task.file_error_count < kMaxFileErrorCount) {
+        task.retry_delay = std::clamp(2 * task.retry_delay, kMinRetryDelay, kMaxRetryDelay);
+        const TimePoint retry_time = now + task.retry_delay;
+        queue.tasks.emplace(retry_time, std::move(task));
+        continue;
+      }
+      retain_segment(queue, std::move(task), job.streams[index], now);
+    }
+    listener_.on_segment_finished(assembly, result, now);
+  }
+}
+
+void StoreScheduler::retain_segment(SegmentQueue& queue, SegmentTask task, const DecodedStream& stream, TimePoint now) {
+  if (stream.assembly->get_spilled_bytes() > 0) return;  // The listener removes its scratch file.
+  const RetentionKey key = get_retention_key(*stream.assembly);
+  if (retained_segments_.size() == kMaxRetainedSegments && !retained_segments_.contains(key)) return;
+  retained_segments_[key] = stream.assembly;
+  task.retention_end_time = now + kRetentionDuration;
+  queue.tasks.emplace(now + kRetainedRetryDelay, std::move(task));
+}
+
+void StoreScheduler::finish_retained_segment(SegmentQueue& queue, SegmentTask task, const StreamAssembly& assembly,
+                                             const SegmentResult& result, TimePoint now) {
+  if (is_store_failure(result) && now < task.retention_end_time) {
+    queue.tasks.emplace(now + kRetainedRetryDelay, std::move(task));
+    return;
+  }
+  std::erase_if(retained_segments_, [&](const auto& entry) { return entry.second.get() == &assembly; });
+  if (!is_store_failure(result)) listener_.on_store_recovered(get_store_index(assembly), now);
+  if (!result) return;
+  record_store_result(nullptr, now);
+  listener_.on_segment_finished(assembly, result, now);
+}
+
+auto StoreScheduler::get_retention_key(const StreamAssembly& assembly) const -> RetentionKey {
+  return {get_store_index(assembly), assembly.get_header()->key.file.tenant};
+}
+
+std::size_t StoreScheduler::get_store_index(const StreamAssembly& assembly) const {
+  return store_.get_store_index(assembly.get_header()->key.file);
+}
+
+void StoreScheduler::start_inquiry_job(std::size_t store_index, InquiryQueue& queue, TimePoint now,
+                                       WallTime wall_time) {
+  const auto batch = std::make_shared<std::vector<FileInquiry>>(queue.start_job());
+  const bool may_commit = &queue == &queues_[store_index].commits;
+  monitor_.record_job_start(store_index, now);
+  executor_.submit_work(
+      [this, batch, may_commit, wall_time] {
+        std::vector<Result<FileProgress>> results;
+        // After Unavailable the store is not called, because every call would wait for the same timeout.
+        Result<> store_state;
+        for (const FileInquiry& inquiry : *batch) {
+          const Result<FileProgress>& result = results.emplace_back(store_state.and_then([&] {
+            return inquiry.is_cancellation ? protocol_.cancel_file(inquiry.key)
+                                           : protocol_.query_file(inquiry.key, may_commit, wall_time);
+          }));
+          if (!result && result.error().code == ErrorCode::Unavailable)
+            store_state = tl::make_unexpected(result.error());
+        }
+        return results;
+      },
+      [this, batch, store_index, may_commit, &queue](const std::vector<Result<FileProgress>>& results,
+                                                     TimePoint finish_time) {
+        queue.finish_job();
+        monitor_.record_job_finish(store_index, finish_time);
+        for (std::size_t index = 0; index < batch->size(); ++index)
+          finish_inquiry((*batch)[index], results[index], may_commit, finish_time);
+      });
+}
+
+void StoreScheduler::finish_inquiry(const FileInquiry& inquiry, const Result<FileProgress>& result, bool may_commit,
+                                    TimePoint now) {
+  if (result && result->needs_commit) {
+    queues_[store_.get_store_index(inquiry.key.file)].commits.add_inquiry(inquiry);
+    // Each query gets one report, however many steps follow. Only those steps show that the store is writable.
+    return may_commit ? record_store_result(nullptr, now) : listener_.on_inquiry_finished(inquiry, result, now);
+  }
+  if (!result && result.error().code != ErrorCode::Conflict)
+    monitor_.request_probe({store_.get_store_index(inquiry.key.file)}, now);
+  record_store_result(result ? nullptr : &result.error(), now);
+  listener_.on_inquiry_finished(inquiry, result, now);
+}
+
+void StoreScheduler::start_collection_job(WallTime wall_time) {
+  collection_time_.reset();
+  executor_.submit_work([this, wall_time] { return store_.collect_staging(wall_time); },
+                        [this](const Result<std::size_t>& collected_count, TimePoint now) {
+                          collection_time_ =
+                              now + from_seconds(kMeanCollectionIntervalSeconds * (0.5 + random_.draw_fraction()));
+                          counters_.collected_attempts += collected_count.value_or(0);
+                          record_store_result(collected_count ? nullptr : &collected_count.error(), now);
+                        });
+}
+
+void StoreScheduler::record_store_result(const Error* error, TimePoint now) {
+  counters_.failed_stores = monitor_.count_failed_stores();
+  counters_.is_store_down = error != nullptr || counters_.failed_stores > 0;
+  if (error == nullptr) return;
+  ++counters_.store_errors;
+  counters_.last_store_error = error->message;
+  if (collection_time_) collection_time_ = std::min(*collection_time_, now + kRecoveryCheckDelay);
+}
+
+}  // namespace crossflow

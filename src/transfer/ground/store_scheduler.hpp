@@ -1,0 +1,112 @@
+// Runs a ground node's store operations on the executor, in batches, and retries them through outages.
+#pragma once
+
+#include <map>
+
+#include "base/random.hpp"
+#include "transfer/ground/inquiry_queue.hpp"
+#include "transfer/ground/release_protocol.hpp"
+#include "transfer/ground/store_monitor.hpp"
+
+namespace crossflow {
+
+class StoreListener {
+ public:
+  virtual ~StoreListener() = default;
+  /// The listener may free the segment after this call. A failure at Step::Store is specific to the file: it
+  /// has recurred while the store accepted other writes.
+  virtual void on_segment_finished(const StreamAssembly& assembly, const SegmentResult& result, TimePoint now) = 0;
+  /// The store fails or hangs while another one works. The listener must free its segments.
+  virtual void on_store_failed(std::size_t store_index) = 0;
+  /// The store accepts what it had refused, so the sources should send the segments of its files again.
+  virtual void on_store_recovered(std::size_t store_index, TimePoint now) = 0;
+  /// An inquiry is not retried, because its source repeats it.
+  virtual void on_inquiry_finished(const FileInquiry& inquiry, const Result<FileProgress>& result, TimePoint now) = 0;
+};
+
+class StoreScheduler {
+ public:
+  StoreScheduler(ReleaseProtocol protocol, DeliveryStore& store, Executor& executor, StoreListener& listener,
+                 ReceiverCounters& counters, std::uint64_t seed, TimePoint now);
+
+  /// The scheduler drops a queued segment once no other owner holds `assembly`.
+  void add_segment(const std::shared_ptr<const StreamAssembly>& assembly, std::string scratch_path, TimePoint now);
+  void add_inquiry(FileInquiry inquiry);
+  /// True from on_store_failed() until a probe succeeds. Only inquiries start for the store of `key` then.
+  [[nodiscard]] bool is_store_failed(const FileKey& key) const {
+    return monitor_.is_failed(store_.get_store_index(key));
+  }
+
+  void poll(TimePoint now, WallTime wall_time);
+  [[nodiscard]] Deadline get_deadline() const;
+
+ private:
+  using RetentionKey = std::pair<std::size_t, std::string>;  ///< A store index and a tenant.
+  struct SegmentTask {
+    std::weak_ptr<const StreamAssembly> assembly;
+    std::string scratch_path;
+    Duration retry_delay{};
+    int file_error_count = 0;     ///< Consecutive failures after which the store passed its probe.
+    Deadline retention_end_time;  ///< Set for a segment of retained_segments_.
+    StoreProbe probe;             ///< Follows the latest failure.
+  };
+  struct SegmentJob {
+    std::vector<SegmentTask> tasks;
+    std::vector<DecodedStream> streams;  ///< One for each task.
+    std::vector<SegmentResult> results;  ///< One for each task.
+    std::map<StoreProbe, Result<>> probe_results;
+  };
+  /// Small files and large segments have separate queues, so that neither waits for the other.
+  struct SegmentQueue {
+    std::size_t max_job_count = 0;
+    std::size_t max_batch_size = 0;
+    std::multimap<TimePoint, SegmentTask> tasks;  ///< By earliest start.
+    std::size_t job_count = 0;
+
+    [[nodiscard]] Deadline get_start_time() const {
+      return tasks.empty() || job_count == max_job_count ? Deadline() : tasks.begin()->first;
+    }
+  };
+
+  /// Each store has its own job limits, so one that hangs delays no job of another.
+  struct StoreQueues {
+    /// The syncs within one job are sequential, so max_job_count limits the release rate (journal/node-speed.md).
+    SegmentQueue small_files{.max_job_count = 6, .max_batch_size = 64};
+    SegmentQueue large_segments{.max_job_count = 6, .max_batch_size = 1};
+    InquiryQueue inquiries{/*max_job_count=*/2, /*max_batch_size=*/32};
+    /// Inquiries that have found a complete file. Its commit can read it back, which must not delay the other
+    /// inquiries. After each step of a read-back, its inquiry returns to the end of this queue.
+    InquiryQueue commits{/*max_job_count=*/1, /*max_batch_size=*/1};
+  };
+
+  void handle_store_change(std::size_t store_index, const Error* error, TimePoint now);
+  void start_segment_job(std::size_t store_index, SegmentQueue& queue, TimePoint now, WallTime wall_time);
+  /// Runs on a worker thread.
+  void run_segment_job(SegmentJob& job, WallTime wall_time) const;
+  void finish_segment_job(SegmentQueue& queue, SegmentJob job, TimePoint now);
+  void retain_segment(SegmentQueue& queue, SegmentTask task, const DecodedStream& stream, TimePoint now);
+  void finish_retained_segment(SegmentQueue& queue, SegmentTask task, const StreamAssembly& assembly,
+                               const SegmentResult& result, TimePoint now);
+  [[nodiscard]] RetentionKey get_retention_key(const StreamAssembly& assembly) const;
+  [[nodiscard]] std::size_t get_store_index(const StreamAssembly& assembly) const;
+  void start_inquiry_job(std::size_t store_index, InquiryQueue& queue, TimePoint now, WallTime wall_time);
+  void finish_inquiry(const FileInquiry& inquiry, const Result<FileProgress>& result, bool may_commit, TimePoint now);
+  void start_collection_job(WallTime wall_time);
+  /// `error` is null after a success.
+  void record_store_result(const Error* error, TimePoint now);
+
+  const ReleaseProtocol protocol_;
+  DeliveryStore& store_;
+  Executor& executor_;
+  StoreListener& listener_;
+  ReceiverCounters& counters_;
+  Random random_;
+  StoreMonitor monitor_;
+  std::vector<StoreQueues> queues_;  ///< By store index.
+  /// The latest segments that a working store has refused. They are retried outside the backlog, so the end of the
+  /// refusal is detected without a retransmission.
+  std::map<RetentionKey, std::shared_ptr<const StreamAssembly>> retained_segments_;
+  Deadline collection_time_;  ///< nullopt while a collection runs.
+};
+
+}  // namespace crossflow

@@ -1,0 +1,174 @@
+#include "transfer/ground/stream_assembly.hpp"
+
+#include "coding/encoder.hpp"
+#include "transfer/format/status_format.pb.h"
+
+namespace crossflow {
+namespace {
+/// Keeps a report within kMaxGroundMessageBytes. The source repairs the other generations after a later report.
+constexpr int kMaxReportedMasks = 256;
+}  // namespace
+
+StreamAssembly::StreamAssembly(std::uint64_t stream_id, SymbolFormat format, ReceiverObserver* observer)
+    : stream_id_(stream_id), format_(format), observer_(observer) {}
+
+Result<std::size_t> StreamAssembly::add_batch(SymbolBatch batch, TimePoint now) {
+  if (is_decoded()) return 0;
+  const BlockKey block = batch.header.block;
+  RETURN_IF_ERROR(check_generation(block.generation_index, block.generation_size));
+  Generation& generation = generations_.try_emplace(block.generation_index, block.generation_size).first->second;
+  if (generation.get_size() != block.generation_size ||
+      (block.repair_seed == 0 && (batch.header.row_mask & ~make_low_mask(block.generation_size)) != 0)) {
+    return make_error(ErrorCode::Corrupt, "a batch has generation_size {} and row_mask {:#x} in a generation of {}",
+                      block.generation_size, batch.header.row_mask, generation.get_size());
+  }
+  if (generation.decoder.is_complete()) return 0;
+
+  const std::uint64_t previous_mask = generation.get_known_mask();
+  const std::size_t innovative_count = add_rows(generation, batch);
+  const std::uint64_t new_mask = generation.get_known_mask() & ~previous_mask;
+  if (observer_ != nullptr && new_mask != 0) unreported_rows_.push_back({block.generation_index, new_mask, now});
+  if (format_.has_payload && block.generation_index == 0 && (new_mask & 1) != 0) {
+    RETURN_IF_ERROR(read_header(generation.slots[0].get_bytes()));
+  }
+  report_decoded_rows();
+  return innovative_count;
+}
+
+Result<> StreamAssembly::add_detached_prefix(ByteView prefix) {
+  if (header_ || format_.has_payload) return {};
+  RETURN_IF_ERROR(read_header(prefix));
+  detached_prefix_ = to_bytes(prefix);
+  report_decoded_rows();
+  return {};
+}
+
+std::size_t StreamAssembly::add_rows(Generation& generation, SymbolBatch& batch) {
+  const BlockKey& block = batch.header.block;
+  Decoder& decoder = generation.decoder;
+  const std::size_t previous_rank = decoder.get_rank();
+  if (format_.has_payload) generation.slots.resize(block.generation_size);
+  std::size_t symbol_index = 0;
+  for (std::uint64_t mask = batch.header.row_mask; mask != 0 && !decoder.is_complete();
+       mask &= mask - 1, ++symbol_index) {
+    const auto row = static_cast<std::size_t>(std::countr_zero(mask));
+    const std::optional<std::size_t> slot =
+        block.repair_seed == 0 ? decoder.add_original(row)
+                               : decoder.add_mixture(make_coefficients(block.repair_seed, row, block.generation_size));
+    if (!slot || !format_.has_payload) continue;
+    generation.slots[*slot] = std::move(batch.symbols[symbol_index]);
+    resident_bytes_ += format_.get_symbol_bytes();
+  }
+  if (decoder.is_complete()) {
+    ++complete_generation_count_;
+    if (format_.has_payload) {
+      std::array<std::uint8_t*, kMaxGenerationSymbols> slots{};
+      std::ranges::transform(generation.slots, slots.begin(), &Symbol::data);
+      decoder.solve_symbols({slots.data(), block.generation_size}, format_.get_symbol_bytes());
+    }
+  }
+  return decoder.get_rank() - previous_rank;
+}
+
+Result<> StreamAssembly::read_header(ByteView stream_start) {
+  ASSIGN_OR_RETURN(ParsedStreamHeader parsed, parse_stream_header(stream_start));
+  if (parsed.stream_id != stream_id_) {
+    return make_error(ErrorCode::Corrupt, "the header has stream_id {:#x}, expected {:#x}", parsed.stream_id,
+                      stream_id_);
+  }
+  layout_ = make_stream_layout(parsed.header, parsed.encoded_bytes, format_.get_symbol_bytes());
+  header_ = std::move(parsed.header);
+  for (const auto& [index, generation] : generations_) RETURN_IF_ERROR(check_generation(index, generation.get_size()));
+  return {};
+}
+
+Result<> StreamAssembly::check_generation(std::size_t index, std::size_t size) const {
+  const bool is_in_range = index < kMaxStreamGenerations && size > 0 && size <= kMaxGenerationSymbols;
+  if (is_in_range &&
+      (!header_ || (index < layout_.get_generation_count() && size == layout_.get_generation_size(index)))) {
+    return {};
+  }
+  return make_error(ErrorCode::Corrupt, "the stream has no generation with index {} and size {}", index, size);
+}
+
+void StreamAssembly::report_decoded_rows() {
+  if (!header_) return;
+  for (const DecodedRows& rows : unreported_rows_) {
+    for (std::uint64_t mask = rows.row_mask; mask != 0;) {
+      const auto first_row = static_cast<std::size_t>(std::countr_zero(mask));
+      const auto row_count = static_cast<std::size_t>(std::countr_one(mask >> first_row));
+      mask &= ~make_low_mask(first_row + row_count);
+      const ByteRange range =
+          clip_range(layout_.get_row_range(rows.generation_index, first_row, row_count), layout_.content);
+      if (range.length == 0) continue;
+      observer_->on_decoded({header_->source_name, header_->key.file.tenant, header_->key.file.file_id,
+                             layout_.file_offset + range.offset, range.length, rows.time});
+    }
+  }
+  unreported_rows_.clear();
+}
+
+void StreamAssembly::write_ranks(bool needs_original_masks, status_format::StreamReport& report) const {
+  auto& runs = *report.mutable_rank_runs();
+  const auto append_run = [&](std::size_t count, std::size_t rank) {
+    if (count == 0) return;
+    if (runs.empty() || runs[runs.size() - 1] != rank) {
+      runs.Add(0);
+      runs.Add(static_cast<std::uint32_t>(rank));
+    }
+    runs[runs.size() - 2] += static_cast<std::uint32_t>(count);
+  };
+  std::size_t next_index = 0;
+  for (const auto& [index, generation] : generations_) {
+    const Decoder& decoder = generation.decoder;
+    append_run(index - next_index, 0);
+    append_run(1, decoder.get_rank());
+    next_index = index + std::size_t{1};
+    if (needs_original_masks && decoder.get_rank() > 0 && !decoder.is_complete() &&
+        report.original_masks_size() < kMaxReportedMasks) {
+      report.add_original_masks(decoder.get_original_mask());
+    }
+  }
+}
+
+SpillPlan StreamAssembly::plan_spill() const {
+  SpillPlan plan{.scratch_offset = spilled_bytes_};
+  for (const auto& [index, generation] : generations_) {
+    if (!generation.decoder.is_complete() || generation.slots.empty()) continue;
+    plan.generation_indexes.push_back(index);
+    for (const Symbol& symbol : generation.slots) plan.symbols.emplace_back(symbol.get_bytes());
+  }
+  return plan;
+}
+
+void StreamAssembly::finish_spill(const SpillPlan& plan) {
+  if (is_decoded()) return;
+  for (const std::uint16_t index : plan.generation_indexes) {
+    Generation& generation = generations_.at(index);
+    const std::uint64_t byte_count = generation.get_size() * format_.get_symbol_bytes();
+    generation.slots = std::vector<Symbol>();
+    generation.scratch_offset = spilled_bytes_;
+    spilled_bytes_ += byte_count;
+    resident_bytes_ -= byte_count;
+  }
+}
+
+std::vector<ByteView> StreamAssembly::get_pieces(ByteRange range, ByteView scratch) const {
+  std::vector<ByteView> pieces;
+  std::uint64_t stream_offset = 0;
+  const auto append_piece = [&](ByteView bytes) {
+    const ByteRange part = clip_range(range, {stream_offset, bytes.size()});
+    if (part.length > 0) pieces.push_back(bytes.subspan(part.offset, part.length));
+    stream_offset += bytes.size();
+  };
+  append_piece(detached_prefix_);
+  for (const auto& [index, generation] : generations_) {
+    if (generation.scratch_offset) {
+      append_piece(scratch.subspan(*generation.scratch_offset, generation.get_size() * layout_.symbol_bytes));
+    }
+    for (const Symbol& symbol : generation.slots) append_piece(symbol.get_bytes());
+  }
+  return pieces;
+}
+
+}  // namespace crossflow

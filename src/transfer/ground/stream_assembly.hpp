@@ -1,0 +1,93 @@
+// Decodes one stream on a ground node.
+#pragma once
+
+#include <map>
+
+#include "coding/decoder.hpp"
+#include "transfer/format/stream_header.hpp"
+#include "transfer/ground/receiver.hpp"
+
+namespace crossflow {
+
+namespace status_format {
+class StreamReport;
+}
+
+/// Decoded generations that move to the end of a stream's scratch file.
+struct SpillPlan {
+  std::uint64_t scratch_offset = 0;
+  std::vector<std::uint16_t> generation_indexes;
+  std::vector<ByteView> symbols;
+};
+
+/// Once it is decoded, it does not change, so a worker thread may then call the const functions.
+class StreamAssembly {
+ public:
+  /// `observer` may be null.
+  StreamAssembly(std::uint64_t stream_id, SymbolFormat format, ReceiverObserver* observer);
+
+  /// Returns the number of symbols that raised a rank. Fails if the batch contradicts the stream or has a malformed
+  /// header; the stream is then unusable.
+  Result<std::size_t> add_batch(SymbolBatch batch, TimePoint now);
+  /// Without payload, supplies the bytes that the first symbols would hold. Fails as add_batch() does.
+  Result<> add_detached_prefix(ByteView prefix);
+
+  [[nodiscard]] std::uint64_t get_stream_id() const { return stream_id_; }
+  /// Set once the first symbol is known.
+  [[nodiscard]] const std::optional<StreamHeader>& get_header() const { return header_; }
+  /// Requires the header.
+  [[nodiscard]] const StreamLayout& get_layout() const { return layout_; }
+  [[nodiscard]] bool is_decoded() const {
+    return header_ && complete_generation_count_ == layout_.get_generation_count();
+  }
+  [[nodiscard]] bool has_payload() const { return format_.has_payload; }
+  [[nodiscard]] std::uint64_t get_resident_bytes() const { return resident_bytes_; }
+  [[nodiscard]] std::uint64_t get_spilled_bytes() const { return spilled_bytes_; }
+  void write_ranks(bool needs_original_masks, status_format::StreamReport& report) const;
+
+  /// Selects every complete generation in memory. The views stay valid until finish_spill().
+  [[nodiscard]] SpillPlan plan_spill() const;
+  /// Frees the symbols of `plan`, unless the stream has become decoded since.
+  void finish_spill(const SpillPlan& plan);
+  /// Returns the bytes of `range` of a decoded stream. `scratch` holds the first get_spilled_bytes() of its scratch
+  /// file. Without payload, only the prefix has bytes.
+  [[nodiscard]] std::vector<ByteView> get_pieces(ByteRange range, ByteView scratch) const;
+
+ private:
+  struct Generation {
+    explicit Generation(std::size_t size) : decoder(size) {}
+    [[nodiscard]] std::size_t get_size() const { return decoder.get_rank() + decoder.get_deficit(); }
+    /// Returns the rows whose original bytes are known.
+    [[nodiscard]] std::uint64_t get_known_mask() const {
+      return decoder.is_complete() ? make_low_mask(get_size()) : decoder.get_original_mask();
+    }
+
+    Decoder decoder;
+    std::vector<Symbol> slots;
+    std::optional<std::uint64_t> scratch_offset;
+  };
+  struct DecodedRows {
+    std::uint16_t generation_index = 0;
+    std::uint64_t row_mask = 0;
+    TimePoint time;
+  };
+
+  std::size_t add_rows(Generation& generation, SymbolBatch& batch);
+  Result<> read_header(ByteView stream_start);
+  [[nodiscard]] Result<> check_generation(std::size_t index, std::size_t size) const;
+  void report_decoded_rows();
+
+  std::uint64_t stream_id_;
+  SymbolFormat format_;
+  ReceiverObserver* observer_;
+  std::optional<StreamHeader> header_;
+  StreamLayout layout_;
+  Bytes detached_prefix_;
+  std::map<std::uint16_t, Generation> generations_;
+  std::size_t complete_generation_count_ = 0;
+  std::vector<DecodedRows> unreported_rows_;
+  std::uint64_t resident_bytes_ = 0;
+  std::uint64_t spilled_bytes_ = 0;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,58 @@
+// Accepts a client's file into the spool.
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "base/content_reader.hpp"
+#include "base/policy.hpp"
+#include "base/random.hpp"
+#include "storage/spool/spool.hpp"
+#include "transfer/format/transfer_types.hpp"
+
+namespace crossflow {
+
+struct IntakeSettings {
+  std::string domain;  ///< The satellite's domain, which selects each tenant's quota.
+  /// False only under `simulate --no-payload`: SubmitRequest::size is required, and no contents are read or stored.
+  bool has_payload = true;
+  /// At most 16 MiB. The S3 store needs at least 5 MiB; smaller values are for tests and scaled runs.
+  std::uint64_t min_segment_bytes = kDefaultSegmentBytes;
+};
+
+/// Pass every one to Sender::handle_accepted() before answering the client.
+struct AcceptedFile {
+  TransferStatus status;      ///< As stored in the spool. Sender::get_status() has the current progress.
+  bool is_duplicate = false;  ///< The spool already had this file ID with the same contents.
+  SpoolRecord record;
+};
+
+/// Blocking and thread-safe.
+class Intake {
+ public:
+  /// The daemon draws `seed` from the operating system, because generated file IDs derive from it.
+  Intake(IntakeSettings settings, Spool& spool, std::shared_ptr<const FleetPolicy> policy, std::uint64_t seed);
+
+  /// Replaces the tenants and their quotas.
+  void set_policy(std::shared_ptr<const FleetPolicy> policy);
+
+  /// Returns once the contents and their record are durable. Errors, after which nothing is stored:
+  /// - NoSpace: the spool or the tenant's quota is full. If request.size is set, `contents` has not been read.
+  /// - InvalidArgument: an unknown tenant, a malformed ID or name, or a size that is wrong or too large.
+  /// - Conflict: the spool has this file ID with other contents.
+  /// - Any error of `contents` or of the disk.
+  Result<AcceptedFile> accept_file(const SubmitRequest& request, ContentReader& contents, WallTime now);
+
+ private:
+  Result<> validate_request(const SubmitRequest& request) const;
+  std::string generate_file_id();
+
+  IntakeSettings settings_;
+  Spool& spool_;
+  mutable std::mutex mutex_;  // Guards the members below.
+  std::shared_ptr<const FleetPolicy> policy_;
+  Random random_;
+  std::uint64_t id_suffix_ = random_();
+};
+
+}  // namespace crossflow

@@ -1,0 +1,273 @@
+#include "transfer/source/outgoing_file.hpp"
+
+#include "base/arithmetic.hpp"
+#include "transfer/format/receipt.hpp"
+#include "transfer/format/status_format.pb.h"
+#include "wire/protobuf_bytes.hpp"
+
+namespace crossflow {
+namespace {
+
+/// Bounds a file's memory while the ground does not answer. It allows at least 2 GiB in flight.
+constexpr std::size_t kMaxOpenStreams = 256;
+/// How many unstored segments a resumed file asks about. Later ones are sent from their start.
+constexpr std::size_t kMaxProbedStreams = 16;
+constexpr Duration kMinFileQueryInterval = 500ms;
+constexpr Duration kMaxFileQueryInterval = 3s;
+constexpr Duration kLeaseRenewalInterval = 10min;
+
+}  // namespace
+
+OutgoingFile::OutgoingFile(SendContext& context, const SpoolRecord& record, bool must_resume)
+    : context_(context),
+      record_(record),
+      file_digest_(compute_file_digest({record.key, record.manifest_hash})),
+      phase_(must_resume ? Phase::QueryingStore : Phase::Sending),
+      unsent_segment_bytes_(record.size),
+      queue_(context.buffered_symbols),
+      file_query_address_(make_address(0)),
+      file_query_interval_(kMinFileQueryInterval) {}
+
+void OutgoingFile::set_manifest(Manifest manifest, Bytes encoded_manifest, TimePoint now) {
+  if (phase_ == Phase::Cancelling) return;
+  manifest_ = std::move(manifest);
+  encoded_manifest_ = std::move(encoded_manifest);
+  unsent_segment_count_ = manifest_.segmentation.get_segment_count();
+  segments_.resize(unsent_segment_count_);
+  file_query_time_ = phase_ == Phase::QueryingStore ? now : now + kLeaseRenewalInterval;
+  advance_queue(now);
+}
+
+void OutgoingFile::start_cancellation(TimePoint now) {
+  if (phase_ == Phase::Cancelling) return;
+  phase_ = Phase::Cancelling;
+  streams_.clear();
+  advance_queue(now);
+  file_query_time_ = now;
+  file_query_interval_ = kMinFileQueryInterval;
+}
+
+bool OutgoingFile::has_unsent_data() const {
+  return phase_ == Phase::Sending && (segments_.empty() || !queue_.empty());
+}
+
+std::uint64_t OutgoingFile::get_unsent_bytes() const {
+  return unsent_segment_bytes_ + queue_.get_symbol_count() * context_.get_symbol_bytes();
+}
+
+std::uint64_t OutgoingFile::get_sent_bytes() const {
+  const std::uint64_t unsent_bytes = unsent_segment_bytes_ + queue_.get_original_count() * context_.get_symbol_bytes();
+  return subtract_saturating(record_.size, unsent_bytes);
+}
+
+std::uint64_t OutgoingFile::get_confirmed_bytes() const {
+  std::uint64_t byte_count = stored_bytes_;
+  for (const auto& [index, stream] : streams_) byte_count += stream.get_confirmed_bytes();
+  return byte_count;
+}
+
+TransferState OutgoingFile::get_state() const {
+  if (!segments_.empty() && phase_ == Phase::Sending && unsent_segment_count_ == 0 &&
+      queue_.get_original_count() == 0) {
+    return TransferState::AwaitingReceipt;
+  }
+  return get_sent_bytes() > 0 ? TransferState::Sending : TransferState::Queued;
+}
+
+std::optional<ReadPlan> OutgoingFile::plan_read(std::size_t target_symbols, std::size_t read_symbols) {
+  if (!context_.settings.symbol_format.has_payload || queue_.get_buffered_symbols() >= target_symbols)
+    return std::nullopt;
+  if (queue_.get_buffered_symbols() == queue_.get_symbol_count()) {
+    if (!can_open_stream()) return std::nullopt;
+    open_next_stream().queue_originals();
+  }
+  return queue_.plan_read(read_symbols);
+}
+
+bool OutgoingFile::is_ready() const {
+  return !queue_.empty() && (!context_.settings.symbol_format.has_payload || !queue_.front().batch.symbols.empty());
+}
+
+bool OutgoingFile::is_next_express() const {
+  return record_.size <= context_.settings.express_file_bytes || queue_.front().kind == BatchKind::Repair;
+}
+
+SymbolBatch OutgoingFile::take_batch(std::size_t max_symbol_count, TimePoint deadline, TimePoint now) {
+  QueuedBatch taken = queue_.pop_rows(max_symbol_count);
+  OutgoingStream& stream = streams_.at(taken.source->segment_index);
+  stream.record_sent(taken, deadline, now);
+  taken.batch.header.destination = stream.get_destination();
+  advance_queue(now);
+  return std::move(taken.batch);
+}
+
+Deadline OutgoingFile::get_query_time() const {
+  Deadline time = file_query_time_;
+  for (const auto& [index, stream] : streams_) time = get_earliest(time, stream.get_query_time());
+  return time;
+}
+
+QueryTarget OutgoingFile::write_query(status_format::Query& query, TimePoint now) {
+  for (auto& [index, stream] : streams_) {
+    if (stream.get_query_time().value_or(TimePoint::max()) > now) continue;
+    stream.write_query(*query.mutable_stream(), now);
+    if (stream.needs_store_query(store_query_time_, now)) file_query_time_ = now;
+    return {stream.get_destination(), StreamReference{index, stream.get_source().stream_id}};
+  }
+  has_sent_file_query_ = true;
+  status_format::FileQuery& file_query = *query.mutable_file();
+  file_query.set_tenant(record_.key.tenant);
+  file_query.set_file_id(record_.key.file_id);
+  file_query.set_manifest_hash(to_field(record_.manifest_hash));
+  file_query.set_is_cancellation(phase_ == Phase::Cancelling);
+  if (phase_ == Phase::QueryingStore || phase_ == Phase::Cancelling || stored_segment_count_ == segments_.size()) {
+    file_query_time_ = context_.align_query_time(now, file_query_interval_);
+    file_query_interval_ = std::min(kMaxFileQueryInterval, 2 * file_query_interval_);
+  } else {
+    file_query_time_ = now + kLeaseRenewalInterval;
+  }
+  return {file_query_address_, std::nullopt};
+}
+
+void OutgoingFile::request_receipt(NodeId ground_node, TimePoint now) {
+  file_query_address_ = {ground_node, /*is_node_id=*/true};
+  file_query_time_ = now;
+}
+
+bool OutgoingFile::handle_stream_report(StreamReference reference, const status_format::StreamReport& report,
+                                        NodeId ground_node, TimePoint query_time, TimePoint now) {
+  OutgoingStream* stream = find_stream(reference);
+  if (stream == nullptr) return false;
+  if (report.state() == status_format::STORED) {
+    stream->confirm_all(ground_node, now);
+    mark_stored(reference.segment_index, now);
+  } else if (report.state() == status_format::CORRUPT) {
+    set_segment_state(reference.segment_index, SegmentState::Rejected);
+  } else if (stream->is_probing() && report.state() == status_format::RECEIVING && report.rank_runs().empty()) {
+    set_segment_state(reference.segment_index, SegmentState::Unsent);
+  } else {
+    stream->handle_report(report, ground_node, query_time, now);
+    stream->queue_repairs(store_query_time_, now);
+  }
+  advance_queue(now);
+  return report.state() == status_format::CORRUPT;
+}
+
+void OutgoingFile::handle_file_report(const status_format::FileReport& report, TimePoint query_time, TimePoint now) {
+  if (segments_.empty() || phase_ == Phase::Cancelling || query_time < store_query_time_) return;
+  store_query_time_ = query_time;
+  std::vector<bool> is_stored;
+  for (int run = 0; run < report.segment_runs_size(); ++run) {
+    is_stored.resize(std::min(segments_.size(), is_stored.size() + report.segment_runs(run)), run % 2 == 1);
+  }
+  is_stored.resize(segments_.size());
+  for (std::uint32_t index = 0; index < segments_.size(); ++index) {
+    if (is_stored[index]) {
+      mark_stored(index, now);
+    } else if (segments_[index].state == SegmentState::Stored && segments_[index].stored_time <= query_time) {
+      start_new_epoch(index);
+    }
+  }
+  for (auto& [index, stream] : streams_) stream.queue_repairs(store_query_time_, now);
+  if (phase_ == Phase::QueryingStore) {
+    phase_ = Phase::ProbingStreams;
+    if (stored_segment_count_ < segments_.size()) file_query_time_ = now + kLeaseRenewalInterval;
+    while (unsent_segment_count_ > 0 && streams_.size() < kMaxProbedStreams) open_next_stream().start_probe(now);
+  }
+  advance_queue(now);
+}
+
+void OutgoingFile::restart_segment(std::uint32_t segment_index, TimePoint now) {
+  if (segments_[segment_index].state != SegmentState::Rejected) return;
+  start_new_epoch(segment_index);
+  advance_queue(now);
+}
+
+void OutgoingFile::record_release(NodeId ground_node, TimePoint now) {
+  // The answer to a file query does not show when the data arrived.
+  if (has_sent_file_query_) return;
+  for (auto& [index, stream] : streams_) stream.confirm_all(ground_node, now);
+}
+
+void OutgoingFile::set_segment_state(std::uint32_t index, SegmentState state) {
+  const std::uint64_t size = manifest_.segmentation.get_segment_size(index);
+  const SegmentState previous_state = std::exchange(segments_[index].state, state);
+  if (previous_state == SegmentState::Unsent) {
+    --unsent_segment_count_;
+    unsent_segment_bytes_ -= size;
+  } else if (previous_state == SegmentState::Stored) {
+    --stored_segment_count_;
+    stored_bytes_ -= size;
+  }
+  if (state == SegmentState::Unsent) {
+    ++unsent_segment_count_;
+    unsent_segment_bytes_ += size;
+    first_unsent_index_ = std::min(first_unsent_index_, index);
+  } else if (state == SegmentState::Stored) {
+    ++stored_segment_count_;
+    stored_bytes_ += size;
+  }
+  if (state != SegmentState::Open) streams_.erase(index);
+}
+
+void OutgoingFile::mark_stored(std::uint32_t index, TimePoint now) {
+  if (segments_[index].state == SegmentState::Stored) return;
+  set_segment_state(index, SegmentState::Stored);
+  segments_[index].stored_time = now;
+  if (stored_segment_count_ == segments_.size())
+    file_query_time_ = get_earliest(file_query_time_, now + kMinFileQueryInterval);
+}
+
+void OutgoingFile::start_new_epoch(std::uint32_t index) {
+  set_segment_state(index, SegmentState::Unsent);
+  segments_[index].needs_new_epoch = true;
+  ++context_.counters.restarted_segments;
+}
+
+bool OutgoingFile::can_open_stream() const {
+  return phase_ == Phase::Sending && unsent_segment_count_ > 0 && streams_.size() < kMaxOpenStreams;
+}
+
+OutgoingStream& OutgoingFile::open_next_stream() {
+  while (segments_[first_unsent_index_].state != SegmentState::Unsent) ++first_unsent_index_;
+  const std::uint32_t index = first_unsent_index_;
+  set_segment_state(index, SegmentState::Open);
+  StreamHeader header{.key = {record_.key, record_.manifest_hash},
+                      .source_id = context_.source.id,
+                      .source_name = context_.source.name,
+                      .accept_time = record_.accept_time,
+                      .segmentation = manifest_.segmentation,
+                      .segment_index = index,
+                      .segment_hash = manifest_.get_segment_hash(index),
+                      .epoch = segments_[index].needs_new_epoch ? context_.random() : 0};
+  const ByteView manifest = index == 0 ? encoded_manifest_ : ByteView();
+  return streams_.try_emplace(index, context_, queue_, std::move(header), manifest, make_address(index)).first->second;
+}
+
+OutgoingStream* OutgoingFile::find_stream(StreamReference reference) {
+  const auto position = streams_.find(reference.segment_index);
+  const bool is_found = position != streams_.end() && position->second.get_source().stream_id == reference.stream_id;
+  return is_found ? &position->second : nullptr;
+}
+
+void OutgoingFile::advance_queue(TimePoint now) {
+  if (phase_ == Phase::ProbingStreams &&
+      std::ranges::none_of(streams_, [](const auto& entry) { return entry.second.is_probing(); })) {
+    phase_ = Phase::Sending;
+  }
+  while (!queue_.empty()) {
+    const QueuedBatch& first = queue_.front();
+    OutgoingStream* stream = find_stream({first.source->segment_index, first.source->stream_id});
+    if (stream != nullptr && !stream->is_generation_complete(first.batch.header.block.generation_index)) return;
+    const QueuedBatch dropped = queue_.pop_rows();
+    if (stream != nullptr) stream->record_dropped(dropped, now);
+  }
+  if (can_open_stream()) open_next_stream().queue_originals();
+}
+
+GroundAddress OutgoingFile::make_address(std::uint32_t segment_index) const {
+  const bool is_striped = record_.size > context_.settings.striped_file_bytes;
+  return {static_cast<std::uint32_t>(derive_seed(truncate_digest(file_digest_), is_striped ? segment_index : 0))};
+}
+
+}  // namespace crossflow

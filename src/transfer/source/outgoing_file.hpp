@@ -1,0 +1,115 @@
+// The volatile state of a file that the source is sending or asking about: its segments and their streams.
+#pragma once
+
+#include <map>
+
+#include "transfer/source/outgoing_stream.hpp"
+
+namespace crossflow {
+
+namespace status_format {
+class FileReport;
+class Query;
+}  // namespace status_format
+
+/// Identifies the stream that a query asks about.
+struct StreamReference {
+  std::uint32_t segment_index = 0;
+  std::uint64_t stream_id = 0;
+};
+
+struct QueryTarget {
+  GroundAddress destination;
+  std::optional<StreamReference> stream;  ///< nullopt for a query about the whole file.
+};
+
+class OutgoingFile {
+ public:
+  /// `record` must outlive the file. If `must_resume`, it sends nothing before the ground has reported its progress.
+  OutgoingFile(SendContext& context, const SpoolRecord& record, bool must_resume);
+
+  void set_manifest(Manifest manifest, Bytes encoded_manifest, TimePoint now);
+  /// Discards all streams, and from then on only asks the ground to cancel. Idempotent.
+  void start_cancellation(TimePoint now);
+
+  [[nodiscard]] const Digest& get_file_digest() const { return file_digest_; }
+  /// Requires set_manifest().
+  [[nodiscard]] const Manifest& get_manifest() const { return manifest_; }
+  /// True until a resumed file knows its progress, and during a cancellation.
+  [[nodiscard]] bool is_awaiting_ground() const { return phase_ != Phase::Sending; }
+  [[nodiscard]] bool has_unsent_data() const;
+  /// Includes queued repairs.
+  [[nodiscard]] std::uint64_t get_unsent_bytes() const;
+  [[nodiscard]] std::uint64_t get_sent_bytes() const;
+  [[nodiscard]] std::uint64_t get_confirmed_bytes() const;
+  /// Returns Queued, Sending or AwaitingReceipt.
+  [[nodiscard]] TransferState get_state() const;
+
+  /// Returns a read of about `read_symbols`, or nullopt once `target_symbols` or all symbols are buffered.
+  std::optional<ReadPlan> plan_read(std::size_t target_symbols, std::size_t read_symbols);
+  void finish_read(ReadPlan plan) { queue_.finish_read(std::move(plan)); }
+  void discard_buffers() { queue_.discard_buffers(); }
+
+  [[nodiscard]] bool is_ready() const;
+  /// These two require is_ready().
+  [[nodiscard]] bool is_next_express() const;
+  SymbolBatch take_batch(std::size_t max_symbol_count, TimePoint deadline, TimePoint now);
+
+  [[nodiscard]] Deadline get_query_time() const;
+  /// Writes one query. Requires get_query_time() <= now.
+  QueryTarget write_query(status_format::Query& query, TimePoint now);
+  /// Asks `ground_node` for the file's receipt.
+  void request_receipt(NodeId ground_node, TimePoint now);
+  /// Returns true if the ground has rejected the segment. The caller then checks the spooled copy, and calls
+  /// restart_segment() if it is intact.
+  [[nodiscard]] bool handle_stream_report(StreamReference reference, const status_format::StreamReport& report,
+                                          NodeId ground_node, TimePoint query_time, TimePoint now);
+  void handle_file_report(const status_format::FileReport& report, TimePoint query_time, TimePoint now);
+  void restart_segment(std::uint32_t segment_index, TimePoint now);
+  /// Updates the sender's estimates with the fact that every stream has arrived.
+  void record_release(NodeId ground_node, TimePoint now);
+
+ private:
+  enum class Phase : std::uint8_t { QueryingStore, ProbingStreams, Sending, Cancelling };
+  enum class SegmentState : std::uint8_t { Unsent, Open, Rejected, Stored };
+  struct Segment {
+    SegmentState state = SegmentState::Unsent;
+    bool needs_new_epoch = false;
+    TimePoint stored_time;  ///< When the source learned that the segment is stored.
+  };
+
+  /// Removes the segment's stream unless `state` is Open.
+  void set_segment_state(std::uint32_t index, SegmentState state);
+  void mark_stored(std::uint32_t index, TimePoint now);
+  void start_new_epoch(std::uint32_t index);
+  [[nodiscard]] bool can_open_stream() const;
+  OutgoingStream& open_next_stream();
+  OutgoingStream* find_stream(StreamReference reference);
+  /// Ends the probing phase if it can, and makes the queue start with a batch that is still needed.
+  void advance_queue(TimePoint now);
+  [[nodiscard]] GroundAddress make_address(std::uint32_t segment_index) const;
+
+  SendContext& context_;
+  const SpoolRecord& record_;
+  Digest file_digest_;
+  Phase phase_;
+  Manifest manifest_;
+  Bytes encoded_manifest_;
+
+  std::vector<Segment> segments_;         ///< Empty until the manifest is loaded.
+  std::uint32_t first_unsent_index_ = 0;  ///< No earlier segment is unsent.
+  std::uint32_t unsent_segment_count_ = 0;
+  std::uint32_t stored_segment_count_ = 0;
+  std::uint64_t unsent_segment_bytes_;
+  std::uint64_t stored_bytes_ = 0;
+  BatchQueue queue_;
+  std::map<std::uint32_t, OutgoingStream> streams_;  ///< By segment index.
+
+  GroundAddress file_query_address_;
+  Deadline file_query_time_;
+  Duration file_query_interval_;
+  bool has_sent_file_query_ = false;
+  TimePoint store_query_time_;  ///< When the last answered file query was sent.
+};
+
+}  // namespace crossflow

@@ -1,0 +1,262 @@
+#include "transfer/source/outgoing_stream.hpp"
+
+#include <utility>
+
+#include "transfer/format/status_format.pb.h"
+#include "wire/protobuf_bytes.hpp"
+
+namespace crossflow {
+namespace {
+
+/// Also the interval while the first pass is being sent, when a report only updates progress and estimates.
+constexpr Duration kMaxQueryInterval = 3s;
+/// Follows a report from another node than the owner, because the next one decides whether the stream moves.
+constexpr Duration kOwnerQueryInterval = 400ms;
+/// Keeps the ground from expiring a stream that is paused or preempted.
+constexpr Duration kKeepAliveInterval = 60s;
+/// A stream whose symbols are still arriving is draining from a queue, so its repairs wait this many timeouts.
+constexpr int kTimeoutsDespiteProgress = 3;
+/// Under CodingMode::EndToEnd, in standard deviations of the loss. Bulk data prefers a later repair to any surplus.
+constexpr double kBulkRedundancyMargin = -0.5;
+constexpr double kExpressRedundancyMargin = 1;
+constexpr double kRepairRedundancyMargin = 0.5;
+
+}  // namespace
+
+OutgoingStream::OutgoingStream(SendContext& context, BatchQueue& queue, StreamHeader header, ByteView manifest,
+                               GroundAddress destination)
+    : context_(context),
+      queue_(queue),
+      tenant_(header.key.file.tenant),
+      is_express_(header.segmentation.file_size <= context.settings.express_file_bytes),
+      must_send_prefix_(!context.settings.symbol_format.has_payload),
+      destination_(destination) {
+  const std::size_t symbol_bytes = context.get_symbol_bytes();
+  const std::uint64_t max_symbol_count =
+      1 +
+      divide_rounding_up(manifest.size() + header.segmentation.get_segment_size(header.segment_index), symbol_bytes);
+  header.generation_size = static_cast<std::uint32_t>(
+      std::clamp<std::uint64_t>(context.settings.generation_size,
+                                divide_rounding_up(max_symbol_count, kMaxStreamGenerations), kMaxGenerationSymbols));
+  header.manifest_bytes = static_cast<std::uint32_t>(manifest.size());
+  StreamSource source{.segment_index = header.segment_index, .prefix = encode_stream_header(header)};
+  source.stream_id = compute_stream_id(source.prefix);
+  source.layout = make_stream_layout(header, source.prefix.size(), symbol_bytes);
+  source.prefix.insert(source.prefix.end(), manifest.begin(), manifest.end());
+  generations_.resize(source.layout.get_generation_count());
+  source_ = std::make_shared<const StreamSource>(std::move(source));
+}
+
+void OutgoingStream::queue_originals() {
+  for (std::size_t index = 0; index < generations_.size(); ++index) {
+    if (!is_generation_complete(index))
+      queue_deficit(index, generations_[index].rank == 0 ? BatchKind::Original : BatchKind::Repair);
+  }
+  is_first_pass_sent_ = queued_count_ == 0;
+}
+
+void OutgoingStream::start_probe(TimePoint now) {
+  is_probing_ = true;
+  last_deadline_ = now;
+  query_time_ = now;
+}
+
+std::uint64_t OutgoingStream::get_confirmed_bytes() const {
+  return clip_range({0, total_rank_ * source_->layout.symbol_bytes}, source_->layout.content).length;
+}
+
+bool OutgoingStream::is_generation_complete(std::size_t index) const {
+  return generations_[index].rank == source_->layout.get_generation_size(index);
+}
+
+void OutgoingStream::record_sent(const QueuedBatch& sent, TimePoint deadline, TimePoint now) {
+  Generation& generation = generations_[sent.batch.header.block.generation_index];
+  generation.deadline = std::max({generation.deadline, deadline, now});
+  last_deadline_ = std::max(last_deadline_, generation.deadline);
+  const std::size_t count = sent.batch.get_symbol_count();
+  context_.repair_timeout.record_sent(count, now);
+  SenderCounters& counters = context_.counters;
+  if (sent.kind == BatchKind::Repair) {
+    counters.repair_symbols += count;
+    generation.is_repaired = true;
+  } else {
+    (sent.kind == BatchKind::Original ? counters.original_symbols : counters.redundant_symbols) += count;
+    generation.first_pass_count += static_cast<std::uint16_t>(count);
+  }
+  if (!query_time_ && must_send_prefix_) query_time_ = now;
+  record_dropped(sent, now);
+}
+
+void OutgoingStream::record_dropped(const QueuedBatch& dropped, TimePoint now) {
+  queued_count_ -= dropped.batch.get_symbol_count();
+  generations_[dropped.batch.header.block.generation_index].queued_count -= dropped.batch.get_symbol_count();
+  if (queued_count_ == 0) is_first_pass_sent_ = true;
+  const Duration interval = queued_count_ == 0 ? get_query_interval(now) : kMaxQueryInterval;
+  query_time_ = get_earliest(query_time_, context_.align_query_time(now, interval));
+}
+
+void OutgoingStream::write_query(status_format::StreamQuery& query, TimePoint now) {
+  query.set_stream_id(source_->stream_id);
+  query.set_needs_original_masks(context_.settings.coding == CodingMode::None);
+  if (must_send_prefix_) query.set_prefix(to_field(source_->prefix));
+  const bool needs_report = is_first_pass_sent_ || is_probing_ || must_send_prefix_;
+  query_time_ = context_.align_query_time(now, needs_report ? get_query_interval(now) : kKeepAliveInterval);
+}
+
+void OutgoingStream::handle_report(const status_format::StreamReport& report, NodeId ground_node, TimePoint query_time,
+                                   TimePoint now) {
+  const bool is_decoded = report.state() == status_format::DECODED;
+  if (query_time < report_time_) return;
+  if (!update_owner(ground_node, is_decoded || !report.rank_runs().empty())) {
+    query_time_ = get_earliest(query_time_, context_.align_query_time(now, kOwnerQueryInterval));
+    return;
+  }
+  must_send_prefix_ = !context_.settings.symbol_format.has_payload && report.lacks_header();
+  const std::size_t previous_rank = total_rank_;
+  if (is_decoded) {
+    confirm_all(ground_node, now);
+  } else {
+    std::size_t index = 0;
+    int mask_index = 0;
+    for (int run = 0; run + 1 < report.rank_runs_size(); run += 2) {
+      for (const std::size_t end = std::min(generations_.size(), index + report.rank_runs(run)); index < end; ++index) {
+        set_rank(index, report.rank_runs(run + 1), ground_node, now);
+        if (generations_[index].rank > 0 && !is_generation_complete(index) &&
+            mask_index < report.original_masks_size()) {
+          generations_[index].original_mask = report.original_masks(mask_index++);
+        }
+      }
+    }
+    for (; index < generations_.size(); ++index) set_rank(index, 0, ground_node, now);
+  }
+  if (reporter_ && ground_node != reporter_) revocation_time_ = now;
+  if (revocation_time_ == now) query_time_ = now;  // That query also starts one to the store.
+  has_recent_progress_ = total_rank_ > previous_rank;
+  report_time_ = query_time;
+  reporter_ = ground_node;
+  if (std::exchange(is_probing_, false)) queue_originals();
+}
+
+void OutgoingStream::confirm_all(NodeId ground_node, TimePoint now) {
+  for (std::size_t index = 0; index < generations_.size(); ++index)
+    set_rank(index, kMaxGenerationSymbols, ground_node, now);
+}
+
+bool OutgoingStream::needs_store_query(TimePoint store_query_time, TimePoint now) const {
+  if (store_query_time < revocation_time_) return true;
+  return is_first_pass_sent_ && queued_count_ == 0 && may_be_stored(store_query_time) &&
+         is_overdue(last_deadline_, has_revoked_progress(), now, now);
+}
+
+void OutgoingStream::queue_repairs(TimePoint store_query_time, TimePoint now) {
+  // The segment cannot complete before its queued symbols are sent, so waiting avoids duplicates at no cost. After a
+  // revocation the loss is certain, and only the store's answer is awaited.
+  const bool is_sent = is_first_pass_sent_ && queued_count_ == 0;
+  if (is_sent ? may_be_stored(store_query_time) : store_query_time < revocation_time_.value_or(TimePoint::max()))
+    return;
+  // Recorded at the end, because each repair lengthens the timeout, and one report must repair a whole loss.
+  std::size_t speculative_count = 0;
+  for (std::size_t index = 0; index < generations_.size(); ++index) {
+    const Generation& generation = generations_[index];
+    const std::size_t size = source_->layout.get_generation_size(index);
+    const bool is_path_lossy = context_.settings.coding == CodingMode::EndToEnd || generation.is_repaired;
+    const bool is_loss_expected = has_revoked_progress() || (is_path_lossy && generation.rank > 0);
+    if (generation.rank == size || generation.queued_count > 0) continue;
+    if (!is_overdue(generation.deadline, is_loss_expected, report_time_, now)) continue;
+    if (!is_loss_expected) speculative_count += size - generation.rank;
+    if (!generation.is_repaired && generation.first_pass_count > 0 && !has_revoked_progress()) {
+      context_.path_loss.add_sample(size, generation.rank, generation.first_pass_count);
+    }
+    queue_deficit(index, BatchKind::Repair);
+  }
+  context_.repair_timeout.record_speculative_repair(speculative_count, now);
+}
+
+bool OutgoingStream::is_overdue(TimePoint deadline, bool is_loss_expected, TimePoint query_time, TimePoint now) const {
+  const RepairTimeout& timeout = context_.repair_timeout;
+  const bool may_be_draining = has_recent_progress_ && deadline >= revocation_time_;
+  return timeout.get_lateness(deadline, query_time) >=
+         timeout.get_timeout(now) * (may_be_draining ? kTimeoutsDespiteProgress : 1) +
+             (is_loss_expected ? 0s : timeout.get_congestion_margin(tenant_, now));
+}
+
+void OutgoingStream::queue_deficit(std::size_t index, BatchKind kind) {
+  const Generation& generation = generations_[index];
+  const std::size_t size = source_->layout.get_generation_size(index);
+  const std::size_t deficit = size - generation.rank;
+  const std::size_t original_count = generation.rank == 0 ? size : 0;
+  queue_rows(index, 0, make_low_mask(original_count), kind);
+
+  std::size_t mixture_count = 0;
+  switch (context_.settings.coding) {
+    case CodingMode::Recode:
+      // The extra mixture lowers the probability of a second repair from 1/255 to 1/65,000.
+      if (original_count == 0) mixture_count = deficit + 1;
+      break;
+    case CodingMode::EndToEnd: {
+      const double first_pass_margin = is_express_ ? kExpressRedundancyMargin : kBulkRedundancyMargin;
+      const double margin = kind == BatchKind::Repair ? kRepairRedundancyMargin : first_pass_margin;
+      mixture_count = context_.path_loss.get_send_count(deficit, margin) - original_count;
+      break;
+    }
+    case CodingMode::None:
+      if (generation.original_mask != 0) queue_rows(index, 0, make_low_mask(size) & ~generation.original_mask, kind);
+      break;
+  }
+  while (mixture_count > 0) {
+    const std::size_t count = std::min(mixture_count, kMaxGenerationSymbols);
+    queue_rows(index, static_cast<std::uint32_t>(context_.random()) | 1, make_low_mask(count),
+               kind == BatchKind::Original ? BatchKind::Redundancy : kind);
+    mixture_count -= count;
+  }
+}
+
+void OutgoingStream::queue_rows(std::size_t index, std::uint32_t repair_seed, std::uint64_t row_mask, BatchKind kind) {
+  if (row_mask == 0) return;
+  const BlockKey block{source_->stream_id, static_cast<std::uint16_t>(index),
+                       static_cast<std::uint8_t>(source_->layout.get_generation_size(index)), repair_seed};
+  queued_count_ += static_cast<std::size_t>(std::popcount(row_mask));
+  generations_[index].queued_count += std::popcount(row_mask);
+  QueuedBatch batch{source_, kind, {.header = {.block = block, .row_mask = row_mask}}};
+  // Behind a segment of originals, the repair would leave the rest of its own segment unstored for that much longer.
+  has_revoked_progress() ? queue_.prepend_batch(std::move(batch)) : queue_.append_batch(std::move(batch));
+}
+
+bool OutgoingStream::update_owner(NodeId ground_node, bool has_data) {
+  const GroundAddress reporter{ground_node, /*is_node_id=*/true};
+  // One station that cannot reach the owner must not move the stream, so that takes two consecutive reports.
+  if (destination_.is_node_id && destination_ != reporter && !std::exchange(has_report_from_other_node_, true))
+    return false;
+  has_report_from_other_node_ = false;
+  if (has_data || destination_.is_node_id) destination_ = reporter;
+  return true;
+}
+
+void OutgoingStream::set_rank(std::size_t index, std::size_t rank, NodeId ground_node, TimePoint now) {
+  Generation& generation = generations_[index];
+  const std::size_t size = source_->layout.get_generation_size(index);
+  rank = std::min(rank, size);
+  if (rank < generation.rank) revocation_time_ = now;
+  // After a repair, it is unknown which copy has arrived (Karn's algorithm).
+  if (rank > generation.rank && !generation.is_repaired && generation.first_pass_count > 0) {
+    if (ground_node == reporter_ && report_time_ > generation.deadline) {
+      context_.repair_timeout.add_sample(context_.repair_timeout.get_lateness(generation.deadline, report_time_), now);
+    }
+    if (rank == size) context_.path_loss.add_sample(size, rank, generation.first_pass_count);
+  }
+  total_rank_ = total_rank_ - generation.rank + rank;
+  generation.rank = static_cast<std::uint8_t>(rank);
+  generation.original_mask = 0;
+}
+
+bool OutgoingStream::may_be_stored(TimePoint store_query_time) const {
+  return (total_rank_ == 0 && store_query_time < last_deadline_) || store_query_time < revocation_time_;
+}
+
+Duration OutgoingStream::get_query_interval(TimePoint now) const {
+  const Duration lateness = now - last_deadline_;
+  const Duration half_timeout = context_.repair_timeout.get_timeout(now) / 2;
+  return std::min(kMaxQueryInterval, lateness < 0s ? half_timeout - lateness : std::max(half_timeout, lateness / 4));
+}
+
+}  // namespace crossflow

@@ -1,0 +1,95 @@
+// The source's state of one stream: what it has sent, what the ground has reported, and what to repair.
+#pragma once
+
+#include "transfer/source/batch_queue.hpp"
+#include "transfer/source/send_context.hpp"
+
+namespace crossflow {
+
+namespace status_format {
+class StreamQuery;
+class StreamReport;
+}  // namespace status_format
+
+class OutgoingStream {
+ public:
+  /// Selects header.generation_size. `manifest` is empty except for segment 0. The stream adds its batches to `queue`.
+  OutgoingStream(SendContext& context, BatchQueue& queue, StreamHeader header, ByteView manifest,
+                 GroundAddress destination);
+
+  /// Starts a new stream.
+  void queue_originals();
+  /// Starts a stream that an earlier process may have sent: the first report decides what to queue.
+  void start_probe(TimePoint now);
+
+  [[nodiscard]] const StreamSource& get_source() const { return *source_; }
+  [[nodiscard]] GroundAddress get_destination() const { return destination_; }
+  [[nodiscard]] bool is_probing() const { return is_probing_; }
+  /// True once the ground has lost data of the stream, or has changed the node that receives it.
+  [[nodiscard]] bool has_revoked_progress() const { return revocation_time_.has_value(); }
+  [[nodiscard]] std::uint64_t get_confirmed_bytes() const;
+  [[nodiscard]] bool is_generation_complete(std::size_t index) const;
+
+  /// One of these is called for each row that leaves the queue.
+  void record_sent(const QueuedBatch& sent, TimePoint deadline, TimePoint now);
+  void record_dropped(const QueuedBatch& dropped, TimePoint now);
+
+  [[nodiscard]] Deadline get_query_time() const { return query_time_; }
+  void write_query(status_format::StreamQuery& query, TimePoint now);
+  /// `report` answers a query sent at `query_time`, and has the state RECEIVING or DECODED.
+  void handle_report(const status_format::StreamReport& report, NodeId ground_node, TimePoint query_time,
+                     TimePoint now);
+  /// Records that the whole stream has arrived at `ground_node`.
+  void confirm_all(NodeId ground_node, TimePoint now);
+
+  /// True if progress is revoked or a repair is due, but a ground node that has failed since may have stored the
+  /// segment. `store_query_time` is that of the last answered query to the delivery store.
+  [[nodiscard]] bool needs_store_query(TimePoint store_query_time, TimePoint now) const;
+  /// Queues what the last report shows to be lost.
+  void queue_repairs(TimePoint store_query_time, TimePoint now);
+
+ private:
+  struct Generation {
+    TimePoint deadline;  ///< The latest of its sent symbols.
+    /// CodingMode::None only: the originals that have arrived, or 0 if the report omitted them.
+    std::uint64_t original_mask = 0;
+    std::uint16_t first_pass_count = 0;  ///< Symbols sent before any repair.
+    std::uint16_t queued_count = 0;
+    std::uint8_t rank = 0;
+    bool is_repaired = false;
+  };
+
+  void queue_deficit(std::size_t index, BatchKind kind);
+  void queue_rows(std::size_t index, std::uint32_t repair_seed, std::uint64_t row_mask, BatchKind kind);
+  /// Returns false if the report must be ignored.
+  bool update_owner(NodeId ground_node, bool has_data);
+  void set_rank(std::size_t index, std::size_t rank, NodeId ground_node, TimePoint now);
+  /// Returns whether a symbol with `deadline` counts as lost if it was missing at `query_time`.
+  [[nodiscard]] bool is_overdue(TimePoint deadline, bool is_loss_expected, TimePoint query_time, TimePoint now) const;
+  [[nodiscard]] bool may_be_stored(TimePoint store_query_time) const;
+  [[nodiscard]] Duration get_query_interval(TimePoint now) const;
+
+  SendContext& context_;
+  BatchQueue& queue_;
+  std::string tenant_;
+  std::shared_ptr<const StreamSource> source_;
+  bool is_express_;
+  std::vector<Generation> generations_;
+  std::size_t queued_count_ = 0;
+  std::size_t total_rank_ = 0;
+  TimePoint last_deadline_;
+  bool is_probing_ = false;
+  bool is_first_pass_sent_ = false;
+  /// Without payload, queries carry the prefix until the ground has it.
+  bool must_send_prefix_;
+
+  GroundAddress destination_;  ///< Names the owner once a ground node has reported data.
+  bool has_report_from_other_node_ = false;
+  Deadline revocation_time_;  ///< When a report last showed less than the previous one, or came from another node.
+  Deadline query_time_;
+  TimePoint report_time_;  ///< When the query of the last report was sent.
+  std::optional<NodeId> reporter_;
+  bool has_recent_progress_ = false;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,44 @@
+#include "transfer/source/record_status.hpp"
+
+namespace crossflow {
+
+TransferState to_transfer_state(const SpoolStatus& status) {
+  switch (status.state) {
+    case SpoolState::Active:
+      return status.is_paused ? TransferState::Paused : TransferState::Queued;
+    case SpoolState::Cancelling:
+      return TransferState::Cancelling;
+    case SpoolState::Conflict:
+      return TransferState::Conflict;
+    case SpoolState::Acknowledged:
+      return TransferState::Acknowledged;
+    case SpoolState::Cancelled:
+      return TransferState::Cancelled;
+    case SpoolState::Failed:
+      break;
+  }
+  return TransferState::Failed;
+}
+
+Priority get_priority(const SpoolRecord& record) {
+  return std::min(static_cast<Priority>(record.status.priority), Priority::Urgent);
+}
+
+TransferStatus to_transfer_status(const SpoolRecord& record) {
+  const TransferState state = to_transfer_state(record.status);
+  const std::uint64_t delivered_bytes = state == TransferState::Acknowledged ? record.size : 0;
+  return {.key = record.key,
+          .name = record.name,
+          .priority = get_priority(record),
+          .state = state,
+          .size = record.size,
+          .sent_bytes = delivered_bytes,
+          .confirmed_bytes = delivered_bytes,
+          .content_hash = record.sha256,
+          .manifest_hash = record.manifest_hash,
+          .accepted_time = record.accept_time,
+          .finished_time = is_final(state) ? std::optional(record.status.update_time) : std::nullopt,
+          .failure_reason = record.status.failure_reason};
+}
+
+}  // namespace crossflow

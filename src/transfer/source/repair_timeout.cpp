@@ -1,0 +1,45 @@
+#include "transfer/source/repair_timeout.hpp"
+
+namespace crossflow {
+namespace {
+
+/// Exceeds the time in which a link detects a failure and gives its unconfirmed symbols to another.
+constexpr Duration kMinTimeout = 800ms;
+constexpr Duration kMaxTimeout = 30s;
+/// The timeout exceeds the peak lateness by this multiple of it, up to kMaxHeadroomSeconds.
+constexpr double kHeadroomRatio = 2;
+constexpr double kMaxHeadroomSeconds = 5;
+
+constexpr Duration kMaxCongestionMargin = 12s;
+/// The margin grows by a second for each time that recent repairs use up this allowance.
+constexpr double kRepairAllowanceSymbols = 32;
+constexpr double kRepairAllowancePerSentSymbol = 0.05;
+
+}  // namespace
+
+Duration RepairTimeout::get_timeout(TimePoint now) const {
+  const double peak_seconds = peak_lateness_seconds_.get_value(now);
+  return std::min(kMaxTimeout, kMinTimeout + from_seconds(peak_seconds + std::min(kMaxHeadroomSeconds,
+                                                                                  kHeadroomRatio * peak_seconds)));
+}
+
+Duration RepairTimeout::get_congestion_margin(const std::string& tenant, TimePoint now) const {
+  const double allowance = kRepairAllowanceSymbols + kRepairAllowancePerSentSymbol * sent_symbols_.get_value(now);
+  const auto backlog = backlog_start_times_.find(tenant);
+  const Duration backlog_duration = backlog == backlog_start_times_.end() ? 0s : now - backlog->second;
+  return std::min(kMaxCongestionMargin, backlog_duration + from_seconds(repair_symbols_.get_value(now) / allowance));
+}
+
+void RepairTimeout::add_sample(Duration lateness, TimePoint now) {
+  peak_lateness_seconds_.set_value(std::max(peak_lateness_seconds_.get_value(now), to_seconds(lateness)), now);
+}
+
+void RepairTimeout::set_backlog(const std::string& tenant, bool has_backlog, TimePoint now) {
+  if (has_backlog) {
+    backlog_start_times_.try_emplace(tenant, now);
+  } else {
+    backlog_start_times_.erase(tenant);
+  }
+}
+
+}  // namespace crossflow

@@ -1,0 +1,42 @@
+// Decides when a missing symbol counts as lost rather than queued (journal/end-to-end-repair.md).
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "transfer/source/decaying_value.hpp"
+
+namespace crossflow {
+
+/// Relays serve batches in deadline order, so a symbol's lateness is measured from its deadline. The deadline accounts
+/// for the queueing that its own flow causes; this class learns the rest, which a satellite's flows share.
+class RepairTimeout {
+ public:
+  [[nodiscard]] Duration get_timeout(TimePoint now) const;
+  /// Returns how much longer to wait if the timeout is the only evidence of loss. Samples arrive only after a queue has
+  /// drained, so the margin follows two earlier signs of congestion: the flow's backlog, and many recent repairs.
+  [[nodiscard]] Duration get_congestion_margin(const std::string& tenant, TimePoint now) const;
+  [[nodiscard]] Duration get_lateness(TimePoint deadline, TimePoint now) const {
+    return now - std::max(deadline, restart_time_);
+  }
+
+  /// A symbol that was still missing `lateness` after its deadline has arrived without a repair.
+  void add_sample(Duration lateness, TimePoint now);
+  void record_sent(std::size_t symbol_count, TimePoint now) { sent_symbols_.add_count(symbol_count, now); }
+  void record_speculative_repair(std::size_t symbol_count, TimePoint now) {
+    repair_symbols_.add_count(symbol_count, now);
+  }
+  /// `has_backlog` is true while the tenant's flow has unsent data.
+  void set_backlog(const std::string& tenant, bool has_backlog, TimePoint now);
+  /// Relays hold data while there is no path, so every timeout starts again once there is one.
+  void restart(TimePoint now) { restart_time_ = now; }
+
+ private:
+  DecayingValue peak_lateness_seconds_{20s};
+  DecayingValue sent_symbols_{20s};
+  DecayingValue repair_symbols_{20s};
+  std::map<std::string, TimePoint> backlog_start_times_;  ///< By tenant.
+  TimePoint restart_time_;
+};
+
+}  // namespace crossflow

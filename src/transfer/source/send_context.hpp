@@ -1,0 +1,31 @@
+// The state that all transfers of one sender share.
+#pragma once
+
+#include <bit>
+
+#include "transfer/source/path_loss_estimator.hpp"
+#include "transfer/source/repair_timeout.hpp"
+#include "transfer/source/sender.hpp"
+
+namespace crossflow {
+
+struct SendContext {
+  SenderSettings settings;
+  NodeIdentity source;
+  Random random;
+  Duration query_phase{static_cast<std::int64_t>(random() >> 24)};
+  RepairTimeout repair_timeout;
+  PathLossEstimator path_loss;
+  SenderCounters counters;
+  std::size_t buffered_symbols = 0;  ///< Read or being read, and not yet taken.
+
+  [[nodiscard]] std::size_t get_symbol_bytes() const { return settings.symbol_format.get_symbol_bytes(); }
+
+  /// Returns a time 1 to 1.5 times `interval` after `now`. Such times lie on nested grids, so queries share requests.
+  [[nodiscard]] TimePoint align_query_time(TimePoint now, Duration interval) const {
+    const Duration grid(std::bit_floor(static_cast<std::uint64_t>(interval.count() / 2)));
+    return now + interval + (grid - (now.time_since_epoch() + interval + query_phase) % grid) % grid;
+  }
+};
+
+}  // namespace crossflow

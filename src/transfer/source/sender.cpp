@@ -1,0 +1,389 @@
+#include "transfer/source/sender.hpp"
+
+#include <utility>
+
+#include "transfer/source/record_status.hpp"
+#include "transfer/source/spool_reader.hpp"
+#include "transfer/source/spool_updater.hpp"
+#include "transfer/source/status_exchange.hpp"
+#include "transfer/source/tenant_flow.hpp"
+
+namespace crossflow {
+namespace {
+
+/// Bounds memory while receipts do not arrive. A flow below the minimum may exceed the limit.
+constexpr std::size_t kMaxOpenFiles = 16'384;
+constexpr std::size_t kMinOpenFilesPerFlow = 256;
+/// How many resumptions and cancellations of files that are not yet open proceed at once.
+constexpr std::size_t kMaxInquiringFiles = 256;
+/// A flow below this may exceed the limit, so that a tenant whose inquiries fail cannot block the others.
+constexpr std::size_t kMinInquiringFilesPerFlow = 32;
+/// Asking about a smaller file after a restart would cost about as much as sending it again.
+constexpr std::uint64_t kMinResumedFileBytes = 4096;
+/// A file whose store has failed is closed for at least this long, and then resumes.
+constexpr Duration kMinDeferral = 3s;
+/// The time between two such resumptions. It bounds the queries and manifest reads during an outage.
+constexpr Duration kDeferralSpacing = 10ms;
+
+constexpr bool is_in_progress(SpoolState state) {
+  return state == SpoolState::Active || state == SpoolState::Cancelling;
+}
+
+Result<> require_active(const SpoolStatus& status) {
+  if (status.state == SpoolState::Active) return {};
+  return make_error(ErrorCode::Conflict, "the transfer's state is {}", to_string(to_transfer_state(status)));
+}
+
+/// The copy is deleted only if the ground has released it, or if this satellite's client has asked for that.
+void apply_outcome(DeliveryOutcome outcome, SpoolStatus& status) {
+  if (outcome == DeliveryOutcome::Released) {
+    status.state = SpoolState::Acknowledged;
+    status.failure_reason.clear();
+  } else if (status.state == SpoolState::Cancelling) {
+    status.state = SpoolState::Cancelled;
+  } else {
+    status.state = SpoolState::Conflict;
+    status.failure_reason = outcome == DeliveryOutcome::Conflict
+                                ? "the ground has released another file under this file ID"
+                                : "the ground has cancelled this file ID for another submission";
+  }
+}
+
+/// Deferred files come last and in rotation, so they cannot starve another file.
+using InquiryOrder = std::tuple<TimePoint, int, std::int64_t>;
+
+InquiryOrder make_inquiry_order(const Transfer& transfer, Priority priority) {
+  return {transfer.deferral_end_time, -static_cast<int>(priority), transfer.record.handle.sequence};
+}
+
+class SpoolSender final : public Sender, private TransferEvents {
+ public:
+  SpoolSender(const SenderSettings& settings, Spool& spool, Credentials& credentials, Executor& executor,
+              std::uint64_t seed, TimePoint now)
+      : context_{settings, credentials.get_identity(), Random(seed)},
+        reader_(context_, spool, executor, *this),
+        updater_(context_, spool, executor, table_, *this, now),
+        exchange_(context_, credentials, *this) {}
+
+  /// Returns false if the transfer is already known.
+  bool add_record(SpoolRecord record, bool may_be_sent, TimePoint now) {
+    Transfer* transfer = table_.add_transfer(std::move(record), now);
+    if (transfer == nullptr) return false;
+    const SpoolState state = transfer->record.status.state;
+    if (is_final(state)) table_.retire_transfer(*transfer);
+    if (!is_in_progress(state)) return true;
+    transfer->must_resume = may_be_sent && transfer->record.size >= kMinResumedFileBytes;
+    ++context_.counters.open_transfers;
+    on_changed(*transfer, now);
+    return true;
+  }
+
+  void handle_accepted(AcceptedFile file, TimePoint now) override {
+    if (add_record(std::move(file.record), /*may_be_sent=*/file.is_duplicate, now)) ++context_.counters.accepted_files;
+  }
+
+  [[nodiscard]] std::optional<TransferStatus> get_status(const TransferKey& key) const override {
+    const Transfer* transfer = table_.find_transfer(key);
+    return transfer == nullptr ? std::nullopt : std::optional(transfer->get_status());
+  }
+  [[nodiscard]] std::vector<TransferStatus> list_transfers(const TransferFilter& filter,
+                                                           const TransferPage& page) const override {
+    return table_.list_transfers(filter, page);
+  }
+
+  void cancel_transfer(const TransferKey& key, ChangeCallback callback, TimePoint now) override {
+    add_client_change(key, std::move(callback), now, [](SpoolStatus& status) -> Result<> {
+      if (status.state == SpoolState::Acknowledged) return require_active(status);
+      status.state = SpoolState::Cancelling;
+      return {};
+    });
+  }
+  void pause_transfer(const TransferKey& key, ChangeCallback callback, TimePoint now) override {
+    add_client_change(key, std::move(callback), now, [](SpoolStatus& status) {
+      status.is_paused = true;
+      return require_active(status);
+    });
+  }
+  void resume_transfer(const TransferKey& key, ChangeCallback callback, TimePoint now) override {
+    add_client_change(key, std::move(callback), now, [](SpoolStatus& status) {
+      status.is_paused = false;
+      return require_active(status);
+    });
+  }
+  void set_priority(const TransferKey& key, Priority priority, ChangeCallback callback, TimePoint now) override {
+    add_client_change(key, std::move(callback), now, [priority](SpoolStatus& status) {
+      status.priority = static_cast<std::uint8_t>(priority);
+      return require_active(status);
+    });
+  }
+
+  void set_state_listener(StateListener listener) override { state_listener_ = std::move(listener); }
+  void set_wall_clock(WallClock wall_clock) override { context_.settings.wall_clock = wall_clock; }
+  void set_path_available(bool is_available, TimePoint now) override {
+    exchange_.set_path_available(is_available, now);
+  }
+
+  [[nodiscard]] std::span<const FlowBacklog> get_flows() const override { return backlogs_; }
+
+  SymbolBatch take_batch(std::size_t flow_index, std::size_t max_symbol_count, TimePoint deadline,
+                         TimePoint now) override {
+    Flow& flow = flows_[flow_index];
+    CROSSFLOW_CHECK(flow.next_transfer != nullptr && max_symbol_count > 0);
+    Transfer& transfer = *flow.next_transfer;
+    SymbolBatch batch = transfer.file->take_batch(max_symbol_count, deadline, now);
+    flow.queue.record_sent(transfer, batch.get_symbol_count(), now);
+    if (!transfer.file->has_unsent_data()) exchange_.refresh_route(batch.header.destination);
+    on_changed(transfer, now);
+    return batch;
+  }
+
+  std::optional<GroundRequest> poll_request(TimePoint now) override {
+    end_deferrals(now);
+    while (!changed_flow_indices_.empty()) {
+      const std::size_t flow_index = *changed_flow_indices_.begin();
+      start_inquiries(flows_[flow_index], now);
+      read_ahead(flow_index, now);
+      changed_flow_indices_.erase(flow_index);
+    }
+    reader_.poll(now);
+    updater_.poll(now);
+    return exchange_.poll_request(now);
+  }
+  void handle_reply(ByteView payload, TimePoint now) override { exchange_.handle_reply(payload, now); }
+  [[nodiscard]] Deadline get_deadline() const override {
+    const Deadline deferral_end_time = deferrals_.empty() ? Deadline() : deferrals_.front()->deferral_end_time;
+    return get_earliest(get_earliest(exchange_.get_deadline(), deferral_end_time),
+                        get_earliest(reader_.get_deadline(), updater_.get_deadline()));
+  }
+
+  [[nodiscard]] GroundCondition get_ground_condition() const override {
+    const bool is_waiting = exchange_.get_transfer_count() > 0 || !deferrals_.empty();
+    return is_waiting ? exchange_.get_ground_condition() : GroundCondition{};
+  }
+  [[nodiscard]] const SenderCounters& get_counters() const override { return context_.counters; }
+
+ private:
+  struct Flow {
+    TenantFlow queue;
+    Transfer* next_transfer = nullptr;
+    std::size_t open_file_count = 0;
+    /// Closed transfers that must ask the ground for their progress or cancellation.
+    std::map<InquiryOrder, Transfer*> waiting_inquiries;
+    std::set<std::int64_t> inquiring_sequences;
+  };
+
+  /// Brings every index up to date with the transfer's state.
+  void on_changed(Transfer& transfer, TimePoint now) override {
+    const SpoolStatus& status = transfer.record.status;
+    const std::int64_t sequence = transfer.record.handle.sequence;
+    const std::size_t flow_index = find_or_add_flow(transfer.record.key.tenant);
+    if (transfer.file) {
+      if (status.is_paused) transfer.file->discard_buffers();
+      if (status.state == SpoolState::Cancelling) transfer.file->start_cancellation(now);
+      const bool has_resumed = !transfer.file->is_awaiting_ground() && std::exchange(transfer.must_resume, false);
+      if (has_resumed) inquiring_file_count_ -= flows_[flow_index].inquiring_sequences.erase(sequence);
+      // A resumed file without progress waits for its turn like a new one.
+      if (!is_in_progress(status.state) || (has_resumed && transfer.file->get_confirmed_bytes() == 0)) {
+        close_file(transfer);
+      } else {
+        exchange_.update_query_time(transfer);
+      }
+    }
+    if (!is_in_progress(status.state) && std::exchange(transfer.is_deferred, false)) std::erase(deferrals_, &transfer);
+    const bool must_inquire =
+        status.state == SpoolState::Cancelling || (status.state == SpoolState::Active && transfer.must_resume);
+    auto& waiting_inquiries = flows_[flow_index].waiting_inquiries;
+    for (const Priority priority : {Priority::Bulk, Priority::Normal, Priority::Urgent})
+      waiting_inquiries.erase(make_inquiry_order(transfer, priority));
+    if (!transfer.file && must_inquire && !transfer.is_deferred)
+      waiting_inquiries[make_inquiry_order(transfer, get_priority(transfer.record))] = &transfer;
+
+    const bool may_send = status.state == SpoolState::Active && !status.is_paused && !transfer.must_resume &&
+                          !transfer.is_finishing && !transfer.read_error;
+    flows_[flow_index].queue.update_transfer(transfer,
+                                             may_send && (!transfer.file || transfer.file->has_unsent_data()));
+    update_backlog(flow_index, now);
+    changed_flow_indices_.insert(flow_index);
+  }
+
+  void on_segment_rejected(Transfer& transfer, std::uint32_t segment_index) override {
+    reader_.verify_segment(transfer, segment_index);
+  }
+
+  void on_deferred(Transfer& transfer, TimePoint now) override {
+    close_file(transfer);
+    transfer.must_resume = true;
+    transfer.is_deferred = true;
+    transfer.deferral_end_time = std::max(
+        now + kMinDeferral, deferrals_.empty() ? now : deferrals_.back()->deferral_end_time + kDeferralSpacing);
+    deferrals_.push_back(&transfer);
+    on_changed(transfer, now);
+  }
+
+  void on_damaged(Transfer& transfer, const Error& error, TimePoint now) override {
+    finish_transfer(transfer, now, [reason = "the spooled copy is damaged: " + error.message](SpoolStatus& status) {
+      if (status.state == SpoolState::Active) {
+        status.state = SpoolState::Failed;
+        status.failure_reason = reason;
+      }
+      return Result<>();
+    });
+  }
+
+  void on_receipt(Transfer& transfer, DeliveryOutcome outcome, TimePoint now) override {
+    finish_transfer(transfer, now, [outcome](SpoolStatus& status) {
+      apply_outcome(outcome, status);
+      return Result<>();
+    });
+  }
+
+  void on_committed(Transfer& transfer, SpoolState previous_state, TimePoint now) override {
+    const SpoolState state = transfer.record.status.state;
+    // Only a cancellation can overrule a pending final state.
+    if (state != SpoolState::Active) transfer.is_finishing = false;
+    on_changed(transfer, now);
+    if (state == previous_state) return;
+    count_state_change(transfer.record, previous_state);
+    if (is_final(state)) table_.retire_transfer(transfer);
+    if (!is_in_progress(state) && state_listener_) state_listener_(transfer.get_status(), now);
+  }
+
+  void count_state_change(const SpoolRecord& record, SpoolState previous_state) {
+    SenderCounters& counters = context_.counters;
+    if (is_in_progress(previous_state)) --counters.open_transfers;
+    switch (record.status.state) {
+      case SpoolState::Active:
+      case SpoolState::Cancelling:
+        ++counters.open_transfers;
+        break;
+      case SpoolState::Failed:
+        ++counters.failed_files;
+        break;
+      case SpoolState::Conflict:
+        ++counters.conflicting_files;
+        break;
+      case SpoolState::Cancelled:
+        ++counters.cancelled_files;
+        break;
+      case SpoolState::Acknowledged:
+        ++counters.acknowledged_files;
+        counters.acknowledged_bytes += record.size;
+        break;
+    }
+  }
+
+  void add_client_change(const TransferKey& key, ChangeCallback callback, TimePoint now,
+                         SpoolUpdater::StatusEdit edit) {
+    updater_.add_change(key, std::move(edit), std::move(callback));
+    updater_.poll(now);
+  }
+
+  void finish_transfer(Transfer& transfer, TimePoint now, SpoolUpdater::StatusEdit edit) {
+    transfer.is_finishing = true;
+    updater_.add_change(transfer.record.key, std::move(edit), nullptr);
+    on_changed(transfer, now);
+  }
+
+  std::size_t find_or_add_flow(const std::string& tenant) {
+    const auto [position, is_new] = flow_indices_.try_emplace(tenant, flows_.size());
+    if (is_new) {
+      flows_.push_back({TenantFlow(context_)});
+      backlogs_.push_back({tenant});
+    }
+    return position->second;
+  }
+
+  void update_backlog(std::size_t flow_index, TimePoint now) {
+    Flow& flow = flows_[flow_index];
+    FlowBacklog& backlog = backlogs_[flow_index];
+    if (backlog.unsent_bytes > 0) --backlogged_flow_count_;
+    backlog.unsent_bytes = flow.queue.get_unsent_bytes();
+    if (backlog.unsent_bytes > 0) ++backlogged_flow_count_;
+    flow.next_transfer = flow.queue.select_transfer(now);
+    backlog.is_ready = flow.next_transfer != nullptr;
+    backlog.is_next_express = backlog.is_ready && flow.next_transfer->file->is_next_express();
+    context_.repair_timeout.set_backlog(backlog.tenant, backlog.unsent_bytes > 0, now);
+  }
+
+  void open_file(Transfer& transfer, TimePoint now) {
+    transfer.file = std::make_shared<OutgoingFile>(context_, transfer.record, transfer.must_resume);
+    ++flows_[find_or_add_flow(transfer.record.key.tenant)].open_file_count;
+    exchange_.add_transfer(transfer);
+    if (transfer.record.status.state == SpoolState::Active) reader_.load_manifest(transfer);
+    on_changed(transfer, now);
+  }
+
+  void close_file(Transfer& transfer) {
+    Flow& flow = flows_[find_or_add_flow(transfer.record.key.tenant)];
+    inquiring_file_count_ -= flow.inquiring_sequences.erase(transfer.record.handle.sequence);
+    --flow.open_file_count;
+    exchange_.remove_transfer(transfer);
+    transfer.file.reset();
+    transfer.read_error.reset();
+  }
+
+  void end_deferrals(TimePoint now) {
+    for (; !deferrals_.empty() && deferrals_.front()->deferral_end_time <= now; deferrals_.pop_front()) {
+      deferrals_.front()->is_deferred = false;
+      on_changed(*deferrals_.front(), now);
+    }
+  }
+
+  void start_inquiries(Flow& flow, TimePoint now) {
+    while (!flow.waiting_inquiries.empty() && (inquiring_file_count_ < kMaxInquiringFiles ||
+                                               flow.inquiring_sequences.size() < kMinInquiringFilesPerFlow)) {
+      Transfer& transfer = *flow.waiting_inquiries.begin()->second;
+      flow.inquiring_sequences.insert(transfer.record.handle.sequence);
+      ++inquiring_file_count_;
+      open_file(transfer, now);
+    }
+  }
+
+  void read_ahead(std::size_t flow_index, TimePoint now) {
+    Flow& flow = flows_[flow_index];
+    const std::size_t max_symbols = context_.settings.max_read_ahead_bytes / context_.get_symbol_bytes();
+    const bool is_memory_full = context_.buffered_symbols >= max_symbols;
+    const bool may_open_files =
+        exchange_.get_transfer_count() < kMaxOpenFiles || flow.open_file_count < kMinOpenFilesPerFlow;
+    const auto targets = flow.queue.plan_read_ahead(is_memory_full ? 0 : max_symbols / (backlogged_flow_count_ + 1),
+                                                    may_open_files, now);
+    if (is_memory_full) {
+      flow.queue.discard_other_buffers(targets);
+      update_backlog(flow_index, now);
+    }
+    for (const auto& [transfer, symbol_count] : targets) {
+      transfer->file ? reader_.read_ahead(*transfer, symbol_count) : open_file(*transfer, now);
+    }
+  }
+
+  SendContext context_;
+  TransferTable table_;
+  SpoolReader reader_;
+  SpoolUpdater updater_;
+  StatusExchange exchange_;
+  StateListener state_listener_;
+
+  std::map<std::string, std::size_t> flow_indices_;  ///< By tenant.
+  std::deque<Flow> flows_;
+  std::vector<FlowBacklog> backlogs_;
+  std::size_t backlogged_flow_count_ = 0;
+  std::set<std::size_t> changed_flow_indices_;
+  std::size_t inquiring_file_count_ = 0;
+  /// By deferral_end_time. All are in progress, so table_ forgets none of them.
+  std::deque<Transfer*> deferrals_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Sender>> Sender::open(const SenderSettings& settings, Spool& spool, Credentials& credentials,
+                                             Executor& executor, std::uint64_t seed, TimePoint now) {
+  auto sender = std::make_unique<SpoolSender>(settings, spool, credentials, executor, seed, now);
+  for (SpoolQuery query;;) {
+    ASSIGN_OR_RETURN(std::vector<SpoolRecord> records, spool.list_records(query));
+    if (records.empty()) return sender;
+    query.after_sequence = records.back().handle.sequence;
+    for (SpoolRecord& record : records) sender->add_record(std::move(record), /*may_be_sent=*/true, now);
+  }
+}
+
+}  // namespace crossflow

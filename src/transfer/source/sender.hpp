@@ -1,0 +1,99 @@
+// The source's side of every transfer: scheduling, reading, status queries, repair and receipts.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/executor.hpp"
+#include "base/modes.hpp"
+#include "forwarding/flow_source.hpp"
+#include "transfer/format/transfer_types.hpp"
+#include "transfer/source/intake.hpp"
+#include "wire/ground_message.hpp"
+
+namespace crossflow {
+
+class Credentials;
+
+/// See NodeSettings for the members that have the same name there.
+struct SenderSettings {
+  SymbolFormat symbol_format;
+  std::size_t generation_size = kMaxGenerationSymbols;
+  CodingMode coding = CodingMode::Recode;
+  std::uint64_t express_file_bytes = 10'000'000;
+  std::uint64_t striped_file_bytes = 1'000'000'000;
+  Duration poll_interval = 1ms;
+  /// Limit on the file data that all flows together hold in memory, beyond two generations for each flow.
+  std::size_t max_read_ahead_bytes = 32 << 20;
+  WallClock wall_clock;
+};
+
+struct SenderCounters {
+  std::uint64_t original_symbols = 0;   ///< Sent for the first time in their epoch.
+  std::uint64_t repair_symbols = 0;     ///< Sent because the ground reported a deficit.
+  std::uint64_t redundant_symbols = 0;  ///< Sent ahead of feedback under CodingMode::EndToEnd.
+  std::uint64_t restarted_segments = 0;
+  std::uint64_t requests = 0;
+  std::uint64_t request_bytes = 0;
+  std::uint64_t replies = 0;
+  std::uint64_t reply_bytes = 0;
+  std::uint64_t rejected_replies = 0;  ///< Malformed, or with a signature that does not verify.
+  std::uint64_t spool_errors = 0;
+  std::uint64_t accepted_files = 0;
+  std::uint64_t acknowledged_files = 0;
+  std::uint64_t acknowledged_bytes = 0;
+  std::uint64_t cancelled_files = 0;
+  std::uint64_t conflicting_files = 0;
+  std::uint64_t failed_files = 0;
+  std::uint64_t open_transfers = 0;  ///< A gauge: transfers whose state is not final.
+};
+
+/// What the sender knows about the ground, to explain why a transfer waits.
+struct GroundCondition {
+  bool is_silent = false;      ///< Several consecutive requests have had no reply.
+  bool is_store_down = false;  ///< A ground node has recently reported that the delivery store fails.
+};
+
+/// Runs on the node's thread. Callbacks run on that thread too, possibly before the call that received them returns.
+class Sender : public FlowSource {
+ public:
+  using StateListener = std::function<void(const TransferStatus&, TimePoint now)>;
+  /// Receives the status once the change is durable. NotFound: an unknown key. Conflict: the state does not allow it.
+  using ChangeCallback = std::function<void(Result<TransferStatus>)>;
+
+  /// Blocks while it loads the spool. Each loaded transfer asks the ground for its progress before it sends data.
+  static Result<std::unique_ptr<Sender>> open(const SenderSettings& settings, Spool& spool, Credentials& credentials,
+                                              Executor& executor, std::uint64_t seed, TimePoint now);
+
+  /// Idempotent.
+  virtual void handle_accepted(AcceptedFile file, TimePoint now) = 0;
+
+  /// Acknowledged and cancelled transfers are remembered up to a limit, oldest first, across restarts too.
+  [[nodiscard]] virtual std::optional<TransferStatus> get_status(const TransferKey& key) const = 0;
+  [[nodiscard]] virtual std::vector<TransferStatus> list_transfers(const TransferFilter& filter,
+                                                                   const TransferPage& page) const = 0;
+
+  /// Enters the state Cancelling. For a transfer in the state Conflict or Failed, this is how the kept copy is deleted.
+  virtual void cancel_transfer(const TransferKey& key, ChangeCallback callback, TimePoint now) = 0;
+  virtual void pause_transfer(const TransferKey& key, ChangeCallback callback, TimePoint now) = 0;
+  virtual void resume_transfer(const TransferKey& key, ChangeCallback callback, TimePoint now) = 0;
+  virtual void set_priority(const TransferKey& key, Priority priority, ChangeCallback callback, TimePoint now) = 0;
+
+  /// `listener` runs each time a transfer enters a final state, after that state is durable.
+  virtual void set_state_listener(StateListener listener) = 0;
+  virtual void set_wall_clock(WallClock wall_clock) = 0;
+  /// Initially false. Without a path, the sender makes no request. Cheap if the value is unchanged.
+  virtual void set_path_available(bool is_available, TimePoint now) = 0;
+
+  /// Runs the timers and starts reads and spool commits, so call it in every poll of the node, with or without a path,
+  /// after the last take_batch(), until it returns nullopt. Cheap when idle.
+  virtual std::optional<GroundRequest> poll_request(TimePoint now) = 0;
+  virtual void handle_reply(ByteView payload, TimePoint now) = 0;
+  [[nodiscard]] virtual Deadline get_deadline() const = 0;
+
+  [[nodiscard]] virtual GroundCondition get_ground_condition() const = 0;
+  [[nodiscard]] virtual const SenderCounters& get_counters() const = 0;
+};
+
+}  // namespace crossflow

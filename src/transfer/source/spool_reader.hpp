@@ -1,0 +1,41 @@
+// Reads manifests and symbols from the spool on the executor, and retries reads that fail.
+#pragma once
+
+#include "transfer/source/transfer_table.hpp"
+
+namespace crossflow {
+
+/// Every `transfer` argument must be open. A result is dropped if its transfer has been closed since.
+class SpoolReader {
+ public:
+  SpoolReader(SendContext& context, Spool& spool, Executor& executor, TransferEvents& events)
+      : context_(context), spool_(spool), executor_(executor), events_(events) {}
+
+  void load_manifest(Transfer& transfer);
+  /// Starts reads until `target_symbols` of the file are in memory or being read.
+  void read_ahead(Transfer& transfer, std::size_t target_symbols);
+  /// Restarts the segment if the spooled copy matches its hash, and otherwise reports the file as damaged.
+  void verify_segment(Transfer& transfer, std::uint32_t segment_index);
+
+  void poll(TimePoint now);
+  [[nodiscard]] Deadline get_deadline() const;
+
+ private:
+  struct Task {
+    Transfer* transfer = nullptr;  ///< Valid while `file` has not expired.
+    std::weak_ptr<OutgoingFile> file;
+    std::function<Result<>()> run;  ///< On a worker thread, possibly several times.
+    std::function<void(OutgoingFile&, TimePoint now)> finish;
+  };
+
+  void submit_task(Task task);
+  void finish_task(Task task, const Result<>& result, TimePoint now);
+
+  SendContext& context_;
+  Spool& spool_;
+  Executor& executor_;
+  TransferEvents& events_;
+  std::deque<std::pair<TimePoint, Task>> retries_;  ///< In order of time.
+};
+
+}  // namespace crossflow

@@ -1,0 +1,101 @@
+#include "transfer/source/spool_updater.hpp"
+
+#include <utility>
+
+namespace crossflow {
+namespace {
+
+constexpr std::size_t kMaxChangesPerTransaction = 1024;
+constexpr Duration kRetryDelay = 500ms;
+
+tl::unexpected<Error> make_not_found_error(const TransferKey& key) {
+  return make_error(ErrorCode::NotFound, "tenant '{}' has no transfer with file ID '{}'", key.tenant, key.file_id);
+}
+
+}  // namespace
+
+void SpoolUpdater::add_change(TransferKey key, StatusEdit edit, Sender::ChangeCallback callback) {
+  changes_.push_back({std::move(key), std::move(edit), std::move(callback)});
+}
+
+void SpoolUpdater::poll(TimePoint now) {
+  if (get_deadline().value_or(TimePoint::max()) > now) return;
+  earliest_start_time_.reset();  // Before the callbacks, which may call poll().
+  Transaction transaction;
+  while (!changes_.empty() && transaction.changes.size() < kMaxChangesPerTransaction) {
+    Change change = std::move(changes_.front());
+    changes_.pop_front();
+    if (const Result<> result = apply_edit(change, transaction, now)) {
+      transaction.changes.push_back(std::move(change));
+    } else if (change.callback) {
+      change.callback(tl::make_unexpected(result.error()));
+    }
+  }
+  if (transaction.changes.empty()) {
+    earliest_start_time_ = now;
+    return;
+  }
+
+  std::vector<SpoolUpdate> updates;
+  for (const auto& [key, status] : transaction.statuses) updates.push_back({key, status});
+  executor_.submit_work(
+      [this, updates = std::move(updates)] { return spool_.update_records(updates); },
+      [this, transaction = std::move(transaction)](const Result<>& result, TimePoint finish_time) mutable {
+        finish_transaction(std::move(transaction), result, finish_time);
+      });
+}
+
+Result<> SpoolUpdater::apply_edit(const Change& change, Transaction& transaction, TimePoint now) const {
+  const Transfer* transfer = table_.find_transfer(change.key);
+  if (transfer == nullptr) return make_not_found_error(change.key);
+  const auto position = transaction.statuses.find(change.key);
+  const SpoolStatus& previous = position == transaction.statuses.end() ? transfer->record.status : position->second;
+  SpoolStatus status = previous;
+  RETURN_IF_ERROR(change.edit(status));
+  if (is_final(previous.state)) return {};
+  if (status != previous) status.update_time = context_.settings.wall_clock.to_wall_time(now);
+  transaction.statuses[change.key] = std::move(status);
+  return {};
+}
+
+/// Runs one job at a time, so that slow deletions cannot occupy all workers.
+void SpoolUpdater::start_reclaim() {
+  if (is_reclaiming_ || !std::exchange(needs_reclaim_, false)) return;
+  is_reclaiming_ = true;
+  executor_.submit_work(
+      [this] {
+        spool_.reclaim_space();
+        return Result<>();
+      },
+      [this](const Result<>& /*result*/, TimePoint /*now*/) {
+        is_reclaiming_ = false;
+        start_reclaim();
+      });
+}
+
+void SpoolUpdater::finish_transaction(Transaction transaction, const Result<>& result, TimePoint now) {
+  earliest_start_time_ = result ? now : now + kRetryDelay;
+  if (result) {
+    for (auto& [key, status] : transaction.statuses) {
+      Transfer& transfer = *table_.find_transfer(key);  // The table evicts only final transfers.
+      needs_reclaim_ |= is_final(status.state) && transfer.record.size >= kMinDeferredReclaimBytes;
+      events_.on_committed(transfer, std::exchange(transfer.record.status, std::move(status)).state, now);
+    }
+    start_reclaim();
+  } else {
+    ++context_.counters.spool_errors;
+  }
+  for (Change& change : transaction.changes) {
+    if (!change.callback) {
+      if (!result) changes_.push_back(std::move(change));
+    } else if (!result) {
+      change.callback(tl::make_unexpected(result.error()));
+    } else if (const Transfer* transfer = table_.find_transfer(change.key)) {
+      change.callback(transfer->get_status());
+    } else {
+      change.callback(make_not_found_error(change.key));
+    }
+  }
+}
+
+}  // namespace crossflow

@@ -1,0 +1,54 @@
+// Makes changes of transfer states durable, in order and in shared transactions.
+#pragma once
+
+#include "transfer/source/transfer_table.hpp"
+
+namespace crossflow {
+
+class SpoolUpdater {
+ public:
+  /// Edits the status as the earlier changes have left it, or refuses.
+  using StatusEdit = std::function<Result<>(SpoolStatus&)>;
+
+  SpoolUpdater(SendContext& context, Spool& spool, Executor& executor, TransferTable& table, TransferEvents& events,
+               TimePoint now)
+      : context_(context),
+        spool_(spool),
+        executor_(executor),
+        table_(table),
+        events_(events),
+        earliest_start_time_(now) {}
+
+  /// A change without a `callback` is retried until it is durable. With one, the callback receives the error.
+  void add_change(TransferKey key, StatusEdit edit, Sender::ChangeCallback callback);
+
+  void poll(TimePoint now);
+  [[nodiscard]] Deadline get_deadline() const { return changes_.empty() ? std::nullopt : earliest_start_time_; }
+
+ private:
+  struct Change {
+    TransferKey key;
+    StatusEdit edit;
+    Sender::ChangeCallback callback;
+  };
+  struct Transaction {
+    std::vector<Change> changes;
+    std::map<TransferKey, SpoolStatus> statuses;
+  };
+
+  Result<> apply_edit(const Change& change, Transaction& transaction, TimePoint now) const;
+  void start_reclaim();
+  void finish_transaction(Transaction transaction, const Result<>& result, TimePoint now);
+
+  SendContext& context_;
+  Spool& spool_;
+  Executor& executor_;
+  TransferTable& table_;
+  TransferEvents& events_;
+  std::deque<Change> changes_;    ///< At most one for each open transfer and each waiting client.
+  Deadline earliest_start_time_;  ///< nullopt while a transaction runs.
+  bool needs_reclaim_ = false;
+  bool is_reclaiming_ = false;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,194 @@
+#include "transfer/source/status_exchange.hpp"
+
+#include "transfer/format/status_format.pb.h"
+#include "wire/protobuf_bytes.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr Duration kMinRequestInterval = 20ms;
+/// A request may exceed this by one query.
+constexpr std::size_t kTargetRequestBytes = 4096;
+/// Without payload, queries also carry stream prefixes. Those count against this size instead, and are not paced.
+constexpr std::size_t kTargetRequestBytesWithPrefixes = 10 << 10;
+/// Replies are about as large as requests and share narrow uplinks. Until a reply arrives, requests keep to this rate.
+constexpr BytesPerSecond kUnansweredRequestRate = 4096;
+/// A sample of this many addresses almost always includes every ground node.
+constexpr std::size_t kMaxStaleRoutes = 16;
+constexpr std::size_t kMaxMissingCertificates = 1024;
+constexpr Duration kQueryLifetime = 30s;
+constexpr Duration kSilenceTimeout = 8s;
+constexpr Duration kStoreDownLifetime = 10s;
+
+}  // namespace
+
+StatusExchange::StatusExchange(SendContext& context, const SignatureVerifier& verifier, TransferEvents& events)
+    : context_(context),
+      verifier_(verifier),
+      events_(events),
+      first_query_id_(static_cast<std::uint32_t>(context.random())) {}
+
+void StatusExchange::add_transfer(Transfer& transfer) { transfers_[transfer.file->get_file_digest()] = &transfer; }
+
+void StatusExchange::update_query_time(Transfer& transfer) {
+  set_query_time(transfer, transfer.is_finishing ? std::nullopt : transfer.file->get_query_time());
+}
+
+void StatusExchange::remove_transfer(Transfer& transfer) {
+  set_query_time(transfer, std::nullopt);
+  transfers_.erase(transfer.file->get_file_digest());
+}
+
+void StatusExchange::refresh_route(GroundAddress destination) {
+  if (stale_routes_.size() < kMaxStaleRoutes) stale_routes_.insert(destination);
+}
+
+void StatusExchange::set_path_available(bool is_available, TimePoint now) {
+  if (is_available && !is_path_available_) context_.repair_timeout.restart(now);
+  is_path_available_ = is_available;
+}
+
+std::optional<GroundRequest> StatusExchange::poll_request(TimePoint now) {
+  if (get_deadline().value_or(TimePoint::max()) > now) return std::nullopt;
+  for (; !sent_queries_.empty() && now - sent_queries_.front().time > kQueryLifetime; ++first_query_id_)
+    sent_queries_.pop_front();
+
+  GroundRequest request;
+  std::size_t byte_count = 0;
+  std::size_t paced_byte_count = 0;
+  while (paced_byte_count < kTargetRequestBytes && byte_count < kTargetRequestBytesWithPrefixes && !schedule_.empty() &&
+         schedule_.begin()->first.first <= now) {
+    Transfer& transfer = *schedule_.begin()->second;
+    status_format::Query query;
+    query.set_query_id(first_query_id_ + static_cast<std::uint32_t>(sent_queries_.size()));
+    const QueryTarget target = transfer.file->write_query(query, now);
+    update_query_time(transfer);
+    sent_queries_.push_back({transfer.file->get_file_digest(), target.stream, now});
+    stale_routes_.erase(target.destination);
+    byte_count += request.emplace_back(encode_query(query, target.destination)).payload.size();
+    if (query.stream().prefix().empty()) paced_byte_count += request.back().payload.size();
+  }
+  if (!request.empty()) {
+    first_unanswered_time_ = first_unanswered_time_.value_or(now);
+    condition_.is_silent = now - *first_unanswered_time_ >= kSilenceTimeout;
+  }
+  for (const GroundAddress destination : std::exchange(stale_routes_, {})) {
+    status_format::Query query;
+    byte_count += request.emplace_back(encode_query(query, destination)).payload.size();
+  }
+  last_request_time_ = now;
+  earliest_request_time_ =
+      now + std::max(kMinRequestInterval, from_seconds(static_cast<double>(paced_byte_count) / kUnansweredRequestRate));
+  ++context_.counters.requests;
+  context_.counters.request_bytes += byte_count;
+  return request;
+}
+
+void StatusExchange::handle_reply(ByteView payload, TimePoint now) {
+  ++context_.counters.replies;
+  context_.counters.reply_bytes += payload.size();
+  if (!dispatch_reply(payload, now)) ++context_.counters.rejected_replies;
+}
+
+Deadline StatusExchange::get_deadline() const {
+  if (!is_path_available_ || (stale_routes_.empty() && schedule_.empty())) return std::nullopt;
+  return stale_routes_.empty() ? std::max(earliest_request_time_, schedule_.begin()->first.first)
+                               : earliest_request_time_;
+}
+
+void StatusExchange::set_query_time(Transfer& transfer, Deadline time) {
+  if (time == transfer.query_time) return;
+  if (transfer.query_time) schedule_.erase({*transfer.query_time, transfer.record.handle.sequence});
+  if (time) schedule_[{*time, transfer.record.handle.sequence}] = &transfer;
+  transfer.query_time = time;
+}
+
+GroundQuery StatusExchange::encode_query(status_format::Query& query, GroundAddress destination) const {
+  query.set_needs_certificate(certificates_.empty() ||
+                              (destination.is_node_id && missing_certificates_.contains(destination.value)));
+  return {destination, encode_protobuf(query)};
+}
+
+std::pair<StatusExchange::SentQuery, Transfer*> StatusExchange::claim_query(std::uint32_t query_id) {
+  const std::uint32_t index = query_id - first_query_id_;
+  if (index >= sent_queries_.size() || std::exchange(sent_queries_[index].is_answered, true)) return {};
+  return {sent_queries_[index], find_transfer(sent_queries_[index].file_digest)};
+}
+
+Transfer* StatusExchange::find_transfer(const Digest& file_digest) const {
+  const auto position = transfers_.find(file_digest);
+  return position == transfers_.end() || position->second->is_finishing ? nullptr : position->second;
+}
+
+void StatusExchange::update_ground_condition(const status_format::Reply& reply, TimePoint now) {
+  first_unanswered_time_.reset();
+  if (std::exchange(condition_.is_silent, false)) context_.repair_timeout.restart(now);
+  if (reply.is_store_down()) {
+    condition_.is_store_down = true;
+    store_down_reporter_ = reply.ground_node();
+    store_down_time_ = now;
+  } else if (reply.ground_node() == store_down_reporter_ || now - store_down_time_ > kStoreDownLifetime) {
+    condition_.is_store_down = false;
+  }
+}
+
+Result<> StatusExchange::dispatch_reply(ByteView payload, TimePoint now) {
+  ASSIGN_OR_RETURN(const auto reply, parse_protobuf<status_format::Reply>(payload));
+  earliest_request_time_ = last_request_time_ + kMinRequestInterval;
+  update_ground_condition(reply, now);
+  for (const status_format::StreamReport& report : reply.streams()) {
+    const auto [query, transfer] = claim_query(report.query_id());
+    if (transfer == nullptr || !query.stream) continue;
+    if (transfer->file->handle_stream_report(*query.stream, report, reply.ground_node(), query.time, now)) {
+      events_.on_segment_rejected(*transfer, query.stream->segment_index);
+    }
+    events_.on_changed(*transfer, now);
+  }
+  for (const status_format::FileReport& report : reply.files()) {
+    const auto [query, transfer] = claim_query(report.query_id());
+    if (transfer == nullptr || query.stream) continue;
+    transfer->file->handle_file_report(report, query.time, now);
+    events_.on_changed(*transfer, now);
+  }
+  for (const std::uint32_t query_id : reply.deferred_query_ids()) {
+    if (Transfer* transfer = claim_query(query_id).second) events_.on_deferred(*transfer, now);
+  }
+  return reply.has_receipt() ? handle_receipt(reply.receipt(), reply.ground_node(), now) : Result<>();
+}
+
+Result<> StatusExchange::handle_receipt(const status_format::Receipt& receipt, NodeId ground_node, TimePoint now) {
+  const ByteView statement = as_byte_view(receipt.statement());
+  ASSIGN_OR_RETURN(std::vector<ReceiptEntry> entries, parse_receipt_statement(statement));
+  std::erase_if(entries, [&](const ReceiptEntry& entry) { return find_transfer(entry.file_digest) == nullptr; });
+  if (entries.empty()) return {};
+
+  const bool is_certificate_attached = !receipt.certificate().empty();
+  const auto cached = certificates_.find(ground_node);
+  const ByteView certificate =
+      is_certificate_attached || cached == certificates_.end() ? as_byte_view(receipt.certificate()) : cached->second;
+  const Result<NodeIdentity> signer =
+      verifier_.verify(SignaturePurpose::Receipt, statement, as_byte_view(receipt.signature()), certificate);
+  if (!signer && !is_certificate_attached) {
+    // The certificate is unknown or has been replaced.
+    if (missing_certificates_.size() == kMaxMissingCertificates) missing_certificates_.clear();
+    missing_certificates_.insert(ground_node);
+    for (const ReceiptEntry& entry : entries) {
+      Transfer& transfer = *find_transfer(entry.file_digest);
+      transfer.file->request_receipt(ground_node, now);
+      update_query_time(transfer);
+    }
+    if (certificate.empty()) return {};
+  }
+  RETURN_IF_ERROR(signer);
+  if (is_certificate_attached) certificates_[signer->id] = to_bytes(certificate);
+  missing_certificates_.erase(signer->id);
+  for (const ReceiptEntry& entry : entries) {
+    Transfer* transfer = find_transfer(entry.file_digest);
+    if (transfer == nullptr) continue;
+    if (entry.outcome == DeliveryOutcome::Released) transfer->file->record_release(signer->id, now);
+    events_.on_receipt(*transfer, entry.outcome, now);
+  }
+  return {};
+}
+
+}  // namespace crossflow

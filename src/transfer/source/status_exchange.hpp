@@ -1,0 +1,74 @@
+// The source's side of the status protocol: batches queries into requests, and verifies and dispatches replies.
+#pragma once
+
+#include <set>
+
+#include "crypto/credentials.hpp"
+#include "transfer/source/transfer_table.hpp"
+
+namespace crossflow {
+
+namespace status_format {
+class Receipt;
+class Reply;
+}  // namespace status_format
+
+class StatusExchange {
+ public:
+  StatusExchange(SendContext& context, const SignatureVerifier& verifier, TransferEvents& events);
+
+  /// These three require an open transfer. The exchange knows it from add_transfer() until remove_transfer().
+  void add_transfer(Transfer& transfer);
+  void update_query_time(Transfer& transfer);
+  void remove_transfer(Transfer& transfer);
+  [[nodiscard]] std::size_t get_transfer_count() const { return transfers_.size(); }
+
+  /// Gives the ground node a current route, on which it can push a receipt without being asked.
+  void refresh_route(GroundAddress destination);
+  void set_path_available(bool is_available, TimePoint now);
+
+  std::optional<GroundRequest> poll_request(TimePoint now);
+  void handle_reply(ByteView payload, TimePoint now);
+  [[nodiscard]] Deadline get_deadline() const;
+  [[nodiscard]] GroundCondition get_ground_condition() const { return condition_; }
+
+ private:
+  struct SentQuery {
+    Digest file_digest{};
+    std::optional<StreamReference> stream;
+    TimePoint time;
+    bool is_answered = false;
+  };
+
+  void set_query_time(Transfer& transfer, Deadline time);
+  GroundQuery encode_query(status_format::Query& query, GroundAddress destination) const;
+  /// Returns the query and its transfer. The latter is null if the query is unknown, answered or obsolete.
+  std::pair<SentQuery, Transfer*> claim_query(std::uint32_t query_id);
+  [[nodiscard]] Transfer* find_transfer(const Digest& file_digest) const;
+  void update_ground_condition(const status_format::Reply& reply, TimePoint now);
+  Result<> dispatch_reply(ByteView payload, TimePoint now);
+  Result<> handle_receipt(const status_format::Receipt& receipt, NodeId ground_node, TimePoint now);
+
+  SendContext& context_;
+  const SignatureVerifier& verifier_;
+  TransferEvents& events_;
+  std::map<Digest, Transfer*> transfers_;
+  std::map<std::pair<TimePoint, std::int64_t>, Transfer*> schedule_;  ///< By query time and spool sequence.
+  std::set<GroundAddress> stale_routes_;
+  bool is_path_available_ = false;
+  TimePoint last_request_time_;
+  TimePoint earliest_request_time_;
+
+  std::deque<SentQuery> sent_queries_;
+  std::uint32_t first_query_id_;  ///< Starts at random, so that replies to an earlier process match nothing.
+
+  std::map<NodeId, Bytes> certificates_;  ///< Each has verified a receipt.
+  std::set<NodeId> missing_certificates_;
+
+  GroundCondition condition_;
+  Deadline first_unanswered_time_;
+  NodeId store_down_reporter_ = 0;
+  TimePoint store_down_time_;
+};
+
+}  // namespace crossflow

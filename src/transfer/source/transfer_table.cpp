@@ -1,0 +1,59 @@
+#include "transfer/source/transfer_table.hpp"
+
+#include "transfer/source/record_status.hpp"
+
+namespace crossflow {
+namespace {
+constexpr std::size_t kMaxRetiredTransfers = 100'000;
+}  // namespace
+
+TransferStatus Transfer::get_status() const {
+  TransferStatus status = to_transfer_status(record);
+  if (!file) return status;
+  if (status.state == TransferState::Queued) status.state = file->get_state();
+  status.confirmed_bytes = file->get_confirmed_bytes();
+  status.sent_bytes = std::max(file->get_sent_bytes(), status.confirmed_bytes);
+  if (read_error) status.failure_reason = read_error->message;
+  return status;
+}
+
+Transfer* TransferTable::add_transfer(SpoolRecord record, TimePoint now) {
+  // After a restart, the spool evicts final transfers in another order than the table, and accepts their keys again.
+  if (const Transfer* known = find_transfer(record.key); known != nullptr && is_final(known->record.status.state) &&
+                                                         known->record.handle.sequence < record.handle.sequence) {
+    std::erase(retired_transfers_, known);
+    transfers_.erase(record.key);
+  }
+  auto transfer = std::make_unique<Transfer>(Transfer{.record = std::move(record), .load_time = now});
+  const TransferKey& key = transfer->record.key;
+  const auto [position, is_new] = transfers_.try_emplace(key, std::move(transfer));
+  return is_new ? position->second.get() : nullptr;
+}
+
+Transfer* TransferTable::find_transfer(const TransferKey& key) const {
+  const auto position = transfers_.find(key);
+  return position == transfers_.end() ? nullptr : position->second.get();
+}
+
+std::vector<TransferStatus> TransferTable::list_transfers(const TransferFilter& filter,
+                                                          const TransferPage& page) const {
+  const TransferKey after = std::max(page.after.value_or(TransferKey{}), TransferKey{filter.tenant.value_or(""), ""});
+  std::vector<TransferStatus> statuses;
+  for (auto position = transfers_.upper_bound(after); position != transfers_.end() && statuses.size() < page.max_count;
+       ++position) {
+    const Transfer& transfer = *position->second;
+    if (filter.tenant && transfer.record.key.tenant != *filter.tenant) break;
+    TransferStatus status = transfer.get_status();
+    if (!filter.state || status.state == *filter.state) statuses.push_back(std::move(status));
+  }
+  return statuses;
+}
+
+void TransferTable::retire_transfer(const Transfer& transfer) {
+  retired_transfers_.push_back(&transfer);
+  if (retired_transfers_.size() <= kMaxRetiredTransfers) return;
+  transfers_.erase(transfers_.find(retired_transfers_.front()->record.key));
+  retired_transfers_.pop_front();
+}
+
+}  // namespace crossflow

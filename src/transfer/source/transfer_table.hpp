@@ -1,0 +1,70 @@
+// Every transfer that a sender knows, by key.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "transfer/format/receipt.hpp"
+#include "transfer/source/outgoing_file.hpp"
+
+namespace crossflow {
+
+/// The order in which a flow sends its files.
+struct SendOrder {
+  int negated_priority = 0;
+  std::uint64_t unsent_bytes = 0;
+  std::int64_t sequence = 0;
+
+  auto operator<=>(const SendOrder&) const = default;
+};
+
+struct Transfer {
+  SpoolRecord record;  ///< As it is durable in the spool.
+  /// Set only while the transfer is open, so that a long queue costs little memory. Jobs hold weak pointers to it.
+  std::shared_ptr<OutgoingFile> file;
+  TimePoint load_time;
+  TimePoint deferral_end_time = TimePoint::min();  ///< Of its latest deferral.
+  bool is_deferred = false;                        ///< It stays closed, because its store has failed.
+  bool must_resume = false;             ///< Part of the file may have been sent before a restart or a deferral.
+  bool is_finishing = false;            ///< A final state waits to be committed.
+  std::unique_ptr<Error> read_error;    ///< Set while a read of the spool is being retried.
+  std::optional<SendOrder> send_order;  ///< Its key in its TenantFlow.
+  Deadline query_time;                  ///< Its key in the StatusExchange.
+
+  [[nodiscard]] TransferStatus get_status() const;
+};
+
+/// How the parts of a sender report to it.
+class TransferEvents {
+ public:
+  virtual ~TransferEvents() = default;
+  /// The transfer's record, queue or query time may have changed. It may be closed during the call.
+  virtual void on_changed(Transfer& transfer, TimePoint now) = 0;
+  virtual void on_segment_rejected(Transfer& transfer, std::uint32_t segment_index) = 0;
+  /// The file's store has failed while another one works. The transfer is closed during the call.
+  virtual void on_deferred(Transfer& transfer, TimePoint now) = 0;
+  virtual void on_damaged(Transfer& transfer, const Error& error, TimePoint now) = 0;
+  /// `outcome` has a verified signature.
+  virtual void on_receipt(Transfer& transfer, DeliveryOutcome outcome, TimePoint now) = 0;
+  /// A change of transfer.record.status is durable.
+  virtual void on_committed(Transfer& transfer, SpoolState previous_state, TimePoint now) = 0;
+};
+
+/// A Transfer keeps its address until it is forgotten.
+class TransferTable {
+ public:
+  /// Replaces a final transfer that is older than `record`. Otherwise returns null if the key is already present.
+  Transfer* add_transfer(SpoolRecord record, TimePoint now);
+  [[nodiscard]] Transfer* find_transfer(const TransferKey& key) const;
+  [[nodiscard]] std::vector<TransferStatus> list_transfers(const TransferFilter& filter,
+                                                           const TransferPage& page) const;
+  /// Call it once the spool has deleted the transfer's contents. Beyond a limit, the oldest such transfer is forgotten.
+  void retire_transfer(const Transfer& transfer);
+
+ private:
+  std::map<std::reference_wrapper<const TransferKey>, std::unique_ptr<Transfer>, std::less<TransferKey>> transfers_;
+  std::deque<const Transfer*> retired_transfers_;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,1 @@
+crossflow_add_tests(api crossflow_api)

@@ -1,1 +1,0 @@
-crossflow_add_tests(daemon crossflow_daemon crossflow_emulated_network)

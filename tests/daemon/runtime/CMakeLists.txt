@@ -1,0 +1,1 @@
+crossflow_add_tests(daemon_runtime crossflow_daemon_runtime)

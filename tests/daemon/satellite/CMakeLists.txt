@@ -1,0 +1,1 @@
+crossflow_add_tests(daemon_satellite crossflow_daemon_satellite)

@@ -1,0 +1,1 @@
+crossflow_add_tests(daemon_udp crossflow_daemon_udp)

@@ -1,0 +1,1 @@
+crossflow_add_tests(daemon_watch crossflow_daemon_watch)

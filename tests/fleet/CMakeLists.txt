@@ -1,1 +1,0 @@
-crossflow_add_tests(fleet crossflow_fleet crossflow_simulated_credentials crossflow_simulated_disk)

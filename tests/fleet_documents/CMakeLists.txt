@@ -1,0 +1,1 @@
+crossflow_add_tests(fleet_documents crossflow_fleet_documents crossflow_simulated_credentials crossflow_simulated_disk)

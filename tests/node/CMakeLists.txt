@@ -1,1 +1,0 @@
-crossflow_add_tests(node crossflow_node)

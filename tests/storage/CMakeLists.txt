@@ -1,3 +1,0 @@
-crossflow_add_tests(storage crossflow_storage crossflow_simulated_disk)
-set_source_files_properties(minio_server.cpp PROPERTIES
-                            COMPILE_DEFINITIONS MINIO_PROGRAM="${PROJECT_SOURCE_DIR}/build/minio/bin/minio")

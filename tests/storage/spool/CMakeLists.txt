@@ -1,0 +1,1 @@
+crossflow_add_tests(storage_spool crossflow_storage_spool crossflow_simulated_disk)

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include "storage/store/s3_client.hpp"
+#include "tests/storage/test_support.hpp"
+
+namespace crossflow {
+
+/// A real MinIO on loopback, with one empty bucket.
+class MinioServer {
+ public:
+  static bool is_installed();
+
+  MinioServer();
+  ~MinioServer();
+
+  [[nodiscard]] const S3Settings& get_settings() const { return settings_; }
+
+ private:
+  TemporaryDirectory directory_;
+  S3Settings settings_;
+  pid_t process_id_;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,149 @@
+// The S3 store against the failures that AWS documents.
+#include <gmock/gmock.h>
+
+#include <atomic>
+
+#include "tests/storage/store/mock_s3_server.hpp"
+#include "tests/storage/test_support.hpp"
+
+namespace crossflow {
+namespace {
+
+using testing::HasSubstr;
+using testing::StartsWith;
+using Request = MockS3Server::Request;
+using Response = MockS3Server::Response;
+
+class S3StoreTest : public testing::Test {
+ protected:
+  /// Answers the next `count` requests of `operation` with `response`.
+  void fail_requests(const std::string& operation, int count, const Response& response) {
+    remaining_failure_count = count;
+    server.set_interceptor([=, this](Request& request, const auto& execute) {
+      if (request.operation != operation || remaining_failure_count-- <= 0) return execute();
+
+      return response;
+    });
+  }
+
+  void expect_delivery() {
+    const LedgerRecord record = require_value(file.deliver_file(*store));
+    EXPECT_EQ(require_value(read_release(*store, record)), file.content);
+    EXPECT_LE(remaining_failure_count, 0);
+    require_value(store->collect_staging(kStartTime));
+    EXPECT_EQ(server.get_upload_count(), 0U);
+    EXPECT_THAT(server.list_keys(),
+                testing::ElementsAre(".crossflow/format", ".crossflow/ledger/acme/scene.json", record.path));
+  }
+
+  MockS3Server server;
+  std::unique_ptr<DeliveryStore> store = require_value(open_s3_store(server.get_settings(), 1));
+  SampleFile file{{"acme", "scene"}, 1, /*size=*/1000, /*segment_bytes=*/100};
+  std::atomic<int> remaining_failure_count = 0;
+};
+
+TEST_F(S3StoreTest, RefusesAStoreThatIgnoresConditionalCreate) {
+  server.set_interceptor([](Request& request, const auto& execute) {
+    request.is_conditional = false;
+    return execute();
+  });
+  EXPECT_THAT(describe_result(open_s3_store(server.get_settings(), 2)), HasSubstr("ignores conditional create"));
+}
+
+TEST_F(S3StoreTest, RetriesThrottling) {
+  fail_requests("UploadPart", 3, MockS3Server::make_failure(503, "SlowDown"));
+  expect_delivery();
+}
+
+TEST_F(S3StoreTest, RetriesAConflictOnConditionalCreate) {
+  fail_requests("PutObject", 3, MockS3Server::make_failure(409, "ConditionalRequestConflict"));
+  expect_delivery();
+}
+
+TEST_F(S3StoreTest, ErrorInsideA200IsNotACompletion) {
+  for (const Response& response : {MockS3Server::make_failure(200, "InternalError"), Response{200, "  "}}) {
+    fail_requests("CompleteMultipartUpload", 4, response);
+    EXPECT_THAT(describe_result(file.deliver_file(*store)), StartsWith("unavailable"));
+    EXPECT_FALSE(require_value(store->read_record(file.key.file)));
+  }
+  expect_delivery();
+}
+
+TEST_F(S3StoreTest, RecognizesItsOwnWritesAfterLostReplies) {
+  std::atomic<int> request_count = 0;
+  server.set_interceptor([&](Request& request, const auto& execute) {
+    const Response response = execute();
+    const bool is_write = request.is_conditional || request.operation.ends_with("MultipartUpload");
+    return is_write && request_count++ % 2 == 0 ? Response{.status = 0} : response;
+  });
+  expect_delivery();
+}
+
+TEST_F(S3StoreTest, StartsAgainIfAConflictEndsTheUpload) {
+  server.set_interceptor([&](Request& request, const auto& execute) {
+    if (request.operation != "CompleteMultipartUpload" || server.get_upload_count() == 0) return execute();
+    request.operation = "AbortMultipartUpload";
+    execute();
+    return MockS3Server::make_failure(409, "ConditionalRequestConflict");
+  });
+  EXPECT_THAT(describe_result(file.deliver_file(*store)), HasSubstr("revoked"));
+  server.set_interceptor({});
+  expect_delivery();
+}
+
+TEST_F(S3StoreTest, StartsAgainIfALifecycleRuleAbortsTheUpload) {
+  require_value(file.write_segment(*store, 0));
+  fail_requests("UploadPart", 1, MockS3Server::make_failure(404, "NoSuchUpload"));
+  EXPECT_THAT(require_value(file.write_segment(*store, 1)).stored_segments, testing::IsEmpty());
+  expect_delivery();
+}
+
+TEST_F(S3StoreTest, KeepsTheObjectOfALedgerWriteThatTakesEffectLate) {
+  file = SampleFile(file.key.file, 1, 10);
+  Request delayed_request;
+  server.set_interceptor([&](Request& request, const auto& execute) {
+    if (!request.is_conditional) return execute();
+    const bool is_first_try = std::exchange(delayed_request, request).key.empty();
+    return MockS3Server::make_failure(is_first_try ? 504 : 403, "Injected");
+  });
+  EXPECT_THAT(describe_result(file.deliver_file(*store)), StartsWith("unavailable"));
+  server.set_interceptor({});
+  EXPECT_EQ(require_value(store->collect_staging(kTimeAfterLease)), 0U);
+  const ByteView body[] = {as_byte_view(delayed_request.body)};
+  require_value(
+      S3Client(server.get_settings()).send_request({.method = "PUT", .key = delayed_request.key, .body = body}));
+  expect_delivery();
+}
+
+TEST_F(S3StoreTest, MissingBucketOrPermissionIsNotAMissingRecord) {
+  fail_requests("GetObject", 1, MockS3Server::make_failure(404, "NoSuchBucket"));
+  EXPECT_THAT(describe_result(store->read_record(file.key.file)), HasSubstr("HTTP 404 NoSuchBucket"));
+  fail_requests("GetObject", 1, MockS3Server::make_failure(403, "AccessDenied"));
+  EXPECT_THAT(describe_result(store->read_record(file.key.file)), StartsWith("unauthenticated"));
+}
+
+TEST_F(S3StoreTest, RefusesAListThatNeverEnds) {
+  fail_requests("ListObjects", 100, {200, "<Result><IsTruncated>true</IsTruncated></Result>"});
+  EXPECT_THAT(describe_result(store->list_tenants()), HasSubstr("without a new marker"));
+}
+
+TEST(S3SettingsTest, ReadsTheUrlAndTheEnvironment) {
+  ::unsetenv("AWS_SECRET_ACCESS_KEY");
+  EXPECT_THAT(describe_result(read_s3_settings("s3://imagery")), HasSubstr("AWS_SECRET_ACCESS_KEY"));
+  ::setenv("AWS_ACCESS_KEY_ID", "test-user", 1);
+  ::setenv("AWS_SECRET_ACCESS_KEY", "test-password", 1);
+  ::setenv("AWS_ENDPOINT_URL_S3", "127.0.0.1:9000", 1);
+  EXPECT_THAT(describe_result(read_s3_settings("s3://imagery")), HasSubstr("must start with https://"));
+  ::setenv("AWS_ENDPOINT_URL_S3", "http://127.0.0.1:9000", 1);
+  const S3Settings settings = require_value(read_s3_settings("s3://imagery/site/1/"));
+  EXPECT_EQ(settings.bucket, "imagery");
+  EXPECT_EQ(settings.prefix, "site/1/");
+  EXPECT_EQ(settings.endpoint_url, "http://127.0.0.1:9000");
+  EXPECT_EQ(require_value(read_s3_settings("s3://imagery/")).prefix, "");
+  for (const char* url : {"s3://", "s3:///site", "s3://a?b", "s3://imagery/../other"}) {
+    EXPECT_THAT(describe_result(read_s3_settings(url)), HasSubstr("expected s3://BUCKET[/PREFIX]"));
+  }
+}
+
+}  // namespace
+}  // namespace crossflow

@@ -1,0 +1,118 @@
+#include "tests/storage/store/store_site.hpp"
+
+#include <deque>
+
+#include "tests/storage/store/mock_s3_server.hpp"
+#include "tests/storage/test_support.hpp"
+
+namespace crossflow {
+namespace {
+
+class DirectorySite final : public StoreSite {
+ public:
+  DirectorySite(std::uint64_t seed, const DiskFaults& faults) : disk_(seed) { disk_.set_faults(faults); }
+
+  Result<std::unique_ptr<DeliveryStore>> open_store(OperationGate gate) override {
+    SimulatedFileSystem& process = *processes_.emplace_back(disk_.mount_file_system());
+    process.set_operation_hook([gate](std::string_view, const std::string&) -> Result<> {
+      if (gate()) return {};
+      return make_error(ErrorCode::Io, "injected");
+    });
+    return open_directory_store(process, "/site/store", {.seed = processes_.size()});
+  }
+
+  void lose_power() override { disk_.lose_power(); }
+
+  std::optional<Bytes> take_release(const FileKey& key, const std::string& name) override {
+    const std::string tenant_directory = "/site/store/" + key.tenant;
+    const std::string release_directory = tenant_directory + "/" + key.file_id;
+    if (!require_value(observer_->has_path(release_directory))) return std::nullopt;
+    Bytes content = read_whole_file(*observer_, release_directory + "/" + name).value_or(Bytes());
+    require_value(remove_tree(*observer_, release_directory));
+    require_value(observer_->sync_directory(tenant_directory));
+    return content;
+  }
+
+  std::vector<std::string> list_remains(const std::string& tenant) override {
+    std::vector<std::string> paths;
+    for (const std::string& directory :
+         {"staging/" + tenant, "progress/" + tenant, "elections/" + tenant, std::string("temporary")}) {
+      const auto names = observer_->list_directory("/site/store/.crossflow/" + directory);
+      if (!names) continue;
+      for (const std::string& name : *names) paths.push_back(directory + "/" + name);
+    }
+    return paths;
+  }
+
+ private:
+  SimulatedDisk disk_;
+  std::unique_ptr<FileSystem> observer_ = disk_.mount_observer();
+  std::vector<std::unique_ptr<SimulatedFileSystem>> processes_;
+};
+
+/// A process's access key ID is its index.
+class S3Site final : public StoreSite {
+ public:
+  explicit S3Site(MockS3Server& server) : server_(server) {
+    server.clear_bucket();
+    server.set_interceptor([this](MockS3Server::Request& request, const auto& execute) {
+      std::unique_lock site_lock(mutex_);
+      Process& process = processes_[std::stoul(request.access_key_id)];
+      site_lock.unlock();
+      const std::lock_guard lock(process.mutex);
+      return process.gate() ? execute() : MockS3Server::make_failure(403, "AccessDenied");
+    });
+    tenant_store_ = require_value(open_store([] { return true; }));
+  }
+
+  Result<std::unique_ptr<DeliveryStore>> open_store(OperationGate gate) override {
+    std::unique_lock lock(mutex_);
+    const std::size_t index = processes_.size();
+    processes_.emplace_back().gate = std::move(gate);
+    lock.unlock();
+    S3Settings settings = server_.get_settings();
+    settings.access_key_id = std::to_string(index);
+    return open_s3_store(settings, index);
+  }
+
+  void lose_power() override {}  // Every reply of S3 is durable.
+
+  std::optional<Bytes> take_release(const FileKey& key, const std::string& /*name*/) override {
+    const auto record = require_value(tenant_store_->read_record(key));
+    if (!record || !record->release || record == taken_record_) return std::nullopt;
+    taken_record_ = record;
+    Bytes content = read_release(*tenant_store_, *record).value_or(Bytes());
+    server_.remove_object(record->path);
+    return content;
+  }
+
+  std::vector<std::string> list_remains(const std::string& /*tenant*/) override {
+    std::vector<std::string> keys = server_.list_keys();
+    std::erase_if(keys,
+                  [](const auto& key) { return key == ".crossflow/format" || key.starts_with(".crossflow/ledger/"); });
+    keys.resize(keys.size() + server_.get_upload_count(), "a multipart upload");
+    return keys;
+  }
+
+ private:
+  struct Process {
+    std::mutex mutex;
+    OperationGate gate;
+  };
+
+  MockS3Server& server_;
+  std::mutex mutex_;
+  std::deque<Process> processes_;
+  std::unique_ptr<DeliveryStore> tenant_store_;
+  std::optional<LedgerRecord> taken_record_;
+};
+
+}  // namespace
+
+std::unique_ptr<StoreSite> make_directory_site(std::uint64_t seed, const DiskFaults& faults) {
+  return std::make_unique<DirectorySite>(seed, faults);
+}
+
+std::unique_ptr<StoreSite> make_s3_site(MockS3Server& server) { return std::make_unique<S3Site>(server); }
+
+}  // namespace crossflow

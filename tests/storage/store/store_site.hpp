@@ -1,0 +1,33 @@
+// A delivery store that several processes share, with a hook before each of their operations.
+#pragma once
+
+#include <functional>
+
+#include "storage/store/delivery_store.hpp"
+#include "testbed/simulated_disk/simulated_disk.hpp"
+
+namespace crossflow {
+
+class MockS3Server;
+
+class StoreSite {
+ public:
+  /// Returns whether the operation may proceed; otherwise it fails. Calls for one process do not overlap.
+  using OperationGate = std::function<bool()>;
+
+  virtual ~StoreSite() = default;
+
+  /// Starts a ground node's process. The store must not outlive the site.
+  virtual Result<std::unique_ptr<DeliveryStore>> open_store(OperationGate gate) = 0;
+  virtual void lose_power() = 0;
+  /// As a tenant: reads and durably removes the released file, if one is visible.
+  virtual std::optional<Bytes> take_release(const FileKey& key, const std::string& name) = 0;
+  /// Returns everything that is stored for `tenant` besides its ledger.
+  virtual std::vector<std::string> list_remains(const std::string& tenant) = 0;
+};
+
+std::unique_ptr<StoreSite> make_directory_site(std::uint64_t seed, const DiskFaults& faults = {});
+/// Empties the bucket of `server`.
+std::unique_ptr<StoreSite> make_s3_site(MockS3Server& server);
+
+}  // namespace crossflow

@@ -1,0 +1,1 @@
+crossflow_add_tests(emulated_network crossflow_emulated_network)

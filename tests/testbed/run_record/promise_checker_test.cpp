@@ -1,0 +1,148 @@
+// Each test starts from a run that keeps every promise, and shows that one change of the observations is caught.
+#include <gmock/gmock.h>
+
+#include "testbed/run_record/run_directory.hpp"
+#include "testbed/run_record/run_record.hpp"
+#include "testbed/scenario/generated_content.hpp"
+#include "tests/testbed/scenario/sample_scenario.hpp"
+
+namespace crossflow {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using enum Promise;
+using enum SubmissionOutcome;
+
+/// Row 0 is in the spool from 1 s to 11 s, and row 1 from 21 s to 31 s. They do not fit in it together.
+class PromiseCheckerTest : public testing::Test {
+ protected:
+  PromiseCheckerTest() {
+    for (const RowIndex row : {0, 1}) {
+      const double start_s = 1 + 20 * row;
+      const Digest hash = compute_content_hash(scenario_, row);
+      observations_.submissions.push_back({row, start_s, start_s + 1, Accepted, hash});
+      observations_.releases.push_back(
+          {scenario_.get_file_key(row), start_s + 9, scenario_.make_submit_request(row).name, 600, hash});
+      observations_.outcomes.push_back({row, start_s + 10});
+    }
+    observations_.submissions.push_back({2, 50, 51, Accepted});
+  }
+
+  [[nodiscard]] RunRecord evaluate_record() const { return evaluate_run(scenario_, description_, observations_); }
+
+  [[nodiscard]] std::vector<Promise> find_violations() const {
+    std::vector<Promise> promises;
+    for (const RunRecord record = evaluate_record(); const Violation& violation : record.violations)
+      promises.push_back(violation.promise);
+    return promises;
+  }
+
+  Scenario scenario_ = load_scenario({.settings = "duration_s = 100\nspool_bytes = 1000",
+                                      .links = "",
+                                      .transfers = "1,far,a,600\n5,far,b,600\n50,far,a,600,,0\n101,far,a,1"});
+  RunDescription description_{.command = "emulate", .end_s = 100};
+  RunObservations observations_;
+};
+
+TEST_F(PromiseCheckerTest, CorrectRunPassesAndIsWritten) {
+  EXPECT_THAT(find_violations(), IsEmpty());
+  const TemporaryDirectory directory;
+  require_value(write_run_record(evaluate_record(), directory.get_path()));
+  const std::string deliveries = require_value(read_text_file(directory.get_path() + "/deliveries.csv"));
+  EXPECT_THAT(deliveries, HasSubstr("\n0,row-0,600," + to_hex(compute_content_hash(scenario_, 0)) + ",2,10,11,0,,"));
+  EXPECT_THAT(deliveries, HasSubstr("\n2,row-0,600,,51,10,51,0,,"));
+  EXPECT_THAT(deliveries, HasSubstr("\n3,row-3,1,,,,,0,,"));
+  const std::string summary = require_value(read_text_file(directory.get_path() + "/summary.json"));
+  EXPECT_THAT(summary, HasSubstr(R"("passed": true)"));
+  EXPECT_THAT(summary, HasSubstr(R"("min_share_ratio": null)"));
+}
+
+TEST_F(PromiseCheckerTest, CatchesAcknowledgementWithoutEarlierRelease) {
+  observations_.outcomes[1].time_s = 29;
+  EXPECT_THAT(find_violations(), ElementsAre(VerifiedDelivery));
+  observations_.releases.clear();
+  EXPECT_THAT(find_violations(), ElementsAre(VerifiedDelivery, VerifiedDelivery));
+  EXPECT_THAT(format_run_summary(evaluate_record()), HasSubstr("row 1 (b on far) was acknowledged at 29.000 s"));
+}
+
+TEST_F(PromiseCheckerTest, CatchesLostFile) {
+  scenario_.must_drain = false;
+  observations_.outcomes[1].is_acknowledged = false;
+  EXPECT_THAT(find_violations(), ElementsAre(NoLoss));
+}
+
+TEST_F(PromiseCheckerTest, CatchesCorruptReleaseEvenWithoutClientHash) {
+  observations_.releases[0].sha256->back() ^= 1;
+  EXPECT_THAT(find_violations(), ElementsAre(VerifiedDelivery, IntactSingleRelease));
+  observations_.submissions[0].sha256.reset();
+  EXPECT_THAT(find_violations(), ElementsAre(VerifiedDelivery, IntactSingleRelease));
+  observations_.releases[0].sha256.reset();
+  EXPECT_THAT(find_violations(), ElementsAre(VerifiedDelivery, IntactSingleRelease));
+}
+
+TEST_F(PromiseCheckerTest, CatchesPartialReleaseEvenWithoutPayload) {
+  description_.has_payload = false;
+  --observations_.releases[0].size_bytes;
+  EXPECT_THAT(find_violations(), ElementsAre(VerifiedDelivery, IntactSingleRelease));
+}
+
+TEST_F(PromiseCheckerTest, CatchesSecondAndForeignRelease) {
+  observations_.releases.push_back(observations_.releases[0]);
+  EXPECT_THAT(find_violations(), ElementsAre(IntactSingleRelease));
+  observations_.releases.back().key.tenant = "b";
+  EXPECT_THAT(evaluate_record().violations.at(0).message, HasSubstr("b/row-0, which no client submitted"));
+}
+
+TEST_F(PromiseCheckerTest, RefusalNeedsAFullSpoolOrDisk) {
+  observations_.submissions.push_back({1, 5, 5.1, Refused});
+  EXPECT_THAT(find_violations(), IsEmpty());
+  observations_.submissions.push_back({1, 15, 15.1, Refused});
+  EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
+  scenario_.faults = {{14, 0, FaultAction::DiskFull, 2}};
+  EXPECT_THAT(find_violations(), IsEmpty());
+}
+
+TEST_F(PromiseCheckerTest, DefaultQuotaExplainsOnlyRefusalsAboveIt) {
+  scenario_.transfers[3].size_bytes = 301;
+  observations_.submissions.push_back({3, 5, 5.1, Refused});
+  EXPECT_THAT(find_violations(), IsEmpty());
+  scenario_.transfers[3].size_bytes = 300;
+  EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
+}
+
+TEST_F(PromiseCheckerTest, RejectionNeedsAFileLargerThanTheSpool) {
+  observations_.submissions.push_back({3, 5, 5.1, Rejected});
+  EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
+  scenario_.transfers[3].size_bytes = 1001;
+  EXPECT_THAT(find_violations(), IsEmpty());
+}
+
+TEST_F(PromiseCheckerTest, UnacknowledgedFileFailsOnlyAFinishedRunThatMustDrain) {
+  observations_.outcomes.pop_back();
+  EXPECT_THAT(find_violations(), ElementsAre(Drain));
+  description_.is_finished = false;
+  EXPECT_THAT(find_violations(), IsEmpty());
+}
+
+TEST(RunDirectoryTest, ReplacesOnlyTheFilesOfAnEarlierRun) {
+  const TemporaryDirectory temporary;
+  const std::filesystem::path directory = temporary.get_path();
+  require_value(write_text_file(directory / "nodes.csv", "a scenario's file"));
+  EXPECT_THAT(describe_result(claim_run_directory(directory)), HasSubstr("would replace its entry nodes.csv"));
+
+  rename(directory / "nodes.csv", directory / "notes.txt");
+  {
+    const FileDescriptor lock = require_value(claim_run_directory(directory));
+    require_value(write_text_file(directory / "summary.json", "{}"));
+    EXPECT_THAT(describe_result(claim_run_directory(directory)), HasSubstr("another run is using"));
+    EXPECT_TRUE(exists(directory / "summary.json"));
+  }
+  require_value(claim_run_directory(directory));
+  EXPECT_FALSE(exists(directory / "summary.json"));
+  EXPECT_TRUE(exists(directory / "notes.txt"));
+}
+
+}  // namespace
+}  // namespace crossflow

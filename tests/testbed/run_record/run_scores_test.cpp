@@ -1,0 +1,89 @@
+#include <gmock/gmock.h>
+
+#include "testbed/run_record/run_record.hpp"
+#include "testbed/run_record/run_recorder.hpp"
+#include "tests/testbed/scenario/sample_scenario.hpp"
+
+namespace crossflow {
+namespace {
+
+using testing::DoubleNear;
+using testing::ElementsAre;
+
+constexpr const char* kBacklog = "0,far,a,1e9\n0,near,b,1e9\n";
+
+std::vector<double> compute_shares(SampleScenario sample, const char* transfers = kBacklog) {
+  sample.transfers = transfers;
+  const Scenario scenario = load_scenario(sample);
+  const std::vector<TenantSecond> samples = evaluate_run(scenario, {}, {}).scores.seconds.front();
+  return {samples[0].share, samples[1].share};
+}
+
+auto match_shares(double first, double second) { return ElementsAre(DoubleNear(first, 500), DoubleNear(second, 500)); }
+
+TEST(ShareTest, FollowsWeightsMinimumRatesAndDomains) {
+  EXPECT_THAT(compute_shares({}), match_shares(250'000, 750'000));
+  EXPECT_THAT(compute_shares({.tenants = "a,1,4.8\nb,3"}), match_shares(700'000, 300'000));
+  EXPECT_THAT(compute_shares({.tenants = "a,1,16\nb,3,4"}), match_shares(800'000, 200'000));
+  EXPECT_THAT(compute_shares({.tenants = "a,1\nb,3\na,3,,outer"}), match_shares(500'000, 500'000));
+}
+
+TEST(ShareTest, MoreSatellitesBuyNoLargerShare) {
+  EXPECT_THAT(compute_shares({}, "0,far,a,1e9\n0,near,a,1e9\n0,near,b,1e9"), match_shares(250'000, 750'000));
+  EXPECT_THAT(compute_shares({}, "0,far,a,1000\n0,near,a,1e9\n0,near,b,1e9"), match_shares(250'000, 750'000));
+}
+
+TEST(ShareTest, RespectsBottlenecksDemandsAndOutages) {
+  EXPECT_THAT(compute_shares({.links = "0,9,near,0,far,1,80,0.8,5,0\n0,9,near,4,gs,0,8,1,5,0"}),
+              match_shares(100'000, 900'000));
+  EXPECT_THAT(compute_shares({}, "0,far,a,1e9\n0,near,b,50000"), match_shares(950'000, 50'000));
+  EXPECT_THAT(compute_shares({.settings = "duration_s = 9\nbackhaul_rate_mbps = 4"}), match_shares(125'000, 375'000));
+  EXPECT_THAT(compute_shares({.faults = "0,far,pause,5\n0.5,gs,kill,5"}), match_shares(0, 500'000));
+  EXPECT_THAT(compute_shares({.faults = "0,ground-0,kill,5\n0,near,clock_skew,5"}), match_shares(250'000, 750'000));
+  EXPECT_THAT(compute_shares({.faults = "0,ground-0,kill,5\n0,ground-1,isolate,5"}), match_shares(0, 0));
+}
+
+TEST(ScoreTest, StarvedTenantViolatesThePromiseExceptUnderABaseline) {
+  const Scenario scenario = load_scenario({.transfers = kBacklog});
+  const auto evaluate_rate = [&](std::uint64_t bytes_per_second, RoutingMode routing) {
+    RunObservations observations;
+    for (std::int32_t second = 0; second < 100; ++second) {
+      observations.decodes.push_back({0, second, second * bytes_per_second, bytes_per_second});
+      observations.decodes.push_back({1, second, second * 750'000ULL, 750'000});
+    }
+    return evaluate_run(scenario, {.protocol = {routing}}, observations);
+  };
+  EXPECT_TRUE(evaluate_rate(201'000, RoutingMode::Bargaining).has_passed());
+  EXPECT_TRUE(evaluate_rate(199'000, RoutingMode::Ecmp).has_passed());
+  const RunRecord record = evaluate_rate(199'000, RoutingMode::Bargaining);
+  ASSERT_EQ(record.violations.size(), 1);
+  EXPECT_EQ(record.violations[0].promise, Promise::FairShare);
+  EXPECT_NEAR(record.scores.worst_window.value().ratio, 0.796, 1e-4);
+  EXPECT_NEAR(record.scores.efficiency.value(), 0.949, 1e-4);
+  EXPECT_EQ(record.scores.window_count, 82);
+}
+
+TEST(ScoreTest, ByteDecodedTwiceCountsInItsFirstSecond) {
+  const Scenario scenario = load_scenario({});
+  RunRecorder recorder(scenario);
+  recorder.record_decode({"far", "a", "row-0", 0, 1000}, 7.5);
+  recorder.record_decode({"far", "a", "row-0", 100, 100}, 2.1);
+  recorder.record_decode({"far", "a", "row-0", 200, 100}, 2.2);
+  recorder.record_decode({"far", "a", "row-0", 250, 100}, 2.3);
+  recorder.record_decode({"far", "a", "another file", 0, 100}, 2.3);
+  const std::vector<FlowProgress> progress = evaluate_run(scenario, {}, recorder.get_observations()).scores.progress;
+  EXPECT_THAT(progress, ElementsAre(testing::FieldsAre(2, 0, 0, 250), testing::FieldsAre(7, 0, 0, 750)));
+}
+
+TEST(ScoreTest, RefusedFileIsDemandFromItsAcceptanceButLateFromItsSubmission) {
+  const Scenario scenario = load_scenario({.transfers = "1,far,a,1000"});
+  const RunObservations observations{.submissions = {{0, 1, 1, SubmissionOutcome::Refused}, {0, 4, 4.5}},
+                                     .releases = {{scenario.get_file_key(0), 9}}};
+  const RunScores scores = evaluate_run(scenario, {}, observations).scores;
+  EXPECT_EQ(scores.seconds[4][0].demand, 0);
+  EXPECT_EQ(scores.seconds[5][0].demand, 1000);
+  EXPECT_EQ(scores.latencies[0].p99_s, 8);
+}
+
+}  // namespace
+}  // namespace crossflow

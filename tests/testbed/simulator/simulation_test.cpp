@@ -1,0 +1,110 @@
+// The simulator itself: determinism, the scenario format's faults, the auditors and the fixed fault seeds.
+#include <gmock/gmock.h>
+
+#include "testbed/fault_trials/fault_trial.hpp"
+#include "tests/testbed/simulator/test_scenario.hpp"
+
+namespace crossflow {
+namespace {
+
+using testing::Contains;
+using testing::Field;
+
+/// Returns every event time and every node's byte count.
+std::vector<double> trace_grid_run(std::uint64_t seed, std::size_t thread_count) {
+  TestScenario scenario = make_grid_scenario(800'000);
+  scenario.seed = seed;
+  scenario.faults = {{1, 7, FaultAction::PowerLoss, 1}, {1.5, scenario.get_ground_node(1), FaultAction::Wipe, 1}};
+  SimulationPlan plan = make_simulation_plan(scenario);
+  plan.thread_count = thread_count;
+  const RunRecord record = Simulation(scenario, std::move(plan)).finish_run();
+  EXPECT_TRUE(has_kept_promises(record));
+  std::vector<double> trace;
+  for (const Delivery& delivery : record.deliveries) {
+    trace.insert(trace.end(), {delivery.released_s.value_or(-1), delivery.acknowledged_s.value_or(-1)});
+  }
+  for (const NodeReport& report : record.observations.reports) trace.push_back(report.network.sent_bytes);
+  return trace;
+}
+
+TEST(SimulationTest, ResultDependsOnTheSeedAndNotOnTheThreadCount) {
+  const std::vector<double> expected = trace_grid_run(/*seed=*/1, /*thread_count=*/1);
+  EXPECT_EQ(trace_grid_run(1, 3), expected);
+  EXPECT_NE(trace_grid_run(2, 1), expected);
+}
+
+TEST(SimulationTest, EachOutageDelaysAFileUntilItEnds) {
+  using enum FaultAction;
+  for (const FaultAction action : {Kill, Pause, Isolate, Wipe, PowerLoss}) {
+    for (NodeIndex node = action == Wipe ? 2 : 0; node < 4; ++node) {
+      SCOPED_TRACE(fmt::format("{} of node {}", to_string(action), node));
+      TestScenario scenario = make_chain_scenario();
+      scenario.add_file(0, 1'000'000);
+      scenario.faults = {{0.3, node, action, 5}, {2, node, action, 8}};
+      const RunRecord record = Simulation(scenario, make_audited_plan(scenario)).finish_run();
+      ASSERT_TRUE(has_kept_promises(record));
+      EXPECT_GT(record.deliveries[0].released_s, 10);
+      EXPECT_EQ(list_statistics(record, node).size(), action == Pause || action == Isolate ? 1U : 2U);
+    }
+  }
+}
+
+TEST(SimulationTest, FullDiskCausesRefusalsUntilItEnds) {
+  TestScenario scenario = make_chain_scenario();
+  scenario.add_file(0, 1'000'000, /*start_s=*/0);
+  scenario.add_file(0, 1'000'000, /*start_s=*/1);
+  scenario.faults = {{0.1, 0, FaultAction::DiskFull, 9.9}};
+  const RunRecord record = Simulation(scenario, make_audited_plan(scenario)).finish_run();
+  ASSERT_TRUE(has_kept_promises(record));
+  EXPECT_LT(record.deliveries[0].released_s, 10);
+  EXPECT_GT(record.deliveries[1].refusal_count, 0U);
+  EXPECT_GE(record.deliveries[1].accepted_s, 10);
+}
+
+TEST(SimulationTest, ClockSkewDoesNotStopAContactThatSeemsToHaveEnded) {
+  TestScenario scenario = make_chain_scenario();
+  scenario.links[1].end_s = 20;
+  scenario.add_file(0, 5'000'000);
+  scenario.faults = {{1, 1, FaultAction::ClockSkew, 100}};
+  EXPECT_TRUE(has_kept_promises(Simulation(scenario, make_audited_plan(scenario)).finish_run()));
+}
+
+TEST(AuditorTest, ReportsAFileLostByASpoolDiskThatIgnoresSyncs) {
+  TestScenario scenario = make_chain_scenario();
+  for (int index = 0; index < 10; ++index) scenario.add_file(0, 500'000, /*start_s=*/1);
+  scenario.faults = {{1.1, 0, FaultAction::PowerLoss, 1}};
+  Simulation simulation(scenario, make_audited_plan(scenario));
+  simulation.run_until(0);
+  simulation.get_hosts()[0].get_disk().set_faults({.ignores_sync = true});
+  EXPECT_THAT(simulation.finish_run().violations, Contains(Field(&Violation::promise, Promise::NoLoss)));
+}
+
+TEST(AuditorTest, ReportsAnAcknowledgementFromAStoreDiskThatIgnoresSyncs) {
+  TestScenario scenario = make_chain_scenario();
+  for (int index = 0; index < 10; ++index) scenario.add_file(0, 1000);
+  Simulation simulation(scenario, make_audited_plan(scenario));
+  simulation.get_store_disk().set_faults({.ignores_sync = true});
+  EXPECT_THAT(simulation.finish_run().violations, Contains(Field(&Violation::promise, Promise::VerifiedDelivery)));
+}
+
+TEST(FaultTrialTest, SeedReproducesTheTrial) {
+  const TrialResult expected = run_fault_trial(7);
+  EXPECT_NE(run_fault_trial(8).log, expected.log);
+  const TrialResult repeated = run_fault_trial(7);
+  EXPECT_EQ(repeated.log, expected.log);
+  EXPECT_EQ(repeated.counts, expected.counts);
+}
+
+TEST(FaultTrialTest, FixedSeedsPassAndEveryFaultTakesEffect) {
+  FaultCounts totals;
+  for (std::uint64_t seed = 1; seed <= 300; ++seed) {
+    const TrialResult result = run_fault_trial(seed);
+    EXPECT_TRUE(result.violations.empty()) << format_reproduction(seed) << result.violations.front().message;
+    for (const auto& [name, count] : result.counts) totals[name] += count;
+  }
+  EXPECT_GT(totals.size(), kFaultKindCount + kLinkFaultKindCount);
+  for (const auto& [name, count] : totals) EXPECT_GE(count, 10U) << name;
+}
+
+}  // namespace
+}  // namespace crossflow

@@ -1,0 +1,1 @@
+crossflow_add_tests(transfer_end_to_end transfer_network)

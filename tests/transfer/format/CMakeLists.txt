@@ -1,0 +1,1 @@
+crossflow_add_tests(transfer_format transfer_network)
