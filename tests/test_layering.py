@@ -1,27 +1,41 @@
-"""Each module includes only modules in lower layers (docs/architecture.md)."""
+"""Each module includes only modules in lower layers, and flight code only flight code (docs/architecture.md)."""
 
 import re
 from pathlib import Path
 
 import pytest
 
-LAYERS = [
+FLIGHT_LAYERS = [
     "base",
-    "bargaining coding crypto text wire",
-    "link storage",
-    "forwarding control",
-    "transfer fleet",
-    "node",
-    "api contact_plan releases",
-    "client daemon",
+    "bargaining coding crypto storage/naming text wire",
+    "link storage/file_system transfer/format",
+    "control forwarding storage/spool",
+    "fleet_documents transfer/source",
+    "node/common",
+    "api node/satellite",
+    "client daemon/runtime",
+    "daemon/http daemon/udp daemon/watch",
+    "daemon/configuration",
+    "daemon/process",
+    "cli/common daemon/satellite",
+    "cli/flight",
+]
+GROUND_LAYERS = [
+    "authority contact_plan storage/store",
+    "publishing releases transfer/ground",
+    "node/ground",
+    "cli/ground daemon/ground",
+]
+TESTBED_LAYERS = [
     "testbed/link_model testbed/simulated_credentials testbed/simulated_disk",
     "testbed/emulated_network testbed/scenario",
     "testbed/run_record",
     "testbed/report",
     "testbed/emulator testbed/simulator",
     "testbed/fault_trials",
-    "cli",
+    "cli/testbed",
 ]
+LAYERS = [*FLIGHT_LAYERS, *GROUND_LAYERS, *TESTBED_LAYERS, "executables"]
 LAYER_INDICES = {Path(module): index for index, layer in enumerate(LAYERS) for module in layer.split()}
 
 
@@ -50,10 +64,12 @@ def test_includes_point_to_lower_layers() -> None:
         ("link", "node/common/node.hpp", "link/sample.cpp includes node/common/node.hpp"),
         ("coding", "wire/symbol.hpp", "coding/sample.cpp includes wire/symbol.hpp"),
         ("link", "../node/common/node.hpp", "link/sample.cpp includes ../node/common/node.hpp"),
+        ("cli/flight", "storage/store/ledger.hpp", "cli/flight/sample.cpp includes storage/store/ledger.hpp"),
+        ("cli/ground", "testbed/link_model/model.hpp", "cli/ground/sample.cpp includes testbed/link_model/model.hpp"),
         ("unlisted", "base/time.hpp", "unlisted is not in LAYERS"),
     ],
 )
 def test_violation_is_reported(tmp_path: Path, module: str, header: str, expected: str) -> None:
-    (tmp_path / module).mkdir()
+    (tmp_path / module).mkdir(parents=True)
     (tmp_path / module / "sample.cpp").write_text(f'#include "base/error.hpp"\n#include "{header}"\n')
     assert find_violations(tmp_path) == [expected]

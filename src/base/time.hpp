@@ -14,8 +14,9 @@ using Duration = std::chrono::nanoseconds;
 using TimePoint = std::chrono::steady_clock::time_point;
 /// UTC, for contact plans and records. It may be wrong or jump, so no promise depends on it.
 using WallTime = std::chrono::system_clock::time_point;
-/// The time at which a state machine must next be polled; nullopt if only an input can create work.
-using Deadline = std::optional<TimePoint>;
+/// A state machine returns one from get_wake_time(): when it must next be polled, or nullopt if only an input can
+/// create work.
+using OptionalTime = std::optional<TimePoint>;
 using BytesPerSecond = double;
 
 inline constexpr BytesPerSecond kMegabitPerSecond = 125'000;
@@ -27,7 +28,7 @@ constexpr Duration from_seconds(double seconds) {
   return std::chrono::round<Duration>(std::chrono::duration<double>(std::clamp(seconds, -1e9, 1e9)));
 }
 
-constexpr Deadline get_earliest(Deadline first, Deadline second) {
+constexpr OptionalTime get_earliest(OptionalTime first, OptionalTime second) {
   if (!first) return second;
   return second && *second < *first ? second : first;
 }

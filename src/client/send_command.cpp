@@ -167,7 +167,7 @@ class SendCommand {
   const ClientOptions& client_options_;
   const SendOptions& options_;
   SubmitRequest common_request_;
-  Deadline deadline_;
+  OptionalTime deadline_;
   std::uint64_t total_bytes_ = 0;
   std::once_flag retry_notice_;
   std::mutex mutex_;  // Guards the members below while submissions run.

@@ -72,7 +72,7 @@ class TransferCommand {
   }
 
   Result<> apply_to_transfers(TransferAction action) {
-    Deadline deadline;
+    OptionalTime deadline;
     if (options_.timeout_seconds) deadline = TimePoint::clock::now() + from_seconds(*options_.timeout_seconds);
     ASSIGN_OR_RETURN(const EventPage start, client_.poll_events("latest", 0s));
     std::vector<TransferStatus> awaited;

@@ -75,7 +75,7 @@ class TransferWaiter {
 }  // namespace
 
 Result<> wait_for_transfers(ApiClient& client, std::string cursor, const std::vector<TransferStatus>& transfers,
-                            Deadline deadline, ProgressLine& progress,
+                            OptionalTime deadline, ProgressLine& progress,
                             const std::function<void(const TransferStatus&)>& on_final) {
   TransferWaiter waiter(client, std::move(cursor), transfers, on_final);
   while (waiter.get_open_count() > 0) {

@@ -139,10 +139,10 @@ void BargainingAgent::poll(bool has_ground_route, ControlOutbox& outbox, TimePoi
   fleet_.poll(outbox, now);
 }
 
-Deadline BargainingAgent::get_deadline() const {
-  Deadline deadline = get_earliest(domain_tree_.get_deadline(), fleet_tree_.get_deadline());
-  deadline = get_earliest(deadline, fleet_.get_deadline());
-  if (domain_tree_.is_root()) deadline = get_earliest(deadline, coordinator_.get_deadline());
+OptionalTime BargainingAgent::get_wake_time() const {
+  OptionalTime deadline = get_earliest(domain_tree_.get_wake_time(), fleet_tree_.get_wake_time());
+  deadline = get_earliest(deadline, fleet_.get_wake_time());
+  if (domain_tree_.is_root()) deadline = get_earliest(deadline, coordinator_.get_wake_time());
   return is_idle_ ? deadline : get_earliest(deadline, next_sample_time_);
 }
 
@@ -218,7 +218,7 @@ void BargainingAgent::forward_reports(ControlOutbox& outbox, TimePoint now) {
 }
 
 void BargainingAgent::run_due_round(TimePoint now) {
-  const Deadline round_time = coordinator_.get_deadline();
+  const OptionalTime round_time = coordinator_.get_wake_time();
   if (!domain_tree_.is_root() || !round_time || now < *round_time) return;
   DomainCoordinator::Round round = coordinator_.run_round(fleet_.get_scales(), now);
   ++counters_.coordinated_rounds;

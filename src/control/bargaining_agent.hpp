@@ -20,7 +20,7 @@ class BargainingAgent {
   void handle_message(PortIndex port, const control::Message& message);
   void handle_plan(control::Plan plan) { pending_plan_ = std::move(plan); }
   void poll(bool has_ground_route, ControlOutbox& outbox, TimePoint now);
-  [[nodiscard]] Deadline get_deadline() const;
+  [[nodiscard]] OptionalTime get_wake_time() const;
 
   [[nodiscard]] BytesPerSecond get_planned_rate(PortIndex port) const { return planner_.get_rate(port); }
   [[nodiscard]] bool has_planned_inflow(PortIndex port) const { return planner_.has_planned_inflow(port); }
@@ -45,7 +45,7 @@ class BargainingAgent {
   ControlCounters& counters_;
   DistanceVector domain_tree_;
   DistanceVector fleet_tree_;
-  FleetAggregator fleet_;
+  DomainAggregator fleet_;
   FlowTable flows_;
   LocalPlanner planner_;
   DomainReporter reporter_;
@@ -58,7 +58,7 @@ class BargainingAgent {
   ShareLevel level_;
   double sampled_price_ = 0;
   double settled_price_ = 0;  ///< The price with which the satellite returns from isolation; 0 before its first route.
-  Deadline isolation_deadline_;  ///< Set while there is no route to the ground.
+  OptionalTime isolation_deadline_;  ///< Set while there is no route to the ground.
   bool is_isolated_ = true;
   bool are_rates_outdated_ = true;
   bool has_received_surge_ = false;

@@ -22,13 +22,13 @@ struct Controller::State {
   ControlSettings settings;
   ControlInputs& inputs;
   TimePoint poll_time;
-  TimePoint deadline = poll_time;
+  TimePoint wake_time = poll_time;
   ControlCounters counters{};
   NeighborTable neighbors{settings};
   DistanceVector ground_routes{RouteScope::Ground, neighbors};
   std::optional<BargainingAgent> agent{};  ///< Absent on stations and under the baselines.
 
-  void request_poll(TimePoint time) { deadline = std::min(deadline, time); }
+  void request_poll(TimePoint time) { wake_time = std::min(wake_time, time); }
 };
 
 Controller::Controller(ControlSettings settings, ControlInputs& inputs, std::uint64_t seed, TimePoint now)
@@ -77,7 +77,7 @@ void Controller::handle_message(PortIndex port, ByteView message, TimePoint now)
 
 void Controller::poll(TimePoint now) {
   State& state = *state_;
-  if (now < state.deadline) return;
+  if (now < state.wake_time) return;
   ControlOutbox outbox;
   state.neighbors.poll(state.inputs, outbox, now);
   if (state.settings.role == Role::Station) {
@@ -88,20 +88,20 @@ void Controller::poll(TimePoint now) {
   if (state.agent) state.agent->poll(state.ground_routes.get_route().has_value(), outbox, now);
 
   state.poll_time = now;
-  state.deadline = now + kIdlePollInterval;
+  state.wake_time = now + kIdlePollInterval;
   for (const PortIndex port : outbox.send_messages(state.inputs, state.counters, now)) {
     state.neighbors.reset_sent_state(port);
     state.ground_routes.reset_sent_state(port);
     if (state.agent) state.agent->reset_sent_state(port);
     state.request_poll(now + kSendRetryInterval);
   }
-  for (const Deadline deadline : {state.neighbors.get_deadline(), state.ground_routes.get_deadline(),
-                                  state.agent ? state.agent->get_deadline() : std::nullopt}) {
-    if (deadline) state.request_poll(*deadline);
+  for (const OptionalTime wake_time : {state.neighbors.get_wake_time(), state.ground_routes.get_wake_time(),
+                                       state.agent ? state.agent->get_wake_time() : std::nullopt}) {
+    if (wake_time) state.request_poll(*wake_time);
   }
 }
 
-Deadline Controller::get_deadline() const { return state_->deadline; }
+OptionalTime Controller::get_wake_time() const { return state_->wake_time; }
 
 std::optional<unsigned> Controller::get_hop_distance() const { return get_distance(state_->ground_routes.get_route()); }
 

@@ -42,7 +42,7 @@ class Controller {
   void handle_message(PortIndex port, ByteView message, TimePoint now);
   /// Returns at once before the deadline.
   void poll(TimePoint now);
-  [[nodiscard]] Deadline get_deadline() const;
+  [[nodiscard]] OptionalTime get_wake_time() const;
 
   // The outputs take constant time.
 

@@ -38,7 +38,7 @@ void DistanceVector::handle_route(PortIndex port, const control::Route& route) {
 }
 
 void DistanceVector::poll(ControlOutbox& outbox, TimePoint now) {
-  deadline_ = now < hold_down_end_ ? Deadline(hold_down_end_) : std::nullopt;
+  wake_time_ = now < hold_down_end_ ? OptionalTime(hold_down_end_) : std::nullopt;
   select_route(now);
   advertise_route(outbox);
 }
@@ -70,7 +70,7 @@ void DistanceVector::select_route(TimePoint now) {
       const TimePoint accept_time =
           loss_time_ + (route->distance - lost_route_->distance) * kRoundTripsPerAddedHop * round_trip;
       if (now < accept_time) {
-        deadline_ = get_earliest(deadline_, accept_time);
+        wake_time_ = get_earliest(wake_time_, accept_time);
         continue;
       }
     }
@@ -103,7 +103,7 @@ void DistanceVector::start_hold_down(TimePoint now) {
       is_repeated ? std::min(kMaxHoldDownRoundTrips, 2 * hold_down_round_trips_) : initial_round_trips;
   hold_down_end_ = now + hold_down_round_trips_ * round_trip;
   held_root_ = best_recent_route_.root;
-  deadline_ = now + 1ns;  // The next poll selects among the other roots.
+  wake_time_ = now + 1ns;  // The next poll selects among the other roots.
 
   // Beyond one domain, laps can outlast any hold-down.
   if (scope_ == RouteScope::Domain) return;

@@ -30,7 +30,7 @@ class DistanceVector {
   void reset_sent_state(PortIndex port) { ports_[port].sent.reset(); }
   void handle_route(PortIndex port, const control::Route& route);
   void poll(ControlOutbox& outbox, TimePoint now);
-  [[nodiscard]] Deadline get_deadline() const { return deadline_; }
+  [[nodiscard]] OptionalTime get_wake_time() const { return wake_time_; }
 
   [[nodiscard]] const std::optional<Route>& get_route() const { return route_; }
   [[nodiscard]] bool is_root() const { return route_ && !parent_port_; }
@@ -69,7 +69,7 @@ class DistanceVector {
   /// The longest route to a lost root that was acceptable at loss_time_. Longer ones become acceptable gradually.
   std::optional<Route> lost_route_;
   TimePoint loss_time_;
-  Deadline deadline_;
+  OptionalTime wake_time_;
 };
 
 }  // namespace crossflow

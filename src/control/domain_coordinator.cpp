@@ -65,7 +65,7 @@ void DomainCoordinator::handle_report(const control::Report& report, TimePoint n
   has_new_report_ = true;
 }
 
-Deadline DomainCoordinator::get_deadline() const {
+OptionalTime DomainCoordinator::get_wake_time() const {
   if (!has_new_report_) return std::nullopt;
   return round_time_ + round_period_ / (has_price_jump_ ? kMaxRoundsPerPeriod : 1);
 }

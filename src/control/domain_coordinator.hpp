@@ -25,7 +25,7 @@ class DomainCoordinator {
   /// Takes a serialized ReportList. A malformed list changes nothing.
   Result<> handle_reports(const std::string& reports, TimePoint now);
   /// Returns the time of the next round, or nullopt if no report has arrived since the last.
-  [[nodiscard]] Deadline get_deadline() const;
+  [[nodiscard]] OptionalTime get_wake_time() const;
   /// Plans for the satellites that are connected to this one by links that both ends report.
   Round run_round(const FleetScales& scales, TimePoint now);
 

@@ -66,7 +66,7 @@ bool DomainReporter::apply_plan(const control::Plan& plan, TimePoint now) {
   }
   if (std::exchange(acknowledged_sequence_, sequence) < sequence) {
     has_plan_ = true;
-    acknowledgement_deadline_ = sequence == sequence_ ? std::nullopt : Deadline(now + get_plan_timeout());
+    acknowledgement_deadline_ = sequence == sequence_ ? std::nullopt : OptionalTime(now + get_plan_timeout());
   }
   if (!has_plan_) return false;
   // Each refresh causes a round, so the satellites of an idle domain refresh together.

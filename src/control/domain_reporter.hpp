@@ -56,7 +56,7 @@ class DomainReporter {
   bool needs_full_report_ = true;
   bool has_plan_ = false;
   TimePoint refresh_time_;
-  Deadline acknowledgement_deadline_;
+  OptionalTime acknowledgement_deadline_;
 };
 
 }  // namespace crossflow

@@ -12,7 +12,7 @@ constexpr unsigned kMinAgreeingSums = 3;
 constexpr double kAgreementTolerance = 0.025;
 constexpr unsigned kMaxUnconfirmedSums = 7;
 /// Outlasts an election, during which the future root can be alone. Its sums then omit most tenants.
-constexpr unsigned kMaxFragmentSums = 15;
+constexpr unsigned kMaxPartialSums = 15;
 
 }  // namespace
 
@@ -21,9 +21,9 @@ FleetSizeFilter::Verdict FleetSizeFilter::add_count(double satellite_count) {
   if (differs_relatively(satellite_count, previous_count, kAgreementTolerance)) agreeing_sum_count_ = 0;
   agreeing_sum_count_ = std::min(kMinAgreeingSums, agreeing_sum_count_ + 1);
 
-  const bool is_fragment = kLargerFleetRatio * satellite_count <= confirmed_count_;
-  if (is_fragment && ++fragment_sum_count_ <= kMaxFragmentSums) return {};
-  if (!is_fragment && agreeing_sum_count_ < kMinAgreeingSums) {
+  const bool is_partial = kLargerFleetRatio * satellite_count <= confirmed_count_;
+  if (is_partial && ++partial_sum_count_ <= kMaxPartialSums) return {};
+  if (!is_partial && agreeing_sum_count_ < kMinAgreeingSums) {
     // Values that were derived from a much smaller fleet are worse than those from any such sums.
     if (is_much_larger(satellite_count)) return {.updates_fractions = true, .updates_scales = true};
     if (differs_relatively(satellite_count, confirmed_count_, kSatelliteCountTolerance) &&
@@ -39,7 +39,7 @@ FleetSizeFilter::Verdict FleetSizeFilter::add_count(double satellite_count) {
 
 void FleetSizeFilter::set_confirmed_count(double satellite_count) {
   confirmed_count_ = satellite_count;
-  unconfirmed_sum_count_ = fragment_sum_count_ = 0;
+  unconfirmed_sum_count_ = partial_sum_count_ = 0;
 }
 
 bool FleetSizeFilter::is_much_larger(double satellite_count) const {

@@ -23,7 +23,7 @@ class FleetSizeFilter {
   double previous_count_ = 1;
   unsigned agreeing_sum_count_ = 0;
   unsigned unconfirmed_sum_count_ = 0;
-  unsigned fragment_sum_count_ = 0;
+  unsigned partial_sum_count_ = 0;
 };
 
 }  // namespace crossflow

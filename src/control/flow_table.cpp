@@ -33,7 +33,7 @@ void FlowTable::set_policy(std::shared_ptr<const FleetPolicy> policy) {
   for (Flow& flow : flows_) flow.tenant_key.reset();
 }
 
-void FlowTable::update_flows(std::span<const FlowDemand> demands, const FleetAggregator& fleet,
+void FlowTable::update_flows(std::span<const FlowDemand> demands, const DomainAggregator& fleet,
                              bool may_raise_fractions, TimePoint now) {
   const double elapsed_seconds = to_seconds(now - std::exchange(update_time_, now).value_or(now));
   const double retention = std::exp(-elapsed_seconds / kDemandHorizonSeconds);

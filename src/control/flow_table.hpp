@@ -2,7 +2,7 @@
 #pragma once
 
 #include "bargaining/share_level.hpp"
-#include "control/fleet_aggregator.hpp"
+#include "control/domain_aggregator.hpp"
 
 namespace crossflow {
 
@@ -14,7 +14,7 @@ class FlowTable {
   /// The satellite has a path to the ground again.
   void record_return(TimePoint now) { return_time_ = now; }
   /// Updates each flow's demand estimate, terms and fraction.
-  void update_flows(std::span<const FlowDemand> demands, const FleetAggregator& fleet, bool may_raise_fractions,
+  void update_flows(std::span<const FlowDemand> demands, const DomainAggregator& fleet, bool may_raise_fractions,
                     TimePoint now);
 
   /// Returns at most kMaxReportedClaims claims. Flows with a similar ratio of demand to share are merged, which leaves

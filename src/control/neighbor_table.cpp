@@ -24,7 +24,7 @@ void NeighborTable::handle_message(PortIndex port, const control::Message& messa
 }
 
 void NeighborTable::poll(ControlInputs& inputs, ControlOutbox& outbox, TimePoint now) {
-  deadline_.reset();
+  wake_time_.reset();
   max_round_trip_ = {};
   for (PortIndex port = 0; port < sessions_.size(); ++port) {
     const std::optional<NeighborLink> link = inputs.get_link(port);
@@ -64,7 +64,7 @@ void NeighborTable::update_capacity(Session& session, const NeighborLink& link, 
   if (now >= *session.fade_deadline) {
     session.capacity = 0;
   } else {
-    deadline_ = get_earliest(deadline_, session.fade_deadline);
+    wake_time_ = get_earliest(wake_time_, session.fade_deadline);
   }
 }
 

@@ -30,7 +30,7 @@ class NeighborTable {
   void handle_message(PortIndex port, const control::Message& message);
   /// Reads the links and advertises their changes.
   void poll(ControlInputs& inputs, ControlOutbox& outbox, TimePoint now);
-  [[nodiscard]] Deadline get_deadline() const { return deadline_; }
+  [[nodiscard]] OptionalTime get_wake_time() const { return wake_time_; }
 
   /// Indexed by port.
   [[nodiscard]] std::span<const ControlNeighbor> get_neighbors() const { return neighbors_; }
@@ -48,7 +48,7 @@ class NeighborTable {
     BytesPerSecond peer_capacity = 0;
     double backhaul_ratio = 0;
     bool is_in_domain = false;
-    Deadline fade_deadline;
+    OptionalTime fade_deadline;
     SentState sent;
   };
 
@@ -60,7 +60,7 @@ class NeighborTable {
   std::vector<Session> sessions_;
   std::vector<ControlNeighbor> neighbors_;
   Duration max_round_trip_{};
-  Deadline deadline_;
+  OptionalTime wake_time_;
 };
 
 }  // namespace crossflow

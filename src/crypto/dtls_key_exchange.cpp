@@ -8,7 +8,7 @@ namespace crossflow {
 namespace {
 
 constexpr std::string_view kExporterLabel = "EXPORTER-crossflow-link-1";
-constexpr long kUnfragmentedMtu = 4096;  // FlightHandshake fragments whole flights.
+constexpr long kWholeFlightMtu = 4096;  // FlightHandshake splits whole flights.
 
 class DtlsKeyExchange final : public KeyExchange {
  public:
@@ -17,7 +17,7 @@ class DtlsKeyExchange final : public KeyExchange {
     SSL* const connection = connection_.get();
     SSL_set_app_data(connection, this);
     SSL_set_bio(connection, adopt_object(BIO_new(BIO_s_mem())).release(), adopt_object(BIO_new(BIO_s_mem())).release());
-    SSL_set_mtu(connection, kUnfragmentedMtu);
+    SSL_set_mtu(connection, kWholeFlightMtu);
     DTLS_set_timer_cb(connection, [](SSL*, unsigned) { return std::numeric_limits<unsigned>::max(); });
     (is_initiator ? SSL_set_connect_state : SSL_set_accept_state)(connection);
   }

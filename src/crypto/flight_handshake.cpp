@@ -10,7 +10,7 @@ namespace {
 
 constexpr std::size_t kHeaderBytes = 2;
 constexpr std::size_t kChecksumBytes = 4;
-constexpr std::size_t kMaxFragmentCount = 16;
+constexpr std::size_t kMaxPieceCount = 16;
 constexpr std::size_t kMinDatagramBytes = 256;
 
 /// Loss on a terminal is not congestion, and a contact carries nothing until its handshake ends. The timeout therefore
@@ -43,22 +43,22 @@ FlightHandshake::FlightHandshake(std::unique_ptr<KeyExchange> key_exchange, bool
 void FlightHandshake::handle_datagram(ByteView datagram, TimePoint now) {
   if (!has_valid_checksum(datagram)) return;
   const std::uint8_t flight_number = datagram[0];
-  const std::size_t fragment_index = datagram[1] >> 4;
-  const std::size_t fragment_count = (datagram[1] & 0xf) + 1;
+  const std::size_t piece_index = datagram[1] >> 4;
+  const std::size_t piece_count = (datagram[1] & 0xf) + 1;
   if (!is_initiator_ && flight_number + 2 == expected_flight_number_) {
-    if (fragment_index == 0) next_datagram_index_ = 0;  // The initiator has not received the reply to this flight.
+    if (piece_index == 0) next_datagram_index_ = 0;  // The initiator has not received the reply to this flight.
     return;
   }
-  if (!key_exchange_ || flight_number != expected_flight_number_ || fragment_index >= fragment_count) return;
+  if (!key_exchange_ || flight_number != expected_flight_number_ || piece_index >= piece_count) return;
 
-  received_fragments_.resize(fragment_count);
-  received_fragments_[fragment_index].assign(datagram.begin() + kHeaderBytes, datagram.end() - kChecksumBytes);
+  received_pieces_.resize(piece_count);
+  received_pieces_[piece_index].assign(datagram.begin() + kHeaderBytes, datagram.end() - kChecksumBytes);
   Bytes flight;
-  for (const Bytes& fragment : received_fragments_) {
-    if (fragment.empty()) return;
-    flight.insert(flight.end(), fragment.begin(), fragment.end());
+  for (const Bytes& piece : received_pieces_) {
+    if (piece.empty()) return;
+    flight.insert(flight.end(), piece.begin(), piece.end());
   }
-  received_fragments_.clear();
+  received_pieces_.clear();
   process_flight(flight, now);
 }
 
@@ -77,17 +77,17 @@ void FlightHandshake::process_flight(ByteView flight, TimePoint now) {
 }
 
 void FlightHandshake::queue_flight(ByteView flight, std::uint8_t flight_number) {
-  const std::size_t fragment_bytes = max_datagram_bytes_ - kHeaderBytes - kChecksumBytes;
-  const std::size_t fragment_count = (flight.size() + fragment_bytes - 1) / fragment_bytes;
-  CROSSFLOW_CHECK(fragment_count <= kMaxFragmentCount);
+  const std::size_t piece_bytes = max_datagram_bytes_ - kHeaderBytes - kChecksumBytes;
+  const std::size_t piece_count = (flight.size() + piece_bytes - 1) / piece_bytes;
+  CROSSFLOW_CHECK(piece_count <= kMaxPieceCount);
   outgoing_datagrams_.clear();
   next_datagram_index_ = 0;
-  for (std::size_t index = 0; index < fragment_count; ++index) {
-    const ByteView payload = flight.first(std::min(fragment_bytes, flight.size()));
+  for (std::size_t index = 0; index < piece_count; ++index) {
+    const ByteView payload = flight.first(std::min(piece_bytes, flight.size()));
     flight = flight.subspan(payload.size());
     Bytes& datagram = outgoing_datagrams_.emplace_back(kHeaderBytes + payload.size());
     datagram[0] = flight_number;
-    datagram[1] = static_cast<std::uint8_t>(index << 4 | (fragment_count - 1));
+    datagram[1] = static_cast<std::uint8_t>(index << 4 | (piece_count - 1));
     std::ranges::copy(payload, datagram.begin() + kHeaderBytes);
     const Digest digest = compute_sha256(datagram);
     datagram.insert(datagram.end(), digest.begin(), digest.begin() + kChecksumBytes);

@@ -22,10 +22,10 @@ class KeyExchange {
   virtual Step process_flight(ByteView flight) = 0;
 };
 
-/// Fragments, checks and retransmits flights. OpenSSL's own DTLS retransmission reads the system clock, and one flipped
+/// Splits, checks and retransmits flights. OpenSSL's own DTLS retransmission reads the system clock, and one flipped
 /// bit in a cleartext record fails its handshake.
 ///
-/// Datagram: flight number (1 byte, from 1), fragment index and last fragment index (4 bits each), payload, and the
+/// Datagram: flight number (1 byte, from 1), piece index and last piece index (4 bits each), payload, and the
 /// first 4 bytes of the SHA-256 of all that.
 class FlightHandshake final : public Handshake {
  public:
@@ -34,7 +34,7 @@ class FlightHandshake final : public Handshake {
 
   void handle_datagram(ByteView datagram, TimePoint now) override;
   std::optional<Bytes> poll_datagram(TimePoint now) override;
-  [[nodiscard]] Deadline get_deadline() const override { return retransmission_time_; }
+  [[nodiscard]] OptionalTime get_wake_time() const override { return retransmission_time_; }
   [[nodiscard]] HandshakeState get_state() const override;
   SessionKeys take_session_keys() override;
   [[nodiscard]] const Error& get_error() const override;
@@ -48,10 +48,10 @@ class FlightHandshake final : public Handshake {
   bool is_initiator_;
   std::size_t max_datagram_bytes_;
   std::uint8_t expected_flight_number_;
-  std::vector<Bytes> received_fragments_;  // A missing fragment is empty.
+  std::vector<Bytes> received_pieces_;  // A missing piece is empty.
   std::vector<Bytes> outgoing_datagrams_;
   std::size_t next_datagram_index_ = 0;
-  Deadline retransmission_time_;
+  OptionalTime retransmission_time_;
   unsigned retransmission_count_ = 0;
 };
 

@@ -30,9 +30,9 @@ class Handshake {
   virtual ~Handshake() = default;
 
   virtual void handle_datagram(ByteView datagram, TimePoint now) = 0;
-  /// Call until it returns nullopt: after construction, after handle_datagram() and at get_deadline(), in any state.
+  /// Call until it returns nullopt: after construction, after handle_datagram() and at get_wake_time(), in any state.
   virtual std::optional<Bytes> poll_datagram(TimePoint now) = 0;
-  [[nodiscard]] virtual Deadline get_deadline() const = 0;
+  [[nodiscard]] virtual OptionalTime get_wake_time() const = 0;
   [[nodiscard]] virtual HandshakeState get_state() const = 0;
   /// Requires HandshakeState::Established. Call once.
   virtual SessionKeys take_session_keys() = 0;

@@ -9,7 +9,7 @@
 
 namespace crossflow {
 
-/// Keeps a handshake flight within its fragment limit.
+/// Keeps a handshake flight within its piece limit.
 inline constexpr std::size_t kMaxCertificateBytes = 2048;
 
 /// The name is the common name, the role is the organizational unit, and the ID is the serial number.

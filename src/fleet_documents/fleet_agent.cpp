@@ -31,7 +31,7 @@ struct FleetAgent::State {
   std::size_t applied_revocation_count = 0;
   std::uint64_t policy_version = 0;
 
-  Deadline store_time;  // Set while the replica has changes that no write has started to store.
+  OptionalTime store_time;  // Set while the replica has changes that no write has started to store.
   bool is_storing = false;
   std::vector<PublishCallback> unstored_publications;
 };
@@ -150,8 +150,8 @@ FleetChanges FleetAgent::poll(TimePoint now) {
   return std::exchange(state.changes, {});
 }
 
-Deadline FleetAgent::get_deadline() const {
-  return get_earliest(state_->is_storing ? std::nullopt : state_->store_time, state_->plan_exchange->get_deadline());
+OptionalTime FleetAgent::get_wake_time() const {
+  return get_earliest(state_->is_storing ? std::nullopt : state_->store_time, state_->plan_exchange->get_wake_time());
 }
 
 const FleetPolicy& FleetAgent::get_effective_policy() const { return *state_->effective_policy; }

@@ -47,9 +47,9 @@ class FleetAgent {
   /// Publishes some chunks of a plan. The plan takes effect once all of its chunks are published.
   void publish_plan_chunks(std::vector<Bytes> documents, PublishCallback callback);
 
-  /// Call after each input, job completion or acknowledgement on a link, and at get_deadline().
+  /// Call after each input, job completion or acknowledgement on a link, and at get_wake_time().
   [[nodiscard]] FleetChanges poll(TimePoint now);
-  [[nodiscard]] Deadline get_deadline() const;
+  [[nodiscard]] OptionalTime get_wake_time() const;
 
   [[nodiscard]] const FleetPolicy& get_effective_policy() const;
   [[nodiscard]] const PolicyReplica& get_policy_replica() const;

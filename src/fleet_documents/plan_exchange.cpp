@@ -95,10 +95,10 @@ void PlanExchange::publish_chunks(std::vector<Bytes> documents, PublishCallback 
 }
 
 std::optional<std::vector<PlannedContact>> PlanExchange::poll(TimePoint now) {
-  deadline_.reset();
+  wake_time_.reset();
   if (!is_scanning_) {
     if (request_update_time_ && now >= *request_update_time_) update_requests(now);
-    deadline_ = request_update_time_;
+    wake_time_ = request_update_time_;
     activate_complete_plan(now);
     for (auto& [port, neighbor] : neighbors_) {
       if (neighbor.needs_inventory) send_inventory(port, neighbor, now);
@@ -131,7 +131,7 @@ void PlanExchange::set_active_plan(ActivePlan active) {
 void PlanExchange::activate_complete_plan(TimePoint now) {
   if (!activation_time_ || is_activating_) return;
   if (now < *activation_time_) {
-    deadline_ = get_earliest(deadline_, activation_time_);
+    wake_time_ = get_earliest(wake_time_, activation_time_);
     return;
   }
   is_activating_ = true;
@@ -145,7 +145,7 @@ void PlanExchange::activate_complete_plan(TimePoint now) {
 
 void PlanExchange::send_inventory(PortIndex port, Neighbor& neighbor, TimePoint now) {
   if (now < neighbor.next_inventory_time) {
-    deadline_ = get_earliest(deadline_, neighbor.next_inventory_time);
+    wake_time_ = get_earliest(wake_time_, neighbor.next_inventory_time);
     return;
   }
   fleet::Message message;

@@ -34,7 +34,7 @@ class PlanExchange {
 
   /// Returns this node's contacts once after a plan has become active.
   std::optional<std::vector<PlannedContact>> poll(TimePoint now);
-  [[nodiscard]] Deadline get_deadline() const { return deadline_; }
+  [[nodiscard]] OptionalTime get_wake_time() const { return wake_time_; }
   [[nodiscard]] PlanStatus get_status() const;
 
  private:
@@ -74,9 +74,9 @@ class PlanExchange {
   std::size_t unstored_chunk_count_ = 0;
   bool is_scanning_ = false;
   bool is_activating_ = false;
-  Deadline request_update_time_;
-  Deadline activation_time_;  // Set while the inventory is a complete plan that is not active.
-  Deadline deadline_;
+  OptionalTime request_update_time_;
+  OptionalTime activation_time_;  // Set while the inventory is a complete plan that is not active.
+  OptionalTime wake_time_;
   PlanId active_plan_;
   std::size_t contact_count_ = 0;
   std::optional<std::vector<PlannedContact>> new_contacts_;

@@ -124,7 +124,9 @@ bool CreditPool::rebalance(TimePoint now) {
   return true;
 }
 
-Deadline CreditPool::get_deadline() const { return needs_rebalancing_ ? Deadline(next_rebalance_time_) : std::nullopt; }
+OptionalTime CreditPool::get_wake_time() const {
+  return needs_rebalancing_ ? OptionalTime(next_rebalance_time_) : std::nullopt;
+}
 
 std::size_t CreditPool::get_queued_symbols() const {
   std::size_t symbol_count = sessionless_symbols_;

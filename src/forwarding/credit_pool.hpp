@@ -30,7 +30,7 @@ class CreditPool {
 
   /// Recomputes the limits if that is due. Returns true if it did.
   bool rebalance(TimePoint now);
-  [[nodiscard]] Deadline get_deadline() const;
+  [[nodiscard]] OptionalTime get_wake_time() const;
 
   [[nodiscard]] std::size_t get_limit(PortIndex port) const { return accounts_[port].limit; }
   [[nodiscard]] std::size_t get_queued_symbols() const;

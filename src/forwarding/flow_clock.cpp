@@ -72,7 +72,7 @@ void FlowClock::record_sent(double byte_count, bool is_express) {
   if (is_express) express_debt_bytes_ += byte_count;
 }
 
-TimePoint FlowClock::get_deadline() const {
+TimePoint FlowClock::get_wake_time() const {
   return update_time_ + from_seconds(yield_seconds_ + std::min(kMaxLeadSeconds, lead_bytes_ / share_));
 }
 

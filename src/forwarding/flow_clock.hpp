@@ -18,7 +18,7 @@ class FlowClock {
   void record_sent(double byte_count, bool is_express);
 
   /// The deadline of the next batch, as of the last advance().
-  [[nodiscard]] TimePoint get_deadline() const;
+  [[nodiscard]] TimePoint get_wake_time() const;
   /// When the lead next allows bulk data. An increase of the share can make that earlier, so the wait is bounded.
   [[nodiscard]] TimePoint get_admission_time() const;
   /// The size of a bulk batch that adds little to the lead.

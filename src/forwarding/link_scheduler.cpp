@@ -44,7 +44,7 @@ LinkScheduler::LinkScheduler(const ForwardingSettings& settings, const Egress& e
     : settings_(settings), egress_(egress), plan_(plan), ports_(settings.port_count) {}
 
 std::optional<HandoffSlot> LinkScheduler::select_link(BatchClass batch_class, TimePoint deadline, TimePoint now,
-                                                      Deadline& retry_time) const {
+                                                      OptionalTime& retry_time) const {
   const bool follows_plan = batch_class == BatchClass::Bulk && has_planned_link();
   const bool is_due = to_seconds(deadline - now) < kDueSeconds;
   std::optional<HandoffSlot> best_slot;
@@ -64,7 +64,7 @@ std::optional<HandoffSlot> LinkScheduler::select_link(BatchClass batch_class, Ti
     const BytesPerSecond rate = is_paced ? std::min(pacing_rate, link->capacity) : link->capacity;
     const bool has_window = batch_class != BatchClass::Express && !link->is_downlink;
     if (has_window && !is_window_open(port, *link, rate, deadline)) continue;
-    // Waiting for more credit avoids fragmenting batches; credit is certain to come only while symbols are outstanding.
+    // Waiting for more credit avoids splitting batches; credit is certain to come only while symbols are outstanding.
     const std::size_t handoff_symbols = get_handoff_symbols(rate);
     if (link->allowed_symbols < std::clamp<std::size_t>(link->outstanding_symbols / 4, 1, handoff_symbols)) continue;
 

@@ -38,7 +38,7 @@ class LinkScheduler {
 
   /// Returns the link on which a batch can start now. Lowers `retry_time` for each link that only pacing excludes.
   std::optional<HandoffSlot> select_link(BatchClass batch_class, TimePoint deadline, TimePoint now,
-                                         Deadline& retry_time) const;
+                                         OptionalTime& retry_time) const;
   void record_handoff(const HandoffSlot& slot, const SymbolBatch& batch, TimePoint now);
 
  private:

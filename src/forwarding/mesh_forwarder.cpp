@@ -49,7 +49,7 @@ void MeshForwarder::detect_outage_end(TimePoint now) {
   bool has_path = false;
   for (PortIndex port = 0; port < settings_.port_count && !has_path; ++port) has_path = plan_.is_closer_to_ground(port);
   const TimePoint start_time = outage_start_time_.value_or(now);
-  outage_start_time_ = has_path ? Deadline() : start_time;
+  outage_start_time_ = has_path ? OptionalTime() : start_time;
   if (!has_path || now - start_time < kMinOutage) return;
 
   for (Flow& flow : flows_)
@@ -123,7 +123,7 @@ std::optional<MeshForwarder::FlowChoice> MeshForwarder::select_flow(bool is_expr
     if (is_flow_express != is_express) continue;
     // Under a baseline, a flow rejoins the FIFO order each time it sends.
     const TimePoint deadline =
-        is_bargaining() ? flow.clock.get_deadline() - plan_.get_deadline_advance(index) : flow.last_send_time;
+        is_bargaining() ? flow.clock.get_wake_time() - plan_.get_deadline_advance(index) : flow.last_send_time;
     if (!best ||
         std::pair(deadline, flow.last_send_time) < std::pair(best->deadline, flows_[best->flow_index].last_send_time)) {
       best = {index, deadline};

@@ -26,7 +26,7 @@ class MeshForwarder {
   void enqueue_batch(RelayedBatch entry);
   /// Starts every handoff that the links allow now. Call it after every input that can change a link or a flow.
   void poll(TimePoint now, bool may_send_own_data);
-  [[nodiscard]] Deadline get_deadline() const { return retry_time_; }
+  [[nodiscard]] OptionalTime get_wake_time() const { return retry_time_; }
 
   [[nodiscard]] FlowTotals get_flow_totals(std::size_t flow_index) const;
   [[nodiscard]] const ForwarderCounters& get_counters() const { return counters_; }
@@ -59,8 +59,8 @@ class MeshForwarder {
   RelayQueue bulk_queue_;
   std::vector<RelayedBatch> batches_over_hop_limit_;
   std::vector<Flow> flows_;
-  Deadline retry_time_;
-  Deadline outage_start_time_;
+  OptionalTime retry_time_;
+  OptionalTime outage_start_time_;
   TimePoint next_age_check_time_;
   ForwarderCounters counters_;
 };

@@ -15,14 +15,14 @@ class StationForwarder {
   /// Call after the selector's set of ground nodes has changed. Calls no link.
   void reassign_batches();
   void poll(TimePoint now);
-  [[nodiscard]] Deadline get_deadline() const { return retry_time_; }
+  [[nodiscard]] OptionalTime get_wake_time() const { return retry_time_; }
 
  private:
   Egress& egress_;
   const GroundSelector& selector_;
   /// One per port, and a last one for the batches that wait for any ground node to answer.
   std::vector<RelayQueue> queues_;
-  Deadline retry_time_;
+  OptionalTime retry_time_;
 };
 
 }  // namespace crossflow

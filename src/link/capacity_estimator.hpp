@@ -58,7 +58,7 @@ class CapacityEstimator {
   std::uint32_t highest_packet_number_ = 0;
   std::uint32_t missing_packet_count_ = 0;
   std::uint32_t gap_count_ = 0;
-  Deadline feedback_time_;
+  OptionalTime feedback_time_;
 };
 
 }  // namespace crossflow

@@ -28,7 +28,7 @@ class DelayEstimator {
     [[nodiscard]] Duration get_minimum() const { return std::min(current_, previous_); }
 
    private:
-    Deadline period_end_;
+    OptionalTime period_end_;
     Duration current_{};
     Duration previous_{};
   };

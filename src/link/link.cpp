@@ -77,15 +77,15 @@ void Link::handle_datagram(ByteView datagram, TimePoint arrival, TimePoint now) 
 
 void Link::poll_transmit(TimePoint now, DatagramSink& sink) {
   // The last flight of a handshake must precede the first packet under its keys.
-  if (now >= state_->connector.get_deadline()) state_->connector.poll_transmit(now, sink);
-  if (!state_->session || now < state_->session->get_deadline()) return;
+  if (now >= state_->connector.get_wake_time()) state_->connector.poll_transmit(now, sink);
+  if (!state_->session || now < state_->session->get_wake_time()) return;
   state_->session->poll_transmit(now, sink);
   if (state_->session->has_ended(now)) close_session(now);
 }
 
-Deadline Link::get_deadline() const {
-  return std::min(state_->connector.get_deadline(),
-                  state_->session ? state_->session->get_deadline() : TimePoint::max());
+OptionalTime Link::get_wake_time() const {
+  return std::min(state_->connector.get_wake_time(),
+                  state_->session ? state_->session->get_wake_time() : TimePoint::max());
 }
 
 const LinkStatus& Link::get_status() const { return state_->status; }

@@ -24,10 +24,10 @@ class Link {
 
   /// `arrival` is the receive timestamp, at or before `now`. Capacity estimation depends on its accuracy.
   void handle_datagram(ByteView datagram, TimePoint arrival, TimePoint now);
-  /// Runs the timers and sends what pacing allows, repairs first. Cheap before get_deadline().
+  /// Runs the timers and sends what pacing allows, repairs first. Cheap before get_wake_time().
   void poll_transmit(TimePoint now, DatagramSink& sink);
   /// Does not include get_ready_time(): a caller that has data for this link must wake up at that time by itself.
-  [[nodiscard]] Deadline get_deadline() const;
+  [[nodiscard]] OptionalTime get_wake_time() const;
 
   /// The references stay valid and current for the life of the link.
   [[nodiscard]] const LinkStatus& get_status() const;

@@ -42,10 +42,10 @@ LinkConnector::LinkConnector(const LinkSettings& settings, const Credentials& cr
 void LinkConnector::start_discovery(TimePoint now) {
   std::erase_if(attempts_,
                 [](const Attempt& attempt) { return attempt.handshake->get_state() == HandshakeState::Established; });
-  discovery_time_ = deadline_ = discovery_start_ = now;
+  discovery_time_ = wake_time_ = discovery_start_ = now;
 }
 
-void LinkConnector::set_planned_start(Deadline start, TimePoint now) {
+void LinkConnector::set_planned_start(OptionalTime start, TimePoint now) {
   planned_start_ = start;
   advance_discovery_time(now);
 }
@@ -58,13 +58,13 @@ void LinkConnector::handle_stale_packet(TimePoint now) {
 void LinkConnector::advance_discovery_time(TimePoint now) {
   if (!discovery_time_) return;
   discovery_time_ = std::min(*discovery_time_, get_next_discovery_time(now));
-  deadline_ = std::min(deadline_, *discovery_time_);
+  wake_time_ = std::min(wake_time_, *discovery_time_);
 }
 
 void LinkConnector::cancel_attempts() {
   if (attempts_.empty()) return;
   attempts_.clear();
-  deadline_ = discovery_time_.value_or(TimePoint::max());
+  wake_time_ = discovery_time_.value_or(TimePoint::max());
 }
 
 std::optional<SessionKeys> LinkConnector::handle_packet(PacketType type, ByteView datagram, bool can_start_attempt,
@@ -112,14 +112,14 @@ LinkConnector::Attempt& LinkConnector::start_attempt(std::uint64_t id, bool is_i
     attempts_.erase(std::ranges::find(attempts_, false, &Attempt::is_initiator));
   attempts_.push_back(
       {id, is_initiator, now, credentials_.start_handshake(is_initiator, max_payload_bytes_, random_(), now)});
-  deadline_ = now;
+  wake_time_ = now;
   return attempts_.back();
 }
 
 std::optional<SessionKeys> LinkConnector::continue_attempt(Attempt& attempt, ByteView payload, TimePoint now) {
   const HandshakeState previous_state = attempt.handshake->get_state();
   attempt.handshake->handle_datagram(payload, now);
-  deadline_ = now;
+  wake_time_ = now;
   if (previous_state != HandshakeState::Pending) return std::nullopt;
   attempt.activity_time = now;
   if (attempt.handshake->get_state() == HandshakeState::Failed) {
@@ -146,7 +146,7 @@ void LinkConnector::poll_transmit(TimePoint now, DatagramSink& sink) {
     discovery_time_ = get_next_discovery_time(now);
   }
 
-  Deadline deadline = discovery_time_;
+  OptionalTime wake_time = discovery_time_;
   for (const Attempt& attempt : attempts_) {
     while (const std::optional<Bytes> payload = attempt.handshake->poll_datagram(now)) {
       const MutableByteView datagram = append_datagram(kHandshakePrefixBytes + payload->size(), sink);
@@ -155,10 +155,10 @@ void LinkConnector::poll_transmit(TimePoint now, DatagramSink& sink) {
       store_little_endian<std::uint64_t>(&datagram[1], attempt.id);
       std::ranges::copy(*payload, datagram.begin() + kHandshakePrefixBytes);
     }
-    deadline = get_earliest(deadline,
-                            get_earliest(attempt.handshake->get_deadline(), attempt.activity_time + kAttemptTimeout));
+    wake_time = get_earliest(wake_time,
+                             get_earliest(attempt.handshake->get_wake_time(), attempt.activity_time + kAttemptTimeout));
   }
-  deadline_ = deadline.value_or(TimePoint::max());
+  wake_time_ = wake_time.value_or(TimePoint::max());
 }
 
 const LinkConnector::Attempt* LinkConnector::find_pending_initiator() const {

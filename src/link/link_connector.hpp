@@ -20,7 +20,7 @@ class LinkConnector {
   /// Sends discovery packets until a handshake succeeds.
   void start_discovery(TimePoint now);
   /// Discovery packets are more frequent just after `start`.
-  void set_planned_start(Deadline start, TimePoint now);
+  void set_planned_start(OptionalTime start, TimePoint now);
   /// Reports a packet of a session that this end does not have. Its sender needs a discovery packet to reconnect.
   void handle_stale_packet(TimePoint now);
   /// Discards all attempts, including an established one that was kept to repeat its last flight.
@@ -31,7 +31,7 @@ class LinkConnector {
   std::optional<SessionKeys> handle_packet(PacketType type, ByteView datagram, bool can_start_attempt, TimePoint now);
   void poll_transmit(TimePoint now, DatagramSink& sink);
   /// TimePoint::max() if there is nothing to do.
-  [[nodiscard]] TimePoint get_deadline() const { return deadline_; }
+  [[nodiscard]] TimePoint get_wake_time() const { return wake_time_; }
 
  private:
   struct Attempt {
@@ -52,7 +52,7 @@ class LinkConnector {
   /// Appends the MTU trailer, and returns the `size` bytes before it.
   MutableByteView append_datagram(std::size_t size, DatagramSink& sink);
 
-  TimePoint deadline_ = TimePoint::max();
+  TimePoint wake_time_ = TimePoint::max();
   std::vector<Attempt> attempts_;  // Oldest first.
   const Credentials& credentials_;
   LinkStatus& status_;
@@ -61,9 +61,9 @@ class LinkConnector {
   SymbolFormat symbol_format_;
   std::size_t max_payload_bytes_;
   Random random_;
-  Deadline discovery_time_;  // Of the next discovery packet; nullopt while there is a session.
+  OptionalTime discovery_time_;  // Of the next discovery packet; nullopt while there is a session.
   TimePoint discovery_start_;
-  Deadline planned_start_;
+  OptionalTime planned_start_;
   TimePoint next_attempt_time_ = TimePoint::min();
 };
 

@@ -97,7 +97,7 @@ bool LinkSession::handle_data_packet(ByteView datagram, TimePoint arrival, TimeP
     feedback_scheduler_.request_delayed_feedback(now);
   }
   status_.receiving_symbols = handoff_receiver_.get_receiving_symbols();
-  deadline_ = std::min(deadline_, feedback_scheduler_.get_send_time());
+  wake_time_ = std::min(wake_time_, feedback_scheduler_.get_send_time());
   return true;
 }
 
@@ -168,7 +168,7 @@ void LinkSession::apply_estimates() {
   status_.round_trip = delay_.get_min_round_trip();
 }
 
-/// Recomputes the status, the ready time and the deadline.
+/// Recomputes the status, the ready time and the wake time.
 void LinkSession::update_schedule(TimePoint now) {
   status_.is_usable = liveness_.is_responsive();
   status_.is_silent = liveness_.is_silent();
@@ -180,32 +180,32 @@ void LinkSession::update_schedule(TimePoint now) {
   if (status_.outstanding_symbols > 0 || status_.credit_symbols == 0) liveness_.request_periodic_probe();
 
   const Duration packet_time = pacer_.get_link_time(settings_.symbol_format.get_datagram_bytes());
-  deadline_ = feedback_scheduler_.get_send_time();
-  if (const Deadline probe_time = planned_end_.get_probe_time()) {
+  wake_time_ = feedback_scheduler_.get_send_time();
+  if (const OptionalTime probe_time = planned_end_.get_probe_time()) {
     liveness_.request_probe(*probe_time);
     // The last handoff needs its own link time and two rounds of repair.
     const Duration drain_time =
         pacer_.get_queue_target() + int{kInitialWindowPackets} * packet_time + 2 * liveness_.get_feedback_timeout();
     if (status_.is_usable) {
-      const Deadline drain_start = planned_end_.poll_drain_start(drain_time, now);
+      const OptionalTime drain_start = planned_end_.poll_drain_start(drain_time, now);
       status_.is_usable = drain_start.has_value();
-      deadline_ = std::min(deadline_, drain_start.value_or(deadline_));
+      wake_time_ = std::min(wake_time_, drain_start.value_or(wake_time_));
     }
   }
-  deadline_ = std::min(deadline_, liveness_.get_probe_time());
-  if (has_fragment()) deadline_ = std::min(deadline_, message_pacer_.get_send_time());
+  wake_time_ = std::min(wake_time_, liveness_.get_probe_time());
+  if (has_fragment()) wake_time_ = std::min(wake_time_, message_pacer_.get_send_time());
 
   const std::size_t queued_packets = handoff_sender_.get_queued_packets();
   const std::size_t sendable_packets = get_sendable_packets();
   // Waiting for a fifth of the queue to drain makes the bursts large on a fast link.
-  if (sendable_packets > 0) deadline_ = std::min(deadline_, pacer_.get_send_time() + pacer_.get_queue_target() / 5);
+  if (sendable_packets > 0) wake_time_ = std::min(wake_time_, pacer_.get_send_time() + pacer_.get_queue_target() / 5);
   ready_time_ = pacer_.get_send_time() + static_cast<Duration::rep>(queued_packets) * packet_time;
   if (sendable_packets < queued_packets) ready_time_ = std::max(ready_time_, now + liveness_.get_feedback_timeout());
 }
 
 void LinkSession::request_probe() {
   liveness_.request_periodic_probe();
-  deadline_ = std::min(deadline_, liveness_.get_probe_time());
+  wake_time_ = std::min(wake_time_, liveness_.get_probe_time());
 }
 
 void LinkSession::poll_transmit(TimePoint now, DatagramSink& sink) {
@@ -301,13 +301,13 @@ void LinkSession::send_batch(SymbolBatch batch, TimePoint now) {
 void LinkSession::set_receive_limit(std::size_t symbols) {
   if (!handoff_receiver_.set_limit(symbols)) return;
   feedback_scheduler_.request_prompt_feedback();
-  deadline_ = std::min(deadline_, feedback_scheduler_.get_send_time());
+  wake_time_ = std::min(wake_time_, feedback_scheduler_.get_send_time());
 }
 
 void LinkSession::release_symbols(std::size_t count, TimePoint now) {
   handoff_receiver_.release_symbols(count);
   feedback_scheduler_.request_delayed_feedback(now);
-  deadline_ = std::min(deadline_, feedback_scheduler_.get_send_time());
+  wake_time_ = std::min(wake_time_, feedback_scheduler_.get_send_time());
 }
 
 bool LinkSession::send_message(MessageChannel channel, ByteView message) {
@@ -318,7 +318,7 @@ bool LinkSession::send_message(MessageChannel channel, ByteView message) {
     return false;
   }
   sender.add_message(message);
-  if (sender.has_fragment()) deadline_ = std::min(deadline_, message_pacer_.get_send_time());
+  if (sender.has_fragment()) wake_time_ = std::min(wake_time_, message_pacer_.get_send_time());
   return true;
 }
 

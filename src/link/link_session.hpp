@@ -39,7 +39,7 @@ class LinkSession {
   void release_symbols(std::size_t count, TimePoint now);
   bool send_message(MessageChannel channel, ByteView message);
 
-  [[nodiscard]] TimePoint get_deadline() const { return deadline_; }
+  [[nodiscard]] TimePoint get_wake_time() const { return wake_time_; }
   [[nodiscard]] TimePoint get_ready_time() const { return ready_time_; }
   [[nodiscard]] std::size_t get_queued_message_bytes(MessageChannel channel) const;
   [[nodiscard]] bool is_responsive() const { return liveness_.is_responsive(); }
@@ -62,7 +62,7 @@ class LinkSession {
   [[nodiscard]] bool has_fragment() const;
   [[nodiscard]] bool can_send_fragment(TimePoint now) const;
 
-  TimePoint deadline_;
+  TimePoint wake_time_;
   TimePoint ready_time_;
   LinkSettings settings_;
   LinkObserver& observer_;

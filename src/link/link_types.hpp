@@ -16,7 +16,7 @@ struct LinkSettings {
   PortIndex port = 0;
   SymbolFormat symbol_format;
   CodingMode coding = CodingMode::Recode;
-  /// The driver may delay any deadline or received datagram until the next multiple of this interval.
+  /// The driver may delay any wake time or received datagram until the next multiple of this interval.
   Duration poll_interval = 1ms;
 };
 

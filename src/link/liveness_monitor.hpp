@@ -41,7 +41,7 @@ class LivenessMonitor {
   Duration packet_time_{};
   TimePoint progress_time_;
   TimePoint probe_time_;
-  Deadline waiting_since_;  // Set while a request is unanswered.
+  OptionalTime waiting_since_;  // Set while a request is unanswered.
   std::uint32_t last_request_number_ = 0;
   unsigned probe_count_ = 0;  // Since the last progress.
   bool has_progress_ = false;

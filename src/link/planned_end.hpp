@@ -8,7 +8,7 @@ namespace crossflow {
 class PlannedEnd {
  public:
   /// An end that has just passed stays in force, because the plan moves to the next contact at that moment.
-  void set_time(Deadline end, TimePoint now) {
+  void set_time(OptionalTime end, TimePoint now) {
     next_end_ = end && *end > now ? end : std::nullopt;
     if (!has_passed(now)) replace_end(next_end_);
   }
@@ -19,25 +19,27 @@ class PlannedEnd {
   }
 
   /// Requires an end. Returns when draining starts, or nullopt once it has started, even if `drain_time` then shrinks.
-  Deadline poll_drain_start(Duration drain_time, TimePoint now) {
+  OptionalTime poll_drain_start(Duration drain_time, TimePoint now) {
     is_draining_ = is_draining_ || now >= *end_ - drain_time;
-    return is_draining_ ? std::nullopt : Deadline(*end_ - drain_time);
+    return is_draining_ ? std::nullopt : OptionalTime(*end_ - drain_time);
   }
 
   [[nodiscard]] bool has_passed(TimePoint now) const { return end_ && *end_ <= now; }
   /// The delivery of a packet that is sent at this time or later shows that the plan or the clock is wrong.
-  [[nodiscard]] Deadline get_probe_time() const { return end_ ? Deadline(*end_ + kClockTolerance) : std::nullopt; }
+  [[nodiscard]] OptionalTime get_probe_time() const {
+    return end_ ? OptionalTime(*end_ + kClockTolerance) : std::nullopt;
+  }
 
  private:
   static constexpr Duration kClockTolerance = 20ms;
 
-  void replace_end(Deadline end) {
+  void replace_end(OptionalTime end) {
     is_draining_ = is_draining_ && end == end_;
     end_ = end;
   }
 
-  Deadline end_;
-  Deadline next_end_;
+  OptionalTime end_;
+  OptionalTime next_end_;
   bool is_draining_ = false;
 };
 

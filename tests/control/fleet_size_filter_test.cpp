@@ -35,7 +35,7 @@ TEST_F(FleetSizeFilterTest, ARootThatIsAloneDuringAnElectionChangesNothing) {
   EXPECT_TRUE(filter.add_count(599).updates_scales);
 }
 
-TEST_F(FleetSizeFilterTest, ALastingFragmentBecomesTheFleet) {
+TEST_F(FleetSizeFilterTest, ALastingPartitionBecomesTheFleet) {
   for (int index = 0; index < 25; ++index) filter.add_count(120);
   EXPECT_EQ(filter.get_confirmed_count(), 120);
 }

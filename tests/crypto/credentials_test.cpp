@@ -34,7 +34,7 @@ struct HandshakePair {
     for (std::size_t sender = 0; now < TimePoint(10min); sender = 1 - sender) {
       std::vector<Bytes> flight;
       while (auto datagram = sides[sender]->poll_datagram(now)) flight.insert(flight.begin(), *datagram);
-      if (flight.empty() && !sides[0]->get_deadline()) return;
+      if (flight.empty() && !sides[0]->get_wake_time()) return;
       now += kDelay;
       for (Bytes& datagram : flight) {
         EXPECT_LE(datagram.size(), max_datagram_bytes);
@@ -134,10 +134,10 @@ TEST_P(CredentialsTest, HandshakeSurvivesLossCorruptionDuplicationAndFragmentati
 TEST_P(CredentialsTest, InitiatorBacksOffWithoutPeer) {
   const auto handshake = satellite_->start_handshake(true, 1400, 1, {});
   std::vector<Duration> timeouts;
-  for (TimePoint now; timeouts.size() < 9; now = *handshake->get_deadline()) {
+  for (TimePoint now; timeouts.size() < 9; now = *handshake->get_wake_time()) {
     ASSERT_TRUE(handshake->poll_datagram(now));
-    ASSERT_FALSE(handshake->poll_datagram(*handshake->get_deadline() - 1ns));
-    timeouts.push_back(*handshake->get_deadline() - now);
+    ASSERT_FALSE(handshake->poll_datagram(*handshake->get_wake_time() - 1ns));
+    timeouts.push_back(*handshake->get_wake_time() - now);
   }
   EXPECT_THAT(timeouts, testing::ElementsAre(100ms, 100ms, 100ms, 100ms, 100ms, 200ms, 400ms, 800ms, 800ms));
 }

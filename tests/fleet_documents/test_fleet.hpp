@@ -44,7 +44,7 @@ struct TestFleetNode final : FleetTransport, Executor {
       has_input = true;
     }
     // As a driver does, so that a missing deadline stalls the test.
-    if (!std::exchange(has_input, false) && agent->get_deadline().value_or(TimePoint::max()) > now) return;
+    if (!std::exchange(has_input, false) && agent->get_wake_time().value_or(TimePoint::max()) > now) return;
     FleetChanges changes = agent->poll(now);
     if (changes.policy) policy = changes.policy;
     if (changes.contacts) contacts = std::move(*changes.contacts);

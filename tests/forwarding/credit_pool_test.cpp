@@ -78,7 +78,7 @@ TEST(CreditPoolTest, DataOfAnEndedSessionStaysChargedAndReleasesNothingToTheNext
   EXPECT_FALSE(pool.remove_queued(old_session, 1400));
   pool.rebalance(TimePoint{2s});
   EXPECT_NEAR(pool.get_limit(0) + pool.get_free_send_symbols(), kCapacity - kDrainReserve, 1);
-  EXPECT_EQ(pool.get_deadline(), std::nullopt);
+  EXPECT_EQ(pool.get_wake_time(), std::nullopt);
 }
 
 }  // namespace

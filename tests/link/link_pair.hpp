@@ -149,9 +149,9 @@ class LinkEndpoint final : public LinkObserver {
     return batch;
   }
 
-  /// Does what a driver does at one multiple of the poll interval: nothing, unless an input or a deadline is due.
+  /// Does what a driver does at one multiple of the poll interval: nothing, unless an input or a wake time is due.
   void poll_link(ImpairedChannel& input, ImpairedChannel& output, TimePoint now) {
-    if (is_paused || (!input.has_arrival(now) && link->get_deadline() > now && !can_send_batch(now))) return;
+    if (is_paused || (!input.has_arrival(now) && link->get_wake_time() > now && !can_send_batch(now))) return;
     ++wakeup_count;
     input.deliver_datagrams(*link, now);
     if (releases_symbols) link->release_symbols(std::exchange(unreleased_symbols_, 0), now);

@@ -258,7 +258,7 @@ void TransferNetwork::poll_source(Source& source) {
                         }
                       });
   }
-  EXPECT_GT(sender.get_deadline().value_or(TimePoint::max()), now);
+  EXPECT_GT(sender.get_wake_time().value_or(TimePoint::max()), now);
 }
 
 void TransferNetwork::poll_ground(Ground& ground) {
@@ -273,7 +273,7 @@ void TransferNetwork::poll_ground(Ground& ground) {
       sources[reply->route.source - kFirstSourceId].sender->handle_reply(reply->payload, now);
     });
   }
-  EXPECT_GT(ground.receiver->get_deadline().value_or(TimePoint::max()), now);
+  EXPECT_GT(ground.receiver->get_wake_time().value_or(TimePoint::max()), now);
 }
 
 std::uint64_t measure_tree_bytes(SimulatedDisk& disk, const std::string& path) {

@@ -37,10 +37,10 @@ void EventLoop::run(const TaskQueue::Task& after_poll) {
     if (datagram_count >= kBusyDatagramCount) busy_until = round_up(step_start + 1ns);
 
     const TimePoint now = TimePoint::clock::now();
-    if (has_run_tasks || datagram_count > 0 || (node_deadline_ && *node_deadline_ <= now)) {
+    if (has_run_tasks || datagram_count > 0 || (node_wake_time_ && *node_wake_time_ <= now)) {
       node_.poll(now, network_.get_sink(wall_clock_.to_wall_time(now)));
       network_.flush_datagrams();
-      node_deadline_ = node_.get_deadline();
+      node_wake_time_ = node_.get_wake_time();
       ++statistics_.polls;
       after_poll(now);
     }
@@ -53,12 +53,12 @@ void EventLoop::update_wall_clock(TimePoint now) {
   if (std::chrono::abs(wall_clock.offset - wall_clock_.offset) < kMinClockStep) return;
   wall_clock_ = wall_clock;
   node_.set_wall_clock(wall_clock, now);
-  node_deadline_ = now;
+  node_wake_time_ = now;
 }
 
 void EventLoop::wait_for_work(TimePoint step_start, bool is_busy) {
   const TimePoint next_step = round_up(step_start + 1ns);
-  Deadline wake_time = is_busy ? next_step : get_earliest(node_deadline_, network_.get_deadline());
+  OptionalTime wake_time = is_busy ? next_step : get_earliest(node_wake_time_, network_.get_wake_time());
   if (wake_time) wake_time = round_up(std::clamp(*wake_time, next_step, next_step + 24h));
   tasks_.wait_for_input(wake_time == next_step ? std::span<const int>() : descriptors_, wake_time);
   ++statistics_.wakeups;

@@ -32,7 +32,7 @@ class EventLoop {
   Duration poll_interval_;
   WallClock wall_clock_;
   std::vector<int> descriptors_;
-  Deadline node_deadline_ = TimePoint();
+  OptionalTime node_wake_time_ = TimePoint();
   LoopStatistics statistics_;
   bool is_stopping_ = false;
 };

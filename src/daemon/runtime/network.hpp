@@ -21,7 +21,7 @@ class Network {
   /// Returns the descriptors that become readable when receive_datagrams() has work. They never change.
   [[nodiscard]] virtual std::vector<int> get_descriptors() const = 0;
   /// Returns the time at which receive_datagrams() has work even if no descriptor is readable.
-  [[nodiscard]] virtual Deadline get_deadline() const = 0;
+  [[nodiscard]] virtual OptionalTime get_wake_time() const = 0;
   /// Does not block.
   virtual void receive_datagrams(const WallClock& wall_clock, const DatagramHandler& handler) = 0;
 

@@ -31,7 +31,7 @@ bool TaskQueue::run_tasks(TimePoint now) {
   return true;
 }
 
-void TaskQueue::wait_for_input(std::span<const int> descriptors, Deadline deadline) {
+void TaskQueue::wait_for_input(std::span<const int> descriptors, OptionalTime wake_time) {
   {
     const std::scoped_lock lock(mutex_);
     if (!tasks_.empty()) return;
@@ -39,9 +39,9 @@ void TaskQueue::wait_for_input(std::span<const int> descriptors, Deadline deadli
   }
   boost::container::small_vector<pollfd, 8> entries{{event_descriptor_.get(), POLLIN, 0}};
   for (const int descriptor : descriptors) entries.push_back({descriptor, POLLIN, 0});
-  const Duration remaining = deadline ? std::max(*deadline - TimePoint::clock::now(), 0ns) : 0ns;
+  const Duration remaining = wake_time ? std::max(*wake_time - TimePoint::clock::now(), 0ns) : 0ns;
   const timespec timeout{.tv_sec = remaining / 1s, .tv_nsec = (remaining % 1s).count()};
-  ppoll(entries.data(), entries.size(), deadline ? &timeout : nullptr, nullptr);
+  ppoll(entries.data(), entries.size(), wake_time ? &timeout : nullptr, nullptr);
   if (entries.front().revents != 0) {
     eventfd_t count = 0;
     eventfd_read(event_descriptor_.get(), &count);

@@ -48,8 +48,8 @@ class TaskQueue {
 
   /// Returns true if any task ran.
   bool run_tasks(TimePoint now);
-  /// Sleeps until `deadline`, a posted task, or input on one of `descriptors`.
-  void wait_for_input(std::span<const int> descriptors, Deadline deadline);
+  /// Sleeps until `wake_time`, a posted task, or input on one of `descriptors`.
+  void wait_for_input(std::span<const int> descriptors, OptionalTime wake_time);
   void close();
 
  private:

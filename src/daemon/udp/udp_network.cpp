@@ -37,7 +37,7 @@ class UdpNetwork final : public Network, private DatagramSink {
     return descriptors;
   }
 
-  Deadline get_deadline() const override { return std::nullopt; }
+  OptionalTime get_wake_time() const override { return std::nullopt; }
 
   void receive_datagrams(const WallClock& wall_clock, const DatagramHandler& handler) override {
     for (auto& [address, listener] : listeners_) {

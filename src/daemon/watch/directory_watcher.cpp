@@ -46,7 +46,7 @@ class InotifyWatcher final : public DirectoryWatcher, private TreeObserver {
 
  private:
   struct PendingFile {
-    Deadline check_time;  ///< nullopt during a submission.
+    OptionalTime check_time;  ///< nullopt during a submission.
     std::optional<Digest> fingerprint;
     std::optional<TimePoint> unclosed_write_time;
   };
@@ -160,13 +160,13 @@ class InotifyWatcher final : public DirectoryWatcher, private TreeObserver {
               {{"path", settings_.directory + '/' + name}, {"reason", reason}});
   }
 
-  void schedule_check(PendingFiles::iterator file, Deadline time) {
+  void schedule_check(PendingFiles::iterator file, OptionalTime time) {
     if (file->second.check_time) schedule_.erase({*file->second.check_time, file->first});
     file->second.check_time = time;
     if (time) schedule_.emplace(*time, file->first);
   }
 
-  [[nodiscard]] Deadline get_check_time() const {
+  [[nodiscard]] OptionalTime get_check_time() const {
     if (schedule_.empty() || submission_count_ == kMaxSubmissions) return std::nullopt;
     return std::max(schedule_.begin()->first, resume_time_);
   }

@@ -22,7 +22,9 @@ MeshNode::MeshNode(const NodeSettings& settings, const NodeEnvironment& environm
   controller_.set_policy(settings.policy);
 }
 
-Deadline MeshNode::get_deadline() const { return get_earliest(Node::get_deadline(), controller_.get_deadline()); }
+OptionalTime MeshNode::get_wake_time() const {
+  return get_earliest(Node::get_wake_time(), controller_.get_wake_time());
+}
 
 NodeStatistics MeshNode::get_statistics() const {
   NodeStatistics statistics = Node::get_statistics();
@@ -35,7 +37,7 @@ NodeStatistics MeshNode::get_statistics() const {
 }
 
 void MeshNode::poll_controller(TimePoint now) {
-  const bool is_timed = control_timer_ != nullptr && controller_.get_deadline().value_or(TimePoint::max()) <= now;
+  const bool is_timed = control_timer_ != nullptr && controller_.get_wake_time().value_or(TimePoint::max()) <= now;
   if (!is_timed) return controller_.poll(now);
   const std::uint64_t round_count = controller_.get_counters().coordinated_rounds;
   control_timer_->start_interval();

@@ -8,7 +8,7 @@ namespace crossflow {
 
 class MeshNode : public Node, private ControlInputs {
  public:
-  [[nodiscard]] Deadline get_deadline() const override;
+  [[nodiscard]] OptionalTime get_wake_time() const override;
   [[nodiscard]] NodeStatistics get_statistics() const override;
 
  protected:

@@ -38,7 +38,9 @@ void Node::poll_fleet_agent(TimePoint now) {
   if (changes.has_new_revocations) ports_->close_revoked_sessions(now);
 }
 
-Deadline Node::get_deadline() const { return get_earliest(ports_->get_deadline(), fleet_agent_->get_deadline()); }
+OptionalTime Node::get_wake_time() const {
+  return get_earliest(ports_->get_wake_time(), fleet_agent_->get_wake_time());
+}
 
 void Node::set_wall_clock(WallClock wall_clock, TimePoint now) { ports_->set_wall_clock(wall_clock, now); }
 

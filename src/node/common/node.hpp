@@ -31,7 +31,7 @@ struct NodeEnvironment {
 };
 
 /// Performs no I/O, and runs on one thread; `now` must not decrease. A driver delivers all pending datagrams, job
-/// completions and client calls, calls poll() once, and sleeps until get_deadline() or the next input.
+/// completions and client calls, calls poll() once, and sleeps until get_wake_time() or the next input.
 class Node : protected PortObserver {
  public:
   ~Node() override;
@@ -40,7 +40,7 @@ class Node : protected PortObserver {
   void handle_datagram(PortIndex port, ByteView datagram, TimePoint arrival, TimePoint now);
   void poll(TimePoint now, DatagramSink& sink);
   /// Valid after poll(). It may be at or before the time of that poll.
-  [[nodiscard]] virtual Deadline get_deadline() const;
+  [[nodiscard]] virtual OptionalTime get_wake_time() const;
   virtual void set_wall_clock(WallClock wall_clock, TimePoint now);
   /// Replaces NodeSettings::contacts. Has no effect once a signed plan applies.
   void set_configured_contacts(std::vector<PlannedContact> contacts, TimePoint now);

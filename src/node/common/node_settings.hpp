@@ -35,7 +35,7 @@ struct NodeSettings {
   CodingMode coding = CodingMode::Recode;
   Duration round_period = 200ms;
 
-  /// The driver may delay any deadline or received datagram until the next multiple of this interval.
+  /// The driver may delay any wake time or received datagram until the next multiple of this interval.
   Duration poll_interval = 1ms;
   std::uint64_t relay_buffer_bytes = 128 << 20;
   std::uint64_t spool_bytes = 512'000'000'000;

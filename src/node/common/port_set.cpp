@@ -85,11 +85,11 @@ void PortSet::transmit_datagrams(TimePoint now, DatagramSink& sink) {
   }
 }
 
-Deadline PortSet::get_deadline() const {
-  Deadline deadline =
-      get_earliest(get_earliest(plan_update_time_, usability_change_time_), credit_pool_.get_deadline());
-  for (const Port& port : ports_) deadline = get_earliest(deadline, port.link.get_deadline());
-  return deadline;
+OptionalTime PortSet::get_wake_time() const {
+  OptionalTime wake_time =
+      get_earliest(get_earliest(plan_update_time_, usability_change_time_), credit_pool_.get_wake_time());
+  for (const Port& port : ports_) wake_time = get_earliest(wake_time, port.link.get_wake_time());
+  return wake_time;
 }
 
 std::optional<EgressLink> PortSet::get_egress_link(PortIndex port) const {
@@ -169,7 +169,7 @@ void PortSet::apply_contact_plan(TimePoint now) {
       const std::optional<NodeIdentity>& peer = get_status(port).peer;
       if (!peer || (peer->name == contact->peer_name && now >= start)) {
         plan = {contact->send_rate, contact->receive_rate, start,
-                schedule_.is_continued(*contact) ? std::nullopt : Deadline(end)};
+                schedule_.is_continued(*contact) ? std::nullopt : OptionalTime(end)};
       }
     }
     ports_[port].link.set_plan(plan, now);

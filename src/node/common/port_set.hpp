@@ -28,7 +28,7 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
   /// Applies the contact plan and reports changes of usability. Call it before choosing links.
   void update_links(TimePoint now);
   void transmit_datagrams(TimePoint now, DatagramSink& sink);
-  [[nodiscard]] Deadline get_deadline() const;
+  [[nodiscard]] OptionalTime get_wake_time() const;
 
   [[nodiscard]] std::optional<EgressLink> get_egress_link(PortIndex port) const override;
   void send_batch(PortIndex port, SymbolBatch batch, TimePoint now) override;
@@ -73,8 +73,8 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
   std::vector<Port> ports_;
   std::vector<ReceivedMessage> received_messages_;
   std::uint64_t max_buffered_bytes_ = 0;
-  Deadline plan_update_time_;       ///< When a planned contact or a session starts or ends.
-  Deadline usability_change_time_;  ///< Set while update_links() has a change of usability to report.
+  OptionalTime plan_update_time_;       ///< When a planned contact or a session starts or ends.
+  OptionalTime usability_change_time_;  ///< Set while update_links() has a change of usability to report.
 };
 
 }  // namespace crossflow

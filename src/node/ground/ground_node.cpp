@@ -23,8 +23,8 @@ GroundNode::GroundNode(const NodeSettings& settings, const NodeEnvironment& envi
                 derive_seed(environment, SeedLabel::Receiver), now),
       announced_states_(settings.ports.size(), StoreState::Working) {}
 
-Deadline GroundNode::get_deadline() const {
-  return get_earliest(Node::get_deadline(), get_earliest(receiver_.get_deadline(), store_health_.get_deadline()));
+OptionalTime GroundNode::get_wake_time() const {
+  return get_earliest(Node::get_wake_time(), get_earliest(receiver_.get_wake_time(), store_health_.get_wake_time()));
 }
 
 void GroundNode::set_wall_clock(WallClock wall_clock, TimePoint now) {

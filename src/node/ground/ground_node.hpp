@@ -14,7 +14,7 @@ class GroundNode final : public Node {
   static Result<std::unique_ptr<GroundNode>> open(const NodeSettings& settings, const NodeEnvironment& environment,
                                                   DeliveryStore& store, ReceiverObserver* observer, TimePoint now);
 
-  [[nodiscard]] Deadline get_deadline() const override;
+  [[nodiscard]] OptionalTime get_wake_time() const override;
   void set_wall_clock(WallClock wall_clock, TimePoint now) override;
   [[nodiscard]] NodeStatistics get_statistics() const override;
 

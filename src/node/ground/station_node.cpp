@@ -14,7 +14,9 @@ Result<std::unique_ptr<StationNode>> StationNode::open(const NodeSettings& setti
 StationNode::StationNode(const NodeSettings& settings, const NodeEnvironment& environment, TimePoint now)
     : MeshNode(settings, environment, now), forwarder_(settings.ports.size(), get_ports(), selector_) {}
 
-Deadline StationNode::get_deadline() const { return get_earliest(MeshNode::get_deadline(), forwarder_.get_deadline()); }
+OptionalTime StationNode::get_wake_time() const {
+  return get_earliest(MeshNode::get_wake_time(), forwarder_.get_wake_time());
+}
 
 void StationNode::poll_role(TimePoint now) {
   poll_controller(now);

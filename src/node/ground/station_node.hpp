@@ -11,7 +11,7 @@ class StationNode final : public MeshNode {
   static Result<std::unique_ptr<StationNode>> open(const NodeSettings& settings, const NodeEnvironment& environment,
                                                    TimePoint now);
 
-  [[nodiscard]] Deadline get_deadline() const override;
+  [[nodiscard]] OptionalTime get_wake_time() const override;
 
  private:
   StationNode(const NodeSettings& settings, const NodeEnvironment& environment, TimePoint now);

@@ -14,7 +14,7 @@ void StoreHealth::update_state(const ReceiverCounters& counters, TimePoint now) 
   const bool is_expired = is_due && state_ == StoreState::Stalled && !has_failed_store;
   if (has_progress || !is_waiting || !change_time_ || is_expired) {
     state_ = StoreState::Working;
-    change_time_ = is_waiting ? Deadline(now + kStallTimeout) : std::nullopt;
+    change_time_ = is_waiting ? OptionalTime(now + kStallTimeout) : std::nullopt;
   } else if (is_due) {
     state_ = StoreState::Stalled;
     change_time_ = now + kMaxStallDuration;

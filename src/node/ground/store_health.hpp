@@ -18,11 +18,11 @@ class StoreHealth {
 
   void update_state(const ReceiverCounters& counters, TimePoint now);
   [[nodiscard]] StoreState get_state() const { return state_; }
-  [[nodiscard]] Deadline get_deadline() const { return change_time_; }
+  [[nodiscard]] OptionalTime get_wake_time() const { return change_time_; }
 
  private:
   StoreState state_ = StoreState::Working;
-  Deadline change_time_;
+  OptionalTime change_time_;
   std::uint64_t stored_segments_ = 0;
 };
 

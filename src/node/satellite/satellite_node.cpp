@@ -54,10 +54,10 @@ SatelliteNode::SatelliteNode(const NodeSettings& settings, const NodeEnvironment
 
 SatelliteNode::~SatelliteNode() = default;
 
-Deadline SatelliteNode::get_deadline() const {
-  Deadline deadline = get_earliest(MeshNode::get_deadline(), sender_->get_deadline());
-  if (transmit_start_) deadline = get_earliest(deadline, wall_clock_.to_time_point(*transmit_start_));
-  return get_earliest(deadline, forwarder_->get_deadline());
+OptionalTime SatelliteNode::get_wake_time() const {
+  OptionalTime wake_time = get_earliest(MeshNode::get_wake_time(), sender_->get_wake_time());
+  if (transmit_start_) wake_time = get_earliest(wake_time, wall_clock_.to_time_point(*transmit_start_));
+  return get_earliest(wake_time, forwarder_->get_wake_time());
 }
 
 void SatelliteNode::set_wall_clock(WallClock wall_clock, TimePoint now) {

@@ -34,7 +34,7 @@ class SatelliteNode final : public MeshNode, private RoutingPlan {
                                                      TimePoint now);
   ~SatelliteNode() override;
 
-  [[nodiscard]] Deadline get_deadline() const override;
+  [[nodiscard]] OptionalTime get_wake_time() const override;
   void set_wall_clock(WallClock wall_clock, TimePoint now) override;
   /// Replaces NodeSettings::transmit_start.
   void set_transmit_start(std::optional<WallTime> time) { transmit_start_ = time; }

@@ -92,8 +92,8 @@ void EmulatedNetwork::receive_datagrams(const WallClock& wall_clock, const Datag
     if (batches.size() < slots_.size()) break;
   }
   deliver_due_datagrams(wall_clock, TimePoint::clock::now(), handler);
-  deadline_.reset();
-  if (!held_batches_.empty()) deadline_ = held_batches_.begin()->first - wall_clock.offset;
+  wake_time_.reset();
+  if (!held_batches_.empty()) wake_time_ = held_batches_.begin()->first - wall_clock.offset;
 }
 
 void EmulatedNetwork::hold_batch(ReceivedBatch& slot) {

@@ -45,7 +45,7 @@ class EmulatedNetwork final : public Network, private DatagramSink {
   void set_links(EmulatedLinks links);
 
   [[nodiscard]] std::vector<int> get_descriptors() const override { return {socket_->get_descriptor()}; }
-  [[nodiscard]] Deadline get_deadline() const override { return deadline_; }
+  [[nodiscard]] OptionalTime get_wake_time() const override { return wake_time_; }
   void receive_datagrams(const WallClock& wall_clock, const DatagramHandler& handler) override;
   DatagramSink& get_sink(WallTime now) override;
   void flush_datagrams() override;
@@ -79,7 +79,7 @@ class EmulatedNetwork final : public Network, private DatagramSink {
   std::multimap<TimePoint, HeldBatch> held_batches_;  // Keyed by the arrival of the next datagram.
   std::size_t held_bytes_ = 0;
   std::vector<std::unique_ptr<std::uint8_t[]>> free_buffers_;
-  Deadline deadline_;
+  OptionalTime wake_time_;
 };
 
 }  // namespace crossflow

@@ -74,8 +74,8 @@ Result<> LauncherLoop::finish_tasks(const std::function<bool()>& condition) {
     completions_.run_tasks(now);
     while (!timers_.empty() && timers_.begin()->first <= now) timers_.extract(timers_.begin()).mapped()();
     if (!status_ || condition()) return status_;
-    completions_.wait_for_input(descriptors_,
-                                get_earliest(now + kMaxSleep, timers_.empty() ? Deadline() : timers_.begin()->first));
+    completions_.wait_for_input(
+        descriptors_, get_earliest(now + kMaxSleep, timers_.empty() ? OptionalTime() : timers_.begin()->first));
   }
 }
 

@@ -1,8 +1,8 @@
 #include "testbed/fault_trials/fault_trial.hpp"
 
 #include "node/satellite/satellite_node.hpp"
-#include "testbed/fault_trials/random_plan.hpp"
 #include "testbed/fault_trials/random_scenario.hpp"
+#include "testbed/fault_trials/random_setup.hpp"
 #include "testbed/run_record/promise_checker.hpp"
 
 namespace crossflow {
@@ -86,9 +86,9 @@ std::string format_final_state(Simulation& simulation, const RunRecord& record) 
 
 TrialResult run_fault_trial(std::uint64_t seed) {
   Scenario scenario = make_random_scenario(seed);
-  RandomPlan random_plan = make_random_plan(scenario);
-  TrialResult result{.log = format_random_plan(scenario, random_plan)};
-  Simulation simulation(scenario, std::move(random_plan.plan));
+  RandomSetup random_setup = make_random_setup(scenario);
+  TrialResult result{.log = format_random_setup(scenario, random_setup)};
+  Simulation simulation(scenario, std::move(random_setup.setup));
   const RunRecord record = simulation.finish_run();
 
   result.violations = record.violations;
@@ -97,7 +97,7 @@ TrialResult run_fault_trial(std::uint64_t seed) {
   result.counts = simulation.get_fault_counts();
   for (std::size_t index = 0; index < kLinkFaultKindCount; ++index) {
     const auto kind = static_cast<LinkFaultKind>(index);
-    result.counts.emplace(to_string(kind), std::ranges::count(random_plan.link_faults, kind, &LinkFault::kind));
+    result.counts.emplace(to_string(kind), std::ranges::count(random_setup.link_faults, kind, &LinkFault::kind));
   }
   count_recovery_paths(record, result.counts);
   result.recovery_s = simulation.get_time_s() - scenario.duration_s;

@@ -9,7 +9,7 @@ struct TrialResult {
   std::vector<Violation> violations;
   FaultCounts counts;     ///< The faults that took effect, and the recovery paths that ran.
   double recovery_s = 0;  ///< From the end of the fault period to the last final answer.
-  std::string log;        ///< The plan, each file's history and each node's final state.
+  std::string log;        ///< The setup, each file's history and each node's final state.
 };
 
 /// Thread-safe. The result depends only on `seed`.

@@ -44,11 +44,11 @@ void split_intervals(std::vector<LinkInterval>& intervals, TimePoint time) {
   intervals.push_back(second);
 }
 
-void impair_links(SimulationPlan& plan, const LinkFault& fault, TimePoint start, TimePoint end) {
-  for (NodeIndex node = 0; node < plan.hosts.size(); ++node) {
+void impair_links(SimulationSetup& setup, const LinkFault& fault, TimePoint start, TimePoint end) {
+  for (NodeIndex node = 0; node < setup.hosts.size(); ++node) {
     const bool is_inside = fault.nodes.contains(node);
     if (fault.kind == LinkFaultKind::OneWayOutage && !is_inside) continue;
-    for (SimulatedPort& port : plan.hosts[node].ports) {
+    for (SimulatedPort& port : setup.hosts[node].ports) {
       split_intervals(port.intervals, start);
       split_intervals(port.intervals, end);
       for (LinkInterval& interval : port.intervals) {
@@ -71,13 +71,13 @@ std::string_view to_string(LinkFaultKind kind) {
   return kNames[static_cast<std::size_t>(kind)];
 }
 
-void add_link_fault(SimulationPlan& plan, const LinkFault& fault) {
+void add_link_fault(SimulationSetup& setup, const LinkFault& fault) {
   const TimePoint end = fault.start + fault.duration;
-  if (fault.kind != LinkFaultKind::Flapping) return impair_links(plan, fault, fault.start, end);
+  if (fault.kind != LinkFaultKind::Flapping) return impair_links(setup, fault, fault.start, end);
   const Duration outage =
       std::max<Duration>(10ms, from_seconds(to_seconds(fault.duration) / (5 + 20 * fault.severity)));
   for (TimePoint start = fault.start; start < end; start += 2 * outage) {
-    impair_links(plan, fault, start, std::min(end, start + outage));
+    impair_links(setup, fault, start, std::min(end, start + outage));
   }
 }
 

@@ -1,4 +1,4 @@
-// Timed faults of links, applied by editing the link intervals of a simulation plan.
+// Timed faults of links, applied by editing the link intervals of a simulation setup.
 #pragma once
 
 #include <set>
@@ -33,6 +33,6 @@ struct LinkFault {
   double severity = 1;  ///< From 0 to 1.
 };
 
-void add_link_fault(SimulationPlan& plan, const LinkFault& fault);
+void add_link_fault(SimulationSetup& setup, const LinkFault& fault);
 
 }  // namespace crossflow

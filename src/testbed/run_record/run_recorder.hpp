@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "testbed/run_record/run_observations.hpp"
+#include "transfer/ground/receiver.hpp"
 
 namespace crossflow {
 

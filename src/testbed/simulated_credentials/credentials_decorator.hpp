@@ -30,7 +30,7 @@ class CredentialsDecorator : public Credentials {
 
     void handle_datagram(ByteView datagram, TimePoint now) override { inner_->handle_datagram(datagram, now); }
     std::optional<Bytes> poll_datagram(TimePoint now) override { return inner_->poll_datagram(now); }
-    [[nodiscard]] Deadline get_deadline() const override { return inner_->get_deadline(); }
+    [[nodiscard]] OptionalTime get_wake_time() const override { return inner_->get_wake_time(); }
     [[nodiscard]] HandshakeState get_state() const override { return inner_->get_state(); }
     [[nodiscard]] const Error& get_error() const override { return inner_->get_error(); }
     SessionKeys take_session_keys() override { return credentials_.replace_ciphers(inner_->take_session_keys()); }

@@ -50,11 +50,11 @@ Result<bool> simulate_scenario(const SimulateOptions& options) {
   const TimePoint start = std::chrono::steady_clock::now();
   ASSIGN_OR_RETURN(const Scenario scenario, read_scenario(options.run.scenario_directory, options.run.overrides));
   ASSIGN_OR_RETURN(const FileDescriptor lock, claim_run_directory(options.run.output_directory));
-  SimulationPlan plan = make_simulation_plan(scenario, options.run.protocol, options.has_payload);
-  plan.thread_count = options.thread_count.value_or(select_thread_count(scenario));
-  plan.description.figures.emplace_back("thread_count", std::uint64_t{plan.thread_count});
+  SimulationSetup setup = make_simulation_setup(scenario, options.run.protocol, options.has_payload);
+  setup.thread_count = options.thread_count.value_or(select_thread_count(scenario));
+  setup.description.figures.emplace_back("thread_count", std::uint64_t{setup.thread_count});
 
-  Simulation simulation(scenario, std::move(plan));
+  Simulation simulation(scenario, std::move(setup));
   const std::string heap_table =
       run_to_end(simulation, scenario, !options.run.is_quiet && ::isatty(STDERR_FILENO) != 0);
   const double cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;

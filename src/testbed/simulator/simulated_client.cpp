@@ -60,8 +60,8 @@ void SimulatedClient::send_requests(TimePoint process_time, WallTime wall_time) 
   }
 }
 
-Deadline SimulatedClient::get_deadline() const {
-  return due_requests_.empty() ? Deadline() : due_requests_.begin()->first;
+OptionalTime SimulatedClient::get_wake_time() const {
+  return due_requests_.empty() ? OptionalTime() : due_requests_.begin()->first;
 }
 
 void SimulatedClient::submit_file(std::size_t index, WallTime wall_time) {

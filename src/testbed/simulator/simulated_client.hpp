@@ -36,7 +36,7 @@ class SimulatedClient {
   void set_time(TimePoint now) { now_ = now; }
   /// Starts the requests that are due. Requires a process, whose clocks are `process_time` and `wall_time`.
   void send_requests(TimePoint process_time, WallTime wall_time);
-  [[nodiscard]] Deadline get_deadline() const;
+  [[nodiscard]] OptionalTime get_wake_time() const;
   [[nodiscard]] bool has_requested_cancel(RowIndex row) const { return cancelled_rows_.contains(row); }
 
   /// The caller clears these lists.

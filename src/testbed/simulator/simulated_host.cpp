@@ -80,9 +80,9 @@ void SimulatedHost::run_process(std::span<const NetworkInterface::ReceivedDatagr
   node.poll(process_time, interface_.start_sending(now_, pool));
   interface_.finish_sending();
 
-  const Deadline deadline = get_earliest(node.get_deadline(), process_->executor->get_deadline());
+  const OptionalTime wake_time = get_earliest(node.get_wake_time(), process_->executor->get_wake_time());
   wake_time_ =
-      std::min(deadline ? *deadline - offset : TimePoint::max(), client_.get_deadline().value_or(TimePoint::max()));
+      std::min(wake_time ? *wake_time - offset : TimePoint::max(), client_.get_wake_time().value_or(TimePoint::max()));
 }
 
 Result<> SimulatedHost::start_process(TimePoint now) {

@@ -12,6 +12,7 @@
 #include "testbed/simulator/memory_faults.hpp"
 #include "testbed/simulator/network_interface.hpp"
 #include "testbed/simulator/simulated_client.hpp"
+#include "transfer/ground/receiver.hpp"
 
 namespace crossflow {
 

@@ -25,8 +25,8 @@ SimulatedFault make_fault(const ScenarioFault& fault) {
 
 }  // namespace
 
-SimulationPlan make_simulation_plan(const Scenario& scenario, const ProtocolOptions& protocol, bool has_payload) {
-  SimulationPlan plan{{.command = "simulate", .protocol = protocol, .has_payload = has_payload}};
+SimulationSetup make_simulation_setup(const Scenario& scenario, const ProtocolOptions& protocol, bool has_payload) {
+  SimulationSetup setup{{.command = "simulate", .protocol = protocol, .has_payload = has_payload}};
   std::vector<NodeSettings> settings =
       derive_node_settings(scenario, protocol, kSimulatedWallClock.to_wall_time(to_virtual_time(0)));
   const std::vector<std::vector<PortLink>> links = derive_port_links(scenario);
@@ -34,28 +34,28 @@ SimulationPlan make_simulation_plan(const Scenario& scenario, const ProtocolOpti
     HostSettings host{.identity = scenario.get_identity(node), .node = std::move(settings[node])};
     host.node.symbol_format.has_payload = has_payload;
     host.ports = make_ports(host.node.ports.size(), links[node]);
-    plan.hosts.push_back(std::move(host));
+    setup.hosts.push_back(std::move(host));
   }
   for (RowIndex row = 0; row < scenario.transfers.size(); ++row) {
-    if (scenario.is_submitted(row)) plan.hosts[scenario.transfers[row].node].submissions.push_back({row});
+    if (scenario.is_submitted(row)) setup.hosts[scenario.transfers[row].node].submissions.push_back({row});
   }
-  std::ranges::transform(scenario.faults, std::back_inserter(plan.faults), make_fault);
-  return plan;
+  std::ranges::transform(scenario.faults, std::back_inserter(setup.faults), make_fault);
+  return setup;
 }
 
-Simulation::Simulation(const Scenario& scenario, SimulationPlan plan)
+Simulation::Simulation(const Scenario& scenario, SimulationSetup setup)
     : scenario_(scenario),
-      description_(std::move(plan.description)),
-      audits_every_step_(plan.audits_every_step),
-      poll_interval_(plan.hosts.at(0).node.poll_interval),
+      description_(std::move(setup.description)),
+      audits_every_step_(setup.audits_every_step),
+      poll_interval_(setup.hosts.at(0).node.poll_interval),
       now_(to_virtual_time(-kWarmUpSeconds) - poll_interval_),
       recorder_(scenario),
       store_disk_(scenario.seed),
       environment_{scenario, store_disk_, recorder_},
-      constellation_(std::move(plan.hosts), environment_, plan.thread_count),
+      constellation_(std::move(setup.hosts), environment_, setup.thread_count),
       store_(environment_, description_.has_payload),
       sources_(environment_, constellation_, store_, description_.has_payload),
-      injector_(std::move(plan.faults), constellation_, sources_, scenario.seed) {}
+      injector_(std::move(setup.faults), constellation_, sources_, scenario.seed) {}
 
 void Simulation::run_until(double time_s) {
   while (now_ < to_virtual_time(time_s) && !is_finished()) run_step();

@@ -8,7 +8,7 @@ namespace crossflow {
 
 /// Everything that determines a simulation besides its scenario. Fault trials and tests edit it to get what the
 /// scenario format cannot state.
-struct SimulationPlan {
+struct SimulationSetup {
   RunDescription description;
   std::vector<HostSettings> hosts;  ///< Indexed by NodeIndex.
   std::vector<SimulatedFault> faults;
@@ -19,14 +19,14 @@ struct SimulationPlan {
   bool audits_every_step = false;
 };
 
-SimulationPlan make_simulation_plan(const Scenario& scenario, const ProtocolOptions& protocol = {},
-                                    bool has_payload = true);
+SimulationSetup make_simulation_setup(const Scenario& scenario, const ProtocolOptions& protocol = {},
+                                      bool has_payload = true);
 
-/// The same scenario and plan always give the same observations, whatever the thread count.
+/// The same scenario and setup always give the same observations, whatever the thread count.
 class Simulation {
  public:
   /// `scenario` must outlive the simulation and its record.
-  Simulation(const Scenario& scenario, SimulationPlan plan);
+  Simulation(const Scenario& scenario, SimulationSetup setup);
 
   /// Returns early once is_finished().
   void run_until(double time_s);

@@ -22,7 +22,7 @@ bool VirtualExecutor::advance_job(TimePoint now) {
   return true;
 }
 
-Deadline VirtualExecutor::get_deadline() const { return jobs_.empty() ? Deadline() : jobs_.begin()->first; }
+OptionalTime VirtualExecutor::get_wake_time() const { return jobs_.empty() ? OptionalTime() : jobs_.begin()->first; }
 
 Duration VirtualExecutor::draw_delay() {
   // Like disk latency, most delays are far below the maximum.

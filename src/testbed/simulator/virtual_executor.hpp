@@ -19,7 +19,7 @@ class VirtualExecutor final : public Executor {
   void set_max_delay(Duration max_delay) { max_delay_ = max_delay; }
   /// Runs or completes one due job. Returns false if none is due. Later submissions are dated `now`.
   bool advance_job(TimePoint now);
-  [[nodiscard]] Deadline get_deadline() const;
+  [[nodiscard]] OptionalTime get_wake_time() const;
 
  private:
   struct PendingJob {

@@ -96,15 +96,15 @@ std::set<DeliveryKey> AssemblyTable::poll(TimePoint now) {
   return idle_files;
 }
 
-Deadline AssemblyTable::get_deadline() const {
-  return get_earliest(get_scratch_job_time(), entries_.empty() ? Deadline() : expiry_check_time_);
+OptionalTime AssemblyTable::get_wake_time() const {
+  return get_earliest(get_scratch_job_time(), entries_.empty() ? OptionalTime() : expiry_check_time_);
 }
 
 std::uint64_t& AssemblyTable::get_byte_gauge(const Entry& entry) {
   return entry.is_counted_as_backlog ? counters_.store_backlog_bytes : counters_.assembly_bytes;
 }
 
-Deadline AssemblyTable::get_scratch_job_time() const {
+OptionalTime AssemblyTable::get_scratch_job_time() const {
   const bool has_work =
       !is_directory_ready_ || !obsolete_paths_.empty() || counters_.assembly_bytes > settings_.max_assembly_bytes;
   return has_work ? earliest_scratch_job_time_ : std::nullopt;
@@ -119,26 +119,26 @@ std::vector<AssemblyTable::Entry*> AssemblyTable::list_incomplete_entries() {
   return incomplete;
 }
 
-std::vector<AssemblyTable::Spill> AssemblyTable::plan_spills() {
+std::vector<AssemblyTable::Spill> AssemblyTable::select_spills() {
   std::vector<Spill> spills;
   if (counters_.assembly_bytes <= settings_.max_assembly_bytes) return spills;
   // The oldest streams are the slowest, so they are the least likely to be read back soon.
   std::uint64_t remaining_bytes = counters_.assembly_bytes;
   for (Entry* entry : list_incomplete_entries()) {
     if (remaining_bytes <= settings_.max_assembly_bytes / 8 * 7) break;
-    SpillPlan plan = entry->assembly->plan_spill();
-    if (plan.symbols.empty()) continue;
-    remaining_bytes -= plan.symbols.size() * settings_.symbol_format.get_symbol_bytes();
+    SpillSelection selection = entry->assembly->select_spill();
+    if (selection.symbols.empty()) continue;
+    remaining_bytes -= selection.symbols.size() * settings_.symbol_format.get_symbol_bytes();
     entry->has_scratch_file = true;
-    spills.push_back({entry->assembly, get_scratch_path(*entry), std::move(plan)});
+    spills.push_back({entry->assembly, get_scratch_path(*entry), std::move(selection)});
   }
   return spills;
 }
 
 void AssemblyTable::start_scratch_job() {
   earliest_scratch_job_time_.reset();
-  auto job =
-      std::make_shared<ScratchJob>(ScratchJob{!is_directory_ready_, std::exchange(obsolete_paths_, {}), plan_spills()});
+  auto job = std::make_shared<ScratchJob>(
+      ScratchJob{!is_directory_ready_, std::exchange(obsolete_paths_, {}), select_spills()});
   executor_.submit_work(
       [this, job] { return run_scratch_job(*job); },
       [this, job](const Result<>& result, TimePoint now) { finish_scratch_job(std::move(*job), result, now); });
@@ -158,7 +158,7 @@ Result<> AssemblyTable::run_scratch_job(const ScratchJob& job) const {
   // No sync: a restart discards the files, and the hash check covers what is read back.
   for (const Spill& spill : job.spills) {
     ASSIGN_OR_RETURN(const std::unique_ptr<File> file, scratch_.open_file(spill.path, OpenMode::Create));
-    RETURN_IF_ERROR(file->write_vectored(spill.plan.scratch_offset, spill.plan.symbols));
+    RETURN_IF_ERROR(file->write_vectored(spill.selection.scratch_offset, spill.selection.symbols));
   }
   return removal_result;
 }
@@ -171,8 +171,8 @@ void AssemblyTable::finish_scratch_job(ScratchJob job, const Result<>& result, T
   }
   is_directory_ready_ = true;
   for (const Spill& spill : job.spills) {
-    spill.assembly->finish_spill(spill.plan);
-    counters_.spilled_bytes += spill.plan.symbols.size() * settings_.symbol_format.get_symbol_bytes();
+    spill.assembly->finish_spill(spill.selection);
+    counters_.spilled_bytes += spill.selection.symbols.size() * settings_.symbol_format.get_symbol_bytes();
     if (Entry* entry = find_entry(spill.assembly->get_stream_id())) update_entry(*entry);
   }
 }

@@ -46,13 +46,13 @@ class AssemblyTable {
 
   /// Returns the files of streams that have become idle. They may have been released or cancelled at another node.
   [[nodiscard]] std::set<DeliveryKey> poll(TimePoint now);
-  [[nodiscard]] Deadline get_deadline() const;
+  [[nodiscard]] OptionalTime get_wake_time() const;
 
  private:
   struct Spill {
     std::shared_ptr<StreamAssembly> assembly;
     std::string path;
-    SpillPlan plan;
+    SpillSelection selection;
   };
   /// One runs at a time, so a removal never overtakes a write to the same file.
   struct ScratchJob {
@@ -62,10 +62,10 @@ class AssemblyTable {
   };
 
   std::uint64_t& get_byte_gauge(const Entry& entry);
-  [[nodiscard]] Deadline get_scratch_job_time() const;
+  [[nodiscard]] OptionalTime get_scratch_job_time() const;
   /// Returns the streams that are not decoded, oldest first.
   std::vector<Entry*> list_incomplete_entries();
-  std::vector<Spill> plan_spills();
+  std::vector<Spill> select_spills();
   void start_scratch_job();
   [[nodiscard]] Result<> run_scratch_job(const ScratchJob& job) const;
   void finish_scratch_job(ScratchJob job, const Result<>& result, TimePoint now);
@@ -83,7 +83,7 @@ class AssemblyTable {
   TimePoint expiry_check_time_;
   bool is_directory_ready_ = false;
   std::vector<std::string> obsolete_paths_;
-  Deadline earliest_scratch_job_time_;  ///< nullopt while a job runs.
+  OptionalTime earliest_scratch_job_time_;  ///< nullopt while a job runs.
 };
 
 }  // namespace crossflow

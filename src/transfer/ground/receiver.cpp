@@ -121,11 +121,11 @@ class Receiver::Implementation final : public StoreListener {
     finished_.end_deferrals(store_index, now);
   }
 
-  void on_inquiry_finished(const FileInquiry& inquiry, const Result<FileProgress>& result, TimePoint now) override {
-    if (result && result->outcome) return finish_file(inquiry.source, inquiry.key, *result, now);
-    if (!inquiry.source) return;
-    if (!result) return outbox_.add_store_notice(*inquiry.source);
-    outbox_.add_file_report(*inquiry.source, make_file_report(inquiry.query_id, result->stored_segments));
+  void on_query_finished(const StoreQuery& query, const Result<FileProgress>& result, TimePoint now) override {
+    if (result && result->outcome) return finish_file(query.source, query.key, *result, now);
+    if (!query.source) return;
+    if (!result) return outbox_.add_store_notice(*query.source);
+    outbox_.add_file_report(*query.source, make_file_report(query.query_id, result->stored_segments));
   }
 
  private:
@@ -165,8 +165,7 @@ class Receiver::Implementation final : public StoreListener {
         outbox_.add_deferral(source, query.query_id());
         if (!query.file().is_cancellation()) return {};  // A cancellation can free a full store.
       }
-      scheduler_.add_inquiry(
-          {source, query.query_id(), {std::move(key), manifest_hash}, query.file().is_cancellation()});
+      scheduler_.add_query({source, query.query_id(), {std::move(key), manifest_hash}, query.file().is_cancellation()});
     }
     return {};
   }
@@ -261,15 +260,15 @@ void Receiver::handle_queries(const ReturnRoute& route, std::vector<Bytes> paylo
 
 void Receiver::poll(TimePoint now) {
   for (const DeliveryKey& key : implementation_->assemblies_.poll(now)) {
-    implementation_->scheduler_.add_inquiry({.key = key});
+    implementation_->scheduler_.add_query({.key = key});
   }
   implementation_->scheduler_.poll(now, implementation_->settings_.wall_clock.to_wall_time(now));
 }
 
 std::optional<GroundReply> Receiver::poll_reply() { return implementation_->outbox_.poll_reply(); }
 
-Deadline Receiver::get_deadline() const {
-  return get_earliest(implementation_->assemblies_.get_deadline(), implementation_->scheduler_.get_deadline());
+OptionalTime Receiver::get_wake_time() const {
+  return get_earliest(implementation_->assemblies_.get_wake_time(), implementation_->scheduler_.get_wake_time());
 }
 
 bool Receiver::is_backlogged() const {

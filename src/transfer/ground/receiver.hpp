@@ -73,7 +73,7 @@ class Receiver {
   /// Runs the timers and starts store operations. Call it in every poll of the node, then poll_reply() until nullopt.
   void poll(TimePoint now);
   std::optional<GroundReply> poll_reply();
-  [[nodiscard]] Deadline get_deadline() const;
+  [[nodiscard]] OptionalTime get_wake_time() const;
 
   /// True while a store is too slow or all are down. The node then withholds credit from the stations.
   [[nodiscard]] bool is_backlogged() const;

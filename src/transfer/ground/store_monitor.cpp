@@ -21,7 +21,7 @@ void StoreMonitor::record_job_start(std::size_t store_index, TimePoint now) {
 
 void StoreMonitor::record_job_finish(std::size_t store_index, TimePoint now) {
   State& state = states_[store_index];
-  state.stall_time = --state.job_count > 0 && states_.size() > 1 ? now + kStallTimeout : Deadline();
+  state.stall_time = --state.job_count > 0 && states_.size() > 1 ? now + kStallTimeout : OptionalTime();
   if (state.is_probing) state.probe_time = now + state.probe_timeout;
 }
 
@@ -56,11 +56,11 @@ void StoreMonitor::poll(TimePoint now) {
   }
 }
 
-Deadline StoreMonitor::get_deadline() const {
-  Deadline deadline;
+OptionalTime StoreMonitor::get_wake_time() const {
+  OptionalTime wake_time;
   for (const State& state : states_)
-    deadline = get_earliest(deadline, get_earliest(state.probe_time, state.stall_time));
-  return deadline;
+    wake_time = get_earliest(wake_time, get_earliest(state.probe_time, state.stall_time));
+  return wake_time;
 }
 
 std::size_t StoreMonitor::count_failed_stores() const {
@@ -80,7 +80,7 @@ void StoreMonitor::start_probe(std::size_t store_index, TimePoint now) {
                           if (result)
                             state.probe_timeout = std::clamp(finish_time - now, kMinProbeTimeout, kMaxProbeTimeout);
                           state.probe_time =
-                              state.probe_timeout > kMinProbeTimeout ? finish_time + kProbeInterval : Deadline();
+                              state.probe_timeout > kMinProbeTimeout ? finish_time + kProbeInterval : OptionalTime();
                           record_probe(probe, result, finish_time);
                           if (state.health != Health::Working) state.probe_time = finish_time + kProbeInterval;
                         });

@@ -32,7 +32,7 @@ class StoreMonitor {
   void request_probe(StoreProbe probe, TimePoint now);
 
   void poll(TimePoint now);
-  [[nodiscard]] Deadline get_deadline() const;
+  [[nodiscard]] OptionalTime get_wake_time() const;
   [[nodiscard]] bool is_failed(std::size_t store_index) const { return states_[store_index].health == Health::Failed; }
   [[nodiscard]] std::size_t count_failed_stores() const;
 
@@ -49,10 +49,10 @@ class StoreMonitor {
     Health health = Health::Working;
     std::uint64_t probe_bytes = 1;
     bool is_probing = false;
-    Deadline probe_time;  ///< The start of the next probe, or the timeout of the running one.
+    OptionalTime probe_time;  ///< The start of the next probe, or the timeout of the running one.
     Duration probe_timeout = kMinProbeTimeout;
     std::size_t job_count = 0;
-    Deadline stall_time;  ///< When a probe is requested unless a job finishes.
+    OptionalTime stall_time;  ///< When a probe is requested unless a job finishes.
   };
 
   void start_probe(std::size_t store_index, TimePoint now);

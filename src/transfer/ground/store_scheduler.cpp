@@ -45,34 +45,34 @@ void StoreScheduler::add_segment(const std::shared_ptr<const StreamAssembly>& as
       .tasks.emplace(now, SegmentTask{assembly, std::move(scratch_path)});
 }
 
-void StoreScheduler::add_inquiry(FileInquiry inquiry) {
-  InquiryQueue& queue = queues_[store_.get_store_index(inquiry.key.file)].inquiries;
-  queue.add_inquiry(std::move(inquiry));
+void StoreScheduler::add_query(StoreQuery query) {
+  QueryQueue& queue = queues_[store_.get_store_index(query.key.file)].queries;
+  queue.add_query(std::move(query));
 }
 
 void StoreScheduler::poll(TimePoint now, WallTime wall_time) {
   monitor_.poll(now);
   for (std::size_t index = 0; index < queues_.size(); ++index) {
     StoreQueues& queues = queues_[index];
-    while (queues.inquiries.can_start_job()) start_inquiry_job(index, queues.inquiries, now, wall_time);
+    while (queues.queries.can_start_job()) start_query_job(index, queues.queries, now, wall_time);
     if (monitor_.is_failed(index)) continue;
     for (SegmentQueue* queue : {&queues.small_files, &queues.large_segments}) {
       while (queue->get_start_time().value_or(TimePoint::max()) <= now)
         start_segment_job(index, *queue, now, wall_time);
     }
-    while (queues.commits.can_start_job()) start_inquiry_job(index, queues.commits, now, wall_time);
+    while (queues.commits.can_start_job()) start_query_job(index, queues.commits, now, wall_time);
   }
   if (collection_time_ && *collection_time_ <= now) start_collection_job(wall_time);
 }
 
-Deadline StoreScheduler::get_deadline() const {
-  Deadline deadline = get_earliest(collection_time_, monitor_.get_deadline());
+OptionalTime StoreScheduler::get_wake_time() const {
+  OptionalTime wake_time = get_earliest(collection_time_, monitor_.get_wake_time());
   for (std::size_t index = 0; index < queues_.size(); ++index) {
     if (monitor_.is_failed(index)) continue;
     for (const SegmentQueue* queue : {&queues_[index].small_files, &queues_[index].large_segments})
-      deadline = get_earliest(deadline, queue->get_start_time());
+      wake_time = get_earliest(wake_time, queue->get_start_time());
   }
-  return deadline;
+  return wake_time;
 }
 
 void StoreScheduler::handle_store_change(std::size_t store_index, const Error* error, TimePoint now) {
@@ -184,9 +184,8 @@ std::size_t StoreScheduler::get_store_index(const StreamAssembly& assembly) cons
   return store_.get_store_index(assembly.get_header()->key.file);
 }
 
-void StoreScheduler::start_inquiry_job(std::size_t store_index, InquiryQueue& queue, TimePoint now,
-                                       WallTime wall_time) {
-  const auto batch = std::make_shared<std::vector<FileInquiry>>(queue.start_job());
+void StoreScheduler::start_query_job(std::size_t store_index, QueryQueue& queue, TimePoint now, WallTime wall_time) {
+  const auto batch = std::make_shared<std::vector<StoreQuery>>(queue.start_job());
   const bool may_commit = &queue == &queues_[store_index].commits;
   monitor_.record_job_start(store_index, now);
   executor_.submit_work(
@@ -194,10 +193,10 @@ void StoreScheduler::start_inquiry_job(std::size_t store_index, InquiryQueue& qu
         std::vector<Result<FileProgress>> results;
         // After Unavailable the store is not called, because every call would wait for the same timeout.
         Result<> store_state;
-        for (const FileInquiry& inquiry : *batch) {
+        for (const StoreQuery& query : *batch) {
           const Result<FileProgress>& result = results.emplace_back(store_state.and_then([&] {
-            return inquiry.is_cancellation ? protocol_.cancel_file(inquiry.key)
-                                           : protocol_.query_file(inquiry.key, may_commit, wall_time);
+            return query.is_cancellation ? protocol_.cancel_file(query.key)
+                                         : protocol_.query_file(query.key, may_commit, wall_time);
           }));
           if (!result && result.error().code == ErrorCode::Unavailable)
             store_state = tl::make_unexpected(result.error());
@@ -209,21 +208,21 @@ void StoreScheduler::start_inquiry_job(std::size_t store_index, InquiryQueue& qu
         queue.finish_job();
         monitor_.record_job_finish(store_index, finish_time);
         for (std::size_t index = 0; index < batch->size(); ++index)
-          finish_inquiry((*batch)[index], results[index], may_commit, finish_time);
+          finish_query((*batch)[index], results[index], may_commit, finish_time);
       });
 }
 
-void StoreScheduler::finish_inquiry(const FileInquiry& inquiry, const Result<FileProgress>& result, bool may_commit,
-                                    TimePoint now) {
+void StoreScheduler::finish_query(const StoreQuery& query, const Result<FileProgress>& result, bool may_commit,
+                                  TimePoint now) {
   if (result && result->needs_commit) {
-    queues_[store_.get_store_index(inquiry.key.file)].commits.add_inquiry(inquiry);
+    queues_[store_.get_store_index(query.key.file)].commits.add_query(query);
     // Each query gets one report, however many steps follow. Only those steps show that the store is writable.
-    return may_commit ? record_store_result(nullptr, now) : listener_.on_inquiry_finished(inquiry, result, now);
+    return may_commit ? record_store_result(nullptr, now) : listener_.on_query_finished(query, result, now);
   }
   if (!result && result.error().code != ErrorCode::Conflict)
-    monitor_.request_probe({store_.get_store_index(inquiry.key.file)}, now);
+    monitor_.request_probe({store_.get_store_index(query.key.file)}, now);
   record_store_result(result ? nullptr : &result.error(), now);
-  listener_.on_inquiry_finished(inquiry, result, now);
+  listener_.on_query_finished(query, result, now);
 }
 
 void StoreScheduler::start_collection_job(WallTime wall_time) {

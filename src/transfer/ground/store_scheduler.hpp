@@ -4,7 +4,7 @@
 #include <map>
 
 #include "base/random.hpp"
-#include "transfer/ground/inquiry_queue.hpp"
+#include "transfer/ground/query_queue.hpp"
 #include "transfer/ground/release_protocol.hpp"
 #include "transfer/ground/store_monitor.hpp"
 
@@ -20,8 +20,8 @@ class StoreListener {
   virtual void on_store_failed(std::size_t store_index) = 0;
   /// The store accepts what it had refused, so the sources should send the segments of its files again.
   virtual void on_store_recovered(std::size_t store_index, TimePoint now) = 0;
-  /// An inquiry is not retried, because its source repeats it.
-  virtual void on_inquiry_finished(const FileInquiry& inquiry, const Result<FileProgress>& result, TimePoint now) = 0;
+  /// A query is not retried, because its source repeats it.
+  virtual void on_query_finished(const StoreQuery& query, const Result<FileProgress>& result, TimePoint now) = 0;
 };
 
 class StoreScheduler {
@@ -31,14 +31,14 @@ class StoreScheduler {
 
   /// The scheduler drops a queued segment once no other owner holds `assembly`.
   void add_segment(const std::shared_ptr<const StreamAssembly>& assembly, std::string scratch_path, TimePoint now);
-  void add_inquiry(FileInquiry inquiry);
-  /// True from on_store_failed() until a probe succeeds. Only inquiries start for the store of `key` then.
+  void add_query(StoreQuery query);
+  /// True from on_store_failed() until a probe succeeds. Only queries start for the store of `key` then.
   [[nodiscard]] bool is_store_failed(const FileKey& key) const {
     return monitor_.is_failed(store_.get_store_index(key));
   }
 
   void poll(TimePoint now, WallTime wall_time);
-  [[nodiscard]] Deadline get_deadline() const;
+  [[nodiscard]] OptionalTime get_wake_time() const;
 
  private:
   using RetentionKey = std::pair<std::size_t, std::string>;  ///< A store index and a tenant.
@@ -46,9 +46,9 @@ class StoreScheduler {
     std::weak_ptr<const StreamAssembly> assembly;
     std::string scratch_path;
     Duration retry_delay{};
-    int file_error_count = 0;     ///< Consecutive failures after which the store passed its probe.
-    Deadline retention_end_time;  ///< Set for a segment of retained_segments_.
-    StoreProbe probe;             ///< Follows the latest failure.
+    int file_error_count = 0;         ///< Consecutive failures after which the store passed its probe.
+    OptionalTime retention_end_time;  ///< Set for a segment of retained_segments_.
+    StoreProbe probe;                 ///< Follows the latest failure.
   };
   struct SegmentJob {
     std::vector<SegmentTask> tasks;
@@ -63,8 +63,8 @@ class StoreScheduler {
     std::multimap<TimePoint, SegmentTask> tasks;  ///< By earliest start.
     std::size_t job_count = 0;
 
-    [[nodiscard]] Deadline get_start_time() const {
-      return tasks.empty() || job_count == max_job_count ? Deadline() : tasks.begin()->first;
+    [[nodiscard]] OptionalTime get_start_time() const {
+      return tasks.empty() || job_count == max_job_count ? OptionalTime() : tasks.begin()->first;
     }
   };
 
@@ -73,10 +73,10 @@ class StoreScheduler {
     /// The syncs within one job are sequential, so max_job_count limits the release rate (journal/node-speed.md).
     SegmentQueue small_files{.max_job_count = 6, .max_batch_size = 64};
     SegmentQueue large_segments{.max_job_count = 6, .max_batch_size = 1};
-    InquiryQueue inquiries{/*max_job_count=*/2, /*max_batch_size=*/32};
-    /// Inquiries that have found a complete file. Its commit can read it back, which must not delay the other
-    /// inquiries. After each step of a read-back, its inquiry returns to the end of this queue.
-    InquiryQueue commits{/*max_job_count=*/1, /*max_batch_size=*/1};
+    QueryQueue queries{/*max_job_count=*/2, /*max_batch_size=*/32};
+    /// Queries that have found a complete file. Its commit can read it back, which must not delay the other
+    /// queries. After each step of a read-back, its query returns to the end of this queue.
+    QueryQueue commits{/*max_job_count=*/1, /*max_batch_size=*/1};
   };
 
   void handle_store_change(std::size_t store_index, const Error* error, TimePoint now);
@@ -89,8 +89,8 @@ class StoreScheduler {
                                const SegmentResult& result, TimePoint now);
   [[nodiscard]] RetentionKey get_retention_key(const StreamAssembly& assembly) const;
   [[nodiscard]] std::size_t get_store_index(const StreamAssembly& assembly) const;
-  void start_inquiry_job(std::size_t store_index, InquiryQueue& queue, TimePoint now, WallTime wall_time);
-  void finish_inquiry(const FileInquiry& inquiry, const Result<FileProgress>& result, bool may_commit, TimePoint now);
+  void start_query_job(std::size_t store_index, QueryQueue& queue, TimePoint now, WallTime wall_time);
+  void finish_query(const StoreQuery& query, const Result<FileProgress>& result, bool may_commit, TimePoint now);
   void start_collection_job(WallTime wall_time);
   /// `error` is null after a success.
   void record_store_result(const Error* error, TimePoint now);
@@ -106,7 +106,7 @@ class StoreScheduler {
   /// The latest segments that a working store has refused. They are retried outside the backlog, so the end of the
   /// refusal is detected without a retransmission.
   std::map<RetentionKey, std::shared_ptr<const StreamAssembly>> retained_segments_;
-  Deadline collection_time_;  ///< nullopt while a collection runs.
+  OptionalTime collection_time_;  ///< nullopt while a collection runs.
 };
 
 }  // namespace crossflow

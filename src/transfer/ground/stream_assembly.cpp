@@ -131,19 +131,19 @@ void StreamAssembly::write_ranks(bool needs_original_masks, status_format::Strea
   }
 }
 
-SpillPlan StreamAssembly::plan_spill() const {
-  SpillPlan plan{.scratch_offset = spilled_bytes_};
+SpillSelection StreamAssembly::select_spill() const {
+  SpillSelection selection{.scratch_offset = spilled_bytes_};
   for (const auto& [index, generation] : generations_) {
     if (!generation.decoder.is_complete() || generation.slots.empty()) continue;
-    plan.generation_indexes.push_back(index);
-    for (const Symbol& symbol : generation.slots) plan.symbols.emplace_back(symbol.get_bytes());
+    selection.generation_indexes.push_back(index);
+    for (const Symbol& symbol : generation.slots) selection.symbols.emplace_back(symbol.get_bytes());
   }
-  return plan;
+  return selection;
 }
 
-void StreamAssembly::finish_spill(const SpillPlan& plan) {
+void StreamAssembly::finish_spill(const SpillSelection& selection) {
   if (is_decoded()) return;
-  for (const std::uint16_t index : plan.generation_indexes) {
+  for (const std::uint16_t index : selection.generation_indexes) {
     Generation& generation = generations_.at(index);
     const std::uint64_t byte_count = generation.get_size() * format_.get_symbol_bytes();
     generation.slots = std::vector<Symbol>();

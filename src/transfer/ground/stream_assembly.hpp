@@ -14,7 +14,7 @@ class StreamReport;
 }
 
 /// Decoded generations that move to the end of a stream's scratch file.
-struct SpillPlan {
+struct SpillSelection {
   std::uint64_t scratch_offset = 0;
   std::vector<std::uint16_t> generation_indexes;
   std::vector<ByteView> symbols;
@@ -46,9 +46,9 @@ class StreamAssembly {
   void write_ranks(bool needs_original_masks, status_format::StreamReport& report) const;
 
   /// Selects every complete generation in memory. The views stay valid until finish_spill().
-  [[nodiscard]] SpillPlan plan_spill() const;
-  /// Frees the symbols of `plan`, unless the stream has become decoded since.
-  void finish_spill(const SpillPlan& plan);
+  [[nodiscard]] SpillSelection select_spill() const;
+  /// Frees the symbols of `selection`, unless the stream has become decoded since.
+  void finish_spill(const SpillSelection& selection);
   /// Returns the bytes of `range` of a decoded stream. `scratch` holds the first get_spilled_bytes() of its scratch
   /// file. Without payload, only the prefix has bytes.
   [[nodiscard]] std::vector<ByteView> get_pieces(ByteRange range, ByteView scratch) const;

@@ -24,22 +24,22 @@ QueuedBatch BatchQueue::pop_rows(std::size_t max_symbol_count) {
   return popped;
 }
 
-ReadPlan BatchQueue::plan_read(std::size_t min_symbol_count) {
-  ReadPlan plan{first_batch_number_ + buffered_batch_count_, buffer_version_};
+SpoolRead BatchQueue::start_read(std::size_t min_symbol_count) {
+  SpoolRead spool_read{first_batch_number_ + buffered_batch_count_, buffer_version_};
   std::size_t count = 0;
   while (count < min_symbol_count && buffered_batch_count_ < batches_.size()) {
     const QueuedBatch& next = batches_[buffered_batch_count_++];
-    plan.batches.push_back({next.source, next.kind, {next.batch.header}});
+    spool_read.batches.push_back({next.source, next.kind, {next.batch.header}});
     count += next.batch.get_symbol_count();
   }
   set_buffered_symbols(buffered_symbols_ + count);
-  return plan;
+  return spool_read;
 }
 
-void BatchQueue::finish_read(ReadPlan plan) {
-  if (plan.buffer_version != buffer_version_) return;
-  std::uint64_t number = plan.first_batch_number;
-  for (QueuedBatch& read : plan.batches) {
+void BatchQueue::finish_read(SpoolRead spool_read) {
+  if (spool_read.buffer_version != buffer_version_) return;
+  std::uint64_t number = spool_read.first_batch_number;
+  for (QueuedBatch& read : spool_read.batches) {
     if (number >= first_batch_number_)
       batches_[number - first_batch_number_].batch.symbols = std::move(read.batch.symbols);
     ++number;

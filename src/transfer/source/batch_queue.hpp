@@ -26,7 +26,7 @@ struct QueuedBatch {
 };
 
 /// Consecutive batches of a queue, whose symbols the caller supplies.
-struct ReadPlan {
+struct SpoolRead {
   std::uint64_t first_batch_number = 0;
   std::uint64_t buffer_version = 0;
   std::vector<QueuedBatch> batches;
@@ -54,9 +54,9 @@ class BatchQueue {
   QueuedBatch pop_rows(std::size_t max_symbol_count = kMaxGenerationSymbols);
 
   /// Selects the next unread batches, until they have `min_symbol_count` symbols or the queue ends.
-  ReadPlan plan_read(std::size_t min_symbol_count);
-  /// Reads may finish in any order. Ignores batches that have been removed or discarded since plan_read().
-  void finish_read(ReadPlan plan);
+  SpoolRead start_read(std::size_t min_symbol_count);
+  /// Reads may finish in any order. Ignores batches that have been removed or discarded since start_read().
+  void finish_read(SpoolRead spool_read);
   /// Frees all symbols. The batches remain, and must be read again.
   void discard_buffers();
 

@@ -74,14 +74,14 @@ TransferState OutgoingFile::get_state() const {
   return get_sent_bytes() > 0 ? TransferState::Sending : TransferState::Queued;
 }
 
-std::optional<ReadPlan> OutgoingFile::plan_read(std::size_t target_symbols, std::size_t read_symbols) {
+std::optional<SpoolRead> OutgoingFile::start_read(std::size_t target_symbols, std::size_t read_symbols) {
   if (!context_.settings.symbol_format.has_payload || queue_.get_buffered_symbols() >= target_symbols)
     return std::nullopt;
   if (queue_.get_buffered_symbols() == queue_.get_symbol_count()) {
     if (!can_open_stream()) return std::nullopt;
     open_next_stream().queue_originals();
   }
-  return queue_.plan_read(read_symbols);
+  return queue_.start_read(read_symbols);
 }
 
 bool OutgoingFile::is_ready() const {
@@ -101,8 +101,8 @@ SymbolBatch OutgoingFile::take_batch(std::size_t max_symbol_count, TimePoint dea
   return std::move(taken.batch);
 }
 
-Deadline OutgoingFile::get_query_time() const {
-  Deadline time = file_query_time_;
+OptionalTime OutgoingFile::get_query_time() const {
+  OptionalTime time = file_query_time_;
   for (const auto& [index, stream] : streams_) time = get_earliest(time, stream.get_query_time());
   return time;
 }

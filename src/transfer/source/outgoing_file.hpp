@@ -46,8 +46,8 @@ class OutgoingFile {
   [[nodiscard]] TransferState get_state() const;
 
   /// Returns a read of about `read_symbols`, or nullopt once `target_symbols` or all symbols are buffered.
-  std::optional<ReadPlan> plan_read(std::size_t target_symbols, std::size_t read_symbols);
-  void finish_read(ReadPlan plan) { queue_.finish_read(std::move(plan)); }
+  std::optional<SpoolRead> start_read(std::size_t target_symbols, std::size_t read_symbols);
+  void finish_read(SpoolRead spool_read) { queue_.finish_read(std::move(spool_read)); }
   void discard_buffers() { queue_.discard_buffers(); }
 
   [[nodiscard]] bool is_ready() const;
@@ -55,7 +55,7 @@ class OutgoingFile {
   [[nodiscard]] bool is_next_express() const;
   SymbolBatch take_batch(std::size_t max_symbol_count, TimePoint deadline, TimePoint now);
 
-  [[nodiscard]] Deadline get_query_time() const;
+  [[nodiscard]] OptionalTime get_query_time() const;
   /// Writes one query. Requires get_query_time() <= now.
   QueryTarget write_query(status_format::Query& query, TimePoint now);
   /// Asks `ground_node` for the file's receipt.
@@ -106,7 +106,7 @@ class OutgoingFile {
   std::map<std::uint32_t, OutgoingStream> streams_;  ///< By segment index.
 
   GroundAddress file_query_address_;
-  Deadline file_query_time_;
+  OptionalTime file_query_time_;
   Duration file_query_interval_;
   bool has_sent_file_query_ = false;
   TimePoint store_query_time_;  ///< When the last answered file query was sent.

@@ -34,7 +34,7 @@ class OutgoingStream {
   void record_sent(const QueuedBatch& sent, TimePoint deadline, TimePoint now);
   void record_dropped(const QueuedBatch& dropped, TimePoint now);
 
-  [[nodiscard]] Deadline get_query_time() const { return query_time_; }
+  [[nodiscard]] OptionalTime get_query_time() const { return query_time_; }
   void write_query(status_format::StreamQuery& query, TimePoint now);
   /// `report` answers a query sent at `query_time`, and has the state RECEIVING or DECODED.
   void handle_report(const status_format::StreamReport& report, NodeId ground_node, TimePoint query_time,
@@ -85,8 +85,8 @@ class OutgoingStream {
 
   GroundAddress destination_;  ///< Names the owner once a ground node has reported data.
   bool has_report_from_other_node_ = false;
-  Deadline revocation_time_;  ///< When a report last showed less than the previous one, or came from another node.
-  Deadline query_time_;
+  OptionalTime revocation_time_;  ///< When a report last showed less than the previous one, or came from another node.
+  OptionalTime query_time_;
   TimePoint report_time_;  ///< When the query of the last report was sent.
   std::optional<NodeId> reporter_;
   bool has_recent_progress_ = false;

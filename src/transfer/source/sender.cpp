@@ -15,9 +15,9 @@ namespace {
 constexpr std::size_t kMaxOpenFiles = 16'384;
 constexpr std::size_t kMinOpenFilesPerFlow = 256;
 /// How many resumptions and cancellations of files that are not yet open proceed at once.
-constexpr std::size_t kMaxInquiringFiles = 256;
-/// A flow below this may exceed the limit, so that a tenant whose inquiries fail cannot block the others.
-constexpr std::size_t kMinInquiringFilesPerFlow = 32;
+constexpr std::size_t kMaxQueringFiles = 256;
+/// A flow below this may exceed the limit, so that a tenant whose queries fail cannot block the others.
+constexpr std::size_t kMinQueringFilesPerFlow = 32;
 /// Asking about a smaller file after a restart would cost about as much as sending it again.
 constexpr std::uint64_t kMinResumedFileBytes = 4096;
 /// A file whose store has failed is closed for at least this long, and then resumes.
@@ -50,9 +50,9 @@ void apply_outcome(DeliveryOutcome outcome, SpoolStatus& status) {
 }
 
 /// Deferred files come last and in rotation, so they cannot starve another file.
-using InquiryOrder = std::tuple<TimePoint, int, std::int64_t>;
+using QueryOrder = std::tuple<TimePoint, int, std::int64_t>;
 
-InquiryOrder make_inquiry_order(const Transfer& transfer, Priority priority) {
+QueryOrder make_query_order(const Transfer& transfer, Priority priority) {
   return {transfer.deferral_end_time, -static_cast<int>(priority), transfer.record.handle.sequence};
 }
 
@@ -141,7 +141,7 @@ class SpoolSender final : public Sender, private TransferEvents {
     end_deferrals(now);
     while (!changed_flow_indices_.empty()) {
       const std::size_t flow_index = *changed_flow_indices_.begin();
-      start_inquiries(flows_[flow_index], now);
+      start_queries(flows_[flow_index], now);
       read_ahead(flow_index, now);
       changed_flow_indices_.erase(flow_index);
     }
@@ -150,10 +150,10 @@ class SpoolSender final : public Sender, private TransferEvents {
     return exchange_.poll_request(now);
   }
   void handle_reply(ByteView payload, TimePoint now) override { exchange_.handle_reply(payload, now); }
-  [[nodiscard]] Deadline get_deadline() const override {
-    const Deadline deferral_end_time = deferrals_.empty() ? Deadline() : deferrals_.front()->deferral_end_time;
-    return get_earliest(get_earliest(exchange_.get_deadline(), deferral_end_time),
-                        get_earliest(reader_.get_deadline(), updater_.get_deadline()));
+  [[nodiscard]] OptionalTime get_wake_time() const override {
+    const OptionalTime deferral_end_time = deferrals_.empty() ? OptionalTime() : deferrals_.front()->deferral_end_time;
+    return get_earliest(get_earliest(exchange_.get_wake_time(), deferral_end_time),
+                        get_earliest(reader_.get_wake_time(), updater_.get_wake_time()));
   }
 
   [[nodiscard]] GroundCondition get_ground_condition() const override {
@@ -168,8 +168,8 @@ class SpoolSender final : public Sender, private TransferEvents {
     Transfer* next_transfer = nullptr;
     std::size_t open_file_count = 0;
     /// Closed transfers that must ask the ground for their progress or cancellation.
-    std::map<InquiryOrder, Transfer*> waiting_inquiries;
-    std::set<std::int64_t> inquiring_sequences;
+    std::map<QueryOrder, Transfer*> waiting_queries;
+    std::set<std::int64_t> quering_sequences;
   };
 
   /// Brings every index up to date with the transfer's state.
@@ -181,7 +181,7 @@ class SpoolSender final : public Sender, private TransferEvents {
       if (status.is_paused) transfer.file->discard_buffers();
       if (status.state == SpoolState::Cancelling) transfer.file->start_cancellation(now);
       const bool has_resumed = !transfer.file->is_awaiting_ground() && std::exchange(transfer.must_resume, false);
-      if (has_resumed) inquiring_file_count_ -= flows_[flow_index].inquiring_sequences.erase(sequence);
+      if (has_resumed) quering_file_count_ -= flows_[flow_index].quering_sequences.erase(sequence);
       // A resumed file without progress waits for its turn like a new one.
       if (!is_in_progress(status.state) || (has_resumed && transfer.file->get_confirmed_bytes() == 0)) {
         close_file(transfer);
@@ -190,13 +190,13 @@ class SpoolSender final : public Sender, private TransferEvents {
       }
     }
     if (!is_in_progress(status.state) && std::exchange(transfer.is_deferred, false)) std::erase(deferrals_, &transfer);
-    const bool must_inquire =
+    const bool must_query =
         status.state == SpoolState::Cancelling || (status.state == SpoolState::Active && transfer.must_resume);
-    auto& waiting_inquiries = flows_[flow_index].waiting_inquiries;
+    auto& waiting_queries = flows_[flow_index].waiting_queries;
     for (const Priority priority : {Priority::Bulk, Priority::Normal, Priority::Urgent})
-      waiting_inquiries.erase(make_inquiry_order(transfer, priority));
-    if (!transfer.file && must_inquire && !transfer.is_deferred)
-      waiting_inquiries[make_inquiry_order(transfer, get_priority(transfer.record))] = &transfer;
+      waiting_queries.erase(make_query_order(transfer, priority));
+    if (!transfer.file && must_query && !transfer.is_deferred)
+      waiting_queries[make_query_order(transfer, get_priority(transfer.record))] = &transfer;
 
     const bool may_send = status.state == SpoolState::Active && !status.is_paused && !transfer.must_resume &&
                           !transfer.is_finishing && !transfer.read_error;
@@ -315,7 +315,7 @@ class SpoolSender final : public Sender, private TransferEvents {
 
   void close_file(Transfer& transfer) {
     Flow& flow = flows_[find_or_add_flow(transfer.record.key.tenant)];
-    inquiring_file_count_ -= flow.inquiring_sequences.erase(transfer.record.handle.sequence);
+    quering_file_count_ -= flow.quering_sequences.erase(transfer.record.handle.sequence);
     --flow.open_file_count;
     exchange_.remove_transfer(transfer);
     transfer.file.reset();
@@ -329,12 +329,12 @@ class SpoolSender final : public Sender, private TransferEvents {
     }
   }
 
-  void start_inquiries(Flow& flow, TimePoint now) {
-    while (!flow.waiting_inquiries.empty() && (inquiring_file_count_ < kMaxInquiringFiles ||
-                                               flow.inquiring_sequences.size() < kMinInquiringFilesPerFlow)) {
-      Transfer& transfer = *flow.waiting_inquiries.begin()->second;
-      flow.inquiring_sequences.insert(transfer.record.handle.sequence);
-      ++inquiring_file_count_;
+  void start_queries(Flow& flow, TimePoint now) {
+    while (!flow.waiting_queries.empty() &&
+           (quering_file_count_ < kMaxQueringFiles || flow.quering_sequences.size() < kMinQueringFilesPerFlow)) {
+      Transfer& transfer = *flow.waiting_queries.begin()->second;
+      flow.quering_sequences.insert(transfer.record.handle.sequence);
+      ++quering_file_count_;
       open_file(transfer, now);
     }
   }
@@ -345,8 +345,8 @@ class SpoolSender final : public Sender, private TransferEvents {
     const bool is_memory_full = context_.buffered_symbols >= max_symbols;
     const bool may_open_files =
         exchange_.get_transfer_count() < kMaxOpenFiles || flow.open_file_count < kMinOpenFilesPerFlow;
-    const auto targets = flow.queue.plan_read_ahead(is_memory_full ? 0 : max_symbols / (backlogged_flow_count_ + 1),
-                                                    may_open_files, now);
+    const auto targets = flow.queue.select_read_ahead(is_memory_full ? 0 : max_symbols / (backlogged_flow_count_ + 1),
+                                                      may_open_files, now);
     if (is_memory_full) {
       flow.queue.discard_other_buffers(targets);
       update_backlog(flow_index, now);
@@ -368,7 +368,7 @@ class SpoolSender final : public Sender, private TransferEvents {
   std::vector<FlowBacklog> backlogs_;
   std::size_t backlogged_flow_count_ = 0;
   std::set<std::size_t> changed_flow_indices_;
-  std::size_t inquiring_file_count_ = 0;
+  std::size_t quering_file_count_ = 0;
   /// By deferral_end_time. All are in progress, so table_ forgets none of them.
   std::deque<Transfer*> deferrals_;
 };

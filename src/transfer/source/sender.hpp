@@ -90,7 +90,7 @@ class Sender : public FlowSource {
   /// after the last take_batch(), until it returns nullopt. Cheap when idle.
   virtual std::optional<GroundRequest> poll_request(TimePoint now) = 0;
   virtual void handle_reply(ByteView payload, TimePoint now) = 0;
-  [[nodiscard]] virtual Deadline get_deadline() const = 0;
+  [[nodiscard]] virtual OptionalTime get_wake_time() const = 0;
 
   [[nodiscard]] virtual GroundCondition get_ground_condition() const = 0;
   [[nodiscard]] virtual const SenderCounters& get_counters() const = 0;

@@ -19,11 +19,11 @@ std::vector<Symbol> allocate_symbols(std::size_t count, std::size_t symbol_bytes
   return symbols;
 }
 
-/// Reads the spool directly into the symbols of a ReadPlan.
+/// Reads the spool directly into the symbols of a SpoolRead.
 class SymbolRead {
  public:
-  explicit SymbolRead(ReadPlan plan) : plan_(std::move(plan)) {
-    for (auto& [source, kind, batch] : plan_.batches) {
+  explicit SymbolRead(SpoolRead spool_read) : spool_read_(std::move(spool_read)) {
+    for (auto& [source, kind, batch] : spool_read_.batches) {
       const std::size_t symbol_bytes = source->layout.symbol_bytes;
       originals_.push_back(allocate_symbols(batch.header.block.generation_size, symbol_bytes));
       if (batch.header.block.repair_seed != 0) batch.symbols = allocate_symbols(batch.get_symbol_count(), symbol_bytes);
@@ -35,9 +35,9 @@ class SymbolRead {
     ByteRange file_range;
     std::vector<MutableByteView> buffers;
     for (std::size_t index = 0; index < originals_.size(); ++index) {
-      const StreamSource& source = *plan_.batches[index].source;
+      const StreamSource& source = *spool_read_.batches[index].source;
       ByteRange stream_range =
-          source.layout.get_row_range(plan_.batches[index].batch.header.block.generation_index, 0, 1);
+          source.layout.get_row_range(spool_read_.batches[index].batch.header.block.generation_index, 0, 1);
       for (const Symbol& symbol : originals_[index]) {
         const MutableByteView buffer = fill_prefix_and_padding(source, stream_range, symbol.get_bytes());
         const std::uint64_t file_offset =
@@ -55,19 +55,19 @@ class SymbolRead {
     }
     if (!buffers.empty()) RETURN_IF_ERROR(spool.read_content(handle, file_range.offset, buffers));
     for (std::size_t index = 0; index < originals_.size(); ++index)
-      mix_symbols(originals_[index], plan_.batches[index].batch);
+      mix_symbols(originals_[index], spool_read_.batches[index].batch);
     return {};
   }
 
-  ReadPlan take_plan() {
+  SpoolRead take_batches() {
     for (std::size_t index = 0; index < originals_.size(); ++index) {
-      SymbolBatch& batch = plan_.batches[index].batch;
+      SymbolBatch& batch = spool_read_.batches[index].batch;
       if (batch.header.block.repair_seed != 0) continue;
       SymbolBatch generation{{.row_mask = make_low_mask(originals_[index].size())}, std::move(originals_[index])};
       batch.symbols = generation.extract_rows(batch.header.row_mask).symbols;
     }
     originals_.clear();
-    return std::move(plan_);
+    return std::move(spool_read_);
   }
 
  private:
@@ -94,7 +94,7 @@ class SymbolRead {
     encode_mixtures(batch.header.block.repair_seed, first_row, inputs, outputs, originals.front().size());
   }
 
-  ReadPlan plan_;
+  SpoolRead spool_read_;
   std::vector<std::vector<Symbol>> originals_;  ///< The whole generation of each batch.
 };
 
@@ -129,11 +129,11 @@ void SpoolReader::load_manifest(Transfer& transfer) {
 void SpoolReader::read_ahead(Transfer& transfer, std::size_t target_symbols) {
   const std::size_t read_symbols =
       std::clamp(target_symbols / kReadsPerTarget, kMaxGenerationSymbols, kMaxReadBytes / context_.get_symbol_bytes());
-  while (std::optional<ReadPlan> plan = transfer.file->plan_read(target_symbols, read_symbols)) {
-    auto read = std::make_shared<SymbolRead>(std::move(*plan));
+  while (std::optional<SpoolRead> spool_read = transfer.file->start_read(target_symbols, read_symbols)) {
+    auto read = std::make_shared<SymbolRead>(std::move(*spool_read));
     submit_task({&transfer, transfer.file,
                  [this, read, handle = transfer.record.handle] { return read->fill_symbols(spool_, handle); },
-                 [read](OutgoingFile& file, TimePoint) { file.finish_read(read->take_plan()); }});
+                 [read](OutgoingFile& file, TimePoint) { file.finish_read(read->take_batches()); }});
   }
 }
 
@@ -155,7 +155,7 @@ void SpoolReader::poll(TimePoint now) {
   }
 }
 
-Deadline SpoolReader::get_deadline() const { return retries_.empty() ? Deadline() : retries_.front().first; }
+OptionalTime SpoolReader::get_wake_time() const { return retries_.empty() ? OptionalTime() : retries_.front().first; }
 
 void SpoolReader::submit_task(Task task) {
   auto shared_task = std::make_shared<Task>(std::move(task));

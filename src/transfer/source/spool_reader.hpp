@@ -18,7 +18,7 @@ class SpoolReader {
   void verify_segment(Transfer& transfer, std::uint32_t segment_index);
 
   void poll(TimePoint now);
-  [[nodiscard]] Deadline get_deadline() const;
+  [[nodiscard]] OptionalTime get_wake_time() const;
 
  private:
   struct Task {

@@ -19,7 +19,7 @@ void SpoolUpdater::add_change(TransferKey key, StatusEdit edit, Sender::ChangeCa
 }
 
 void SpoolUpdater::poll(TimePoint now) {
-  if (get_deadline().value_or(TimePoint::max()) > now) return;
+  if (get_wake_time().value_or(TimePoint::max()) > now) return;
   earliest_start_time_.reset();  // Before the callbacks, which may call poll().
   Transaction transaction;
   while (!changes_.empty() && transaction.changes.size() < kMaxChangesPerTransaction) {

@@ -23,7 +23,7 @@ class SpoolUpdater {
   void add_change(TransferKey key, StatusEdit edit, Sender::ChangeCallback callback);
 
   void poll(TimePoint now);
-  [[nodiscard]] Deadline get_deadline() const { return changes_.empty() ? std::nullopt : earliest_start_time_; }
+  [[nodiscard]] OptionalTime get_wake_time() const { return changes_.empty() ? std::nullopt : earliest_start_time_; }
 
  private:
   struct Change {
@@ -45,8 +45,8 @@ class SpoolUpdater {
   Executor& executor_;
   TransferTable& table_;
   TransferEvents& events_;
-  std::deque<Change> changes_;    ///< At most one for each open transfer and each waiting client.
-  Deadline earliest_start_time_;  ///< nullopt while a transaction runs.
+  std::deque<Change> changes_;        ///< At most one for each open transfer and each waiting client.
+  OptionalTime earliest_start_time_;  ///< nullopt while a transaction runs.
   bool needs_reclaim_ = false;
   bool is_reclaiming_ = false;
 };

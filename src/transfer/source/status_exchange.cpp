@@ -49,7 +49,7 @@ void StatusExchange::set_path_available(bool is_available, TimePoint now) {
 }
 
 std::optional<GroundRequest> StatusExchange::poll_request(TimePoint now) {
-  if (get_deadline().value_or(TimePoint::max()) > now) return std::nullopt;
+  if (get_wake_time().value_or(TimePoint::max()) > now) return std::nullopt;
   for (; !sent_queries_.empty() && now - sent_queries_.front().time > kQueryLifetime; ++first_query_id_)
     sent_queries_.pop_front();
 
@@ -90,13 +90,13 @@ void StatusExchange::handle_reply(ByteView payload, TimePoint now) {
   if (!dispatch_reply(payload, now)) ++context_.counters.rejected_replies;
 }
 
-Deadline StatusExchange::get_deadline() const {
+OptionalTime StatusExchange::get_wake_time() const {
   if (!is_path_available_ || (stale_routes_.empty() && schedule_.empty())) return std::nullopt;
   return stale_routes_.empty() ? std::max(earliest_request_time_, schedule_.begin()->first.first)
                                : earliest_request_time_;
 }
 
-void StatusExchange::set_query_time(Transfer& transfer, Deadline time) {
+void StatusExchange::set_query_time(Transfer& transfer, OptionalTime time) {
   if (time == transfer.query_time) return;
   if (transfer.query_time) schedule_.erase({*transfer.query_time, transfer.record.handle.sequence});
   if (time) schedule_[{*time, transfer.record.handle.sequence}] = &transfer;

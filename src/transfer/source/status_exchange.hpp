@@ -29,7 +29,7 @@ class StatusExchange {
 
   std::optional<GroundRequest> poll_request(TimePoint now);
   void handle_reply(ByteView payload, TimePoint now);
-  [[nodiscard]] Deadline get_deadline() const;
+  [[nodiscard]] OptionalTime get_wake_time() const;
   [[nodiscard]] GroundCondition get_ground_condition() const { return condition_; }
 
  private:
@@ -40,7 +40,7 @@ class StatusExchange {
     bool is_answered = false;
   };
 
-  void set_query_time(Transfer& transfer, Deadline time);
+  void set_query_time(Transfer& transfer, OptionalTime time);
   GroundQuery encode_query(status_format::Query& query, GroundAddress destination) const;
   /// Returns the query and its transfer. The latter is null if the query is unknown, answered or obsolete.
   std::pair<SentQuery, Transfer*> claim_query(std::uint32_t query_id);
@@ -66,7 +66,7 @@ class StatusExchange {
   std::set<NodeId> missing_certificates_;
 
   GroundCondition condition_;
-  Deadline first_unanswered_time_;
+  OptionalTime first_unanswered_time_;
   NodeId store_down_reporter_ = 0;
   TimePoint store_down_time_;
 };

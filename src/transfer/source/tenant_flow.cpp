@@ -68,8 +68,8 @@ void TenantFlow::record_sent(const Transfer& transfer, std::size_t symbol_count,
   ageing_credit_ = std::clamp(ageing_credit_ + change, -max_credit, max_credit);
 }
 
-std::vector<TenantFlow::ReadTarget> TenantFlow::plan_read_ahead(std::size_t max_symbol_count, bool may_open_files,
-                                                                TimePoint now) const {
+std::vector<TenantFlow::ReadTarget> TenantFlow::select_read_ahead(std::size_t max_symbol_count, bool may_open_files,
+                                                                  TimePoint now) const {
   const std::size_t total_count =
       kMinReadAheadSymbols + std::min(max_symbol_count, static_cast<std::size_t>(recent_symbols_.get_value(now)));
   std::vector<ReadTarget> targets;

@@ -26,8 +26,8 @@ class TenantFlow {
 
   /// Returns the transfers that will send in the near future, and how many symbols each should have in memory. Their
   /// total follows the flow's recent rate, up to about `max_symbol_count`.
-  [[nodiscard]] std::vector<ReadTarget> plan_read_ahead(std::size_t max_symbol_count, bool may_open_files,
-                                                        TimePoint now) const;
+  [[nodiscard]] std::vector<ReadTarget> select_read_ahead(std::size_t max_symbol_count, bool may_open_files,
+                                                          TimePoint now) const;
   /// Frees the symbols of every transfer that is not in `targets`.
   void discard_other_buffers(const std::vector<ReadTarget>& targets);
 

@@ -30,7 +30,7 @@ struct Transfer {
   bool is_finishing = false;            ///< A final state waits to be committed.
   std::unique_ptr<Error> read_error;    ///< Set while a read of the spool is being retried.
   std::optional<SendOrder> send_order;  ///< Its key in its TenantFlow.
-  Deadline query_time;                  ///< Its key in the StatusExchange.
+  OptionalTime query_time;              ///< Its key in the StatusExchange.
 
   [[nodiscard]] TransferStatus get_status() const;
 };

@@ -37,7 +37,7 @@ TEST_F(StoreHealthTest, StallExpiresAndReturnsWhileQueriesFail) {
   EXPECT_TRUE(is_stalled_after(15s));
   counters_.is_store_down = false;
   EXPECT_FALSE(is_stalled_after(0s));
-  EXPECT_EQ(health_.get_deadline(), std::nullopt);
+  EXPECT_EQ(health_.get_wake_time(), std::nullopt);
 }
 
 TEST_F(StoreHealthTest, OneFailedStoreOfSeveralStallsUntilItsRecoveryDespiteProgress) {

@@ -68,7 +68,7 @@ TEST_F(EmulatedNetworkTest, DeliversAtTheModelledTimes) {
   for (std::uint8_t index = 0; index < 100; ++index)
     expected.push_back({2, Bytes(kDatagramBytes, index), kStart + 1h + (index + 1) * kLinkTime});
   EXPECT_EQ(receive_datagrams(2h, 100), expected);
-  EXPECT_FALSE(network->get_deadline());
+  EXPECT_FALSE(network->get_wake_time());
 }
 
 TEST_F(EmulatedNetworkTest, FollowsThePeerAndCountsBytesSentIntoADownLink) {

@@ -18,9 +18,9 @@ TEST(MeshTest, OneGenerationIsSplitOverPathsRecodedByRelaysAndDecodedOnTheGround
                       {.rate = 8 * kMegabitPerSecond, .delay = 2ms, .loss = 0.25});
   }
   scenario.add_file(0, 88'000, /*start_s=*/5);
-  SimulationPlan plan = make_audited_plan(scenario);
-  plan.hosts[0].node.express_file_bytes = 0;
-  const RunRecord record = Simulation(scenario, std::move(plan)).finish_run();
+  SimulationSetup setup = make_audited_plan(scenario);
+  setup.hosts[0].node.express_file_bytes = 0;
+  const RunRecord record = Simulation(scenario, std::move(setup)).finish_run();
 
   ASSERT_TRUE(has_kept_promises(record));
   const SenderCounters source = list_statistics(record, 0).at(0).sender;
@@ -66,11 +66,11 @@ TEST(MeshTest, SenderKeepsItsCopyWhileTheUplinkIsLostForHalfAnHour) {
   TestScenario scenario = make_chain_scenario();
   scenario.duration_s = 1801;
   scenario.add_file(0, 2'000'000);
-  SimulationPlan plan = make_audited_plan(scenario);
+  SimulationSetup setup = make_audited_plan(scenario);
   add_link_fault(
-      plan,
+      setup,
       {LinkFaultKind::OneWayOutage, {scenario.get_station(0), scenario.get_ground_node(0)}, to_virtual_time(1), 30min});
-  Simulation simulation(scenario, std::move(plan));
+  Simulation simulation(scenario, std::move(setup));
 
   simulation.run_until(1800);
   EXPECT_EQ(inspect_spool(scenario, simulation.get_hosts()[0].get_disk(), /*compares_content=*/true).value(),
@@ -83,7 +83,7 @@ TEST(MeshTest, SenderKeepsItsCopyWhileTheUplinkIsLostForHalfAnHour) {
 TEST(MeshTest, TwoThousandSmallFilesOverlapOnALongRoundTrip) {
   TestScenario scenario = make_chain_scenario({.rate = 20 * kMegabitPerSecond, .delay = 115ms, .loss = 0.05});
   for (int index = 0; index < 2000; ++index) scenario.add_file(0, 1000, /*start_s=*/1);
-  const RunRecord record = Simulation(scenario, make_simulation_plan(scenario)).finish_run();
+  const RunRecord record = Simulation(scenario, make_simulation_setup(scenario)).finish_run();
   ASSERT_TRUE(has_kept_promises(record));
   EXPECT_LT(record.description.end_s, 1 + 30 * 0.5) << "expected at most 30 round trips";
 }
@@ -98,7 +98,7 @@ TEST(MeshTest, SourceKilledAt90PercentSendsLessThan15PercentAfterItsRestart) {
   }
   scenario.scale = 0.01;  // The file is then striped over the ground nodes.
   scenario.add_file(0, kFileBytes);
-  Simulation simulation(scenario, make_simulation_plan(scenario));
+  Simulation simulation(scenario, make_simulation_setup(scenario));
   do {
     simulation.run_until(simulation.get_time_s() + 0.02);
     ASSERT_FALSE(simulation.is_finished());
@@ -121,9 +121,9 @@ TEST(MeshTest, NodesOfAForeignAuthorityGetNoSessionAndNoData) {
   scenario.add_link(1, scenario.get_station(1));
   scenario.add_link(0, scenario.get_station(0)).start_s = 20;
   scenario.add_file(0, 500'000);
-  SimulationPlan plan = make_audited_plan(scenario);
-  for (const NodeIndex node : foreign_nodes) plan.hosts[node].authority_id = 1;
-  const RunRecord record = Simulation(scenario, std::move(plan)).finish_run();
+  SimulationSetup setup = make_audited_plan(scenario);
+  for (const NodeIndex node : foreign_nodes) setup.hosts[node].authority_id = 1;
+  const RunRecord record = Simulation(scenario, std::move(setup)).finish_run();
 
   ASSERT_TRUE(has_kept_promises(record));
   EXPECT_GT(record.deliveries[0].released_s, 20);
@@ -140,9 +140,9 @@ TEST(MeshTest, AlteredAndReplayedPacketsAreRejectedAtTheNextHop) {
     SCOPED_TRACE(to_string(kind));
     TestScenario scenario = make_chain_scenario();
     scenario.add_file(0, 10'000'000);
-    SimulationPlan plan = make_audited_plan(scenario);
-    add_link_fault(plan, {kind, {1}, to_virtual_time(-kWarmUpSeconds), 1h, /*severity=*/0.3});
-    const RunRecord record = Simulation(scenario, std::move(plan)).finish_run();
+    SimulationSetup setup = make_audited_plan(scenario);
+    add_link_fault(setup, {kind, {1}, to_virtual_time(-kWarmUpSeconds), 1h, /*severity=*/0.3});
+    const RunRecord record = Simulation(scenario, std::move(setup)).finish_run();
 
     ASSERT_TRUE(has_kept_promises(record));
     EXPECT_GT(list_statistics(record, 1).at(0).ports.at(0).counters.rejected_packets, 500U);
@@ -162,7 +162,8 @@ TEST(MeshTest, TenantOnOneSatelliteGetsItsShareBesideTenantsOnSix) {
   scenario.duration_s = 65;
   scenario.drain_s = 0;
   scenario.must_drain = false;
-  const RunRecord record = Simulation(scenario, make_simulation_plan(scenario, {}, /*has_payload=*/false)).finish_run();
+  const RunRecord record =
+      Simulation(scenario, make_simulation_setup(scenario, {}, /*has_payload=*/false)).finish_run();
   EXPECT_TRUE(has_kept_promises(record));
   EXPECT_EQ(record.scores.window_count, 4 * 6U);
   EXPECT_GT(record.scores.efficiency, 0.9);
@@ -182,7 +183,8 @@ TEST_P(RecoveryTest, GoodputReturnsTo90PercentOfWhatRemainsPossible) {
   scenario.drain_s = 0;
   scenario.must_drain = false;
   scenario.faults.push_back({kFaultSecond, GetParam().node, FaultAction::Kill, 1000});
-  const RunRecord record = Simulation(scenario, make_simulation_plan(scenario, {}, /*has_payload=*/false)).finish_run();
+  const RunRecord record =
+      Simulation(scenario, make_simulation_setup(scenario, {}, /*has_payload=*/false)).finish_run();
 
   ASSERT_TRUE(has_kept_promises(record));
   const NodeStatistics killed_node = list_statistics(record, GetParam().node).at(0);

@@ -15,9 +15,9 @@ std::vector<double> trace_grid_run(std::uint64_t seed, std::size_t thread_count)
   TestScenario scenario = make_grid_scenario(800'000);
   scenario.seed = seed;
   scenario.faults = {{1, 7, FaultAction::PowerLoss, 1}, {1.5, scenario.get_ground_node(1), FaultAction::Wipe, 1}};
-  SimulationPlan plan = make_simulation_plan(scenario);
-  plan.thread_count = thread_count;
-  const RunRecord record = Simulation(scenario, std::move(plan)).finish_run();
+  SimulationSetup setup = make_simulation_setup(scenario);
+  setup.thread_count = thread_count;
+  const RunRecord record = Simulation(scenario, std::move(setup)).finish_run();
   EXPECT_TRUE(has_kept_promises(record));
   std::vector<double> trace;
   for (const Delivery& delivery : record.deliveries) {

@@ -55,11 +55,11 @@ TestScenario make_grid_scenario(std::uint64_t bytes_per_flow) {
   return scenario;
 }
 
-SimulationPlan make_audited_plan(const Scenario& scenario) {
-  SimulationPlan plan = make_simulation_plan(scenario);
-  plan.audits_every_step = true;
-  plan.description.checks_fairness = false;
-  return plan;
+SimulationSetup make_audited_plan(const Scenario& scenario) {
+  SimulationSetup setup = make_simulation_setup(scenario);
+  setup.audits_every_step = true;
+  setup.description.checks_fairness = false;
+  return setup;
 }
 
 testing::AssertionResult has_kept_promises(const RunRecord& record) {

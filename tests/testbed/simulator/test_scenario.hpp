@@ -29,8 +29,8 @@ TestScenario make_chain_scenario(const LinkConditions& conditions = kTestLink);
 /// the downlinks. Three tenants on satellites 2, 3, 6, 7, 12 and 13 each have `bytes_per_flow` in 20 files.
 TestScenario make_grid_scenario(std::uint64_t bytes_per_flow);
 
-/// Returns a plan that audits the spools at every step, and does not check fairness.
-SimulationPlan make_audited_plan(const Scenario& scenario);
+/// Returns a setup that audits the spools at every step, and does not check fairness.
+SimulationSetup make_audited_plan(const Scenario& scenario);
 testing::AssertionResult has_kept_promises(const RunRecord& record);
 /// Returns the statistics of each process of `node`, oldest first.
 std::vector<NodeStatistics> list_statistics(const RunRecord& record, NodeIndex node);

@@ -125,7 +125,7 @@ TEST_P(BoundarySizeTest, DeliversEachByteOnce) {
   EXPECT_EQ(network.sum_counter(&ReceiverCounters::store_backlog_bytes), 0);
   EXPECT_EQ(network.sources[0].spool->get_usage().used_bytes, 0);
   EXPECT_EQ(network.get_sender().get_counters().open_transfers, 0);
-  EXPECT_FALSE(network.get_sender().get_deadline());
+  EXPECT_FALSE(network.get_sender().get_wake_time());
 }
 
 INSTANTIATE_TEST_SUITE_P(Formats, BoundarySizeTest,

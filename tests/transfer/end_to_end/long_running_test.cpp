@@ -29,7 +29,7 @@ TEST(HistoryLimitTest, ReusedFileIdDoesNotInheritAcknowledgementThatSpoolHasForg
 TEST(SlowStoreTest, RestartedSourcesResumeAlthoughTheyAskFasterThanStoreAnswers) {
   TransferNetwork network({.source_count = 8, .ground_count = 1});
   const std::vector<TestFile> files = submit_files(network, 2000, 5000);
-  network.grounds[0].executor->set_max_delay(5s);  // About 60 ms for each inquiry, as on S3.
+  network.grounds[0].executor->set_max_delay(5s);  // About 60 ms for each query, as on S3.
   for (std::size_t index = 0; index < network.sources.size(); ++index) network.restart_source(index);
   for (const TestFile& file : files) ASSERT_TRUE(network.deliver_file(file, 5min));
 }

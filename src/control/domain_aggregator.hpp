@@ -21,9 +21,9 @@ struct TenantFactors {
   double activity = 0;
 };
 
-class FleetAggregator {
+class DomainAggregator {
  public:
-  FleetAggregator(const NeighborTable& neighbors, const DistanceVector& tree, Duration period, TimePoint now);
+  DomainAggregator(const NeighborTable& neighbors, const DistanceVector& tree, Duration period, TimePoint now);
 
   /// Sets the lowest weight in the policy, which scales the reference level.
   void set_min_weight(double weight) { min_weight_ = weight; }
@@ -32,7 +32,7 @@ class FleetAggregator {
   void reset_sent_state(PortIndex port);
   void handle_message(PortIndex port, const control::Message& message);
   void poll(ControlOutbox& outbox, TimePoint now);
-  [[nodiscard]] Deadline get_deadline() const { return deadline_; }
+  [[nodiscard]] OptionalTime get_wake_time() const { return wake_time_; }
 
   [[nodiscard]] TenantFactors get_factors(TenantKey key) const;
 
@@ -75,7 +75,7 @@ class FleetAggregator {
   FleetLoad published_load_;
   bool has_published_flows_ = false;
   bool has_tallest_child_reported_ = false;
-  Deadline deadline_;
+  OptionalTime wake_time_;
 };
 
 }  // namespace crossflow

@@ -5,16 +5,16 @@
 
 namespace crossflow {
 
-struct RandomPlan {
-  SimulationPlan plan;
-  std::vector<LinkFault> link_faults;  ///< Already applied to `plan`.
+struct RandomSetup {
+  SimulationSetup setup;
+  std::vector<LinkFault> link_faults;  ///< Already applied to `setup`.
 };
 
 /// Depends only on the scenario and its seed. Every fault ends by `duration_s`. Adds the full-disk faults to
 /// `scenario`, because the promise checker accepts them as the cause of a refusal.
-RandomPlan make_random_plan(Scenario& scenario);
+RandomSetup make_random_setup(Scenario& scenario);
 
 /// Returns the settings, links, files and faults, one a line.
-std::string format_random_plan(const Scenario& scenario, const RandomPlan& random_plan);
+std::string format_random_setup(const Scenario& scenario, const RandomSetup& random_setup);
 
 }  // namespace crossflow

@@ -1,28 +1,28 @@
-#include "testbed/fault_trials/random_plan.hpp"
+#include "testbed/fault_trials/random_setup.hpp"
 
 #include "testbed/fault_trials/random_choices.hpp"
 
 namespace crossflow {
 namespace {
 
-class PlanGenerator {
+class SetupGenerator {
  public:
-  explicit PlanGenerator(Scenario& scenario) : scenario_(scenario), random_(derive_seed(scenario.seed, 1)) {}
+  explicit SetupGenerator(Scenario& scenario) : scenario_(scenario), random_(derive_seed(scenario.seed, 1)) {}
 
-  RandomPlan generate_plan() {
-    RandomPlan result{make_simulation_plan(scenario_, draw_protocol())};
-    SimulationPlan& plan = result.plan;
-    plan.audits_every_step = true;
-    plan.description.checks_fairness = false;  // The scores do not know the link faults.
-    vary_settings(plan);
-    add_cancellations(plan);
+  RandomSetup generate_setup() {
+    RandomSetup result{make_simulation_setup(scenario_, draw_protocol())};
+    SimulationSetup& setup = result.setup;
+    setup.audits_every_step = true;
+    setup.description.checks_fairness = false;  // The scores do not know the link faults.
+    vary_settings(setup);
+    add_cancellations(setup);
 
     const auto kinds = draw_kinds<FaultKind>(kFaultKindCount);
     for (std::uint32_t count = random_.draw_integer(2, 20); count > 0; --count)
-      add_fault(plan, random_.draw_element(kinds));
+      add_fault(setup, random_.draw_element(kinds));
     const auto link_kinds = draw_kinds<LinkFaultKind>(kLinkFaultKindCount);
     for (std::uint32_t count = random_.draw_integer(0, 8); count > 0; --count) {
-      add_link_fault(plan, result.link_faults.emplace_back(draw_link_fault(random_.draw_element(link_kinds))));
+      add_link_fault(setup, result.link_faults.emplace_back(draw_link_fault(random_.draw_element(link_kinds))));
     }
     return result;
   }
@@ -39,9 +39,9 @@ class PlanGenerator {
   }
 
   /// Shrinks the size thresholds, so that small files are segmented, striped and spilled as large ones are.
-  void vary_settings(SimulationPlan& plan) {
+  void vary_settings(SimulationSetup& setup) {
     const auto segment_bytes = random_.draw_element<std::uint64_t>({16 << 10, 64 << 10, 64 << 10, 8 << 20});
-    for (HostSettings& host : plan.hosts) {
+    for (HostSettings& host : setup.hosts) {
       host.node.min_segment_bytes = segment_bytes;
       host.node.express_file_bytes = 20'000;
       if (random_.draw_event(0.5)) host.node.striped_file_bytes = 50'000;
@@ -50,9 +50,9 @@ class PlanGenerator {
     }
   }
 
-  void add_cancellations(SimulationPlan& plan) {
+  void add_cancellations(SimulationSetup& setup) {
     const auto probability = random_.draw_element<double>({0, 0.05, 0.3});
-    for (HostSettings& host : plan.hosts) {
+    for (HostSettings& host : setup.hosts) {
       for (Submission& submission : host.submissions) {
         if (random_.draw_event(probability)) submission.cancel_delay = from_seconds(random_.draw_log_uniform(0.01, 3));
       }
@@ -103,11 +103,11 @@ class PlanGenerator {
     return random_.draw_log_uniform(0.01, kind == MemoryBitFlip ? 0.2 : 1);
   }
 
-  void add_fault(SimulationPlan& plan, FaultKind kind) {
+  void add_fault(SimulationSetup& setup, FaultKind kind) {
     const ScenarioTransfer transfer = random_.draw_element(scenario_.transfers);
     const auto [start, duration] = draw_period(transfer);
     const SimulatedFault fault{kind, draw_node(kind, transfer.node), start, duration, draw_magnitude(kind)};
-    plan.faults.push_back(fault);
+    setup.faults.push_back(fault);
     if (kind == FaultKind::DiskFull) {
       scenario_.faults.push_back(
           {to_run_seconds(start), fault.node_index, FaultAction::DiskFull, to_seconds(duration)});
@@ -137,10 +137,10 @@ std::string format_period(TimePoint start, Duration duration) {
 
 }  // namespace
 
-RandomPlan make_random_plan(Scenario& scenario) { return PlanGenerator(scenario).generate_plan(); }
+RandomSetup make_random_setup(Scenario& scenario) { return SetupGenerator(scenario).generate_setup(); }
 
-std::string format_random_plan(const Scenario& scenario, const RandomPlan& random_plan) {
-  const NodeSettings& settings = random_plan.plan.hosts.front().node;
+std::string format_random_setup(const Scenario& scenario, const RandomSetup& random_setup) {
+  const NodeSettings& settings = random_setup.setup.hosts.front().node;
   std::string text = fmt::format(
       "routing {}, coding {}, mtu {}, generation_size {}, min_segment_bytes {}, relay_buffer_bytes {}, spool_bytes "
       "{}\n",
@@ -159,13 +159,13 @@ std::string format_random_plan(const Scenario& scenario, const RandomPlan& rando
                         scenario.get_file_key(row).file_id, scenario.nodes[transfer.node].name, transfer.size_bytes);
   }
   std::multimap<TimePoint, std::string> fault_lines;
-  for (const SimulatedFault& fault : random_plan.plan.faults) {
+  for (const SimulatedFault& fault : random_setup.setup.faults) {
     fault_lines.emplace(
         fault.start,
         fmt::format("{}  {} ({:.3g}) {}", format_period(fault.start, fault.duration), to_string(fault.kind),
                     fault.magnitude, is_store_fault(fault.kind) ? "store" : scenario.nodes[fault.node_index].name));
   }
-  for (const LinkFault& fault : random_plan.link_faults) {
+  for (const LinkFault& fault : random_setup.link_faults) {
     std::string line = fmt::format("{}  {} ({:.3g})", format_period(fault.start, fault.duration), to_string(fault.kind),
                                    fault.severity);
     for (const NodeIndex node : fault.nodes) line += " " + scenario.nodes[node].name;

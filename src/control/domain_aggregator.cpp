@@ -1,4 +1,4 @@
-#include "control/fleet_aggregator.hpp"
+#include "control/domain_aggregator.hpp"
 
 #include "control/message_codec.hpp"
 
@@ -29,32 +29,32 @@ void encode_usage(const TenantUsageMap& usage, control::Usage& encoded) {
 
 }  // namespace
 
-FleetAggregator::FleetAggregator(const NeighborTable& neighbors, const DistanceVector& tree, Duration period,
-                                 TimePoint now)
+DomainAggregator::DomainAggregator(const NeighborTable& neighbors, const DistanceVector& tree, Duration period,
+                                   TimePoint now)
     : neighbors_(neighbors),
       tree_(tree),
       period_(period),
       ports_(neighbors.get_neighbors().size()),
       publish_time_(now - 2 * period) {}
 
-void FleetAggregator::set_local_usage(TenantUsageMap usage, BytesPerSecond admitted_rate,
-                                      BytesPerSecond downlink_rate) {
+void DomainAggregator::set_local_usage(TenantUsageMap usage, BytesPerSecond admitted_rate,
+                                       BytesPerSecond downlink_rate) {
   local_usage_ = std::move(usage);
   local_admitted_rate_ = admitted_rate;
   local_downlink_rate_ = downlink_rate;
 }
 
-void FleetAggregator::reset_session(PortIndex port) {
+void DomainAggregator::reset_session(PortIndex port) {
   ports_[port] = {.may_lack_state = true};
   reset_sent_state(port);
 }
 
-void FleetAggregator::reset_sent_state(PortIndex port) {
+void DomainAggregator::reset_sent_state(PortIndex port) {
   ports_[port].has_current_fractions = false;
   if (published_port_ == port) published_port_.reset();
 }
 
-void FleetAggregator::handle_message(PortIndex port, const control::Message& message) {
+void DomainAggregator::handle_message(PortIndex port, const control::Message& message) {
   if (message.has_fleet_route() && !message.fleet_route().is_via_receiver())
     ports_[port] = {.may_lack_state = ports_[port].may_lack_state};
   if (message.has_usage()) {
@@ -74,7 +74,7 @@ void FleetAggregator::handle_message(PortIndex port, const control::Message& mes
   }
 }
 
-void FleetAggregator::poll(ControlOutbox& outbox, TimePoint now) {
+void DomainAggregator::poll(ControlOutbox& outbox, TimePoint now) {
   publish_sums(outbox, now);
   for (PortIndex port = 0; port < ports_.size(); ++port) {
     const ControlNeighbor& neighbor = neighbors_.get_neighbors()[port];
@@ -95,7 +95,7 @@ void FleetAggregator::poll(ControlOutbox& outbox, TimePoint now) {
   }
 }
 
-TenantFactors FleetAggregator::get_factors(TenantKey key) const {
+TenantFactors DomainAggregator::get_factors(TenantKey key) const {
   const auto& keys = fractions_.tenant_keys();
   const auto entry = std::ranges::lower_bound(keys, key);
   if (entry == keys.end() || *entry != key) return {};
@@ -104,7 +104,7 @@ TenantFactors FleetAggregator::get_factors(TenantKey key) const {
           decode_magnitude(fractions_.activities(index))};
 }
 
-std::optional<PortIndex> FleetAggregator::find_tallest_child() const {
+std::optional<PortIndex> DomainAggregator::find_tallest_child() const {
   std::optional<PortIndex> tallest;
   for (PortIndex port = 0; port < ports_.size(); ++port) {
     const std::optional<control::Usage>& usage = ports_[port].usage;
@@ -114,7 +114,7 @@ std::optional<PortIndex> FleetAggregator::find_tallest_child() const {
   return tallest;
 }
 
-FleetLoad FleetAggregator::sum_load() const {
+FleetLoad DomainAggregator::sum_load() const {
   FleetLoad load{.admitted_rate = local_admitted_rate_, .downlink_rate = local_downlink_rate_};
   for (PortIndex port = 0; port < ports_.size(); ++port) {
     const ControlNeighbor& neighbor = neighbors_.get_neighbors()[port];
@@ -128,7 +128,7 @@ FleetLoad FleetAggregator::sum_load() const {
   return load;
 }
 
-TenantUsageMap FleetAggregator::sum_usage() const {
+TenantUsageMap DomainAggregator::sum_usage() const {
   TenantUsageMap sums = local_usage_;
   for (PortIndex port = 0; port < ports_.size(); ++port) {
     if (!ports_[port].usage || !tree_.is_child(port)) continue;
@@ -146,8 +146,8 @@ TenantUsageMap FleetAggregator::sum_usage() const {
   return sums;
 }
 
-void FleetAggregator::publish_sums(ControlOutbox& outbox, TimePoint now) {
-  deadline_.reset();
+void DomainAggregator::publish_sums(ControlOutbox& outbox, TimePoint now) {
+  wake_time_.reset();
   const std::optional<PortIndex> parent_port = tree_.get_parent_port();
   const bool has_new_parent = std::exchange(published_port_, parent_port) != parent_port && parent_port;
   if (!tree_.get_route()) {
@@ -167,9 +167,9 @@ void FleetAggregator::publish_sums(ControlOutbox& outbox, TimePoint now) {
 
   // Sending right after the tallest child lets the sums cross the longest path without waiting a period at each hop.
   const Duration timeout = tallest_child ? period_ * 3 / 2 : period_;
-  deadline_ = publish_time_ + (has_tallest_child_reported_ ? period_ / 2 : timeout);
-  if (has_subtree_changed && parent_port) deadline_ = publish_time_ + period_ / 8;
-  if (now < *deadline_ && !has_new_parent) return;
+  wake_time_ = publish_time_ + (has_tallest_child_reported_ ? period_ / 2 : timeout);
+  if (has_subtree_changed && parent_port) wake_time_ = publish_time_ + period_ / 8;
+  if (now < *wake_time_ && !has_new_parent) return;
 
   const unsigned height = tallest_child ? std::min(kMaxRouteDistance, ports_[*tallest_child].usage->height() + 1) : 0;
   if (parent_port) {
@@ -187,10 +187,10 @@ void FleetAggregator::publish_sums(ControlOutbox& outbox, TimePoint now) {
   published_load_ = load;
   has_published_flows_ = has_flows;
   has_tallest_child_reported_ = false;
-  deadline_ = now + timeout;
+  wake_time_ = now + timeout;
 }
 
-void FleetAggregator::apply_sums(const FleetLoad& load, unsigned height) {
+void DomainAggregator::apply_sums(const FleetLoad& load, unsigned height) {
   // The scales carry the confirmed count, which the other satellites need even if no scale changes.
   for (Port& port : ports_) port.has_current_scales &= !size_filter_.is_much_larger(load.satellite_count);
   const FleetSizeFilter::Verdict verdict = size_filter_.add_count(load.satellite_count);
@@ -206,13 +206,13 @@ void FleetAggregator::apply_sums(const FleetLoad& load, unsigned height) {
       refine_scales(scales_, load, min_weight_, {compute_gain(tree_delay + 2 * period_), compute_gain(tree_delay)}));
 }
 
-void FleetAggregator::update_due_fractions() {
+void DomainAggregator::update_due_fractions() {
   if (++fraction_age_periods_ < std::min(kMaxFractionAgePeriods, fractions_.tenant_keys_size() / kFractionsPerPeriod))
     return;
   update_fractions(sum_usage(), std::exchange(fraction_age_periods_, 0) * period_);
 }
 
-void FleetAggregator::update_fractions(TenantUsageMap usage, Duration elapsed) {
+void DomainAggregator::update_fractions(TenantUsageMap usage, Duration elapsed) {
   for (const TenantKey key : fractions_.tenant_keys()) {
     if (usage.size() < kMaxActiveTenants && get_factors(key).activity >= kMinListedActivity) usage.try_emplace(key);
   }
@@ -237,12 +237,12 @@ void FleetAggregator::update_fractions(TenantUsageMap usage, Duration elapsed) {
   set_fractions(updated);
 }
 
-void FleetAggregator::set_scales(const FleetScales& scales) {
+void DomainAggregator::set_scales(const FleetScales& scales) {
   if (std::exchange(scales_, scales) == scales) return;
   for (Port& port : ports_) port.has_current_scales = false;
 }
 
-void FleetAggregator::set_fractions(const control::Fractions& fractions) {
+void DomainAggregator::set_fractions(const control::Fractions& fractions) {
   if (fractions.SerializeAsString() == fractions_.SerializeAsString()) return;
   fractions_ = fractions;
   for (Port& port : ports_) port.has_current_fractions = false;
