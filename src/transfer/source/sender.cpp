@@ -56,7 +56,7 @@ QueryOrder make_query_order(const Transfer& transfer, Priority priority) {
   return {transfer.deferral_end_time, -static_cast<int>(priority), transfer.record.handle.sequence};
 }
 
-class SpoolSender final : public Sender, private TransferEvents {
+class SpoolSender final : public Sender, private TransferListener {
  public:
   SpoolSender(const SenderSettings& settings, Spool& spool, Credentials& credentials, Executor& executor,
               std::uint64_t seed, TimePoint now)

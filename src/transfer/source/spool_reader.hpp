@@ -8,7 +8,7 @@ namespace crossflow {
 /// Every `transfer` argument must be open. A result is dropped if its transfer has been closed since.
 class SpoolReader {
  public:
-  SpoolReader(SendContext& context, Spool& spool, Executor& executor, TransferEvents& events)
+  SpoolReader(SendContext& context, Spool& spool, Executor& executor, TransferListener& events)
       : context_(context), spool_(spool), executor_(executor), events_(events) {}
 
   void load_manifest(Transfer& transfer);
@@ -34,7 +34,7 @@ class SpoolReader {
   SendContext& context_;
   Spool& spool_;
   Executor& executor_;
-  TransferEvents& events_;
+  TransferListener& events_;
   std::deque<std::pair<TimePoint, Task>> retries_;  ///< In order of time.
 };
 

@@ -10,7 +10,7 @@ class SpoolUpdater {
   /// Edits the status as the earlier changes have left it, or refuses.
   using StatusEdit = std::function<Result<>(SpoolStatus&)>;
 
-  SpoolUpdater(SendContext& context, Spool& spool, Executor& executor, TransferTable& table, TransferEvents& events,
+  SpoolUpdater(SendContext& context, Spool& spool, Executor& executor, TransferTable& table, TransferListener& events,
                TimePoint now)
       : context_(context),
         spool_(spool),
@@ -44,7 +44,7 @@ class SpoolUpdater {
   Spool& spool_;
   Executor& executor_;
   TransferTable& table_;
-  TransferEvents& events_;
+  TransferListener& events_;
   std::deque<Change> changes_;        ///< At most one for each open transfer and each waiting client.
   OptionalTime earliest_start_time_;  ///< nullopt while a transaction runs.
   bool needs_reclaim_ = false;

@@ -22,7 +22,7 @@ constexpr Duration kStoreDownLifetime = 10s;
 
 }  // namespace
 
-StatusExchange::StatusExchange(SendContext& context, const SignatureVerifier& verifier, TransferEvents& events)
+StatusExchange::StatusExchange(SendContext& context, const SignatureVerifier& verifier, TransferListener& events)
     : context_(context),
       verifier_(verifier),
       events_(events),

@@ -15,7 +15,7 @@ class Reply;
 
 class StatusExchange {
  public:
-  StatusExchange(SendContext& context, const SignatureVerifier& verifier, TransferEvents& events);
+  StatusExchange(SendContext& context, const SignatureVerifier& verifier, TransferListener& events);
 
   /// These three require an open transfer. The exchange knows it from add_transfer() until remove_transfer().
   void add_transfer(Transfer& transfer);
@@ -51,7 +51,7 @@ class StatusExchange {
 
   SendContext& context_;
   const SignatureVerifier& verifier_;
-  TransferEvents& events_;
+  TransferListener& events_;
   std::map<Digest, Transfer*> transfers_;
   std::map<std::pair<TimePoint, std::int64_t>, Transfer*> schedule_;  ///< By query time and spool sequence.
   std::set<GroundAddress> stale_routes_;

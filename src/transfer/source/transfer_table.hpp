@@ -36,9 +36,9 @@ struct Transfer {
 };
 
 /// How the parts of a sender report to it.
-class TransferEvents {
+class TransferListener {
  public:
-  virtual ~TransferEvents() = default;
+  virtual ~TransferListener() = default;
   /// The transfer's record, queue or query time may have changed. It may be closed during the call.
   virtual void on_changed(Transfer& transfer, TimePoint now) = 0;
   virtual void on_segment_rejected(Transfer& transfer, std::uint32_t segment_index) = 0;
