@@ -1,15 +1,28 @@
-# Installation rules and the Debian package (docs/install.md).
+# Installation rules, and one Debian package for each component (docs/install.md).
 
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME full)
 install(TARGETS crossflow DESTINATION bin)
 install(FILES crossflow@.service DESTINATION lib/systemd/system)
 install(FILES 30-crossflow.conf DESTINATION lib/sysctl.d)
+install(DIRECTORY ../tools/scenario_generator DESTINATION share/crossflow/tools PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY ../docs ../examples ../scenarios DESTINATION share/doc/crossflow
         PATTERN __pycache__ EXCLUDE PATTERN *.py EXCLUDE)
 install(PROGRAMS ../examples/send_file.py DESTINATION share/doc/crossflow/examples)
 install(FILES ../README.md DESTINATION share/doc/crossflow)
 install(FILES ../LICENSE DESTINATION share/doc/crossflow RENAME copyright)
 
+# The link lets a satellite use the same unit and the same commands as any other node.
+file(CREATE_LINK crossflow-flight ${CMAKE_CURRENT_BINARY_DIR}/crossflow SYMBOLIC)
+set(flight COMPONENT flight EXCLUDE_FROM_ALL)
+install(TARGETS crossflow-flight DESTINATION bin ${flight})
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/crossflow DESTINATION bin ${flight})
+install(FILES crossflow@.service DESTINATION lib/systemd/system ${flight})
+install(FILES 30-crossflow.conf DESTINATION lib/sysctl.d ${flight})
+install(FILES ../examples/satellite.toml DESTINATION share/doc/crossflow/examples ${flight})
+install(FILES ../LICENSE DESTINATION share/doc/crossflow-flight RENAME copyright ${flight})
+
 set(CPACK_GENERATOR DEB)
+set(CPACK_DEB_COMPONENT_INSTALL ON)
 set(CPACK_PACKAGE_CONTACT "The Crossflow project")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "network-coded file delivery from a satellite mesh to the ground")
 set(CPACK_STRIP_FILES ON)
@@ -17,7 +30,12 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
-set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "ca-certificates, python3-numpy, python3-sgp4")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA debian/*)
+set(CPACK_DEBIAN_FULL_PACKAGE_NAME crossflow)
+set(CPACK_DEBIAN_FULL_DESCRIPTION "Every role, the operator's commands, the testbed and the manual.")
+set(CPACK_DEBIAN_FULL_PACKAGE_RECOMMENDS "ca-certificates, python3-numpy, python3-sgp4")
+set(CPACK_DEBIAN_FLIGHT_PACKAGE_NAME crossflow-flight)
+set(CPACK_DEBIAN_FLIGHT_DESCRIPTION "The satellite's node and its client commands.")
+set(CPACK_DEBIAN_FLIGHT_PACKAGE_CONFLICTS crossflow)
 include(CPack)

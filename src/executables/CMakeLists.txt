@@ -6,5 +6,3 @@ target_link_libraries(crossflow PRIVATE crossflow_cli_flight crossflow_cli_groun
                       crossflow_daemon_satellite crossflow_daemon_ground crossflow_emulated_network)
 
 file(CREATE_LINK ${PROJECT_SOURCE_DIR}/tools ${PROJECT_BINARY_DIR}/tools SYMBOLIC)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/tools/scenario_generator DESTINATION share/crossflow/tools
-        PATTERN __pycache__ EXCLUDE)
