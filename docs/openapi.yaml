@@ -141,12 +141,19 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [name, role, id, hop_distance, ports, flows]
+                required: [name, role, id, hop_distance, faults, ports, flows]
                 properties:
                   name: { type: string }
                   role: { enum: [satellite, station, ground] }
                   id: { type: integer }
                   hop_distance: { type: [integer, "null"] }
+                  faults:
+                    type: array
+                    description: The parts of the node that do not work at present.
+                    items:
+                      type: object
+                      required: [component, message]
+                      properties: { component: { type: string }, message: { type: string } }
                   ports: { type: array, items: { type: object } }
                   flows: { type: array, items: { type: object } }
                 additionalProperties: { type: object }

@@ -2,6 +2,11 @@
 groups:
   - name: crossflow
     rules:
+      - alert: CrossflowComponentFault
+        expr: crossflow_component_faults > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} has a fault in {{ $labels.component }}. See crossflow status." }
       - alert: CrossflowStoreDown
         expr: crossflow_receiver_is_store_down == 1
         for: 2m

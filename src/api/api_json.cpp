@@ -111,6 +111,9 @@ Json make_node_json(const NodeReport& report) {
   Json json = make_identity_json(report.identity);
   json["hop_distance"] = report.node.hop_distance ? Json(*report.node.hop_distance) : Json();
   visit_statistic_groups(report, [&](const char* name, const auto& group) { json[name] = add_fields(group); });
+  json["faults"] = Json::array();
+  for (const ComponentFault& fault : report.node.faults)
+    json["faults"].push_back({{"component", fault.component}, {"message", fault.message}});
   json["ports"] = Json::array();
   for (const PortStatistics& port : report.node.ports) {
     Json entry{{"peer", port.status.peer ? make_identity_json(*port.status.peer) : Json()}};
@@ -129,6 +132,8 @@ NodeReport get_node_report(const Json& json) {
   NodeReport report{.identity = get_identity(json)};
   if (!json.at("hop_distance").is_null()) report.node.hop_distance = json.at("hop_distance").get<unsigned>();
   visit_statistic_groups(report, [&](const char* name, auto& group) { read_fields(json.value(name, Json()), group); });
+  for (const Json& entry : json.value("faults", Json::array()))
+    report.node.faults.push_back({entry.at("component"), entry.at("message")});
   for (const Json& entry : json.at("ports")) {
     PortStatistics& port = report.node.ports.emplace_back();
     if (!entry.at("peer").is_null()) port.status.peer = get_identity(entry.at("peer"));

@@ -1,5 +1,7 @@
 #include "daemon/process/change_logger.hpp"
 
+#include <algorithm>
+
 #include "daemon/runtime/log.hpp"
 
 namespace crossflow {
@@ -27,6 +29,17 @@ void log_port_changes(std::size_t port, const PortStatistics& previous, const Po
 
 void log_increase(std::string_view event, std::uint64_t previous, std::uint64_t current) {
   if (current > previous) log_event(LogLevel::Warning, event, {{"count", current - previous}});
+}
+
+void log_fault_changes(const std::vector<ComponentFault>& previous, const std::vector<ComponentFault>& current) {
+  for (const ComponentFault& fault : previous) {
+    if (std::ranges::count(current, fault) == 0)
+      log_event(LogLevel::Info, "fault_cleared", {{"component", fault.component}, {"error", fault.message}});
+  }
+  for (const ComponentFault& fault : current) {
+    if (std::ranges::count(previous, fault) == 0)
+      log_event(LogLevel::Error, "fault_raised", {{"component", fault.component}, {"error", fault.message}});
+  }
 }
 
 void log_fleet_changes(const FleetStatus& previous, const FleetStatus& current) {
@@ -61,10 +74,11 @@ void ChangeLogger::log_connection_error(std::size_t port, const PortStatistics& 
   }
 }
 
-void ChangeLogger::log_changes(const Node& node, TimePoint now) {
+void ChangeLogger::log_changes(const std::function<NodeStatistics()>& get_statistics, TimePoint now) {
   if (now < next_comparison_) return;
   next_comparison_ = now + 1s;
-  NodeStatistics current = node.get_statistics();
+  NodeStatistics current = get_statistics();
+  log_fault_changes(previous_.faults, current.faults);
   std::erase_if(error_repeat_times_, [&](const auto& entry) { return entry.second <= now; });
   previous_.ports.resize(current.ports.size());
   for (std::size_t port = 0; port < current.ports.size(); ++port) {

@@ -1,9 +1,9 @@
 // Derives log events from a node's statistics, because protocol code performs no I/O.
 #pragma once
 
+#include <functional>
 #include <map>
 
-#include "node/common/node.hpp"
 #include "node/common/node_statistics.hpp"
 
 namespace crossflow {
@@ -11,7 +11,7 @@ namespace crossflow {
 class ChangeLogger {
  public:
   /// Compares the statistics with their previous values, at most once a second.
-  void log_changes(const Node& node, TimePoint now);
+  void log_changes(const std::function<NodeStatistics()>& get_statistics, TimePoint now);
 
  private:
   /// Logs each distinct error of a port at most once a minute.

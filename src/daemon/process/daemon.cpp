@@ -91,7 +91,7 @@ class Daemon {
     ChangeLogger change_logger;
     loop_->run([&](TimePoint now) {
       role_->finish_step();
-      change_logger.log_changes(*node_, now);
+      change_logger.log_changes([this] { return get_statistics(); }, now);
     });
     log_event(LogLevel::Info, "node_stopping");
     return {};
@@ -129,11 +129,17 @@ class Daemon {
     role_->add_routes(router);
   }
 
+  [[nodiscard]] NodeStatistics get_statistics() const {
+    NodeStatistics statistics = node_->get_statistics();
+    role_->add_faults(statistics.faults);
+    return statistics;
+  }
+
   Result<NodeReport> get_report() {
     NodeReport report{.identity = credentials_.get_identity(), .process = read_process_statistics(start_time_)};
     role_->add_counters(report);
     return tasks_.await_result<NodeReport>([&](TimePoint /*now*/) {
-      report.node = node_->get_statistics();
+      report.node = get_statistics();
       report.loop = loop_->get_statistics();
       report.network = network_->get_counters();
       return std::move(report);

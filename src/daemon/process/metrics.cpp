@@ -57,6 +57,13 @@ std::string format_metrics(const NodeReport& report) {
   }
   if (node.hop_distance)
     collector.add_sample("node_hop_distance", Gauge, "Hops to the nearest working station.", {}, *node.hop_distance);
+  collector.add_sample("node_faults", Gauge, "Parts of the node that do not work at present.", {},
+                       static_cast<double>(node.faults.size()));
+  std::map<std::string, int> fault_counts;
+  for (const ComponentFault& fault : node.faults) ++fault_counts[fault.component];
+  for (const auto& [component, count] : fault_counts)
+    collector.add_sample("component_faults", Gauge, "Active faults of the component.", {{"component", component}},
+                         count);
   visit_statistic_groups(report, [&](const char* name, const auto& group) { collector.add_record(name, group); });
   for (std::size_t index = 0; index < node.ports.size(); ++index) {
     // The peer is not a label, because each change of peer would start new time series.

@@ -3,7 +3,9 @@
 
 #include <functional>
 #include <memory>
+#include <vector>
 
+#include "base/component_fault.hpp"
 #include "base/error.hpp"
 
 namespace crossflow {
@@ -31,6 +33,8 @@ class RoleService {
   virtual void add_routes(HttpRouter& router) = 0;
   /// Thread-safe.
   virtual void add_counters(NodeReport& /*report*/) const {}
+  /// Appends the active faults that are not in the node's statistics. Runs at least once a second.
+  virtual void add_faults(std::vector<ComponentFault>& /*faults*/) const {}
   /// Runs after each step of the event loop.
   virtual void finish_step() {}
   virtual void apply_configuration(const NodeConfiguration& /*changed*/) {}

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/component_fault.hpp"
 #include "control/controller.hpp"
 #include "fleet_documents/fleet_status.hpp"
 #include "forwarding/forwarder_counters.hpp"
@@ -30,6 +31,7 @@ struct FlowStatistics {
 
 /// The members that do not apply to the node's role keep their defaults.
 struct NodeStatistics {
+  std::vector<ComponentFault> faults;  ///< The active faults. Each part of the node appends its own.
   std::vector<PortStatistics> ports;
   /// Symbols in transit: queued, partly received, or sent and not confirmed.
   std::uint64_t relay_buffer_bytes = 0;
