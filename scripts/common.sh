@@ -5,6 +5,9 @@ cd "$(dirname "${BASH_SOURCE[0]}")/.."
 # Debian's interpreter is the one that finds Debian's Python packages.
 readonly PYTHON=/usr/bin/python3
 
+# With relative paths, all checkouts share the compiler cache.
+export CCACHE_BASEDIR=$PWD
+
 run_as_root() {
   if ((EUID == 0)); then "$@"; else sudo "$@"; fi
 }

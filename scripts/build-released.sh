@@ -1,0 +1,22 @@
+#!/usr/bin/env bash
+# Builds build/released/COMMIT/crossflow from the Git history, for each release that introduced a storage format.
+# tests/system/test_upgrade.py opens what these executables write.
+source "$(dirname "$0")/common.sh"
+
+readonly RELEASED_COMMITS=(1402ec3)
+
+if [[ $(git rev-parse --is-shallow-repository) != false ]]; then
+  echo "The upgrade tests will be skipped: this copy lacks the Git history that holds the earlier releases." >&2
+  exit
+fi
+install_packages build
+for commit in "${RELEASED_COMMITS[@]}"; do
+  directory=build/released/$commit
+  [[ -x $directory/crossflow ]] && continue
+  mkdir -p "$directory/source"
+  git archive "$commit" | tar --extract --directory="$directory/source"
+  cmake -S "$directory/source" --preset release --log-level=WARNING -DCROSSFLOW_BUILD_TESTS=OFF
+  cmake --build "$directory/source/build/release" --parallel "$(get_job_count)" --target crossflow
+  mv "$directory/source/build/release/crossflow" "$directory"
+  rm -r "$directory/source"
+done

@@ -1,0 +1,142 @@
+"""A released version is killed with transfers in progress, and this version finishes them."""
+
+import json
+import os
+import random
+import signal
+from contextlib import ExitStack
+
+import local_fleet
+import pytest
+from local_fleet import REPOSITORY, TENANT, create_fleet, run_crossflow, wait_until
+from minio_server import BUCKET, MINIO_PROGRAM, MinioServer
+
+RELEASED_BINARIES = sorted(REPOSITORY.glob("build/released/*/crossflow"))
+# No content, content in the index, one segment, and two segments.
+FILE_SIZES = [0, 1000, 100_000, 9_000_000]
+PLAN = "start_s,end_s,node_a,terminal_a,node_b,terminal_b,rate_mbps\n0,3600,source,0,station,0,100\n"
+
+
+class Site:
+    """A satellite with a watched directory, a station and a ground node."""
+
+    def __init__(self, fleet, minio):
+        self.fleet = fleet
+        self.contents = {}
+        self.source = fleet.add_chain(rate_mbps=100)
+        self.ground = fleet.nodes["ground"]
+        self.store = f"s3://{BUCKET}/site" if minio else fleet.store_directory
+        self.ground.settings["store"] = {"locations": [self.store]}
+        self.ground.environment = minio.client_environment if minio else {}
+        for name in "inputs", "watched":
+            (fleet.directory / name).mkdir()
+        self.source.settings["watch"] = [{"directory": "watched", "tenant": TENANT, "settle_s": 0.1}]
+
+    def write_file(self, directory, name, size):
+        self.contents[name] = random.Random(name).randbytes(size)
+        temporary_path = self.fleet.directory / "input.tmp"
+        temporary_path.write_bytes(self.contents[name])
+        return temporary_path.rename(self.fleet.directory / directory / name)
+
+    def send_file(self, name, size, *arguments):
+        self.source.send_files("--file-id", name, *arguments, self.write_file("inputs", name, size))
+
+    def publish_change(self, *arguments):
+        run_crossflow(*arguments, "--keys", self.fleet.directory / "keys", "--socket", self.ground.socket_path)
+
+    def get_documents(self):
+        state = json.loads(run_crossflow("policy", "show", "--json", "--socket", self.source.socket_path).stdout)
+        return {key: state[key] for key in ("tenants", "contact_count", "revoked")}
+
+    def get_transfers(self):
+        return {item["name"]: item for item in self.source.send_request("GET", "/v1/transfers").json["transfers"]}
+
+    def wait_for_receipts(self):
+        def list_acknowledged_names():
+            return {name for name, item in self.get_transfers().items() if item["state"] == "acknowledged"}
+
+        wait_until(lambda: list_acknowledged_names() == self.contents.keys())
+
+    def count_stored_segments(self):
+        return self.ground.get_report()["receiver"]["stored_segments"]
+
+    def run_releases(self, *arguments):
+        environment = os.environ | self.ground.environment
+        result = run_crossflow("releases", *arguments, "--store", self.store, "--json", env=environment)
+        return [json.loads(line) for line in result.stdout.splitlines()]
+
+    def list_receipts(self):
+        return sorted((record["name"], record["receipt"]["signature"]) for record in self.run_releases("list"))
+
+
+@pytest.fixture(params=RELEASED_BINARIES, ids=lambda path: path.parent.name)
+def released_binary(request, monkeypatch):
+    monkeypatch.setattr(local_fleet, "BINARY", request.param)
+
+
+@pytest.fixture(params=["directory", "s3"])
+def site(request, released_binary):
+    if request.param == "s3" and not MINIO_PROGRAM.exists():
+        pytest.skip("MinIO is not installed; run scripts/install-minio.sh")
+    with create_fleet() as fleet, ExitStack() as cleanup:
+        minio = MinioServer(fleet.directory) if request.param == "s3" else None
+        if minio:
+            cleanup.callback(minio.kill_process)
+            minio.start_process()
+        yield Site(fleet, minio)
+
+
+def write_released_state(site):
+    site.fleet.start_nodes()
+    site.fleet.issue_keys("satellite", "retired")
+    site.publish_change("policy", "set", TENANT, "--weight", "3")
+    site.publish_change("keys", "revoke", "retired")
+    (site.fleet.directory / "links.csv").write_text(PLAN)
+    site.publish_change("plan", "publish", site.fleet.directory / "links.csv", "--epoch", "now")
+    site.write_file("watched", "watched-before", 5000)
+    for size in FILE_SIZES:
+        site.send_file(f"delivered-{size}", size)
+    site.wait_for_receipts()
+    for name in "policy.1", "contacts.1":
+        wait_until((site.fleet.directory / "source/fleet" / name).exists)
+
+    segment_count = site.count_stored_segments()
+    site.send_file("partial", 50_000_000)
+    wait_until(lambda: site.count_stored_segments() > segment_count)
+    site.ground.stop(signal.SIGKILL)
+    site.fleet.nodes["station"].stop(signal.SIGKILL)
+    for size in FILE_SIZES:
+        site.send_file(f"queued-{size}", size, "--priority", "urgent", "--metadata", "orbit=7")
+    site.send_file("paused", 2000)
+    site.source.run_client("pause", f"{TENANT}/paused")
+
+
+def test_state_of_a_released_version_opens_whole_and_its_transfers_finish(site, monkeypatch):
+    def describe_transfers():
+        keys = ("file_id", "size_bytes", "sha256", "priority", "accepted_time")
+        return {name: [item[key] for key in keys] for name, item in site.get_transfers().items()}
+
+    write_released_state(site)
+    documents, transfers, receipts = site.get_documents(), describe_transfers(), site.list_receipts()
+    assert "partial" not in dict(receipts)
+    site.source.stop(signal.SIGKILL)
+
+    monkeypatch.undo()
+    site.source.start()
+    wait_until(lambda: site.source.send_request("GET", "/v1/transfers").status == 200)
+    assert site.get_documents() == documents
+    assert describe_transfers() == transfers
+    assert site.get_transfers()["paused"]["state"] == "paused"
+
+    site.fleet.start_nodes()
+    site.source.run_client("resume", f"{TENANT}/paused")
+    site.write_file("watched", "watched-after", 5000)
+    site.wait_for_receipts()
+    assert site.source.get_report()["intake"]["watch_accepted_files"] == 1
+    assert [name for name, _ in site.list_receipts()] == sorted(site.contents)
+    assert set(receipts) <= set(site.list_receipts())
+    assert {"orbit": "7"} in [record["metadata"] for record in site.run_releases("list")]
+    output_directory = site.fleet.directory / "fetched"
+    site.run_releases("fetch", "--ca", site.fleet.directory / "keys/ca.crt", "--output", output_directory)
+    for name, content in site.contents.items():
+        assert [path.read_bytes() == content for path in output_directory.glob(f"{TENANT}/*/{name}")] == [True], name
