@@ -21,6 +21,12 @@ OMM_HEADER = (
 OMM_ROWS = "".join(
     f"2000-001A,2000-01-01T12:00:00,13,0.0001,80,0,0,{30 * index},0,U,{index + 1},1,1,0,0,0\n" for index in range(12)
 )
+OMM_RECORDS = list(csv.DictReader((OMM_HEADER + OMM_ROWS).splitlines()))
+
+
+def format_records(record_format, field_format):
+    fields = ("".join(field_format.format(*field) for field in record.items()) for record in OMM_RECORDS)
+    return "".join(map(record_format.format, fields))
 
 
 def make_tle_text():
@@ -88,10 +94,16 @@ def test_station_sees_the_satellite_that_sidereal_time_puts_overhead(tmp_path):
     make_tle_text().encode(),
     make_tle_text().replace("\n", "\r\n\r\n").encode("utf-16"),
     ("Fleet;;\n" + (OMM_HEADER.lower() + ",,\n" + OMM_ROWS).replace(",", ";")).encode("utf-8-sig"),
-    json.dumps(list(csv.DictReader((OMM_HEADER + OMM_ROWS).splitlines()))).encode(),
+    json.dumps(OMM_RECORDS).encode(),
     (OMM_HEADER.replace("_", " ") + OMM_ROWS).replace(",", ";").replace(".", ",").encode(),
     (OMM_HEADER + OMM_ROWS.replace("T12:00:00", "T14:00:00+02:00").replace(",1,1,0,", ".0,1.0,1.0,0,")).encode(),
-], ids=["tle", "windows_tle", "spreadsheet_omm", "json_omm", "decimal_comma", "time_zone_and_zero_fractions"])
+    format_records("CCSDS_OMM_VERS = 2.0\r\nCOMMENT a = b\r\nREF_FRAME = TEME\r\n{}", "{} = {} [unit]\r\n").encode(),
+    f'<ndm xmlns="urn:ccsds">{format_records("<segment>{}</segment>", "<{0}>{1}</{0}>")}</ndm>'.encode(),
+    (OMM_HEADER + OMM_ROWS.replace("2000-01-01", "2000-001")).encode(),
+], ids=[
+    "tle", "windows_tle", "spreadsheet_omm", "json_omm", "decimal_comma", "time_zone_and_zero_fractions", "kvn", "xml",
+    "day_of_year",
+])
 def test_each_encoding_of_the_orbits_gives_the_same_scenario(tmp_path, contents):
     (tmp_path / "clean").write_text(OMM_HEADER + OMM_ROWS)
     (tmp_path / "variant").write_bytes(contents)
@@ -106,7 +118,10 @@ def test_each_encoding_of_the_orbits_gives_the_same_scenario(tmp_path, contents)
     ("", [0, 0], "no TLE and no OMM record"),
     (make_tle_text(), [10, 140], "feature 1: invalid GeoJSON: the coordinates are [10.0, 140.0]"),
     (OMM_HEADER + OMM_ROWS.replace(",13,", ",NaN,", 1), [0, 0], "record 1: MEAN_MOTION is 'NaN', expected a number"),
-], ids=["checksum", "truncated", "missing_field", "empty", "swapped_coordinates", "not_a_number"])
+    (json.dumps(OMM_RECORDS[0] | {"REF_FRAME": "EME2000"}), [0, 0], "REF_FRAME is 'EME2000', but SGP4 needs TEME"),
+    (json.dumps(OMM_RECORDS[0] | {"MEAN_ELEMENT_THEORY": "DSST"}), [0, 0], "MEAN_ELEMENT_THEORY is 'DSST'"),
+    (json.dumps([record | {"NORAD_CAT_ID": 7} for record in OMM_RECORDS]), [0, 0], "have the catalog number 7"),
+], ids=["checksum", "truncated", "missing_field", "empty", "swapped_coordinates", "nan", "frame", "theory", "number"])
 def test_bad_input_names_the_cause_and_writes_nothing(tmp_path, orbits, coordinates, expected_message):
     (tmp_path / "orbits").write_text(orbits)
     stations = write_stations(tmp_path / "stations", coordinates)
@@ -114,6 +129,43 @@ def test_bad_input_names_the_cause_and_writes_nothing(tmp_path, orbits, coordina
     assert result.returncode == 2
     assert expected_message in result.stderr
     assert not (tmp_path / "output").exists()
+
+
+@pytest.mark.parametrize("elements, expected_warning", [
+    ({"EPOCH": "1999-12-22T00:00:00", "MEAN_MOTION": 16.3, "BSTAR": 0.002}, "sat-00099 is omitted"),
+    ({"EPOCH": "1999-12-02T00:00:00", "MEAN_MOTION": 15.9, "BSTAR": 0.04}, "sat-00099 is omitted"),
+    ({"EPOCH": "1999-12-31T00:00:00", "NORAD_CAT_ID": 2}, "sat-00002 has several element sets"),
+], ids=["decayed", "diverged", "superseded"])
+def test_unusable_element_set_is_reported_and_the_others_apply(tmp_path, elements, expected_warning):
+    (tmp_path / "orbits").write_text(json.dumps([*OMM_RECORDS, OMM_RECORDS[0] | {"NORAD_CAT_ID": 99} | elements]))
+    result = run_generator(tmp_path / "output", "--orbits", tmp_path / "orbits", "--random-stations", 1)
+    assert result.returncode == 0 and expected_warning in result.stderr and result.stderr.count("\n") == 1
+    assert "12 satellites" in result.stdout
+
+
+@pytest.mark.parametrize("contents", [
+    "name,lat,lon\nNorth,70.5,20.25\nSouth,-50.5,-70.25\n",
+    "\ufeffSites;;\r\n\r\nLongitude (deg);Site Name;LATITUDE\r\n20,25;North;70,5\r\n;;\r\n-70,25;South;-50,5\r\n",
+    json.dumps([{"name": "North", "lat": 70.5, "lng": 20.25}, {"name": "South", "lat": -50.5, "lng": -70.25}]),
+], ids=["csv", "spreadsheet", "json"])
+def test_station_table_gives_names_and_positions(tmp_path, contents):
+    (tmp_path / "stations").write_text(contents)
+    tables = generate_tables(tmp_path / "output", "--walker", "70:6/3/1", "--stations", tmp_path / "stations")
+    positions = [list(row.values())[1:] for row in tables["positions"] if row["node"].startswith("gs-")]
+    assert positions == [["gs-north", "70.5", "20.25"], ["gs-south", "-50.5", "-70.25"]]
+
+
+@pytest.mark.parametrize("contents, expected_message", [
+    ("name,x,y\nNorth,1,2\n", "a table with the columns name, latitude and longitude"),
+    ("name,lat,lon\nNorth,70,5,20,25\n", "station 1: the row has more cells than the header"),
+    ("name,lat,lon\nNorth,1,2\nSouth,50 S,2\n", "station 2: lat is '50 S', expected decimal degrees"),
+    ("name,lat\nNorth,1\n", "there are 0 longitude fields"),
+    ("[1]", "station 1: expected an object"),
+])
+def test_bad_station_table_names_the_cause(tmp_path, contents, expected_message):
+    (tmp_path / "stations").write_text(contents)
+    result = run_generator(tmp_path / "output", "--walker", "70:6/3/1", "--stations", tmp_path / "stations")
+    assert result.returncode == 2 and expected_message in result.stderr
 
 
 @pytest.mark.parametrize("name", ["links.csv", "scenario.toml"])

@@ -14,3 +14,5 @@ try:
 except (InputError, OSError) as error:
     print(f"crossflow: error: {error}", file=sys.stderr)
     sys.exit(2)
+except MemoryError:
+    sys.exit("crossflow: error: out of memory; lower --duration or the number of satellites")

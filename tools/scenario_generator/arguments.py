@@ -60,12 +60,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--output", type=Path, required=True, metavar="DIRECTORY", help="a new or empty directory")
     source = parser.add_mutually_exclusive_group(required=True)
     source.add_argument(
-        "--orbits", type=Path, action="append", metavar="FILE", help="TLE, or OMM as CSV, JSON or XML; repeatable"
+        "--orbits", type=Path, action="append", metavar="FILE", help="TLE or OMM; repeatable"
     )
     source.add_argument("--walker", metavar="PATTERN", help="INCLINATION:SATELLITES/PLANES/PHASING, as in 70:600/20/1")
     parser.add_argument("--star", action="store_true", help="spread the Walker planes over 180 degrees, not 360")
     parser.add_argument(
-        "--stations", type=Path, action="append", default=[], metavar="FILE", help="GeoJSON points; repeatable"
+        "--stations", type=Path, action="append", default=[], metavar="FILE", help="GeoJSON or CSV; repeatable"
     )
     parser.add_argument("--start", type=parse_utc_time, help="UTC time of second 0 (default: the newest orbit epoch)")
     for name, number_type, minimum, maximum, default, description in NUMBER_OPTIONS:

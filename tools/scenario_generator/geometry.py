@@ -2,14 +2,15 @@
 
 from dataclasses import dataclass
 from datetime import datetime
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 from sgp4.api import SGP4_ERRORS, SatrecArray
 from sgp4.propagation import gstime
 
-from .elements import SGP4_EPOCH_JULIAN_DATE, Constellation, to_sgp4_days
-from .inputs import InputError
+from .elements import SGP4_EPOCH_JULIAN_DATE, Constellation, get_epoch, to_sgp4_days
+from .inputs import InputError, print_warning
 
 Array = NDArray[np.float64]
 
@@ -19,6 +20,8 @@ STEP_S = 10
 # Links are paired from this long before time 0, so that their ages are mixed when the run starts.
 WARM_UP_S = 600
 MAX_POSITION_COUNT = 50_000_000
+# Perturbations move a real orbit by far less than this fraction of its apogee radius.
+MAX_APOGEE_RATIO = 1.1
 
 
 @dataclass(frozen=True)
@@ -42,7 +45,20 @@ def normalize_vectors(vectors: Array) -> Array:
     return vectors / compute_lengths(vectors)[..., None]
 
 
+def find_propagation_fault(satellite: Any, start_day: float, run_codes: Array, run_positions: Array) -> str | None:
+    """Samples the time from the epoch to the run too, because SGP4 reports no error long after a decay."""
+    days = np.linspace(to_sgp4_days(get_epoch(satellite)), start_day, 32)
+    codes, _, _ = satellite.sgp4_array(np.full_like(days, SGP4_EPOCH_JULIAN_DATE), days)
+    if code := max(codes.max(), run_codes.max()):
+        return str(SGP4_ERRORS[code])
+    max_radius = compute_lengths(run_positions).max()
+    if not max_radius < MAX_APOGEE_RATIO * (1 + satellite.alta) * EARTH_RADIUS_KM:
+        return f"its altitude diverges to {max_radius - EARTH_RADIUS_KM:.0f} km"
+    return None
+
+
 def propagate_orbits(constellation: Constellation, start: datetime, end_s: float) -> Ephemeris:
+    """Omits, with a warning, each satellite that SGP4 cannot propagate to the end of the run."""
     position_count = int((end_s + WARM_UP_S) / STEP_S * len(constellation))
     if position_count > MAX_POSITION_COUNT:
         raise InputError(
@@ -54,15 +70,21 @@ def propagate_orbits(constellation: Constellation, start: datetime, end_s: float
     errors, positions, velocities = SatrecArray(list(constellation.values())).sgp4(
         np.full_like(days, SGP4_EPOCH_JULIAN_DATE), days
     )
-    for name, codes in zip(constellation, errors):
-        if codes.any():
-            raise InputError(f"SGP4 fails for {name} near {start.isoformat()}: {SGP4_ERRORS[codes.max()]}")
+    usable_indexes = {}
+    for index, (name, satellite) in enumerate(constellation.items()):
+        if fault := find_propagation_fault(satellite, days[0], errors[index], positions[index]):
+            print_warning(f"{name} is omitted, because SGP4 fails for it by {start.isoformat()}: {fault}")
+        else:
+            usable_indexes[name] = index
+    if not usable_indexes:
+        raise InputError(f"SGP4 fails for every satellite by {start.isoformat()}; use newer orbits or another --start")
+    positions, velocities = (vectors[list(usable_indexes.values())] for vectors in (positions, velocities))
     normals = normalize_vectors(np.cross(positions, velocities))
     earth_rotation = np.exp([-1j * gstime(SGP4_EPOCH_JULIAN_DATE + day) for day in days])
     for vectors in (positions, normals):
         rotated = (vectors[..., 0] + 1j * vectors[..., 1]) * earth_rotation
         vectors[..., 0], vectors[..., 1] = rotated.real, rotated.imag
-    return Ephemeris(list(constellation), times_s, positions.swapaxes(0, 1).copy(), normals.swapaxes(0, 1).copy())
+    return Ephemeris(list(usable_indexes), times_s, positions.swapaxes(0, 1).copy(), normals.swapaxes(0, 1).copy())
 
 
 def compute_zenith(latitude_deg: float, longitude_deg: float) -> Array:

@@ -18,6 +18,9 @@ FORE, AFT, LEFT, RIGHT, DOWNLINK = range(5)
 SAME_PLANE_COSINE = np.cos(np.radians(2))
 MAX_PASS_STEPS = 1200 // STEP_S
 MIN_LINK_STEPS = 3
+# These two keep the memory of a matching proportional to the number of satellites.
+MATCHING_BLOCK_SIZE = 128
+MAX_CANDIDATE_PEERS = 64
 
 
 @dataclass(frozen=True)
@@ -99,11 +102,18 @@ class LinkPlanner:
         horizons = sum(np.sqrt(np.maximum(0, compute_lengths(end) ** 2 - horizon_radius**2)) for end in (first, second))
         return np.asarray(compute_lengths(first - second) <= np.minimum(horizons, self.options.max_range_km))
 
-    def _match_terminals(self, step: int, terminal: int, peer_terminal: int) -> list[tuple[int, int]]:
-        """Matches free terminals greedily by range. FORE faces along its own plane, LEFT towards a co-rotating one."""
+    def _sort_pairs(self, step: int, pairs: NDArray[np.int64]) -> NDArray[np.int64]:
+        """Orders by range. A satellite without any crosslink goes first, or one outside the shell would get no peer."""
+        positions = self.ephemeris.positions[step]
+        is_linked = (self.free_steps[:DOWNLINK] > step).any(axis=0)
+        ranges = compute_lengths(positions[pairs[:, 0]] - positions[pairs[:, 1]])
+        return np.asarray(pairs[np.lexsort((ranges, is_linked[pairs].all(axis=1)))])
+
+    def _list_candidate_pairs(
+        self, step: int, terminal: int, satellites: NDArray[np.int64], peers: NDArray[np.int64]
+    ) -> NDArray[np.int64]:
+        """Returns the best peers of each satellite. FORE faces along its own plane, LEFT towards a co-rotating one."""
         positions, normals = self.ephemeris.positions[step], self.ephemeris.normals[step]
-        satellites = np.flatnonzero(self.free_steps[terminal] <= step)
-        peers = np.flatnonzero(self.free_steps[peer_terminal] <= step)
         alignment = normals[satellites] @ normals[peers].T
         if terminal == FORE:
             axes, is_eligible = np.cross(normals[satellites], positions[satellites]), alignment > SAME_PLANE_COSINE
@@ -112,11 +122,18 @@ class LinkPlanner:
         # Both axes are perpendicular to the satellite's own position, so this is the peer's distance along the axis.
         rows, columns = np.nonzero(is_eligible & (normalize_vectors(axes) @ positions[peers].T > 1))
         pairs = np.stack([satellites[rows], peers[columns]], axis=1)
-        pairs = pairs[self._is_in_sight(positions[pairs[:, 0]], positions[pairs[:, 1]])]
-        # A satellite without any crosslink goes first; by range alone, one outside the shell would rarely get a peer.
-        is_linked = (self.free_steps[:DOWNLINK] > step).any(axis=0)
-        ranges = compute_lengths(positions[pairs[:, 0]] - positions[pairs[:, 1]])
-        pairs = pairs[np.lexsort((ranges, is_linked[pairs].all(axis=1)))]
+        pairs = self._sort_pairs(step, pairs[self._is_in_sight(positions[pairs[:, 0]], positions[pairs[:, 1]])])
+        pairs = pairs[np.argsort(pairs[:, 0], kind="stable")]
+        ranks = np.arange(len(pairs)) - np.searchsorted(pairs[:, 0], pairs[:, 0])
+        return np.asarray(pairs[ranks < MAX_CANDIDATE_PEERS])
+
+    def _match_terminals(self, step: int, terminal: int, peer_terminal: int) -> list[tuple[int, int]]:
+        """Matches free terminals greedily."""
+        satellites = np.flatnonzero(self.free_steps[terminal] <= step)
+        peers = np.flatnonzero(self.free_steps[peer_terminal] <= step)
+        blocks = np.array_split(satellites, len(satellites) // MATCHING_BLOCK_SIZE + 1)
+        candidates = [self._list_candidate_pairs(step, terminal, block, peers) for block in blocks]
+        pairs = self._sort_pairs(step, np.concatenate(candidates))
         matches: dict[int, int] = {}
         matched_peers = set()
         for satellite, peer in pairs.tolist():
