@@ -10,8 +10,8 @@
 namespace crossflow {
 namespace {
 
-constexpr BytesPerSecond kCrosslinkRate = 2500 * kMegabitPerSecond;
-constexpr BytesPerSecond kDownlinkRate = 1000 * kMegabitPerSecond;
+constexpr BytesPerSecond kCrosslinkRate = (2500_mbps).to_bytes_per_second();
+constexpr BytesPerSecond kDownlinkRate = (1000_mbps).to_bytes_per_second();
 constexpr FleetScales kScales{.reference_level = 40 * kDownlinkRate, .rate_scale = kCrosslinkRate};
 constexpr Duration kRoundPeriod = 200ms;
 

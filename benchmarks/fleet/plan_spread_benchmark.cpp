@@ -32,7 +32,8 @@ void spread_plan(benchmark::State& state) {
     const auto plan_bytes = static_cast<double>(plan.chunks.size() * kMaxPlanChunkBytes);
     state.counters["plan_bytes"] = plan_bytes;
     state.counters["spread_s"] = to_seconds(fleet.now.time_since_epoch());
-    state.counters["uplink_bound_s"] = plan_bytes / (kStationCount * kUplinkRateMbps * kMegabitPerSecond);
+    state.counters["uplink_bound_s"] =
+        plan_bytes / Rate::from_megabits_per_second(kStationCount * kUplinkRateMbps).to_bytes_per_second();
   }
 }
 BENCHMARK(spread_plan)->Arg(300'000)->Iterations(1)->Unit(benchmark::kSecond);  // One day; needs 2 GB of memory.

@@ -24,7 +24,7 @@ void measure_relay(benchmark::State& state) {
   LinkPairOptions options{.settings = {.symbol_format = {.mtu = static_cast<std::size_t>(state.range(0))},
                                        .coding = static_cast<CodingMode>(state.range(2)),
                                        .poll_interval = 250us},
-                          .conditions = {10'000 * kMegabitPerSecond, 10ms, 0.05}};
+                          .conditions = {10'000_mbps, 10ms, 0.05}};
   LinkPair first_hop(options);
   ++options.seed;
   LinkPair second_hop(options);
@@ -90,15 +90,16 @@ BENCHMARK(measure_relay)
 
 /// A full link with 5% loss and a 20 ms round trip, without payload.
 void measure_saturated_link(benchmark::State& state) {
-  LinkPairOptions options{.conditions = {static_cast<double>(state.range(0)) * kMegabitPerSecond, 10ms, 0.05},
-                          .reverse_rate = static_cast<double>(state.range(1)) * kMegabitPerSecond / 1000};
+  LinkPairOptions options{
+      .conditions = {Rate::from_megabits_per_second(static_cast<double>(state.range(0))), 10ms, 0.05},
+      .reverse_rate = Rate::from_megabits_per_second(static_cast<double>(state.range(1))) / 1000};
   options.settings.poll_interval = state.range(0) < 100 ? 10ms : 1ms;
   options.settings.coding = static_cast<CodingMode>(state.range(3));
   LinkPair pair(options);
   pair.sender.batch_row_mask = make_low_mask(static_cast<std::size_t>(state.range(2)));
   pair.measure_efficiency(3s);
 
-  const Duration duration = from_seconds(1e9 / options.conditions.rate);
+  const Duration duration = ByteCount{1'000'000'000} / options.conditions.rate;
   while (state.KeepRunning()) {
     const LinkCounters initial = pair.receiver.get_counters();
     const double initial_cpu_seconds = read_thread_cpu_seconds();
@@ -122,8 +123,7 @@ BENCHMARK(measure_saturated_link)
 /// The time to move 1 MB over one idle 1 Gbit/s link with 5% loss and a 20 ms round trip.
 void measure_burst_delay(benchmark::State& state, CodingMode coding, Role receiver_role, bool is_express) {
   constexpr std::size_t kBurstSymbols = 711;
-  LinkPairOptions options{.conditions = {1000 * kMegabitPerSecond, 10ms, 0.05, state.range(0) * 1ms},
-                          .receiver_role = receiver_role};
+  LinkPairOptions options{.conditions = {1000_mbps, 10ms, 0.05, state.range(0) * 1ms}, .receiver_role = receiver_role};
   options.settings.poll_interval = 1ms;
   options.settings.coding = coding;
   LinkPair pair(options);

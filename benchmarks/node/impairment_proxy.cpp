@@ -63,7 +63,7 @@ Result<> run_proxy(std::span<char*> arguments) {
   ASSIGN_OR_RETURN(const SocketAddress listen, SocketAddress::parse(arguments[0]));
   ASSIGN_OR_RETURN(const SocketAddress server, SocketAddress::parse(arguments[1]));
   const LinkInterval interval{.end = TimePoint::max(),
-                              .conditions = {.rate = std::stod(arguments[2]) * kMegabitPerSecond,
+                              .conditions = {.rate = Rate::from_megabits_per_second(std::stod(arguments[2])),
                                              .delay = from_seconds(std::stod(arguments[3]) / 1000),
                                              .loss = std::stod(arguments[4])}};
   Direction to_server(LinkModel({interval}, 1), server);

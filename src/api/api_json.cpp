@@ -87,6 +87,7 @@ Json add_fields(const Record& record, Json json = Json::object()) {
 }
 
 void read_value(const Json& json, Duration& value) { value = from_seconds(json.get<double>()); }
+void read_value(const Json& json, Rate& value) { value = Rate::from_bytes_per_second(json.get<double>()); }
 void read_value(const Json& json, auto& value) { json.get_to(value); }
 
 /// Skips absent fields, so that a client can read the report of another release.

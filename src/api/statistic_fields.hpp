@@ -14,7 +14,7 @@ template <typename Record>
 struct StatisticField {
   const char* name;
   StatisticKind kind;
-  std::variant<std::uint64_t Record::*, double Record::*, bool Record::*, Duration Record::*> member;
+  std::variant<std::uint64_t Record::*, double Record::*, bool Record::*, Duration Record::*, Rate Record::*> member;
   const char* description;
 };
 
@@ -37,8 +37,9 @@ StatisticFields<NetworkCounters> get_statistic_fields(const NetworkCounters&);
 StatisticFields<FleetStatus> get_statistic_fields(const FleetStatus&);
 StatisticFields<IntakeCounters> get_statistic_fields(const IntakeCounters&);
 
-/// Converts a duration to seconds, and leaves other values unchanged.
+/// Converts a duration to seconds and a rate to bytes a second, and leaves other values unchanged.
 inline double to_plain_value(Duration value) { return to_seconds(value); }
+inline double to_plain_value(Rate value) { return value.to_bytes_per_second(); }
 auto to_plain_value(auto value) { return value; }
 
 /// Calls `visitor(name, record)` for each record of a NodeReport that occurs once and applies to the node's role.

@@ -9,6 +9,7 @@
 #include <limits>
 
 #include "base/time.hpp"
+#include "base/units.hpp"
 
 namespace crossflow {
 
@@ -22,7 +23,7 @@ struct FleetScales {
 };
 
 /// The level is low, because prices rise quickly with an excess of supply but fall slowly.
-inline constexpr FleetScales kInitialScales{.reference_level = kMegabitPerSecond,
+inline constexpr FleetScales kInitialScales{.reference_level = (1_mbps).to_bytes_per_second(),
                                             .rate_scale = std::numeric_limits<BytesPerSecond>::max()};
 
 struct FleetLoad {

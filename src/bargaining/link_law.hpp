@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/time.hpp"
+#include "base/units.hpp"
 
 namespace crossflow {
 

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/time.hpp"
+#include "base/units.hpp"
 
 namespace crossflow {
 

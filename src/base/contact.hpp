@@ -5,6 +5,7 @@
 
 #include "base/identity.hpp"
 #include "base/time.hpp"
+#include "base/units.hpp"
 
 namespace crossflow {
 
@@ -14,8 +15,8 @@ struct PlannedContact {
   std::string peer_name;
   WallTime start;
   WallTime end;
-  BytesPerSecond send_rate = 0;
-  BytesPerSecond receive_rate = 0;
+  Rate send_rate;
+  Rate receive_rate;
 
   bool operator==(const PlannedContact&) const = default;
 };

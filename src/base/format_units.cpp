@@ -15,7 +15,7 @@ std::string format_with_prefix(double value, std::string_view unit) {
 
 }  // namespace
 
-std::string format_bytes(std::uint64_t byte_count) { return format_with_prefix(static_cast<double>(byte_count), "B"); }
-std::string format_rate(BytesPerSecond rate) { return format_with_prefix(8 * rate, "bit/s"); }
+std::string format_bytes(ByteCount byte_count) { return format_with_prefix(static_cast<double>(byte_count), "B"); }
+std::string format_rate(Rate rate) { return format_with_prefix(8 * rate.to_bytes_per_second(), "bit/s"); }
 
 }  // namespace crossflow

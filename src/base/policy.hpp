@@ -1,21 +1,20 @@
 // The operator's tenant policy.
 #pragma once
 
-#include <cstdint>
 #include <functional>
 #include <map>
 #include <optional>
 #include <string>
 #include <string_view>
 
-#include "base/time.hpp"
+#include "base/units.hpp"
 
 namespace crossflow {
 
 struct TenantTerms {
-  double weight = 1;                               ///< Bargaining power.
-  BytesPerSecond min_rate = 0;                     ///< Disagreement point.
-  std::optional<std::uint64_t> spool_quota_bytes;  ///< Per satellite; nullopt selects the spool's default quota.
+  double weight = 1;                           ///< Bargaining power.
+  Rate min_rate;                               ///< Disagreement point.
+  std::optional<ByteCount> spool_quota_bytes;  ///< Per satellite; nullopt selects the spool's default quota.
 
   bool operator==(const TenantTerms&) const = default;
 };

@@ -1,4 +1,4 @@
-// Time and rate units. Protocol code receives `now` as an argument and never reads a clock.
+// Time units. Protocol code receives `now` as an argument and never reads a clock.
 #pragma once
 
 #include <algorithm>
@@ -17,9 +17,6 @@ using WallTime = std::chrono::system_clock::time_point;
 /// A state machine returns one from get_wake_time(): when it must next be polled, or nullopt if only an input can
 /// create work.
 using OptionalTime = std::optional<TimePoint>;
-using BytesPerSecond = double;
-
-inline constexpr BytesPerSecond kMegabitPerSecond = 125'000;
 
 constexpr double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 

@@ -30,10 +30,9 @@ bool ProgressLine::needs_refresh() const {
 
 void ProgressLine::draw_line(std::uint64_t done_bytes, std::uint64_t total_bytes, std::string_view activity) {
   const TimePoint now = TimePoint::clock::now();
-  const auto added_bytes =
-      static_cast<double>(subtract_saturating(done_bytes, std::exchange(drawn_bytes_, done_bytes)));
-  const BytesPerSecond sample = added_bytes / to_seconds(now - std::exchange(draw_time_, now));
-  rate_ = rate_ == 0 ? sample : rate_ + kRateSmoothing * (sample - rate_);
+  const ByteCount added_bytes = subtract_saturating(done_bytes, std::exchange(drawn_bytes_, done_bytes));
+  const Rate sample = Rate::from_bytes_and_duration(added_bytes, now - std::exchange(draw_time_, now));
+  rate_ = rate_.is_zero() ? sample : rate_ + kRateSmoothing * (sample - rate_);
   const std::uint64_t percent = done_bytes >= total_bytes ? 100 : 100 * done_bytes / total_bytes;
   const std::string line =
       fmt::format("[{:<{}}] {:3}% of {}, {}, {}", std::string(percent * kBarWidth / 100, '#'), kBarWidth, percent,

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/time.hpp"
+#include "base/units.hpp"
 
 namespace crossflow {
 
@@ -28,7 +29,7 @@ class ProgressLine {
   bool is_drawn_ = false;
   TimePoint draw_time_ = TimePoint::clock::now();
   std::uint64_t drawn_bytes_ = 0;
-  BytesPerSecond rate_ = 0;
+  Rate rate_;
 };
 
 }  // namespace crossflow

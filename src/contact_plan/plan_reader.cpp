@@ -61,7 +61,8 @@ class PlanReader {
 
   static std::optional<float> get_rate(CsvRow& row, std::string_view column) {
     const std::optional<double> rate_mbps = row.get_number(column, 1e-6, 1e7);
-    return rate_mbps ? std::optional(static_cast<float>(*rate_mbps * kMegabitPerSecond)) : std::nullopt;
+    if (!rate_mbps) return std::nullopt;
+    return static_cast<float>(Rate::from_megabits_per_second(*rate_mbps).to_bytes_per_second());
   }
 
   std::uint64_t get_time_ms(CsvRow& row, std::string_view column) const {

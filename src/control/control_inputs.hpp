@@ -11,6 +11,7 @@
 #include "base/identity.hpp"
 #include "base/modes.hpp"
 #include "base/time.hpp"
+#include "base/units.hpp"
 
 namespace crossflow {
 

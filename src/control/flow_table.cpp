@@ -108,7 +108,7 @@ void FlowTable::load_terms(Flow& flow, std::string_view tenant) const {
   const auto entry = policy_->find(tenant);
   const TenantTerms terms = entry == policy_->end() ? TenantTerms{} : entry->second.get_terms(domain_);
   flow.weight = terms.weight;
-  flow.min_rate = terms.min_rate;
+  flow.min_rate = terms.min_rate.to_bytes_per_second();
   // Tenants whose hashes collide get consecutive keys.
   const TenantKey hash = hash_tenant_name(tenant);
   flow.tenant_key = hash + static_cast<TenantKey>(std::count_if(policy_->begin(), entry, [&](const auto& other) {

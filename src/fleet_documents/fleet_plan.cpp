@@ -188,7 +188,7 @@ Result<> ContactExtractor::add_block(ByteView encoded_block) {
     RETURN_IF_ERROR(validate_link({start_ms, end_ms, {local, remote}}, node_names_.size()));
     RETURN_IF_ERROR(validate_contact_count(node_name_, contacts_.size() + 1));
     contacts_.push_back({local.port, node_names_[remote.node_index], to_wall_time(start_ms), to_wall_time(end_ms),
-                         local.send_rate, remote.send_rate});
+                         Rate::from_bytes_per_second(local.send_rate), Rate::from_bytes_per_second(remote.send_rate)});
   }
   return {};
 }

@@ -12,7 +12,7 @@ constexpr std::size_t kMaxBytesBeforeChunk = 4 << 10;
 /// Also the interval between attempts after a disk failure or an invalid chunk.
 constexpr Duration kRequestTimeout = 10s;
 constexpr Duration kMinInventoryInterval = 100ms;
-constexpr BytesPerSecond kMaxInventoryRate = 2000;
+constexpr Rate kMaxInventoryRate = Rate::from_bytes_per_second(2000);
 constexpr TimePoint kImmediately = TimePoint::min();
 
 }  // namespace
@@ -155,8 +155,7 @@ void PlanExchange::send_inventory(PortIndex port, Neighbor& neighbor, TimePoint 
   bitmap.erase(bitmap.find_last_not_of('\0') + 1);
   if (!transport_.send_fleet_message(port, encode_protobuf(message), now)) return;
   neighbor.needs_inventory = false;
-  neighbor.next_inventory_time =
-      now + kMinInventoryInterval + from_seconds(static_cast<double>(bitmap.size()) / kMaxInventoryRate);
+  neighbor.next_inventory_time = now + kMinInventoryInterval + bitmap.size() / kMaxInventoryRate;
 }
 
 void PlanExchange::serve_request(PortIndex port, Neighbor& neighbor) {

@@ -24,8 +24,8 @@ Bytes encode_active_plan(const ActivePlan& active) {
     entry.set_peer_name(contact.peer_name);
     entry.set_start_ns(contact.start.time_since_epoch() / 1ns);
     entry.set_end_ns(contact.end.time_since_epoch() / 1ns);
-    entry.set_send_rate(contact.send_rate);
-    entry.set_receive_rate(contact.receive_rate);
+    entry.set_send_rate(contact.send_rate.to_bytes_per_second());
+    entry.set_receive_rate(contact.receive_rate.to_bytes_per_second());
   }
   Bytes bytes = encode_protobuf(stored);
   const Digest digest = compute_sha256(bytes);
@@ -43,7 +43,8 @@ Result<ActivePlan> decode_active_plan(ByteView bytes) {
   ASSIGN_OR_RETURN(active.plan, read_plan_id(stored.plan()));
   for (const auto& entry : stored.contacts()) {
     active.contacts.push_back({entry.port(), entry.peer_name(), WallTime(Duration(entry.start_ns())),
-                               WallTime(Duration(entry.end_ns())), entry.send_rate(), entry.receive_rate()});
+                               WallTime(Duration(entry.end_ns())), Rate::from_bytes_per_second(entry.send_rate()),
+                               Rate::from_bytes_per_second(entry.receive_rate())});
   }
   return active;
 }

@@ -21,7 +21,7 @@ void set_field(TenantTerms& terms, SettingField field, double value) {
       terms.weight = value;
       break;
     case SettingField::MinRate:
-      terms.min_rate = value * kMegabitPerSecond;
+      terms.min_rate = Rate::from_megabits_per_second(value);
       break;
     case SettingField::SpoolQuota:
       terms.spool_quota_bytes = static_cast<std::uint64_t>(value);

@@ -1,13 +1,14 @@
 // What a forwarder needs of a node's links.
 #pragma once
 
+#include "base/units.hpp"
 #include "forwarding/relay_queue.hpp"
 
 namespace crossflow {
 
 /// A link on which a handoff may start.
 struct EgressLink {
-  BytesPerSecond capacity = 0;
+  Rate capacity;
   Duration round_trip{};
   std::size_t outstanding_symbols = 0;  ///< Sent, and not yet forwarded by the peer.
   std::size_t allowed_symbols = 0;      ///< What the peer's credit and this node's send memory allow.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/time.hpp"
+#include "base/units.hpp"
 
 namespace crossflow {
 

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/time.hpp"
+#include "base/units.hpp"
 #include "wire/symbol_batch.hpp"
 
 namespace crossflow {
@@ -13,9 +14,9 @@ namespace crossflow {
 /// One tenant's data on this satellite.
 struct FlowBacklog {
   std::string tenant;
-  std::uint64_t unsent_bytes = 0;  ///< Not yet taken, due repairs included and paused files excluded.
-  bool is_ready = false;           ///< The next batch is in memory, so take_batch() may be called.
-  bool is_next_express = false;    ///< The next batch belongs to a file within the express size limit, or is a repair.
+  ByteCount unsent_bytes = 0;    ///< Not yet taken, due repairs included and paused files excluded.
+  bool is_ready = false;         ///< The next batch is in memory, so take_batch() may be called.
+  bool is_next_express = false;  ///< The next batch belongs to a file within the express size limit, or is a repair.
 };
 
 class FlowSource {

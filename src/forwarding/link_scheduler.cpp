@@ -52,7 +52,7 @@ std::optional<HandoffSlot> LinkScheduler::select_link(BatchClass batch_class, Ti
   bool has_candidate = false;
   for (PortIndex port = 0; port < ports_.size(); ++port) {
     if (has_candidate && settings_.routing == RoutingMode::ShortestPath) break;
-    const bool is_planned = follows_plan && plan_.get_planned_rate(port) > 0;
+    const bool is_planned = follows_plan && plan_.get_planned_rate(port).is_positive();
     if (!is_planned && !plan_.is_closer_to_ground(port)) continue;
     const std::optional<EgressLink> link = egress_.get_egress_link(port);
     if (!link) continue;
@@ -60,8 +60,8 @@ std::optional<HandoffSlot> LinkScheduler::select_link(BatchClass batch_class, Ti
     has_candidate = true;
 
     const bool is_paced = follows_plan && !link->is_downlink;
-    const BytesPerSecond pacing_rate = get_pacing_rate(port, *link, is_due);
-    const BytesPerSecond rate = is_paced ? std::min(pacing_rate, link->capacity) : link->capacity;
+    const Rate pacing_rate = get_pacing_rate(port, *link, is_due);
+    const Rate rate = is_paced ? std::min(pacing_rate, link->capacity) : link->capacity;
     const bool has_window = batch_class != BatchClass::Express && !link->is_downlink;
     if (has_window && !is_window_open(port, *link, rate, deadline)) continue;
     // Waiting for more credit avoids splitting batches; credit is certain to come only while symbols are outstanding.
@@ -96,7 +96,7 @@ void LinkScheduler::record_handoff(const HandoffSlot& slot, const SymbolBatch& b
                       from_seconds(symbol_count / to_symbols(slot.pacing_rate, 1));
   if (!slot.follows_plan) return;
 
-  BytesPerSecond total_rate = 0;
+  Rate total_rate;
   for (PortIndex port = 0; port < ports_.size(); ++port) total_rate += plan_.get_planned_rate(port);
   state.deficit_symbols -= symbol_count;
   for (PortIndex port = 0; port < ports_.size(); ++port) {
@@ -108,18 +108,18 @@ void LinkScheduler::record_handoff(const HandoffSlot& slot, const SymbolBatch& b
 
 bool LinkScheduler::has_planned_link() const {
   for (PortIndex port = 0; port < ports_.size(); ++port) {
-    if (plan_.get_planned_rate(port) > 0 && egress_.get_egress_link(port)) return true;
+    if (plan_.get_planned_rate(port).is_positive() && egress_.get_egress_link(port)) return true;
   }
   return false;
 }
 
-BytesPerSecond LinkScheduler::get_pacing_rate(PortIndex port, const EgressLink& link, bool is_due) const {
+Rate LinkScheduler::get_pacing_rate(PortIndex port, const EgressLink& link, bool is_due) const {
   const double floor = kPacingFloor + (is_due && plan_.is_closer_to_ground(port) ? kDueCloserFloor : 0);
-  return std::max(1.0, (is_due ? kDuePacingGain : kPacingGain) * plan_.get_planned_rate(port) + floor * link.capacity);
+  return std::max(Rate::from_bytes_per_second(1),
+                  (is_due ? kDuePacingGain : kPacingGain) * plan_.get_planned_rate(port) + floor * link.capacity);
 }
 
-bool LinkScheduler::is_window_open(PortIndex port, const EgressLink& link, BytesPerSecond rate,
-                                   TimePoint deadline) const {
+bool LinkScheduler::is_window_open(PortIndex port, const EgressLink& link, Rate rate, TimePoint deadline) const {
   const auto overtaken_symbols =
       static_cast<double>(ports_[port].outstanding.count_symbols_after(deadline + from_seconds(kOvertakingSeconds)));
   const double round_trip_seconds =
@@ -136,7 +136,8 @@ bool LinkScheduler::is_window_open(PortIndex port, const EgressLink& link, Bytes
 
 double LinkScheduler::get_preference(PortIndex port, const EgressLink& link, bool follows_plan) const {
   if (link.is_downlink) return std::numeric_limits<double>::infinity();
-  if (!follows_plan) return -static_cast<double>(link.outstanding_symbols) / std::max(1.0, link.capacity);
+  if (!follows_plan)
+    return -static_cast<double>(link.outstanding_symbols) / std::max(1.0, link.capacity.to_bytes_per_second());
   return ports_[port].deficit_symbols + (is_saturated(port, link) ? 3 * kMaxDeficitSymbols : 0);
 }
 
@@ -144,13 +145,13 @@ bool LinkScheduler::is_saturated(PortIndex port, const EgressLink& link) const {
   return plan_.get_planned_rate(port) > kSaturatedUtilization * link.capacity;
 }
 
-std::size_t LinkScheduler::get_handoff_symbols(BytesPerSecond rate) const {
+std::size_t LinkScheduler::get_handoff_symbols(Rate rate) const {
   return static_cast<std::size_t>(
       std::clamp(to_symbols(rate, kHandoffSeconds), kMinHandoffSymbols, double{kMaxGenerationSymbols}));
 }
 
-double LinkScheduler::to_symbols(BytesPerSecond rate, double seconds) const {
-  return rate * seconds / static_cast<double>(settings_.symbol_bytes);
+double LinkScheduler::to_symbols(Rate rate, double seconds) const {
+  return rate.to_bytes_per_second() * seconds / static_cast<double>(settings_.symbol_bytes);
 }
 
 }  // namespace crossflow

@@ -25,7 +25,7 @@ struct HandoffSlot {
   PortIndex port = 0;
   std::size_t max_symbol_count = 0;
   std::size_t outstanding_symbols = 0;
-  BytesPerSecond pacing_rate = 0;
+  Rate pacing_rate;
   bool follows_plan = false;
   TimePoint deadline;  ///< The one that the batch carries beyond this link.
 };
@@ -49,13 +49,12 @@ class LinkScheduler {
   };
 
   [[nodiscard]] bool has_planned_link() const;
-  [[nodiscard]] BytesPerSecond get_pacing_rate(PortIndex port, const EgressLink& link, bool is_due) const;
-  [[nodiscard]] bool is_window_open(PortIndex port, const EgressLink& link, BytesPerSecond rate,
-                                    TimePoint deadline) const;
+  [[nodiscard]] Rate get_pacing_rate(PortIndex port, const EgressLink& link, bool is_due) const;
+  [[nodiscard]] bool is_window_open(PortIndex port, const EgressLink& link, Rate rate, TimePoint deadline) const;
   [[nodiscard]] double get_preference(PortIndex port, const EgressLink& link, bool follows_plan) const;
   [[nodiscard]] bool is_saturated(PortIndex port, const EgressLink& link) const;
-  [[nodiscard]] std::size_t get_handoff_symbols(BytesPerSecond rate) const;
-  [[nodiscard]] double to_symbols(BytesPerSecond rate, double seconds) const;
+  [[nodiscard]] std::size_t get_handoff_symbols(Rate rate) const;
+  [[nodiscard]] double to_symbols(Rate rate, double seconds) const;
 
   ForwardingSettings settings_;
   const Egress& egress_;

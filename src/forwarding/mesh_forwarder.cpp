@@ -31,7 +31,8 @@ void MeshForwarder::poll(TimePoint now, bool may_send_own_data) {
   for (std::size_t index = 0; index < backlogs.size(); ++index) {
     if (backlogs[index].unsent_bytes == 0 || !may_send_own_data) flows_[index].clock.suspend_backlog();
     if (backlogs[index].is_ready)
-      flows_[index].clock.advance(plan_.get_share(index), static_cast<double>(backlogs[index].unsent_bytes), now);
+      flows_[index].clock.advance(plan_.get_share(index).to_bytes_per_second(),
+                                  static_cast<double>(backlogs[index].unsent_bytes), now);
   }
   detect_outage_end(now);
   do {
@@ -143,7 +144,7 @@ SymbolBatch MeshForwarder::take_own_batch(const FlowChoice& choice, bool is_expr
   // The repair timeout starts at the deadline, so one in the past would cause needless repair.
   SymbolBatch batch = source_.take_batch(choice.flow_index, max_symbol_count, std::max(choice.deadline, now), now);
   batch.header.is_express = is_express;
-  const std::uint64_t byte_count = batch.get_symbol_count() * settings_.symbol_bytes;
+  const ByteCount byte_count = batch.get_symbol_count() * settings_.symbol_bytes;
   flow.clock.record_sent(static_cast<double>(byte_count), is_express);
   // Strictly increasing, so that flows that send within one poll alternate.
   flow.last_send_time = std::max(now, flow.last_send_time + 1ns);

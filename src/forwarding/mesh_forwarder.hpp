@@ -14,8 +14,8 @@ inline constexpr std::uint8_t kMaxHopCount = 200;
 inline constexpr Duration kMaxRelayAge = 120s;
 
 struct FlowTotals {
-  std::uint64_t sent_bytes = 0;
-  std::uint64_t express_bytes = 0;
+  ByteCount sent_bytes = 0;
+  ByteCount express_bytes = 0;
 };
 
 class MeshForwarder {

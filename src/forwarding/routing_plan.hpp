@@ -3,6 +3,7 @@
 
 #include "base/identity.hpp"
 #include "base/time.hpp"
+#include "base/units.hpp"
 
 namespace crossflow {
 
@@ -11,12 +12,12 @@ class RoutingPlan {
   virtual ~RoutingPlan() = default;
 
   /// Positive if bulk data should leave through `port`.
-  [[nodiscard]] virtual BytesPerSecond get_planned_rate(PortIndex port) const = 0;
+  [[nodiscard]] virtual Rate get_planned_rate(PortIndex port) const = 0;
   /// True if much data is planned to arrive on `port`. Data sent the other way could cross a bottleneck twice.
   [[nodiscard]] virtual bool has_planned_inflow(PortIndex port) const = 0;
   /// True if the peer on `port` is fewer hops from a working station than this node.
   [[nodiscard]] virtual bool is_closer_to_ground(PortIndex port) const = 0;
-  [[nodiscard]] virtual BytesPerSecond get_share(std::size_t flow_index) const = 0;
+  [[nodiscard]] virtual Rate get_share(std::size_t flow_index) const = 0;
   [[nodiscard]] virtual Duration get_deadline_advance(std::size_t flow_index) const = 0;
 };
 

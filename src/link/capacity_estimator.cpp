@@ -18,7 +18,7 @@ constexpr double kMinLossPackets = 500;
 
 }  // namespace
 
-void CapacityEstimator::set_planned_rate(BytesPerSecond rate) { planned_rate_ = std::clamp(rate, kMinRate, kMaxRate); }
+void CapacityEstimator::set_planned_rate(Rate rate) { planned_rate_ = std::clamp(rate, kMinRate, kMaxRate); }
 
 void CapacityEstimator::add_feedback(const Feedback& feedback, Duration excess_delay, bool follows_outage,
                                      TimePoint now) {
@@ -45,12 +45,13 @@ void CapacityEstimator::update_rate(const Feedback& feedback, Duration excess_de
   const std::uint32_t pair_count = feedback.pair_count - pair_count_;
   if (pair_count >= kMinPairsPerSample) {
     const double seconds = 1e-9 * std::max(1.0, static_cast<double>(feedback.pair_nanoseconds - pair_nanoseconds_));
-    rate_samples_[sample_count_++ % rate_samples_.size()] = std::max(pair_count * packet_bytes_ / seconds, kMinRate);
+    rate_samples_[sample_count_++ % rate_samples_.size()] =
+        std::max(Rate::from_bytes_per_second(pair_count * packet_bytes_ / seconds), kMinRate);
     pair_count_ = feedback.pair_count;
     pair_nanoseconds_ = feedback.pair_nanoseconds;
   }
   if (!has_rate_sample()) return;
-  const BytesPerSecond rate = std::ranges::max(rate_samples_);
+  const Rate rate = std::ranges::max(rate_samples_);
   if (rate > bottleneck_rate_ || excess_delay > kBottleneckDelay) bottleneck_rate_ = rate;
 }
 

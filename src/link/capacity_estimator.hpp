@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/time.hpp"
+#include "base/units.hpp"
 #include "wire/control_packet.hpp"
 
 namespace crossflow {
@@ -13,10 +14,10 @@ namespace crossflow {
 class CapacityEstimator {
  public:
   /// `packet_bytes` is the size of a data packet.
-  explicit CapacityEstimator(std::size_t packet_bytes) : packet_bytes_(static_cast<double>(packet_bytes)) {}
+  explicit CapacityEstimator(ByteCount packet_bytes) : packet_bytes_(static_cast<double>(packet_bytes)) {}
 
   /// The estimate never exceeds `rate`.
-  void set_planned_rate(BytesPerSecond rate);
+  void set_planned_rate(Rate rate);
 
   /// `feedback` must report a higher packet than the previous one. `excess_delay` is DelayEstimator's value.
   /// `follows_outage` excludes the reported packets from the loss estimate.
@@ -24,9 +25,9 @@ class CapacityEstimator {
 
   [[nodiscard]] bool has_rate_sample() const { return sample_count_ > 0; }
   /// In UDP payload bytes, lost packets included. Always positive.
-  [[nodiscard]] BytesPerSecond get_link_rate() const { return std::min(planned_rate_, bottleneck_rate_); }
+  [[nodiscard]] Rate get_link_rate() const { return std::min(planned_rate_, bottleneck_rate_); }
   /// The link rate, reduced while an unintended queue drains.
-  [[nodiscard]] BytesPerSecond get_pacing_rate() const { return pacing_gain_ * get_link_rate(); }
+  [[nodiscard]] Rate get_pacing_rate() const { return pacing_gain_ * get_link_rate(); }
   [[nodiscard]] double get_loss() const { return std::min(lost_weight_ / std::max(sent_weight_, 32.0), 0.99); }
   /// Returns the runs of lost packets per sent packet: near get_loss() for independent loss, far below it for fades.
   /// Assumes a few percent while there are too few packets to measure that.
@@ -35,18 +36,18 @@ class CapacityEstimator {
   [[nodiscard]] std::uint32_t get_lost_packet_count() const { return missing_packet_count_; }
 
  private:
-  static constexpr BytesPerSecond kMinRate = 1e3;
-  static constexpr BytesPerSecond kMaxRate = 1e12;
+  static constexpr Rate kMinRate = Rate::from_bytes_per_second(1e3);
+  static constexpr Rate kMaxRate = Rate::from_bytes_per_second(1e12);
 
   void update_rate(const Feedback& feedback, Duration excess_delay);
   void update_loss(double sent_count, double lost_count, double gap_count, Duration elapsed);
 
   double packet_bytes_;
-  BytesPerSecond planned_rate_ = kMinRate;
-  BytesPerSecond bottleneck_rate_ = kMaxRate;
+  Rate planned_rate_ = kMinRate;
+  Rate bottleneck_rate_ = kMaxRate;
   double pacing_gain_ = 1;
   Duration previous_excess_delay_{};
-  std::array<BytesPerSecond, 3> rate_samples_{};
+  std::array<Rate, 3> rate_samples_{};
   std::size_t sample_count_ = 0;
   double sent_weight_ = 0;
   double lost_weight_ = 0;

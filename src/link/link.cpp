@@ -114,7 +114,7 @@ bool Link::send_message(MessageChannel channel, Bytes message, TimePoint /*now*/
   return state_->session && state_->session->send_message(channel, message);
 }
 
-std::size_t Link::get_queued_message_bytes(MessageChannel channel) const {
+ByteCount Link::get_queued_message_bytes(MessageChannel channel) const {
   return state_->session ? state_->session->get_queued_message_bytes(channel) : 0;
 }
 

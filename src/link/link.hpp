@@ -49,7 +49,7 @@ class Link {
   /// channel's queue is full or `message` exceeds kMaxLinkMessageBytes.
   bool send_message(MessageChannel channel, Bytes message, TimePoint now);
   /// Returns the bytes of `channel` that the peer has not acknowledged.
-  [[nodiscard]] std::size_t get_queued_message_bytes(MessageChannel channel) const;
+  [[nodiscard]] ByteCount get_queued_message_bytes(MessageChannel channel) const;
 
   /// Ends the session, if any, so that the peer must authenticate again: for example after a revocation.
   void close_session(TimePoint now);

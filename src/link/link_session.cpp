@@ -10,19 +10,19 @@ namespace {
 /// With feedback's fraction this stays below 1, so data is never starved.
 constexpr double kMessageLinkFraction = 0.6;
 /// A channel refuses messages while it holds this much link time, within these bounds.
-constexpr double kMessageQueueSeconds = 2;
-constexpr double kMinMessageQueueBytes = 64 << 10;
-constexpr double kMaxMessageQueueBytes = 1 << 20;
+constexpr Duration kMessageQueueTime = 2s;
+constexpr ByteCount kMinMessageQueueBytes = 64 << 10;
+constexpr ByteCount kMaxMessageQueueBytes = 1 << 20;
 /// A link has spare capacity below this utilization.
 constexpr double kSpareUtilization = 0.7;
 /// Until the first rate sample, the data in flight is limited to the larger of these, so that a hidden bottleneck
 /// receives no long queue.
 constexpr std::size_t kInitialWindowPackets = 8;
-constexpr double kInitialWindowSeconds = 0.002;
+constexpr Duration kInitialWindowTime = 2ms;
 /// The capacity estimator needs pairs.
 constexpr std::size_t kMinBurstPackets = 2;
 /// The size of feedback about a busy link.
-constexpr double kTypicalFeedbackBytes = 200;
+constexpr ByteCount kTypicalFeedbackBytes = 200;
 
 /// The terminal's queue must outlast a poll that is two intervals late, and stay below its 50 ms limit.
 Duration get_queue_target(const LinkSettings& settings) {
@@ -54,8 +54,8 @@ LinkSession::LinkSession(const LinkSettings& settings, SessionKeys keys, const L
 
 void LinkSession::set_plan(const LinkPlan& plan, TimePoint now) {
   capacity_.set_planned_rate(plan.send_rate);
-  const BytesPerSecond feedback_rate = FeedbackScheduler::kMaxLinkFraction * plan.receive_rate;
-  peer_feedback_interval_ = from_seconds(kTypicalFeedbackBytes / std::max(feedback_rate, kTypicalFeedbackBytes));
+  const Rate feedback_rate = FeedbackScheduler::kMaxLinkFraction * plan.receive_rate;
+  peer_feedback_interval_ = std::min<Duration>(kTypicalFeedbackBytes / feedback_rate, 1s);
   planned_end_.set_time(plan.end, now);
   apply_estimates();
   update_schedule(now);
@@ -312,9 +312,9 @@ void LinkSession::release_symbols(std::size_t count, TimePoint now) {
 
 bool LinkSession::send_message(MessageChannel channel, ByteView message) {
   MessageSender& sender = message_senders_[static_cast<std::size_t>(channel)];
-  const double max_queued_bytes =
-      std::clamp(kMessageQueueSeconds * capacity_.get_link_rate(), kMinMessageQueueBytes, kMaxMessageQueueBytes);
-  if (message.size() > kMaxLinkMessageBytes || static_cast<double>(sender.get_queued_bytes()) >= max_queued_bytes) {
+  const ByteCount max_queued_bytes =
+      std::clamp(capacity_.get_link_rate() * kMessageQueueTime, kMinMessageQueueBytes, kMaxMessageQueueBytes);
+  if (message.size() > kMaxLinkMessageBytes || sender.get_queued_bytes() >= max_queued_bytes) {
     return false;
   }
   sender.add_message(message);
@@ -322,7 +322,7 @@ bool LinkSession::send_message(MessageChannel channel, ByteView message) {
   return true;
 }
 
-std::size_t LinkSession::get_queued_message_bytes(MessageChannel channel) const {
+ByteCount LinkSession::get_queued_message_bytes(MessageChannel channel) const {
   return message_senders_[static_cast<std::size_t>(channel)].get_queued_bytes();
 }
 
@@ -339,7 +339,7 @@ ProactiveRepair LinkSession::get_proactive_repair() const {
 std::size_t LinkSession::get_sendable_packets() const {
   const std::size_t queued_packets = handoff_sender_.get_queued_packets();
   if (queued_packets == 0 || capacity_.has_rate_sample()) return queued_packets;
-  const auto window_bytes = static_cast<std::size_t>(kInitialWindowSeconds * capacity_.get_link_rate());
+  const ByteCount window_bytes = capacity_.get_link_rate() * kInitialWindowTime;
   const std::size_t window =
       std::max(window_bytes / settings_.symbol_format.get_datagram_bytes(), kInitialWindowPackets);
   // A window that opens one packet at a time would never produce a pair.

@@ -41,7 +41,7 @@ class LinkSession {
 
   [[nodiscard]] TimePoint get_wake_time() const { return wake_time_; }
   [[nodiscard]] TimePoint get_ready_time() const { return ready_time_; }
-  [[nodiscard]] std::size_t get_queued_message_bytes(MessageChannel channel) const;
+  [[nodiscard]] ByteCount get_queued_message_bytes(MessageChannel channel) const;
   [[nodiscard]] bool is_responsive() const { return liveness_.is_responsive(); }
   [[nodiscard]] bool has_ended(TimePoint now) const;
 

@@ -8,6 +8,7 @@
 #include "base/identity.hpp"
 #include "base/modes.hpp"
 #include "base/time.hpp"
+#include "base/units.hpp"
 #include "wire/symbol_batch.hpp"
 
 namespace crossflow {
@@ -23,8 +24,8 @@ struct LinkSettings {
 /// The current or next planned contact of a port, or else the port's configured rates with no times. Rates are in UDP
 /// payload bytes. `send_rate` is an upper bound on what the link sends.
 struct LinkPlan {
-  BytesPerSecond send_rate = 0;
-  BytesPerSecond receive_rate = 0;
+  Rate send_rate;
+  Rate receive_rate;
   std::optional<TimePoint> start;
   std::optional<TimePoint> end;
 
@@ -39,7 +40,7 @@ struct LinkStatus {
   std::optional<NodeIdentity> peer;     ///< Set while a session is up.
   bool is_usable = false;               ///< Up, not silent and not draining: new handoffs may start.
   bool is_silent = false;               ///< Up, but feedback is overdue.
-  BytesPerSecond capacity = 0;          ///< Estimated symbol bytes a second, net of loss and framing.
+  Rate capacity;                        ///< Estimated symbol bytes a second, net of loss and framing.
   double loss = 0;                      ///< Estimated fraction of sent packets that are lost.
   Duration round_trip{};                ///< The minimum, without queueing.
   std::size_t outstanding_symbols = 0;  ///< Handed to this link and not yet released by the peer.
@@ -55,15 +56,15 @@ struct LinkCounters {
   std::uint64_t handshakes_failed = 0;
   std::uint64_t mtu_mismatches = 0;  ///< Discovery and handshake packets refused because of their sender's MTU.
   std::uint64_t sent_packets = 0;
-  std::uint64_t sent_bytes = 0;
-  std::uint64_t sent_control_bytes = 0;      ///< All but data packets: discovery, handshakes, feedback and messages.
+  ByteCount sent_bytes = 0;
+  ByteCount sent_control_bytes = 0;          ///< All but data packets: discovery, handshakes, feedback and messages.
   std::uint64_t sent_data_packets = 0;       ///< Includes the next two.
   std::uint64_t sent_repair_packets = 0;     ///< Sent because feedback reported a deficit.
   std::uint64_t sent_proactive_packets = 0;  ///< Mixtures sent ahead of feedback.
   std::uint64_t lost_packets = 0;            ///< Sent packets that feedback reported missing.
   std::uint64_t returned_symbols = 0;        ///< Passed to LinkObserver::on_batch_returned().
   std::uint64_t received_packets = 0;
-  std::uint64_t received_bytes = 0;
+  ByteCount received_bytes = 0;
   std::uint64_t received_data_packets = 0;   ///< Authentic and not replayed; includes the next one.
   std::uint64_t non_innovative_packets = 0;  ///< Data packets that did not raise the rank of their handoff.
   std::uint64_t rejected_packets = 0;        ///< Malformed, forged, corrupt, replayed or of another session.

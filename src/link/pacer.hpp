@@ -1,9 +1,8 @@
 // Models the queue of a terminal, so that a sender keeps it short but never empty.
 #pragma once
 
-#include <cstddef>
-
 #include "base/time.hpp"
+#include "base/units.hpp"
 
 namespace crossflow {
 
@@ -13,7 +12,7 @@ class Pacer {
   Pacer(Duration queue_target, TimePoint now) : queue_target_(queue_target), busy_until_(now) {}
 
   /// `rate` must be positive.
-  void set_rate(BytesPerSecond rate) { nanoseconds_per_byte_ = 1e9 / rate; }
+  void set_rate(Rate rate) { nanoseconds_per_byte_ = 1e9 / rate.to_bytes_per_second(); }
 
   /// Accounts for any idle time up to `now`.
   void advance_time(TimePoint now) {
@@ -23,22 +22,22 @@ class Pacer {
   }
 
   /// Returns the time at which the last of the bytes leaves the modelled queue.
-  TimePoint record_send(std::size_t byte_count, TimePoint now) {
+  TimePoint record_send(ByteCount byte_count, TimePoint now) {
     advance_time(now);
     const Duration link_time = get_link_time(byte_count);
     utilization_ = 1 - (1 - utilization_) * get_retention(link_time);
     return busy_until_ += link_time;
   }
 
-  [[nodiscard]] Duration get_link_time(std::size_t byte_count) const {
+  [[nodiscard]] Duration get_link_time(ByteCount byte_count) const {
     return Duration(static_cast<Duration::rep>(static_cast<double>(byte_count) * nanoseconds_per_byte_));
   }
   /// Returns the earliest time at which sending is allowed.
   [[nodiscard]] TimePoint get_send_time() const { return busy_until_ - queue_target_; }
   /// Returns the bytes that fill the modelled queue to its target. Requires get_send_time() <= now.
-  [[nodiscard]] std::size_t get_allowed_bytes(TimePoint now) const {
+  [[nodiscard]] ByteCount get_allowed_bytes(TimePoint now) const {
     const Duration free_time = std::min(queue_target_, now - get_send_time());
-    return static_cast<std::size_t>(static_cast<double>(free_time.count()) / nanoseconds_per_byte_);
+    return static_cast<ByteCount>(static_cast<double>(free_time.count()) / nanoseconds_per_byte_);
   }
   [[nodiscard]] Duration get_queue_target() const { return queue_target_; }
   /// Returns the busy fraction of the recent past.

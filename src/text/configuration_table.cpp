@@ -177,9 +177,9 @@ std::optional<Duration> ConfigurationTable::get_duration(std::string_view key, D
   return count ? std::optional(from_seconds(*count * to_seconds(unit))) : std::nullopt;
 }
 
-std::optional<BytesPerSecond> ConfigurationTable::get_rate(std::string_view key) {
+std::optional<Rate> ConfigurationTable::get_rate(std::string_view key) {
   const std::optional<double> rate = get_number(key, kMinRateMbps, kMaxRateMbps);
-  return rate ? std::optional(*rate * kMegabitPerSecond) : std::nullopt;
+  return rate ? std::optional(Rate::from_megabits_per_second(*rate)) : std::nullopt;
 }
 
 std::optional<WallTime> ConfigurationTable::get_time(std::string_view key, WallTime origin) {

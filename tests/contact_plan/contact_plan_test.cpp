@@ -176,7 +176,7 @@ TEST_F(ContactPlanTest, ImportThenPublicationPreservesCapacityAndNeverSharesATer
   std::map<std::string, double> bytes;
   for (const PlannedLink& link : plan->links) {
     for (const PlannedLink::End& end : link.ends) {
-      if (end.send_rate > kMegabitPerSecond)
+      if (Rate::from_bytes_per_second(end.send_rate) > 1_mbps)
         bytes[plan->node_names[end.node_index]] += end.send_rate * to_seconds((link.end_ms - link.start_ms) * 1ms);
     }
   }

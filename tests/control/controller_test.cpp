@@ -180,7 +180,7 @@ TEST_F(ControllerTest, SharesFollowFleetWideChangeWithinSeconds) {
 TEST_F(ControllerTest, AppliesNewPolicyWithMinimumRateAndDomainRow) {
   build_torus();
   start_competing_flows();
-  mesh.set_policy({{"heavy", {{.weight = 1, .min_rate = 1e6}}},
+  mesh.set_policy({{"heavy", {{.weight = 1, .min_rate = 8_mbps}}},
                    {"light", {{.weight = 1}, {{"domain-0", {.weight = 100}}, {"domain-1", {.weight = 4}}}}}});
   mesh.run_for(15s);
   EXPECT_NEAR(get_share(8), 1.2e6, 6e4);

@@ -40,18 +40,20 @@ std::vector<PlannedContact> get_expected_contacts(const FleetPlan& plan, NodeId 
     for (const auto& [local, remote] : {std::pair(link.ends[0], link.ends[1]), std::pair(link.ends[1], link.ends[0])}) {
       if (local.node_index != id) continue;
       contacts.push_back({local.port, plan.node_names[remote.node_index], WallTime(link.start_ms * 1ms),
-                          WallTime(link.end_ms * 1ms), local.send_rate, remote.send_rate});
+                          WallTime(link.end_ms * 1ms), Rate::from_bytes_per_second(local.send_rate),
+                          Rate::from_bytes_per_second(remote.send_rate)});
     }
   }
   return contacts;
 }
 
 TEST(TenantSettingTest, SettingsOverlayConfiguredPolicyFieldByField) {
-  const FleetPolicy configured{{"acme", {{.weight = 2, .min_rate = 100}, {{"polar", {.weight = 7}}}}}};
+  const Rate min_rate = Rate::from_bytes_per_second(100);
+  const FleetPolicy configured{{"acme", {{.weight = 2, .min_rate = min_rate}, {{"polar", {.weight = 7}}}}}};
   const TenantSetting settings[] = {{{"acme", "", Weight}, 3},       {{"acme", "", MinRate}, std::nullopt},
                                     {{"acme", "", SpoolQuota}, 500}, {{"acme", "east", MinRate}, 8},
                                     {{"new", "", Weight}, 4},        {{"withdrawn", "", Weight}, std::nullopt}};
-  const FleetPolicy expected{{"acme", {{3, 100, 500}, {{"polar", {7, 0, 500}}, {"east", {3, 1e6, 500}}}}},
+  const FleetPolicy expected{{"acme", {{3, min_rate, 500}, {{"polar", {7, Rate(), 500}}, {"east", {3, 8_mbps, 500}}}}},
                              {"new", {{.weight = 4}}}};
   EXPECT_EQ(apply_settings(configured, settings), expected);
 }
@@ -269,8 +271,7 @@ TEST(FleetPlanTest, UplinksShareTheTransfer) {
   }
   const SignedPlan plan = *sign_plan(*kOperator, make_plan(300'000), 1);
   ASSERT_TRUE(fleet.publish_plan(0, plan.chunks));
-  const Duration single_uplink_time =
-      from_seconds(plan.chunks.size() * kMaxPlanChunkBytes / (0.25 * kMegabitPerSecond));
+  const Duration single_uplink_time = plan.chunks.size() * kMaxPlanChunkBytes / 0.25_mbps;
   EXPECT_TRUE(fleet.run_until_all(single_uplink_time / 5, has_active_plan(plan)));
 }
 

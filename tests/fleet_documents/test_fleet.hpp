@@ -18,7 +18,7 @@ struct TestFleetNode final : FleetTransport, Executor {
   static constexpr int kJobsPerStep = 20;  // 0.5 ms each.
 
   struct Channel {
-    BytesPerSecond rate = 0;
+    Rate rate;
     TimePoint idle_time;
     std::deque<std::pair<TimePoint, Bytes>> messages;  // With their arrival times.
     std::size_t queued_bytes = 0;
@@ -55,7 +55,7 @@ struct TestFleetNode final : FleetTransport, Executor {
   bool send_fleet_message(PortIndex port, Bytes message, TimePoint now) override {
     CROSSFLOW_CHECK(message.size() <= 64 << 10);
     Channel& channel = channels.at(port);
-    channel.idle_time = std::max(channel.idle_time, now) + from_seconds(message.size() / channel.rate);
+    channel.idle_time = std::max(channel.idle_time, now) + message.size() / channel.rate;
     channel.queued_bytes += message.size();
     sent_bytes += message.size();
     channel.messages.emplace_back(channel.idle_time + kDelay, std::move(message));
@@ -86,7 +86,7 @@ struct TestFleet {
 
   void connect_nodes(NodeId first, NodeId second, double rate_mbps = 10) {
     for (const auto& [local, remote] : {std::pair(first, second), std::pair(second, first)}) {
-      nodes[local].channels[remote] = {rate_mbps * kMegabitPerSecond};
+      nodes[local].channels[remote] = {Rate::from_megabits_per_second(rate_mbps)};
       nodes[local].agent->handle_session_change(remote, /*is_up=*/true);
       nodes[local].has_input = true;
     }

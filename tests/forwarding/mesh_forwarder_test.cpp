@@ -28,7 +28,12 @@ class MeshForwarderTest : public testing::Test, public Egress, public RoutingPla
     if (!links[port].is_usable) return std::nullopt;
     const auto queued =
         static_cast<std::size_t>(links[port].is_peer_stalled ? links[port].sent_bytes / kSymbolBytes : 0);
-    return EgressLink{kCapacity, 10ms, queued, links[port].allowed_symbols, links[port].ready_time, queued};
+    return EgressLink{Rate::from_bytes_per_second(kCapacity),
+                      10ms,
+                      queued,
+                      links[port].allowed_symbols,
+                      links[port].ready_time,
+                      queued};
   }
   void send_batch(PortIndex port, SymbolBatch batch, TimePoint time) override {
     const auto bytes = static_cast<double>(batch.get_symbol_count() * kSymbolBytes);
@@ -40,10 +45,10 @@ class MeshForwarderTest : public testing::Test, public Egress, public RoutingPla
   void release_credit(const std::optional<CreditSource>&, std::size_t count, TimePoint) override {
     released_symbols += count;
   }
-  BytesPerSecond get_planned_rate(PortIndex port) const override { return links[port].planned_rate; }
+  Rate get_planned_rate(PortIndex port) const override { return Rate::from_bytes_per_second(links[port].planned_rate); }
   bool has_planned_inflow(PortIndex port) const override { return links[port].has_planned_inflow; }
   bool is_closer_to_ground(PortIndex port) const override { return links[port].is_closer; }
-  BytesPerSecond get_share(std::size_t flow_index) const override { return shares[flow_index]; }
+  Rate get_share(std::size_t flow_index) const override { return Rate::from_bytes_per_second(shares[flow_index]); }
   Duration get_deadline_advance(std::size_t flow_index) const override { return deadline_advances[flow_index]; }
   std::span<const FlowBacklog> get_flows() const override { return flows; }
   SymbolBatch take_batch(std::size_t flow_index, std::size_t max_symbol_count, TimePoint, TimePoint) override {

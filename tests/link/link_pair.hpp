@@ -222,9 +222,9 @@ class LinkEndpoint final : public LinkObserver {
 struct LinkPairOptions {
   LinkSettings settings{.symbol_format = {.has_payload = false}, .poll_interval = 10ms};
   /// Of both directions.
-  LinkConditions conditions{.rate = 20 * kMegabitPerSecond, .delay = 10ms};
-  std::optional<BytesPerSecond> reverse_rate;
-  std::optional<BytesPerSecond> planned_rate;
+  LinkConditions conditions{.rate = 20_mbps, .delay = 10ms};
+  std::optional<Rate> reverse_rate;
+  std::optional<Rate> planned_rate;
   TimePoint start = kStartTime;
   TimePoint end = kEndOfTime;
   Role receiver_role = Role::Satellite;
@@ -265,12 +265,10 @@ struct LinkPair {
     run_for(duration);
     const std::size_t packet_bytes = options.settings.symbol_format.get_datagram_bytes();
     return static_cast<double>((receiver.received_symbols - initial_symbols) * packet_bytes) /
-           (options.conditions.rate * (1 - options.conditions.loss) * to_seconds(duration));
+           (options.conditions.rate.to_bytes_per_second() * (1 - options.conditions.loss) * to_seconds(duration));
   }
 
-  [[nodiscard]] BytesPerSecond get_planned_rate() const {
-    return options.planned_rate.value_or(options.conditions.rate);
-  }
+  [[nodiscard]] Rate get_planned_rate() const { return options.planned_rate.value_or(options.conditions.rate); }
   [[nodiscard]] LinkConditions get_reverse_conditions() const {
     LinkConditions conditions = options.conditions;
     conditions.rate = options.reverse_rate.value_or(conditions.rate);

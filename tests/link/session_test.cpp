@@ -244,7 +244,7 @@ TEST(LinkSessionTest, FaultyAuthenticatedPeerCannotExceedItsCredit) {
 TEST(LinkSessionTest, RecoversFromAnySequenceOfOutagesPausesAndRestarts) {
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
     Random random(seed);
-    LinkPair pair({.conditions = {.rate = 2 * kMegabitPerSecond,
+    LinkPair pair({.conditions = {.rate = 2_mbps,
                                   .delay = seed % 5 == 0 ? 250ms : 5ms,
                                   .loss = 0.1,
                                   .corruption = 0.02,
@@ -337,7 +337,7 @@ TEST(LinkLivenessTest, FailureLosesNoRow) {
     EXPECT_EQ(count_surviving_rows(pair), pair.sender.sent_symbols);
     EXPECT_LT(pair.receiver.received_symbols + pair.sender.returned_symbols - pair.sender.sent_symbols, 100);
     EXPECT_EQ(pair.sender.invalid_symbols + pair.receiver.invalid_symbols, 0);
-    EXPECT_LT(pair.forward.link_down_bytes, 0.45 * options.conditions.rate);
+    EXPECT_LT(pair.forward.link_down_bytes, 0.45 * options.conditions.rate.to_bytes_per_second());
     EXPECT_EQ(pair.sender.get_status().unconfirmed_symbols, 0);
   }
 }

@@ -100,7 +100,7 @@ TEST(LinkHandoffTest, ExpressBatchOvertakesQueuedBatches) {
 }
 
 TEST(LinkHandoffTest, CompletesWhenReportsExceedOnePacket) {
-  LinkPairOptions options{.conditions = {.rate = 50 * kMegabitPerSecond, .delay = 250ms, .loss = 0.1}};
+  LinkPairOptions options{.conditions = {.rate = 50_mbps, .delay = 250ms, .loss = 0.1}};
   options.settings.symbol_format.mtu = kMinMtu;
   LinkPair pair(options);
   pair.sender.batch_row_mask = 1;
@@ -177,7 +177,7 @@ TEST(LinkMessageTest, DeliversEachChannelInOrderWithoutCredit) {
 }
 
 TEST(LinkMessageTest, FullChannelRefusesMessagesAndDoesNotBlockTheOthers) {
-  LinkPair pair({.conditions = {.rate = 0.25 * kMegabitPerSecond, .delay = 5ms}});
+  LinkPair pair({.conditions = {.rate = 0.25_mbps, .delay = 5ms}});
   Link& link = *pair.sender.link;
   EXPECT_FALSE(link.send_message(MessageChannel::Control, Bytes(1), pair.now));
   ASSERT_TRUE(pair.run_until_usable());
@@ -195,14 +195,15 @@ TEST(LinkCapacityTest, KeepsALossyLinkFull) {
     for (const Duration mean_fade : {0ms, 2ms, 20ms}) {
       for (const double megabits : {1.0, 20.0}) {
         SCOPED_TRACE(testing::Message() << loss << " loss, " << mean_fade / 1ms << " ms, " << megabits << " Mbit/s");
-        LinkPair pair({.conditions = {megabits * kMegabitPerSecond, 8ms, loss, mean_fade},
-                       .reverse_rate = 0.25 * kMegabitPerSecond});
+        LinkPair pair({.conditions = {Rate::from_megabits_per_second(megabits), 8ms, loss, mean_fade},
+                       .reverse_rate = 0.25_mbps});
         pair.measure_efficiency(3s);
         const LinkCounters initial = pair.sender.get_counters();
         const std::size_t initial_redundant_count = pair.receiver.get_counters().non_innovative_packets;
         EXPECT_GT(pair.measure_efficiency(200s), 0.98);  // The realized loss differs from the mean.
         const std::size_t sent_count = pair.sender.get_counters().sent_data_packets - initial.sent_data_packets;
-        EXPECT_GT(static_cast<double>(sent_count) * 1472, 0.995 * 200 * pair.options.conditions.rate);
+        EXPECT_GT(static_cast<double>(sent_count) * 1472,
+                  0.995 * 200 * pair.options.conditions.rate.to_bytes_per_second());
         EXPECT_LT(pair.receiver.get_counters().non_innovative_packets - initial_redundant_count, sent_count / 1000);
         EXPECT_EQ(pair.forward.overflow_count, 0);
         EXPECT_EQ(pair.sender.down_count, 0);
@@ -217,9 +218,10 @@ TEST(LinkCapacityTest, FindsAHiddenBottleneckAndKeepsItsQueueShort) {
   for (const double planned_megabits : {3.0, 50.0, 2500.0}) {
     for (const double fraction : {0.04, 0.2, 0.9}) {
       SCOPED_TRACE(testing::Message() << fraction << " of " << planned_megabits << " Mbit/s");
-      const BytesPerSecond rate = fraction * planned_megabits * kMegabitPerSecond;
-      const Duration packet_time = from_seconds(1472 / rate);
-      LinkPair pair({.conditions = {rate, 10ms, 0.05}, .planned_rate = planned_megabits * kMegabitPerSecond});
+      const Rate rate = Rate::from_megabits_per_second(fraction * planned_megabits);
+      const Duration packet_time = ByteCount{1472} / rate;
+      LinkPair pair(
+          {.conditions = {rate, 10ms, 0.05}, .planned_rate = Rate::from_megabits_per_second(planned_megabits)});
       pair.sender.batch_row_mask = make_low_mask(planned_megabits < 100 ? 8 : 64);
       ASSERT_TRUE(pair.run_until_usable());
       pair.measure_efficiency(300ms + 12 * packet_time);
@@ -236,7 +238,7 @@ TEST(LinkCapacityTest, FindsAHiddenBottleneckAndKeepsItsQueueShort) {
 }
 
 TEST(LinkCapacityTest, FollowsARateThatFallsAndRecovers) {
-  LinkPair pair({.conditions = {50 * kMegabitPerSecond, 10ms, 0.05}});
+  LinkPair pair({.conditions = {50_mbps, 10ms, 0.05}});
   const LinkConditions normal = pair.options.conditions;
   LinkConditions degraded = normal;
   degraded.rate /= 20;
@@ -263,8 +265,7 @@ TEST(LinkCapacityTest, LowDemandAndLowCreditDoNotLowerTheEstimate) {
 }
 
 TEST(LinkCapacityTest, GigabitDownlinkStaysFullOverANarrowUplinkThatAlsoCarriesMessages) {
-  LinkPairOptions options{.conditions = {1000 * kMegabitPerSecond, 5ms, 0.05},
-                          .reverse_rate = 0.256 * kMegabitPerSecond};
+  LinkPairOptions options{.conditions = {1000_mbps, 5ms, 0.05}, .reverse_rate = 0.256_mbps};
   options.settings.poll_interval = 1ms;
   LinkPair pair(options);
   pair.measure_efficiency(2s);

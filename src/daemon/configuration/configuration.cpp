@@ -21,7 +21,7 @@ void read_ports(ConfigurationTable& root, NodeConfiguration& configuration) {
   std::set<std::pair<SocketAddress, SocketAddress>> used_addresses;
   root.read_tables("ports", [&](ConfigurationTable& table) {
     table.require_keys({"rate_mbps"});
-    const BytesPerSecond rate = table.get_rate("rate_mbps").value_or(0);
+    const Rate rate = table.get_rate("rate_mbps").value_or(Rate());
     configuration.node.ports.push_back({rate, table.get_rate("receive_rate_mbps").value_or(rate)});
     if (configuration.is_emulated) return;
 

@@ -37,7 +37,7 @@ FleetPolicy read_tenants(ConfigurationTable& root) {
       table.reject_key("name", "an earlier entry has the same name and domain; remove one of them");
     TenantTerms& terms = domain ? policy[name].domain_terms[*domain] : policy[name].fleet_terms;
     terms = {.weight = table.get_number("weight", 1e-9, 1e9).value_or(terms.weight),
-             .min_rate = table.get_number("min_rate_mbps", 0, 1e9).value_or(0) * kMegabitPerSecond,
+             .min_rate = Rate::from_megabits_per_second(table.get_number("min_rate_mbps", 0, 1e9).value_or(0)),
              .spool_quota_bytes = table.get_integer("spool_quota_bytes", 0)};
   });
   return policy;

@@ -25,7 +25,7 @@ Json to_terms_json(const std::string& tenant, const std::string& domain, const T
   return {{"tenant", tenant},
           {"domain", to_domain_json(domain)},
           {"weight", terms.weight},
-          {"min_rate_mbps", terms.min_rate / kMegabitPerSecond},
+          {"min_rate_mbps", terms.min_rate.to_megabits_per_second()},
           {"spool_quota_bytes", to_nullable(terms.spool_quota_bytes)}};
 }
 

@@ -31,7 +31,7 @@ NodeStatistics MeshNode::get_statistics() const {
   statistics.hop_distance = controller_.get_hop_distance();
   statistics.control = controller_.get_counters();
   for (PortIndex port = 0; port < statistics.ports.size(); ++port) {
-    statistics.ports[port].planned_rate = controller_.get_planned_rate(port);
+    statistics.ports[port].planned_rate = Rate::from_bytes_per_second(controller_.get_planned_rate(port));
   }
   return statistics;
 }
@@ -67,7 +67,8 @@ void MeshNode::on_message(PortIndex port, MessageChannel channel, ByteView messa
 std::optional<NeighborLink> MeshNode::get_link(PortIndex port) {
   const LinkStatus& status = get_ports().get_status(port);
   if (!status.peer) return std::nullopt;
-  return NeighborLink{status.peer->id, status.peer->role, status.capacity, status.round_trip, status.is_usable};
+  return NeighborLink{status.peer->id, status.peer->role, status.capacity.to_bytes_per_second(), status.round_trip,
+                      status.is_usable};
 }
 
 bool MeshNode::send_message(PortIndex port, Bytes message, TimePoint now) {

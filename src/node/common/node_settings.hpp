@@ -16,8 +16,8 @@ namespace crossflow {
 
 struct PortSettings {
   /// The terminal's configured rates, in UDP payload bytes. They apply where no planned contact does.
-  BytesPerSecond send_rate = 0;
-  BytesPerSecond receive_rate = 0;
+  Rate send_rate;
+  Rate receive_rate;
 };
 
 struct NodeSettings {
@@ -37,15 +37,15 @@ struct NodeSettings {
 
   /// The driver may delay any wake time or received datagram until the next multiple of this interval.
   Duration poll_interval = 1ms;
-  std::uint64_t relay_buffer_bytes = 128 << 20;
-  std::uint64_t spool_bytes = 512'000'000'000;
-  std::uint64_t express_file_bytes = 10'000'000;
+  ByteCount relay_buffer_bytes = 128 << 20;
+  ByteCount spool_bytes = 512'000'000'000;
+  ByteCount express_file_bytes = 10'000'000;
   /// The segments of a larger file are spread over the ground nodes.
-  std::uint64_t striped_file_bytes = 1'000'000'000;
+  ByteCount striped_file_bytes = 1'000'000'000;
   /// The S3 store needs at least 5 MiB. Smaller values let tests cover many segments with small files.
-  std::uint64_t min_segment_bytes = 8 << 20;
+  ByteCount min_segment_bytes = 8 << 20;
   /// A ground node spills incomplete segments beyond this size to its scratch directory.
-  std::uint64_t max_assembly_bytes = 512 << 20;
+  ByteCount max_assembly_bytes = 512 << 20;
   /// A satellite accepts files, reports their demand and relays before this time, but sends none of its own data.
   std::optional<WallTime> transmit_start;
 };

@@ -19,14 +19,14 @@ namespace crossflow {
 struct PortStatistics {
   LinkStatus status;
   LinkCounters counters;
-  BytesPerSecond planned_rate = 0;
+  Rate planned_rate;
 };
 
 struct FlowStatistics {
   std::string tenant;
-  std::uint64_t unsent_bytes = 0;
-  std::uint64_t sent_bytes = 0;
-  BytesPerSecond share = 0;
+  ByteCount unsent_bytes = 0;
+  ByteCount sent_bytes = 0;
+  Rate share;
 };
 
 /// The members that do not apply to the node's role keep their defaults.
@@ -34,8 +34,8 @@ struct NodeStatistics {
   std::vector<ComponentFault> faults;  ///< The active faults. Each part of the node appends its own.
   std::vector<PortStatistics> ports;
   /// Symbols in transit: queued, partly received, or sent and not confirmed.
-  std::uint64_t relay_buffer_bytes = 0;
-  std::uint64_t max_relay_buffer_bytes = 0;
+  ByteCount relay_buffer_bytes = 0;
+  ByteCount max_relay_buffer_bytes = 0;
   std::uint64_t dropped_messages = 0;  ///< Status requests and replies without a route.
   FleetStatus fleet;
 

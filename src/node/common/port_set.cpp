@@ -12,7 +12,7 @@ namespace {
 /// A ground node relays nothing, so its credit bounds only the data that arrives after its store has become slow.
 constexpr std::uint64_t kGroundCreditMultiple = 4;
 
-std::uint64_t get_pool_bytes(Role role, std::uint64_t relay_buffer_bytes) {
+ByteCount get_pool_bytes(Role role, ByteCount relay_buffer_bytes) {
   return relay_buffer_bytes * (role == Role::Ground ? kGroundCreditMultiple : 1);
 }
 
@@ -121,7 +121,7 @@ std::size_t PortSet::get_queued_fleet_bytes(PortIndex port) const {
   return ports_[port].link.get_queued_message_bytes(MessageChannel::Fleet);
 }
 
-std::uint64_t PortSet::get_buffered_bytes() const {
+ByteCount PortSet::get_buffered_bytes() const {
   // A ground node has no queue: the symbols for which it withholds credit are already in its receiver.
   std::size_t symbol_count = role_ == Role::Ground ? 0 : credit_pool_.get_queued_symbols();
   for (PortIndex port = 0; port < size(); ++port) {

@@ -40,8 +40,8 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
   [[nodiscard]] std::size_t size() const { return ports_.size(); }
   [[nodiscard]] Link& get_link(PortIndex port) { return ports_[port].link; }
   [[nodiscard]] const LinkStatus& get_status(PortIndex port) const { return ports_[port].link.get_status(); }
-  [[nodiscard]] std::uint64_t get_buffered_bytes() const;
-  [[nodiscard]] std::uint64_t get_max_buffered_bytes() const { return max_buffered_bytes_; }
+  [[nodiscard]] ByteCount get_buffered_bytes() const;
+  [[nodiscard]] ByteCount get_max_buffered_bytes() const { return max_buffered_bytes_; }
 
  private:
   struct Port {
@@ -72,7 +72,7 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
   WallClock wall_clock_;
   std::vector<Port> ports_;
   std::vector<ReceivedMessage> received_messages_;
-  std::uint64_t max_buffered_bytes_ = 0;
+  ByteCount max_buffered_bytes_ = 0;
   OptionalTime plan_update_time_;       ///< When a planned contact or a session starts or ends.
   OptionalTime usability_change_time_;  ///< Set while update_links() has a change of usability to report.
 };

@@ -48,12 +48,12 @@ void StationNode::on_message(PortIndex port, MessageChannel channel, ByteView me
 void StationNode::on_batch(RelayedBatch entry, TimePoint /*now*/) { forwarder_.enqueue_batch(std::move(entry)); }
 
 BytesPerSecond StationNode::get_ground_capacity() {
-  BytesPerSecond capacity = 0;  // The ground nodes share one backhaul, so their capacities do not add.
+  Rate capacity;  // The ground nodes share one backhaul, so their capacities do not add.
   for (PortIndex port = 0; port < get_ports().size(); ++port) {
     const LinkStatus& status = get_ports().get_status(port);
     if (status.peer && status.peer->role == Role::Ground) capacity = std::max(capacity, status.capacity);
   }
-  return capacity;
+  return capacity.to_bytes_per_second();
 }
 
 }  // namespace crossflow

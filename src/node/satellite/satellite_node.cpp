@@ -130,7 +130,9 @@ std::span<const FlowDemand> SatelliteNode::get_demands() {
   return demands_;
 }
 
-BytesPerSecond SatelliteNode::get_planned_rate(PortIndex port) const { return get_controller().get_planned_rate(port); }
+Rate SatelliteNode::get_planned_rate(PortIndex port) const {
+  return Rate::from_bytes_per_second(get_controller().get_planned_rate(port));
+}
 
 bool SatelliteNode::has_planned_inflow(PortIndex port) const { return get_controller().has_planned_inflow(port); }
 
@@ -139,7 +141,9 @@ bool SatelliteNode::is_closer_to_ground(PortIndex port) const {
   return neighbor_distance && neighbor_distance < get_controller().get_hop_distance();
 }
 
-BytesPerSecond SatelliteNode::get_share(std::size_t flow_index) const { return get_controller().get_share(flow_index); }
+Rate SatelliteNode::get_share(std::size_t flow_index) const {
+  return Rate::from_bytes_per_second(get_controller().get_share(flow_index));
+}
 
 Duration SatelliteNode::get_deadline_advance(std::size_t flow_index) const {
   return get_controller().get_deadline_advance(flow_index);

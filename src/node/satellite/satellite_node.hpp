@@ -56,10 +56,10 @@ class SatelliteNode final : public MeshNode, private RoutingPlan {
   void set_policy(const std::shared_ptr<const FleetPolicy>& policy) override;
   void on_batch(RelayedBatch entry, TimePoint now) override;
   std::span<const FlowDemand> get_demands() override;
-  [[nodiscard]] BytesPerSecond get_planned_rate(PortIndex port) const override;
+  [[nodiscard]] Rate get_planned_rate(PortIndex port) const override;
   [[nodiscard]] bool has_planned_inflow(PortIndex port) const override;
   [[nodiscard]] bool is_closer_to_ground(PortIndex port) const override;
-  [[nodiscard]] BytesPerSecond get_share(std::size_t flow_index) const override;
+  [[nodiscard]] Rate get_share(std::size_t flow_index) const override;
   [[nodiscard]] Duration get_deadline_advance(std::size_t flow_index) const override;
 
   void report_new_demand(TimePoint now);

@@ -17,7 +17,7 @@ std::pair<WallTime, WallTime> read_interval(ConfigurationTable& table, WallTime 
 
 LinkConditions read_conditions(ConfigurationTable& table) {
   table.require_keys({"rate_mbps"});
-  return {.rate = table.get_rate("rate_mbps").value_or(0),
+  return {.rate = table.get_rate("rate_mbps").value_or(Rate()),
           .delay = table.get_duration("delay_ms", 1ms, 0, kMaxMilliseconds).value_or(0ms),
           .loss = table.get_number("loss", 0, 1).value_or(0),
           .mean_fade = table.get_duration("burst_ms", 1ms, 0, kMaxMilliseconds).value_or(0ms),

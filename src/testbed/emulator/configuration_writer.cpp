@@ -19,7 +19,7 @@ toml::array encode_tenants(const NodeSettings& settings) {
   for (const auto& [name, policy] : *settings.policy) {
     const auto encode_terms = [&tenant = name](const TenantTerms& terms) {
       return toml::table{
-          {"name", tenant}, {"weight", terms.weight}, {"min_rate_mbps", terms.min_rate / kMegabitPerSecond}};
+          {"name", tenant}, {"weight", terms.weight}, {"min_rate_mbps", terms.min_rate.to_megabits_per_second()}};
     };
     tenants.push_back(encode_terms(policy.fleet_terms));
     for (const auto& [domain, terms] : policy.domain_terms) {
@@ -29,9 +29,9 @@ toml::array encode_tenants(const NodeSettings& settings) {
   return tenants;
 }
 
-toml::table encode_rates(BytesPerSecond send_rate, BytesPerSecond receive_rate) {
-  return toml::table{{"rate_mbps", send_rate / kMegabitPerSecond},
-                     {"receive_rate_mbps", receive_rate / kMegabitPerSecond}};
+toml::table encode_rates(Rate send_rate, Rate receive_rate) {
+  return toml::table{{"rate_mbps", send_rate.to_megabits_per_second()},
+                     {"receive_rate_mbps", receive_rate.to_megabits_per_second()}};
 }
 
 /// The times of `settings` are relative to the Unix epoch.
@@ -70,7 +70,7 @@ toml::table encode_link(const Deployment& deployment, const PortLink& link) {
   toml::table entry = link.via_port ? toml::table{{"via_port", *link.via_port}}
                                     : toml::table{{"start", link.start_s},
                                                   {"end", link.end_s},
-                                                  {"rate_mbps", conditions.rate / kMegabitPerSecond},
+                                                  {"rate_mbps", conditions.rate.to_megabits_per_second()},
                                                   {"delay_ms", to_milliseconds(conditions.delay)},
                                                   {"loss", conditions.loss},
                                                   {"burst_ms", to_milliseconds(conditions.mean_fade)},

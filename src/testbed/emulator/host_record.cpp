@@ -62,17 +62,18 @@ std::string compute_scenario_fingerprint(const Scenario& scenario) {
     hash.update(as_byte_view(fmt::format("{}", std::tie(values...))));
   };
   add_values(scenario.seed, scenario.duration_s, scenario.drain_s, scenario.must_drain, scenario.mtu,
-             scenario.spool_bytes, scenario.relay_buffer_bytes, scenario.backhaul_rate,
+             scenario.spool_bytes, scenario.relay_buffer_bytes, scenario.backhaul_rate.to_bytes_per_second(),
              scenario.backhaul_delay.count());
   for (const auto& [name, role, domain] : scenario.nodes) add_values(name, to_string(role), domain);
   for (const ScenarioLink& link : scenario.links) {
     add_values(link.start_s, link.end_s, link.a.node, link.a.terminal, link.b.node, link.b.terminal,
-               link.conditions.rate, link.reverse_rate.value_or(0), link.conditions.delay.count(), link.conditions.loss,
-               link.conditions.corruption);
+               link.conditions.rate.to_bytes_per_second(), link.reverse_rate.value_or(Rate()).to_bytes_per_second(),
+               link.conditions.delay.count(), link.conditions.loss, link.conditions.corruption);
   }
   for (const auto& [tenant, policy] : scenario.policy) {
-    add_values(tenant, policy.fleet_terms.weight, policy.fleet_terms.min_rate);
-    for (const auto& [domain, terms] : policy.domain_terms) add_values(domain, terms.weight, terms.min_rate);
+    add_values(tenant, policy.fleet_terms.weight, policy.fleet_terms.min_rate.to_bytes_per_second());
+    for (const auto& [domain, terms] : policy.domain_terms)
+      add_values(domain, terms.weight, terms.min_rate.to_bytes_per_second());
   }
   for (RowIndex row = 0; row < scenario.transfers.size(); ++row) {
     const ScenarioTransfer& transfer = scenario.transfers[row];

@@ -45,8 +45,9 @@ void ProgressDisplay::print_status() {
   if (is_stopped_) return;
   const RunProgress progress = context_.recorder.get_progress();
   const double time_s = context_.loop.get_time_s();
-  const double new_bytes = progress.decoded_bytes - std::exchange(previous_decoded_bytes_, progress.decoded_bytes);
-  const BytesPerSecond rate = new_bytes / (time_s - std::exchange(previous_time_s_, time_s));
+  const ByteCount new_bytes = progress.decoded_bytes - std::exchange(previous_decoded_bytes_, progress.decoded_bytes);
+  const Rate rate =
+      Rate::from_bytes_and_duration(new_bytes, from_seconds(time_s - std::exchange(previous_time_s_, time_s)));
   clear_status();
   const std::string status = fmt::format("{:5.0f} s  {:>11}  files: {} accepted, {} delivered, {} acknowledged{}",
                                          time_s, format_rate(rate), progress.accepted_rows, progress.released_files,

@@ -75,8 +75,9 @@ std::string format_final_state(Simulation& simulation, const RunRecord& record) 
       text += fmt::format(
           "  to {}: is_usable {}, capacity {:.0f}, planned_rate {:.0f}, credit_symbols {}, outstanding_symbols {}, "
           "unconfirmed_symbols {}\n",
-          status.peer->name, status.is_usable, status.capacity, port.planned_rate, status.credit_symbols,
-          status.outstanding_symbols, status.unconfirmed_symbols);
+          status.peer->name, status.is_usable, status.capacity.to_bytes_per_second(),
+          port.planned_rate.to_bytes_per_second(), status.credit_symbols, status.outstanding_symbols,
+          status.unconfirmed_symbols);
     }
   }
   return text;

@@ -29,7 +29,7 @@ class ScenarioGenerator {
     scenario_.relay_buffer_bytes = random_.draw_element<std::uint64_t>({256 << 10, 1 << 20, 4 << 20});
     if (random_.draw_event(0.2)) scenario_.spool_bytes = kMaxFileSize;
     scenario_.backhaul_delay = from_seconds(random_.draw_log_uniform(0.001, 0.1));
-    scenario_.backhaul_rate = random_.draw_log_uniform(2, 50) * kMegabitPerSecond;
+    scenario_.backhaul_rate = Rate::from_megabits_per_second(random_.draw_log_uniform(2, 50));
     add_nodes();
     add_permanent_links();
     add_churning_links();
@@ -55,10 +55,10 @@ class ScenarioGenerator {
 
   ScenarioLink draw_link(LinkEnd a, LinkEnd b, double start_s, double end_s) {
     ScenarioLink link{start_s, end_s, a, b};
-    link.conditions.rate = random_.draw_log_uniform(0.8, 5) * kMegabitPerSecond;
+    link.conditions.rate = Rate::from_megabits_per_second(random_.draw_log_uniform(0.8, 5));
     link.conditions.delay = from_seconds(random_.draw_log_uniform(0.001, 0.06));
     link.conditions.loss = random_.draw_uniform(0, 0.1);
-    if (a.terminal == kDownlinkTerminal && random_.draw_event(0.5)) link.reverse_rate = 0.25 * kMegabitPerSecond;
+    if (a.terminal == kDownlinkTerminal && random_.draw_event(0.5)) link.reverse_rate = 0.25_mbps;
     link.is_planned = random_.draw_event(0.8);
     return link;
   }
@@ -108,7 +108,7 @@ class ScenarioGenerator {
     for (std::size_t index = 0; index < tenants.size(); ++index) {
       tenants[index] = fmt::format("tenant-{}", index);
       scenario_.policy[tenants[index]].fleet_terms = {random_.draw_log_uniform(0.5, 4),
-                                                      random_.draw_event(0.3) ? 0.5 * kMegabitPerSecond : 0};
+                                                      random_.draw_event(0.3) ? 0.5_mbps : Rate()};
     }
     const NodeIndex busy_satellite = draw_satellite();
     const RowIndex file_count = random_.draw_integer(8, 28);

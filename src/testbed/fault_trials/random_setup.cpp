@@ -147,11 +147,11 @@ std::string format_random_setup(const Scenario& scenario, const RandomSetup& ran
       to_string(settings.routing), to_string(settings.coding), scenario.mtu, settings.generation_size,
       settings.min_segment_bytes, scenario.relay_buffer_bytes, scenario.spool_bytes);
   for (const ScenarioLink& link : scenario.links) {
-    text +=
-        fmt::format("link  {}  {}:{} to {}:{}, {:.2f} Mbit/s{}\n",
-                    format_period(to_virtual_time(link.start_s), from_seconds(link.end_s - link.start_s)),
-                    scenario.nodes[link.a.node].name, link.a.terminal, scenario.nodes[link.b.node].name,
-                    link.b.terminal, link.conditions.rate / kMegabitPerSecond, link.is_planned ? "" : ", unplanned");
+    text += fmt::format("link  {}  {}:{} to {}:{}, {:.2f} Mbit/s{}\n",
+                        format_period(to_virtual_time(link.start_s), from_seconds(link.end_s - link.start_s)),
+                        scenario.nodes[link.a.node].name, link.a.terminal, scenario.nodes[link.b.node].name,
+                        link.b.terminal, link.conditions.rate.to_megabits_per_second(),
+                        link.is_planned ? "" : ", unplanned");
   }
   for (RowIndex row = 0; row < scenario.transfers.size(); ++row) {
     const ScenarioTransfer& transfer = scenario.transfers[row];

@@ -16,7 +16,7 @@ LinkModel::LinkModel(std::vector<LinkInterval> intervals, std::uint64_t seed)
   std::erase_if(intervals_, [](const LinkInterval& interval) { return interval.end <= interval.start; });
   std::ranges::sort(intervals_, {}, &LinkInterval::start);
   for (std::size_t index = 0; index < intervals_.size(); ++index) {
-    CROSSFLOW_CHECK(intervals_[index].conditions.rate > 0);
+    CROSSFLOW_CHECK(intervals_[index].conditions.rate.is_positive());
     CROSSFLOW_CHECK(index == 0 || intervals_[index - 1].end <= intervals_[index].start);
   }
 }
@@ -27,7 +27,8 @@ PacketDelivery LinkModel::send_packet(std::size_t size_bytes, TimePoint now) {
   const LinkConditions& conditions = interval_.conditions;
 
   const TimePoint departure = compute_departure(std::max(now, busy_until_), static_cast<double>(size_bytes));
-  const double queue_bytes = std::max(kMinQueueBytes, conditions.rate * to_seconds(kQueueDuration));
+  const double queue_bytes =
+      std::max(kMinQueueBytes, conditions.rate.to_bytes_per_second() * to_seconds(kQueueDuration));
   if (departure > compute_departure(now, queue_bytes)) return {PacketOutcome::QueueFull};
   busy_until_ = departure;
 
@@ -81,13 +82,14 @@ TimePoint LinkModel::compute_departure(TimePoint start, double byte_count) const
   const LinkInterval* interval = &interval_;
   for (std::size_t index = next_interval_index_; interval->end < link_end_; interval = &intervals_[index++]) {
     if (start >= interval->end) continue;
-    const double available_bytes = interval->conditions.rate * to_seconds(interval->end - start);
+    const double available_bytes = interval->conditions.rate.to_bytes_per_second() * to_seconds(interval->end - start);
     if (byte_count <= available_bytes) break;
     byte_count -= available_bytes;
     start = interval->end;
   }
   // Rounding up keeps the rate an upper bound, and every arrival later than its send time.
-  return start + Duration(static_cast<Duration::rep>(byte_count * 1e9 / interval->conditions.rate) + 1);
+  return start +
+         Duration(static_cast<Duration::rep>(byte_count * 1e9 / interval->conditions.rate.to_bytes_per_second()) + 1);
 }
 
 bool LinkModel::is_in_fade(const LinkConditions& conditions, TimePoint time) {

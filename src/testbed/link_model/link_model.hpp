@@ -8,11 +8,12 @@
 #include "base/bytes.hpp"
 #include "base/random.hpp"
 #include "base/time.hpp"
+#include "base/units.hpp"
 
 namespace crossflow {
 
 struct LinkConditions {
-  BytesPerSecond rate = 0;  ///< Of UDP payload; positive. The queue holds 50 ms of it, and at least 128 KiB.
+  Rate rate;  ///< Of UDP payload; positive. The queue holds 50 ms of it, and at least 128 KiB.
   Duration delay{};
   double loss = 0;         ///< Mean packet loss. 1 is an outage of this direction only.
   Duration mean_fade{};    ///< Mean length of a Gilbert-Elliott fade; zero selects independent loss.

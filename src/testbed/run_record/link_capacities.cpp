@@ -39,7 +39,7 @@ std::vector<LinkOverlap> LinkCapacities::find_links(LinkEnd sender, double start
         to_s - from_s - get_outage_s(link.a.node, from_s, to_s) - get_outage_s(link.b.node, from_s, to_s);
     if (uptime_s <= 0) continue;
     const bool is_forward = link.a == sender;
-    const BytesPerSecond rate = link.conditions.rate;
+    const Rate rate = link.conditions.rate;
     overlaps.push_back(
         {(is_forward ? link.b : link.a).node, uptime_s, &link, is_forward ? rate : link.reverse_rate.value_or(rate)});
   }
@@ -71,7 +71,8 @@ CapacityGraph LinkCapacities::build_graph(std::size_t second) const {
   }
   for (const auto& [node, arc] : downlinks) {
     const double backhaul_fraction =
-        scenario_.backhaul_rate / std::max(scenario_.backhaul_rate, station_inflows[arc.peer]);
+        scenario_.backhaul_rate /
+        std::max(scenario_.backhaul_rate, Rate::from_bytes_per_second(station_inflows[arc.peer]));
     graph.downlink_capacities[node] += arc.capacity * ground_uptime * backhaul_fraction;
   }
   return graph;

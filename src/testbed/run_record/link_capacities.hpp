@@ -20,9 +20,9 @@ struct LinkOverlap {
   NodeIndex peer = 0;
   double uptime_s = 0;
   const ScenarioLink* link = nullptr;
-  BytesPerSecond rate = 0;
+  Rate rate;
 
-  [[nodiscard]] double get_link_bytes() const { return rate * uptime_s; }
+  [[nodiscard]] double get_link_bytes() const { return rate.to_bytes_per_second() * uptime_s; }
   [[nodiscard]] double get_capacity_bytes() const {
     return get_link_bytes() * (1 - link->conditions.loss) * (1 - link->conditions.corruption);
   }

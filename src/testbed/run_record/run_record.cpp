@@ -73,7 +73,8 @@ CsvWriter format_link_traffic(const RunRecord& record) {
                     sample.sender.terminal, record.scenario.nodes[link.peer].name,
                     std::round(sample.sent_bytes * link.get_link_bytes() / total_link_bytes),
                     std::round(link.get_link_bytes()), std::round(link.get_capacity_bytes()),
-                    sample.estimated_capacity / kMegabitPerSecond, sample.planned_rate / kMegabitPerSecond);
+                    Rate::from_bytes_per_second(sample.estimated_capacity).to_megabits_per_second(),
+                    Rate::from_bytes_per_second(sample.planned_rate).to_megabits_per_second());
     }
   }
   return table;

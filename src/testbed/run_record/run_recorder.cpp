@@ -90,8 +90,8 @@ void RunRecorder::record_node_report(NodeIndex node, double time_s, NodeReport r
                                        latest.time_s,
                                        time_s,
                                        subtract_saturating(sent_bytes, previous.node.ports[port].counters.sent_bytes),
-                                       statistics.status.capacity,
-                                       statistics.planned_rate});
+                                       statistics.status.capacity.to_bytes_per_second(),
+                                       statistics.planned_rate.to_bytes_per_second()});
     }
   }
   previous = std::move(report);

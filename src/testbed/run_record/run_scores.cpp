@@ -77,7 +77,8 @@ std::vector<std::vector<OracleFlow>> tabulate_demands(const Scenario& scenario, 
       const TenantTerms& terms =
           scenario.policy.at(scores.tenants[tenant_index]).get_terms(scenario.nodes[node].domain);
       const double demand = std::max(flow.backlog, flow.decoded);
-      if (demand > 0) demands[second].push_back({node, tenant_index, terms.weight, terms.min_rate, demand});
+      if (demand > 0)
+        demands[second].push_back({node, tenant_index, terms.weight, terms.min_rate.to_bytes_per_second(), demand});
       flow.backlog -= std::exchange(flow.decoded, 0);
     }
     std::erase_if(flows, [](const auto& entry) { return entry.second.backlog == 0; });
@@ -161,10 +162,10 @@ RunScores compute_scores(const Scenario& scenario, std::span<const Delivery> del
   assign_shares(scenario, deliveries, scores);
   for (const std::vector<TenantSecond>& samples : scores.seconds) {
     const TenantSecond total = sum_tenants(samples);
-    scores.goodput += total.decoded / second_count;
-    scores.bound += total.share / second_count;
+    scores.goodput += Rate::from_bytes_per_second(total.decoded / second_count);
+    scores.bound += Rate::from_bytes_per_second(total.share / second_count);
   }
-  if (scores.bound * second_count >= 1) scores.efficiency = scores.goodput / scores.bound;
+  if (scores.bound.to_bytes_per_second() * second_count >= 1) scores.efficiency = scores.goodput / scores.bound;
   find_worst_window(scores);
   scores.latencies = {score_latency(scenario, deliveries, second_count, "small"),
                       score_latency(scenario, deliveries, second_count, "medium"),

@@ -46,8 +46,8 @@ struct RunScores {
   std::vector<std::string> tenants;
   std::vector<FlowProgress> progress;              ///< Ordered by second; includes the drain.
   std::vector<std::vector<TenantSecond>> seconds;  ///< Indexed by second of the measured window, then by tenant.
-  BytesPerSecond goodput = 0;
-  BytesPerSecond bound = 0;
+  Rate goodput;
+  Rate bound;
   std::optional<double> efficiency;
   std::size_t window_count = 0;
   std::optional<ShareWindow> worst_window;

@@ -62,8 +62,8 @@ void add_description(const RunRecord& record, Json& summary) {
 
 void add_scores(const RunScores& scores, Json& summary) {
   const std::optional<ShareWindow>& window = scores.worst_window;
-  summary["goodput_mbps"] = scores.goodput / kMegabitPerSecond;
-  summary["bound_mbps"] = scores.bound / kMegabitPerSecond;
+  summary["goodput_mbps"] = scores.goodput.to_megabits_per_second();
+  summary["bound_mbps"] = scores.bound.to_megabits_per_second();
   summary["efficiency"] = encode_optional(scores.efficiency);
   summary["window_count"] = scores.window_count;
   summary["min_share_ratio"] = window ? Json(window->ratio) : Json();

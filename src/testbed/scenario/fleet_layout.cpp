@@ -6,20 +6,20 @@ namespace crossflow {
 namespace {
 
 constexpr double kBackhaulEndSeconds = 1e9;
-constexpr PortSettings kUnusedPort{kMegabitPerSecond, kMegabitPerSecond};
+constexpr PortSettings kUnusedPort{1_mbps, 1_mbps};
 
 /// A row of links.csv as one of its two ends sees it.
 struct DirectedLink {
   const ScenarioLink* row;
   PortIndex terminal;
   LinkEnd peer;
-  BytesPerSecond actual_rate;
+  Rate actual_rate;
   PortSettings planned_rates;
 };
 
 using DirectedLinks = std::vector<DirectedLink>;
 
-BytesPerSecond get_reverse_rate(const ScenarioLink& link, BytesPerSecond forward_rate) {
+Rate get_reverse_rate(const ScenarioLink& link, Rate forward_rate) {
   return link.reverse_rate ? std::max(*link.reverse_rate, link.reverse_rate_floor) : forward_rate;
 }
 
@@ -30,9 +30,9 @@ std::vector<DirectedLinks> group_links_by_node(const Scenario& scenario) {
   std::vector<DirectedLinks> node_links(scenario.nodes.size());
   for (const ScenarioLink& link : scenario.links) {
     if (link.end_s <= 0) continue;
-    const BytesPerSecond rate = link.conditions.rate;
-    const BytesPerSecond planned_rate = link.planned_rate.value_or(rate);
-    const BytesPerSecond planned_reverse_rate = get_reverse_rate(link, planned_rate);
+    const Rate rate = link.conditions.rate;
+    const Rate planned_rate = link.planned_rate.value_or(rate);
+    const Rate planned_reverse_rate = get_reverse_rate(link, planned_rate);
     node_links[link.a.node].push_back({&link, link.a.terminal, link.b, rate, {planned_rate, planned_reverse_rate}});
     node_links[link.b.node].push_back(
         {&link, link.b.terminal, link.a, get_reverse_rate(link, rate), {planned_reverse_rate, planned_rate}});
@@ -53,7 +53,7 @@ std::vector<PortSettings> derive_terminals(const DirectedLinks& links) {
     port.send_rate = std::max(port.send_rate, link.planned_rates.send_rate);
     port.receive_rate = std::max(port.receive_rate, link.planned_rates.receive_rate);
   }
-  std::ranges::replace_if(ports, [](const PortSettings& port) { return port.send_rate == 0; }, kUnusedPort);
+  std::ranges::replace_if(ports, [](const PortSettings& port) { return port.send_rate.is_zero(); }, kUnusedPort);
   return ports;
 }
 
@@ -106,12 +106,12 @@ std::vector<PlannedContact> derive_contacts(const Scenario& scenario, const Dire
 
 /// One interval of the fastest link must fit in a socket buffer, and be a small part of the relay buffer.
 Duration select_poll_interval(const Scenario& scenario) {
-  const double max_burst_bytes = std::min<std::uint64_t>(4 << 20, scenario.relay_buffer_bytes / 16);
-  BytesPerSecond max_rate = 0;
+  const ByteCount max_burst_bytes = std::min<ByteCount>(4 << 20, scenario.relay_buffer_bytes / 16);
+  Rate max_rate;
   for (const ScenarioLink& link : scenario.links)
     max_rate = std::max(max_rate, link.planned_rate.value_or(link.conditions.rate));
   for (const Duration interval : {10ms, 5ms, 2ms}) {
-    if (max_rate * to_seconds(interval) <= max_burst_bytes) return interval;
+    if (max_rate * interval <= max_burst_bytes) return interval;
   }
   return 1ms;
 }

@@ -41,20 +41,20 @@ struct ScenarioLink {
   double end_s = 0;
   LinkEnd a;  ///< Always a satellite.
   LinkEnd b;
-  LinkConditions conditions;                   ///< From a to b. The other direction differs only in its rate.
-  std::optional<BytesPerSecond> reverse_rate;  ///< nullopt: the actual and the planned rate are symmetric.
-  BytesPerSecond reverse_rate_floor = 0;       ///< Raises `reverse_rate` for the nodes, but not for the scores.
+  LinkConditions conditions;         ///< From a to b. The other direction differs only in its rate.
+  std::optional<Rate> reverse_rate;  ///< nullopt: the actual and the planned rate are symmetric.
+  Rate reverse_rate_floor;           ///< Raises `reverse_rate` for the nodes, but not for the scores.
   bool is_planned = true;
   std::optional<double> planned_start_s;
   std::optional<double> planned_end_s;
-  std::optional<BytesPerSecond> planned_rate;
+  std::optional<Rate> planned_rate;
 };
 
 struct ScenarioTransfer {
   double start_s = 0;  ///< 0 or less: onboard before the run starts.
   NodeIndex node = 0;
   std::string tenant;
-  std::uint64_t size_bytes = 0;
+  ByteCount size_bytes = 0;
   Priority priority = Priority::Normal;
   std::optional<RowIndex> duplicate_of;  ///< An earlier row that is no duplicate, with the same node, tenant and size.
 };
@@ -85,10 +85,10 @@ struct Scenario {
   double drain_s = 120;
   bool must_drain = true;
   std::size_t mtu = 1500;
-  std::uint64_t spool_bytes = 512'000'000'000;
-  std::uint64_t relay_buffer_bytes = 128 << 20;
+  ByteCount spool_bytes = 512'000'000'000;
+  ByteCount relay_buffer_bytes = 128 << 20;
   Duration backhaul_delay = 20ms;
-  BytesPerSecond backhaul_rate = 10'000 * kMegabitPerSecond;
+  Rate backhaul_rate = 10'000_mbps;
 
   std::vector<ScenarioNode> nodes;  ///< The rows of nodes.csv, then the ground nodes.
   std::vector<ScenarioLink> links;

@@ -19,7 +19,7 @@ constexpr double kMaxWeight = 1e6;
 constexpr std::uint64_t kMaxSizeBytes = std::uint64_t{1} << 53;
 constexpr std::uint64_t kMinRelayBufferBytes = 64 << 10;
 // Packets and control traffic do not shrink with the scale, so these two values stop shrinking.
-constexpr BytesPerSecond kReverseRateFloor = 0.25 * kMegabitPerSecond;
+constexpr Rate kReverseRateFloor = 0.25_mbps;
 constexpr std::uint64_t kRelayBufferFloorBytes = 4 << 20;
 
 Duration get_milliseconds(CsvRow& row, std::string_view column) {
@@ -83,10 +83,9 @@ class ScenarioReader {
     return static_cast<std::uint64_t>(static_cast<double>(size) * overrides_.scale);
   }
 
-  std::optional<BytesPerSecond> get_rate(CsvRow& row, std::string_view column, double minimum = kMinRateMbps) const {
-    std::optional<double> rate = row.get_number(column, minimum, kMaxRateMbps);
-    if (rate) *rate *= kMegabitPerSecond * overrides_.scale;
-    return rate;
+  std::optional<Rate> get_rate(CsvRow& row, std::string_view column, double minimum = kMinRateMbps) const {
+    const std::optional<double> rate_mbps = row.get_number(column, minimum, kMaxRateMbps);
+    return rate_mbps ? std::optional(*rate_mbps * (1_mbps * overrides_.scale)) : std::nullopt;
   }
 
   NodeIndex get_node(CsvRow& row, std::string_view column) const {
@@ -167,7 +166,7 @@ class ScenarioReader {
                       .end_s = get_seconds(row, "end_s").value_or(0),
                       .a = get_link_end(row, "node_a", "terminal_a"),
                       .b = get_link_end(row, "node_b", "terminal_b"),
-                      .conditions = {.rate = get_rate(row, "rate_mbps").value_or(0),
+                      .conditions = {.rate = get_rate(row, "rate_mbps").value_or(Rate()),
                                      .delay = get_milliseconds(row, "delay_ms"),
                                      .loss = row.get_number("loss", 0, 1).value_or(0),
                                      .mean_fade = get_milliseconds(row, "burst_ms"),

@@ -23,7 +23,7 @@ void add_downlink_utilization(RunRecord& record) {
     if (record.scenario.nodes[link.b.node].role != Role::Station) continue;
     terminals.insert(link.a);
     const double duration_s = std::min(link.end_s, record.description.end_s) - std::max(link.start_s, 0.0);
-    available_bytes += link.conditions.rate * std::max(duration_s, 0.0);
+    available_bytes += link.conditions.rate.to_bytes_per_second() * std::max(duration_s, 0.0);
   }
   double sent_bytes = 0;
   for (const TrafficSample& sample : record.observations.traffic) {

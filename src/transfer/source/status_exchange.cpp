@@ -12,7 +12,7 @@ constexpr std::size_t kTargetRequestBytes = 4096;
 /// Without payload, queries also carry stream prefixes. Those count against this size instead, and are not paced.
 constexpr std::size_t kTargetRequestBytesWithPrefixes = 10 << 10;
 /// Replies are about as large as requests and share narrow uplinks. Until a reply arrives, requests keep to this rate.
-constexpr BytesPerSecond kUnansweredRequestRate = 4096;
+constexpr Rate kUnansweredRequestRate = Rate::from_bytes_per_second(4096);
 /// A sample of this many addresses almost always includes every ground node.
 constexpr std::size_t kMaxStaleRoutes = 16;
 constexpr std::size_t kMaxMissingCertificates = 1024;
@@ -77,8 +77,7 @@ std::optional<GroundRequest> StatusExchange::poll_request(TimePoint now) {
     byte_count += request.emplace_back(encode_query(query, destination)).payload.size();
   }
   last_request_time_ = now;
-  earliest_request_time_ =
-      now + std::max(kMinRequestInterval, from_seconds(static_cast<double>(paced_byte_count) / kUnansweredRequestRate));
+  earliest_request_time_ = now + std::max(kMinRequestInterval, paced_byte_count / kUnansweredRequestRate);
   ++context_.counters.requests;
   context_.counters.request_bytes += byte_count;
   return request;

@@ -27,7 +27,7 @@ struct FuzzHost final : DatagramSink {
   }
 
   NodeSettings settings{.domain = "domain",
-                        .ports = {{2e5, 2e5}, {2e5, 2e5}},
+                        .ports = {{1.6_mbps, 1.6_mbps}, {1.6_mbps, 1.6_mbps}},
                         .policy = std::make_shared<FleetPolicy>(FleetPolicy{{"tenant", {}}}),
                         .generation_size = 8,
                         .round_period = 50ms,

@@ -137,7 +137,8 @@ bool run_fleet_document(ByteView input) {
     ContactExtractor extractor("node-0");
     const Result<> added = extractor.add_block(as_byte_view(body->plan_chunk().links()));
     for (const PlannedContact& contact : extractor.take_contacts()) {
-      CROSSFLOW_CHECK(contact.start <= contact.end && std::isfinite(contact.send_rate + contact.receive_rate));
+      CROSSFLOW_CHECK(contact.start <= contact.end &&
+                      std::isfinite((contact.send_rate + contact.receive_rate).to_bytes_per_second()));
     }
     return added && read_plan_id(body->plan_chunk().plan());
   }
@@ -146,7 +147,8 @@ bool run_fleet_document(ByteView input) {
   const bool is_merged = replica.merge_document(sign_document(*signer, *body)).has_value();
   for (const auto& [tenant, policy] : replica.get_effective_policy({})) {
     const TenantTerms& terms = policy.fleet_terms;
-    CROSSFLOW_CHECK(validate_tenant_name(tenant) && terms.weight > 0 && std::isfinite(terms.weight + terms.min_rate));
+    CROSSFLOW_CHECK(validate_tenant_name(tenant) && terms.weight > 0 &&
+                    std::isfinite(terms.weight + terms.min_rate.to_bytes_per_second()));
   }
   return is_merged;
 }

@@ -10,7 +10,7 @@ namespace {
 constexpr WallTime kStart(1'000'000h);
 constexpr std::size_t kDatagramBytes = 1000;
 constexpr Duration kLinkTime = 1ms + 1ns;  // Of one datagram; the link model rounds up.
-constexpr LinkConditions kConditions{.rate = 1e6, .delay = 1h};
+constexpr LinkConditions kConditions{.rate = 8_mbps, .delay = 1h};
 
 struct Delivery {
   PortIndex port;
@@ -97,7 +97,7 @@ TEST_F(EmulatedNetworkTest, IsolationDropsSentAndArrivingDatagrams) {
 }
 
 TEST_F(EmulatedNetworkTest, CorruptsEachDatagramAfterItIsFilled) {
-  add_interval(0h, 10h, 0, {.rate = 1e6, .corruption = 1});
+  add_interval(0h, 10h, 0, {.rate = 8_mbps, .corruption = 1});
   send_datagrams(0h, 0, 3);
   const std::vector<Delivery> deliveries = receive_datagrams(1h, 3);
   for (std::uint8_t index = 0; index < 3; ++index)

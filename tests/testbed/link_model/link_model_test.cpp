@@ -9,7 +9,7 @@ namespace {
 
 constexpr TimePoint kStart{};
 constexpr std::size_t kPacketBytes = 1000;
-constexpr LinkConditions kCleanLink{.rate = 1e6, .delay = 10ms};
+constexpr LinkConditions kCleanLink{.rate = 8_mbps, .delay = 10ms};
 
 /// Sends one packet every 2 ms, which is half the rate of kCleanLink.
 std::vector<PacketDelivery> send_paced_packets(const LinkConditions& conditions, std::uint64_t seed = 1) {
@@ -44,20 +44,24 @@ TEST(LinkModelTest, ArrivalAddsQueueingSerializationAndDelay) {
 
 TEST(LinkModelTest, QueueHolds50MillisecondsAndAtLeast128Kibibytes) {
   EXPECT_NEAR(fill_queue(kCleanLink), 128 << 10, kPacketBytes);
-  EXPECT_NEAR(fill_queue({.rate = 1e8}), 5e6, kPacketBytes);
+  EXPECT_NEAR(fill_queue({.rate = 800_mbps}), 5e6, kPacketBytes);
 }
 
 TEST(LinkModelTest, QueuedBytesLeaveAtTheNewRateAfterAChange) {
-  LinkModel model({{kStart, kStart + 1s, 0, {.rate = 100}}, {kStart + 1s, kStart + 1h, 0, {.rate = 1e6}}}, 1);
+  LinkModel model({{kStart, kStart + 1s, 0, {.rate = Rate::from_bytes_per_second(100)}},
+                   {kStart + 1s, kStart + 1h, 0, {.rate = 8_mbps}}},
+                  1);
   EXPECT_NEAR(to_seconds(model.send_packet(kPacketBytes, kStart).arrival - kStart), 1.0009, 1e-8);
   EXPECT_NEAR(to_seconds(model.send_packet(kPacketBytes, kStart).arrival - kStart), 1.0019, 1e-8);
 }
 
-TEST(LinkModelTest, LostPacketsUseLinkTime) { EXPECT_EQ(fill_queue({.rate = 1e6, .loss = 1}), fill_queue(kCleanLink)); }
+TEST(LinkModelTest, LostPacketsUseLinkTime) {
+  EXPECT_EQ(fill_queue({.rate = 8_mbps, .loss = 1}), fill_queue(kCleanLink));
+}
 
 TEST(LinkModelTest, LosesPacketsInFlightOnlyWhenTheDestinationChanges) {
   LinkModel model({{kStart + 1s, kStart + 2s, 1, kCleanLink},
-                   {kStart + 2s, kStart + 3s, 1, {.rate = 1e6}},
+                   {kStart + 2s, kStart + 3s, 1, {.rate = 8_mbps}},
                    {kStart + 3s, kStart + 4s, 2, kCleanLink}},
                   1);
   EXPECT_EQ(model.send_packet(kPacketBytes, kStart + 1s - 1ns).outcome, PacketOutcome::LinkDown);
@@ -70,7 +74,7 @@ TEST(LinkModelTest, LosesPacketsInFlightOnlyWhenTheDestinationChanges) {
 }
 
 TEST(LinkModelTest, FadesHaveTheConfiguredMeanLossAndLength) {
-  const auto deliveries = send_paced_packets({.rate = 1e6, .loss = 0.1, .mean_fade = 40ms});
+  const auto deliveries = send_paced_packets({.rate = 8_mbps, .loss = 0.1, .mean_fade = 40ms});
   EXPECT_NEAR(get_fraction(deliveries, is_lost), 0.1, 0.01);
   double fade_count = 0;
   for (std::size_t index = 1; index < deliveries.size(); ++index) {
@@ -80,9 +84,9 @@ TEST(LinkModelTest, FadesHaveTheConfiguredMeanLossAndLength) {
 }
 
 TEST(LinkModelTest, IndependentImpairmentsHaveTheConfiguredProbabilities) {
-  EXPECT_NEAR(get_fraction(send_paced_packets({.rate = 1e6, .loss = 0.05}), is_lost), 0.05, 0.002);
+  EXPECT_NEAR(get_fraction(send_paced_packets({.rate = 8_mbps, .loss = 0.05}), is_lost), 0.05, 0.002);
   const auto deliveries = send_paced_packets(
-      {.rate = 1e6, .corruption = 0.02, .duplication = 0.03, .reordering = 0.1, .max_extra_delay = 20ms});
+      {.rate = 8_mbps, .corruption = 0.02, .duplication = 0.03, .reordering = 0.1, .max_extra_delay = 20ms});
   EXPECT_NEAR(get_fraction(deliveries, [](const auto& delivery) { return delivery.is_corrupt; }), 0.02, 0.002);
   EXPECT_NEAR(get_fraction(deliveries, [](const auto& delivery) { return delivery.duplicate_arrival.has_value(); }),
               0.03, 0.002);
@@ -90,7 +94,7 @@ TEST(LinkModelTest, IndependentImpairmentsHaveTheConfiguredProbabilities) {
 }
 
 TEST(LinkModelTest, SeedDeterminesTheLossPattern) {
-  const LinkConditions conditions{.rate = 1e6, .loss = 0.1};
+  const LinkConditions conditions{.rate = 8_mbps, .loss = 0.1};
   const auto expected = send_paced_packets(conditions, 1);
   EXPECT_TRUE(std::ranges::equal(send_paced_packets(conditions, 1), expected, {}, is_lost, is_lost));
   EXPECT_FALSE(std::ranges::equal(send_paced_packets(conditions, 2), expected, {}, is_lost, is_lost));

@@ -16,8 +16,9 @@ std::vector<std::string> describe_contacts(const Scenario& scenario, NodeIndex n
   std::vector<std::string> contacts;
   for (const PlannedContact& contact : settings.contacts) {
     contacts.push_back(fmt::format("{} {}..{} {}/{}", contact.peer_name, to_seconds(contact.start.time_since_epoch()),
-                                   to_seconds(contact.end.time_since_epoch()), contact.send_rate / kMegabitPerSecond,
-                                   contact.receive_rate / kMegabitPerSecond));
+                                   to_seconds(contact.end.time_since_epoch()),
+                                   contact.send_rate.to_megabits_per_second(),
+                                   contact.receive_rate.to_megabits_per_second()));
   }
   return contacts;
 }
@@ -29,7 +30,7 @@ TEST(ScenarioReaderTest, ScalesRatesAndSizesDownToTheFloors) {
   EXPECT_EQ(scenario.transfers[0].start_s, 3);
   EXPECT_EQ(scenario.spool_bytes, 5'120'000'000);
   EXPECT_EQ(scenario.relay_buffer_bytes, 4 << 20);
-  EXPECT_EQ(scenario.policy.at("a").fleet_terms, (TenantTerms{2, kMegabitPerSecond}));
+  EXPECT_EQ(scenario.policy.at("a").fleet_terms, (TenantTerms{2, 1_mbps}));
   EXPECT_THAT(describe_contacts(scenario, 1), ElementsAre("far -5..100 0.8/0.8", "gs -5..100 0.1/0.25"));
   EXPECT_EQ(derive_node_settings(scenario, {}, WallTime())[0].express_file_bytes, 100'000);
 }
@@ -93,8 +94,8 @@ TEST(FleetLayoutTest, NodesLearnOnlyPlannedValues) {
                                                     "42,60,far,0,near,2,50,,5,0\n"});
   EXPECT_THAT(describe_contacts(scenario, 0), ElementsAre("near 7..42 80/80", "near 42..60 50/50"));
   EXPECT_THAT(describe_contacts(scenario, 1), ElementsAre("far 7..45 80/80", "far 42..60 50/50"));
-  EXPECT_EQ(derive_node_settings(scenario, {}, WallTime())[1].ports[1].send_rate, 80 * kMegabitPerSecond);
-  EXPECT_EQ(derive_port_links(scenario)[1][1].conditions.rate, 4 * kMegabitPerSecond);
+  EXPECT_EQ(derive_node_settings(scenario, {}, WallTime())[1].ports[1].send_rate, 80_mbps);
+  EXPECT_EQ(derive_port_links(scenario)[1][1].conditions.rate, 4_mbps);
 }
 
 TEST(FleetLayoutTest, EveryLinkHasItsReverseAndStationsShareTheirBackhaul) {

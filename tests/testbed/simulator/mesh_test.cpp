@@ -13,9 +13,8 @@ TransferStatus get_transfer_status(Simulation& simulation, const Scenario& scena
 TEST(MeshTest, OneGenerationIsSplitOverPathsRecodedByRelaysAndDecodedOnTheGround) {
   TestScenario scenario(4, 3, 1);
   for (const NodeIndex relay : {1, 2, 3}) {
-    scenario.add_link(0, relay, {.rate = 0.25 * kMegabitPerSecond, .delay = 10ms});
-    scenario.add_link(relay, scenario.get_station(relay - 1),
-                      {.rate = 8 * kMegabitPerSecond, .delay = 2ms, .loss = 0.25});
+    scenario.add_link(0, relay, {.rate = 0.25_mbps, .delay = 10ms});
+    scenario.add_link(relay, scenario.get_station(relay - 1), {.rate = 8_mbps, .delay = 2ms, .loss = 0.25});
   }
   scenario.add_file(0, 88'000, /*start_s=*/5);
   SimulationSetup setup = make_audited_plan(scenario);
@@ -41,7 +40,7 @@ TEST(MeshTest, OneGenerationIsSplitOverPathsRecodedByRelaysAndDecodedOnTheGround
 }
 
 TEST(MeshTest, RelayHoldsDataWithinItsBufferWhileItsDownlinkIsDownAndResumes) {
-  TestScenario scenario = make_chain_scenario({.rate = 40 * kMegabitPerSecond, .delay = 10ms, .loss = 0.05});
+  TestScenario scenario = make_chain_scenario({.rate = 40_mbps, .delay = 10ms, .loss = 0.05});
   scenario.relay_buffer_bytes = 512 << 10;
   scenario.links.push_back(scenario.links[1]);
   scenario.links[1].end_s = 1;
@@ -81,7 +80,7 @@ TEST(MeshTest, SenderKeepsItsCopyWhileTheUplinkIsLostForHalfAnHour) {
 }
 
 TEST(MeshTest, TwoThousandSmallFilesOverlapOnALongRoundTrip) {
-  TestScenario scenario = make_chain_scenario({.rate = 20 * kMegabitPerSecond, .delay = 115ms, .loss = 0.05});
+  TestScenario scenario = make_chain_scenario({.rate = 20_mbps, .delay = 115ms, .loss = 0.05});
   for (int index = 0; index < 2000; ++index) scenario.add_file(0, 1000, /*start_s=*/1);
   const RunRecord record = Simulation(scenario, make_simulation_setup(scenario)).finish_run();
   ASSERT_TRUE(has_kept_promises(record));
@@ -91,7 +90,7 @@ TEST(MeshTest, TwoThousandSmallFilesOverlapOnALongRoundTrip) {
 TEST(MeshTest, SourceKilledAt90PercentSendsLessThan15PercentAfterItsRestart) {
   constexpr std::uint64_t kFileBytes = 100'000'000;
   TestScenario scenario(3, 2, 3);
-  const LinkConditions link{.rate = 20 * kMegabitPerSecond, .delay = 10ms, .loss = 0.05};
+  const LinkConditions link{.rate = 20_mbps, .delay = 10ms, .loss = 0.05};
   for (const NodeIndex relay : {1, 2}) {
     scenario.add_link(0, relay, link);
     scenario.add_link(relay, scenario.get_station(relay - 1), link);
@@ -203,7 +202,7 @@ TEST_P(RecoveryTest, GoodputReturnsTo90PercentOfWhatRemainsPossible) {
       decoded_bytes += tenant.decoded;
       possible_bytes += tenant.share;
     }
-    ASSERT_GT(possible_bytes, 3 * kTestLink.rate);
+    ASSERT_GT(possible_bytes, 3 * kTestLink.rate.to_bytes_per_second());
     if (decoded_bytes < 0.9 * possible_bytes) recovery_s = second + 1 - kFaultSecond;
     ratios += fmt::format(" {:.2f}", decoded_bytes / possible_bytes);
   }

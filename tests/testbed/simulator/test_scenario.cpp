@@ -12,7 +12,7 @@ TestScenario::TestScenario(std::size_t satellite_count, std::size_t station_coun
     }
   }
   relay_buffer_bytes = 4 << 20;
-  backhaul_rate = 100 * kMegabitPerSecond;
+  backhaul_rate = 100_mbps;
 }
 
 ScenarioLink& TestScenario::add_link(NodeIndex satellite, NodeIndex peer, const LinkConditions& conditions) {

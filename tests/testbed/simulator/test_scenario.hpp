@@ -7,7 +7,7 @@
 
 namespace crossflow {
 
-inline constexpr LinkConditions kTestLink{.rate = 8 * kMegabitPerSecond, .delay = 10ms, .loss = 0.05};
+inline constexpr LinkConditions kTestLink{.rate = 8_mbps, .delay = 10ms, .loss = 0.05};
 
 /// The satellites come first, so a satellite's NodeIndex is its number. Links use the next free terminals.
 struct TestScenario : Scenario {

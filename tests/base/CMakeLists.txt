@@ -1,0 +1,1 @@
+crossflow_add_tests(base crossflow_base)
