@@ -12,10 +12,23 @@ LinkCapacities::LinkCapacities(const Scenario& scenario)
       if (links_[node].size() <= terminal) links_[node].resize(terminal + 1);
       links_[node][terminal].push_back(link);
     }
+    transitions_s_.insert(transitions_s_.end(), {link->start_s, link->end_s});
   }
   for (const ScenarioFault& fault : scenario.faults) {
-    if (is_outage(fault.action)) outages_[fault.node].push_back(&fault);
+    if (!is_outage(fault.action)) continue;
+    outages_[fault.node].push_back(&fault);
+    transitions_s_.insert(transitions_s_.end(), {fault.at_s, fault.get_end_s()});
   }
+  std::ranges::sort(transitions_s_);
+  transitions_s_.erase(std::ranges::unique(transitions_s_).begin(), transitions_s_.end());
+}
+
+std::span<const double> LinkCapacities::find_transitions(double start_s, double end_s) const {
+  return {std::ranges::upper_bound(transitions_s_, start_s), std::ranges::lower_bound(transitions_s_, end_s)};
+}
+
+std::size_t LinkCapacities::count_mesh_nodes() const {
+  return scenario_.nodes.size() - std::ranges::count(scenario_.nodes, Role::Ground, &ScenarioNode::role);
 }
 
 double LinkCapacities::get_outage_s(NodeIndex node, double start_s, double end_s) const {
@@ -46,16 +59,16 @@ std::vector<LinkOverlap> LinkCapacities::find_links(LinkEnd sender, double start
   return overlaps;
 }
 
-CapacityGraph LinkCapacities::build_graph(std::size_t second) const {
+CapacityGraph LinkCapacities::build_graph(double start_s, double end_s) const {
   const std::size_t node_count = scenario_.nodes.size();
-  const double start_s = second;
+  const double duration_s = end_s - start_s;
   CapacityGraph graph{std::vector<std::vector<CapacityGraph::Arc>>(node_count), std::vector<double>(node_count)};
   std::vector<std::pair<NodeIndex, CapacityGraph::Arc>> downlinks;
   std::vector<double> station_inflows(node_count);
   for (const NodeIndex node : scenario_.list_nodes(Role::Satellite)) {
     for (PortIndex terminal = 0; terminal < links_[node].size(); ++terminal) {
-      for (const LinkOverlap& overlap : find_links({node, terminal}, start_s, start_s + 1)) {
-        const CapacityGraph::Arc arc{overlap.peer, overlap.get_capacity_bytes()};
+      for (const LinkOverlap& overlap : find_links({node, terminal}, start_s, end_s)) {
+        const CapacityGraph::Arc arc{overlap.peer, overlap.get_capacity_bytes() / duration_s};
         if (scenario_.nodes[arc.peer].role == Role::Satellite) {
           graph.crosslinks[node].push_back(arc);
         } else {
@@ -67,7 +80,7 @@ CapacityGraph LinkCapacities::build_graph(std::size_t second) const {
   }
   double ground_uptime = 0;
   for (const NodeIndex node : scenario_.list_nodes(Role::Ground)) {
-    ground_uptime = std::max(ground_uptime, 1 - get_outage_s(node, start_s, start_s + 1));
+    ground_uptime = std::max(ground_uptime, 1 - get_outage_s(node, start_s, end_s) / duration_s);
   }
   for (const auto& [node, arc] : downlinks) {
     const double backhaul_fraction =

@@ -1,11 +1,13 @@
 // The actual capacity of a scenario's links over time: net of loss and corruption, and zero during outages.
 #pragma once
 
+#include <span>
+
 #include "testbed/scenario/scenario.hpp"
 
 namespace crossflow {
 
-/// The bytes that can cross the mesh in one second. Both members are indexed by NodeIndex.
+/// The mean capacities of an interval, in bytes a second. Both members are indexed by NodeIndex.
 struct CapacityGraph {
   struct Arc {
     NodeIndex peer;
@@ -35,7 +37,11 @@ class LinkCapacities {
 
   /// Returns the links over which a satellite's terminal can send during [start_s, end_s).
   [[nodiscard]] std::vector<LinkOverlap> find_links(LinkEnd sender, double start_s, double end_s) const;
-  [[nodiscard]] CapacityGraph build_graph(std::size_t second) const;
+  [[nodiscard]] CapacityGraph build_graph(double start_s, double end_s) const;
+  /// Returns the times in (start_s, end_s) at which a link or an outage starts or ends, in ascending order.
+  [[nodiscard]] std::span<const double> find_transitions(double start_s, double end_s) const;
+  /// Returns the number of satellites and stations.
+  [[nodiscard]] std::size_t count_mesh_nodes() const;
 
  private:
   [[nodiscard]] double get_outage_s(NodeIndex node, double start_s, double end_s) const;
@@ -43,6 +49,7 @@ class LinkCapacities {
   const Scenario& scenario_;
   std::vector<std::vector<std::vector<const ScenarioLink*>>> links_;  // By node and terminal, ordered by time.
   std::vector<std::vector<const ScenarioFault*>> outages_;            // By node.
+  std::vector<double> transitions_s_;
 };
 
 }  // namespace crossflow

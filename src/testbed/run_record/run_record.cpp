@@ -39,19 +39,20 @@ CsvWriter format_progress(const RunRecord& record) {
 CsvWriter format_goodput(const RunRecord& record) {
   CsvWriter table{"second", "demand_bytes", "bound_bytes", "decoded_bytes"};
   for (std::size_t second = 0; second < record.scores.seconds.size(); ++second) {
-    const auto [demand, bound, decoded] = sum_tenants(record.scores.seconds[second]);
-    table.add_row(second, std::round(demand), std::round(bound), decoded);
+    const TenantSecond total = sum_tenants(record.scores.seconds[second]);
+    table.add_row(second, std::round(total.demand), std::round(total.share), total.decoded);
   }
   return table;
 }
 
 CsvWriter format_shares(const RunRecord& record) {
-  CsvWriter table{"second", "tenant", "demand_bytes", "share_bytes", "decoded_bytes"};
+  CsvWriter table{"second", "tenant", "demand_bytes", "share_bytes", "decoded_bytes", "reachable_demand_bytes"};
   for (std::size_t second = 0; second < record.scores.seconds.size(); ++second) {
     for (std::size_t tenant = 0; tenant < record.scores.tenants.size(); ++tenant) {
-      const auto [demand, share, decoded] = record.scores.seconds[second][tenant];
-      if (demand > 0)
-        table.add_row(second, record.scores.tenants[tenant], std::round(demand), std::round(share), decoded);
+      const auto [demand, share, decoded, reachable_demand] = record.scores.seconds[second][tenant];
+      if (demand == 0) continue;
+      table.add_row(second, record.scores.tenants[tenant], std::round(demand), std::round(share), decoded,
+                    std::round(reachable_demand));
     }
   }
   return table;

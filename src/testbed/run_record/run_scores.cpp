@@ -12,8 +12,6 @@ namespace {
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
 constexpr double kMaxSmallFileBytes = 1e7;
 constexpr double kMaxMediumFileBytes = 1e9;
-/// A tenant is backlogged in a second if its demand exceeds its share by this factor.
-constexpr double kBacklogFactor = 1.001;
 constexpr std::size_t kNodesPerScoringThread = 32;
 
 /// A satellite and a tenant index.
@@ -93,44 +91,33 @@ void assign_shares(const Scenario& scenario, std::span<const Delivery> deliverie
       std::min<std::size_t>(std::thread::hardware_concurrency(), scenario.nodes.size() / kNodesPerScoringThread) + 1);
   loop.run_tasks(demands.size(), [&](std::size_t second, std::size_t /*worker_index*/) {
     const std::vector<OracleFlow>& flows = demands[second];
-    const std::vector<double> rates =
-        compute_bargained_rates(capacities.build_graph(second), flows, scores.tenants.size());
+    const std::vector<IntervalShares> intervals =
+        compute_second_shares(capacities, second, flows, scores.tenants.size());
     for (std::size_t index = 0; index < flows.size(); ++index) {
       TenantSecond& sample = scores.seconds[second][flows[index].tenant_index];
+      bool has_path = false;
+      for (const IntervalShares& interval : intervals) {
+        sample.share += interval.flows[index].bytes;
+        has_path |= interval.flows[index].has_path;
+      }
       sample.demand += flows[index].demand;
-      sample.share += rates[index];
+      if (has_path) sample.reachable_demand += flows[index].demand;
     }
   });
 }
 
-void find_worst_window(RunScores& scores) {
-  for (std::size_t tenant = 0; tenant < scores.tenants.size(); ++tenant) {
-    std::size_t backlogged_seconds = 0;
-    for (std::size_t end = 1; end <= scores.seconds.size(); ++end) {
-      const TenantSecond& last = scores.seconds[end - 1][tenant];
-      backlogged_seconds = last.demand > last.share * kBacklogFactor ? backlogged_seconds + 1 : 0;
-      if (backlogged_seconds < kShareWindowSeconds) continue;
-      TenantSecond total;
-      for (std::size_t second = end - kShareWindowSeconds; second < end; ++second) {
-        total.decoded += scores.seconds[second][tenant].decoded;
-        total.share += scores.seconds[second][tenant].share;
-      }
-      if (total.share < 1) continue;
-      ++scores.window_count;
-      const ShareWindow window{total.decoded / total.share, tenant, end - kShareWindowSeconds};
-      if (!scores.worst_window || window.ratio < scores.worst_window->ratio) scores.worst_window = window;
-    }
-  }
+bool is_in_class(const ScenarioTransfer& transfer, double scale, std::string_view file_class) {
+  return file_class == "urgent" ? transfer.priority == Priority::Urgent
+                                : get_size_class(transfer.size_bytes, scale) == file_class;
 }
 
-/// Scores the files whose size before scaling is in (min_bytes, max_bytes].
 LatencyScore score_latency(const Scenario& scenario, std::span<const Delivery> deliveries, std::size_t second_count,
-                           std::string_view size_class) {
+                           std::string_view file_class) {
   std::vector<double> latencies;
   for (RowIndex row = 0; row < deliveries.size(); ++row) {
     const ScenarioTransfer& transfer = scenario.transfers[row];
     if (transfer.duplicate_of || !scenario.is_submitted(row) || transfer.start_s >= second_count + 1) continue;
-    if (get_size_class(transfer.size_bytes, scenario.scale) != size_class) continue;
+    if (!is_in_class(transfer, scenario.scale, file_class)) continue;
     latencies.push_back(deliveries[row].released_s.value_or(kInfinity) - std::max(0.0, transfer.start_s));
   }
   std::ranges::sort(latencies);
@@ -138,7 +125,7 @@ LatencyScore score_latency(const Scenario& scenario, std::span<const Delivery> d
     const double latency = latencies.empty() ? kInfinity : latencies[latencies.size() * percent / 100];
     return std::isfinite(latency) ? std::optional(latency) : std::nullopt;
   };
-  return {size_class, latencies.size(), get_percentile(50), get_percentile(99)};
+  return {file_class, latencies.size(), get_percentile(50), get_percentile(99)};
 }
 
 }  // namespace
@@ -166,19 +153,12 @@ RunScores compute_scores(const Scenario& scenario, std::span<const Delivery> del
     scores.bound += Rate::from_bytes_per_second(total.share / second_count);
   }
   if (scores.bound.to_bytes_per_second() * second_count >= 1) scores.efficiency = scores.goodput / scores.bound;
-  find_worst_window(scores);
+  static_cast<WindowScores&>(scores) = score_windows(scores.seconds);
   scores.latencies = {score_latency(scenario, deliveries, second_count, "small"),
                       score_latency(scenario, deliveries, second_count, "medium"),
-                      score_latency(scenario, deliveries, second_count, "large")};
+                      score_latency(scenario, deliveries, second_count, "large"),
+                      score_latency(scenario, deliveries, second_count, "urgent")};
   return scores;
-}
-
-TenantSecond sum_tenants(std::span<const TenantSecond> samples) {
-  TenantSecond total;
-  for (const TenantSecond& sample : samples) {
-    total = {total.demand + sample.demand, total.share + sample.share, total.decoded + sample.decoded};
-  }
-  return total;
 }
 
 }  // namespace crossflow

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "testbed/run_record/delivery_table.hpp"
+#include "testbed/run_record/share_windows.hpp"
 
 namespace crossflow {
 
@@ -15,43 +16,24 @@ struct FlowProgress {
   std::uint64_t decoded_bytes = 0;
 };
 
-/// Bytes of one tenant in one second.
-struct TenantSecond {
-  double demand = 0;
-  double share = 0;
-  double decoded = 0;
-};
-
-TenantSecond sum_tenants(std::span<const TenantSecond> samples);
-
-struct ShareWindow {
-  double ratio = 0;
-  std::size_t tenant_index = 0;
-  std::size_t start_s = 0;
-};
-
 /// Returns "small", "medium" or "large" for a size after scaling.
 std::string_view get_size_class(double size_bytes, double scale);
 
 struct LatencyScore {
-  std::string_view size_class;
+  std::string_view file_class;  ///< A size class, or "urgent".
   std::size_t file_count = 0;
   std::optional<double> p50_s;  ///< nullopt without a file, or if the file at this percentile was not released.
   std::optional<double> p99_s;
 };
 
-inline constexpr std::size_t kShareWindowSeconds = 60;
-
-struct RunScores {
+struct RunScores : WindowScores {
   std::vector<std::string> tenants;
   std::vector<FlowProgress> progress;              ///< Ordered by second; includes the drain.
   std::vector<std::vector<TenantSecond>> seconds;  ///< Indexed by second of the measured window, then by tenant.
   Rate goodput;
   Rate bound;
   std::optional<double> efficiency;
-  std::size_t window_count = 0;
-  std::optional<ShareWindow> worst_window;
-  std::array<LatencyScore, 3> latencies;  ///< Small, medium and large files.
+  std::array<LatencyScore, 4> latencies;  ///< Small, medium and large files, and urgent files of any size.
 };
 
 /// Scores the first `second_count` seconds.

@@ -16,6 +16,7 @@ constexpr double kMaxLevel = 1e18;
 constexpr double kLevelTolerance = 1e-7;
 constexpr double kFractionTolerance = 2e-3;
 constexpr int kMaxIterations = 30;
+constexpr std::size_t kMaxSplitNodes = 1000;
 
 /// With one sink the feasible rates form a polymatroid, on which the weighted Nash solution is the weighted
 /// lexicographic max-min solution. Repeated minimum cuts split the satellites into groups of one level each.
@@ -31,13 +32,17 @@ class ShareOracle {
     for (const OracleFlow& flow : flows) node_flows_[flow.node].push_back(flow);
   }
 
-  std::vector<BytesPerSecond> compute_rates() {
+  std::vector<FlowShare> compute_shares(double duration_s) {
     for (int iteration = 0; iteration < kMaxIterations && update_fractions() > kFractionTolerance; ++iteration) {
       assign_levels();
     }
-    std::vector<BytesPerSecond> rates;
-    for (const OracleFlow& flow : flows_) rates.push_back(get_rate(flow, levels_[flow.node]));
-    return rates;
+    std::vector<FlowShare> shares;
+    shares.reserve(flows_.size());
+    for (const OracleFlow& flow : flows_) {
+      const double level = levels_[flow.node];
+      shares.push_back({get_rate(flow, level) * duration_s, level > kMinConnectedLevel, level < kMaxLevel / 2});
+    }
+    return shares;
   }
 
  private:
@@ -93,17 +98,38 @@ class ShareOracle {
   }
 
   /// Returns the level at which the group's flows use all of its capacity to the sink.
-  [[nodiscard]] double find_common_level(std::span<const NodeIndex> group) const {
+  double find_common_level(std::span<const NodeIndex> group) {
     double capacity = 0;
-    std::vector<OracleFlow> flows;
+    open_flows_.clear();
     for (const NodeIndex node : group) {
       capacity += sink_capacities_[node];
-      flows.insert(flows.end(), node_flows_[node].begin(), node_flows_[node].end());
+      for (const OracleFlow& flow : node_flows_[node]) {
+        const double fraction = fractions_[flow.tenant_index];
+        open_flows_.push_back(
+            {.weight = flow.weight * fraction, .min_rate = flow.min_rate * fraction, .demand = flow.demand});
+      }
     }
+    // A flow that its demand limits in all or none of the remaining range is summed once, and leaves `open_flows_`.
+    double limited_rate = 0;
+    OracleFlow unlimited_sum{.weight = 0};
     double level = kMinLevel;
     for (double upper = kMaxLevel; upper / level > 1 + kLevelTolerance;) {
       const double middle = std::sqrt(level * upper);
-      (sum_rates(flows, middle) < capacity ? level : upper) = middle;
+      double total = limited_rate + get_entitlement(unlimited_sum, middle);
+      for (const OracleFlow& flow : open_flows_) total += std::min(flow.demand, get_entitlement(flow, middle));
+      const bool is_feasible = total < capacity;
+      (is_feasible ? level : upper) = middle;
+      std::erase_if(open_flows_, [&](const OracleFlow& flow) {
+        const bool is_limited = flow.demand <= get_entitlement(flow, middle);
+        if (is_limited != is_feasible) return false;
+        if (is_limited) {
+          limited_rate += flow.demand;
+        } else {
+          unlimited_sum.weight += flow.weight;
+          unlimited_sum.min_rate += flow.min_rate;
+        }
+        return true;
+      });
     }
     return level;
   }
@@ -148,15 +174,37 @@ class ShareOracle {
   std::vector<double> fractions_;
   std::vector<double> sink_capacities_;
   std::vector<std::optional<std::uint32_t>> vertices_;  // Set for the nodes of the group that is being split.
+  std::vector<OracleFlow> open_flows_;                  // Used by find_common_level(), which reuses the allocation.
   MinCutSolver solver_;
 };
 
 }  // namespace
 
-std::vector<BytesPerSecond> compute_bargained_rates(const CapacityGraph& graph, std::span<const OracleFlow> flows,
-                                                    std::size_t tenant_count) {
+std::vector<IntervalShares> compute_second_shares(const LinkCapacities& capacities, std::size_t second,
+                                                  std::span<const OracleFlow> flows, std::size_t tenant_count) {
   if (flows.empty()) return {};
-  return ShareOracle(graph, flows, tenant_count).compute_rates();
+  double start_s = second;
+  const double second_end_s = start_s + 1;
+  std::vector<double> end_times_s;
+  if (capacities.count_mesh_nodes() <= kMaxSplitNodes)
+    std::ranges::copy(capacities.find_transitions(start_s, second_end_s), std::back_inserter(end_times_s));
+  end_times_s.push_back(second_end_s);
+
+  std::vector<IntervalShares> intervals;
+  std::vector<OracleFlow> remaining_flows(flows.begin(), flows.end());
+  std::vector<double> share_bytes(flows.size());
+  for (const double end_s : end_times_s) {
+    for (std::size_t index = 0; index < flows.size(); ++index)
+      remaining_flows[index].demand =
+          std::max(0.0, flows[index].demand - share_bytes[index]) / (second_end_s - start_s);
+    const CapacityGraph graph = capacities.build_graph(start_s, end_s);
+    intervals.push_back(
+        {start_s, end_s, ShareOracle(graph, remaining_flows, tenant_count).compute_shares(end_s - start_s)});
+    for (std::size_t index = 0; index < flows.size(); ++index)
+      share_bytes[index] += intervals.back().flows[index].bytes;
+    start_s = end_s;
+  }
+  return intervals;
 }
 
 }  // namespace crossflow

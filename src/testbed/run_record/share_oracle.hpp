@@ -15,8 +15,22 @@ struct OracleFlow {
   BytesPerSecond demand = 0;  ///< Positive.
 };
 
-/// Returns the rate of each flow. Their sum is the maximum flow from the demands to the ground.
-std::vector<BytesPerSecond> compute_bargained_rates(const CapacityGraph& graph, std::span<const OracleFlow> flows,
-                                                    std::size_t tenant_count);
+struct FlowShare {
+  double bytes = 0;
+  bool has_path = false;
+  bool is_saturated = false;  ///< The flow crosses a cut that the demands fill.
+};
+
+/// A part of a second in which the capacities are constant.
+struct IntervalShares {
+  double start_s = 0;
+  double end_s = 0;
+  std::vector<FlowShare> flows;  ///< Their sum is the maximum flow from the demands to the ground.
+};
+
+/// Mean capacities can form a path that never exists, so a second is split at its link and fault transitions. The
+/// seconds of a fleet with more than 1,000 nodes are not split, which bounds the time.
+std::vector<IntervalShares> compute_second_shares(const LinkCapacities& capacities, std::size_t second,
+                                                  std::span<const OracleFlow> flows, std::size_t tenant_count);
 
 }  // namespace crossflow

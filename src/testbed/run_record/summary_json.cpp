@@ -70,7 +70,7 @@ void add_scores(const RunScores& scores, Json& summary) {
   summary["min_share_tenant"] = window ? Json(scores.tenants[window->tenant_index]) : Json();
   summary["min_share_start_s"] = window ? Json(window->start_s) : Json();
   for (const LatencyScore& latency : scores.latencies) {
-    const std::string prefix(latency.size_class);
+    const std::string prefix(latency.file_class);
     summary[prefix + "_file_count"] = latency.file_count;
     summary[prefix + "_p50_s"] = encode_optional(latency.p50_s);
     summary[prefix + "_p99_s"] = encode_optional(latency.p99_s);

@@ -47,7 +47,7 @@ std::string format_setup(const RunRecord& record) {
 }
 
 std::string format_latency(const LatencyScore& latency) {
-  const std::string files = format_count(latency.file_count, std::string(latency.size_class) + " file");
+  const std::string files = format_count(latency.file_count, std::string(latency.file_class) + " file");
   if (!latency.p50_s) return files + ": at least half were not yet delivered";
   if (!latency.p99_s) return fmt::format("{}: half delivered within {:.2f} s, some not yet", files, *latency.p50_s);
   return fmt::format("{}: half delivered within {:.2f} s, 99% within {:.2f} s", files, *latency.p50_s, *latency.p99_s);
@@ -66,10 +66,11 @@ std::string format_results(const RunRecord& record) {
                                            format_rate(scores.goodput), format_rate(scores.bound), *scores.efficiency));
   }
   const std::optional<ShareWindow>& window = scores.worst_window;
-  text += format_line("Fairness",
-                      window ? fmt::format("every tenant got at least {:.3f} of its share (lowest: {}, from {} s)",
-                                           window->ratio, scores.tenants[window->tenant_index], window->start_s)
-                             : fmt::format("not scored: no tenant had a backlog for {} s", kShareWindowSeconds));
+  text += format_line(
+      "Fairness",
+      window ? fmt::format("every tenant got at least {:.3f} of its share (lowest: {}, from {} s)", window->ratio,
+                           scores.tenants[window->tenant_index], window->start_s)
+             : fmt::format("not scored: no tenant had a lasting backlog in any {} s window", kShareWindowSeconds));
   std::string_view label = "Latency";
   for (const LatencyScore& latency : scores.latencies) {
     if (latency.file_count > 0) text += format_line(std::exchange(label, ""), format_latency(latency));

@@ -63,6 +63,46 @@ TEST(ScoreTest, StarvedTenantViolatesThePromiseExceptUnderABaseline) {
   EXPECT_EQ(record.scores.window_count, 82);
 }
 
+TEST(ShareTest, LinksThatAreNeverUpTogetherFormNoPath) {
+  EXPECT_THAT(compute_shares({.links = "0,0.5,far,0,near,1,80,,5,0\n0.5,1,near,4,gs,0,8,1,5,0"}),
+              match_shares(0, 500'000));
+  EXPECT_THAT(compute_shares({.faults = "0,far,kill,0.5\n0.5,gs,kill,5"}), match_shares(0, 500'000));
+}
+
+/// Scores 60 s in which tenant a decodes only `decodes`, and the downlink is up in the given intervals.
+std::size_t count_windows(const std::vector<std::pair<double, double>>& contacts,
+                          const std::string& transfers = "0,near,a,1e9", std::vector<ObservedDecode> decodes = {}) {
+  SampleScenario sample{.settings = "duration_s = 60", .links = "", .transfers = transfers};
+  for (const auto& [start_s, end_s] : contacts)
+    sample.links += fmt::format("{},{},near,4,gs,0,8,1,5,0\n", start_s, end_s);
+  return evaluate_run(load_scenario(sample), {}, {.decodes = std::move(decodes)}).scores.window_count;
+}
+
+TEST(WindowTest, ContactIsScoredFrom3SecondsOrFrom30IfItOutlastsTheWindow) {
+  EXPECT_EQ(count_windows({{10, 12}}), 0);
+  EXPECT_EQ(count_windows({{10, 13}}), 1);
+  EXPECT_EQ(count_windows({{31, 99}}), 0);
+  EXPECT_EQ(count_windows({{30, 99}}), 1);
+}
+
+TEST(WindowTest, BacklogWithGapsIsScoredFrom30SecondsInIntervalsOf3) {
+  EXPECT_EQ(count_windows({{0, 99}}, "31,near,a,1e9"), 0);
+  EXPECT_EQ(count_windows({{0, 99}}, "30,near,a,1e9"), 1);
+  EXPECT_EQ(count_windows({{1, 29}, {40, 42}}, "1,near,a,1e9"), 0);
+  EXPECT_EQ(count_windows({{1, 28}, {40, 43}}, "1,near,a,1e9"), 1);
+}
+
+TEST(WindowTest, SmallFileIsScoredOnlyIfItMakesNoProgress) {
+  EXPECT_EQ(count_windows({{0, 99}}, "0,near,a,1000"), 1);
+  EXPECT_EQ(count_windows({{0, 99}}, "0,near,a,1000", {{0, 20, 0, 10}}), 0);
+}
+
+TEST(ScoreTest, UrgentFilesOfAnySizeHaveTheirOwnLatency) {
+  const Scenario scenario = load_scenario({.transfers = "1,far,a,1000,urgent\n1,far,a,1e8,urgent\n1,far,a,1000"});
+  const RunObservations observations{.releases = {{scenario.get_file_key(0), 2}, {scenario.get_file_key(1), 5}}};
+  EXPECT_THAT(evaluate_run(scenario, {}, observations).scores.latencies.back(), testing::FieldsAre("urgent", 2, 4, 4));
+}
+
 TEST(ScoreTest, ByteDecodedTwiceCountsInItsFirstSecond) {
   const Scenario scenario = load_scenario({});
   RunRecorder recorder(scenario);
