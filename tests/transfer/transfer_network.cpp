@@ -1,6 +1,7 @@
 #include "tests/transfer/transfer_network.hpp"
 
 #include "forwarding/ground_selector.hpp"
+#include "testbed/simulator/omitted_payload.hpp"
 
 namespace crossflow {
 namespace {
@@ -38,7 +39,7 @@ void BlockingExecutor::complete_jobs(TimePoint end_time, TimePoint now) {
 
 TransferNetwork::TransferNetwork(TransferNetworkSettings initial_settings)
     : settings(std::move(initial_settings)), random(settings.seed), store_disk(random()) {
-  settings.intake.has_payload = settings.sender.symbol_format.has_payload;
+  settings.intake.payload = settings.sender.payload = &select_payload_handler(settings.sender.symbol_format);
   settings.receiver.symbol_format = settings.sender.symbol_format;
   for (NodeId index = 0; index < settings.source_count; ++index) {
     sources.push_back({SimulatedDisk(random()), make_simulated_credentials({kFirstSourceId + index, Role::Satellite,
@@ -108,7 +109,7 @@ Result<AcceptedFile> TransferNetwork::try_submit_file(const TestFile& file) {
   TestContentReader contents(file.seed, file.size);
   ASSIGN_OR_RETURN(AcceptedFile accepted,
                    source.intake->accept_file({file.tenant, file.file_id, file.name, file.priority, file.size},
-                                              contents, WallClock{}.to_wall_time(now)));
+                                              contents, [this] { return WallClock{}.to_wall_time(now); }));
   source.sender->handle_accepted(accepted, now);
   return accepted;
 }
@@ -184,7 +185,8 @@ testing::AssertionResult TransferNetwork::has_released_contents(const TestFile& 
   }
   Bytes actual;
   Bytes expected;
-  for (std::uint64_t offset = 0; offset < file.size && settings.intake.has_payload; offset += actual.size()) {
+  for (std::uint64_t offset = 0; offset < file.size && settings.sender.symbol_format.has_payload;
+       offset += actual.size()) {
     actual.resize(std::min<std::uint64_t>(64 << 10, file.size - offset));
     expected.resize(actual.size());
     generate_content(file.seed, offset, expected);

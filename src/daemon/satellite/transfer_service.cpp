@@ -33,7 +33,7 @@ TransferService::TransferService(SatelliteNode& node, TaskQueue& tasks)
 }
 
 Result<SubmitResponse> TransferService::submit_file(const SubmitRequest& request, ContentReader& contents) {
-  ASSIGN_OR_RETURN(AcceptedFile file, node_.get_intake().accept_file(request, contents, WallTime::clock::now()));
+  ASSIGN_OR_RETURN(AcceptedFile file, node_.get_intake().accept_file(request, contents, WallTime::clock::now));
   SubmitResponse response{file.status, file.is_duplicate};
   log_event(LogLevel::Debug, "transfer_accepted",
             {{"tenant", request.tenant}, {"file_id", file.status.key.file_id}, {"bytes", file.status.size}});

@@ -15,36 +15,19 @@ std::string_view to_string(WaitReason reason) {
   return kNames[static_cast<std::size_t>(reason)];
 }
 
-std::string get_spool_directory(const std::string& state_directory) { return state_directory + "/spool"; }
-
 Result<std::unique_ptr<SatelliteNode>> SatelliteNode::open(const NodeSettings& settings,
-                                                           const NodeEnvironment& environment, TimePoint now) {
-  const SpoolSettings spool_settings{.directory = get_spool_directory(environment.state_directory),
-                                     .capacity_bytes = settings.spool_bytes,
-                                     .seed = derive_seed(environment, SeedLabel::Spool)};
-  ASSIGN_OR_RETURN(std::unique_ptr<Spool> spool, Spool::open(environment.file_system, spool_settings));
-  const SenderSettings sender_settings{.symbol_format = settings.symbol_format,
-                                       .generation_size = settings.generation_size,
-                                       .coding = settings.coding,
-                                       .express_file_bytes = settings.express_file_bytes,
-                                       .striped_file_bytes = settings.striped_file_bytes,
-                                       .poll_interval = settings.poll_interval,
-                                       .wall_clock = environment.wall_clock};
-  ASSIGN_OR_RETURN(std::unique_ptr<Sender> sender,
-                   Sender::open(sender_settings, *spool, environment.credentials, environment.executor,
-                                derive_seed(environment, SeedLabel::Sender), now));
-  return std::unique_ptr<SatelliteNode>(
-      new SatelliteNode(settings, environment, std::move(spool), std::move(sender), now));
+                                                           const NodeEnvironment& environment, TimePoint now,
+                                                           const PayloadHandler& payload) {
+  ASSIGN_OR_RETURN(std::unique_ptr<FileSource> source, FileSource::open(settings, environment, payload, now));
+  return std::unique_ptr<SatelliteNode>(new SatelliteNode(settings, environment, std::move(source), now));
 }
 
 SatelliteNode::SatelliteNode(const NodeSettings& settings, const NodeEnvironment& environment,
-                             std::unique_ptr<Spool> spool, std::unique_ptr<Sender> sender, TimePoint now)
+                             std::unique_ptr<FileSource> source, TimePoint now)
     : MeshNode(settings, environment, now),
       id_(environment.credentials.get_identity().id),
-      spool_(std::move(spool)),
-      intake_({settings.domain, settings.symbol_format.has_payload, settings.min_segment_bytes}, *spool_,
-              settings.policy, derive_seed(environment, SeedLabel::Intake)),
-      sender_(std::move(sender)),
+      source_(std::move(source)),
+      sender_(&source_->get_sender()),
       forwarder_(std::make_unique<MeshForwarder>(
           ForwardingSettings{settings.ports.size(), settings.symbol_format.get_symbol_bytes(), settings.routing,
                              settings.poll_interval, settings.express_file_bytes},
@@ -69,8 +52,7 @@ void SatelliteNode::set_wall_clock(WallClock wall_clock, TimePoint now) {
 NodeStatistics SatelliteNode::get_statistics() const {
   NodeStatistics statistics = MeshNode::get_statistics();
   statistics.forwarder = forwarder_->get_counters();
-  statistics.sender = sender_->get_counters();
-  statistics.spool = spool_->get_usage();
+  source_->add_statistics(statistics);
   for (const FlowBacklog& flow : sender_->get_flows()) {
     const std::size_t index = statistics.flows.size();
     statistics.flows.push_back(
@@ -116,7 +98,7 @@ void SatelliteNode::handle_routed_message(RoutedMessage message, TimePoint now) 
 
 void SatelliteNode::set_policy(const std::shared_ptr<const FleetPolicy>& policy) {
   MeshNode::set_policy(policy);
-  intake_.set_policy(policy);
+  get_intake().set_policy(policy);
 }
 
 void SatelliteNode::on_batch(RelayedBatch entry, TimePoint /*now*/) { forwarder_->enqueue_batch(std::move(entry)); }

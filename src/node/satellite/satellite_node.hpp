@@ -3,7 +3,7 @@
 
 #include "forwarding/routing_plan.hpp"
 #include "node/common/mesh_node.hpp"
-#include "transfer/source/sender.hpp"
+#include "node/satellite/file_source.hpp"
 
 namespace crossflow {
 
@@ -24,14 +24,12 @@ enum class WaitReason : std::uint8_t {
 /// Returns the stable snake_case name that the API uses.
 std::string_view to_string(WaitReason reason);
 
-/// Returns the directory of the spool of a satellite with this state directory.
-std::string get_spool_directory(const std::string& state_directory);
-
 class SatelliteNode final : public MeshNode, private RoutingPlan {
  public:
   /// Blocks while it opens and loads the spool.
   static Result<std::unique_ptr<SatelliteNode>> open(const NodeSettings& settings, const NodeEnvironment& environment,
-                                                     TimePoint now);
+                                                     TimePoint now,
+                                                     const PayloadHandler& payload = get_spooled_payload_handler());
   ~SatelliteNode() override;
 
   [[nodiscard]] OptionalTime get_wake_time() const override;
@@ -41,15 +39,15 @@ class SatelliteNode final : public MeshNode, private RoutingPlan {
   [[nodiscard]] NodeStatistics get_statistics() const override;
 
   /// Any thread may use these two.
-  [[nodiscard]] Intake& get_intake() { return intake_; }
-  [[nodiscard]] Spool& get_spool() { return *spool_; }
+  [[nodiscard]] Intake& get_intake() { return source_->get_intake(); }
+  [[nodiscard]] Spool& get_spool() { return source_->get_spool(); }
   /// Poll the node after each non-const call.
   [[nodiscard]] Sender& get_sender() { return *sender_; }
   [[nodiscard]] WaitReason get_wait_reason(TransferState state, TimePoint now) const;
 
  private:
-  SatelliteNode(const NodeSettings& settings, const NodeEnvironment& environment, std::unique_ptr<Spool> spool,
-                std::unique_ptr<Sender> sender, TimePoint now);
+  SatelliteNode(const NodeSettings& settings, const NodeEnvironment& environment, std::unique_ptr<FileSource> source,
+                TimePoint now);
 
   void poll_role(TimePoint now) override;
   void handle_routed_message(RoutedMessage message, TimePoint now) override;
@@ -66,9 +64,8 @@ class SatelliteNode final : public MeshNode, private RoutingPlan {
   [[nodiscard]] std::optional<PortIndex> find_port_to_ground() const;
 
   NodeId id_;
-  std::unique_ptr<Spool> spool_;
-  Intake intake_;
-  std::unique_ptr<Sender> sender_;
+  std::unique_ptr<FileSource> source_;
+  Sender* sender_;  ///< Owned by source_.
   std::unique_ptr<MeshForwarder> forwarder_;
   WallClock wall_clock_;
   std::optional<WallTime> transmit_start_;  ///< nullopt once it has passed.

@@ -75,10 +75,13 @@ void SpoolSpace::release_file(const std::string& tenant, std::uint64_t size) {
   const auto entry = tenants_.find(tenant);
   CROSSFLOW_CHECK(entry != tenants_.end());
   for (Amount* usage : {&total_, &entry->second}) {
+    CROSSFLOW_CHECK(usage->bytes >= size && usage->file_count > 0);
     usage->bytes -= size;
     --usage->file_count;
+    CROSSFLOW_CHECK(usage->file_count > 0 || usage->bytes == 0);
   }
   if (entry->second.file_count == 0) tenants_.erase(entry);
+  CROSSFLOW_CHECK(tenants_.empty() == (total_.file_count == 0));
 }
 
 void SpoolSpace::set_quotas(TenantQuotas quotas) {

@@ -69,7 +69,8 @@ void SimulatedClient::submit_file(std::size_t index, WallTime wall_time) {
   executor_->submit_work(
       [this, &submission, wall_time] {
         GeneratedContentReader reader(scenario_, submission.row);
-        return node_->get_intake().accept_file(scenario_.make_submit_request(submission.row), reader, wall_time);
+        return node_->get_intake().accept_file(scenario_.make_submit_request(submission.row), reader,
+                                               [wall_time] { return wall_time; });
       },
       [this, &submission, index](Result<AcceptedFile> file, TimePoint process_time) {
         const SubmissionOutcome outcome = file ? SubmissionOutcome::Accepted : classify_error(file.error().code);

@@ -5,6 +5,7 @@
 #include "node/satellite/satellite_node.hpp"
 #include "storage/store/delivery_store.hpp"
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
+#include "testbed/simulator/omitted_payload.hpp"
 #include "testbed/simulator/virtual_executor.hpp"
 
 namespace crossflow {
@@ -104,7 +105,8 @@ Result<> SimulatedHost::start_process(TimePoint now) {
                                     &control_profile_};
 
   if (settings_.identity.role == Role::Satellite) {
-    ASSIGN_OR_RETURN(process.node, SatelliteNode::open(settings, environment, process_time));
+    ASSIGN_OR_RETURN(process.node, SatelliteNode::open(settings, environment, process_time,
+                                                       select_payload_handler(settings.symbol_format)));
   } else if (settings_.identity.role == Role::Station) {
     ASSIGN_OR_RETURN(process.node, StationNode::open(settings, environment, process_time));
   } else {

@@ -21,6 +21,8 @@ QueuedBatch BatchQueue::pop_rows(std::size_t max_symbol_count) {
     ++first_batch_number_;
     if (buffered_batch_count_ > 0) --buffered_batch_count_;
   }
+  CROSSFLOW_CHECK(original_count_ <= symbol_count_ && buffered_symbols_ <= symbol_count_);
+  CROSSFLOW_CHECK(batches_.empty() == (symbol_count_ == 0));
   return popped;
 }
 
@@ -59,6 +61,7 @@ void BatchQueue::count_added_batch(const QueuedBatch& batch) {
 }
 
 void BatchQueue::set_buffered_symbols(std::size_t count) {
+  CROSSFLOW_CHECK(count <= symbol_count_ && buffered_symbols_ <= total_buffered_symbols_);
   total_buffered_symbols_ = total_buffered_symbols_ - buffered_symbols_ + count;
   buffered_symbols_ = count;
 }

@@ -1,80 +1,11 @@
 #include "transfer/source/intake.hpp"
 
 #include "crypto/sha256.hpp"
-#include "storage/naming/delivery_key.hpp"
 #include "transfer/format/manifest.hpp"
 #include "transfer/source/record_status.hpp"
 
 namespace crossflow {
 namespace {
-
-/// Small enough to stay in the L2 cache between the two hashes and the copy into the spool.
-constexpr std::uint64_t kChunkBytes = 256 << 10;
-
-/// Computes the hash of a file and of each of its segments.
-class ContentHasher {
- public:
-  explicit ContentHasher(std::uint64_t segment_bytes) : manifest_{.segmentation = {0, segment_bytes}} {}
-
-  [[nodiscard]] std::uint64_t get_size() const { return manifest_.segmentation.file_size; }
-
-  void add_bytes(ByteView bytes) {
-    content_hash_.update(bytes);
-    auto& [size, segment_bytes] = manifest_.segmentation;
-    while (!bytes.empty()) {
-      if (size > 0 && size % segment_bytes == 0) manifest_.segment_hashes.push_back(segment_hash_.finish());
-      const std::size_t count = std::min<std::uint64_t>(bytes.size(), segment_bytes - size % segment_bytes);
-      segment_hash_.update(bytes.first(count));
-      size += count;
-      bytes = bytes.subspan(count);
-    }
-  }
-  /// Replaces add_bytes() at half the cost if the whole file is known to fit one segment.
-  void add_single_segment_bytes(ByteView bytes) {
-    content_hash_.update(bytes);
-    manifest_.segmentation.file_size += bytes.size();
-  }
-  /// Returns a manifest without a name and metadata.
-  Manifest finish_manifest() {
-    manifest_.content_hash = content_hash_.finish();
-    if (!manifest_.segment_hashes.empty()) manifest_.segment_hashes.push_back(segment_hash_.finish());
-    return std::move(manifest_);
-  }
-
- private:
-  Manifest manifest_;
-  Sha256 content_hash_;
-  Sha256 segment_hash_;
-};
-
-/// Reads `contents` to their end and appends them to `writer`, unless it is null.
-Result<Manifest> copy_contents(ContentReader& contents, std::optional<std::uint64_t> size,
-                               const IntakeSettings& settings, SpoolWriter* writer) {
-  const std::uint64_t segment_bytes = select_segment_bytes(size.value_or(0), settings.min_segment_bytes);
-  if (!settings.has_payload) {
-    if (writer != nullptr) RETURN_IF_ERROR(writer->append_zeros(*size));
-    return Manifest{.segmentation = {*size, segment_bytes}};
-  }
-  const std::uint64_t max_size = size.value_or(segment_bytes * kMaxStoredSegmentCount);
-  ContentHasher hasher(segment_bytes);
-  Bytes buffer(std::min(kChunkBytes, max_size + 1));
-  while (true) {
-    ASSIGN_OR_RETURN(const std::size_t count, contents.read_bytes(buffer));
-    if (count == 0) break;
-    if (hasher.get_size() + count > max_size) {
-      return make_error(ErrorCode::InvalidArgument, "the contents exceed {} bytes, which is {}", max_size,
-                        size ? "the declared size" : "the limit for a file without a declared size");
-    }
-    const ByteView chunk(buffer.data(), count);
-    max_size > segment_bytes ? hasher.add_bytes(chunk) : hasher.add_single_segment_bytes(chunk);
-    if (writer != nullptr) RETURN_IF_ERROR(writer->append_bytes(chunk));
-  }
-  if (size && hasher.get_size() != *size) {
-    return make_error(ErrorCode::InvalidArgument, "the contents have {} bytes, but the declared size is {}",
-                      hasher.get_size(), *size);
-  }
-  return hasher.finish_manifest();
-}
 
 Result<AcceptedFile> to_accepted_file(SpoolCommit commit, const Manifest& manifest) {
   const SpoolRecord& record = commit.record;
@@ -103,24 +34,25 @@ void Intake::set_policy(std::shared_ptr<const FleetPolicy> policy) {
   policy_ = std::move(policy);
 }
 
-Result<AcceptedFile> Intake::accept_file(const SubmitRequest& request, ContentReader& contents, WallTime now) {
+Result<AcceptedFile> Intake::accept_file(const SubmitRequest& request, ContentReader& contents,
+                                         const std::function<WallTime()>& read_clock) {
   RETURN_IF_ERROR(validate_request(request));
   FileKey key{request.tenant, request.file_id ? *request.file_id : generate_file_id()};
   if (request.file_id) {
     // A retry needs no space, so a full spool must not refuse it.
     ASSIGN_OR_RETURN(std::optional<SpoolRecord> record, spool_.find_record(key));
     if (record) {
-      ASSIGN_OR_RETURN(const Manifest manifest, copy_contents(contents, request.size, settings_, nullptr));
+      ASSIGN_OR_RETURN(const Manifest manifest, copy_contents(request, contents, nullptr));
       return to_accepted_file({std::move(*record), /*is_new=*/false}, manifest);
     }
   }
   ASSIGN_OR_RETURN(const std::unique_ptr<SpoolWriter> writer, spool_.create_writer(request.tenant, request.size));
-  ASSIGN_OR_RETURN(Manifest manifest, copy_contents(contents, request.size, settings_, writer.get()));
+  ASSIGN_OR_RETURN(Manifest manifest, copy_contents(request, contents, writer.get()));
   manifest.name = request.name.empty() ? key.file_id : request.name;
   manifest.metadata = request.metadata;
   const Bytes encoded_manifest = encode_manifest(manifest);
   // The time is part of each stream's ID, so it must have the same precision after a restart.
-  const WallTime accept_time = std::chrono::floor<std::chrono::microseconds>(now);
+  const WallTime accept_time = std::chrono::floor<std::chrono::microseconds>(read_clock());
   SpoolRecord record{.key = std::move(key),
                      .name = manifest.name,
                      .manifest_hash = compute_sha256(encoded_manifest),
@@ -139,9 +71,6 @@ Result<> Intake::validate_request(const SubmitRequest& request) const {
     return make_error(ErrorCode::InvalidArgument, "size is {} bytes, and the limit is {}", *request.size,
                       kMaxFileBytes);
   }
-  if (!request.size && !settings_.has_payload) {
-    return make_error(ErrorCode::InvalidArgument, "size is required when files have no payload");
-  }
   std::size_t metadata_bytes = 0;
   for (const auto& [key, value] : request.metadata) {
     RETURN_IF_ERROR(validate_utf8("a metadata key", key));
@@ -158,6 +87,12 @@ Result<> Intake::validate_request(const SubmitRequest& request) const {
                       request.tenant);
   }
   return {};
+}
+
+Result<Manifest> Intake::copy_contents(const SubmitRequest& request, ContentReader& contents,
+                                       SpoolWriter* writer) const {
+  const std::uint64_t segment_bytes = select_segment_bytes(request.size.value_or(0), settings_.min_segment_bytes);
+  return settings_.payload->copy_contents(contents, request.size, segment_bytes, writer);
 }
 
 std::string Intake::generate_file_id() {

@@ -1,6 +1,7 @@
 // Accepts a client's file into the spool.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <mutex>
 
@@ -9,13 +10,13 @@
 #include "base/random.hpp"
 #include "storage/spool/spool.hpp"
 #include "transfer/format/transfer_types.hpp"
+#include "transfer/source/payload_handler.hpp"
 
 namespace crossflow {
 
 struct IntakeSettings {
   std::string domain;  ///< The satellite's domain, which selects each tenant's quota.
-  /// False only under `simulate --no-payload`: SubmitRequest::size is required, and no contents are read or stored.
-  bool has_payload = true;
+  const PayloadHandler* payload = &get_spooled_payload_handler();
   /// At most 16 MiB. The S3 store needs at least 5 MiB; smaller values are for tests and scaled runs.
   std::uint64_t min_segment_bytes = kDefaultSegmentBytes;
 };
@@ -41,10 +42,13 @@ class Intake {
   /// - InvalidArgument: an unknown tenant, a malformed ID or name, or a size that is wrong or too large.
   /// - Conflict: the spool has this file ID with other contents.
   /// - Any error of `contents` or of the disk.
-  Result<AcceptedFile> accept_file(const SubmitRequest& request, ContentReader& contents, WallTime now);
+  /// `read_clock` gives the time of acceptance, after the last byte of `contents`.
+  Result<AcceptedFile> accept_file(const SubmitRequest& request, ContentReader& contents,
+                                   const std::function<WallTime()>& read_clock);
 
  private:
   Result<> validate_request(const SubmitRequest& request) const;
+  Result<Manifest> copy_contents(const SubmitRequest& request, ContentReader& contents, SpoolWriter* writer) const;
   std::string generate_file_id();
 
   IntakeSettings settings_;

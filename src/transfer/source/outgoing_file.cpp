@@ -75,8 +75,7 @@ TransferState OutgoingFile::get_state() const {
 }
 
 std::optional<SpoolRead> OutgoingFile::start_read(std::size_t target_symbols, std::size_t read_symbols) {
-  if (!context_.settings.symbol_format.has_payload || queue_.get_buffered_symbols() >= target_symbols)
-    return std::nullopt;
+  if (queue_.get_buffered_symbols() >= context_.settings.payload->limit_read_ahead(target_symbols)) return std::nullopt;
   if (queue_.get_buffered_symbols() == queue_.get_symbol_count()) {
     if (!can_open_stream()) return std::nullopt;
     open_next_stream().queue_originals();
@@ -85,7 +84,7 @@ std::optional<SpoolRead> OutgoingFile::start_read(std::size_t target_symbols, st
 }
 
 bool OutgoingFile::is_ready() const {
-  return !queue_.empty() && (!context_.settings.symbol_format.has_payload || !queue_.front().batch.symbols.empty());
+  return !queue_.empty() && context_.settings.payload->is_batch_loaded(queue_.front().batch);
 }
 
 bool OutgoingFile::is_next_express() const {
@@ -208,6 +207,9 @@ void OutgoingFile::set_segment_state(std::uint32_t index, SegmentState state) {
     stored_bytes_ += size;
   }
   if (state != SegmentState::Open) streams_.erase(index);
+  CROSSFLOW_CHECK(unsent_segment_count_ + stored_segment_count_ + streams_.size() <= segments_.size());
+  CROSSFLOW_CHECK(stored_bytes_ <= record_.size && unsent_segment_bytes_ <= record_.size - stored_bytes_);
+  CROSSFLOW_CHECK(stored_segment_count_ < segments_.size() || stored_bytes_ == record_.size);
 }
 
 void OutgoingFile::mark_stored(std::uint32_t index, TimePoint now) {

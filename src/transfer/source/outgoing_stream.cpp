@@ -16,10 +16,6 @@ constexpr Duration kOwnerQueryInterval = 400ms;
 constexpr Duration kKeepAliveInterval = 60s;
 /// A stream whose symbols are still arriving is draining from a queue, so its repairs wait this many timeouts.
 constexpr int kTimeoutsDespiteProgress = 3;
-/// Under CodingMode::EndToEnd, in standard deviations of the loss. Bulk data prefers a later repair to any surplus.
-constexpr double kBulkRedundancyMargin = -0.5;
-constexpr double kExpressRedundancyMargin = 1;
-constexpr double kRepairRedundancyMargin = 0.5;
 
 }  // namespace
 
@@ -29,7 +25,6 @@ OutgoingStream::OutgoingStream(SendContext& context, BatchQueue& queue, StreamHe
       queue_(queue),
       tenant_(header.key.file.tenant),
       is_express_(header.segmentation.file_size <= context.settings.express_file_bytes),
-      must_send_prefix_(!context.settings.symbol_format.has_payload),
       destination_(destination) {
   const std::size_t symbol_bytes = context.get_symbol_bytes();
   const std::uint64_t max_symbol_count =
@@ -45,6 +40,7 @@ OutgoingStream::OutgoingStream(SendContext& context, BatchQueue& queue, StreamHe
   source.prefix.insert(source.prefix.end(), manifest.begin(), manifest.end());
   generations_.resize(source.layout.get_generation_count());
   source_ = std::make_shared<const StreamSource>(std::move(source));
+  query_prefix_ = context.settings.payload->get_query_prefix(source_->prefix);
 }
 
 void OutgoingStream::queue_originals() {
@@ -83,11 +79,12 @@ void OutgoingStream::record_sent(const QueuedBatch& sent, TimePoint deadline, Ti
     (sent.kind == BatchKind::Original ? counters.original_symbols : counters.redundant_symbols) += count;
     generation.first_pass_count += static_cast<std::uint16_t>(count);
   }
-  if (!query_time_ && must_send_prefix_) query_time_ = now;
+  if (!query_time_ && !query_prefix_.empty()) query_time_ = now;
   record_dropped(sent, now);
 }
 
 void OutgoingStream::record_dropped(const QueuedBatch& dropped, TimePoint now) {
+  CROSSFLOW_CHECK(dropped.batch.get_symbol_count() <= queued_count_);
   queued_count_ -= dropped.batch.get_symbol_count();
   generations_[dropped.batch.header.block.generation_index].queued_count -= dropped.batch.get_symbol_count();
   if (queued_count_ == 0) is_first_pass_sent_ = true;
@@ -97,9 +94,9 @@ void OutgoingStream::record_dropped(const QueuedBatch& dropped, TimePoint now) {
 
 void OutgoingStream::write_query(status_format::StreamQuery& query, TimePoint now) {
   query.set_stream_id(source_->stream_id);
-  query.set_needs_original_masks(context_.settings.coding == CodingMode::None);
-  if (must_send_prefix_) query.set_prefix(to_field(source_->prefix));
-  const bool needs_report = is_first_pass_sent_ || is_probing_ || must_send_prefix_;
+  query.set_needs_original_masks(context_.coding->needs_original_masks());
+  if (!query_prefix_.empty()) query.set_prefix(to_field(query_prefix_));
+  const bool needs_report = is_first_pass_sent_ || is_probing_ || !query_prefix_.empty();
   query_time_ = context_.align_query_time(now, needs_report ? get_query_interval(now) : kKeepAliveInterval);
 }
 
@@ -111,7 +108,7 @@ void OutgoingStream::handle_report(const status_format::StreamReport& report, No
     query_time_ = get_earliest(query_time_, context_.align_query_time(now, kOwnerQueryInterval));
     return;
   }
-  must_send_prefix_ = !context_.settings.symbol_format.has_payload && report.lacks_header();
+  query_prefix_ = report.lacks_header() ? context_.settings.payload->get_query_prefix(source_->prefix) : ByteView();
   const std::size_t previous_rank = total_rank_;
   if (is_decoded) {
     confirm_all(ground_node, now);
@@ -159,13 +156,13 @@ void OutgoingStream::queue_repairs(TimePoint store_query_time, TimePoint now) {
   for (std::size_t index = 0; index < generations_.size(); ++index) {
     const Generation& generation = generations_[index];
     const std::size_t size = source_->layout.get_generation_size(index);
-    const bool is_path_lossy = context_.settings.coding == CodingMode::EndToEnd || generation.is_repaired;
+    const bool is_path_lossy = context_.coding->expects_path_loss() || generation.is_repaired;
     const bool is_loss_expected = has_revoked_progress() || (is_path_lossy && generation.rank > 0);
     if (generation.rank == size || generation.queued_count > 0) continue;
     if (!is_overdue(generation.deadline, is_loss_expected, report_time_, now)) continue;
     if (!is_loss_expected) speculative_count += size - generation.rank;
     if (!generation.is_repaired && generation.first_pass_count > 0 && !has_revoked_progress()) {
-      context_.path_loss.add_sample(size, generation.rank, generation.first_pass_count);
+      context_.coding->record_first_pass(size, generation.rank, generation.first_pass_count);
     }
     queue_deficit(index, BatchKind::Repair);
   }
@@ -183,27 +180,14 @@ bool OutgoingStream::is_overdue(TimePoint deadline, bool is_loss_expected, TimeP
 void OutgoingStream::queue_deficit(std::size_t index, BatchKind kind) {
   const Generation& generation = generations_[index];
   const std::size_t size = source_->layout.get_generation_size(index);
-  const std::size_t deficit = size - generation.rank;
-  const std::size_t original_count = generation.rank == 0 ? size : 0;
-  queue_rows(index, 0, make_low_mask(original_count), kind);
-
-  std::size_t mixture_count = 0;
-  switch (context_.settings.coding) {
-    case CodingMode::Recode:
-      // The extra mixture lowers the probability of a second repair from 1/255 to 1/65,000.
-      if (original_count == 0) mixture_count = deficit + 1;
-      break;
-    case CodingMode::EndToEnd: {
-      const double first_pass_margin = is_express_ ? kExpressRedundancyMargin : kBulkRedundancyMargin;
-      const double margin = kind == BatchKind::Repair ? kRepairRedundancyMargin : first_pass_margin;
-      mixture_count = context_.path_loss.get_send_count(deficit, margin) - original_count;
-      break;
-    }
-    case CodingMode::None:
-      if (generation.original_mask != 0) queue_rows(index, 0, make_low_mask(size) & ~generation.original_mask, kind);
-      break;
-  }
-  while (mixture_count > 0) {
+  const DeficitRows rows = context_.coding->select_rows(
+      {.missing_count = size - generation.rank,
+       .is_whole = generation.rank == 0,
+       .missing_original_mask = generation.original_mask == 0 ? 0 : make_low_mask(size) & ~generation.original_mask,
+       .is_repair = kind == BatchKind::Repair,
+       .is_express = is_express_});
+  queue_rows(index, 0, generation.rank == 0 ? make_low_mask(size) : rows.original_mask, kind);
+  for (std::size_t mixture_count = rows.mixture_count; mixture_count > 0;) {
     const std::size_t count = std::min(mixture_count, kMaxGenerationSymbols);
     queue_rows(index, static_cast<std::uint32_t>(context_.random()) | 1, make_low_mask(count),
                kind == BatchKind::Original ? BatchKind::Redundancy : kind);
@@ -242,7 +226,7 @@ void OutgoingStream::set_rank(std::size_t index, std::size_t rank, NodeId ground
     if (ground_node == reporter_ && report_time_ > generation.deadline) {
       context_.repair_timeout.add_sample(context_.repair_timeout.get_lateness(generation.deadline, report_time_), now);
     }
-    if (rank == size) context_.path_loss.add_sample(size, rank, generation.first_pass_count);
+    if (rank == size) context_.coding->record_first_pass(size, rank, generation.first_pass_count);
   }
   total_rank_ = total_rank_ - generation.rank + rank;
   generation.rank = static_cast<std::uint8_t>(rank);

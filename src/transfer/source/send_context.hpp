@@ -3,9 +3,9 @@
 
 #include <bit>
 
-#include "transfer/source/path_loss_estimator.hpp"
 #include "transfer/source/repair_timeout.hpp"
 #include "transfer/source/sender.hpp"
+#include "transfer/source/source_coding.hpp"
 
 namespace crossflow {
 
@@ -15,7 +15,7 @@ struct SendContext {
   Random random;
   Duration query_phase{static_cast<std::int64_t>(random() >> 24)};
   RepairTimeout repair_timeout;
-  PathLossEstimator path_loss;
+  std::unique_ptr<SourceCoding> coding = make_source_coding(settings.coding);
   SenderCounters counters;
   std::size_t buffered_symbols = 0;  ///< Read or being read, and not yet taken.
 

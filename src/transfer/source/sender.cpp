@@ -11,13 +11,15 @@
 namespace crossflow {
 namespace {
 
+using enum TransferPhase;
+
 /// Bounds memory while receipts do not arrive. A flow below the minimum may exceed the limit.
 constexpr std::size_t kMaxOpenFiles = 16'384;
 constexpr std::size_t kMinOpenFilesPerFlow = 256;
 /// How many resumptions and cancellations of files that are not yet open proceed at once.
-constexpr std::size_t kMaxQueringFiles = 256;
+constexpr std::size_t kMaxQueryingFiles = 256;
 /// A flow below this may exceed the limit, so that a tenant whose queries fail cannot block the others.
-constexpr std::size_t kMinQueringFilesPerFlow = 32;
+constexpr std::size_t kMinQueryingFilesPerFlow = 32;
 /// Asking about a smaller file after a restart would cost about as much as sending it again.
 constexpr std::uint64_t kMinResumedFileBytes = 4096;
 /// A file whose store has failed is closed for at least this long, and then resumes.
@@ -72,7 +74,8 @@ class SpoolSender final : public Sender, private TransferListener {
     const SpoolState state = transfer->record.status.state;
     if (is_final(state)) table_.retire_transfer(*transfer);
     if (!is_in_progress(state)) return true;
-    transfer->must_resume = may_be_sent && transfer->record.size >= kMinResumedFileBytes;
+    const bool must_resume = may_be_sent && transfer->record.size >= kMinResumedFileBytes;
+    set_phase(*transfer, must_resume ? AwaitingQuery : Queued);
     ++context_.counters.open_transfers;
     on_changed(*transfer, now);
     return true;
@@ -131,6 +134,11 @@ class SpoolSender final : public Sender, private TransferListener {
     CROSSFLOW_CHECK(flow.next_transfer != nullptr && max_symbol_count > 0);
     Transfer& transfer = *flow.next_transfer;
     SymbolBatch batch = transfer.file->take_batch(max_symbol_count, deadline, now);
+    CROSSFLOW_CHECK(transfer.phase == Sending && batch.get_symbol_count() <= max_symbol_count);
+    taken_symbol_count_ += batch.get_symbol_count();
+    const SenderCounters& counters = context_.counters;
+    CROSSFLOW_CHECK(taken_symbol_count_ ==
+                    counters.original_symbols + counters.repair_symbols + counters.redundant_symbols);
     flow.queue.record_sent(transfer, batch.get_symbol_count(), now);
     if (!transfer.file->has_unsent_data()) exchange_.refresh_route(batch.header.destination);
     on_changed(transfer, now);
@@ -167,41 +175,69 @@ class SpoolSender final : public Sender, private TransferListener {
     TenantFlow queue;
     Transfer* next_transfer = nullptr;
     std::size_t open_file_count = 0;
-    /// Closed transfers that must ask the ground for their progress or cancellation.
-    std::map<QueryOrder, Transfer*> waiting_queries;
-    std::set<std::int64_t> quering_sequences;
+    std::map<QueryOrder, Transfer*> waiting_queries;  ///< The transfers in the phase AwaitingQuery.
+    std::set<std::int64_t> querying_sequences;        ///< Opened for a query, and neither resumed nor closed since.
   };
 
-  /// Brings every index up to date with the transfer's state.
-  void on_changed(Transfer& transfer, TimePoint now) override {
-    const SpoolStatus& status = transfer.record.status;
+  /// The only function that changes a phase, or opens or closes a file. Call on_changed() afterwards.
+  void set_phase(Transfer& transfer, TransferPhase phase) {
+    const TransferPhase previous = std::exchange(transfer.phase, phase);
+    CROSSFLOW_CHECK(is_valid_transition(previous, phase) && is_open(previous) == (transfer.file != nullptr));
+    Flow& flow = flows_[find_or_add_flow(transfer.record.key.tenant)];
     const std::int64_t sequence = transfer.record.handle.sequence;
-    const std::size_t flow_index = find_or_add_flow(transfer.record.key.tenant);
-    if (transfer.file) {
-      if (status.is_paused) transfer.file->discard_buffers();
-      if (status.state == SpoolState::Cancelling) transfer.file->start_cancellation(now);
-      const bool has_resumed = !transfer.file->is_awaiting_ground() && std::exchange(transfer.must_resume, false);
-      if (has_resumed) quering_file_count_ -= flows_[flow_index].quering_sequences.erase(sequence);
-      // A resumed file without progress waits for its turn like a new one.
-      if (!is_in_progress(status.state) || (has_resumed && transfer.file->get_confirmed_bytes() == 0)) {
-        close_file(transfer);
-      } else {
-        exchange_.update_query_time(transfer);
-      }
+    if (phase == Querying) {
+      flow.querying_sequences.insert(sequence);
+      ++querying_file_count_;
+    } else if (!is_open(phase) || (previous == Querying && phase == Sending)) {
+      querying_file_count_ -= flow.querying_sequences.erase(sequence);
     }
-    if (!is_in_progress(status.state) && std::exchange(transfer.is_deferred, false)) std::erase(deferrals_, &transfer);
-    const bool must_query =
-        status.state == SpoolState::Cancelling || (status.state == SpoolState::Active && transfer.must_resume);
-    auto& waiting_queries = flows_[flow_index].waiting_queries;
-    for (const Priority priority : {Priority::Bulk, Priority::Normal, Priority::Urgent})
-      waiting_queries.erase(make_query_order(transfer, priority));
-    if (!transfer.file && must_query && !transfer.is_deferred)
-      waiting_queries[make_query_order(transfer, get_priority(transfer.record))] = &transfer;
+    if (is_open(phase) && !is_open(previous)) {
+      transfer.file = std::make_shared<OutgoingFile>(context_, transfer.record, /*must_resume=*/phase == Querying);
+      ++flow.open_file_count;
+      exchange_.add_transfer(transfer);
+    } else if (is_open(previous) && !is_open(phase)) {
+      --flow.open_file_count;
+      exchange_.remove_transfer(transfer);
+      transfer.file.reset();
+      transfer.read_error.reset();
+      CROSSFLOW_CHECK(exchange_.get_transfer_count() > 0 || context_.buffered_symbols == 0);
+    }
+    CROSSFLOW_CHECK(flow.querying_sequences.size() <= flow.open_file_count);
+  }
 
-    const bool may_send = status.state == SpoolState::Active && !status.is_paused && !transfer.must_resume &&
-                          !transfer.is_finishing && !transfer.read_error;
-    flows_[flow_index].queue.update_transfer(transfer,
-                                             may_send && (!transfer.file || transfer.file->has_unsent_data()));
+  /// Makes the transition that the durable state or the ground's answer requires, if any.
+  void advance_phase(Transfer& transfer, TimePoint now) {
+    const SpoolState state = transfer.record.status.state;
+    if (!is_in_progress(state)) {
+      if (transfer.phase == Deferred) std::erase(deferrals_, &transfer);
+      if (transfer.phase != Idle) set_phase(transfer, Idle);
+    } else if (state == SpoolState::Cancelling) {
+      if (transfer.phase == Idle || transfer.phase == Queued) set_phase(transfer, AwaitingQuery);
+      if (transfer.file) transfer.file->start_cancellation(now);
+    } else if (transfer.phase == Querying && !transfer.file->is_awaiting_ground()) {
+      // A resumed file without progress waits for its turn like a new one.
+      set_phase(transfer, transfer.file->get_confirmed_bytes() == 0 ? Queued : Sending);
+    }
+  }
+
+  /// Brings the phase and every index up to date with the transfer's state.
+  void on_changed(Transfer& transfer, TimePoint now) override {
+    advance_phase(transfer, now);
+    const bool is_paused = transfer.record.status.is_paused;
+    if (transfer.file) {
+      if (is_paused) transfer.file->discard_buffers();
+      exchange_.update_query_time(transfer);
+    }
+    const std::size_t flow_index = find_or_add_flow(transfer.record.key.tenant);
+    Flow& flow = flows_[flow_index];
+    for (const Priority priority : {Priority::Bulk, Priority::Normal, Priority::Urgent})
+      flow.waiting_queries.erase(make_query_order(transfer, priority));
+    if (transfer.phase == AwaitingQuery)
+      flow.waiting_queries[make_query_order(transfer, get_priority(transfer.record))] = &transfer;
+
+    const bool has_unsent_data =
+        transfer.phase == Queued || (transfer.phase == Sending && transfer.file->has_unsent_data());
+    flow.queue.update_transfer(transfer, has_unsent_data && !is_paused && !transfer.read_error);
     update_backlog(flow_index, now);
     changed_flow_indices_.insert(flow_index);
   }
@@ -211,9 +247,7 @@ class SpoolSender final : public Sender, private TransferListener {
   }
 
   void on_deferred(Transfer& transfer, TimePoint now) override {
-    close_file(transfer);
-    transfer.must_resume = true;
-    transfer.is_deferred = true;
+    set_phase(transfer, Deferred);
     transfer.deferral_end_time = std::max(
         now + kMinDeferral, deferrals_.empty() ? now : deferrals_.back()->deferral_end_time + kDeferralSpacing);
     deferrals_.push_back(&transfer);
@@ -239,8 +273,8 @@ class SpoolSender final : public Sender, private TransferListener {
 
   void on_committed(Transfer& transfer, SpoolState previous_state, TimePoint now) override {
     const SpoolState state = transfer.record.status.state;
-    // Only a cancellation can overrule a pending final state.
-    if (state != SpoolState::Active) transfer.is_finishing = false;
+    // Only a cancellation can overrule a pending outcome.
+    if (state == SpoolState::Cancelling && transfer.phase == Committing) set_phase(transfer, Sending);
     on_changed(transfer, now);
     if (state == previous_state) return;
     count_state_change(transfer.record, previous_state);
@@ -279,7 +313,7 @@ class SpoolSender final : public Sender, private TransferListener {
   }
 
   void finish_transfer(Transfer& transfer, TimePoint now, SpoolUpdater::StatusEdit edit) {
-    transfer.is_finishing = true;
+    set_phase(transfer, Committing);
     updater_.add_change(transfer.record.key, std::move(edit), nullptr);
     on_changed(transfer, now);
   }
@@ -305,37 +339,23 @@ class SpoolSender final : public Sender, private TransferListener {
     context_.repair_timeout.set_backlog(backlog.tenant, backlog.unsent_bytes > 0, now);
   }
 
-  void open_file(Transfer& transfer, TimePoint now) {
-    transfer.file = std::make_shared<OutgoingFile>(context_, transfer.record, transfer.must_resume);
-    ++flows_[find_or_add_flow(transfer.record.key.tenant)].open_file_count;
-    exchange_.add_transfer(transfer);
+  void open_file(Transfer& transfer, TransferPhase phase, TimePoint now) {
+    set_phase(transfer, phase);
     if (transfer.record.status.state == SpoolState::Active) reader_.load_manifest(transfer);
     on_changed(transfer, now);
   }
 
-  void close_file(Transfer& transfer) {
-    Flow& flow = flows_[find_or_add_flow(transfer.record.key.tenant)];
-    quering_file_count_ -= flow.quering_sequences.erase(transfer.record.handle.sequence);
-    --flow.open_file_count;
-    exchange_.remove_transfer(transfer);
-    transfer.file.reset();
-    transfer.read_error.reset();
-  }
-
   void end_deferrals(TimePoint now) {
     for (; !deferrals_.empty() && deferrals_.front()->deferral_end_time <= now; deferrals_.pop_front()) {
-      deferrals_.front()->is_deferred = false;
+      set_phase(*deferrals_.front(), AwaitingQuery);
       on_changed(*deferrals_.front(), now);
     }
   }
 
   void start_queries(Flow& flow, TimePoint now) {
     while (!flow.waiting_queries.empty() &&
-           (quering_file_count_ < kMaxQueringFiles || flow.quering_sequences.size() < kMinQueringFilesPerFlow)) {
-      Transfer& transfer = *flow.waiting_queries.begin()->second;
-      flow.quering_sequences.insert(transfer.record.handle.sequence);
-      ++quering_file_count_;
-      open_file(transfer, now);
+           (querying_file_count_ < kMaxQueryingFiles || flow.querying_sequences.size() < kMinQueryingFilesPerFlow)) {
+      open_file(*flow.waiting_queries.begin()->second, Querying, now);
     }
   }
 
@@ -352,7 +372,7 @@ class SpoolSender final : public Sender, private TransferListener {
       update_backlog(flow_index, now);
     }
     for (const auto& [transfer, symbol_count] : targets) {
-      transfer->file ? reader_.read_ahead(*transfer, symbol_count) : open_file(*transfer, now);
+      transfer->file ? reader_.read_ahead(*transfer, symbol_count) : open_file(*transfer, Sending, now);
     }
   }
 
@@ -368,7 +388,8 @@ class SpoolSender final : public Sender, private TransferListener {
   std::vector<FlowBacklog> backlogs_;
   std::size_t backlogged_flow_count_ = 0;
   std::set<std::size_t> changed_flow_indices_;
-  std::size_t quering_file_count_ = 0;
+  std::size_t querying_file_count_ = 0;
+  std::uint64_t taken_symbol_count_ = 0;
   /// By deferral_end_time. All are in progress, so table_ forgets none of them.
   std::deque<Transfer*> deferrals_;
 };

@@ -27,6 +27,7 @@ struct SenderSettings {
   /// Limit on the file data that all flows together hold in memory, beyond two generations for each flow.
   std::size_t max_read_ahead_bytes = 32 << 20;
   WallClock wall_clock;
+  const PayloadHandler* payload = &get_spooled_payload_handler();
 };
 
 struct SenderCounters {

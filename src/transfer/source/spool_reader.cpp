@@ -1,7 +1,6 @@
 #include "transfer/source/spool_reader.hpp"
 
 #include "coding/encoder.hpp"
-#include "storage/file_system/file_hash.hpp"
 
 namespace crossflow {
 namespace {
@@ -98,16 +97,6 @@ class SymbolRead {
   std::vector<std::vector<Symbol>> originals_;  ///< The whole generation of each batch.
 };
 
-Result<> verify_range(Spool& spool, const SpoolHandle& handle, ByteRange range, const Digest& expected_hash) {
-  const auto read_chunk = [&](std::uint64_t offset, MutableByteView chunk) {
-    return spool.read_content(handle, range.offset + offset, {&chunk, 1});
-  };
-  ASSIGN_OR_RETURN(const Digest hash, compute_content_sha256(range.length, read_chunk));
-  if (hash == expected_hash) return {};
-  return make_error(ErrorCode::Corrupt, "the {} bytes at offset {} no longer match their SHA-256", range.length,
-                    range.offset);
-}
-
 }  // namespace
 
 void SpoolReader::load_manifest(Transfer& transfer) {
@@ -141,9 +130,8 @@ void SpoolReader::verify_segment(Transfer& transfer, std::uint32_t segment_index
   const Manifest& manifest = transfer.file->get_manifest();
   const ByteRange range{manifest.segmentation.get_segment_offset(segment_index),
                         manifest.segmentation.get_segment_size(segment_index)};
-  const auto run = [this, range, handle = transfer.record.handle, hash = manifest.get_segment_hash(segment_index),
-                    has_payload = context_.settings.symbol_format.has_payload] {
-    return has_payload ? verify_range(spool_, handle, range, hash) : Result<>();
+  const auto run = [this, range, handle = transfer.record.handle, hash = manifest.get_segment_hash(segment_index)] {
+    return context_.settings.payload->verify_range(spool_, handle, range.offset, range.length, hash);
   };
   submit_task({&transfer, transfer.file, run,
                [segment_index](OutgoingFile& file, TimePoint now) { file.restart_segment(segment_index, now); }});
@@ -168,8 +156,8 @@ void SpoolReader::submit_task(Task task) {
 void SpoolReader::finish_task(Task task, const Result<>& result, TimePoint now) {
   if (task.file.expired()) return;
   Transfer& transfer = *task.transfer;
-  // The spool may already have deleted the contents of a finishing transfer.
-  if (transfer.is_finishing) return;
+  // The spool may already have deleted the contents of a transfer whose outcome is being committed.
+  if (transfer.is_committing()) return;
   if (result) {
     transfer.read_error.reset();
     task.finish(*transfer.file, now);

@@ -31,7 +31,7 @@ StatusExchange::StatusExchange(SendContext& context, const SignatureVerifier& ve
 void StatusExchange::add_transfer(Transfer& transfer) { transfers_[transfer.file->get_file_digest()] = &transfer; }
 
 void StatusExchange::update_query_time(Transfer& transfer) {
-  set_query_time(transfer, transfer.is_finishing ? std::nullopt : transfer.file->get_query_time());
+  set_query_time(transfer, transfer.is_committing() ? std::nullopt : transfer.file->get_query_time());
 }
 
 void StatusExchange::remove_transfer(Transfer& transfer) {
@@ -116,7 +116,7 @@ std::pair<StatusExchange::SentQuery, Transfer*> StatusExchange::claim_query(std:
 
 Transfer* StatusExchange::find_transfer(const Digest& file_digest) const {
   const auto position = transfers_.find(file_digest);
-  return position == transfers_.end() || position->second->is_finishing ? nullptr : position->second;
+  return position == transfers_.end() || position->second->is_committing() ? nullptr : position->second;
 }
 
 void StatusExchange::update_ground_condition(const status_format::Reply& reply, TimePoint now) {

@@ -38,6 +38,8 @@ void TenantFlow::update_transfer(Transfer& transfer, bool has_unsent_data) {
     if (open_transfers_.erase(*order) == 0) closed_transfers_.erase(*order);
     transfers_by_age_.erase(to_age_order(*order));
     unsent_bytes_ -= order->unsent_bytes;
+    CROSSFLOW_CHECK(transfers_by_age_.size() == open_transfers_.size() + closed_transfers_.size());
+    CROSSFLOW_CHECK(transfers_by_age_.empty() == (unsent_bytes_ == 0));
   }
   if (!has_unsent_data) return;
   const SendOrder order = transfer.send_order.emplace(compute_send_order(transfer, context_.get_symbol_bytes()));

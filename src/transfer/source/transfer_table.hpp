@@ -7,6 +7,7 @@
 
 #include "transfer/format/receipt.hpp"
 #include "transfer/source/outgoing_file.hpp"
+#include "transfer/source/transfer_phase.hpp"
 
 namespace crossflow {
 
@@ -25,13 +26,12 @@ struct Transfer {
   std::shared_ptr<OutgoingFile> file;
   TimePoint load_time;
   TimePoint deferral_end_time = TimePoint::min();  ///< Of its latest deferral.
-  bool is_deferred = false;                        ///< It stays closed, because its store has failed.
-  bool must_resume = false;             ///< Part of the file may have been sent before a restart or a deferral.
-  bool is_finishing = false;            ///< A final state waits to be committed.
-  std::unique_ptr<Error> read_error;    ///< Set while a read of the spool is being retried.
-  std::optional<SendOrder> send_order;  ///< Its key in its TenantFlow.
-  OptionalTime query_time;              ///< Its key in the StatusExchange.
+  TransferPhase phase = TransferPhase::Idle;       ///< Only the sender changes it.
+  std::unique_ptr<Error> read_error;               ///< Set while a read of the spool is being retried.
+  std::optional<SendOrder> send_order;             ///< Its key in its TenantFlow.
+  OptionalTime query_time;                         ///< Its key in the StatusExchange.
 
+  [[nodiscard]] bool is_committing() const { return phase == TransferPhase::Committing; }
   [[nodiscard]] TransferStatus get_status() const;
 };
 

@@ -159,7 +159,8 @@ class NodeChain {
     const Bytes contents = generate_content(size, size);
     MemoryReader reader(contents);
     const SubmitRequest request{.tenant = make_key(size).tenant, .file_id = make_key(size).file_id, .size = size};
-    AcceptedFile file = require_value(get_source().get_intake().accept_file(request, reader, WallTime()));
+    AcceptedFile file =
+        require_value(get_source().get_intake().accept_file(request, reader, [] { return WallTime(); }));
     get_source().get_sender().handle_accepted(std::move(file), now_);
   }
 

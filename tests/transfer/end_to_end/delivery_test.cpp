@@ -15,7 +15,7 @@ constexpr std::uint64_t kSymbolBytes = SymbolFormat{}.get_symbol_bytes();
 Result<AcceptedFile> accept_contents(TransferNetwork& network, const SubmitRequest& request,
                                      std::uint64_t actual_size) {
   TestContentReader contents(TestFile{}.seed, actual_size);
-  return network.sources[0].intake->accept_file(request, contents, WallTime(1000s));
+  return network.sources[0].intake->accept_file(request, contents, [] { return WallTime(1000s); });
 }
 
 TEST(IntakeTest, RefusesInvalidRequestsAndStoresNothing) {
@@ -44,7 +44,10 @@ TEST(IntakeTest, AcceptsRetryInFullSpoolAndRefusesOtherContents) {
   EXPECT_EQ(network.try_submit_file({.seed = 2}).error().code, ErrorCode::Conflict);
 
   TestContentReader contents(3, file.size);
-  EXPECT_EQ(network.sources[0].intake->accept_file({.tenant = "alpha", .size = file.size}, contents, {}).error().code,
+  EXPECT_EQ(network.sources[0]
+                .intake->accept_file({.tenant = "alpha", .size = file.size}, contents, [] { return WallTime(); })
+                .error()
+                .code,
             ErrorCode::NoSpace);
   EXPECT_EQ(contents.get_offset(), 0);
   EXPECT_TRUE(network.deliver_file(file));

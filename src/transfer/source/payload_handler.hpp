@@ -1,0 +1,36 @@
+// Everything that a source does with the bytes of a file. The simulator substitutes a handler that omits them.
+#pragma once
+
+#include <optional>
+
+#include "base/content_reader.hpp"
+#include "storage/spool/spool.hpp"
+
+namespace crossflow {
+
+struct Manifest;
+struct SymbolBatch;
+
+/// Stateless and thread-safe.
+class PayloadHandler {
+ public:
+  virtual ~PayloadHandler() = default;
+
+  /// Reads `contents` to their end and appends them to `writer`, unless it is null. Returns a manifest without a name
+  /// and metadata.
+  virtual Result<Manifest> copy_contents(ContentReader& contents, std::optional<std::uint64_t> size,
+                                         std::uint64_t segment_bytes, SpoolWriter* writer) const = 0;
+  /// Fails with Corrupt unless the `length` spooled bytes at `offset` have `expected_hash`.
+  virtual Result<> verify_range(Spool& spool, const SpoolHandle& handle, std::uint64_t offset, std::uint64_t length,
+                                const Digest& expected_hash) const = 0;
+  /// Returns how many of a file's next `symbol_count` symbols must be read from the spool.
+  [[nodiscard]] virtual std::size_t limit_read_ahead(std::size_t symbol_count) const = 0;
+  [[nodiscard]] virtual bool is_batch_loaded(const SymbolBatch& batch) const = 0;
+  /// Returns the part of a stream's `prefix` that its symbols do not carry, and that its queries must carry instead.
+  [[nodiscard]] virtual ByteView get_query_prefix(ByteView prefix) const = 0;
+};
+
+/// Returns the handler that hashes, stores and sends every byte.
+const PayloadHandler& get_spooled_payload_handler();
+
+}  // namespace crossflow
