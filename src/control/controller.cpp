@@ -109,6 +109,10 @@ std::optional<unsigned> Controller::get_neighbor_distance(PortIndex port) const 
   return get_distance(state_->ground_routes.get_neighbor_route(port));
 }
 
+bool Controller::has_independent_route(PortIndex port) const {
+  return state_->ground_routes.get_neighbor_route(port) && !state_->ground_routes.is_child(port);
+}
+
 BytesPerSecond Controller::get_planned_rate(PortIndex port) const {
   return state_->agent ? state_->agent->get_planned_rate(port) : 0;
 }

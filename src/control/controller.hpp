@@ -49,6 +49,8 @@ class Controller {
   /// Hops to a working station: 0 at one, nullopt without a path.
   [[nodiscard]] std::optional<unsigned> get_hop_distance() const;
   [[nodiscard]] std::optional<unsigned> get_neighbor_distance(PortIndex port) const;
+  /// Returns whether the peer on `port` has a route to the ground whose next hop is not this node.
+  [[nodiscard]] bool has_independent_route(PortIndex port) const;
   /// Positive if data should leave through `port`, otherwise 0. Always 0 under a baseline RoutingMode.
   [[nodiscard]] BytesPerSecond get_planned_rate(PortIndex port) const;
   /// Returns whether the plan uses a tenth or more of the link on `port` toward this node.

@@ -49,15 +49,12 @@ std::optional<HandoffSlot> LinkScheduler::select_link(BatchClass batch_class, Ti
   const bool is_due = to_seconds(deadline - now) < kDueSeconds;
   std::optional<HandoffSlot> best_slot;
   double best_preference = 0;
-  bool has_candidate = false;
   for (PortIndex port = 0; port < ports_.size(); ++port) {
-    if (has_candidate && settings_.routing == RoutingMode::ShortestPath) break;
     const bool is_planned = follows_plan && plan_.get_planned_rate(port).is_positive();
     if (!is_planned && !plan_.is_closer_to_ground(port)) continue;
     const std::optional<EgressLink> link = egress_.get_egress_link(port);
     if (!link) continue;
     if (follows_plan && !is_planned && !link->is_downlink && (!is_due || plan_.has_planned_inflow(port))) continue;
-    has_candidate = true;
 
     const bool is_paced = follows_plan && !link->is_downlink;
     const Rate pacing_rate = get_pacing_rate(port, *link, is_due);
@@ -87,7 +84,6 @@ std::optional<HandoffSlot> LinkScheduler::select_link(BatchClass batch_class, Ti
 }
 
 void LinkScheduler::record_handoff(const HandoffSlot& slot, const SymbolBatch& batch, TimePoint now) {
-  if (settings_.routing != RoutingMode::Bargaining) return;
   const auto symbol_count = static_cast<double>(batch.get_symbol_count());
   PortState& state = ports_[slot.port];
   state.outstanding.add_handoff(batch.header.deadline, batch.get_symbol_count(), slot.outstanding_symbols);
@@ -127,7 +123,6 @@ bool LinkScheduler::is_window_open(PortIndex port, const EgressLink& link, Rate 
   const double window = to_symbols(rate, kWindowRoundTrips * round_trip_seconds) +
                         kWindowHandoffs * static_cast<double>(get_handoff_symbols(rate));
   if (static_cast<double>(link.outstanding_symbols) >= window + overtaken_symbols) return false;
-  if (settings_.routing != RoutingMode::Bargaining) return true;
   const double queue_seconds = is_saturated(port, link) ? kSaturatedPeerQueueSeconds : kPeerQueueSeconds;
   const double queue_limit =
       kPeerQueueSymbols + to_symbols(plan_.get_planned_rate(port) + kPacingFloor * link.capacity, queue_seconds);

@@ -3,20 +3,11 @@
 
 #include <vector>
 
-#include "base/modes.hpp"
-#include "forwarding/egress.hpp"
+#include "forwarding/forwarder.hpp"
 #include "forwarding/outstanding_deadlines.hpp"
 #include "forwarding/routing_plan.hpp"
 
 namespace crossflow {
-
-struct ForwardingSettings {
-  std::size_t port_count = 0;
-  std::size_t symbol_bytes = 0;
-  RoutingMode routing = RoutingMode::Bargaining;
-  Duration poll_interval{};
-  std::uint64_t express_file_bytes = 0;
-};
 
 /// Looped and express batches take the fewest hops. Only express batches ignore the windows.
 enum class BatchClass : std::uint8_t { Bulk, Looped, Express };

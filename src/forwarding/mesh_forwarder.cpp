@@ -11,21 +11,19 @@ constexpr Duration kStrandedDataLead = 2s;
 
 }  // namespace
 
-MeshForwarder::MeshForwarder(const ForwardingSettings& settings, Egress& egress, const RoutingPlan& plan,
-                             FlowSource& source)
-    : settings_(settings), egress_(egress), plan_(plan), source_(source), scheduler_(settings, egress, plan) {}
+MeshForwarder::MeshForwarder(const ForwardingContext& context, const RoutingPlan& plan)
+    : Forwarder(context),
+      settings_(context.settings),
+      plan_(plan),
+      source_(context.source),
+      scheduler_(context.settings, context.egress, plan) {}
 
-void MeshForwarder::enqueue_batch(RelayedBatch entry) {
-  BatchHeader& header = entry.batch.header;
-  if (header.hop_count >= kMaxHopCount) return batches_over_hop_limit_.push_back(std::move(entry));
-  if (!is_bargaining()) header.deadline = entry.arrival_time;  // The baselines' relays are FIFO.
-  entry.has_looped = !header.is_express && loop_detector_.has_looped(header);
-  RelayQueue& queue = header.is_express ? express_queue_ : bulk_queue_;
-  queue.push(std::move(entry));
+void MeshForwarder::queue_batch(RelayedBatch entry) {
+  entry.has_looped = !entry.batch.header.is_express && loop_detector_.has_looped(entry.batch.header);
+  Forwarder::queue_batch(std::move(entry));
 }
 
-void MeshForwarder::poll(TimePoint now, bool may_send_own_data) {
-  drop_batches(now);
+void MeshForwarder::start_handoffs(TimePoint now, bool may_send_own_data) {
   const std::span<const FlowBacklog> backlogs = source_.get_flows();
   flows_.resize(backlogs.size());
   for (std::size_t index = 0; index < backlogs.size(); ++index) {
@@ -39,10 +37,7 @@ void MeshForwarder::poll(TimePoint now, bool may_send_own_data) {
     retry_time_.reset();
   } while (start_handoff(/*is_express=*/true, may_send_own_data, now) ||
            start_handoff(/*is_express=*/false, may_send_own_data, now));
-}
-
-FlowTotals MeshForwarder::get_flow_totals(std::size_t flow_index) const {
-  return flow_index < flows_.size() ? flows_[flow_index].totals : FlowTotals{};
+  request_poll(retry_time_);
 }
 
 // All data of a returning region would be due at once, which would leave the mesh's queues without an order.
@@ -55,32 +50,16 @@ void MeshForwarder::detect_outage_end(TimePoint now) {
 
   for (Flow& flow : flows_)
     flow.clock.resume_backlog(static_cast<double>(kMaxGenerationSymbols * settings_.symbol_bytes));
-  for (RelayedBatch& entry : bulk_queue_.extract_arrived_before(now)) {
+  for (RelayedBatch& entry : get_queue(/*is_express=*/false).extract_arrived_before(now)) {
     entry.batch.header.deadline = now + kStrandedDataLead;
     enqueue_batch(std::move(entry));
   }
 }
 
-void MeshForwarder::drop_batches(TimePoint now) {
-  const auto drop_all = [&](const std::vector<RelayedBatch>& entries, std::uint64_t& dropped_symbols) {
-    for (const RelayedBatch& entry : entries) {
-      dropped_symbols += entry.batch.get_symbol_count();
-      egress_.release_credit(entry.credit_source, entry.batch.get_symbol_count(), now);
-    }
-  };
-  drop_all(batches_over_hop_limit_, counters_.hop_limit_dropped_symbols);
-  batches_over_hop_limit_.clear();
-  if (now < next_age_check_time_) return;
-  next_age_check_time_ = now + kMaxRelayAge / 10;
-  for (RelayQueue* queue : {&express_queue_, &bulk_queue_}) {
-    drop_all(queue->extract_arrived_before(now - kMaxRelayAge), counters_.age_limit_dropped_symbols);
-  }
-}
-
 bool MeshForwarder::start_handoff(bool is_express, bool may_send_own_data, TimePoint now) {
-  RelayQueue& queue = is_express ? express_queue_ : bulk_queue_;
+  RelayQueue& queue = get_queue(is_express);
   std::optional<FlowChoice> flow = may_send_own_data ? select_flow(is_express) : std::nullopt;
-  if (flow && !is_express && is_bargaining()) {
+  if (flow && !is_express) {
     if (const TimePoint admission_time = flows_[flow->flow_index].clock.get_admission_time(); admission_time > now) {
       retry_time_ = get_earliest(retry_time_, admission_time);
       flow.reset();
@@ -96,20 +75,14 @@ bool MeshForwarder::start_handoff(bool is_express, bool may_send_own_data, TimeP
     slot = scheduler_.select_link(is_express ? BatchClass::Express : BatchClass::Bulk, deadline, now, retry_time_);
   if (!slot) return false;
 
-  SymbolBatch batch;
-  if (flow) {
-    batch = take_own_batch(*flow, is_express, slot->max_symbol_count, now);
-  } else {
-    RelayedBatch entry = queue.pop(slot->max_symbol_count);
-    egress_.release_credit(entry.credit_source, entry.batch.get_symbol_count(), now);
-    batch = std::move(entry.batch);
-    counters_.relayed_symbols += batch.get_symbol_count();
-  }
-  ++batch.header.hop_count;
+  SymbolBatch batch = flow ? take_flow_batch(*flow, is_express, slot->max_symbol_count, now)
+                           : take_relayed_batch(queue, slot->max_symbol_count, now);
   batch.header.deadline = slot->deadline;
-  if (is_bargaining() && !is_express) loop_detector_.record_forwarded(batch.header);
+  BatchHeader forwarded_header = batch.header;
+  ++forwarded_header.hop_count;
+  if (!is_express) loop_detector_.record_forwarded(forwarded_header);
   scheduler_.record_handoff(*slot, batch, now);
-  egress_.send_batch(slot->port, std::move(batch), now);
+  send_batch(slot->port, std::move(batch), now);
   return true;
 }
 
@@ -119,12 +92,10 @@ std::optional<MeshForwarder::FlowChoice> MeshForwarder::select_flow(bool is_expr
   for (std::size_t index = 0; index < flows_.size(); ++index) {
     if (!backlogs[index].is_ready) continue;
     const Flow& flow = flows_[index];
-    const bool is_flow_express = is_bargaining() && backlogs[index].is_next_express &&
+    const bool is_flow_express = backlogs[index].is_next_express &&
                                  flow.clock.has_express_tokens(static_cast<double>(settings_.express_file_bytes));
     if (is_flow_express != is_express) continue;
-    // Under a baseline, a flow rejoins the FIFO order each time it sends.
-    const TimePoint deadline =
-        is_bargaining() ? flow.clock.get_wake_time() - plan_.get_deadline_advance(index) : flow.last_send_time;
+    const TimePoint deadline = flow.clock.get_wake_time() - plan_.get_deadline_advance(index);
     if (!best ||
         std::pair(deadline, flow.last_send_time) < std::pair(best->deadline, flows_[best->flow_index].last_send_time)) {
       best = {index, deadline};
@@ -133,24 +104,19 @@ std::optional<MeshForwarder::FlowChoice> MeshForwarder::select_flow(bool is_expr
   return best;
 }
 
-SymbolBatch MeshForwarder::take_own_batch(const FlowChoice& choice, bool is_express, std::size_t max_symbol_count,
-                                          TimePoint now) {
+SymbolBatch MeshForwarder::take_flow_batch(const FlowChoice& choice, bool is_express, std::size_t max_symbol_count,
+                                           TimePoint now) {
   Flow& flow = flows_[choice.flow_index];
-  if (!is_express && is_bargaining()) {
+  if (!is_express) {
     const double share_symbols =
         std::max(kMinOwnBatchSymbols, flow.clock.get_max_batch_bytes() / static_cast<double>(settings_.symbol_bytes));
     max_symbol_count = static_cast<std::size_t>(std::min(share_symbols, static_cast<double>(max_symbol_count)));
   }
-  // The repair timeout starts at the deadline, so one in the past would cause needless repair.
-  SymbolBatch batch = source_.take_batch(choice.flow_index, max_symbol_count, std::max(choice.deadline, now), now);
-  batch.header.is_express = is_express;
+  SymbolBatch batch = take_own_batch(choice.flow_index, max_symbol_count, choice.deadline, is_express, now);
   const ByteCount byte_count = batch.get_symbol_count() * settings_.symbol_bytes;
   flow.clock.record_sent(static_cast<double>(byte_count), is_express);
   // Strictly increasing, so that flows that send within one poll alternate.
   flow.last_send_time = std::max(now, flow.last_send_time + 1ns);
-  flow.totals.sent_bytes += byte_count;
-  if (is_express) flow.totals.express_bytes += byte_count;
-  counters_.source_symbols += batch.get_symbol_count();
   return batch;
 }
 

@@ -4,19 +4,16 @@
 #include "base/identity.hpp"
 #include "base/time.hpp"
 #include "base/units.hpp"
+#include "forwarding/ground_routes.hpp"
 
 namespace crossflow {
 
-class RoutingPlan {
+class RoutingPlan : public GroundRoutes {
  public:
-  virtual ~RoutingPlan() = default;
-
   /// Positive if bulk data should leave through `port`.
   [[nodiscard]] virtual Rate get_planned_rate(PortIndex port) const = 0;
   /// True if much data is planned to arrive on `port`. Data sent the other way could cross a bottleneck twice.
   [[nodiscard]] virtual bool has_planned_inflow(PortIndex port) const = 0;
-  /// True if the peer on `port` is fewer hops from a working station than this node.
-  [[nodiscard]] virtual bool is_closer_to_ground(PortIndex port) const = 0;
   [[nodiscard]] virtual Rate get_share(std::size_t flow_index) const = 0;
   [[nodiscard]] virtual Duration get_deadline_advance(std::size_t flow_index) const = 0;
 };

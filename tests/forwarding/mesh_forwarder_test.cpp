@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "forwarding/fewest_hops_forwarder.hpp"
+
 namespace crossflow {
 namespace {
 
@@ -48,6 +50,7 @@ class MeshForwarderTest : public testing::Test, public Egress, public RoutingPla
   Rate get_planned_rate(PortIndex port) const override { return Rate::from_bytes_per_second(links[port].planned_rate); }
   bool has_planned_inflow(PortIndex port) const override { return links[port].has_planned_inflow; }
   bool is_closer_to_ground(PortIndex port) const override { return links[port].is_closer; }
+  bool has_independent_route(PortIndex port) const override { return links[port].is_closer; }
   Rate get_share(std::size_t flow_index) const override { return Rate::from_bytes_per_second(shares[flow_index]); }
   Duration get_deadline_advance(std::size_t flow_index) const override { return deadline_advances[flow_index]; }
   std::span<const FlowBacklog> get_flows() const override { return flows; }
@@ -55,9 +58,8 @@ class MeshForwarderTest : public testing::Test, public Egress, public RoutingPla
     return {{.block = {.stream_id = flow_index}, .row_mask = make_low_mask(max_symbol_count)}};
   }
 
-  MeshForwarder make_forwarder(RoutingMode routing = RoutingMode::Bargaining) {
-    return {{links.size(), kSymbolBytes, routing, 1ms}, *this, *this, *this};
-  }
+  ForwardingContext make_context() { return {{links.size(), kSymbolBytes, 1ms}, *this, *this, *this}; }
+  MeshForwarder make_forwarder() { return {make_context(), *this}; }
   void add_flow(BytesPerSecond share, bool is_express = false) {
     flows.push_back({"tenant", 1 << 30, true, is_express});
     shares.push_back(share);
@@ -69,7 +71,7 @@ class MeshForwarderTest : public testing::Test, public Egress, public RoutingPla
         {},
         now};
   }
-  void run_for(MeshForwarder& forwarder, Duration duration) {
+  void run_for(Forwarder& forwarder, Duration duration) {
     for (const TimePoint end = now + duration; now < end; now += 1ms) forwarder.poll(now, /*may_send_own_data=*/true);
   }
 
@@ -304,10 +306,10 @@ TEST_F(MeshForwarderTest, UsesFewestHopsWhenThePlannedLinkIsDown) {
 TEST_F(MeshForwarderTest, ShortestPathUsesOneLinkAndEcmpBoth) {
   links[0].is_closer = links[1].is_closer = true;
   add_flow(kCapacity);
-  MeshForwarder shortest_path = make_forwarder(RoutingMode::ShortestPath);
+  FewestHopsForwarder shortest_path(make_context(), /*is_multipath=*/false);
   run_for(shortest_path, 1s);
   EXPECT_EQ(links[1].sent_bytes, 0);
-  MeshForwarder ecmp = make_forwarder(RoutingMode::Ecmp);
+  FewestHopsForwarder ecmp(make_context(), /*is_multipath=*/true);
   run_for(ecmp, 1s);
   EXPECT_GT(links[1].sent_bytes, 0.9 * kCapacity);
 }

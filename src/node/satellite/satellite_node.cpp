@@ -1,6 +1,7 @@
 #include "node/satellite/satellite_node.hpp"
 
 #include "crypto/credentials.hpp"
+#include "forwarding/fewest_hops_forwarder.hpp"
 #include "forwarding/mesh_forwarder.hpp"
 #include "forwarding/routed_message.hpp"
 #include "node/common/node_seeds.hpp"
@@ -28,10 +29,7 @@ SatelliteNode::SatelliteNode(const NodeSettings& settings, const NodeEnvironment
       id_(environment.credentials.get_identity().id),
       source_(std::move(source)),
       sender_(&source_->get_sender()),
-      forwarder_(std::make_unique<MeshForwarder>(
-          ForwardingSettings{settings.ports.size(), settings.symbol_format.get_symbol_bytes(), settings.routing,
-                             settings.poll_interval, settings.express_file_bytes},
-          get_ports(), static_cast<const RoutingPlan&>(*this), *sender_)),
+      forwarder_(make_forwarder(settings)),
       wall_clock_(environment.wall_clock),
       transmit_start_(settings.transmit_start) {}
 
@@ -123,12 +121,25 @@ bool SatelliteNode::is_closer_to_ground(PortIndex port) const {
   return neighbor_distance && neighbor_distance < get_controller().get_hop_distance();
 }
 
+bool SatelliteNode::has_independent_route(PortIndex port) const { return get_controller().has_independent_route(port); }
+
 Rate SatelliteNode::get_share(std::size_t flow_index) const {
   return Rate::from_bytes_per_second(get_controller().get_share(flow_index));
 }
 
 Duration SatelliteNode::get_deadline_advance(std::size_t flow_index) const {
   return get_controller().get_deadline_advance(flow_index);
+}
+
+std::unique_ptr<Forwarder> SatelliteNode::make_forwarder(const NodeSettings& settings) {
+  const RoutingPlan& plan = *this;
+  const ForwardingContext context{{settings.ports.size(), settings.symbol_format.get_symbol_bytes(),
+                                   settings.poll_interval, settings.express_file_bytes},
+                                  get_ports(),
+                                  plan,
+                                  *sender_};
+  if (settings.routing == RoutingMode::Bargaining) return std::make_unique<MeshForwarder>(context, plan);
+  return std::make_unique<FewestHopsForwarder>(context, /*is_multipath=*/settings.routing == RoutingMode::Ecmp);
 }
 
 void SatelliteNode::report_new_demand(TimePoint now) {

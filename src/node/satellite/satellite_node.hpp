@@ -7,7 +7,7 @@
 
 namespace crossflow {
 
-class MeshForwarder;
+class Forwarder;
 
 /// What limits an open transfer.
 enum class WaitReason : std::uint8_t {
@@ -57,16 +57,18 @@ class SatelliteNode final : public MeshNode, private RoutingPlan {
   [[nodiscard]] Rate get_planned_rate(PortIndex port) const override;
   [[nodiscard]] bool has_planned_inflow(PortIndex port) const override;
   [[nodiscard]] bool is_closer_to_ground(PortIndex port) const override;
+  [[nodiscard]] bool has_independent_route(PortIndex port) const override;
   [[nodiscard]] Rate get_share(std::size_t flow_index) const override;
   [[nodiscard]] Duration get_deadline_advance(std::size_t flow_index) const override;
 
+  std::unique_ptr<Forwarder> make_forwarder(const NodeSettings& settings);
   void report_new_demand(TimePoint now);
   [[nodiscard]] std::optional<PortIndex> find_port_to_ground() const;
 
   NodeId id_;
   std::unique_ptr<FileSource> source_;
   Sender* sender_;  ///< Owned by source_.
-  std::unique_ptr<MeshForwarder> forwarder_;
+  std::unique_ptr<Forwarder> forwarder_;
   WallClock wall_clock_;
   std::optional<WallTime> transmit_start_;  ///< nullopt once it has passed.
   std::vector<bool> had_backlog_;

@@ -1,0 +1,18 @@
+// The hop distances that every routing mode has.
+#pragma once
+
+#include "base/identity.hpp"
+
+namespace crossflow {
+
+class GroundRoutes {
+ public:
+  virtual ~GroundRoutes() = default;
+
+  /// True if the peer on `port` is fewer hops from a working station than this node.
+  [[nodiscard]] virtual bool is_closer_to_ground(PortIndex port) const = 0;
+  /// True if the peer on `port` has a route to a working station whose next hop is not this node.
+  [[nodiscard]] virtual bool has_independent_route(PortIndex port) const = 0;
+};
+
+}  // namespace crossflow
