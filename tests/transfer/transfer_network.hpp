@@ -37,6 +37,7 @@ class BlockingExecutor final : public Executor {
   explicit BlockingExecutor(Executor& executor) : executor_(executor) {}
   void submit_job(std::unique_ptr<Job> job) override;
   void block_running_job(Duration duration) { block_duration_ = duration; }
+  void delay_running_job(Duration duration) { block_duration_ += duration; }
   /// Completes the jobs that are blocked until `end_time` or earlier.
   void complete_jobs(TimePoint end_time, TimePoint now);
 

@@ -24,7 +24,7 @@ namespace {
 constexpr HttpLimits kApiLimits{.max_connections = 256, .idle_timeout = 10min};
 constexpr HttpLimits kMetricsLimits{.max_connections = 16, .idle_timeout = 10s};
 /// The most jobs that run for one delivery store, so a store that hangs cannot occupy the threads of another.
-constexpr std::size_t kWorkerCountPerStore = 16;
+constexpr std::size_t kWorkerCountPerStore = 18;
 constexpr std::size_t kOtherWorkerCount = 4;
 
 /// Creates a private directory if none exists, and returns its lock.

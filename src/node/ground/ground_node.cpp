@@ -24,7 +24,7 @@ GroundNode::GroundNode(const NodeSettings& settings, const NodeEnvironment& envi
       announced_states_(settings.ports.size(), StoreState::Working) {}
 
 OptionalTime GroundNode::get_wake_time() const {
-  return get_earliest(Node::get_wake_time(), get_earliest(receiver_.get_wake_time(), store_health_.get_wake_time()));
+  return get_earliest(Node::get_wake_time(), get_earliest(receiver_.get_wake_time(), stall_detector_.get_wake_time()));
 }
 
 void GroundNode::set_wall_clock(WallClock wall_clock, TimePoint now) {
@@ -52,8 +52,8 @@ void GroundNode::poll_role(TimePoint now) {
 }
 
 void GroundNode::announce_store_state(TimePoint now) {
-  store_health_.update_state(receiver_.get_counters(), now);
-  const StoreState state = store_health_.get_state();
+  stall_detector_.update_state(receiver_.get_counters(), now);
+  const StoreState state = stall_detector_.get_state();
   for (PortIndex port = 0; port < announced_states_.size(); ++port) {
     if (announced_states_[port] != state &&
         get_ports().get_link(port).send_message(MessageChannel::Control, {static_cast<std::uint8_t>(state)}, now)) {

@@ -3,7 +3,7 @@
 
 #include "forwarding/relay_queue.hpp"
 #include "node/common/node.hpp"
-#include "node/ground/store_health.hpp"
+#include "node/ground/stall_detector.hpp"
 #include "transfer/ground/receiver.hpp"
 
 namespace crossflow {
@@ -34,7 +34,7 @@ class GroundNode final : public Node {
   void announce_store_state(TimePoint now);
 
   Receiver receiver_;
-  StoreHealth store_health_;
+  StallDetector stall_detector_;
   std::vector<StoreState> announced_states_;  ///< By port.
   std::vector<WithheldCredit> withheld_credits_;
   std::uint64_t received_symbol_hops_ = 0;

@@ -2,7 +2,7 @@
 
 #include "forwarding/routed_message.hpp"
 #include "node/common/port_set.hpp"
-#include "node/ground/store_health.hpp"
+#include "node/ground/stall_detector.hpp"
 
 namespace crossflow {
 

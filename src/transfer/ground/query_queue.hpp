@@ -1,4 +1,4 @@
-// File queries that wait for the delivery store, in the order of their arrival.
+// File queries that wait for the delivery store, served round-robin by tenant.
 #pragma once
 
 #include <deque>
@@ -28,15 +28,18 @@ class QueryQueue {
   [[nodiscard]] bool can_start_job() const { return !queries_.empty() && job_count_ < max_job_count_; }
   /// Removes and returns the queries of the next job.
   std::vector<StoreQuery> start_job();
-  void finish_job() { --job_count_; }
+  void finish_job();
+  [[nodiscard]] std::size_t get_job_count() const { return job_count_; }
 
  private:
   using Queries = std::map<std::pair<std::optional<NodeId>, DeliveryKey>, StoreQuery>;
+  using Tenants = std::map<std::string, std::deque<Queries::iterator>>;
 
   const std::size_t max_job_count_;
   const std::size_t max_batch_size_;
   Queries queries_;
-  std::deque<Queries::iterator> order_;
+  Tenants tenants_;  ///< Each tenant's queries in the order of their arrival.
+  std::deque<Tenants::iterator> tenant_order_;
   std::size_t job_count_ = 0;
 };
 

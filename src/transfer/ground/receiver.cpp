@@ -142,7 +142,7 @@ class Receiver::Implementation final : public StoreListener {
     assemblies_.update_entry(*entry);
     if (!entry->assembly->is_decoded()) return;
     if (scheduler_.is_store_failed(entry->assembly->get_header()->key.file)) return drop_segment(*entry->assembly);
-    scheduler_.add_segment(entry->assembly, assemblies_.get_scratch_path(*entry), now);
+    scheduler_.add_segment(entry->assembly, assemblies_.get_scratch_path(*entry), entry->counted_bytes, now);
   }
 
   /// Frees a decoded segment whose store has failed, so that it does not occupy the backlog that all stores share.
@@ -272,7 +272,8 @@ OptionalTime Receiver::get_wake_time() const {
 }
 
 bool Receiver::is_backlogged() const {
-  return implementation_->counters_.store_backlog_bytes > implementation_->settings_.max_store_backlog_bytes;
+  return implementation_->counters_.store_backlog_bytes >
+         implementation_->settings_.max_store_backlog_bytes + implementation_->scheduler_.get_throttled_bytes();
 }
 
 const ReceiverCounters& Receiver::get_counters() const { return implementation_->counters_; }

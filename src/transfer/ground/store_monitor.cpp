@@ -11,8 +11,28 @@ constexpr Duration kMaxProbeTimeout = 30s;
 
 }  // namespace
 
-StoreMonitor::StoreMonitor(DeliveryStore& store, Executor& executor, ChangeListener on_changed)
-    : store_(store), executor_(executor), on_changed_(std::move(on_changed)), states_(store.get_store_count()) {}
+StoreMonitor::StoreMonitor(DeliveryStore& store, Executor& executor, ReceiverCounters& counters,
+                           ChangeListener on_changed)
+    : store_(store),
+      executor_(executor),
+      counters_(counters),
+      on_changed_(std::move(on_changed)),
+      states_(store.get_store_count()) {}
+
+void StoreMonitor::apply_event(std::size_t store_index, StoreEvent event, TimePoint now) {
+  StoreHealth& health = states_[store_index].health;
+  const StoreHealth previous_health = std::exchange(health, apply_store_event(health, event));
+  if (health == previous_health) return;
+  CROSSFLOW_CHECK(states_.size() > 1 || !has_failed_probe(health));
+  counters_.failed_stores = std::ranges::count(states_, StoreHealth::Failed, &State::health);
+  counters_.is_store_down = std::ranges::count(states_, StoreHealth::Working, &State::health) < std::ssize(states_);
+  if (health == StoreHealth::Failed || previous_health == StoreHealth::Failed) on_changed_(store_index, now);
+}
+
+void StoreMonitor::record_error(const Error& error) {
+  ++counters_.store_errors;
+  counters_.last_store_error = error.message;
+}
 
 void StoreMonitor::record_job_start(std::size_t store_index, TimePoint now) {
   State& state = states_[store_index];
@@ -31,7 +51,7 @@ void StoreMonitor::record_probe(StoreProbe probe, const Result<>& result, TimePo
 
 void StoreMonitor::request_probe(StoreProbe probe, TimePoint now) {
   State& state = states_[probe.store_index];
-  if (states_.size() == 1 || state.health != Health::Working || state.is_probing) return;
+  if (states_.size() == 1 || has_failed_probe(state.health) || state.is_probing) return;
   state.probe_bytes = state.probe_time ? std::max(state.probe_bytes, probe.byte_count) : probe.byte_count;
   state.probe_time = now;
 }
@@ -63,10 +83,6 @@ OptionalTime StoreMonitor::get_wake_time() const {
   return wake_time;
 }
 
-std::size_t StoreMonitor::count_failed_stores() const {
-  return std::ranges::count(states_, Health::Failed, &State::health);
-}
-
 void StoreMonitor::start_probe(std::size_t store_index, TimePoint now) {
   State& state = states_[store_index];
   state.is_probing = true;
@@ -82,33 +98,33 @@ void StoreMonitor::start_probe(std::size_t store_index, TimePoint now) {
                           state.probe_time =
                               state.probe_timeout > kMinProbeTimeout ? finish_time + kProbeInterval : OptionalTime();
                           record_probe(probe, result, finish_time);
-                          if (state.health != Health::Working) state.probe_time = finish_time + kProbeInterval;
+                          if (has_failed_probe(state.health)) state.probe_time = finish_time + kProbeInterval;
                         });
 }
 
 void StoreMonitor::record_success(StoreProbe probe, TimePoint now) {
-  State& state = states_[probe.store_index];
-  if (probe.byte_count >= state.probe_bytes && std::exchange(state.health, Health::Working) == Health::Failed)
-    on_changed_(probe.store_index, nullptr, now);
-  for (State& other : states_) {
-    if (other.health != Health::Suspected || other.probe_bytes > probe.byte_count) continue;
-    other.health = Health::Confirming;
-    if (!other.is_probing) other.probe_time = now;
+  for (std::size_t index = 0; index < states_.size(); ++index) {
+    State& state = states_[index];
+    if (state.probe_bytes > probe.byte_count) continue;
+    if (index == probe.store_index) {
+      apply_event(index, StoreEvent::ProbeSucceeded, now);
+    } else if (state.health == StoreHealth::Suspected) {
+      apply_event(index, StoreEvent::OtherProbeSucceeded, now);
+      if (!state.is_probing) state.probe_time = now;
+    }
   }
 }
 
 void StoreMonitor::record_failure(StoreProbe probe, const Error& error, TimePoint now) {
   State& state = states_[probe.store_index];
-  if (state.health == Health::Working) {
-    state.health = Health::Suspected;
+  if (!has_failed_probe(state.health)) {
     state.probe_bytes = probe.byte_count;
     if (!state.is_probing) state.probe_time = now + kProbeInterval;
   }
-  if (state.health == Health::Suspected) {
-    for (std::size_t index = 0; index < states_.size(); ++index) request_probe({index, state.probe_bytes}, now);
-  } else if (std::exchange(state.health, Health::Failed) == Health::Confirming) {
-    on_changed_(probe.store_index, &error, now);
-  }
+  if (state.health == StoreHealth::Confirming) record_error(error);
+  apply_event(probe.store_index, StoreEvent::ProbeFailed, now);
+  if (state.health != StoreHealth::Suspected) return;
+  for (std::size_t index = 0; index < states_.size(); ++index) request_probe({index, state.probe_bytes}, now);
 }
 
 }  // namespace crossflow

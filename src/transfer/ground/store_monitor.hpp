@@ -1,10 +1,12 @@
-// Detects which of several delivery stores fail or hang while another one works, and probes them until they recover.
+// Owns the health of each delivery store: applies the results of its calls and probes, and maintains the gauges.
 #pragma once
 
 #include <functional>
 
 #include "base/executor.hpp"
 #include "storage/store/delivery_store.hpp"
+#include "transfer/format/receiver_counters.hpp"
+#include "transfer/ground/store_health.hpp"
 
 namespace crossflow {
 
@@ -17,14 +19,17 @@ struct StoreProbe {
 
 /// A store is failed once its probe has failed or timed out both before and after a successful probe of another store,
 /// so neither the start nor the end of a full outage counts. It recovers when a probe of that size succeeds.
-/// Does nothing if there is only one store.
+/// A single store is never probed, because no other store's files wait behind it.
 class StoreMonitor {
  public:
-  /// Called after each change of is_failed(). `error` is null for a recovery.
-  using ChangeListener = std::function<void(std::size_t store_index, const Error* error, TimePoint now)>;
+  /// Called after each change of is_failed().
+  using ChangeListener = std::function<void(std::size_t store_index, TimePoint now)>;
 
-  StoreMonitor(DeliveryStore& store, Executor& executor, ChangeListener on_changed);
+  StoreMonitor(DeliveryStore& store, Executor& executor, ReceiverCounters& counters, ChangeListener on_changed);
 
+  /// The only function that changes a store's health.
+  void apply_event(std::size_t store_index, StoreEvent event, TimePoint now);
+  void record_error(const Error& error);
   /// A store is probed while it has running jobs of which none finishes.
   void record_job_start(std::size_t store_index, TimePoint now);
   void record_job_finish(std::size_t store_index, TimePoint now);
@@ -33,20 +38,16 @@ class StoreMonitor {
 
   void poll(TimePoint now);
   [[nodiscard]] OptionalTime get_wake_time() const;
-  [[nodiscard]] bool is_failed(std::size_t store_index) const { return states_[store_index].health == Health::Failed; }
-  [[nodiscard]] std::size_t count_failed_stores() const;
+  [[nodiscard]] bool is_failed(std::size_t store_index) const {
+    return states_[store_index].health == StoreHealth::Failed;
+  }
+  [[nodiscard]] std::size_t get_job_count(std::size_t store_index) const { return states_[store_index].job_count; }
 
  private:
   static constexpr Duration kMinProbeTimeout = 2s;
 
-  enum class Health : std::uint8_t {
-    Working,
-    Suspected,   ///< Its last probe has failed.
-    Confirming,  ///< Since then, a probe of another store has succeeded.
-    Failed
-  };
   struct State {
-    Health health = Health::Working;
+    StoreHealth health = StoreHealth::Working;
     std::uint64_t probe_bytes = 1;
     bool is_probing = false;
     OptionalTime probe_time;  ///< The start of the next probe, or the timeout of the running one.
@@ -61,6 +62,7 @@ class StoreMonitor {
 
   DeliveryStore& store_;
   Executor& executor_;
+  ReceiverCounters& counters_;
   ChangeListener on_changed_;
   std::vector<State> states_;  ///< By store index.
 };

@@ -1,6 +1,7 @@
 #include "transfer/ground/store_scheduler.hpp"
 
 #include <bit>
+#include <utility>
 
 namespace crossflow {
 namespace {
@@ -10,6 +11,10 @@ constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 3s;
 /// More than one, so that a transient error or the end of an outage causes no retransmission.
 constexpr int kMaxFileErrorCount = 3;
+/// Throttling, such as S3's SlowDown on one prefix, counts as a refusal only after this long. Until then its segments
+/// stay in memory, and withhold credit only beyond kMaxThrottledBytes.
+constexpr Duration kMaxThrottlingDuration = 45s;
+constexpr std::uint64_t kMaxThrottledBytes = 256 << 20;
 constexpr std::size_t kMaxRetainedSegments = 32;
 constexpr Duration kRetainedRetryDelay = 10s;
 /// Exceeds the interval at which a source sends a refused segment again, which replaces the retained one.
@@ -32,17 +37,18 @@ StoreScheduler::StoreScheduler(ReleaseProtocol protocol, DeliveryStore& store, E
       listener_(listener),
       counters_(counters),
       random_(seed),
-      monitor_(store, executor, std::bind_front(&StoreScheduler::handle_store_change, this)),
+      monitor_(store, executor, counters, std::bind_front(&StoreScheduler::handle_store_change, this)),
       queues_(store.get_store_count()),
       collection_time_(now) {}
 
 void StoreScheduler::add_segment(const std::shared_ptr<const StreamAssembly>& assembly, std::string scratch_path,
-                                 TimePoint now) {
+                                 std::uint64_t backlog_bytes, TimePoint now) {
   const Segmentation& segmentation = assembly->get_header()->segmentation;
   const bool is_small = segmentation.file_size <= std::min(kMaxSmallFileBytes, segmentation.segment_bytes);
   StoreQueues& queues = queues_[get_store_index(*assembly)];
   (is_small ? queues.small_files : queues.large_segments)
-      .tasks.emplace(now, SegmentTask{assembly, std::move(scratch_path)});
+      .add_task({assembly, assembly->get_header()->key.file.tenant, std::move(scratch_path), backlog_bytes}, now);
+  task_backlog_bytes_ += backlog_bytes;
 }
 
 void StoreScheduler::add_query(StoreQuery query) {
@@ -63,6 +69,20 @@ void StoreScheduler::poll(TimePoint now, WallTime wall_time) {
     while (queues.commits.can_start_job()) start_query_job(index, queues.commits, now, wall_time);
   }
   if (collection_time_ && *collection_time_ <= now) start_collection_job(wall_time);
+  check_conservation();
+}
+
+void StoreScheduler::check_conservation() const {
+  // Backlog bytes without a task would never be freed, and would withhold credit from the stations for good.
+  CROSSFLOW_CHECK(counters_.store_backlog_bytes <= task_backlog_bytes_);
+  CROSSFLOW_CHECK(throttled_bytes_ <= task_backlog_bytes_);
+  CROSSFLOW_CHECK(task_backlog_bytes_ == 0 || std::ranges::any_of(queues_, &StoreQueues::has_segments));
+  for (std::size_t index = 0; index < queues_.size(); ++index) {
+    const StoreQueues& queues = queues_[index];
+    CROSSFLOW_CHECK(monitor_.get_job_count(index) ==
+                    queues.small_files.get_job_count() + queues.large_segments.get_job_count() +
+                        queues.queries.get_job_count() + queues.commits.get_job_count());
+  }
 }
 
 OptionalTime StoreScheduler::get_wake_time() const {
@@ -75,25 +95,24 @@ OptionalTime StoreScheduler::get_wake_time() const {
   return wake_time;
 }
 
-void StoreScheduler::handle_store_change(std::size_t store_index, const Error* error, TimePoint now) {
-  record_store_result(error, now);
-  if (error == nullptr) return listener_.on_store_recovered(store_index, now);
+void StoreScheduler::handle_store_change(std::size_t store_index, TimePoint now) {
+  if (!monitor_.is_failed(store_index)) return listener_.on_store_recovered(store_index, now);
   std::erase_if(retained_segments_, [&](const auto& entry) { return entry.first.first == store_index; });
   listener_.on_store_failed(store_index);
 }
 
 void StoreScheduler::start_segment_job(std::size_t store_index, SegmentQueue& queue, TimePoint now,
                                        WallTime wall_time) {
-  auto job = std::make_shared<SegmentJob>();
-  while (job->tasks.size() < queue.max_batch_size && !queue.tasks.empty() && queue.tasks.begin()->first <= now) {
-    SegmentTask task = std::move(queue.tasks.extract(queue.tasks.begin()).mapped());
-    auto assembly = task.assembly.lock();
-    if (!assembly) continue;
-    job->streams.push_back({std::move(assembly), task.scratch_path});
-    job->tasks.push_back(std::move(task));
+  auto job = std::make_shared<SegmentJob>(SegmentJob{queue.start_job(now)});
+  for (SegmentTask& task : std::exchange(job->tasks, {})) {
+    if (auto assembly = task.assembly.lock()) {
+      job->streams.push_back({std::move(assembly), task.scratch_path});
+      job->tasks.push_back(std::move(task));
+    } else {
+      release_backlog_bytes(task);
+    }
   }
-  if (job->tasks.empty()) return;
-  ++queue.job_count;
+  if (job->tasks.empty()) return queue.finish_job(*job);
   monitor_.record_job_start(store_index, now);
   executor_.submit_work(
       [this, job, wall_time] {
@@ -124,35 +143,65 @@ void StoreScheduler::run_segment_job(SegmentJob& job, WallTime wall_time) const 
 }
 
 void StoreScheduler::finish_segment_job(SegmentQueue& queue, SegmentJob job, TimePoint now) {
-  --queue.job_count;
+  queue.finish_job(job);
   for (const auto& [probe, result] : job.probe_results) monitor_.record_probe(probe, result, now);
   for (std::size_t index = 0; index < job.results.size(); ++index) {
     const SegmentResult& result = job.results[index];
     const StreamAssembly& assembly = *job.streams[index].assembly;
     SegmentTask& task = job.tasks[index];
+    const std::size_t store_index = get_store_index(assembly);
+    if (result) {
+      monitor_.apply_event(store_index, StoreEvent::WriteSucceeded, now);
+      first_failure_times_.erase({store_index, task.tenant});
+    } else if (is_store_failure(result) || result.error().step == SegmentFailure::Step::Publish) {
+      monitor_.apply_event(store_index, is_store_failure(result) ? StoreEvent::WriteFailed : StoreEvent::CallFailed,
+                           now);
+      record_error(result.error().error, now);
+    }
     if (task.retention_end_time) {
       finish_retained_segment(queue, std::move(task), assembly, result, now);
       continue;
     }
-    if (result) {
-      record_store_result(nullptr, now);
-    } else if (result.error().step == SegmentFailure::Step::Publish) {
-      record_store_result(&result.error().error, now);
-    } else if (is_store_failure(result)) {
-      record_store_result(&result.error().error, now);
-      const bool has_passed_probe = job.probe_results.at(task.probe).has_value();
-      task.file_error_count = has_passed_probe ? task.file_error_count + 1 : 0;
-      if (task.file_error_count < kMaxFileErrorCount) {
-        task.retry_delay = std::clamp(2 * task.retry_delay, kMinRetryDelay, kMaxRetryDelay);
-        const TimePoint retry_time = now + task.retry_delay;
-        queue.tasks.emplace(retry_time, std::move(task));
-        continue;
-      }
-      retain_segment(queue, std::move(task), job.streams[index], now);
+    if (is_store_failure(result) &&
+        !record_write_failure(task, result.error().error, job.probe_results.at(task.probe).has_value(), now)) {
+      task.retry_delay = std::clamp(2 * task.retry_delay, kMinRetryDelay, kMaxRetryDelay);
+      const TimePoint retry_time = now + task.retry_delay;
+      queue.add_task(std::move(task), retry_time);
+      continue;
     }
+    release_backlog_bytes(task);
+    if (is_store_failure(result)) retain_segment(queue, std::move(task), job.streams[index], now);
     listener_.on_segment_finished(assembly, result, now);
   }
 }
+
+bool StoreScheduler::record_write_failure(SegmentTask& task, const Error& error, bool has_passed_probe, TimePoint now) {
+  const RetentionKey key{task.probe.store_index, task.tenant};
+  set_throttled(task, has_passed_probe && error.code == ErrorCode::Unavailable);
+  if (!has_passed_probe) {
+    task.file_error_count = 0;
+    task.first_failure_time.reset();
+    first_failure_times_.erase(key);
+    return false;
+  }
+  task.file_error_count = std::min(task.file_error_count + 1, kMaxFileErrorCount);
+  task.first_failure_time =
+      get_earliest(task.first_failure_time, first_failure_times_.try_emplace(key, now).first->second);
+  if (task.is_throttled && now < *task.first_failure_time + kMaxThrottlingDuration) return false;
+  return task.file_error_count == kMaxFileErrorCount;
+}
+
+void StoreScheduler::set_throttled(SegmentTask& task, bool is_throttled) {
+  if (std::exchange(task.is_throttled, is_throttled)) throttled_bytes_ -= task.backlog_bytes;
+  if (is_throttled) throttled_bytes_ += task.backlog_bytes;
+}
+
+void StoreScheduler::release_backlog_bytes(SegmentTask& task) {
+  set_throttled(task, /*is_throttled=*/false);
+  task_backlog_bytes_ -= std::exchange(task.backlog_bytes, 0);
+}
+
+std::uint64_t StoreScheduler::get_throttled_bytes() const { return std::min(throttled_bytes_, kMaxThrottledBytes); }
 
 void StoreScheduler::retain_segment(SegmentQueue& queue, SegmentTask task, const DecodedStream& stream, TimePoint now) {
   if (stream.assembly->get_spilled_bytes() > 0) return;  // The listener removes its scratch file.
@@ -160,20 +209,18 @@ void StoreScheduler::retain_segment(SegmentQueue& queue, SegmentTask task, const
   if (retained_segments_.size() == kMaxRetainedSegments && !retained_segments_.contains(key)) return;
   retained_segments_[key] = stream.assembly;
   task.retention_end_time = now + kRetentionDuration;
-  queue.tasks.emplace(now + kRetainedRetryDelay, std::move(task));
+  queue.add_task(std::move(task), now + kRetainedRetryDelay);
 }
 
 void StoreScheduler::finish_retained_segment(SegmentQueue& queue, SegmentTask task, const StreamAssembly& assembly,
                                              const SegmentResult& result, TimePoint now) {
   if (is_store_failure(result) && now < task.retention_end_time) {
-    queue.tasks.emplace(now + kRetainedRetryDelay, std::move(task));
+    queue.add_task(std::move(task), now + kRetainedRetryDelay);
     return;
   }
   std::erase_if(retained_segments_, [&](const auto& entry) { return entry.second.get() == &assembly; });
   if (!is_store_failure(result)) listener_.on_store_recovered(get_store_index(assembly), now);
-  if (!result) return;
-  record_store_result(nullptr, now);
-  listener_.on_segment_finished(assembly, result, now);
+  if (result) listener_.on_segment_finished(assembly, result, now);
 }
 
 auto StoreScheduler::get_retention_key(const StreamAssembly& assembly) const -> RetentionKey {
@@ -214,34 +261,47 @@ void StoreScheduler::start_query_job(std::size_t store_index, QueryQueue& queue,
 
 void StoreScheduler::finish_query(const StoreQuery& query, const Result<FileProgress>& result, bool may_commit,
                                   TimePoint now) {
+  const std::size_t store_index = store_.get_store_index(query.key.file);
   if (result && result->needs_commit) {
-    queues_[store_.get_store_index(query.key.file)].commits.add_query(query);
+    queues_[store_index].commits.add_query(query);
     // Each query gets one report, however many steps follow. Only those steps show that the store is writable.
-    return may_commit ? record_store_result(nullptr, now) : listener_.on_query_finished(query, result, now);
+    return may_commit ? record_call_success(store_index, now) : listener_.on_query_finished(query, result, now);
   }
-  if (!result && result.error().code != ErrorCode::Conflict)
-    monitor_.request_probe({store_.get_store_index(query.key.file)}, now);
-  record_store_result(result ? nullptr : &result.error(), now);
+  if (result) {
+    record_call_success(store_index, now);
+  } else {
+    if (result.error().code != ErrorCode::Conflict) monitor_.request_probe({store_index}, now);
+    monitor_.apply_event(store_index, StoreEvent::CallFailed, now);
+    record_error(result.error(), now);
+  }
   listener_.on_query_finished(query, result, now);
 }
 
 void StoreScheduler::start_collection_job(WallTime wall_time) {
   collection_time_.reset();
   executor_.submit_work([this, wall_time] { return store_.collect_staging(wall_time); },
-                        [this](const Result<std::size_t>& collected_count, TimePoint now) {
-                          collection_time_ =
-                              now + from_seconds(kMeanCollectionIntervalSeconds * (0.5 + random_.draw_fraction()));
-                          counters_.collected_attempts += collected_count.value_or(0);
-                          record_store_result(collected_count ? nullptr : &collected_count.error(), now);
-                        });
+                        std::bind_front(&StoreScheduler::finish_collection_job, this));
 }
 
-void StoreScheduler::record_store_result(const Error* error, TimePoint now) {
-  counters_.failed_stores = monitor_.count_failed_stores();
-  counters_.is_store_down = error != nullptr || counters_.failed_stores > 0;
-  if (error == nullptr) return;
-  ++counters_.store_errors;
-  counters_.last_store_error = error->message;
+void StoreScheduler::finish_collection_job(const Result<std::size_t>& collected_count, TimePoint now) {
+  counters_.collected_attempts += collected_count.value_or(0);
+  if (!collected_count) monitor_.record_error(collected_count.error());
+  for (std::size_t index = 0; index < queues_.size(); ++index)
+    collected_count ? record_call_success(index, now) : monitor_.apply_event(index, StoreEvent::CallFailed, now);
+  const Duration interval = from_seconds(kMeanCollectionIntervalSeconds * (0.5 + random_.draw_fraction()));
+  collection_time_ = now + (counters_.is_store_down ? kRecoveryCheckDelay : interval);
+}
+
+void StoreScheduler::record_call_success(std::size_t store_index, TimePoint now) {
+  if (!queues_[store_index].has_segments()) {
+    monitor_.apply_event(store_index, StoreEvent::WritesEnded, now);
+    std::erase_if(first_failure_times_, [&](const auto& entry) { return entry.first.first == store_index; });
+  }
+  monitor_.apply_event(store_index, StoreEvent::CallSucceeded, now);
+}
+
+void StoreScheduler::record_error(const Error& error, TimePoint now) {
+  monitor_.record_error(error);
   if (collection_time_) collection_time_ = std::min(*collection_time_, now + kRecoveryCheckDelay);
 }
 

@@ -6,6 +6,7 @@
 #include "base/random.hpp"
 #include "transfer/ground/query_queue.hpp"
 #include "transfer/ground/release_protocol.hpp"
+#include "transfer/ground/segment_queue.hpp"
 #include "transfer/ground/store_monitor.hpp"
 
 namespace crossflow {
@@ -30,60 +31,51 @@ class StoreScheduler {
                  ReceiverCounters& counters, std::uint64_t seed, TimePoint now);
 
   /// The scheduler drops a queued segment once no other owner holds `assembly`.
-  void add_segment(const std::shared_ptr<const StreamAssembly>& assembly, std::string scratch_path, TimePoint now);
+  void add_segment(const std::shared_ptr<const StreamAssembly>& assembly, std::string scratch_path,
+                   std::uint64_t backlog_bytes, TimePoint now);
   void add_query(StoreQuery query);
   /// True from on_store_failed() until a probe succeeds. Only queries start for the store of `key` then.
   [[nodiscard]] bool is_store_failed(const FileKey& key) const {
     return monitor_.is_failed(store_.get_store_index(key));
   }
+  /// Returns the part of the backlog that waits for the end of throttling, and should not delay other files.
+  [[nodiscard]] std::uint64_t get_throttled_bytes() const;
 
   void poll(TimePoint now, WallTime wall_time);
   [[nodiscard]] OptionalTime get_wake_time() const;
 
  private:
   using RetentionKey = std::pair<std::size_t, std::string>;  ///< A store index and a tenant.
-  struct SegmentTask {
-    std::weak_ptr<const StreamAssembly> assembly;
-    std::string scratch_path;
-    Duration retry_delay{};
-    int file_error_count = 0;         ///< Consecutive failures after which the store passed its probe.
-    OptionalTime retention_end_time;  ///< Set for a segment of retained_segments_.
-    StoreProbe probe;                 ///< Follows the latest failure.
-  };
-  struct SegmentJob {
-    std::vector<SegmentTask> tasks;
+  struct SegmentJob : SegmentQueue::Job {
     std::vector<DecodedStream> streams;  ///< One for each task.
     std::vector<SegmentResult> results;  ///< One for each task.
     std::map<StoreProbe, Result<>> probe_results;
   };
-  /// Small files and large segments have separate queues, so that neither waits for the other.
-  struct SegmentQueue {
-    std::size_t max_job_count = 0;
-    std::size_t max_batch_size = 0;
-    std::multimap<TimePoint, SegmentTask> tasks;  ///< By earliest start.
-    std::size_t job_count = 0;
 
-    [[nodiscard]] OptionalTime get_start_time() const {
-      return tasks.empty() || job_count == max_job_count ? OptionalTime() : tasks.begin()->first;
-    }
-  };
-
-  /// Each store has its own job limits, so one that hangs delays no job of another.
+  /// Each store has its own job limits, so one that hangs delays no job of another. Small files and large segments
+  /// have separate queues, so that neither waits for the other.
   struct StoreQueues {
-    /// The syncs within one job are sequential, so max_job_count limits the release rate (journal/node-speed.md).
-    SegmentQueue small_files{.max_job_count = 6, .max_batch_size = 64};
-    SegmentQueue large_segments{.max_job_count = 6, .max_batch_size = 1};
+    [[nodiscard]] bool has_segments() const { return !small_files.is_idle() || !large_segments.is_idle(); }
+
+    /// The syncs within one job are sequential, so job_count limits the release rate (journal/node-speed.md).
+    SegmentQueue small_files{{.job_count = 6, .batch_size = 64, .reserved_job_count = 2, .reserved_batch_size = 8}};
+    SegmentQueue large_segments{{.job_count = 6, .batch_size = 1}};
     QueryQueue queries{/*max_job_count=*/2, /*max_batch_size=*/32};
     /// Queries that have found a complete file. Its commit can read it back, which must not delay the other
     /// queries. After each step of a read-back, its query returns to the end of this queue.
     QueryQueue commits{/*max_job_count=*/1, /*max_batch_size=*/1};
   };
 
-  void handle_store_change(std::size_t store_index, const Error* error, TimePoint now);
+  void handle_store_change(std::size_t store_index, TimePoint now);
+  void check_conservation() const;
   void start_segment_job(std::size_t store_index, SegmentQueue& queue, TimePoint now, WallTime wall_time);
   /// Runs on a worker thread.
   void run_segment_job(SegmentJob& job, WallTime wall_time) const;
   void finish_segment_job(SegmentQueue& queue, SegmentJob job, TimePoint now);
+  /// Returns whether a working store refuses the file of `task`, whose write has just failed with `error`.
+  bool record_write_failure(SegmentTask& task, const Error& error, bool has_passed_probe, TimePoint now);
+  void set_throttled(SegmentTask& task, bool is_throttled);
+  void release_backlog_bytes(SegmentTask& task);
   void retain_segment(SegmentQueue& queue, SegmentTask task, const DecodedStream& stream, TimePoint now);
   void finish_retained_segment(SegmentQueue& queue, SegmentTask task, const StreamAssembly& assembly,
                                const SegmentResult& result, TimePoint now);
@@ -92,8 +84,9 @@ class StoreScheduler {
   void start_query_job(std::size_t store_index, QueryQueue& queue, TimePoint now, WallTime wall_time);
   void finish_query(const StoreQuery& query, const Result<FileProgress>& result, bool may_commit, TimePoint now);
   void start_collection_job(WallTime wall_time);
-  /// `error` is null after a success.
-  void record_store_result(const Error* error, TimePoint now);
+  void finish_collection_job(const Result<std::size_t>& collected_count, TimePoint now);
+  void record_call_success(std::size_t store_index, TimePoint now);
+  void record_error(const Error& error, TimePoint now);
 
   const ReleaseProtocol protocol_;
   DeliveryStore& store_;
@@ -106,7 +99,11 @@ class StoreScheduler {
   /// The latest segments that a working store has refused. They are retried outside the backlog, so the end of the
   /// refusal is detected without a retransmission.
   std::map<RetentionKey, std::shared_ptr<const StreamAssembly>> retained_segments_;
-  OptionalTime collection_time_;  ///< nullopt while a collection runs.
+  /// The start of the write failures of each tenant, until one of its segments is stored.
+  std::map<RetentionKey, TimePoint> first_failure_times_;
+  std::uint64_t task_backlog_bytes_ = 0;  ///< Of the tasks that wait or run.
+  std::uint64_t throttled_bytes_ = 0;     ///< Of those that are throttled.
+  OptionalTime collection_time_;          ///< nullopt while a collection runs.
 };
 
 }  // namespace crossflow

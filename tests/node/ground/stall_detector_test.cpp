@@ -1,23 +1,23 @@
-#include "node/ground/store_health.hpp"
+#include "node/ground/stall_detector.hpp"
 
 #include <gtest/gtest.h>
 
 namespace crossflow {
 namespace {
 
-class StoreHealthTest : public testing::Test {
+class StallDetectorTest : public testing::Test {
  protected:
   bool is_stalled_after(Duration duration) {
-    health_.update_state(counters_, now_ += duration);
-    return health_.get_state() == StoreState::Stalled;
+    detector_.update_state(counters_, now_ += duration);
+    return detector_.get_state() == StoreState::Stalled;
   }
 
-  StoreHealth health_;
+  StallDetector detector_;
   ReceiverCounters counters_;
   TimePoint now_;
 };
 
-TEST_F(StoreHealthTest, BacklogIsStalledOnlyWithoutProgress) {
+TEST_F(StallDetectorTest, BacklogIsStalledOnlyWithoutProgress) {
   counters_.store_backlog_bytes = 1;
   for (int index = 0; index < 5; ++index) {
     ++counters_.stored_segments;
@@ -29,7 +29,7 @@ TEST_F(StoreHealthTest, BacklogIsStalledOnlyWithoutProgress) {
   EXPECT_FALSE(is_stalled_after(0s));
 }
 
-TEST_F(StoreHealthTest, StallExpiresAndReturnsWhileQueriesFail) {
+TEST_F(StallDetectorTest, StallExpiresAndReturnsWhileQueriesFail) {
   counters_.is_store_down = true;
   EXPECT_FALSE(is_stalled_after(1h));
   EXPECT_TRUE(is_stalled_after(15s));
@@ -37,10 +37,10 @@ TEST_F(StoreHealthTest, StallExpiresAndReturnsWhileQueriesFail) {
   EXPECT_TRUE(is_stalled_after(15s));
   counters_.is_store_down = false;
   EXPECT_FALSE(is_stalled_after(0s));
-  EXPECT_EQ(health_.get_wake_time(), std::nullopt);
+  EXPECT_EQ(detector_.get_wake_time(), std::nullopt);
 }
 
-TEST_F(StoreHealthTest, OneFailedStoreOfSeveralStallsUntilItsRecoveryDespiteProgress) {
+TEST_F(StallDetectorTest, OneFailedStoreOfSeveralStallsUntilItsRecoveryDespiteProgress) {
   counters_ = {.failed_stores = 1, .is_store_down = true};
   EXPECT_FALSE(is_stalled_after(0s));
   ++counters_.stored_segments;

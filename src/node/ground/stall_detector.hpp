@@ -9,7 +9,7 @@ namespace crossflow {
 enum class StoreState : std::uint8_t { Working = 0, Stalled = 1 };
 
 /// The store is stalled once work has waited for kStallTimeout without a success, whether its calls fail or hang.
-class StoreHealth {
+class StallDetector {
  public:
   static constexpr Duration kStallTimeout = 15s;
   /// A stalled node gets no new work that could succeed, and the cause may be one file, so the state expires.

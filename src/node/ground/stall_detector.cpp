@@ -1,10 +1,10 @@
-#include "node/ground/store_health.hpp"
+#include "node/ground/stall_detector.hpp"
 
 #include <utility>
 
 namespace crossflow {
 
-void StoreHealth::update_state(const ReceiverCounters& counters, TimePoint now) {
+void StallDetector::update_state(const ReceiverCounters& counters, TimePoint now) {
   // The other ground nodes may still reach a failed store, so progress in the remaining stores does not count.
   const bool has_failed_store = counters.failed_stores > 0;
   const bool has_progress =

@@ -1,0 +1,35 @@
+// The state machine of one delivery store's health. docs/transfer-protocol.md has its diagram.
+#pragma once
+
+#include <cstdint>
+
+namespace crossflow {
+
+/// In the order of severity. Only one of several stores reaches the last three, because only those are probed.
+enum class StoreHealth : std::uint8_t {
+  Working,
+  CallFailing,   ///< Its last call has failed.
+  WriteFailing,  ///< Its last write of a segment has failed. A successful read does not end this state.
+  Suspected,     ///< Its last probe has failed or timed out.
+  Confirming,    ///< Since then, a probe of another store has succeeded.
+  Failed         ///< Its probe has failed again, so the outage is not one of all stores. Its files are deferred.
+};
+
+enum class StoreEvent : std::uint8_t {
+  CallSucceeded,
+  CallFailed,
+  WriteSucceeded,
+  WriteFailed,
+  WritesEnded,  ///< No segment whose write has failed is retried any more.
+  ProbeSucceeded,
+  ProbeFailed,
+  OtherProbeSucceeded
+};
+
+/// Returns the state after `event`. An event that has no transition from `health` changes nothing.
+[[nodiscard]] StoreHealth apply_store_event(StoreHealth health, StoreEvent event);
+
+/// Only a successful probe ends these states.
+[[nodiscard]] constexpr bool has_failed_probe(StoreHealth health) { return health >= StoreHealth::Suspected; }
+
+}  // namespace crossflow
