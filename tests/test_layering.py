@@ -27,12 +27,12 @@ GROUND_LAYERS = [
     "cli/ground daemon/ground",
 ]
 TESTBED_LAYERS = [
-    "testbed/link_model testbed/simulated_credentials testbed/simulated_disk",
+    "testbed/link_model testbed/random_trials testbed/simulated_credentials testbed/simulated_disk",
     "testbed/emulated_network testbed/scenario",
     "testbed/run_record",
     "testbed/report",
     "testbed/emulator testbed/simulator",
-    "testbed/fault_trials",
+    "testbed/fault_trials testbed/fleet_trials",
     "cli/testbed",
 ]
 LAYERS = [*FLIGHT_LAYERS, *GROUND_LAYERS, *TESTBED_LAYERS, "executables"]

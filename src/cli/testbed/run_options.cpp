@@ -26,6 +26,11 @@ CLI::Option* add_milliseconds_option(CLI::App& command, const std::string& name,
 
 }  // namespace
 
+void add_routing_option(CLI::App& command, RoutingMode& routing) {
+  add_mode_option(command, "--routing", routing, parse_routing_mode,
+                  "bargaining (default), or the baseline shortest-path or ecmp");
+}
+
 void add_run_options(CLI::App& command, RunOptions& options) {
   ProtocolOptions& protocol = options.protocol;
   command.add_option("scenario", options.scenario_directory, "The scenario directory")->required();
@@ -34,8 +39,7 @@ void add_run_options(CLI::App& command, RunOptions& options) {
   command.add_option("--duration", options.overrides.duration_s, "Seconds; replaces the scenario's duration_s");
   command.add_option("--drain", options.overrides.drain_s, "Seconds; replaces the scenario's drain_s");
   command.add_option("--seed", options.overrides.seed, "Replaces the scenario's seed")->check(CLI::NonNegativeNumber);
-  add_mode_option(command, "--routing", protocol.routing, parse_routing_mode,
-                  "bargaining (default), or the baseline shortest-path or ecmp");
+  add_routing_option(command, protocol.routing);
   add_mode_option(command, "--coding", protocol.coding, parse_coding_mode,
                   "recode (default), or the baseline end-to-end or none");
   command.add_option("--generation-size", protocol.generation_size, "Symbols in a generation")

@@ -8,5 +8,7 @@ namespace crossflow {
 
 /// Adds SCENARIO, --output, --scale, --routing, --coding and the tuning options. `options` must outlive the parse.
 void add_run_options(CLI::App& command, RunOptions& options);
+/// Adds only --routing.
+void add_routing_option(CLI::App& command, RoutingMode& routing);
 
 }  // namespace crossflow

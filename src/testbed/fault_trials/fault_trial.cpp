@@ -3,6 +3,7 @@
 #include "node/satellite/satellite_node.hpp"
 #include "testbed/fault_trials/random_scenario.hpp"
 #include "testbed/fault_trials/random_setup.hpp"
+#include "testbed/random_trials/seed_runner.hpp"
 #include "testbed/run_record/promise_checker.hpp"
 
 namespace crossflow {
@@ -106,8 +107,6 @@ TrialResult run_fault_trial(std::uint64_t seed) {
   return result;
 }
 
-std::string format_reproduction(std::uint64_t seed) {
-  return fmt::format("Seed {0} failed. Reproduce it with: crossflow simulate-faults --seed {0} --verbose\n", seed);
-}
+std::string format_reproduction(std::uint64_t seed) { return format_reproduction("simulate-faults", seed); }
 
 }  // namespace crossflow

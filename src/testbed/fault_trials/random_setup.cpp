@@ -1,6 +1,6 @@
 #include "testbed/fault_trials/random_setup.hpp"
 
-#include "testbed/fault_trials/random_choices.hpp"
+#include "testbed/random_trials/random_choices.hpp"
 
 namespace crossflow {
 namespace {

@@ -1,11 +1,7 @@
 #include "testbed/fault_trials/trials_command.hpp"
 
-#include <unistd.h>
+#include <mutex>
 
-#include <csignal>
-#include <ctime>
-
-#include "base/parallel_loop.hpp"
 #include "testbed/fault_trials/fault_trial.hpp"
 
 namespace crossflow {
@@ -13,14 +9,6 @@ namespace {
 
 constexpr std::size_t kMaxPrintedViolations = 3;
 constexpr std::size_t kMaxPrintedSlowSeeds = 5;
-
-/// Formatted before each trial, because a signal handler may not allocate.
-thread_local std::string reproduction_line;
-
-void report_crash(int signal_number) {
-  std::ignore = ::write(STDOUT_FILENO, reproduction_line.data(), reproduction_line.size());
-  std::signal(signal_number, SIG_DFL);
-}
 
 class TrialTotals {
  public:
@@ -44,8 +32,8 @@ class TrialTotals {
     fmt::print("Slowest seeds:");
     for (const auto& [recovery_s, seed] : std::span(recoveries_).last(std::min(count, kMaxPrintedSlowSeeds)))
       fmt::print(" {} ({:.1f} s)", seed, recovery_s);
-    fmt::print("\n{}: {} of {} seeds passed, in {:.1f} CPU seconds.\n", has_passed() ? "PASSED" : "FAILED",
-               count - failure_count_, count, static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+    fmt::print("\n");
+    print_trials_verdict(count, failure_count_);
   }
 
   [[nodiscard]] bool has_passed() const { return failure_count_ == 0; }
@@ -61,8 +49,8 @@ class TrialTotals {
   std::size_t failure_count_ = 0;
 };
 
-void print_failure(std::span<const Violation> violations) {
-  fmt::print("{}", reproduction_line);
+void print_failure(std::uint64_t seed, std::span<const Violation> violations) {
+  fmt::print("{}", format_reproduction(seed));
   for (const Violation& violation : violations.first(std::min(violations.size(), kMaxPrintedViolations))) {
     const bool is_liveness = violation.promise == Promise::Drain;
     fmt::print("  {}: {}\n", is_liveness ? "liveness" : fmt::format("promise {}", static_cast<int>(violation.promise)),
@@ -74,18 +62,16 @@ void print_failure(std::span<const Violation> violations) {
 }  // namespace
 
 bool run_fault_trials(const TrialsOptions& options) {
-  for (const int signal_number : {SIGABRT, SIGSEGV, SIGFPE, SIGBUS}) std::signal(signal_number, report_crash);
   std::mutex mutex;
   TrialTotals totals;
-  ParallelLoop loop(options.thread_count.value_or(std::thread::hardware_concurrency()));
-  loop.run_tasks(options.seed_count, [&](std::size_t index, std::size_t /*worker_index*/) {
+  run_trials(options.thread_count, options.seed_count, [&](std::size_t index) {
     const std::uint64_t seed = options.first_seed + index;
-    reproduction_line = format_reproduction(seed);
+    set_crash_message(format_reproduction(seed));
     const TrialResult result = run_fault_trial(seed);
     const std::lock_guard lock(mutex);
     totals.add_result(seed, result);
     if (options.is_verbose) fmt::print("{}\n", result.log);
-    if (!result.violations.empty()) print_failure(result.violations);
+    if (!result.violations.empty()) print_failure(seed, result.violations);
   });
   totals.print_totals();
   return totals.has_passed();

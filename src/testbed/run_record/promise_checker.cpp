@@ -81,12 +81,9 @@ class PromiseChecker {
   }
 
   void check_fairness() {
-    const std::optional<ShareWindow>& window = record_.scores.worst_window;
-    if (!is_fairness_checked(record_.description) || !window || window->ratio >= kPromisedShareRatio) return;
-    violations_.push_back(
-        {Promise::FairShare, fmt::format("tenant {} got {:.3f} of its share from {} s to {} s, expected at least {}",
-                                         record_.scores.tenants[window->tenant_index], window->ratio, window->start_s,
-                                         window->start_s + kShareWindowSeconds, kPromisedShareRatio)});
+    if (!is_fairness_checked(record_.description)) return;
+    if (std::optional<std::string> message = find_share_violation(record_.scores))
+      violations_.push_back({Promise::FairShare, std::move(*message)});
   }
 
   void check_refusals() {
@@ -117,6 +114,14 @@ class PromiseChecker {
 }  // namespace
 
 std::vector<Violation> check_promises(const RunRecord& record) { return PromiseChecker(record).check_all(); }
+
+std::optional<std::string> find_share_violation(const RunScores& scores) {
+  const std::optional<ShareWindow>& window = scores.worst_window;
+  if (!window || window->ratio >= kPromisedShareRatio) return std::nullopt;
+  return fmt::format("tenant {} got {:.3f} of its share from {} s to {} s, expected at least {}",
+                     scores.tenants[window->tenant_index], window->ratio, window->start_s,
+                     window->start_s + kShareWindowSeconds, kPromisedShareRatio);
+}
 
 PromiseVerdict get_verdict(const RunRecord& record, Promise promise) {
   const DeliveryTotals totals = sum_deliveries(record.scenario, record.deliveries);

@@ -14,6 +14,9 @@ inline constexpr Promise kAllPromises[] = {Promise::VerifiedDelivery,    Promise
 /// Reads every member of `record` but `violations`. The result is ordered by promise.
 std::vector<Violation> check_promises(const RunRecord& record);
 
+/// Describes the worst window if it violates promise 4.
+std::optional<std::string> find_share_violation(const RunScores& scores);
+
 struct PromiseVerdict {
   std::string_view statement;
   std::size_t violation_count = 0;

@@ -5,6 +5,7 @@
 #include "testbed/run_record/link_capacities.hpp"
 #include "testbed/run_record/promise_checker.hpp"
 #include "testbed/run_record/summary_json.hpp"
+#include "testbed/scenario/scenario_writer.hpp"
 #include "text/csv_writer.hpp"
 #include "text/text_file.hpp"
 
@@ -104,12 +105,7 @@ CsvWriter format_nodes(const RunRecord& record) {
 }
 
 CsvWriter format_faults(const RunRecord& record) {
-  CsvWriter table{"at_s", "node", "action", "duration_s"};
-  for (const auto& [at_s, node, action, duration_s] : record.scenario.faults) {
-    if (at_s < record.description.end_s)
-      table.add_row(at_s, record.scenario.nodes[node].name, to_string(action), duration_s);
-  }
-  return table;
+  return format_fault_table(record.scenario, record.description.end_s);
 }
 
 constexpr std::pair<std::string_view, CsvWriter (*)(const RunRecord&)> kTables[] = {

@@ -49,5 +49,7 @@ std::vector<std::string_view> list_record_file_names();
 
 /// Returns the lines that a command prints at the end of a run.
 std::string format_run_summary(const RunRecord& record);
+/// Returns only the lines of the summary that give the scores.
+std::string format_run_results(const RunRecord& record);
 
 }  // namespace crossflow

@@ -53,7 +53,28 @@ std::string format_latency(const LatencyScore& latency) {
   return fmt::format("{}: half delivered within {:.2f} s, 99% within {:.2f} s", files, *latency.p50_s, *latency.p99_s);
 }
 
-std::string format_results(const RunRecord& record) {
+std::string format_verdict(const RunRecord& record, Promise promise) {
+  const PromiseVerdict verdict = get_verdict(record, promise);
+  if (promise == Promise::Drain && verdict.checked_count + verdict.violation_count == 0) return "";
+  const std::string number = promise == Promise::Drain ? "  " : fmt::format("{}.", static_cast<int>(promise));
+  std::string text = fmt::format("  {} {:<62}", number, verdict.statement);
+  if (verdict.violation_count == 0) {
+    return text + (verdict.checked_count == 0
+                       ? "not tested\n"
+                       : fmt::format("kept ({}: {})\n", verdict.checked_unit, verdict.checked_count));
+  }
+  text += fmt::format("VIOLATED ({})\n", format_count(verdict.violation_count, "time"));
+  const auto first = std::ranges::find(record.violations, promise, &Violation::promise);
+  for (const Violation& violation :
+       std::span(first, std::min(verdict.violation_count, kMaxPrintedViolationsPerPromise))) {
+    text += fmt::format("       {}\n", violation.message);
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string format_run_results(const RunRecord& record) {
   const RunScores& scores = record.scores;
   const DeliveryTotals totals = sum_deliveries(record.scenario, record.deliveries);
   std::string text = format_line(
@@ -88,29 +109,8 @@ std::string format_results(const RunRecord& record) {
   return text + format_line("Resources", resources);
 }
 
-std::string format_verdict(const RunRecord& record, Promise promise) {
-  const PromiseVerdict verdict = get_verdict(record, promise);
-  if (promise == Promise::Drain && verdict.checked_count + verdict.violation_count == 0) return "";
-  const std::string number = promise == Promise::Drain ? "  " : fmt::format("{}.", static_cast<int>(promise));
-  std::string text = fmt::format("  {} {:<62}", number, verdict.statement);
-  if (verdict.violation_count == 0) {
-    return text + (verdict.checked_count == 0
-                       ? "not tested\n"
-                       : fmt::format("kept ({}: {})\n", verdict.checked_unit, verdict.checked_count));
-  }
-  text += fmt::format("VIOLATED ({})\n", format_count(verdict.violation_count, "time"));
-  const auto first = std::ranges::find(record.violations, promise, &Violation::promise);
-  for (const Violation& violation :
-       std::span(first, std::min(verdict.violation_count, kMaxPrintedViolationsPerPromise))) {
-    text += fmt::format("       {}\n", violation.message);
-  }
-  return text;
-}
-
-}  // namespace
-
 std::string format_run_summary(const RunRecord& record) {
-  std::string text = format_setup(record) + format_results(record) + "\nPromises\n";
+  std::string text = format_setup(record) + format_run_results(record) + "\nPromises\n";
   for (const Promise promise : kAllPromises) text += format_verdict(record, promise);
   text += '\n';
   for (const std::string& warning : record.description.warnings) text += fmt::format("Warning: {}\n", warning);

@@ -17,6 +17,10 @@ class RandomChoices : public Random {
   std::uint32_t draw_integer(std::uint32_t min, std::uint32_t max) { return min + draw_below(max - min + 1); }
   double draw_uniform(double min, double max) { return min + (max - min) * draw_fraction(); }
   double draw_log_uniform(double min, double max) { return min * std::pow(max / min, draw_fraction()); }
+  /// Both limits are included, and `min` is positive.
+  std::uint32_t draw_log_integer(std::uint32_t min, std::uint32_t max) {
+    return static_cast<std::uint32_t>(draw_log_uniform(min, max + 1));
+  }
 
   template <typename Value>
   Value draw_element(const std::vector<Value>& values) {

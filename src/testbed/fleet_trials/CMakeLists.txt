@@ -1,0 +1,1 @@
+crossflow_add_module(fleet_trials crossflow_random_trials crossflow_simulator)

@@ -1,0 +1,1 @@
+crossflow_add_module(random_trials crossflow_base)

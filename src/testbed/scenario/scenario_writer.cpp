@@ -1,0 +1,103 @@
+#include "testbed/scenario/scenario_writer.hpp"
+
+#include <limits>
+
+#include "text/text_file.hpp"
+
+namespace crossflow {
+namespace {
+
+double to_milliseconds(Duration duration) { return std::chrono::duration<double, std::milli>(duration).count(); }
+
+std::optional<double> to_mbps(std::optional<Rate> rate) {
+  return rate ? std::optional(rate->to_megabits_per_second()) : std::nullopt;
+}
+
+std::string format_settings(const Scenario& scenario) {
+  std::string text = fmt::format("name = {:?}\n", scenario.name);
+  const auto add_key = [&text](std::string_view key, auto value) { text += fmt::format("{} = {}\n", key, value); };
+  const auto add_rate = [&](std::string_view key, Rate rate) {
+    add_key(key, fmt::format("{:.6f}", rate.to_megabits_per_second()));
+  };
+  add_key("seed", scenario.seed);
+  add_key("duration_s", scenario.duration_s);
+  add_key("drain_s", scenario.drain_s);
+  add_key("must_drain", scenario.must_drain);
+  add_key("mtu", scenario.mtu);
+  add_key("spool_bytes", scenario.spool_bytes);
+  add_key("relay_buffer_bytes", scenario.relay_buffer_bytes);
+  add_key("ground_nodes", scenario.list_nodes(Role::Ground).size());
+  add_key("backhaul_delay_ms", to_milliseconds(scenario.backhaul_delay));
+  add_rate("backhaul_rate_mbps", scenario.backhaul_rate);
+  return text;
+}
+
+std::string format_nodes(const Scenario& scenario) {
+  CsvWriter table{"node", "role", "domain"};
+  for (const ScenarioNode& node : scenario.nodes) {
+    if (node.role != Role::Ground) table.add_row(node.name, to_string(node.role), node.domain);
+  }
+  return table.get_text();
+}
+
+std::string format_links(const Scenario& scenario) {
+  CsvWriter table{"start_s",         "end_s",         "node_a",           "terminal_a",
+                  "node_b",          "terminal_b",    "rate_mbps",        "reverse_rate_mbps",
+                  "delay_ms",        "loss",          "burst_ms",         "corrupt",
+                  "planned_start_s", "planned_end_s", "planned_rate_mbps"};
+  for (const ScenarioLink& link : scenario.links) {
+    const LinkConditions& conditions = link.conditions;
+    const std::string planned_end = link.planned_end_s ? fmt::to_string(*link.planned_end_s) : "";
+    table.add_row(link.start_s, link.end_s, scenario.nodes[link.a.node].name, link.a.terminal,
+                  scenario.nodes[link.b.node].name, link.b.terminal, to_mbps(conditions.rate),
+                  to_mbps(link.reverse_rate), to_milliseconds(conditions.delay), conditions.loss,
+                  to_milliseconds(conditions.mean_fade), conditions.corruption, link.planned_start_s,
+                  link.is_planned ? planned_end : "none", to_mbps(link.planned_rate));
+  }
+  return table.get_text();
+}
+
+std::string format_tenants(const Scenario& scenario) {
+  CsvWriter table{"tenant", "weight", "min_rate_mbps", "domain"};
+  for (const auto& [tenant, policy] : scenario.policy) {
+    table.add_row(tenant, policy.fleet_terms.weight, to_mbps(policy.fleet_terms.min_rate), "");
+    for (const auto& [domain, terms] : policy.domain_terms)
+      table.add_row(tenant, terms.weight, to_mbps(terms.min_rate), domain);
+  }
+  return table.get_text();
+}
+
+std::string format_transfers(const Scenario& scenario) {
+  CsvWriter table{"start_s", "node", "tenant", "size_bytes", "priority", "duplicate_of"};
+  for (const ScenarioTransfer& transfer : scenario.transfers) {
+    table.add_row(transfer.start_s, scenario.nodes[transfer.node].name, transfer.tenant, transfer.size_bytes,
+                  to_string(transfer.priority), transfer.duplicate_of);
+  }
+  return table.get_text();
+}
+
+std::string format_faults(const Scenario& scenario) {
+  return format_fault_table(scenario, std::numeric_limits<double>::infinity()).get_text();
+}
+
+}  // namespace
+
+CsvWriter format_fault_table(const Scenario& scenario, double end_s) {
+  CsvWriter table{"at_s", "node", "action", "duration_s"};
+  for (const auto& [at_s, node, action, duration_s] : scenario.faults) {
+    if (at_s < end_s) table.add_row(at_s, scenario.nodes[node].name, to_string(action), duration_s);
+  }
+  return table;
+}
+
+Result<> write_scenario(const Scenario& scenario, const std::filesystem::path& directory) {
+  CROSSFLOW_CHECK(scenario.scale == 1);
+  constexpr std::pair<std::string_view, std::string (*)(const Scenario&)> kFiles[] = {
+      {"scenario.toml", format_settings}, {"nodes.csv", format_nodes},         {"links.csv", format_links},
+      {"tenants.csv", format_tenants},    {"transfers.csv", format_transfers}, {"faults.csv", format_faults}};
+  for (const auto& [name, format_file] : kFiles)
+    RETURN_IF_ERROR(write_text_file(directory / name, format_file(scenario)));
+  return {};
+}
+
+}  // namespace crossflow
