@@ -1,5 +1,7 @@
 #include "testbed/scenario/scenario_writer.hpp"
 
+#include <fmt/format.h>
+
 #include <limits>
 
 #include "text/text_file.hpp"
