@@ -108,6 +108,23 @@ NodeIdentity get_identity(const Json& json) {
   return {json.at("id"), parse_role(json.at("role").get<std::string>()).value(), json.at("name")};
 }
 
+Json make_watch_json(const WatchReport& watch) {
+  Json entries = Json::array();
+  for (const WatchEntryReport& entry : watch.entries)
+    entries.push_back({{"name", entry.name}, {"state", entry.state}, {"reason", entry.reason}});
+  return {{"directory", watch.directory},         {"tenant", watch.tenant},
+          {"pending_count", watch.pending_count}, {"rejected_count", watch.rejected_count},
+          {"ignored_count", watch.ignored_count}, {"entries", std::move(entries)}};
+}
+
+WatchReport get_watch_report(const Json& json) {
+  WatchReport watch{json.at("directory"), json.at("tenant"), json.at("pending_count"), json.at("rejected_count"),
+                    json.at("ignored_count")};
+  for (const Json& entry : json.at("entries"))
+    watch.entries.push_back({entry.at("name"), entry.at("state"), entry.at("reason")});
+  return watch;
+}
+
 Json make_node_json(const NodeReport& report) {
   Json json = make_identity_json(report.identity);
   json["hop_distance"] = report.node.hop_distance ? Json(*report.node.hop_distance) : Json();
@@ -125,6 +142,9 @@ Json make_node_json(const NodeReport& report) {
   json["flows"] = Json::array();
   for (const FlowStatistics& flow : report.node.flows)
     json["flows"].push_back(add_fields(flow, {{"tenant", flow.tenant}}));
+  json["tenants"] = report.tenants;
+  json["watches"] = Json::array();
+  for (const WatchReport& watch : report.watches) json["watches"].push_back(make_watch_json(watch));
   json["spool_tenant_bytes"] = report.node.spool.tenant_bytes;
   return json;
 }
@@ -144,6 +164,8 @@ NodeReport get_node_report(const Json& json) {
   for (const Json& entry : json.at("flows")) {
     read_fields(entry, report.node.flows.emplace_back(FlowStatistics{entry.at("tenant")}));
   }
+  report.tenants = json.value("tenants", std::vector<std::string>());
+  for (const Json& entry : json.value("watches", Json::array())) report.watches.push_back(get_watch_report(entry));
   for (const auto& [tenant, bytes] : json.at("spool_tenant_bytes").items())
     report.node.spool.tenant_bytes[tenant] = bytes;
   return report;

@@ -19,6 +19,8 @@ inline constexpr Duration kMaxLongPollTimeout = 300s;
 inline constexpr Duration kRetryDelay = 1s;
 /// A query parameter with this prefix sets one metadata key.
 inline constexpr std::string_view kMetadataParameterPrefix = "metadata.";
+/// Sorts after every file ID, because UTF-8 has no such byte.
+inline constexpr const char* kLastFileId = "\xff";
 
 constexpr bool is_retryable(ErrorCode code) { return code == ErrorCode::NoSpace || code == ErrorCode::Unavailable; }
 

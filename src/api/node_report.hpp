@@ -2,6 +2,7 @@
 #pragma once
 
 #include "api/driver_statistics.hpp"
+#include "api/watch_report.hpp"
 #include "node/common/node_statistics.hpp"
 
 namespace crossflow {
@@ -13,6 +14,8 @@ struct NodeReport {
   LoopStatistics loop;
   NetworkCounters network;
   IntakeCounters intake;
+  std::vector<WatchReport> watches;
+  std::vector<std::string> tenants;  ///< The tenants of the node's policy that the caller may act for.
 };
 
 }  // namespace crossflow

@@ -23,8 +23,8 @@ void add_timeout_parameter(std::string& target, Duration timeout) {
 
 }  // namespace
 
-ApiClient::ApiClient(std::string socket_path, Duration timeout)
-    : http_(std::make_unique<HttpClient>(std::move(socket_path), timeout)) {}
+ApiClient::ApiClient(std::string socket_path, Duration timeout, OptionalTime deadline)
+    : http_(std::make_unique<HttpClient>(std::move(socket_path), timeout, deadline)) {}
 ApiClient::ApiClient(ApiClient&&) noexcept = default;
 ApiClient::~ApiClient() = default;
 

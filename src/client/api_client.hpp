@@ -16,8 +16,11 @@ struct NodeReport;
 /// node restarts. Each call returns the node's own error, or Unavailable if the node does not answer.
 class ApiClient {
  public:
-  /// A call fails once the node has made no progress for `timeout`, in addition to the time of a long poll.
-  explicit ApiClient(std::string socket_path, Duration timeout = 120s);
+  static constexpr Duration kDefaultTimeout = 120s;
+
+  /// A call fails once the node has made no progress for `timeout`, in addition to the time of a long poll. After
+  /// `deadline`, that time is two seconds, and once a call has exceeded it, all later calls fail at once.
+  explicit ApiClient(std::string socket_path, Duration timeout = kDefaultTimeout, OptionalTime deadline = std::nullopt);
   ApiClient(ApiClient&&) noexcept;
   ~ApiClient();
 

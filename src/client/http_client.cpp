@@ -12,6 +12,8 @@ namespace {
 /// A body up to this size goes with its header. A larger one waits until the node has reserved space for it.
 constexpr std::uint64_t kMaxImmediateBodyBytes = 64 << 10;
 constexpr long kUploadBufferBytes = 128 << 10;
+/// After the deadline, a request continues only while it makes progress at least this often.
+constexpr Duration kOverdueStallTimeout = 2s;
 
 struct Upload {
   ContentReader& reader;
@@ -44,8 +46,10 @@ std::size_t append_response(char* bytes, std::size_t /*item_size*/, std::size_t 
 
 struct StallDetector {
   Duration timeout;
+  TimePoint deadline;
   TimePoint progress_time = TimePoint::clock::now();
   curl_off_t total_bytes = 0;
+  bool is_overdue = false;
 };
 
 int detect_stall(void* context, curl_off_t /*download_size*/, curl_off_t downloaded, curl_off_t /*upload_size*/,
@@ -53,13 +57,17 @@ int detect_stall(void* context, curl_off_t /*download_size*/, curl_off_t downloa
   StallDetector& detector = *static_cast<StallDetector*>(context);
   const TimePoint now = TimePoint::clock::now();
   if (std::exchange(detector.total_bytes, downloaded + uploaded) != downloaded + uploaded) detector.progress_time = now;
-  return now - detector.progress_time > detector.timeout ? 1 : 0;
+  detector.is_overdue = now - kOverdueStallTimeout > std::max(detector.deadline, detector.progress_time);
+  return detector.is_overdue || now - detector.progress_time > detector.timeout ? 1 : 0;
 }
 
 }  // namespace
 
-HttpClient::HttpClient(std::string socket_path, Duration timeout)
-    : socket_path_(std::move(socket_path)), timeout_(timeout), handle_(nullptr, curl_easy_cleanup) {
+HttpClient::HttpClient(std::string socket_path, Duration timeout, OptionalTime deadline)
+    : socket_path_(std::move(socket_path)),
+      timeout_(timeout),
+      deadline_(deadline.value_or(TimePoint::max())),
+      handle_(nullptr, curl_easy_cleanup) {
   static const CURLcode kInitializationCode = curl_global_init(CURL_GLOBAL_DEFAULT);
   handle_.reset(curl_easy_init());
   CROSSFLOW_CHECK(kInitializationCode == CURLE_OK && handle_);
@@ -103,7 +111,7 @@ Result<std::string> HttpClient::perform_request(const std::string& target, Durat
                                                 const char* expect_header) {
   CURL* handle = handle_.get();
   std::string response;
-  StallDetector detector{timeout_ + wait_time};
+  StallDetector detector{timeout_ + wait_time, deadline_};
   const std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(
       curl_slist_append(curl_slist_append(nullptr, expect_header), "Content-Type: application/octet-stream"),
       curl_slist_free_all);
@@ -119,7 +127,9 @@ Result<std::string> HttpClient::perform_request(const std::string& target, Durat
   curl_easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, detect_stall);
   curl_easy_setopt(handle, CURLOPT_XFERINFODATA, &detector);
 
-  const CURLcode code = curl_easy_perform(handle);
+  const CURLcode code = has_stalled_after_deadline_ ? CURLE_ABORTED_BY_CALLBACK : curl_easy_perform(handle);
+  // A failed read of the upload aborts with the same code.
+  has_stalled_after_deadline_ |= detector.is_overdue;
   if (code == CURLE_COULDNT_CONNECT) {
     long error_number = 0;
     curl_easy_getinfo(handle, CURLINFO_OS_ERRNO, &error_number);

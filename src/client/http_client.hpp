@@ -11,7 +11,7 @@ namespace crossflow {
 /// Each request returns the body of a successful response, or else the error that the node sent. See ApiClient.
 class HttpClient {
  public:
-  HttpClient(std::string socket_path, Duration timeout);
+  HttpClient(std::string socket_path, Duration timeout, OptionalTime deadline = std::nullopt);
 
   /// `wait_time` is how long the node may intentionally delay its response.
   Result<std::string> send_get(const std::string& target, Duration wait_time = 0s);
@@ -24,6 +24,8 @@ class HttpClient {
 
   std::string socket_path_;
   Duration timeout_;
+  TimePoint deadline_;
+  bool has_stalled_after_deadline_ = false;
   std::unique_ptr<void, void (*)(void*)> handle_;
 };
 

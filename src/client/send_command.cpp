@@ -55,9 +55,7 @@ class CountingReader final : public ContentReader {
 class SendCommand {
  public:
   SendCommand(const ClientOptions& client_options, const SendOptions& options, CommandOutput& output)
-      : client_options_(client_options), options_(options), output_(output) {
-    if (options.timeout_seconds) deadline_ = TimePoint::clock::now() + from_seconds(*options.timeout_seconds);
-  }
+      : client_options_(client_options), options_(options), output_(output) {}
 
   Result<> run() {
     ASSIGN_OR_RETURN(common_request_, make_common_request(client_options_.tenant, options_));
@@ -71,7 +69,7 @@ class SendCommand {
       return {};
     }
 
-    ApiClient client(client_options_.socket_path);
+    ApiClient client(client_options_.socket_path, ApiClient::kDefaultTimeout, deadline_);
     Result<EventPage> start = client.poll_events("latest", 0s);
     while (!start && options_.retries && wait_before_retry(start.error())) start = client.poll_events("latest", 0s);
     RETURN_IF_ERROR(start);
@@ -87,7 +85,7 @@ class SendCommand {
     std::vector<std::jthread> threads(std::min(options_.job_count, files.size()));
     for (std::jthread& thread : threads) {
       thread = std::jthread([&] {
-        ApiClient client(client_options_.socket_path);
+        ApiClient client(client_options_.socket_path, ApiClient::kDefaultTimeout, deadline_);
         for (std::size_t index = next_index++; index < files.size(); index = next_index++) {
           if (const Result<> result = submit_file(client, files[index]); !result) {
             const std::scoped_lock lock(mutex_);
@@ -167,7 +165,7 @@ class SendCommand {
   const ClientOptions& client_options_;
   const SendOptions& options_;
   SubmitRequest common_request_;
-  OptionalTime deadline_;
+  const OptionalTime deadline_ = get_deadline(options_.timeout_seconds);
   std::uint64_t total_bytes_ = 0;
   std::once_flag retry_notice_;
   std::mutex mutex_;  // Guards the members below while submissions run.

@@ -9,9 +9,6 @@
 namespace crossflow {
 namespace {
 
-/// Sorts after every file ID, because UTF-8 has no such byte.
-constexpr const char* kLastFileId = "\xff";
-
 Result<TransferKey> find_in_any_tenant(ApiClient& client, const std::string& file_id) {
   std::optional<TransferKey> match;
   for (TransferPage page{.max_count = 1};;) {
@@ -32,16 +29,30 @@ Result<TransferKey> find_in_any_tenant(ApiClient& client, const std::string& fil
   return *match;
 }
 
-Result<TransferKey> resolve_key(ApiClient& client, const std::string& tenant, const std::string& text) {
+/// A command that changes a transfer never searches several tenants, because a mistyped file ID could then select the
+/// transfer of another tenant.
+Result<TransferKey> resolve_key(ApiClient& client, TransferAction action, const std::string& tenant,
+                                const std::string& text) {
   const std::size_t separator = text.find('/');
   if (separator != std::string::npos) return TransferKey{text.substr(0, separator), text.substr(separator + 1)};
-  return tenant.empty() ? find_in_any_tenant(client, text) : TransferKey{tenant, text};
+  if (!tenant.empty()) return TransferKey{tenant, text};
+  if (action == TransferAction::Show) return find_in_any_tenant(client, text);
+  ASSIGN_OR_RETURN(const NodeReport report, client.get_node_report());
+  if (report.tenants.size() == 1) return TransferKey{report.tenants.front(), text};
+  return make_error(
+      ErrorCode::InvalidArgument,
+      "this user acts for {1} tenants on the node, so \"{0}\" needs one; write TENANT/{0} or add --tenant", text,
+      report.tenants.size());
 }
 
 class TransferCommand {
  public:
   TransferCommand(const ClientOptions& client_options, const TransferOptions& options, CommandOutput& output)
-      : client_options_(client_options), options_(options), output_(output), client_(client_options.socket_path, 30s) {}
+      : client_options_(client_options),
+        options_(options),
+        output_(output),
+        deadline_(get_deadline(options.timeout_seconds)),
+        client_(client_options.socket_path, 30s, deadline_) {}
 
   Result<> print_overview() {
     TransferFilter filter;
@@ -72,8 +83,6 @@ class TransferCommand {
   }
 
   Result<> apply_to_transfers(TransferAction action) {
-    OptionalTime deadline;
-    if (options_.timeout_seconds) deadline = TimePoint::clock::now() + from_seconds(*options_.timeout_seconds);
     ASSIGN_OR_RETURN(const EventPage start, client_.poll_events("latest", 0s));
     std::vector<TransferStatus> awaited;
     for (const std::string& text : options_.transfers) {
@@ -86,7 +95,7 @@ class TransferCommand {
         print_report(*report);
       }
     }
-    return wait_for_transfers(client_, start.cursor, awaited, deadline, output_.get_progress(),
+    return wait_for_transfers(client_, start.cursor, awaited, deadline_, output_.get_progress(),
                               [&](const TransferStatus& status) {
                                 print_report({status});
                                 output_.print_if_error(action == TransferAction::Cancel ? check_cancelled(status)
@@ -105,7 +114,7 @@ class TransferCommand {
   }
 
   Result<TransferReport> apply_action(TransferAction action, const std::string& text) {
-    ASSIGN_OR_RETURN(const TransferKey key, resolve_key(client_, client_options_.tenant, text));
+    ASSIGN_OR_RETURN(const TransferKey key, resolve_key(client_, action, client_options_.tenant, text));
     switch (action) {
       case TransferAction::Cancel:
         return client_.cancel_transfer(key);
@@ -140,6 +149,7 @@ class TransferCommand {
   const ClientOptions& client_options_;
   const TransferOptions& options_;
   CommandOutput& output_;
+  OptionalTime deadline_;
   ApiClient client_;
 };
 

@@ -9,5 +9,6 @@ int main(int argument_count, char** arguments) {
   return run_command_line("crossflow-flight", argument_count, arguments, [&](CLI::App& app, int& exit_code) {
     add_node_commands(app, exit_code, components);
     add_client_commands(app, exit_code);
+    add_tenant_commands(app, exit_code, /*grant_store_access=*/nullptr);
   });
 }

@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include <algorithm>
 #include <cmath>
 #include <set>
+#include <sstream>
 
 #include "text/text_file.hpp"
 #include "text/toml_key_depth.hpp"
@@ -40,6 +42,16 @@ std::optional<WallTime> to_wall_time(const toml::date_time& value) {
   if (!offset || date.year < 1970 || date.year > 2100) return std::nullopt;
   return sys_days(year(date.year) / date.month / date.day) + hours(time.hour) + minutes(time.minute - offset->minutes) +
          seconds(time.second) + nanoseconds(time.nanosecond);
+}
+
+void add_values(const std::string& name, const toml::node& node, std::map<std::string, std::string>& values) {
+  if (const toml::table* table = node.as_table()) {
+    for (const auto& [key, child] : *table) add_values(fmt::format("{}.{}", name, key.str()), child, values);
+  } else {
+    std::ostringstream text;
+    text << toml::json_formatter(node);
+    values[name] = text.str();
+  }
 }
 
 }  // namespace
@@ -127,6 +139,15 @@ void ConfigurationTable::read_tables(std::string_view key, const Reader& reader)
 }
 
 bool ConfigurationTable::has_key(std::string_view key) const { return state_.table.contains(key); }
+
+std::map<std::string, std::string> ConfigurationTable::list_values(
+    std::initializer_list<std::string_view> omitted_keys) const {
+  std::map<std::string, std::string> values;
+  for (const auto& [key, node] : state_.table) {
+    if (std::ranges::count(omitted_keys, key.str()) == 0) add_values(std::string(key.str()), node, values);
+  }
+  return values;
+}
 
 void ConfigurationTable::require_keys(std::initializer_list<std::string_view> keys) {
   for (const std::string_view key : keys) {

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <vector>
 
 #include "base/error.hpp"
@@ -28,6 +29,10 @@ class ConfigurationTable {
   void read_tables(std::string_view key, const Reader& reader);
 
   [[nodiscard]] bool has_key(std::string_view key) const;
+  /// Returns the value of each key, in a form that ignores layout and comments. The keys of a subtable have dotted
+  /// names.
+  [[nodiscard]] std::map<std::string, std::string> list_values(
+      std::initializer_list<std::string_view> omitted_keys) const;
   void require_keys(std::initializer_list<std::string_view> keys);
   /// Records an error that names the file, the line and the key.
   void reject_key(std::string_view key, std::string_view problem);

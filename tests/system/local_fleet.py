@@ -67,6 +67,7 @@ class Node:
     def __init__(self, directory: Path, name: str, settings: dict[str, Any]) -> None:
         self.settings = settings
         self.environment: dict[str, str] = {}
+        self.command_prefix: list[str] = []  # A program that sets up the process, and then executes the node.
         self.configuration_path = directory / f"{name}.toml"
         self.log_path = directory / f"{name}.log"
         self.socket_path = directory / name / "api.sock"
@@ -78,7 +79,7 @@ class Node:
         return self.configuration_path
 
     def start(self) -> None:
-        command = [str(BINARY), "node", "--config", str(self.write_configuration())]
+        command = [*self.command_prefix, str(BINARY), "node", "--config", str(self.write_configuration())]
         with self.log_path.open("ab") as log:
             self.process = subprocess.Popen(command, stderr=log, env=os.environ | self.environment)
         wait_until(self.is_ready)
@@ -121,6 +122,10 @@ class Node:
 
     def get_report(self) -> Any:
         return self.send_request("GET", "/v1/node").json
+
+    def get_faults(self) -> dict[str, str]:
+        """Returns a message for each component that has a fault."""
+        return {fault["component"]: fault["message"] for fault in self.get_report()["faults"]}
 
     def run_client(self, command: str, *arguments: str | Path, **options: Any) -> subprocess.CompletedProcess[str]:
         return run_crossflow(command, "--socket", self.socket_path, *arguments, **options)

@@ -1,12 +1,29 @@
 #include "cli/common/command_line.hpp"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <CLI/CLI.hpp>
+#include <cstdio>
 #include <exception>
+#include <iostream>
 
 #include "cli/common/exit_code.hpp"
 
 namespace crossflow {
 namespace {
+
+/// Makes each operation on a closed standard stream fail. Its number would otherwise go to the next file or socket.
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0) open("/dev/null", descriptor == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
+
+/// Returns false if any write to standard output has failed.
+bool flush_standard_output() {
+  return std::cout.flush().good() && std::fflush(stdout) == 0 && std::ferror(stdout) == 0;
+}
 
 int run_command(const std::string& program_name, int argument_count, char** arguments,
                 const CommandRegistrar& add_commands) {
@@ -33,8 +50,11 @@ int run_command(const std::string& program_name, int argument_count, char** argu
 
 int run_command_line(const char* program_name, int argument_count, char** arguments,
                      const CommandRegistrar& add_commands) {
+  reserve_standard_descriptors();
   try {
-    return run_command(program_name, argument_count, arguments, add_commands);
+    const int exit_code = run_command(program_name, argument_count, arguments, add_commands);
+    if (exit_code != kExitSuccess || flush_standard_output()) return exit_code;
+    return report_error({ErrorCode::Io, "cannot write to standard output, so the output is incomplete"});
   } catch (const std::exception& exception) {
     return report_error({ErrorCode::Io, exception.what()});
   }

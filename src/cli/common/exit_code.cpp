@@ -25,7 +25,7 @@ int get_exit_code(ErrorCode code) {
 
 int report_error(const Error& error) {
   std::fflush(stdout);
-  fmt::print(stderr, "crossflow: error: {}\n", error.message);
+  std::fputs(fmt::format("crossflow: error: {}\n", error.message).c_str(), stderr);  // fmt::print() could throw.
   return get_exit_code(error.code);
 }
 

@@ -4,10 +4,12 @@
 
 #include <set>
 
+#include "api/file_identity.hpp"
 #include "daemon/configuration/emulation.hpp"
 #include "daemon/configuration/node_settings_reader.hpp"
 #include "storage/naming/delivery_key.hpp"
 #include "text/configuration_table.hpp"
+#include "text/text_file.hpp"
 
 namespace crossflow {
 namespace {
@@ -17,8 +19,17 @@ namespace fs = std::filesystem;
 constexpr std::size_t kMaxPortCount = 4096;
 constexpr std::size_t kMaxSocketPathBytes = sizeof(sockaddr_un::sun_path) - 1;
 
+/// Does not resolve a host name, because a running node retries that.
+std::optional<std::string> read_address_text(ConfigurationTable& table, std::string_view key) {
+  return table.get_parsed(key, [](const std::string& text) {
+    return SocketAddress::is_numeric(text).map([&](bool /*is_numeric*/) { return text; });
+  });
+}
+
 void read_ports(ConfigurationTable& root, NodeConfiguration& configuration) {
-  std::set<std::pair<SocketAddress, SocketAddress>> used_addresses;
+  const std::optional<std::string> shared_listen = read_address_text(root, "listen");
+  if (configuration.is_emulated) configuration.listen = root.get_parsed("listen", SocketAddress::parse);
+  std::set<std::pair<std::string, std::string>> used_addresses;
   root.read_tables("ports", [&](ConfigurationTable& table) {
     table.require_keys({"rate_mbps"});
     const Rate rate = table.get_rate("rate_mbps").value_or(Rate());
@@ -26,13 +37,16 @@ void read_ports(ConfigurationTable& root, NodeConfiguration& configuration) {
     if (configuration.is_emulated) return;
 
     table.require_keys({"peer"});
-    std::optional<SocketAddress> listen = table.get_parsed("listen", SocketAddress::parse);
-    if (!listen) listen = configuration.listen;
+    std::optional<std::string> listen = read_address_text(table, "listen");
+    if (!listen) listen = shared_listen;
     if (!listen) table.reject_key("listen", "this key is required, here or at the top level");
-    const std::optional<SocketAddress> peer = read_peer_address(table, listen);
+    const std::optional<std::string> peer = read_address_text(table, "peer");
     if (!listen || !peer) return;
-    configuration.port_addresses.push_back({*listen, *peer});
-    if (*listen == *peer) table.reject_key("peer", "this is the port's own address; give the other node's");
+    const PortEndpoints& endpoints = configuration.port_endpoints.emplace_back(PortEndpoints{*listen, *peer});
+    if (endpoints.is_numeric()) {
+      if (const auto addresses = endpoints.resolve_addresses(); !addresses)
+        table.reject_key("peer", addresses.error().message);
+    }
     if (!used_addresses.emplace(*listen, *peer).second) {
       table.reject_key("peer", "an earlier port has the same listen and peer addresses; change one of them");
     }
@@ -47,7 +61,7 @@ void read_api(ConfigurationTable& root, NodeConfiguration& configuration) {
   root.read_table("api", [&](ConfigurationTable& table) {
     api.socket_path = table.get_path("socket").value_or(api.socket_path);
     api.allows_group = table.get_bool("allow_group").value_or(false);
-    api.metrics_address = table.get_parsed("metrics_listen", SocketAddress::parse);
+    api.metrics_address = read_address_text(table, "metrics_listen");
   });
   if (api.socket_path.size() > kMaxSocketPathBytes) {
     root.reject_key("api", fmt::format("the socket path {} exceeds {} bytes; set a shorter api.socket", api.socket_path,
@@ -63,12 +77,6 @@ void read_store(ConfigurationTable& table, StoreSettings& store) {
   store.lease_duration = table.get_duration("lease_hours", 1h, 0.01, 100'000);
 }
 
-/// Both paths must be canonical.
-bool is_nested(const fs::path& first, const fs::path& second) {
-  const auto [first_end, second_end] = std::mismatch(first.begin(), first.end(), second.begin(), second.end());
-  return first_end == first.end() || second_end == second.end();
-}
-
 void read_watch(ConfigurationTable& table, NodeConfiguration& configuration) {
   table.require_keys({"directory", "tenant"});
   WatchSettings watch{.tenant = table.get_string("tenant").value_or("")};
@@ -80,18 +88,15 @@ void read_watch(ConfigurationTable& table, NodeConfiguration& configuration) {
   watch.rescan_interval = table.get_duration("rescan_s", 1s, 1, 86'400).value_or(watch.rescan_interval);
   watch.ignore_patterns = table.get_strings("ignore").value_or(watch.ignore_patterns);
 
-  const std::string directory = table.get_path("directory").value_or("");
-  std::error_code error;
-  watch.directory = fs::canonical(directory, error);
-  if (error || !fs::is_directory(watch.directory, error)) {
-    table.reject_key("directory", fmt::format("{} is not an accessible directory; create it", directory));
-  }
+  watch.directory = table.get_path("directory").value_or("");
   // A watcher must never send, or remove, the node's own files.
   std::vector<fs::path> other_paths{configuration.state_directory, configuration.credential_files.private_key,
                                     configuration.path};
   for (const WatchSettings& other : configuration.watches) other_paths.emplace_back(other.directory);
+  const fs::path directory = resolve_links(watch.directory);
   for (const fs::path& other_path : other_paths) {
-    if (is_nested(watch.directory, fs::weakly_canonical(other_path, error))) {
+    const fs::path resolved = resolve_links(other_path);
+    if (is_within_directory(directory, resolved) || is_within_directory(resolved, directory)) {
       table.reject_key("directory", fmt::format("it overlaps {}; use a separate directory", other_path.string()));
     }
   }
@@ -101,7 +106,8 @@ void read_watch(ConfigurationTable& table, NodeConfiguration& configuration) {
 void read_root(ConfigurationTable& root, NodeConfiguration& configuration, Emulation* emulation) {
   root.require_keys({"state_directory", "keys"});
   configuration.state_directory = root.get_path("state_directory").value_or("");
-  configuration.listen = root.get_parsed("listen", SocketAddress::parse);
+  configuration.state_mount_point = root.get_path("state_mount_point");
+  configuration.startup_values = root.list_values({"time_origin", "transmit_start", "contacts", "emulation"});
   configuration.time_origin = root.get_time("time_origin", WallTime()).value_or(WallTime());
   configuration.worker_thread_count = root.get_integer("worker_threads", 1, 256);
   UdpSettings& udp = configuration.udp;
@@ -120,8 +126,6 @@ void read_root(ConfigurationTable& root, NodeConfiguration& configuration, Emula
   });
 
   configuration.is_emulated = root.has_key("emulation");
-  if (configuration.is_emulated && emulation == nullptr)
-    root.reject_key("emulation", "this executable has no link emulation; run the node with crossflow");
   if (configuration.is_emulated) root.require_keys({"listen"});
   read_ports(root, configuration);
   read_node_settings(root, configuration.time_origin, configuration.node);
@@ -137,6 +141,11 @@ void read_root(ConfigurationTable& root, NodeConfiguration& configuration, Emula
     root.read_table("emulation", [&](ConfigurationTable& table) { emulation->read_settings(table, configuration); });
 }
 
+tl::unexpected<Error> make_key_error(const NodeConfiguration& configuration, std::string_view key,
+                                     std::string_view problem) {
+  return make_error(ErrorCode::InvalidArgument, "{}: {}: {}", configuration.path.string(), key, problem);
+}
+
 }  // namespace
 
 std::optional<SocketAddress> read_peer_address(ConfigurationTable& table, const std::optional<SocketAddress>& listen) {
@@ -149,24 +158,56 @@ Result<NodeConfiguration> load_node_configuration(const fs::path& path, Emulatio
   NodeConfiguration configuration{.path = path};
   RETURN_IF_ERROR(ConfigurationTable::read_file(
       path, [&](ConfigurationTable& root) { read_root(root, configuration, emulation); }));
+  // A certificate that was replaced under the same path also needs a restart.
+  const CredentialFiles& files = configuration.credential_files;
+  for (const auto& [key, file] :
+       {std::pair("keys.certificate", files.certificate), std::pair("keys.ca_certificate", files.ca_certificate)}) {
+    if (std::error_code error; fs::is_regular_file(file, error))
+      configuration.startup_values[key] += read_text_file(file).value_or("");
+  }
   return configuration;
 }
 
+Result<> check_configured_resources(const NodeConfiguration& configuration) {
+  for (std::size_t index = 0; index < configuration.port_endpoints.size(); ++index) {
+    if (const auto addresses = configuration.port_endpoints[index].resolve_addresses(); !addresses)
+      return make_key_error(configuration, fmt::format("ports[{}]", index), addresses.error().message);
+  }
+  if (configuration.api.metrics_address) {
+    if (const auto address = SocketAddress::parse(*configuration.api.metrics_address); !address)
+      return make_key_error(configuration, "api.metrics_listen", address.error().message);
+  }
+  for (const WatchSettings& watch : configuration.watches) {
+    if (std::error_code error; !fs::is_directory(watch.directory, error))
+      return make_key_error(configuration, "watch.directory",
+                            watch.directory + " is not an accessible directory; create it");
+  }
+  return {};
+}
+
+std::vector<std::string> list_restart_keys(const NodeConfiguration& running, const NodeConfiguration& changed) {
+  std::map<std::string, std::string> differences;
+  std::ranges::set_symmetric_difference(running.startup_values, changed.startup_values,
+                                        std::inserter(differences, differences.end()));
+  std::vector<std::string> keys;
+  keys.reserve(differences.size());
+  for (const auto& [key, value] : differences) keys.push_back(key);
+  return keys;
+}
+
 Result<std::unique_ptr<Credentials>> load_node_credentials(const NodeConfiguration& configuration) {
-  const auto make_key_error = [&](std::string_view key, std::string_view problem) {
-    return make_error(ErrorCode::InvalidArgument, "{}: {}: {}", configuration.path.string(), key, problem);
-  };
   Result<std::unique_ptr<Credentials>> credentials = load_credentials(configuration.credential_files);
-  if (!credentials) return make_key_error("keys", credentials.error().message);
+  if (!credentials) return make_key_error(configuration, "keys", credentials.error().message);
   const Role role = (*credentials)->get_identity().role;
   const std::string wrong_role = fmt::format("the certificate has the role {}; remove this section", to_string(role));
   const bool has_store = !configuration.store.locations.empty();
   if (role == Role::Ground && !has_store) {
-    return make_key_error("store",
+    return make_key_error(configuration, "store",
                           R"(a ground node needs a delivery store; add [store] with locations = ["DIRECTORY"])");
   }
-  if (role != Role::Ground && has_store) return make_key_error("store", wrong_role);
-  if (role != Role::Satellite && !configuration.watches.empty()) return make_key_error("watch", wrong_role);
+  if (role != Role::Ground && has_store) return make_key_error(configuration, "store", wrong_role);
+  if (role != Role::Satellite && !configuration.watches.empty())
+    return make_key_error(configuration, "watch", wrong_role);
   return credentials;
 }
 

@@ -1,6 +1,8 @@
 // A node's configuration file (docs/configuration.md).
 #pragma once
 
+#include <map>
+
 #include "crypto/x509_credentials.hpp"
 #include "daemon/runtime/log.hpp"
 #include "daemon/udp/udp_network.hpp"
@@ -15,7 +17,7 @@ class Emulation;
 struct ApiSettings {
   std::string socket_path;
   bool allows_group = false;
-  std::optional<SocketAddress> metrics_address;
+  std::optional<std::string> metrics_address;
 };
 
 struct StoreSettings {
@@ -27,11 +29,12 @@ struct StoreSettings {
 struct NodeConfiguration {
   std::filesystem::path path;
   std::string state_directory;
+  std::optional<std::string> state_mount_point;
   CredentialFiles credential_files;
   NodeSettings node;
   WallTime time_origin;
-  std::optional<SocketAddress> listen;
-  std::vector<PortAddresses> port_addresses;  ///< Empty if `is_emulated`.
+  std::optional<SocketAddress> listen;        ///< Set only if `is_emulated`.
+  std::vector<PortEndpoints> port_endpoints;  ///< Empty if `is_emulated`.
   bool is_emulated = false;
   UdpSettings udp;
   std::optional<std::size_t> worker_thread_count;
@@ -39,11 +42,19 @@ struct NodeConfiguration {
   ApiSettings api;
   LogSettings log;
   std::vector<WatchSettings> watches;
+  /// The values that a running node cannot change, by key.
+  std::map<std::string, std::string> startup_values;
 };
 
 /// Passes an [emulation] section to `emulation`, and rejects the section if that is null. Each error names the file and
 /// the key.
 Result<NodeConfiguration> load_node_configuration(const std::filesystem::path& path, Emulation* emulation);
+
+/// Checks what a running node waits for instead: that each host name resolves and each watched directory exists.
+Result<> check_configured_resources(const NodeConfiguration& configuration);
+
+/// Returns the keys of the `startup_values` that differ.
+std::vector<std::string> list_restart_keys(const NodeConfiguration& running, const NodeConfiguration& changed);
 
 /// Reads the key "peer" as an address of the family of `listen`.
 std::optional<SocketAddress> read_peer_address(ConfigurationTable& table, const std::optional<SocketAddress>& listen);

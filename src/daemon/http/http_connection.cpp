@@ -1,6 +1,7 @@
 // The only file that includes Boost.Beast, which compiles slowly.
 #include "daemon/http/http_connection.hpp"
 
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <boost/beast/core/flat_buffer.hpp>
@@ -155,9 +156,14 @@ HttpResponse make_header_error_response(const beast::error_code& error) {
 
 }  // namespace
 
-void serve_http_connection(int descriptor, const HttpRouter& router, Duration timeout) {
+void serve_http_connection(int descriptor, const HttpRouter& router, const Result<ApiCaller>& caller,
+                           Duration timeout) {
   SocketStream stream(descriptor);
   stream.set_timeout(timeout);
+  if (!caller) {
+    stream.write_text(format_response(make_error_response(caller.error()), /*keep_alive=*/false, /*has_body=*/true));
+    return stream.linger_before_close();
+  }
   beast::flat_buffer buffer(kReadBufferBytes);
   buffer.reserve(kReadBufferBytes);  // Beast reads no more than the capacity at a time.
   for (bool keep_alive = true; keep_alive;) {
@@ -168,11 +174,18 @@ void serve_http_connection(int descriptor, const HttpRouter& router, Duration ti
       break;
     }
     HttpRequest request = reader.get_request();
+    request.caller = *caller;
+    request.is_abandoned = [descriptor] { return has_peer_closed(descriptor); };
     const HttpResponse response = router.handle_request(request);
     keep_alive = reader.finish_request();
     if (!stream.write_text(format_response(response, keep_alive, request.method != "HEAD"))) return;
   }
   stream.linger_before_close();
+}
+
+bool has_peer_closed(int descriptor) {
+  pollfd entry{descriptor, 0, 0};  // POLLHUP and POLLERR are always reported.
+  return poll(&entry, 1, 0) > 0;
 }
 
 void refuse_http_connection(int descriptor, std::string reason) {

@@ -5,8 +5,11 @@
 
 namespace crossflow {
 
-/// Serves requests until the peer closes the connection, sends a malformed request or is silent for `timeout`.
-void serve_http_connection(int descriptor, const HttpRouter& router, Duration timeout);
+/// Serves requests until the peer closes the connection, sends a malformed request or is silent for `timeout`. If
+/// `caller` is an error, sends that as the only response.
+void serve_http_connection(int descriptor, const HttpRouter& router, const Result<ApiCaller>& caller, Duration timeout);
+/// Returns false for a peer that has only ended its own output, because that still reads the response.
+bool has_peer_closed(int descriptor);
 /// Sends status 503 on a new connection, without reading a request. Does not block.
 void refuse_http_connection(int descriptor, std::string reason);
 

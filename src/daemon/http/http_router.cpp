@@ -78,6 +78,10 @@ HttpResponse HttpRouter::handle_request(HttpRequest& request) const {
     if (!arguments) continue;
     allowed_methods.push_back(route.method);
     if (route.method != request.method) continue;
+    if (!route.admits_tenants && !request.caller.is_operator) {
+      return make_error_response(
+          {ErrorCode::Unauthenticated, fmt::format("{} {} is for operators only", route.method, route.path)});
+    }
     request.path_arguments = std::move(*arguments);
     if (const Result<> parsed = parse_query(query, route, request); !parsed) return make_error_response(parsed.error());
     Result<HttpResponse> response = route.handler(request);

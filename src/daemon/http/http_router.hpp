@@ -9,6 +9,7 @@
 
 #include "base/content_reader.hpp"
 #include "base/time.hpp"
+#include "daemon/http/api_caller.hpp"
 
 namespace crossflow {
 
@@ -19,6 +20,9 @@ struct HttpRequest {
   /// The first read answers "Expect: 100-continue", so a handler that does not read refuses before the body is sent.
   ContentReader& body;
   bool is_chunked = false;
+  ApiCaller caller;
+  /// Returns true once the client has closed the connection, so that a handler need not wait any longer.
+  std::function<bool()> is_abandoned;
 
   // The router sets these, without percent-encoding.
   std::vector<std::string> path_arguments;
@@ -44,6 +48,8 @@ struct HttpRoute {
   std::vector<std::string> parameters;
   /// Runs on the connection's thread, concurrently with other requests, and may block.
   std::function<Result<HttpResponse>(const HttpRequest&)> handler;
+  /// If set, the handler limits the caller to its tenants. Otherwise, only operators reach the handler.
+  bool admits_tenants = false;
 };
 
 class HttpRouter {

@@ -5,10 +5,21 @@
 #include <sys/stat.h>
 #include <sys/un.h>
 
+#include <algorithm>
+
 #include "daemon/http/http_connection.hpp"
 #include "daemon/runtime/log.hpp"
+#include "daemon/runtime/resource_limits.hpp"
 
 namespace crossflow {
+namespace {
+
+/// A user keeps this many connections when address space is short, so that an operator can still inspect the node.
+constexpr std::size_t kMinUserConnections = 4;
+/// Bounds a user's threads, including those whose client has left and that have not noticed it yet.
+constexpr std::size_t kMaxThreadsPerConnection = 4;
+
+}  // namespace
 
 Result<FileDescriptor> listen_on_unix_socket(const std::string& path, mode_t mode) {
   sockaddr_un address{.sun_family = AF_UNIX};
@@ -17,12 +28,11 @@ Result<FileDescriptor> listen_on_unix_socket(const std::string& path, mode_t mod
   const auto* generic_address = reinterpret_cast<const sockaddr*>(&address);
 
   if (struct stat status{}; lstat(path.c_str(), &status) == 0) {
-    if (!S_ISSOCK(status.st_mode))
-      return make_error(ErrorCode::Conflict, "api.socket {} exists and is not a socket", path);
+    if (!S_ISSOCK(status.st_mode)) return make_error(ErrorCode::Io, "api.socket {} exists and is not a socket", path);
     const FileDescriptor probe(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-    if (connect(probe.get(), generic_address, sizeof(address)) == 0 || errno != ECONNREFUSED) {
-      return make_error(ErrorCode::Conflict, "another process or user has api.socket {}", path);
-    }
+    if (connect(probe.get(), generic_address, sizeof(address)) == 0 || errno == EAGAIN)
+      return make_error(ErrorCode::Conflict, "another process listens on api.socket {}", path);
+    if (errno != ECONNREFUSED) return make_errno_error(ErrorCode::Io, "cannot replace api.socket {}", path);
     unlink(path.c_str());
   }
   // Nobody can connect before listen(), so the mode is never too wide.
@@ -44,10 +54,11 @@ Result<FileDescriptor> listen_on_tcp(const SocketAddress& address) {
   return listener;
 }
 
-HttpServer::HttpServer(FileDescriptor listener, HttpRouter router, HttpLimits limits)
+HttpServer::HttpServer(FileDescriptor listener, HttpRouter router, HttpLimits limits, Authenticator authenticator)
     : listener_(std::move(listener)),
       router_(std::move(router)),
       limits_(limits),
+      authenticator_(std::move(authenticator)),
       accept_thread_([this](const std::stop_token& stop_token) { accept_connections(stop_token); }) {}
 
 HttpServer::~HttpServer() {
@@ -76,14 +87,25 @@ void HttpServer::accept_connections(const std::stop_token& stop_token) {
   }
 }
 
+Result<> HttpServer::check_capacity(uid_t user_id) const {
+  const auto thread_count = static_cast<std::size_t>(std::ranges::count(connections_, user_id, &Connection::user_id));
+  if (thread_count >= kMinUserConnections && !has_spare_address_space())
+    return make_error(ErrorCode::Unavailable, "the node is near its limit on address space (RLIMIT_AS)");
+  if (thread_count < limits_.max_connections) return {};
+  const auto open_count = static_cast<std::size_t>(std::ranges::count_if(connections_, [&](const Connection& other) {
+    return other.user_id == user_id && !has_peer_closed(other.descriptor.get());
+  }));
+  if (open_count < limits_.max_connections && thread_count < kMaxThreadsPerConnection * limits_.max_connections)
+    return {};
+  return make_error(ErrorCode::Unavailable, "the node has its limit of {} connections", limits_.max_connections);
+}
+
 void HttpServer::start_connection(FileDescriptor descriptor) {
   const std::scoped_lock lock(mutex_);
-  if (connections_.size() >= limits_.max_connections) {
-    refuse_http_connection(descriptor.get(),
-                           fmt::format("the node has its limit of {} connections", limits_.max_connections));
-    return;
-  }
-  const auto connection = connections_.insert(connections_.end(), {std::move(descriptor)});
+  const uid_t user_id = get_peer_user_id(descriptor.get());
+  if (const Result<> capacity = check_capacity(user_id); !capacity)
+    return refuse_http_connection(descriptor.get(), capacity.error().message);
+  const auto connection = connections_.insert(connections_.end(), {std::move(descriptor), user_id});
   try {
     connection->thread = std::jthread([this, connection] { serve_connection(connection); });
   } catch (const std::system_error& error) {
@@ -94,7 +116,10 @@ void HttpServer::start_connection(FileDescriptor descriptor) {
 }
 
 void HttpServer::serve_connection(std::list<Connection>::iterator connection) {
-  serve_http_connection(connection->descriptor.get(), router_, limits_.idle_timeout);
+  const int descriptor = connection->descriptor.get();
+  serve_http_connection(descriptor, router_,
+                        authenticator_ ? authenticator_(descriptor) : ApiCaller{.is_operator = true},
+                        limits_.idle_timeout);
   std::jthread previous_thread;  // Joined after the lock is released.
   const std::scoped_lock lock(mutex_);
   previous_thread = std::exchange(finished_thread_, std::move(connection->thread));

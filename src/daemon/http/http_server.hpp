@@ -13,7 +13,7 @@
 namespace crossflow {
 
 struct HttpLimits {
-  std::size_t max_connections;  ///< Further connections get status 503.
+  std::size_t max_connections;  ///< For each Unix user, or for all TCP peers. Further ones get status 503.
   Duration idle_timeout;
 };
 
@@ -23,23 +23,29 @@ Result<FileDescriptor> listen_on_tcp(const SocketAddress& address);
 
 class HttpServer {
  public:
-  HttpServer(FileDescriptor listener, HttpRouter router, HttpLimits limits);
+  using Authenticator = std::function<Result<ApiCaller>(int descriptor)>;
+
+  /// Without an `authenticator`, every peer may use every route of `router`.
+  HttpServer(FileDescriptor listener, HttpRouter router, HttpLimits limits, Authenticator authenticator = nullptr);
   /// Ends each upload in progress with an error, and waits for the handlers to return.
   ~HttpServer();
 
  private:
   struct Connection {
     FileDescriptor descriptor;
+    uid_t user_id;
     std::jthread thread;
   };
 
   void accept_connections(const std::stop_token& stop_token);
+  [[nodiscard]] Result<> check_capacity(uid_t user_id) const;
   void start_connection(FileDescriptor descriptor);
   void serve_connection(std::list<Connection>::iterator connection);
 
   FileDescriptor listener_;
   HttpRouter router_;
   HttpLimits limits_;
+  Authenticator authenticator_;
   std::condition_variable has_finished_;
   std::mutex mutex_;  // Guards the next two members.
   std::list<Connection> connections_;

@@ -1,62 +1,57 @@
 #include "daemon/process/daemon.hpp"
 
-#include <sys/resource.h>
-#include <sys/stat.h>
+#include <fmt/format.h>
 
 #include "api/api_json.hpp"
 #include "api/node_report.hpp"
 #include "crypto/secure_random.hpp"
 #include "daemon/configuration/configuration.hpp"
-#include "daemon/http/http_server.hpp"
+#include "daemon/process/api_servers.hpp"
 #include "daemon/process/change_logger.hpp"
 #include "daemon/process/fleet_routes.hpp"
 #include "daemon/process/metrics.hpp"
+#include "daemon/process/state_directory.hpp"
 #include "daemon/runtime/clock.hpp"
 #include "daemon/runtime/event_loop.hpp"
+#include "daemon/runtime/periodic_thread.hpp"
 #include "daemon/runtime/process_statistics.hpp"
+#include "daemon/runtime/resource_limits.hpp"
 #include "daemon/runtime/signals.hpp"
 #include "daemon/runtime/worker_pool.hpp"
+#include "daemon/udp/port_connector.hpp"
+#include "fleet_documents/fleet_agent.hpp"
 #include "node/common/node.hpp"
 
 namespace crossflow {
 namespace {
 
-constexpr HttpLimits kApiLimits{.max_connections = 256, .idle_timeout = 10min};
-constexpr HttpLimits kMetricsLimits{.max_connections = 16, .idle_timeout = 10s};
 /// The most jobs that run for one delivery store, so a store that hangs cannot occupy the threads of another.
 constexpr std::size_t kWorkerCountPerStore = 18;
 constexpr std::size_t kOtherWorkerCount = 4;
+constexpr Duration kComponentCheckInterval = 1s;
 
-/// Creates a private directory if none exists, and returns its lock.
-Result<std::unique_ptr<File>> lock_state_directory(const std::string& directory) {
-  FileSystem& file_system = get_posix_file_system();
-  ASSIGN_OR_RETURN(const bool exists, file_system.has_path(directory));
-  if (!exists) {
-    RETURN_IF_ERROR(create_directories(file_system, directory));
-    if (chmod(directory.c_str(), S_IRWXU) != 0)
-      return make_errno_error(ErrorCode::Io, "cannot set the mode of {}", directory);
-  }
-  Result<std::unique_ptr<File>> lock = file_system.open_file(directory + "/node.lock", OpenMode::Lock);
-  if (!lock && lock.error().code == ErrorCode::Conflict) {
-    return make_error(ErrorCode::Conflict, "another node is running with state_directory {}", directory);
-  }
-  return lock;
-}
-
-/// Each upload holds two descriptors, and the usual soft limit is 1,024.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
+/// Removes what concerns the tenants that `caller` may not act for.
+void restrict_report(NodeReport& report, const ApiCaller& caller) {
+  if (caller.is_operator) return;
+  const auto is_hidden = [&](const std::string& tenant) { return !caller.authorize_tenant(tenant); };
+  std::erase_if(report.tenants, is_hidden);
+  std::erase_if(report.watches, [&](const WatchReport& watch) { return is_hidden(watch.tenant); });
+  std::erase_if(report.node.flows, [&](const FlowStatistics& flow) { return is_hidden(flow.tenant); });
+  std::erase_if(report.node.spool.tenant_bytes, [&](const auto& entry) { return is_hidden(entry.first); });
+  // A message can name another tenant's file.
+  for (ComponentFault& fault : report.node.faults) fault.message = "the cause is shown to operators only";
 }
 
 class Daemon {
  public:
-  Daemon(const NodeConfiguration& configuration, Credentials& credentials, const DaemonComponents& components)
+  /// A reload updates `configuration`. A stop signal sets `is_stopping`.
+  Daemon(NodeConfiguration& configuration, Credentials& credentials, const DaemonComponents& components,
+         StateDirectory& state_directory, std::atomic<bool>& is_stopping)
       : configuration_(configuration),
         credentials_(credentials),
         components_(components),
+        state_directory_(state_directory),
+        is_stopping_(is_stopping),
         workers_(configuration.worker_thread_count.value_or(
                      std::max(kOtherWorkerCount, kWorkerCountPerStore * configuration.store.locations.size())),
                  tasks_) {}
@@ -65,22 +60,28 @@ class Daemon {
   ~Daemon() {
     tasks_.close();
     if (role_) role_->close();
-    if (api_server_) unlink(configuration_.api.socket_path.c_str());
     workers_.stop();
   }
 
+  /// Returns after a stop signal, or when the state directory has changed.
   Result<> run() {
-    ASSIGN_OR_RETURN(network_, configuration_.is_emulated
-                                   ? components_.emulation->open_network(configuration_)
-                                   : open_udp_network(configuration_.port_addresses, configuration_.udp));
+    RETURN_IF_ERROR(open_network());
     const RoleFactory& open_role = components_.role_factories.at(credentials_.get_identity().role);
     ASSIGN_OR_RETURN(role_, open_role({configuration_, environment_, tasks_}));
-    if (!role_) return {};
+    if (!role_) {
+      is_stopping_ = true;
+      return {};
+    }
     node_ = &role_->get_node();
     loop_.emplace(*node_, *network_, tasks_, configuration_.node.poll_interval, environment_.wall_clock);
     RETURN_IF_ERROR(start_servers());
-    signal_listener_.emplace([this] { tasks_.post_task([this](TimePoint /*now*/) { loop_->stop(); }); },
-                             [this] { std::ignore = reload_configuration(); });
+    faults_.record_result("state_directory", state_directory_.get_status());
+    component_checker_ = start_periodic_thread(kComponentCheckInterval, [this] { return check_components(); });
+    const auto stop_daemon = [this] {
+      is_stopping_ = true;
+      stop_loop();
+    };
+    signal_listener_.emplace(stop_daemon, [this] { std::ignore = reload_configuration(); });
 
     const NodeIdentity& identity = credentials_.get_identity();
     log_event(LogLevel::Info, "node_started",
@@ -93,35 +94,69 @@ class Daemon {
       role_->finish_step();
       change_logger.log_changes([this] { return get_statistics(); }, now);
     });
-    log_event(LogLevel::Info, "node_stopping");
+    log_event(LogLevel::Info, is_stopping_ ? "node_stopping" : "state_directory_changed");
     return {};
   }
 
  private:
-  Result<> start_servers() {
-    HttpRouter router;
-    router.add_route({"GET", "/metrics", {}, [this](const HttpRequest&) {
-                        return get_report().map([](const NodeReport& report) {
-                          return HttpResponse{.body = format_metrics(report), .content_type = kMetricsContentType};
-                        });
-                      }});
-    const ApiSettings& settings = configuration_.api;
-    if (settings.metrics_address) {
-      ASSIGN_OR_RETURN(FileDescriptor listener, listen_on_tcp(*settings.metrics_address));
-      metrics_server_.emplace(std::move(listener), router, kMetricsLimits);
+  void stop_loop() {
+    tasks_.post_task([this](TimePoint /*now*/) { loop_->stop(); });
+  }
+
+  Result<> open_network() {
+    if (configuration_.is_emulated) {
+      ASSIGN_OR_RETURN(network_, components_.emulation->open_network(configuration_));
+      return {};
     }
-    add_private_routes(router);
-    ASSIGN_OR_RETURN(FileDescriptor listener,
-                     listen_on_unix_socket(settings.socket_path, settings.allows_group ? 0660 : 0600));
-    api_server_.emplace(std::move(listener), std::move(router), kApiLimits);
+    std::unique_ptr<UdpNetwork> network = make_udp_network(configuration_.port_endpoints, configuration_.udp);
+    port_connector_.emplace(configuration_.port_endpoints, *network, tasks_, faults_);
+    network_ = std::move(network);
     return {};
   }
 
+  /// Fails only if another process has the API socket, because this node's clients would then send files to that one.
+  Result<> start_servers() {
+    HttpRouter metrics_router;
+    metrics_router.add_route({"GET", "/metrics", {}, [this](const HttpRequest&) {
+                                return get_report().map([](const NodeReport& report) {
+                                  return HttpResponse{.body = format_metrics(report),
+                                                      .content_type = kMetricsContentType};
+                                });
+                              }});
+    HttpRouter api_router = metrics_router;
+    add_private_routes(api_router);
+    const ApiSettings& settings = configuration_.api;
+    const bool admits_tenants = credentials_.get_identity().role == Role::Satellite &&
+                                !is_within_directory(settings.socket_path, configuration_.state_directory);
+    servers_.emplace(settings, admits_tenants, std::move(api_router), std::move(metrics_router));
+    if (settings.metrics_address && SocketAddress::is_numeric(*settings.metrics_address).value_or(false))
+      faults_.record_result("metrics", servers_->start_metrics_server());
+    const Result<> result = servers_->start_api_server();
+    return !result && result.error().code == ErrorCode::Conflict ? result : Result<>();
+  }
+
+  /// Retries the components that have failed, and may block. Returns false once the node must load its state again.
+  bool check_components() {
+    if (state_directory_.refresh_lock()) {
+      stop_loop();
+      return false;
+    }
+    faults_.record_result("state_directory", state_directory_.get_status());
+    faults_.record_result("api", servers_->start_api_server());
+    faults_.record_result("metrics", servers_->start_metrics_server());
+    faults_.record_result("log", check_log_output());
+    tasks_.post_task([](TimePoint /*now*/) {});  // An idle node logs its faults after this task.
+    return true;
+  }
+
   void add_private_routes(HttpRouter& router) {
-    router.add_route({"GET", "/v1/node", {}, [this](const HttpRequest&) {
-                        return get_report().map(
-                            [](const NodeReport& report) { return HttpResponse{.body = encode_json(report)}; });
-                      }});
+    const auto describe_node = [this](const HttpRequest& request) {
+      return get_report().map([&](NodeReport report) {
+        restrict_report(report, request.caller);
+        return HttpResponse{.body = encode_json(report)};
+      });
+    };
+    router.add_route({.method = "GET", .path = "/v1/node", .handler = describe_node, .admits_tenants = true});
     router.add_route({"POST", "/v1/reload", {}, [this](const HttpRequest&) {
                         return reload_configuration().map([] { return HttpResponse{.body = "{}\n"}; });
                       }});
@@ -132,6 +167,7 @@ class Daemon {
   [[nodiscard]] NodeStatistics get_statistics() const {
     NodeStatistics statistics = node_->get_statistics();
     role_->add_faults(statistics.faults);
+    faults_.add_faults(statistics.faults);
     return statistics;
   }
 
@@ -142,10 +178,13 @@ class Daemon {
       report.node = get_statistics();
       report.loop = loop_->get_statistics();
       report.network = network_->get_counters();
+      for (const auto& [tenant, policy] : node_->get_fleet_agent().get_effective_policy())
+        report.tenants.push_back(tenant);
       return std::move(report);
     });
   }
 
+  /// A failure remains a fault until the next reload, because the file no longer describes the running node.
   Result<> reload_configuration() {
     const std::scoped_lock lock(reload_mutex_);
     Result<> result = load_node_configuration(configuration_.path, components_.emulation)
@@ -155,42 +194,66 @@ class Daemon {
     } else {
       log_event(LogLevel::Error, "reload_failed", {{"error", result.error().message}});
     }
+    faults_.record_result("configuration", result);
     return result;
   }
 
-  Result<> apply_configuration(NodeConfiguration changed) {
+  Result<> apply_configuration(const NodeConfiguration& changed) {
     if (changed.node.ports.size() != configuration_.node.ports.size() ||
         changed.is_emulated != configuration_.is_emulated) {
       return make_error(ErrorCode::InvalidArgument, "{}: the ports have changed; restart the node",
                         changed.path.string());
     }
-    return tasks_.await_result<void>([&](TimePoint now) {
-      node_->set_configured_contacts(std::move(changed.node.contacts), now);
+    RETURN_IF_ERROR(tasks_.await_result<void>([&](TimePoint now) {
+      configuration_.node.contacts = changed.node.contacts;
+      configuration_.node.transmit_start = changed.node.transmit_start;
+      node_->set_configured_contacts(changed.node.contacts, now);
       role_->apply_configuration(changed);
       if (changed.is_emulated) components_.emulation->apply_settings();
       return Result<>();
-    });
+    }));
+    const std::vector<std::string> keys = list_restart_keys(configuration_, changed);
+    if (keys.empty()) return {};
+    return make_error(ErrorCode::Conflict, "{}: restart the node to apply {}; all other keys are in effect",
+                      changed.path.string(), fmt::join(keys, ", "));
   }
 
-  const NodeConfiguration& configuration_;
+  NodeConfiguration& configuration_;
   Credentials& credentials_;
   const DaemonComponents& components_;
+  StateDirectory& state_directory_;
+  std::atomic<bool>& is_stopping_;
   const TimePoint start_time_ = TimePoint::clock::now();
   std::mutex reload_mutex_;
+  FaultTable faults_;
 
   TaskQueue tasks_;
   WorkerPool workers_;
   const NodeEnvironment environment_{
-      credentials_,       workers_,         get_posix_file_system(), configuration_.state_directory,
+      credentials_,       workers_,         get_posix_file_system(), state_directory_.get_access_path(),
       draw_secure_seed(), read_wall_clock()};
   std::unique_ptr<Network> network_;
+  std::optional<PortConnector> port_connector_;
   std::unique_ptr<RoleService> role_;
   Node* node_ = nullptr;
   std::optional<EventLoop> loop_;
-  std::optional<HttpServer> metrics_server_;
-  std::optional<HttpServer> api_server_;
+  std::optional<ApiServers> servers_;
+  std::jthread component_checker_;
   std::optional<SignalListener> signal_listener_;
 };
+
+/// Builds the node anew whenever its state directory changes, so that it never mixes the state of two directories.
+Result<> run_until_stop_signal(NodeConfiguration& configuration, Credentials& credentials,
+                               const DaemonComponents& components) {
+  std::vector<std::string> mount_points = list_required_mount_points("/etc/fstab", configuration.state_directory);
+  if (configuration.state_mount_point) mount_points = {*configuration.state_mount_point};
+  StateDirectory state_directory(configuration.state_directory, std::move(mount_points));
+  if (const Result<>& status = state_directory.get_status(); !status && status.error().code == ErrorCode::Conflict)
+    return status;
+  for (std::atomic<bool> is_stopping = false; !is_stopping;)
+    RETURN_IF_ERROR(Daemon(configuration, credentials, components, state_directory, is_stopping).run());
+  return {};
+}
 
 Result<std::unique_ptr<Credentials>> load_supported_credentials(const NodeConfiguration& configuration,
                                                                 const DaemonComponents& components) {
@@ -207,14 +270,15 @@ Result<std::unique_ptr<Credentials>> load_supported_credentials(const NodeConfig
 
 Result<> run_daemon(const std::filesystem::path& configuration_path, const DaemonComponents& components) {
   block_control_signals();
-  raise_descriptor_limit();
-  ASSIGN_OR_RETURN(const NodeConfiguration configuration,
-                   load_node_configuration(configuration_path, components.emulation));
+  adapt_to_resource_limits();
+  ASSIGN_OR_RETURN(NodeConfiguration configuration, load_node_configuration(configuration_path, components.emulation));
   configure_log(configuration.log);
   ASSIGN_OR_RETURN(const std::unique_ptr<Credentials> credentials,
                    load_supported_credentials(configuration, components));
-  ASSIGN_OR_RETURN(const std::unique_ptr<File> lock, lock_state_directory(configuration.state_directory));
-  return Daemon(configuration, *credentials, components).run();
+  start_log_thread();
+  Result<> result = run_until_stop_signal(configuration, *credentials, components);
+  flush_log();
+  return result;
 }
 
 Result<std::string> check_daemon_configuration(const std::filesystem::path& configuration_path,
@@ -223,6 +287,7 @@ Result<std::string> check_daemon_configuration(const std::filesystem::path& conf
                    load_node_configuration(configuration_path, components.emulation));
   ASSIGN_OR_RETURN(const std::unique_ptr<Credentials> credentials,
                    load_supported_credentials(configuration, components));
+  RETURN_IF_ERROR(check_configured_resources(configuration));
   const NodeIdentity& identity = credentials->get_identity();
   return fmt::format("{} is valid: {} {}, ports: {}, tenants: {}, API socket: {}", configuration_path.string(),
                      to_string(identity.role), identity.name, configuration.node.ports.size(),

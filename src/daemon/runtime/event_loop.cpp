@@ -32,6 +32,7 @@ void EventLoop::run(const TaskQueue::Task& after_poll) {
     update_wall_clock(step_start);
     const bool has_run_tasks = tasks_.run_tasks(step_start);
     if (is_stopping_) return;
+    if (has_run_tasks) descriptors_ = network_.get_descriptors();
     datagram_count = 0;
     network_.receive_datagrams(wall_clock_, handler);
     if (datagram_count >= kBusyDatagramCount) busy_until = round_up(step_start + 1ns);

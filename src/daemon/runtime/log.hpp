@@ -34,6 +34,14 @@ struct LogField {
 /// Call it before other threads start.
 void configure_log(const LogSettings& settings);
 
+/// Moves the writes to a thread of their own, so that a stalled reader of standard error cannot block log_event().
+/// Lines beyond a bounded queue are dropped, and the next line has their number in the field "dropped". Call it once.
+void start_log_thread();
+/// Waits up to a second for the queued lines to be written.
+void flush_log();
+/// Fails while the log's thread is blocked, or if its last write failed.
+Result<> check_log_output();
+
 /// Thread-safe. Each `event` name may write a burst of 20 lines, then one a second. The next line that it writes has
 /// the number of omitted lines in the field "suppressed".
 void log_event(LogLevel level, std::string_view event, std::initializer_list<LogField> fields = {});

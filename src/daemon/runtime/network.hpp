@@ -18,7 +18,7 @@ class Network {
 
   virtual ~Network() = default;
 
-  /// Returns the descriptors that become readable when receive_datagrams() has work. They never change.
+  /// Returns the descriptors that become readable when receive_datagrams() has work. Only a task can change them.
   [[nodiscard]] virtual std::vector<int> get_descriptors() const = 0;
   /// Returns the time at which receive_datagrams() has work even if no descriptor is readable.
   [[nodiscard]] virtual OptionalTime get_wake_time() const = 0;

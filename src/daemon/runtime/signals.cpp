@@ -32,8 +32,10 @@ bool wait_for_stop_signal(std::chrono::seconds timeout) {
 SignalListener::SignalListener(std::function<void()> on_stop, std::function<void()> on_reload)
     : thread_([stop = std::move(on_stop), reload = std::move(on_reload)](const std::stop_token& stop_token) {
         pthread_setname_np(pthread_self(), "signals");
-        for (int number = 0; sigwait(&kControlSignals, &number) == 0 && !stop_token.stop_requested();) {
-          number == SIGHUP ? reload() : stop();
+        for (int number = 0; sigwait(&kControlSignals, &number) == 0;) {
+          if (number != SIGHUP) stop();
+          if (stop_token.stop_requested()) return;
+          if (number == SIGHUP) reload();
         }
       }) {}
 

@@ -5,10 +5,14 @@
 #include <charconv>
 
 namespace crossflow {
+namespace {
 
-Result<SocketAddress> SocketAddress::parse(std::string_view text) { return parse_for_family(text, AF_UNSPEC); }
+struct HostAndPort {
+  std::string host;
+  std::string port;
+};
 
-Result<SocketAddress> SocketAddress::parse_for_family(std::string_view text, int family) {
+Result<HostAndPort> split_address(std::string_view text) {
   const std::size_t separator = text.rfind(':');
   std::string_view host = text.substr(0, separator);
   const std::string_view port_text = separator == std::string_view::npos ? "" : text.substr(separator + 1);
@@ -21,17 +25,35 @@ Result<SocketAddress> SocketAddress::parse_for_family(std::string_view text, int
     return make_error(ErrorCode::InvalidArgument,
                       "\"{}\" is not an address; write HOST:PORT or [IPV6]:PORT with a port from 1 to 65535", text);
   }
+  return HostAndPort{std::string(host), std::string(port_text)};
+}
 
-  const addrinfo hints{.ai_flags = AI_NUMERICSERV | AI_V4MAPPED, .ai_family = family, .ai_socktype = SOCK_DGRAM};
+Result<SocketAddress> resolve_address(const HostAndPort& parts, int family, int flags) {
+  const addrinfo hints{
+      .ai_flags = flags | AI_NUMERICSERV | AI_V4MAPPED, .ai_family = family, .ai_socktype = SOCK_DGRAM};
   addrinfo* results = nullptr;
-  if (const int code = getaddrinfo(std::string(host).c_str(), std::string(port_text).c_str(), &hints, &results)) {
-    return make_error(ErrorCode::InvalidArgument, "cannot resolve \"{}\"{}: {}", host,
+  if (const int code = getaddrinfo(parts.host.c_str(), parts.port.c_str(), &hints, &results)) {
+    return make_error(ErrorCode::InvalidArgument, "cannot resolve \"{}\"{}: {}", parts.host,
                       family == AF_INET ? " for an IPv4 listen address" : "", gai_strerror(code));
   }
   SocketAddress address;
   std::memcpy(&address.storage, results->ai_addr, std::min<std::size_t>(results->ai_addrlen, sizeof(address.storage)));
   freeaddrinfo(results);
   return address;
+}
+
+}  // namespace
+
+Result<SocketAddress> SocketAddress::parse(std::string_view text) { return parse_for_family(text, AF_UNSPEC); }
+
+Result<SocketAddress> SocketAddress::parse_for_family(std::string_view text, int family) {
+  ASSIGN_OR_RETURN(const HostAndPort parts, split_address(text));
+  return resolve_address(parts, family, /*flags=*/0);
+}
+
+Result<bool> SocketAddress::is_numeric(std::string_view text) {
+  ASSIGN_OR_RETURN(const HostAndPort parts, split_address(text));
+  return resolve_address(parts, AF_UNSPEC, AI_NUMERICHOST).has_value();
 }
 
 std::string to_string(const SocketAddress& address) {

@@ -17,6 +17,8 @@ struct SocketAddress {
   static Result<SocketAddress> parse(std::string_view text);
   /// As parse(), for use with a socket of `family`. For AF_INET6, an IPv4 address becomes a mapped address.
   static Result<SocketAddress> parse_for_family(std::string_view text, int family);
+  /// Checks only the syntax of `text`, and returns whether its host is an IP address, which parse() never blocks on.
+  static Result<bool> is_numeric(std::string_view text);
 
   [[nodiscard]] int get_family() const { return storage.sin6_family; }
   [[nodiscard]] const sockaddr* data() const { return reinterpret_cast<const sockaddr*>(&storage); }

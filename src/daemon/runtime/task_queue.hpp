@@ -44,6 +44,8 @@ class TaskQueue {
     return await_callback<Value>([&function](auto finish, TimePoint now) { finish(function(now)); });
   }
 
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
+
   // Only the owner calls the rest.
 
   /// Returns true if any task ran.

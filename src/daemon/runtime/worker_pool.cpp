@@ -2,20 +2,31 @@
 
 #include <pthread.h>
 
+#include "daemon/runtime/log.hpp"
+
 namespace crossflow {
 
 WorkerPool::WorkerPool(std::size_t max_thread_count, TaskQueue& completions)
-    : max_thread_count_(max_thread_count), completions_(completions) {}
+    : max_thread_count_(max_thread_count), completions_(completions) {
+  threads_.emplace_back([this] { run_jobs(); });
+}
 
 void WorkerPool::submit_job(std::unique_ptr<Job> job) {
   {
     const std::scoped_lock lock(mutex_);
     if (is_stopping_) return;
     jobs_.push_back(std::move(job));
-    if (jobs_.size() > idle_count_ && threads_.size() < max_thread_count_)
-      threads_.emplace_back([this] { run_jobs(); });
+    if (jobs_.size() > idle_count_ && threads_.size() < max_thread_count_) add_thread();
   }
   has_work_.notify_one();
+}
+
+void WorkerPool::add_thread() {
+  try {
+    threads_.emplace_back([this] { run_jobs(); });
+  } catch (const std::system_error& error) {
+    log_event(LogLevel::Warning, "thread_start_failed", {{"threads", threads_.size()}, {"error", error.what()}});
+  }
 }
 
 void WorkerPool::stop() {

@@ -12,7 +12,8 @@ namespace crossflow {
 
 class WorkerPool final : public Executor {
  public:
-  /// Jobs complete on the thread that owns `completions`.
+  /// Jobs complete on the thread that owns `completions`. One thread starts at once, so that jobs still run if
+  /// the process can later create no other.
   WorkerPool(std::size_t max_thread_count, TaskQueue& completions);
   ~WorkerPool() override { stop(); }
 
@@ -21,6 +22,7 @@ class WorkerPool final : public Executor {
   void stop();
 
  private:
+  void add_thread();
   void run_jobs();
 
   std::size_t max_thread_count_;

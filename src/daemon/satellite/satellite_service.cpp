@@ -1,5 +1,7 @@
 #include "daemon/satellite/satellite_service.hpp"
 
+#include <sys/stat.h>
+
 #include <atomic>
 
 #include "api/node_report.hpp"
@@ -51,6 +53,9 @@ class SatelliteService final : public RoleService {
 }  // namespace
 
 Result<std::unique_ptr<RoleService>> open_satellite_service(const RoleEnvironment& environment) {
+  // The spool holds every tenant's files, and an operator may have created the state directory with any mode.
+  umask(S_IRWXG | S_IRWXO);
+  chmod(get_spool_directory(environment.node.state_directory).c_str(), S_IRWXU);
   ASSIGN_OR_RETURN(std::unique_ptr<SatelliteNode> node,
                    SatelliteNode::open(environment.configuration.node, environment.node, TimePoint::clock::now()));
   auto service = std::make_unique<SatelliteService>(std::move(node), environment.tasks);

@@ -10,6 +10,8 @@ namespace crossflow {
 namespace {
 
 constexpr int kStatusCreated = 201;
+/// How soon a long poll ends after its client has left.
+constexpr Duration kAbandonCheckInterval = 1s;
 
 template <typename Value>
 Result<HttpResponse> make_response(const Result<Value>& result) {
@@ -32,10 +34,16 @@ Result<Number> get_number_parameter(const HttpRequest& request, std::string_view
   return make_error(ErrorCode::InvalidArgument, "{} is \"{}\"; expected a number from 0 to {}", name, *text, maximum);
 }
 
-Result<TimePoint> get_poll_deadline(const HttpRequest& request) {
+/// Repeats `wait_until` until it returns true, the request's timeout passes or the client leaves.
+Result<> run_long_poll(const HttpRequest& request, const std::function<Result<bool>(TimePoint deadline)>& wait_until) {
   ASSIGN_OR_RETURN(const double seconds,
                    get_number_parameter(request, "timeout_s", 0.0, to_seconds(kMaxLongPollTimeout)));
-  return TimePoint::clock::now() + from_seconds(seconds);
+  const TimePoint deadline = TimePoint::clock::now() + from_seconds(seconds);
+  while (true) {
+    ASSIGN_OR_RETURN(const bool is_done,
+                     wait_until(std::min(deadline, TimePoint::clock::now() + kAbandonCheckInterval)));
+    if (is_done || TimePoint::clock::now() >= deadline || request.is_abandoned()) return {};
+  }
 }
 
 TransferKey get_key(const HttpRequest& request) { return {request.path_arguments[0], request.path_arguments[1]}; }
@@ -60,6 +68,25 @@ Result<HttpResponse> submit_file(TransferService& service, const HttpRequest& re
   return response;
 }
 
+/// Fills `page` from the tenants that `caller` may act for, one tenant at a time.
+Result<std::vector<TransferReport>> list_visible_transfers(TransferService& service, const ApiCaller& caller,
+                                                           const TransferFilter& filter, TransferPage page) {
+  if (caller.is_operator || filter.tenant) return service.list_transfers(filter, page);
+  std::vector<TransferReport> reports;
+  while (page.max_count > 0) {
+    ASSIGN_OR_RETURN(const auto next, service.list_transfers(filter, {.after = page.after, .max_count = 1}));
+    if (next.empty()) break;
+    const std::string& tenant = next.front().status.key.tenant;
+    if (caller.authorize_tenant(tenant)) {
+      ASSIGN_OR_RETURN(auto added, service.list_transfers({.tenant = tenant, .state = filter.state}, page));
+      page.max_count -= added.size();
+      std::ranges::move(added, std::back_inserter(reports));
+    }
+    page.after = TransferKey{tenant, kLastFileId};
+  }
+  return reports;
+}
+
 Result<HttpResponse> list_transfers(TransferService& service, const HttpRequest& request) {
   TransferFilter filter{.tenant = request.find_parameter("tenant")};
   if (const std::optional<std::string> state = request.find_parameter("state")) {
@@ -73,12 +100,16 @@ Result<HttpResponse> list_transfers(TransferService& service, const HttpRequest&
       return make_error(ErrorCode::InvalidArgument, "after is \"{}\"; expected TENANT/FILE_ID", *after);
     page.after = TransferKey{after->substr(0, separator), after->substr(separator + 1)};
   }
-  return make_response(service.list_transfers(filter, page));
+  return make_response(list_visible_transfers(service, request.caller, filter, page));
 }
 
 Result<HttpResponse> get_transfer(TransferService& service, const HttpRequest& request) {
-  ASSIGN_OR_RETURN(const TimePoint deadline, get_poll_deadline(request));
-  return make_response(service.wait_for_transfer(get_key(request), deadline));
+  TransferReport report;
+  RETURN_IF_ERROR(run_long_poll(request, [&](TimePoint deadline) -> Result<bool> {
+    ASSIGN_OR_RETURN(report, service.wait_for_transfer(get_key(request), deadline));
+    return is_final(report.status.state);
+  }));
+  return HttpResponse{.body = encode_json(report)};
 }
 
 Result<HttpResponse> read_content(TransferService& service, const HttpRequest& request) {
@@ -98,8 +129,14 @@ Result<HttpResponse> set_priority(TransferService& service, const HttpRequest& r
 }
 
 Result<HttpResponse> poll_events(TransferService& service, const HttpRequest& request) {
-  ASSIGN_OR_RETURN(const TimePoint deadline, get_poll_deadline(request));
-  return make_response(service.get_events().wait_for_events(request.find_parameter("cursor").value_or(""), deadline));
+  EventPage page{.cursor = request.find_parameter("cursor").value_or("")};
+  RETURN_IF_ERROR(run_long_poll(request, [&](TimePoint deadline) -> Result<bool> {
+    ASSIGN_OR_RETURN(page, service.get_events().wait_for_events(page.cursor, deadline));
+    std::erase_if(page.events,
+                  [&](const TransferStatus& status) { return !request.caller.authorize_tenant(status.key.tenant); });
+    return page.has_gap || !page.events.empty();
+  }));
+  return HttpResponse{.body = encode_json(page)};
 }
 
 using TransferHandler = std::function<Result<HttpResponse>(TransferService&, const HttpRequest&)>;
@@ -129,9 +166,13 @@ void add_transfer_routes(HttpRouter& router, TransferService* service, const std
     const auto checked_handler = [service, handler](const HttpRequest& request) -> Result<HttpResponse> {
       if (service == nullptr)
         return make_error(ErrorCode::InvalidArgument, "this node has no transfers, because it is not a satellite");
+      // A route names its tenant in the path or in the query, or else its handler filters the response.
+      if (!request.path_arguments.empty()) RETURN_IF_ERROR(request.caller.authorize_tenant(request.path_arguments[0]));
+      if (const auto tenant = request.find_parameter("tenant"))
+        RETURN_IF_ERROR(request.caller.authorize_tenant(*tenant));
       return handler(*service, request);
     };
-    router.add_route({method, path, std::move(parameters), checked_handler});
+    router.add_route({method, path, std::move(parameters), checked_handler, /*admits_tenants=*/true});
   };
   add_route("POST", "/v1/transfers", {"tenant", "file_id", "name", "priority", std::string(kMetadataParameterPrefix)},
             make_submit_handler(on_refusal));

@@ -17,17 +17,29 @@ std::size_t choose_slot_count(std::span<const ReceivedBatch> batches) {
   return kReceiveCallBytes / batch_bytes;
 }
 
-class UdpNetwork final : public Network, private DatagramSink {
+class SocketNetwork final : public UdpNetwork, private DatagramSink {
  public:
-  Result<> add_port(const PortAddresses& addresses, const UdpSettings& settings) {
+  SocketNetwork(std::span<const PortEndpoints> ports, const UdpSettings& settings) : settings_(settings) {
+    std::map<std::string, std::size_t> port_counts;
+    for (const PortEndpoints& port : ports) ++port_counts[port.listen];
+    for (const PortEndpoints& port : ports) ports_.push_back({.shares_socket = port_counts[port.listen] > 1});
+  }
+
+  Result<> connect_port(PortIndex port, const PortAddresses& addresses) override {
     auto entry = listeners_.find(addresses.listen);
     if (entry == listeners_.end()) {
-      ASSIGN_OR_RETURN(UdpSocket socket, UdpSocket::open(addresses.listen, settings, counters_));
+      ASSIGN_OR_RETURN(UdpSocket socket, UdpSocket::open(addresses.listen, settings_, counters_));
       socket.enable_timestamps();
       entry = listeners_.emplace(addresses.listen, Listener{std::move(socket)}).first;
     }
-    entry->second.ports.emplace(addresses.peer, static_cast<PortIndex>(ports_.size()));
-    ports_.push_back({&entry->second.socket, addresses.peer});
+    Listener& listener = entry->second;
+    if (const auto [other, is_new] = listener.ports.emplace(addresses.peer, port); !is_new) {
+      return make_error(ErrorCode::Conflict, "port {} has the same listen address and the same peer {}", other->second,
+                        to_string(addresses.peer));
+    }
+    listener.accepts_any_sender = listener.ports.size() == 1 && !ports_[port].shares_socket;
+    ports_[port].socket = &listener.socket;
+    ports_[port].peer = addresses.peer;
     return {};
   }
 
@@ -65,15 +77,22 @@ class UdpNetwork final : public Network, private DatagramSink {
     UdpSocket socket;
     std::map<SocketAddress, PortIndex> ports;
     std::size_t slot_count = std::tuple_size_v<ReceiveSlots>;  ///< For the next receive call.
+    bool accepts_any_sender = false;
   };
   struct Port {
-    UdpSocket* socket;
+    UdpSocket* socket = nullptr;  ///< Null until the port is connected.
     SocketAddress peer;
+    bool shares_socket = false;
   };
 
   MutableByteView append_datagram(PortIndex port, std::size_t size, std::size_t /*omitted_bytes*/) override {
     ++counters_.sent_datagrams;
     counters_.sent_bytes += size;
+    if (ports_[port].socket == nullptr) {
+      ++counters_.failed_datagrams;
+      discarded_datagram_.resize(size);
+      return discarded_datagram_;
+    }
     return ports_[port].socket->append_datagram(ports_[port].peer, size);
   }
 
@@ -81,7 +100,7 @@ class UdpNetwork final : public Network, private DatagramSink {
                      const DatagramHandler& handler) {
     if (batch.total_bytes == 0) return;
     const std::size_t datagram_count = (batch.total_bytes + batch.datagram_bytes - 1) / batch.datagram_bytes;
-    const auto port = listener.ports.size() == 1 ? listener.ports.begin() : listener.ports.find(batch.sender);
+    const auto port = listener.accepts_any_sender ? listener.ports.begin() : listener.ports.find(batch.sender);
     if (port == listener.ports.end()) {
       counters_.ignored_datagrams += datagram_count;
       log_event(LogLevel::Warning, "unknown_sender", {{"address", to_string(batch.sender)}});
@@ -96,7 +115,9 @@ class UdpNetwork final : public Network, private DatagramSink {
     }
   }
 
+  UdpSettings settings_;
   NetworkCounters counters_;
+  Bytes discarded_datagram_;
   std::map<SocketAddress, Listener> listeners_;
   std::vector<Port> ports_;
   ReceiveSlots slots_;
@@ -104,10 +125,21 @@ class UdpNetwork final : public Network, private DatagramSink {
 
 }  // namespace
 
-Result<std::unique_ptr<Network>> open_udp_network(std::span<const PortAddresses> ports, const UdpSettings& settings) {
-  auto network = std::make_unique<UdpNetwork>();
-  for (const PortAddresses& addresses : ports) RETURN_IF_ERROR(network->add_port(addresses, settings));
-  return network;
+bool PortEndpoints::is_numeric() const {
+  return SocketAddress::is_numeric(listen).value_or(false) && SocketAddress::is_numeric(peer).value_or(false);
+}
+
+Result<PortAddresses> PortEndpoints::resolve_addresses() const {
+  PortAddresses addresses;
+  ASSIGN_OR_RETURN(addresses.listen, SocketAddress::parse(listen));
+  ASSIGN_OR_RETURN(addresses.peer, SocketAddress::parse_for_family(peer, addresses.listen.get_family()));
+  if (addresses.listen == addresses.peer)
+    return make_error(ErrorCode::InvalidArgument, "{} is the port's own address; give the other node's", peer);
+  return addresses;
+}
+
+std::unique_ptr<UdpNetwork> make_udp_network(std::span<const PortEndpoints> ports, const UdpSettings& settings) {
+  return std::make_unique<SocketNetwork>(ports, settings);
 }
 
 }  // namespace crossflow

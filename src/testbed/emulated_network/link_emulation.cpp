@@ -59,7 +59,7 @@ class ConfiguredEmulation final : public LinkEmulation {
 
   Result<std::unique_ptr<Network>> open_network(const NodeConfiguration& configuration) override {
     ASSIGN_OR_RETURN(std::unique_ptr<EmulatedNetwork> network,
-                     EmulatedNetwork::open(*configuration.listen, configuration.udp, std::move(links_)));
+                     EmulatedNetwork::open(*configuration.listen, configuration.udp, links_));
     network_ = network.get();
     return network;
   }
@@ -69,7 +69,7 @@ class ConfiguredEmulation final : public LinkEmulation {
     return open_decode_log(*decode_log_path_);
   }
 
-  void apply_settings() override { network_->set_links(std::move(links_)); }
+  void apply_settings() override { network_->set_links(links_); }
 
  private:
   std::optional<std::string> decode_log_path_;

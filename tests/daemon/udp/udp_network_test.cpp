@@ -13,7 +13,8 @@ TEST(UdpNetworkTest, DeliversDatagramsInOrderWhileTheBatchSizeChanges) {
   address.storage.sin6_port = 0;
   NetworkCounters counters;
   UdpSocket sender = UdpSocket::open(address, {}, counters).value();
-  const std::unique_ptr<Network> network = open_udp_network(std::array{PortAddresses{address, address}}, {}).value();
+  const std::unique_ptr<UdpNetwork> network = make_udp_network(std::array{PortEndpoints()}, {});
+  ASSERT_TRUE(network->connect_port(0, {address, address}));
   pollfd input{network->get_descriptors()[0], POLLIN, 0};
   socklen_t size = sizeof(address.storage);
   getsockname(input.fd, reinterpret_cast<sockaddr*>(&address.storage), &size);

@@ -25,7 +25,9 @@ std::string exchange_bytes(std::string_view input, const HttpRouter& router, Tas
   const FileDescriptor client(descriptors[0]);
   send(client.get(), input.data(), input.size(), MSG_DONTWAIT);
   shutdown(client.get(), SHUT_WR);
-  const std::jthread server([&] { serve_http_connection(FileDescriptor(descriptors[1]).get(), router, 60s); });
+  const std::jthread server([&] {
+    serve_http_connection(FileDescriptor(descriptors[1]).get(), router, ApiCaller{.is_operator = true}, 60s);
+  });
 
   std::string output;
   while (true) {

@@ -1,0 +1,28 @@
+// Who sent a request, according to the kernel's credentials of the Unix socket's peer (docs/api.md).
+#pragma once
+
+#include <sys/types.h>
+
+#include <set>
+#include <string>
+
+#include "base/error.hpp"
+
+namespace crossflow {
+
+struct ApiCaller {
+  bool is_operator = false;  ///< An operator may use every route, for every tenant.
+  std::set<std::string> group_names;
+
+  /// Fails with Unauthenticated unless the caller may act for `tenant`.
+  [[nodiscard]] Result<> authorize_tenant(std::string_view tenant) const;
+};
+
+/// Returns -1 for a TCP socket.
+uid_t get_peer_user_id(int descriptor);
+
+/// The operators are root, this process's user and, if `allows_group`, the members of its group. Fails with
+/// Unauthenticated for a peer that is neither an operator nor in a tenant's group. May block on the user database.
+Result<ApiCaller> identify_caller(int descriptor, bool allows_group);
+
+}  // namespace crossflow

@@ -1,0 +1,89 @@
+#include "daemon/process/state_directory.hpp"
+
+#include <mntent.h>
+
+#include "base/posix.hpp"
+#include "daemon/runtime/log.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr const char* kLockFileName = "/node.lock";
+
+/// Compares devices, because a service sandbox adds bind mounts that a mount table would count as the volume.
+bool has_mounted_volume(const std::string& mount_point) {
+  const std::optional<FileIdentity> root = find_file_identity(mount_point);
+  const std::optional<FileIdentity> parent = find_file_identity(resolve_links(mount_point).parent_path());
+  return root && parent && (root->device != parent->device || *root == *parent);
+}
+
+}  // namespace
+
+std::vector<std::string> list_required_mount_points(const std::string& table_path, const std::string& directory) {
+  std::vector<std::string> mount_points;
+  FILE* table = setmntent(table_path.c_str(), "re");
+  if (table == nullptr) return mount_points;
+  mntent entry{};
+  for (char buffer[8192]; getmntent_r(table, &entry, buffer, sizeof(buffer)) != nullptr;) {
+    const auto has_option = [&](const char* option) { return hasmntopt(&entry, option) != nullptr; };
+    if (entry.mnt_dir[0] != '/' || has_option("bind") || has_option("rbind")) continue;
+    if (is_within_directory(resolve_links(directory), resolve_links(entry.mnt_dir)))
+      mount_points.emplace_back(entry.mnt_dir);
+  }
+  endmntent(table);
+  return mount_points;
+}
+
+StateDirectory::StateDirectory(std::string path, std::vector<std::string> mount_points)
+    : path_(std::move(path)), mount_points_(std::move(mount_points)) {
+  refresh_lock();
+}
+
+bool StateDirectory::refresh_lock() {
+  if (lock_ && find_file_identity(path_) == locked_identity_) return false;
+  const bool had_lock = std::exchange(lock_, nullptr) != nullptr;
+  const Result<> volume_status = check_volume();
+  status_ = volume_status ? acquire_lock() : volume_status;
+  const bool is_accessible = volume_status && (status_ || status_.error().code != ErrorCode::Conflict);
+  return std::exchange(is_accessible_, is_accessible) != is_accessible || had_lock || lock_;
+}
+
+std::string StateDirectory::get_access_path() const {
+  return is_accessible_ ? path_ : "/dev/null/unavailable-state_directory";
+}
+
+Result<> StateDirectory::check_volume() const {
+  for (const std::string& mount_point : mount_points_) {
+    if (!has_mounted_volume(mount_point)) {
+      return make_error(ErrorCode::Unavailable,
+                        "no volume is mounted at {}, which /etc/fstab or state_mount_point requires for {}",
+                        mount_point, path_);
+    }
+  }
+  if (locked_identity_ && !find_file_identity(path_ + kLockFileName)) {
+    return make_error(ErrorCode::Unavailable,
+                      "{} was removed or unmounted; restore it, or restart the node to begin with empty state", path_);
+  }
+  return {};
+}
+
+Result<> StateDirectory::acquire_lock() {
+  FileSystem& file_system = get_posix_file_system();
+  if (!find_file_identity(path_)) {
+    RETURN_IF_ERROR(create_directories(file_system, path_));
+    if (chmod(path_.c_str(), S_IRWXU) != 0) return make_errno_error(ErrorCode::Io, "cannot set the mode of {}", path_);
+  }
+  const bool is_new = !find_file_identity(path_ + kLockFileName);
+  Result<std::unique_ptr<File>> lock = file_system.open_file(path_ + kLockFileName, OpenMode::Lock);
+  if (!lock && lock.error().code == ErrorCode::Conflict)
+    return make_error(ErrorCode::Conflict, "another node is running with state_directory {}", path_);
+  ASSIGN_OR_RETURN(lock_, std::move(lock));
+  locked_identity_ = find_file_identity(path_);
+  if (is_new) {
+    log_event(LogLevel::Warning, "state_directory_created",
+              {{"directory", path_}, {"fix", "if this node has run before, mount its volume before files are sent"}});
+  }
+  return {};
+}
+
+}  // namespace crossflow

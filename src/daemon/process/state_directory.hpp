@@ -1,0 +1,36 @@
+// Locks a node's state directory, and notices when its volume appears, disappears or is replaced.
+#pragma once
+
+#include "api/file_identity.hpp"
+#include "storage/file_system/file_system.hpp"
+
+namespace crossflow {
+
+/// Returns the mount points that the file `table_path`, in the format of fstab(5), lists at or above `directory`.
+std::vector<std::string> list_required_mount_points(const std::string& table_path, const std::string& directory);
+
+class StateDirectory {
+ public:
+  /// The directory is used only while a volume is mounted at each of `mount_points`.
+  StateDirectory(std::string path, std::vector<std::string> mount_points);
+
+  /// Checks the lock, and tries to acquire a missing one. Returns true if the node must load its state again.
+  bool refresh_lock();
+  /// Succeeds while the lock is held. Conflict means that another node holds it.
+  [[nodiscard]] const Result<>& get_status() const { return status_; }
+  /// While writes would reach the wrong volume or another node's state, returns a path at which every operation fails.
+  [[nodiscard]] std::string get_access_path() const;
+
+ private:
+  Result<> check_volume() const;
+  Result<> acquire_lock();
+
+  std::string path_;
+  std::vector<std::string> mount_points_;
+  std::unique_ptr<File> lock_;
+  std::optional<FileIdentity> locked_identity_;  // Of the directory that was locked last.
+  Result<> status_;
+  bool is_accessible_ = false;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,31 @@
+// Connects each port as soon as its addresses resolve and can be bound. The other ports work meanwhile.
+#pragma once
+
+#include <map>
+#include <thread>
+
+#include "daemon/runtime/fault_table.hpp"
+#include "daemon/runtime/task_queue.hpp"
+#include "daemon/udp/udp_network.hpp"
+
+namespace crossflow {
+
+class PortConnector {
+ public:
+  /// Construct it on the thread that owns `network` and `tasks`, and close `tasks` before destroying it. Ports with
+  /// numeric addresses are tried at once. Host names are resolved on another thread, because a resolver can block.
+  PortConnector(std::span<const PortEndpoints> ports, UdpNetwork& network, TaskQueue& tasks, FaultTable& faults);
+
+ private:
+  /// Returns true if the port is connected.
+  bool record_attempt(PortIndex port, const Result<>& result);
+  Result<> connect_from_other_thread(PortIndex port, const PortEndpoints& endpoints);
+
+  UdpNetwork& network_;
+  TaskQueue& tasks_;
+  FaultTable& faults_;
+  std::map<PortIndex, PortEndpoints> unconnected_ports_;
+  std::jthread thread_;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,1 @@
+crossflow_add_module(tenant_access crossflow_crypto)
