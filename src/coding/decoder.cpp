@@ -34,7 +34,13 @@ std::optional<std::size_t> Decoder::add_original(std::size_t index) {
   if ((original_mask_ & make_bit(index)) != 0) return std::nullopt;
   CoefficientRow unit_row{};
   unit_row[index] = 1;
-  return add_mixture(unit_row);
+  const std::optional<std::size_t> slot = add_mixture(unit_row);
+  if (!slot) return std::nullopt;
+  // Exchanges the two slots. Otherwise each later original would displace the next, and all would need solving.
+  solutions_.erase(solutions_.begin() + std::popcount(occupied_mask_ & ~original_mask_ & (make_bit(index) - 1)));
+  for (CoefficientRow& solution : solutions_) std::swap(solution[index], solution[*slot]);
+  original_mask_ |= make_bit(index);
+  return slot;
 }
 
 // One step of the exchange method (Gauss-Jordan elimination in place): the packet takes the role of one unknown.
@@ -84,7 +90,7 @@ void Decoder::solve_symbols(SymbolOutputs slots, std::size_t symbol_bytes) {
       std::memcpy(slots[get_lowest_index(mask)] + offset, *output++, byte_count);
     }
   }
-  solutions_.clear();
+  solutions_ = std::vector<CoefficientRow>();
   original_mask_ = slot_mask_;
 }
 

@@ -10,14 +10,15 @@
 namespace crossflow {
 
 /// Tracks coefficients only. The caller owns one buffer slot for each symbol: an add function returns the empty slot in
-/// which the caller must store that packet's bytes, or nullopt if the packet does not raise the rank. A caller without
-/// payload ignores the slot and never calls solve_symbols(). Originals alone cost no allocation and no arithmetic.
+/// which the caller must store that packet's bytes, or nullopt if the packet does not raise the rank. A caller that
+/// needs only the rank ignores the slot. Originals alone cost no allocation and no arithmetic.
 class Decoder {
  public:
   /// `symbol_count` is 1 to 64.
   explicit Decoder(std::size_t symbol_count, const FieldKernel& kernel = get_default_kernel());
 
-  /// `index` must be below symbol_count. The slot is `index` unless an earlier mixture occupies that slot.
+  /// `index` must be below symbol_count. An original always belongs in slot `index`. If the returned slot is another
+  /// one, the caller must first move the mixture that occupies slot `index` there.
   std::optional<std::size_t> add_original(std::size_t index);
   /// `coefficients` must be zero from symbol_count on.
   std::optional<std::size_t> add_mixture(const CoefficientRow& coefficients);

@@ -10,9 +10,6 @@ CoefficientRow make_coefficients(std::uint64_t seed, std::uint64_t row_index, st
 
 /// Sets outputs[i] to the mixture of `inputs` with make_coefficients(seed, first_row_index + i, inputs.size()).
 /// No output may overlap an input.
-///
-/// This is both the encoder and the recoder. A source passes the original symbols of a generation. A relay passes the
-/// rows that it holds, which may themselves be mixtures, and the next node solves for those rows with a Decoder.
 void encode_mixtures(std::uint64_t seed, std::uint64_t first_row_index, SymbolInputs inputs, SymbolOutputs outputs,
                      std::size_t symbol_bytes, const FieldKernel& kernel = get_default_kernel());
 

@@ -36,4 +36,10 @@ const FieldKernel* find_gfni_kernel();
 /// and gains nothing: set it only to measure what a processor without GFNI would reach (journal/coding-kernel.md).
 const FieldKernel& get_default_kernel();
 
+/// Calls FieldKernel::mix_symbols of the default kernel, unless `symbol_bytes` is 0.
+inline void mix_symbols(std::span<const CoefficientRow> rows, SymbolInputs inputs, SymbolOutputs outputs,
+                        std::size_t symbol_bytes) {
+  if (symbol_bytes > 0) get_default_kernel().mix_symbols(rows, inputs, outputs, symbol_bytes);
+}
+
 }  // namespace crossflow

@@ -68,7 +68,7 @@ SymbolBatch Forwarder::take_own_batch(std::size_t flow_index, std::size_t max_sy
   SymbolBatch batch = context_.source.take_batch(flow_index, max_symbol_count, std::max(deadline, now), now);
   batch.header.deadline = deadline;
   batch.header.is_express = is_express;
-  const ByteCount byte_count = batch.get_symbol_count() * context_.settings.symbol_bytes;
+  const ByteCount byte_count = batch.get_byte_count(context_.settings.symbol_bytes);
   flow_totals_[flow_index].sent_bytes += byte_count;
   if (is_express) flow_totals_[flow_index].express_bytes += byte_count;
   counters_.source_symbols += batch.get_symbol_count();

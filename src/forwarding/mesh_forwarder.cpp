@@ -19,7 +19,8 @@ MeshForwarder::MeshForwarder(const ForwardingContext& context, const RoutingPlan
       scheduler_(context.settings, context.egress, plan) {}
 
 void MeshForwarder::queue_batch(RelayedBatch entry) {
-  entry.has_looped = !entry.batch.header.is_express && loop_detector_.has_looped(entry.batch.header);
+  entry.has_looped =
+      !entry.batch.header.is_express && !entry.batch.has_mixtures() && loop_detector_.has_looped(entry.batch.header);
   Forwarder::queue_batch(std::move(entry));
 }
 
@@ -80,7 +81,7 @@ bool MeshForwarder::start_handoff(bool is_express, bool may_send_own_data, TimeP
   batch.header.deadline = slot->deadline;
   BatchHeader forwarded_header = batch.header;
   ++forwarded_header.hop_count;
-  if (!is_express) loop_detector_.record_forwarded(forwarded_header);
+  if (!is_express && !batch.has_mixtures()) loop_detector_.record_forwarded(forwarded_header);
   scheduler_.record_handoff(*slot, batch, now);
   send_batch(slot->port, std::move(batch), now);
   return true;

@@ -4,7 +4,7 @@
 
 #include "base/arithmetic.hpp"
 #include "base/prefetch.hpp"
-#include "coding/encoder.hpp"
+#include "link/handoff_mixture.hpp"
 
 namespace crossflow {
 namespace {
@@ -17,14 +17,24 @@ namespace {
   prefetch_bytes(reinterpret_cast<const std::uint8_t*>(batch.symbols.data()), std::span(batch.symbols).size_bytes());
 }
 
+/// A mixture of rows is itself a member of a basis. A mixture of mixtures stays in the basis of its inputs.
+MixtureName make_mixture_name(const SymbolBatch& batch, const DataHeader& header, const CoefficientRow& coefficients) {
+  if (batch.has_mixtures())
+    return {batch.mixtures.basis_seed, combine_vectors(coefficients, batch.mixtures.get_vectors())};
+  MixtureName name{get_basis_seed(header)};
+  name.vector[header.coding_index % kBasisSize] = 1;
+  return name;
+}
+
 }  // namespace
 
 HandoffSender::HandoffSender(const LinkSettings& settings, PacketSealer& sealer, LinkCounters& counters)
     : sealer_(sealer),
       counters_(counters),
+      scheme_(get_repair_scheme(settings.coding)),
+      report_request_(scheme_.get_report_request()),
       symbol_bytes_(settings.symbol_format.get_symbol_bytes()),
-      has_payload_(settings.symbol_format.has_payload),
-      coding_(settings.coding) {}
+      stored_bytes_(settings.symbol_format.get_stored_bytes()) {}
 
 std::size_t HandoffSender::get_credit_symbols() const {
   if (next_id_ - first_id_ >= kMaxOpenHandoffs) return 0;
@@ -34,75 +44,80 @@ std::size_t HandoffSender::get_credit_symbols() const {
 void HandoffSender::add_batch(SymbolBatch batch, const ProactiveRepair& proactive) {
   const std::size_t symbol_count = batch.get_symbol_count();
   CROSSFLOW_CHECK(symbol_count >= 1 && symbol_count <= get_credit_symbols());
-  CROSSFLOW_CHECK(batch.symbols.size() == (has_payload_ ? symbol_count : 0));
+  if (batch.symbols.empty()) batch.symbols.resize(symbol_count);
+  CROSSFLOW_CHECK(batch.symbols.size() == symbol_count && batch.symbols.front().size() == stored_bytes_);
   added_symbols_ += symbol_count;
   unconfirmed_symbols_ += symbol_count;
-  handoffs_.push_back({.batch = std::move(batch),
-                       .queued_originals = make_low_mask(symbol_count),
-                       .symbol_count = static_cast<std::uint8_t>(symbol_count)});
-  start_round(next_id_++, handoffs_.back(), symbol_count, proactive);
+  ++counters_.sent_handoffs;
+  counters_.relayed_mixtures += batch.mixtures.count;
+  Handoff& handoff = handoffs_.emplace_back();
+  handoff.unconfirmed_mask = make_low_mask(symbol_count);
+  handoff.symbol_count = static_cast<std::uint8_t>(symbol_count);
+  handoff.batch = std::move(batch);
+  start_round(next_id_++, handoff, symbol_count, proactive);
 }
 
-void HandoffSender::start_round(std::uint32_t id, Handoff& handoff, std::size_t deficit,
+void HandoffSender::start_round(std::uint64_t id, Handoff& handoff, std::size_t missing_rank,
                                 const ProactiveRepair& proactive) {
   const bool is_express = handoff.batch.header.is_express;
-  const std::size_t mixture_count =
-      coding_ == CodingMode::Recode ? proactive.get_mixture_count(deficit, is_express) : 0;
-  handoff.proactive_packets = static_cast<std::uint8_t>(mixture_count);
-  handoff.queued_packets = static_cast<std::uint8_t>(deficit + mixture_count);
-  queued_packets_ += handoff.queued_packets;
+  const Round round =
+      scheme_.select_round({handoff.symbol_count, missing_rank, handoff.unconfirmed_mask, is_express}, proactive);
+  const std::size_t packet_count = std::popcount(round.unmixed_mask) + round.mixture_count + round.proactive_count;
+  CROSSFLOW_CHECK(handoff.queued_packets == 0 && packet_count >= 1 && packet_count <= UINT8_MAX);
+  handoff.queued_mask = round.unmixed_mask;
+  handoff.proactive_packets = static_cast<std::uint8_t>(round.proactive_count);
+  handoff.queued_packets = static_cast<std::uint8_t>(packet_count);
+  queued_packets_ += packet_count;
   const QueueIndex first_round_queue = is_express ? kExpressQueue : kBulkQueue;
   send_queues_[handoff.is_repairing ? kRepairQueue : first_round_queue].push_back(id);
 }
 
-void HandoffSender::handle_feedback(const Feedback& feedback, std::uint32_t data_packet_count,
+void HandoffSender::handle_feedback(const Feedback& feedback, std::uint64_t data_packet_count,
                                     const ProactiveRepair& proactive) {
   const std::size_t lost_symbols =
-      coding_ == CodingMode::EndToEnd ? subtract_saturating(data_packet_count, feedback.unrepaired_symbols) : 0;
-  settled_symbols_ = std::min(feedback.released_symbols + lost_symbols, added_symbols_);
+      expects_reports() ? 0 : subtract_saturating(data_packet_count, feedback.unrepaired_symbols);
+  settled_symbols_ = std::min<std::size_t>(feedback.released_symbols + lost_symbols, added_symbols_);
   peer_limit_ = feedback.receive_limit;
-  if (coding_ == CodingMode::EndToEnd) return;
+  if (!expects_reports()) return;
   has_diverged_ |= feedback.first_handoff_id < first_id_;
   if (feedback.first_handoff_id < first_id_) return;
 
   HandoffReportReader reader(feedback.handoff_reports);
-  std::uint32_t id = first_id_;
+  std::uint64_t id = first_id_;
   for (auto handoff = handoffs_.begin(); handoff != handoffs_.end(); ++handoff, ++id) {
     const auto listed = id < feedback.first_handoff_id ? HandoffReport{.is_complete = true} : reader.read_report();
     if (!listed && feedback.is_truncated) break;
     if (handoff->is_confirmed) continue;
 
     const HandoffReport report = listed.value_or(HandoffReport{});
-    if (report.missing_mask != 0) handoff->confirmed_originals |= ~report.missing_mask;
-    const std::uint64_t missing_originals = make_low_mask(handoff->symbol_count) & ~handoff->confirmed_originals;
-    if (report.is_complete || report.rank >= handoff->symbol_count || missing_originals == 0) {
+    if (report.missing_mask != 0) handoff->unconfirmed_mask &= report.missing_mask;
+    if (report.is_complete || report.rank >= handoff->symbol_count || handoff->unconfirmed_mask == 0) {
       confirm_handoff(*handoff);
     } else if (handoff->queued_packets == 0 && handoff->last_packet_number <= feedback.highest_packet_number) {
-      std::size_t deficit = handoff->symbol_count - report.rank;
-      if (coding_ == CodingMode::None) {
-        handoff->queued_originals = missing_originals;
-        deficit = static_cast<std::size_t>(std::popcount(missing_originals));
-      }
       handoff->is_repairing = true;
-      start_round(id, *handoff, deficit, proactive);
+      start_round(id, *handoff, handoff->symbol_count - report.rank, proactive);
     }
   }
   remove_confirmed_handoffs();
 }
 
 void HandoffSender::confirm_handoff(Handoff& handoff) {
+  CROSSFLOW_CHECK(!handoff.is_confirmed && handoff.symbol_count <= unconfirmed_symbols_);
   handoff.is_confirmed = true;
-  handoff.batch = {};
+  handoff.batch.symbols = std::vector<Symbol>();
   queued_packets_ -= std::exchange(handoff.queued_packets, 0);
   unconfirmed_symbols_ -= handoff.symbol_count;
 }
 
 void HandoffSender::remove_confirmed_handoffs() {
   for (; !handoffs_.empty() && handoffs_.front().is_confirmed; ++first_id_) handoffs_.pop_front();
+  // Every symbol and every queued packet belongs to an open handoff.
+  CROSSFLOW_CHECK(handoffs_.size() == next_id_ - first_id_);
+  CROSSFLOW_CHECK(handoffs_.empty() ? unconfirmed_symbols_ == 0 && queued_packets_ == 0 : unconfirmed_symbols_ > 0);
 }
 
-void HandoffSender::send_packets(std::size_t packet_count, TimePoint now, DatagramSink& sink) {
-  DataHeader header{.coding = coding_};
+ByteCount HandoffSender::send_packets(std::size_t packet_count, TimePoint now, DatagramSink& sink) {
+  Burst burst{sink, now, {.report_request = report_request_}};
   for (auto& queue : send_queues_) {
     while (packet_count > 0 && !queue.empty()) {
       // A handoff can be confirmed while it is queued.
@@ -110,62 +125,68 @@ void HandoffSender::send_packets(std::size_t packet_count, TimePoint now, Datagr
       if (queue.front() >= first_id_) {
         Handoff& handoff = handoffs_[queue.front() - first_id_];
         const std::size_t round_count = std::min<std::size_t>(packet_count, handoff.queued_packets);
-        header.handoff_id = queue.front();
-        send_round_packets(handoff, header, round_count, now, sink);
+        burst.header.handoff_id = static_cast<std::uint32_t>(queue.front() % kHandoffIdModulus);
+        send_round_packets(handoff, round_count, burst);
         packet_count -= round_count;
         if (handoff.queued_packets > 0) break;
-        if (coding_ == CodingMode::EndToEnd) confirm_handoff(handoff);
+        if (!expects_reports()) confirm_handoff(handoff);
       }
       queue.pop_front();
     }
   }
-  if (coding_ == CodingMode::EndToEnd) remove_confirmed_handoffs();
+  CROSSFLOW_CHECK(packet_count == 0);
+  remove_confirmed_handoffs();
+  return burst.byte_count;
 }
 
-void HandoffSender::send_round_packets(Handoff& handoff, DataHeader& header, std::size_t packet_count, TimePoint now,
-                                       DatagramSink& sink) {
-  header.batch = handoff.batch.header;
-  header.is_mixture = false;
-  for (; packet_count > 0 && handoff.queued_originals != 0; --packet_count) {
-    header.coding_index = static_cast<std::uint16_t>(std::countr_zero(handoff.queued_originals));
-    handoff.queued_originals &= handoff.queued_originals - 1;
-    if (header.coding_index == 0) {
-      for (std::size_t index = 0; index < kPrefetchDistance; ++index) prefetch_row(handoff.batch, index);
-    }
-    prefetch_row(handoff.batch, header.coding_index + kPrefetchDistance);
-    send_symbol(handoff, header, has_payload_ ? handoff.batch.symbols[header.coding_index].data() : nullptr, now, sink);
+void HandoffSender::send_round_packets(Handoff& handoff, std::size_t packet_count, Burst& burst) {
+  const SymbolBatch& batch = handoff.batch;
+  DataHeader& header = burst.header;
+  header.batch = batch.header;
+  header.batch_mixture_count = batch.mixtures.count;
+  header.is_mixed = false;
+  for (; packet_count > 0 && handoff.queued_mask != 0; --packet_count) {
+    const auto index = static_cast<std::uint8_t>(std::countr_zero(handoff.queued_mask));
+    handoff.queued_mask &= handoff.queued_mask - 1;
+    for (std::size_t ahead = index == 0 ? 0 : kPrefetchDistance; ahead <= kPrefetchDistance; ++ahead)
+      prefetch_row(batch, index + ahead);
+    header.coding_index = index;
+    if (batch.has_mixtures()) header.mixture = {batch.mixtures.basis_seed, batch.mixtures.vectors[index]};
+    send_symbol(handoff, batch.symbols[index], burst);
   }
-  header.is_mixture = true;
+  header.is_mixed = true;
+  header.batch.padding_bytes = 0;
   while (packet_count > 0) {
-    const std::size_t group_size = std::min(packet_count, kMixtureGroupSize);
-    send_mixtures(handoff, header, group_size, now, sink);
+    const std::size_t group_size = std::min(packet_count, mixture_buffers_.size());
+    send_mixtures(handoff, group_size, burst);
     packet_count -= group_size;
   }
 }
 
-void HandoffSender::send_mixtures(Handoff& handoff, DataHeader& header, std::size_t packet_count, TimePoint now,
-                                  DatagramSink& sink) {
-  std::array<std::uint8_t*, kMixtureGroupSize> outputs{};
-  if (has_payload_) {
-    std::array<const std::uint8_t*, kMaxGenerationSymbols> inputs;
-    std::ranges::transform(handoff.batch.symbols, inputs.begin(), &Symbol::data);
-    for (std::size_t index = 0; index < packet_count; ++index) {
-      if (!mixture_buffers_[index]) mixture_buffers_[index] = Symbol(symbol_bytes_);
-      outputs[index] = mixture_buffers_[index].data();
-    }
-    encode_mixtures(header.handoff_id, handoff.next_mixture_index, {inputs.data(), handoff.symbol_count},
-                    {outputs.data(), packet_count}, symbol_bytes_);
+void HandoffSender::send_mixtures(Handoff& handoff, std::size_t packet_count, Burst& burst) {
+  DataHeader& header = burst.header;
+  std::array<CoefficientRow, kBasisSize> coefficients;
+  std::array<std::uint8_t*, kBasisSize> outputs;
+  for (std::size_t index = 0; index < packet_count; ++index) {
+    if (!mixture_buffers_[index]) mixture_buffers_[index] = Symbol(stored_bytes_);
+    outputs[index] = mixture_buffers_[index].data();
+    header.coding_index = static_cast<std::uint8_t>(handoff.next_mixture_index + index);
+    coefficients[index] = make_handoff_coefficients(header);
   }
+  std::array<const std::uint8_t*, kMaxGenerationSymbols> inputs;
+  std::ranges::transform(handoff.batch.symbols, inputs.begin(), &Symbol::data);
+  mix_symbols({coefficients.data(), packet_count}, {inputs.data(), handoff.symbol_count},
+              {outputs.data(), packet_count}, stored_bytes_);
+
+  if (handoff.batch.has_mixtures()) counters_.sent_remixed_packets += packet_count;
   for (std::size_t index = 0; index < packet_count; ++index) {
     header.coding_index = handoff.next_mixture_index++;
-    send_symbol(handoff, header, outputs[index], now, sink);
+    header.mixture = make_mixture_name(handoff.batch, header, coefficients[index]);
+    send_symbol(handoff, mixture_buffers_[index], burst);
   }
-  // The 16-bit index must not wrap inside a group, whose coefficients come from consecutive indices.
-  handoff.next_mixture_index %= 0x8000;
 }
 
-void HandoffSender::send_symbol(Handoff& handoff, DataHeader& header, std::uint8_t* symbol, TimePoint now,
-                                DatagramSink& sink) {
+void HandoffSender::send_symbol(Handoff& handoff, const Symbol& symbol, Burst& burst) {
   ++counters_.sent_data_packets;
   if (handoff.queued_packets <= handoff.proactive_packets) {
     ++counters_.sent_proactive_packets;
@@ -173,16 +194,19 @@ void HandoffSender::send_symbol(Handoff& handoff, DataHeader& header, std::uint8
     ++counters_.sent_repair_packets;
   }
   --queued_packets_;
+  DataHeader& header = burst.header;
   header.is_round_end = --handoff.queued_packets == 0;
+  const std::size_t sent_bytes = symbol_bytes_ - header.get_padding_bytes();
+  // The peer derives the link rate from the gap before such a packet, and assumes the full size.
+  header.is_back_to_back = burst.byte_count > 0 && sent_bytes == symbol_bytes_;
 
   static_assert(kDataHeaderBytes <= Symbol::kHeadroomBytes);
-  std::array<std::uint8_t, kDataHeaderBytes> header_buffer;
-  std::uint8_t* plaintext = has_payload_ ? symbol - kDataHeaderBytes : header_buffer.data();
-  const std::size_t stored_bytes = has_payload_ ? symbol_bytes_ : 0;
-  encode_data_header(header, now, plaintext);
-  sealer_.send_packet(PacketType::Data, {plaintext, kDataHeaderBytes + stored_bytes}, symbol_bytes_ - stored_bytes,
-                      sink);
-  header.is_back_to_back = true;
+  std::uint8_t* plaintext = symbol.data() - kDataHeaderBytes;
+  const std::size_t stored_bytes = std::min(stored_bytes_, sent_bytes);
+  encode_data_header(header, burst.now, plaintext);
+  sealer_.send_packet(PacketType::Data, {plaintext, kDataHeaderBytes + stored_bytes}, sent_bytes - stored_bytes,
+                      burst.sink);
+  burst.byte_count += kFramingBytes + sent_bytes;
   handoff.last_packet_number = sealer_.get_last_number();
 }
 
@@ -190,10 +214,10 @@ std::vector<SymbolBatch> HandoffSender::take_unconfirmed_batches() {
   std::vector<SymbolBatch> batches;
   for (Handoff& handoff : handoffs_) {
     if (handoff.is_confirmed) continue;
-    batches.push_back(
-        handoff.batch.extract_rows(select_rows(handoff.batch.header.row_mask, ~handoff.confirmed_originals)));
+    batches.push_back(handoff.batch.extract_symbols(handoff.unconfirmed_mask));
     confirm_handoff(handoff);
   }
+  remove_confirmed_handoffs();
   return batches;
 }
 

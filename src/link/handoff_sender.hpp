@@ -5,26 +5,28 @@
 #include <deque>
 #include <vector>
 
+#include "coding/recoder.hpp"
 #include "link/packet_sealer.hpp"
-#include "link/proactive_repair.hpp"
+#include "link/repair_scheme.hpp"
 #include "wire/control_packet.hpp"
 #include "wire/handoff_report.hpp"
 
 namespace crossflow {
 
-/// A handoff is sent in rounds: first its rows, then after each report the remaining deficit. No state is kept for
+/// A handoff is sent in rounds: first its symbols, then after each report the remaining deficit. No state is kept for
 /// single packets.
 class HandoffSender {
  public:
   HandoffSender(const LinkSettings& settings, PacketSealer& sealer, LinkCounters& counters);
 
-  /// `batch` has at most get_credit_symbols() rows.
+  /// `batch` has at most get_credit_symbols() symbols.
   void add_batch(SymbolBatch batch, const ProactiveRepair& proactive);
   /// `data_packet_count` is the number of data packets up to the highest packet that `feedback` reports.
-  void handle_feedback(const Feedback& feedback, std::uint32_t data_packet_count, const ProactiveRepair& proactive);
+  void handle_feedback(const Feedback& feedback, std::uint64_t data_packet_count, const ProactiveRepair& proactive);
   /// Sends `packet_count` packets, at most get_queued_packets(): repairs, then express handoffs, then the others.
-  void send_packets(std::size_t packet_count, TimePoint now, DatagramSink& sink);
-  /// Removes the rows that the peer has not confirmed. Call at the end of the session.
+  /// Returns their total size.
+  ByteCount send_packets(std::size_t packet_count, TimePoint now, DatagramSink& sink);
+  /// Removes the symbols that the peer has not confirmed. Call at the end of the session.
   std::vector<SymbolBatch> take_unconfirmed_batches();
 
   [[nodiscard]] std::size_t get_queued_packets() const { return queued_packets_; }
@@ -35,50 +37,56 @@ class HandoffSender {
   [[nodiscard]] bool has_diverged() const { return has_diverged_; }
 
  private:
-  /// Mixtures are computed in groups, so that the rows are read once for several of them.
-  static constexpr std::size_t kMixtureGroupSize = 12;
-
   struct Handoff {
-    SymbolBatch batch;
-    // Bit i of these masks is the i-th row of the batch.
-    std::uint64_t queued_originals = 0;
-    std::uint64_t confirmed_originals = 0;
-    std::uint32_t last_packet_number = 0;
-    std::uint16_t next_mixture_index = 0;
+    // Bit i of these masks is symbol i of the batch.
+    std::uint64_t queued_mask = 0;
+    std::uint64_t unconfirmed_mask = 0;
+    std::uint64_t last_packet_number = 0;
+    std::uint8_t next_mixture_index = 0;  // Wraps: 256 mixtures have far more than the rank of any handoff.
     std::uint8_t symbol_count = 0;
-    std::uint8_t queued_packets = 0;     // The originals, then mixtures.
+    std::uint8_t queued_packets = 0;     // Those of queued_mask, then mixtures.
     std::uint8_t proactive_packets = 0;  // At the end of the current round.
     bool is_repairing = false;
     bool is_confirmed = false;
+    SymbolBatch batch;
+  };
+  /// The state of one call of send_packets().
+  struct Burst {
+    DatagramSink& sink;
+    TimePoint now;
+    DataHeader header;
+    ByteCount byte_count = 0;
   };
   enum QueueIndex : std::uint8_t { kRepairQueue, kExpressQueue, kBulkQueue, kQueueCount };
 
-  void start_round(std::uint32_t id, Handoff& handoff, std::size_t deficit, const ProactiveRepair& proactive);
+  [[nodiscard]] bool expects_reports() const { return report_request_ != ReportRequest::None; }
+  void start_round(std::uint64_t id, Handoff& handoff, std::size_t missing_rank, const ProactiveRepair& proactive);
   void confirm_handoff(Handoff& handoff);
   void remove_confirmed_handoffs();
-  void send_round_packets(Handoff& handoff, DataHeader& header, std::size_t packet_count, TimePoint now,
-                          DatagramSink& sink);
-  void send_mixtures(Handoff& handoff, DataHeader& header, std::size_t packet_count, TimePoint now, DatagramSink& sink);
-  void send_symbol(Handoff& handoff, DataHeader& header, std::uint8_t* symbol, TimePoint now, DatagramSink& sink);
+  void send_round_packets(Handoff& handoff, std::size_t packet_count, Burst& burst);
+  void send_mixtures(Handoff& handoff, std::size_t packet_count, Burst& burst);
+  void send_symbol(Handoff& handoff, const Symbol& symbol, Burst& burst);
 
   PacketSealer& sealer_;
   LinkCounters& counters_;
+  const RepairScheme& scheme_;
+  ReportRequest report_request_;
   std::size_t symbol_bytes_;
-  bool has_payload_;
-  CodingMode coding_;
+  std::size_t stored_bytes_;
   bool has_diverged_ = false;
 
-  std::uint32_t first_id_ = 0;  // Of handoffs_.front().
-  std::uint32_t next_id_ = 0;
+  std::uint64_t first_id_ = 0;  // Of handoffs_.front().
+  std::uint64_t next_id_ = 0;
   std::size_t queued_packets_ = 0;
   std::size_t unconfirmed_symbols_ = 0;
   std::size_t added_symbols_ = 0;
   std::size_t settled_symbols_ = 0;  // Released by the peer, or lost without repair.
   std::size_t peer_limit_ = 0;
   std::deque<Handoff> handoffs_;
-  std::array<std::deque<std::uint32_t>, kQueueCount> send_queues_;  // Handoff IDs.
-  /// Allocated on first use and reused, because a new Symbol is not in the cache.
-  std::array<Symbol, kMixtureGroupSize> mixture_buffers_;
+  std::array<std::deque<std::uint64_t>, kQueueCount> send_queues_;  // Handoff IDs.
+  /// Mixtures are computed in groups, so that the inputs are read once for several of them. The buffers are allocated
+  /// on first use and reused, because a new Symbol is not in the cache.
+  std::array<Symbol, kBasisSize> mixture_buffers_;
 };
 
 }  // namespace crossflow

@@ -75,6 +75,10 @@ void Link::handle_datagram(ByteView datagram, TimePoint arrival, TimePoint now) 
   }
 }
 
+void Link::deliver_received_rows(TimePoint now) {
+  if (state_->status.receiving_symbols > 0) state_->session->deliver_received_rows(now);
+}
+
 void Link::poll_transmit(TimePoint now, DatagramSink& sink) {
   // The last flight of a handshake must precede the first packet under its keys.
   if (now >= state_->connector.get_wake_time()) state_->connector.poll_transmit(now, sink);

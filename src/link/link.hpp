@@ -24,6 +24,8 @@ class Link {
 
   /// `arrival` is the receive timestamp, at or before `now`. Capacity estimation depends on its accuracy.
   void handle_datagram(ByteView datagram, TimePoint arrival, TimePoint now);
+  /// Passes the symbols that have arrived to the observer. Call it after the last pending datagram.
+  void deliver_received_rows(TimePoint now);
   /// Runs the timers and sends what pacing allows, repairs first. Cheap before get_wake_time().
   void poll_transmit(TimePoint now, DatagramSink& sink);
   /// Does not include get_ready_time(): a caller that has data for this link must wake up at that time by itself.

@@ -72,7 +72,7 @@ std::optional<std::uint32_t> LinkSession::open_packet(ByteView datagram, std::ui
 
 /// Allocates ahead, so that the buffer is in the cache when the cipher writes to it.
 Symbol LinkSession::take_receive_buffer() {
-  const std::size_t symbol_bytes = settings_.symbol_format.get_symbol_bytes();
+  const std::size_t symbol_bytes = settings_.symbol_format.get_stored_bytes();
   Symbol& slot = receive_buffers_[receive_buffer_count_++ % receive_buffers_.size()];
   Symbol symbol = std::exchange(slot, Symbol(symbol_bytes));
   slot.prefetch_block();
@@ -81,14 +81,13 @@ Symbol LinkSession::take_receive_buffer() {
 
 bool LinkSession::handle_data_packet(ByteView datagram, TimePoint arrival, TimePoint now) {
   const SymbolFormat& format = settings_.symbol_format;
-  if (datagram.size() != (format.has_payload ? format.get_datagram_bytes() : kFramingBytes)) return false;
-  Symbol symbol = format.has_payload ? take_receive_buffer() : Symbol();
-  std::array<std::uint8_t, kDataHeaderBytes> header_buffer;
-  std::uint8_t* plaintext = format.has_payload ? symbol.data() - kDataHeaderBytes : header_buffer.data();
+  if (datagram.size() < kFramingBytes || datagram.size() > kFramingBytes + format.get_stored_bytes()) return false;
+  Symbol symbol = take_receive_buffer();
+  std::uint8_t* plaintext = symbol.data() - kDataHeaderBytes;
   const std::optional<std::uint32_t> number = open_packet(datagram, plaintext);
   if (!number) return false;
   const std::optional<DataHeader> header = parse_data_header(plaintext, arrival);
-  if (!header) return false;
+  if (!header || !restore_padding(*header, format, datagram.size(), symbol)) return false;
 
   arrivals_.record_arrival(*number, header->is_back_to_back, arrival);
   if (handoff_receiver_.handle_packet(*header, std::move(symbol), now)) {
@@ -101,6 +100,11 @@ bool LinkSession::handle_data_packet(ByteView datagram, TimePoint arrival, TimeP
   return true;
 }
 
+void LinkSession::deliver_received_rows(TimePoint now) {
+  status_.receiving_symbols = 0;
+  handoff_receiver_.deliver_received_rows(now);
+}
+
 bool LinkSession::handle_control_packet(ByteView datagram, TimePoint arrival, TimePoint now) {
   std::array<std::uint8_t, kMaxMtu> plaintext;
   if (datagram.size() <= kSealingOverheadBytes || datagram.size() > plaintext.size()) return false;
@@ -111,10 +115,7 @@ bool LinkSession::handle_control_packet(ByteView datagram, TimePoint arrival, Ti
     return false;
 
   arrivals_.record_arrival(*number, /*is_back_to_back=*/false, arrival);
-  if (packet->is_probe) {
-    feedback_scheduler_.request_prompt_feedback();
-    handoff_receiver_.deliver_unrepaired_rows(now);
-  }
+  if (packet->is_probe) feedback_scheduler_.request_prompt_feedback();
   if (packet->feedback && *number > feedback_packet_number_) {
     feedback_packet_number_ = *number;
     handle_feedback(*packet->feedback, arrival, now);
@@ -226,10 +227,10 @@ void LinkSession::send_data_packets(TimePoint now, DatagramSink& sink) {
   const std::size_t packet_bytes = settings_.symbol_format.get_datagram_bytes();
   const std::size_t packet_count =
       std::min(sendable_packets, std::max(pacer_.get_allowed_bytes(now) / packet_bytes + 1, kMinBurstPackets));
-  handoff_sender_.send_packets(packet_count, now, sink);
-  const TimePoint departure = pacer_.record_send(packet_count * packet_bytes, now);
-  sent_packets_.record_data_burst(sealer_.get_last_number(), packet_count, pacer_.get_link_time(packet_bytes),
-                                  departure, now);
+  const ByteCount sent_bytes = handoff_sender_.send_packets(packet_count, now, sink);
+  const TimePoint departure = pacer_.record_send(sent_bytes, now);
+  sent_packets_.record_data_burst(sealer_.get_last_number(), packet_count,
+                                  pacer_.get_link_time(sent_bytes / packet_count), departure, now);
   liveness_.record_request(sealer_.get_last_number(), departure);
 }
 
@@ -285,7 +286,7 @@ std::size_t LinkSession::add_fragments(ControlPacket& packet, std::size_t free_b
 void LinkSession::flush_batches(TimePoint now) {
   status_.is_usable = false;
   status_.credit_symbols = status_.unconfirmed_symbols = status_.receiving_symbols = 0;
-  handoff_receiver_.deliver_partial_handoffs(now);
+  handoff_receiver_.deliver_received_rows(now);
   for (SymbolBatch& batch : handoff_sender_.take_unconfirmed_batches()) {
     counters_.returned_symbols += batch.get_symbol_count();
     observer_.on_batch_returned(settings_.port, std::move(batch), now);

@@ -28,6 +28,7 @@ class LinkSession {
   /// Each returns false if the packet is malformed, not authentic or replayed.
   bool handle_data_packet(ByteView datagram, TimePoint arrival, TimePoint now);
   bool handle_control_packet(ByteView datagram, TimePoint arrival, TimePoint now);
+  void deliver_received_rows(TimePoint now);
   /// Checks soon whether the peer still answers.
   void request_probe();
   void poll_transmit(TimePoint now, DatagramSink& sink);

@@ -45,7 +45,7 @@ struct LinkStatus {
   Duration round_trip{};                ///< The minimum, without queueing.
   std::size_t outstanding_symbols = 0;  ///< Handed to this link and not yet released by the peer.
   std::size_t unconfirmed_symbols = 0;  ///< Held by this link until the peer confirms them.
-  std::size_t receiving_symbols = 0;    ///< Held by this link in handoffs that have partly arrived.
+  std::size_t receiving_symbols = 0;    ///< Held by this link until Link::deliver_received_rows().
   std::size_t credit_symbols = 0;       ///< What the peer's limit still allows.
   std::string connection_error;         ///< The latest reason for refusing a session. A new session clears it.
 };
@@ -61,12 +61,16 @@ struct LinkCounters {
   std::uint64_t sent_data_packets = 0;       ///< Includes the next two.
   std::uint64_t sent_repair_packets = 0;     ///< Sent because feedback reported a deficit.
   std::uint64_t sent_proactive_packets = 0;  ///< Mixtures sent ahead of feedback.
-  std::uint64_t lost_packets = 0;            ///< Sent packets that feedback reported missing.
-  std::uint64_t returned_symbols = 0;        ///< Passed to LinkObserver::on_batch_returned().
+  std::uint64_t sent_remixed_packets = 0;    ///< Mixtures that this node made of other nodes' mixtures.
+  std::uint64_t sent_handoffs = 0;
+  std::uint64_t relayed_mixtures = 0;  ///< Symbols that reached this node as mixtures, and left it unsolved.
+  std::uint64_t lost_packets = 0;      ///< Sent packets that feedback reported missing.
+  std::uint64_t returned_symbols = 0;  ///< Passed to LinkObserver::on_batch_returned().
   std::uint64_t received_packets = 0;
   ByteCount received_bytes = 0;
   std::uint64_t received_data_packets = 0;   ///< Authentic and not replayed; includes the next one.
   std::uint64_t non_innovative_packets = 0;  ///< Data packets that did not raise the rank of their handoff.
+  std::uint64_t received_mixtures = 0;       ///< Accepted symbols that the peer or an earlier link has mixed.
   std::uint64_t rejected_packets = 0;        ///< Malformed, forged, corrupt, replayed or of another session.
 };
 

@@ -35,7 +35,7 @@ struct Feedback {
   std::uint64_t pair_nanoseconds = 0;  ///< The sum of the gaps between the arrivals of those pairs.
   std::uint32_t released_symbols = 0;
   std::uint32_t receive_limit = 0;
-  std::uint32_t unrepaired_symbols = 0;  ///< Received under CodingMode::EndToEnd.
+  std::uint32_t unrepaired_symbols = 0;  ///< Received with ReportRequest::None.
   std::array<FragmentAcknowledgement, kWireChannelCount> channels;
   std::uint32_t first_handoff_id = 0;  ///< Every earlier handoff is complete.
   ByteView handoff_reports;            ///< From first_handoff_id on; see HandoffReportReader.

@@ -14,7 +14,7 @@ class DatagramSink {
 
   /// Appends a datagram of `size` bytes for `port` and returns its buffer, which the caller must fill before the next
   /// call. Consecutive datagrams of one port and one size, plus one shorter one, cost a single system call.
-  /// `omitted_bytes` is 0 unless SymbolFormat::has_payload is false; those bytes occupy link time without being stored.
+  /// `omitted_bytes` occupy link time without being stored. Only a simulation has any: see SymbolFormat.
   virtual MutableByteView append_datagram(PortIndex port, std::size_t size, std::size_t omitted_bytes) = 0;
 };
 

@@ -4,7 +4,6 @@
 #include <array>
 #include <optional>
 
-#include "base/modes.hpp"
 #include "wire/symbol_batch.hpp"
 
 namespace crossflow {
@@ -40,32 +39,53 @@ inline constexpr std::size_t kSealingOverheadBytes = kSealedPrefixBytes + 16;
 inline constexpr std::size_t kDataHeaderBytes = kFramingBytes - kSealingOverheadBytes;
 
 /// Limit on the range of handoff IDs from the oldest incomplete handoff to the newest one.
-inline constexpr std::size_t kMaxOpenHandoffs = 16384;
+inline constexpr std::size_t kMaxOpenHandoffs = 1 << 17;
+inline constexpr std::uint32_t kHandoffIdModulus = 1 << 24;
+/// Limit on the generations of a stream that the data header can name.
+inline constexpr std::size_t kMaxGenerationCount = 1 << 13;
 
-/// The encrypted header that precedes the symbol of a data packet.
+/// Returns the ID that is nearest to `reference_id` and equals `truncated_id` modulo kHandoffIdModulus.
+constexpr std::uint64_t expand_handoff_id(std::uint32_t truncated_id, std::uint64_t reference_id) {
+  const std::uint64_t lowest_id = subtract_saturating(reference_id, kHandoffIdModulus / 2);
+  return lowest_id + (truncated_id - lowest_id) % kHandoffIdModulus;
+}
+
+/// What feedback must say about an incomplete handoff: its rank, nothing, or also the mask of its missing symbols.
+enum class ReportRequest : std::uint8_t { Rank, None, Mask };
+
+/// The encrypted header that precedes the symbol of a data packet. It describes that symbol completely, so the receiver
+/// can forward it without any other packet.
 struct DataHeader {
   BatchHeader batch;
-  std::uint32_t handoff_id = 0;  ///< Consecutive from 0 in each direction of a session.
-  /// The index of the row among the batch's rows, or for a mixture the `row_index` of make_coefficients().
-  std::uint16_t coding_index = 0;
-  CodingMode coding = CodingMode::Recode;
-  bool is_mixture = false;
-  bool is_round_end = false;     ///< The sender has no further packet of this handoff until it gets feedback.
-  bool is_back_to_back = false;  ///< Sent together with the preceding packet number.
-};
+  std::uint32_t handoff_id = 0;   ///< Consecutive from 0 in each direction of a session, modulo kHandoffIdModulus.
+  std::uint8_t coding_index = 0;  ///< The index among the handoff's symbols, or among its mixtures if `is_mixed`.
+  ReportRequest report_request = ReportRequest::Rank;
+  bool is_mixed = false;                 ///< The sender has made this symbol from all symbols of the handoff.
+  bool is_round_end = false;             ///< The sender has no further packet of this handoff until it gets feedback.
+  bool is_back_to_back = false;          ///< Of full size, and sent together with the preceding packet number.
+  std::uint8_t batch_mixture_count = 0;  ///< The size of a handoff of mixtures; 0 for a handoff of rows.
+  MixtureName mixture;                   ///< Meaningful if has_mixture().
 
-/// Returns the set bits of `row_mask` whose index among its set bits is in `index_mask`.
-constexpr std::uint64_t select_rows(std::uint64_t row_mask, std::uint64_t index_mask) {
-  std::uint64_t selected = 0;
-  for (; row_mask != 0; row_mask &= row_mask - 1, index_mask >>= 1) {
-    selected |= (index_mask & 1) << std::countr_zero(row_mask);
+  /// True if this sender or an earlier one has mixed the symbol.
+  [[nodiscard]] bool has_mixture() const { return is_mixed || batch_mixture_count > 0; }
+  [[nodiscard]] std::size_t get_handoff_size() const {
+    return batch_mixture_count > 0 ? batch_mixture_count : static_cast<std::size_t>(std::popcount(batch.row_mask));
   }
-  return selected;
-}
+  /// Returns the rows that the symbol combines: a single one unless it is a mixture.
+  [[nodiscard]] std::uint64_t get_symbol_rows() const {
+    return has_mixture() ? batch.row_mask : select_rows(batch.row_mask, std::uint64_t{1} << coding_index);
+  }
+  /// Returns the zeros at the end of the symbol that the packet omits.
+  [[nodiscard]] std::size_t get_padding_bytes() const {
+    return batch.padding_bytes == 0 ? 0 : batch.get_row_padding(std::countr_zero(get_symbol_rows()));
+  }
+};
 
 /// Writes kDataHeaderBytes. The deadline is encoded relative to `now`.
 void encode_data_header(const DataHeader& header, TimePoint now, std::uint8_t* output);
 /// Reads kDataHeaderBytes. Returns nullopt if a field is out of range.
 std::optional<DataHeader> parse_data_header(const std::uint8_t* input, TimePoint now);
+/// Appends the zeros that the packet has omitted to `symbol`. Returns false if `datagram_bytes` contradicts `header`.
+bool restore_padding(const DataHeader& header, const SymbolFormat& format, std::size_t datagram_bytes, Symbol& symbol);
 
 }  // namespace crossflow

@@ -146,6 +146,7 @@ thread_local ThreadCache thread_cache;
 }  // namespace
 
 Symbol::Symbol(std::size_t size) : block_(nullptr, Recycler{static_cast<std::uint32_t>(size), 0}) {
+  if (size == 0) return;
   if (kIsPooled) {
     const auto [block, block_index] = thread_cache.allocate_block(size);
     block_.reset(block);

@@ -1,6 +1,7 @@
 // The unit of coding: one packet's worth of a generation.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -27,7 +28,9 @@ struct SymbolFormat {
   [[nodiscard]] constexpr std::size_t get_symbol_bytes() const {
     return (mtu - kIpAndUdpHeaderBytes - kFramingBytes) / kSymbolAlignment * kSymbolAlignment;
   }
-  /// The size of every data packet, and the maximum size of any other.
+  /// The size of a Symbol. Links, relays and decoders run the same code on symbols that store nothing.
+  [[nodiscard]] constexpr std::size_t get_stored_bytes() const { return has_payload ? get_symbol_bytes() : 0; }
+  /// The size of every data packet that omits no padding, and the maximum size of any other packet.
   [[nodiscard]] constexpr std::size_t get_datagram_bytes() const { return get_symbol_bytes() + kFramingBytes; }
 };
 
@@ -45,14 +48,19 @@ class Symbol {
   static constexpr bool kIsPooled = true;
 #endif
 
+  /// A symbol of size 0 owns no memory. It shares its headroom with the other such symbols of the thread.
   Symbol() = default;
   explicit Symbol(std::size_t size);
 
   explicit operator bool() const { return block_ != nullptr; }
-  [[nodiscard]] std::uint8_t* data() const { return block_.get() + kHeadroomBytes; }
+  [[nodiscard]] std::uint8_t* data() const {
+    return (block_ ? block_.get() : shared_headroom_.data()) + kHeadroomBytes;
+  }
   [[nodiscard]] std::size_t size() const { return block_.get_deleter().size; }
   [[nodiscard]] MutableByteView get_bytes() const { return {data(), size()}; }
-  [[gnu::always_inline]] void prefetch_block() const { prefetch_bytes(block_.get(), kHeadroomBytes + size()); }
+  [[gnu::always_inline]] void prefetch_block() const {
+    if (block_) prefetch_bytes(block_.get(), kHeadroomBytes + size());
+  }
 
  private:
   struct Recycler {
@@ -60,6 +68,7 @@ class Symbol {
     std::uint32_t block_index;
     void operator()(std::uint8_t* block) const;
   };
+  static inline thread_local constinit std::array<std::uint8_t, kHeadroomBytes> shared_headroom_{};
   std::unique_ptr<std::uint8_t, Recycler> block_{nullptr, Recycler{0, 0}};
 };
 

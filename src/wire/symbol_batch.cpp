@@ -6,7 +6,7 @@ constexpr std::uint64_t get_lowest_bit(std::uint64_t mask) { return mask & (~mas
 }  // namespace
 
 SymbolBatch SymbolBatch::extract_rows(std::uint64_t row_mask) {
-  CROSSFLOW_CHECK((row_mask & ~header.row_mask) == 0);
+  CROSSFLOW_CHECK(!has_mixtures() && (row_mask & ~header.row_mask) == 0);
   SymbolBatch extracted{header, {}};
   extracted.header.row_mask = row_mask;
   if (row_mask == header.row_mask) {
@@ -24,10 +24,20 @@ SymbolBatch SymbolBatch::extract_rows(std::uint64_t row_mask) {
   return extracted;
 }
 
-SymbolBatch SymbolBatch::extract_first_rows(std::size_t count) {
-  std::uint64_t retained_mask = header.row_mask;
-  for (; count > 0 && retained_mask != 0; --count) retained_mask &= retained_mask - 1;
-  return extract_rows(header.row_mask & ~retained_mask);
+SymbolBatch SymbolBatch::extract_symbols(std::uint64_t index_mask) {
+  if (!has_mixtures()) return extract_rows(select_rows(header.row_mask, index_mask));
+  SymbolBatch extracted{header, {}, {mixtures.basis_seed}};
+  SymbolBatch retained{header, {}, {mixtures.basis_seed}};
+  for (std::size_t index = 0; index < mixtures.count; ++index) {
+    SymbolBatch& target = (index_mask >> index & 1) != 0 ? extracted : retained;
+    target.mixtures.vectors[target.mixtures.count++] = mixtures.vectors[index];
+    if (!symbols.empty()) target.symbols.push_back(std::move(symbols[index]));
+  }
+  for (SymbolBatch* part : {&extracted, &retained}) {
+    if (!part->has_mixtures()) part->header.row_mask = 0;
+  }
+  *this = std::move(retained);
+  return extracted;
 }
 
 }  // namespace crossflow

@@ -96,8 +96,10 @@ TEST_P(CodingTest, AnyFullRankSetDecodesInAnyOrder) {
       if (!slot) continue;
       ASSERT_TRUE(slots[*slot].empty());
       slots[*slot] = mix_with_scalar_arithmetic(row, originals);
+      if (is_original) slots[*slot].swap(slots[index]);
       ASSERT_EQ(decoder.get_rank(), ++rank);
       ASSERT_EQ(decoder.get_original_mask() >> *slot & 1, is_original && *slot == index);
+      ASSERT_TRUE(!is_original || (decoder.get_original_mask() >> index & 1) != 0);
     }
     EXPECT_FALSE(decoder.add_mixture(make_coefficients(seed, 100, symbol_count)));
     decoder.solve_symbols(get_pointers(slots), symbol_bytes);

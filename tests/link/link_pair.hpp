@@ -7,6 +7,8 @@
 #include <unordered_map>
 #include <utility>
 
+#include "coding/decoder.hpp"
+#include "coding/recoder.hpp"
 #include "link/link.hpp"
 #include "testbed/link_model/link_model.hpp"
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
@@ -69,6 +71,7 @@ class ImpairedChannel final : public DatagramSink {
       link.handle_datagram(in_flight_.front().get_bytes(), in_flight_.front().arrival, now);
       free_buffers_.push_back(std::move(in_flight_.front().buffer));
     }
+    link.deliver_received_rows(now);
   }
 
  private:
@@ -119,9 +122,9 @@ class LinkEndpoint final : public LinkObserver {
   std::size_t sent_symbols = 0;
   std::size_t received_symbols = 0;
   std::size_t returned_symbols = 0;
-  std::size_t invalid_symbols = 0;  ///< Received or returned twice, or with wrong contents.
-  std::unordered_map<std::uint64_t, std::uint64_t> received_rows;  ///< By stream ID.
-  std::unordered_map<std::uint64_t, std::uint64_t> returned_rows;
+  std::size_t invalid_symbols = 0;                           ///< Dependent on earlier ones, or with wrong contents.
+  std::unordered_map<std::uint64_t, Decoder> received_rows;  ///< By stream ID.
+  std::unordered_map<std::uint64_t, Decoder> returned_rows;
   BatchHeader last_header;
   std::array<std::vector<Bytes>, kMessageChannelCount> messages;
   std::size_t up_count = 0;
@@ -176,11 +179,11 @@ class LinkEndpoint final : public LinkObserver {
     last_header = batch.header;
     if (relay_queue != nullptr) return relay_queue->push_back(std::move(batch));
     unreleased_symbols_ += batch.get_symbol_count();
-    verify_batch(batch, received_rows[batch.header.block.stream_id]);
+    verify_batch(batch, received_rows);
   }
   void on_batch_returned(PortIndex, SymbolBatch batch, TimePoint) override {
     returned_symbols += batch.get_symbol_count();
-    verify_batch(batch, returned_rows[batch.header.block.stream_id]);
+    verify_batch(batch, returned_rows);
   }
   void on_message(PortIndex, MessageChannel channel, Bytes message, TimePoint) override {
     messages[static_cast<std::size_t>(channel)].push_back(std::move(message));
@@ -193,7 +196,7 @@ class LinkEndpoint final : public LinkObserver {
   }
 
   [[nodiscard]] Symbol make_symbol(std::uint64_t stream_id, int row) const {
-    Symbol symbol(settings_.symbol_format.get_symbol_bytes());
+    Symbol symbol(settings_.symbol_format.get_stored_bytes());
     const std::uint64_t step = derive_seed(stream_id, static_cast<std::uint64_t>(row));
     const MutableByteView bytes = symbol.get_bytes();
     for (std::uint64_t offset = 0, word = step; offset < bytes.size(); offset += sizeof(word), word += step) {
@@ -202,15 +205,33 @@ class LinkEndpoint final : public LinkObserver {
     return symbol;
   }
 
-  void verify_batch(const SymbolBatch& batch, std::uint64_t& recorded_rows) {
-    invalid_symbols += static_cast<std::size_t>(std::popcount(recorded_rows & batch.header.row_mask));
-    recorded_rows |= batch.header.row_mask;
+  void verify_batch(const SymbolBatch& batch, std::unordered_map<std::uint64_t, Decoder>& decoders) {
+    const std::uint64_t stream_id = batch.header.block.stream_id;
+    Decoder& decoder = decoders.try_emplace(stream_id, kMaxGenerationSymbols).first->second;
+    if (batch.has_mixtures()) return verify_mixtures(batch, decoder);
     auto symbol = batch.symbols.begin();
-    for (std::uint64_t mask = batch.header.row_mask; settings_.symbol_format.has_payload && mask != 0;
-         mask &= mask - 1) {
-      const Symbol expected = make_symbol(batch.header.block.stream_id, std::countr_zero(mask));
-      if (std::memcmp(expected.data(), (symbol++)->data(), expected.size()) != 0) ++invalid_symbols;
+    for (std::uint64_t mask = batch.header.row_mask; mask != 0; mask &= mask - 1) {
+      const int row = std::countr_zero(mask);
+      verify_symbol(decoder.add_original(row).has_value(), *symbol++, make_symbol(stream_id, row));
     }
+  }
+
+  void verify_mixtures(const SymbolBatch& batch, Decoder& decoder) {
+    const auto rows = expand_vectors({kMaxGenerationSymbols, 0, batch.header.row_mask, batch.mixtures.basis_seed},
+                                     batch.mixtures.get_vectors());
+    const Symbol expected(settings_.symbol_format.get_stored_bytes());
+    std::vector<Symbol> originals;
+    std::vector<const std::uint8_t*> inputs;
+    for (int row = 0; expected && row < 64; ++row)
+      inputs.push_back(originals.emplace_back(make_symbol(batch.header.block.stream_id, row)).data());
+    for (std::size_t index = 0; index < batch.symbols.size(); ++index) {
+      mix_symbols({&rows[index], 1}, inputs, std::array{expected.data()}, expected.size());
+      verify_symbol(decoder.add_mixture(rows[index]).has_value(), batch.symbols[index], expected);
+    }
+  }
+
+  void verify_symbol(bool is_innovative, const Symbol& actual, const Symbol& expected) {
+    if (!is_innovative || std::memcmp(expected.data(), actual.data(), expected.size()) != 0) ++invalid_symbols;
   }
 
   LinkSettings settings_;

@@ -10,12 +10,16 @@ namespace {
 
 bool drop_datagram(ByteView /*datagram*/) { return false; }
 
-/// Returns the number of rows that the receiver received or the sender got back.
+/// Returns the rank of what the receiver received and the sender got back.
 std::size_t count_surviving_rows(const LinkPair& pair) {
-  auto rows = pair.receiver.received_rows;
-  for (const auto& [stream_id, row_mask] : pair.sender.returned_rows) rows[stream_id] |= row_mask;
+  auto decoders = pair.receiver.received_rows;
+  for (const auto& [stream_id, returned] : pair.sender.returned_rows) {
+    Decoder& decoder = decoders.try_emplace(stream_id, kMaxGenerationSymbols).first->second;
+    for (std::uint64_t mask = returned.get_original_mask(); mask != 0; mask &= mask - 1)
+      decoder.add_original(std::countr_zero(mask));
+  }
   std::size_t count = 0;
-  for (const auto& [stream_id, row_mask] : rows) count += static_cast<std::size_t>(std::popcount(row_mask));
+  for (const auto& [stream_id, decoder] : decoders) count += decoder.get_rank();
   return count;
 }
 
@@ -200,8 +204,8 @@ TEST(LinkSessionTest, FaultyAuthenticatedPeerCannotExceedItsCredit) {
       Bytes plaintext(kDataHeaderBytes + pair.options.settings.symbol_format.get_symbol_bytes());
       const DataHeader header{{.block = {1, 0, 64}, .row_mask = draw_value(16)},
                               draw_value(step),
-                              static_cast<std::uint16_t>(draw_value(4)),
-                              static_cast<CodingMode>(draw_value(3)),
+                              static_cast<std::uint8_t>(draw_value(4)),
+                              static_cast<ReportRequest>(draw_value(3)),
                               random() % 4 == 0,
                               random() % 2 == 0,
                               random() % 2 == 0};

@@ -49,7 +49,7 @@ TEST(LinkHandoffTest, DeliversEveryRowOnceUnderAllImpairments) {
 }
 
 TEST(LinkHandoffTest, EndpointDetectsWrongContents) {
-  LinkPair pair(make_impaired_options(1));
+  LinkPair pair({.settings = {.symbol_format = {.has_payload = true}}});
   ASSERT_TRUE(pair.run_until_usable());
   SymbolBatch batch = pair.sender.make_batch(0b111, pair.now);
   batch.symbols[1].data()[700] ^= 1;
@@ -95,8 +95,11 @@ TEST(LinkHandoffTest, ExpressBatchOvertakesQueuedBatches) {
     pair.sender.link->send_batch(pair.sender.make_batch(make_low_mask(64), pair.now), pair.now);
     pair.run_step();
   }
-  ASSERT_TRUE(pair.run_until([&] { return pair.receiver.received_symbols > 0; }, 1s));
-  EXPECT_EQ(pair.receiver.last_header.block.stream_id, 3);
+  const auto is_complete = [&](std::uint64_t stream_id) {
+    return pair.receiver.received_rows.contains(stream_id) && pair.receiver.received_rows.at(stream_id).is_complete();
+  };
+  ASSERT_TRUE(pair.run_until([&] { return is_complete(3); }, 1s));
+  EXPECT_FALSE(is_complete(1) || is_complete(2));
 }
 
 TEST(LinkHandoffTest, CompletesWhenReportsExceedOnePacket) {

@@ -10,15 +10,17 @@ namespace crossflow {
 namespace {
 
 constexpr TimePoint kNow{100s};
-constexpr DataHeader kHeader{.batch = {.block = {0x0102030405060708, 0x1112, 64, 0x21222324},
+constexpr DataHeader kHeader{.batch = {.block = {0x0102030405060708, 0x1112, 64, 0x2122},
                                        .row_mask = 0xf0,
                                        .destination = {0x31323334, true},
                                        .deadline = kNow - 2ms,
                                        .hop_count = 7,
-                                       .is_express = true},
-                             .handoff_id = 0x41424344,
+                                       .is_express = true,
+                                       .path_label = 9,
+                                       .padding_bytes = 0x0151},
+                             .handoff_id = 0x424344,
                              .coding_index = 3,
-                             .coding = CodingMode::None,
+                             .report_request = ReportRequest::Mask,
                              .is_round_end = true};
 
 Bytes encode_header(const DataHeader& header, TimePoint now = kNow) {
@@ -41,11 +43,30 @@ TEST(PacketTypeTest, RejectsOtherVersionsAndUnknownTypes) {
 
 TEST(DataHeaderTest, HasTheDocumentedLayoutAndNeedsNoCommonClock) {
   const Bytes bytes = encode_header(kHeader);
-  EXPECT_EQ(to_hex(bytes), "0807060504030201f0000000000000002423222134333231444342411211feff03004007020b0000000000");
+  EXPECT_EQ(to_hex(bytes), "0807060504030201f000000000000000343332314443420312112221feff4007098b005101000000000000");
   const auto parsed = parse_data_header(bytes.data(), kNow + 1h);
   ASSERT_TRUE(parsed);
   EXPECT_EQ(parsed->batch.deadline, kNow + 1h - 2ms);
   EXPECT_EQ(encode_header(*parsed, kNow + 1h), bytes);
+}
+
+TEST(DataHeaderTest, CarriesTheNameOfAMixture) {
+  DataHeader header = kHeader;
+  header.batch_mixture_count = 8;
+  header.mixture = {0x61, {1, 2, 3, 4, 5, 6, 7, 8}};
+  const Bytes bytes = encode_header(header);
+  EXPECT_EQ(to_hex(ByteView(bytes).subspan(24)), "12f12221feff400709ab610102030405060708");
+  const auto parsed = parse_data_header(bytes.data(), kNow);
+  ASSERT_TRUE(parsed);
+  EXPECT_EQ(parsed->get_padding_bytes(), 0);
+  EXPECT_EQ(encode_header(*parsed), bytes);
+}
+
+TEST(DataHeaderTest, HandoffIdsContinueBeyondTheirModulus) {
+  for (const std::uint64_t reference_id : {std::uint64_t{100}, 3 * std::uint64_t{kHandoffIdModulus}}) {
+    for (const std::uint64_t id : {reference_id - 100, reference_id, reference_id + kMaxOpenHandoffs})
+      EXPECT_EQ(expand_handoff_id(id % kHandoffIdModulus, reference_id), id);
+  }
 }
 
 TEST(DataHeaderTest, SaturatesTheDeadline) {
@@ -62,8 +83,8 @@ TEST(DataHeaderTest, RejectsFieldsThatAreOutOfRange) {
   headers[1].batch.block.generation_size = 0;
   headers[2].batch.block.generation_size = 65;
   headers[3].coding_index = 4;
-  headers[4].is_mixture = true;
-  headers[5].coding = static_cast<CodingMode>(3);
+  headers[4].is_mixed = true;
+  headers[5].report_request = static_cast<ReportRequest>(3);
   for (const DataHeader& header : headers) EXPECT_FALSE(parse_data_header(encode_header(header).data(), kNow));
 }
 

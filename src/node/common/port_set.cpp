@@ -67,6 +67,7 @@ void PortSet::update_links(TimePoint now) {
   usability_change_time_.reset();
   std::size_t unconfirmed_symbols = 0;
   for (PortIndex port = 0; port < size(); ++port) {
+    ports_[port].link.deliver_received_rows(now);
     const LinkStatus& status = get_status(port);
     unconfirmed_symbols += status.unconfirmed_symbols;
     if (std::exchange(ports_[port].was_usable, status.is_usable) != status.is_usable)

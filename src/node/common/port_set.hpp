@@ -25,7 +25,7 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
   void close_revoked_sessions(TimePoint now);
 
   void handle_datagram(PortIndex port, ByteView datagram, TimePoint arrival, TimePoint now);
-  /// Applies the contact plan and reports changes of usability. Call it before choosing links.
+  /// Applies the contact plan, and reports arrived symbols and changes of usability. Call it before choosing links.
   void update_links(TimePoint now);
   void transmit_datagrams(TimePoint now, DatagramSink& sink);
   [[nodiscard]] OptionalTime get_wake_time() const;

@@ -65,6 +65,10 @@ struct StreamLayout {
   [[nodiscard]] std::size_t get_symbol_count() const {
     return divide_rounding_up(content.offset + content.length, symbol_bytes);
   }
+  /// Returns the zeros that fill the last symbol.
+  [[nodiscard]] std::size_t get_padding_bytes() const {
+    return get_symbol_count() * symbol_bytes - content.offset - content.length;
+  }
   [[nodiscard]] std::size_t get_generation_count() const {
     return divide_rounding_up(get_symbol_count(), generation_size);
   }

@@ -1,12 +1,13 @@
 #include "transfer/ground/stream_assembly.hpp"
 
-#include "coding/encoder.hpp"
 #include "transfer/format/status_format.pb.h"
+#include "wire/packet.hpp"
 
 namespace crossflow {
 namespace {
 /// Keeps a report within kMaxGroundMessageBytes. The source repairs the other generations after a later report.
 constexpr int kMaxReportedMasks = 256;
+static_assert(kMaxStreamGenerations <= kMaxGenerationCount);
 }  // namespace
 
 StreamAssembly::StreamAssembly(std::uint64_t stream_id, SymbolFormat format, ReceiverObserver* observer)
@@ -22,52 +23,27 @@ Result<std::size_t> StreamAssembly::add_batch(SymbolBatch batch, TimePoint now) 
     return make_error(ErrorCode::Corrupt, "a batch has generation_size {} and row_mask {:#x} in a generation of {}",
                       block.generation_size, batch.header.row_mask, generation.get_size());
   }
-  if (generation.decoder.is_complete()) return 0;
+  if (generation.is_complete()) return 0;
 
   const std::uint64_t previous_mask = generation.get_known_mask();
-  const std::size_t innovative_count = add_rows(generation, batch);
+  const std::size_t innovative_count = generation.add_batch(batch);
+  resident_bytes_ += innovative_count * format_.get_stored_bytes();
+  if (generation.is_complete()) ++complete_generation_count_;
   const std::uint64_t new_mask = generation.get_known_mask() & ~previous_mask;
   if (observer_ != nullptr && new_mask != 0) unreported_rows_.push_back({block.generation_index, new_mask, now});
-  if (format_.has_payload && block.generation_index == 0 && (new_mask & 1) != 0) {
-    RETURN_IF_ERROR(read_header(generation.slots[0].get_bytes()));
+  if (block.generation_index == 0 && (new_mask & 1) != 0 && !is_prefix_detached()) {
+    RETURN_IF_ERROR(read_header(generation.get_symbols()[0].get_bytes()));
   }
   report_decoded_rows();
   return innovative_count;
 }
 
 Result<> StreamAssembly::add_detached_prefix(ByteView prefix) {
-  if (header_ || format_.has_payload) return {};
+  if (header_ || !is_prefix_detached()) return {};
   RETURN_IF_ERROR(read_header(prefix));
   detached_prefix_ = to_bytes(prefix);
   report_decoded_rows();
   return {};
-}
-
-std::size_t StreamAssembly::add_rows(Generation& generation, SymbolBatch& batch) {
-  const BlockKey& block = batch.header.block;
-  Decoder& decoder = generation.decoder;
-  const std::size_t previous_rank = decoder.get_rank();
-  if (format_.has_payload) generation.slots.resize(block.generation_size);
-  std::size_t symbol_index = 0;
-  for (std::uint64_t mask = batch.header.row_mask; mask != 0 && !decoder.is_complete();
-       mask &= mask - 1, ++symbol_index) {
-    const auto row = static_cast<std::size_t>(std::countr_zero(mask));
-    const std::optional<std::size_t> slot =
-        block.repair_seed == 0 ? decoder.add_original(row)
-                               : decoder.add_mixture(make_coefficients(block.repair_seed, row, block.generation_size));
-    if (!slot || !format_.has_payload) continue;
-    generation.slots[*slot] = std::move(batch.symbols[symbol_index]);
-    resident_bytes_ += format_.get_symbol_bytes();
-  }
-  if (decoder.is_complete()) {
-    ++complete_generation_count_;
-    if (format_.has_payload) {
-      std::array<std::uint8_t*, kMaxGenerationSymbols> slots{};
-      std::ranges::transform(generation.slots, slots.begin(), &Symbol::data);
-      decoder.solve_symbols({slots.data(), block.generation_size}, format_.get_symbol_bytes());
-    }
-  }
-  return decoder.get_rank() - previous_rank;
 }
 
 Result<> StreamAssembly::read_header(ByteView stream_start) {
@@ -120,7 +96,7 @@ void StreamAssembly::write_ranks(bool needs_original_masks, status_format::Strea
   };
   std::size_t next_index = 0;
   for (const auto& [index, generation] : generations_) {
-    const Decoder& decoder = generation.decoder;
+    const Decoder& decoder = generation.get_decoder();
     append_run(index - next_index, 0);
     append_run(1, decoder.get_rank());
     next_index = index + std::size_t{1};
@@ -134,9 +110,9 @@ void StreamAssembly::write_ranks(bool needs_original_masks, status_format::Strea
 SpillSelection StreamAssembly::select_spill() const {
   SpillSelection selection{.scratch_offset = spilled_bytes_};
   for (const auto& [index, generation] : generations_) {
-    if (!generation.decoder.is_complete() || generation.slots.empty()) continue;
+    if (!generation.is_complete() || generation.get_symbols().empty()) continue;
     selection.generation_indexes.push_back(index);
-    for (const Symbol& symbol : generation.slots) selection.symbols.emplace_back(symbol.get_bytes());
+    for (const Symbol& symbol : generation.get_symbols()) selection.symbols.emplace_back(symbol.get_bytes());
   }
   return selection;
 }
@@ -146,7 +122,7 @@ void StreamAssembly::finish_spill(const SpillSelection& selection) {
   for (const std::uint16_t index : selection.generation_indexes) {
     Generation& generation = generations_.at(index);
     const std::uint64_t byte_count = generation.get_size() * format_.get_symbol_bytes();
-    generation.slots = std::vector<Symbol>();
+    generation.release_symbols();
     generation.scratch_offset = spilled_bytes_;
     spilled_bytes_ += byte_count;
     resident_bytes_ -= byte_count;
@@ -166,7 +142,7 @@ std::vector<ByteView> StreamAssembly::get_pieces(ByteRange range, ByteView scrat
     if (generation.scratch_offset) {
       append_piece(scratch.subspan(*generation.scratch_offset, generation.get_size() * layout_.symbol_bytes));
     }
-    for (const Symbol& symbol : generation.slots) append_piece(symbol.get_bytes());
+    for (const Symbol& symbol : generation.get_symbols()) append_piece(symbol.get_bytes());
   }
   return pieces;
 }

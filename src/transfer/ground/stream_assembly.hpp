@@ -3,8 +3,8 @@
 
 #include <map>
 
-#include "coding/decoder.hpp"
 #include "transfer/format/stream_header.hpp"
+#include "transfer/ground/generation_assembly.hpp"
 #include "transfer/ground/receiver.hpp"
 
 namespace crossflow {
@@ -54,16 +54,8 @@ class StreamAssembly {
   [[nodiscard]] std::vector<ByteView> get_pieces(ByteRange range, ByteView scratch) const;
 
  private:
-  struct Generation {
-    explicit Generation(std::size_t size) : decoder(size) {}
-    [[nodiscard]] std::size_t get_size() const { return decoder.get_rank() + decoder.get_deficit(); }
-    /// Returns the rows whose original bytes are known.
-    [[nodiscard]] std::uint64_t get_known_mask() const {
-      return decoder.is_complete() ? make_low_mask(get_size()) : decoder.get_original_mask();
-    }
-
-    Decoder decoder;
-    std::vector<Symbol> slots;
+  struct Generation : GenerationAssembly {
+    using GenerationAssembly::GenerationAssembly;
     std::optional<std::uint64_t> scratch_offset;
   };
   struct DecodedRows {
@@ -72,7 +64,7 @@ class StreamAssembly {
     TimePoint time;
   };
 
-  std::size_t add_rows(Generation& generation, SymbolBatch& batch);
+  [[nodiscard]] bool is_prefix_detached() const { return format_.get_stored_bytes() == 0; }
   Result<> read_header(ByteView stream_start);
   [[nodiscard]] Result<> check_generation(std::size_t index, std::size_t size) const;
   void report_decoded_rows();

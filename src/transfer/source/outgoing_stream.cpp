@@ -189,19 +189,21 @@ void OutgoingStream::queue_deficit(std::size_t index, BatchKind kind) {
   queue_rows(index, 0, generation.rank == 0 ? make_low_mask(size) : rows.original_mask, kind);
   for (std::size_t mixture_count = rows.mixture_count; mixture_count > 0;) {
     const std::size_t count = std::min(mixture_count, kMaxGenerationSymbols);
-    queue_rows(index, static_cast<std::uint32_t>(context_.random()) | 1, make_low_mask(count),
+    queue_rows(index, static_cast<std::uint16_t>(context_.random() | 1), make_low_mask(count),
                kind == BatchKind::Original ? BatchKind::Redundancy : kind);
     mixture_count -= count;
   }
 }
 
-void OutgoingStream::queue_rows(std::size_t index, std::uint32_t repair_seed, std::uint64_t row_mask, BatchKind kind) {
+void OutgoingStream::queue_rows(std::size_t index, std::uint16_t repair_seed, std::uint64_t row_mask, BatchKind kind) {
   if (row_mask == 0) return;
   const BlockKey block{source_->stream_id, static_cast<std::uint16_t>(index),
                        static_cast<std::uint8_t>(source_->layout.get_generation_size(index)), repair_seed};
   queued_count_ += static_cast<std::size_t>(std::popcount(row_mask));
   generations_[index].queued_count += std::popcount(row_mask);
   QueuedBatch batch{source_, kind, {.header = {.block = block, .row_mask = row_mask}}};
+  if (repair_seed == 0 && index + 1 == generations_.size())
+    batch.batch.header.padding_bytes = static_cast<std::uint16_t>(source_->layout.get_padding_bytes());
   // Behind a segment of originals, the repair would leave the rest of its own segment unstored for that much longer.
   has_revoked_progress() ? queue_.prepend_batch(std::move(batch)) : queue_.append_batch(std::move(batch));
 }

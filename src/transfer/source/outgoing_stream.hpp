@@ -60,7 +60,7 @@ class OutgoingStream {
   };
 
   void queue_deficit(std::size_t index, BatchKind kind);
-  void queue_rows(std::size_t index, std::uint32_t repair_seed, std::uint64_t row_mask, BatchKind kind);
+  void queue_rows(std::size_t index, std::uint16_t repair_seed, std::uint64_t row_mask, BatchKind kind);
   /// Returns false if the report must be ignored.
   bool update_owner(NodeId ground_node, bool has_data);
   void set_rank(std::size_t index, std::size_t rank, NodeId ground_node, TimePoint now);

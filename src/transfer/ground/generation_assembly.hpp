@@ -1,0 +1,34 @@
+// Rebuilds one generation from any set of its originals and mixtures that has full rank.
+#pragma once
+
+#include "coding/decoder.hpp"
+#include "wire/symbol_batch.hpp"
+
+namespace crossflow {
+
+class GenerationAssembly {
+ public:
+  explicit GenerationAssembly(std::size_t size) : decoder_(size) {}
+
+  /// `batch` must name only rows that the generation has. Takes the symbols that raise the rank, and returns their
+  /// count.
+  std::size_t add_batch(SymbolBatch& batch);
+  /// Frees the symbols of a complete generation.
+  void release_symbols() { symbols_ = std::vector<Symbol>(); }
+
+  [[nodiscard]] const Decoder& get_decoder() const { return decoder_; }
+  [[nodiscard]] bool is_complete() const { return decoder_.is_complete(); }
+  [[nodiscard]] std::size_t get_size() const { return decoder_.get_rank() + decoder_.get_deficit(); }
+  /// Bit i is set if get_symbols()[i] is original i.
+  [[nodiscard]] std::uint64_t get_known_mask() const { return decoder_.get_original_mask(); }
+  [[nodiscard]] std::span<const Symbol> get_symbols() const { return symbols_; }
+
+ private:
+  void add_mixture(const CoefficientRow& coefficients, Symbol& symbol);
+  void add_original(std::size_t row, Symbol& symbol);
+
+  Decoder decoder_;
+  std::vector<Symbol> symbols_;  ///< The decoder's slots.
+};
+
+}  // namespace crossflow
