@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: scripts/benchmark.sh [SUITE...]
-# Reproduces the figures of docs/performance.md. The suites are node, emulated, recovery, simulated, shapes, throughput,
-# scale, endurance and operator. All of them together take about four hours on 32 cores and need 70 GB of disk.
+# Reproduces the figures of docs/performance.md. The suites are node, emulated, recovery, simulated, targets, fleets,
+# shapes, throughput, scale, endurance and operator. Together they take about four hours on 32 cores and need 70 GB of disk.
 #
 # Environment variables:
 #   OUTPUT_DIRECTORY  default runs/benchmark
@@ -85,6 +85,21 @@ run_simulated_suite() {
   done
 }
 
+run_targets_suite() {
+  for seed in "${seeds[@]}"; do
+    for name in "${mesh_scenarios[@]}" cut_off_region urgent degraded_small_buffers fast_crosslinks huge_beside_small \
+      coordinator_loss tenfold_bytes; do
+      start_simulation targets "$seed" "$name" --scale 0.1
+    done
+  done
+  start_simulation full-rate "${seeds[0]}" degraded_small_buffers --duration 62 --drain 0
+}
+
+run_fleets_suite() {
+  build/release/crossflow simulate-fleets --count 1000 --threads "$job_count" >"$output_directory/fleets.txt" || (($? == 1))
+  tail -n 30 "$output_directory/fleets.txt"
+}
+
 run_shapes_suite() {
   start_simulation full-rate "${seeds[0]}" saturated --duration 20 --drain 0
   for name in small narrow_uplinks small_buffers; do start_simulation shapes "${seeds[0]}" "$name"; done
@@ -125,7 +140,7 @@ run_operator_suite() {
   build/release/storage_benchmarks
 }
 
-(($# > 0)) || set -- node emulated recovery simulated shapes throughput scale endurance operator
+(($# > 0)) || set -- node emulated recovery simulated targets fleets shapes throughput scale endurance operator
 for suite in "$@"; do
   declare -F "run_${suite}_suite" >/dev/null || { echo "Unknown suite '$suite'; see the top of $0." >&2 && exit 2; }
 done

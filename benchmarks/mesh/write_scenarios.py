@@ -1,16 +1,16 @@
 """Writes benchmark scenarios as OUTPUT/seedN/NAME: the fleet profiles, and variants of them with other shapes."""
 
 import argparse
-import csv
 import math
+import zlib
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from fleet_profiles import PROFILES, write_csv, write_scenario
-
-Row = dict[str, str]
+from fleet_profiles import DOMAIN_SIZE, PROFILES, write_csv, write_scenario
+from run_figures import HUGE_FILE_NODE, MIXED_TENANT, Row, read_rows
 
 
 @dataclass(frozen=True)
@@ -19,6 +19,7 @@ class Variant:
     table: str = "links.csv"
     replace_row: Callable[[Row], list[Row]] = lambda row: [row]
     settings: str = ""
+    edit_directory: Callable[[Path], None] = lambda directory: None
 
 
 def get_node_index(name: str) -> int:
@@ -58,6 +59,46 @@ def limit_uplink(link: Row) -> list[Row]:
     return [link | {"reverse_rate_mbps": link["reverse_rate_mbps"] and "0.256"}]
 
 
+def set_crosslink_rate(rate_mbps: int, link: Row) -> list[Row]:
+    rates = {"rate_mbps": str(rate_mbps), "planned_rate_mbps": str(rate_mbps)}
+    return [link if link["node_b"].startswith("gs-") else link | rates]
+
+
+def mark_urgent(percentage: int, transfer: Row) -> list[Row]:
+    """Selects among the files of up to 1 GB by a hash of the row, which the scenario's seed has made random."""
+    is_selected = zlib.crc32(",".join(transfer.values()).encode()) % 100 < percentage
+    return [transfer | {"priority": "urgent" if is_selected and int(transfer["size_bytes"]) <= 10**9 else ""}]
+
+
+def multiply_size(factor: int, transfer: Row) -> list[Row]:
+    return [transfer | {"size_bytes": str(factor * int(transfer["size_bytes"]))}]
+
+
+def add_competing_files(directory: Path) -> None:
+    """Adds a tenant with one 200 GB file, and 50 MB files that arrive at 4 Gbit/s, which is several times its share.
+
+    Every tenth of those is on the satellite of the large file.
+    """
+    with (directory / "tenants.csv").open("a") as tenants:
+        tenants.write(f"{MIXED_TENANT},2,,\n")
+    with (directory / "transfers.csv").open("a") as transfers:
+        transfers.write(f"0,{HUGE_FILE_NODE},{MIXED_TENANT},{200 * 10**9}\n")
+        for index in range(10 * PROFILES["saturated"].duration_s):
+            transfers.write(f"{index / 10},sat-{index % 10 * 60:04},{MIXED_TENANT},{50 * 10**6}\n")
+
+
+def kill_coordinators(directory: Path) -> None:
+    """Kills the satellite with the lowest ID, which is the coordinator, in the three domains with the most data."""
+    domain_bytes = Counter[int]()
+    for transfer in read_rows(directory / "transfers.csv"):
+        domain_bytes[get_node_index(transfer["node"]) // DOMAIN_SIZE] += int(transfer["size_bytes"])
+    faults = [
+        [40 + 30 * index, f"sat-{domain * DOMAIN_SIZE:04}", "kill", 15]
+        for index, (domain, _) in enumerate(domain_bytes.most_common(3))
+    ]
+    write_csv(directory / "faults.csv", "at_s node action duration_s", faults)
+
+
 VARIANTS = {
     "domains_of_15": Variant("saturated", "nodes.csv", partial(resize_domain, 15)),
     "domains_of_200": Variant("saturated", "nodes.csv", partial(resize_domain, 200)),
@@ -69,16 +110,23 @@ VARIANTS = {
     "narrow_uplinks": Variant("small", replace_row=limit_uplink),
     "small_buffers": Variant("small", settings="relay_buffer_bytes = 33_554_432\n"),
     "steady_mtu_9000": Variant("steady", settings="mtu = 9000\n"),
+    "urgent": Variant("saturated", "transfers.csv", partial(mark_urgent, 2)),
+    "degraded_small_buffers": Variant("degraded", settings="relay_buffer_bytes = 8_388_608\n"),
+    "fast_crosslinks": Variant("saturated", replace_row=partial(set_crosslink_rate, 10_000)),
+    "huge_beside_small": Variant("saturated", edit_directory=add_competing_files),
+    "coordinator_loss": Variant("saturated", edit_directory=kill_coordinators),
+    "tenfold_bytes": Variant("saturated", "transfers.csv", partial(multiply_size, 10)),
 }
 
 
 def write_variant(directory: Path, variant: Variant, seed: int) -> None:
     write_scenario(directory, PROFILES[variant.profile], seed)
-    rows = list(csv.DictReader((directory / variant.table).read_text().splitlines()))
+    rows = read_rows(directory / variant.table)
     replaced_rows = [list(replaced.values()) for row in rows for replaced in variant.replace_row(row)]
     write_csv(directory / variant.table, " ".join(rows[0]), replaced_rows)
     with (directory / "scenario.toml").open("a") as settings:
         settings.write(variant.settings)
+    variant.edit_directory(directory)
 
 
 def main() -> None:
