@@ -112,6 +112,9 @@ int copy_path(sqlite3_vfs* /*vfs*/, const char* path, int capacity, char* output
 
 SqliteVfs::SqliteVfs(FileSystem& file_system)
     : file_system_(file_system), name_(fmt::format("crossflow-{}", static_cast<void*>(this))) {
+  // The memory statistics take a global mutex for each allocation, which serializes the threads of a simulation. The
+  // call fails without effect if the program has already used SQLite.
+  [[maybe_unused]] static const int kConfigurationResult = sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0);
   const sqlite3_vfs& system_vfs = *sqlite3_vfs_find(nullptr);
   vfs_ = {.iVersion = 1,
           .szOsFile = sizeof(OpenFile),
