@@ -154,9 +154,54 @@ paths:
                       type: object
                       required: [component, message]
                       properties: { component: { type: string }, message: { type: string } }
+                  tenants:
+                    type: array
+                    description: The tenants of the node's policy that the caller may act for.
+                    items: { type: string }
+                  watches:
+                    type: array
+                    description: >
+                      For each watched directory, its `directory`, `tenant`, `pending_count`, `rejected_count` and
+                      `ignored_count`, and in `entries` the `name`, `state` and `reason` of up to 20 entries a state.
+                    items: { type: object }
                   ports: { type: array, items: { type: object } }
                   flows: { type: array, items: { type: object } }
                 additionalProperties: { type: object }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/local-files/protected:
+    get:
+      operationId: listProtectedPaths
+      summary: List the satellite's own directories and files, which a client must neither send nor remove.
+      responses:
+        "200":
+          description: Absolute paths.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [paths]
+                properties: { paths: { type: array, items: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/local-files/writer:
+    get:
+      operationId: detectWriter
+      summary: Ask the satellite whether any process has a local file open or mapped for writing.
+      parameters:
+        - { name: path, in: query, required: true, schema: { type: string }, description: An absolute path. }
+        - name: version
+          in: query
+          required: true
+          schema: { type: string }
+          description: The file's st_dev, st_ino and modification time in nanoseconds, in decimal, separated by colons.
+      responses:
+        "200":
+          description: The answer is null if the satellite cannot tell, cannot read the file, or finds another version.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [has_writer]
+                properties: { has_writer: { type: [boolean, "null"] } }
         default: { $ref: "#/components/responses/Error" }
   /v1/reload:
     post:
@@ -164,6 +209,7 @@ paths:
       summary: Read the configuration file again, and apply its reloadable keys.
       responses:
         "200": { description: The configuration has been applied. }
+        "409": { description: The reloadable keys have been applied. The error names the keys that need a restart. }
         default: { $ref: "#/components/responses/Error" }
   /v1/fleet:
     get:

@@ -28,6 +28,11 @@ groups:
           + increase(crossflow_intake_watch_rejected_entries_total[15m]) > 0
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} has refused files. Its log gives the reasons." }
+      - alert: CrossflowWatchBlocked
+        expr: crossflow_intake_watch_blocked_entries > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} has watched files that it cannot send. See crossflow status." }
       - alert: CrossflowNoPath
         expr: crossflow_node_has_path == 0 and crossflow_sender_open_transfers > 0
         for: 15m

@@ -233,6 +233,12 @@ std::string encode_json(const NodeReport& node, const std::vector<TransferReport
   return std::move(text) + "]}\n";
 }
 
+std::string encode_json(WriterState state) {
+  return dump_line({{"has_writer", state == WriterState::Unknown ? Json() : Json(state == WriterState::Present)}});
+}
+
+std::string encode_paths(const std::vector<std::string>& paths) { return dump_line({{"paths", paths}}); }
+
 Error decode_error(std::string_view text) {
   const Result<Error> decoded = decode_json(text, [](const Json& json) {
     Error error{ErrorCode::Io, json.at("error").at("message")};
@@ -269,5 +275,16 @@ Result<EventPage> decode_event_page(std::string_view text) {
 }
 
 Result<NodeReport> decode_node_report(std::string_view text) { return decode_json(text, get_node_report); }
+
+Result<WriterState> decode_writer_state(std::string_view text) {
+  return decode_json(text, [](const Json& json) {
+    if (json.at("has_writer").is_null()) return WriterState::Unknown;
+    return json.at("has_writer").get<bool>() ? WriterState::Present : WriterState::Absent;
+  });
+}
+
+Result<std::vector<std::string>> decode_paths(std::string_view text) {
+  return decode_json(text, [](const Json& json) { return json.at("paths").get<std::vector<std::string>>(); });
+}
 
 }  // namespace crossflow

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "api/api_types.hpp"
+#include "api/read_lease.hpp"
 
 namespace crossflow {
 
@@ -15,6 +16,8 @@ std::string encode_json(const std::vector<TransferReport>& reports);
 std::string encode_json(const SubmitResponse& response);
 std::string encode_json(const EventPage& page);
 std::string encode_json(const NodeReport& report);
+std::string encode_json(WriterState state);
+std::string encode_paths(const std::vector<std::string>& paths);
 /// For `crossflow status --json`.
 std::string encode_json(const NodeReport& node, const std::vector<TransferReport>& transfers);
 
@@ -25,5 +28,7 @@ Result<std::vector<TransferReport>> decode_transfer_reports(std::string_view tex
 Result<SubmitResponse> decode_submit_response(std::string_view text);
 Result<EventPage> decode_event_page(std::string_view text);
 Result<NodeReport> decode_node_report(std::string_view text);
+Result<WriterState> decode_writer_state(std::string_view text);
+Result<std::vector<std::string>> decode_paths(std::string_view text);
 
 }  // namespace crossflow

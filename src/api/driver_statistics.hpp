@@ -44,6 +44,8 @@ struct IntakeCounters {
   std::uint64_t watch_accepted_files = 0;    ///< Files that watched directories added to the spool.
   std::uint64_t watch_rejected_entries = 0;  ///< Entries of watched directories that cannot be sent.
   std::uint64_t watch_pending_files = 0;     ///< A gauge: found, but unfinished or waiting for spool space.
+  std::uint64_t watch_blocked_entries = 0;   ///< A gauge: rejected, and still present.
+  std::uint64_t watch_ignored_entries = 0;   ///< A gauge.
 };
 
 }  // namespace crossflow

@@ -1,16 +1,29 @@
 #include "api/file_reader.hpp"
 
 #include <fcntl.h>
-#include <linux/magic.h>
-#include <sys/vfs.h>
 
-#include <csignal>
+#include <filesystem>
 
 namespace crossflow {
 
+std::string get_descriptor_path(int descriptor) { return fmt::format("/proc/self/fd/{}", descriptor); }
+
+std::string format_file_version(const struct stat& status) {
+  return fmt::format("{}:{}:{}", status.st_dev, status.st_ino, to_duration(status.st_mtim).count());
+}
+
+Result<Digest> hash_contents(ContentReader& contents) {
+  Sha256 hash;
+  Bytes buffer(256 << 10);
+  while (true) {
+    ASSIGN_OR_RETURN(const std::size_t count, contents.read_bytes(buffer));
+    if (count == 0) return hash.finish();
+    hash.update(ByteView(buffer).first(count));
+  }
+}
+
 FileVersion FileVersion::from_status(const struct stat& status) {
-  return {status.st_ino, static_cast<std::uint64_t>(status.st_size),
-          std::chrono::seconds(status.st_mtim.tv_sec) + Duration(status.st_mtim.tv_nsec)};
+  return {status.st_ino, static_cast<std::uint64_t>(status.st_size), to_duration(status.st_mtim)};
 }
 
 Result<FileReader> FileReader::open(const std::string& path, int extra_flags) {
@@ -35,48 +48,43 @@ FileReader::FileReader(std::string path, FileDescriptor descriptor, std::optiona
     : path_(std::move(path)), descriptor_(std::move(descriptor)), version_(version) {}
 
 Result<std::size_t> FileReader::read_bytes(MutableByteView buffer) {
-  if (version_ && offset_ == version_->size) return 0;
+  if (is_at_end()) return 0;
   const ssize_t count = TEMP_FAILURE_RETRY(read(descriptor_.get(), buffer.data(), buffer.size()));
   if (count < 0) return make_errno_error(ErrorCode::Io, "cannot read {}", path_);
   offset_ += static_cast<std::uint64_t>(count);
+  if (read_hash_) read_hash_->update(buffer.first(static_cast<std::size_t>(count)));
   if (version_ && (count == 0 || offset_ >= version_->size)) {
-    struct stat status{};
-    if (offset_ != version_->size || fstat(descriptor_.get(), &status) != 0 ||
-        FileVersion::from_status(status) != *version_) {
-      return make_error(ErrorCode::Io, "{} changed while it was read", path_);
-    }
+    ASSIGN_OR_RETURN(const bool is_unchanged, has_same_contents());
+    if (!is_unchanged) return make_error(ErrorCode::Io, "{} changed while it was read", path_);
   }
   return static_cast<std::size_t>(count);
 }
 
-std::optional<bool> FileReader::detect_writer() const {
-  const int descriptor = descriptor_.get();
-  // The kernel refuses a read lease on a file that is open for writing. A network file system also refuses it whenever
-  // its server has not delegated the file.
-  constexpr std::uint32_t kNetworkTypes[] = {NFS_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC};
-  struct statfs volume{};
-  if (fstatfs(descriptor, &volume) != 0 ||
-      std::ranges::count(kNetworkTypes, static_cast<std::uint32_t>(volume.f_type)) > 0)
-    return std::nullopt;
-  fcntl(descriptor, F_SETSIG, SIGURG);  // A lease break would otherwise raise SIGIO, which ends the process.
-  if (fcntl(descriptor, F_SETLEASE, F_RDLCK) != 0) return errno == EAGAIN ? std::optional(true) : std::nullopt;
-  fcntl(descriptor, F_SETLEASE, F_UNLCK);
-  return false;
+Result<bool> FileReader::has_same_contents() {
+  if (!is_at_end() || has_changed()) return false;
+  if (!read_hash_) return true;
+  FileReader second_reader(path_, FileDescriptor(fcntl(descriptor_.get(), F_DUPFD_CLOEXEC, 0)), version_);
+  second_reader.rewind_contents();
+  ASSIGN_OR_RETURN(const Digest second_hash, hash_contents(second_reader));
+  return second_hash == read_hash_->finish();
+}
+
+std::string FileReader::resolve_path() const {
+  std::error_code error;
+  const std::filesystem::path resolved = std::filesystem::read_symlink(get_descriptor_path(descriptor_.get()), error);
+  return error ? std::filesystem::canonical(path_, error) : resolved;
+}
+
+struct stat FileReader::read_status() const {
+  struct stat status{};
+  fstat(descriptor_.get(), &status);
+  return status;
 }
 
 bool FileReader::rewind_contents() {
   if (version_ && lseek(descriptor_.get(), 0, SEEK_SET) == 0) offset_ = 0;
+  if (read_hash_) read_hash_.emplace();
   return offset_ == 0;
-}
-
-Result<> FileReader::remove_file() const {
-  struct stat status{};
-  if (stat(path_.c_str(), &status) != 0 && errno == ENOENT) return {};
-  if (FileVersion::from_status(status) != version_) {
-    return make_error(ErrorCode::Conflict, "{} was not removed, because it changed after it was read", path_);
-  }
-  if (unlink(path_.c_str()) != 0) return make_errno_error(ErrorCode::Io, "cannot remove {}", path_);
-  return {};
 }
 
 }  // namespace crossflow

@@ -3,10 +3,20 @@
 
 #include <sys/stat.h>
 
+#include "base/content_reader.hpp"
 #include "base/posix.hpp"
-#include "transfer/source/intake.hpp"
+#include "base/time.hpp"
+#include "crypto/sha256.hpp"
 
 namespace crossflow {
+
+inline Duration to_duration(const timespec& time) { return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec); }
+/// Returns the entry of /proc that leads to the open file.
+std::string get_descriptor_path(int descriptor);
+/// Returns "DEVICE:INODE:MODIFICATION_TIME_NS", by which a client names a file to its node.
+std::string format_file_version(const struct stat& status);
+/// Reads `contents` to their end.
+Result<Digest> hash_contents(ContentReader& contents);
 
 /// Changes when a file is written or replaced.
 struct FileVersion {
@@ -31,21 +41,28 @@ class FileReader final : public ContentReader {
   /// Returns the version at the time of opening, or nullopt for a stream, whose size is unknown.
   [[nodiscard]] const std::optional<FileVersion>& get_version() const { return version_; }
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
-  /// Returns whether any process has the file open for writing. The kernel answers only the owner of a local file, or a
-  /// process with CAP_LEASE.
-  [[nodiscard]] std::optional<bool> detect_writer() const;
+  [[nodiscard]] const std::string& get_path() const { return path_; }
+  /// Returns the file's present absolute path, without symbolic links.
+  [[nodiscard]] std::string resolve_path() const;
+  /// Returns zeros after a failure.
+  [[nodiscard]] struct stat read_status() const;
+  [[nodiscard]] bool has_changed() const { return version_ && FileVersion::from_status(read_status()) != *version_; }
+  [[nodiscard]] bool is_at_end() const { return version_ && offset_ == version_->size; }
   /// Restarts at the first byte. Returns false for a stream that has been read.
   bool rewind_contents();
-  /// Removes the file, unless its path now names another version than the one that was read.
-  [[nodiscard]] Result<> remove_file() const;
+  /// Makes the last read compare the whole file with what was read, because a write through a shared mapping need not
+  /// change any timestamp. Call it before the first read.
+  void enable_second_read() { read_hash_.emplace(); }
 
  private:
   FileReader(std::string path, FileDescriptor descriptor, std::optional<FileVersion> version);
+  Result<bool> has_same_contents();
 
   std::string path_;
   FileDescriptor descriptor_;
   std::optional<FileVersion> version_;
   std::uint64_t offset_ = 0;
+  std::optional<Sha256> read_hash_;  // Of the bytes before offset_.
 };
 
 }  // namespace crossflow

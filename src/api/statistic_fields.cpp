@@ -233,6 +233,10 @@ StatisticFields<IntakeCounters> get_statistic_fields(const IntakeCounters&) {
        "Entries of watched directories that cannot be sent."},
       {"watch_pending_files", Gauge, &Record::watch_pending_files,
        "Watched files that are unfinished or wait for spool space."},
+      {"watch_blocked_entries", Gauge, &Record::watch_blocked_entries,
+       "Rejected entries that are still in a watched directory."},
+      {"watch_ignored_entries", Gauge, &Record::watch_ignored_entries,
+       "Ignored entries and empty directories in watched directories."},
   };
   return kFields;
 }

@@ -1,6 +1,7 @@
 #include "client/api_client.hpp"
 
 #include "api/api_json.hpp"
+#include "api/file_reader.hpp"
 #include "api/node_report.hpp"
 #include "api/url_encoding.hpp"
 #include "client/http_client.hpp"
@@ -81,6 +82,17 @@ Result<TransferReport> ApiClient::set_priority(const TransferKey& key, Priority 
   std::string target = get_transfer_path(key) + "/priority";
   add_parameter(target, "priority", to_string(priority));
   return http_->send_post(target).and_then(decode_transfer_report);
+}
+
+Result<std::vector<std::string>> ApiClient::list_protected_paths() {
+  return http_->send_get("/v1/local-files/protected").and_then(decode_paths);
+}
+
+Result<WriterState> ApiClient::detect_writer(const FileReader& file) {
+  std::string target = "/v1/local-files/writer";
+  add_parameter(target, "path", file.resolve_path());
+  add_parameter(target, "version", format_file_version(file.read_status()));
+  return http_->send_get(target).and_then(decode_writer_state);
 }
 
 Result<NodeReport> ApiClient::get_node_report() { return http_->send_get("/v1/node").and_then(decode_node_report); }

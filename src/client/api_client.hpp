@@ -5,10 +5,12 @@
 #include <string>
 
 #include "api/api_types.hpp"
+#include "api/read_lease.hpp"
 #include "transfer/source/intake.hpp"
 
 namespace crossflow {
 
+class FileReader;
 class HttpClient;
 struct NodeReport;
 
@@ -43,6 +45,11 @@ class ApiClient {
   Result<TransferReport> pause_transfer(const TransferKey& key);
   Result<TransferReport> resume_transfer(const TransferKey& key);
   Result<TransferReport> set_priority(const TransferKey& key, Priority priority);
+
+  /// Returns the satellite's own paths, for ProtectedFiles.
+  Result<std::vector<std::string>> list_protected_paths();
+  /// Asks the satellite, which may have CAP_LEASE, whether `file` has a writer.
+  Result<WriterState> detect_writer(const FileReader& file);
 
   /// See api/node_report.hpp. Succeeds on every role, as soon as the node is ready.
   Result<NodeReport> get_node_report();

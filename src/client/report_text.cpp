@@ -1,5 +1,8 @@
 #include "client/report_text.hpp"
 
+#include <algorithm>
+#include <cctype>
+
 #include "api/node_report.hpp"
 #include "base/format_units.hpp"
 #include "base/timestamp.hpp"
@@ -21,6 +24,19 @@ std::string describe_port(const PortStatistics& port) {
   return fmt::format("down, {} failed handshakes, {} rejected packets{}", port.counters.handshakes_failed,
                      port.counters.rejected_packets,
                      status.connection_error.empty() ? "" : "; last error: " + status.connection_error);
+}
+
+std::string format_watch_report(const WatchReport& watch) {
+  std::string text = fmt::format("watch {}: {} pending", watch.directory, watch.pending_count);
+  if (watch.rejected_count > 0) text += fmt::format(", {} rejected", watch.rejected_count);
+  if (watch.ignored_count > 0) text += fmt::format(", {} ignored", watch.ignored_count);
+  for (const WatchEntryReport& entry : watch.entries) {
+    std::string line = fmt::format("{} {}: {}", entry.state, entry.name, entry.reason);
+    // A name is a producer's text, and must not start a line or control the terminal.
+    std::ranges::replace_if(line, [](unsigned char character) { return std::iscntrl(character) != 0; }, '?');
+    text += "\n  " + line;
+  }
+  return text + '\n';
 }
 
 }  // namespace
@@ -87,6 +103,7 @@ std::string format_node_report(const NodeReport& report) {
   }
   for (std::size_t port = 0; port < node.ports.size(); ++port)
     text += fmt::format("port {}: {}\n", port, describe_port(node.ports[port]));
+  for (const WatchReport& watch : report.watches) text += format_watch_report(watch);
   for (const FlowStatistics& flow : node.flows) {
     if (flow.unsent_bytes == 0) continue;
     text += fmt::format("tenant {}: {} unsent, share {}\n", flow.tenant, format_bytes(flow.unsent_bytes),

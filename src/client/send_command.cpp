@@ -1,11 +1,14 @@
 #include "client/send_command.hpp"
 
+#include <fcntl.h>
+
 #include <atomic>
 #include <set>
 #include <thread>
 
 #include "api/api_json.hpp"
-#include "api/file_reader.hpp"
+#include "api/guarded_file.hpp"
+#include "api/protected_files.hpp"
 #include "base/format_units.hpp"
 #include "client/send_inputs.hpp"
 #include "client/transfer_waiter.hpp"
@@ -52,6 +55,21 @@ class CountingReader final : public ContentReader {
   std::function<void(std::size_t)> on_read_;
 };
 
+struct OpenedFile {
+  explicit OpenedFile(FileReader opened) : reader(std::move(opened)) {}
+
+  [[nodiscard]] ContentReader& get_contents() { return guard ? static_cast<ContentReader&>(*guard) : reader; }
+
+  Result<> remove_file() {
+    const Result<> result = guard ? guard->remove_file() : Result<>();
+    if (result) return {};
+    return make_error(result.error().code, "the file was sent, but not removed: {}", result.error().message);
+  }
+
+  FileReader reader;
+  std::optional<GuardedFile> guard;  ///< For --move.
+};
+
 class SendCommand {
  public:
   SendCommand(const ClientOptions& client_options, const SendOptions& options, CommandOutput& output)
@@ -64,28 +82,45 @@ class SendCommand {
       return make_error(ErrorCode::InvalidArgument, "--file-id and --name apply to one file, but several are selected");
     }
     for (const Error& error : inputs.errors) output_.print_error(error);
+    for (const std::string& directory : inputs.empty_directories)
+      print_notice(fmt::format("warning: the empty directory {} is not sent; only files are", directory));
     if (inputs.files.empty()) {
       if (inputs.errors.empty()) fmt::print(stderr, "crossflow: no files to send\n");
       return {};
     }
 
-    ApiClient client(client_options_.socket_path, ApiClient::kDefaultTimeout, deadline_);
-    Result<EventPage> start = client.poll_events("latest", 0s);
-    while (!start && options_.retries && wait_before_retry(start.error())) start = client.poll_events("latest", 0s);
-    RETURN_IF_ERROR(start);
+    ApiClient client = make_client();
+    ASSIGN_OR_RETURN(const EventPage start,
+                     retry_request(options_.retries, [&] { return client.poll_events("latest", 0s); }));
+    ASSIGN_OR_RETURN(std::vector<std::string> node_paths,
+                     retry_request(is_persistent(), [&] { return client.list_protected_paths(); }));
+    protected_files_.emplace(std::move(node_paths));
     submit_files(inputs.files);
-    return wait_for_transfers(client, start->cursor, accepted_, deadline_, output_.get_progress(),
+    return wait_for_transfers(client, start.cursor, accepted_, deadline_, output_.get_progress(),
                               std::bind_front(&SendCommand::print_result, this));
   }
 
  private:
+  [[nodiscard]] ApiClient make_client() const {
+    return ApiClient(client_options_.socket_path, ApiClient::kDefaultTimeout, deadline_);
+  }
+
+  [[nodiscard]] bool is_persistent() const { return options_.retries || options_.waits; }
+
+  template <typename Request>
+  std::invoke_result_t<Request> retry_request(bool may_retry, const Request& request) {
+    auto result = request();
+    while (!result && may_retry && wait_before_retry(result.error())) result = request();
+    return result;
+  }
+
   void submit_files(const std::vector<SendInput>& files) {
     for (const SendInput& file : files) total_bytes_ += file.size;
     std::atomic<std::size_t> next_index = 0;
     std::vector<std::jthread> threads(std::min(options_.job_count, files.size()));
     for (std::jthread& thread : threads) {
       thread = std::jthread([&] {
-        ApiClient client(client_options_.socket_path, ApiClient::kDefaultTimeout, deadline_);
+        ApiClient client = make_client();
         for (std::size_t index = next_index++; index < files.size(); index = next_index++) {
           if (const Result<> result = submit_file(client, files[index]); !result) {
             const std::scoped_lock lock(mutex_);
@@ -96,42 +131,81 @@ class SendCommand {
     }
   }
 
-  Result<> submit_file(ApiClient& client, const SendInput& file) {
-    ASSIGN_OR_RETURN(FileReader reader,
-                     file.path == kStandardInputPath ? FileReader::open_standard_input() : FileReader::open(file.path));
+  Result<> submit_file(ApiClient& client, const SendInput& input) {
+    const auto describe_error = [&](const Error& error) {
+      return Error{error.code, fmt::format("cannot send {}: {}", input.path, error.message)};
+    };
+    ASSIGN_OR_RETURN(std::unique_ptr<OpenedFile> file, open_file(input).map_error(describe_error));
+    ASSIGN_OR_RETURN(const SubmitResponse response, upload_file(client, input, *file).map_error(describe_error));
+    handle_accepted(response);
+    if (!check_deliverable(response.status)) return {};
+    if (!options_.waits || !options_.file_id || !response.is_duplicate) return file->remove_file();
+    // An ID is often repeated because the ground has lost the file, so the original stays until the ground confirms.
+    repeated_file_ = std::move(file);
+    return {};
+  }
+
+  Result<std::unique_ptr<OpenedFile>> open_file(const SendInput& input) {
+    if (std::error_code error; options_.removes_files && std::filesystem::is_symlink(input.path, error))
+      return make_error(ErrorCode::InvalidArgument, "--move would remove only the symbolic link; give its target");
+    const bool is_literal = input.is_named && !options_.removes_files;
+    ASSIGN_OR_RETURN(FileReader reader, input.path == kStandardInputPath
+                                            ? FileReader::open_standard_input()
+                                            : FileReader::open(input.path, is_literal ? 0 : O_NOFOLLOW | O_NONBLOCK));
+    auto file = std::make_unique<OpenedFile>(std::move(reader));
+    RETURN_IF_ERROR(is_literal ? protected_files_->check_sendable(file->reader)
+                               : protected_files_->check_ordinary_file(file->reader));
+    if (options_.removes_files) {
+      RETURN_IF_ERROR(guard_file(*file));
+    } else if (file->reader.get_version() && detect_writer(file->reader.get_descriptor()) == WriterState::Present) {
+      print_notice(fmt::format("warning: {} is open for writing; its present contents are sent", input.path));
+      file->reader.enable_second_read();
+    }
+    return file;
+  }
+
+  Result<> guard_file(OpenedFile& file) {
+    if (!file.reader.get_version()) return make_error(ErrorCode::InvalidArgument, "--move needs a regular file");
+    const GuardedFile& guard = file.guard.emplace(file.reader, [this, &file] {
+      const WriterState state = retry_request(is_persistent(), [&] {
+                                  return make_client().detect_writer(file.reader);
+                                }).value_or(WriterState::Unknown);
+      return state == WriterState::Unknown && options_.assumes_finished ? WriterState::Absent : state;
+    });
+    Result<> result = guard.check_finished();
+    if (!result && guard.get_writer_state() == WriterState::Unknown)
+      result.error().message += "; run the command as the file's owner, or add --assume-finished";
+    return result;
+  }
+
+  Result<SubmitResponse> upload_file(ApiClient& client, const SendInput& input, OpenedFile& file) {
     SubmitRequest request = common_request_;
     request.file_id = options_.file_id.value_or(generate_file_id());
-    request.name = options_.name.value_or(file.name);
-    if (reader.get_version()) request.size = reader.get_version()->size;
-    if (options_.removes_files && !request.size) {
-      return make_error(ErrorCode::InvalidArgument, "--move needs a regular file, and {} is not one", file.path);
-    }
-    if (options_.removes_files && reader.detect_writer().value_or(false)) {
-      return make_error(ErrorCode::Conflict, "{} is open for writing, and --move would lose the later writes",
-                        file.path);
-    }
-
-    CountingReader contents(reader, std::bind_front(&SendCommand::add_progress, this));
+    request.name = options_.name.value_or(input.name);
+    if (const std::optional<FileVersion>& version = file.reader.get_version()) request.size = version->size;
+    CountingReader contents(file.get_contents(), std::bind_front(&SendCommand::add_progress, this));
     Result<SubmitResponse> response = client.submit_file(request, contents);
-    while (!response && (options_.retries || options_.waits) && reader.rewind_contents() &&
-           wait_before_retry(response.error())) {
+    while (!response && is_persistent() && file.reader.rewind_contents() && wait_before_retry(response.error())) {
+      // An empty file is never read, so no read would notice its change.
+      if (file.guard) RETURN_IF_ERROR(file.guard->check_finished());
+      if (file.reader.has_changed()) return make_error(ErrorCode::Io, "it changed before the node could accept it");
       response = client.submit_file(request, contents);
     }
-    if (!response) return make_error(response.error().code, "cannot send {}: {}", file.path, response.error().message);
-    handle_accepted(*response);
-    return options_.removes_files && check_deliverable(response->status) ? reader.remove_file() : Result<>();
+    return response;
   }
 
   /// Returns false if a retry is pointless or too late.
   bool wait_before_retry(const Error& error) {
     if (!is_retryable(error.code) || (deadline_ && TimePoint::clock::now() + kRetryDelay > *deadline_)) return false;
-    std::call_once(retry_notice_, [&] {
-      const std::scoped_lock lock(mutex_);
-      output_.get_progress().clear_line();
-      fmt::print(stderr, "crossflow: retrying: {}\n", error.message);
-    });
+    std::call_once(retry_notice_, [&] { print_notice("retrying: " + error.message); });
     std::this_thread::sleep_for(kRetryDelay);
     return true;
+  }
+
+  void print_notice(std::string_view text) {
+    const std::scoped_lock lock(mutex_);
+    output_.get_progress().clear_line();
+    fmt::print(stderr, "crossflow: {}\n", text);
   }
 
   void add_progress(std::size_t byte_count) {
@@ -160,6 +234,8 @@ class SendCommand {
                                          status.key.tenant, status.key.file_id, status.name, format_bytes(status.size),
                                          is_duplicate ? ", submitted before" : ""));
     output_.print_if_error(check_deliverable(status));
+    if (repeated_file_ && status.state == TransferState::Acknowledged)
+      output_.print_if_error(repeated_file_->remove_file());
   }
 
   const ClientOptions& client_options_;
@@ -167,6 +243,8 @@ class SendCommand {
   SubmitRequest common_request_;
   const OptionalTime deadline_ = get_deadline(options_.timeout_seconds);
   std::uint64_t total_bytes_ = 0;
+  std::optional<ProtectedFiles> protected_files_;
+  std::unique_ptr<OpenedFile> repeated_file_;  // The file of --file-id, if its removal awaits the receipt.
   std::once_flag retry_notice_;
   std::mutex mutex_;  // Guards the members below while submissions run.
   CommandOutput& output_;

@@ -15,6 +15,7 @@ struct SendOptions {
   bool waits = false;
   bool retries = false;
   bool removes_files = false;
+  bool assumes_finished = false;  ///< If the kernel does not say whether a file has a writer, it has none.
   std::optional<double> timeout_seconds;
   std::size_t job_count = 16;
 };

@@ -4,6 +4,8 @@
 #include <filesystem>
 #include <unordered_set>
 
+#include "api/protected_files.hpp"
+
 namespace crossflow {
 namespace {
 
@@ -20,11 +22,14 @@ void add_file(SendInputs& inputs, const fs::path& path, const fs::path& name) {
 }
 
 void add_directory(SendInputs& inputs, const fs::path& directory, const fs::path& name_prefix) {
+  if (const Result<> checked = check_ordinary_directory(directory); !checked)
+    return add_error(inputs, directory, checked.error().message);
   std::error_code error;
   std::vector<fs::directory_entry> entries;
   for (fs::directory_iterator entry(directory, error), end; entry != end; entry.increment(error))
     entries.push_back(*entry);
   if (error) add_error(inputs, directory, error.message());
+  if (!error && entries.empty()) inputs.empty_directories.push_back(directory);
   std::ranges::sort(entries);
   for (const fs::directory_entry& entry : entries) {
     const fs::path name = name_prefix / entry.path().filename();
@@ -48,7 +53,7 @@ SendInputs expand_send_paths(const std::vector<std::string>& paths) {
     const fs::path path = text;
     std::error_code error;
     if (text == kStandardInputPath) {
-      inputs.files.push_back({text});
+      inputs.files.push_back({.path = text, .is_named = true});
     } else if (fs::is_directory(path, error)) {
       const fs::path name = (path / "").parent_path().filename();
       add_directory(inputs, path, name == "." || name == ".." ? fs::path() : name);
@@ -56,6 +61,7 @@ SendInputs expand_send_paths(const std::vector<std::string>& paths) {
       add_error(inputs, path, error.message());
     } else {
       add_file(inputs, path, path.filename());
+      inputs.files.back().is_named = true;
     }
   }
   std::unordered_set<std::string> seen_paths;

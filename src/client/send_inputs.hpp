@@ -14,11 +14,13 @@ struct SendInput {
   std::string path;
   std::string name;        ///< Of the released file.
   std::uint64_t size = 0;  ///< For the progress bar only.
+  bool is_named = false;   ///< The path is an argument, and was not found in a directory.
 };
 
 struct SendInputs {
   std::vector<SendInput> files;
   std::vector<Error> errors;  ///< One for each entry that cannot be sent.
+  std::vector<std::string> empty_directories;
 };
 
 /// A file is named by its last component, and a file in a directory by its path from that directory's parent. Symbolic

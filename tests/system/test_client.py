@@ -53,6 +53,16 @@ def test_move_refuses_a_file_that_is_open_for_writing(fleet: LocalFleet) -> None
     assert path.exists() and source.get_report()["spool"]["files"] == 0
 
 
+def test_send_warns_of_empty_directories_and_open_files(fleet: LocalFleet) -> None:
+    source = fleet.add_node("source", "satellite")
+    source.start()
+    (fleet.directory / "product/AUX_DATA").mkdir(parents=True)
+    with write_file(fleet.directory / "product/log", 100_000).open("ab"):
+        result = source.run_client("send", "--tenant", TENANT, fleet.directory / "product")
+    assert "AUX_DATA is not sent" in result.stderr and "log is open for writing" in result.stderr
+    assert "accepted" in result.stdout
+
+
 def test_standard_input_and_python_example(fleet: LocalFleet) -> None:
     source = fleet.add_chain()
     fleet.start_nodes()
@@ -79,8 +89,10 @@ def test_unusual_text_stays_text(fleet: LocalFleet) -> None:
 
 
 def test_example_alerts_use_existing_metrics(fleet: LocalFleet) -> None:
-    fleet.add_chain()
+    source = fleet.add_chain()
+    source.settings["watch"] = [{"directory": "absent", "tenant": TENANT}]  # One metric exists only during a fault.
     fleet.start_nodes()
+    wait_until(source.get_faults)
     metrics = "".join(node.send_request("GET", "/metrics").text for node in fleet.nodes.values())
     used_names = set(re.findall(r"crossflow_\w+", (REPOSITORY / "examples/alerts.yml").read_text()))
     assert used_names and used_names <= set(re.findall(r"crossflow_\w+", metrics))

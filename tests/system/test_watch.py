@@ -3,22 +3,11 @@
 import hashlib
 import os
 import signal
-from pathlib import Path
 
-from local_fleet import TENANT, LocalFleet, Node, wait_until
+import pytest
 
-
-def add_watching_source(fleet: LocalFleet, **settings: object) -> tuple[Node, Path]:
-    directory = fleet.directory / "outgoing"
-    directory.mkdir()
-    source = fleet.add_chain()
-    source.settings["watch"] = [dict(settings, directory="outgoing", tenant=TENANT, settle_s=0.1)]
-    return source, directory
-
-
-def wait_for_names(source: Node, count: int) -> list[str]:
-    wait_until(lambda: len(source.send_request("GET", "/v1/transfers").json["transfers"]) >= count)
-    return sorted(transfer["name"] for transfer in source.send_request("GET", "/v1/transfers").json["transfers"])
+from local_fleet import TENANT, LocalFleet, wait_until
+from watching import add_watching_source, wait_for_entries, wait_for_names
 
 
 def test_only_finished_files_are_sent(fleet: LocalFleet) -> None:
@@ -69,6 +58,10 @@ def test_bad_entries_are_reported_once(fleet: LocalFleet) -> None:
     wait_until(lambda: source.get_report()["intake"]["watch_pending_files"] == 0)
     assert len(source.read_log_events("watch_entry_rejected")) == 4
     assert len(os.listdir(directory / "sub")) == 4
+    status = source.run_client("status").stdout
+    assert "4 rejected" in status and "rejected sub/line?break: " in status
+    (directory / "sub").rename(fleet.directory / "removed")
+    wait_until(lambda: source.get_report()["intake"]["watch_blocked_entries"] == 0)
 
 
 def test_full_spool_delays_files(fleet: LocalFleet) -> None:
@@ -83,3 +76,46 @@ def test_full_spool_delays_files(fleet: LocalFleet) -> None:
     fleet.start_nodes()
     wait_until(lambda: source.get_report()["sender"]["acknowledged_files"] == 10 and not os.listdir(directory))
     assert {path.name: path.read_bytes() for path in fleet.store_directory.glob(f"{TENANT}/*/*.bin")} == expected
+
+
+def test_every_omitted_entry_of_a_product_is_reported(fleet: LocalFleet) -> None:
+    source, directory = add_watching_source(fleet, move=True)
+    source.start()
+    for name in "AUX_DATA", ".git", "red":
+        (fleet.directory / "scene" / name).mkdir(parents=True)
+    for name in ".zgroup", "red/.zarray", ".calibration", ".git/HEAD":
+        (fleet.directory / "scene" / name).write_text("{}")
+    (fleet.directory / "scene").rename(directory / "scene")
+    assert wait_for_names(source, 2) == ["scene/.zgroup", "scene/red/.zarray"]
+    wait_for_entries(source, "ignored", ["scene/.calibration", "scene/.git", "scene/AUX_DATA"])
+    wait_until(lambda: len(source.read_log_events("watch_entry_ignored")) == 3)
+
+
+def test_missing_and_replaced_directories_are_watched(fleet: LocalFleet) -> None:
+    source, directory = add_watching_source(fleet, move=True)
+    directory.rmdir()
+    source.start()
+    wait_until(lambda: str(directory) in source.get_faults().get("watch", ""))
+    removals = [lambda: None, directory.rmdir, lambda: directory.rename(fleet.directory / "old")]
+    for count, remove_directory in enumerate(removals, 1):
+        remove_directory()
+        directory.mkdir()
+        (directory / str(count)).touch()
+        wait_until(lambda: not os.listdir(directory))
+    assert wait_for_names(source, 3) == ["1", "2", "3"] and source.get_faults() == {}
+
+
+@pytest.mark.parametrize("version_count", [1, 2])
+def test_change_of_mode_sends_nothing(fleet: LocalFleet, version_count: int) -> None:
+    source, directory = add_watching_source(fleet)
+    fleet.start_nodes()
+    for count in range(1, version_count + 1):
+        (fleet.directory / "tile").write_text(str(count))
+        os.utime(fleet.directory / "tile", (1000, 1000))
+        (fleet.directory / "tile").rename(directory / "tile")
+        wait_until(lambda: source.get_report()["sender"]["acknowledged_files"] == count)
+    (directory / "tile").chmod(0o400)
+    (directory / "last").touch()
+    assert wait_for_names(source, version_count + 1) == ["last"] + ["tile"] * version_count
+    wait_until(lambda: source.get_report()["intake"]["watch_pending_files"] == 0)
+    assert source.get_report()["intake"]["watch_accepted_files"] == version_count + 1

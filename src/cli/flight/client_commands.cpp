@@ -55,7 +55,12 @@ void add_send_command(CLI::App& app, int& exit_code) {
       ->allow_extra_args(false);
   command->add_flag("-w,--wait", options->waits, "Retry refusals, and wait for the ground's receipts");
   command->add_flag("--retry", options->retries, "Retry while the spool is full or the node is down");
-  command->add_flag("--move", options->removes_files, "Remove each file once the spool holds it durably");
+  CLI::Option* move =
+      command->add_flag("--move", options->removes_files, "Remove each finished file once the spool holds it durably");
+  command
+      ->add_flag("--assume-finished", options->assumes_finished,
+                 "Also move files whose writers cannot be detected, as on NFS")
+      ->needs(move);
   command->add_option("-j,--jobs", options->job_count, "Concurrent uploads")
       ->check(CLI::Range(1, 128))
       ->capture_default_str();

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "api/file_identity.hpp"
+#include "base/enum_names.hpp"
 #include "daemon/configuration/emulation.hpp"
 #include "daemon/configuration/node_settings_reader.hpp"
 #include "storage/naming/delivery_key.hpp"
@@ -84,6 +85,15 @@ void read_watch(ConfigurationTable& table, NodeConfiguration& configuration) {
     table.reject_key("tenant", valid.error().message);
   watch.priority = table.get_parsed("priority", parse_priority).value_or(watch.priority);
   watch.removes_files = table.get_bool("move").value_or(false);
+  const auto parse_completion = [](std::string_view text) {
+    return parse_enum<CompletionMode>("completion", kCompletionModeNames, text);
+  };
+  if (table.has_key("marker")) watch.completion = CompletionMode::Marker;
+  watch.completion = table.get_parsed("completion", parse_completion).value_or(watch.completion);
+  watch.marker = table.get_string("marker").value_or(watch.marker);
+  if (watch.marker.find('/') != std::string::npos) table.reject_key("marker", "expected a name without a slash");
+  if (table.has_key("marker") && watch.completion != CompletionMode::Marker)
+    table.reject_key("marker", R"(this key needs completion = "marker")");
   watch.settle_time = table.get_duration("settle_s", 1s, 0.01, 86'400).value_or(watch.settle_time);
   watch.rescan_interval = table.get_duration("rescan_s", 1s, 1, 86'400).value_or(watch.rescan_interval);
   watch.ignore_patterns = table.get_strings("ignore").value_or(watch.ignore_patterns);

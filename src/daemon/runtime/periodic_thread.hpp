@@ -9,14 +9,18 @@
 
 namespace crossflow {
 
+/// Returns false as soon as a stop is requested.
+inline bool sleep_unless_stopped(Duration duration, const std::stop_token& stop_token) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop_token, duration, [] { return false; });
+  return !stop_token.stop_requested();
+}
+
 /// Calls `step` at once, and again `interval` after each call, until it returns false or the thread is destroyed.
 inline std::jthread start_periodic_thread(Duration interval, std::function<bool()> step) {
   return std::jthread([interval, run_step = std::move(step)](const std::stop_token& stop_token) {
-    std::mutex mutex;
-    std::condition_variable_any timer;
-    while (!stop_token.stop_requested() && run_step()) {
-      std::unique_lock lock(mutex);
-      timer.wait_for(lock, stop_token, interval, [] { return false; });
+    while (run_step() && sleep_unless_stopped(interval, stop_token)) {
     }
   });
 }

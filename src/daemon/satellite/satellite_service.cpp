@@ -3,9 +3,11 @@
 #include <sys/stat.h>
 
 #include <atomic>
+#include <list>
 
 #include "api/node_report.hpp"
 #include "daemon/configuration/configuration.hpp"
+#include "daemon/satellite/local_file_routes.hpp"
 #include "daemon/satellite/transfer_routes.hpp"
 #include "daemon/satellite/transfer_service.hpp"
 #include "daemon/watch/directory_watcher.hpp"
@@ -14,28 +16,41 @@
 namespace crossflow {
 namespace {
 
+std::vector<std::string> list_node_paths(const NodeConfiguration& configuration) {
+  const CredentialFiles& keys = configuration.credential_files;
+  return {configuration.state_directory,
+          get_spool_directory(configuration.state_directory),
+          std::filesystem::absolute(configuration.path),
+          keys.ca_certificate,
+          keys.certificate,
+          keys.private_key};
+}
+
 class SatelliteService final : public RoleService {
  public:
-  SatelliteService(std::unique_ptr<SatelliteNode> node, TaskQueue& tasks)
-      : node_(std::move(node)), transfers_(*node_, tasks) {}
-
-  Result<> start_watchers(const RoleEnvironment& environment) {
-    const WatchEnvironment watch_environment{environment.node.credentials.get_identity().name,
-                                             environment.node.state_directory + "/watch",
-                                             std::bind_front(&TransferService::submit_file, &transfers_)};
-    for (const WatchSettings& settings : environment.configuration.watches) {
-      ASSIGN_OR_RETURN(watchers_.emplace_back(), DirectoryWatcher::start(settings, watch_environment));
-    }
-    return {};
+  SatelliteService(std::unique_ptr<SatelliteNode> node, const RoleEnvironment& environment)
+      : node_(std::move(node)),
+        transfers_(*node_, environment.tasks),
+        node_paths_(list_node_paths(environment.configuration)),
+        watch_environment_{environment.node.credentials.get_identity().name,
+                           environment.node.state_directory + "/watch", protected_files_,
+                           [this](const TransferKey& key) { return transfers_.wait_for_transfer(key, TimePoint()); },
+                           std::bind_front(&TransferService::submit_file, &transfers_)} {
+    for (const WatchSettings& settings : environment.configuration.watches)
+      watchers_.emplace_back(settings, watch_environment_);
   }
 
   Node& get_node() override { return *node_; }
   void add_routes(HttpRouter& router) override {
     add_transfer_routes(router, &transfers_, [this] { ++refused_file_count_; });
+    add_local_file_routes(router, node_paths_);
   }
   void add_counters(NodeReport& report) const override {
     report.intake.refused_files = refused_file_count_;
-    for (const std::unique_ptr<DirectoryWatcher>& watcher : watchers_) watcher->add_counters(report.intake);
+    for (const DirectoryWatcher& watcher : watchers_) watcher.add_report(report);
+  }
+  void add_faults(std::vector<ComponentFault>& faults) const override {
+    for (const DirectoryWatcher& watcher : watchers_) watcher.add_faults(faults);
   }
   void finish_step() override { transfers_.get_events().notify_readers(); }
   void apply_configuration(const NodeConfiguration& changed) override {
@@ -47,7 +62,10 @@ class SatelliteService final : public RoleService {
   std::unique_ptr<SatelliteNode> node_;
   TransferService transfers_;
   std::atomic<std::uint64_t> refused_file_count_ = 0;
-  std::vector<std::unique_ptr<DirectoryWatcher>> watchers_;
+  const std::vector<std::string> node_paths_;
+  ProtectedFiles protected_files_{node_paths_};
+  const WatchEnvironment watch_environment_;
+  std::list<DirectoryWatcher> watchers_;
 };
 
 }  // namespace
@@ -58,9 +76,7 @@ Result<std::unique_ptr<RoleService>> open_satellite_service(const RoleEnvironmen
   chmod(get_spool_directory(environment.node.state_directory).c_str(), S_IRWXU);
   ASSIGN_OR_RETURN(std::unique_ptr<SatelliteNode> node,
                    SatelliteNode::open(environment.configuration.node, environment.node, TimePoint::clock::now()));
-  auto service = std::make_unique<SatelliteService>(std::move(node), environment.tasks);
-  RETURN_IF_ERROR(service->start_watchers(environment));
-  return service;
+  return std::make_unique<SatelliteService>(std::move(node), environment);
 }
 
 }  // namespace crossflow

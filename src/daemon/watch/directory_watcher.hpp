@@ -1,23 +1,34 @@
 // Submits each finished file that appears in a directory tree (docs/sending.md).
 #pragma once
 
-#include <memory>
+#include <thread>
 
-#include "api/driver_statistics.hpp"
+#include "daemon/runtime/fault_table.hpp"
+#include "daemon/watch/watch_status.hpp"
 #include "daemon/watch/watched_file.hpp"
 
 namespace crossflow {
 
-/// Works on its own threads until it is destroyed.
+struct NodeReport;
+
+/// Works on its own threads until it is destroyed. While the directory is missing, it reports a fault and retries.
 class DirectoryWatcher {
  public:
-  /// `settings.directory` must be a canonical path.
-  static Result<std::unique_ptr<DirectoryWatcher>> start(const WatchSettings& settings,
-                                                         const WatchEnvironment& environment);
-  virtual ~DirectoryWatcher() = default;
+  /// `environment` must outlive the watcher.
+  DirectoryWatcher(WatchSettings settings, const WatchEnvironment& environment);
 
-  /// Thread-safe.
-  virtual void add_counters(IntakeCounters& counters) const = 0;
+  // Both are thread-safe.
+  void add_report(NodeReport& report) const;
+  void add_faults(std::vector<ComponentFault>& faults) const { faults_.add_faults(faults); }
+
+ private:
+  void run_sessions(const std::stop_token& stop_token);
+
+  const WatchSettings settings_;
+  const WatchEnvironment& environment_;
+  WatchStatus status_;
+  FaultTable faults_;
+  std::jthread thread_;
 };
 
 }  // namespace crossflow

@@ -1,65 +1,87 @@
 #include "daemon/watch/tree_monitor.hpp"
 
-#include <fnmatch.h>
 #include <sys/inotify.h>
-
-#include <algorithm>
-#include <filesystem>
 
 #include "storage/naming/names.hpp"
 
 namespace crossflow {
 namespace {
 
+namespace fs = std::filesystem;
+
 constexpr std::uint32_t kWatchMask =
     IN_CREATE | IN_MODIFY | IN_CLOSE_WRITE | IN_ATTRIB | IN_MOVE | IN_DELETE | IN_ONLYDIR | IN_EXCL_UNLINK;
+/// The two events of a rename can be interleaved with those of one concurrent rename for each core.
+constexpr std::size_t kMaxRenameSources = 256;
 
 TreeObserver::Change get_change(std::uint32_t mask) {
   using enum TreeObserver::Change;
   if ((mask & (IN_DELETE | IN_MOVED_FROM)) != 0) return Removed;
-  if ((mask & (IN_CLOSE_WRITE | IN_MOVED_TO)) != 0) return Closed;
-  return (mask & IN_MODIFY) != 0 ? Written : Found;
+  if ((mask & IN_CLOSE_WRITE) != 0) return Closed;
+  return (mask & IN_MODIFY) != 0 ? Written : Touched;
 }
 
 }  // namespace
 
-Result<TreeMonitor> TreeMonitor::open(std::string root, std::vector<std::string> ignore_patterns) {
+Result<TreeMonitor> TreeMonitor::open(std::string root, NameFilter is_ignored) {
+  if (eaccess((root + '/').c_str(), R_OK | X_OK) != 0) return make_errno_error(ErrorCode::Io, "cannot watch {}", root);
   FileDescriptor descriptor(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
   if (!descriptor) return make_errno_error(ErrorCode::Io, "cannot watch {} (see fs.inotify.max_user_instances)", root);
-  return TreeMonitor(std::move(root), std::move(ignore_patterns), std::move(descriptor));
+  return TreeMonitor(std::move(root), std::move(is_ignored), std::move(descriptor));
 }
 
-TreeMonitor::TreeMonitor(std::string root, std::vector<std::string> ignore_patterns, FileDescriptor descriptor)
-    : root_(std::move(root)), ignore_patterns_(std::move(ignore_patterns)), descriptor_(std::move(descriptor)) {}
+TreeMonitor::TreeMonitor(std::string root, NameFilter is_ignored, FileDescriptor descriptor)
+    : root_(std::move(root)),
+      is_ignored_(std::move(is_ignored)),
+      descriptor_(std::move(descriptor)),
+      root_identity_(find_file_identity(root_)) {}
 
-bool TreeMonitor::scan_directory(const std::string& prefix, TreeObserver& observer) {
+bool TreeMonitor::has_root_at(const std::string& path) const {
+  return root_identity_ && find_file_identity(path) == root_identity_ && find_file_identity(root_) == root_identity_;
+}
+
+bool TreeMonitor::scan_entry(const std::string& name, TreeObserver& observer) {
+  std::error_code error;
+  if (name.empty() || (fs::is_directory(fs::symlink_status(root_ + '/' + name, error)) && !is_ignored_(name)))
+    return scan_directory(name, observer);
+  observer.on_entry(name, TreeObserver::Change::Found);
+  return true;
+}
+
+bool TreeMonitor::scan_directory(const std::string& name, TreeObserver& observer, const std::string* previous_name) {
+  const std::string prefix = name.empty() ? "" : name + '/';
   if (static_cast<std::size_t>(std::ranges::count(prefix, '/')) >= kMaxFileNameDepth) {
-    observer.on_directory_error(
-        prefix, {ErrorCode::InvalidArgument, fmt::format("a name has at most {} components", kMaxFileNameDepth)});
+    observer.on_directory(name,
+                          make_error(ErrorCode::InvalidArgument, "a name has at most {} components", kMaxFileNameDepth),
+                          /*is_new_and_empty=*/false);
     return true;
   }
   // The watch precedes the listing, so that no entry is missed by both.
   const std::string path = root_ + '/' + prefix;
+  Result<> result;
+  bool is_new_and_empty = false;
   if (const int watch = inotify_add_watch(descriptor_.get(), path.c_str(), kWatchMask); watch >= 0) {
-    watched_prefixes_[watch] = prefix;
+    is_new_and_empty = watched_prefixes_.insert_or_assign(watch, prefix).second;
   } else if (errno == ENOSPC) {
-    observer.on_directory_error(
-        prefix, {ErrorCode::NoSpace, "only scans find new files here; raise fs.inotify.max_user_watches"});
+    result = make_error(ErrorCode::NoSpace, "only scans find new files here; raise fs.inotify.max_user_watches");
   }
   bool is_complete = true;
   std::error_code error;
-  for (std::filesystem::directory_iterator entry(path, error), end; entry != end; entry.increment(error)) {
-    const std::string entry_name = entry->path().filename();
-    if (is_ignored(entry_name.c_str())) continue;
-    if (std::error_code type_error; !entry->is_symlink(type_error) && entry->is_directory(type_error)) {
-      is_complete &= scan_directory(prefix + entry_name + '/', observer);
+  for (fs::directory_iterator entry(path, error), end; entry != end; entry.increment(error)) {
+    is_new_and_empty = false;
+    const std::string entry_name = prefix + entry->path().filename().string();
+    if (std::error_code type_error;
+        !entry->is_symlink(type_error) && entry->is_directory(type_error) && !is_ignored_(entry_name)) {
+      is_complete &= scan_directory(entry_name, observer, previous_name);
+    } else if (previous_name != nullptr) {
+      observer.on_renamed_entry(entry_name, *previous_name);
     } else {
-      observer.on_entry(prefix + entry_name, TreeObserver::Change::Found);
+      observer.on_entry(entry_name, TreeObserver::Change::Found);
     }
   }
-  if (error && (prefix.empty() || error != std::errc::no_such_file_or_directory)) {
-    observer.on_directory_error(prefix, {ErrorCode::Io, fmt::format("cannot read the directory: {}", error.message())});
-  }
+  if (error && error != std::errc::no_such_file_or_directory)
+    result = make_error(ErrorCode::Io, "cannot read the directory: {}", error.message());
+  observer.on_directory(name, result, is_new_and_empty);
   return is_complete && !error;
 }
 
@@ -70,33 +92,42 @@ bool TreeMonitor::read_changes(TreeObserver& observer) {
   for (ssize_t offset = 0; offset < size;) {
     const auto* event = reinterpret_cast<const inotify_event*>(buffer + offset);
     offset += static_cast<ssize_t>(sizeof(inotify_event) + event->len);
-    if ((event->mask & IN_Q_OVERFLOW) != 0) is_complete = false;
-    if ((event->mask & IN_IGNORED) != 0) watched_prefixes_.erase(event->wd);
-    if (event->len > 0 && !is_ignored(event->name)) handle_event(event->wd, event->mask, event->name, observer);
+    if ((event->mask & (IN_Q_OVERFLOW | IN_UNMOUNT)) != 0) is_complete = false;
+    const auto prefix = watched_prefixes_.find(event->wd);
+    if (prefix == watched_prefixes_.end()) continue;
+    if ((event->mask & IN_IGNORED) != 0) {
+      if (prefix->second.empty()) root_identity_.reset();
+      watched_prefixes_.erase(prefix);
+    } else if (event->len > 0) {
+      handle_event(prefix->second + event->name, event->mask, event->cookie, observer);
+    }
   }
   return is_complete;
 }
 
-void TreeMonitor::handle_event(int watch, std::uint32_t mask, const char* entry_name, TreeObserver& observer) {
-  const auto prefix = watched_prefixes_.find(watch);
-  if (prefix == watched_prefixes_.end()) return;
-  const std::string name = prefix->second + entry_name;
-  if ((mask & IN_ISDIR) == 0) {
-    observer.on_entry(name, get_change(mask));
-  } else if ((mask & IN_MOVED_FROM) != 0) {
-    const std::string moved_prefix = name + '/';
-    for (const auto& [other_watch, other_prefix] : watched_prefixes_) {
-      if (other_prefix.starts_with(moved_prefix)) inotify_rm_watch(descriptor_.get(), other_watch);
-    }
-  } else if ((mask & IN_DELETE) == 0) {
-    scan_directory(name + '/', observer);
+void TreeMonitor::handle_event(const std::string& name, std::uint32_t mask, std::uint32_t cookie,
+                               TreeObserver& observer) {
+  const bool is_directory = (mask & IN_ISDIR) != 0 && !is_ignored_(name);
+  if ((mask & IN_MOVED_FROM) != 0) {
+    if (rename_sources_.size() == kMaxRenameSources) rename_sources_.erase(rename_sources_.begin());
+    rename_sources_[cookie] = name;
   }
-}
-
-bool TreeMonitor::is_ignored(const char* entry_name) const {
-  return std::ranges::any_of(ignore_patterns_, [&](const std::string& pattern) {
-    return fnmatch(pattern.c_str(), entry_name, FNM_CASEFOLD) == 0;
-  });
+  if ((mask & IN_MOVED_FROM) != 0 && is_directory) {
+    const std::string moved_prefix = name + '/';
+    for (const auto& [watch, prefix] : watched_prefixes_) {
+      if (prefix.starts_with(moved_prefix)) inotify_rm_watch(descriptor_.get(), watch);
+    }
+  }
+  const bool is_renamed = (mask & IN_MOVED_TO) != 0;
+  const std::string previous_name = is_renamed && rename_sources_.contains(cookie) ? rename_sources_[cookie] : "";
+  const TreeObserver::Change change = get_change(mask);
+  if (is_directory && change != TreeObserver::Change::Removed) {
+    scan_directory(name, observer, is_renamed ? &previous_name : nullptr);
+  } else if (is_renamed) {
+    observer.on_renamed_entry(name, previous_name);
+  } else {
+    observer.on_entry(name, change);
+  }
 }
 
 }  // namespace crossflow

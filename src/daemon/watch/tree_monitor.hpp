@@ -2,10 +2,11 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
 #include <unordered_map>
-#include <vector>
 
+#include "api/file_identity.hpp"
 #include "base/posix.hpp"
 
 namespace crossflow {
@@ -13,37 +14,54 @@ namespace crossflow {
 /// Each `name` is a path relative to the root. Symbolic links are reported, never followed.
 class TreeObserver {
  public:
-  enum class Change : std::uint8_t { Found, Written, Closed, Removed };
+  enum class Change : std::uint8_t {
+    Found,    ///< By a scan.
+    Touched,  ///< Created, or its attributes were changed.
+    Written,
+    Closed,  ///< By a writer.
+    Removed
+  };
 
   virtual ~TreeObserver() = default;
-  /// Reports anything but a directory.
+  /// Reports anything but a directory. Also reports an ignored directory, and the removal of any.
   virtual void on_entry(const std::string& name, Change change) = 0;
-  virtual void on_directory_error(const std::string& name, const Error& error) = 0;
+  /// As on_entry(), for an entry that a rename has put at `name`. `previous_name` is the former name of the entry or of
+  /// its renamed ancestor, and is empty if that was outside the tree.
+  virtual void on_renamed_entry(const std::string& name, const std::string& previous_name) = 0;
+  /// Follows the reports of the directory's entries. The name of the root is empty.
+  virtual void on_directory(const std::string& name, const Result<>& result, bool is_new_and_empty) = 0;
 };
 
 class TreeMonitor {
  public:
-  /// Skips each file and directory whose own name matches one of `ignore_patterns`.
-  static Result<TreeMonitor> open(std::string root, std::vector<std::string> ignore_patterns);
+  using NameFilter = std::function<bool(std::string_view name)>;
 
-  /// Reports every entry as Found, and watches every directory. Returns false if a directory could not be read.
-  bool scan_tree(TreeObserver& observer) { return scan_directory("", observer); }
+  /// Does not enter a directory for which `is_ignored` is true. Fails unless `root` is a readable directory.
+  static Result<TreeMonitor> open(std::string root, NameFilter is_ignored);
+
+  /// Reports `name` and everything below it as Found, and watches every directory. An empty `name` selects the whole
+  /// tree. Returns false if a directory could not be read.
+  bool scan_entry(const std::string& name, TreeObserver& observer);
   /// Does not block. Returns false if the kernel has dropped events, so that a scan is needed.
   bool read_changes(TreeObserver& observer);
   /// Readable when read_changes() has work.
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+  /// Returns false once `path` no longer leads to the directory that open() found.
+  [[nodiscard]] bool has_root_at(const std::string& path) const;
 
  private:
-  TreeMonitor(std::string root, std::vector<std::string> ignore_patterns, FileDescriptor descriptor);
-  /// `prefix` is empty or ends with a slash.
-  bool scan_directory(const std::string& prefix, TreeObserver& observer);
-  void handle_event(int watch, std::uint32_t mask, const char* entry_name, TreeObserver& observer);
-  [[nodiscard]] bool is_ignored(const char* entry_name) const;
+  TreeMonitor(std::string root, NameFilter is_ignored, FileDescriptor descriptor);
+  /// With `previous_name`, the entries are reported as renamed.
+  bool scan_directory(const std::string& name, TreeObserver& observer, const std::string* previous_name = nullptr);
+  void handle_event(const std::string& name, std::uint32_t mask, std::uint32_t cookie, TreeObserver& observer);
 
   std::string root_;
-  std::vector<std::string> ignore_patterns_;
+  NameFilter is_ignored_;
   FileDescriptor descriptor_;
+  std::optional<FileIdentity>
+      root_identity_;  // Reset when the root is deleted, because its inode number is then reused.
   std::unordered_map<int, std::string> watched_prefixes_;
+  std::map<std::uint32_t, std::string> rename_sources_;  // The names of recent IN_MOVED_FROM events, by cookie.
 };
 
 }  // namespace crossflow

@@ -7,6 +7,8 @@
 #include <stop_token>
 
 #include "api/api_types.hpp"
+#include "api/protected_files.hpp"
+#include "api/read_lease.hpp"
 #include "daemon/watch/watch_settings.hpp"
 #include "transfer/source/intake.hpp"
 
@@ -15,22 +17,31 @@ namespace crossflow {
 struct WatchEnvironment {
   std::string node_name;
   std::string index_directory;
-  /// Blocking and thread-safe.
+  ProtectedFiles& protected_files;
+  // Both are blocking and thread-safe.
+  std::function<Result<TransferReport>(const TransferKey&)> get_transfer;
   std::function<Result<SubmitResponse>(const SubmitRequest&, ContentReader&)> submit_file;
 };
 
 struct WatchedFile {
-  std::string name;    ///< Relative to the watched directory.
-  Digest fingerprint;  ///< From when the file was found to be unchanged.
-  /// Applies if the kernel does not say whether the file is open for writing.
-  bool has_presumed_writer = false;
+  std::string name;        ///< Relative to the watched directory.
+  Digest fingerprint;      ///< From when the file was found to be unchanged.
+  bool is_marker = false;  ///< An empty marker is not sent.
+  /// What the producer's actions show. It applies if the kernel does not say whether the file has a writer.
+  WriterState presumed_writer = WriterState::Unknown;
+};
+
+enum class WatchOutcome : std::uint8_t {
+  Accepted,
+  Skipped,    ///< The file is an empty marker, or was delivered before and is to be kept.
+  Unfinished  ///< The file has a writer, or has changed.
 };
 
 /// Changes with every change to the file or its attributes.
 Digest compute_fingerprint(std::string_view name, const struct stat& status);
 
-/// Blocks. Fails with Unavailable if the file is not finished or a stop is requested.
-Result<> submit_watched_file(const WatchSettings& settings, const WatchEnvironment& environment,
-                             const WatchedFile& file, const std::stop_token& stop_token);
+/// Blocks. Fails with Unavailable if a stop is requested.
+Result<WatchOutcome> submit_watched_file(const WatchSettings& settings, const WatchEnvironment& environment,
+                                         const WatchedFile& file, const std::stop_token& stop_token);
 
 }  // namespace crossflow

@@ -85,7 +85,8 @@ bool run_api_response(std::string_view text) {
   const auto is_encodable = [](const auto& value) { return value && !encode_json(*value).empty(); };
   return is_encodable(decode_submit_response(text)) || is_encodable(decode_transfer_report(text)) ||
          is_encodable(decode_transfer_reports(text)) || is_encodable(decode_event_page(text)) ||
-         is_encodable(decode_node_report(text)) || decode_error(text).code == ErrorCode::NoSpace;
+         is_encodable(decode_node_report(text)) || is_encodable(decode_writer_state(text)) || decode_paths(text) ||
+         decode_error(text).code == ErrorCode::NoSpace;
 }
 
 std::vector<std::string> make_response_seeds() {
@@ -94,7 +95,9 @@ std::vector<std::string> make_response_seeds() {
           encode_json(std::vector<TransferReport>{{status}}),
           encode_json(SubmitResponse{status}),
           encode_json(EventPage{{status}, "0-1"}),
-          encode_json(NodeReport{}),
+          encode_json(NodeReport{.watches = {{.entries = {{"a", "rejected", "b"}}}}}),
+          encode_json(WriterState::Present),
+          encode_paths({"/state"}),
           encode_json(Error{ErrorCode::NoSpace, "the spool is full"})};
 }
 

@@ -1,0 +1,42 @@
+// Reads and removes a file only on proof that it is finished and unchanged (journal/unfinished-files.md).
+#pragma once
+
+#include <functional>
+
+#include "api/file_reader.hpp"
+#include "api/read_lease.hpp"
+
+namespace crossflow {
+
+/// A file has this prefix on its name between its last check and its removal, and keeps it if the process dies then.
+inline constexpr std::string_view kRemovalPrefix = ".crossflow-removing.";
+
+class GuardedFile final : public ContentReader {
+ public:
+  /// `reader` must have a regular file. `detect_writer` is asked at each check if the kernel grants no lease.
+  GuardedFile(FileReader& reader, std::function<WriterState()> detect_writer);
+
+  /// With a lease, the result stays Present after a writer has closed the file again.
+  [[nodiscard]] WriterState get_writer_state() const;
+  /// Fails with Conflict unless the file has no writer and has not changed since it was opened.
+  [[nodiscard]] Result<> check_finished() const;
+  /// Withholds the last bytes unless check_finished() succeeds after they were read.
+  Result<std::size_t> read_bytes(MutableByteView buffer) override;
+
+  /// Fails if the directory's permissions will make remove_file() fail.
+  [[nodiscard]] Result<> check_removable() const;
+  /// Removes the file's name, unless it now belongs to another file or check_finished() fails.
+  [[nodiscard]] Result<> remove_file();
+
+ private:
+  [[nodiscard]] Result<> check_entry(int directory, const std::string& name) const;
+  [[nodiscard]] Result<> unlink_entry(int directory, const std::string& name) const;
+
+  FileReader& reader_;
+  std::function<WriterState()> detect_writer_;
+  WriterState lease_result_;
+  /// Without a lease, only this reveals a writer that has restored the modification time and left.
+  std::optional<Duration> change_time_;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,122 @@
+#include "api/protected_files.hpp"
+
+#include <fstream>
+#include <sstream>
+
+namespace crossflow {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// A key with its certificates, or a configuration without many contacts, is much smaller.
+constexpr std::size_t kMaxInspectedBytes = 64 << 10;
+constexpr Duration kCacheLifetime = 1s;
+/// File timestamps lag the clock by up to a scheduler tick.
+constexpr Duration kTimestampResolution = 20ms;
+
+/// Returns nothing for a large or binary file.
+std::string read_small_text(const FileReader& file) {
+  const struct stat status = file.read_status();
+  if (!S_ISREG(status.st_mode) || std::cmp_greater(status.st_size, kMaxInspectedBytes)) return {};
+  std::string text(static_cast<std::size_t>(status.st_size), '\0');
+  if (pread(file.get_descriptor(), text.data(), text.size(), 0) < 0 || text.find('\0') != std::string::npos) return {};
+  return text;
+}
+
+bool has_secret(const std::string& text) {
+  std::istringstream lines(text);
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with("\xEF\xBB\xBF")) line.erase(0, 3);  // A byte order mark.
+    if (line.starts_with("AWS_SECRET_ACCESS_KEY=") ||
+        (line.starts_with("-----BEGIN ") && line.find("PRIVATE KEY-----") != std::string::npos))
+      return true;
+  }
+  return false;
+}
+
+bool is_configuration(const std::string& text, const fs::path& directory) {
+  const auto contains = [&](std::string_view part) { return text.find(part) != std::string::npos; };
+  if (contains("state_directory") && contains("ca_certificate") && contains("private_key")) return true;
+  return contains("-----BEGIN CERTIFICATE-----") &&
+         (find_file_identity(directory / "ca.crt") || find_file_identity(directory.parent_path() / "ca.key"));
+}
+
+}  // namespace
+
+Result<> check_ordinary_directory(const fs::path& directory) {
+  const auto has_entry = [&](const char* name) { return find_file_identity(directory / name).has_value(); };
+  const auto refuse = [&](const char* kind) {
+    return make_error(ErrorCode::InvalidArgument, "it belongs to the {} {}", kind, directory.string());
+  };
+  if (has_entry("node.lock")) return refuse("state directory");
+  if (has_entry("spool.db") && has_entry("content")) return refuse("spool");
+  if (has_entry(".crossflow/format") || has_entry(".crossflow/ledger")) return refuse("delivery store");
+  return {};
+}
+
+Result<> ProtectedFiles::check_sendable(const FileReader& file) {
+  const struct stat status = file.read_status();
+  if (!S_ISREG(status.st_mode)) return {};
+  if (has_secret(read_small_text(file))) return make_error(ErrorCode::InvalidArgument, "it holds a private key");
+
+  const fs::path path = file.resolve_path();
+  const std::scoped_lock lock(mutex_);
+  if (const TimePoint now = TimePoint::clock::now(); now >= cache_expiry_) {
+    cache_expiry_ = now + kCacheLifetime;
+    std::ifstream mount_information("/proc/self/mountinfo");
+    mounts_ = MountTable(mount_information);
+    ordinary_directories_.clear();
+  }
+  for (const fs::path& alias : mounts_.list_aliases(path)) {
+    if (alias == path || find_file_identity(alias) == FileIdentity::from_status(status))
+      RETURN_IF_ERROR(check_ancestors(alias));
+  }
+  if (status.st_nlink > 1 && has_link_in_state_directory(status))
+    return make_error(ErrorCode::InvalidArgument, "it is a hard link to a file of the node's state directory");
+  return {};
+}
+
+Result<> ProtectedFiles::check_ordinary_file(const FileReader& file) {
+  RETURN_IF_ERROR(check_sendable(file));
+  if (is_node_path(FileIdentity::from_status(file.read_status())) ||
+      is_configuration(read_small_text(file), fs::path(file.resolve_path()).parent_path()))
+    return make_error(ErrorCode::InvalidArgument, "it is a node's configuration or certificate");
+  return {};
+}
+
+bool ProtectedFiles::is_node_path(const std::optional<FileIdentity>& identity) const {
+  return identity && std::ranges::any_of(node_paths_,
+                                         [&](const std::string& path) { return find_file_identity(path) == identity; });
+}
+
+Result<> ProtectedFiles::check_ancestors(const fs::path& path) {
+  for (fs::path directory = path.parent_path(); !ordinary_directories_.contains(directory);
+       directory = directory.parent_path()) {
+    RETURN_IF_ERROR(check_ordinary_directory(directory));
+    if (is_node_path(find_file_identity(directory)))
+      return make_error(ErrorCode::InvalidArgument, "it belongs to the node's directory {}", directory.string());
+    if (!directory.has_relative_path()) break;
+  }
+  ordinary_directories_.insert(path.parent_path());
+  return {};
+}
+
+bool ProtectedFiles::has_link_in_state_directory(const struct stat& status) {
+  // Adding a link sets the change time, so a scan that started later has seen all of the file's links.
+  if (link_scan_time_ < WallTime(to_duration(status.st_ctim)) + kTimestampResolution) {
+    link_scan_time_ = WallTime::clock::now();
+    linked_state_files_.clear();
+    for (const std::string& root : node_paths_) {
+      std::error_code error;
+      for (fs::recursive_directory_iterator entry(root, fs::directory_options::skip_permission_denied, error), end;
+           entry != end; entry.increment(error)) {
+        if (struct stat other{};
+            lstat(entry->path().c_str(), &other) == 0 && S_ISREG(other.st_mode) && other.st_nlink > 1)
+          linked_state_files_.insert(FileIdentity::from_status(other));
+      }
+    }
+  }
+  return linked_state_files_.contains(FileIdentity::from_status(status));
+}
+
+}  // namespace crossflow

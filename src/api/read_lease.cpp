@@ -1,0 +1,58 @@
+#include "api/read_lease.hpp"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <csignal>
+#include <mutex>
+
+namespace crossflow {
+namespace {
+
+constexpr std::uint32_t kLustreMagic = 0x0BD00BD0;
+/// A lease on these file systems does not show the writers of other machines, or is refused although there is none.
+constexpr std::uint32_t kSharedFileSystems[] = {NFS_SUPER_MAGIC,  CIFS_SUPER_MAGIC,  SMB2_SUPER_MAGIC,
+                                                CEPH_SUPER_MAGIC, FUSE_SUPER_MAGIC,  V9FS_MAGIC,
+                                                AFS_FS_MAGIC,     OCFS2_SUPER_MAGIC, kLustreMagic};
+
+/// The writer's open(2) blocks until the lease ends, so the handler ends it even while the reading thread waits.
+void release_lease(int /*signal_number*/, siginfo_t* details, void* /*context*/) {
+  const int saved_errno = errno;
+  fcntl(details->si_fd, F_SETLEASE, F_UNLCK);
+  errno = saved_errno;
+}
+
+void install_signal_handler() {
+  struct sigaction action{};
+  action.sa_sigaction = release_lease;
+  action.sa_flags = SA_SIGINFO | SA_RESTART;
+  sigaction(SIGRTMIN, &action, nullptr);
+  std::signal(SIGIO, SIG_IGN);  // The kernel raises this instead if the signal queue is full.
+}
+
+}  // namespace
+
+WriterState acquire_read_lease(int descriptor) {
+  static std::once_flag installation;
+  std::call_once(installation, install_signal_handler);
+  struct statfs volume{};
+  if (fstatfs(descriptor, &volume) != 0 ||
+      std::ranges::count(kSharedFileSystems, static_cast<std::uint32_t>(volume.f_type)) > 0 ||
+      fcntl(descriptor, F_SETSIG, SIGRTMIN) != 0)
+    return WriterState::Unknown;
+  if (fcntl(descriptor, F_SETLEASE, F_RDLCK) == 0) return WriterState::Absent;
+  return errno == EAGAIN ? WriterState::Present : WriterState::Unknown;
+}
+
+WriterState detect_writer(int descriptor) {
+  const WriterState state = acquire_read_lease(descriptor);
+  if (state == WriterState::Absent) fcntl(descriptor, F_SETLEASE, F_UNLCK);
+  return state;
+}
+
+bool has_read_lease(int descriptor) { return fcntl(descriptor, F_GETLEASE) == F_RDLCK; }
+
+}  // namespace crossflow

@@ -1,0 +1,70 @@
+#include "daemon/watch/watch_status.hpp"
+
+#include <ranges>
+
+#include "daemon/runtime/log.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr const char* kStateNames[] = {"rejected", "waiting", "ignored"};
+constexpr LogLevel kStateLevels[] = {LogLevel::Error, LogLevel::Info, LogLevel::Info};
+
+std::size_t to_index(EntryState state) { return static_cast<std::size_t>(state); }
+
+}  // namespace
+
+void WatchStatus::record_entry(const std::string& name, EntryState state, const std::string& reason) {
+  const std::scoped_lock lock(mutex_);
+  Reasons& reasons = reasons_[to_index(state)];
+  if (const auto entry = reasons.find(name); entry != reasons.end() && entry->second == reason) return;
+  for (Reasons& previous : reasons_) previous.erase(name);
+  if (reasons.size() < kMaxRecordedEntries) reasons.emplace(name, reason);
+  if (state == EntryState::Rejected) ++rejection_count;
+  log_event(kStateLevels[to_index(state)], fmt::format("watch_entry_{}", kStateNames[to_index(state)]),
+            {{"path", directory_ + '/' + name}, {"reason", reason}});
+}
+
+void WatchStatus::erase_entry(std::string_view name) {
+  const std::scoped_lock lock(mutex_);
+  for (Reasons& reasons : reasons_) {
+    if (const auto entry = reasons.find(name); entry != reasons.end()) reasons.erase(entry);
+  }
+}
+
+void WatchStatus::erase_entries(const std::string& prefix) {
+  const std::scoped_lock lock(mutex_);
+  for (Reasons& reasons : reasons_) {
+    for (auto entry = reasons.lower_bound(prefix); entry != reasons.end() && entry->first.starts_with(prefix);)
+      entry = reasons.erase(entry);
+  }
+}
+
+bool WatchStatus::has_rejected_entry(const std::string& prefix) const {
+  const std::scoped_lock lock(mutex_);
+  const Reasons& reasons = reasons_[to_index(EntryState::Rejected)];
+  const auto entry = reasons.lower_bound(prefix);
+  return entry != reasons.end() && entry->first.starts_with(prefix);
+}
+
+std::vector<std::string> WatchStatus::list_names() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::string> names;
+  for (const Reasons& reasons : reasons_) {
+    for (const auto& [name, reason] : reasons) names.push_back(name);
+  }
+  return names;
+}
+
+WatchReport WatchStatus::get_report() const {
+  const std::scoped_lock lock(mutex_);
+  WatchReport report{directory_, tenant_, pending_count, reasons_[to_index(EntryState::Rejected)].size(),
+                     reasons_[to_index(EntryState::Ignored)].size()};
+  for (std::size_t index = 0; index < reasons_.size(); ++index) {
+    for (const auto& [name, reason] : reasons_[index] | std::views::take(kMaxListedEntries))
+      report.entries.push_back({name, kStateNames[index], reason});
+  }
+  return report;
+}
+
+}  // namespace crossflow

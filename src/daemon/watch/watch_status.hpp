@@ -1,0 +1,51 @@
+// A watch's counters, and the entries that it has not sent, each with its reason.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <map>
+#include <mutex>
+
+#include "api/watch_report.hpp"
+
+namespace crossflow {
+
+enum class EntryState : std::uint8_t {
+  Rejected,  ///< It needs an operator. Each scan tries it again.
+  Waiting,   ///< Its producer has not finished it.
+  Ignored    ///< It matches an ignore pattern, or is an empty directory.
+};
+
+/// Thread-safe.
+class WatchStatus {
+ public:
+  /// For each state. Further entries are logged at each scan, but neither listed nor counted.
+  static constexpr std::size_t kMaxRecordedEntries = 20'000;
+  static constexpr std::size_t kMaxListedEntries = 20;
+
+  WatchStatus(std::string directory, std::string tenant)
+      : directory_(std::move(directory)), tenant_(std::move(tenant)) {}
+
+  /// Logs the entry unless it already has this state and reason.
+  void record_entry(const std::string& name, EntryState state, const std::string& reason);
+  void erase_entry(std::string_view name);
+  /// Erases each entry whose name starts with `prefix`.
+  void erase_entries(const std::string& prefix);
+  [[nodiscard]] bool has_rejected_entry(const std::string& prefix) const;
+  [[nodiscard]] std::vector<std::string> list_names() const;
+  [[nodiscard]] WatchReport get_report() const;
+
+  std::atomic<std::uint64_t> accepted_count = 0;
+  std::atomic<std::uint64_t> rejection_count = 0;
+  std::atomic<std::uint64_t> pending_count = 0;
+
+ private:
+  using Reasons = std::map<std::string, std::string, std::less<>>;
+
+  const std::string directory_;
+  const std::string tenant_;
+  mutable std::mutex mutex_;
+  std::array<Reasons, 3> reasons_;  // By state and name.
+};
+
+}  // namespace crossflow
