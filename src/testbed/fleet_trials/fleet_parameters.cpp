@@ -14,7 +14,9 @@ constexpr std::uint32_t kMaxChainSatellites = 50;
 constexpr std::uint32_t kMinOrbitSatellites = 36;
 constexpr std::uint32_t kMaxAntennas = 40;
 
-// These two bound the CPU time of a fleet.
+// These bound the CPU time. A large fleet costs eight times as much as another.
+constexpr std::uint32_t kMinLargeFleetSatellites = 100;
+constexpr double kLargeFleetProbability = 0.07;
 constexpr double kMaxPacketHops = 20e6;
 constexpr double kMaxLinkChangesPerSecond = 30;
 
@@ -119,9 +121,10 @@ double FleetParameters::get_path_delay_s() const {
 }
 
 FleetShape draw_fleet_shape(RandomChoices& random) {
-  // The exponent favours small fleets, which cost less and are easier to debug.
-  const auto count = static_cast<std::uint32_t>(
-      std::min<double>(kMaxSatellites, 2.5 * std::pow(280, std::pow(random.draw_fraction(), 1.5))));
+  const std::uint32_t count =
+      random.draw_event(kLargeFleetProbability)
+          ? std::min(kMaxSatellites, random.draw_log_integer(kMinLargeFleetSatellites, kMaxSatellites * 5 / 4))
+          : random.draw_log_integer(2, kMinLargeFleetSatellites);
   if (count <= kMaxChainSatellites && (count < 4 || random.draw_event(0.45)))
     return {count > 2 && random.draw_event(0.5) ? FleetTopology::Ring : FleetTopology::Chain, 1, count};
   const bool has_orbits = count >= kMinOrbitSatellites && random.draw_event(0.65);

@@ -10,7 +10,7 @@ namespace crossflow {
 namespace {
 
 /// A property costs one or two more runs, and the larger fleets already take most of the time.
-constexpr std::uint32_t kMaxPropertySatellites = 100;
+constexpr std::uint32_t kMaxPropertySatellites = 64;
 
 class FleetTrial {
  public:

@@ -53,6 +53,16 @@ std::string format_latency(const LatencyScore& latency) {
   return fmt::format("{}: half delivered within {:.2f} s, 99% within {:.2f} s", files, *latency.p50_s, *latency.p99_s);
 }
 
+std::string format_resources(const RunRecord& record) {
+  const FleetFigures figures = compute_fleet_figures(record.observations.reports);
+  std::string text = fmt::format("{:.1f} CPU seconds; largest relay buffer {}",
+                                 record.description.cpu_seconds.value_or(figures.cpu_seconds),
+                                 format_bytes(figures.max_relay_buffer_bytes));
+  if (figures.max_satellite_rss_bytes)
+    text += "; largest satellite process " + format_bytes(*figures.max_satellite_rss_bytes);
+  return format_line("Resources", text);
+}
+
 std::string format_verdict(const RunRecord& record, Promise promise) {
   const PromiseVerdict verdict = get_verdict(record, promise);
   if (promise == Promise::Drain && verdict.checked_count + verdict.violation_count == 0) return "";
@@ -101,16 +111,11 @@ std::string format_run_results(const RunRecord& record) {
     text += format_line("Packets", fmt::format("{:.1f} hops on average; {:.2f}% were redundant on arrival",
                                                *figures.mean_hop_count, 100 * *figures.non_innovative_fraction));
   }
-  std::string resources = fmt::format("{:.1f} CPU seconds; largest relay buffer {}",
-                                      record.description.cpu_seconds.value_or(figures.cpu_seconds),
-                                      format_bytes(figures.max_relay_buffer_bytes));
-  if (figures.max_satellite_rss_bytes)
-    resources += "; largest satellite process " + format_bytes(*figures.max_satellite_rss_bytes);
-  return text + format_line("Resources", resources);
+  return text;
 }
 
 std::string format_run_summary(const RunRecord& record) {
-  std::string text = format_setup(record) + format_run_results(record) + "\nPromises\n";
+  std::string text = format_setup(record) + format_run_results(record) + format_resources(record) + "\nPromises\n";
   for (const Promise promise : kAllPromises) text += format_verdict(record, promise);
   text += '\n';
   for (const std::string& warning : record.description.warnings) text += fmt::format("Warning: {}\n", warning);
