@@ -211,6 +211,27 @@ paths:
         "200": { description: The configuration has been applied. }
         "409": { description: The reloadable keys have been applied. The error names the keys that need a restart. }
         default: { $ref: "#/components/responses/Error" }
+  /v1/stores:
+    get:
+      operationId: listStores
+      summary: Get the state of a ground node's delivery stores.
+      responses:
+        "200":
+          description: The array `stores`, with `location`, and `id`, `generation` and `fault`, which may be null.
+          content: { application/json: { schema: { type: object } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/stores/adopt:
+    post:
+      operationId: adoptStores
+      summary: Make each wrong, restored or incomplete store of a ground node the fleet's.
+      parameters:
+        - { name: index, in: query, description: Only this entry of store.locations., schema: { type: integer, minimum: 0 } }
+        - { name: create, in: query, description: Also accept an empty store., schema: { type: boolean, default: false } }
+      responses:
+        "200":
+          description: The array `adopted`, with the locations that have a new identity.
+          content: { application/json: { schema: { type: object } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/fleet:
     get:
       operationId: getFleetState

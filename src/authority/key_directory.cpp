@@ -7,6 +7,7 @@
 
 #include "base/posix.hpp"
 #include "crypto/pem_file.hpp"
+#include "crypto/revocation_list.hpp"
 #include "crypto/x509_verifier.hpp"
 
 namespace crossflow {
@@ -166,6 +167,20 @@ Result<std::unique_ptr<Credentials>> KeyDirectory::issue_revocation_signer() con
   const CertificateSubject subject{{kRevocationSignerId, Role::Ground, std::string(kAuthorityName)},
                                    /*is_operator=*/true};
   return authority_.issue_credentials(subject).and_then(make_credentials);
+}
+
+Result<> KeyDirectory::record_revocation(const NodeIdentity& identity, WallTime now) const {
+  const path file = get_credential_files(directory_, kAuthorityName).certificate;
+  ASSIGN_OR_RETURN(const std::string text, read_certificate_file(file));
+  ASSIGN_OR_RETURN(const RevocationTimes revocations, parse_revocations(text));
+  if (revocations.contains(identity.id)) return {};
+  const std::string line = (text.ends_with('\n') ? "" : "\n") + format_revocation(identity, now);
+  const FileDescriptor descriptor(::open(file.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
+  if (descriptor) errno = ENOSPC;  // The cause of a short write.
+  if (descriptor && ::write(descriptor.get(), line.data(), line.size()) == std::ssize(line) &&
+      ::fsync(descriptor.get()) == 0)
+    return {};
+  return make_file_error("add the published revocation to", file, errno);
 }
 
 }  // namespace crossflow

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "authority/certificate_authority.hpp"
+#include "base/time.hpp"
 
 namespace crossflow {
 
@@ -35,6 +36,8 @@ class KeyDirectory {
   Result<NodeIdentity> issue_credentials(CertificateSubject subject);
   /// Returns operator credentials with kRevocationSignerId, which exist only in memory.
   [[nodiscard]] Result<std::unique_ptr<Credentials>> issue_revocation_signer() const;
+  /// Appends to ca.crt, so that a node that is installed later knows the revocation before its first link.
+  Result<> record_revocation(const NodeIdentity& identity, WallTime now) const;
 
  private:
   KeyDirectory(std::filesystem::path directory, CertificateAuthority authority, Durability durability);

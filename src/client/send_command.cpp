@@ -36,6 +36,12 @@ Result<SubmitRequest> make_common_request(const std::string& tenant, const SendO
       return make_error(ErrorCode::InvalidArgument, "--metadata has the key \"{}\" twice", entry.substr(0, separator));
     }
   }
+  if (const auto& original = options.replaced_file_id) {
+    RETURN_IF_ERROR(validate_file_id(*original));
+    if (options.file_id == original)
+      return make_error(ErrorCode::InvalidArgument, "--file-id equals --replaces, but a file ID is released only once");
+    request.metadata["crossflow.replaces"] = *original;
+  }
   return request;
 }
 
@@ -78,8 +84,10 @@ class SendCommand {
   Result<> run() {
     ASSIGN_OR_RETURN(common_request_, make_common_request(client_options_.tenant, options_));
     SendInputs inputs = expand_send_paths(options_.paths);
-    if ((options_.file_id || options_.name) && inputs.files.size() + inputs.errors.size() > 1) {
-      return make_error(ErrorCode::InvalidArgument, "--file-id and --name apply to one file, but several are selected");
+    if ((options_.file_id || options_.name || options_.replaced_file_id) &&
+        inputs.files.size() + inputs.errors.size() > 1) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "--replaces, --file-id and --name apply to one file, but several are selected");
     }
     for (const Error& error : inputs.errors) output_.print_error(error);
     for (const std::string& directory : inputs.empty_directories)

@@ -13,6 +13,8 @@ namespace crossflow {
 namespace {
 
 constexpr std::size_t kMaxPlanFileBytes = std::size_t{4} << 30;
+/// Half of the longest round trip that a link supports (docs/limits.md).
+constexpr double kMaxDelayMs = 1000;
 
 using NodeNames = std::unordered_map<DtnNodeNumber, std::string>;
 
@@ -20,6 +22,7 @@ using NodeNames = std::unordered_map<DtnNodeNumber, std::string>;
 struct AssumptionUsage {
   std::size_t one_way_link_count = 0;
   std::size_t missing_range_count = 0;
+  std::size_t long_link_count = 0;
   std::set<DtnNodeNumber> overloaded_satellites;
 };
 
@@ -82,6 +85,11 @@ void add_assumption_notes(const AssumptionUsage& usage, const PlanImportOptions&
     notes.push_back(fmt::format("warning: {} contacts have no range; their delay is assumed to be 0 (--delay-ms)",
                                 usage.missing_range_count));
   }
+  if (usage.long_link_count > 0) {
+    notes.push_back(fmt::format(
+        "warning: {} links have a one-way delay of {} ms or more, at which no session can be established (--delay-ms)",
+        usage.long_link_count, kMaxDelayMs));
+  }
   if (!usage.overloaded_satellites.empty()) {
     notes.push_back(
         fmt::format("warning: {} satellites need more than four crosslinks and one downlink at a time; the others use "
@@ -98,10 +106,11 @@ Result<> write_links(DtnPlan& plan, const NodeNames& names, const PlanImportOpti
     append_text(writer.get_text());
     visit_links(plan, assumptions, [&](const ImportedLink& link) {
       const auto& [a, b] = link.ends;
+      const double delay_ms = options.delay_ms.value_or(link.light_time_s * 1000.0);
+      if (delay_ms >= kMaxDelayMs) ++usage.long_link_count;
       writer.clear_text();
       writer.add_row(link.start_s, link.end_s, names.at(a.node), a.terminal, names.at(b.node), b.terminal,
-                     a.send_rate_mbps, b.send_rate_mbps, options.delay_ms.value_or(link.light_time_s * 1000.0),
-                     options.loss);
+                     a.send_rate_mbps, b.send_rate_mbps, delay_ms, options.loss);
       append_text(writer.get_text());
       ++report.link_count;
       report.end_s = std::max(report.end_s, link.end_s);

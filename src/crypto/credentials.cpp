@@ -2,9 +2,9 @@
 
 namespace crossflow {
 
-void SignatureVerifier::set_revoked(std::set<NodeId> revoked_ids) {
+void SignatureVerifier::add_revoked(NodeId id) {
   const std::lock_guard lock(revoked_mutex_);
-  revoked_ids_ = std::move(revoked_ids);
+  revoked_ids_.insert(id);
 }
 
 bool SignatureVerifier::is_revoked(NodeId id) const {

@@ -26,8 +26,8 @@ class SignatureVerifier {
   virtual Result<NodeIdentity> verify(SignaturePurpose purpose, ByteView message, ByteView signature,
                                       ByteView certificate) const = 0;
 
-  /// Replaces the IDs whose handshakes and signatures are refused. Established sessions are the caller's to end.
-  void set_revoked(std::set<NodeId> revoked_ids);
+  /// Adds to the IDs whose handshakes and signatures are refused. Established sessions are the caller's to end.
+  void add_revoked(NodeId id);
   [[nodiscard]] bool is_revoked(NodeId id) const;
 
  private:

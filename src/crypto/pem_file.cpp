@@ -8,17 +8,17 @@
 namespace crossflow {
 namespace {
 
-constexpr std::size_t kMaxPemFileBytes = 16 << 10;
+/// ca.crt grows by about 60 bytes with each revocation.
+constexpr std::size_t kMaxPemFileBytes = 1 << 20;
 
 template <typename Parser>
 Result<std::string> read_pem_file(const std::filesystem::path& path, Parser parse_pem) {
   std::ifstream file(path, std::ios::binary);
-  std::string text(kMaxPemFileBytes + 1, '\0');
-  file.read(text.data(), static_cast<std::streamsize>(text.size()));
+  std::string text;
+  for (char character = 0; text.size() <= kMaxPemFileBytes && file.get(character);) text += character;
   if (!file.is_open() || file.bad()) {
     return make_errno_error(ErrorCode::InvalidArgument, "cannot read {}", path.native());
   }
-  text.resize(file.gcount());
   if (text.size() > kMaxPemFileBytes) {
     return make_error(ErrorCode::InvalidArgument, "{}: a PEM file has at most {} bytes", path.string(),
                       kMaxPemFileBytes);

@@ -2,6 +2,7 @@
 
 #include "crypto/dtls_key_exchange.hpp"
 #include "crypto/pem_file.hpp"
+#include "crypto/revocation_list.hpp"
 #include "crypto/x509_verifier.hpp"
 
 namespace crossflow {
@@ -77,8 +78,11 @@ Result<std::unique_ptr<Credentials>> make_credentials(const PemCredentials& pem)
   if (std::cmp_greater(i2d_X509(certificate.get(), nullptr), kMaxCertificateBytes)) {
     return make_error(ErrorCode::InvalidArgument, "the certificate exceeds {} bytes", kMaxCertificateBytes);
   }
-  return std::make_unique<X509Credentials>(*ca_certificate, *certificate, std::move(private_key),
-                                           std::move(subject.identity));
+  ASSIGN_OR_RETURN(const RevocationTimes revocations, parse_revocations(pem.ca_certificate));
+  auto credentials = std::make_unique<X509Credentials>(*ca_certificate, *certificate, std::move(private_key),
+                                                       std::move(subject.identity));
+  for (const auto& [id, time] : revocations) credentials->add_revoked(id);
+  return credentials;
 }
 
 Result<std::unique_ptr<Credentials>> load_credentials(const CredentialFiles& files) {

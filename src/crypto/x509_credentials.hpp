@@ -21,11 +21,12 @@ struct CredentialFiles {
   std::filesystem::path private_key;
 };
 
-/// Fails unless the CA issued the certificate and the private key matches it.
+/// Fails unless the CA issued the certificate and the private key matches it. Applies the revocations in the CA's text
+/// (revocation_list.hpp).
 Result<std::unique_ptr<Credentials>> make_credentials(const PemCredentials& pem);
 /// As make_credentials(). Also refuses a private key file that all users can access.
 Result<std::unique_ptr<Credentials>> load_credentials(const CredentialFiles& files);
-/// For programs that check receipts and have no key.
+/// For programs that check receipts and have no key. Applies no revocations, because earlier signatures stay valid.
 Result<std::unique_ptr<SignatureVerifier>> load_signature_verifier(const std::filesystem::path& ca_certificate);
 
 }  // namespace crossflow

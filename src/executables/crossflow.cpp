@@ -5,6 +5,7 @@
 #include "daemon/ground/ground_services.hpp"
 #include "daemon/process/daemon.hpp"
 #include "daemon/satellite/satellite_service.hpp"
+#include "releases/store_access.hpp"
 #include "testbed/emulated_network/link_emulation.hpp"
 
 int main(int argument_count, char** arguments) {
@@ -21,9 +22,10 @@ int main(int argument_count, char** arguments) {
   return run_command_line("crossflow", argument_count, arguments, [&](CLI::App& app, int& exit_code) {
     add_node_commands(app, exit_code, components);
     add_client_commands(app, exit_code);
-    add_tenant_commands(app, exit_code, /*grant_store_access=*/nullptr);
+    add_tenant_commands(app, exit_code, grant_store_access);
 
     add_releases_commands(app, exit_code);
+    add_store_commands(app, exit_code);
     add_keys_commands(app, exit_code);
     add_policy_commands(app, exit_code);
     add_plan_commands(app, exit_code);

@@ -1,8 +1,10 @@
 #include "fleet_documents/fleet_agent.hpp"
 
 #include "fleet_documents/fleet_messages.hpp"
+#include "fleet_documents/node_roster.hpp"
 #include "fleet_documents/plan_exchange.hpp"
 #include "fleet_documents/policy_exchange.hpp"
+#include "fleet_documents/store_witness.hpp"
 
 namespace crossflow {
 namespace {
@@ -23,6 +25,10 @@ struct FleetAgent::State {
   PolicyReplica replica{credentials};
   PolicyExchange policy_exchange{replica, transport};
   std::optional<PlanExchange> plan_exchange;  // Constructed after the revocations are loaded.
+  StoreWitness store_witness{
+      credentials.get_identity().role, settings.directory, file_system, executor, transport, errors};
+  NodeRoster roster{credentials.get_identity(), settings.port_count,
+                    static_cast<std::uint32_t>(mix_bits(settings.seed)), transport};
   std::set<PortIndex> session_ports;
 
   std::shared_ptr<const FleetPolicy> effective_policy = settings.configured_policy;
@@ -40,8 +46,9 @@ FleetAgent::FleetAgent(FleetAgentSettings settings, Credentials& credentials, Fi
                        Executor& executor, FleetTransport& transport)
     : state_(new State{std::move(settings), credentials, file_system, executor, transport}) {
   load_policy();
-  state_->plan_exchange.emplace(PlanStore(file_system, state_->settings.directory, credentials), executor, transport,
-                                state_->errors, state_->settings.seed);
+  state_->plan_exchange.emplace(
+      PlanStore(file_system, state_->settings.directory, credentials, state_->settings.port_count), executor, transport,
+      state_->errors, state_->settings.seed);
 }
 
 FleetAgent::~FleetAgent() = default;
@@ -57,7 +64,10 @@ void FleetAgent::load_policy() {
   state.store_time.reset();
 }
 
-void FleetAgent::handle_session_change(PortIndex port, bool is_up) {
+void FleetAgent::handle_session_change(PortIndex port, std::optional<Role> peer_role) {
+  const bool is_up = peer_role.has_value();
+  state_->store_witness.handle_session_change(port, peer_role);
+  state_->roster.handle_session_change(port, peer_role);
   state_->session_ports.erase(port);
   if (is_up) state_->session_ports.insert(port);
   state_->policy_exchange.handle_session_change(port, is_up);
@@ -83,6 +93,10 @@ void FleetAgent::handle_message(PortIndex port, ByteView message) {
       return state.errors.record_failure(state.plan_exchange->handle_request(port, decoded->chunk_request()));
     case fleet::Message::kPlanChunk:
       return state.plan_exchange->handle_chunk(as_byte_view(decoded->plan_chunk()));
+    case fleet::Message::kKnownStores:
+      return state.errors.record_failure(state.store_witness.handle_message(port, decoded->known_stores()));
+    case fleet::Message::kNodeAnnouncement:
+      return state.errors.record_failure(state.roster.handle_announcement(port, decoded->node_announcement()));
     case fleet::Message::CONTENT_NOT_SET:  // A message of a later release.
       return;
   }
@@ -113,9 +127,7 @@ void FleetAgent::apply_replica() {
   }
   const auto& revocations = state.replica.get_revocations();
   if (std::exchange(state.applied_revocation_count, revocations.size()) == revocations.size()) return;
-  std::set<NodeId> revoked_ids;
-  for (const auto& [id, name] : revocations) revoked_ids.insert(id);
-  state.credentials.set_revoked(std::move(revoked_ids));
+  for (const auto& [id, name] : revocations) state.credentials.add_revoked(id);
   state.changes.has_new_revocations = true;
   if (state.plan_exchange) state.plan_exchange->handle_revocation();
 }
@@ -145,17 +157,35 @@ void FleetAgent::store_policy() {
 FleetChanges FleetAgent::poll(TimePoint now) {
   State& state = *state_;
   if (!state.is_storing && state.store_time && now >= *state.store_time) store_policy();
+  state.store_witness.poll(now);
+  state.roster.poll(now);
   state.policy_exchange.send_messages(now);
   state.changes.contacts = state.plan_exchange->poll(now);
   return std::exchange(state.changes, {});
 }
 
 OptionalTime FleetAgent::get_wake_time() const {
-  return get_earliest(state_->is_storing ? std::nullopt : state_->store_time, state_->plan_exchange->get_wake_time());
+  return get_earliest(
+      state_->is_storing ? std::nullopt : state_->store_time,
+      get_earliest(state_->plan_exchange->get_wake_time(),
+                   get_earliest(state_->store_witness.get_wake_time(), state_->roster.get_wake_time())));
 }
 
 const FleetPolicy& FleetAgent::get_effective_policy() const { return *state_->effective_policy; }
 const PolicyReplica& FleetAgent::get_policy_replica() const { return state_->replica; }
+StoreWitness& FleetAgent::get_store_witness() { return state_->store_witness; }
+NodeRoster& FleetAgent::get_roster() const { return state_->roster; }
+
+void FleetAgent::add_faults(std::vector<ComponentFault>& faults) const {
+  if (const auto& refusal = state_->plan_exchange->get_refusal()) faults.push_back({"plan", *refusal});
+  std::string names;
+  for (const RosterEntry& entry : state_->roster.get_entries()) {
+    if (entry.is_duplicated) names += fmt::format("{}{} (ID {})", names.empty() ? "" : ", ", entry.name, entry.id);
+  }
+  if (!names.empty())
+    faults.push_back(
+        {"identity", fmt::format("several running nodes use the key of {}; issue a key for each node", names)});
+}
 
 FleetStatus FleetAgent::get_status() const {
   const PlanStatus plan = state_->plan_exchange->get_status();

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "base/component_fault.hpp"
 #include "base/policy.hpp"
 #include "fleet_documents/fleet_status.hpp"
 #include "fleet_documents/fleet_transport.hpp"
@@ -12,13 +13,16 @@ namespace crossflow {
 class Credentials;
 class Executor;
 class FileSystem;
+class NodeRoster;
 class PolicyReplica;
+class StoreWitness;
 
 struct FleetAgentSettings {
   std::string directory;  ///< Created when the first document arrives.
   /// The published settings are applied on top of it.
   std::shared_ptr<const FleetPolicy> configured_policy;
-  std::uint64_t seed = 0;
+  std::uint64_t seed = 0;  ///< Must differ at each start.
+  std::size_t port_count = 0;
 };
 
 /// What the node must apply.
@@ -37,8 +41,8 @@ class FleetAgent {
              FleetTransport& transport);
   ~FleetAgent();
 
-  /// These two do not call the transport.
-  void handle_session_change(PortIndex port, bool is_up);
+  /// These two do not call the transport. `peer_role` is nullopt at the end of a session.
+  void handle_session_change(PortIndex port, std::optional<Role> peer_role);
   void handle_message(PortIndex port, ByteView message);
 
   /// Publishes settings and revocations, all or none (see PolicyReplica::publish_documents). If only the write to disk
@@ -54,6 +58,9 @@ class FleetAgent {
   [[nodiscard]] const FleetPolicy& get_effective_policy() const;
   [[nodiscard]] const PolicyReplica& get_policy_replica() const;
   [[nodiscard]] FleetStatus get_status() const;
+  [[nodiscard]] StoreWitness& get_store_witness();
+  [[nodiscard]] NodeRoster& get_roster() const;
+  void add_faults(std::vector<ComponentFault>& faults) const;
 
  private:
   struct State;

@@ -122,6 +122,7 @@ void PlanExchange::set_inventory(PlanInventory inventory) {
 }
 
 void PlanExchange::set_active_plan(ActivePlan active) {
+  refusal_.reset();
   active_plan_ = active.plan;
   contact_count_ = active.contacts.size();
   new_contacts_ = std::move(active.contacts);
@@ -139,6 +140,10 @@ void PlanExchange::activate_complete_plan(TimePoint now) {
                     [this](Result<ActivePlan> active, TimePoint completion_time) {
                       is_activating_ = false;
                       if (active) set_active_plan(std::move(*active));
+                      if (!active && active.error().code == ErrorCode::Conflict) {
+                        refusal_ = active.error().message;
+                        activation_time_.reset();
+                      }
                       if (activation_time_) activation_time_ = completion_time + kRequestTimeout;
                     });
 }

@@ -36,6 +36,8 @@ class PlanExchange {
   std::optional<std::vector<PlannedContact>> poll(TimePoint now);
   [[nodiscard]] OptionalTime get_wake_time() const { return wake_time_; }
   [[nodiscard]] PlanStatus get_status() const;
+  /// Returns why the node does not use the newest complete plan, which it still forwards.
+  [[nodiscard]] const std::optional<std::string>& get_refusal() const { return refusal_; }
 
  private:
   struct ChunkRequest {
@@ -77,6 +79,7 @@ class PlanExchange {
   OptionalTime request_update_time_;
   OptionalTime activation_time_;  // Set while the inventory is a complete plan that is not active.
   OptionalTime wake_time_;
+  std::optional<std::string> refusal_;
   PlanId active_plan_;
   std::size_t contact_count_ = 0;
   std::optional<std::vector<PlannedContact>> new_contacts_;

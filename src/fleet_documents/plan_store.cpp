@@ -59,8 +59,9 @@ struct PlanStore::Chunk {
   std::string links;
 };
 
-PlanStore::PlanStore(FileSystem& file_system, std::string directory, const Credentials& credentials)
-    : file_system_(file_system), directory_(std::move(directory)), credentials_(credentials) {}
+PlanStore::PlanStore(FileSystem& file_system, std::string directory, const Credentials& credentials,
+                     std::size_t port_count)
+    : file_system_(file_system), directory_(std::move(directory)), credentials_(credentials), port_count_(port_count) {}
 
 bool PlanStore::has_chunk_file() const { return file_system_.has_path(directory_ + kChunkFileName).value_or(false); }
 
@@ -164,6 +165,12 @@ Result<ActivePlan> PlanStore::activate_plan() {
   }
   RETURN_IF_ERROR(extraction);
   ActivePlan active{inventory_.plan, extractor.take_contacts()};
+  for (const PlannedContact& contact : active.contacts) {
+    if (contact.port < port_count_) continue;
+    return make_error(ErrorCode::Conflict,
+                      "plan {} uses terminal {}, but this node has {} terminals; it keeps its previous contacts",
+                      active.plan.version, contact.port, port_count_);
+  }
   RETURN_IF_ERROR(replace_file(file_system_, directory_ + kContactsFileName, encode_active_plan(active)));
   return active;
 }

@@ -29,7 +29,7 @@ struct ActivePlan {
 /// this node's part of the last complete plan, which stays in effect while a newer plan overwrites the slots.
 class PlanStore {
  public:
-  PlanStore(FileSystem& file_system, std::string directory, const Credentials& credentials);
+  PlanStore(FileSystem& file_system, std::string directory, const Credentials& credentials, std::size_t port_count);
 
   [[nodiscard]] const PlanInventory& get_inventory() const { return inventory_; }
 
@@ -44,7 +44,8 @@ class PlanStore {
   /// Forgets a plan whose signer is revoked, so that its version blocks no later plan.
   void discard_revoked_plan();
 
-  /// Extracts this node's contacts from the complete plan and stores them durably.
+  /// Extracts this node's contacts from the complete plan and stores them durably. Fails with Conflict if one uses a
+  /// port that the node lacks.
   Result<ActivePlan> activate_plan();
   /// Returns the result of the last activate_plan(), or NotFound.
   [[nodiscard]] Result<ActivePlan> load_active_plan() const;
@@ -61,6 +62,7 @@ class PlanStore {
   FileSystem& file_system_;
   std::string directory_;
   const Credentials& credentials_;
+  std::size_t port_count_;
   std::unique_ptr<File> chunk_file_;
   PlanInventory inventory_;
   NodeId signer_id_ = 0;

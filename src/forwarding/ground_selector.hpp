@@ -15,8 +15,8 @@ class GroundSelector {
   void add_ground_node(PortIndex port, NodeId node) { nodes_[port] = {node}; }
   void remove_port(PortIndex port) { nodes_.erase(port); }
   [[nodiscard]] bool has_port(PortIndex port) const { return nodes_.contains(port); }
-  /// A stalled node is selected only if all are stalled, even by its own ID. Requires has_port().
-  void set_stalled(PortIndex port, bool is_stalled) { nodes_.at(port).is_stalled = is_stalled; }
+  /// A node is selected only if none has a lower level, even by its own ID. Requires has_port().
+  void set_fault_level(PortIndex port, int fault_level) { nodes_.at(port).fault_level = fault_level; }
 
   /// Returns nullopt if no ground node is reachable.
   [[nodiscard]] std::optional<PortIndex> select_port(GroundAddress address) const;
@@ -24,7 +24,7 @@ class GroundSelector {
  private:
   struct Candidate {
     NodeId id = 0;
-    bool is_stalled = false;
+    int fault_level = 0;
   };
 
   std::map<PortIndex, Candidate> nodes_;

@@ -8,6 +8,7 @@
 #include "base/format_units.hpp"
 #include "client/http_client.hpp"
 #include "fleet_documents/policy_replica.hpp"
+#include "publishing/plan_check.hpp"
 
 namespace crossflow {
 namespace {
@@ -82,6 +83,22 @@ Result<NodeIdentity> find_subject(std::span<const CertificateSubject> issued, co
                     matches.size(), name_or_id);
 }
 
+/// An operator's key directory need not hold the issued certificates.
+PortCounts get_port_counts(const FleetOptions& options, const Json& report) {
+  std::set<NodeId> revoked_ids;
+  for (const Json& revoked : report.at("revoked")) revoked_ids.insert(revoked.at("id").get<NodeId>());
+  PortCounts port_counts;
+  if (const auto issued = list_issued_subjects(options.key_directory)) {
+    for (const auto& [identity, is_operator] : *issued) {
+      if (!is_operator && !revoked_ids.contains(identity.id)) port_counts.try_emplace(identity.name);
+    }
+  }
+  for (const Json& node : report.value("nodes", Json::array())) {
+    if (!revoked_ids.contains(node.at("id"))) port_counts[node.at("name")] = node.at("port_count").get<std::size_t>();
+  }
+  return port_counts;
+}
+
 }  // namespace
 
 Result<> publish_settings(const FleetOptions& options, std::span<const TenantSetting> settings) {
@@ -133,18 +150,32 @@ Result<> publish_revocations(const FleetOptions& options, std::span<const std::s
     documents.push_back(replica.sign_setting(*signer, published.setting, report.at("node_id"), WallTime::clock::now()));
   RETURN_IF_ERROR(post_documents(client, kPolicyDocumentsPath, documents));
 
-  for (const auto& [id, name] : revoked_names) fmt::print("Revoked {} (ID {})\n", name, id);
+  for (const auto& [id, name] : revoked_names) {
+    RETURN_IF_ERROR(keys.record_revocation({.id = id, .name = name}, WallTime::clock::now()));
+    fmt::print("Revoked {} (ID {})\n", name, id);
+  }
+  fmt::print(
+      stderr,
+      "crossflow: note: ca.crt now lists this; give the new file to tenants and to each node that you install\n");
   for (const PublishedSetting& published : affected) print_setting("Kept, please review:", published.setting);
   warn_if_isolated(report);
   return {};
 }
 
-Result<> publish_plan(const FleetOptions& options, const std::function<Result<FleetPlan>()>& read_plan) {
+Result<> publish_plan(const FleetOptions& options, const std::function<Result<FleetPlan>()>& read_plan,
+                      bool is_forced) {
   ASSIGN_OR_RETURN(const auto signer,
                    load_credentials(get_credential_files(options.key_directory, options.operator_name)));
   HttpClient client(options.socket_path, kTimeout);
   ASSIGN_OR_RETURN(const Json report, fetch_report(client));
   ASSIGN_OR_RETURN(FleetPlan plan, read_plan());
+  ASSIGN_OR_RETURN(const std::size_t unchecked_count,
+                   is_forced ? 0 : check_plan_nodes(plan, get_port_counts(options, report)));
+  if (unchecked_count > 0) {
+    fmt::print(stderr,
+               "crossflow: warning: {} has not heard from {} of the plan's nodes, so their terminals are not checked\n",
+               format_cell(report.at("node")), unchecked_count);
+  }
   const std::string summary = fmt::format("{} links of {} nodes", plan.links.size(), plan.node_names.size());
   const Json& newest_plan = report.at("newest_plan");
   const std::uint64_t latest_version = newest_plan.is_null() ? 0 : newest_plan.at("version").get<std::uint64_t>();

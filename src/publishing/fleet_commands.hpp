@@ -21,8 +21,8 @@ struct FleetOptions {
 Result<> publish_settings(const FleetOptions& options, std::span<const TenantSetting> settings);
 /// `subjects` are names or IDs of issued certificates. The settings of a revoked operator are signed again.
 Result<> publish_revocations(const FleetOptions& options, std::span<const std::string> subjects);
-/// Calls `read_plan` only after the key and the node have proved usable.
-Result<> publish_plan(const FleetOptions& options, const std::function<Result<FleetPlan>()>& read_plan);
+/// Calls `read_plan` only after the key and the node have proved usable. `is_forced` skips check_plan_nodes().
+Result<> publish_plan(const FleetOptions& options, const std::function<Result<FleetPlan>()>& read_plan, bool is_forced);
 Result<> show_policy(const FleetOptions& options);
 Result<> show_plan(const FleetOptions& options);
 

@@ -46,7 +46,11 @@ Result<> print_releases(DeliveryStore& store, const std::vector<FileKey>& keys, 
     if (ignore_error(ErrorCode::Conflict, result)) final_keys.insert(keys[index]);
     if (options.file_ids.empty()) result = ignore_error(ErrorCode::Conflict, result);
     if (options.file_ids.empty() || options.should_follow) result = ignore_error(ErrorCode::NotFound, result);
-    if (first_failure) first_failure = result;
+    if (first_failure) {
+      first_failure = result;
+    } else if (!result && !options.should_follow) {
+      fmt::print(stderr, "crossflow: {}\n", result.error().message);
+    }
   }
   return first_failure;
 }
@@ -84,7 +88,7 @@ Result<> list_releases(const ReleaseOptions& options) {
   if (options.should_follow) return follow_releases(*store, options);
   ASSIGN_OR_RETURN(const auto keys, list_selected_keys(*store, options));
   std::set<FileKey> final_keys;
-  return print_releases(*store, keys, options, final_keys);
+  return add_ledger_losses(print_releases(*store, keys, options, final_keys), *store, keys, options);
 }
 
 }  // namespace crossflow

@@ -1,7 +1,11 @@
+#include <atomic>
 #include <nlohmann/json.hpp>
 #include <tuple>
 
 #include "base/json_text.hpp"
+#include "base/timestamp.hpp"
+#include "crypto/pem_file.hpp"
+#include "crypto/revocation_list.hpp"
 #include "crypto/secure_random.hpp"
 #include "crypto/x509_credentials.hpp"
 #include "releases/release_selection.hpp"
@@ -14,6 +18,11 @@ namespace {
 constexpr std::uint64_t kMaxManifestBytes = 1 << 20;
 /// Results are printed after this many releases.
 constexpr std::size_t kBatchSize = 256;
+
+struct ReceiptVerifier {
+  std::unique_ptr<SignatureVerifier> signatures;
+  RevocationTimes revocations;
+};
 
 /// Also writes the content to `copy`, unless that is null.
 Result<> verify_content(File& file, const ReleaseInfo& release, File* copy) {
@@ -46,12 +55,17 @@ Result<> copy_content(File& file, const LedgerRecord& record, const std::string&
 }
 
 /// Returns the name of the ground node that signed `record`.
-Result<std::string> verify_release(const LedgerRecord& record, File& file, const SignatureVerifier& verifier,
+Result<std::string> verify_release(const LedgerRecord& record, File& file, const ReceiptVerifier& verifier,
                                    const ReleaseOptions& options) {
   const ReleaseInfo& release = *record.release;
-  const auto signer = verifier.verify(SignaturePurpose::Release, encode_release_statement(record.key, release),
-                                      release.signature, release.certificate);
+  const auto signer = verifier.signatures->verify(
+      SignaturePurpose::Release, encode_release_statement(record.key, release), release.signature, release.certificate);
   if (!signer) return make_error(ErrorCode::Unauthenticated, "the receipt is not valid: {}", signer.error().message);
+  if (const auto entry = verifier.revocations.find(signer->id);
+      entry != verifier.revocations.end() && release.release_time > entry->second) {
+    return make_error(ErrorCode::Unauthenticated, "{} signed the receipt after its revocation at {}", signer->name,
+                      format_timestamp(entry->second));
+  }
   RETURN_IF_ERROR(options.output_directory ? copy_content(file, record, *options.output_directory)
                                            : verify_content(file, release, /*copy=*/nullptr));
   return signer->name;
@@ -87,7 +101,7 @@ class VerificationReport {
   ErrorCode error_code_{};
 };
 
-Result<> verify_manifest_file(const SignatureVerifier& verifier, const ReleaseOptions& options,
+Result<> verify_manifest_file(const ReceiptVerifier& verifier, const ReleaseOptions& options,
                               VerificationReport& report) {
   FileSystem& file_system = get_posix_file_system();
   const std::string& path = *options.manifest_path;
@@ -102,41 +116,54 @@ Result<> verify_manifest_file(const SignatureVerifier& verifier, const ReleaseOp
   }
   ASSIGN_OR_RETURN(const auto file, file_system.open_file(options.file_path, OpenMode::Read));
   report.print_result(record->key.file, verify_release(*record, *file, verifier, options));
-  return {};
+  return report.get_outcome();
 }
 
-Result<> verify_store(const SignatureVerifier& verifier, const ReleaseOptions& options, VerificationReport& report) {
+Result<> verify_store(const ReceiptVerifier& verifier, const ReleaseOptions& options, VerificationReport& report) {
   ASSIGN_OR_RETURN(const auto store, open_selected_store(options));
   ASSIGN_OR_RETURN(const auto keys, list_selected_keys(*store, options));
   if (options.output_directory) RETURN_IF_ERROR(create_directories(get_posix_file_system(), *options.output_directory));
+  std::atomic<std::size_t> removed_count = 0;
+  std::size_t absent_count = 0;
   for (std::size_t offset = 0; offset < keys.size(); offset += kBatchSize) {
     std::vector<std::string> signers(std::min(kBatchSize, keys.size() - offset));
     const BatchResults results = run_in_parallel(signers.size(), [&](std::size_t index) -> Result<> {
       ASSIGN_OR_RETURN(const LedgerRecord record, read_published_record(*store, keys[offset + index]));
-      ASSIGN_OR_RETURN(const auto file, store->open_release(record));
-      ASSIGN_OR_RETURN(signers[index], verify_release(record, *file, verifier, options));
+      const auto file = store->open_release(record);
+      if (!file && file.error().code == ErrorCode::NotFound) ++removed_count;
+      RETURN_IF_ERROR(file);
+      ASSIGN_OR_RETURN(signers[index], verify_release(record, **file, verifier, options));
       return {};
     });
     for (std::size_t index = 0; index < signers.size(); ++index) {
       // The ledger also lists cancelled files, and files that the tenant has removed.
       if (options.file_ids.empty() && !results[index]) {
         const ErrorCode code = results[index].error().code;
+        if (code == ErrorCode::NotFound) ++absent_count;
         if (code == ErrorCode::Conflict || code == ErrorCode::NotFound) continue;
       }
       report.print_result(keys[offset + index], results[index].map([&] { return signers[index]; }));
     }
   }
-  return {};
+  if (absent_count > 0) {
+    fmt::print(
+        stderr,
+        "crossflow: note: not checked: {} releases that were taken or removed, and {} that are not published yet\n",
+        removed_count.load(), absent_count - removed_count);
+  }
+  return add_ledger_losses(report.get_outcome(), *store, keys, options);
 }
 
 }  // namespace
 
 Result<> verify_releases(const ReleaseOptions& options) {
-  ASSIGN_OR_RETURN(const auto verifier, load_signature_verifier(options.ca_certificate_path));
+  ReceiptVerifier verifier;
+  ASSIGN_OR_RETURN(verifier.signatures, load_signature_verifier(options.ca_certificate_path));
+  ASSIGN_OR_RETURN(verifier.revocations,
+                   read_certificate_file(options.ca_certificate_path).and_then(parse_revocations));
   VerificationReport report(options.is_json);
-  RETURN_IF_ERROR(options.manifest_path ? verify_manifest_file(*verifier, options, report)
-                                        : verify_store(*verifier, options, report));
-  return report.get_outcome();
+  return options.manifest_path ? verify_manifest_file(verifier, options, report)
+                               : verify_store(verifier, options, report);
 }
 
 }  // namespace crossflow

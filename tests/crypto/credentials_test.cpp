@@ -162,7 +162,7 @@ TEST_P(CredentialsTest, ForeignAuthorityIsRefused) {
 
 TEST_P(CredentialsTest, RevocationAppliesToHandshakesAndCachedSigners) {
   ASSERT_EQ(verify_signer(*station_, *ground_, SignaturePurpose::Receipt), kGround.identity);
-  station_->set_revoked({kGround.identity.id});
+  station_->add_revoked(kGround.identity.id);
   EXPECT_FALSE(verify_signer(*station_, *ground_, SignaturePurpose::Receipt));
   expect_refused_peer(*station_, *ground_, "ground-0 (ID 3) is revoked");
 }

@@ -34,7 +34,8 @@ struct TestFleetNode final : FleetTransport, Executor {
     credentials = make_simulated_credentials({id, Role::Satellite, "node-" + std::to_string(id)});
     policy = std::make_shared<FleetPolicy>(FleetPolicy{{"acme", {}}});
     contacts.clear();
-    agent.emplace(FleetAgentSettings{"state/fleet", policy, id}, *credentials, *file_system, *this, *this);
+    agent.emplace(FleetAgentSettings{"state/fleet", policy, id, /*port_count=*/1000}, *credentials, *file_system, *this,
+                  *this);
   }
 
   void poll(TimePoint now) {
@@ -87,7 +88,7 @@ struct TestFleet {
   void connect_nodes(NodeId first, NodeId second, double rate_mbps = 10) {
     for (const auto& [local, remote] : {std::pair(first, second), std::pair(second, first)}) {
       nodes[local].channels[remote] = {Rate::from_megabits_per_second(rate_mbps)};
-      nodes[local].agent->handle_session_change(remote, /*is_up=*/true);
+      nodes[local].agent->handle_session_change(remote, Role::Satellite);
       nodes[local].has_input = true;
     }
   }
@@ -95,7 +96,7 @@ struct TestFleet {
   void disconnect_nodes(NodeId first, NodeId second) {
     for (const auto& [local, remote] : {std::pair(first, second), std::pair(second, first)}) {
       nodes[local].channels.erase(remote);
-      nodes[local].agent->handle_session_change(remote, /*is_up=*/false);
+      nodes[local].agent->handle_session_change(remote, std::nullopt);
       nodes[local].has_input = true;
     }
   }

@@ -26,10 +26,10 @@ TEST(GroundSelectorTest, LosingAGroundNodeMovesOnlyItsKeys) {
 TEST(GroundSelectorTest, SelectsStalledNodeOnlyIfAllAreStalled) {
   GroundSelector selector;
   for (PortIndex port = 0; port < 2; ++port) selector.add_ground_node(port, 641 + port);
-  selector.set_stalled(0, true);
+  selector.set_fault_level(0, 1);
   for (std::uint32_t key = 0; key < 100; ++key) EXPECT_EQ(selector.select_port({key}), 1U);
   EXPECT_EQ(selector.select_port({641, true}), 1U);
-  selector.set_stalled(1, true);
+  selector.set_fault_level(1, 1);
   EXPECT_EQ(selector.select_port({641, true}), 0U);
 }
 

@@ -117,7 +117,7 @@ TEST(LinkSessionTest, CorruptDiscoveryPacketIsNotAnMtuMismatch) {
 TEST(LinkSessionTest, RevokedPeerDoesNotReconnect) {
   LinkPair pair({});
   ASSERT_TRUE(pair.run_until_usable());
-  pair.sender.credentials->set_revoked({2});
+  pair.sender.credentials->add_revoked(2);
   pair.sender.link->close_session(pair.now);
   pair.run_for(10s);
   EXPECT_EQ(pair.sender.up_count, 1);

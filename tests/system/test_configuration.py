@@ -107,27 +107,13 @@ def test_smallest_s3_part_is_a_valid_segment_size(fleet: LocalFleet) -> None:
     assert "is valid" in run_crossflow("node", "--check", "--config", path).stdout
 
 
-def test_new_ground_node_refuses_a_missing_store_directory(fleet: LocalFleet) -> None:
-    path = fleet.add_node("ground", "ground").write_configuration()
-    fleet.store_directory.rmdir()
-    assert "mount its volume" in run_crossflow("node", "--config", path, exit_code=5).stderr
-    assert not fleet.store_directory.exists()
-
-
-def test_restarted_ground_node_refuses_an_empty_mount_point(fleet: LocalFleet) -> None:
+def test_upgraded_ground_node_refuses_an_empty_mount_point(fleet: LocalFleet) -> None:
     ground = fleet.add_node("ground", "ground")
-    for _ in range(2):
-        ground.start()
-        ground.stop()
-    assert len(ground.read_log_events("store_creating")) == 1
-    fleet.store_directory.rename(fleet.directory / "unmounted")
-    fleet.store_directory.mkdir()
-    marker_path = fleet.directory / "ground/store.opened"
-    assert str(marker_path) in run_crossflow("node", "--config", ground.configuration_path, exit_code=5).stderr
-    assert not list(fleet.store_directory.iterdir())
-    marker_path.unlink()
+    (fleet.directory / "ground").mkdir()
+    (fleet.directory / "ground/store.opened").touch()
     ground.start()
-    assert len(ground.read_log_events("store_creating")) == 2
+    wait_until(lambda: "has used one before" in str(ground.get_report()["faults"]))
+    assert not list(fleet.store_directory.iterdir())
 
 
 def test_reload_keeps_sessions_and_refuses_an_invalid_file(fleet: LocalFleet) -> None:

@@ -1,10 +1,12 @@
 """Settings, contact plans and revocations, from the operator's command to running satellites."""
 
 import json
+import shutil
 import signal
+import time
 
 import pytest
-from local_fleet import TENANT, create_fleet, run_crossflow, wait_until
+from local_fleet import TENANT, create_fleet, link_nodes, run_crossflow, wait_until
 
 LINKS_HEADER = "start_s,end_s,node_a,terminal_a,node_b,terminal_b,rate_mbps\n"
 
@@ -79,6 +81,7 @@ def test_invalid_or_unauthorized_setting_is_refused(fleet):
 
 
 def test_new_plan_keeps_live_links_and_survives_a_crash(fleet):
+    fleet.issue_keys("satellite", "other")
     path = fleet.directory / "links.csv"
     # The live link is planned to end at once, and its terminal is then planned for another peer.
     path.write_text(LINKS_HEADER + "0,1,source,0,relay-0,0,100\n1,3600,source,0,other,0,100\n")
@@ -103,6 +106,56 @@ def test_plan_with_unusable_rates_can_be_replaced(fleet):
         path.write_text(LINKS_HEADER + "".join(rows))
         publish_change(fleet, "plan", "publish", path, "--epoch", "now")
         wait_until(lambda: get_state(fleet, "source")["contact_count"] == link_count)
+
+
+def test_plan_with_unknown_node_or_terminal_is_refused_and_removes_no_contact(fleet):
+    def publish_plan(row, *arguments, **options):
+        path = fleet.directory / "links.csv"
+        path.write_text(LINKS_HEADER + row)
+        return publish_change(fleet, "plan", "publish", path, "--epoch", "now", *arguments, **options).stderr
+
+    wait_until(lambda: len(get_state(fleet, "ground")["nodes"]) == 4)
+    publish_plan("0,3600,source,0,relay-0,0,100\n3700,4000,source,0,relay-0,0,100\n")
+    wait_until(lambda: get_state(fleet, "source")["contact_count"] == 2)
+    assert "'suorce'" in publish_plan("0,3600,suorce,0,relay-0,0,100\n", exit_code=2)
+    assert "terminal 1 of source" in publish_plan("0,3600,source,1,relay-0,0,100\n", exit_code=2)
+    publish_plan("0,3600,source,1,relay-0,0,100\n", "--force")
+    wait_until(lambda: "uses terminal 1" in str(fleet.nodes["source"].get_report()["faults"]))
+    assert get_state(fleet, "source")["contact_count"] == 2
+
+
+def test_plan_cannot_raise_the_rate_of_a_port():
+    with create_fleet() as fleet:
+        source = fleet.add_chain()
+        source.settings["ports"][0]["rate_mbps"] = 8
+        fleet.start_nodes()
+        path = fleet.directory / "links.csv"
+        path.write_text(LINKS_HEADER + "0,3600,source,0,station,0,200\n")
+        publish_change(fleet, "plan", "publish", path, "--epoch", "now")
+        wait_until(lambda: get_state(fleet, "source")["contact_count"] == 1)
+        start_time = time.monotonic()
+        source.send_files("--wait", "-", input="0" * 2_000_000)
+        assert time.monotonic() - start_time > 1.5
+
+
+def test_ground_node_reports_a_cloned_key(fleet):
+    source = fleet.nodes["source"]
+    clone = fleet.add_node("clone", "satellite", keys=fleet.nodes["relay-0"].settings["keys"])
+    link_nodes(clone, source, 200)
+    source.stop()
+    fleet.start_nodes()
+    wait_until(lambda: "key of relay-0 (ID 2);" in str(fleet.nodes["ground"].get_report()["faults"]))
+
+
+def test_reinstalled_node_knows_revocations_from_the_ca_certificate(fleet):
+    publish_change(fleet, "keys", "revoke", "ground")
+    for name, node in fleet.nodes.items():
+        node.stop()
+        shutil.rmtree(fleet.directory / name / "fleet", ignore_errors=True)
+    fleet.start_nodes()
+    station = fleet.nodes["station"]
+    wait_until(lambda: station.get_report()["ports"][1]["handshakes_failed"] > 0)
+    assert station.get_report()["ports"][1]["sessions_established"] == 0
 
 
 def test_revoked_node_loses_its_session_and_cannot_return(fleet):

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import os
 import shutil
 import subprocess
 from collections.abc import Iterator
@@ -86,6 +87,27 @@ def test_manifest_verifies_without_a_store_unless_it_is_changed_or_foreign(chain
     assert "the receipt is not valid" in verify_manifest({"satellite": "other"}, "keys", exit_code=1)
     run_crossflow("keys", "init", "--keys", chain.directory / "foreign-keys")
     assert "the receipt is not valid" in verify_manifest({}, "foreign-keys", exit_code=1)
+
+
+def test_verify_reports_files_that_are_lost_replaced_or_taken(chain: LocalFleet) -> None:
+    paths = {name: chain.get_release_path(deliver_file(chain, name)) for name in ("lost", "link", "fifo", "taken")}
+    for path in paths.values():
+        path.unlink()
+    paths["link"].symlink_to(chain.directory / "link")
+    os.mkfifo(paths["fifo"])
+    paths.pop("taken").parent.rmdir()
+    output = run_releases(chain, "verify", exit_code=1)
+    assert [name for name, path in paths.items() if f"{path.parent.name}: FAILED" not in output] == []
+    assert "1 releases that were taken" in output
+
+
+def test_verify_refuses_only_receipts_that_follow_a_revocation(chain: LocalFleet) -> None:
+    deliver_file(chain, "image.tif")
+    ca_path = chain.directory / "keys/ca.crt"
+    certificate = ca_path.read_text()
+    for year, exit_code in (2199, 0), (2001, 1):
+        ca_path.write_text(f"{certificate}Revoked: 3 {year}-01-01T00:00:00.000000Z ground\n", newline="\r\n")
+        assert ("after its revocation" in run_releases(chain, "verify", exit_code=exit_code)) == bool(exit_code)
 
 
 def test_directory_that_is_not_a_store_is_reported_and_unchanged(tmp_path: Path) -> None:

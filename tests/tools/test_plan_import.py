@@ -1,4 +1,4 @@
-"""The memory use of `crossflow plan import`. Sanitizer builds cannot run under the limit."""
+"""`crossflow plan import`. Sanitizer builds cannot run under the memory limit."""
 
 import resource
 import subprocess
@@ -19,3 +19,10 @@ def test_million_contacts_fit_in_64_mib(tmp_path: Path) -> None:
         text=True,
     )
     assert "Wrote 1000000 links" in result.stdout, result.stderr
+
+
+def test_warns_only_about_delays_beyond_the_round_trip_limit(tmp_path: Path) -> None:
+    (tmp_path / "plan").write_text("a contact +0 +9 1 2 1000\na contact +0 +9 2 1 1000\na range +0 +9 1 2 1\n")
+    command = [BINARY, "plan", "import", tmp_path / "plan", "--output", tmp_path / "links.csv"]
+    assert "one-way delay" in subprocess.run(command, capture_output=True, text=True, check=True).stderr
+    assert not subprocess.run([*command, "--delay-ms", "999"], capture_output=True, check=True).stderr

@@ -53,6 +53,8 @@ void add_send_command(CLI::App& app, int& exit_code) {
   command->add_option("--name", options->name, "Name of a single file on the ground");
   command->add_option("-m,--metadata", options->metadata, "KEY=VALUE for the manifest; repeatable")
       ->allow_extra_args(false);
+  command->add_option("--replaces", options->replaced_file_id,
+                      "Deliver a lost file again; the new release records this original file ID");
   command->add_flag("-w,--wait", options->waits, "Retry refusals, and wait for the ground's receipts");
   command->add_flag("--retry", options->retries, "Retry while the spool is full or the node is down");
   CLI::Option* move =

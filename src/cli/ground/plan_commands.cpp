@@ -16,6 +16,7 @@ struct PlanOptions {
   std::string output_path;
   std::string node_table_path;
   std::string epoch;
+  bool is_forced = false;
 };
 
 Result<WallTime> parse_epoch(std::string_view text) {
@@ -57,7 +58,7 @@ Result<> run_import(const PlanOptions& options) {
 
 Result<> run_publish(const PlanOptions& options) {
   ASSIGN_OR_RETURN(const WallTime epoch, parse_epoch(options.epoch));
-  return publish_plan(options.fleet, [&]() -> Result<FleetPlan> {
+  const auto read_plan = [&]() -> Result<FleetPlan> {
     ASSIGN_OR_RETURN(FleetPlan plan, read_fleet_plan(options.input_path, epoch));
     const auto has_ended = [now = WallTime::clock::now()](const PlannedLink& link) {
       return WallTime(link.end_ms * 1ms) < now;
@@ -65,7 +66,8 @@ Result<> run_publish(const PlanOptions& options) {
     if (plan.links.empty() || !std::ranges::all_of(plan.links, has_ended)) return plan;
     return make_error(ErrorCode::InvalidArgument, "every link of {} has already ended; check --epoch",
                       options.input_path);
-  });
+  };
+  return publish_plan(options.fleet, read_plan, options.is_forced);
 }
 
 void add_import_options(CLI::App& command, PlanOptions& options) {
@@ -105,6 +107,7 @@ void add_plan_commands(CLI::App& app, int& exit_code) {
   publish->add_option("file", options->input_path, "The links of the whole fleet")->required();
   publish->add_option("--epoch", options->epoch, "The time of second 0, such as 2027-03-01T12:00:00Z, or 'now'")
       ->required();
+  publish->add_flag("--force", options->is_forced, "Accept nodes and terminals that are not known to exist");
   add_publishing_options(*publish, options->fleet);
   publish->callback([options, &exit_code] { exit_code = report_result(run_publish(*options)); });
 

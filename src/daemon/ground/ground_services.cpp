@@ -1,6 +1,7 @@
 #include "daemon/ground/ground_services.hpp"
 
-#include "daemon/ground/store_startup.hpp"
+#include "daemon/ground/store_locations.hpp"
+#include "daemon/ground/store_routes.hpp"
 #include "daemon/satellite/transfer_routes.hpp"
 #include "node/ground/ground_node.hpp"
 #include "node/ground/station_node.hpp"
@@ -9,11 +10,17 @@ namespace crossflow {
 namespace {
 
 struct GroundService final : RoleService {
-  Node& get_node() override { return *node; }
-  void add_routes(HttpRouter& router) override { add_transfer_routes(router, /*service=*/nullptr, /*on_refusal=*/{}); }
+  explicit GroundService(TaskQueue& task_queue) : tasks(task_queue) {}
 
+  Node& get_node() override { return *node; }
+  void add_routes(HttpRouter& router) override {
+    add_transfer_routes(router, /*service=*/nullptr, /*on_refusal=*/{});
+    if (supervisor != nullptr) add_store_routes(router, *supervisor, tasks);
+  }
+
+  TaskQueue& tasks;
   // Both are null on a station.
-  std::unique_ptr<DeliveryStore> store;
+  StoreSupervisor* supervisor = nullptr;
   std::unique_ptr<ReceiverObserver> observer;
 
   std::unique_ptr<Node> node;
@@ -22,7 +29,7 @@ struct GroundService final : RoleService {
 }  // namespace
 
 Result<std::unique_ptr<RoleService>> open_station_service(const RoleEnvironment& environment) {
-  auto service = std::make_unique<GroundService>();
+  auto service = std::make_unique<GroundService>(environment.tasks);
   ASSIGN_OR_RETURN(service->node,
                    StationNode::open(environment.configuration.node, environment.node, TimePoint::clock::now()));
   return service;
@@ -30,12 +37,13 @@ Result<std::unique_ptr<RoleService>> open_station_service(const RoleEnvironment&
 
 Result<std::unique_ptr<RoleService>> open_ground_service(const RoleEnvironment& environment,
                                                          std::unique_ptr<ReceiverObserver> observer) {
-  auto service = std::make_unique<GroundService>();
-  ASSIGN_OR_RETURN(service->store, wait_for_store(environment.configuration));
-  if (!service->store) return nullptr;
+  auto service = std::make_unique<GroundService>(environment.tasks);
+  ASSIGN_OR_RETURN(GroundStores stores, configure_stores(environment.configuration));
   service->observer = std::move(observer);
-  ASSIGN_OR_RETURN(service->node, GroundNode::open(environment.configuration.node, environment.node, *service->store,
-                                                   service->observer.get(), TimePoint::clock::now()));
+  ASSIGN_OR_RETURN(auto node, GroundNode::open(environment.configuration.node, environment.node, std::move(stores),
+                                               service->observer.get(), TimePoint::clock::now()));
+  service->supervisor = &node->get_store_supervisor();
+  service->node = std::move(node);
   return service;
 }
 

@@ -5,6 +5,7 @@
 #include "daemon/http/http_router.hpp"
 #include "daemon/runtime/task_queue.hpp"
 #include "fleet_documents/fleet_agent.hpp"
+#include "fleet_documents/node_roster.hpp"
 #include "fleet_documents/policy_replica.hpp"
 
 namespace crossflow {
@@ -64,6 +65,8 @@ std::string encode_fleet_report(const NodeIdentity& identity, const FleetAgent& 
   }
   for (const auto& [id, name] : agent.get_policy_replica().get_revocations())
     report["revoked"].push_back({{"id", id}, {"name", name}});
+  for (const RosterEntry& entry : agent.get_roster().get_entries())
+    report["nodes"].push_back({{"id", entry.id}, {"name", entry.name}, {"port_count", entry.port_count}});
   return report.dump() + '\n';
 }
 

@@ -13,7 +13,7 @@ Node::Node(const NodeSettings& settings, const NodeEnvironment& environment, Tim
                                        derive_seed(environment, SeedLabel::Ports), now)),
       fleet_agent_(std::make_unique<FleetAgent>(
           FleetAgentSettings{environment.state_directory + "/fleet", settings.policy,
-                             derive_seed(environment, SeedLabel::Fleet)},
+                             derive_seed(environment, SeedLabel::Fleet), settings.ports.size()},
           environment.credentials, environment.file_system, environment.executor, *ports_)) {
   ports_->set_wall_clock(environment.wall_clock, now);
 }
@@ -56,11 +56,12 @@ NodeStatistics Node::get_statistics() const {
   for (PortIndex port = 0; port < ports_->size(); ++port) {
     statistics.ports.push_back({ports_->get_status(port), ports_->get_link(port).get_counters()});
   }
+  fleet_agent_->add_faults(statistics.faults);
   return statistics;
 }
 
 void Node::on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint /*now*/) {
-  fleet_agent_->handle_session_change(port, /*is_up=*/peer != nullptr);
+  fleet_agent_->handle_session_change(port, peer != nullptr ? std::optional(peer->role) : std::nullopt);
 }
 
 void Node::on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) {

@@ -169,7 +169,8 @@ void PortSet::apply_contact_plan(TimePoint now) {
       // The contact does not describe a session with another peer, or one that precedes it.
       const std::optional<NodeIdentity>& peer = get_status(port).peer;
       if (!peer || (peer->name == contact->peer_name && now >= start)) {
-        plan = {contact->send_rate, contact->receive_rate, start,
+        plan = {std::min(contact->send_rate, ports_[port].settings.send_rate),
+                std::min(contact->receive_rate, ports_[port].settings.receive_rate), start,
                 schedule_.is_continued(*contact) ? std::nullopt : OptionalTime(end)};
       }
     }

@@ -1,47 +1,66 @@
 #include "node/ground/ground_node.hpp"
 
-#include "forwarding/routed_message.hpp"
+#include "crypto/credentials.hpp"
+#include "fleet_documents/fleet_agent.hpp"
 #include "node/common/node_seeds.hpp"
 #include "node/common/node_statistics.hpp"
 #include "node/common/port_set.hpp"
 
 namespace crossflow {
+namespace {
+
+/// For one port. The source of a dropped request asks again.
+constexpr std::size_t kMaxEarlyRequestCount = 64;
+
+}  // namespace
 
 Result<std::unique_ptr<GroundNode>> GroundNode::open(const NodeSettings& settings, const NodeEnvironment& environment,
-                                                     DeliveryStore& store, ReceiverObserver* observer, TimePoint now) {
-  return std::unique_ptr<GroundNode>(new GroundNode(settings, environment, store, observer, now));
+                                                     GroundStores stores, ReceiverObserver* observer, TimePoint now) {
+  return std::unique_ptr<GroundNode>(new GroundNode(settings, environment, std::move(stores), observer, now));
 }
 
-GroundNode::GroundNode(const NodeSettings& settings, const NodeEnvironment& environment, DeliveryStore& store,
+GroundNode::GroundNode(const NodeSettings& settings, const NodeEnvironment& environment, GroundStores stores,
                        ReceiverObserver* observer, TimePoint now)
     : Node(settings, environment, now),
+      supervisor_(std::move(stores), environment.credentials.get_identity().id, get_fleet_agent().get_store_witness(),
+                  environment.executor, now),
       receiver_({.symbol_format = settings.symbol_format,
                  .scratch_directory = environment.state_directory + "/scratch",
                  .max_assembly_bytes = settings.max_assembly_bytes,
                  .wall_clock = environment.wall_clock},
-                store, environment.file_system, environment.credentials, environment.executor, observer,
-                derive_seed(environment, SeedLabel::Receiver), now),
-      announced_states_(settings.ports.size(), StoreState::Working) {}
+                supervisor_.get_store(), environment.file_system, environment.credentials, environment.executor,
+                observer, derive_seed(environment, SeedLabel::Receiver), now),
+      announced_states_(settings.ports.size(), StoreState::Working),
+      wall_clock_(environment.wall_clock) {}
 
 OptionalTime GroundNode::get_wake_time() const {
-  return get_earliest(Node::get_wake_time(), get_earliest(receiver_.get_wake_time(), stall_detector_.get_wake_time()));
+  return get_earliest(get_earliest(Node::get_wake_time(), supervisor_.get_wake_time()),
+                      get_earliest(receiver_.get_wake_time(), stall_detector_.get_wake_time()));
 }
 
 void GroundNode::set_wall_clock(WallClock wall_clock, TimePoint now) {
   Node::set_wall_clock(wall_clock, now);
   receiver_.set_wall_clock(wall_clock);
+  wall_clock_ = wall_clock;
 }
 
 NodeStatistics GroundNode::get_statistics() const {
   NodeStatistics statistics = Node::get_statistics();
   statistics.receiver = receiver_.get_counters();
+  statistics.receiver.is_store_down |= supervisor_.count_closed_stores() > 0;
+  supervisor_.add_faults(statistics.faults);
   statistics.received_symbol_hops = received_symbol_hops_;
   return statistics;
 }
 
 void GroundNode::poll_role(TimePoint now) {
+  supervisor_.poll(now, wall_clock_.to_wall_time(now));
+  admit_early_inputs(now);
   receiver_.poll(now);
   while (std::optional<GroundReply> reply = receiver_.poll_reply()) {
+    // The station that carries a receipt learns of the history entry behind it.
+    if (!reply->route.arrival_ports.empty())
+      get_fleet_agent().get_store_witness().flush_port(reply->route.arrival_ports.back(), now);
     forward_reply({.route = std::move(reply->route), .reply_payload = std::move(reply->payload)}, now);
   }
   announce_store_state(now);
@@ -51,9 +70,22 @@ void GroundNode::poll_role(TimePoint now) {
   withheld_credits_.clear();
 }
 
+void GroundNode::admit_early_inputs(TimePoint now) {
+  for (auto next = early_inputs_.begin(); next != early_inputs_.end();) {
+    const auto entry = next++;
+    if (!get_fleet_agent().get_store_witness().has_received_message(entry->first)) continue;
+    supervisor_.allow_announcements();
+    EarlyInput input = std::move(early_inputs_.extract(entry).mapped());
+    for (RelayedBatch& batch : input.batches) on_batch(std::move(batch), now);
+    for (RoutedMessage& request : input.requests) handle_routed_message(std::move(request), now);
+  }
+}
+
 void GroundNode::announce_store_state(TimePoint now) {
   stall_detector_.update_state(receiver_.get_counters(), now);
-  const StoreState state = stall_detector_.get_state();
+  StoreState state = stall_detector_.get_state();
+  if (const std::size_t closed_count = supervisor_.count_closed_stores())
+    state = closed_count == supervisor_.get_store_count() ? StoreState::Closed : StoreState::Stalled;
   for (PortIndex port = 0; port < announced_states_.size(); ++port) {
     if (announced_states_[port] != state &&
         get_ports().get_link(port).send_message(MessageChannel::Control, {static_cast<std::uint8_t>(state)}, now)) {
@@ -65,15 +97,28 @@ void GroundNode::announce_store_state(TimePoint now) {
 void GroundNode::on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) {
   Node::on_session_change(port, peer, now);
   announced_states_[port] = StoreState::Working;
+  // End-to-end repair replaces these batches.
+  for (const RelayedBatch& entry : early_inputs_[port].batches)
+    withheld_credits_.push_back({entry.credit_source, entry.batch.get_symbol_count()});
+  early_inputs_.erase(port);
+  if (peer != nullptr) early_inputs_.try_emplace(port);
 }
 
 void GroundNode::handle_routed_message(RoutedMessage message, TimePoint now) {
+  const std::vector<PortIndex>& ports = message.route.arrival_ports;
+  if (!ports.empty() && early_inputs_.contains(ports.back())) {
+    std::vector<RoutedMessage>& requests = early_inputs_[ports.back()].requests;
+    if (requests.size() < kMaxEarlyRequestCount) requests.push_back(std::move(message));
+    return;
+  }
   std::vector<Bytes> payloads;
   for (GroundQuery& query : message.queries) payloads.push_back(std::move(query.payload));
   receiver_.handle_queries(message.route, std::move(payloads), now);
 }
 
 void GroundNode::on_batch(RelayedBatch entry, TimePoint now) {
+  if (entry.credit_source && early_inputs_.contains(entry.credit_source->port))
+    return early_inputs_[entry.credit_source->port].batches.push_back(std::move(entry));
   withheld_credits_.push_back({entry.credit_source, entry.batch.get_symbol_count()});
   received_symbol_hops_ += entry.batch.get_symbol_count() * entry.batch.header.hop_count;
   receiver_.handle_batch(std::move(entry.batch), now);

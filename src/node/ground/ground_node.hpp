@@ -2,21 +2,24 @@
 #pragma once
 
 #include "forwarding/relay_queue.hpp"
+#include "forwarding/routed_message.hpp"
 #include "node/common/node.hpp"
 #include "node/ground/stall_detector.hpp"
+#include "node/ground/store_supervisor.hpp"
 #include "transfer/ground/receiver.hpp"
 
 namespace crossflow {
 
 class GroundNode final : public Node {
  public:
-  /// `store` and `observer`, which may be null, must outlive the node.
+  /// Touches no store. `observer`, which may be null, must outlive the node.
   static Result<std::unique_ptr<GroundNode>> open(const NodeSettings& settings, const NodeEnvironment& environment,
-                                                  DeliveryStore& store, ReceiverObserver* observer, TimePoint now);
+                                                  GroundStores stores, ReceiverObserver* observer, TimePoint now);
 
   [[nodiscard]] OptionalTime get_wake_time() const override;
   void set_wall_clock(WallClock wall_clock, TimePoint now) override;
   [[nodiscard]] NodeStatistics get_statistics() const override;
+  [[nodiscard]] StoreSupervisor& get_store_supervisor() { return supervisor_; }
 
  private:
   struct WithheldCredit {
@@ -24,19 +27,29 @@ class GroundNode final : public Node {
     std::size_t symbol_count;
   };
 
-  GroundNode(const NodeSettings& settings, const NodeEnvironment& environment, DeliveryStore& store,
+  /// What a station sends before it has said which stores it knows. Link credit bounds the batches.
+  struct EarlyInput {
+    std::vector<RelayedBatch> batches;
+    std::vector<RoutedMessage> requests;
+  };
+
+  GroundNode(const NodeSettings& settings, const NodeEnvironment& environment, GroundStores stores,
              ReceiverObserver* observer, TimePoint now);
 
   void poll_role(TimePoint now) override;
   void handle_routed_message(RoutedMessage message, TimePoint now) override;
   void on_batch(RelayedBatch entry, TimePoint now) override;
   void on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) override;
+  void admit_early_inputs(TimePoint now);
   void announce_store_state(TimePoint now);
 
+  StoreSupervisor supervisor_;
+  std::map<PortIndex, EarlyInput> early_inputs_;
   Receiver receiver_;
   StallDetector stall_detector_;
   std::vector<StoreState> announced_states_;  ///< By port.
   std::vector<WithheldCredit> withheld_credits_;
+  WallClock wall_clock_;
   std::uint64_t received_symbol_hops_ = 0;
 };
 

@@ -6,7 +6,12 @@
 namespace crossflow {
 
 /// A ground node sends its station this byte on the control channel at each change. A session starts as Working.
-enum class StoreState : std::uint8_t { Working = 0, Stalled = 1 };
+/// Stations prefer lower values.
+enum class StoreState : std::uint8_t {
+  Working = 0,
+  Stalled = 1,  ///< A store makes no progress, or some of several are not open.
+  Closed = 2    ///< No store is open.
+};
 
 /// The store is stalled once work has waited for kStallTimeout without a success, whether its calls fail or hang.
 class StallDetector {

@@ -2,7 +2,6 @@
 
 #include "forwarding/routed_message.hpp"
 #include "node/common/port_set.hpp"
-#include "node/ground/stall_detector.hpp"
 
 namespace crossflow {
 
@@ -41,7 +40,7 @@ void StationNode::on_session_change(PortIndex port, const NodeIdentity* peer, Ti
 void StationNode::on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) {
   if (channel != MessageChannel::Control || !selector_.has_port(port))
     return MeshNode::on_message(port, channel, message, now);
-  selector_.set_stalled(port, !message.empty() && StoreState{message[0]} == StoreState::Stalled);
+  selector_.set_fault_level(port, message.empty() ? 0 : message[0]);  // A StoreState.
   forwarder_.reassign_batches();
 }
 

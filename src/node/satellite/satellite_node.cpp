@@ -1,6 +1,8 @@
 #include "node/satellite/satellite_node.hpp"
 
 #include "crypto/credentials.hpp"
+#include "fleet_documents/fleet_agent.hpp"
+#include "fleet_documents/node_roster.hpp"
 #include "forwarding/fewest_hops_forwarder.hpp"
 #include "forwarding/mesh_forwarder.hpp"
 #include "forwarding/routed_message.hpp"
@@ -80,6 +82,7 @@ void SatelliteNode::poll_role(TimePoint now) {
   poll_controller(now);
   const std::optional<PortIndex> port_to_ground = find_port_to_ground();
   sender_->set_path_available(port_to_ground.has_value(), now);
+  get_fleet_agent().get_roster().set_port_to_ground(port_to_ground);
   forwarder_->poll(now, /*may_send_own_data=*/!transmit_start_);
   while (std::optional<GroundRequest> request = sender_->poll_request(now)) {
     send_routed_message(port_to_ground, {.route = {.source = id_}, .queries = std::move(*request)}, now);

@@ -30,6 +30,8 @@ class File {
   virtual Result<> sync_data() = 0;
   /// A hint that sync_data() follows, so that the writes of several files overlap.
   virtual void start_writeback() {}
+  /// Lets every user who can enter the file's directory read it.
+  virtual Result<> allow_all_readers() { return {}; }
 
   // Evidence of writes by other programs. The defaults are for a file without a modification time.
   virtual Result<WallTime> get_modification_time() { return WallTime(); }
@@ -73,6 +75,16 @@ class FileSystem {
   virtual Result<> sync_directory(const std::string& path) = 0;
   /// Returns the free space of the volume that holds `path`.
   virtual Result<std::uint64_t> get_available_bytes(const std::string& path) = 0;
+
+  // The defaults are for a file system without users and symbolic links.
+  /// As create_directory(), but only the owner has access.
+  virtual Result<> create_private_directory(const std::string& path) { return create_directory(path); }
+  /// Opens `directory`/`relative_path` for reading, where another user may write below `directory`. Fails with Corrupt
+  /// if `relative_path` passes a symbolic link or ends at anything but a regular file.
+  virtual Result<std::unique_ptr<File>> open_untrusted_file(const std::string& directory,
+                                                            const std::string& relative_path) {
+    return open_file(directory + "/" + relative_path, OpenMode::Read);
+  }
 };
 
 /// The operating system's file system. Large transfers bypass the page cache where the volume allows it.

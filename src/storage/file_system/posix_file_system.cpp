@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstdio>
+#include <filesystem>
 #include <mutex>
 
 #include "base/posix.hpp"
@@ -67,6 +68,11 @@ class PosixFile final : public File {
   Result<std::uint64_t> get_size() override {
     ASSIGN_OR_RETURN(const auto status, read_status());
     return status.stx_size;
+  }
+
+  Result<> allow_all_readers() override {
+    if (::fchmod(descriptor_.get(), 0644) != 0) return make_system_error("set the mode of", path_);
+    return {};
   }
 
   Result<> read_vectored(std::uint64_t offset, std::span<const MutableByteView> buffers) override {
@@ -251,6 +257,27 @@ class PosixFileSystem final : public FileSystem {
   Result<> create_directory(const std::string& path) override {
     if (::mkdir(path.c_str(), 0770) != 0) return make_system_error("create the directory", path);
     return {};
+  }
+
+  Result<> create_private_directory(const std::string& path) override {
+    if (::mkdir(path.c_str(), S_IRWXU) != 0) return make_system_error("create the directory", path);
+    return {};
+  }
+
+  Result<std::unique_ptr<File>> open_untrusted_file(const std::string& directory,
+                                                    const std::string& relative_path) override {
+    const std::string path = directory + "/" + relative_path;
+    FileDescriptor current(::open(directory.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+    // O_PATH neither blocks on a FIFO nor opens a device.
+    for (const std::filesystem::path& name : std::filesystem::path(relative_path)) {
+      if (current) current = FileDescriptor(::openat(current.get(), name.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+    }
+    if (!current && errno != ENOTDIR) return make_system_error("open", path);
+    if (struct stat status{}; ::fstat(current.get(), &status) != 0 || !S_ISREG(status.st_mode))
+      return make_error(ErrorCode::Corrupt, "{} is not a regular file, or its path has a symbolic link", path);
+    const int descriptor = ::open(fmt::format("/proc/self/fd/{}", current.get()).c_str(), O_RDONLY | O_CLOEXEC);
+    if (descriptor < 0) return make_errno_error(ErrorCode::Io, "cannot open {}", path);
+    return std::make_unique<PosixFile>(descriptor, path);
   }
 
   Result<std::vector<std::string>> list_directory(const std::string& path) override {

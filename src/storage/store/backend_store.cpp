@@ -8,8 +8,6 @@
 namespace crossflow {
 namespace {
 
-constexpr std::string_view kFormatLine = "crossflow delivery store, format 1\n";
-
 Result<> validate_content(ContentPieces content, std::uint64_t expected_size) {
   const std::uint64_t size = BufferCursor(content).get_remaining_bytes();
   if (content.empty() || size == expected_size) return {};
@@ -279,29 +277,8 @@ class BackendStore final : public DeliveryStore {
 
 }  // namespace
 
-Result<std::unique_ptr<DeliveryStore>> open_backend_store(std::unique_ptr<StoreBackend> backend,
-                                                          const DeliveryStoreSettings& settings,
-                                                          StorePosition position) {
-  const std::string expected_position = fmt::format("store {} of {}", position.index + 1, position.count);
-  const std::string expected_format = fmt::format("{}{}\n", kFormatLine, expected_position);
-  ASSIGN_OR_RETURN(auto format, backend->read_record("format"));
-  if (!format && settings.is_read_only) {
-    return make_error(ErrorCode::NotFound, "{} is not a delivery store: it has no {}/format", backend->get_location(),
-                      kStoreStateDirectory);
-  }
-  if (!format) {
-    ASSIGN_OR_RETURN(format, backend->elect_record("format", expected_format));
-  }
-  const auto get_first_line = [](std::string_view text) { return text.substr(0, text.find('\n')); };
-  if (!format->starts_with(kFormatLine)) {
-    return make_error(ErrorCode::UnsupportedFormat, R"({} is a "{}", expected a "{}")", backend->get_location(),
-                      get_first_line(*format), get_first_line(kFormatLine));
-  }
-  if (*format != expected_format) {
-    return make_error(ErrorCode::InvalidArgument,
-                      "{} was created as {}, but is listed as {}; list the same stores in the same order everywhere",
-                      backend->get_location(), get_first_line(format->substr(kFormatLine.size())), expected_position);
-  }
+std::unique_ptr<DeliveryStore> make_backend_store(std::unique_ptr<StoreBackend> backend,
+                                                  const DeliveryStoreSettings& settings) {
   return std::make_unique<BackendStore>(std::move(backend), settings);
 }
 

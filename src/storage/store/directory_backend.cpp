@@ -61,6 +61,8 @@ class DirectoryBackend final : public StoreBackend {
           if (record.text.empty()) return nullptr;
           temporary_paths[index] = get_path(fmt::format("{}/{}", kTemporaryArea, temporary_names_.draw_name()));
           ASSIGN_OR_RETURN(auto file, file_system_.open_file(temporary_paths[index], OpenMode::CreateExclusive));
+          // A link inherits no ACL, so the record's directory alone decides who can read it.
+          RETURN_IF_ERROR(file->allow_all_readers());
           RETURN_IF_ERROR(file->write_bytes(0, as_byte_view(record.text)));
           return file;
         });
@@ -78,6 +80,14 @@ class DirectoryBackend final : public StoreBackend {
       return records[index].text.empty() ? Result<>() : sync_parent(synced, get_path(records[index].key));
     });
     return results;
+  }
+
+  Result<> replace_record(const std::string& key, const std::string& text) override {
+    const std::string temporary_key = fmt::format("{}/{}", kTemporaryArea, temporary_names_.draw_name());
+    RETURN_IF_ERROR(create_record(temporary_key, text));
+    RETURN_IF_ERROR(create_parent_directories(key));
+    RETURN_IF_ERROR(file_system_.rename_path(get_path(temporary_key), get_path(key)));
+    return file_system_.sync_directory(get_parent_path(get_path(key)));
   }
 
   Result<std::optional<std::string>> read_record(const std::string& key) override {
@@ -194,13 +204,20 @@ class DirectoryBackend final : public StoreBackend {
   }
 
   Result<std::unique_ptr<File>> open_release(const std::string& release_path) override {
-    return file_system_.open_file(root_ + "/" + release_path, OpenMode::Read);
+    const std::size_t separator = release_path.find('/');  // The tenant controls the rest of the path.
+    auto file = file_system_.open_untrusted_file(root_ + "/" + release_path.substr(0, separator),
+                                                 release_path.substr(separator + 1));
+    if (file || file.error().code != ErrorCode::NotFound) return file;
+    const std::string directory = root_ + "/" + release_path.substr(0, release_path.find('/', separator + 1));
+    if (file_system_.has_path(directory) != true) return file;
+    return make_error(ErrorCode::Corrupt, "{} has lost its file; if the file was taken, remove this directory too",
+                      directory);
   }
 
   [[nodiscard]] std::string get_location() const override { return root_; }
 
   [[nodiscard]] std::string get_path(std::string_view key) const {
-    return fmt::format("{}/{}/{}", root_, kStoreStateDirectory, key);
+    return fmt::format("{}/{}{}{}", root_, kStoreStateDirectory, key.empty() ? "" : "/", key);
   }
 
  private:
@@ -279,7 +296,9 @@ class DirectoryBackend final : public StoreBackend {
     ASSIGN_OR_RETURN(bool is_staged, file_system_.has_path(staging_path));
     if (!is_staged) return {};
     RETURN_IF_ERROR(created.run_once(get_parent_path(published_path), [&](const std::string& directory) {
-      return create_durable_directory(file_system_, directory);
+      return ignore_error(ErrorCode::AlreadyExists, file_system_.create_private_directory(directory)).and_then([&] {
+        return file_system_.sync_directory(get_parent_path(directory));
+      });
     }));
     const Result<> result = file_system_.rename_path(staging_path, published_path);
     if (result) return {};
@@ -303,7 +322,10 @@ Result<std::unique_ptr<StoreBackend>> open_directory_backend(FileSystem& file_sy
   if (directory.empty()) return make_error(ErrorCode::InvalidArgument, "the delivery store's directory name is empty");
   auto backend = std::make_unique<DirectoryBackend>(file_system,
                                                     directory.substr(0, directory.find_last_not_of('/') + 1), settings);
-  if (!settings.is_read_only) RETURN_IF_ERROR(create_directories(file_system, backend->get_path(kTemporaryArea)));
+  if (settings.is_read_only) return backend;
+  RETURN_IF_ERROR(create_directories(file_system, backend->get_location()));
+  RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, file_system.create_private_directory(backend->get_path(""))));
+  RETURN_IF_ERROR(create_directories(file_system, backend->get_path(kTemporaryArea)));
   return backend;
 }
 

@@ -63,6 +63,11 @@ class S3Backend final : public StoreBackend {
     });
   }
 
+  Result<> replace_record(const std::string& key, const std::string& text) override {
+    const ByteView body[] = {as_byte_view(text)};
+    return send_command({.method = "PUT", .key = get_full_key(key), .body = body});
+  }
+
   Result<std::optional<std::string>> read_record(const std::string& key) override {
     auto response = client_.send_request({.method = "GET", .key = get_full_key(key)});
     if (!response && response.error().code == ErrorCode::NotFound) return std::nullopt;

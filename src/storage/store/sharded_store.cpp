@@ -99,7 +99,10 @@ class ShardedStore final : public DeliveryStore {
   const std::vector<std::unique_ptr<DeliveryStore>> stores_;
 };
 
-Result<std::unique_ptr<StoreBackend>> open_backend(const std::string& location, const DeliveryStoreSettings& settings) {
+}  // namespace
+
+Result<std::unique_ptr<StoreBackend>> open_store_backend(const std::string& location,
+                                                         const DeliveryStoreSettings& settings) {
   if (location.starts_with(kS3Scheme)) {
     ASSIGN_OR_RETURN(S3Settings s3_settings, read_s3_settings(location));
     return open_s3_backend(std::move(s3_settings), settings);
@@ -112,8 +115,6 @@ Result<std::unique_ptr<StoreBackend>> open_backend(const std::string& location, 
   return open_directory_backend(get_posix_file_system(), location, settings);
 }
 
-}  // namespace
-
 std::unique_ptr<DeliveryStore> combine_stores(std::vector<std::unique_ptr<DeliveryStore>> stores) {
   if (stores.size() == 1) return std::move(stores[0]);
   return std::make_unique<ShardedStore>(std::move(stores));
@@ -124,7 +125,7 @@ Result<std::unique_ptr<DeliveryStore>> open_delivery_store(const std::vector<std
   if (locations.empty()) return make_error(ErrorCode::InvalidArgument, "the list of delivery stores is empty");
   std::vector<std::unique_ptr<DeliveryStore>> stores;
   for (const std::string& location : locations) {
-    ASSIGN_OR_RETURN(auto backend, open_backend(location, settings));
+    ASSIGN_OR_RETURN(auto backend, open_store_backend(location, settings));
     ASSIGN_OR_RETURN(auto store, open_backend_store(std::move(backend), settings, {stores.size(), locations.size()}));
     stores.push_back(std::move(store));
   }

@@ -61,6 +61,8 @@ class StoreBackend {
   /// Atomically creates each record, or fails with AlreadyExists. A record that is not empty is durable on success.
   /// After Unavailable the record may still appear later; after any other error it is already visible or never will be.
   virtual BatchResults create_records(std::span<const StoreRecord> records) = 0;
+  /// Atomically and durably creates or replaces a record.
+  virtual Result<> replace_record(const std::string& key, const std::string& text) = 0;
   virtual Result<std::optional<std::string>> read_record(const std::string& key) = 0;
   /// Makes the records that are visible in `directory` durable, whoever created them.
   virtual Result<> sync_records(const std::string& directory) = 0;
@@ -120,7 +122,14 @@ struct StorePosition {
 Result<std::unique_ptr<StoreBackend>> open_directory_backend(FileSystem& file_system, const std::string& directory,
                                                              const DeliveryStoreSettings& settings);
 
-/// Checks or creates the format record, and runs the release protocol on `backend`.
+/// `location` is as for open_delivery_store(). With settings.is_read_only, this performs no I/O.
+Result<std::unique_ptr<StoreBackend>> open_store_backend(const std::string& location,
+                                                         const DeliveryStoreSettings& settings);
+
+/// Runs the release protocol on `backend`.
+std::unique_ptr<DeliveryStore> make_backend_store(std::unique_ptr<StoreBackend> backend,
+                                                  const DeliveryStoreSettings& settings);
+/// Calls open_store_format(), then make_backend_store().
 Result<std::unique_ptr<DeliveryStore>> open_backend_store(std::unique_ptr<StoreBackend> backend,
                                                           const DeliveryStoreSettings& settings,
                                                           StorePosition position = {});

@@ -3,7 +3,6 @@
 #include "node/ground/ground_node.hpp"
 #include "node/ground/station_node.hpp"
 #include "node/satellite/satellite_node.hpp"
-#include "storage/store/delivery_store.hpp"
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
 #include "testbed/simulator/omitted_payload.hpp"
 #include "testbed/simulator/virtual_executor.hpp"
@@ -21,7 +20,6 @@ struct SimulatedHost::Process {
   std::unique_ptr<Credentials> credentials;
   std::unique_ptr<SimulatedFileSystem> file_system;
   std::unique_ptr<SimulatedFileSystem> store_file_system;
-  std::unique_ptr<DeliveryStore> store;
   std::unique_ptr<Node> node;
   std::unique_ptr<VirtualExecutor> executor;  ///< Last, because its jobs refer to the node.
 
@@ -51,7 +49,7 @@ SimulatedHost::~SimulatedHost() {
 void SimulatedHost::run_step(TimePoint now, BurstPool& pool) {
   now_ = now;
   // Another ground node or a fault may have cut the power of the store.
-  if (process_ && process_->store && process_->has_crashed()) kill_process();
+  if (process_ && process_->store_file_system && process_->has_crashed()) kill_process();
   // The datagrams of a paused process wait, as in a socket buffer.
   if (process_ && conditions_.is_paused) return;
   const auto datagrams = interface_.receive_datagrams(now, pool);
@@ -113,9 +111,9 @@ Result<> SimulatedHost::start_process(TimePoint now) {
     process.store_file_system = mount_disk(environment_.store_disk);
     DeliveryStoreSettings store_settings{.seed = random_()};
     if (!settings.symbol_format.has_payload) store_settings.read_back_age.reset();
-    ASSIGN_OR_RETURN(process.store,
-                     open_directory_store(*process.store_file_system, kSimulatedStoreDirectory, store_settings));
-    ASSIGN_OR_RETURN(process.node, GroundNode::open(settings, environment, *process.store, this, process_time));
+    GroundStores stores{{make_directory_location(*process.store_file_system, kSimulatedStoreDirectory)},
+                        store_settings};
+    ASSIGN_OR_RETURN(process.node, GroundNode::open(settings, environment, std::move(stores), this, process_time));
   }
   if (process.has_crashed()) return make_error(ErrorCode::Io, "the process crashed while it started");
   if (SatelliteNode* satellite = get_satellite()) client_.connect_node(*satellite, *process.executor);

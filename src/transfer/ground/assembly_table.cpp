@@ -147,7 +147,8 @@ void AssemblyTable::start_scratch_job() {
 Result<> AssemblyTable::run_scratch_job(const ScratchJob& job) const {
   if (job.resets_directory) {
     RETURN_IF_ERROR(remove_tree(scratch_, settings_.scratch_directory));
-    RETURN_IF_ERROR(create_directories(scratch_, settings_.scratch_directory));
+    RETURN_IF_ERROR(create_directories(scratch_, get_parent_path(settings_.scratch_directory)));
+    RETURN_IF_ERROR(scratch_.create_private_directory(settings_.scratch_directory));
   }
   // A file whose removal fails remains until the next start.
   Result<> removal_result;

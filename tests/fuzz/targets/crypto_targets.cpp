@@ -1,5 +1,6 @@
 // What anyone without a key can send: the datagrams of a DTLS handshake, and receipts with their certificates.
 #include "authority/certificate_authority.hpp"
+#include "crypto/revocation_list.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
 
 namespace crossflow {
@@ -55,6 +56,9 @@ bool run_signature_script(MessageMutator& mutator) {
 void add_crypto_targets(FuzzTargets& targets) {
   targets.push_back(make_script_target("x509_handshake", /*max_skip_count=*/5, run_handshake_script));
   targets.push_back(make_script_target("x509_signature", /*max_skip_count=*/5, run_signature_script));
+  targets.push_back(
+      make_text_target("revocation_list", {format_revocation({.id = 2, .name = "node"}, WallTime())},
+                       [](std::string_view text) { return parse_revocations(std::string(text)).has_value(); }));
 }
 
 }  // namespace crossflow

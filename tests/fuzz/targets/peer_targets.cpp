@@ -134,7 +134,9 @@ class NodeChain {
     const Role role = host.credentials.get_identity().role;
     if (role == Role::Satellite) return SatelliteNode::open(host.settings, host.make_environment(), now_);
     if (role == Role::Station) return StationNode::open(host.settings, host.make_environment(), now_);
-    return GroundNode::open(host.settings, host.make_environment(), *store_, /*observer=*/nullptr, now_);
+    return GroundNode::open(host.settings, host.make_environment(),
+                            {{make_directory_location(*store_file_system_, "store")}, {.seed = host.random()}},
+                            /*observer=*/nullptr, now_);
   }
 
   Result<> open_nodes() {

@@ -2,6 +2,8 @@
 #include <mutex>
 
 #include "base/timestamp.hpp"
+#include "storage/store/store_history.hpp"
+#include "storage/store/store_identity.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
 #include "tests/storage/store/mock_s3_server.hpp"
@@ -19,6 +21,12 @@ bool run_ledger_record(std::string_view text) {
   const Result<LedgerRecord> record = parse_ledger_record(text);
   if (record) CROSSFLOW_CHECK(parse_ledger_record(encode_ledger_record(*record)).value() == *record);
   return record.has_value();
+}
+
+bool run_store_record(std::string_view text) {
+  const Result<HistoryEntry> entry = parse_history_entry(text);
+  if (entry) CROSSFLOW_CHECK(parse_history_entry(encode_history_entry(*entry)).value() == *entry);
+  return entry || parse_store_identity(std::string(text));
 }
 
 /// Aborts if an operation leaves the store, or enters the directory of a tenant other than `tenant`.
@@ -107,6 +115,10 @@ void add_store_targets(FuzzTargets& targets) {
       "ledger_record",
       {encode_ledger_record({file.key}), encode_ledger_record({file.key, file.release, "e1", "tenant/file/image.tif"})},
       run_ledger_record));
+  targets.push_back(make_text_target(
+      "store_record",
+      {encode_history_entry({.new_file_count = 1, .files = {{file.key.file}}}), encode_store_identity({})},
+      run_store_record));
   targets.push_back(make_text_target("names", {"tenant\nfile\npass/image.tif", "a..\nb..\nc../.../d"}, run_names));
   targets.push_back(make_script_target("store_directory", /*max_skip_count=*/31, run_directory_script));
   targets.push_back(make_script_target("s3_replies", /*max_skip_count=*/31, run_s3_script));

@@ -249,7 +249,7 @@ TEST(StoreFormatTest, RefusesAnotherVersionOrderOrAMissingStore) {
   EXPECT_THAT(describe_result(open_delivery_store({second, first}, {})),
               HasSubstr("was created as store 2 of 2, but is listed as store 1 of 2"));
   require_value(replace_file(get_posix_file_system(), first + "/.crossflow/format",
-                             as_byte_view("crossflow delivery store, format 2\n")));
+                             as_byte_view("crossflow delivery store, format 3\n")));
   EXPECT_THAT(describe_result(open_delivery_store({first, second}, {})), StartsWith("unsupported_format"));
 }
 

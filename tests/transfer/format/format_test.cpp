@@ -132,7 +132,7 @@ TEST_F(ReceiptTest, RejectsSignersWithoutAuthority) {
                                                   make_simulated_credentials({8, Role::Station, "station-8"}),
                                                   make_simulated_credentials(ground, {.authority_id = 1})};
   for (const auto& signer : signers) EXPECT_TRUE(is_file_kept_after(make_reply(get_delivery_key(), *signer)));
-  network.sources[0].credentials->set_revoked({ground.id});
+  network.sources[0].credentials->add_revoked(ground.id);
   EXPECT_TRUE(is_file_kept_after(make_reply(get_delivery_key(), get_ground_credentials())));
   EXPECT_EQ(network.get_sender().get_counters().rejected_replies, 4);
 }

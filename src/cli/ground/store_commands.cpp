@@ -1,0 +1,77 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/common/exit_code.hpp"
+#include "cli/ground/fleet_options.hpp"
+#include "cli/ground/ground_commands.hpp"
+#include "client/http_client.hpp"
+
+namespace crossflow {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr Duration kTimeout = 120s;
+
+struct StoreOptions {
+  FleetOptions fleet;
+  std::optional<std::size_t> index;
+  bool may_create = false;
+};
+
+Result<Json> parse_array_field(const std::string& response, const char* name) {
+  Json json = Json::parse(response, nullptr, /*allow_exceptions=*/false);
+  if (json.is_object() && json[name].is_array()) return json[name];
+  return make_error(ErrorCode::Corrupt, "the node's response has no array '{}'", name);
+}
+
+Result<std::string> show_stores(const StoreOptions& options) {
+  ASSIGN_OR_RETURN(std::string response, HttpClient(options.fleet.socket_path, kTimeout).send_get("/v1/stores"));
+  if (options.fleet.prints_json) return response;
+  ASSIGN_OR_RETURN(const Json stores, parse_array_field(response, "stores"));
+  std::string output;
+  for (std::size_t index = 0; index < stores.size(); ++index) {
+    const Json& store = stores[index];
+    std::string state = "opening";
+    if (store.at("id").is_string())
+      state = fmt::format("ID {}, generation {}", store.value("id", ""), store.at("generation").dump());
+    if (store.at("fault").is_string()) state = "FAULT: " + store.value("fault", "");
+    output += fmt::format("store {} at {}: {}\n", index, store.value("location", ""), state);
+  }
+  return output;
+}
+
+Result<std::string> adopt_stores(const StoreOptions& options) {
+  std::string target = fmt::format("/v1/stores/adopt?create={}", options.may_create);
+  if (options.index) target += fmt::format("&index={}", *options.index);
+  ASSIGN_OR_RETURN(std::string response, HttpClient(options.fleet.socket_path, kTimeout).send_post(target));
+  if (options.fleet.prints_json) return response;
+  ASSIGN_OR_RETURN(const Json locations, parse_array_field(response, "adopted"));
+  if (locations.empty()) return "No store needs an adoption.\n";
+  std::string output;
+  for (const Json& location : locations) output += fmt::format("Adopted {}\n", location.get<std::string>());
+  return output +
+         "File IDs that the ledger lacks can be released again. Run 'crossflow releases verify', and send lost files "
+         "with 'crossflow send --replaces'.\n";
+}
+
+}  // namespace
+
+void add_store_commands(CLI::App& app, int& exit_code) {
+  CLI::App* const store = app.add_subcommand("store", "Show or adopt the delivery stores of a ground node");
+  store->require_subcommand(1);
+  const auto options = std::make_shared<StoreOptions>();
+  const auto add_command = [&](const char* name, const char* description, auto run) {
+    CLI::App* const command = store->add_subcommand(name, description);
+    add_showing_options(*command, options->fleet);
+    return command->callback([options, run, &exit_code] {
+      exit_code = report_result(run(*options).map([](const std::string& output) { fmt::print("{}", output); }));
+    });
+  };
+
+  add_command("show", "Show the identity or the fault of each store", show_stores);
+  CLI::App* const adopt = add_command("adopt", "Make a restored, incomplete or new store the fleet's", adopt_stores);
+  adopt->add_option("--index", options->index, "Only this entry of store.locations, from 0");
+  adopt->add_flag("--create", options->may_create, "Also accept a new, empty store");
+}
+
+}  // namespace crossflow

@@ -1,0 +1,12 @@
+// Turns a ground node's configuration into its stores.
+#pragma once
+
+#include "daemon/configuration/configuration.hpp"
+#include "node/ground/store_supervisor.hpp"
+
+namespace crossflow {
+
+/// Touches no store. Fails only for what needs a restart to correct, such as a malformed location.
+Result<GroundStores> configure_stores(const NodeConfiguration& configuration);
+
+}  // namespace crossflow

@@ -1,0 +1,61 @@
+#include "daemon/ground/store_routes.hpp"
+
+#include <charconv>
+#include <nlohmann/json.hpp>
+
+#include "base/json_text.hpp"
+#include "daemon/http/http_router.hpp"
+#include "daemon/runtime/log.hpp"
+#include "daemon/runtime/task_queue.hpp"
+#include "node/ground/store_supervisor.hpp"
+
+namespace crossflow {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+Json to_store_json(const StoreReport& report) {
+  const auto& [identity, fault] = report.condition;
+  return {{"location", report.location},
+          {"id", identity ? Json(fmt::format("{:016x}", identity->id)) : Json()},
+          {"generation", identity ? Json(identity->generation) : Json()},
+          {"fault", fault ? Json(fault->message) : Json()}};
+}
+
+Result<HttpResponse> list_stores(StoreSupervisor& supervisor, TaskQueue& tasks, const HttpRequest& /*request*/) {
+  ASSIGN_OR_RETURN(const auto reports, tasks.await_result<std::vector<StoreReport>>(
+                                           [&](TimePoint /*now*/) { return supervisor.get_reports(); }));
+  Json stores = Json::array();
+  for (const StoreReport& report : reports) stores.push_back(to_store_json(report));
+  return HttpResponse{.body = dump_json(Json{{"stores", std::move(stores)}}) + '\n'};
+}
+
+Result<HttpResponse> adopt_stores(StoreSupervisor& supervisor, TaskQueue& tasks, const HttpRequest& request) {
+  std::optional<std::size_t> index;
+  if (const auto text = request.find_parameter("index")) {
+    std::from_chars(text->data(), text->data() + text->size(), index.emplace());
+    if (std::to_string(*index) != *text)
+      return make_error(ErrorCode::InvalidArgument, "index is {:?}, expected an unsigned integer", *text);
+  }
+  const std::string create = request.find_parameter("create").value_or("false");
+  if (create != "true" && create != "false")
+    return make_error(ErrorCode::InvalidArgument, "create is {:?}, expected true or false", create);
+  const auto start_adoption = [&supervisor, index, may_create = create == "true"](auto finish, TimePoint /*now*/) {
+    supervisor.adopt_stores(index, may_create, finish);
+  };
+  ASSIGN_OR_RETURN(const auto locations, tasks.await_callback<std::vector<std::string>>(start_adoption));
+  for (const std::string& location : locations) log_event(LogLevel::Warning, "store_adopted", {{"location", location}});
+  return HttpResponse{.body = dump_json(Json{{"adopted", locations}}) + '\n'};
+}
+
+}  // namespace
+
+void add_store_routes(HttpRouter& router, StoreSupervisor& supervisor, TaskQueue& tasks) {
+  router.add_route({"GET", "/v1/stores", {}, std::bind_front(list_stores, std::ref(supervisor), std::ref(tasks))});
+  router.add_route({"POST",
+                    "/v1/stores/adopt",
+                    {"index", "create"},
+                    std::bind_front(adopt_stores, std::ref(supervisor), std::ref(tasks))});
+}
+
+}  // namespace crossflow

@@ -1,0 +1,12 @@
+// The API of a ground node's stores (docs/api.md).
+#pragma once
+
+namespace crossflow {
+
+class HttpRouter;
+class StoreSupervisor;
+class TaskQueue;
+
+void add_store_routes(HttpRouter& router, StoreSupervisor& supervisor, TaskQueue& tasks);
+
+}  // namespace crossflow

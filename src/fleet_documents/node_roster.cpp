@@ -1,0 +1,107 @@
+#include "fleet_documents/node_roster.hpp"
+
+#include <utility>
+
+#include "crypto/certificate_subject.hpp"
+#include "fleet_documents/fleet_messages.hpp"
+#include "fleet_documents/fleet_plan.hpp"
+
+namespace crossflow {
+namespace {
+
+/// The interval equals the uptime between these limits, because mistakes are made at a start.
+constexpr Duration kMinInterval = 4s;
+/// Ends routing loops.
+constexpr std::uint32_t kMaxHopCount = 200;
+/// A restart looks like an overlap only if every announcement of the old process was delayed by more than this.
+constexpr Duration kMinOverlap = 3s;
+constexpr Duration kProcessLifetime = 3 * NodeRoster::kMaxInterval;
+constexpr std::size_t kMaxProcessCount = 8;
+constexpr std::uint64_t kMaxUptimeMs = std::uint64_t{1} << 41;  // 70 years.
+
+}  // namespace
+
+void NodeRoster::handle_session_change(PortIndex port, std::optional<Role> peer_role) {
+  if (identity_.role == Role::Satellite) return;
+  std::erase(output_ports_, port);
+  if (peer_role != (identity_.role == Role::Ground ? Role::Station : Role::Ground)) return;
+  output_ports_.push_back(port);
+  // A ground node needs only one station to reach the others.
+  if (identity_.role == Role::Station) send_time_.reset();
+}
+
+void NodeRoster::set_port_to_ground(std::optional<PortIndex> port) {
+  output_ports_.clear();
+  if (port) output_ports_.push_back(*port);
+}
+
+Result<> NodeRoster::handle_announcement(PortIndex port, const fleet::NodeAnnouncement& announcement) {
+  RETURN_IF_ERROR(check_subject_name(announcement.name()));
+  if (announcement.hop_count() >= kMaxHopCount) return {};
+  received_.push_back({.entry = {announcement.id(), announcement.name(), announcement.port_count()},
+                       .instance = announcement.instance(),
+                       .uptime = std::chrono::milliseconds(std::min(announcement.uptime_ms(), kMaxUptimeMs)),
+                       .hop_count = announcement.hop_count() + 1,
+                       .arrival_port = port});
+  return {};
+}
+
+void NodeRoster::poll(TimePoint now) {
+  poll_time_ = now;
+  if (!start_time_) start_time_ = now;
+  for (const Announcement& announcement : std::exchange(received_, {}))
+    identity_.role == Role::Ground ? record_announcement(announcement, now) : send_announcement(announcement, now);
+  if (output_ports_.empty() || send_time_ > now) return;
+  const Announcement announcement{{identity_.id, identity_.name, port_count_}, instance_, now - *start_time_};
+  send_time_ = now + std::clamp(announcement.uptime, kMinInterval, kMaxInterval);
+  record_announcement(announcement, now);
+  send_announcement(announcement, now);
+}
+
+OptionalTime NodeRoster::get_wake_time() const {
+  return output_ports_.empty() ? std::nullopt : OptionalTime(send_time_.value_or(poll_time_));
+}
+
+void NodeRoster::send_announcement(const Announcement& announcement, TimePoint now) {
+  fleet::Message message;
+  fleet::NodeAnnouncement& encoded = *message.mutable_node_announcement();
+  encoded.set_id(announcement.entry.id);
+  encoded.set_name(announcement.entry.name);
+  encoded.set_port_count(announcement.entry.port_count);
+  encoded.set_instance(announcement.instance);
+  encoded.set_uptime_ms(announcement.uptime / 1ms);
+  encoded.set_hop_count(announcement.hop_count);
+  for (const PortIndex port : output_ports_) {
+    if (port != announcement.arrival_port) transport_.send_fleet_message(port, encode_protobuf(message), now);
+  }
+}
+
+void NodeRoster::record_announcement(const Announcement& announcement, TimePoint now) {
+  if (members_.size() >= kMaxPlanNodeCount && !members_.contains(announcement.entry.id)) return;
+  Member& member = members_[announcement.entry.id];
+  const auto get_end_time = [](const auto& entry) { return entry.second.start_time + entry.second.uptime; };
+  std::erase_if(member.processes, [&](const auto& entry) {
+    return entry.first != announcement.instance && now > get_end_time(entry) + kProcessLifetime;
+  });
+  if (member.processes.size() == kMaxProcessCount && !member.processes.contains(announcement.instance))
+    member.processes.erase(std::ranges::min_element(member.processes, {}, get_end_time));
+
+  const auto current = member.processes.try_emplace(announcement.instance, Process{TimePoint::max()}).first;
+  Process& process = current->second;
+  process = {std::min(process.start_time, now - announcement.uptime), std::max(process.uptime, announcement.uptime)};
+  member.entry = announcement.entry;
+  member.entry.is_duplicated = std::ranges::any_of(member.processes, [&](const auto& other) {
+    const Duration overlap =
+        std::min(get_end_time(other), get_end_time(*current)) - std::max(other.second.start_time, process.start_time);
+    return other.first != announcement.instance && overlap > kMinOverlap;
+  });
+}
+
+std::vector<RosterEntry> NodeRoster::get_entries() const {
+  if (members_.empty()) return {{identity_.id, identity_.name, port_count_}};
+  std::vector<RosterEntry> entries;
+  for (const auto& [id, member] : members_) entries.push_back(member.entry);
+  return entries;
+}
+
+}  // namespace crossflow

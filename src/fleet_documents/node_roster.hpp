@@ -1,0 +1,78 @@
+// Each node describes itself to the ground nodes, which thereby know the fleet's terminals and notice a key that two
+// processes use at once.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "fleet_documents/fleet_transport.hpp"
+
+namespace crossflow {
+
+namespace fleet {
+class NodeAnnouncement;
+}
+
+struct RosterEntry {
+  NodeId id = 0;
+  std::string name;
+  std::size_t port_count = 0;
+  bool is_duplicated = false;
+
+  bool operator==(const RosterEntry&) const = default;
+};
+
+/// Runs on the node's thread. Announcements are soft state: a lost one is replaced by the next.
+class NodeRoster {
+ public:
+  static constexpr Duration kMaxInterval = 60s;
+
+  /// `instance` must differ at each start. `transport` must outlive the roster.
+  NodeRoster(NodeIdentity identity, std::size_t port_count, std::uint32_t instance, FleetTransport& transport)
+      : identity_(std::move(identity)), port_count_(port_count), instance_(instance), transport_(transport) {}
+
+  /// `peer_role` is nullopt at the end of a session.
+  void handle_session_change(PortIndex port, std::optional<Role> peer_role);
+  /// For a satellite: its next hop, or nullopt without a path.
+  void set_port_to_ground(std::optional<PortIndex> port);
+  Result<> handle_announcement(PortIndex port, const fleet::NodeAnnouncement& announcement);
+  void poll(TimePoint now);
+  [[nodiscard]] OptionalTime get_wake_time() const;
+
+  /// Ordered by ID. Only a ground node lists other nodes than itself.
+  [[nodiscard]] std::vector<RosterEntry> get_entries() const;
+
+ private:
+  struct Announcement {
+    RosterEntry entry;
+    std::uint32_t instance = 0;
+    Duration uptime{};
+    std::uint32_t hop_count = 0;
+    std::optional<PortIndex> arrival_port;
+  };
+  struct Process {
+    TimePoint start_time;  // Late by the shortest delay of its announcements.
+    Duration uptime{};     // The highest that it has announced.
+  };
+  struct Member {
+    RosterEntry entry;
+    std::map<std::uint32_t, Process> processes;  // By instance.
+  };
+
+  void send_announcement(const Announcement& announcement, TimePoint now);
+  void record_announcement(const Announcement& announcement, TimePoint now);
+
+  const NodeIdentity identity_;
+  const std::size_t port_count_;
+  const std::uint32_t instance_;
+  FleetTransport& transport_;
+
+  std::vector<PortIndex> output_ports_;
+  std::vector<Announcement> received_;  // Since the last poll.
+  std::map<NodeId, Member> members_;
+  OptionalTime start_time_;
+  TimePoint poll_time_;
+  OptionalTime send_time_;  // nullopt if an announcement is due as soon as there is an output port.
+};
+
+}  // namespace crossflow

@@ -1,0 +1,142 @@
+#include "node/ground/store_supervisor.hpp"
+
+#include <utility>
+
+namespace crossflow {
+namespace {
+
+/// A check that takes longer is reported as a fault.
+constexpr Duration kCheckTimeout = 60s;
+
+/// The heads of other running ground nodes advance all the time, so deliveries do not wait for their check.
+bool is_routine_progress(const KnownStores& previous, const KnownStores& current, NodeId node) {
+  for (const auto& [identity, heads] : subtract_known_stores(current, previous)) {
+    if (!previous.contains(identity)) return false;
+    for (const auto& [chain, number] : heads) {
+      if (chain.node == node || !previous.at(identity).contains(chain)) return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+StoreSupervisor::StoreSupervisor(GroundStores stores, NodeId node, StoreWitness& witness, Executor& executor,
+                                 TimePoint now)
+    : node_(node), witness_(witness), executor_(executor), poll_time_(now) {
+  std::vector<std::unique_ptr<DeliveryStore>> owned_stores;
+  for (StoreLocation& location : stores.locations) {
+    auto store = std::make_unique<GuardedStore>(
+        std::move(location), StorePosition{stores_.size(), stores.locations.size()}, stores.settings, node);
+    stores_.push_back({store.get(), now, now});
+    owned_stores.push_back(std::move(store));
+  }
+  combined_store_ = combine_stores(std::move(owned_stores));
+}
+
+void StoreSupervisor::allow_announcements() {
+  if (std::exchange(may_announce_, true)) return;
+  for (SupervisedStore& supervised : stores_) supervised.version.reset();
+}
+
+void StoreSupervisor::pass_known_stores(WallTime wall_time) {
+  if (passed_version_ == witness_.get_version()) return;
+  const bool is_urgent = passed_version_ < witness_.get_session_start_version() ||
+                         !is_routine_progress(passed_stores_, witness_.get_stores(), node_);
+  passed_stores_ = witness_.get_stores();
+  passed_version_ = witness_.get_version();
+  for (const SupervisedStore& supervised : stores_)
+    supervised.store->set_known_stores(passed_stores_, is_urgent, wall_time);
+}
+
+void StoreSupervisor::poll(TimePoint now, WallTime wall_time) {
+  poll_time_ = now;
+  pass_known_stores(wall_time);
+  for (SupervisedStore& supervised : stores_) {
+    if (supervised.check_time && *supervised.check_time <= now) {
+      supervised.store->set_known_stores(passed_stores_, /*is_urgent=*/false, wall_time);
+      start_check(supervised, now);
+    }
+    const std::uint64_t version = supervised.store->get_version();
+    if (std::exchange(supervised.version, version) == version) continue;
+    const StoreCondition condition = supervised.store->get_condition();
+    supervised.is_closed = condition.fault && !condition.identity;
+    if (!may_announce_) continue;
+    const KnownStores announcement = supervised.store->get_announcement();
+    if (merge_known_stores(passed_stores_, announcement)) witness_.merge_stores(announcement);
+  }
+  pass_known_stores(wall_time);
+}
+
+void StoreSupervisor::start_check(SupervisedStore& supervised, TimePoint now) {
+  supervised.check_time.reset();
+  supervised.check_start_time = now;
+  executor_.submit_work([store = supervised.store] { return store->check_store(); },
+                        [&supervised](const Result<>& result, TimePoint finish_time) {
+                          supervised.check_time = finish_time + (result ? kCheckInterval : kRetryInterval);
+                          supervised.version.reset();
+                        });
+}
+
+OptionalTime StoreSupervisor::get_wake_time() const {
+  OptionalTime wake_time;
+  for (const SupervisedStore& supervised : stores_) wake_time = get_earliest(wake_time, supervised.check_time);
+  return wake_time;
+}
+
+void StoreSupervisor::adopt_stores(std::optional<std::size_t> index, bool may_create, AdoptionCallback callback) {
+  if (index >= stores_.size()) {
+    return callback(
+        make_error(ErrorCode::InvalidArgument, "index is {}, expected less than {}", *index, stores_.size()));
+  }
+  if (!may_announce_) {
+    return callback(make_error(ErrorCode::Unavailable,
+                               "the node has had no link since its start, so it may not know the fleet's store"));
+  }
+  const auto selected = index ? std::span(stores_).subspan(*index, 1) : std::span(stores_);
+  executor_.submit_work(
+      [selected, may_create]() -> Result<std::vector<std::string>> {
+        std::vector<std::string> locations;
+        for (const SupervisedStore& supervised : selected) {
+          const std::string& name = supervised.store->get_name();
+          const Result<bool> is_adopted = supervised.store->adopt_store(may_create);
+          if (!is_adopted) return make_error(is_adopted.error().code, "store {}: {}", name, is_adopted.error().message);
+          if (*is_adopted) locations.push_back(name);
+        }
+        return locations;
+      },
+      [callback = std::move(callback)](Result<std::vector<std::string>> locations, TimePoint /*now*/) {
+        callback(std::move(locations));
+      });
+}
+
+std::size_t StoreSupervisor::count_closed_stores() const {
+  return std::ranges::count(stores_, true, &SupervisedStore::is_closed);
+}
+
+std::vector<StoreReport> StoreSupervisor::get_reports() const {
+  std::vector<StoreReport> reports;
+  for (const SupervisedStore& supervised : stores_) {
+    StoreCondition condition = supervised.store->get_condition();
+    if (!condition.fault && !supervised.check_time && poll_time_ > supervised.check_start_time + kCheckTimeout)
+      condition.fault = {ErrorCode::Unavailable, "its check has timed out"};
+    reports.push_back({supervised.store->get_name(), std::move(condition)});
+  }
+  return reports;
+}
+
+void StoreSupervisor::add_faults(std::vector<ComponentFault>& faults) const {
+  const std::vector<StoreReport> reports = get_reports();
+  for (std::size_t index = 0; index < reports.size(); ++index) {
+    const std::optional<Error>& fault = reports[index].condition.fault;
+    if (!fault) continue;
+    const char* const advice = fault->code != ErrorCode::Conflict
+                                   ? ""
+                                   : ". Mount or repair the fleet's store, or correct store.locations; to continue "
+                                     "with this one instead, run 'crossflow store adopt'";
+    faults.push_back({reports.size() == 1 ? "store" : fmt::format("store {}", index),
+                      fmt::format("{}: {}{}", reports[index].location, fault->message, advice)});
+  }
+}
+
+}  // namespace crossflow

@@ -1,0 +1,70 @@
+// Connects a ground node's stores with what the fleet remembers about them, and checks them periodically.
+#pragma once
+
+#include "base/component_fault.hpp"
+#include "fleet_documents/store_witness.hpp"
+#include "storage/store/guarded_store.hpp"
+
+namespace crossflow {
+
+struct GroundStores {
+  std::vector<StoreLocation> locations;  ///< At least one.
+  DeliveryStoreSettings settings;
+};
+
+struct StoreReport {
+  std::string location;
+  StoreCondition condition;
+};
+
+/// Runs on the node's thread.
+class StoreSupervisor {
+ public:
+  static constexpr Duration kCheckInterval = 2s;
+  static constexpr Duration kRetryInterval = 1s;
+
+  /// Receives the locations that were adopted.
+  using AdoptionCallback = std::function<void(Result<std::vector<std::string>>)>;
+
+  /// The referenced objects must outlive the supervisor.
+  StoreSupervisor(GroundStores stores, NodeId node, StoreWitness& witness, Executor& executor, TimePoint now);
+
+  /// Call it after each input or job completion, before starting a store job or sending a receipt.
+  void poll(TimePoint now, WallTime wall_time);
+  [[nodiscard]] OptionalTime get_wake_time() const;
+  /// Until then the node announces no store, so that a new node cannot displace the fleet's.
+  void allow_announcements();
+  /// Adopts each store that is wrong or incomplete (see GuardedStore::adopt_store), or only the one at `index`.
+  void adopt_stores(std::optional<std::size_t> index, bool may_create, AdoptionCallback callback);
+
+  [[nodiscard]] DeliveryStore& get_store() { return *combined_store_; }
+  [[nodiscard]] std::size_t get_store_count() const { return stores_.size(); }
+  /// Counts the stores that have failed to open, or were closed because of a loss.
+  [[nodiscard]] std::size_t count_closed_stores() const;
+  [[nodiscard]] std::vector<StoreReport> get_reports() const;
+  void add_faults(std::vector<ComponentFault>& faults) const;
+
+ private:
+  struct SupervisedStore {
+    GuardedStore* store;
+    OptionalTime check_time;  // nullopt during a check.
+    TimePoint check_start_time;
+    std::optional<std::uint64_t> version;
+    bool is_closed = false;
+  };
+
+  void pass_known_stores(WallTime wall_time);
+  void start_check(SupervisedStore& supervised, TimePoint now);
+
+  const NodeId node_;
+  StoreWitness& witness_;
+  Executor& executor_;
+  std::vector<SupervisedStore> stores_;
+  std::unique_ptr<DeliveryStore> combined_store_;  // Owns the stores.
+  KnownStores passed_stores_;
+  std::optional<std::uint64_t> passed_version_;
+  bool may_announce_ = false;
+  TimePoint poll_time_;
+};
+
+}  // namespace crossflow

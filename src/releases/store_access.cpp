@@ -1,0 +1,195 @@
+// POSIX ACLs leave every file to the ground node's user, who therefore need not join the groups of tenants.
+#include "releases/store_access.hpp"
+
+#include <acl/libacl.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+
+#include "base/posix.hpp"
+#include "storage/store/s3_backend.hpp"
+
+namespace crossflow {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+/// As in an ACL entry. A null member leaves that ACL unchanged.
+struct Permissions {
+  const char* access = nullptr;
+  const char* inherited = nullptr;
+};
+
+struct AclDeleter {
+  void operator()(void* object) const { acl_free(object); }
+};
+using AclPointer = std::unique_ptr<std::remove_pointer_t<acl_t>, AclDeleter>;
+
+/// Names the open file itself, whatever a tenant does to its directory meanwhile.
+std::string get_descriptor_path(const FileDescriptor& descriptor) {
+  return fmt::format("/proc/self/fd/{}", descriptor.get());
+}
+
+/// Sets errno and returns false on failure.
+bool set_group_entry(const std::string& path, acl_type_t type, gid_t group, const char* permissions) {
+  const AclPointer current(acl_get_file(path.c_str(), type));
+  if (!current) return false;
+  const std::unique_ptr<char, AclDeleter> current_text(acl_to_any_text(current.get(), nullptr, ',', TEXT_NUMERIC_IDS));
+  if (!current_text) return false;
+  std::string text = *current_text == '\0' ? "user::rwx,group::---,other::---" : current_text.get();
+  const std::string prefix = fmt::format(",group:{}:", group);
+  const std::string entry = prefix + permissions;
+  text.replace(std::min(text.find(prefix), text.size()), entry.size(), entry);
+  acl_t acl = acl_from_text(text.c_str());
+  const bool is_valid = acl != nullptr && acl_calc_mask(&acl) == 0;
+  const AclPointer updated(acl);
+  return is_valid && acl_set_file(path.c_str(), type, acl) == 0;
+}
+
+class DirectoryGrant {
+ public:
+  DirectoryGrant(std::string root, const struct stat& owner, gid_t group)
+      : root_(std::move(root)), owner_(owner), group_(group) {}
+
+  /// Creates the directory for the store's owner if it is absent. `path` is relative to the store.
+  Result<> grant_directory(const std::string& path, Permissions permissions) const {
+    const std::string full_path = root_ + "/" + path;
+    const bool is_new = ::mkdir(full_path.c_str(), S_IRWXU) == 0;
+    if (is_new ? ::lchown(full_path.c_str(), owner_.st_uid, owner_.st_gid) != 0 : errno != EEXIST)
+      return make_errno_error(ErrorCode::Io, "cannot create {}", full_path);
+    const FileDescriptor directory(::open(full_path.c_str(), O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+    if (!directory) return make_errno_error(ErrorCode::Io, "cannot open the directory {}", full_path);
+    return set_permissions(directory, full_path, permissions);
+  }
+
+  /// Covers the files that a ground node has already written below `path`.
+  Result<> grant_contents(const std::string& path) const { return grant_children(root_ + "/" + path, path, 0); }
+
+ private:
+  Result<> set_permissions(const FileDescriptor& descriptor, const std::string& name, Permissions permissions) const {
+    const std::string path = get_descriptor_path(descriptor);
+    if (set_group_entry(path, ACL_TYPE_ACCESS, group_, permissions.access) &&
+        (permissions.inherited == nullptr || set_group_entry(path, ACL_TYPE_DEFAULT, group_, permissions.inherited))) {
+      return {};
+    }
+    return make_errno_error(ErrorCode::Io, "cannot set the ACL of {}", name);
+  }
+
+  /// A tenant may write here, so this skips symbolic links, hard links and the files of other users.
+  Result<> grant_children(const std::string& directory_path, const std::string& name, std::size_t depth) const {
+    const auto children = get_posix_file_system().list_directory(directory_path);
+    if (!children) return ignore_error(ErrorCode::NotFound, tl::make_unexpected(children.error()));
+    for (const std::string& child : *children) {
+      const std::string child_path = fmt::format("{}/{}", directory_path, child);
+      const std::string child_name = fmt::format("{}/{}", name, child);
+      const FileDescriptor descriptor(::open(child_path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+      struct stat status{};
+      if (::fstat(descriptor.get(), &status) != 0 || status.st_uid != owner_.st_uid) continue;
+      if (S_ISREG(status.st_mode) && status.st_nlink == 1)
+        RETURN_IF_ERROR(set_permissions(descriptor, child_name, {"rw-"}));
+      if (!S_ISDIR(status.st_mode) || depth > kMaxFileNameDepth) continue;
+      RETURN_IF_ERROR(set_permissions(descriptor, child_name, {"rwx", "rwx"}));
+      RETURN_IF_ERROR(grant_children(get_descriptor_path(descriptor), child_name, depth + 1));
+    }
+    return {};
+  }
+
+  const std::string root_;
+  const struct stat owner_;
+  const gid_t group_;
+};
+
+void warn_about_ancestors(const std::string& location) {
+  using std::filesystem::perms;
+  std::error_code error;
+  for (auto path = std::filesystem::canonical(location, error); path.has_relative_path();) {
+    path = path.parent_path();
+    if ((status(path, error).permissions() & perms::others_exec) == perms::none)
+      fmt::print(stderr, "crossflow: warning: check that the tenant may enter {}\n", path.string());
+  }
+}
+
+Result<> grant_directory_access(const std::string& location, const std::string& tenant, gid_t group) {
+  const std::string state(kStoreStateDirectory);
+  const std::string format_path = fmt::format("{}/{}/format", location, state);
+  struct stat owner{};
+  if (::stat(format_path.c_str(), &owner) != 0) {
+    return make_errno_error(ErrorCode::NotFound, "a ground node must create the store first; cannot access {}",
+                            format_path);
+  }
+  const DirectoryGrant grant(location, owner, group);
+  const std::string staging = fmt::format("{}/{}", state, kStagingArea);
+  const std::string ledger = fmt::format("{}/ledger/{}", state, tenant);
+  // A release inherits its ACL in staging. The tenant must not enter there, or it could redirect a node's writes.
+  RETURN_IF_ERROR(grant.grant_directory(staging, {"---"}));
+  RETURN_IF_ERROR(grant.grant_directory(staging + "/" + tenant, {"---", "rwx"}));
+  RETURN_IF_ERROR(grant.grant_contents(staging + "/" + tenant));
+  RETURN_IF_ERROR(grant.grant_directory(tenant, {"rwx"}));
+  RETURN_IF_ERROR(grant.grant_contents(tenant));
+  for (const std::string& path : {std::string("."), state, state + "/ledger"})
+    RETURN_IF_ERROR(grant.grant_directory(path, {"--x"}));
+  RETURN_IF_ERROR(grant.grant_directory(ledger, {"r-x"}));
+
+  // New records are readable by whoever can enter their directory, but those of format 1 are not.
+  ASSIGN_OR_RETURN(auto paths, get_posix_file_system().list_directory(location + "/" + ledger));
+  for (std::string& path : paths) path = fmt::format("{}/{}/{}", location, ledger, path);
+  paths.push_back(format_path);
+  for (const std::string& path : paths) {
+    if (!set_group_entry(path, ACL_TYPE_ACCESS, group, "r--") && errno != ENOENT)
+      return make_errno_error(ErrorCode::Io, "cannot set the ACL of {}", path);
+  }
+  warn_about_ancestors(location);
+  return {};
+}
+
+/// IAM would read these characters as wildcards or as the start of a variable.
+std::string escape_policy_text(std::string_view text) {
+  std::string escaped;
+  for (const char character : text) {
+    const bool is_special = character == '*' || character == '?' || character == '$';
+    escaped += is_special ? fmt::format("${{{}}}", character) : std::string(1, character);
+  }
+  return escaped;
+}
+
+Json make_s3_policy(std::string_view location, const std::string& tenant) {
+  location.remove_prefix(kS3Scheme.size());
+  const std::string root =
+      fmt::format("{}/{}/", location.substr(0, location.find_last_not_of('/') + 1), kStoreStateDirectory);
+  const std::string bucket = "arn:aws:s3:::" + root.substr(0, root.find('/'));
+  const std::string prefix = escape_policy_text(root.substr(root.find('/') + 1));
+  const auto make_pattern = [&](std::string_view area) {
+    return fmt::format("{}{}/{}/*", prefix, area, escape_policy_text(tenant));
+  };
+  const std::vector patterns{prefix + "format", make_pattern("ledger"), make_pattern(kStagingArea),
+                             make_pattern("objects")};
+  std::vector<std::string> resources;
+  for (const std::string& pattern : patterns) resources.push_back(fmt::format("{}/{}", bucket, pattern));
+  const auto make_statement = [](const char* action, const Json& resource) {
+    return Json{{"Effect", "Allow"}, {"Action", action}, {"Resource", resource}};
+  };
+  Json listing = make_statement("s3:ListBucket", bucket);
+  listing["Condition"]["StringLike"]["s3:prefix"] = patterns;
+  return {{"Version", "2012-10-17"},
+          {"Statement", Json::array({make_statement("s3:GetObject", resources),
+                                     make_statement("s3:DeleteObject", resources.back()), listing})}};
+}
+
+}  // namespace
+
+Result<> grant_store_access(const std::vector<std::string>& locations, const std::string& tenant, gid_t group) {
+  RETURN_IF_ERROR(validate_tenant_name(tenant));
+  for (const std::string& location : locations) {
+    if (location.starts_with(kS3Scheme)) {
+      fmt::print(stderr, "Attach this policy to the IAM user or role of tenant {}:\n", tenant);
+      fmt::print("{}\n", make_s3_policy(location, tenant).dump(2));
+    } else {
+      RETURN_IF_ERROR(grant_directory_access(location, tenant, group));
+    }
+  }
+  return {};
+}
+
+}  // namespace crossflow

@@ -1,0 +1,213 @@
+#include "storage/store/store_session.hpp"
+
+#include "storage/store/store_identity.hpp"
+
+namespace crossflow {
+namespace {
+
+// These bound the reads of one call.
+constexpr int kLoadReadCount = 64;
+constexpr int kHeadSearchReadCount = 4;  // The share of kLoadReadCount that a search counts for.
+constexpr int kFirstAuditReadCount = 256;
+constexpr int kAuditReadCount = 16;
+/// A pass over the ledger starts at most once in this many audits, so that a small, idle store gets few requests.
+constexpr std::uint64_t kAuditCountPerPass = 15;
+
+}  // namespace
+
+StoreSession::StoreSession(std::unique_ptr<StoreBackend> backend, const DeliveryStoreSettings& settings,
+                           const StoreIdentity& identity, const HistoryChain& chain)
+    : backend_(*backend),
+      store_(make_backend_store(std::move(backend), settings)),
+      identity_(identity),
+      chain_(chain),
+      writer_(backend_, {identity.id, chain}, std::bind_front(&StoreSession::confirm_entry, this)) {}
+
+tl::unexpected<Error> StoreSession::record_loss(Loss loss) {
+  const std::lock_guard lock(mutex_);
+  if (!loss_) loss_ = std::move(loss);
+  return make_error(ErrorCode::Conflict, "{}", loss_->message);
+}
+
+std::optional<StoreSession::Loss> StoreSession::get_loss() {
+  const std::lock_guard lock(mutex_);
+  return loss_;
+}
+
+HistoryHeads StoreSession::get_own_head() const {
+  const std::uint64_t number = own_head_;
+  return number == 0 ? HistoryHeads() : HistoryHeads{{chain_, number}};
+}
+
+Result<> StoreSession::check_identity() {
+  const auto identity = read_store_identity(backend_);
+  if (!identity && identity.error().code != ErrorCode::Conflict) return tl::make_unexpected(identity.error());
+  if (identity && *identity == identity_) return {};
+  return record_loss({"its identity record has changed or disappeared"});
+}
+
+Result<> StoreSession::check_entry(const HistoryChain& chain, std::uint64_t number) {
+  const std::string key = HistoryDirectory{identity_.id, chain}.get_entry_key(number);
+  ASSIGN_OR_RETURN(const bool exists, backend_.has_entry(key));
+  if (exists) return {};
+  RETURN_IF_ERROR(check_identity());
+  return record_loss({fmt::format("it is older than the fleet's receipts: it has no {}/{}", kStoreStateDirectory, key),
+                      [=](StoreSession& session) { return session.check_entry(chain, number); }});
+}
+
+Result<HistoryEntry> StoreSession::read_entry(const HistoryChain& chain, std::uint64_t number) {
+  const HistoryDirectory directory{identity_.id, chain};
+  ASSIGN_OR_RETURN(auto entry, read_history_entry(backend_, directory, number));
+  if (entry) return std::move(*entry);
+  return record_loss({fmt::format("{}/{} is missing or damaged", kStoreStateDirectory, directory.get_entry_key(number)),
+                      [=](StoreSession& session) { return session.read_entry(chain, number).map([](auto&&) {}); }});
+}
+
+Result<> StoreSession::check_ledger_record(const FileKey& key) {
+  const auto record = store_->read_record(key);
+  if (record && !*record) {
+    return record_loss(
+        {fmt::format("its ledger has lost the record of {}/{}, and 'crossflow releases verify' lists any others",
+                     key.tenant, key.file_id),
+         [=](StoreSession& session) { return session.check_ledger_record(key); }});
+  }
+  // An unreadable record still prevents a second release, and must not stop the other file IDs.
+  if (!record && record.error().code == ErrorCode::Unavailable) return tl::make_unexpected(record.error());
+  return {};
+}
+
+Result<> StoreSession::check_heads(const HistoryHeads& heads) {
+  for (const auto& [chain, number] : heads) {
+    std::unique_lock lock(mutex_);
+    if (seen_heads_[chain] >= number) continue;
+    lock.unlock();
+    RETURN_IF_ERROR(check_entry(chain, number));
+    lock.lock();
+    newest_heads_[chain] = seen_heads_[chain] = std::max(seen_heads_[chain], number);
+  }
+  return {};
+}
+
+Result<> StoreSession::check_newest_heads() {
+  std::unique_lock lock(mutex_);
+  const HistoryHeads heads = newest_heads_;
+  lock.unlock();
+  for (const auto& [chain, number] : heads) RETURN_IF_ERROR(check_entry(chain, number));
+  // The key of an entry includes the store's ID.
+  return heads.empty() ? check_identity() : Result<>();
+}
+
+Result<> StoreSession::check_continuity() {
+  // Under load, confirm_entry() makes this check continuously.
+  return writer_.is_writing() ? Result<>() : check_newest_heads();
+}
+
+/// The check follows the write, so it also covers the ledger records that were written before.
+Result<> StoreSession::confirm_entry(std::uint64_t number, const Result<>& write_result) {
+  RETURN_IF_ERROR(check_newest_heads());
+  RETURN_IF_ERROR(write_result);
+  const std::lock_guard lock(mutex_);
+  if (loss_) return make_error(ErrorCode::Conflict, "{}", loss_->message);
+  own_head_ = seen_heads_[chain_] = number;
+  newest_heads_ = {{chain_, number}};
+  return {};
+}
+
+Result<> StoreSession::append_records(std::span<const LedgerRecord* const> records) {
+  if (const auto loss = get_loss()) return make_error(ErrorCode::Conflict, "{}", loss->message);
+  std::vector<HistoryFile> files;
+  for (const LedgerRecord* record : records) {
+    HistoryFile file = make_history_file(*record);
+    if (index_.find_outcome_hash(file.key) != file.outcome_hash) files.push_back(std::move(file));
+  }
+  if (files.empty()) return {};
+  RETURN_IF_ERROR(writer_.append_files(files));
+  index_.add_files(files);
+  const std::lock_guard lock(mutex_);
+  newest_key_ = files.back().key;
+  return {};
+}
+
+Result<> StoreSession::open_history() {
+  ASSIGN_OR_RETURN(const auto directories, list_history_directories(backend_));
+  for (const HistoryDirectory& directory : directories) {
+    if (directory.store_id == identity_.id) unloaded_ranges_.push_back({directory.chain});
+  }
+  return load_entries();
+}
+
+void StoreSession::schedule_new_entries() {
+  loaded_file_count_ = 0;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [chain, head] : seen_heads_) {
+    std::uint64_t& scheduled_head = scheduled_heads_[chain];
+    if (chain != chain_ && head > scheduled_head)
+      unloaded_ranges_.push_back({chain, std::exchange(scheduled_head, head), head});
+  }
+}
+
+Result<> StoreSession::load_entries() {
+  for (int read_count = 0; read_count < kLoadReadCount && !unloaded_ranges_.empty();) {
+    EntryRange& range = unloaded_ranges_.back();
+    if (!range.end) {
+      const HistoryDirectory directory{identity_.id, range.chain};
+      ASSIGN_OR_RETURN(const std::uint64_t head, find_history_head(backend_, directory));
+      // Its writer may have crashed before the sync, and only the absence of a durable entry is a loss.
+      RETURN_IF_ERROR(backend_.sync_records(directory.get_key()));
+      range.end = scheduled_heads_[range.chain] = head;
+      read_count += kHeadSearchReadCount;
+      const std::lock_guard lock(mutex_);
+      seen_heads_[range.chain] = std::max(seen_heads_[range.chain], head);
+    } else if (*range.end <= range.start || loaded_file_count_ >= HistoryIndex::kMinCapacity) {
+      unloaded_ranges_.pop_back();
+    } else {
+      ASSIGN_OR_RETURN(const HistoryEntry entry, read_entry(range.chain, *range.end));
+      index_.add_files(entry.files);
+      loaded_file_count_ += entry.files.size();
+      *range.end -= entry.span;
+      ++read_count;
+      const std::lock_guard lock(mutex_);
+      if (!newest_key_) newest_key_ = entry.files.back().key;
+    }
+  }
+  return {};
+}
+
+/// Starts with the oldest entries, which an expiry rule removes first.
+Result<> StoreSession::audit_ledger(int read_count) {
+  for (; read_count > 0; --read_count) {
+    if (!unaudited_files_.empty()) {
+      RETURN_IF_ERROR(check_ledger_record(unaudited_files_.back().key));
+      unaudited_files_.pop_back();
+    } else if (!unaudited_ranges_.empty()) {
+      EntryRange& range = unaudited_ranges_.front();
+      ASSIGN_OR_RETURN(const HistoryEntry entry, read_entry(range.chain, range.start + 1));
+      unaudited_files_.assign(entry.get_new_files().rbegin(), entry.get_new_files().rend());
+      if (++range.start == range.end) unaudited_ranges_.pop_front();
+    }
+  }
+  return {};
+}
+
+Result<> StoreSession::audit_store() {
+  ASSIGN_OR_RETURN(const bool has_format, has_store_format(backend_));
+  if (!has_format) return record_loss({fmt::format("{}/format has disappeared", kStoreStateDirectory)});
+  RETURN_IF_ERROR(check_identity());
+  RETURN_IF_ERROR(check_continuity());
+
+  std::unique_lock lock(mutex_);
+  const std::optional<FileKey> newest_key = newest_key_;
+  if (audit_count_ % kAuditCountPerPass == 0 && unaudited_ranges_.empty()) {
+    for (const auto& [chain, head] : seen_heads_) {
+      if (head > 0) unaudited_ranges_.push_back({chain, 0, head});
+    }
+    std::ranges::stable_sort(unaudited_ranges_, {}, [](const EntryRange& range) { return range.chain.start_time_ms; });
+  }
+  lock.unlock();
+  if (newest_key) RETURN_IF_ERROR(check_ledger_record(*newest_key));
+  if (unloaded_ranges_.empty()) schedule_new_entries();
+  RETURN_IF_ERROR(load_entries());
+  return audit_ledger(audit_count_++ == 0 ? kFirstAuditReadCount : kAuditReadCount);
+}
+
+}  // namespace crossflow

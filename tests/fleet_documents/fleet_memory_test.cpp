@@ -1,0 +1,86 @@
+// What the fleet remembers about its stores and its nodes.
+#include <gtest/gtest.h>
+
+#include "fleet_documents/fleet.pb.h"
+#include "fleet_documents/node_roster.hpp"
+#include "fleet_documents/store_witness.hpp"
+#include "tests/fleet_documents/test_fleet.hpp"
+
+namespace crossflow {
+namespace {
+
+KnownStores make_stores(std::uint64_t head) {
+  KnownStores stores;
+  for (NodeId node = 0; node < 8; ++node)
+    stores[{.creation_time_ms = 1'800'000'000'000, .id = 7, .lineage_id = 7}][{node, 1'800'000'000'000, 1}] = head;
+  return stores;
+}
+
+auto has_head(std::uint64_t head) {
+  return [=](TestFleetNode& node) { return node.agent->get_store_witness().get_stores() == make_stores(head); };
+}
+
+void announce_head(TestFleet& fleet, std::uint64_t head) {
+  fleet.nodes[0].agent->get_store_witness().merge_stores(make_stores(head));
+  fleet.nodes[0].has_input = true;
+}
+
+TEST(StoreWitnessTest, HeadsOfEightBusyGroundNodesSpreadInUnder100BitsPerSecond) {
+  TestFleet fleet(3);
+  fleet.connect_nodes(0, 1);
+  fleet.connect_nodes(1, 2);
+  for (std::uint64_t head = 1; head <= 600; ++head) {
+    announce_head(fleet, head);
+    fleet.run_for(1s);
+  }
+  EXPECT_LT(fleet.nodes[0].sent_bytes * 8 / 600, 100U);
+  EXPECT_TRUE(fleet.run_until_all(61s, has_head(600)));
+}
+
+TEST(StoreWitnessTest, SurvivesPowerLossAndReplacesDamagedFileFromNeighbor) {
+  TestFleet fleet(2);
+  fleet.connect_nodes(0, 1);
+  announce_head(fleet, 5);
+  fleet.run_for(1s);
+  ASSERT_TRUE(fleet.nodes[0].disk.flip_bit("state/fleet/stores.1"));
+  fleet.restart_node(0);
+  fleet.restart_node(1);
+  EXPECT_TRUE(fleet.nodes[0].agent->get_store_witness().get_stores().empty());
+  fleet.connect_nodes(0, 1);
+  EXPECT_TRUE(fleet.run_until_all(1s, has_head(5)));
+}
+
+class NodeRosterTest : public testing::Test {
+ protected:
+  /// Returns whether the roster then reports a duplicate.
+  bool receive_announcement(std::uint32_t instance, Duration uptime, Duration arrival_time) {
+    fleet::NodeAnnouncement announcement;
+    announcement.set_id(1);
+    announcement.set_name("satellite");
+    announcement.set_instance(instance);
+    announcement.set_uptime_ms(uptime / 1ms);
+    EXPECT_TRUE(roster_.handle_announcement(0, announcement));
+    roster_.poll(TimePoint(arrival_time));
+    return roster_.get_entries().front().is_duplicated;
+  }
+
+  TestFleetNode transport_{9};
+  NodeRoster roster_{{9, Role::Ground, "ground"}, 1, 1, transport_};
+};
+
+TEST_F(NodeRosterTest, ReportsOverlappingProcessesUntilOneHasEnded) {
+  EXPECT_FALSE(receive_announcement(1, 100s, 100s));
+  EXPECT_FALSE(receive_announcement(2, 8s, 110s));
+  EXPECT_TRUE(receive_announcement(1, 160s, 160s));
+  EXPECT_FALSE(receive_announcement(1, 300s, 300s));
+}
+
+TEST_F(NodeRosterTest, DelayedAnnouncementOfRestartedNodeIsNoDuplicate) {
+  EXPECT_FALSE(receive_announcement(1, 40s, 40s));
+  EXPECT_FALSE(receive_announcement(2, 16s, 117s));
+  EXPECT_FALSE(receive_announcement(1, 100s, 130s));
+  EXPECT_FALSE(receive_announcement(2, 32s, 133s));
+}
+
+}  // namespace
+}  // namespace crossflow

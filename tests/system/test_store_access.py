@@ -1,0 +1,111 @@
+"""What a tenant can and cannot do in a delivery store after `crossflow tenant grant`."""
+
+import json
+import os
+import shutil
+import subprocess
+from pathlib import Path
+from xml.etree import ElementTree
+
+import pytest
+from local_fleet import BINARY, TENANT, LocalFleet, run_crossflow
+from minio_server import ACCESS_KEY_ID, BUCKET, MINIO_PROGRAM, SECRET_ACCESS_KEY, MinioServer
+
+pytestmark = pytest.mark.skipif(
+    subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode != 0, reason="needs root"
+)
+
+OTHER_TENANT = "weather"
+USER_ID = 23003
+
+
+def deliver_files(fleet: LocalFleet, file_id: str) -> None:
+    for tenant in TENANT, OTHER_TENANT:
+        arguments = ("--tenant", tenant, "--wait", "--file-id", file_id, "--name", "pass/image", "-")
+        fleet.nodes["source"].run_client("send", *arguments, input="pixels")
+
+
+def grant_access(fleet: LocalFleet, store: str | Path) -> tuple[str, int]:
+    """Runs the command on a private copy of the user database. Returns its output and the ID of the tenant's group."""
+    directory = fleet.directory / "etc"
+    if not directory.exists():
+        directory.mkdir()
+        (directory / "passwd").write_text(f"root:x:0:0:::\nalice:x:{USER_ID}:{USER_ID}:::\n")
+        (directory / "group").write_text("root:x:0:\n")
+    command = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc && exec "$@"', directory]
+    command += [BINARY, "tenant", "grant", TENANT, "alice", "--store", store]
+    output = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
+    return output, int((directory / "group").read_text().splitlines()[-1].split(":")[2])
+
+
+def test_tenant_reaches_only_its_own_files_in_a_directory(fleet: LocalFleet) -> None:
+    fleet.add_chain().settings["tenants"].append({"name": OTHER_TENANT})
+    fleet.start_nodes()
+    fleet.directory.chmod(0o755)
+    for path in BINARY, fleet.directory / "keys/ca.crt":
+        shutil.copy(path, fleet.directory)
+
+    def run_as_user(command: str, group_id: int) -> subprocess.CompletedProcess[str]:
+        identity = {"user": USER_ID, "group": USER_ID, "extra_groups": [group_id]}
+        return subprocess.run(command, shell=True, cwd=fleet.directory, capture_output=True, text=True, **identity)
+
+    deliver_files(fleet, "old")
+    assert run_as_user(f"cat store/{TENANT}/old/pass/image", os.getgid()).returncode != 0
+    (fleet.store_directory / TENANT / "link").symlink_to(fleet.store_directory / OTHER_TENANT)
+    grant_access(fleet, fleet.store_directory)
+    _, group_id = grant_access(fleet, fleet.store_directory)
+    deliver_files(fleet, "new")
+
+    result = run_as_user(f"./{BINARY.name} releases verify --store store --ca ca.crt --tenant {TENANT}", group_id)
+    assert (result.returncode, result.stdout.count("OK")) == (0, 2), result.stderr
+    for command in [
+        f"cat store/{OTHER_TENANT}/new/pass/image",
+        f"cat store/{TENANT}/link/old/pass/image",
+        f"cat store/.crossflow/ledger/{OTHER_TENANT}/new.json",
+        f"rm -f store/.crossflow/ledger/{TENANT}/new.json",
+        f"echo >> store/.crossflow/ledger/{TENANT}/new.json",
+        f"ls store/.crossflow/staging/{TENANT}/.",
+        "ls store/.crossflow/history",
+        f"mv store/{TENANT} store/renamed",
+        "cat keys/ground.key",
+        "ls ground/scratch",
+    ]:
+        assert "Permission denied" in run_as_user(command, group_id).stderr, command
+    assert run_as_user(f"rm -r store/{TENANT}/old store/{TENANT}/new", group_id).returncode == 0
+
+
+@pytest.mark.skipif(not MINIO_PROGRAM.exists(), reason="run scripts/install-minio.sh")
+def test_printed_policy_confines_a_tenant_on_minio(fleet: LocalFleet, request: pytest.FixtureRequest) -> None:
+    server = MinioServer(fleet.directory)
+    request.addfinalizer(server.kill_process)
+    server.start_process()
+    store = f"s3://{BUCKET}/site"
+    fleet.add_chain().settings["tenants"].append({"name": OTHER_TENANT})
+    fleet.nodes["ground"].settings["store"] = {"locations": [store]}
+    fleet.nodes["ground"].environment = server.client_environment
+    fleet.start_nodes()
+    deliver_files(fleet, "scene")
+
+    policy = json.dumps(json.JSONDecoder().raw_decode(grant_access(fleet, store)[0])[0])
+    curl = ["curl", "--silent", "--noproxy", "*"]
+    command = [*curl, "--aws-sigv4", "aws:amz:us-east-1:sts", "--user", f"{ACCESS_KEY_ID}:{SECRET_ACCESS_KEY}"]
+    command += ["--data", "Action=AssumeRole&Version=2011-06-15", "--data-urlencode", f"Policy={policy}"]
+    reply = ElementTree.fromstring(subprocess.check_output([*command, f"http://{server.address}/"]))
+    key_id, secret, token = (reply.findtext(".//{*}" + tag) for tag in ("AccessKeyId", "SecretAccessKey", "SessionToken"))
+    operator = os.environ | server.client_environment
+    tenant = operator | {"AWS_ACCESS_KEY_ID": key_id, "AWS_SECRET_ACCESS_KEY": secret, "AWS_SESSION_TOKEN": token}
+
+    def get_status(method: str, key: str) -> str:
+        command = [*curl, "--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"{key_id}:{secret}", "--request", method]
+        command += ["--header", f"x-amz-security-token: {token}", "--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+        command += ["--write-out", "%{http_code}", f"http://{server.address}/{BUCKET}/{key}"]
+        return subprocess.check_output(command, text=True)[-3:]
+
+    verify = ("releases", "verify", "--store", store, "--ca", fleet.directory / "keys/ca.crt", "--tenant")
+    assert "OK" in run_crossflow(*verify, TENANT, env=tenant).stdout
+    assert "AccessDenied" in run_crossflow(*verify, OTHER_TENANT, env=tenant, exit_code=1).stderr
+    listing = run_crossflow("releases", "list", "--json", "--store", store, env=operator).stdout
+    keys = {manifest["tenant"]: "site/" + manifest["path"] for manifest in map(json.loads, listing.splitlines())}
+    assert get_status("GET", "") == get_status("GET", keys[OTHER_TENANT]) == "403"
+    assert get_status("DELETE", f"site/.crossflow/ledger/{TENANT}/scene.json") == "403"
+    assert get_status("DELETE", keys[TENANT]) == "204"
