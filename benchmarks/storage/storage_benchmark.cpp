@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "testbed/simulated_disk/simulated_disk.hpp"
+#include "testbed/simulator/omitted_content.hpp"
 #include "tests/storage/test_support.hpp"
 
 namespace crossflow {
@@ -139,8 +140,13 @@ void release_large_file(benchmark::State& state) {
     run_in_threads(state.range(0), kSegmentCount, [&](std::size_t index) {
       require_value(store->write_segment(file, index, {}, symbols, kStartTime));
     });
-    status = require_value(
-        store->commit_file(file, std::vector<Digest>(kSegmentCount), {.name = "name", .size = file.size}, kStartTime));
+    const auto commit_time = std::chrono::steady_clock::now();
+    do {
+      status = require_value(store->commit_file(file, std::vector<Digest>(kSegmentCount),
+                                                {.name = "name", .size = file.size}, kStartTime));
+    } while (status.is_reading_back);
+    state.counters["read_back_gb_per_s"] =
+        static_cast<double>(file.size) / 1e9 / to_seconds(std::chrono::steady_clock::now() - commit_time);
   }
   const auto released_file = require_value(store->open_release(status.record.value()));
   Bytes output(kSegmentBytes);
@@ -155,7 +161,8 @@ BENCHMARK(release_large_file)->ArgName("threads")->Arg(1)->Arg(4)->Apply(configu
 /// The cost of a file's progress records alone, up to the maximum number of segments.
 void stage_empty_segments(benchmark::State& state) {
   const TemporaryDirectory directory;
-  const auto store = require_value(open_delivery_store({directory.get_path()}, {}));
+  const auto store = require_value(
+      open_delivery_store({directory.get_path()}, {.content_handler = &select_content_handler(/*has_payload=*/false)}));
   const StagedFile file{{make_key(0)}, state.range(0) * kSegmentBytes, kSegmentBytes};
   for (auto _ : state) {
     for (std::uint32_t index = 0; index < file.get_segment_count(); ++index) {

@@ -87,7 +87,6 @@ struct SampleFile {
         layout{key, size, segment_bytes},
         release{.name = "pass 7/image.tif",
                 .size = size,
-                .sha256 = generate_digest(~seed),
                 .satellite = "sat-001",
                 .accept_time = kStartTime - 1500ms,
                 .release_time = kStartTime,
@@ -95,6 +94,7 @@ struct SampleFile {
                 .signature = {1, 2},
                 .certificate = {3}},
         content(generate_content(seed, size)) {
+    release.sha256 = compute_sha256(content);
     for (std::uint64_t offset = 0; offset < size; offset += segment_bytes) {
       segment_hashes.push_back(
           compute_sha256(ByteView(content).subspan(offset, std::min(segment_bytes, size - offset))));

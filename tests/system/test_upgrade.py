@@ -140,3 +140,29 @@ def test_state_of_a_released_version_opens_whole_and_its_transfers_finish(site, 
     site.run_releases("fetch", "--ca", site.fleet.directory / "keys/ca.crt", "--output", output_directory)
     for name, content in site.contents.items():
         assert [path.read_bytes() == content for path in output_directory.glob(f"{TENANT}/*/{name}")] == [True], name
+
+
+def test_files_that_a_released_version_committed_but_did_not_publish_finish(released_binary, monkeypatch):
+    with create_fleet() as fleet:
+        site = Site(fleet, minio=None)
+        fleet.start_nodes()
+        tenant_path = fleet.store_directory / TENANT
+        tenant_path.touch()  # Makes each publication fail.
+        for name in "intact", "damaged":
+            for size in 1000, 9_000_000:
+                site.send_file(f"{name}-{size}", size)
+        wait_until(lambda: len(list(fleet.store_directory.glob(".crossflow/ledger/*/*.json"))) == len(site.contents))
+        for node in fleet.nodes.values():
+            node.stop(signal.SIGKILL)
+        damaged_paths = list(fleet.store_directory.glob(".crossflow/staging/*/*/damaged-*"))
+        assert len(damaged_paths) == 2
+        for path in damaged_paths:
+            path.write_bytes(bytes(path.stat().st_size))
+        tenant_path.unlink()
+
+        monkeypatch.undo()
+        fleet.start_nodes()
+        wait_until(lambda: site.source.send_request("GET", "/v1/transfers").status == 200)
+        site.wait_for_receipts()
+        for name, content in site.contents.items():
+            assert (tenant_path / name / name).read_bytes() == content, name

@@ -87,7 +87,8 @@ void TransferNetwork::restart_ground(std::size_t index) {
   ground.store_file_system = store_disk.mount_file_system();
   DeliveryStoreSettings store_settings{
       .seed = random(), .lease_duration = settings.lease_duration, .read_back_bytes_per_call = 1 << 20};
-  if (!settings.sender.symbol_format.has_payload) store_settings.read_back_age.reset();
+  settings.receiver.content_handler = &select_content_handler(settings.sender.symbol_format.has_payload);
+  store_settings.content_handler = settings.receiver.content_handler;
   std::vector<std::unique_ptr<DeliveryStore>> stores;
   for (const std::string& directory : settings.store_directories)
     stores.push_back(open_directory_store(*ground.store_file_system, directory, store_settings).value());

@@ -11,6 +11,7 @@
 #include "testbed/scenario/generated_content.hpp"
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
+#include "testbed/simulator/omitted_content.hpp"
 #include "testbed/simulator/virtual_executor.hpp"
 #include "transfer/ground/receiver.hpp"
 #include "transfer/source/sender.hpp"

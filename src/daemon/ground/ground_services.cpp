@@ -38,9 +38,9 @@ Result<std::unique_ptr<RoleService>> open_station_service(const RoleEnvironment&
 Result<std::unique_ptr<RoleService>> open_ground_service(const RoleEnvironment& environment,
                                                          std::unique_ptr<ReceiverObserver> observer) {
   auto service = std::make_unique<GroundService>(environment.tasks);
-  ASSIGN_OR_RETURN(GroundStores stores, configure_stores(environment.configuration));
+  ASSIGN_OR_RETURN(const GroundStores stores, configure_stores(environment.configuration));
   service->observer = std::move(observer);
-  ASSIGN_OR_RETURN(auto node, GroundNode::open(environment.configuration.node, environment.node, std::move(stores),
+  ASSIGN_OR_RETURN(auto node, GroundNode::open(environment.configuration.node, environment.node, stores,
                                                service->observer.get(), TimePoint::clock::now()));
   service->supervisor = &node->get_store_supervisor();
   service->node = std::move(node);

@@ -15,19 +15,21 @@ constexpr std::size_t kMaxEarlyRequestCount = 64;
 }  // namespace
 
 Result<std::unique_ptr<GroundNode>> GroundNode::open(const NodeSettings& settings, const NodeEnvironment& environment,
-                                                     GroundStores stores, ReceiverObserver* observer, TimePoint now) {
-  return std::unique_ptr<GroundNode>(new GroundNode(settings, environment, std::move(stores), observer, now));
+                                                     const GroundStores& stores, ReceiverObserver* observer,
+                                                     TimePoint now) {
+  return std::unique_ptr<GroundNode>(new GroundNode(settings, environment, stores, observer, now));
 }
 
-GroundNode::GroundNode(const NodeSettings& settings, const NodeEnvironment& environment, GroundStores stores,
+GroundNode::GroundNode(const NodeSettings& settings, const NodeEnvironment& environment, const GroundStores& stores,
                        ReceiverObserver* observer, TimePoint now)
     : Node(settings, environment, now),
-      supervisor_(std::move(stores), environment.credentials.get_identity().id, get_fleet_agent().get_store_witness(),
+      supervisor_(stores, environment.credentials.get_identity().id, get_fleet_agent().get_store_witness(),
                   environment.executor, now),
       receiver_({.symbol_format = settings.symbol_format,
                  .scratch_directory = environment.state_directory + "/scratch",
                  .max_assembly_bytes = settings.max_assembly_bytes,
-                 .wall_clock = environment.wall_clock},
+                 .wall_clock = environment.wall_clock,
+                 .content_handler = stores.settings.content_handler},
                 supervisor_.get_store(), environment.file_system, environment.credentials, environment.executor,
                 observer, derive_seed(environment, SeedLabel::Receiver), now),
       announced_states_(settings.ports.size(), StoreState::Working),

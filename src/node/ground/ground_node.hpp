@@ -14,7 +14,8 @@ class GroundNode final : public Node {
  public:
   /// Touches no store. `observer`, which may be null, must outlive the node.
   static Result<std::unique_ptr<GroundNode>> open(const NodeSettings& settings, const NodeEnvironment& environment,
-                                                  GroundStores stores, ReceiverObserver* observer, TimePoint now);
+                                                  const GroundStores& stores, ReceiverObserver* observer,
+                                                  TimePoint now);
 
   [[nodiscard]] OptionalTime get_wake_time() const override;
   void set_wall_clock(WallClock wall_clock, TimePoint now) override;
@@ -33,7 +34,7 @@ class GroundNode final : public Node {
     std::vector<RoutedMessage> requests;
   };
 
-  GroundNode(const NodeSettings& settings, const NodeEnvironment& environment, GroundStores stores,
+  GroundNode(const NodeSettings& settings, const NodeEnvironment& environment, const GroundStores& stores,
              ReceiverObserver* observer, TimePoint now);
 
   void poll_role(TimePoint now) override;

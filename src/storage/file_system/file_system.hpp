@@ -30,17 +30,10 @@ class File {
   virtual Result<> sync_data() = 0;
   /// A hint that sync_data() follows, so that the writes of several files overlap.
   virtual void start_writeback() {}
+  /// The number of threads that a read of the whole file should use.
+  [[nodiscard]] virtual std::size_t get_max_reader_count() const { return 1; }
   /// Lets every user who can enter the file's directory read it.
   virtual Result<> allow_all_readers() { return {}; }
-
-  // Evidence of writes by other programs. The defaults are for a file without a modification time.
-  virtual Result<WallTime> get_modification_time() { return WallTime(); }
-  /// As write_vectored(), but has_untracked_write() is false afterwards in every process, also after a failure.
-  virtual Result<> write_tracked(std::uint64_t offset, std::span<const ByteView> buffers) {
-    return write_vectored(offset, buffers);
-  }
-  /// Returns whether the file may have been modified since the end of its last write_tracked(). False during one.
-  virtual Result<bool> has_untracked_write() { return false; }
 
   Result<> read_bytes(std::uint64_t offset, MutableByteView buffer) { return read_vectored(offset, {&buffer, 1}); }
   Result<> write_bytes(std::uint64_t offset, ByteView buffer) { return write_vectored(offset, {&buffer, 1}); }

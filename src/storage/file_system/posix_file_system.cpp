@@ -19,6 +19,8 @@
 namespace crossflow {
 namespace {
 
+/// Direct reads have no read-ahead, so only concurrent ones keep a device busy.
+constexpr std::size_t kMaxReaderCount = 8;
 constexpr std::size_t kBlockBytes = 4096;
 constexpr std::size_t kTransferBufferBytes = 2 << 20;
 /// Smaller transfers use the page cache, so that they do not wait for the device (journal/storage-io.md).
@@ -127,47 +129,15 @@ class PosixFile final : public File {
   // Without a WAIT flag this does not consume a writeback error, so sync_data() still reports it.
   void start_writeback() override { ::sync_file_range(descriptor_.get(), 0, 0, SYNC_FILE_RANGE_WRITE); }
 
-  Result<WallTime> get_modification_time() override {
-    ASSIGN_OR_RETURN(const auto status, read_status());
-    return WallTime(std::chrono::seconds(status.stx_mtime.tv_sec) + Duration(status.stx_mtime.tv_nsec));
-  }
-
-  // A tracked write holds a shared lock, and ends by rounding the modification time down to a whole second. Any other
-  // write leaves a fraction. A failure of either step can only make has_untracked_write() true, so it is ignored.
-  Result<> write_tracked(std::uint64_t offset, std::span<const ByteView> buffers) override {
-    run_lock_command(F_OFD_SETLK, F_RDLCK);
-    Result<> result = write_vectored(offset, buffers);
-    if (const auto status = read_status()) {
-      const timespec times[] = {{.tv_nsec = UTIME_OMIT}, {.tv_sec = status->stx_mtime.tv_sec}};
-      ::futimens(descriptor_.get(), times);
-    }
-    run_lock_command(F_OFD_SETLK, F_UNLCK);
-    return result;
-  }
-
-  Result<bool> has_untracked_write() override {
-    constexpr int kCheckCount = 3;  // A tracked write can end between the two system calls of one check.
-    for (int count = 0; count < kCheckCount; ++count) {
-      ASSIGN_OR_RETURN(const auto status, read_status());
-      if (status.stx_mtime.tv_nsec == 0 || run_lock_command(F_OFD_GETLK, F_WRLCK) == F_RDLCK) return false;
-    }
-    return true;
-  }
+  [[nodiscard]] std::size_t get_max_reader_count() const override { return kMaxReaderCount; }
 
  private:
   /// Bypasses the attribute cache of a network file system, which could show another host's write as unfinished.
   Result<struct statx> read_status() {
     struct statx status{};
-    if (::statx(descriptor_.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE | STATX_MTIME, &status) != 0)
+    if (::statx(descriptor_.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status) != 0)
       return make_system_error("stat", path_);
     return status;
-  }
-
-  /// Applies `command` to the whole file, without waiting. Returns l_type, which a failure leaves as `lock_type`.
-  int run_lock_command(int command, std::int16_t lock_type) {
-    struct flock lock{.l_type = lock_type, .l_whence = SEEK_SET};
-    ::fcntl(descriptor_.get(), command, &lock);
-    return lock.l_type;
   }
 
   bool should_bypass_cache(std::size_t size) {

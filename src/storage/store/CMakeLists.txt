@@ -1,4 +1,4 @@
-find_package(CURL 7.75 REQUIRED)
+find_package(CURL 7.84 REQUIRED)
 find_package(pugixml REQUIRED)
 crossflow_add_module(storage_store crossflow_storage_file_system crossflow_storage_naming CURL::libcurl pugixml::pugixml
-                     OpenSSL::Crypto)
+                     OpenSSL::Crypto PkgConfig::isal)

@@ -1,21 +1,16 @@
 // The release protocol, which is the same for every backend. docs/storage.md derives its order of writes.
 #include <tuple>
 
-#include "storage/file_system/buffer_cursor.hpp"
-#include "storage/file_system/file_hash.hpp"
-#include "storage/store/staging.hpp"
+#include "storage/store/file_locks.hpp"
+#include "storage/store/read_back.hpp"
+#include "storage/store/segment_records.hpp"
+#include "storage/store/upload_cache.hpp"
 
 namespace crossflow {
 namespace {
 
-Result<> validate_content(ContentPieces content, std::uint64_t expected_size) {
-  const std::uint64_t size = BufferCursor(content).get_remaining_bytes();
-  if (content.empty() || size == expected_size) return {};
-  return make_error(ErrorCode::InvalidArgument, "the content has {} bytes, expected {}", size, expected_size);
-}
-
 Result<> validate_layout(const StagedFile& file) {
-  if (file.size == 0 || file.segment_bytes == 0 || file.get_segment_count() > kMaxStoredSegmentCount) {
+  if (!file.has_valid_layout()) {
     return make_error(ErrorCode::InvalidArgument, "size {} and segment_bytes {} do not give 1 to {} segments",
                       file.size, file.segment_bytes, kMaxStoredSegmentCount);
   }
@@ -27,7 +22,12 @@ enum class CommitState : std::uint8_t { Incomplete, ReadingBack, Ready };
 class BackendStore final : public DeliveryStore {
  public:
   BackendStore(std::unique_ptr<StoreBackend> backend, const DeliveryStoreSettings& settings)
-      : settings_(settings), backend_(std::move(backend)), ledger_(*backend_), staging_(*backend_, ledger_, settings) {}
+      : content_handler_(*settings.content_handler),
+        backend_(std::move(backend)),
+        ledger_(*backend_),
+        staging_(*backend_, ledger_, settings),
+        batches_(*backend_, settings.seed),
+        read_back_(settings) {}
 
   std::vector<Result<LedgerRecord>> release_files(std::span<const WholeFile> files) override {
     std::vector<Result<LedgerRecord>> outcomes(files.size());
@@ -45,6 +45,12 @@ class BackendStore final : public DeliveryStore {
       }
     }
 
+    if (attempts.empty()) return outcomes;
+    const Result<std::string> batch_key = backend_->is_remote() ? batches_.record_batch(attempts) : std::string();
+    if (!batch_key) {
+      for (const WholeFile* file : new_files) outcomes[file - files.data()] = tl::make_unexpected(batch_key.error());
+      return outcomes;
+    }
     const BatchResults staged = backend_->stage_files(attempts, new_files);
     std::vector<LedgerRecord> proposals;
     for (std::size_t index = 0; index < attempts.size(); ++index) {
@@ -53,13 +59,15 @@ class BackendStore final : public DeliveryStore {
     }
     auto records = ledger_.commit_records(std::move(proposals));
 
+    bool has_remains = false;
     for (std::size_t index = 0, record_index = 0; index < attempts.size(); ++index) {
       Result<LedgerRecord>& outcome = outcomes[new_files[index] - files.data()];
       outcome = staged[index].and_then([&] { return std::move(records[record_index++]); });
-      const bool may_win =
-          outcome ? outcome->attempt_id == attempts[index].id : outcome.error().code == ErrorCode::Unavailable;
-      if (!may_win) std::ignore = staging_.retire_attempt(attempts[index]);
+      if (outcome && outcome->attempt_id == attempts[index].id) continue;
+      const bool may_win = !outcome && outcome.error().code == ErrorCode::Unavailable;
+      has_remains |= may_win || !staging_.retire_attempt(attempts[index]);
     }
+    if (backend_->is_remote() && !has_remains) batches_.release_record(*batch_key);
     return outcomes;
   }
 
@@ -70,23 +78,26 @@ class BackendStore final : public DeliveryStore {
       return make_error(ErrorCode::InvalidArgument, "segment index {} is not below {}", index,
                         file.get_segment_count());
     }
-    RETURN_IF_ERROR(validate_content(content, file.get_segment_size(index)));
-    return write_to_attempt(file, now, [&](const Election& election) -> Result<> {
-      const Result<> result = staging_.write_segment(election, index, hash, content);
-      if (result) return {};
-      if (result.error().code == ErrorCode::Conflict) return staging_.abandon_election(election);
-      if (result.error().code != ErrorCode::NotFound) return result;
-      // The upload has ended: another node has completed it, or its content is lost.
-      ASSIGN_OR_RETURN(const AttemptProgress progress, staging_.refresh_progress(election, now));
-      return progress.segments.contains(index) ? Result<>() : staging_.abandon_election(election);
+    RETURN_IF_ERROR(content_handler_.validate_size(content, file.get_segment_size(index)));
+    ASSIGN_OR_RETURN(WriteTarget target, find_write_target(file));
+    if (target.record) return DeliveryStatus{.record = std::move(target.record)};
+    const Election& election = target.election;
+    const Result<> result = uploads_.start_write(election, index, hash).and_then([&] {
+      return backend_->write_segment(election.upload, file, index, hash, content);
     });
+    if (!result) RETURN_IF_ERROR(handle_write_failure(election, index, result.error(), now));
+    ASSIGN_OR_RETURN(DeliveryStatus status, get_status_after_write(election, index, now));
+    // The write may have recreated progress records after a concurrent release or cancel removed them.
+    if (status.record) std::ignore = staging_.retire_attempt(election.upload.attempt);
+    return status;
   }
 
-  Result<DeliveryStatus> write_manifest(const StagedFile& file, ByteView manifest, WallTime now) override {
+  Result<DeliveryStatus> write_manifest(const StagedFile& file, ByteView manifest, WallTime /*now*/) override {
     RETURN_IF_ERROR(validate_layout(file));
-    return write_to_attempt(file, now, [&](const Election& election) {
-      return staging_.write_manifest(election.upload.attempt, manifest);
-    });
+    ASSIGN_OR_RETURN(WriteTarget target, find_write_target(file, /*may_use_cache=*/false));
+    if (target.record) return DeliveryStatus{.record = std::move(target.record)};
+    RETURN_IF_ERROR(staging_.write_manifest(target.election.upload.attempt, manifest));
+    return DeliveryStatus{.has_manifest = true};
   }
 
   Result<Bytes> read_manifest(const DeliveryKey& key) override {
@@ -106,16 +117,7 @@ class BackendStore final : public DeliveryStore {
       return make_error(ErrorCode::InvalidArgument, "the manifest has {} segments and {} bytes, expected {} and {}",
                         segment_hashes.size(), release.size, file.get_segment_count(), file.size);
     }
-    ASSIGN_OR_RETURN(const auto election, staging_.find_election(file.key));
-    if (!election) return get_status(file.key, now);
-    ASSIGN_OR_RETURN(const CommitState state, prepare_commit(*election, file, segment_hashes, release, now));
-    if (state != CommitState::Ready) {
-      ASSIGN_OR_RETURN(DeliveryStatus status, get_status(file.key, now));
-      status.is_reading_back = state == CommitState::ReadingBack && !status.record;
-      return status;
-    }
-    ASSIGN_OR_RETURN(auto record, commit_record(ledger_.make_proposal(file.key, release, election->upload.attempt)));
-    return DeliveryStatus{.record = std::move(record)};
+    return file_locks_.run_exclusively(file.key, [&] { return advance_commit(file, segment_hashes, release, now); });
   }
 
   Result<DeliveryStatus> get_status(const DeliveryKey& key, WallTime now) override {
@@ -123,10 +125,15 @@ class BackendStore final : public DeliveryStore {
     ASSIGN_OR_RETURN(const auto election, staging_.find_election(key));
     const Result<AttemptProgress> progress = election ? staging_.refresh_progress(*election, now) : AttemptProgress{};
     DeliveryStatus status;
-    ASSIGN_OR_RETURN(status.record, find_final_record(key));
+    ASSIGN_OR_RETURN(const auto entry, ledger_.finalize_entry(key.file));
+    status.is_reading_back = entry && entry->publication.state == PublicationState::Pending;
+    if (entry && !status.is_reading_back) {
+      ASSIGN_OR_RETURN(status.record, accept_entry(key, *entry));
+    }
     if (status.record) return status;
     RETURN_IF_ERROR(progress);
-    for (const auto& [index, marker] : progress->segments) status.stored_segments.push_back(index);
+    if (!election || !uploads_.add_segments(*election, progress->segments)) uploads_.remove_election(key);
+    for (const auto& [index, segment] : progress->segments) status.stored_segments.push_back(index);
     status.has_manifest = progress->has_manifest;
     return status;
   }
@@ -137,7 +144,7 @@ class BackendStore final : public DeliveryStore {
     return commit_record({.key = key});
   }
 
-  Result<std::size_t> collect_staging(WallTime now) override { return staging_.collect_attempts(now); }
+  Result<std::size_t> collect_staging(WallTime now) override { return staging_.collect_attempts(batches_, now); }
   Result<> probe_write_access(std::size_t /*store_index*/, std::uint64_t byte_count) override {
     return staging_.probe_write_access(byte_count);
   }
@@ -150,8 +157,7 @@ class BackendStore final : public DeliveryStore {
 
   Result<bool> is_published(const LedgerRecord& record) override {
     if (!record.release) return false;
-    ASSIGN_OR_RETURN(const bool is_staged, backend_->has_entry(get_released_attempt(record).get_key(kStagingArea)));
-    return !is_staged;
+    return backend_->is_published(get_released_attempt(record));
   }
 
   Result<std::unique_ptr<File>> open_release(const LedgerRecord& record) override {
@@ -163,6 +169,12 @@ class BackendStore final : public DeliveryStore {
   }
 
  private:
+  /// The file's final record, or else the attempt to write to.
+  struct WriteTarget {
+    std::optional<LedgerRecord> record;
+    Election election;
+  };
+
   /// Derived from validated names, unlike record.path.
   [[nodiscard]] std::string get_release_path(const LedgerRecord& record) const {
     CROSSFLOW_CHECK(record.release);
@@ -171,108 +183,129 @@ class BackendStore final : public DeliveryStore {
 
   Result<std::optional<LedgerRecord>> check_whole_file(const WholeFile& file) {
     RETURN_IF_ERROR(validate_file_name(file.release.name));
-    RETURN_IF_ERROR(validate_content(file.content, file.release.size));
+    RETURN_IF_ERROR(validate_file_key(file.key.file));
+    RETURN_IF_ERROR(content_handler_.validate_size(file.content, file.release.size));
+    // A repeated file ID is rare and the commit detects it, so it does not justify a request for every file.
+    if (backend_->is_remote()) return std::nullopt;
     return find_final_record(file.key);
   }
 
-  // A receipt does not depend on the cleanup in these two functions: collect_staging() repeats it and reports errors.
   Result<std::optional<LedgerRecord>> find_final_record(const DeliveryKey& key) {
-    ASSIGN_OR_RETURN(auto record, ledger_.read_record(key.file));
-    if (!record) return std::nullopt;
-    RETURN_IF_ERROR(ledger_.finalize_record(*record));
-    std::ignore = staging_.remove_remains(key, *record);
+    ASSIGN_OR_RETURN(const auto entry, ledger_.finalize_entry(key.file));
+    if (!entry) return std::nullopt;
+    return accept_entry(key, *entry);
+  }
+
+  Result<std::optional<LedgerRecord>> accept_entry(const DeliveryKey& key, const LedgerEntry& entry) {
+    ASSIGN_OR_RETURN(auto record, entry.get_final_record(key));
+    if (record) remove_remains(key, *record);
     return record;
   }
 
   Result<LedgerRecord> commit_record(const LedgerRecord& proposal) {
     ASSIGN_OR_RETURN(LedgerRecord record, std::move(ledger_.commit_records({proposal})[0]));
-    std::ignore = staging_.remove_remains(proposal.key, record);
+    remove_remains(proposal.key, record);
     return record;
   }
 
-  Result<DeliveryStatus> write_to_attempt(const StagedFile& file, WallTime now, const auto& write) {
-    ASSIGN_OR_RETURN(auto record, find_final_record(file.key));
-    if (record) return DeliveryStatus{.record = std::move(record)};
-    ASSIGN_OR_RETURN(const Election election, staging_.elect_attempt(file, now));
-    RETURN_IF_ERROR(write(election));
-    // Listing the progress after every write would take quadratic time. Sources send the last segment last.
-    DeliveryStatus status;
-    ASSIGN_OR_RETURN(const bool has_last_claim,
-                     staging_.has_claim(election.upload.attempt, file.get_segment_count() - 1));
-    if (has_last_claim) {
-      ASSIGN_OR_RETURN(status, get_status(file.key, now));
-    } else {
-      ASSIGN_OR_RETURN(status.record, find_final_record(file.key));
-    }
-    // The write may have recreated progress records after a concurrent release or cancel removed them.
-    if (status.record) std::ignore = staging_.retire_attempt(election.upload.attempt);
-    return status;
+  /// A receipt does not depend on this cleanup: collect_staging() repeats it and reports errors.
+  void remove_remains(const DeliveryKey& key, const LedgerRecord& record) {
+    uploads_.remove_election(key);
+    std::ignore = staging_.remove_remains(key, record);
   }
 
-  /// Returns Ready if the attempt is complete, safe from collection and ready for publication.
+  Result<WriteTarget> find_write_target(const StagedFile& file, bool may_use_cache = true) {
+    return file_locks_.run_exclusively(file.key, [&]() -> Result<WriteTarget> {
+      if (auto election = may_use_cache ? uploads_.use_election(file) : std::nullopt)
+        return WriteTarget{.election = std::move(*election)};
+      WriteTarget target;
+      ASSIGN_OR_RETURN(target.record, find_final_record(file.key));
+      if (target.record) return target;
+      ASSIGN_OR_RETURN(target.election, staging_.elect_attempt(file));
+      if (backend_->is_remote()) uploads_.add_election(target.election);
+      return target;
+    });
+  }
+
+  /// Returns `error` if the caller should repeat the write.
+  Result<> handle_write_failure(const Election& election, std::uint32_t index, const Error& error, WallTime now) {
+    uploads_.remove_election(election.file.key);
+    if (error.code == ErrorCode::Conflict) return staging_.abandon_election(election);
+    if (error.code != ErrorCode::NotFound) return tl::make_unexpected(error);
+    // The upload has ended: another node has completed it, or its content is lost.
+    ASSIGN_OR_RETURN(const AttemptProgress progress, staging_.refresh_progress(election, now));
+    return progress.segments.contains(index) ? Result<>() : staging_.abandon_election(election);
+  }
+
+  /// Lists the progress only if the file may be complete, because a list after every write would take quadratic time.
+  Result<DeliveryStatus> get_status_after_write(const Election& election, std::uint32_t index, WallTime now) {
+    const StagedFile& file = election.file;
+    if (backend_->is_remote()) {
+      auto known_segments = uploads_.finish_write(election, index);
+      if (!known_segments) return get_status(file.key, now);
+      return DeliveryStatus{.stored_segments = std::move(*known_segments)};
+    }
+    ASSIGN_OR_RETURN(const bool has_last_claim,
+                     has_segment_claim(*backend_, election.upload.attempt, file.get_segment_count() - 1));
+    if (has_last_claim) return get_status(file.key, now);
+    ASSIGN_OR_RETURN(auto record, find_final_record(file.key));
+    return DeliveryStatus{.record = std::move(record)};
+  }
+
+  Result<DeliveryStatus> advance_commit(const StagedFile& file, std::span<const Digest> segment_hashes,
+                                        const ReleaseInfo& release, WallTime now) {
+    ASSIGN_OR_RETURN(const auto election, staging_.find_election(file.key));
+    if (!election) return get_status(file.key, now);
+    ASSIGN_OR_RETURN(const CommitState state, prepare_commit(*election, file, segment_hashes, release, now));
+    if (state != CommitState::Ready) {
+      ASSIGN_OR_RETURN(DeliveryStatus status, get_status(file.key, now));
+      status.is_reading_back |= state == CommitState::ReadingBack && !status.record;
+      return status;
+    }
+    ASSIGN_OR_RETURN(auto record, commit_record(ledger_.make_proposal(file.key, release, election->upload.attempt)));
+    return DeliveryStatus{.record = std::move(record)};
+  }
+
+  /// Returns Ready if the attempt is complete, verified, safe from collection and ready for publication.
   Result<CommitState> prepare_commit(const Election& election, const StagedFile& file,
                                      std::span<const Digest> segment_hashes, const ReleaseInfo& release, WallTime now) {
     const auto abandon = [&] {
+      uploads_.remove_election(file.key);
       return staging_.abandon_election(election).map([] { return CommitState::Incomplete; });
     };
-    if (election.size != file.size || election.segment_bytes != file.segment_bytes) return abandon();
+    if (election.file != file) return abandon();
     ASSIGN_OR_RETURN(const AttemptProgress progress, staging_.refresh_progress(election, now));
-    for (const auto& [index, hash_hex] : progress.segments) {
-      if (index >= segment_hashes.size() || hash_hex != to_hex(segment_hashes[index])) return abandon();
+    std::vector<ContentRange> ranges;
+    for (const auto& [index, segment] : progress.segments) {
+      if (index >= segment_hashes.size() || (segment.hash && segment.hash != segment_hashes[index])) return abandon();
+      ranges.push_back(
+          {index * file.segment_bytes, file.get_segment_size(index), segment.checksum, segment_hashes[index]});
     }
-    if (progress.segments.size() < segment_hashes.size()) return CommitState::Incomplete;
-    ASSIGN_OR_RETURN(const bool may_commit,
-                     staging_.propose_decision(election.upload.attempt, AttemptDecision::Commit));
-    if (!may_commit) return CommitState::Incomplete;
+    if (ranges.size() < segment_hashes.size()) return CommitState::Incomplete;
+    const Attempt& attempt = election.upload.attempt;
+    ASSIGN_OR_RETURN(const bool may_commit, staging_.propose_decision(attempt, AttemptDecision::Commit));
+    if (!may_commit) return abandon();
     // A collector removes its decision after the content, so only this step shows that the content still exists.
-    const Result<> completion = backend_->complete_upload(election.upload, file, release.name);
-    if (!completion && completion.error().code == ErrorCode::NotFound) return abandon();
-    RETURN_IF_ERROR(completion);
-    Result<CommitState> state =
-        read_back_segments(election.upload.attempt, progress, file, segment_hashes, release.name, now);
-    if (!state && state.error().code == ErrorCode::NotFound) return abandon();
+    const Result<bool> is_verified =
+        backend_->complete_upload(election.upload, file, segment_hashes, release.name)
+            .and_then([&](const std::unique_ptr<File>& content) {
+              return content ? read_back_.verify_segments(attempt, *content, ranges, now) : true;
+            });
+    if (is_verified) return *is_verified ? CommitState::Ready : CommitState::ReadingBack;
+    if (is_verified.error().code == ErrorCode::NotFound) return abandon();
     // The caller still gets the error, because the operator must learn that the store damages data.
-    if (!state && state.error().code == ErrorCode::Corrupt) RETURN_IF_ERROR(abandon());
-    return state;
+    if (is_verified.error().code == ErrorCode::Corrupt) RETURN_IF_ERROR(abandon());
+    return tl::make_unexpected(is_verified.error());
   }
 
-  /// Hashes the next segments of an attempt that is older than read_back_age or had a foreign write. Fails with Corrupt
-  /// if one is damaged or unreadable.
-  Result<CommitState> read_back_segments(const Attempt& attempt, const AttemptProgress& progress,
-                                         const StagedFile& file, std::span<const Digest> segment_hashes,
-                                         const std::string& name, WallTime now) {
-    if (!settings_.read_back_age) return CommitState::Ready;
-    const WallTime min_time = now - *settings_.read_back_age;
-    ASSIGN_OR_RETURN(const bool needs_read_back, staging_.needs_read_back(attempt, progress, name, min_time));
-    if (!needs_read_back) return CommitState::Ready;
-    ASSIGN_OR_RETURN(const auto content, backend_->open_completed_upload(attempt, name));
-    ASSIGN_OR_RETURN(const WallTime modification_time, content->get_modification_time());
-    const auto verified_count = Staging::count_segments_verified_since(progress, min_time, modification_time);
-    std::size_t index = verified_count.value_or(0);
-    for (std::uint64_t read_bytes = 0; index < segment_hashes.size(); ++index, read_bytes += file.segment_bytes) {
-      if (read_bytes >= settings_.read_back_bytes_per_call) {
-        RETURN_IF_ERROR(staging_.record_verified_count(attempt, index, modification_time, now));
-        if (verified_count) return CommitState::ReadingBack;
-        // A program that keeps writing prevents the release, so the operator must learn of it.
-        return make_error(ErrorCode::Conflict, "{} was modified during its read-back, which has restarted",
-                          attempt.get_key(kStagingArea));
-      }
-      const Result<Digest> hash =
-          compute_file_sha256(*content, index * file.segment_bytes, file.get_segment_size(index));
-      if (!hash && hash.error().code != ErrorCode::Io) return tl::make_unexpected(hash.error());
-      if (hash != segment_hashes[index]) {
-        return make_error(ErrorCode::Corrupt, "segment {} of {} is damaged, so its source must send the file again: {}",
-                          index, attempt.get_key(kStagingArea),
-                          hash ? "its SHA-256 has changed" : hash.error().message);
-      }
-    }
-    return CommitState::Ready;
-  }
-
-  const DeliveryStoreSettings settings_;
+  const ContentHandler& content_handler_;
   const std::unique_ptr<StoreBackend> backend_;
   Ledger ledger_;
   Staging staging_;
+  BatchJournal batches_;
+  ReadBack read_back_;
+  UploadCache uploads_;  ///< Empty unless the backend is remote.
+  FileLocks file_locks_;
 };
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "storage/file_system/file_system.hpp"
+#include "storage/store/content_handler.hpp"
 #include "storage/store/ledger_record.hpp"
 
 namespace crossflow {
@@ -20,15 +21,15 @@ struct StagedFile {
   std::uint64_t size = 0;           ///< Positive.
   std::uint64_t segment_bytes = 0;  ///< File bytes in every segment but the last. A multiple of 4,096 is cheapest.
 
+  [[nodiscard]] bool has_valid_layout() const {
+    return size > 0 && segment_bytes > 0 && get_segment_count() <= kMaxStoredSegmentCount;
+  }
   [[nodiscard]] std::uint64_t get_segment_count() const { return (size - 1) / segment_bytes + 1; }
   [[nodiscard]] std::uint64_t get_segment_size(std::uint32_t index) const {
     return std::min(segment_bytes, size - index * segment_bytes);
   }
+  bool operator==(const StagedFile&) const = default;
 };
-
-/// The bytes of a file or a segment in order, in pieces of any size. With no pieces, the directory store records zeros
-/// without storing them, for `simulate --no-payload`.
-using ContentPieces = std::span<const ByteView>;
 
 /// A verified file that is completely in memory.
 struct WholeFile {
@@ -44,7 +45,7 @@ struct DeliveryStatus {
   /// Progress while there is no record. It is revocable: a later status may list less.
   std::vector<std::uint32_t> stored_segments;  ///< Ascending.
   bool has_manifest = false;
-  bool is_reading_back = false;  ///< commit_file() has advanced a read-back, and its next call continues it.
+  bool is_reading_back = false;  ///< The call has advanced a read-back, and the same call continues it.
 };
 
 /// Blocking and thread-safe. Every call is idempotent, and any process may crash or pause at any point of any call.
@@ -52,7 +53,7 @@ struct DeliveryStatus {
 /// leases, so a wrong clock can cost progress but never a file.
 ///
 /// Each call that finds a ledger record completes its publication, syncs both, and removes the staging of the caller's
-/// key.
+/// key. If the committed content was lost before its publication, the file has no record until it is stored again.
 class DeliveryStore {
  public:
   virtual ~DeliveryStore() = default;
@@ -62,8 +63,9 @@ class DeliveryStore {
   virtual std::vector<Result<LedgerRecord>> release_files(std::span<const WholeFile> files) = 0;
 
   /// Durably stores a segment that the caller has verified against `hash`. The status may omit progress while the file
-  /// is incomplete, but of several nodes that store the last segments concurrently, at least one sees them all. Two
-  /// different hashes for one index discard the file's progress.
+  /// is incomplete, but of several nodes that store the last segments concurrently, one sees them all (in a directory
+  /// always, on S3 usually). Two different hashes for one index discard the file's progress, at the latest at the
+  /// commit.
   virtual Result<DeliveryStatus> write_segment(const StagedFile& file, std::uint32_t index, const Digest& hash,
                                                ContentPieces content, WallTime now) = 0;
   /// Stores the opaque manifest, which the caller has verified against file.key, so that any node can commit.
@@ -109,10 +111,9 @@ struct DeliveryStoreSettings {
   std::uint64_t seed = 0;
   /// Staging is collected after this long without a status query.
   Duration lease_duration = std::chrono::hours(7 * 24);
-  /// An attempt that is older than this is read back before its commit. nullopt is for content without payload.
-  std::optional<Duration> read_back_age = std::chrono::hours(12);
-  /// Bounds the duration of commit_file(): it stops reading back once it has read this much.
-  std::uint64_t read_back_bytes_per_call = 256 << 20;
+  /// Bounds the duration of a call: it stops reading back once it has read this much.
+  std::uint64_t read_back_bytes_per_call = 1 << 30;
+  const ContentHandler* content_handler = &get_default_content_handler();
   /// For tenants: opening creates and probes nothing, and fails if the store does not exist.
   bool is_read_only = false;
 };

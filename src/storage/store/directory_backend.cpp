@@ -1,30 +1,16 @@
 // The delivery store's primitives on a file system. An attempt's staging entry is the directory that becomes
 // TENANT/FILE_ID, so one rename publishes it.
-#include <map>
 #include <set>
 #include <tuple>
 
-#include "storage/store/publication_verifier.hpp"
-#include "storage/store/store_backend.hpp"
+#include "storage/store/directory_publisher.hpp"
+#include "storage/store/segment_records.hpp"
 
 namespace crossflow {
 namespace {
 
 /// Bounds the open descriptors of a batch.
 constexpr std::size_t kMaxOpenFileCount = 64;
-
-/// Runs an operation once for each distinct directory of one step of a batch.
-class DirectoryMemo {
- public:
-  Result<> run_once(const std::string& directory, const auto& operation) {
-    auto [entry, is_new] = results_.try_emplace(directory);
-    if (is_new) entry->second = operation(directory);
-    return entry->second;
-  }
-
- private:
-  std::map<std::string, Result<>> results_;
-};
 
 /// Calls `write_file(index)` for each item and syncs the file that it returns, if any. Writeback starts for many files
 /// before the first sync, so that the device sees one burst instead of one round trip per file.
@@ -50,7 +36,8 @@ class DirectoryBackend final : public StoreBackend {
       : file_system_(file_system),
         root_(std::move(root)),
         temporary_names_(settings.seed),
-        verifier_(settings.read_back_bytes_per_call) {}
+        content_handler_(*settings.content_handler),
+        publisher_(*this, file_system, root_, settings) {}
 
   BatchResults create_records(std::span<const StoreRecord> records) override {
     std::vector<std::string> temporary_paths(records.size());
@@ -79,6 +66,7 @@ class DirectoryBackend final : public StoreBackend {
     results.apply_step([&](std::size_t index) {
       return records[index].text.empty() ? Result<>() : sync_parent(synced, get_path(records[index].key));
     });
+    forget_missing_directories(results.get_first_failure());
     return results;
   }
 
@@ -117,17 +105,19 @@ class DirectoryBackend final : public StoreBackend {
     return remove_tree(file_system_, get_path(directory));
   }
 
+  [[nodiscard]] bool is_remote() const override { return false; }
+
   BatchResults stage_files(std::span<const Attempt> attempts, std::span<const WholeFile* const> files) override {
     BatchResults results = write_and_sync_files(files.size(), [&](std::size_t index) -> Result<std::unique_ptr<File>> {
       const WholeFile& input = *files[index];
       ASSIGN_OR_RETURN(auto file, create_staged_file(attempts[index], input.release.name));
-      RETURN_IF_ERROR(input.content.empty() ? file->set_size(input.release.size)
-                                            : file->write_vectored(0, input.content));
+      RETURN_IF_ERROR(content_handler_.write_file(*file, input.content, input.release.size));
       return file;
     });
     DirectoryMemo synced;
     results.apply_step(
         [&](std::size_t index) { return sync_staged_path(synced, attempts[index], files[index]->release.name); });
+    results.apply_step([&](std::size_t index) { return read_back_file(attempts[index], *files[index]); });
     return results;
   }
 
@@ -135,65 +125,53 @@ class DirectoryBackend final : public StoreBackend {
   Result<std::string> start_upload(const Attempt& attempt, std::uint64_t size) override {
     ASSIGN_OR_RETURN(const auto file, create_staged_file(attempt, attempt.id));
     RETURN_IF_ERROR(file->set_size(size));
-    RETURN_IF_ERROR(file->write_tracked(0, {}));  // Otherwise the creation would count as a foreign write.
     RETURN_IF_ERROR(file->sync_data());
     DirectoryMemo synced;
     RETURN_IF_ERROR(sync_staged_path(synced, attempt, attempt.id));
     return attempt.id;
   }
 
-  Result<> write_segment(const Upload& upload, const StagedFile& file, std::uint32_t index,
+  Result<> write_segment(const Upload& upload, const StagedFile& file, std::uint32_t index, const Digest& hash,
                          ContentPieces content) override {
+    RETURN_IF_ERROR(claim_segment(*this, upload.attempt, index, hash));
     ASSIGN_OR_RETURN(const auto output, file_system_.open_file(get_upload_path(upload), OpenMode::Write));
-    // A write would extend a truncated file, and leave zeros where segments were.
-    RETURN_IF_ERROR(check_staged_size(*output, upload.attempt, file.size, ErrorCode::NotFound));
-    RETURN_IF_ERROR(output->write_tracked(index * file.segment_bytes, content));
-    return output->sync_data();
+    // The read-back would find a truncation too, but only after the rest of the file had been sent.
+    RETURN_IF_ERROR(check_staged_size(*output, upload.attempt, file.size));
+    const ContentRange range{index * file.segment_bytes, file.get_segment_size(index),
+                             compute_content_checksum(content), hash};
+    RETURN_IF_ERROR(output->write_vectored(range.offset, content));
+    RETURN_IF_ERROR(output->sync_data());
+    return create_segment_marker(*this, upload.attempt, index, range);
   }
 
-  Result<> complete_upload(const Upload& upload, const StagedFile& file, const std::string& name) override {
+  Result<StoredSegments> list_segments(const Upload& /*upload*/, const StagedFile& /*file*/,
+                                       std::span<const std::string> progress_names) override {
+    return parse_segment_markers(progress_names);
+  }
+
+  Result<std::unique_ptr<File>> complete_upload(const Upload& upload, const StagedFile& file,
+                                                std::span<const Digest> /*segment_hashes*/,
+                                                const std::string& name) override {
     const std::string path = get_staging_path(upload.attempt) + "/" + name;
     RETURN_IF_ERROR(create_name_directories(upload.attempt, name));
     RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, file_system_.rename_path(get_upload_path(upload), path)));
-    ASSIGN_OR_RETURN(const auto content, open_completed_upload(upload.attempt, name));
-    RETURN_IF_ERROR(check_staged_size(*content, upload.attempt, file.size, ErrorCode::NotFound));
+    ASSIGN_OR_RETURN(auto content, file_system_.open_file(path, OpenMode::Read));
+    RETURN_IF_ERROR(check_staged_size(*content, upload.attempt, file.size));
     DirectoryMemo synced;
-    return sync_staged_path(synced, upload.attempt, name);
+    RETURN_IF_ERROR(sync_staged_path(synced, upload.attempt, name));
+    return content;
   }
 
-  Result<std::unique_ptr<File>> open_completed_upload(const Attempt& attempt, const std::string& name) override {
-    return file_system_.open_file(get_staging_path(attempt) + "/" + name, OpenMode::Read);
+  BatchResults publish_attempts(std::span<const CommittedAttempt> attempts) override {
+    return publisher_.publish_attempts(attempts);
   }
-
-  Result<bool> has_foreign_write(const Attempt& attempt, const std::string& name) override {
-    ASSIGN_OR_RETURN(const auto content, find_staged_file(attempt, name));
-    return content ? content->has_untracked_write() : false;
+  Result<Publication> finish_publication(const CommittedAttempt& attempt) override {
+    return publisher_.finish_publication(attempt);
   }
-
-  Result<> check_unpublished_content(const Attempt& attempt, const ReleaseInfo& release,
-                                     const std::string& record_key) override {
-    ASSIGN_OR_RETURN(const auto content, find_staged_file(attempt, release.name));
-    if (!content) return {};  // Already published.
-    RETURN_IF_ERROR(check_staged_size(*content, attempt, release.size, ErrorCode::Corrupt));
-    ASSIGN_OR_RETURN(const auto record, file_system_.open_file(get_path(record_key), OpenMode::Read));
-    ASSIGN_OR_RETURN(const WallTime commit_time, record->get_modification_time());
-    ASSIGN_OR_RETURN(const WallTime modification_time, content->get_modification_time());
-    if (modification_time <= commit_time) return {};
-    return verifier_.verify_content(attempt, release, *content, modification_time);
+  Result<> replace_attempt(const Attempt& lost_attempt, const std::optional<std::string>& attempt_id) override {
+    return publisher_.replace_attempt(lost_attempt, attempt_id);
   }
-
-  BatchResults publish_attempts(std::span<const Attempt> attempts) override {
-    BatchResults results(attempts.size());
-    DirectoryMemo created;
-    results.apply_step([&](std::size_t index) { return move_to_tenant(created, attempts[index]); });
-    DirectoryMemo synced;
-    results.apply_step([&](std::size_t index) -> Result<> {
-      // The tenant may have removed its directory since the publication.
-      RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, sync_parent(synced, get_published_path(attempts[index]))));
-      return sync_parent(synced, get_staging_path(attempts[index]));
-    });
-    return results;
-  }
+  Result<bool> is_published(const Attempt& attempt) override { return publisher_.is_published(attempt); }
 
   Result<> discard_attempt(const Attempt& attempt) override {
     return remove_tree(file_system_, get_staging_path(attempt));
@@ -227,15 +205,25 @@ class DirectoryBackend final : public StoreBackend {
   [[nodiscard]] std::string get_upload_path(const Upload& upload) const {
     return get_staging_path(upload.attempt) + "/" + upload.upload_id;
   }
-  [[nodiscard]] std::string get_published_path(const Attempt& attempt) const {
-    return fmt::format("{}/{}/{}", root_, attempt.file.tenant, attempt.file.file_id);
+
+  Result<> read_back_file(const Attempt& attempt, const WholeFile& file) {
+    const std::string path = get_staging_path(attempt) + "/" + file.release.name;
+    ASSIGN_OR_RETURN(const auto content, file_system_.open_file(path, OpenMode::Read));
+    ASSIGN_OR_RETURN(
+        const bool is_intact,
+        content_handler_.verify_range(*content, {0, file.release.size, compute_content_checksum(file.content)}));
+    if (is_intact) return {};
+    return make_error(ErrorCode::Corrupt, "{} does not hold the bytes that were just written", path);
   }
 
-  /// Returns null if the file is absent.
-  Result<std::unique_ptr<File>> find_staged_file(const Attempt& attempt, const std::string& name) {
-    auto content = open_completed_upload(attempt, name);
-    if (!content && content.error().code == ErrorCode::NotFound) return nullptr;
-    return content;
+  /// Lets the retry of a call that has failed with NotFound create the directories that an operator has removed. A
+  /// removed ledger is not created again, because its file IDs could then be released twice.
+  void forget_missing_directories(const Result<>& result) {
+    if (result || result.error().code != ErrorCode::NotFound) return;
+    std::ignore = file_system_.create_directory(get_path(kTemporaryArea));
+    const std::lock_guard lock(mutex_);
+    std::erase_if(permanent_directories_,
+                  [&](const std::string& path) { return !path.starts_with(get_path(kLedgerArea)); });
   }
 
   Result<> sync_parent(DirectoryMemo& synced, const std::string& path) {
@@ -265,8 +253,11 @@ class DirectoryBackend final : public StoreBackend {
   }
 
   Result<std::unique_ptr<File>> create_staged_file(const Attempt& attempt, const std::string& name) {
-    RETURN_IF_ERROR(create_parent_directories(attempt.get_key(kStagingArea)));
-    RETURN_IF_ERROR(file_system_.create_directory(get_staging_path(attempt)));
+    const Result<> result = create_parent_directories(attempt.get_key(kStagingArea)).and_then([&] {
+      return file_system_.create_directory(get_staging_path(attempt));
+    });
+    forget_missing_directories(result);
+    RETURN_IF_ERROR(result);
     RETURN_IF_ERROR(create_name_directories(attempt, name));
     return file_system_.open_file(get_staging_path(attempt) + "/" + name, OpenMode::CreateExclusive);
   }
@@ -290,27 +281,11 @@ class DirectoryBackend final : public StoreBackend {
     return {};
   }
 
-  Result<> move_to_tenant(DirectoryMemo& created, const Attempt& attempt) {
-    const std::string staging_path = get_staging_path(attempt);
-    const std::string published_path = get_published_path(attempt);
-    ASSIGN_OR_RETURN(bool is_staged, file_system_.has_path(staging_path));
-    if (!is_staged) return {};
-    RETURN_IF_ERROR(created.run_once(get_parent_path(published_path), [&](const std::string& directory) {
-      return ignore_error(ErrorCode::AlreadyExists, file_system_.create_private_directory(directory)).and_then([&] {
-        return file_system_.sync_directory(get_parent_path(directory));
-      });
-    }));
-    const Result<> result = file_system_.rename_path(staging_path, published_path);
-    if (result) return {};
-    // NotFound alone does not show that another node was faster: the tenant's directory may be what is missing.
-    ASSIGN_OR_RETURN(is_staged, file_system_.has_path(staging_path));
-    return is_staged ? result : Result<>();
-  }
-
   FileSystem& file_system_;
   const std::string root_;
   RandomNames temporary_names_;
-  PublicationVerifier verifier_;
+  const ContentHandler& content_handler_;
+  DirectoryPublisher publisher_;
   std::mutex mutex_;
   std::set<std::string> permanent_directories_;
 };

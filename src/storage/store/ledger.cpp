@@ -3,7 +3,6 @@
 namespace crossflow {
 namespace {
 
-constexpr std::string_view kLedgerArea = "ledger";
 constexpr std::string_view kRecordSuffix = ".json";
 
 std::string get_tenant_directory(const std::string& tenant) { return fmt::format("{}/{}", kLedgerArea, tenant); }
@@ -13,6 +12,15 @@ std::string get_record_key(const FileKey& key) {
 }
 
 }  // namespace
+
+Result<std::optional<LedgerRecord>> LedgerEntry::get_final_record(const DeliveryKey& key) const {
+  if (publication.state == PublicationState::Pending) {
+    return make_error(ErrorCode::Conflict, "{} is being read back before its publication",
+                      publication.attempt.get_key(kStagingArea));
+  }
+  if (publication.state == PublicationState::Lost && record.key == key) return std::nullopt;
+  return record;
+}
 
 Result<std::optional<LedgerRecord>> Ledger::read_record(const FileKey& key) {
   RETURN_IF_ERROR(validate_file_key(key));
@@ -27,21 +35,31 @@ Result<std::optional<LedgerRecord>> Ledger::read_record(const FileKey& key) {
   return std::move(*record);
 }
 
-Result<> Ledger::finalize_record(const LedgerRecord& record) {
-  // Its creator may have crashed before the sync. A publication that outlived the record could be repeated.
-  RETURN_IF_ERROR(backend_.sync_records(get_tenant_directory(record.key.file.tenant)));
-  if (!record.release) return {};
-  const Attempt attempt = get_released_attempt(record);
-  // A crash or an unusable tenant directory can delay the publication for days after the commit's checks.
-  RETURN_IF_ERROR(backend_.check_unpublished_content(attempt, *record.release, get_record_key(record.key.file)));
-  return backend_.publish_attempts({&attempt, 1})[0];
+Result<std::optional<LedgerEntry>> Ledger::finalize_entry(const FileKey& key) {
+  ASSIGN_OR_RETURN(auto record, read_record(key));
+  if (!record) return std::nullopt;
+  if (!record->release) {
+    RETURN_IF_ERROR(backend_.sync_records(get_tenant_directory(key.tenant)));  // Its creator may have crashed first.
+    return LedgerEntry{std::move(*record)};
+  }
+  ASSIGN_OR_RETURN(Publication publication,
+                   backend_.finish_publication({get_released_attempt(*record), &*record->release}));
+  if (publication.state == PublicationState::Cancelled) return LedgerEntry{{.key = record->key}};
+  return LedgerEntry{std::move(*record), std::move(publication)};
 }
 
-Result<LedgerRecord> Ledger::finalize_winner(const FileKey& key) {
-  ASSIGN_OR_RETURN(auto record, read_record(key));
-  if (!record) return make_error(ErrorCode::Unavailable, "{} exists, but is not readable yet", get_record_key(key));
-  RETURN_IF_ERROR(finalize_record(*record));
-  return std::move(*record);
+Result<LedgerRecord> Ledger::finalize_winner(const LedgerRecord& proposal) {
+  const FileKey& key = proposal.key.file;
+  for (const bool may_replace : {true, false}) {
+    ASSIGN_OR_RETURN(const auto entry, finalize_entry(key));
+    if (!entry) return make_error(ErrorCode::Unavailable, "{} exists, but is not readable yet", get_record_key(key));
+    ASSIGN_OR_RETURN(auto record, entry->get_final_record(proposal.key));
+    if (record) return std::move(*record);
+    if (!may_replace) break;
+    RETURN_IF_ERROR(backend_.replace_attempt(entry->publication.attempt,
+                                             proposal.release ? std::optional(proposal.attempt_id) : std::nullopt));
+  }
+  return make_error(ErrorCode::Corrupt, "the content of {} was lost before its publication", get_record_key(key));
 }
 
 std::vector<Result<LedgerRecord>> Ledger::commit_records(std::vector<LedgerRecord> proposals) {
@@ -51,17 +69,20 @@ std::vector<Result<LedgerRecord>> Ledger::commit_records(std::vector<LedgerRecor
   }
   const BatchResults created = backend_.create_records(records);
 
-  std::vector<Attempt> winners;
+  std::vector<CommittedAttempt> winners;
   for (std::size_t index = 0; index < proposals.size(); ++index) {
-    if (created[index] && proposals[index].release) winners.push_back(get_released_attempt(proposals[index]));
+    if (created[index] && proposals[index].release)
+      winners.push_back({get_released_attempt(proposals[index]), &*proposals[index].release});
   }
   const BatchResults published = backend_.publish_attempts(winners);
 
   std::size_t winner_index = 0;
   const auto get_outcome = [&](std::size_t index) -> Result<LedgerRecord> {
     RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, created[index]));
-    if (!created[index]) return finalize_winner(proposals[index].key.file);
-    if (proposals[index].release) RETURN_IF_ERROR(published[winner_index++]);
+    if (!created[index]) return finalize_winner(proposals[index]);
+    const Result<> publication = proposals[index].release ? published[winner_index++] : Result<>();
+    RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, publication));
+    if (!publication) return finalize_winner(proposals[index]);
     return std::move(proposals[index]);
   };
   std::vector<Result<LedgerRecord>> outcomes;

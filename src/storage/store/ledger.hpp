@@ -5,6 +5,15 @@
 
 namespace crossflow {
 
+struct LedgerEntry {
+  /// Returns the record for which a receipt for `key` may be signed, or nullopt if that file must be stored again.
+  /// Fails with Conflict while a read-back needs further calls.
+  [[nodiscard]] Result<std::optional<LedgerRecord>> get_final_record(const DeliveryKey& key) const;
+
+  LedgerRecord record;
+  Publication publication;  ///< Never Cancelled: `record` then is a cancellation.
+};
+
 /// Blocking and thread-safe.
 class Ledger {
  public:
@@ -12,8 +21,8 @@ class Ledger {
 
   /// The record is visible, but may not be durable or published.
   Result<std::optional<LedgerRecord>> read_record(const FileKey& key);
-  /// Syncs a visible record, then publishes its attempt. Afterwards a receipt may be signed.
-  Result<> finalize_record(const LedgerRecord& record);
+  /// Syncs the record of `key`, if there is one, and advances its publication.
+  Result<std::optional<LedgerEntry>> finalize_entry(const FileKey& key);
   /// Offers each proposal, whose attempt must be ready for publication, and returns the finalized record that won its
   /// file ID. After Unavailable a proposal may still win later.
   std::vector<Result<LedgerRecord>> commit_records(std::vector<LedgerRecord> proposals);
@@ -24,7 +33,7 @@ class Ledger {
   Result<std::vector<std::string>> list_file_ids(const std::string& tenant);
 
  private:
-  Result<LedgerRecord> finalize_winner(const FileKey& key);
+  Result<LedgerRecord> finalize_winner(const LedgerRecord& proposal);
 
   StoreBackend& backend_;
 };

@@ -6,50 +6,29 @@
 #include <pugixml.hpp>
 #include <sstream>
 
-#include "storage/file_system/buffer_cursor.hpp"
+#include "crypto/sha256.hpp"
+#include "storage/store/s3_object.hpp"
 
 namespace crossflow {
 namespace {
 
 constexpr std::string_view kObjectArea = "objects";
-constexpr std::size_t kMaxRangeBytes = 16 << 20;
 /// CompleteMultipartUpload can take minutes, during which the store sends only occasional white space.
 constexpr std::chrono::seconds kCompletionTimeout = 10min;
 
-class S3Object final : public File {
- public:
-  S3Object(S3Client& client, std::string key, std::uint64_t size)
-      : client_(client), key_(std::move(key)), size_(size) {}
+bool has_staging_entry(const Attempt& attempt) { return attempt.is_elected() || attempt.has_format_1(); }
 
-  Result<std::uint64_t> get_size() override { return size_; }
+/// Lists are requested with encoding-type=url, because XML cannot hold every character of a key.
+std::string get_listed_key(pugi::xml_node page, const char* text) {
+  return std::string_view(page.child_value("EncodingType")) == "url" ? decode_listed_key(text) : text;
+}
 
-  Result<> read_vectored(std::uint64_t offset, std::span<const MutableByteView> buffers) override {
-    for (BufferCursor cursor(buffers); cursor.get_remaining_bytes() > 0;) {
-      const std::size_t size = std::min(cursor.get_remaining_bytes(), kMaxRangeBytes);
-      const std::string range = fmt::format("Range: bytes={}-{}", offset, offset + size - 1);
-      ASSIGN_OR_RETURN(const auto response, client_.send_request({.method = "GET", .key = key_, .headers = {range}}));
-      if (response.body.size() != size) {
-        return make_error(ErrorCode::Corrupt, R"({} returned {} bytes for "{}")", key_, response.body.size(), range);
-      }
-      cursor.scatter_bytes(as_byte_view(response.body));
-      offset += size;
-    }
-    return {};
-  }
-
-  Result<> write_vectored(std::uint64_t /*offset*/, std::span<const ByteView> /*buffers*/) override {
-    return refuse_change();
-  }
-  Result<> set_size(std::uint64_t /*size*/) override { return refuse_change(); }
-  Result<> sync_data() override { return refuse_change(); }
-
- private:
-  Result<> refuse_change() { return make_error(ErrorCode::Io, "{} is open for reading only", key_); }
-
-  S3Client& client_;
-  const std::string key_;
-  const std::uint64_t size_;
-};
+/// Returns the checksum that S3 reports for an object whose parts have `hashes`.
+std::string compute_composite_checksum(std::span<const Digest> hashes) {
+  Sha256 composite;
+  for (const Digest& hash : hashes) composite.update(hash);
+  return fmt::format("{}-{}", encode_s3_checksum(composite.finish()), hashes.size());
+}
 
 class S3Backend final : public StoreBackend {
  public:
@@ -92,11 +71,13 @@ class S3Backend final : public StoreBackend {
       names.emplace_back(key.substr(0, key.find('/')));
     };
     RETURN_IF_ERROR(
-        visit_pages({.method = "GET", .query = {{"list-type", "2"}, {"prefix", prefix}, {"delimiter", "/"}}},
+        visit_pages({.method = "GET",
+                     .query = {{"list-type", "2"}, {"prefix", prefix}, {"delimiter", "/"}, {"encoding-type", "url"}}},
                     {{"continuation-token", "NextContinuationToken"}}, [&](pugi::xml_node page) {
-                      for (const auto item : page.children("Contents")) add_name(item.child_value("Key"));
+                      for (const auto item : page.children("Contents"))
+                        add_name(get_listed_key(page, item.child_value("Key")));
                       for (const auto item : page.children("CommonPrefixes")) {
-                        add_name(item.child_value("Prefix"));
+                        add_name(get_listed_key(page, item.child_value("Prefix")));
                       }
                     }));
     std::ranges::sort(names);
@@ -110,68 +91,120 @@ class S3Backend final : public StoreBackend {
 
   Result<> remove_directory(const std::string& directory) override {
     ASSIGN_OR_RETURN(const auto names, list_entries(directory));
-    const BatchResults results =
-        run_in_parallel(names.size(), [&](std::size_t index) { return remove_record(directory + "/" + names[index]); });
-    for (std::size_t index = 0; index < names.size(); ++index) RETURN_IF_ERROR(results[index]);
-    return {};
+    return run_in_parallel(names.size(),
+                           [&](std::size_t index) { return remove_record(directory + "/" + names[index]); })
+        .get_first_failure();
   }
 
+  [[nodiscard]] bool is_remote() const override { return true; }
+
   BatchResults stage_files(std::span<const Attempt> attempts, std::span<const WholeFile* const> files) override {
-    return run_in_parallel(files.size(), [&](std::size_t index) -> Result<> {
-      RETURN_IF_ERROR(require_payload(files[index]->content, files[index]->release.size));
-      RETURN_IF_ERROR(create_staging_entry(attempts[index]));
-      return send_command({.method = "PUT", .key = get_object_key(attempts[index]), .body = files[index]->content});
+    return run_in_parallel(files.size(), [&](std::size_t index) {
+      return send_command({.method = "PUT",
+                           .key = get_object_key(attempts[index]),
+                           .body = files[index]->content,
+                           .body_sha256 = files[index]->release.sha256});
     });
   }
 
   Result<std::string> start_upload(const Attempt& attempt, std::uint64_t /*size*/) override {
-    RETURN_IF_ERROR(create_staging_entry(attempt));
-    ASSIGN_OR_RETURN(const auto document,
-                     fetch_document({.method = "POST", .key = get_object_key(attempt), .query = {{"uploads", ""}}}));
+    RETURN_IF_ERROR(replace_record(attempt.get_key(kStagingArea), ""));
+    ASSIGN_OR_RETURN(const auto document, fetch_document({.method = "POST",
+                                                          .key = get_object_key(attempt),
+                                                          .query = {{"uploads", ""}},
+                                                          .headers = {"x-amz-checksum-algorithm: SHA256"}}));
     std::string upload_id = document.document_element().child_value("UploadId");
     if (upload_id.empty()) return make_error(ErrorCode::Corrupt, "{} returned no UploadId", get_location());
     return upload_id;
   }
 
-  Result<> write_segment(const Upload& upload, const StagedFile& file, std::uint32_t index,
+  Result<> write_segment(const Upload& upload, const StagedFile& /*file*/, std::uint32_t index, const Digest& hash,
                          ContentPieces content) override {
-    RETURN_IF_ERROR(require_payload(content, file.size));
     S3Request request = make_upload_request("PUT", upload);
     request.query["partNumber"] = std::to_string(index + 1);
     request.body = content;
+    request.body_sha256 = hash;
+    request.has_checksum_header = !upload.attempt.has_format_1();  // S3 refuses one that the upload has not declared.
     return send_command(request);
   }
 
-  Result<> complete_upload(const Upload& upload, const StagedFile& file, const std::string& name) override {
+  Result<StoredSegments> list_segments(const Upload& upload, const StagedFile& file,
+                                       std::span<const std::string> /*progress_names*/) override {
+    StoredSegments segments;
+    const Result<> result = visit_parts(upload, [&](pugi::xml_node part) {
+      segments[part.child("PartNumber").text().as_uint() - 1].hash =
+          parse_s3_checksum(part.child_value("ChecksumSHA256"));
+    });
+    if (result) return segments;
+    RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, result));
+    // The object exists if a node has completed the upload.
+    RETURN_IF_ERROR(send_command({.method = "HEAD", .key = get_object_key(upload.attempt)}));
+    for (std::uint32_t index = 0; index < file.get_segment_count(); ++index) segments[index] = {};
+    return segments;
+  }
+
+  Result<std::unique_ptr<File>> complete_upload(const Upload& upload, const StagedFile& file,
+                                                std::span<const Digest> segment_hashes,
+                                                const std::string& /*name*/) override {
     // NotFound is also the answer when another node, or a try whose reply was lost, has completed the upload.
-    RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, assemble_parts(upload, file)));
-    ASSIGN_OR_RETURN(const auto object, open_completed_upload(upload.attempt, name));
-    RETURN_IF_ERROR(check_staged_size(*object, upload.attempt, file.size, ErrorCode::NotFound));
-    return abort_uploads(upload.attempt);  // A retry of start_upload() can have left a second one.
+    RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, assemble_parts(upload, file, segment_hashes)));
+    const std::string key = get_object_key(upload.attempt);
+    ASSIGN_OR_RETURN(const auto response,
+                     client_.send_request({.method = "HEAD", .key = key, .headers = {"x-amz-checksum-mode: ENABLED"}}));
+    std::unique_ptr<File> object = open_s3_object(client_, key, response.content_length);
+    RETURN_IF_ERROR(check_staged_size(*object, upload.attempt, file.size));
+    RETURN_IF_ERROR(abort_uploads(upload.attempt));  // A retry of start_upload() can have left a second one.
+    if (response.sha256_header == compute_composite_checksum(segment_hashes)) return nullptr;
+    return object;
   }
 
-  Result<std::unique_ptr<File>> open_completed_upload(const Attempt& attempt, const std::string& name) override {
-    return open_release(get_release_path(attempt, name));
+  BatchResults publish_attempts(std::span<const CommittedAttempt> attempts) override {
+    BatchResults results(attempts.size());
+    results.apply_step([&](std::size_t index) { return remove_staging_entry(attempts[index]); });
+    return results;
   }
 
-  /// S3 cannot modify a range of a part or of an object.
-  Result<bool> has_foreign_write(const Attempt& /*attempt*/, const std::string& /*name*/) override { return false; }
-
-  /// The ledger record is the release, so a committed object is already visible.
-  Result<> check_unpublished_content(const Attempt& /*attempt*/, const ReleaseInfo& /*release*/,
-                                     const std::string& /*record_key*/) override {
-    return {};
+  /// The ledger record is the publication and its proof, and follows the verification at once.
+  Result<Publication> finish_publication(const CommittedAttempt& attempt) override {
+    // In a versioned bucket, each DELETE of an absent key would add a delete marker.
+    ASSIGN_OR_RETURN(const bool is_staged,
+                     has_staging_entry(attempt) ? has_entry(attempt.get_key(kStagingArea)) : false);
+    if (is_staged) RETURN_IF_ERROR(remove_staging_entry(attempt));
+    return Publication{PublicationState::Complete, {attempt.file, attempt.id}};
   }
 
-  BatchResults publish_attempts(std::span<const Attempt> attempts) override {
-    return run_in_parallel(attempts.size(),
-                           [&](std::size_t index) { return remove_record(attempts[index].get_key(kStagingArea)); });
+  Result<> replace_attempt(const Attempt& lost_attempt, const std::optional<std::string>& /*attempt_id*/) override {
+    return make_error(ErrorCode::InvalidArgument, "{} is published", lost_attempt.get_key(kObjectArea));
   }
+
+  Result<bool> is_published(const Attempt& /*attempt*/) override { return true; }
 
   Result<> discard_attempt(const Attempt& attempt) override {
-    RETURN_IF_ERROR(abort_uploads(attempt));
+    if (attempt.is_elected()) RETURN_IF_ERROR(abort_uploads(attempt));
     RETURN_IF_ERROR(remove_record(attempt.get_key(kObjectArea)));
-    return remove_record(attempt.get_key(kStagingArea));
+    return remove_staging_entry(attempt);
+  }
+
+  /// Fails with InvalidArgument unless the store has every kind of request that the release protocol needs.
+  Result<> probe_requests(const std::string& name) {
+    const std::string key = fmt::format("{}/{}", kTemporaryArea, name);
+    RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, create_record(key, "first")));
+    ASSIGN_OR_RETURN(const std::string winner, elect_record(key, "second"));
+    Result<> listing = list_entries(std::string(kTemporaryArea)).and_then([&](const auto& names) -> Result<> {
+      if (!std::ranges::binary_search(names, name)) return make_error(ErrorCode::NotFound, "its list omits {}", key);
+      return abort_uploads({{name, name}, name});
+    });
+    RETURN_IF_ERROR(remove_record(key));
+    if (winner != "first") {
+      return make_error(ErrorCode::InvalidArgument,
+                        R"({} ignores conditional create ("If-None-Match: *"), so a file could be released twice)",
+                        get_location());
+    }
+    if (ignore_error(ErrorCode::Unavailable, listing)) return listing;
+    return make_error(ErrorCode::InvalidArgument,
+                      "{} cannot list objects and multipart uploads; check the permissions, and that AWS_ENDPOINT_URL "
+                      "does not include the bucket: {}",
+                      get_location(), listing.error().message);
   }
 
   [[nodiscard]] std::string get_release_path(const Attempt& attempt, const std::string& /*name*/) const override {
@@ -181,7 +214,7 @@ class S3Backend final : public StoreBackend {
   Result<std::unique_ptr<File>> open_release(const std::string& release_path) override {
     const std::string key = client_.get_settings().prefix + release_path;
     ASSIGN_OR_RETURN(const auto response, client_.send_request({.method = "HEAD", .key = key}));
-    return std::make_unique<S3Object>(client_, key, response.content_length);
+    return open_s3_object(client_, key, response.content_length);
   }
 
   [[nodiscard]] std::string get_location() const override {
@@ -200,11 +233,6 @@ class S3Backend final : public StoreBackend {
   [[nodiscard]] S3Request make_upload_request(std::string method, const Upload& upload) const {
     return {
         .method = std::move(method), .key = get_object_key(upload.attempt), .query = {{"uploadId", upload.upload_id}}};
-  }
-
-  static Result<> require_payload(ContentPieces content, std::uint64_t size) {
-    if (!content.empty() || size == 0) return {};
-    return make_error(ErrorCode::InvalidArgument, "S3 cannot store a file without its bytes");
   }
 
   Result<> send_command(const S3Request& request) {
@@ -230,31 +258,43 @@ class S3Backend final : public StoreBackend {
       visit_page(page);
       if (!page.child("IsTruncated").text().as_bool()) return {};
       const auto previous_query = request.query;
-      for (const auto& [parameter, element] : markers) request.query[parameter] = page.child_value(element);
+      for (const auto& [parameter, element] : markers) {
+        const char* marker = page.child_value(element);
+        request.query[parameter] = parameter == "key-marker" ? get_listed_key(page, marker) : marker;
+      }
       if (request.query == previous_query) {
         return make_error(ErrorCode::Corrupt, "{} returned a truncated list without a new marker", get_location());
       }
     }
   }
 
-  Result<> create_staging_entry(const Attempt& attempt) {
-    return send_command({.method = "PUT", .key = get_full_key(attempt.get_key(kStagingArea))});
+  Result<> remove_staging_entry(const Attempt& attempt) {
+    return has_staging_entry(attempt) ? remove_record(attempt.get_key(kStagingArea)) : Result<>();
   }
 
-  /// The ETags come from the store, because an encrypted part gets a new one each time that any node uploads it.
-  Result<> assemble_parts(const Upload& upload, const StagedFile& file) {
+  Result<> visit_parts(const Upload& upload, const std::function<void(pugi::xml_node)>& visit_part) {
+    return visit_pages(make_upload_request("GET", upload), {{"part-number-marker", "NextPartNumberMarker"}},
+                       [&](pugi::xml_node page) {
+                         for (const pugi::xml_node part : page.children("Part")) visit_part(part);
+                       });
+  }
+
+  /// The ETags come from the store, because an encrypted part gets a new one each time that any node uploads it. The
+  /// checksums come from the manifest, so the store refuses any other part.
+  Result<> assemble_parts(const Upload& upload, const StagedFile& file, std::span<const Digest> segment_hashes) {
     pugi::xml_document document;
     pugi::xml_node parts = document.append_child("CompleteMultipartUpload");
     std::uint64_t size = 0;
-    RETURN_IF_ERROR(visit_pages(make_upload_request("GET", upload), {{"part-number-marker", "NextPartNumberMarker"}},
-                                [&](pugi::xml_node page) {
-                                  for (const pugi::xml_node listed_part : page.children("Part")) {
-                                    pugi::xml_node part = parts.append_child("Part");
-                                    part.append_copy(listed_part.child("PartNumber"));
-                                    part.append_copy(listed_part.child("ETag"));
-                                    size += listed_part.child("Size").text().as_ullong();
-                                  }
-                                }));
+    RETURN_IF_ERROR(visit_parts(upload, [&](pugi::xml_node listed_part) {
+      const std::uint32_t index = listed_part.child("PartNumber").text().as_uint() - 1;
+      if (index >= segment_hashes.size()) return;
+      pugi::xml_node part = parts.append_child("Part");
+      part.append_copy(listed_part.child("PartNumber"));
+      part.append_copy(listed_part.child("ETag"));
+      if (!upload.attempt.has_format_1())
+        part.append_child("ChecksumSHA256").text() = encode_s3_checksum(segment_hashes[index]).c_str();
+      size += listed_part.child("Size").text().as_ullong();
+    }));
     if (size != file.size) return make_error(ErrorCode::NotFound, "the parts have {} of {} bytes", size, file.size);
     std::ostringstream text;
     document.save(text, "", pugi::format_raw);
@@ -269,14 +309,14 @@ class S3Backend final : public StoreBackend {
   Result<> abort_uploads(const Attempt& attempt) {
     const std::string key = get_object_key(attempt);
     std::vector<Upload> uploads;
-    RETURN_IF_ERROR(visit_pages({.method = "GET", .query = {{"uploads", ""}, {"prefix", key}}},
-                                {{"key-marker", "NextKeyMarker"}, {"upload-id-marker", "NextUploadIdMarker"}},
-                                [&](pugi::xml_node page) {
-                                  for (const pugi::xml_node item : page.children("Upload")) {
-                                    if (item.child_value("Key") != key) continue;
-                                    uploads.push_back({attempt, item.child_value("UploadId")});
-                                  }
-                                }));
+    RETURN_IF_ERROR(visit_pages(
+        {.method = "GET", .query = {{"uploads", ""}, {"prefix", key}, {"encoding-type", "url"}}},
+        {{"key-marker", "NextKeyMarker"}, {"upload-id-marker", "NextUploadIdMarker"}}, [&](pugi::xml_node page) {
+          for (const pugi::xml_node item : page.children("Upload")) {
+            if (get_listed_key(page, item.child_value("Key")) != key) continue;
+            uploads.push_back({attempt, item.child_value("UploadId")});
+          }
+        }));
     for (const Upload& upload : uploads) {
       RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, send_command(make_upload_request("DELETE", upload))));
     }
@@ -286,22 +326,11 @@ class S3Backend final : public StoreBackend {
   S3Client client_;
 };
 
-Result<> probe_conditional_create(StoreBackend& backend, std::uint64_t seed) {
-  const std::string key = fmt::format("{}/{}", kTemporaryArea, RandomNames(seed).draw_name());
-  RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, backend.create_record(key, "first")));
-  ASSIGN_OR_RETURN(const std::string winner, backend.elect_record(key, "second"));
-  RETURN_IF_ERROR(backend.remove_record(key));
-  if (winner == "first") return {};
-  return make_error(ErrorCode::InvalidArgument,
-                    R"({} ignores conditional create ("If-None-Match: *"), so a file could be released twice)",
-                    backend.get_location());
-}
-
 }  // namespace
 
 Result<std::unique_ptr<StoreBackend>> open_s3_backend(S3Settings s3_settings, const DeliveryStoreSettings& settings) {
   auto backend = std::make_unique<S3Backend>(std::move(s3_settings));
-  if (!settings.is_read_only) RETURN_IF_ERROR(probe_conditional_create(*backend, settings.seed));
+  if (!settings.is_read_only) RETURN_IF_ERROR(backend->probe_requests(RandomNames(settings.seed).draw_name()));
   return backend;
 }
 

@@ -6,7 +6,7 @@
 
 namespace crossflow {
 
-/// Unless read-only, fails with InvalidArgument if the store ignores conditional create.
+/// Unless read-only, fails with InvalidArgument if the store ignores conditional create, or cannot list.
 Result<std::unique_ptr<StoreBackend>> open_s3_backend(S3Settings s3_settings, const DeliveryStoreSettings& settings);
 
 }  // namespace crossflow

@@ -3,6 +3,7 @@
 #include <curl/curl.h>
 #include <openssl/evp.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <pugixml.hpp>
 #include <thread>
@@ -14,6 +15,7 @@ namespace crossflow {
 namespace {
 
 constexpr int kMaxTryCount = 4;
+constexpr std::size_t kChecksumCharacterCount = 44;
 constexpr long kConnectTimeoutSeconds = 5;
 constexpr std::size_t kMaxResponseBytes = 64 << 20;
 constexpr std::string_view kUnreservedCharacters = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-._~";
@@ -39,13 +41,13 @@ std::string encode_key(std::string_view key) {
 }
 
 /// The store checks this hash, which protects the body between the ground node's memory and the store's.
-std::string hash_body(std::span<const ByteView> body) {
+Digest hash_body(std::span<const ByteView> body) {
   const std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
   Digest digest;
   CROSSFLOW_CHECK(EVP_DigestInit(context.get(), EVP_sha256()) == 1);
   for (const ByteView piece : body) CROSSFLOW_CHECK(EVP_DigestUpdate(context.get(), piece.data(), piece.size()) == 1);
   CROSSFLOW_CHECK(EVP_DigestFinal(context.get(), digest.data(), nullptr) == 1);
-  return to_hex(digest);
+  return digest;
 }
 
 std::size_t read_body(char* output, std::size_t size, std::size_t count, void* context) {
@@ -88,6 +90,27 @@ Result<S3Response> check_response(const S3Request& request, const std::string& b
 
 }  // namespace
 
+std::string encode_s3_checksum(const Digest& digest) {
+  std::array<std::uint8_t, kChecksumCharacterCount + 1> text{};
+  EVP_EncodeBlock(text.data(), digest.data(), sizeof(Digest));
+  return std::string(as_string_view(ByteView(text).first(kChecksumCharacterCount)));
+}
+
+std::optional<Digest> parse_s3_checksum(std::string_view text) {
+  std::array<std::uint8_t, sizeof(Digest) + 1> bytes{};  // The padding decodes to a zero.
+  if (text.size() != kChecksumCharacterCount ||
+      EVP_DecodeBlock(bytes.data(), as_byte_view(text).data(), kChecksumCharacterCount) != std::ssize(bytes))
+    return std::nullopt;
+  return *to_digest(ByteView(bytes).first(sizeof(Digest)));
+}
+
+std::string decode_listed_key(std::string key) {
+  std::ranges::replace(key, '+', ' ');
+  int size = 0;
+  const std::unique_ptr<char, void (*)(void*)> decoded(curl_easy_unescape(nullptr, key.c_str(), 0, &size), curl_free);
+  return {decoded.get(), static_cast<std::size_t>(size)};
+}
+
 Result<S3Settings> read_s3_settings(std::string_view url) {
   const std::string_view path = url.substr(kS3Scheme.size(), url.find_last_not_of('/') + 1 - kS3Scheme.size());
   S3Settings settings{.bucket = std::string(path.substr(0, path.find('/')))};
@@ -101,6 +124,11 @@ Result<S3Settings> read_s3_settings(std::string_view url) {
       endpoint && !endpoint->starts_with("https://") && !endpoint->starts_with("http://")) {
     return make_error(ErrorCode::InvalidArgument, R"(AWS_ENDPOINT_URL "{}" must start with https:// or http://)",
                       *endpoint);
+  }
+  if (const std::string endpoint = settings.endpoint_url.value_or("") + "/";
+      endpoint.find("/" + settings.bucket + "/", endpoint.find("://") + 3) != std::string::npos) {
+    return make_error(ErrorCode::InvalidArgument, R"(AWS_ENDPOINT_URL "{}" must not include the bucket "{}")",
+                      *settings.endpoint_url, settings.bucket);
   }
   settings.region = get_variable({"AWS_REGION", "AWS_DEFAULT_REGION"}).value_or(settings.region);
   settings.access_key_id = get_variable({"AWS_ACCESS_KEY_ID"}).value_or("");
@@ -118,7 +146,7 @@ Result<S3Response> S3Client::send_request(const S3Request& request) {
   if (const std::lock_guard lock(mutex_); std::chrono::steady_clock::now() < outage_end_time_) {
     return tl::make_unexpected(outage_error_);
   }
-  const std::string body_hash = hash_body(request.body);
+  const Digest body_hash = request.body_sha256 ? *request.body_sha256 : hash_body(request.body);
   Duration delay = settings_.retry_delay;
   for (int try_count = 1;; ++try_count, delay *= 2) {
     Result<S3Response> response = perform_request(request, body_hash);
@@ -160,11 +188,13 @@ S3Client::Connection S3Client::acquire_connection() {
   return connection;
 }
 
-Result<S3Response> S3Client::perform_request(const S3Request& request, const std::string& body_hash) {
+Result<S3Response> S3Client::perform_request(const S3Request& request, const Digest& body_hash) {
   const std::unique_ptr<curl_slist, void (*)(curl_slist*)> headers(
-      curl_slist_append(nullptr, ("x-amz-content-sha256: " + body_hash).c_str()), curl_slist_free_all);
+      curl_slist_append(nullptr, ("x-amz-content-sha256: " + to_hex(body_hash)).c_str()), curl_slist_free_all);
   const auto add_header = [&](const std::string& header) { curl_slist_append(headers.get(), header.c_str()); };
   for (const std::string& header : request.headers) add_header(header);
+  if (request.method == "PUT" && request.has_checksum_header)
+    add_header("x-amz-checksum-sha256: " + encode_s3_checksum(body_hash));
   if (settings_.session_token) add_header("x-amz-security-token: " + *settings_.session_token);
 
   Connection connection = acquire_connection();
@@ -203,6 +233,9 @@ Result<S3Response> S3Client::perform_request(const S3Request& request, const std
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &response.status);
   curl_easy_getinfo(handle, CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &content_length);
   response.content_length = std::max<curl_off_t>(content_length, 0);
+  if (curl_header* header = nullptr;
+      curl_easy_header(handle, "x-amz-checksum-sha256", 0, CURLH_HEADER, -1, &header) == CURLHE_OK)
+    response.sha256_header = header->value;
   curl_easy_reset(handle);
   const std::lock_guard lock(mutex_);
   idle_connections_.push_back(std::move(connection));

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -37,6 +38,9 @@ struct S3Request {
   std::map<std::string, std::string> query;
   std::vector<std::string> headers;
   std::span<const ByteView> body;
+  std::optional<Digest> body_sha256;  ///< Computed if nullopt. The store refuses a body that does not match.
+  /// Sends the SHA-256 of a PUT as a checksum that the store keeps, which a bucket with Object Lock requires.
+  bool has_checksum_header = true;
   /// The request fails once no data has moved for this long.
   std::chrono::seconds stall_timeout = 20s;
 };
@@ -45,7 +49,14 @@ struct S3Response {
   long status = 0;
   std::string body;
   std::uint64_t content_length = 0;
+  std::string sha256_header;  ///< The value of x-amz-checksum-sha256, if any.
 };
+
+/// S3 writes checksums in Base64.
+std::string encode_s3_checksum(const Digest& digest);
+std::optional<Digest> parse_s3_checksum(std::string_view text);
+/// Decodes a key of a list that has encoding-type=url.
+std::string decode_listed_key(std::string key);
 
 /// Blocking and thread-safe. Keeps connections open.
 class S3Client {
@@ -61,7 +72,7 @@ class S3Client {
  private:
   using Connection = std::unique_ptr<void, void (*)(void*)>;
 
-  Result<S3Response> perform_request(const S3Request& request, const std::string& body_hash);
+  Result<S3Response> perform_request(const S3Request& request, const Digest& body_hash);
   [[nodiscard]] std::string make_url(const S3Request& request) const;
   Connection acquire_connection();
 

@@ -11,11 +11,11 @@ Result<std::string> StoreBackend::elect_record(const std::string& key, const std
   return std::move(*elected_text);
 }
 
-Result<> check_staged_size(File& content, const Attempt& attempt, std::uint64_t expected_size,
-                           ErrorCode mismatch_code) {
+Result<> check_staged_size(File& content, const Attempt& attempt, std::uint64_t expected_size) {
   ASSIGN_OR_RETURN(const std::uint64_t size, content.get_size());
   if (size == expected_size) return {};
-  return make_error(mismatch_code, "{} has {} bytes, expected {}", attempt.get_key(kStagingArea), size, expected_size);
+  return make_error(ErrorCode::NotFound, "{} has {} bytes, expected {}", attempt.get_key(kStagingArea), size,
+                    expected_size);
 }
 
 }  // namespace crossflow

@@ -1,6 +1,7 @@
 // The primitives that the release protocol needs from a directory or a bucket.
 #pragma once
 
+#include <map>
 #include <mutex>
 
 #include "base/random.hpp"
@@ -11,9 +12,15 @@ namespace crossflow {
 
 /// One try at staging a file. Its random ID is never used again, so a late writer cannot touch a newer attempt.
 struct Attempt {
+  /// The first character of an ID. In format 1 they were 'p' and 'e'.
+  static constexpr char kWholeFilePrefix = 'w';
+  static constexpr char kElectedPrefix = 'u';
+
   FileKey file;
   std::string id;
 
+  [[nodiscard]] bool is_elected() const { return id.starts_with(kElectedPrefix) || id.starts_with('e'); }
+  [[nodiscard]] bool has_format_1() const { return id.starts_with('p') || id.starts_with('e'); }
   /// Returns `area`/TENANT/FILE_ID.ATTEMPT_ID.
   [[nodiscard]] std::string get_key(std::string_view area) const {
     return fmt::format("{}/{}/{}.{}", area, file.tenant, file.file_id, id);
@@ -21,10 +28,40 @@ struct Attempt {
 };
 
 /// A backend has an entry with the key attempt.get_key(kStagingArea) from before it stores any content of the attempt
-/// until the attempt is published or discarded.
+/// until the attempt is published or discarded. For the whole files of a remote store, a BatchJournal replaces it.
 inline constexpr std::string_view kStagingArea = "staging";
+inline constexpr std::string_view kLedgerArea = "ledger";
+inline constexpr std::string_view kProgressArea = "progress";
 /// Holds short-lived records of a backend. Removing one at any time can only make a call fail.
 inline constexpr std::string_view kTemporaryArea = "temporary";
+
+inline std::string get_progress_key(const Attempt& attempt, std::string_view name) {
+  return fmt::format("{}/{}", attempt.get_key(kProgressArea), name);
+}
+
+/// An attempt that the ledger names.
+struct CommittedAttempt : Attempt {
+  const ReleaseInfo* release = nullptr;
+};
+
+enum class PublicationState : std::uint8_t {
+  Pending,   ///< Its read-back needs further calls.
+  Complete,  ///< The tenant has, or has had, the verified file.
+  Lost,      ///< The content was damaged or removed before its publication, so the source must send it again.
+  Cancelled  ///< The source has cancelled the file instead.
+};
+
+struct Publication {
+  PublicationState state = PublicationState::Complete;
+  Attempt attempt;  ///< The ledger record's attempt, or its latest replacement.
+};
+
+struct StoredSegment {
+  std::optional<Digest> hash;  ///< nullopt if the store does not list it.
+  std::optional<std::uint64_t> checksum;
+  std::uint64_t size = 0;  ///< Set together with `checksum`.
+};
+using StoredSegments = std::map<std::uint32_t, StoredSegment>;  ///< By index.
 
 /// An attempt that receives segments.
 struct Upload {
@@ -73,26 +110,36 @@ class StoreBackend {
   virtual Result<> remove_record(const std::string& key) = 0;
   virtual Result<> remove_directory(const std::string& directory) = 0;
 
-  /// Durably stores files[i] under the new attempts[i], ready for publication.
+  /// True if each call is a request that costs a round trip and a fee.
+  [[nodiscard]] virtual bool is_remote() const = 0;
+
+  /// Durably stores and verifies files[i] under the new attempts[i], ready for publication.
   virtual BatchResults stage_files(std::span<const Attempt> attempts, std::span<const WholeFile* const> files) = 0;
   /// Creates the staging of a new attempt, and returns its upload ID.
   virtual Result<std::string> start_upload(const Attempt& attempt, std::uint64_t size) = 0;
-  /// Durably stores a segment. Creates no staging: fails with NotFound if the upload has ended or is lost.
-  virtual Result<> write_segment(const Upload& upload, const StagedFile& file, std::uint32_t index,
+  /// Durably stores a segment. Creates no staging: fails with NotFound if the upload has ended or is lost. May fail
+  /// with Conflict if `index` has another hash.
+  virtual Result<> write_segment(const Upload& upload, const StagedFile& file, std::uint32_t index, const Digest& hash,
                                  ContentPieces content) = 0;
-  /// Makes the attempt ready for publication. Idempotent. Fails with NotFound if its content is lost.
-  virtual Result<> complete_upload(const Upload& upload, const StagedFile& file, const std::string& name) = 0;
-  /// Opens the content after complete_upload(). May fail with NotFound once the attempt is published or discarded.
-  virtual Result<std::unique_ptr<File>> open_completed_upload(const Attempt& attempt, const std::string& name) = 0;
-  /// Returns whether anything but a finished write_segment() may have modified the content since the last one. `name`
-  /// is the upload ID until complete_upload().
-  virtual Result<bool> has_foreign_write(const Attempt& attempt, const std::string& name) = 0;
-  /// Fails with Corrupt if publish_attempts() would make content visible that has the wrong size, or that was changed
-  /// after the creation of the ledger record `record_key`. Fails with Conflict while that needs more calls.
-  virtual Result<> check_unpublished_content(const Attempt& attempt, const ReleaseInfo& release,
-                                             const std::string& record_key) = 0;
-  /// Durably consumes the staging of each attempt. Succeeds if it has already been consumed.
-  virtual BatchResults publish_attempts(std::span<const Attempt> attempts) = 0;
+  /// `progress_names` are the entries of the attempt's progress directory. May fail with NotFound if the upload is
+  /// lost.
+  virtual Result<StoredSegments> list_segments(const Upload& upload, const StagedFile& file,
+                                               std::span<const std::string> progress_names) = 0;
+  /// Makes the attempt ready for publication. Returns its content for a read-back, or null if the store's own checksum
+  /// matches `segment_hashes`. Idempotent. Fails with NotFound if the content is lost.
+  virtual Result<std::unique_ptr<File>> complete_upload(const Upload& upload, const StagedFile& file,
+                                                        std::span<const Digest> segment_hashes,
+                                                        const std::string& name) = 0;
+  /// Durably publishes attempts that this process has just verified and committed. NotFound calls for
+  /// finish_publication().
+  virtual BatchResults publish_attempts(std::span<const CommittedAttempt> attempts) = 0;
+  /// Syncs the ledger record that names `attempt`, and verifies and publishes content that is still staged. The call
+  /// that detects a loss fails with Corrupt, and later ones return the state Lost.
+  virtual Result<Publication> finish_publication(const CommittedAttempt& attempt) = 0;
+  /// Proposes the successor of a lost attempt: one that is ready for publication, or nullopt for a cancellation.
+  virtual Result<> replace_attempt(const Attempt& lost_attempt, const std::optional<std::string>& attempt_id) = 0;
+  /// Needs only read access. `attempt` is that of a ledger record.
+  virtual Result<bool> is_published(const Attempt& attempt) = 0;
   /// Removes the content of an attempt that the ledger can never name.
   virtual Result<> discard_attempt(const Attempt& attempt) = 0;
 
@@ -110,8 +157,8 @@ class StoreBackend {
   Result<std::string> elect_record(const std::string& key, const std::string& text);
 };
 
-/// Fails with `mismatch_code` unless `content` has `expected_size`.
-Result<> check_staged_size(File& content, const Attempt& attempt, std::uint64_t expected_size, ErrorCode mismatch_code);
+/// Fails with NotFound unless `content` has `expected_size`.
+Result<> check_staged_size(File& content, const Attempt& attempt, std::uint64_t expected_size);
 
 /// Which of the stores of one fleet a backend is.
 struct StorePosition {

@@ -4,6 +4,7 @@
 #include "node/ground/station_node.hpp"
 #include "node/satellite/satellite_node.hpp"
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
+#include "testbed/simulator/omitted_content.hpp"
 #include "testbed/simulator/omitted_payload.hpp"
 #include "testbed/simulator/virtual_executor.hpp"
 
@@ -110,10 +111,10 @@ Result<> SimulatedHost::start_process(TimePoint now) {
   } else {
     process.store_file_system = mount_disk(environment_.store_disk);
     DeliveryStoreSettings store_settings{.seed = random_()};
-    if (!settings.symbol_format.has_payload) store_settings.read_back_age.reset();
-    GroundStores stores{{make_directory_location(*process.store_file_system, kSimulatedStoreDirectory)},
-                        store_settings};
-    ASSIGN_OR_RETURN(process.node, GroundNode::open(settings, environment, std::move(stores), this, process_time));
+    store_settings.content_handler = &select_content_handler(settings.symbol_format.has_payload);
+    const GroundStores stores{{make_directory_location(*process.store_file_system, kSimulatedStoreDirectory)},
+                              store_settings};
+    ASSIGN_OR_RETURN(process.node, GroundNode::open(settings, environment, stores, this, process_time));
   }
   if (process.has_crashed()) return make_error(ErrorCode::Io, "the process crashed while it started");
   if (SatelliteNode* satellite = get_satellite()) client_.connect_node(*satellite, *process.executor);

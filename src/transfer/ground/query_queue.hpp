@@ -15,6 +15,7 @@ struct StoreQuery {
   std::uint32_t query_id = 0;
   DeliveryKey key;
   bool is_cancellation = false;
+  bool needs_report = true;  ///< False if `source` has not asked, and only waits for the receipt.
 };
 
 class QueryQueue {

@@ -85,7 +85,8 @@ class Receiver::Implementation final : public StoreListener {
         store_(store),
         observer_(observer),
         assemblies_(settings, scratch, executor, observer, counters_, now),
-        scheduler_(ReleaseProtocol(store, scratch, credentials), store, executor, *this, counters_, seed, now),
+        scheduler_(ReleaseProtocol(store, scratch, credentials, *settings.content_handler), store, executor, *this,
+                   counters_, seed, now),
         outbox_(credentials, counters_) {}
 
   void on_segment_finished(const StreamAssembly& assembly, const SegmentResult& result, TimePoint now) override {
@@ -125,7 +126,8 @@ class Receiver::Implementation final : public StoreListener {
     if (result && result->outcome) return finish_file(query.source, query.key, *result, now);
     if (!query.source) return;
     if (!result) return outbox_.add_store_notice(*query.source);
-    outbox_.add_file_report(*query.source, make_file_report(query.query_id, result->stored_segments));
+    if (query.needs_report)
+      outbox_.add_file_report(*query.source, make_file_report(query.query_id, result->stored_segments));
   }
 
  private:

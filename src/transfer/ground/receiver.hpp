@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/executor.hpp"
+#include "storage/store/content_handler.hpp"
 #include "transfer/format/receiver_counters.hpp"
 #include "transfer/format/transfer_types.hpp"
 #include "wire/ground_message.hpp"
@@ -27,6 +28,7 @@ struct ReceiverSettings {
   /// is_backlogged() is true while more bytes than this wait for the delivery store.
   std::uint64_t max_store_backlog_bytes = 256 << 20;
   WallClock wall_clock;
+  const ContentHandler* content_handler = &get_default_content_handler();
 };
 
 /// File bytes that have become known, before their hash check. A receiver reports each byte once for each epoch of its

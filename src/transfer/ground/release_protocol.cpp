@@ -1,8 +1,5 @@
 #include "transfer/ground/release_protocol.hpp"
 
-#include "base/prefetch.hpp"
-#include "crypto/sha256.hpp"
-
 namespace crossflow {
 namespace {
 
@@ -47,12 +44,6 @@ tl::unexpected<SegmentFailure> make_failure(SegmentFailure::Step step, Error err
   return tl::make_unexpected(SegmentFailure{step, std::move(error)});
 }
 
-/// Symbols are scattered and no longer in cache, so the hardware prefetcher would start late at each one.
-[[gnu::always_inline]] inline void prefetch_start(ByteView bytes) {
-  constexpr std::size_t kMaxPrefetchBytes = 512;
-  prefetch_bytes(bytes.data(), std::min(bytes.size(), kMaxPrefetchBytes));
-}
-
 Result<Bytes> read_scratch(FileSystem& scratch, const DecodedStream& stream) {
   Bytes bytes(stream.assembly->get_spilled_bytes());
   if (bytes.empty()) return bytes;
@@ -73,7 +64,7 @@ struct ReleaseProtocol::VerifiedSegment {
 std::vector<SegmentResult> ReleaseProtocol::store_segments(std::span<const DecodedStream> streams, WallTime now) const {
   std::vector<SegmentResult> results(streams.size());
   const auto set_store_result = [&](std::size_t index, Result<FileProgress> progress) {
-    results[index] = classify_result(streams[index].assembly->get_header()->key.file, std::move(progress));
+    results[index] = classify_result(streams[index].assembly->get_header()->key, std::move(progress), now);
   };
   std::map<std::size_t, VerifiedSegment> whole_segments;  // By index in `streams`.
   std::vector<WholeFile> whole_files;
@@ -121,17 +112,9 @@ auto ReleaseProtocol::verify_segment(const DecodedStream& stream) const
   if (!scratch) return make_failure(SegmentFailure::Step::ReadScratch, scratch.error());
 
   VerifiedSegment segment{.scratch = std::move(*scratch)};
-  if (assembly.has_payload()) {
-    segment.content = assembly.get_pieces(content_range, segment.scratch);
-    Sha256 hash;
-    for (std::size_t index = 0; index < segment.content.size(); ++index) {
-      if (index + 1 < segment.content.size()) prefetch_start(segment.content[index + 1]);
-      hash.update(segment.content[index]);
-    }
-    if (hash.finish() != header.segment_hash) {
-      return make_failure(SegmentFailure::Step::Verify,
-                          {ErrorCode::Corrupt, "the segment does not match segment_hash"});
-    }
+  segment.content = assembly.get_pieces(content_range, segment.scratch);
+  if (!content_handler_.has_sha256(segment.content, header.segment_hash)) {
+    return make_failure(SegmentFailure::Step::Verify, {ErrorCode::Corrupt, "the segment does not match segment_hash"});
   }
   if (header.segment_index == 0) {
     for (const ByteView piece : assembly.get_pieces({0, content_range.offset}, segment.scratch)) {
@@ -144,11 +127,17 @@ auto ReleaseProtocol::verify_segment(const DecodedStream& stream) const
   return segment;
 }
 
-SegmentResult ReleaseProtocol::classify_result(const FileKey& key, Result<FileProgress> progress) const {
+SegmentResult ReleaseProtocol::classify_result(const DeliveryKey& key, Result<FileProgress> progress,
+                                               WallTime now) const {
   if (progress) return std::move(*progress);
   // A tenant can make its own directory unusable. Its segments must not fill the backlog that all tenants share.
-  const bool is_committed =
-      progress.error().code != ErrorCode::Unavailable && store_.read_record(key).value_or(std::nullopt);
+  // A committed file whose content is lost has a status without a record, and needs its segments again.
+  const auto needs_content = [&] {
+    const Result<DeliveryStatus> status = store_.get_status(key, now);
+    return status && !status->record && !status->is_reading_back;
+  };
+  const bool is_committed = progress.error().code != ErrorCode::Unavailable &&
+                            store_.read_record(key.file).value_or(std::nullopt) && !needs_content();
   return make_failure(is_committed ? SegmentFailure::Step::Publish : SegmentFailure::Step::Store, progress.error());
 }
 
@@ -164,7 +153,7 @@ Result<FileProgress> ReleaseProtocol::stage_segment(const StreamHeader& header, 
 
 Result<FileProgress> ReleaseProtocol::commit_if_complete(const DeliveryKey& key, DeliveryStatus status, bool may_commit,
                                                          WallTime now) const {
-  if (status.record || !status.has_manifest) return to_progress(key, std::move(status));
+  if (status.record || status.is_reading_back || !status.has_manifest) return to_progress(key, std::move(status));
   const Result<Bytes> stored_prefix = store_.read_manifest(key);
   if (!stored_prefix && stored_prefix.error().code == ErrorCode::NotFound) {
     // Another node has released or collected the file since `status`.
@@ -172,7 +161,12 @@ Result<FileProgress> ReleaseProtocol::commit_if_complete(const DeliveryKey& key,
     return to_progress(key, std::move(status));
   }
   RETURN_IF_ERROR(stored_prefix);
-  ASSIGN_OR_RETURN(const FilePrefix prefix, parse_file_prefix(*stored_prefix, key));
+  const Result<FilePrefix> parsed_prefix = parse_file_prefix(*stored_prefix, key);
+  if (!parsed_prefix) {
+    status.has_manifest = false;  // The source then sends segment 0 again, which replaces the damaged manifest.
+    return to_progress(key, std::move(status));
+  }
+  const FilePrefix& prefix = *parsed_prefix;
   const Segmentation& segmentation = prefix.manifest.segmentation;
   if (status.stored_segments.size() < segmentation.get_segment_count()) return to_progress(key, std::move(status));
   if (!may_commit) return FileProgress{.stored_segments = std::move(status.stored_segments), .needs_commit = true};

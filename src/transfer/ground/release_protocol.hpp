@@ -34,8 +34,9 @@ using SegmentResult = tl::expected<FileProgress, SegmentFailure>;
 /// Thread-safe. Every call is idempotent.
 class ReleaseProtocol {
  public:
-  ReleaseProtocol(DeliveryStore& store, FileSystem& scratch, const Credentials& credentials)
-      : store_(store), scratch_(scratch), credentials_(credentials) {}
+  ReleaseProtocol(DeliveryStore& store, FileSystem& scratch, const Credentials& credentials,
+                  const ContentHandler& content_handler)
+      : store_(store), scratch_(scratch), credentials_(credentials), content_handler_(content_handler) {}
 
   /// Verifies and stores each segment, and releases each file that is then complete. Files of one segment share their
   /// syncs. Returns one result for each of `streams`.
@@ -48,7 +49,8 @@ class ReleaseProtocol {
   struct VerifiedSegment;
 
   [[nodiscard]] tl::expected<VerifiedSegment, SegmentFailure> verify_segment(const DecodedStream& stream) const;
-  [[nodiscard]] SegmentResult classify_result(const FileKey& key, Result<FileProgress> progress) const;
+  [[nodiscard]] SegmentResult classify_result(const DeliveryKey& key, Result<FileProgress> progress,
+                                              WallTime now) const;
   [[nodiscard]] Result<FileProgress> stage_segment(const StreamHeader& header, const VerifiedSegment& segment,
                                                    WallTime now) const;
   [[nodiscard]] Result<FileProgress> commit_if_complete(const DeliveryKey& key, DeliveryStatus status, bool may_commit,
@@ -58,6 +60,7 @@ class ReleaseProtocol {
   DeliveryStore& store_;
   FileSystem& scratch_;
   const Credentials& credentials_;
+  const ContentHandler& content_handler_;
 };
 
 }  // namespace crossflow

@@ -153,6 +153,8 @@ void StoreScheduler::finish_segment_job(SegmentQueue& queue, SegmentJob job, Tim
     if (result) {
       monitor_.apply_event(store_index, StoreEvent::WriteSucceeded, now);
       first_failure_times_.erase({store_index, task.tenant});
+      if (const StreamHeader& header = *assembly.get_header(); result->needs_commit)
+        queues_[store_index].commits.add_query({.source = header.source_id, .key = header.key, .needs_report = false});
     } else if (is_store_failure(result) || result.error().step == SegmentFailure::Step::Publish) {
       monitor_.apply_event(store_index, is_store_failure(result) ? StoreEvent::WriteFailed : StoreEvent::CallFailed,
                            now);

@@ -40,7 +40,6 @@ class StreamAssembly {
   [[nodiscard]] bool is_decoded() const {
     return header_ && complete_generation_count_ == layout_.get_generation_count();
   }
-  [[nodiscard]] bool has_payload() const { return format_.has_payload; }
   [[nodiscard]] std::uint64_t get_resident_bytes() const { return resident_bytes_; }
   [[nodiscard]] std::uint64_t get_spilled_bytes() const { return spilled_bytes_; }
   void write_ranks(bool needs_original_masks, status_format::StreamReport& report) const;

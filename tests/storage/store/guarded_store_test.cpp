@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "crypto/sha256.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 
 namespace crossflow {
@@ -23,7 +24,9 @@ class TestNode {
 
   /// Returns whether a receipt may be signed.
   bool release_file(const std::string& file_id) {
-    const WholeFile file{{{"tenant", file_id}}, {.name = "name", .size = 10}};
+    const ByteView content[] = {as_byte_view("0123456789")};
+    const WholeFile file{
+        {{"tenant", file_id}}, {.name = "name", .size = 10, .sha256 = compute_sha256(content[0])}, content};
     const bool is_released = store.release_files({&file, 1})[0].has_value();
     merge_known_stores(known_, store.get_announcement());
     return is_released;

@@ -8,6 +8,8 @@
 #include <sstream>
 #include <thread>
 
+#include "crypto/sha256.hpp"
+
 namespace crossflow {
 namespace {
 
@@ -40,6 +42,7 @@ std::string get_operation(http::verb method, const Request& request) {
 
 Request parse_request(http::request<http::string_body>& message) {
   Request request{.is_conditional = message[http::field::if_none_match] == "*",
+                  .checksum = std::string(message["x-amz-checksum-sha256"]),
                   .range = std::string(message[http::field::range]),
                   .body = std::move(message.body())};
   const std::string authorization(message[http::field::authorization]);
@@ -71,6 +74,7 @@ struct Bucket {
   struct Part {
     std::string identity_xml;
     std::string content;
+    std::string checksum;
   };
   struct MultipartUpload {
     std::string key;
@@ -103,7 +107,8 @@ struct Bucket {
     if (object == objects.end()) return MockS3Server::make_failure(404, "NoSuchKey");
     std::size_t first = 0;
     std::size_t last = 0;
-    if (std::sscanf(request.range.c_str(), "bytes=%zu-%zu", &first, &last) != 2) return {200, object->second};
+    if (std::sscanf(request.range.c_str(), "bytes=%zu-%zu", &first, &last) != 2)
+      return {200, object->second, checksums[request.key]};
     return {206, object->second.substr(first, last + 1 - first)};
   }
 
@@ -135,25 +140,30 @@ struct Bucket {
     std::map<int, Part>& parts = upload->second.parts;
     if (request.operation == "UploadPart") {
       const int number = std::stoi(request.query["partNumber"]);
-      parts[number] = {fmt::format("<PartNumber>{}</PartNumber><ETag>{}</ETag>", number, next_number++), request.body};
+      parts[number] = {fmt::format("<PartNumber>{}</PartNumber><ETag>{}</ETag>", number, next_number++), request.body,
+                       request.checksum};
       return {};
     }
     if (request.operation == "ListParts") {
       std::map<std::string, std::string> items;
       for (const auto& [number, part] : parts) {
         items[fmt::format("{:05}", number)] =
-            fmt::format("<Part>{}<Size>{}</Size></Part>", part.identity_xml, part.content.size());
+            fmt::format("<Part>{}<Size>{}</Size>{}</Part>", part.identity_xml, part.content.size(),
+                        make_element("ChecksumSHA256", part.checksum));
       }
       return make_page(items, request.query["part-number-marker"], "NextPartNumberMarker");
     }
     if (request.operation == "CompleteMultipartUpload") {
       std::string content;
+      Sha256 composite;
       for (const auto& [number, part] : parts) {
         if (request.body.find(part.identity_xml) == std::string::npos) {
           return MockS3Server::make_failure(400, "InvalidPart");
         }
         content += part.content;
+        composite.update(compute_sha256(as_byte_view(part.content)));
       }
+      checksums[request.key] = fmt::format("{}-{}", encode_s3_checksum(composite.finish()), parts.size());
       objects[request.key] = std::move(content);
     }
     uploads.erase(upload);
@@ -161,6 +171,7 @@ struct Bucket {
   }
 
   std::map<std::string, std::string> objects;
+  std::map<std::string, std::string> checksums;  ///< Of completed uploads, by key.
   std::map<std::string, MultipartUpload> uploads;
   int next_number = 0;
 };
@@ -194,6 +205,7 @@ struct MockS3Server::State {
       if (response.status == 0) return;
       http::response<http::string_body> message(static_cast<http::status>(response.status), 11,
                                                 std::move(response.body));
+      if (!response.checksum.empty()) message.set("x-amz-checksum-sha256", response.checksum);
       message.prepare_payload();
       if (parser.get().method() == http::verb::head) message.body().clear();
       http::write(socket, message);

@@ -16,12 +16,14 @@ class MockS3Server {
     std::string key;
     std::map<std::string, std::string> query;
     bool is_conditional = false;
+    std::string checksum;  ///< The value of x-amz-checksum-sha256.
     std::string range;
     std::string body;
   };
   struct Response {
     unsigned status = 200;  ///< 0 closes the connection without a reply.
     std::string body;
+    std::string checksum;
   };
   /// Runs on the connection's thread. It may change the request, and calls `execute` to apply it to the bucket.
   using Interceptor = std::function<Response(Request& request, const std::function<Response()>& execute)>;

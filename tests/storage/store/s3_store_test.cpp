@@ -36,6 +36,15 @@ class S3StoreTest : public testing::Test {
                 testing::ElementsAre(".crossflow/format", ".crossflow/ledger/acme/scene.json", record.path));
   }
 
+  /// Returns the number of requests that `action` sends.
+  int count_requests(const std::function<void()>& action) {
+    std::atomic<int> request_count = 0;
+    server.set_interceptor([&](Request& /*request*/, const auto& execute) { return ++request_count, execute(); });
+    action();
+    server.set_interceptor({});
+    return request_count;
+  }
+
   MockS3Server server;
   std::unique_ptr<DeliveryStore> store = require_value(open_s3_store(server.get_settings(), 1));
   SampleFile file{{"acme", "scene"}, 1, /*size=*/1000, /*segment_bytes=*/100};
@@ -48,6 +57,66 @@ TEST_F(S3StoreTest, RefusesAStoreThatIgnoresConditionalCreate) {
     return execute();
   });
   EXPECT_THAT(describe_result(open_s3_store(server.get_settings(), 2)), HasSubstr("ignores conditional create"));
+}
+
+TEST_F(S3StoreTest, RefusesAStoreThatCannotList) {
+  fail_requests("ListObjects", 1, {200, "<Result/>"});
+  EXPECT_THAT(describe_result(open_s3_store(server.get_settings(), 2)), HasSubstr("its list omits"));
+  fail_requests("ListMultipartUploads", 1, MockS3Server::make_failure(403, "AccessDenied"));
+  EXPECT_THAT(describe_result(open_s3_store(server.get_settings(), 3)), StartsWith("invalid_argument"));
+}
+
+TEST_F(S3StoreTest, SmallFileTakesThreeRequests) {
+  file = SampleFile(file.key.file, 1, 10);
+  EXPECT_EQ(count_requests([&] { require_value(file.deliver_file(*store)); }), 3);
+  expect_delivery();
+}
+
+TEST_F(S3StoreTest, SegmentTakesLittleMoreThanOneRequest) {
+  file = SampleFile(file.key.file, 1, /*size=*/102, /*segment_bytes=*/1);
+  require_value(file.write_segment(*store, 0));
+  const int request_count = count_requests([&] {
+    for (std::uint32_t index = 1; index <= 100; ++index) require_value(file.write_segment(*store, index));
+  });
+  EXPECT_LE(request_count, 110);
+  EXPECT_EQ(require_value(file.write_segment(*store, 101)).stored_segments.size(), 102U);
+}
+
+TEST_F(S3StoreTest, EveryPutHasAChecksumSoNothingIsReadBack) {
+  server.set_interceptor([](Request& request, const auto& execute) {
+    const bool is_put = request.operation == "PutObject" || request.operation == "UploadPart";
+    EXPECT_TRUE(!is_put || parse_s3_checksum(request.checksum) == compute_sha256(as_byte_view(request.body)));
+    EXPECT_EQ(request.range, "");
+    return execute();
+  });
+  require_value(file.deliver_file(*store));
+  require_value(SampleFile({"acme", "small"}, 1, 10).deliver_file(*store));
+}
+
+TEST_F(S3StoreTest, PartThatTheStoreHasDamagedIsSentAgain) {
+  server.set_interceptor([](Request& request, const auto& execute) {
+    if (request.operation == "UploadPart" && request.query["partNumber"] == "3") request.body[0] ^= 1;
+    return execute();
+  });
+  EXPECT_THAT(describe_result(file.deliver_file(*store)), StartsWith("corrupt: segment 2 of"));
+  EXPECT_FALSE(require_value(store->read_record(file.key.file)));
+  server.set_interceptor({});
+  expect_delivery();
+}
+
+TEST_F(S3StoreTest, RefusedReadBackOfAStoreWithoutChecksumsKeepsTheProgress) {
+  server.set_interceptor([](Request& request, const auto& execute) {
+    if (!request.range.empty()) return MockS3Server::make_failure(400, "BadRequest");
+    request.checksum.clear();
+    Response response = execute();
+    response.checksum.clear();
+    return response;
+  });
+  for (int count = 0; count < 5; ++count)
+    EXPECT_THAT(describe_result(file.deliver_file(*store)), HasSubstr("HTTP 400"));
+  EXPECT_EQ(require_value(store->get_status(file.key, kStartTime)).stored_segments.size(), 10U);
+  server.set_interceptor({});
+  expect_delivery();
 }
 
 TEST_F(S3StoreTest, RetriesThrottling) {
@@ -134,6 +203,8 @@ TEST(S3SettingsTest, ReadsTheUrlAndTheEnvironment) {
   ::setenv("AWS_SECRET_ACCESS_KEY", "test-password", 1);
   ::setenv("AWS_ENDPOINT_URL_S3", "127.0.0.1:9000", 1);
   EXPECT_THAT(describe_result(read_s3_settings("s3://imagery")), HasSubstr("must start with https://"));
+  ::setenv("AWS_ENDPOINT_URL_S3", "http://127.0.0.1:9000/imagery", 1);
+  EXPECT_THAT(describe_result(read_s3_settings("s3://imagery")), HasSubstr("must not include the bucket"));
   ::setenv("AWS_ENDPOINT_URL_S3", "http://127.0.0.1:9000", 1);
   const S3Settings settings = require_value(read_s3_settings("s3://imagery/site/1/"));
   EXPECT_EQ(settings.bucket, "imagery");

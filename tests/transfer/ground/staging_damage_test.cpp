@@ -41,7 +41,7 @@ class StagingDamageTest : public testing::Test {
   std::unique_ptr<FileSystem> file_system_ = network_.store_disk.mount_observer();
 };
 
-TEST_F(StagingDamageTest, DoesNotReadARecentAttempt) { EXPECT_EQ(deliver_and_count_reads(), 0); }
+TEST_F(StagingDamageTest, ReadsEachSegmentOfARecentAttemptOnce) { EXPECT_EQ(deliver_and_count_reads(), 20); }
 
 TEST_F(StagingDamageTest, ReadsEachSegmentOfAnOldAttemptOnce) {
   restart_ground_after_two_days();
@@ -56,17 +56,22 @@ TEST_F(StagingDamageTest, ReadBackContinuesWithoutFurtherQueries) {
     read_count += is_staged_read(operation, path);
     return Result<>();
   });
-  // The write of the last segment reads 4 segments, and the first file query reads the next ones.
   ASSERT_TRUE(network_.run_until([&] { return read_count > 4; }, 5min));
   network_.request_filter = [](GroundRequest&) { return false; };
   EXPECT_TRUE(network_.deliver_file(file_, 500ms));
 }
 
-TEST_F(StagingDamageTest, ResendsAnOldAttemptWithChangedBytes) {
+TEST_F(StagingDamageTest, ResendsAnAttemptWithChangedBytes) {
   ASSERT_TRUE(open_staged_file()->write_bytes(file_.size / 2, Bytes(100)));
-  restart_ground_after_two_days();
   EXPECT_TRUE(network_.deliver_file(file_, 5min));
   EXPECT_TRUE(network_.grounds[0].receiver->get_counters().last_store_error.starts_with("segment 10 of"));
+}
+
+TEST_F(StagingDamageTest, ReplacesADamagedManifest) {
+  const std::string path = "store/.crossflow/progress/alpha";
+  ASSERT_TRUE(replace_file(*file_system_, path + "/" + file_system_->list_directory(path).value().at(0) + "/manifest",
+                           Bytes(10)));
+  EXPECT_TRUE(network_.deliver_file(file_));
 }
 
 TEST_F(StagingDamageTest, ResendsATruncatedAttemptOfAnyAge) {
@@ -74,32 +79,37 @@ TEST_F(StagingDamageTest, ResendsATruncatedAttemptOfAnyAge) {
   EXPECT_TRUE(network_.deliver_file(file_));
 }
 
-TEST_F(StagingDamageTest, DoesNotPublishAnAttemptThatIsTruncatedAfterItsCommit) {
+TEST_F(StagingDamageTest, ResendsAnAttemptThatIsTruncatedAfterItsCommit) {
   ASSERT_TRUE(file_system_->open_file("store/alpha", OpenMode::CreateExclusive));  // Makes the publication fail.
   network_.run_for(20s);
   ASSERT_TRUE(file_system_->has_path("store/.crossflow/ledger/alpha/file.json").value());
-  Bytes content(file_.size);
-  ASSERT_TRUE(open_staged_file()->read_bytes(0, content));
   ASSERT_TRUE(open_staged_file()->set_size(1000));
-  ASSERT_TRUE(file_system_->remove_path("store/alpha"));
+  const ReceiverCounters& counters = network_.grounds[0].receiver->get_counters();
+  ASSERT_TRUE(
+      network_.run_until([&] { return counters.last_store_error.ends_with("has 1000 bytes, expected 5242880"); }));
   network_.run_for(60s);
   EXPECT_TRUE(network_.finished_file_ids.empty());
   EXPECT_EQ(network_.sources[0].spool->get_usage().file_count, 1);
-  EXPECT_TRUE(
-      network_.grounds[0].receiver->get_counters().last_store_error.ends_with("has 1000 bytes, expected 5242880"));
-  ASSERT_FALSE(network_.is_visible(file_));
-  EXPECT_TRUE(network_.deliver_file(network_.submit_file({"other"}), 5s));
-
-  ASSERT_TRUE(open_staged_file()->write_bytes(0, content));
+  ASSERT_TRUE(file_system_->remove_path("store/alpha"));
   EXPECT_TRUE(network_.deliver_file(file_));
 }
 
-TEST(ReadBackTest, OneJobReadsBackOnlyOneOfManyOldAttempts) {
+TEST_F(StagingDamageTest, ResendsCommittedFilesWhoseStagingIsRemoved) {
+  ASSERT_TRUE(file_system_->open_file("store/alpha", OpenMode::CreateExclusive));  // Makes the publication fail.
+  const TestFile small_file = network_.submit_file({"small", 1000});
+  network_.run_for(20s);
+  ASSERT_TRUE(remove_tree(*file_system_, "store/.crossflow/staging"));
+  ASSERT_TRUE(file_system_->remove_path("store/alpha"));
+  EXPECT_TRUE(network_.deliver_file(small_file));
+  EXPECT_TRUE(network_.deliver_file(file_));
+}
+
+TEST(ReadBackTest, OneJobReadsBackOnlyOneOfManyCompleteAttempts) {
   TransferNetwork network({.ground_count = 1});
   TransferNetwork::Ground& ground = network.grounds[0];
-  ground.store_file_system->set_operation_hook([&](std::string_view, const std::string& path) -> Result<> {
-    if (path.find("/start_") == std::string::npos) return {};
-    return make_error(ErrorCode::Io, "cannot create {}", path);  // An attempt without a start time counts as old.
+  ground.store_file_system->set_operation_hook([&](std::string_view operation, const std::string& path) -> Result<> {
+    if (!is_staged_read(operation, path)) return {};
+    return make_error(ErrorCode::Unavailable, "cannot read {}", path);
   });
   network.request_filter = [](GroundRequest&) { return false; };
   std::vector<TestFile> files;

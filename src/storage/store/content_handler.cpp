@@ -1,0 +1,67 @@
+#include "storage/store/content_handler.hpp"
+
+#include <isa-l/crc64.h>
+
+#include "base/prefetch.hpp"
+#include "crypto/sha256.hpp"
+#include "storage/file_system/buffer_cursor.hpp"
+#include "storage/file_system/file_hash.hpp"
+
+namespace crossflow {
+namespace {
+
+class DefaultContentHandler final : public ContentHandler {
+ public:
+  [[nodiscard]] Result<> validate_size(ContentPieces content, std::uint64_t size) const override {
+    const std::uint64_t actual_size = BufferCursor(content).get_remaining_bytes();
+    if (actual_size == size) return {};
+    return make_error(ErrorCode::InvalidArgument, "the content has {} bytes, expected {}", actual_size, size);
+  }
+
+  [[nodiscard]] bool has_sha256(ContentPieces content, const Digest& sha256) const override {
+    constexpr std::size_t kMaxPrefetchBytes = 512;
+    Sha256 hash;
+    for (std::size_t index = 0; index < content.size(); ++index) {
+      // Symbols are scattered and no longer in cache, so the hardware prefetcher would start late at each one.
+      if (index + 1 < content.size())
+        prefetch_bytes(content[index + 1].data(), std::min(content[index + 1].size(), kMaxPrefetchBytes));
+      hash.update(content[index]);
+    }
+    return hash.finish() == sha256;
+  }
+
+  [[nodiscard]] Result<> write_file(File& file, ContentPieces content, std::uint64_t /*size*/) const override {
+    return file.write_vectored(0, content);
+  }
+
+  [[nodiscard]] Result<bool> verify_range(File& file, const ContentRange& range) const override {
+    if (!range.checksum) {
+      ASSIGN_OR_RETURN(const Digest sha256, compute_file_sha256(file, range.offset, range.size));
+      return sha256 == range.sha256;
+    }
+    constexpr std::uint64_t kChunkBytes = 1 << 20;
+    Bytes chunk;
+    std::uint64_t checksum = 0;
+    for (std::uint64_t offset = 0; offset < range.size; offset += chunk.size()) {
+      chunk.resize(std::min(kChunkBytes, range.size - offset));
+      RETURN_IF_ERROR(file.read_bytes(range.offset + offset, chunk));
+      checksum = crc64_ecma_refl(checksum, chunk.data(), chunk.size());
+    }
+    return checksum == range.checksum;
+  }
+};
+
+}  // namespace
+
+const ContentHandler& get_default_content_handler() {
+  static const DefaultContentHandler kHandler;
+  return kHandler;
+}
+
+std::uint64_t compute_content_checksum(ContentPieces content) {
+  std::uint64_t checksum = 0;
+  for (const ByteView piece : content) checksum = crc64_ecma_refl(checksum, piece.data(), piece.size());
+  return checksum;
+}
+
+}  // namespace crossflow

@@ -1,0 +1,63 @@
+#include "storage/store/read_back.hpp"
+
+namespace crossflow {
+namespace {
+
+/// A bad sector needs the file again, but a transient error must not cause a retransmission.
+constexpr int kMaxReadErrorCount = 3;
+/// Steps follow each other at once unless the store fails, after which earlier reads prove nothing.
+constexpr Duration kMaxStepInterval = 30min;
+constexpr std::size_t kMaxAttemptCount = 100'000;
+
+}  // namespace
+
+Result<bool> ReadBack::verify_segments(const Attempt& attempt, File& content, std::span<const ContentRange> segments,
+                                       WallTime now) {
+  const Key key{attempt.id, segments.size()};
+  Progress progress = get_progress(key, now);
+  const std::size_t first_index = progress.next_index;
+  std::size_t count = 0;
+  for (std::uint64_t size = 0; first_index + count < segments.size() && size < bytes_per_call_; ++count)
+    size += segments[first_index + count].size;
+
+  const auto verify_segment = [&](std::size_t index) -> Result<> {
+    ASSIGN_OR_RETURN(const bool is_intact, content_handler_.verify_range(content, segments[first_index + index]));
+    if (is_intact) return {};
+    return make_error(ErrorCode::Corrupt, "its checksum has changed");
+  };
+  const BatchResults results = run_in_parallel(count, verify_segment, content.get_max_reader_count());
+  for (std::size_t index = 0; index < count; ++index) {
+    if (results[index]) {
+      progress = {.next_index = progress.next_index + 1, .time = now};
+      continue;
+    }
+    const Error& error = results[index].error();
+    const bool is_unreadable = error.code == ErrorCode::Io && ++progress.read_error_count == kMaxReadErrorCount;
+    if (error.code != ErrorCode::Corrupt && !is_unreadable) {
+      set_progress(key, progress);
+      return tl::make_unexpected(error);
+    }
+    set_progress(key, std::nullopt);
+    return make_error(ErrorCode::Corrupt, "segment {} of {} is damaged, so its source must send the file again: {}",
+                      progress.next_index, attempt.get_key(kStagingArea), error.message);
+  }
+  const bool is_complete = progress.next_index >= segments.size();
+  set_progress(key, is_complete ? std::nullopt : std::optional(progress));
+  return is_complete;
+}
+
+ReadBack::Progress ReadBack::get_progress(const Key& key, WallTime now) {
+  const std::lock_guard lock(mutex_);
+  const auto position = progress_.find(key);
+  if (position == progress_.end() || now - position->second.time > kMaxStepInterval) return {.time = now};
+  return position->second;
+}
+
+void ReadBack::set_progress(const Key& key, const std::optional<Progress>& progress) {
+  const std::lock_guard lock(mutex_);
+  if (progress_.size() == kMaxAttemptCount) progress_.clear();
+  progress_.erase(key);
+  if (progress) progress_.emplace(key, *progress);
+}
+
+}  // namespace crossflow

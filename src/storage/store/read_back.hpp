@@ -1,0 +1,38 @@
+// Verifies staged content by reading it, in parallel and in steps of bounded duration.
+#pragma once
+
+#include <map>
+
+#include "storage/store/store_backend.hpp"
+
+namespace crossflow {
+
+/// Blocking and thread-safe. Progress is only in memory, so a node never relies on what another process has read.
+class ReadBack {
+ public:
+  explicit ReadBack(const DeliveryStoreSettings& settings)
+      : content_handler_(*settings.content_handler), bytes_per_call_(settings.read_back_bytes_per_call) {}
+
+  /// Verifies the next of `segments`, and returns true after the last one. The call after that starts again.
+  /// Fails with Corrupt if a segment is damaged, or has been unreadable in several consecutive calls.
+  Result<bool> verify_segments(const Attempt& attempt, File& content, std::span<const ContentRange> segments,
+                               WallTime now = {});
+
+ private:
+  using Key = std::pair<std::string, std::size_t>;  ///< An attempt ID and a segment count.
+  struct Progress {
+    std::size_t next_index = 0;
+    int read_error_count = 0;  ///< Of the segment at next_index.
+    WallTime time;
+  };
+
+  Progress get_progress(const Key& key, WallTime now);
+  void set_progress(const Key& key, const std::optional<Progress>& progress);
+
+  const ContentHandler& content_handler_;
+  const std::uint64_t bytes_per_call_;
+  std::mutex mutex_;
+  std::map<Key, Progress> progress_;
+};
+
+}  // namespace crossflow

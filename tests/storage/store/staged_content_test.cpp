@@ -1,0 +1,236 @@
+// Damage to, and removal of, the staged files of a directory store, before and after their commit.
+#include <gmock/gmock.h>
+
+#include "testbed/simulated_disk/simulated_disk.hpp"
+#include "tests/storage/test_support.hpp"
+
+namespace crossflow {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::StartsWith;
+
+constexpr std::uint64_t kSegmentBytes = 4096;
+const std::string kStagingPath = "store/.crossflow/staging/acme";
+
+class StagedContentTest : public testing::Test {
+ protected:
+  std::unique_ptr<DeliveryStore> open_store(DeliveryStoreSettings settings = {}) {
+    settings.seed = processes_.size();
+    return require_value(open_directory_store(*processes_.emplace_back(disk_.mount_file_system()), "store", settings));
+  }
+
+  /// Returns the path of the first attempt's file.
+  std::string find_staged_file() {
+    std::string path = kStagingPath;
+    while (const auto names = file_system_->list_directory(path)) path += "/" + names->at(0);
+    return path;
+  }
+
+  void damage_staged_file() {
+    require_value(
+        require_value(file_system_->open_file(find_staged_file(), OpenMode::Write))->write_bytes(0, Bytes(100)));
+  }
+
+  void write_all_segments() {
+    for (const std::uint32_t index : {0, 1, 2}) require_value(file_.write_segment(*store_, index));
+  }
+
+  void commit_without_publication() {
+    require_value(file_system_->open_file("store/acme", OpenMode::Create));
+    ASSERT_FALSE(file_.deliver_file(*store_));
+    require_value(file_system_->remove_path("store/acme"));
+    ASSERT_TRUE(require_value(store_->read_record(file_.key.file)));
+  }
+
+  /// Calls `action` once, before the first `operation` of store_ on a path that contains `path_part`.
+  void intercept_operation(const std::string& operation, const std::string& path_part, std::function<void()> action) {
+    action_ = std::move(action);
+    processes_[0]->set_operation_hook([=, this](std::string_view current_operation, const std::string& path) {
+      if (action_ && current_operation == operation && path.find(path_part) != std::string::npos)
+        std::exchange(action_, nullptr)();
+      return Result<>();
+    });
+  }
+
+  void expect_reported_loss() {
+    EXPECT_THAT(describe_result(open_store()->get_status(file_.key, kStartTime)), HasSubstr("acme/scene was lost"));
+    const DeliveryStatus status = require_value(open_store()->get_status(file_.key, kStartTime));
+    EXPECT_FALSE(status.record);
+    EXPECT_THAT(status.stored_segments, IsEmpty());
+    const auto store = open_store();
+    EXPECT_FALSE(require_value(store->is_published(require_value(store->read_record(file_.key.file)).value())));
+    EXPECT_FALSE(is_visible());
+  }
+
+  /// Sends the file again, takes it as its tenant, and sends it a third time.
+  void expect_one_release() {
+    const auto store = open_store();
+    const LedgerRecord record = require_value(file_.deliver_file(*store));
+    EXPECT_TRUE(require_value(read_release(*store, record)) == file_.content);
+    require_value(remove_tree(*file_system_, "store/acme"));
+    EXPECT_EQ(require_value(file_.deliver_file(*store)), record);
+    EXPECT_TRUE(require_value(store->is_published(record)));
+    require_value(store->collect_staging(kStartTime));
+    EXPECT_FALSE(is_visible());
+    EXPECT_THAT(require_value(file_system_->list_directory(kStagingPath)), IsEmpty());
+  }
+
+  bool is_visible() { return require_value(file_system_->has_path("store/acme/scene")); }
+
+  void write_file(const std::string& path, ByteView content) {
+    require_value(create_directories(*file_system_, get_parent_path(path)));
+    require_value(replace_file(*file_system_, path, content));
+  }
+
+  SimulatedDisk disk_{1};
+  std::unique_ptr<FileSystem> file_system_ = disk_.mount_observer();
+  std::function<void()> action_;
+  std::vector<std::unique_ptr<SimulatedFileSystem>> processes_;
+  std::unique_ptr<DeliveryStore> store_ = open_store();
+  SampleFile file_{{"acme", "scene"}, 1, 3 * kSegmentBytes, kSegmentBytes};
+};
+
+TEST_F(StagedContentTest, CommitDetectsAWriteBetweenTwoSegments) {
+  require_value(file_.write_segment(*store_, 0));
+  damage_staged_file();
+  for (const std::uint32_t index : {1, 2}) require_value(file_.write_segment(*open_store(), index));
+  EXPECT_THAT(describe_result(file_.commit_file(*open_store())), StartsWith("corrupt: segment 0 of"));
+  expect_one_release();
+}
+
+TEST_F(StagedContentTest, CommitDetectsAWriteDuringTheCompletionOfTheUpload) {
+  write_all_segments();
+  intercept_operation("open", file_.release.name, [&] { damage_staged_file(); });
+  EXPECT_THAT(describe_result(file_.commit_file(*store_)), StartsWith("corrupt: segment 0 of"));
+  expect_one_release();
+}
+
+TEST_F(StagedContentTest, WholeFileIsReadBackBeforeItsCommit) {
+  file_ = SampleFile(file_.key.file, 2, 1000);
+  intercept_operation("sync", file_.release.name, [&] { damage_staged_file(); });
+  EXPECT_THAT(describe_result(file_.deliver_file(*store_)), StartsWith("corrupt"));
+  EXPECT_FALSE(require_value(store_->read_record(file_.key.file)));
+  expect_one_release();
+}
+
+TEST_F(StagedContentTest, ReadBackTakesBoundedSteps) {
+  store_ = open_store({.read_back_bytes_per_call = kSegmentBytes});
+  write_all_segments();
+  for (int count = 0; count < 2; ++count) EXPECT_TRUE(require_value(file_.commit_file(*store_)).is_reading_back);
+  EXPECT_TRUE(require_value(file_.commit_file(*store_)).record);
+}
+
+TEST_F(StagedContentTest, InterruptedReadBackStartsAgain) {
+  store_ = open_store({.read_back_bytes_per_call = kSegmentBytes});
+  write_all_segments();
+  require_value(file_.commit_file(*store_));
+  damage_staged_file();
+  EXPECT_THAT(describe_result(store_->commit_file(file_.layout, file_.segment_hashes, file_.release, kStartTime + 1h)),
+              StartsWith("corrupt: segment 0 of"));
+}
+
+TEST_F(StagedContentTest, OnlyARepeatedReadErrorDiscardsTheProgress) {
+  write_all_segments();
+  processes_[0]->set_operation_hook([](std::string_view operation, const std::string& path) -> Result<> {
+    if (operation != "read" || !path.starts_with(kStagingPath)) return {};
+    return make_error(ErrorCode::Io, "bad sector");
+  });
+  for (int count = 0; count < 2; ++count) EXPECT_THAT(describe_result(file_.commit_file(*store_)), StartsWith("io"));
+  EXPECT_EQ(require_value(store_->get_status(file_.key, kStartTime)).stored_segments.size(), 3U);
+  EXPECT_THAT(describe_result(file_.commit_file(*store_)), StartsWith("corrupt"));
+  expect_one_release();
+}
+
+TEST_F(StagedContentTest, RunningNodeCreatesRemovedWorkingDirectoriesAgain) {
+  require_value(file_.write_segment(*store_, 0));
+  for (const std::string area : {"staging", "progress", "elections", "temporary"})
+    require_value(remove_tree(*file_system_, "store/.crossflow/" + area));
+  int failure_count = 0;
+  while (!file_.deliver_file(*store_)) ASSERT_LT(++failure_count, 4);
+  expect_one_release();
+}
+
+TEST_F(StagedContentTest, Format1ReleaseNeedsNoProofUnlessItWasSeenUnpublished) {
+  const LedgerRecord record{file_.key, file_.release, "p1", "acme/scene/" + file_.release.name};
+  write_file("store/.crossflow/ledger/acme/scene.json", as_byte_view(encode_ledger_record(record)));
+  EXPECT_TRUE(require_value(store_->is_published(record)));
+  const auto snapshot = disk_.take_snapshot().mount_file_system();
+  EXPECT_EQ(require_value(file_.deliver_file(*require_value(open_directory_store(*snapshot, "store", {})))), record);
+  EXPECT_FALSE(require_value(snapshot->has_path("store/acme/scene")));
+
+  write_file(kStagingPath + "/scene.p1/" + file_.release.name, file_.content);
+  ASSERT_NO_FATAL_FAILURE(commit_without_publication());
+  require_value(remove_tree(*file_system_, kStagingPath));
+  expect_reported_loss();
+  expect_one_release();
+}
+
+/// The parameter is the number of segments.
+class CommittedContentTest : public StagedContentTest, public testing::WithParamInterface<std::uint64_t> {
+ protected:
+  CommittedContentTest() { file_ = SampleFile(file_.key.file, 1, GetParam() * kSegmentBytes, kSegmentBytes); }
+};
+
+INSTANTIATE_TEST_SUITE_P(, CommittedContentTest, testing::Values(1, 3));
+
+TEST_P(CommittedContentTest, IsSentAgainAfterEachKindOfLoss) {
+  const std::function<void()> losses[] = {
+      [&] { damage_staged_file(); },
+      [&] { require_value(require_value(file_system_->open_file(find_staged_file(), OpenMode::Write))->set_size(1)); },
+      [&] { require_value(file_system_->remove_path(find_staged_file())); },
+      [&] { require_value(remove_tree(*file_system_, kStagingPath)); }};
+  for (const auto& lose_content : losses) {
+    require_value(remove_tree(*file_system_, kStagingPath));
+    store_ = open_store();
+    ASSERT_NO_FATAL_FAILURE(commit_without_publication());
+    lose_content();
+    expect_reported_loss();
+  }
+  expect_one_release();
+}
+
+TEST_P(CommittedContentTest, LostFileCanBeCancelledButNotReplacedByAnother) {
+  ASSERT_NO_FATAL_FAILURE(commit_without_publication());
+  damage_staged_file();
+  expect_reported_loss();
+  EXPECT_EQ(require_value(SampleFile(file_.key.file, 2, 10).deliver_file(*store_)).key, file_.key);
+  EXPECT_FALSE(require_value(store_->cancel_file(file_.key)).release);
+  EXPECT_FALSE(require_value(file_.deliver_file(*open_store())).release);
+  EXPECT_FALSE(is_visible());
+}
+
+TEST_P(CommittedContentTest, PausedPublisherCannotRepeatTheReleaseOfAReplacement) {
+  intercept_operation("rename", "store/acme/scene", [&] {
+    damage_staged_file();
+    expect_reported_loss();
+    expect_one_release();
+  });
+  EXPECT_TRUE(file_.deliver_file(*store_));
+  EXPECT_FALSE(is_visible());
+}
+
+TEST_P(CommittedContentTest, BackupThatHoldsTheReleaseButNotItsRecordCompletes) {
+  write_file("store/acme/scene/" + file_.release.name, file_.content);
+  std::ignore = file_.deliver_file(*store_);
+  expect_one_release();
+}
+
+TEST_P(CommittedContentTest, ReceiptImpliesContentIfStagingIsClearedAtAnyOperation) {
+  for (int operation_index = 0, remaining_count = -1; remaining_count < 0; ++operation_index) {
+    require_value(remove_tree(*file_system_, "store"));
+    const auto store = open_store();
+    remaining_count = operation_index;
+    processes_.back()->set_operation_hook([&](std::string_view, const std::string&) {
+      return remaining_count-- == 0 ? remove_tree(*file_system_, kStagingPath) : Result<>();
+    });
+    Result<LedgerRecord> record;
+    for (int try_count = 0; !(record = file_.deliver_file(*store)); ++try_count)
+      ASSERT_LT(try_count, 5) << operation_index << ": " << describe_result(record);
+    ASSERT_TRUE(read_release(*store, *record) == file_.content) << operation_index;
+  }
+}
+
+}  // namespace
+}  // namespace crossflow
