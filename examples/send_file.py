@@ -4,26 +4,40 @@
 import argparse
 import http.client
 import json
+import os
 import socket
 import sys
 import uuid
+from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 from urllib.parse import quote, urlencode
+
+
+def read_chunks(file: BinaryIO, status: os.stat_result) -> Iterator[bytes]:
+    """Exits if the file no longer matches `status`. The node then discards the incomplete body."""
+    while file.tell() < status.st_size:
+        chunk = file.read(1 << 20)
+        current = os.fstat(file.fileno())
+        if not chunk or (current.st_size, current.st_mtime_ns) != (status.st_size, status.st_mtime_ns):
+            sys.exit(f"{file.name} changed while it was read")
+        yield chunk
 
 
 def send_request(socket_path: str, method: str, target: str, body_path: Path | None = None) -> Any:
     """Returns the response's JSON, or exits with the node's error message."""
-    with closing(http.client.HTTPConnection("localhost", blocksize=1 << 20)) as connection:
+    with closing(http.client.HTTPConnection("localhost")) as connection:
         connection.sock = socket.socket(socket.AF_UNIX)
         connection.sock.connect(socket_path)
         if body_path is None:
             connection.request(method, target)
         else:
             with body_path.open("rb") as body:
+                status = os.fstat(body.fileno())
+                headers = {"Content-Length": str(status.st_size)}
                 try:
-                    connection.request(method, target, body, {"Content-Length": str(body_path.stat().st_size)})
+                    connection.request(method, target, read_chunks(body, status), headers)
                 except BrokenPipeError:
                     pass  # The node has refused the file, and its response gives the reason.
         result = json.load(connection.getresponse())
@@ -38,6 +52,8 @@ def main() -> None:
     parser.add_argument("tenant")
     parser.add_argument("file", type=Path)
     arguments = parser.parse_args()
+    if not arguments.file.is_file():
+        parser.error(f"{arguments.file} is not a regular file")
 
     file_id = uuid.uuid4().hex  # Repeating the submission with this ID is safe.
     query = urlencode({"tenant": arguments.tenant, "file_id": file_id, "name": arguments.file.name})

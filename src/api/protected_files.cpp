@@ -49,7 +49,8 @@ Result<> check_ordinary_directory(const fs::path& directory) {
     return make_error(ErrorCode::InvalidArgument, "it belongs to the {} {}", kind, directory.string());
   };
   if (has_entry("node.lock")) return refuse("state directory");
-  if (has_entry("spool.db") && has_entry("content")) return refuse("spool");
+  if (has_entry("content") && has_entry("lock") && (has_entry("index") || has_entry("spool.db")))
+    return refuse("spool");
   if (has_entry(".crossflow/format") || has_entry(".crossflow/ledger")) return refuse("delivery store");
   return {};
 }

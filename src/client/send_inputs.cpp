@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <unordered_set>
+#include <set>
 
 #include "api/protected_files.hpp"
 
@@ -64,8 +64,13 @@ SendInputs expand_send_paths(const std::vector<std::string>& paths) {
       inputs.files.back().is_named = true;
     }
   }
-  std::unordered_set<std::string> seen_paths;
-  std::erase_if(inputs.files, [&](const SendInput& input) { return !seen_paths.insert(input.path).second; });
+  std::set<std::pair<std::optional<FileIdentity>, std::string>> seen_entries;
+  std::erase_if(inputs.files, [&](const SendInput& input) {
+    const fs::path path = input.path;
+    const auto directory =
+        input.path == kStandardInputPath ? std::nullopt : find_file_identity(path.parent_path() / ".");
+    return !seen_entries.emplace(directory, path.filename()).second;
+  });
   return inputs;
 }
 

@@ -1,6 +1,8 @@
 #include "daemon/process/state_directory.hpp"
 
+#include <linux/magic.h>
 #include <mntent.h>
+#include <sys/vfs.h>
 
 #include "base/posix.hpp"
 #include "daemon/runtime/log.hpp"
@@ -82,6 +84,10 @@ Result<> StateDirectory::acquire_lock() {
   if (is_new) {
     log_event(LogLevel::Warning, "state_directory_created",
               {{"directory", path_}, {"fix", "if this node has run before, mount its volume before files are sent"}});
+  }
+  if (struct statfs volume{}; statfs(path_.c_str(), &volume) == 0 && volume.f_type == TMPFS_MAGIC) {
+    log_event(LogLevel::Warning, "state_directory_volatile",
+              {{"directory", path_}, {"fix", "use a disk, because a tmpfs loses all accepted files at a reboot"}});
   }
   return {};
 }

@@ -26,4 +26,12 @@ bool has_current_marker(const WatchSettings& settings, const std::string& name, 
 /// Returns "" for an entry of the watched directory itself.
 std::string_view get_parent_name(std::string_view name);
 
+/// Returns true if a key of the ordered map `entries`, other than `excluded_name`, is `name` or is below it.
+bool has_entry_within(const auto& entries, const std::string& name, const std::string& excluded_name) {
+  const std::string prefix = name.empty() ? "" : name + '/';
+  auto entry = entries.lower_bound(prefix);
+  if (entry != entries.end() && entry->first == excluded_name) ++entry;
+  return entries.contains(name) || (entry != entries.end() && entry->first.starts_with(prefix));
+}
+
 }  // namespace crossflow

@@ -213,18 +213,10 @@ class WatchSession final : private TreeObserver {
       // A marker goes last, so that it still exists after a restart for the files that remain.
       schedule_check(entry, now + get_declared_settle_time());
       if (!std::exchange(entry->second.has_scanned_target, true)) monitor_.scan_entry(*target, *this);
-      if (has_pending_target(entry, *target)) return;
-      if (status_.has_rejected_entry(*target)) return erase_entry(entry);
+      if (has_skipped_files_ || has_entry_within(pending_, *target, name)) return;
+      if (status_.has_rejected_entry(*target, name)) return erase_entry(entry);
     }
     start_submission(entry, compute_fingerprint(name, *status), now);
-  }
-
-  [[nodiscard]] bool has_pending_target(Entry marker, const std::string& target) const {
-    const std::string prefix = target.empty() ? "" : target + '/';
-    auto other = pending_.lower_bound(prefix);
-    if (other == marker) ++other;
-    return has_skipped_files_ || pending_.contains(target) ||
-           (other != pending_.end() && other->first.starts_with(prefix));
   }
 
   void start_submission(Entry entry, const Digest& fingerprint, TimePoint now) {

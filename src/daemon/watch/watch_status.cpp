@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "daemon/runtime/log.hpp"
+#include "daemon/watch/entry_rules.hpp"
 
 namespace crossflow {
 namespace {
@@ -40,11 +41,9 @@ void WatchStatus::erase_entries(const std::string& prefix) {
   }
 }
 
-bool WatchStatus::has_rejected_entry(const std::string& prefix) const {
+bool WatchStatus::has_rejected_entry(const std::string& name, const std::string& excluded_name) const {
   const std::scoped_lock lock(mutex_);
-  const Reasons& reasons = reasons_[to_index(EntryState::Rejected)];
-  const auto entry = reasons.lower_bound(prefix);
-  return entry != reasons.end() && entry->first.starts_with(prefix);
+  return has_entry_within(reasons_[to_index(EntryState::Rejected)], name, excluded_name);
 }
 
 std::vector<std::string> WatchStatus::list_names() const {

@@ -31,7 +31,8 @@ class WatchStatus {
   void erase_entry(std::string_view name);
   /// Erases each entry whose name starts with `prefix`.
   void erase_entries(const std::string& prefix);
-  [[nodiscard]] bool has_rejected_entry(const std::string& prefix) const;
+  /// Considers `name` and the entries below it, except `excluded_name`.
+  [[nodiscard]] bool has_rejected_entry(const std::string& name, const std::string& excluded_name) const;
   [[nodiscard]] std::vector<std::string> list_names() const;
   [[nodiscard]] WatchReport get_report() const;
 

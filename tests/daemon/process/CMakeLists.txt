@@ -1,0 +1,1 @@
+crossflow_add_tests(daemon_process crossflow_daemon_process)
