@@ -68,10 +68,6 @@ class Daemon {
     RETURN_IF_ERROR(open_network());
     const RoleFactory& open_role = components_.role_factories.at(credentials_.get_identity().role);
     ASSIGN_OR_RETURN(role_, open_role({configuration_, environment_, tasks_}));
-    if (!role_) {
-      is_stopping_ = true;
-      return {};
-    }
     node_ = &role_->get_node();
     loop_.emplace(*node_, *network_, tasks_, configuration_.node.poll_interval, environment_.wall_clock);
     RETURN_IF_ERROR(start_servers());

@@ -42,7 +42,7 @@ class RoleService {
   virtual void close() {}
 };
 
-/// Returns null if a stop signal arrived while it waited for a resource.
+/// Runs again whenever the state directory has changed. A missing resource is a fault of the service, not an error.
 using RoleFactory = std::function<Result<std::unique_ptr<RoleService>>(const RoleEnvironment&)>;
 
 }  // namespace crossflow

@@ -14,7 +14,6 @@ sigset_t make_signal_set(std::initializer_list<int> numbers) {
   return set;
 }
 
-const sigset_t kStopSignals = make_signal_set({SIGTERM, SIGINT});
 const sigset_t kControlSignals = make_signal_set({SIGTERM, SIGINT, SIGHUP});
 
 }  // namespace
@@ -22,11 +21,6 @@ const sigset_t kControlSignals = make_signal_set({SIGTERM, SIGINT, SIGHUP});
 void block_control_signals() {
   pthread_sigmask(SIG_BLOCK, &kControlSignals, nullptr);
   for (const int number : {SIGPIPE, SIGXFSZ}) std::signal(number, SIG_IGN);
-}
-
-bool wait_for_stop_signal(std::chrono::seconds timeout) {
-  const timespec duration{.tv_sec = timeout.count()};
-  return sigtimedwait(&kStopSignals, nullptr, &duration) > 0;
 }
 
 SignalListener::SignalListener(std::function<void()> on_stop, std::function<void()> on_reload)

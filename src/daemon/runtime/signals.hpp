@@ -4,14 +4,10 @@
 #include <functional>
 #include <thread>
 
-#include "base/time.hpp"
-
 namespace crossflow {
 
 /// Blocks the signals in this thread and in the threads that it starts. Also ignores SIGPIPE and SIGXFSZ.
 void block_control_signals();
-/// Returns true if a stop signal arrives within `timeout`.
-bool wait_for_stop_signal(std::chrono::seconds timeout);
 
 /// Runs the callbacks on its own thread.
 class SignalListener {
