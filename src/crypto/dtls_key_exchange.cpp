@@ -4,10 +4,12 @@
 
 #include <limits>
 
+#include "crypto/key_update.hpp"
+
 namespace crossflow {
 namespace {
 
-constexpr std::string_view kExporterLabel = "EXPORTER-crossflow-link-1";
+constexpr std::string_view kExporterLabel = "EXPORTER-crossflow-link-2";
 constexpr long kWholeFlightMtu = 4096;  // FlightHandshake splits whole flights.
 
 class DtlsKeyExchange final : public KeyExchange {
@@ -54,12 +56,11 @@ class DtlsKeyExchange final : public KeyExchange {
 
   SessionKeys export_session_keys() {
     CROSSFLOW_CHECK(peer_ && peer_->has_value());
-    static_assert(std::has_unique_object_representations_v<PacketKey>);
-    PacketKey keys[2];  // The initiator sends with the first.
+    TrafficSecret keys[2];  // The initiator sends with the first.
     CROSSFLOW_CHECK(SSL_export_keying_material(connection_.get(), reinterpret_cast<std::uint8_t*>(keys), sizeof keys,
                                                kExporterLabel.data(), kExporterLabel.size(), nullptr, 0, 0) == 1);
     const int send_index = SSL_is_server(connection_.get());
-    SessionKeys session{**peer_, make_packet_cipher(keys[send_index]), make_packet_cipher(keys[1 - send_index])};
+    SessionKeys session{**peer_, make_updating_cipher(keys[send_index]), make_updating_cipher(keys[1 - send_index])};
     OPENSSL_cleanse(keys, sizeof keys);
     return session;
   }

@@ -10,7 +10,7 @@ namespace {
 
 /// Longer than a link's round trip.
 constexpr Duration kRebalanceInterval = 100ms;
-/// Longer than a peer continues to start handoffs without feedback.
+/// Longer than the handoffs that a peer has started need to arrive.
 constexpr Duration kWithdrawalPeriod = 1s;
 constexpr double kTrafficRetention = 0.7;
 /// The ports together keep an eighth of the buffer, and sending keeps a sixteenth.
@@ -18,6 +18,8 @@ constexpr std::size_t kPortReserveDivisor = 8;
 constexpr std::size_t kSendReserveDivisor = 16;
 /// This part belongs to no account, so that a buffer that returned symbols have filled can still start a handoff.
 constexpr std::size_t kDrainReserveDivisor = 128;
+/// What the reserves and the fluctuation of the traffic leave for its mean.
+constexpr double kUsableFraction = 0.75;
 
 }  // namespace
 
@@ -43,11 +45,23 @@ void CreditPool::close_session(PortIndex port) {
   needs_rebalancing_ = true;
 }
 
+void CreditPool::reset_session(PortIndex port) {
+  const bool was_open = accounts_[port].is_open;
+  close_session(port);
+  if (was_open) open_session(port);
+}
+
+void CreditPool::set_link_timing(PortIndex port, Duration send_hold_time, Duration receive_hold_time,
+                                 TimePoint confirmed_send_time) {
+  accounts_[port].send_hold_seconds = to_seconds(send_hold_time);
+  accounts_[port].receive_hold_seconds = to_seconds(receive_hold_time);
+  accounts_[port].confirmed_send_time = confirmed_send_time;
+}
+
 CreditSource CreditPool::add_received(PortIndex port, std::size_t symbol_count) {
   Account& account = accounts_[port];
   needs_rebalancing_ = true;
-  account.held_symbols += symbol_count;
-  account.recent_symbols += static_cast<double>(symbol_count);
+  account.add_symbols(symbol_count, account.receive_hold_seconds);
   return {port, account.session_number};
 }
 
@@ -63,10 +77,15 @@ bool CreditPool::remove_queued(const std::optional<CreditSource>& source, std::s
   return is_live;
 }
 
-void CreditPool::add_sent(std::size_t symbol_count) {
-  get_send_account().held_symbols += symbol_count;
-  get_send_account().recent_symbols += static_cast<double>(symbol_count);
+void CreditPool::add_sent(PortIndex port, std::size_t symbol_count) {
+  get_send_account().add_symbols(symbol_count, accounts_[port].send_hold_seconds);
   needs_rebalancing_ = true;
+}
+
+void CreditPool::Account::add_symbols(std::size_t symbol_count, double hold_seconds) {
+  held_symbols += symbol_count;
+  recent_symbols += static_cast<double>(symbol_count);
+  recent_symbol_seconds += static_cast<double>(symbol_count) * hold_seconds;
 }
 
 std::size_t CreditPool::Account::get_committed_symbols() const {
@@ -75,10 +94,12 @@ std::size_t CreditPool::Account::get_committed_symbols() const {
 }
 
 void CreditPool::record_offered_limits(TimePoint now) {
-  const bool has_period_ended = now >= withdrawal_period_end_;
-  if (has_period_ended) withdrawal_period_end_ = now + kWithdrawalPeriod;
   for (Account& account : std::span(accounts_).first(accounts_.size() - 1)) {
-    if (has_period_ended) account.previous_peak_limit = std::exchange(account.peak_limit, 0);
+    if (now >= account.withdrawal_period_start + kWithdrawalPeriod &&
+        account.confirmed_send_time > account.withdrawal_period_start) {
+      account.withdrawal_period_start = now;
+      account.previous_peak_limit = std::exchange(account.peak_limit, 0);
+    }
     account.peak_limit = std::max(account.peak_limit, account.limit);
   }
 }
@@ -89,7 +110,20 @@ bool CreditPool::rebalance(TimePoint now) {
   next_rebalance_time_ = now + kRebalanceInterval;
   record_offered_limits(now);
 
-  const auto get_weight = [](const Account& account) { return account.recent_symbols + kMaxGenerationSymbols; };
+  double total_symbols = 1;
+  double total_symbol_seconds = kInitialHoldSeconds;
+  for (const Account& account : accounts_) {
+    total_symbols += account.recent_symbols;
+    total_symbol_seconds += account.recent_symbol_seconds;
+  }
+  const double idle_weight = kMaxGenerationSymbols * total_symbol_seconds / total_symbols;
+  const auto get_weight = [&](const Account& account) { return account.recent_symbol_seconds + idle_weight; };
+  // Little's law. A steady rate accumulates to its symbols of one interval, divided by the decay.
+  const double mean_held_symbols = total_symbol_seconds * (1 - kTrafficRetention) / to_seconds(kRebalanceInterval);
+  required_symbols_ += (mean_held_symbols / kUsableFraction - required_symbols_) * (1 - kTrafficRetention);
+  needs_rebalancing_ =
+      required_symbols_ > static_cast<double>(capacity_symbols_) / 2;  // It must decay without traffic.
+
   double total_weight = 0;
   std::size_t reserved_symbols = 0;
   for (const Account& account : accounts_) {
@@ -119,6 +153,7 @@ bool CreditPool::rebalance(TimePoint now) {
     free_symbols -= increase;
     total_deficit -= deficit;
     account.recent_symbols *= kTrafficRetention;
+    account.recent_symbol_seconds *= kTrafficRetention;
     needs_rebalancing_ |= account.limit < target;
   }
   return true;

@@ -7,9 +7,11 @@
 
 namespace crossflow {
 
-/// Every port keeps a reserve, so a link whose direction reverses can always start. The rest follows recent traffic, so
-/// a source can use most of the buffer for sending. Credit that is withdrawn from one port goes to another only one
-/// rebalancing later, or at least 1 s later if the peer is sending, because it may already have used that credit.
+/// Every port keeps a reserve, so a link whose direction reverses can always start. The rest follows each account's
+/// recent rate times the time for which it holds a symbol, so a source can use most of the buffer for sending, and a
+/// long link gets more than a short one. Credit that is withdrawn from one port goes to another only one
+/// rebalancing later, or, if the peer is sending, at least 1 s later and once it has learned of that, because it may
+/// already have used the credit.
 class CreditPool {
  public:
   CreditPool(std::size_t port_count, std::size_t capacity_symbols);
@@ -18,13 +20,19 @@ class CreditPool {
   void open_session(PortIndex port);
   /// The session's queued symbols stay charged to the pool until they are removed.
   void close_session(PortIndex port);
+  /// Closes the session, and opens it again if it was open.
+  void reset_session(PortIndex port);
+
+  /// The hold times are those of LinkStatus. The peer knows every limit that was offered before `confirmed_send_time`.
+  void set_link_timing(PortIndex port, Duration send_hold_time, Duration receive_hold_time,
+                       TimePoint confirmed_send_time);
 
   CreditSource add_received(PortIndex port, std::size_t symbol_count);
   void add_returned(std::size_t symbol_count);
   /// Returns true if `source` is a live session, to which the caller must then release the credit.
   bool remove_queued(const std::optional<CreditSource>& source, std::size_t symbol_count);
 
-  void add_sent(std::size_t symbol_count);
+  void add_sent(PortIndex port, std::size_t symbol_count);
   /// Reports the symbols that the links hold for handoffs in progress.
   void set_unconfirmed(std::size_t symbol_count) { get_send_account().held_symbols = symbol_count; }
 
@@ -35,8 +43,12 @@ class CreditPool {
   [[nodiscard]] std::size_t get_limit(PortIndex port) const { return accounts_[port].limit; }
   [[nodiscard]] std::size_t get_queued_symbols() const;
   [[nodiscard]] std::size_t get_free_send_symbols() const;
+  /// Returns the capacity at which the recent traffic would not wait for memory.
+  [[nodiscard]] std::size_t get_required_symbols() const { return static_cast<std::size_t>(required_symbols_); }
 
  private:
+  static constexpr double kInitialHoldSeconds = 0.05;
+
   struct Account {
     bool is_open = false;
     std::uint64_t session_number = 0;
@@ -44,10 +56,16 @@ class CreditPool {
     std::size_t reserve_symbols = 0;
     std::size_t held_symbols = 0;
     double recent_symbols = 0;
+    double recent_symbol_seconds = 0;  ///< recent_symbols, each weighted by its hold time.
+    double send_hold_seconds = kInitialHoldSeconds;
+    double receive_hold_seconds = kInitialHoldSeconds;
+    TimePoint confirmed_send_time = TimePoint::max();
+    TimePoint withdrawal_period_start = TimePoint::min();
     /// The highest limits that the peer was offered in the current and the previous withdrawal period.
     std::size_t peak_limit = 0;
     std::size_t previous_peak_limit = 0;
 
+    void add_symbols(std::size_t symbol_count, double hold_seconds);
     [[nodiscard]] std::size_t get_committed_symbols() const;
   };
 
@@ -61,7 +79,7 @@ class CreditPool {
   std::size_t sessionless_symbols_ = 0;  ///< Queued, and charged to no account: returned, or of an ended session.
   bool needs_rebalancing_ = false;
   TimePoint next_rebalance_time_;
-  TimePoint withdrawal_period_end_;
+  double required_symbols_ = 0;
 };
 
 }  // namespace crossflow

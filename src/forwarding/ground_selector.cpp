@@ -6,12 +6,15 @@
 
 namespace crossflow {
 
+std::pair<bool, std::uint64_t> score_ground_node(NodeId node, GroundAddress address) {
+  return {address.is_node_id && address.value == node, derive_seed(node, address.value)};
+}
+
 std::optional<PortIndex> GroundSelector::select_port(GroundAddress address) const {
   std::optional<PortIndex> best_port;
-  std::tuple<int, bool, std::uint64_t> best_score;
+  std::tuple<int, std::pair<bool, std::uint64_t>> best_score;
   for (const auto& [port, node] : nodes_) {
-    const bool is_addressed = address.is_node_id && address.value == node.id;
-    const std::tuple score(-node.fault_level, is_addressed, derive_seed(node.id, address.value));
+    const std::tuple score(-node.fault_level, score_ground_node(node.id, address));
     if (!best_port || score >= best_score) {
       best_score = score;
       best_port = port;

@@ -3,10 +3,14 @@
 
 #include <map>
 #include <optional>
+#include <utility>
 
 #include "wire/ground_message.hpp"
 
 namespace crossflow {
+
+/// `address` belongs to the candidate ground node with the highest score.
+std::pair<bool, std::uint64_t> score_ground_node(NodeId node, GroundAddress address);
 
 /// Rendezvous hashing: stations that reach the same ground nodes agree without communicating, and the loss of a ground
 /// node moves only that node's keys.
@@ -20,6 +24,10 @@ class GroundSelector {
 
   /// Returns nullopt if no ground node is reachable.
   [[nodiscard]] std::optional<PortIndex> select_port(GroundAddress address) const;
+  /// Returns whether select_port() can return `port`.
+  [[nodiscard]] bool is_selectable(PortIndex port) const {
+    return has_port(port) && select_port({nodes_.at(port).id, /*is_node_id=*/true}) == port;
+  }
 
  private:
   struct Candidate {

@@ -21,6 +21,10 @@ Bytes encode_routed_message(const RoutedMessage& message) {
     encoded_query.set_is_node_id(query.destination.is_node_id);
     encoded_query.set_payload(std::string(as_string_view(query.payload)));
   }
+  if (message.is_request() && message.route.uplink) {
+    encoded.set_uplink_id(message.route.uplink->uplink_id);
+    encoded.set_uplink_bytes_per_second(message.route.uplink->bytes_per_second);
+  }
   encoded.set_reply(std::string(as_string_view(message.reply_payload)));
   return to_bytes(as_byte_view(encoded.SerializeAsString()));
 }
@@ -32,6 +36,8 @@ Result<RoutedMessage> decode_routed_message(ByteView bytes, PortIndex arrival_po
   }
   RoutedMessage message{.route = {encoded.source(), {encoded.arrival_ports().begin(), encoded.arrival_ports().end()}},
                         .reply_payload = to_bytes(as_byte_view(encoded.reply()))};
+  if (encoded.uplink_bytes_per_second() > 0)
+    message.route.uplink = {encoded.uplink_id(), encoded.uplink_bytes_per_second()};
   for (const routed::Query& query : encoded.queries()) {
     message.queries.push_back({{query.address(), query.is_node_id()}, to_bytes(as_byte_view(query.payload()))});
   }

@@ -20,19 +20,26 @@ void StationForwarder::reassign_batches() {
 
 void StationForwarder::poll(TimePoint now) {
   retry_time_.reset();
-  for (PortIndex port = 0; port + 1 < queues_.size(); ++port) {
-    while (!queues_[port].empty()) {
-      const std::optional<EgressLink> link = egress_.get_egress_link(port);
-      if (!link || link->allowed_symbols == 0) break;
-      if (link->ready_time > now) {
-        retry_time_ = get_earliest(retry_time_, link->ready_time);
-        break;
-      }
-      RelayedBatch entry = queues_[port].pop(link->allowed_symbols);
-      egress_.release_credit(entry.credit_source, entry.batch.get_symbol_count(), now);
-      egress_.send_batch(port, std::move(entry.batch), now);
+  for (PortIndex port = 0; port + 1 < queues_.size(); ++port)
+    send_queued_batches(queues_[port], egress_, port, now, retry_time_);
+}
+
+std::size_t send_queued_batches(RelayQueue& queue, Egress& egress, PortIndex port, TimePoint now,
+                                OptionalTime& retry_time) {
+  std::size_t symbol_count = 0;
+  while (!queue.empty()) {
+    const std::optional<EgressLink> link = egress.get_egress_link(port);
+    if (!link || link->allowed_symbols == 0) break;
+    if (link->ready_time > now) {
+      retry_time = get_earliest(retry_time, link->ready_time);
+      break;
     }
+    RelayedBatch entry = queue.pop(link->allowed_symbols);
+    symbol_count += entry.batch.get_symbol_count();
+    egress.release_credit(entry.credit_source, entry.batch.get_symbol_count(), now);
+    egress.send_batch(port, std::move(entry.batch), now);
   }
+  return symbol_count;
 }
 
 }  // namespace crossflow

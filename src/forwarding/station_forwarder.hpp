@@ -6,6 +6,11 @@
 
 namespace crossflow {
 
+/// Moves batches from `queue` to the link of `port` while it accepts them, and returns their symbol count. Lowers
+/// `retry_time` if only pacing stops it.
+std::size_t send_queued_batches(RelayQueue& queue, Egress& egress, PortIndex port, TimePoint now,
+                                OptionalTime& retry_time);
+
 class StationForwarder {
  public:
   StationForwarder(std::size_t port_count, Egress& egress, const GroundSelector& selector);

@@ -14,8 +14,9 @@ constexpr std::uint32_t to_wire_microseconds(TimePoint time) {
 class ArrivalRecorder {
  public:
   /// Call once for each distinct, authentic packet.
-  void record_arrival(std::uint32_t number, bool is_back_to_back, TimePoint arrival) {
+  void record_arrival(std::uint64_t number, bool is_back_to_back, bool is_full_size, TimePoint arrival) {
     ++received_count_;
+    if (is_full_size) highest_full_size_number_ = std::max(highest_full_size_number_, number);
     if (number < highest_number_) return;
     if (number > highest_number_ + 1) ++gap_count_;
     if (is_back_to_back && number == highest_number_ + 1 && highest_number_ != 0) {
@@ -32,16 +33,23 @@ class ArrivalRecorder {
     feedback.missing_packet_count = highest_number_ - received_count_;
     feedback.arrival_microseconds = to_wire_microseconds(highest_arrival_);
     feedback.delay_microseconds = to_wire_microseconds(now) - feedback.arrival_microseconds;
+    feedback.short_packet_run = highest_number_ - highest_full_size_number_;
     feedback.gap_count = gap_count_;
     feedback.pair_count = pair_count_;
     feedback.pair_nanoseconds = static_cast<std::uint64_t>(pair_time_.count());
   }
 
+  /// Returns the runs of lost packets per packet that the peer has sent in the session.
+  [[nodiscard]] double get_loss_event_rate() const {
+    return static_cast<double>(gap_count_) / static_cast<double>(highest_number_ + 1);
+  }
+
  private:
-  std::uint32_t highest_number_ = 0;
-  std::uint32_t received_count_ = 0;
-  std::uint32_t gap_count_ = 0;
-  std::uint32_t pair_count_ = 0;
+  std::uint64_t highest_full_size_number_ = 0;
+  std::uint64_t highest_number_ = 0;
+  std::uint64_t received_count_ = 0;
+  std::uint64_t gap_count_ = 0;
+  std::uint64_t pair_count_ = 0;
   TimePoint highest_arrival_;
   Duration pair_time_{};
 };

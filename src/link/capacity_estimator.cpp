@@ -3,7 +3,7 @@
 namespace crossflow {
 namespace {
 
-constexpr std::uint32_t kMinPairsPerSample = 3;
+constexpr std::uint64_t kMinPairsPerSample = 3;
 /// Timestamp noise can also spread a burst, so a lower rate is accepted only with this much excess delay.
 constexpr Duration kBottleneckDelay = 2ms;
 /// Excess delay above the tolerance drains with this time constant.
@@ -18,10 +18,10 @@ constexpr double kMinLossPackets = 500;
 
 }  // namespace
 
-void CapacityEstimator::set_planned_rate(Rate rate) { planned_rate_ = std::clamp(rate, kMinRate, kMaxRate); }
+void CapacityEstimator::set_planned_rate(Rate rate) { planned_rate_ = std::clamp(rate, kMinLinkRate, kMaxRate); }
 
 void CapacityEstimator::add_feedback(const Feedback& feedback, Duration excess_delay, bool follows_outage,
-                                     TimePoint now) {
+                                     TimePoint send_time, TimePoint now) {
   update_rate(feedback, excess_delay);
 
   const Duration standing_delay = std::min(excess_delay, previous_excess_delay_);
@@ -30,10 +30,13 @@ void CapacityEstimator::add_feedback(const Feedback& feedback, Duration excess_d
                             kMinPacingGain, 1.0);
 
   // The reported count decreases when a reordered packet arrives; later losses then make up the difference.
-  const std::uint32_t missing_count = std::max(feedback.missing_packet_count, missing_packet_count_);
+  const std::uint64_t missing_count = std::max(feedback.missing_packet_count, missing_packet_count_);
   if (!follows_outage && excess_delay < kOverflowDelay && feedback_time_) {
-    update_loss(feedback.highest_packet_number - highest_packet_number_, missing_count - missing_packet_count_,
-                feedback.gap_count - gap_count_, now - *feedback_time_);
+    const OverflowLimiter::Sample sample{feedback.highest_packet_number - highest_packet_number_,
+                                         missing_count - missing_packet_count_, feedback.gap_count - gap_count_};
+    update_loss(sample, now - *feedback_time_);
+    if (overflow_limiter_.add_sample(sample, send_time, get_unlimited_rate(), now))
+      sent_weight_ = lost_weight_ = gap_weight_ = 0;
   }
   highest_packet_number_ = feedback.highest_packet_number;
   missing_packet_count_ = missing_count;
@@ -42,11 +45,11 @@ void CapacityEstimator::add_feedback(const Feedback& feedback, Duration excess_d
 }
 
 void CapacityEstimator::update_rate(const Feedback& feedback, Duration excess_delay) {
-  const std::uint32_t pair_count = feedback.pair_count - pair_count_;
+  const std::uint64_t pair_count = feedback.pair_count - pair_count_;
   if (pair_count >= kMinPairsPerSample) {
     const double seconds = 1e-9 * std::max(1.0, static_cast<double>(feedback.pair_nanoseconds - pair_nanoseconds_));
     rate_samples_[sample_count_++ % rate_samples_.size()] =
-        std::max(Rate::from_bytes_per_second(pair_count * packet_bytes_ / seconds), kMinRate);
+        std::max(Rate::from_bytes_per_second(static_cast<double>(pair_count) * packet_bytes_ / seconds), kMinLinkRate);
     pair_count_ = feedback.pair_count;
     pair_nanoseconds_ = feedback.pair_nanoseconds;
   }
@@ -55,11 +58,12 @@ void CapacityEstimator::update_rate(const Feedback& feedback, Duration excess_de
   if (rate > bottleneck_rate_ || excess_delay > kBottleneckDelay) bottleneck_rate_ = rate;
 }
 
-void CapacityEstimator::update_loss(double sent_count, double lost_count, double gap_count, Duration elapsed) {
+void CapacityEstimator::update_loss(const OverflowLimiter::Sample& sample, Duration elapsed) {
+  const auto sent_count = static_cast<double>(sample.sent_count);
   const double decay = std::min(to_seconds(elapsed) / to_seconds(kLossTimeConstant), sent_count / kMinLossPackets);
   sent_weight_ = (sent_weight_ + sent_count) / (1 + decay);
-  lost_weight_ = (lost_weight_ + lost_count) / (1 + decay);
-  gap_weight_ = (gap_weight_ + gap_count) / (1 + decay);
+  lost_weight_ = (lost_weight_ + static_cast<double>(sample.lost_count)) / (1 + decay);
+  gap_weight_ = (gap_weight_ + static_cast<double>(sample.gap_count)) / (1 + decay);
 }
 
 }  // namespace crossflow

@@ -5,6 +5,8 @@
 
 #include "base/time.hpp"
 #include "base/units.hpp"
+#include "link/link_types.hpp"
+#include "link/overflow_limiter.hpp"
 #include "wire/control_packet.hpp"
 
 namespace crossflow {
@@ -20,12 +22,16 @@ class CapacityEstimator {
   void set_planned_rate(Rate rate);
 
   /// `feedback` must report a higher packet than the previous one. `excess_delay` is DelayEstimator's value.
-  /// `follows_outage` excludes the reported packets from the loss estimate.
-  void add_feedback(const Feedback& feedback, Duration excess_delay, bool follows_outage, TimePoint now);
+  /// `follows_outage` excludes the reported packets from the loss estimate. `send_time` is that of the highest one.
+  void add_feedback(const Feedback& feedback, Duration excess_delay, bool follows_outage, TimePoint send_time,
+                    TimePoint now);
 
   [[nodiscard]] bool has_rate_sample() const { return sample_count_ > 0; }
+  [[nodiscard]] bool has_shallow_queue() const { return overflow_limiter_.get_limit().has_value(); }
   /// In UDP payload bytes, lost packets included. Always positive.
-  [[nodiscard]] Rate get_link_rate() const { return std::min(planned_rate_, bottleneck_rate_); }
+  [[nodiscard]] Rate get_link_rate() const {
+    return std::min(get_unlimited_rate(), overflow_limiter_.get_limit().value_or(kMaxRate));
+  }
   /// The link rate, reduced while an unintended queue drains.
   [[nodiscard]] Rate get_pacing_rate() const { return pacing_gain_ * get_link_rate(); }
   [[nodiscard]] double get_loss() const { return std::min(lost_weight_ / std::max(sent_weight_, 32.0), 0.99); }
@@ -33,18 +39,19 @@ class CapacityEstimator {
   /// Assumes a few percent while there are too few packets to measure that.
   [[nodiscard]] double get_loss_event_rate() const { return (gap_weight_ + 1) / (sent_weight_ + 32); }
   /// The packets of the session that were reported missing.
-  [[nodiscard]] std::uint32_t get_lost_packet_count() const { return missing_packet_count_; }
+  [[nodiscard]] std::uint64_t get_lost_packet_count() const { return missing_packet_count_; }
 
  private:
-  static constexpr Rate kMinRate = Rate::from_bytes_per_second(1e3);
   static constexpr Rate kMaxRate = Rate::from_bytes_per_second(1e12);
 
   void update_rate(const Feedback& feedback, Duration excess_delay);
-  void update_loss(double sent_count, double lost_count, double gap_count, Duration elapsed);
+  void update_loss(const OverflowLimiter::Sample& sample, Duration elapsed);
+  [[nodiscard]] Rate get_unlimited_rate() const { return std::min(planned_rate_, bottleneck_rate_); }
 
   double packet_bytes_;
-  Rate planned_rate_ = kMinRate;
+  Rate planned_rate_ = kMinLinkRate;
   Rate bottleneck_rate_ = kMaxRate;
+  OverflowLimiter overflow_limiter_;
   double pacing_gain_ = 1;
   Duration previous_excess_delay_{};
   std::array<Rate, 3> rate_samples_{};
@@ -55,10 +62,10 @@ class CapacityEstimator {
 
   // The totals that earlier samples have consumed.
   std::uint64_t pair_nanoseconds_ = 0;
-  std::uint32_t pair_count_ = 0;
-  std::uint32_t highest_packet_number_ = 0;
-  std::uint32_t missing_packet_count_ = 0;
-  std::uint32_t gap_count_ = 0;
+  std::uint64_t pair_count_ = 0;
+  std::uint64_t highest_packet_number_ = 0;
+  std::uint64_t missing_packet_count_ = 0;
+  std::uint64_t gap_count_ = 0;
   OptionalTime feedback_time_;
 };
 

@@ -10,16 +10,18 @@ class Link::State {
   State(const LinkSettings& link_settings, Credentials& credentials, LinkObserver& link_observer, std::uint64_t seed)
       : connector(link_settings, credentials, status, counters, seed),
         settings(link_settings),
-        observer(link_observer) {}
+        observer(link_observer),
+        role(credentials.get_identity().role) {}
 
-  /// Unauthenticated packets cannot end a session. They cause a probe, and start a handshake only if the session is
-  /// silent; only a completed handshake replaces it.
+  /// Unauthenticated packets cannot end a session. They cause a probe, and start a handshake only if feedback is
+  /// overdue; only a completed handshake replaces it.
   void handle_connection_packet(PacketType type, ByteView datagram, TimePoint now) {
     if (session) session->request_probe();
-    std::optional<SessionKeys> keys = connector.handle_packet(type, datagram, !session || status.is_silent, now);
+    if (session && session->is_overdue() && type == PacketType::Discovery) connector.handle_stale_packet(now);
+    std::optional<SessionKeys> keys = connector.handle_packet(type, datagram, !session || session->is_overdue(), now);
     if (!keys) return;
     if (session) end_session(now);
-    session = std::make_unique<LinkSession>(settings, std::move(*keys), plan, observer, status, counters, now);
+    session = std::make_unique<LinkSession>(settings, role, std::move(*keys), plan, observer, status, counters, now);
     session->set_receive_limit(receive_limit);
     ++counters.sessions_established;
     observer.on_link_up(settings.port, *status.peer, now);
@@ -38,6 +40,7 @@ class Link::State {
   LinkConnector connector;
   LinkSettings settings;
   LinkObserver& observer;
+  Role role;
   LinkPlan plan;
   std::size_t receive_limit = 0;
 };
@@ -54,7 +57,7 @@ Link::~Link() = default;
 
 void Link::set_plan(const LinkPlan& plan, TimePoint now) {
   state_->plan = plan;
-  state_->connector.set_planned_start(plan.start, now);
+  state_->connector.set_plan(plan, now);
   if (state_->session) state_->session->set_plan(plan, now);
 }
 
@@ -69,9 +72,11 @@ void Link::handle_datagram(ByteView datagram, TimePoint arrival, TimePoint now) 
     if (session->is_responsive()) state_->connector.cancel_attempts();
   } else if (type && *type < PacketType::Data) {
     state_->handle_connection_packet(*type, datagram, now);
+  } else if (!type) {
+    state_->connector.handle_unknown_packet(datagram);
   } else {
     ++counters.rejected_packets;
-    if (type && session == nullptr) state_->connector.handle_stale_packet(now);
+    if (session == nullptr || session->is_overdue()) state_->connector.handle_stale_packet(now);
   }
 }
 
@@ -108,6 +113,10 @@ void Link::send_batch(SymbolBatch batch, TimePoint now) {
 void Link::set_receive_limit(std::size_t symbols) {
   state_->receive_limit = symbols;
   if (state_->session) state_->session->set_receive_limit(symbols);
+}
+
+void Link::set_send_limit(std::size_t symbols) {
+  if (state_->session) state_->session->set_send_limit(symbols);
 }
 
 void Link::release_symbols(std::size_t count, TimePoint now) {

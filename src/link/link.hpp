@@ -44,6 +44,9 @@ class Link {
   /// Limits the symbols of one session that the peer has sent and this node has not released. The limit starts at 0 and
   /// persists across sessions. A lower limit takes effect after a round trip.
   void set_receive_limit(std::size_t symbols);
+  /// States how many unconfirmed symbols the node's memory allows this link. The caller enforces it; the link sends
+  /// more proactive mixtures if the limit is too small for a second round trip.
+  void set_send_limit(std::size_t symbols);
   /// Returns credit for symbols received in the current session. Any excess over the unreleased count is ignored.
   void release_symbols(std::size_t count, TimePoint now);
 

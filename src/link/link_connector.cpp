@@ -16,6 +16,10 @@ constexpr Duration kResponderPriorityDuration = 300ms;
 /// These bound the memory and the public-key operations that unauthenticated packets can cause.
 constexpr std::size_t kMaxAttemptCount = 4;
 constexpr Duration kMinAttemptInterval = 20ms;
+/// The size of a flight with a certificate.
+constexpr ByteCount kFlightBytes = 700;
+/// A packet may join this much queue in the terminal, so pacing costs a fast link no wake-up.
+constexpr Duration kMaxQueueDelay = 50ms;
 
 /// Removes the trailer from `datagram`. Returns nullopt if it is missing or corrupt.
 std::optional<std::size_t> take_mtu_trailer(ByteView& datagram) {
@@ -42,17 +46,33 @@ LinkConnector::LinkConnector(const LinkSettings& settings, const Credentials& cr
 void LinkConnector::start_discovery(TimePoint now) {
   std::erase_if(attempts_,
                 [](const Attempt& attempt) { return attempt.handshake->get_state() == HandshakeState::Established; });
+  has_session_ = false;
   discovery_time_ = wake_time_ = discovery_start_ = now;
 }
 
-void LinkConnector::set_planned_start(OptionalTime start, TimePoint now) {
-  planned_start_ = start;
+void LinkConnector::set_plan(const LinkPlan& plan, TimePoint now) {
+  plan_ = plan;
+  plan_.send_rate = std::max(plan.send_rate, kMinLinkRate);
+  plan_.receive_rate = std::max(plan.receive_rate, kMinLinkRate);
   advance_discovery_time(now);
 }
 
 void LinkConnector::handle_stale_packet(TimePoint now) {
   discovery_start_ = now;
+  discovery_time_ = discovery_time_.value_or(TimePoint::max());
   advance_discovery_time(now);
+}
+
+void LinkConnector::handle_unknown_packet(ByteView datagram) {
+  const unsigned version = datagram.empty() ? 0 : datagram[0] >> 4;
+  ++(version == kWireVersion ? counters_.unknown_packets : counters_.rejected_packets);
+  const bool is_discovery = datagram.size() >= kDiscoveryPrefix.size() && (datagram[0] & 0xf) == 0 &&
+                            std::equal(kDiscoveryPrefix.begin() + 1, kDiscoveryPrefix.end(), datagram.begin() + 1);
+  // Corruption can alter the version of one packet, so the verdict needs two.
+  if (!is_discovery || std::exchange(foreign_version_, version) != version) return;
+  ++counters_.version_mismatches;
+  status_.connection_error =
+      fmt::format("the peer uses wire format version {}, but this node uses version {}", version, kWireVersion);
 }
 
 void LinkConnector::advance_discovery_time(TimePoint now) {
@@ -69,6 +89,7 @@ void LinkConnector::cancel_attempts() {
 
 std::optional<SessionKeys> LinkConnector::handle_packet(PacketType type, ByteView datagram, bool can_start_attempt,
                                                         TimePoint now) {
+  foreign_version_.reset();
   const std::optional<std::size_t> peer_mtu = take_mtu_trailer(datagram);
   if (peer_mtu && std::ranges::equal(datagram, kDiscoveryPrefix)) {
     if (can_start_attempt && check_peer_mtu(*peer_mtu)) handle_discovery(now);
@@ -102,7 +123,7 @@ bool LinkConnector::check_peer_mtu(std::size_t peer_mtu) {
 
 void LinkConnector::handle_discovery(TimePoint now) {
   const bool is_busy = std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
-    return attempt.is_initiator || now < attempt.activity_time + kResponderPriorityDuration;
+    return attempt.is_initiator || now < attempt.activity_time + kResponderPriorityDuration + get_exchange_time();
   });
   if (!is_busy) start_attempt(random_(), /*is_initiator=*/true, now);
 }
@@ -117,6 +138,9 @@ LinkConnector::Attempt& LinkConnector::start_attempt(std::uint64_t id, bool is_i
 }
 
 std::optional<SessionKeys> LinkConnector::continue_attempt(Attempt& attempt, ByteView payload, TimePoint now) {
+  // The peer repeated its flight before the reply could reach it.
+  if (!attempt.is_initiator && now + kMaxQueueDelay < attempt.departure_time) return std::nullopt;
+  attempt.reply_time = now;
   const HandshakeState previous_state = attempt.handshake->get_state();
   attempt.handshake->handle_datagram(payload, now);
   wake_time_ = now;
@@ -133,32 +157,52 @@ std::optional<SessionKeys> LinkConnector::continue_attempt(Attempt& attempt, Byt
   attempts_.clear();
   if (!established.is_initiator) attempts_.push_back(std::move(established));
   discovery_time_.reset();
+  has_session_ = true;
   status_.connection_error.clear();
   return keys;
 }
 
 void LinkConnector::poll_transmit(TimePoint now, DatagramSink& sink) {
-  std::erase_if(attempts_, [&](const Attempt& attempt) { return now >= attempt.activity_time + kAttemptTimeout; });
+  const Duration attempt_timeout = kAttemptTimeout + 3 * get_exchange_time();
+  std::erase_if(attempts_, [&](const Attempt& attempt) { return now >= attempt.activity_time + attempt_timeout; });
+  if (now + kMaxQueueDelay < busy_until_) {
+    wake_time_ = busy_until_ - kMaxQueueDelay;
+    return;
+  }
+  send_due_packets(now, sink);
+
+  wake_time_ = discovery_time_.value_or(TimePoint::max());
+  for (const Attempt& attempt : attempts_) {
+    const TimePoint timer_time =
+        std::max(attempt.handshake->get_wake_time().value_or(TimePoint::max()), attempt.reply_time);
+    wake_time_ = std::min({wake_time_, timer_time, attempt.activity_time + attempt_timeout});
+  }
+}
+
+void LinkConnector::send_due_packets(TimePoint now, DatagramSink& sink) {
   if (discovery_time_ && now >= *discovery_time_) {
     if (find_pending_initiator() == nullptr) {
-      std::ranges::copy(kDiscoveryPrefix, append_datagram(kDiscoveryPrefix.size(), sink).begin());
+      std::ranges::copy(kDiscoveryPrefix, append_datagram(kDiscoveryPrefix.size(), now, sink).begin());
     }
-    discovery_time_ = get_next_discovery_time(now);
+    discovery_time_ = has_session_ ? OptionalTime() : get_next_discovery_time(now);
   }
-
-  OptionalTime wake_time = discovery_time_;
-  for (const Attempt& attempt : attempts_) {
+  for (Attempt& attempt : attempts_) {
+    if (now < attempt.reply_time) continue;
     while (const std::optional<Bytes> payload = attempt.handshake->poll_datagram(now)) {
-      const MutableByteView datagram = append_datagram(kHandshakePrefixBytes + payload->size(), sink);
+      const MutableByteView datagram = append_datagram(kHandshakePrefixBytes + payload->size(), now, sink);
       datagram[0] =
           encode_packet_type(attempt.is_initiator ? PacketType::InitiatorHandshake : PacketType::ResponderHandshake);
       store_little_endian<std::uint64_t>(&datagram[1], attempt.id);
       std::ranges::copy(*payload, datagram.begin() + kHandshakePrefixBytes);
+      attempt.departure_time = busy_until_;
+      if (const OptionalTime timer_time = attempt.handshake->get_wake_time())
+        attempt.reply_time = busy_until_ + kFlightBytes / plan_.receive_rate + (*timer_time - now);
     }
-    wake_time = get_earliest(wake_time,
-                             get_earliest(attempt.handshake->get_wake_time(), attempt.activity_time + kAttemptTimeout));
   }
-  wake_time_ = wake_time.value_or(TimePoint::max());
+}
+
+Duration LinkConnector::get_exchange_time() const {
+  return kFlightBytes / plan_.send_rate + kFlightBytes / plan_.receive_rate;
 }
 
 const LinkConnector::Attempt* LinkConnector::find_pending_initiator() const {
@@ -167,15 +211,16 @@ const LinkConnector::Attempt* LinkConnector::find_pending_initiator() const {
 }
 
 TimePoint LinkConnector::get_next_discovery_time(TimePoint now) const {
-  const bool is_before_start = planned_start_ && now < *planned_start_;
+  const bool is_before_start = plan_.start && now < *plan_.start;
   const TimePoint event_time =
-      is_before_start ? discovery_start_ : std::max(discovery_start_, planned_start_.value_or(discovery_start_));
+      is_before_start ? discovery_start_ : std::max(discovery_start_, plan_.start.value_or(discovery_start_));
   const TimePoint time =
       now < event_time + kFastDiscoveryDuration ? now + kFastDiscoveryInterval : get_next_idle_time(now);
-  return is_before_start ? std::min(time, *planned_start_) : time;
+  return is_before_start ? std::min(time, *plan_.start) : time;
 }
 
-MutableByteView LinkConnector::append_datagram(std::size_t size, DatagramSink& sink) {
+MutableByteView LinkConnector::append_datagram(std::size_t size, TimePoint now, DatagramSink& sink) {
+  busy_until_ = std::max(busy_until_, now) + (size + kMtuTrailerBytes) / plan_.send_rate;
   ++counters_.sent_packets;
   counters_.sent_bytes += size + kMtuTrailerBytes;
   counters_.sent_control_bytes += size + kMtuTrailerBytes;

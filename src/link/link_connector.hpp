@@ -11,7 +11,8 @@
 
 namespace crossflow {
 
-/// The receiver of a discovery packet initiates a handshake. If both ends do, the higher attempt ID wins.
+/// The receiver of a discovery packet initiates a handshake. If both ends do, the higher attempt ID wins. The connector
+/// sends only while the link has finished its earlier packets, and its timeouts include the link time of a flight.
 class LinkConnector {
  public:
   LinkConnector(const LinkSettings& settings, const Credentials& credentials, LinkStatus& status,
@@ -19,10 +20,12 @@ class LinkConnector {
 
   /// Sends discovery packets until a handshake succeeds.
   void start_discovery(TimePoint now);
-  /// Discovery packets are more frequent just after `start`.
-  void set_planned_start(OptionalTime start, TimePoint now);
+  /// Discovery packets are more frequent just after the plan's start.
+  void set_plan(const LinkPlan& plan, TimePoint now);
   /// Reports a packet of a session that this end does not have. Its sender needs a discovery packet to reconnect.
   void handle_stale_packet(TimePoint now);
+  /// Counts a packet whose first byte is no PacketType, and recognizes a peer with another wire format version.
+  void handle_unknown_packet(ByteView datagram);
   /// Discards all attempts, including an established one that was kept to repeat its last flight.
   void cancel_attempts();
 
@@ -39,8 +42,13 @@ class LinkConnector {
     bool is_initiator;
     TimePoint activity_time;  // Of the creation or the last received packet.
     std::unique_ptr<Handshake> handshake;
+    TimePoint departure_time = TimePoint::min();  // When its last flight has left the terminal.
+    TimePoint reply_time = TimePoint::min();      // No timer fires before a reply can have arrived.
   };
 
+  void send_due_packets(TimePoint now, DatagramSink& sink);
+  /// Returns the link time of a flight in each direction.
+  [[nodiscard]] Duration get_exchange_time() const;
   void advance_discovery_time(TimePoint now);
   /// Records an error unless the peer has the same symbol size.
   bool check_peer_mtu(std::size_t peer_mtu);
@@ -50,7 +58,7 @@ class LinkConnector {
   [[nodiscard]] const Attempt* find_pending_initiator() const;
   [[nodiscard]] TimePoint get_next_discovery_time(TimePoint now) const;
   /// Appends the MTU trailer, and returns the `size` bytes before it.
-  MutableByteView append_datagram(std::size_t size, DatagramSink& sink);
+  MutableByteView append_datagram(std::size_t size, TimePoint now, DatagramSink& sink);
 
   TimePoint wake_time_ = TimePoint::max();
   std::vector<Attempt> attempts_;  // Oldest first.
@@ -61,9 +69,12 @@ class LinkConnector {
   SymbolFormat symbol_format_;
   std::size_t max_payload_bytes_;
   Random random_;
-  OptionalTime discovery_time_;  // Of the next discovery packet; nullopt while there is a session.
+  OptionalTime discovery_time_;  // Of the next discovery packet.
+  bool has_session_ = false;
   TimePoint discovery_start_;
-  OptionalTime planned_start_;
+  LinkPlan plan_;
+  TimePoint busy_until_ = TimePoint::min();
+  std::optional<unsigned> foreign_version_;  // Of the previous discovery packet.
   TimePoint next_attempt_time_ = TimePoint::min();
 };
 

@@ -7,12 +7,11 @@
 namespace crossflow {
 namespace {
 
-/// With feedback's fraction this stays below 1, so data is never starved.
-constexpr double kMessageLinkFraction = 0.6;
-/// A channel refuses messages while it holds this much link time, within these bounds.
-constexpr Duration kMessageQueueTime = 2s;
-constexpr ByteCount kMinMessageQueueBytes = 64 << 10;
-constexpr ByteCount kMaxMessageQueueBytes = 1 << 20;
+/// Feedback and messages together use at most this fraction of a direction that carries data, and of one that does not.
+constexpr double kSharedControlFraction = 0.7;
+constexpr double kExclusiveControlFraction = 0.97;
+/// Of the bytes of a packet that carries messages.
+constexpr double kMessagePayloadFraction = 0.95;
 /// A link has spare capacity below this utilization.
 constexpr double kSpareUtilization = 0.7;
 /// Until the first rate sample, the data in flight is limited to the larger of these, so that a hidden bottleneck
@@ -23,145 +22,188 @@ constexpr Duration kInitialWindowTime = 2ms;
 constexpr std::size_t kMinBurstPackets = 2;
 /// The size of feedback about a busy link.
 constexpr ByteCount kTypicalFeedbackBytes = 200;
+constexpr Duration kMaxRoundTripTimeout = 3s;
 
 /// The terminal's queue must outlast a poll that is two intervals late, and stay below its 50 ms limit.
 Duration get_queue_target(const LinkSettings& settings) {
   return std::clamp<Duration>(settings.poll_interval * 7 / 2, 2ms, 40ms);
 }
 
+/// A handoff that loses a packet needs a second round, unless proactive mixtures cover the loss. Covering half of such
+/// handoffs costs 1% of the link.
+Duration get_hold_time(Duration round_time, double loss_event_rate) {
+  const double loss_probability = std::min(1.0, kMaxGenerationSymbols * loss_event_rate);
+  return from_seconds(to_seconds(round_time) * (1 + loss_probability / 2));
+}
+
+/// Returns the proactive margin, in standard deviations, at which the mean handoff needs no more than the
+/// `affordable_round_count` rounds that its window lasts (journal/relay-buffer-sizing.md).
+std::optional<double> get_min_proactive_margin(double affordable_round_count) {
+  // A twentieth of the window is slack, and a tenth of the second rounds need a third.
+  const double second_round_probability = (0.95 * affordable_round_count - 1) / 1.1;
+  if (second_round_probability >= 1) return std::nullopt;
+  return 3 * (0.5 - std::max(second_round_probability, 0.0));  // Approximates the normal distribution's quantile.
+}
+
 }  // namespace
 
-LinkSession::LinkSession(const LinkSettings& settings, SessionKeys keys, const LinkPlan& plan, LinkObserver& observer,
-                         LinkStatus& status, LinkCounters& counters, TimePoint now)
+LinkSession::LinkSession(const LinkSettings& settings, Role role, SessionKeys keys, const LinkPlan& plan,
+                         LinkObserver& observer, LinkStatus& status, LinkCounters& counters, TimePoint now)
     : settings_(settings),
       observer_(observer),
       status_(status),
       counters_(counters),
-      receive_cipher_(std::move(keys.receive_cipher)),
+      carries_data_(role == Role::Satellite || keys.peer.role != Role::Satellite),
+      is_backhaul_(role == Role::Ground || keys.peer.role == Role::Ground),
+      opener_(std::move(keys.receive_cipher)),
       feedback_scheduler_(settings.poll_interval, now),
-      handoff_receiver_(settings, observer, counters),
+      handoff_receiver_(std::in_place, settings, observer, counters),
       sealer_(settings.port, std::move(keys.send_cipher), counters),
       pacer_(get_queue_target(settings), now),
-      message_pacer_(get_queue_target(settings) / 2, now),
-      handoff_sender_(settings, sealer_, counters),
-      liveness_(now),
+      control_pacer_(get_queue_target(settings) / 2, now),
+      handoff_sender_(std::in_place, settings, sealer_, counters),
+      liveness_(/*can_fade=*/!is_backhaul_, now),
       capacity_(settings.symbol_format.get_datagram_bytes()),
-      // A backhaul loses packets only when it is overloaded, and then extra packets do harm.
-      has_proactive_repair_(keys.peer.role != Role::Ground) {
+      messages_(settings.port, observer, counters) {
   status_.peer = std::move(keys.peer);
   set_plan(plan, now);
 }
 
 void LinkSession::set_plan(const LinkPlan& plan, TimePoint now) {
   capacity_.set_planned_rate(plan.send_rate);
-  const Rate feedback_rate = FeedbackScheduler::kMaxLinkFraction * plan.receive_rate;
-  peer_feedback_interval_ = std::min<Duration>(kTypicalFeedbackBytes / feedback_rate, 1s);
+  receive_rate_ = plan.receive_rate;
   planned_end_.set_time(plan.end, now);
   apply_estimates();
   update_schedule(now);
 }
 
-/// Returns the number of an authentic packet that is not a replay.
-std::optional<std::uint32_t> LinkSession::open_packet(ByteView datagram, std::uint8_t* plaintext) {
-  const auto number = load_little_endian<std::uint32_t>(&datagram[1]);
-  const bool is_accepted = receive_cipher_->open(number, datagram.first(kSealedPrefixBytes),
-                                                 datagram.subspan(kSealedPrefixBytes), plaintext) &&
-                           replay_window_.accept_number(number);
-  return is_accepted ? std::optional(number) : std::nullopt;
-}
-
-/// Allocates ahead, so that the buffer is in the cache when the cipher writes to it.
-Symbol LinkSession::take_receive_buffer() {
-  const std::size_t symbol_bytes = settings_.symbol_format.get_stored_bytes();
-  Symbol& slot = receive_buffers_[receive_buffer_count_++ % receive_buffers_.size()];
-  Symbol symbol = std::exchange(slot, Symbol(symbol_bytes));
-  slot.prefetch_block();
-  return symbol ? std::move(symbol) : Symbol(symbol_bytes);
-}
-
 bool LinkSession::handle_data_packet(ByteView datagram, TimePoint arrival, TimePoint now) {
-  const SymbolFormat& format = settings_.symbol_format;
-  if (datagram.size() < kFramingBytes || datagram.size() > kFramingBytes + format.get_stored_bytes()) return false;
-  Symbol symbol = take_receive_buffer();
-  std::uint8_t* plaintext = symbol.data() - kDataHeaderBytes;
-  const std::optional<std::uint32_t> number = open_packet(datagram, plaintext);
-  if (!number) return false;
-  const std::optional<DataHeader> header = parse_data_header(plaintext, arrival);
-  if (!header || !restore_padding(*header, format, datagram.size(), symbol)) return false;
+  std::optional<DataPacket> packet = opener_.open_data_packet(datagram, settings_.symbol_format, arrival);
+  if (!packet || packet->number < peer_epoch_start_number_) return false;
 
-  arrivals_.record_arrival(*number, header->is_back_to_back, arrival);
-  if (handoff_receiver_.handle_packet(*header, std::move(symbol), now)) {
+  const DataHeader& header = packet->header;
+  arrivals_.record_arrival(packet->number, header.is_back_to_back, /*is_full_size=*/header.get_padding_bytes() == 0,
+                           arrival);
+  if (handoff_receiver_->handle_packet(header, std::move(packet->symbol), now)) {
     feedback_scheduler_.request_prompt_feedback();
   } else {
     feedback_scheduler_.request_delayed_feedback(now);
   }
-  status_.receiving_symbols = handoff_receiver_.get_receiving_symbols();
+  status_.receiving_symbols = handoff_receiver_->get_receiving_symbols();
   wake_time_ = std::min(wake_time_, feedback_scheduler_.get_send_time());
   return true;
 }
 
 void LinkSession::deliver_received_rows(TimePoint now) {
   status_.receiving_symbols = 0;
-  handoff_receiver_.deliver_received_rows(now);
+  handoff_receiver_->deliver_received_rows(now);
 }
 
 bool LinkSession::handle_control_packet(ByteView datagram, TimePoint arrival, TimePoint now) {
   std::array<std::uint8_t, kMaxMtu> plaintext;
   if (datagram.size() <= kSealingOverheadBytes || datagram.size() > plaintext.size()) return false;
-  const std::optional<std::uint32_t> number = open_packet(datagram, plaintext.data());
+  const std::optional<std::uint64_t> number = opener_.open_packet(datagram, plaintext.data());
   if (!number) return false;
   const auto packet = parse_control_packet({plaintext.data(), datagram.size() - kSealingOverheadBytes});
   if (!packet || (packet->feedback && packet->feedback->highest_packet_number > sealer_.get_last_number()))
     return false;
 
-  arrivals_.record_arrival(*number, /*is_back_to_back=*/false, arrival);
+  arrivals_.record_arrival(*number, /*is_back_to_back=*/false,
+                           /*is_full_size=*/datagram.size() == settings_.symbol_format.get_datagram_bytes(), arrival);
+  if (packet->features) status_.features = *packet->features & settings_.features;
+  if (packet->handoff_epoch > handoff_epoch_) reset_handoffs(packet->handoff_epoch, now);
+  const bool is_current_epoch = packet->handoff_epoch == handoff_epoch_;
+  if (is_current_epoch) peer_epoch_start_number_ = std::min(peer_epoch_start_number_, *number);
   if (packet->is_probe) feedback_scheduler_.request_prompt_feedback();
   if (packet->feedback && *number > feedback_packet_number_) {
     feedback_packet_number_ = *number;
-    handle_feedback(*packet->feedback, arrival, now);
+    peer_feedback_bytes_ = packet->feedback->handoff_reports.size() + kTypicalFeedbackBytes / 2;
+    handle_feedback(*packet->feedback, is_current_epoch, arrival, now);
   }
   for (const MessageFragment& fragment : packet->get_fragments()) {
     feedback_scheduler_.request_delayed_feedback(now);
-    MessageReceiver& receiver = message_receivers_[fragment.channel_index];
-    receiver.add_fragment(fragment);
-    while (std::optional<Bytes> message = receiver.take_message()) {
-      observer_.on_message(settings_.port, static_cast<MessageChannel>(fragment.channel_index), std::move(*message),
-                           now);
-    }
+    messages_.handle_fragment(fragment, now);
   }
   update_schedule(now);
   return true;
 }
 
-void LinkSession::handle_feedback(const Feedback& feedback, TimePoint arrival, TimePoint now) {
+/// Abandons the handoffs and the credit of both directions. The peer does the same when it sees the new `epoch`.
+void LinkSession::reset_handoffs(std::uint32_t epoch, TimePoint now) {
+  flush_batches(now);
+  handoff_sender_.emplace(settings_, sealer_, counters_);
+  handoff_receiver_.emplace(settings_, observer_, counters_);
+  handoff_receiver_->set_limit(receive_limit_);
+  handoff_epoch_ = epoch;
+  peer_epoch_start_number_ = std::numeric_limits<std::uint64_t>::max();
+  earlier_data_packet_count_ = sent_packets_.get_data_packet_count();
+  feedback_scheduler_.request_prompt_feedback();
+  ++counters_.handoff_resets;
+  observer_.on_handoffs_reset(settings_.port, now);
+}
+
+bool LinkSession::must_reset_handoffs() const {
+  return (liveness_.is_stalled() || path_mtu_.is_black_hole()) && handoff_sender_->get_unconfirmed_symbols() > 0;
+}
+
+void LinkSession::handle_feedback(const Feedback& feedback, bool is_current_epoch, TimePoint arrival, TimePoint now) {
   if (feedback.highest_packet_number > sent_packets_.get_acknowledged().number)
     update_estimates(feedback, arrival, now);
-  handoff_sender_.handle_feedback(feedback, sent_packets_.get_acknowledged().data_packet_count, get_proactive_repair());
-  for (std::size_t index = 0; index < kMessageChannelCount; ++index) {
-    message_senders_[index].handle_acknowledgement(feedback.channels[index], feedback.highest_packet_number);
-  }
+  messages_.handle_feedback(feedback);
+  if (!is_current_epoch) return;
+  const std::uint64_t data_packet_count =
+      subtract_saturating(sent_packets_.get_acknowledged().data_packet_count, earlier_data_packet_count_);
+  handoff_sender_->handle_feedback(feedback, data_packet_count, get_proactive_repair());
 }
 
 void LinkSession::update_estimates(const Feedback& feedback, TimePoint arrival, TimePoint now) {
-  if (liveness_.is_silent()) outage_packet_number_ = sealer_.get_last_number();
+  if (liveness_.is_overdue()) outage_packet_number_ = sealer_.get_last_number();
   const bool follows_outage = sent_packets_.get_acknowledged().number < outage_packet_number_;
   const SentPacket& packet = sent_packets_.acknowledge_packet(feedback.highest_packet_number);
   delay_.add_sample(packet, feedback, arrival, now);
-  const std::uint32_t previous_lost_count = capacity_.get_lost_packet_count();
-  capacity_.add_feedback(feedback, delay_.get_excess_delay(), follows_outage, now);
+  const std::uint64_t previous_lost_count = capacity_.get_lost_packet_count();
+  capacity_.add_feedback(feedback, delay_.get_excess_delay(), follows_outage || path_mtu_.is_black_hole(),
+                         packet.send_time, now);
   counters_.lost_packets += capacity_.get_lost_packet_count() - previous_lost_count;
+  if (carries_data_) update_path_mtu(feedback);
   apply_estimates();
 
-  const Duration peer_delay = std::max(feedback_scheduler_.get_max_delay(), peer_feedback_interval_);
-  liveness_.set_timing(delay_.get_smoothed_round_trip() * 5 / 4 + peer_delay + 2 * settings_.poll_interval,
+  const auto get_peer_interval = [&](ByteCount feedback_bytes) {
+    return FeedbackScheduler::get_interval(std::min(feedback_bytes / receive_rate_, kMaxRoundTripTimeout));
+  };
+  const Duration peer_delay = std::max(feedback_scheduler_.get_max_delay(),
+                                       get_peer_interval(std::max(kTypicalFeedbackBytes, peer_feedback_bytes_)));
+  liveness_.set_timing(std::min(delay_.get_smoothed_round_trip() * 5 / 4, kMaxRoundTripTimeout) + peer_delay +
+                           2 * settings_.poll_interval,
                        pacer_.get_link_time(settings_.symbol_format.get_datagram_bytes()));
   liveness_.record_progress(packet.number, arrival, now);
   planned_end_.record_delivery(packet.send_time);
+
+  round_time_ = delay_.get_min_round_trip() + pacer_.get_queue_target() + settings_.poll_interval +
+                std::max(feedback_scheduler_.get_current_interval(), get_peer_interval(peer_feedback_bytes_));
+  status_.send_hold_time = get_hold_time(round_time_, capacity_.get_loss_event_rate());
+  status_.receive_hold_time = get_hold_time(round_time_, arrivals_.get_loss_event_rate());
+  status_.confirmed_send_time = packet.send_time;
+}
+
+void LinkSession::update_path_mtu(const Feedback& feedback) {
+  const bool was_black_hole = path_mtu_.is_black_hole();
+  path_mtu_.add_feedback(feedback);
+  if (path_mtu_.is_black_hole() == was_black_hole) return;
+  status_.is_mtu_black_hole = !was_black_hole;
+  if (was_black_hole) return status_.connection_error.clear();
+  ++counters_.mtu_black_holes;
+  status_.connection_error = fmt::format("the path delivers short packets, but drops the {}-byte datagrams of mtu {}",
+                                         settings_.symbol_format.get_datagram_bytes(), settings_.symbol_format.mtu);
 }
 
 void LinkSession::apply_estimates() {
+  const double control_fraction = carries_data_ ? kSharedControlFraction : kExclusiveControlFraction;
   pacer_.set_rate(capacity_.get_pacing_rate());
-  message_pacer_.set_rate(kMessageLinkFraction * capacity_.get_pacing_rate());
+  control_pacer_.set_rate(control_fraction * capacity_.get_pacing_rate());
+  messages_.set_link_rate(capacity_.get_link_rate());
+  status_.message_rate = capacity_.get_link_rate() * (control_fraction - feedback_scheduler_.get_yielding_fraction()) *
+                         kMessagePayloadFraction * (1 - capacity_.get_loss());
   const SymbolFormat& format = settings_.symbol_format;
   status_.loss = capacity_.get_loss();
   status_.capacity = capacity_.get_link_rate() * (1 - status_.loss) * static_cast<double>(format.get_symbol_bytes()) /
@@ -171,12 +213,16 @@ void LinkSession::apply_estimates() {
 
 /// Recomputes the status, the ready time and the wake time.
 void LinkSession::update_schedule(TimePoint now) {
-  status_.is_usable = liveness_.is_responsive();
+  const bool lacks_mtu_confirmation = carries_data_ && !path_mtu_.is_confirmed();
+  if (lacks_mtu_confirmation) liveness_.request_probe(path_mtu_.is_black_hole() ? get_next_idle_time(now) : now);
+  status_.is_usable = liveness_.has_progress() && !liveness_.is_silent() && !lacks_mtu_confirmation;
+  status_.planned_end = planned_end_.get_time();
+  status_.is_fading = liveness_.is_overdue() && !liveness_.is_silent();
   status_.is_silent = liveness_.is_silent();
-  status_.outstanding_symbols = handoff_sender_.get_outstanding_symbols();
-  status_.unconfirmed_symbols = handoff_sender_.get_unconfirmed_symbols();
-  status_.receiving_symbols = handoff_receiver_.get_receiving_symbols();
-  status_.credit_symbols = handoff_sender_.get_credit_symbols();
+  status_.outstanding_symbols = handoff_sender_->get_outstanding_symbols();
+  status_.unconfirmed_symbols = handoff_sender_->get_unconfirmed_symbols();
+  status_.receiving_symbols = handoff_receiver_->get_receiving_symbols();
+  status_.credit_symbols = handoff_sender_->get_credit_symbols();
   // Feedback is not retransmitted, so a sender that expects credit asks for it.
   if (status_.outstanding_symbols > 0 || status_.credit_symbols == 0) liveness_.request_periodic_probe();
 
@@ -194,12 +240,13 @@ void LinkSession::update_schedule(TimePoint now) {
     }
   }
   wake_time_ = std::min(wake_time_, liveness_.get_probe_time());
-  if (has_fragment()) wake_time_ = std::min(wake_time_, message_pacer_.get_send_time());
+  if (messages_.has_fragment()) wake_time_ = std::min(wake_time_, control_pacer_.get_send_time());
 
-  const std::size_t queued_packets = handoff_sender_.get_queued_packets();
+  const std::size_t queued_packets = handoff_sender_->get_queued_packets();
   const std::size_t sendable_packets = get_sendable_packets();
   // Waiting for a fifth of the queue to drain makes the bursts large on a fast link.
-  if (sendable_packets > 0) wake_time_ = std::min(wake_time_, pacer_.get_send_time() + pacer_.get_queue_target() / 5);
+  const Duration burst_time = capacity_.has_shallow_queue() ? 0s : pacer_.get_queue_target() / 5;
+  if (sendable_packets > 0) wake_time_ = std::min(wake_time_, pacer_.get_send_time() + burst_time);
   ready_time_ = pacer_.get_send_time() + static_cast<Duration::rep>(queued_packets) * packet_time;
   if (sendable_packets < queued_packets) ready_time_ = std::max(ready_time_, now + liveness_.get_feedback_timeout());
 }
@@ -210,14 +257,14 @@ void LinkSession::request_probe() {
 }
 
 void LinkSession::poll_transmit(TimePoint now, DatagramSink& sink) {
+  if (must_reset_handoffs()) reset_handoffs(handoff_epoch_ + 1, now);
   // The shorter control packet goes last, where it shares the system call of the data packets.
   send_data_packets(now, sink);
   const bool is_probe = now >= liveness_.get_probe_time();
-  if (is_probe && !liveness_.has_unanswered_probe()) {
-    for (MessageSender& sender : message_senders_) sender.repeat_oldest_fragment();
-  }
+  if (is_probe && !liveness_.has_unanswered_probe()) messages_.repeat_oldest_fragments();
   if (is_probe || now >= feedback_scheduler_.get_send_time()) send_control_packet(is_probe, now, sink);
   while (can_send_fragment(now)) send_control_packet(/*is_probe=*/false, now, sink);
+  if (carries_data_) path_mtu_.record_sent(sealer_.get_last_largest_number());  // The first probe has the full size.
   update_schedule(now);
 }
 
@@ -227,7 +274,7 @@ void LinkSession::send_data_packets(TimePoint now, DatagramSink& sink) {
   const std::size_t packet_bytes = settings_.symbol_format.get_datagram_bytes();
   const std::size_t packet_count =
       std::min(sendable_packets, std::max(pacer_.get_allowed_bytes(now) / packet_bytes + 1, kMinBurstPackets));
-  const ByteCount sent_bytes = handoff_sender_.send_packets(packet_count, now, sink);
+  const ByteCount sent_bytes = handoff_sender_->send_packets(packet_count, now, sink);
   const TimePoint departure = pacer_.record_send(sent_bytes, now);
   sent_packets_.record_data_burst(sealer_.get_last_number(), packet_count,
                                   pacer_.get_link_time(sent_bytes / packet_count), departure, now);
@@ -235,59 +282,43 @@ void LinkSession::send_data_packets(TimePoint now, DatagramSink& sink) {
 }
 
 void LinkSession::send_control_packet(bool is_probe, TimePoint now, DatagramSink& sink) {
-  ControlPacket packet{.is_probe = is_probe};
-  std::size_t free_bytes = settings_.symbol_format.get_datagram_bytes() - kSealingOverheadBytes - kControlFlagBytes;
+  ControlPacket packet{.is_probe = is_probe, .handoff_epoch = handoff_epoch_};
+  if (!liveness_.has_progress()) packet.features = settings_.features;
+  const std::size_t max_plaintext_bytes = settings_.symbol_format.get_datagram_bytes() - kSealingOverheadBytes;
+  if (is_probe && carries_data_ && path_mtu_.needs_padded_probe()) packet.padded_bytes = max_plaintext_bytes;
+  std::size_t free_bytes = max_plaintext_bytes - kMaxControlHeaderBytes;
   std::array<std::uint8_t, kMaxMtu> report_buffer;
   if (feedback_scheduler_.can_piggyback(now)) {
     Feedback& feedback = packet.feedback.emplace();
     arrivals_.fill_feedback(feedback, now);
-    handoff_receiver_.fill_feedback(feedback, {report_buffer.data(), free_bytes - kMaxFeedbackFieldBytes});
-    std::ranges::transform(message_receivers_, feedback.channels.begin(), &MessageReceiver::get_acknowledgement);
+    handoff_receiver_->fill_feedback(feedback, {report_buffer.data(), free_bytes - kMaxFeedbackFieldBytes});
+    messages_.fill_feedback(feedback);
     free_bytes -= kMaxFeedbackFieldBytes + feedback.handoff_reports.size();
   }
-  const std::size_t fragment_bytes = can_send_fragment(now) ? add_fragments(packet, free_bytes) : 0;
+  const std::size_t fragment_bytes =
+      can_send_fragment(now) ? messages_.add_fragments(packet, free_bytes, sealer_.get_last_number() + 1) : 0;
 
   std::array<std::uint8_t, kMaxMtu> plaintext;
   const std::size_t plaintext_bytes = encode_control_packet(packet, plaintext.data());
   sealer_.send_packet(PacketType::Control, {plaintext.data(), plaintext_bytes}, /*omitted_bytes=*/0, sink);
 
   const std::size_t packet_bytes = plaintext_bytes + kSealingOverheadBytes;
-  const std::size_t feedback_bytes = packet.feedback ? packet_bytes - fragment_bytes : 0;
+  const std::size_t feedback_bytes = packet.padded_bytes > 0 ? kSealingOverheadBytes : packet_bytes - fragment_bytes;
+  control_pacer_.record_send(packet_bytes, now);
   const TimePoint departure = pacer_.record_send(packet_bytes, now);
   counters_.sent_control_bytes += packet_bytes;
   sent_packets_.record_control_packet(sealer_.get_last_number(), departure, now);
-  if (packet.feedback) feedback_scheduler_.record_feedback(pacer_.get_link_time(feedback_bytes) + 1ns, now);
+  if (packet.feedback)
+    feedback_scheduler_.record_feedback(pacer_.get_link_time(feedback_bytes) + 1ns, messages_.has_fragment(), now);
   if (is_probe) liveness_.record_probe(sealer_.get_last_number(), departure, now);
-  if (packet.fragment_count > 0) {
-    message_pacer_.record_send(packet_bytes - feedback_bytes, now);
-    liveness_.record_request(sealer_.get_last_number(), departure);
-  }
-}
-
-/// Returns the total size of the added fragments.
-std::size_t LinkSession::add_fragments(ControlPacket& packet, std::size_t free_bytes) {
-  std::size_t fragment_bytes = 0;
-  for (std::size_t offset = 0; offset < kMessageChannelCount; ++offset) {
-    const std::size_t channel_index = (first_channel_index_ + offset) % kMessageChannelCount;
-    while (packet.fragment_count < kMaxFragmentsPerPacket && free_bytes > kMaxFragmentHeaderBytes) {
-      std::optional<MessageFragment> fragment = message_senders_[channel_index].take_fragment(
-          free_bytes - kMaxFragmentHeaderBytes, sealer_.get_last_number() + 1);
-      if (!fragment) break;
-      fragment->channel_index = static_cast<std::uint32_t>(channel_index);
-      packet.fragments[packet.fragment_count++] = *fragment;
-      fragment_bytes += fragment->bytes.size();
-      free_bytes -= kMaxFragmentHeaderBytes + fragment->bytes.size();
-    }
-  }
-  ++first_channel_index_;
-  return fragment_bytes;
+  if (packet.fragment_count > 0) liveness_.record_request(sealer_.get_last_number(), departure);
 }
 
 void LinkSession::flush_batches(TimePoint now) {
   status_.is_usable = false;
   status_.credit_symbols = status_.unconfirmed_symbols = status_.receiving_symbols = 0;
-  handoff_receiver_.deliver_received_rows(now);
-  for (SymbolBatch& batch : handoff_sender_.take_unconfirmed_batches()) {
+  handoff_receiver_->deliver_received_rows(now);
+  for (SymbolBatch& batch : handoff_sender_->take_unconfirmed_batches()) {
     counters_.returned_symbols += batch.get_symbol_count();
     observer_.on_batch_returned(settings_.port, std::move(batch), now);
   }
@@ -295,50 +326,45 @@ void LinkSession::flush_batches(TimePoint now) {
 
 void LinkSession::send_batch(SymbolBatch batch, TimePoint now) {
   pacer_.advance_time(now);
-  handoff_sender_.add_batch(std::move(batch), get_proactive_repair());
+  handoff_sender_->add_batch(std::move(batch), get_proactive_repair());
   update_schedule(now);
 }
 
 void LinkSession::set_receive_limit(std::size_t symbols) {
-  if (!handoff_receiver_.set_limit(symbols)) return;
+  receive_limit_ = symbols;
+  if (!handoff_receiver_->set_limit(symbols)) return;
   feedback_scheduler_.request_prompt_feedback();
   wake_time_ = std::min(wake_time_, feedback_scheduler_.get_send_time());
 }
 
 void LinkSession::release_symbols(std::size_t count, TimePoint now) {
-  handoff_receiver_.release_symbols(count);
+  handoff_receiver_->release_symbols(count);
   feedback_scheduler_.request_delayed_feedback(now);
   wake_time_ = std::min(wake_time_, feedback_scheduler_.get_send_time());
 }
 
 bool LinkSession::send_message(MessageChannel channel, ByteView message) {
-  MessageSender& sender = message_senders_[static_cast<std::size_t>(channel)];
-  const ByteCount max_queued_bytes =
-      std::clamp(capacity_.get_link_rate() * kMessageQueueTime, kMinMessageQueueBytes, kMaxMessageQueueBytes);
-  if (message.size() > kMaxLinkMessageBytes || sender.get_queued_bytes() >= max_queued_bytes) {
-    return false;
-  }
-  sender.add_message(message);
-  if (sender.has_fragment()) wake_time_ = std::min(wake_time_, message_pacer_.get_send_time());
+  if (!messages_.add_message(channel, message)) return false;
+  if (messages_.has_fragment()) wake_time_ = std::min(wake_time_, control_pacer_.get_send_time());
   return true;
-}
-
-ByteCount LinkSession::get_queued_message_bytes(MessageChannel channel) const {
-  return message_senders_[static_cast<std::size_t>(channel)].get_queued_bytes();
 }
 
 bool LinkSession::has_ended(TimePoint now) const {
   // Ends that disagree about a handoff would hold its credit forever, and only a new session resets that state.
-  if (handoff_receiver_.has_diverged() || handoff_sender_.has_diverged()) return true;
-  return liveness_.has_failed() || (liveness_.is_silent() && planned_end_.has_passed(now)) || sealer_.is_exhausted();
+  if (handoff_receiver_->has_diverged() || handoff_sender_->has_diverged()) return true;
+  return liveness_.has_failed() || (liveness_.is_overdue() && planned_end_.has_passed(now));
 }
 
 ProactiveRepair LinkSession::get_proactive_repair() const {
-  return {has_proactive_repair_ ? capacity_.get_loss_event_rate() : 0, pacer_.get_utilization() < kSpareUtilization};
+  const std::size_t window = std::min(send_limit_, status_.outstanding_symbols + status_.credit_symbols);
+  const Duration window_time = window * settings_.symbol_format.get_symbol_bytes() / status_.capacity;
+  // A backhaul loses packets only when it is overloaded, and then extra packets do harm.
+  return {is_backhaul_ ? 0 : capacity_.get_loss_event_rate(), pacer_.get_utilization() < kSpareUtilization,
+          get_min_proactive_margin(to_seconds(window_time) / to_seconds(round_time_ + 1ns))};
 }
 
 std::size_t LinkSession::get_sendable_packets() const {
-  const std::size_t queued_packets = handoff_sender_.get_queued_packets();
+  const std::size_t queued_packets = handoff_sender_->get_queued_packets();
   if (queued_packets == 0 || capacity_.has_rate_sample()) return queued_packets;
   const ByteCount window_bytes = capacity_.get_link_rate() * kInitialWindowTime;
   const std::size_t window =
@@ -348,10 +374,8 @@ std::size_t LinkSession::get_sendable_packets() const {
   return free_packets < kMinBurstPackets ? 0 : std::min(queued_packets, free_packets);
 }
 
-bool LinkSession::has_fragment() const { return std::ranges::any_of(message_senders_, &MessageSender::has_fragment); }
-
 bool LinkSession::can_send_fragment(TimePoint now) const {
-  return now >= message_pacer_.get_send_time() && has_fragment();
+  return now >= control_pacer_.get_send_time() && messages_.has_fragment();
 }
 
 }  // namespace crossflow

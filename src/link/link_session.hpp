@@ -1,6 +1,8 @@
 // Everything that a link keeps for one authenticated peer, from the handshake to the failure of the link.
 #pragma once
 
+#include <limits>
+
 #include "crypto/handshake.hpp"
 #include "link/arrival_recorder.hpp"
 #include "link/capacity_estimator.hpp"
@@ -9,17 +11,18 @@
 #include "link/handoff_receiver.hpp"
 #include "link/handoff_sender.hpp"
 #include "link/liveness_monitor.hpp"
-#include "link/message_channel.hpp"
+#include "link/message_multiplexer.hpp"
 #include "link/pacer.hpp"
+#include "link/packet_opener.hpp"
+#include "link/path_mtu_monitor.hpp"
 #include "link/planned_end.hpp"
-#include "link/replay_window.hpp"
 
 namespace crossflow {
 
 /// The members that Link also has follow Link's contracts. Each keeps `status` and `counters` current.
 class LinkSession {
  public:
-  LinkSession(const LinkSettings& settings, SessionKeys keys, const LinkPlan& plan, LinkObserver& observer,
+  LinkSession(const LinkSettings& settings, Role role, SessionKeys keys, const LinkPlan& plan, LinkObserver& observer,
               LinkStatus& status, LinkCounters& counters, TimePoint now);
   LinkSession(const LinkSession&) = delete;
   LinkSession& operator=(const LinkSession&) = delete;
@@ -32,35 +35,38 @@ class LinkSession {
   /// Checks soon whether the peer still answers.
   void request_probe();
   void poll_transmit(TimePoint now, DatagramSink& sink);
-  /// Passes all rows that the session holds to the observer. Destroy the session afterwards.
+  /// Passes all rows that the session holds to the observer. Call it before destroying the session.
   void flush_batches(TimePoint now);
 
   void send_batch(SymbolBatch batch, TimePoint now);
   void set_receive_limit(std::size_t symbols);
+  void set_send_limit(std::size_t symbols) { send_limit_ = symbols; }
   void release_symbols(std::size_t count, TimePoint now);
   bool send_message(MessageChannel channel, ByteView message);
 
   [[nodiscard]] TimePoint get_wake_time() const { return wake_time_; }
   [[nodiscard]] TimePoint get_ready_time() const { return ready_time_; }
-  [[nodiscard]] ByteCount get_queued_message_bytes(MessageChannel channel) const;
-  [[nodiscard]] bool is_responsive() const { return liveness_.is_responsive(); }
+  [[nodiscard]] ByteCount get_queued_message_bytes(MessageChannel channel) const {
+    return messages_.get_queued_bytes(channel);
+  }
+  [[nodiscard]] bool is_responsive() const { return liveness_.has_progress() && !is_overdue(); }
+  [[nodiscard]] bool is_overdue() const { return liveness_.is_overdue(); }
   [[nodiscard]] bool has_ended(TimePoint now) const;
 
  private:
-  std::optional<std::uint32_t> open_packet(ByteView datagram, std::uint8_t* plaintext);
-  Symbol take_receive_buffer();
-  void handle_feedback(const Feedback& feedback, TimePoint arrival, TimePoint now);
+  void reset_handoffs(std::uint32_t epoch, TimePoint now);
+  void handle_feedback(const Feedback& feedback, bool is_current_epoch, TimePoint arrival, TimePoint now);
   void update_estimates(const Feedback& feedback, TimePoint arrival, TimePoint now);
+  void update_path_mtu(const Feedback& feedback);
   void apply_estimates();
   void update_schedule(TimePoint now);
 
   void send_data_packets(TimePoint now, DatagramSink& sink);
   void send_control_packet(bool is_probe, TimePoint now, DatagramSink& sink);
-  std::size_t add_fragments(ControlPacket& packet, std::size_t free_bytes);
 
   [[nodiscard]] ProactiveRepair get_proactive_repair() const;
   [[nodiscard]] std::size_t get_sendable_packets() const;
-  [[nodiscard]] bool has_fragment() const;
+  [[nodiscard]] bool must_reset_handoffs() const;
   [[nodiscard]] bool can_send_fragment(TimePoint now) const;
 
   TimePoint wake_time_;
@@ -70,31 +76,38 @@ class LinkSession {
   LinkStatus& status_;
   LinkCounters& counters_;
 
-  std::unique_ptr<PacketCipher> receive_cipher_;
-  std::array<Symbol, kPrefetchDistance> receive_buffers_;
-  std::size_t receive_buffer_count_ = 0;  // Total for the session.
+  bool carries_data_;  // False in the direction from a station to a satellite.
+  bool is_backhaul_;
+
+  PacketOpener opener_;
   ArrivalRecorder arrivals_;
   FeedbackScheduler feedback_scheduler_;
-  HandoffReceiver handoff_receiver_;
-  ReplayWindow replay_window_;
+  std::optional<HandoffReceiver> handoff_receiver_;  // Always set; replaced in each epoch.
 
   PacketSealer sealer_;
   Pacer pacer_;          // All packets.
-  Pacer message_pacer_;  // Limits the share of messages, which do not wait for pacer_.
+  Pacer control_pacer_;  // All control packets. Messages wait for this one, and not for pacer_.
   SentPacketLog sent_packets_;
-  HandoffSender handoff_sender_;
+  std::optional<HandoffSender> handoff_sender_;  // Always set; replaced in each epoch.
   LivenessMonitor liveness_;
   PlannedEnd planned_end_;
   DelayEstimator delay_;
   CapacityEstimator capacity_;
-  Duration peer_feedback_interval_{};
-  std::uint32_t feedback_packet_number_ = 0;  // Of the peer's packet with the newest feedback.
-  std::uint32_t outage_packet_number_ = 0;    // Of the last packet that was sent while the link was silent.
-  bool has_proactive_repair_;
+  PathMtuMonitor path_mtu_;
+  Rate receive_rate_;
+  ByteCount peer_feedback_bytes_ = 0;
+  Duration round_time_{};                     // From the start of a round of a handoff to its feedback.
+  std::uint64_t feedback_packet_number_ = 0;  // Of the peer's packet with the newest feedback.
+  std::uint64_t outage_packet_number_ = 0;    // Of the last packet that was sent while feedback was overdue.
+  std::size_t receive_limit_ = 0;
+  std::size_t send_limit_ = std::numeric_limits<std::size_t>::max();
 
-  std::array<MessageSender, kMessageChannelCount> message_senders_;
-  std::array<MessageReceiver, kMessageChannelCount> message_receivers_;
-  std::size_t first_channel_index_ = 0;  // Rotates, so that no channel starves another.
+  std::uint32_t handoff_epoch_ = 0;
+  /// The peer's packets from this number on belong to handoff_epoch_. The maximum until the peer has confirmed it.
+  std::uint64_t peer_epoch_start_number_ = 0;
+  std::uint64_t earlier_data_packet_count_ = 0;  // Sent in earlier epochs.
+
+  MessageMultiplexer messages_;
 };
 
 }  // namespace crossflow

@@ -13,13 +13,22 @@
 
 namespace crossflow {
 
+/// One bit for each optional part of the wire format. A node uses such a part only if LinkStatus::features has its bit,
+/// so a fleet can be upgraded node by node. None is defined yet (docs/wire-format.md).
+using FeatureSet = std::uint64_t;
+inline constexpr FeatureSet kSupportedFeatures = 0;
+
 struct LinkSettings {
   PortIndex port = 0;
   SymbolFormat symbol_format;
   CodingMode coding = CodingMode::Recode;
   /// The driver may delay any wake time or received datagram until the next multiple of this interval.
   Duration poll_interval = 1ms;
+  FeatureSet features = kSupportedFeatures;
 };
+
+/// A slower direction cannot carry the handshake and the keepalives of a session.
+inline constexpr Rate kMinLinkRate = 0.001_mbps;
 
 /// The current or next planned contact of a port, or else the port's configured rates with no times. Rates are in UDP
 /// payload bytes. `send_rate` is an upper bound on what the link sends.
@@ -32,8 +41,8 @@ struct LinkPlan {
   bool operator==(const LinkPlan&) const = default;
 };
 
-enum class MessageChannel : std::uint8_t { Control, Ground, Fleet };
-inline constexpr std::size_t kMessageChannelCount = 3;
+enum class MessageChannel : std::uint8_t { Control, Ground, Fleet, Backhaul };
+inline constexpr std::size_t kMessageChannelCount = 4;
 inline constexpr std::size_t kMaxLinkMessageBytes = 64 << 10;
 
 struct LinkStatus {
@@ -47,14 +56,28 @@ struct LinkStatus {
   std::size_t unconfirmed_symbols = 0;  ///< Held by this link until the peer confirms them.
   std::size_t receiving_symbols = 0;    ///< Held by this link until Link::deliver_received_rows().
   std::size_t credit_symbols = 0;       ///< What the peer's limit still allows.
-  std::string connection_error;         ///< The latest reason for refusing a session. A new session clears it.
+  std::string connection_error;         ///< Why the port has no session, or why its session cannot carry data.
+  bool is_fading = false;   ///< Feedback is overdue, but for no longer than this link's recent fades. It stays usable.
+  bool is_one_way = false;  ///< A downlink that has no uplink of its own.
+  bool is_mtu_black_hole = false;  ///< Only short packets arrive, so the link is not usable.
+  FeatureSet features = 0;         ///< Those that both ends support. Final once the link is usable.
+  Rate message_rate;               ///< What the message channels can deliver together.
+  /// How long a symbol occupies the sender's memory, and the receiver's credit, if half of the repairs are proactive.
+  Duration send_hold_time{};
+  Duration receive_hold_time{};
+  OptionalTime planned_end;       ///< Unless the link has outlived it.
+  TimePoint confirmed_send_time;  ///< When the newest packet that the peer has reported was sent.
 };
 
 /// Totals over all sessions. Byte counts are UDP payload bytes.
 struct LinkCounters {
   std::uint64_t sessions_established = 0;
   std::uint64_t handshakes_failed = 0;
-  std::uint64_t mtu_mismatches = 0;  ///< Discovery and handshake packets refused because of their sender's MTU.
+  std::uint64_t mtu_mismatches = 0;      ///< Discovery and handshake packets refused because of their sender's MTU.
+  std::uint64_t version_mismatches = 0;  ///< Discovery packets of another version of the wire format.
+  std::uint64_t mtu_black_holes = 0;     ///< Times that the path began to drop only packets of full size.
+  std::uint64_t handoff_resets = 0;      ///< Times that a session abandoned its handoffs and continued.
+  std::uint64_t unknown_packets = 0;     ///< Ignored packets of an unknown type, and fragments of an unknown channel.
   std::uint64_t sent_packets = 0;
   ByteCount sent_bytes = 0;
   ByteCount sent_control_bytes = 0;          ///< All but data packets: discovery, handshakes, feedback and messages.
@@ -81,9 +104,11 @@ class LinkObserver {
   virtual ~LinkObserver() = default;
   virtual void on_link_up(PortIndex port, const NodeIdentity& peer, TimePoint now) = 0;
   virtual void on_link_down(PortIndex port, TimePoint now) = 0;
+  /// The session continues, but its credit starts anew: symbols that were received earlier must not be released.
+  virtual void on_handoffs_reset(PortIndex /*port*/, TimePoint /*now*/) {}
   /// The batch counts against the receive limit until Link::release_symbols(). The link leaves hop_count unchanged.
   virtual void on_batch_received(PortIndex port, SymbolBatch batch, TimePoint now) = 0;
-  /// Returns the rows that the peer had not confirmed when the session ended.
+  /// Returns the rows that the peer had not confirmed when the session ended or reset its handoffs.
   virtual void on_batch_returned(PortIndex port, SymbolBatch batch, TimePoint now) = 0;
   virtual void on_message(PortIndex port, MessageChannel channel, Bytes message, TimePoint now) = 0;
 };

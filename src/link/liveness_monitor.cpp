@@ -8,43 +8,63 @@ namespace {
 /// Tolerates the loss of one keepalive.
 constexpr Duration kIdleProbeDelay = IdleIntervals(2) + 150ms;
 constexpr Duration kMinPeriodicProbeDelay = 100ms;
-constexpr Duration kMaxFeedbackTimeout = 3s;
 constexpr Duration kProbeInterval = 40ms;
-/// Eight times the mean length of a long fade.
-constexpr Duration kFadeAllowance = 160ms;
-constexpr unsigned kSilenceProbeCount = 5;
-/// From silence to the end of the session.
-constexpr Duration kFailureDelay = 1500ms;
-constexpr unsigned kFailureProbeCount = 16;
+constexpr Duration kStalledProbeInterval = 200ms;
+/// Eight times the mean length of a laser link's fade.
+constexpr Duration kMinFadeAllowance = 160ms;
+/// A link whose fades recur within this time is allowed three times the longest recent one, up to the maximum.
+constexpr Duration kFadeHistoryDuration = 60s;
+constexpr Duration kMaxFadeAllowance = 8s;
+constexpr unsigned kOverdueProbeCount = 5;
+/// These two count from the start of silence.
+constexpr Duration kStallDelay = 1500ms;
+constexpr Duration kFailureDelay = 30s;
+constexpr unsigned kStallProbeCount = 16;
 
 }  // namespace
 
 void LivenessMonitor::set_timing(Duration feedback_timeout, Duration packet_time) {
-  feedback_timeout_ = std::min(feedback_timeout, kMaxFeedbackTimeout);
+  feedback_timeout_ = feedback_timeout;
   packet_time_ = packet_time;
 }
 
-void LivenessMonitor::record_request(std::uint32_t number, TimePoint departure) {
+void LivenessMonitor::record_request(std::uint64_t number, TimePoint departure) {
   last_request_number_ = number;
   if (waiting_since_) return;
   waiting_since_ = departure;
   probe_time_ = departure + feedback_timeout_;
 }
 
-void LivenessMonitor::record_probe(std::uint32_t number, TimePoint departure, TimePoint now) {
+void LivenessMonitor::record_probe(std::uint64_t number, TimePoint departure, TimePoint now) {
   const bool needs_fast_retry = waiting_since_ || !has_progress_;
   record_request(number, departure);
-  if (needs_fast_retry) probe_time_ = now + std::max(kProbeInterval, packet_time_);
-
+  if (needs_fast_retry)
+    probe_time_ = now + std::max(is_stalled() ? kStalledProbeInterval : kProbeInterval, packet_time_);
   ++probe_count_;
-  const TimePoint silence_time = *waiting_since_ + 2 * feedback_timeout_ + std::max(kFadeAllowance, 4 * packet_time_);
-  is_silent_ = probe_count_ >= kSilenceProbeCount && now >= silence_time;
-  has_failed_ = probe_count_ >= kFailureProbeCount && now >= silence_time + kFailureDelay;
+  stage_ = get_stage(now);
 }
 
-void LivenessMonitor::record_progress(std::uint32_t highest_number, TimePoint arrival, TimePoint now) {
+LivenessMonitor::Stage LivenessMonitor::get_stage(TimePoint now) const {
+  const TimePoint overdue_time =
+      *waiting_since_ + 2 * feedback_timeout_ + std::max(kMinFadeAllowance, 4 * packet_time_);
+  if (probe_count_ < kOverdueProbeCount || now < overdue_time) return Stage::Answering;
+  const TimePoint silence_time = overdue_time + (*waiting_since_ < fade_history_end_ ? fade_allowance_ : 0s);
+  if (now < silence_time) return Stage::Overdue;
+  if (probe_count_ < kStallProbeCount || now < silence_time + kStallDelay) return Stage::Silent;
+  return can_fade_ && now < silence_time + kFailureDelay ? Stage::Stalled : Stage::Failed;
+}
+
+void LivenessMonitor::record_fade(Duration duration, TimePoint now) {
+  // A single outage, such as a pause of the peer, does not predict another.
+  const bool has_recurred = *waiting_since_ < fade_history_end_;
+  fade_allowance_ = has_recurred ? std::clamp(3 * duration, fade_allowance_ * 15 / 16, kMaxFadeAllowance) : 0s;
+  fade_history_end_ = now + kFadeHistoryDuration;
+}
+
+void LivenessMonitor::record_progress(std::uint64_t highest_number, TimePoint arrival, TimePoint now) {
+  if (can_fade_ && is_overdue()) record_fade(arrival - *waiting_since_, now);
   has_progress_ = true;
-  is_silent_ = false;
+  stage_ = Stage::Answering;
   probe_count_ = 0;
   progress_time_ = arrival;
   probe_time_ = arrival + kIdleProbeDelay;
@@ -57,7 +77,7 @@ void LivenessMonitor::request_probe(TimePoint time) {
 }
 
 void LivenessMonitor::request_periodic_probe() {
-  request_probe(progress_time_ + std::max(2 * feedback_timeout_, kMinPeriodicProbeDelay));
+  request_probe(progress_time_ + std::max({2 * feedback_timeout_, 2 * packet_time_, kMinPeriodicProbeDelay}));
 }
 
 }  // namespace crossflow

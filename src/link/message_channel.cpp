@@ -24,7 +24,8 @@ void MessageSender::add_message(ByteView message) {
   queued_bytes_ += kLengthPrefixBytes + message.size();
 }
 
-std::optional<MessageFragment> MessageSender::take_fragment(std::size_t max_bytes, std::uint32_t packet_number) {
+std::optional<MessageFragment> MessageSender::take_fragment(std::size_t max_bytes, std::size_t max_new_bytes,
+                                                            std::uint64_t packet_number) {
   if (!has_fragment()) return std::nullopt;
   std::size_t index = fragments_.size();
   if (lost_mask_ != 0) {
@@ -32,7 +33,7 @@ std::optional<MessageFragment> MessageSender::take_fragment(std::size_t max_byte
     if (fragments_[index].bytes.size() > max_bytes) return std::nullopt;
     lost_mask_ &= lost_mask_ - 1;
   } else {
-    const std::size_t size = std::min(max_bytes, unsent_bytes_.size() - unsent_offset_);
+    const std::size_t size = std::min({max_bytes, max_new_bytes, unsent_bytes_.size() - unsent_offset_});
     fragments_.push_back({to_bytes(ByteView(unsent_bytes_).subspan(unsent_offset_, size))});
     unsent_offset_ += size;
     compact_buffer(unsent_bytes_, unsent_offset_);
@@ -43,7 +44,7 @@ std::optional<MessageFragment> MessageSender::take_fragment(std::size_t max_byte
 }
 
 void MessageSender::handle_acknowledgement(const FragmentAcknowledgement& acknowledgement,
-                                           std::uint32_t highest_packet_number) {
+                                           std::uint64_t highest_packet_number) {
   const std::uint32_t delivered_count = acknowledgement.next_sequence - first_sequence_;
   if (fragments_.empty() || delivered_count > fragments_.size()) return;
   for (std::size_t index = 0; index < delivered_count; ++index) queued_bytes_ -= fragments_[index].bytes.size();

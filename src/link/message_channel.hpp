@@ -15,10 +15,12 @@ class MessageSender {
  public:
   void add_message(ByteView message);
   /// Returns a lost or new fragment of at most `max_bytes`, which must be positive, for the packet `packet_number`. The
-  /// view is valid until handle_acknowledgement(). The caller sets channel_index.
-  std::optional<MessageFragment> take_fragment(std::size_t max_bytes, std::uint32_t packet_number);
+  /// view is valid until handle_acknowledgement(). The caller sets channel_index. A new fragment also has at most
+  /// `max_new_bytes`, which must be positive too.
+  std::optional<MessageFragment> take_fragment(std::size_t max_bytes, std::size_t max_new_bytes,
+                                               std::uint64_t packet_number);
   /// An unacknowledged fragment of a packet up to `highest_packet_number` is lost.
-  void handle_acknowledgement(const FragmentAcknowledgement& acknowledgement, std::uint32_t highest_packet_number);
+  void handle_acknowledgement(const FragmentAcknowledgement& acknowledgement, std::uint64_t highest_packet_number);
   /// Treats the oldest unacknowledged fragment as lost, which saves a round trip when feedback is overdue.
   void repeat_oldest_fragment();
 
@@ -34,7 +36,7 @@ class MessageSender {
  private:
   struct SentFragment {
     Bytes bytes;
-    std::uint32_t packet_number = 0;
+    std::uint64_t packet_number = 0;
   };
 
   std::uint64_t lost_mask_ = 0;  // Bit i refers to fragments_[i].

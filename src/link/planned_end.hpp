@@ -24,6 +24,7 @@ class PlannedEnd {
     return is_draining_ ? std::nullopt : OptionalTime(*end_ - drain_time);
   }
 
+  [[nodiscard]] OptionalTime get_time() const { return end_; }
   [[nodiscard]] bool has_passed(TimePoint now) const { return end_ && *end_ <= now; }
   /// The delivery of a packet that is sent at this time or later shows that the plan or the clock is wrong.
   [[nodiscard]] OptionalTime get_probe_time() const {

@@ -10,14 +10,14 @@ namespace crossflow {
 class ReplayWindow {
  public:
   /// A packet that is this far below the highest number, or further, is rejected.
-  static constexpr std::uint32_t kWindowPackets = 31 * 64;
+  static constexpr std::uint64_t kWindowPackets = 31 * 64;
 
   /// Records `number`, which must be authenticated. Returns false if it is 0, repeated or too old.
-  bool accept_number(std::uint32_t number) {
+  bool accept_number(std::uint64_t number) {
     if (number > highest_number_) {
-      const std::uint32_t highest_word = highest_number_ / 64;
-      const std::uint32_t cleared_count = std::min(number / 64 - highest_word, kWordCount);
-      for (std::uint32_t index = 1; index <= cleared_count; ++index) words_[(highest_word + index) % kWordCount] = 0;
+      const std::uint64_t highest_word = highest_number_ / 64;
+      const std::uint64_t cleared_count = std::min(number / 64 - highest_word, kWordCount);
+      for (std::uint64_t index = 1; index <= cleared_count; ++index) words_[(highest_word + index) % kWordCount] = 0;
       highest_number_ = number;
     } else if (number == 0 || highest_number_ - number >= kWindowPackets) {
       return false;
@@ -29,10 +29,12 @@ class ReplayWindow {
     return is_new;
   }
 
- private:
-  static constexpr std::uint32_t kWordCount = kWindowPackets / 64 + 1;
+  [[nodiscard]] std::uint64_t get_highest_number() const { return highest_number_; }
 
-  std::uint32_t highest_number_ = 0;
+ private:
+  static constexpr std::uint64_t kWordCount = kWindowPackets / 64 + 1;
+
+  std::uint64_t highest_number_ = 0;
   std::array<std::uint64_t, kWordCount> words_{};
 };
 

@@ -13,13 +13,18 @@ using google::protobuf::io::CodedOutputStream;
 constexpr unsigned kProbeFlag = 1;
 constexpr unsigned kFeedbackFlag = 2;
 constexpr unsigned kTruncatedFlag = 4;
+constexpr unsigned kEpochFlag = 8;
+constexpr unsigned kFeaturesFlag = 16;
+constexpr std::size_t kControlFlagBytes = 1;
+/// In place of a fragment's channel, this byte makes the rest of the packet padding.
+constexpr std::uint8_t kPaddingByte = 0x7f;
 
 /// Defines the field order for both the writer and the reader.
 void visit_feedback(auto& feedback, auto& visitor) {
   visitor.visit_fields(feedback.highest_packet_number, feedback.missing_packet_count, feedback.gap_count,
                        feedback.arrival_microseconds, feedback.delay_microseconds, feedback.pair_count,
                        feedback.pair_nanoseconds, feedback.released_symbols, feedback.receive_limit,
-                       feedback.unrepaired_symbols);
+                       feedback.unrepaired_symbols, feedback.short_packet_run);
   for (auto& channel : feedback.channels) visitor.visit_fields(channel.next_sequence, channel.received_mask);
   visitor.visit_fields(feedback.first_handoff_id, feedback.handoff_reports);
 }
@@ -75,15 +80,15 @@ bool read_packet(ByteView plaintext, ControlPacket& packet) {
   const unsigned flags = plaintext[0];
   FieldReader reader(plaintext.subspan(kControlFlagBytes));
   packet.is_probe = (flags & kProbeFlag) != 0;
+  if ((flags & kEpochFlag) != 0) reader.visit_fields(packet.handoff_epoch);
+  if ((flags & kFeaturesFlag) != 0) reader.visit_fields(packet.features.emplace());
   if ((flags & kFeedbackFlag) != 0) {
     visit_feedback(packet.feedback.emplace(), reader);
     packet.feedback->is_truncated = (flags & kTruncatedFlag) != 0;
   }
-  while (reader.is_valid() && !reader.get_remainder().empty()) {
+  while (reader.is_valid() && !reader.get_remainder().empty() && reader.get_remainder()[0] != kPaddingByte) {
     if (packet.fragment_count == kMaxFragmentsPerPacket) return false;
-    MessageFragment& fragment = packet.fragments[packet.fragment_count++];
-    visit_fragment(fragment, reader);
-    if (fragment.channel_index >= kWireChannelCount) return false;
+    visit_fragment(packet.fragments[packet.fragment_count++], reader);
   }
   return reader.is_valid();
 }
@@ -92,11 +97,16 @@ bool read_packet(ByteView plaintext, ControlPacket& packet) {
 
 std::size_t encode_control_packet(const ControlPacket& packet, std::uint8_t* output) {
   output[0] = (packet.is_probe ? kProbeFlag : 0) | (packet.feedback ? kFeedbackFlag : 0) |
-              (packet.feedback && packet.feedback->is_truncated ? kTruncatedFlag : 0);
+              (packet.feedback && packet.feedback->is_truncated ? kTruncatedFlag : 0) |
+              (packet.handoff_epoch != 0 ? kEpochFlag : 0) | (packet.features ? kFeaturesFlag : 0);
   FieldWriter writer(output + kControlFlagBytes);
+  if (packet.handoff_epoch != 0) writer.visit_fields(packet.handoff_epoch);
+  if (packet.features) writer.visit_fields(*packet.features);
   if (packet.feedback) visit_feedback(*packet.feedback, writer);
   for (const MessageFragment& fragment : packet.get_fragments()) visit_fragment(fragment, writer);
-  return static_cast<std::size_t>(writer.get_position() - output);
+  const std::size_t size = std::max(static_cast<std::size_t>(writer.get_position() - output), packet.padded_bytes);
+  std::fill(writer.get_position(), output + size, kPaddingByte);
+  return size;
 }
 
 std::optional<ControlPacket> parse_control_packet(ByteView plaintext) {

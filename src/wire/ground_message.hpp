@@ -3,6 +3,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/bytes.hpp"
@@ -30,10 +31,19 @@ struct GroundQuery {
 /// Travels as one message to the nearest station, which splits it between the ground nodes.
 using GroundRequest = std::vector<GroundQuery>;
 
+/// The part of a station's uplink that one ground node's replies may use, for all sources together.
+struct UplinkShare {
+  std::uint64_t uplink_id = 0;  ///< The station's ID and its port.
+  std::uint32_t bytes_per_second = 0;
+
+  auto operator<=>(const UplinkShare&) const = default;
+};
+
 /// The route that a request took. It can carry any number of replies, until one of its links ends.
 struct ReturnRoute {
   NodeId source = 0;
   std::vector<PortIndex> arrival_ports;  ///< At each node after the source, in order.
+  std::optional<UplinkShare> uplink;     ///< Set by the first station that the request reaches.
 
   auto operator<=>(const ReturnRoute&) const = default;
 };

@@ -8,7 +8,7 @@
 
 namespace crossflow {
 
-inline constexpr std::uint8_t kWireVersion = 1;
+inline constexpr std::uint8_t kWireVersion = 2;
 
 enum class PacketType : std::uint8_t { Discovery, InitiatorHandshake, ResponderHandshake, Data, Control };
 

@@ -17,7 +17,7 @@ CreditPool run_traffic(std::size_t received_symbols, std::size_t sent_symbols) {
   pool.open_session(1);
   for (TimePoint now{1s}; now < TimePoint{10s}; now += 1s) {
     EXPECT_TRUE(pool.remove_queued(pool.add_received(0, received_symbols), received_symbols));
-    pool.add_sent(sent_symbols);
+    pool.add_sent(/*port=*/1, sent_symbols);
     pool.set_unconfirmed(0);
     EXPECT_TRUE(pool.rebalance(now));
     EXPECT_LE(pool.get_limit(0) + pool.get_limit(1) + pool.get_free_send_symbols(), kCapacity);
@@ -36,6 +36,21 @@ TEST(CreditPoolTest, ASourceUsesMostOfItsBufferForSending) {
   const CreditPool pool = run_traffic(0, 500);
   EXPECT_GT(pool.get_free_send_symbols(), 0.8 * kCapacity);
   EXPECT_GE(pool.get_limit(0), kMaxGenerationSymbols);
+}
+
+TEST(CreditPoolTest, ALongLinkGetsMoreThanAShortOneOfTheSameRate) {
+  CreditPool pool(/*port_count=*/2, kCapacity);
+  pool.open_session(0);
+  for (TimePoint now{1s}; now < TimePoint{5s}; now += 100ms) {
+    pool.set_link_timing(0, 500ms, 500ms, now);
+    pool.set_link_timing(1, 50ms, 50ms, now);
+    pool.remove_queued(pool.add_received(0, 200), 200);
+    pool.add_sent(/*port=*/1, 200);
+    pool.set_unconfirmed(0);
+    pool.rebalance(now);
+  }
+  EXPECT_GT(pool.get_limit(0), 0.7 * kCapacity);
+  EXPECT_NEAR(pool.get_required_symbols(), 2000 * 0.55 / 0.75, 20);
 }
 
 TEST(CreditPoolTest, ALateSessionGetsCreditWhileTheTrafficOfOtherPortsFluctuates) {
@@ -57,7 +72,7 @@ TEST(CreditPoolTest, ALateSessionGetsCreditWhileTheTrafficOfOtherPortsFluctuates
 TEST(CreditPoolTest, ReturnedSymbolsMakeNoRoomForFurtherHandoffs) {
   CreditPool pool = run_traffic(500, 500);
   const std::size_t send_limit = pool.get_free_send_symbols();
-  pool.add_sent(send_limit);
+  pool.add_sent(/*port=*/1, send_limit);
   pool.add_returned(send_limit / 2);
   pool.set_unconfirmed(send_limit - send_limit / 2);
   EXPECT_LE(pool.get_limit(0) + pool.get_limit(1) + send_limit + pool.get_free_send_symbols(), kCapacity);

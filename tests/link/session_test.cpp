@@ -111,7 +111,8 @@ TEST(LinkSessionTest, CorruptDiscoveryPacketIsNotAnMtuMismatch) {
     pair.receiver.link->handle_datagram(corrupt, pair.now, pair.now);
   }
   EXPECT_EQ(pair.receiver.get_counters().mtu_mismatches, 0);
-  EXPECT_EQ(pair.receiver.get_counters().rejected_packets, 8 * discovery.size());
+  EXPECT_EQ(pair.receiver.get_counters().rejected_packets + pair.receiver.get_counters().unknown_packets,
+            8 * discovery.size());
 }
 
 TEST(LinkSessionTest, RevokedPeerDoesNotReconnect) {
@@ -186,8 +187,8 @@ TEST(LinkSessionTest, FaultyAuthenticatedPeerCannotExceedItsCredit) {
     pair.forward.filter = drop_datagram;
     LinkStatus status;
     LinkCounters counters;
-    LinkSession session(pair.options.settings, {{}, make_packet_cipher({}), make_packet_cipher({})}, pair.sender.plan,
-                        pair.sender, status, counters, pair.now);
+    LinkSession session(pair.options.settings, Role::Satellite, {{}, make_packet_cipher({}), make_packet_cipher({})},
+                        pair.sender.plan, pair.sender, status, counters, pair.now);
     session.set_receive_limit(kReceiveLimit);
     LinkCounters peer_counters;
     PacketSealer peer(0, make_packet_cipher({}), peer_counters);
@@ -318,14 +319,17 @@ TEST(LinkLivenessTest, PauseOfBothNodesKeepsTheSession) {
   EXPECT_EQ(pair.sender.down_count + pair.receiver.down_count, 0);
 }
 
-TEST(LinkLivenessTest, ReconnectsAfterAPauseOfOneNode) {
+TEST(LinkLivenessTest, ResumesAfterAPauseOfOneNode) {
   LinkPair pair({});
   pair.measure_efficiency(3s);
   pair.receiver.is_paused = true;
   pair.run_for(10s);
-  EXPECT_EQ(pair.sender.down_count, 1);
+  EXPECT_FALSE(pair.sender.get_status().is_usable);
+  EXPECT_EQ(pair.sender.get_status().unconfirmed_symbols, 0);
   pair.receiver.is_paused = false;
   EXPECT_TRUE(pair.run_until_usable(1s));
+  EXPECT_GT(pair.measure_efficiency(10s), 0.97);
+  EXPECT_EQ(pair.sender.down_count, 0);
 }
 
 TEST(LinkLivenessTest, FailureLosesNoRow) {
@@ -336,13 +340,14 @@ TEST(LinkLivenessTest, FailureLosesNoRow) {
     LinkPair pair(options);
     pair.sender.batch_row_mask = Random(seed)();
     pair.measure_efficiency(6s);
-    EXPECT_EQ(pair.sender.down_count, 1);
-    EXPECT_EQ(pair.receiver.down_count, 1);
     EXPECT_EQ(count_surviving_rows(pair), pair.sender.sent_symbols);
     EXPECT_LT(pair.receiver.received_symbols + pair.sender.returned_symbols - pair.sender.sent_symbols, 100);
     EXPECT_EQ(pair.sender.invalid_symbols + pair.receiver.invalid_symbols, 0);
     EXPECT_LT(pair.forward.link_down_bytes, 0.45 * options.conditions.rate.to_bytes_per_second());
     EXPECT_EQ(pair.sender.get_status().unconfirmed_symbols, 0);
+    pair.run_for(30s);
+    EXPECT_EQ(pair.sender.down_count, 1);
+    EXPECT_EQ(pair.receiver.down_count, 1);
   }
 }
 
@@ -351,6 +356,8 @@ TEST(LinkLivenessTest, OneWayLinkFailsAtBothEndsAndRecovers) {
   ASSERT_TRUE(pair.run_until_usable());
   pair.reverse.filter = drop_datagram;
   pair.run_for(4s);
+  EXPECT_FALSE(pair.sender.get_status().is_usable || pair.receiver.get_status().is_usable);
+  pair.run_for(30s);
   EXPECT_FALSE(pair.sender.get_status().peer);
   EXPECT_FALSE(pair.receiver.get_status().peer);
   pair.run_for(20s);

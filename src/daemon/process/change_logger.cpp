@@ -60,12 +60,18 @@ void log_fleet_changes(const FleetStatus& previous, const FleetStatus& current) 
 void ChangeLogger::log_connection_error(std::size_t port, const PortStatistics& current, TimePoint now) {
   const LinkCounters& previous = previous_.ports[port].counters;
   const bool has_mtu_mismatch = current.counters.mtu_mismatches > previous.mtu_mismatches;
+  const bool has_version_mismatch = current.counters.version_mismatches > previous.version_mismatches;
   const std::string& error = current.status.connection_error;
-  if (error.empty() || (!has_mtu_mismatch && current.counters.handshakes_failed == previous.handshakes_failed)) return;
+  if (error.empty() ||
+      (!has_mtu_mismatch && !has_version_mismatch && current.counters.handshakes_failed == previous.handshakes_failed))
+    return;
   if (!error_repeat_times_.try_emplace({port, error}, now + kConnectionErrorRepeatInterval).second) return;
   if (has_mtu_mismatch) {
     log_event(LogLevel::Error, "mtu_mismatch",
               {{"port", port}, {"error", error}, {"fix", "configure the same mtu on every node"}});
+  } else if (has_version_mismatch) {
+    log_event(LogLevel::Error, "version_mismatch",
+              {{"port", port}, {"error", error}, {"fix", "upgrade the node with the lower version"}});
   } else {
     log_event(LogLevel::Warning, "handshake_failed",
               {{"port", port},

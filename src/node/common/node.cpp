@@ -49,9 +49,12 @@ void Node::set_configured_contacts(std::vector<PlannedContact> contacts, TimePoi
 }
 
 NodeStatistics Node::get_statistics() const {
-  NodeStatistics statistics{.relay_buffer_bytes = ports_->get_buffered_bytes(),
+  NodeStatistics statistics{.faults = ports_->list_faults(),
+                            .relay_buffer_bytes = ports_->get_buffered_bytes(),
                             .max_relay_buffer_bytes = ports_->get_max_buffered_bytes(),
+                            .required_relay_buffer_bytes = ports_->get_required_buffer_bytes(),
                             .dropped_messages = dropped_message_count_,
+                            .unknown_messages = unknown_message_count_,
                             .fleet = fleet_agent_->get_status()};
   for (PortIndex port = 0; port < ports_->size(); ++port) {
     statistics.ports.push_back({ports_->get_status(port), ports_->get_link(port).get_counters()});
@@ -60,16 +63,21 @@ NodeStatistics Node::get_statistics() const {
   return statistics;
 }
 
+NodeId Node::get_id() const { return ports_->get_identity().id; }
+
 void Node::on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint /*now*/) {
   fleet_agent_->handle_session_change(port, peer != nullptr ? std::optional(peer->role) : std::nullopt);
 }
 
 void Node::on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) {
   if (channel == MessageChannel::Fleet) fleet_agent_->handle_message(port, message);
+  if (channel == MessageChannel::Backhaul && !handle_backhaul_message(port, message)) ++unknown_message_count_;
   if (channel != MessageChannel::Ground) return;
   Result<RoutedMessage> routed = decode_routed_message(message, port);
   if (!routed) {
     ++dropped_message_count_;
+  } else if (!routed->is_request() && routed->reply_payload.empty()) {
+    ++unknown_message_count_;
   } else if (routed->is_request() || routed->route.arrival_ports.empty()) {
     handle_routed_message(std::move(*routed), now);
   } else {

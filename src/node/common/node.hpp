@@ -57,6 +57,8 @@ class Node : protected PortObserver {
   virtual void poll_role(TimePoint now) = 0;
   /// Receives each request, and each reply at the end of its route.
   virtual void handle_routed_message(RoutedMessage message, TimePoint now) = 0;
+  /// Returns false if the node does not know the kind of the message.
+  virtual bool handle_backhaul_message(PortIndex /*port*/, ByteView /*message*/) { return false; }
   /// Receives the tenant policy whenever a fleet document has changed it.
   virtual void set_policy(const std::shared_ptr<const FleetPolicy>& /*policy*/) {}
   void on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) override;
@@ -66,6 +68,7 @@ class Node : protected PortObserver {
   void send_routed_message(std::optional<PortIndex> port, const RoutedMessage& message, TimePoint now);
   void forward_reply(RoutedMessage reply, TimePoint now);
 
+  [[nodiscard]] NodeId get_id() const;
   [[nodiscard]] PortSet& get_ports() const { return *ports_; }
 
  private:
@@ -74,6 +77,7 @@ class Node : protected PortObserver {
   std::unique_ptr<PortSet> ports_;
   std::unique_ptr<FleetAgent> fleet_agent_;
   std::uint64_t dropped_message_count_ = 0;
+  std::uint64_t unknown_message_count_ = 0;
 };
 
 }  // namespace crossflow

@@ -36,7 +36,9 @@ struct NodeStatistics {
   /// Symbols in transit: queued, partly received, or sent and not confirmed.
   ByteCount relay_buffer_bytes = 0;
   ByteCount max_relay_buffer_bytes = 0;
-  std::uint64_t dropped_messages = 0;  ///< Status requests and replies without a route.
+  ByteCount required_relay_buffer_bytes = 0;  ///< The limit at which the recent traffic would not wait for memory.
+  std::uint64_t dropped_messages = 0;         ///< Status requests and replies without a route.
+  std::uint64_t unknown_messages = 0;         ///< Ignored, because their kind is one of a later version.
   FleetStatus fleet;
 
   // Satellites and stations.
@@ -53,6 +55,7 @@ struct NodeStatistics {
   ReceiverCounters receiver;
   /// Crosslinks and downlinks crossed, summed over receiver.received_symbols.
   std::uint64_t received_symbol_hops = 0;
+  std::uint64_t redirected_symbols = 0;  ///< Passed on to a ground node that their station could not reach.
 };
 
 }  // namespace crossflow

@@ -28,6 +28,7 @@ PortSet::PortSet(const NodeSettings& settings, Credentials& credentials, PortObs
       credentials_(credentials),
       role_(credentials.get_identity().role),
       symbol_bytes_(settings.symbol_format.get_symbol_bytes()),
+      relay_buffer_bytes_(settings.relay_buffer_bytes),
       credit_pool_(settings.ports.size(), get_pool_bytes(role_, settings.relay_buffer_bytes) / symbol_bytes_),
       schedule_(settings.contacts) {
   ports_.reserve(settings.ports.size());
@@ -78,11 +79,23 @@ void PortSet::update_links(TimePoint now) {
 
 void PortSet::transmit_datagrams(TimePoint now, DatagramSink& sink) {
   max_buffered_bytes_ = std::max(max_buffered_bytes_, get_buffered_bytes());
-  const bool have_limits_changed = credit_pool_.rebalance(now);
+  if (credit_pool_.get_wake_time().value_or(TimePoint::max()) <= now) rebalance_credit(now);
   for (PortIndex port = 0; port < size(); ++port) {
-    if (have_limits_changed) ports_[port].link.set_receive_limit(credit_pool_.get_limit(port));
     ports_[port].link.poll_transmit(now, sink);
     if (ports_[port].was_usable != get_status(port).is_usable) usability_change_time_ = now;
+  }
+}
+
+void PortSet::rebalance_credit(TimePoint now) {
+  for (PortIndex port = 0; port < size(); ++port) {
+    const LinkStatus& status = get_status(port);
+    credit_pool_.set_link_timing(port, status.send_hold_time, status.receive_hold_time, status.confirmed_send_time);
+  }
+  credit_pool_.rebalance(now);
+  const std::size_t free_send_symbols = credit_pool_.get_free_send_symbols();
+  for (PortIndex port = 0; port < size(); ++port) {
+    ports_[port].link.set_receive_limit(credit_pool_.get_limit(port));
+    ports_[port].link.set_send_limit(get_status(port).unconfirmed_symbols + free_send_symbols);
   }
 }
 
@@ -106,7 +119,7 @@ std::optional<EgressLink> PortSet::get_egress_link(PortIndex port) const {
 }
 
 void PortSet::send_batch(PortIndex port, SymbolBatch batch, TimePoint now) {
-  credit_pool_.add_sent(batch.get_symbol_count());
+  credit_pool_.add_sent(port, batch.get_symbol_count());
   ports_[port].link.send_batch(std::move(batch), now);
 }
 
@@ -132,6 +145,28 @@ ByteCount PortSet::get_buffered_bytes() const {
   return symbol_count * symbol_bytes_;
 }
 
+ByteCount PortSet::get_required_buffer_bytes() const {
+  return credit_pool_.get_required_symbols() * symbol_bytes_ / get_pool_bytes(role_, 1);
+}
+
+std::vector<ComponentFault> PortSet::list_faults() const {
+  std::vector<ComponentFault> faults;
+  if (get_required_buffer_bytes() > relay_buffer_bytes_) {
+    faults.push_back(
+        {"relay buffer", fmt::format("relay_buffer_bytes is {}, which is too small for the rate and delay of the links "
+                                     "and limits throughput; raise it above the metric required_relay_buffer_bytes",
+                                     relay_buffer_bytes_)});
+  }
+  for (PortIndex port = 0; port < size(); ++port) {
+    if (!get_status(port).is_mtu_black_hole) continue;
+    faults.push_back({fmt::format("port {}", port),
+                      get_status(port).connection_error + "; repair the path, or lower mtu on every node"});
+  }
+  return faults;
+}
+
+const NodeIdentity& PortSet::get_identity() const { return credentials_.get_identity(); }
+
 void PortSet::on_link_up(PortIndex port, const NodeIdentity& peer, TimePoint now) {
   if (accepts_data(role_, peer.role)) credit_pool_.open_session(port);
   plan_update_time_ = now;
@@ -142,6 +177,11 @@ void PortSet::on_link_down(PortIndex port, TimePoint now) {
   credit_pool_.close_session(port);
   plan_update_time_ = now;
   observer_.on_session_change(port, nullptr, now);
+}
+
+void PortSet::on_handoffs_reset(PortIndex port, TimePoint now) {
+  credit_pool_.reset_session(port);
+  usability_change_time_ = now;  // The returned batches need a poll.
 }
 
 void PortSet::on_batch_received(PortIndex port, SymbolBatch batch, TimePoint now) {

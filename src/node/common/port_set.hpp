@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "base/component_fault.hpp"
 #include "fleet_documents/fleet_transport.hpp"
 #include "forwarding/credit_pool.hpp"
 #include "forwarding/egress.hpp"
@@ -23,6 +24,8 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
   /// Replaces the contact plan. Sessions stay up, whether or not the new plan lists them.
   void set_contacts(std::vector<PlannedContact> contacts, TimePoint now);
   void close_revoked_sessions(TimePoint now);
+  /// Gives credit to the current session of `port`, although the role of its peer normally sends no data.
+  void grant_credit(PortIndex port) { credit_pool_.open_session(port); }
 
   void handle_datagram(PortIndex port, ByteView datagram, TimePoint arrival, TimePoint now);
   /// Applies the contact plan, and reports arrived symbols and changes of usability. Call it before choosing links.
@@ -42,6 +45,10 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
   [[nodiscard]] const LinkStatus& get_status(PortIndex port) const { return ports_[port].link.get_status(); }
   [[nodiscard]] ByteCount get_buffered_bytes() const;
   [[nodiscard]] ByteCount get_max_buffered_bytes() const { return max_buffered_bytes_; }
+  /// Returns the NodeSettings::relay_buffer_bytes at which the recent traffic would not wait for memory.
+  [[nodiscard]] ByteCount get_required_buffer_bytes() const;
+  [[nodiscard]] std::vector<ComponentFault> list_faults() const;
+  [[nodiscard]] const NodeIdentity& get_identity() const;
 
  private:
   struct Port {
@@ -57,16 +64,19 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
 
   void on_link_up(PortIndex port, const NodeIdentity& peer, TimePoint now) override;
   void on_link_down(PortIndex port, TimePoint now) override;
+  void on_handoffs_reset(PortIndex port, TimePoint now) override;
   void on_batch_received(PortIndex port, SymbolBatch batch, TimePoint now) override;
   void on_batch_returned(PortIndex port, SymbolBatch batch, TimePoint now) override;
   void on_message(PortIndex port, MessageChannel channel, Bytes message, TimePoint now) override;
 
+  void rebalance_credit(TimePoint now);
   void apply_contact_plan(TimePoint now);
 
   PortObserver& observer_;
   const Credentials& credentials_;
   Role role_;
   std::size_t symbol_bytes_;
+  ByteCount relay_buffer_bytes_;
   CreditPool credit_pool_;
   ContactSchedule schedule_;
   WallClock wall_clock_;

@@ -36,7 +36,7 @@ GroundNode::GroundNode(const NodeSettings& settings, const NodeEnvironment& envi
       wall_clock_(environment.wall_clock) {}
 
 OptionalTime GroundNode::get_wake_time() const {
-  return get_earliest(get_earliest(Node::get_wake_time(), supervisor_.get_wake_time()),
+  return get_earliest(get_earliest(Node::get_wake_time(), get_earliest(supervisor_.get_wake_time(), relay_.get_wake_time())),
                       get_earliest(receiver_.get_wake_time(), stall_detector_.get_wake_time()));
 }
 
@@ -52,12 +52,14 @@ NodeStatistics GroundNode::get_statistics() const {
   statistics.receiver.is_store_down |= supervisor_.count_closed_stores() > 0;
   supervisor_.add_faults(statistics.faults);
   statistics.received_symbol_hops = received_symbol_hops_;
+  statistics.redirected_symbols = relay_.get_relayed_symbols();
   return statistics;
 }
 
 void GroundNode::poll_role(TimePoint now) {
   supervisor_.poll(now, wall_clock_.to_wall_time(now));
   admit_early_inputs(now);
+  for (RelayedBatch& entry : relay_.poll(now)) decode_batch(std::move(entry), now);
   receiver_.poll(now);
   while (std::optional<GroundReply> reply = receiver_.poll_reply()) {
     // The station that carries a receipt learns of the history entry behind it.
@@ -97,6 +99,7 @@ void GroundNode::announce_store_state(TimePoint now) {
 }
 
 void GroundNode::on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) {
+  relay_.forget_station(port);
   Node::on_session_change(port, peer, now);
   announced_states_[port] = StoreState::Working;
   // End-to-end repair replaces these batches.
@@ -114,13 +117,29 @@ void GroundNode::handle_routed_message(RoutedMessage message, TimePoint now) {
     return;
   }
   std::vector<Bytes> payloads;
-  for (GroundQuery& query : message.queries) payloads.push_back(std::move(query.payload));
+  std::map<NodeId, GroundRequest> relayed_requests;
+  for (GroundQuery& query : message.queries) {
+    if (const auto owner = relay_.find_missed_owner(message.route.arrival_ports.back(), query.destination)) {
+      relayed_requests[*owner].push_back(std::move(query));
+    } else {
+      payloads.push_back(std::move(query.payload));
+    }
+  }
+  for (auto& [owner, queries] : relayed_requests)
+    send_routed_message(relay_.find_station(owner), {message.route, std::move(queries)}, now);
   receiver_.handle_queries(message.route, std::move(payloads), now);
 }
 
 void GroundNode::on_batch(RelayedBatch entry, TimePoint now) {
   if (entry.credit_source && early_inputs_.contains(entry.credit_source->port))
     return early_inputs_[entry.credit_source->port].batches.push_back(std::move(entry));
+  const std::optional<NodeId> owner =
+      entry.credit_source ? relay_.find_missed_owner(entry.credit_source->port, entry.batch.header.destination)
+                          : std::nullopt;
+  owner ? relay_.enqueue_batch(*owner, std::move(entry)) : decode_batch(std::move(entry), now);
+}
+
+void GroundNode::decode_batch(RelayedBatch entry, TimePoint now) {
   withheld_credits_.push_back({entry.credit_source, entry.batch.get_symbol_count()});
   received_symbol_hops_ += entry.batch.get_symbol_count() * entry.batch.header.hop_count;
   receiver_.handle_batch(std::move(entry.batch), now);

@@ -4,6 +4,7 @@
 #include "forwarding/relay_queue.hpp"
 #include "forwarding/routed_message.hpp"
 #include "node/common/node.hpp"
+#include "node/ground/ground_relay.hpp"
 #include "node/ground/stall_detector.hpp"
 #include "node/ground/store_supervisor.hpp"
 #include "transfer/ground/receiver.hpp"
@@ -39,7 +40,11 @@ class GroundNode final : public Node {
 
   void poll_role(TimePoint now) override;
   void handle_routed_message(RoutedMessage message, TimePoint now) override;
+  bool handle_backhaul_message(PortIndex port, ByteView message) override {
+    return relay_.handle_message(port, message);
+  }
   void on_batch(RelayedBatch entry, TimePoint now) override;
+  void decode_batch(RelayedBatch entry, TimePoint now);
   void on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) override;
   void admit_early_inputs(TimePoint now);
   void announce_store_state(TimePoint now);
@@ -52,6 +57,7 @@ class GroundNode final : public Node {
   std::vector<WithheldCredit> withheld_credits_;
   WallClock wall_clock_;
   std::uint64_t received_symbol_hops_ = 0;
+  GroundRelay relay_{get_id(), get_ports()};
 };
 
 }  // namespace crossflow

@@ -11,7 +11,9 @@ Result<std::unique_ptr<StationNode>> StationNode::open(const NodeSettings& setti
 }
 
 StationNode::StationNode(const NodeSettings& settings, const NodeEnvironment& environment, TimePoint now)
-    : MeshNode(settings, environment, now), forwarder_(settings.ports.size(), get_ports(), selector_) {}
+    : MeshNode(settings, environment, now),
+      forwarder_(settings.ports.size(), get_ports(), selector_),
+      reporter_(get_id(), get_ports(), selector_) {}
 
 OptionalTime StationNode::get_wake_time() const {
   return get_earliest(MeshNode::get_wake_time(), forwarder_.get_wake_time());
@@ -19,10 +21,13 @@ OptionalTime StationNode::get_wake_time() const {
 
 void StationNode::poll_role(TimePoint now) {
   poll_controller(now);
+  reporter_.poll(now);
   forwarder_.poll(now);
 }
 
 void StationNode::handle_routed_message(RoutedMessage message, TimePoint now) {
+  if (!message.is_request()) return;
+  if (!message.route.uplink) message.route.uplink = reporter_.get_uplink_share(message.route.arrival_ports.back());
   std::map<std::optional<PortIndex>, GroundRequest> requests;
   for (GroundQuery& query : message.queries)
     requests[selector_.select_port(query.destination)].push_back(std::move(query));

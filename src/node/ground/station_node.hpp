@@ -3,6 +3,7 @@
 
 #include "forwarding/station_forwarder.hpp"
 #include "node/common/mesh_node.hpp"
+#include "node/ground/station_reporter.hpp"
 
 namespace crossflow {
 
@@ -20,11 +21,15 @@ class StationNode final : public MeshNode {
   void handle_routed_message(RoutedMessage message, TimePoint now) override;
   void on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) override;
   void on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) override;
+  bool handle_backhaul_message(PortIndex port, ByteView message) override {
+    return reporter_.handle_message(port, message);
+  }
   void on_batch(RelayedBatch entry, TimePoint now) override;
   BytesPerSecond get_ground_capacity() override;
 
   GroundSelector selector_;
   StationForwarder forwarder_;
+  StationReporter reporter_;
 };
 
 }  // namespace crossflow

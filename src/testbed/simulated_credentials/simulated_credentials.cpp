@@ -7,6 +7,7 @@
 #include "base/random.hpp"
 #include "crypto/certificate_subject.hpp"
 #include "crypto/flight_handshake.hpp"
+#include "crypto/key_update.hpp"
 
 namespace crossflow {
 namespace {
@@ -93,10 +94,9 @@ class ChecksumCipher final : public PacketCipher {
 std::unique_ptr<PacketCipher> make_cipher(std::uint64_t secret, bool has_payload) {
   if (!has_payload) return std::make_unique<ChecksumCipher>(secret);
   Random random(secret);
-  PacketKey key;
-  fill_bytes(random, key.key);
-  fill_bytes(random, key.iv);
-  return make_packet_cipher(key);
+  TrafficSecret traffic_secret;
+  fill_bytes(random, traffic_secret);
+  return make_updating_cipher(traffic_secret);
 }
 
 class SimulatedKeyExchange final : public KeyExchange {

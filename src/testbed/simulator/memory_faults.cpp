@@ -18,7 +18,8 @@ class FlippingCipher final : public PacketCipher {
   bool open(std::uint64_t packet_number, ByteView associated, ByteView sealed, std::uint8_t* output) override {
     if (!inner_->open(packet_number, associated, sealed, output)) return false;
     const std::size_t size = sealed.size() - kPacketTagBytes;
-    if (size == kDataHeaderBytes + faults_.symbol_bytes && faults_.random.draw_fraction() < faults_.flip_probability) {
+    if (parse_packet_type(associated) == PacketType::Data && size == kDataHeaderBytes + faults_.symbol_bytes &&
+        faults_.random.draw_fraction() < faults_.flip_probability) {
       const std::size_t index = faults_.random.draw_below(faults_.random.draw_below(2) == 0 ? kDataHeaderBytes : size);
       output[index] ^= static_cast<std::uint8_t>(1U << faults_.random.draw_below(8));
       ++faults_.flip_count;

@@ -127,7 +127,7 @@ class Receiver::Implementation final : public StoreListener {
     if (!query.source) return;
     if (!result) return outbox_.add_store_notice(*query.source);
     if (query.needs_report)
-      outbox_.add_file_report(*query.source, make_file_report(query.query_id, result->stored_segments));
+      outbox_.add_file_report(*query.source, query.key, make_file_report(query.query_id, result->stored_segments));
   }
 
  private:
@@ -197,7 +197,7 @@ class Receiver::Implementation final : public StoreListener {
     } else {
       report.set_lacks_header(true);
     }
-    outbox_.add_stream_report(source, std::move(report));
+    outbox_.add_stream_report(source, query.stream_id(), std::move(report));
   }
 
   /// Sends the receipt, and frees every stream of the file.
@@ -206,6 +206,7 @@ class Receiver::Implementation final : public StoreListener {
     if (source) outbox_.add_receipt_entry(*source, entry);
     for (const std::uint64_t stream_id : assemblies_.list_file_streams(entry.file_digest)) {
       finish_stream(stream_id, {.receipt_entry = entry});
+      if (source) outbox_.remove_stream_report(*source, stream_id);
     }
     if (!progress.released_file) return;
     ++counters_.released_files;
@@ -254,6 +255,7 @@ void Receiver::handle_batch(SymbolBatch batch, TimePoint now) {
 }
 
 void Receiver::handle_queries(const ReturnRoute& route, std::vector<Bytes> payloads, TimePoint now) {
+  implementation_->outbox_.advance_time(now);
   implementation_->outbox_.set_route(route);
   for (const Bytes& payload : payloads) {
     if (!implementation_->handle_query(route.source, payload, now)) ++implementation_->counters_.malformed_queries;
@@ -261,6 +263,7 @@ void Receiver::handle_queries(const ReturnRoute& route, std::vector<Bytes> paylo
 }
 
 void Receiver::poll(TimePoint now) {
+  implementation_->outbox_.advance_time(now);
   for (const DeliveryKey& key : implementation_->assemblies_.poll(now)) {
     implementation_->scheduler_.add_query({.key = key});
   }
@@ -270,7 +273,9 @@ void Receiver::poll(TimePoint now) {
 std::optional<GroundReply> Receiver::poll_reply() { return implementation_->outbox_.poll_reply(); }
 
 OptionalTime Receiver::get_wake_time() const {
-  return get_earliest(implementation_->assemblies_.get_wake_time(), implementation_->scheduler_.get_wake_time());
+  return get_earliest(
+      implementation_->assemblies_.get_wake_time(),
+      get_earliest(implementation_->scheduler_.get_wake_time(), implementation_->outbox_.get_wake_time()));
 }
 
 bool Receiver::is_backlogged() const {

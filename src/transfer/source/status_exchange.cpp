@@ -11,7 +11,9 @@ constexpr Duration kMinRequestInterval = 20ms;
 constexpr std::size_t kTargetRequestBytes = 4096;
 /// Without payload, queries also carry stream prefixes. Those count against this size instead, and are not paced.
 constexpr std::size_t kTargetRequestBytesWithPrefixes = 10 << 10;
-/// Replies are about as large as requests and share narrow uplinks. Until a reply arrives, requests keep to this rate.
+/// Requests exceed kUnansweredRequestRate only by what replies have earned. A file query is this many times as large as
+/// its answer.
+constexpr std::size_t kRequestBytesPerReplyByte = 12;
 constexpr Rate kUnansweredRequestRate = Rate::from_bytes_per_second(4096);
 /// A sample of this many addresses almost always includes every ground node.
 constexpr std::size_t kMaxStaleRoutes = 16;
@@ -63,6 +65,9 @@ std::optional<GroundRequest> StatusExchange::poll_request(TimePoint now) {
     query.set_query_id(first_query_id_ + static_cast<std::uint32_t>(sent_queries_.size()));
     const QueryTarget target = transfer.file->write_query(query, now);
     update_query_time(transfer);
+    // The answer is either a report, which restores the usual interval, or a receipt that joins the backlog.
+    if (transfer.query_time && transfer.file->get_state() == TransferState::AwaitingReceipt)
+      set_query_time(transfer, std::max(*transfer.query_time, receipt_backlog_end_time_));
     sent_queries_.push_back({transfer.file->get_file_digest(), target.stream, now});
     stale_routes_.erase(target.destination);
     byte_count += request.emplace_back(encode_query(query, target.destination)).payload.size();
@@ -77,6 +82,9 @@ std::optional<GroundRequest> StatusExchange::poll_request(TimePoint now) {
     byte_count += request.emplace_back(encode_query(query, destination)).payload.size();
   }
   last_request_time_ = now;
+  const std::size_t credited_bytes = std::min(paced_byte_count, request_credit_bytes_);
+  request_credit_bytes_ -= credited_bytes;
+  paced_byte_count -= credited_bytes;
   earliest_request_time_ = now + std::max(kMinRequestInterval, paced_byte_count / kUnansweredRequestRate);
   ++context_.counters.requests;
   context_.counters.request_bytes += byte_count;
@@ -134,6 +142,8 @@ void StatusExchange::update_ground_condition(const status_format::Reply& reply, 
 Result<> StatusExchange::dispatch_reply(ByteView payload, TimePoint now) {
   ASSIGN_OR_RETURN(const auto reply, parse_protobuf<status_format::Reply>(payload));
   earliest_request_time_ = last_request_time_ + kMinRequestInterval;
+  request_credit_bytes_ = std::max(request_credit_bytes_, kRequestBytesPerReplyByte * payload.size());
+  receipt_backlog_end_time_ = now + std::min<Duration>(reply.receipt_backlog_seconds() * 1s, kQueryLifetime);
   update_ground_condition(reply, now);
   for (const status_format::StreamReport& report : reply.streams()) {
     const auto [query, transfer] = claim_query(report.query_id());

@@ -58,6 +58,8 @@ class StatusExchange {
   bool is_path_available_ = false;
   TimePoint last_request_time_;
   TimePoint earliest_request_time_;
+  std::size_t request_credit_bytes_ = 0;
+  TimePoint receipt_backlog_end_time_;
 
   std::deque<SentQuery> sent_queries_;
   std::uint32_t first_query_id_;  ///< Starts at random, so that replies to an earlier process match nothing.

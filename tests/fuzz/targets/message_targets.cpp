@@ -52,7 +52,7 @@ void add_link_targets(FuzzTargets& targets) {
       "control_packet",
       {{true, Feedback{.highest_packet_number = 300, .handoff_reports = bytes}, 1, {{{2, 9, bytes}}}}},
       parse_control_packet, [](const ControlPacket& packet) {
-        std::size_t max_bytes = kControlFlagBytes;
+        std::size_t max_bytes = kMaxControlHeaderBytes;
         if (packet.feedback) max_bytes += kMaxFeedbackFieldBytes + packet.feedback->handoff_reports.size();
         for (const auto& fragment : packet.get_fragments())
           max_bytes += kMaxFragmentHeaderBytes + fragment.bytes.size();

@@ -1,0 +1,57 @@
+// Passes on what a station gave this ground node only because it cannot reach the owner (journal/partial-backhaul.md).
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "forwarding/relay_queue.hpp"
+
+namespace crossflow {
+
+class PortSet;
+
+/// The owner of an address is its best ground node among all that any of this node's stations reach. Traffic for
+/// another owner leaves through a station that reaches it, and that station's own choice is then the same node. A
+/// station's choice is never overruled if it reaches the owner, so nothing circulates.
+class GroundRelay {
+ public:
+  GroundRelay(NodeId id, PortSet& ports);
+
+  /// Takes a message of MessageChannel::Backhaul. Returns false if its kind is unknown.
+  bool handle_message(PortIndex port, ByteView message);
+  /// Call it when a session starts or ends. Calls no link.
+  void forget_station(PortIndex port);
+
+  /// Returns the owner of `address`, if that is another node and the station at `arrival_port` does not reach it.
+  [[nodiscard]] std::optional<NodeId> find_missed_owner(PortIndex arrival_port, GroundAddress address) const;
+  [[nodiscard]] std::optional<PortIndex> find_station(NodeId owner) const;
+
+  /// The batch keeps its credit until it leaves. Calls no link.
+  void enqueue_batch(NodeId owner, RelayedBatch entry) { queues_[owner].push(std::move(entry)); }
+  /// Starts the handoffs that the links allow. Returns the batches that have waited too long, for this node to decode.
+  std::vector<RelayedBatch> poll(TimePoint now);
+  [[nodiscard]] OptionalTime get_wake_time() const { return wake_time_; }
+  [[nodiscard]] std::uint64_t get_relayed_symbols() const { return relayed_symbols_; }
+
+ private:
+  struct Station {
+    std::set<NodeId> ground_nodes;
+    bool has_credit_request = false;
+  };
+
+  void set_ground_nodes(PortIndex port, std::set<NodeId> nodes);
+  void request_credit(PortIndex port, TimePoint now);
+
+  NodeId id_;
+  PortSet& ports_;
+  std::vector<Station> stations_;                 ///< By port.
+  std::map<NodeId, std::size_t> station_counts_;  ///< For each ground node that any station reaches.
+  std::map<NodeId, RelayQueue> queues_;           ///< By owner.
+  TimePoint next_expiry_time_;
+  OptionalTime wake_time_;
+  std::uint64_t relayed_symbols_ = 0;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,50 @@
+#include "node/ground/station_reporter.hpp"
+
+#include <algorithm>
+
+#include "node/ground/backhaul.pb.h"
+#include "wire/protobuf_bytes.hpp"
+
+namespace crossflow {
+
+bool StationReporter::handle_message(PortIndex port, ByteView message) {
+  const Result<backhaul::Message> parsed = parse_protobuf<backhaul::Message>(message);
+  if (!parsed || !parsed->has_credit_request() || !selector_.has_port(port)) return false;
+  ports_.grant_credit(port);
+  return true;
+}
+
+void StationReporter::poll(TimePoint now) {
+  constexpr Duration kMinReportInterval = 100ms;
+  if (now < next_report_time_) return;
+  next_report_time_ = now + kMinReportInterval;
+
+  backhaul::Message message;
+  backhaul::StationReport& report = *message.mutable_station_report();
+  for (PortIndex port = 0; port < ports_.size(); ++port) {
+    const LinkStatus& status = ports_.get_status(port);
+    if (selector_.is_selectable(port) && !status.is_silent)
+      report.add_ground_nodes(status.peer->id);
+  }
+  ground_node_count_ = static_cast<std::size_t>(std::max(1, report.ground_nodes_size()));
+  const Bytes encoded = encode_protobuf(message);
+  for (PortIndex port = 0; port < ports_.size(); ++port) {
+    if (selector_.has_port(port) && sent_reports_[port] != encoded &&
+        ports_.get_link(port).send_message(MessageChannel::Backhaul, encoded, now)) {
+      sent_reports_[port] = encoded;
+    }
+  }
+}
+
+UplinkShare StationReporter::get_uplink_share(PortIndex port) const {
+  const Rate message_rate = ports_.get_status(port).message_rate;
+  // One full reply of each ground node is a second of queue. More than that means that other channels take a part of
+  // the rate, so the share falls until the queue's limit of two seconds.
+  const Duration queue_time = ports_.get_link(port).get_queued_message_bytes(MessageChannel::Ground) / message_rate;
+  const Rate share =
+      message_rate * std::clamp(2 - to_seconds(queue_time), 0.25, 1.0) / static_cast<double>(ground_node_count_);
+  return {std::uint64_t{id_} << 32 | port,
+          static_cast<std::uint32_t>(std::clamp(share.to_bytes_per_second(), 32.0, 1e9))};
+}
+
+}  // namespace crossflow

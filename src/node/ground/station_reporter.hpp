@@ -1,0 +1,35 @@
+// Keeps a station's ground nodes informed of what the station reaches.
+#pragma once
+
+#include <vector>
+
+#include "forwarding/ground_selector.hpp"
+#include "node/common/port_set.hpp"
+
+namespace crossflow {
+
+class StationReporter {
+ public:
+  StationReporter(NodeId id, PortSet& ports, const GroundSelector& selector)
+      : id_(id), ports_(ports), selector_(selector), sent_reports_(ports.size()) {}
+
+  /// Call it when a session starts or ends. Calls no link.
+  void handle_session_change(PortIndex port) { sent_reports_[port].clear(); }
+  /// Takes a message of MessageChannel::Backhaul from a ground node. Returns false if its kind is unknown.
+  bool handle_message(PortIndex port, ByteView message);
+  /// Sends the report to each ground node that lacks it. Needs no timer, because keepalives poll the node.
+  void poll(TimePoint now);
+
+  /// Returns what each ground node may send through the uplink of `port`.
+  [[nodiscard]] UplinkShare get_uplink_share(PortIndex port) const;
+
+ private:
+  NodeId id_;
+  PortSet& ports_;
+  const GroundSelector& selector_;
+  std::vector<Bytes> sent_reports_;  ///< By port.
+  std::size_t ground_node_count_ = 1;
+  TimePoint next_report_time_;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,83 @@
+// Whole nodes on thin uplinks, long links and an incomplete backhaul.
+#include <algorithm>
+
+#include "tests/testbed/simulator/test_scenario.hpp"
+
+namespace crossflow {
+namespace {
+
+RunRecord run_without_payload(const Scenario& scenario) {
+  SimulationSetup setup = make_simulation_setup(scenario, {}, /*has_payload=*/false);
+  setup.description.checks_fairness = false;
+  return Simulation(scenario, std::move(setup)).finish_run();
+}
+
+/// Returns the fraction of the link's capacity at which the first file was released.
+double get_release_efficiency(const RunRecord& record, const LinkConditions& link) {
+  const double ideal_s = to_seconds(record.scenario.transfers[0].size_bytes / (link.rate * (1 - link.loss)));
+  return ideal_s / record.deliveries[0].released_s.value_or(1e9);
+}
+
+/// Returns when the last of `file_count` small files, submitted over `duration_s`, is acknowledged over 64 kbit/s.
+double measure_last_receipt_s(int file_count, double duration_s) {
+  TestScenario scenario(1, 1, 3);
+  scenario.add_link(0, scenario.get_station(0), {100_mbps, 5ms, 0.02}).reverse_rate = 0.064_mbps;
+  for (int index = 0; index < file_count; ++index) scenario.add_file(0, 2000, duration_s * index / file_count);
+  const RunRecord record = run_without_payload(scenario);
+  EXPECT_TRUE(has_kept_promises(record));
+  double last_s = 0;
+  for (const auto& delivery : record.deliveries) last_s = std::max(last_s, delivery.acknowledged_s.value_or(1e9));
+  return last_s;
+}
+
+TEST(LinkCasesTest, ThinUplinkCarries150ReceiptsASecondAlsoUnderOverload) {
+  for (const double duration_s : {8.0, 2.0}) EXPECT_LT(measure_last_receipt_s(1200, duration_s), 8 + 1.5);
+}
+
+TEST(LinkCasesTest, DownlinkStaysFullOverAFourKilobitUplink) {
+  const LinkConditions link{100_mbps, 5ms};
+  TestScenario scenario(1, 1, 3);
+  scenario.relay_buffer_bytes = 128 << 20;
+  scenario.backhaul_rate = 1000_mbps;
+  scenario.add_link(0, scenario.get_station(0), link).reverse_rate = 0.004_mbps;
+  scenario.add_file(0, 300'000'000);
+  const RunRecord record = run_without_payload(scenario);
+  ASSERT_TRUE(has_kept_promises(record));
+  EXPECT_GT(get_release_efficiency(record, link), 0.90);
+}
+
+TEST(LinkCasesTest, StatusSaysWhileTheRelayBufferLimitsThroughput) {
+  for (const ByteCount buffer_bytes : {1 << 20, 8 << 20}) {
+    TestScenario scenario(1, 1, 1);
+    scenario.relay_buffer_bytes = buffer_bytes;
+    scenario.add_link(0, scenario.get_station(0), {20_mbps, 250ms, 0.05});
+    scenario.add_file(0, 20'000'000);
+    scenario.add_file(0, 1, /*start_s=*/29);
+    Simulation simulation(scenario, make_simulation_setup(scenario, {}, /*has_payload=*/false));
+    simulation.run_until(6);
+    const NodeStatistics busy = simulation.get_hosts()[0].get_report()->node;
+    EXPECT_EQ(busy.faults.size(), buffer_bytes == 1 << 20 ? 1 : 0) << busy.required_relay_buffer_bytes;
+    simulation.run_until(28);
+    EXPECT_TRUE(simulation.get_hosts()[0].get_report()->node.faults.empty());
+  }
+}
+
+TEST(LinkCasesTest, StationsThatEachMissAGroundNodeLoseNoGoodput) {
+  TestScenario scenario(1, 3, 3);
+  for (std::size_t index = 0; index < 3; ++index) scenario.add_link(0, scenario.get_station(index));
+  for (int index = 0; index < 12; ++index) scenario.add_file(0, 2'500'000);
+  SimulationSetup setup = make_simulation_setup(scenario);
+  setup.hosts[0].node.express_file_bytes = 0;
+  for (std::size_t index = 0; index < 3; ++index)
+    setup.hosts[scenario.get_ground_node(index)].ports[index].intervals.clear();
+  const RunRecord record = Simulation(scenario, std::move(setup)).finish_run();
+
+  ASSERT_TRUE(has_kept_promises(record));
+  const double ideal_s = to_seconds(ByteCount{30'000'000} / (3 * kTestLink.rate * (1 - kTestLink.loss)));
+  for (const auto& delivery : record.deliveries) EXPECT_LT(delivery.acknowledged_s, ideal_s / 0.88);
+  EXPECT_EQ(list_statistics(record, 0).at(0).sender.repair_symbols, 0U);
+  EXPECT_GT(list_statistics(record, scenario.get_ground_node(0)).at(0).redirected_symbols, 0U);
+}
+
+}  // namespace
+}  // namespace crossflow
