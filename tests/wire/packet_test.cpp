@@ -133,9 +133,10 @@ TEST(ControlPacketTest, StaysWithinItsSizeBounds) {
   const Feedback feedback{
       kMax32, kMax32, kMax32, kMax32, kMax32, kMax32, ~0ULL, kMax32, kMax32, kMax32, {kChannel, kChannel, kChannel},
       kMax32, payload};
-  EXPECT_LE(encode_packet({.feedback = feedback}).size(), kControlFlagBytes + kMaxFeedbackFieldBytes + payload.size());
+  EXPECT_LE(encode_packet({.feedback = feedback}).size(),
+            kMaxControlHeaderBytes + kMaxFeedbackFieldBytes + payload.size());
   EXPECT_LE(encode_packet({.fragment_count = 1, .fragments = {{{2, kMax32, payload}}}}).size(),
-            kControlFlagBytes + kMaxFragmentHeaderBytes + payload.size());
+            kMaxControlHeaderBytes + kMaxFragmentHeaderBytes + payload.size());
 }
 
 TEST(ControlPacketTest, RejectsUnknownChannelsAndTooManyFragments) {

@@ -82,6 +82,7 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink {
   struct Port {
     UdpSocket* socket = nullptr;  ///< Null until the port is connected.
     SocketAddress peer;
+    LocalAddress source{};  ///< The address by which the peer knows this node, once it has sent to it.
     bool shares_socket = false;
   };
 
@@ -93,7 +94,7 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink {
       discarded_datagram_.resize(size);
       return discarded_datagram_;
     }
-    return ports_[port].socket->append_datagram(ports_[port].peer, size);
+    return ports_[port].socket->append_datagram(ports_[port].peer, size, ports_[port].source);
   }
 
   void deliver_batch(const Listener& listener, const ReceivedBatch& batch, const WallClock& wall_clock,
@@ -106,6 +107,8 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink {
       log_event(LogLevel::Warning, "unknown_sender", {{"address", to_string(batch.sender)}});
       return;
     }
+    Port& state = ports_[port->second];
+    if (batch.sender == state.peer || state.source == LocalAddress{}) state.source = batch.local_address;
     counters_.received_datagrams += datagram_count;
     counters_.received_bytes += batch.total_bytes;
     const TimePoint now = TimePoint::clock::now();

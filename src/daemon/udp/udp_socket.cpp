@@ -45,8 +45,45 @@ void read_control_messages(msghdr& header, ReceivedBatch& batch) {
       timespec time{};
       std::memcpy(&time, CMSG_DATA(control), sizeof(time));
       batch.timestamp = WallTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+    } else if (control->cmsg_level == IPPROTO_IP && control->cmsg_type == IP_PKTINFO) {
+      std::memcpy(batch.local_address.data(), CMSG_DATA(control) + offsetof(in_pktinfo, ipi_spec_dst), sizeof(in_addr));
+    } else if (control->cmsg_level == IPPROTO_IPV6 && control->cmsg_type == IPV6_PKTINFO) {
+      std::memcpy(batch.local_address.data(), CMSG_DATA(control) + offsetof(in6_pktinfo, ipi6_addr), sizeof(in6_addr));
     }
   }
+}
+
+/// header.msg_control must have room, and be zeroed, after its header.msg_controllen bytes.
+template <typename Value>
+void append_control_message(msghdr& header, int level, int type, const Value& value) {
+  auto* control = reinterpret_cast<cmsghdr*>(static_cast<char*>(header.msg_control) + header.msg_controllen);
+  control->cmsg_level = level;
+  control->cmsg_type = type;
+  control->cmsg_len = CMSG_LEN(sizeof(value));
+  std::memcpy(CMSG_DATA(control), &value, sizeof(value));
+  header.msg_controllen += CMSG_SPACE(sizeof(value));
+}
+
+/// An IPv6 socket also takes a mapped IPv4 address in this way.
+void set_source_address(msghdr& header, int family, const LocalAddress& source) {
+  if (family == AF_INET) {
+    in_pktinfo information{};
+    std::memcpy(&information.ipi_spec_dst, source.data(), sizeof(in_addr));
+    append_control_message(header, IPPROTO_IP, IP_PKTINFO, information);
+  } else {
+    in6_pktinfo information{};
+    std::memcpy(&information.ipi6_addr, source.data(), sizeof(in6_addr));
+    append_control_message(header, IPPROTO_IPV6, IPV6_PKTINFO, information);
+  }
+}
+
+void request_local_addresses_if_wildcard(int descriptor, const SocketAddress& address) {
+  sockaddr_in ipv4{};
+  std::memcpy(&ipv4, &address.storage, sizeof(ipv4));
+  if (address.get_family() == AF_INET && ipv4.sin_addr.s_addr == INADDR_ANY)
+    set_option(descriptor, IPPROTO_IP, IP_PKTINFO, 1);
+  if (address.get_family() == AF_INET6 && IN6_IS_ADDR_UNSPECIFIED(&address.storage.sin6_addr))
+    set_option(descriptor, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
 }
 
 }  // namespace
@@ -59,6 +96,7 @@ Result<UdpSocket> UdpSocket::open(const SocketAddress& address, const UdpSetting
   if (bind(descriptor.get(), address.data(), address.size()) != 0) {
     return make_errno_error(ErrorCode::Io, "cannot listen on UDP address {}", to_string(address));
   }
+  request_local_addresses_if_wildcard(descriptor.get(), address);
   set_buffer_sizes(descriptor.get(), settings.buffer_bytes);
   if (settings.use_offload) set_option(descriptor.get(), SOL_UDP, UDP_GRO, 1);
   const bool has_segmentation = settings.use_offload && set_option(descriptor.get(), SOL_UDP, UDP_SEGMENT, 0);
@@ -81,13 +119,15 @@ bool UdpSocket::can_extend_batch(const SocketAddress& destination, std::size_t s
          batch.total_bytes + size <= kMaxBatchBytes && batch.destination == destination;
 }
 
-MutableByteView UdpSocket::append_datagram(const SocketAddress& destination, std::size_t size) {
+MutableByteView UdpSocket::append_datagram(const SocketAddress& destination, std::size_t size,
+                                           const LocalAddress& source) {
   CROSSFLOW_CHECK(size > 0 && size <= kMaxBatchBytes);
-  if (!can_extend_batch(destination, size)) {
+  if (!can_extend_batch(destination, size) || pending_batches_.back().source != source) {
     if (pending_batches_.size() == kMaxPendingBatches || used_bytes_ + kMaxBatchBytes > kSendBufferBytes) {
       flush_datagrams();
     }
-    pending_batches_.push_back({.destination = destination, .offset = used_bytes_, .datagram_bytes = size});
+    pending_batches_.push_back(
+        {.destination = destination, .source = source, .offset = used_bytes_, .datagram_bytes = size});
   }
   pending_batches_.back().total_bytes += size;
   ++pending_batches_.back().datagram_count;
@@ -98,7 +138,8 @@ MutableByteView UdpSocket::append_datagram(const SocketAddress& destination, std
 void UdpSocket::flush_datagrams() {
   std::array<mmsghdr, kMaxPendingBatches> messages;
   std::array<iovec, kMaxPendingBatches> vectors;
-  std::array<ControlBuffer<CMSG_SPACE(sizeof(std::uint16_t))>, kMaxPendingBatches> controls;
+  std::array<ControlBuffer<CMSG_SPACE(sizeof(std::uint16_t)) + CMSG_SPACE(sizeof(in6_pktinfo))>, kMaxPendingBatches>
+      controls;
   const std::size_t count = pending_batches_.size();
   for (std::size_t index = 0; index < count; ++index) {
     PendingBatch& batch = pending_batches_[index];
@@ -108,16 +149,11 @@ void UdpSocket::flush_datagrams() {
               .msg_namelen = batch.destination.size(),
               .msg_iov = &vectors[index],
               .msg_iovlen = 1};
-    if (batch.datagram_count == 1) continue;
     controls[index] = {};
     header.msg_control = &controls[index];
-    header.msg_controllen = sizeof(controls[index]);
-    const auto segment_size = static_cast<std::uint16_t>(batch.datagram_bytes);
-    cmsghdr* control = CMSG_FIRSTHDR(&header);
-    control->cmsg_level = SOL_UDP;
-    control->cmsg_type = UDP_SEGMENT;
-    control->cmsg_len = CMSG_LEN(sizeof(segment_size));
-    std::memcpy(CMSG_DATA(control), &segment_size, sizeof(segment_size));
+    if (batch.datagram_count > 1)
+      append_control_message(header, SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(batch.datagram_bytes));
+    if (batch.source != LocalAddress{}) set_source_address(header, batch.destination.get_family(), batch.source);
   }
   for (std::size_t index = 0; index < count;) {
     const int sent_count = sendmmsg(descriptor_.get(), &messages[index], static_cast<unsigned>(count - index), 0);
@@ -155,7 +191,9 @@ std::span<ReceivedBatch> UdpSocket::receive_batches(std::span<ReceivedBatch> slo
   CROSSFLOW_CHECK(slots.size() <= kSlotCount);
   std::array<mmsghdr, kSlotCount> messages;
   std::array<iovec, kSlotCount> vectors;
-  std::array<ControlBuffer<CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))>, kSlotCount> controls;
+  std::array<ControlBuffer<CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(in6_pktinfo))>,
+             kSlotCount>
+      controls;
   for (std::size_t index = 0; index < slots.size(); ++index) {
     ReceivedBatch& slot = slots[index];
     if (!slot.buffer) slot.buffer = std::make_unique_for_overwrite<std::uint8_t[]>(ReceivedBatch::kBufferBytes);
@@ -172,6 +210,7 @@ std::span<ReceivedBatch> UdpSocket::receive_batches(std::span<ReceivedBatch> slo
   for (std::size_t index = 0; index < count; ++index) {
     slots[index].total_bytes = slots[index].datagram_bytes = messages[index].msg_len;
     slots[index].timestamp.reset();
+    slots[index].local_address = {};
     read_control_messages(messages[index].msg_hdr, slots[index]);
   }
   return slots.first(count);

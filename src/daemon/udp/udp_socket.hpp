@@ -18,6 +18,9 @@ struct UdpSettings {
   bool use_offload = true;
 };
 
+/// The bytes of an in6_addr, or of an in_addr followed by zeros. All zeros let the kernel choose by its routes.
+using LocalAddress = std::array<std::uint8_t, 16>;
+
 /// Consecutive datagrams from one sender. All but the last have `datagram_bytes` bytes.
 struct ReceivedBatch {
   static constexpr std::size_t kBufferBytes = 64 << 10;
@@ -27,6 +30,7 @@ struct ReceivedBatch {
   std::size_t total_bytes = 0;
   std::size_t datagram_bytes = 0;
   SocketAddress sender;
+  LocalAddress local_address{};       ///< The one that the sender used. Set only for a socket on a wildcard address.
   std::optional<WallTime> timestamp;  ///< Set after UdpSocket::enable_timestamps().
 
   [[nodiscard]] ByteView get_datagram(std::size_t offset) const {
@@ -45,7 +49,7 @@ class UdpSocket {
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
 
   /// Returns the buffer of a new datagram, which the caller must fill before the next non-const call.
-  MutableByteView append_datagram(const SocketAddress& destination, std::size_t size);
+  MutableByteView append_datagram(const SocketAddress& destination, std::size_t size, const LocalAddress& source = {});
   /// Sends the appended datagrams. Those that the kernel refuses are counted and dropped.
   void flush_datagrams();
 
@@ -56,6 +60,7 @@ class UdpSocket {
  private:
   struct PendingBatch {
     SocketAddress destination;
+    LocalAddress source;
     std::size_t offset;
     std::size_t total_bytes;
     std::size_t datagram_bytes;
