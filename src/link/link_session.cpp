@@ -23,6 +23,7 @@ constexpr std::size_t kMinBurstPackets = 2;
 /// The size of feedback about a busy link.
 constexpr ByteCount kTypicalFeedbackBytes = 200;
 constexpr Duration kMaxRoundTripTimeout = 3s;
+constexpr Duration kBlackHoleProbeInterval = 500ms;
 
 /// The terminal's queue must outlast a poll that is two intervals late, and stay below its 50 ms limit.
 Duration get_queue_target(const LinkSettings& settings) {
@@ -214,7 +215,8 @@ void LinkSession::apply_estimates() {
 /// Recomputes the status, the ready time and the wake time.
 void LinkSession::update_schedule(TimePoint now) {
   const bool lacks_mtu_confirmation = carries_data_ && !path_mtu_.is_confirmed();
-  if (lacks_mtu_confirmation) liveness_.request_probe(path_mtu_.is_black_hole() ? get_next_idle_time(now) : now);
+  if (lacks_mtu_confirmation)
+    liveness_.request_probe(path_mtu_.is_black_hole() ? padded_probe_time_ + kBlackHoleProbeInterval : now);
   status_.is_usable = liveness_.has_progress() && !liveness_.is_silent() && !lacks_mtu_confirmation;
   status_.planned_end = planned_end_.get_time();
   status_.is_fading = liveness_.is_overdue() && !liveness_.is_silent();
@@ -285,7 +287,10 @@ void LinkSession::send_control_packet(bool is_probe, TimePoint now, DatagramSink
   ControlPacket packet{.is_probe = is_probe, .handoff_epoch = handoff_epoch_};
   if (!liveness_.has_progress()) packet.features = settings_.features;
   const std::size_t max_plaintext_bytes = settings_.symbol_format.get_datagram_bytes() - kSealingOverheadBytes;
-  if (is_probe && carries_data_ && path_mtu_.needs_padded_probe()) packet.padded_bytes = max_plaintext_bytes;
+  if (is_probe && carries_data_ && path_mtu_.needs_padded_probe()) {
+    packet.padded_bytes = max_plaintext_bytes;
+    padded_probe_time_ = now;
+  }
   std::size_t free_bytes = max_plaintext_bytes - kMaxControlHeaderBytes;
   std::array<std::uint8_t, kMaxMtu> report_buffer;
   if (feedback_scheduler_.can_piggyback(now)) {

@@ -94,6 +94,7 @@ class LinkSession {
   DelayEstimator delay_;
   CapacityEstimator capacity_;
   PathMtuMonitor path_mtu_;
+  TimePoint padded_probe_time_;
   Rate receive_rate_;
   ByteCount peer_feedback_bytes_ = 0;
   Duration round_time_{};                     // From the start of a round of a handoff to its feedback.

@@ -16,7 +16,7 @@ constexpr unsigned kTruncatedFlag = 4;
 constexpr unsigned kEpochFlag = 8;
 constexpr unsigned kFeaturesFlag = 16;
 constexpr std::size_t kControlFlagBytes = 1;
-/// In place of a fragment's channel, this byte makes the rest of the packet padding.
+/// In place of a fragment's channel, this byte or a higher one makes the rest of the packet padding.
 constexpr std::uint8_t kPaddingByte = 0x7f;
 
 /// Defines the field order for both the writer and the reader.
@@ -86,7 +86,7 @@ bool read_packet(ByteView plaintext, ControlPacket& packet) {
     visit_feedback(packet.feedback.emplace(), reader);
     packet.feedback->is_truncated = (flags & kTruncatedFlag) != 0;
   }
-  while (reader.is_valid() && !reader.get_remainder().empty() && reader.get_remainder()[0] != kPaddingByte) {
+  while (reader.is_valid() && !reader.get_remainder().empty() && reader.get_remainder()[0] < kPaddingByte) {
     if (packet.fragment_count == kMaxFragmentsPerPacket) return false;
     visit_fragment(packet.fragments[packet.fragment_count++], reader);
   }

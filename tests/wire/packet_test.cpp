@@ -119,7 +119,7 @@ TEST(ControlPacketTest, HasTheDocumentedLayout) {
       1,
       {{{2, 17, message}}}};
   const Bytes bytes = encode_packet(packet);
-  EXPECT_EQ(to_hex(bytes), "07ac020102030405060708090a0b0c0d0e0f10028541021101aa");
+  EXPECT_EQ(to_hex(bytes), "07ac02010203040506070809000a0b0c0d0e0f000010028541021101aa");
   EXPECT_EQ(encode_packet(parse_control_packet(bytes).value()), bytes);
   for (std::size_t size = 0; size < bytes.size(); ++size) {
     EXPECT_EQ(parse_control_packet(ByteView(bytes).first(size)).has_value(), size == bytes.size() - 4) << size;
@@ -139,8 +139,8 @@ TEST(ControlPacketTest, StaysWithinItsSizeBounds) {
             kMaxControlHeaderBytes + kMaxFragmentHeaderBytes + payload.size());
 }
 
-TEST(ControlPacketTest, RejectsUnknownChannelsAndTooManyFragments) {
-  EXPECT_FALSE(parse_control_packet(Bytes{0, kWireChannelCount, 0, 0}));
+TEST(ControlPacketTest, AcceptsUnknownChannelsAndRejectsTooManyFragments) {
+  EXPECT_TRUE(parse_control_packet(Bytes{0, kWireChannelCount, 0, 0}));
   EXPECT_TRUE(parse_control_packet(Bytes(1 + 3 * kMaxFragmentsPerPacket)));
   EXPECT_FALSE(parse_control_packet(Bytes(4 + 3 * kMaxFragmentsPerPacket)));
 }

@@ -36,8 +36,9 @@ GroundNode::GroundNode(const NodeSettings& settings, const NodeEnvironment& envi
       wall_clock_(environment.wall_clock) {}
 
 OptionalTime GroundNode::get_wake_time() const {
-  return get_earliest(get_earliest(Node::get_wake_time(), get_earliest(supervisor_.get_wake_time(), relay_.get_wake_time())),
-                      get_earliest(receiver_.get_wake_time(), stall_detector_.get_wake_time()));
+  return get_earliest(
+      get_earliest(Node::get_wake_time(), get_earliest(supervisor_.get_wake_time(), relay_.get_wake_time())),
+      get_earliest(receiver_.get_wake_time(), stall_detector_.get_wake_time()));
 }
 
 void GroundNode::set_wall_clock(WallClock wall_clock, TimePoint now) {

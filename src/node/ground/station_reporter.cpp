@@ -23,8 +23,7 @@ void StationReporter::poll(TimePoint now) {
   backhaul::StationReport& report = *message.mutable_station_report();
   for (PortIndex port = 0; port < ports_.size(); ++port) {
     const LinkStatus& status = ports_.get_status(port);
-    if (selector_.is_selectable(port) && !status.is_silent)
-      report.add_ground_nodes(status.peer->id);
+    if (selector_.is_selectable(port) && !status.is_silent) report.add_ground_nodes(status.peer->id);
   }
   ground_node_count_ = static_cast<std::size_t>(std::max(1, report.ground_nodes_size()));
   const Bytes encoded = encode_protobuf(message);

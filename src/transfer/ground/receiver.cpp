@@ -59,9 +59,11 @@ class FinishedStreams {
   std::deque<std::uint64_t> stream_ids_;  ///< Oldest first.
 };
 
-status_format::FileReport make_file_report(std::uint32_t query_id, std::span<const std::uint32_t> stored_segments) {
+status_format::FileReport make_file_report(std::uint32_t query_id, std::span<const std::uint32_t> stored_segments,
+                                           bool has_streams) {
   status_format::FileReport report;
   report.set_query_id(query_id);
+  report.set_has_streams(has_streams);
   auto& runs = *report.mutable_segment_runs();
   std::uint32_t next_index = 0;
   for (const std::uint32_t index : stored_segments) {
@@ -126,8 +128,10 @@ class Receiver::Implementation final : public StoreListener {
     if (result && result->outcome) return finish_file(query.source, query.key, *result, now);
     if (!query.source) return;
     if (!result) return outbox_.add_store_notice(*query.source);
-    if (query.needs_report)
-      outbox_.add_file_report(*query.source, query.key, make_file_report(query.query_id, result->stored_segments));
+    if (!query.needs_report) return;
+    const bool has_streams = !assemblies_.list_file_streams(compute_file_digest(query.key)).empty();
+    outbox_.add_file_report(*query.source, query.key,
+                            make_file_report(query.query_id, result->stored_segments, has_streams));
   }
 
  private:

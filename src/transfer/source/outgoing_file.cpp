@@ -171,7 +171,10 @@ void OutgoingFile::handle_file_report(const status_format::FileReport& report, T
   if (phase_ == Phase::QueryingStore) {
     phase_ = Phase::ProbingStreams;
     if (stored_segment_count_ < segments_.size()) file_query_time_ = now + kLeaseRenewalInterval;
-    while (unsent_segment_count_ > 0 && streams_.size() < kMaxProbedStreams) open_next_stream().start_probe(now);
+    // The only stream of a file belongs to the node that has just reported.
+    const bool needs_probes = segments_.size() > 1 || report.has_streams();
+    while (needs_probes && unsent_segment_count_ > 0 && streams_.size() < kMaxProbedStreams)
+      open_next_stream().start_probe(now);
   }
   advance_queue(now);
 }
