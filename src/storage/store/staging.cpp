@@ -188,7 +188,7 @@ Result<std::optional<LedgerEntry>> Staging::finalize_entry(const FileKey& key) {
 
 Result<> Staging::remove_attempt(const Attempt& attempt, const std::optional<LedgerEntry>& entry) {
   if (!entry || entry->publication.attempt.id != attempt.id) RETURN_IF_ERROR(backend_.discard_attempt(attempt));
-  return backend_.remove_directory(attempt.get_key(kProgressArea));
+  return attempt.is_elected() ? backend_.remove_directory(attempt.get_key(kProgressArea)) : Result<>();
 }
 
 Result<std::size_t> Staging::collect_attempts(BatchJournal& batches, WallTime now) {
