@@ -38,7 +38,7 @@ def test_damaged_copy_is_exported_only_as_a_partial_file(fleet: LocalFleet, dama
     source.send_files("--file-id", "scene", "-", input="a" * 1_500_000)
     assert source.send_request("GET", f"/v1/transfers/{TENANT}/scene/content").status == 409
     source.stop()
-    [content_path] = fleet.directory.glob("source/spool/content/*")
+    [content_path] = fleet.directory.glob("source/spool/content/" + "?" * 16)
     content_path.write_bytes(damaged)
     fleet.start_nodes()
     assert "failed" in source.run_client("status", "--wait", "scene", exit_code=1).stdout

@@ -64,8 +64,8 @@ void TransferNetwork::restart_source(std::size_t index) {
   source.spool = Spool::open(*source.file_system, settings.spool).value();
   const auto policy = std::make_shared<FleetPolicy>(FleetPolicy{{"alpha", {}}, {"beta", {}}});
   source.intake = std::make_unique<Intake>(settings.intake, *source.spool, policy, random());
-  source.sender =
-      Sender::open(settings.sender, *source.spool, *source.credentials, *source.executor, random(), now).value();
+  source.sender = Sender::create(settings.sender, *source.spool, *source.credentials, *source.executor, random(), now);
+  source.sender->load_records(source.spool->list_records({.limit = SIZE_MAX}).value(), now);
   source.sender->set_state_listener(
       [this](const TransferStatus& status, TimePoint) { finished_file_ids.push_back(status.key.file_id); });
   source.sender->set_path_available(true, now);

@@ -1,1 +1,1 @@
-crossflow_add_module(cli_flight crossflow_cli_common crossflow_client crossflow_daemon_process)
+crossflow_add_module(cli_flight crossflow_cli_common crossflow_client crossflow_daemon_process crossflow_node_satellite)

@@ -2,7 +2,9 @@
 
 #include "cli/common/exit_code.hpp"
 #include "cli/flight/flight_commands.hpp"
+#include "daemon/configuration/configuration.hpp"
 #include "daemon/process/daemon.hpp"
+#include "node/satellite/file_source.hpp"
 
 namespace crossflow {
 namespace {
@@ -19,6 +21,18 @@ Result<> run_node(const NodeOptions& options, const DaemonComponents& components
   return {};
 }
 
+Result<> adopt_spool(const NodeOptions& options, const DaemonComponents& components) {
+  ASSIGN_OR_RETURN(const NodeConfiguration configuration,
+                   load_node_configuration(options.configuration_path, components.emulation));
+  const std::string& directory = configuration.state_directory;
+  FileSystem& file_system = get_posix_file_system();
+  RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, file_system.remove_path(get_spool_binding_path(directory))));
+  RETURN_IF_ERROR(file_system.sync_directory(directory));
+  fmt::print("The node will use the spool in {}, or create one there. Restart it if it has opened another.\n",
+             get_spool_directory(directory));
+  return {};
+}
+
 }  // namespace
 
 void add_node_commands(CLI::App& app, int& exit_code, const DaemonComponents& components) {
@@ -27,6 +41,13 @@ void add_node_commands(CLI::App& app, int& exit_code, const DaemonComponents& co
   command->add_option("-c,--config", options->configuration_path, "The node's TOML configuration")->required();
   command->add_flag("--check", options->only_checks, "Validate the configuration and the keys, then exit");
   command->callback([options, &exit_code, &components] { exit_code = report_result(run_node(*options, components)); });
+
+  CLI::App* adopt_command = app.add_subcommand("spool", "Maintain a satellite's spool")
+                                ->require_subcommand(1)
+                                ->add_subcommand("adopt", "Continue with a new or replaced spool volume");
+  adopt_command->add_option("-c,--config", options->configuration_path, "The node's TOML configuration")->required();
+  adopt_command->callback(
+      [options, &exit_code, &components] { exit_code = report_result(adopt_spool(*options, components)); });
 }
 
 }  // namespace crossflow

@@ -7,6 +7,7 @@
 
 #include "api/node_report.hpp"
 #include "daemon/configuration/configuration.hpp"
+#include "daemon/runtime/log.hpp"
 #include "daemon/satellite/local_file_routes.hpp"
 #include "daemon/satellite/transfer_routes.hpp"
 #include "daemon/satellite/transfer_service.hpp"
@@ -52,7 +53,11 @@ class SatelliteService final : public RoleService {
   void add_faults(std::vector<ComponentFault>& faults) const override {
     for (const DirectoryWatcher& watcher : watchers_) watcher.add_faults(faults);
   }
-  void finish_step() override { transfers_.get_events().notify_readers(); }
+  void finish_step() override {
+    for (const std::string& warning : node_->get_spool().take_warnings())
+      log_event(LogLevel::Warning, "spool_repaired", {{"repair", warning}});
+    transfers_.get_events().notify_readers();
+  }
   void apply_configuration(const NodeConfiguration& changed) override {
     node_->set_transmit_start(changed.node.transmit_start);
   }

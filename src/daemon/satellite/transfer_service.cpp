@@ -51,6 +51,7 @@ Result<SubmitResponse> TransferService::submit_file(const SubmitRequest& request
 Result<TransferReport> TransferService::get_transfer(const TransferKey& key) {
   return tasks_.await_result<TransferReport>([&](TimePoint now) -> Result<TransferReport> {
     std::optional<TransferStatus> status = node_.get_sender().get_status(key);
+    if (!status) RETURN_IF_ERROR(node_.get_source().check_loaded());
     if (!status) return make_not_found_error(key);
     return make_report(std::move(*status), now);
   });
@@ -71,7 +72,8 @@ Result<TransferReport> TransferService::wait_for_transfer(const TransferKey& key
 
 Result<std::vector<TransferReport>> TransferService::list_transfers(const TransferFilter& filter,
                                                                     const TransferPage& page) {
-  return tasks_.await_result<std::vector<TransferReport>>([&](TimePoint now) {
+  return tasks_.await_result<std::vector<TransferReport>>([&](TimePoint now) -> Result<std::vector<TransferReport>> {
+    RETURN_IF_ERROR(node_.get_source().check_loaded());
     std::vector<TransferReport> reports;
     for (TransferStatus& status : node_.get_sender().list_transfers(filter, page))
       reports.push_back(make_report(std::move(status), now));
@@ -81,6 +83,8 @@ Result<std::vector<TransferReport>> TransferService::list_transfers(const Transf
 
 Result<TransferReport> TransferService::change_transfer(const TransferKey& key, const Change& change) {
   return tasks_.await_callback<TransferReport>([&](auto finish, TimePoint now) {
+    if (const Result<>& loaded = node_.get_source().check_loaded(); !loaded && !node_.get_sender().get_status(key))
+      return finish(tl::make_unexpected(loaded.error()));
     const auto callback = [this, finish, now](const Result<TransferStatus>& result) {
       finish(result.map([&](const TransferStatus& status) { return make_report(status, now); }));
     };

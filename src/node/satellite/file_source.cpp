@@ -4,16 +4,27 @@
 #include "node/common/node_statistics.hpp"
 
 namespace crossflow {
+namespace {
+
+constexpr Duration kOpenRetryInterval = 1s;
+constexpr Duration kFaultCheckInterval = 10s;
+
+}  // namespace
 
 std::string get_spool_directory(const std::string& state_directory) { return state_directory + "/spool"; }
 
-Result<std::unique_ptr<FileSource>> FileSource::open(const NodeSettings& settings, const NodeEnvironment& environment,
-                                                     const PayloadHandler& payload, TimePoint now) {
-  auto source = std::make_unique<FileSource>();
-  const SpoolSettings spool_settings{.directory = get_spool_directory(environment.state_directory),
-                                     .capacity_bytes = settings.spool_bytes,
-                                     .seed = derive_seed(environment, SeedLabel::Spool)};
-  ASSIGN_OR_RETURN(source->spool_, Spool::open(environment.file_system, spool_settings));
+std::string get_spool_binding_path(const std::string& state_directory) { return state_directory + "/spool.id"; }
+
+FileSource::FileSource(const NodeSettings& settings, const NodeEnvironment& environment, const PayloadHandler& payload,
+                       TimePoint now)
+    : executor_(environment.executor),
+      spool_(Spool::create(environment.file_system,
+                           {.directory = get_spool_directory(environment.state_directory),
+                            .capacity_bytes = settings.spool_bytes,
+                            .seed = derive_seed(environment, SeedLabel::Spool),
+                            .binding_path = get_spool_binding_path(environment.state_directory)})),
+      intake_({settings.domain, &payload, settings.min_segment_bytes}, *spool_, settings.policy,
+              derive_seed(environment, SeedLabel::Intake)) {
   const SenderSettings sender_settings{.symbol_format = settings.symbol_format,
                                        .generation_size = settings.generation_size,
                                        .coding = settings.coding,
@@ -22,17 +33,35 @@ Result<std::unique_ptr<FileSource>> FileSource::open(const NodeSettings& setting
                                        .poll_interval = settings.poll_interval,
                                        .wall_clock = environment.wall_clock,
                                        .payload = &payload};
-  ASSIGN_OR_RETURN(source->sender_,
-                   Sender::open(sender_settings, *source->spool_, environment.credentials, environment.executor,
-                                derive_seed(environment, SeedLabel::Sender), now));
-  source->intake_.emplace(IntakeSettings{settings.domain, &payload, settings.min_segment_bytes}, *source->spool_,
-                          settings.policy, derive_seed(environment, SeedLabel::Intake));
-  return source;
+  sender_ = Sender::create(sender_settings, *spool_, environment.credentials, executor_,
+                           derive_seed(environment, SeedLabel::Sender), now);
+  finish_check(spool_->recover_state(), now);
+}
+
+void FileSource::poll(TimePoint now) {
+  if (get_wake_time().value_or(TimePoint::max()) > now) return;
+  check_time_.reset();
+  executor_.submit_work([this] { return spool_->recover_state(); }, std::bind_front(&FileSource::finish_check, this));
+}
+
+void FileSource::finish_check(const Result<>& result, TimePoint now) {
+  check_time_ = now + (result ? kFaultCheckInterval : kOpenRetryInterval);
+  if (load_result_) return;
+  // A migration that lacks space has some records, whose delivery makes room for the others.
+  while (true) {
+    Result<std::vector<SpoolRecord>> records = spool_->list_records({.after_sequence = loaded_sequence_});
+    if (!records || records->empty()) break;
+    loaded_sequence_ = records->back().handle.sequence;
+    sender_->load_records(std::move(*records), now);
+  }
+  load_result_ = result.map_error(
+      [](const Error& error) { return Error{ErrorCode::Unavailable, "the spool is unavailable: " + error.message}; });
 }
 
 void FileSource::add_statistics(NodeStatistics& statistics) const {
   statistics.sender = sender_->get_counters();
   statistics.spool = spool_->get_usage();
+  for (std::string& message : spool_->list_faults()) statistics.faults.push_back({"spool", std::move(message)});
 }
 
 }  // namespace crossflow

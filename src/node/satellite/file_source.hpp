@@ -9,23 +9,41 @@ namespace crossflow {
 /// Returns the directory of the spool of a satellite with this state directory.
 std::string get_spool_directory(const std::string& state_directory);
 
+/// Returns the file that names the spool of a satellite with this state directory.
+std::string get_spool_binding_path(const std::string& state_directory);
+
+/// Without a working spool it has no transfers and refuses files, while the rest of the node runs.
 class FileSource {
  public:
-  /// Blocks while it opens and loads the spool.
-  static Result<std::unique_ptr<FileSource>> open(const NodeSettings& settings, const NodeEnvironment& environment,
-                                                  const PayloadHandler& payload, TimePoint now);
+  /// Blocks for one attempt to open the spool. Later attempts run on the executor.
+  FileSource(const NodeSettings& settings, const NodeEnvironment& environment, const PayloadHandler& payload,
+             TimePoint now);
 
   /// Any thread may use these two.
-  [[nodiscard]] Intake& get_intake() { return *intake_; }
+  [[nodiscard]] Intake& get_intake() { return intake_; }
   [[nodiscard]] Spool& get_spool() { return *spool_; }
   [[nodiscard]] Sender& get_sender() { return *sender_; }
 
+  /// Fails with Unavailable and the cause while the sender may not know every transfer.
+  [[nodiscard]] const Result<>& check_loaded() const { return load_result_; }
+
+  /// Checks the spool again while it has a fault.
+  void poll(TimePoint now);
+  [[nodiscard]] OptionalTime get_wake_time() const {
+    return spool_->has_faults() || !load_result_ ? check_time_ : std::nullopt;
+  }
   void add_statistics(NodeStatistics& statistics) const;
 
  private:
+  void finish_check(const Result<>& result, TimePoint now);
+
+  Executor& executor_;
   std::unique_ptr<Spool> spool_;
-  std::optional<Intake> intake_;
+  Intake intake_;
   std::unique_ptr<Sender> sender_;
+  Result<> load_result_ = make_error(ErrorCode::Unavailable, "the spool is not loaded");
+  std::int64_t loaded_sequence_ = 0;
+  OptionalTime check_time_;  ///< nullopt while a check runs.
 };
 
 }  // namespace crossflow

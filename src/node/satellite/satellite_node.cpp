@@ -21,7 +21,7 @@ std::string_view to_string(WaitReason reason) {
 Result<std::unique_ptr<SatelliteNode>> SatelliteNode::open(const NodeSettings& settings,
                                                            const NodeEnvironment& environment, TimePoint now,
                                                            const PayloadHandler& payload) {
-  ASSIGN_OR_RETURN(std::unique_ptr<FileSource> source, FileSource::open(settings, environment, payload, now));
+  auto source = std::make_unique<FileSource>(settings, environment, payload, now);
   return std::unique_ptr<SatelliteNode>(new SatelliteNode(settings, environment, std::move(source), now));
 }
 
@@ -39,6 +39,7 @@ SatelliteNode::~SatelliteNode() = default;
 
 OptionalTime SatelliteNode::get_wake_time() const {
   OptionalTime wake_time = get_earliest(MeshNode::get_wake_time(), sender_->get_wake_time());
+  wake_time = get_earliest(wake_time, source_->get_wake_time());
   if (transmit_start_) wake_time = get_earliest(wake_time, wall_clock_.to_time_point(*transmit_start_));
   return get_earliest(wake_time, forwarder_->get_wake_time());
 }
@@ -84,6 +85,7 @@ void SatelliteNode::poll_role(TimePoint now) {
   sender_->set_path_available(port_to_ground.has_value(), now);
   get_fleet_agent().get_roster().set_port_to_ground(port_to_ground);
   forwarder_->poll(now, /*may_send_own_data=*/!transmit_start_);
+  source_->poll(now);
   while (std::optional<GroundRequest> request = sender_->poll_request(now)) {
     send_routed_message(port_to_ground, {.route = {.source = id_}, .queries = std::move(*request)}, now);
   }

@@ -43,6 +43,7 @@ class SatelliteNode final : public MeshNode, private RoutingPlan {
   [[nodiscard]] Spool& get_spool() { return source_->get_spool(); }
   /// Poll the node after each non-const call.
   [[nodiscard]] Sender& get_sender() { return *sender_; }
+  [[nodiscard]] const FileSource& get_source() const { return *source_; }
   [[nodiscard]] WaitReason get_wait_reason(TransferState state, TimePoint now) const;
 
  private:

@@ -2,6 +2,11 @@
 
 namespace crossflow {
 
+Result<> File::erase_range(std::uint64_t offset, std::uint64_t length) {
+  ASSIGN_OR_RETURN(const std::uint64_t size, get_size());
+  return offset < size ? write_bytes(offset, Bytes(std::min(length, size - offset))) : Result<>();
+}
+
 std::string get_parent_path(const std::string& path) {
   const std::size_t separator = path.rfind('/', path.find_last_not_of('/'));
   if (separator == std::string::npos) return ".";

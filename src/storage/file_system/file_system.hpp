@@ -25,6 +25,11 @@ class File {
   virtual Result<> write_vectored(std::uint64_t offset, std::span<const ByteView> buffers) = 0;
   /// Added bytes read as zeros and occupy no space.
   virtual Result<> set_size(std::uint64_t size) = 0;
+  /// Reserves blocks for the range, and extends the file to its end, so that a full volume does not refuse writes to
+  /// it.
+  virtual Result<> allocate_range(std::uint64_t /*offset*/, std::uint64_t /*length*/) { return {}; }
+  /// Makes the part of the range that is inside the file read as zeros, and frees its blocks where the volume can.
+  virtual Result<> erase_range(std::uint64_t offset, std::uint64_t length);
   /// Makes the contents and the size durable, but not the directory entry. After a failure, the data written since the
   /// last successful call is not durable until it is written again, even if a later call succeeds.
   virtual Result<> sync_data() = 0;

@@ -121,6 +121,19 @@ class PosixFile final : public File {
     return {};
   }
 
+  // Not posix_fallocate(), whose emulation would race with other threads' writes.
+  Result<> allocate_range(std::uint64_t offset, std::uint64_t length) override {
+    if (run_fallocate(0, offset, length)) return {};
+    if (errno != EOPNOTSUPP) return make_system_error("allocate space for", path_);
+    ASSIGN_OR_RETURN(const std::uint64_t size, get_size());
+    return size < offset + length ? write_bytes(size, Bytes(offset + length - size)) : Result<>();
+  }
+
+  Result<> erase_range(std::uint64_t offset, std::uint64_t length) override {
+    if (run_fallocate(FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, length)) return {};
+    return File::erase_range(offset, length);
+  }
+
   Result<> sync_data() override {
     if (::fdatasync(descriptor_.get()) != 0) return make_system_error("sync", path_);
     return {};
@@ -138,6 +151,11 @@ class PosixFile final : public File {
     if (::statx(descriptor_.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status) != 0)
       return make_system_error("stat", path_);
     return status;
+  }
+
+  bool run_fallocate(int mode, std::uint64_t offset, std::uint64_t length) {
+    return TEMP_FAILURE_RETRY(
+               ::fallocate(descriptor_.get(), mode, static_cast<off_t>(offset), static_cast<off_t>(length))) == 0;
   }
 
   bool should_bypass_cache(std::size_t size) {

@@ -1,83 +1,101 @@
 #include "storage/spool/spool.hpp"
 
-#include <set>
 #include <tuple>
 
-#include "base/random.hpp"
-#include "storage/file_system/buffer_cursor.hpp"
-#include "storage/spool/spool_index.hpp"
+#include "storage/spool/record_table.hpp"
+#include "storage/spool/spool_health.hpp"
+#include "storage/spool/spool_identity.hpp"
+#include "storage/spool/spool_migration.hpp"
+#include "storage/spool/spool_recovery.hpp"
 #include "storage/spool/spool_space.hpp"
+#include "storage/spool/upload_writer.hpp"
 
 namespace crossflow {
 namespace {
 
-constexpr std::size_t kWriteChunkBytes = 1 << 20;
-/// Free space that admission leaves on the volume, because the commit that frees a file needs space itself.
+/// Free space that admission leaves on the volume, for the entries, the index and the node's other state.
 constexpr std::uint64_t kVolumeReserveBytes = 16 << 20;
+/// The index is compacted once it has this many frames more than two for each record.
+constexpr std::uint64_t kMaxSurplusFrameCount = 1024;
+/// The history that remains when it competes with a file for the volume.
+constexpr std::uint64_t kMinFinalRecordCount = 1000;
 
-std::string format_content_name(std::uint64_t content_file) { return fmt::format("{:016x}", content_file); }
+/// The content of a lost file is gone, so it must not keep other files out.
+std::uint64_t get_charged_bytes(const StoredRecord& stored) { return stored.is_lost ? 0 : stored.record.size; }
 
-class DiskSpool final : public Spool {
+class DiskSpool final : public Spool, private UploadTarget, private MigrationTarget {
  public:
   DiskSpool(FileSystem& file_system, SpoolSettings settings)
       : file_system_(file_system),
         settings_(std::move(settings)),
-        content_directory_(get_spool_content_directory(settings_.directory)),
-        index_(file_system, settings_.max_final_record_count),
+        packs_(file_system, get_spool_content_directory(settings_.directory)),
+        index_(file_system, settings_.directory + "/index"),
+        table_(settings_.max_final_record_count),
         space_(settings_.capacity_bytes, settings_.max_file_count),
-        random_(settings_.seed) {}
+        health_(packs_.get_directory()) {}
 
-  Result<> recover_state() {
-    RETURN_IF_ERROR(create_directories(file_system_, content_directory_));
-    ASSIGN_OR_RETURN(lock_file_, file_system_.open_file(settings_.directory + "/lock", OpenMode::Lock));
-    ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(content_directory_));
-    RETURN_IF_ERROR(index_.open_file(settings_.directory + "/spool.db", /*may_create=*/names.empty()));
-    std::set<std::string_view> orphans(names.begin(), names.end());
-    RETURN_IF_ERROR(index_.visit_contents([&](const SpooledContent& content) {
-      space_.restore_file(content.tenant, content.size);
-      orphans.erase(format_content_name(content.content_file));
-    }));
-    for (const std::string_view name : orphans) {
-      std::ignore = file_system_.remove_path(fmt::format("{}/{}", content_directory_, name));
-    }
-    return {};
+  Result<> recover_state() override {
+    const std::lock_guard lock(update_mutex_);
+    Result<> result = is_open_ ? check_identity() : open_volume();
+    if (result) result = migrate_spool(file_system_, settings_.directory, *this);
+    if (result) result = forget_removed_names();
+    health_.edit_state([&](SpoolHealth::State& state) {
+      state.error = result ? std::nullopt : std::optional(result.error());
+      state.has_lost_files = table_.get_totals().lost_record_count > 0;
+    });
+    return result;
   }
 
   Result<std::unique_ptr<SpoolWriter>> create_writer(const std::string& tenant,
-                                                     std::optional<std::uint64_t> size) override;
+                                                     std::optional<std::uint64_t> size) override {
+    RETURN_IF_ERROR(validate_tenant_name(tenant));
+    RETURN_IF_ERROR(health_.check_available());
+    RETURN_IF_ERROR(space_.reserve_file(tenant, size.value_or(0)));
+    auto writer = make_upload_writer({file_system_, packs_, *this, settings_.max_inline_bytes}, tenant, size);
+    RETURN_IF_ERROR(explain_error(ensure_volume_space(size.value_or(0))));
+    return writer;
+  }
 
-  Result<std::optional<SpoolRecord>> find_record(const FileKey& key) override { return index_.find_record(key); }
-  Result<std::vector<SpoolRecord>> list_records(const SpoolQuery& query) override { return index_.list_records(query); }
-  Result<Bytes> read_manifest(const SpoolHandle& handle) override { return index_.read_manifest(handle.sequence); }
-
+  Result<std::optional<SpoolRecord>> find_record(const FileKey& key) override {
+    if (!is_open_) RETURN_IF_ERROR(health_.check_available());
+    return table_.find_record(key);
+  }
+  Result<std::vector<SpoolRecord>> list_records(const SpoolQuery& query) override {
+    if (!is_open_) RETURN_IF_ERROR(health_.check_available());
+    return table_.list_records(query);
+  }
+  Result<Bytes> read_manifest(const SpoolHandle& handle) override {
+    return explain_error(packs_.read_manifest(handle));
+  }
   Result<> read_content(const SpoolHandle& handle, std::uint64_t offset,
                         std::span<const MutableByteView> buffers) override {
-    if (handle.content_file != 0) {
-      ASSIGN_OR_RETURN(const auto file, file_system_.open_file(get_content_path(handle.content_file), OpenMode::Read));
-      return file->read_vectored(offset, buffers);
-    }
-    ASSIGN_OR_RETURN(const Bytes content, index_.read_inline_content(handle.sequence));
-    BufferCursor cursor(buffers);
-    const std::size_t size = cursor.get_remaining_bytes();
-    if (offset > content.size() || size > content.size() - offset) {
-      return make_error(ErrorCode::Corrupt, "the content of spool record {} is shorter than {} bytes", handle.sequence,
-                        offset + size);
-    }
-    cursor.scatter_bytes(ByteView(content).subspan(offset, size));
-    return {};
+    return explain_error(packs_.read_content(handle, offset, buffers));
   }
 
   Result<> update_records(std::span<const SpoolUpdate> updates) override {
-    ASSIGN_OR_RETURN(const auto freed_contents, index_.update_records(updates));
-    for (const SpooledContent& content : freed_contents) {
-      // An unlinked file keeps its blocks until it is closed.
-      std::unique_ptr<File> file;
-      if (content.size >= kMinDeferredReclaimBytes)
-        file = file_system_.open_file(get_content_path(content.content_file), OpenMode::Read).value_or(nullptr);
-      free_content(content);
-      const std::lock_guard lock(mutex_);
-      if (file) unlinked_files_.push_back(std::move(file));
+    const std::lock_guard lock(update_mutex_);
+    RETURN_IF_ERROR(require_volume());
+    std::vector<StoredRecord> changed_records;
+    std::vector<StoredRecord> open_records;
+    std::map<FileKey, StoredRecord> final_records;
+    for (const SpoolUpdate& update : updates) {
+      std::optional<StoredRecord> stored = table_.start_update(update.key);
+      if (!stored || final_records.contains(update.key)) continue;
+      stored->record.status = update.status;
+      changed_records.push_back(*stored);
+      if (is_final(update.status.state)) {
+        final_records.emplace(update.key, std::move(*stored));
+      } else {
+        open_records.push_back(std::move(*stored));
+      }
     }
+    if (changed_records.empty()) return {};
+    RETURN_IF_ERROR(packs_.write_statuses(open_records));
+    RETURN_IF_ERROR(index_.commit_records(changed_records));
+    for (StoredRecord& stored : changed_records) table_.put_record(std::move(stored));
+    free_contents(final_records);
+    if (index_.get_frame_count() > 2 * table_.get_totals().record_count + kMaxSurplusFrameCount) compact_index();
+    std::ignore = reserve_index_space(0);
     return {};
   }
 
@@ -91,46 +109,188 @@ class DiskSpool final : public Spool {
 
   void set_quotas(TenantQuotas quotas) override { space_.set_quotas(std::move(quotas)); }
   [[nodiscard]] SpoolUsage get_usage() const override { return space_.get_usage(); }
+  [[nodiscard]] bool has_faults() const override { return health_.has_faults(); }
+  [[nodiscard]] std::vector<std::string> list_faults() const override { return health_.list_faults(); }
+  std::vector<std::string> take_warnings() override { return health_.take_warnings(); }
 
  private:
-  class Writer;
-
-  [[nodiscard]] std::string get_content_path(std::uint64_t content_file) const {
-    return content_directory_ + "/" + format_content_name(content_file);
+  Result<> open_volume() {
+    ASSIGN_OR_RETURN(SpoolClaim claim, claim_spool(file_system_, settings_));
+    ASSIGN_OR_RETURN(RecoveredSpool recovered,
+                     recover_spool(file_system_, index_, packs_, claim.identity_path, settings_.seed));
+    for (StoredRecord& stored : recovered.records) {
+      if (!is_final(stored.record.status.state))
+        space_.restore_file(stored.record.key.tenant, get_charged_bytes(stored));
+      table_.put_record(std::move(stored));
+    }
+    std::ignore = reserve_index_space(0);
+    health_.edit_state([&](SpoolHealth::State& state) {
+      state.unidentified_names = std::move(recovered.unidentified_names);
+      state.read_errors = std::move(recovered.read_errors);
+      if (recovered.rebuilt_record_count + recovered.repaired_entry_count == 0) return;
+      state.warnings.push_back(fmt::format("rebuilt {} index records from the content, and repaired {} entries",
+                                           recovered.rebuilt_record_count, recovered.repaired_entry_count));
+    });
+    claim_ = std::move(claim);
+    is_open_ = true;
+    return {};
   }
 
-  std::uint64_t draw_content_file() {
-    const std::lock_guard lock(mutex_);
-    return std::max<std::uint64_t>(random_(), 1);
+  Result<> check_identity() {
+    for (const std::string* path : std::array<const std::string*, 2>{&claim_.identity_path, &packs_.get_directory()}) {
+      ASSIGN_OR_RETURN(const bool exists, file_system_.has_path(*path));
+      if (!exists)
+        return make_error(ErrorCode::Unavailable, "{} has disappeared; mount its volume again, or restart the node",
+                          *path);
+    }
+    return {};
   }
 
-  /// A file that cannot be removed is an orphan, which the next start removes.
-  void remove_content_file(std::uint64_t content_file) {
-    if (content_file != 0) std::ignore = file_system_.remove_path(get_content_path(content_file));
+  /// After a failure, the spool refuses files until recover_state() finds its volume again.
+  Result<> require_volume() {
+    if (is_open_) {
+      const Result<> result = check_identity();
+      if (result) return {};
+      health_.edit_state([&](SpoolHealth::State& state) { state.error = result.error(); });
+    }
+    return health_.check_available();
   }
 
-  void free_content(const SpooledContent& content) {
-    remove_content_file(content.content_file);
-    space_.release_file(content.tenant, content.size);
+  /// A file that is missing with its whole volume is not damaged, so that failure must be one that callers retry.
+  template <typename Value>
+  Result<Value> explain_error(Result<Value> result) {
+    if (!result) RETURN_IF_ERROR(require_volume());
+    return result;
   }
 
-  /// A failed commit can still be in the log, so its content file must outlive it.
-  void defer_removal(std::span<const std::uint64_t> content_files) {
-    const std::lock_guard lock(mutex_);
-    deferred_removals_.insert(deferred_removals_.end(), content_files.begin(), content_files.end());
+  Result<> forget_removed_names() {
+    ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system_.list_directory(packs_.get_directory()));
+    health_.edit_state([&](SpoolHealth::State& state) {
+      std::erase_if(state.unidentified_names,
+                    [&](const std::string& name) { return !std::ranges::binary_search(names, name); });
+    });
+    return {};
   }
 
-  void remove_deferred_files() {
-    std::unique_lock lock(mutex_);
-    const std::vector<std::uint64_t> content_files = std::exchange(deferred_removals_, {});
-    lock.unlock();
-    if (content_files.empty()) return;
-    if (!index_.invalidate_failed_commits()) return defer_removal(content_files);
-    for (const std::uint64_t content_file : content_files) remove_content_file(content_file);
+  Result<> extend_reservation(const std::string& tenant, std::uint64_t old_size, std::uint64_t added_bytes) override {
+    RETURN_IF_ERROR(ensure_volume_space(added_bytes));
+    return space_.extend_file(tenant, old_size, added_bytes);
+  }
+
+  void release_reservation(const std::string& tenant, std::uint64_t size) override {
+    space_.release_file(tenant, size);
+  }
+
+  Result<SpoolCommit> commit_upload(NewSpoolFile file, std::optional<std::int64_t> replaced_sequence) override {
+    RETURN_IF_ERROR(require_volume());
+    const FileKey& key = file.record.key;
+    table_.lock_key(key);
+    std::optional<SpoolRecord> known = table_.find_record(key);
+    const bool is_new = !known || (is_final(known->status.state) && known->handle.sequence == replaced_sequence);
+    const Result<> result = is_new ? store_files({&file, 1}, /*is_partial=*/true) : Result<>();
+    table_.unlock_key(key);
+    RETURN_IF_ERROR(explain_error(result));
+    return SpoolCommit{std::move(is_new ? file.record : *known), is_new};
+  }
+
+  /// `files` are small files, or one file with a content file.
+  Result<> store_files(std::span<NewSpoolFile> files, bool is_partial) {
+    std::uint64_t frame_bytes = 0;
+    for (NewSpoolFile& file : files) {
+      file.record.handle.sequence = table_.allocate_sequence();
+      frame_bytes += estimate_index_frame_bytes(file.record);
+    }
+    RETURN_IF_ERROR(reserve_index_space(2 * frame_bytes));
+    RETURN_IF_ERROR(files[0].record.handle.content_file != 0 ? packs_.describe_content_file(files[0], is_partial)
+                                                             : packs_.append_files(files));
+    std::vector<StoredRecord> records;
+    for (const NewSpoolFile& file : files) table_.put_record(records.emplace_back(StoredRecord{file.record}));
+    std::ignore = index_.append_records(records);  // Recovery rebuilds what is missing.
+    return {};
+  }
+
+  /// Every open file has room for its final record, so a receipt never needs free space.
+  Result<> reserve_index_space(std::uint64_t added_bytes) {
+    return index_.reserve_space(table_.get_totals().pending_index_bytes + added_bytes);
+  }
+
+  /// Requires update_mutex_. After a failure, the longer index stays valid.
+  void compact_index() {
+    // The final records that disappear are the proof for removals, which therefore must be durable first.
+    if (!file_system_.sync_directory(packs_.get_directory())) return;
+    std::ignore = index_.replace_records(table_.get_totals().record_count, [this] { return table_.encode_index(); });
+  }
+
+  /// The next start repeats a removal that fails here.
+  void free_contents(const std::map<FileKey, StoredRecord>& records) {
+    std::vector<SpoolHandle> handles;
+    for (const auto& [key, stored] : records) {
+      const SpoolHandle& handle = handles.emplace_back(stored.record.handle);
+      if (handle.content_file == 0) continue;
+      // An unlinked file keeps its blocks until it is closed.
+      const std::string path = packs_.get_path(handle.content_file);
+      std::unique_ptr<File> file;
+      if (stored.record.size >= kMinDeferredReclaimBytes)
+        file = file_system_.open_file(path, OpenMode::Read).value_or(nullptr);
+      std::ignore = file_system_.remove_path(path);
+      const std::lock_guard lock(mutex_);
+      if (file) unlinked_files_.push_back(std::move(file));
+    }
+    packs_.erase_entries(handles);
+    for (const auto& [key, stored] : records) space_.release_file(key.tenant, get_charged_bytes(stored));
+  }
+
+  [[nodiscard]] std::optional<SpoolRecord> find_imported_record(const FileKey& key) const override {
+    return table_.find_record(key);
+  }
+
+  Result<> import_open_files(std::span<NewSpoolFile> files) override {
+    RETURN_IF_ERROR(store_files(files, /*is_partial=*/false));
+    for (const NewSpoolFile& file : files) {
+      space_.restore_file(file.record.key.tenant, file.record.size);
+      identify_content_file(file.record.handle.content_file);
+    }
+    return {};
+  }
+
+  Result<> import_final_records(std::vector<SpoolRecord> records) override {
+    std::vector<StoredRecord> added_records;
+    for (SpoolRecord& record : records) {
+      if (const std::uint64_t content_file = record.handle.content_file;
+          health_.is_unidentified(format_spool_name(content_file))) {
+        RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, file_system_.remove_path(packs_.get_path(content_file))));
+        identify_content_file(content_file);
+      }
+      if (std::optional<SpoolRecord> known = table_.find_record(record.key)) {
+        // An earlier attempt may have failed to sync it.
+        if (is_final(known->status.state)) added_records.push_back({std::move(*known)});
+        continue;
+      }
+      record.handle = {.sequence = table_.allocate_sequence(), .pack = packs_.draw_number()};
+      table_.put_record(added_records.emplace_back(StoredRecord{std::move(record)}));
+    }
+    RETURN_IF_ERROR(file_system_.sync_directory(packs_.get_directory()));
+    // Only the removal of the database frees a full volume, so the history must not delay that.
+    return ignore_error(ErrorCode::NoSpace, index_.commit_records(added_records));
+  }
+
+  void identify_content_file(std::uint64_t content_file) {
+    health_.edit_state(
+        [&](SpoolHealth::State& state) { state.unidentified_names.erase(format_spool_name(content_file)); });
+  }
+
+  Result<> keep_damaged_file(const std::string& path, const Error& cause) override {
+    const std::string name = format_spool_name(packs_.draw_number(), "-" + path.substr(path.rfind('/') + 1));
+    RETURN_IF_ERROR(file_system_.rename_path(path, packs_.get_directory() + "/" + name));
+    health_.edit_state([&](SpoolHealth::State& state) {
+      state.unidentified_names.insert(name);
+      state.warnings.push_back(fmt::format("kept {}, because {}", name, cause.message));
+    });
+    return {};
   }
 
   Result<> check_volume_space(std::uint64_t size) {
-    ASSIGN_OR_RETURN(const std::uint64_t available_bytes, file_system_.get_available_bytes(content_directory_));
+    ASSIGN_OR_RETURN(const std::uint64_t available_bytes, file_system_.get_available_bytes(packs_.get_directory()));
     if (available_bytes >= kVolumeReserveBytes && available_bytes - kVolumeReserveBytes >= size) return {};
     return make_error(ErrorCode::NoSpace,
                       "the spool's volume is full: {} bytes are free, {} must stay free, and the file needs {}",
@@ -141,133 +301,40 @@ class DiskSpool final : public Spool {
     Result<> result = check_volume_space(size);
     if (result || result.error().code != ErrorCode::NoSpace) return result;
     reclaim_space();
+    // Nothing will drain from an empty spool, so its history yields to the file.
+    if (const RecordTable::Totals totals = table_.get_totals();
+        totals.pending_index_bytes == 0 && totals.record_count > kMinFinalRecordCount && !check_volume_space(size)) {
+      const std::lock_guard lock(update_mutex_);
+      table_.prune_history(kMinFinalRecordCount);
+      compact_index();
+    }
     return check_volume_space(size);
   }
 
   FileSystem& file_system_;
   const SpoolSettings settings_;
-  const std::string content_directory_;
-  std::unique_ptr<File> lock_file_;  // Declared before index_, so that the lock outlives the connection.
+  SpoolClaim claim_;  // Constant once is_open_ is set.
+  std::atomic<bool> is_open_ = false;
+  PackStore packs_;
   SpoolIndex index_;
+  RecordTable table_;
   SpoolSpace space_;
+  SpoolHealth health_;
 
+  std::mutex update_mutex_;   // Serializes recovery, changes of records, and compactions.
   std::mutex reclaim_mutex_;  // Makes reclaim_space() wait for the files that a concurrent call is closing.
-  std::mutex mutex_;
-  Random random_;
-  std::vector<std::uint64_t> deferred_removals_;
+  std::mutex mutex_;          // Guards unlinked_files_.
   std::vector<std::unique_ptr<File>> unlinked_files_;
 };
 
-class DiskSpool::Writer final : public SpoolWriter {
- public:
-  /// Takes over a reservation of one file of `declared_size` bytes.
-  Writer(DiskSpool& spool, const std::string& tenant, std::optional<std::uint64_t> declared_size)
-      : spool_(spool), reservation_{tenant, declared_size.value_or(0)}, is_size_known_(declared_size.has_value()) {}
-  ~Writer() override {
-    if (!is_committed_) spool_.free_content(reservation_);
-  }
-
-  Result<> append_bytes(ByteView bytes) override {
-    if (state_) state_ = reserve_bytes(bytes.size());
-    if (state_) state_ = buffer_bytes(bytes);
-    return state_;
-  }
-
-  Result<> append_zeros(std::uint64_t count) override {
-    if (state_) state_ = reserve_bytes(count);
-    if (state_) state_ = flush_buffer();
-    if (state_) state_ = file_->set_size(written_bytes_ += count);
-    return state_;
-  }
-
-  Result<SpoolCommit> commit_file(SpoolRecord record, ByteView manifest) override {
-    RETURN_IF_ERROR(std::exchange(state_, make_error(ErrorCode::InvalidArgument, "the spool writer is closed")));
-    CROSSFLOW_CHECK(record.key.tenant == reservation_.tenant && !is_final(record.status.state));
-    RETURN_IF_ERROR(validate_file_id(record.key.file_id));
-    RETURN_IF_ERROR(validate_file_name(record.name));
-    record.size = get_size();
-    if (record.size != reservation_.size) {
-      return make_error(ErrorCode::InvalidArgument, "the content ended after {} of the declared {} bytes", record.size,
-                        reservation_.size);
-    }
-    if (file_ || record.size > spool_.settings_.max_inline_bytes) {
-      RETURN_IF_ERROR(flush_buffer());
-      RETURN_IF_ERROR(file_->sync_data());
-      RETURN_IF_ERROR(spool_.file_system_.sync_directory(spool_.content_directory_));
-    }
-    record.handle.content_file = reservation_.content_file;
-    auto commit = spool_.index_.insert_record(std::move(record), manifest, buffer_);
-    if (!commit) spool_.defer_removal({{std::exchange(reservation_.content_file, 0)}});
-    is_committed_ = commit && commit->is_new;
-    return commit;
-  }
-
- private:
-  [[nodiscard]] std::uint64_t get_size() const { return written_bytes_ + buffer_.size(); }
-
-  Result<> reserve_bytes(std::uint64_t count) {
-    if (count <= reservation_.size - get_size()) return {};
-    if (is_size_known_) {
-      return make_error(ErrorCode::InvalidArgument, "the content exceeds the declared {} bytes", reservation_.size);
-    }
-    RETURN_IF_ERROR(spool_.ensure_volume_space(count));
-    RETURN_IF_ERROR(spool_.space_.extend_file(reservation_.tenant, reservation_.size, count));
-    reservation_.size += count;
-    return {};
-  }
-
-  /// Writes whole chunks, which are aligned and large enough to bypass the page cache, and keeps the rest.
-  Result<> buffer_bytes(ByteView bytes) {
-    if (const std::size_t pending_bytes = buffer_.size() + bytes.size(); pending_bytes >= kWriteChunkBytes) {
-      const std::size_t remainder = pending_bytes % kWriteChunkBytes;
-      RETURN_IF_ERROR(flush_buffer(bytes.first(bytes.size() - remainder)));
-      bytes = bytes.last(remainder);
-    }
-    buffer_.insert(buffer_.end(), bytes.begin(), bytes.end());
-    return {};
-  }
-
-  Result<> flush_buffer(ByteView suffix = {}) {
-    while (!file_) RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, create_content_file()));
-    const ByteView pieces[] = {buffer_, suffix};
-    RETURN_IF_ERROR(file_->write_vectored(written_bytes_, std::span(pieces, suffix.empty() ? 1 : 2)));
-    written_bytes_ += buffer_.size() + suffix.size();
-    buffer_.clear();
-    return {};
-  }
-
-  Result<> create_content_file() {
-    const std::uint64_t content_file = spool_.draw_content_file();
-    ASSIGN_OR_RETURN(file_,
-                     spool_.file_system_.open_file(spool_.get_content_path(content_file), OpenMode::CreateExclusive));
-    reservation_.content_file = content_file;
-    return {};
-  }
-
-  DiskSpool& spool_;
-  SpooledContent reservation_;
-  const bool is_size_known_;
-  bool is_committed_ = false;
-  Result<> state_;
-  std::unique_ptr<File> file_;
-  std::uint64_t written_bytes_ = 0;
-  Bytes buffer_;
-};
-
-Result<std::unique_ptr<SpoolWriter>> DiskSpool::create_writer(const std::string& tenant,
-                                                              std::optional<std::uint64_t> size) {
-  RETURN_IF_ERROR(validate_tenant_name(tenant));
-  remove_deferred_files();
-  RETURN_IF_ERROR(space_.reserve_file(tenant, size.value_or(0)));
-  auto writer = std::make_unique<Writer>(*this, tenant, size);
-  RETURN_IF_ERROR(ensure_volume_space(size.value_or(0)));
-  return writer;
-}
-
 }  // namespace
 
+std::unique_ptr<Spool> Spool::create(FileSystem& file_system, SpoolSettings settings) {
+  return std::make_unique<DiskSpool>(file_system, std::move(settings));
+}
+
 Result<std::unique_ptr<Spool>> Spool::open(FileSystem& file_system, SpoolSettings settings) {
-  auto spool = std::make_unique<DiskSpool>(file_system, std::move(settings));
+  std::unique_ptr<Spool> spool = create(file_system, std::move(settings));
   RETURN_IF_ERROR(spool->recover_state());
   return spool;
 }

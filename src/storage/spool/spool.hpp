@@ -45,7 +45,11 @@ struct SpoolStatus {
 /// Locates a file's content and manifest.
 struct SpoolHandle {
   std::int64_t sequence = 0;       ///< Positive, and increasing in the order of acceptance.
-  std::uint64_t content_file = 0;  ///< Names the content file; 0 if the content is in the database.
+  std::uint64_t content_file = 0;  ///< Names the content file; 0 if the content is in the entry.
+  std::uint64_t pack = 0;          ///< Names the pack that holds the entry.
+  std::uint32_t entry_offset = 0;
+  std::uint32_t frame_bytes = 0;  ///< Of each copy of the entry's description.
+  std::uint32_t inline_bytes = 0;
 
   bool operator==(const SpoolHandle&) const = default;
 };
@@ -80,8 +84,10 @@ class SpoolWriter {
   virtual Result<> append_bytes(ByteView bytes) = 0;
   /// Appends bytes that count against the quota but are not stored, for `simulate --no-payload`.
   virtual Result<> append_zeros(std::uint64_t count) = 0;
+  /// Lets commit_file() replace the key's record if it is final and has `sequence`.
+  virtual void allow_replacement(std::int64_t sequence) = 0;
   /// Returns when the content, `record` and the opaque `manifest` (segment hashes and metadata) are durable. Fails with
-  /// InvalidArgument if less than the declared size was appended. Concurrent commits share one sync.
+  /// InvalidArgument if less than the declared size was appended. Concurrent small files share one sync.
   virtual Result<SpoolCommit> commit_file(SpoolRecord record, ByteView manifest) = 0;
 };
 
@@ -113,28 +119,36 @@ struct SpoolSettings {
   std::uint64_t seed = 0;  ///< For the names of content files.
   /// Files that are not final. This bounds the sender's memory.
   std::uint64_t max_file_count = 200'000;
-  /// The newest final records are kept, so that `status` finds them and a client's retry is answered locally. An older
-  /// retry is sent again, and the ground's ledger answers it without a second release.
+  /// The newest final records are kept, so that `status` finds them.
   std::uint64_t max_final_record_count = 100'000;
-  /// Content up to this size is stored in the database, which saves a file and two syncs.
+  /// Content up to this size is stored in a shared pack, which saves two files and their syncs.
   std::uint64_t max_inline_bytes = 32 << 10;
+  /// A file outside `directory` that remembers the spool's ID. Removing it adopts the spool that is there now.
+  std::optional<std::string> binding_path;
 };
 
 /// Blocking (except where stated) and thread-safe. Everything that a call returns is durable. A change that fails is
 /// not visible, but can take effect at the next start.
 class Spool {
  public:
-  /// Recovers from a crash and removes orphaned content. Fails with Conflict if another process has the spool open.
+  /// Performs no I/O. The spool's operations fail with Unavailable and the cause until recover_state() has succeeded.
+  static std::unique_ptr<Spool> create(FileSystem& file_system, SpoolSettings settings);
+  /// Calls create() and recover_state().
   static Result<std::unique_ptr<Spool>> open(FileSystem& file_system, SpoolSettings settings);
   virtual ~Spool() = default;
+
+  /// Opens, repairs and migrates the spool. Fails with Conflict if another process has it open. Later calls continue
+  /// after a failure, which can add records, and end the faults that an operator has resolved.
+  virtual Result<> recover_state() = 0;
 
   /// Reserves `size` bytes, or refuses with NoSpace and the reason. A `size` above the capacity of the empty spool is
   /// InvalidArgument. With an unknown size, the reservation grows as bytes arrive.
   virtual Result<std::unique_ptr<SpoolWriter>> create_writer(const std::string& tenant,
                                                              std::optional<std::uint64_t> size) = 0;
 
+  /// Does not block.
   virtual Result<std::optional<SpoolRecord>> find_record(const FileKey& key) = 0;
-  /// Returns records in the order of acceptance.
+  /// Does not block. Returns records in the order of acceptance.
   virtual Result<std::vector<SpoolRecord>> list_records(const SpoolQuery& query) = 0;
   /// Fails with NotFound once the file is final.
   virtual Result<Bytes> read_manifest(const SpoolHandle& handle) = 0;
@@ -142,7 +156,7 @@ class Spool {
   /// short. Reads of 1 MiB or more cost the least CPU; they have no read-ahead, so a fast sender overlaps several.
   virtual Result<> read_content(const SpoolHandle& handle, std::uint64_t offset,
                                 std::span<const MutableByteView> buffers) = 0;
-  /// Applies `updates` in order in one transaction, then deletes the content and manifest of each file that became
+  /// Applies `updates` in order and durably, then deletes the content and manifest of each file that became
   /// final. Skips an update whose record is absent or final.
   virtual Result<> update_records(std::span<const SpoolUpdate> updates) = 0;
   /// Frees the blocks of deleted files of at least kMinDeferredReclaimBytes. That can take seconds, so update_records()
@@ -152,8 +166,14 @@ class Spool {
   /// Does not block. Replaces all quotas; files already accepted stay. A tenant without a quota may use 90% of the
   /// bytes that the other tenants leave, and may always store one file that fits.
   virtual void set_quotas(TenantQuotas quotas) = 0;
-  /// Does not block.
+  /// This and the following members do not block.
   [[nodiscard]] virtual SpoolUsage get_usage() const = 0;
+  /// Cheap enough for each poll of a node.
+  [[nodiscard]] virtual bool has_faults() const = 0;
+  /// Returns the cause and the remedy of each problem that needs an operator.
+  [[nodiscard]] virtual std::vector<std::string> list_faults() const = 0;
+  /// Returns each repair once. Cheap if there is none.
+  virtual std::vector<std::string> take_warnings() = 0;
 };
 
 /// Returns the directory that holds the content files of the spool in `spool_directory`.

@@ -1,48 +1,41 @@
-// The spool's database: records, manifests and the content of small files.
+// The spool's log of records. The packs suffice to deliver every file; the index adds the history of final files and
+// failure reasons, and reveals content that has disappeared.
 #pragma once
 
-#include "storage/spool/database.hpp"
-#include "storage/spool/spool.hpp"
+#include <mutex>
+
+#include "storage/spool/spool_encoding.hpp"
 
 namespace crossflow {
 
-/// The space that a file occupies until it is final.
-struct SpooledContent {
-  std::string tenant;
-  std::uint64_t size = 0;
-  std::uint64_t content_file = 0;
-};
-
-/// Blocking and thread-safe.
+/// Blocking and thread-safe, except that calls of commit_records() and replace_records() must not overlap.
 class SpoolIndex {
  public:
-  SpoolIndex(FileSystem& file_system, std::uint64_t max_final_record_count)
-      : database_(file_system), max_final_record_count_(static_cast<std::int64_t>(max_final_record_count)) {}
+  SpoolIndex(FileSystem& file_system, std::string path) : file_system_(file_system), path_(std::move(path)) {}
 
-  /// Fails with Corrupt if the database is empty and `may_create` is false.
-  Result<> open_file(const std::string& path, bool may_create);
-  Result<> visit_contents(const std::function<void(const SpooledContent&)>& visitor);
-
-  Result<SpoolCommit> insert_record(SpoolRecord record, ByteView manifest, ByteView inline_content);
-  /// Returns the content of the files that became final.
-  Result<std::vector<SpooledContent>> update_records(std::span<const SpoolUpdate> updates);
-  /// Overwrites what failed commits left in the log, so that none of them can take effect at the next start.
-  Result<> invalidate_failed_commits();
-
-  Result<std::optional<SpoolRecord>> find_record(const FileKey& key);
-  Result<std::vector<SpoolRecord>> list_records(const SpoolQuery& query);
-  Result<Bytes> read_manifest(std::int64_t sequence);
-  Result<Bytes> read_inline_content(std::int64_t sequence);
+  [[nodiscard]] const std::string& get_path() const { return path_; }
+  /// Visits the intact records in `contents`, which are those of the file. Later records follow the last of them.
+  void load_records(ByteView contents, const std::function<void(StoredRecord)>& visit_record);
+  /// Allocates blocks for at least `byte_count` more bytes, so that a full volume cannot refuse them.
+  Result<> reserve_space(std::uint64_t byte_count);
+  /// Does not sync.
+  Result<> append_records(std::span<const StoredRecord> records);
+  /// Appends and syncs. A concurrent append_records() does not wait for the sync.
+  Result<> commit_records(std::span<const StoredRecord> records);
+  /// Atomically replaces the file by the `frame_count` frames that `encode_frames` returns.
+  Result<> replace_records(std::uint64_t frame_count, const std::function<Bytes()>& encode_frames);
+  [[nodiscard]] std::uint64_t get_frame_count() const;
 
  private:
-  Result<> write_format_version();
-  Result<> update_record(const SpoolUpdate& update, std::vector<SpooledContent>& freed_contents);
-  Result<std::int64_t> query_integer(std::string_view sql);
-  Result<Bytes> query_blob(std::string_view sql, std::int64_t sequence);
+  Result<> open_file();
 
-  Database database_;
-  const std::int64_t max_final_record_count_;
-  std::int64_t last_sequence_ = 0;  ///< Changed only in transactions. Pruning a record never frees its sequence.
+  FileSystem& file_system_;
+  const std::string path_;
+  mutable std::mutex mutex_;  // Guards the members below.
+  std::unique_ptr<File> file_;
+  std::uint64_t end_ = 0;
+  std::uint64_t allocated_bytes_ = 0;
+  std::uint64_t frame_count_ = 0;
 };
 
 }  // namespace crossflow

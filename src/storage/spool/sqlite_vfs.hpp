@@ -1,4 +1,4 @@
-// Runs SQLite on a FileSystem, so that the daemon and the simulator execute the same database code.
+// Runs SQLite on a FileSystem, so that fault tests cover the migration of a spool of format 1.
 #pragma once
 
 #include <sqlite3.h>

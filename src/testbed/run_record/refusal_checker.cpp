@@ -70,11 +70,22 @@ LoadHistories build_load_histories(const Scenario& scenario, const RunObservatio
     double& start_s = start_times.try_emplace(submission.row, submission.start_s).first->second;
     start_s = std::min(start_s, submission.start_s);
   }
+  std::set<std::pair<RowIndex, double>> acknowledgements;
+  for (const ObservedOutcome& outcome : observations.outcomes) {
+    if (outcome.is_acknowledged) acknowledgements.emplace(outcome.row, outcome.time_s);
+  }
+  // A duplicate of an acknowledged file is spooled again, and stays until the next receipt.
+  const auto find_removal_time = [&](RowIndex row) -> std::optional<double> {
+    const std::optional<RowIndex> original_row = scenario.transfers[row].duplicate_of;
+    if (!original_row || !deliveries[row].accepted_s) return deliveries[row].acknowledged_s;
+    const auto next = acknowledgements.lower_bound({*original_row, *deliveries[row].accepted_s});
+    return next != acknowledgements.end() && next->first == *original_row ? std::optional(next->second) : std::nullopt;
+  };
   LoadHistories histories;
   for (const auto& [row, start_s] : start_times) {
     const ScenarioTransfer& transfer = scenario.transfers[row];
     for (const std::string_view tenant : {std::string_view(transfer.tenant), std::string_view()}) {
-      histories[{transfer.node, tenant}].add_file(transfer.size_bytes, start_s, deliveries[row].acknowledged_s);
+      histories[{transfer.node, tenant}].add_file(transfer.size_bytes, start_s, find_removal_time(row));
     }
   }
   for (auto& [key, history] : histories) history.accumulate_changes();

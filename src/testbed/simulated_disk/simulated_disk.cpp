@@ -164,9 +164,10 @@ class ProcessFileSystem::OpenFile final : public File {
 
   Result<> write_vectored(std::uint64_t offset, std::span<const ByteView> buffers) override {
     RETURN_IF_ERROR(process_.start_operation("write", path_, Access::Lookup));
-    Result<> result = process_.inject_faults(path_, Access::Allocate);
     BufferCursor cursor(buffers);
     std::uint64_t size = cursor.get_remaining_bytes();
+    const bool has_blocks = disk_.faults.allows_overwrites && offset + size <= inode_->size;
+    Result<> result = process_.inject_faults(path_, has_blocks ? Access::Change : Access::Allocate);
     if (!result) size = result.error().code == ErrorCode::NoSpace ? 0 : disk_.random.draw_below(size + 1);
     if (size == 0) return result;
     const std::uint64_t end = offset + size;
@@ -185,6 +186,18 @@ class ProcessFileSystem::OpenFile final : public File {
     inode_->content.erase_range(size, inode_->size);
     disk_.mark_dirty(inode_, std::min(size, inode_->size), std::max(size, inode_->size));
     inode_->size = size;
+    return {};
+  }
+
+  Result<> allocate_range(std::uint64_t offset, std::uint64_t length) override {
+    return offset + length > inode_->size ? set_size(offset + length) : Result<>();
+  }
+
+  Result<> erase_range(std::uint64_t offset, std::uint64_t length) override {
+    RETURN_IF_ERROR(process_.start_operation("erase", path_, Access::Change));
+    const std::uint64_t end = std::min(offset + length, inode_->size);
+    inode_->content.erase_range(offset, end);
+    if (offset < end) disk_.mark_dirty(inode_, offset, end);
     return {};
   }
 

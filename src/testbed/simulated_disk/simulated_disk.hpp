@@ -17,6 +17,7 @@ struct DiskFaults {
   double sync_failure_probability = 0;
   double read_failure_probability = 0;
   bool ignores_sync = false;  ///< Syncs succeed and do nothing. This breaks the promises, and shows that checks fail.
+  bool allows_overwrites = false;  ///< Exempts writes inside a file from `is_full`, as without copy-on-write.
 };
 
 /// One process's access to a SimulatedDisk. It must outlive its open files.

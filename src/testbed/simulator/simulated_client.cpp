@@ -35,7 +35,7 @@ void SimulatedClient::connect_node(SatelliteNode& node, Executor& executor) {
   executor_ = &executor;
   node.get_sender().set_state_listener(
       [this](const TransferStatus& status, TimePoint /*now*/) { close_transfer(status.key, status); });
-  for (auto entry = open_submissions_.begin(); entry != open_submissions_.end();) query_status((entry++)->first);
+  must_query_statuses_ = true;
 }
 
 void SimulatedClient::disconnect_node() {
@@ -49,6 +49,10 @@ void SimulatedClient::disconnect_node() {
 }
 
 void SimulatedClient::send_requests(TimePoint process_time, WallTime wall_time) {
+  if (node_ == nullptr || !node_->get_source().check_loaded()) return;
+  if (std::exchange(must_query_statuses_, false)) {
+    for (auto entry = open_submissions_.begin(); entry != open_submissions_.end();) query_status((entry++)->first);
+  }
   while (!due_requests_.empty() && due_requests_.begin()->first <= now_) {
     const auto [index, action, previous_start] = due_requests_.extract(due_requests_.begin()).mapped();
     running_requests_.emplace(index, Request{index, action, now_});

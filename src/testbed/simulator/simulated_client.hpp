@@ -61,6 +61,7 @@ class SimulatedClient {
   const Scenario& scenario_;
   std::vector<Submission> submissions_;
   SatelliteNode* node_ = nullptr;
+  bool must_query_statuses_ = false;  ///< The node has restarted, and may not have loaded its spool yet.
   Executor* executor_ = nullptr;
   TimePoint now_;
   std::multimap<TimePoint, Request> due_requests_;

@@ -7,14 +7,21 @@
 namespace crossflow {
 namespace {
 
-Result<AcceptedFile> to_accepted_file(SpoolCommit commit, const Manifest& manifest) {
-  const SpoolRecord& record = commit.record;
-  if (record.size != manifest.segmentation.file_size || record.sha256 != manifest.content_hash) {
+/// Fails with Conflict unless `submitted` is the file of `known`.
+Result<> check_same_file(const SpoolRecord& known, const SpoolRecord& submitted) {
+  const auto& [tenant, file_id] = known.key;
+  if (known.size != submitted.size || known.sha256 != submitted.sha256) {
     return make_error(ErrorCode::Conflict,
-                      "file ID '{}' of tenant '{}' already has other contents ({} bytes, SHA-256 {})",
-                      record.key.file_id, record.key.tenant, record.size, to_hex(record.sha256));
+                      "file ID '{}' of tenant '{}' already has other contents ({} bytes, SHA-256 {})", file_id, tenant,
+                      known.size, to_hex(known.sha256));
   }
-  return AcceptedFile{to_transfer_status(record), !commit.is_new, std::move(commit.record)};
+  if (known.manifest_hash == submitted.manifest_hash) return {};
+  return make_error(ErrorCode::Conflict, "file ID '{}' of tenant '{}' already has these contents with {}", file_id,
+                    tenant, known.name != submitted.name ? fmt::format("the name '{}'", known.name) : "other metadata");
+}
+
+AcceptedFile to_accepted_file(SpoolRecord record, bool is_duplicate) {
+  return {to_transfer_status(record), is_duplicate, std::move(record)};
 }
 
 }  // namespace
@@ -38,15 +45,14 @@ Result<AcceptedFile> Intake::accept_file(const SubmitRequest& request, ContentRe
                                          const std::function<WallTime()>& read_clock) {
   RETURN_IF_ERROR(validate_request(request));
   FileKey key{request.tenant, request.file_id ? *request.file_id : generate_file_id()};
-  if (request.file_id) {
-    // A retry needs no space, so a full spool must not refuse it.
-    ASSIGN_OR_RETURN(std::optional<SpoolRecord> record, spool_.find_record(key));
-    if (record) {
-      ASSIGN_OR_RETURN(const Manifest manifest, copy_contents(request, contents, nullptr));
-      return to_accepted_file({std::move(*record), /*is_new=*/false}, manifest);
-    }
+  ASSIGN_OR_RETURN(const std::optional<SpoolRecord> known, spool_.find_record(key));
+  // An old receipt does not prove that the store still has the file, so such a file is spooled again, and the ground
+  // decides. Any other retry needs no space, so a full spool must not refuse it.
+  std::unique_ptr<SpoolWriter> writer;
+  if (!known || known->status.state == SpoolState::Acknowledged) {
+    ASSIGN_OR_RETURN(writer, spool_.create_writer(request.tenant, request.size));
+    if (known) writer->allow_replacement(known->handle.sequence);
   }
-  ASSIGN_OR_RETURN(const std::unique_ptr<SpoolWriter> writer, spool_.create_writer(request.tenant, request.size));
   ASSIGN_OR_RETURN(Manifest manifest, copy_contents(request, contents, writer.get()));
   manifest.name = request.name.empty() ? key.file_id : request.name;
   manifest.metadata = request.metadata;
@@ -58,9 +64,32 @@ Result<AcceptedFile> Intake::accept_file(const SubmitRequest& request, ContentRe
                      .manifest_hash = compute_sha256(encoded_manifest),
                      .sha256 = manifest.content_hash,
                      .accept_time = accept_time,
-                     .status = {.priority = static_cast<std::uint8_t>(request.priority), .update_time = accept_time}};
-  ASSIGN_OR_RETURN(SpoolCommit commit, writer->commit_file(std::move(record), encoded_manifest));
-  return to_accepted_file(std::move(commit), manifest);
+                     .status = {.priority = static_cast<std::uint8_t>(request.priority), .update_time = accept_time},
+                     .size = manifest.segmentation.file_size};
+  if (known) RETURN_IF_ERROR(check_same_file(*known, record));
+  if (!writer) return accept_duplicate(*known);
+  ASSIGN_OR_RETURN(SpoolCommit commit, writer->commit_file(record, encoded_manifest));
+  RETURN_IF_ERROR(check_same_file(commit.record, record));
+  return to_accepted_file(std::move(commit.record), /*is_duplicate=*/known || !commit.is_new);
+}
+
+Result<AcceptedFile> Intake::accept_duplicate(const SpoolRecord& known) {
+  // The client may delete its copy after this answer, unless the state tells it that the file will not be delivered.
+  const Result<> verified =
+      known.status.state == SpoolState::Active
+          ? settings_.payload->verify_range(spool_, known.handle, 0, known.size, known.sha256).and_then([&] {
+              return spool_.read_manifest(known.handle).map([](const Bytes&) {});
+            })
+          : Result<>();
+  if (verified) return to_accepted_file(known, /*is_duplicate=*/true);
+  // A receipt that has arrived during this call also removes the copy.
+  ASSIGN_OR_RETURN(std::optional<SpoolRecord> current, spool_.find_record(known.key));
+  if (current && current->manifest_hash == known.manifest_hash &&
+      (current->handle != known.handle || is_final(current->status.state)))
+    return to_accepted_file(std::move(*current), /*is_duplicate=*/true);
+  return make_error(verified.error().code == ErrorCode::Unavailable ? ErrorCode::Unavailable : ErrorCode::Io,
+                    "the spool has file ID '{}' of tenant '{}', but cannot verify its copy, so keep yours: {}",
+                    known.key.file_id, known.key.tenant, verified.error().message);
 }
 
 Result<> Intake::validate_request(const SubmitRequest& request) const {

@@ -24,7 +24,7 @@ struct IntakeSettings {
 /// Pass every one to Sender::handle_accepted() before answering the client.
 struct AcceptedFile {
   TransferStatus status;      ///< As stored in the spool. Sender::get_status() has the current progress.
-  bool is_duplicate = false;  ///< The spool already had this file ID with the same contents.
+  bool is_duplicate = false;  ///< The spool already had this file ID with the same manifest.
   SpoolRecord record;
 };
 
@@ -40,7 +40,8 @@ class Intake {
   /// Returns once the contents and their record are durable. Errors, after which nothing is stored:
   /// - NoSpace: the spool or the tenant's quota is full. If request.size is set, `contents` has not been read.
   /// - InvalidArgument: an unknown tenant, a malformed ID or name, or a size that is wrong or too large.
-  /// - Conflict: the spool has this file ID with other contents.
+  /// - Conflict: the spool has this file ID with other contents, another name or other metadata.
+  /// - Unavailable: the spool cannot be opened.
   /// - Any error of `contents` or of the disk.
   /// `read_clock` gives the time of acceptance, after the last byte of `contents`.
   Result<AcceptedFile> accept_file(const SubmitRequest& request, ContentReader& contents,
@@ -49,6 +50,7 @@ class Intake {
  private:
   Result<> validate_request(const SubmitRequest& request) const;
   Result<Manifest> copy_contents(const SubmitRequest& request, ContentReader& contents, SpoolWriter* writer) const;
+  Result<AcceptedFile> accept_duplicate(const SpoolRecord& known);
   std::string generate_file_id();
 
   IntakeSettings settings_;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "transfer/source/deferral_queue.hpp"
 #include "transfer/source/record_status.hpp"
 #include "transfer/source/spool_reader.hpp"
 #include "transfer/source/spool_updater.hpp"
@@ -22,10 +23,6 @@ constexpr std::size_t kMaxQueryingFiles = 256;
 constexpr std::size_t kMinQueryingFilesPerFlow = 32;
 /// Asking about a smaller file after a restart would cost about as much as sending it again.
 constexpr std::uint64_t kMinResumedFileBytes = 4096;
-/// A file whose store has failed is closed for at least this long, and then resumes.
-constexpr Duration kMinDeferral = 3s;
-/// The time between two such resumptions. It bounds the queries and manifest reads during an outage.
-constexpr Duration kDeferralSpacing = 10ms;
 
 constexpr bool is_in_progress(SpoolState state) {
   return state == SpoolState::Active || state == SpoolState::Cancelling;
@@ -69,6 +66,11 @@ class SpoolSender final : public Sender, private TransferListener {
 
   /// Returns false if the transfer is already known.
   bool add_record(SpoolRecord record, bool may_be_sent, TimePoint now) {
+    if (const Transfer* known = table_.find_transfer(record.key);
+        known != nullptr && !is_final(known->record.status.state) &&
+        known->record.handle.sequence < record.handle.sequence) {
+      return successors_.try_emplace(record.key, record).second;
+    }
     Transfer* transfer = table_.add_transfer(std::move(record), now);
     if (transfer == nullptr) return false;
     const SpoolState state = transfer->record.status.state;
@@ -79,6 +81,10 @@ class SpoolSender final : public Sender, private TransferListener {
     ++context_.counters.open_transfers;
     on_changed(*transfer, now);
     return true;
+  }
+
+  void load_records(std::vector<SpoolRecord> records, TimePoint now) override {
+    for (SpoolRecord& record : records) add_record(std::move(record), /*may_be_sent=*/true, now);
   }
 
   void handle_accepted(AcceptedFile file, TimePoint now) override {
@@ -159,13 +165,14 @@ class SpoolSender final : public Sender, private TransferListener {
   }
   void handle_reply(ByteView payload, TimePoint now) override { exchange_.handle_reply(payload, now); }
   [[nodiscard]] OptionalTime get_wake_time() const override {
-    const OptionalTime deferral_end_time = deferrals_.empty() ? OptionalTime() : deferrals_.front()->deferral_end_time;
+    const Transfer* deferred = deferrals_.find_next_transfer();
+    const OptionalTime deferral_end_time = deferred == nullptr ? OptionalTime() : deferred->deferral_end_time;
     return get_earliest(get_earliest(exchange_.get_wake_time(), deferral_end_time),
                         get_earliest(reader_.get_wake_time(), updater_.get_wake_time()));
   }
 
   [[nodiscard]] GroundCondition get_ground_condition() const override {
-    const bool is_waiting = exchange_.get_transfer_count() > 0 || !deferrals_.empty();
+    const bool is_waiting = exchange_.get_transfer_count() > 0 || deferrals_.find_next_transfer() != nullptr;
     return is_waiting ? exchange_.get_ground_condition() : GroundCondition{};
   }
   [[nodiscard]] const SenderCounters& get_counters() const override { return context_.counters; }
@@ -185,6 +192,7 @@ class SpoolSender final : public Sender, private TransferListener {
     CROSSFLOW_CHECK(is_valid_transition(previous, phase) && is_open(previous) == (transfer.file != nullptr));
     Flow& flow = flows_[find_or_add_flow(transfer.record.key.tenant)];
     const std::int64_t sequence = transfer.record.handle.sequence;
+    if (previous == Deferred) deferrals_.remove_transfer(transfer);
     if (phase == Querying) {
       flow.querying_sequences.insert(sequence);
       ++querying_file_count_;
@@ -209,7 +217,6 @@ class SpoolSender final : public Sender, private TransferListener {
   void advance_phase(Transfer& transfer, TimePoint now) {
     const SpoolState state = transfer.record.status.state;
     if (!is_in_progress(state)) {
-      if (transfer.phase == Deferred) std::erase(deferrals_, &transfer);
       if (transfer.phase != Idle) set_phase(transfer, Idle);
     } else if (state == SpoolState::Cancelling) {
       if (transfer.phase == Idle || transfer.phase == Queued) set_phase(transfer, AwaitingQuery);
@@ -223,6 +230,7 @@ class SpoolSender final : public Sender, private TransferListener {
   /// Brings the phase and every index up to date with the transfer's state.
   void on_changed(Transfer& transfer, TimePoint now) override {
     advance_phase(transfer, now);
+    if (transfer.phase == Deferred) deferrals_.update_priority(transfer, now);
     const bool is_paused = transfer.record.status.is_paused;
     if (transfer.file) {
       if (is_paused) transfer.file->discard_buffers();
@@ -248,9 +256,7 @@ class SpoolSender final : public Sender, private TransferListener {
 
   void on_deferred(Transfer& transfer, TimePoint now) override {
     set_phase(transfer, Deferred);
-    transfer.deferral_end_time = std::max(
-        now + kMinDeferral, deferrals_.empty() ? now : deferrals_.back()->deferral_end_time + kDeferralSpacing);
-    deferrals_.push_back(&transfer);
+    deferrals_.add_transfer(transfer, now);
     on_changed(transfer, now);
   }
 
@@ -280,6 +286,8 @@ class SpoolSender final : public Sender, private TransferListener {
     count_state_change(transfer.record, previous_state);
     if (is_final(state)) table_.retire_transfer(transfer);
     if (!is_in_progress(state) && state_listener_) state_listener_(transfer.get_status(), now);
+    if (auto successor = successors_.extract(transfer.record.key))
+      add_record(std::move(successor.mapped()), /*may_be_sent=*/true, now);
   }
 
   void count_state_change(const SpoolRecord& record, SpoolState previous_state) {
@@ -346,9 +354,10 @@ class SpoolSender final : public Sender, private TransferListener {
   }
 
   void end_deferrals(TimePoint now) {
-    for (; !deferrals_.empty() && deferrals_.front()->deferral_end_time <= now; deferrals_.pop_front()) {
-      set_phase(*deferrals_.front(), AwaitingQuery);
-      on_changed(*deferrals_.front(), now);
+    while (Transfer* transfer = deferrals_.find_next_transfer()) {
+      if (transfer->deferral_end_time > now) return;
+      set_phase(*transfer, AwaitingQuery);
+      on_changed(*transfer, now);
     }
   }
 
@@ -390,21 +399,16 @@ class SpoolSender final : public Sender, private TransferListener {
   std::set<std::size_t> changed_flow_indices_;
   std::size_t querying_file_count_ = 0;
   std::uint64_t taken_symbol_count_ = 0;
-  /// By deferral_end_time. All are in progress, so table_ forgets none of them.
-  std::deque<Transfer*> deferrals_;
+  DeferralQueue deferrals_;
+  /// Records that replace a transfer whose final state the spool has committed, but has not reported yet.
+  std::map<TransferKey, SpoolRecord> successors_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Sender>> Sender::open(const SenderSettings& settings, Spool& spool, Credentials& credentials,
-                                             Executor& executor, std::uint64_t seed, TimePoint now) {
-  auto sender = std::make_unique<SpoolSender>(settings, spool, credentials, executor, seed, now);
-  for (SpoolQuery query;;) {
-    ASSIGN_OR_RETURN(std::vector<SpoolRecord> records, spool.list_records(query));
-    if (records.empty()) return sender;
-    query.after_sequence = records.back().handle.sequence;
-    for (SpoolRecord& record : records) sender->add_record(std::move(record), /*may_be_sent=*/true, now);
-  }
+std::unique_ptr<Sender> Sender::create(const SenderSettings& settings, Spool& spool, Credentials& credentials,
+                                       Executor& executor, std::uint64_t seed, TimePoint now) {
+  return std::make_unique<SpoolSender>(settings, spool, credentials, executor, seed, now);
 }
 
 }  // namespace crossflow

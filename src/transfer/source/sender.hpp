@@ -63,10 +63,11 @@ class Sender : public FlowSource {
   /// Receives the status once the change is durable. NotFound: an unknown key. Conflict: the state does not allow it.
   using ChangeCallback = std::function<void(Result<TransferStatus>)>;
 
-  /// Blocks while it loads the spool. Each loaded transfer asks the ground for its progress before it sends data.
-  static Result<std::unique_ptr<Sender>> open(const SenderSettings& settings, Spool& spool, Credentials& credentials,
-                                              Executor& executor, std::uint64_t seed, TimePoint now);
+  static std::unique_ptr<Sender> create(const SenderSettings& settings, Spool& spool, Credentials& credentials,
+                                        Executor& executor, std::uint64_t seed, TimePoint now);
 
+  /// Skips known records. Each loaded transfer asks the ground for its progress before it sends data.
+  virtual void load_records(std::vector<SpoolRecord> records, TimePoint now) = 0;
   /// Idempotent.
   virtual void handle_accepted(AcceptedFile file, TimePoint now) = 0;
 

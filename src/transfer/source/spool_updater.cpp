@@ -15,7 +15,9 @@ tl::unexpected<Error> make_not_found_error(const TransferKey& key) {
 }  // namespace
 
 void SpoolUpdater::add_change(TransferKey key, StatusEdit edit, Sender::ChangeCallback callback) {
-  changes_.push_back({std::move(key), std::move(edit), std::move(callback)});
+  const Transfer* transfer = table_.find_transfer(key);
+  changes_.push_back({std::move(key), std::move(edit), std::move(callback),
+                      transfer != nullptr ? transfer->record.handle.sequence : 0});
 }
 
 void SpoolUpdater::poll(TimePoint now) {
@@ -48,6 +50,8 @@ void SpoolUpdater::poll(TimePoint now) {
 Result<> SpoolUpdater::apply_edit(const Change& change, Transaction& transaction, TimePoint now) const {
   const Transfer* transfer = table_.find_transfer(change.key);
   if (transfer == nullptr) return make_not_found_error(change.key);
+  // An outcome never applies to a later submission of its file ID.
+  if (!change.callback && change.sequence != transfer->record.handle.sequence) return make_not_found_error(change.key);
   const auto position = transaction.statuses.find(change.key);
   const SpoolStatus& previous = position == transaction.statuses.end() ? transfer->record.status : position->second;
   SpoolStatus status = previous;

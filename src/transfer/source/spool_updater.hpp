@@ -30,6 +30,7 @@ class SpoolUpdater {
     TransferKey key;
     StatusEdit edit;
     Sender::ChangeCallback callback;
+    std::int64_t sequence = 0;  ///< Of the key's record when the change was added.
   };
   struct Transaction {
     std::vector<Change> changes;

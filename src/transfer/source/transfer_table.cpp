@@ -18,10 +18,9 @@ TransferStatus Transfer::get_status() const {
 }
 
 Transfer* TransferTable::add_transfer(SpoolRecord record, TimePoint now) {
-  // After a restart, the spool evicts final transfers in another order than the table, and accepts their keys again.
   if (const Transfer* known = find_transfer(record.key); known != nullptr && is_final(known->record.status.state) &&
                                                          known->record.handle.sequence < record.handle.sequence) {
-    std::erase(retired_transfers_, known);
+    retired_transfers_[known->retirement_index - forgotten_count_] = nullptr;
     transfers_.erase(record.key);
   }
   auto transfer = std::make_unique<Transfer>(Transfer{.record = std::move(record), .load_time = now});
@@ -49,10 +48,12 @@ std::vector<TransferStatus> TransferTable::list_transfers(const TransferFilter& 
   return statuses;
 }
 
-void TransferTable::retire_transfer(const Transfer& transfer) {
+void TransferTable::retire_transfer(Transfer& transfer) {
+  transfer.retirement_index = forgotten_count_ + retired_transfers_.size();
   retired_transfers_.push_back(&transfer);
   if (retired_transfers_.size() <= kMaxRetiredTransfers) return;
-  transfers_.erase(transfers_.find(retired_transfers_.front()->record.key));
+  if (const Transfer* oldest = retired_transfers_.front()) transfers_.erase(transfers_.find(oldest->record.key));
+  ++forgotten_count_;
   retired_transfers_.pop_front();
 }
 

@@ -30,6 +30,7 @@ struct Transfer {
   std::unique_ptr<Error> read_error;               ///< Set while a read of the spool is being retried.
   std::optional<SendOrder> send_order;             ///< Its key in its TenantFlow.
   OptionalTime query_time;                         ///< Its key in the StatusExchange.
+  std::uint64_t retirement_index = 0;              ///< How many transfers were retired before it.
 
   [[nodiscard]] bool is_committing() const { return phase == TransferPhase::Committing; }
   [[nodiscard]] TransferStatus get_status() const;
@@ -60,11 +61,13 @@ class TransferTable {
   [[nodiscard]] std::vector<TransferStatus> list_transfers(const TransferFilter& filter,
                                                            const TransferPage& page) const;
   /// Call it once the spool has deleted the transfer's contents. Beyond a limit, the oldest such transfer is forgotten.
-  void retire_transfer(const Transfer& transfer);
+  void retire_transfer(Transfer& transfer);
 
  private:
   std::map<std::reference_wrapper<const TransferKey>, std::unique_ptr<Transfer>, std::less<TransferKey>> transfers_;
+  /// Oldest first. A transfer that has been replaced leaves a null pointer.
   std::deque<const Transfer*> retired_transfers_;
+  std::uint64_t forgotten_count_ = 0;
 };
 
 }  // namespace crossflow

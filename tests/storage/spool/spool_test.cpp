@@ -2,11 +2,10 @@
 
 #include <atomic>
 #include <filesystem>
+#include <set>
 #include <thread>
 
-#include "storage/spool/database.hpp"
-#include "testbed/simulated_disk/simulated_disk.hpp"
-#include "tests/storage/test_support.hpp"
+#include "tests/storage/spool/spool_machine.hpp"
 
 namespace crossflow {
 namespace {
@@ -16,40 +15,7 @@ using testing::IsEmpty;
 using testing::SizeIs;
 using testing::StartsWith;
 
-constexpr std::size_t kMegabyte = 1'000'000;
 const FileKey kKey{"acme", "scene-1"};
-
-Bytes read_spooled_content(Spool& spool, const SpoolRecord& record) {
-  Bytes content(record.size);
-  const MutableByteView view(content);
-  const MutableByteView pieces[] = {view.first(view.size() / 3), view.subspan(view.size() / 3)};
-  require_value(spool.read_content(record.handle, 0, pieces));
-  return content;
-}
-
-struct SpoolMachine {
-  explicit SpoolMachine(std::uint64_t seed = 1) : disk(seed) {}
-
-  /// Kills the running process, if any, and starts another.
-  Result<> restart_process(SimulatedFileSystem::OperationHook hook = {}) {
-    if (process) process->kill_process();
-    spool.reset();
-    process = disk.mount_file_system();
-    process->set_operation_hook(std::move(hook));
-    ++settings.seed;
-    ASSIGN_OR_RETURN(spool, Spool::open(*process, settings));
-    return {};
-  }
-
-  std::vector<std::string> list_content_files() {
-    return require_value(disk.mount_observer()->list_directory(get_spool_content_directory(settings.directory)));
-  }
-
-  SimulatedDisk disk;
-  SpoolSettings settings{.directory = "/state/spool", .capacity_bytes = 10 * kMegabyte};
-  std::unique_ptr<SimulatedFileSystem> process;
-  std::unique_ptr<Spool> spool;
-};
 
 class SpoolTest : public testing::Test, protected SpoolMachine {
  protected:
@@ -105,7 +71,7 @@ TEST_F(SpoolTest, DeletesContentOnlyInAFinalState) {
   require_value(set_spool_state(*spool, kKey, SpoolState::Acknowledged));
   require_value(set_spool_state(*spool, kKey, SpoolState::Cancelled));
   EXPECT_EQ(require_value(spool->find_record(kKey))->status.state, SpoolState::Acknowledged);
-  EXPECT_THAT(list_content_files(), IsEmpty());
+  EXPECT_THAT(list_content_directory(), IsEmpty());
   EXPECT_THAT(describe_result(spool->read_manifest(record.handle)), StartsWith("not_found"));
   EXPECT_EQ(spool->get_usage().used_bytes, 0U);
 }
@@ -138,7 +104,7 @@ TEST_F(SpoolTest, QuotaChangeAppliesToAStreamInProgress) {
   EXPECT_THAT(describe_result(writer->append_zeros(kMegabyte + 1)), StartsWith("no_space"));
   EXPECT_THAT(describe_result(writer->commit_file({kKey, "name"}, {})), StartsWith("no_space"));
   writer.reset();
-  EXPECT_THAT(list_content_files(), IsEmpty());
+  EXPECT_THAT(list_content_directory(), IsEmpty());
   EXPECT_EQ(submit_file("acme", 0, 3 * kMegabyte), "ok");
 }
 
@@ -216,18 +182,10 @@ TEST_F(SpoolTest, RefusesASecondProcess) {
   EXPECT_THAT(describe_result(Spool::open(*disk.mount_file_system(), settings)), StartsWith("conflict"));
 }
 
-TEST_F(SpoolTest, KeepsTheContentIfTheDatabaseIsNewerOrMissing) {
+TEST_F(SpoolTest, KeepsTheContentIfTheFormatIsNewer) {
   EXPECT_EQ(submit_file("acme", 0, kMegabyte), "ok");
-  spool.reset();
-  {
-    Database database(*process);
-    require_value(database.open_file("/state/spool/spool.db"));
-    require_value(database.run_transaction([&] { return database.execute_statement("PRAGMA user_version = 2"); }));
-  }
-  EXPECT_THAT(describe_result(restart_process()), HasSubstr("spool format version 2, expected 1"));
-  require_value(process->remove_path("/state/spool/spool.db"));
-  EXPECT_THAT(describe_result(restart_process()), HasSubstr("is missing or empty"));
-  EXPECT_THAT(describe_result(restart_process()), HasSubstr("is missing or empty"));
+  write_file("/state/spool/format-3.id-0000000000000001", {});
+  EXPECT_THAT(describe_result(restart_process()), HasSubstr("spool format version 3, expected 2"));
   EXPECT_THAT(list_content_files(), SizeIs(1));
 }
 
@@ -278,11 +236,13 @@ class SpoolFaultRun : public SpoolMachine {
       files_.resize(files_.size() + added_file_count);
       for (std::size_t index = 0; index < files_.size(); ++index) {
         files_[index].is_accepted |= spool_file(*spool, get_key(index), get_content(index)).has_value();
+        if (index % 3 == 1 && files_[index].is_accepted)
+          files_[index].is_cancelling |= set_spool_state(*spool, get_key(index), SpoolState::Cancelling).has_value();
         if (index % 3 != 0 || !files_[index].is_accepted) continue;
         files_[index].has_receipt = true;
         files_[index].is_acknowledged |= set_spool_state(*spool, get_key(index), SpoolState::Acknowledged).has_value();
       }
-      if (should_close_spool) spool.reset();  // Runs a checkpoint.
+      if (should_close_spool) spool.reset();
     }
     return operation_count_ > fault_index;
   }
@@ -291,7 +251,8 @@ class SpoolFaultRun : public SpoolMachine {
   std::string check_promises() {
     disk.lose_power();
     if (const Result<> result = restart_process(); !result) return describe_result(result);
-    std::size_t content_file_count = 0;
+    if (spool->has_faults()) return spool->list_faults().front();
+    std::set<std::string> expected_names;
     for (std::size_t index = 0; index < files_.size(); ++index) {
       const auto record = require_value(spool->find_record(get_key(index)));
       if (!record && files_[index].is_accepted) return fmt::format("accepted file {} is lost", index);
@@ -301,9 +262,12 @@ class SpoolFaultRun : public SpoolMachine {
       if (is_deleted) continue;
       if (files_[index].is_acknowledged) return fmt::format("the acknowledgement of file {} is lost", index);
       if (read_spooled_content(*spool, *record) != get_content(index)) return fmt::format("file {} is damaged", index);
-      content_file_count += record->handle.content_file != 0 ? 1 : 0;
+      if (files_[index].is_cancelling && record->status.state != SpoolState::Cancelling)
+        return fmt::format("the cancellation of file {} is lost", index);
+      expected_names.insert(format_spool_name(record->handle.pack, kPackSuffix));
+      if (record->handle.content_file != 0) expected_names.insert(format_spool_name(record->handle.content_file));
     }
-    return list_content_files().size() == content_file_count ? "ok" : "an orphan remains";
+    return std::ranges::equal(list_content_directory(), expected_names) ? "ok" : "an orphan remains";
   }
 
   bool should_close_spool = false;
@@ -314,6 +278,7 @@ class SpoolFaultRun : public SpoolMachine {
     bool is_accepted = false;
     bool has_receipt = false;
     bool is_acknowledged = false;
+    bool is_cancelling = false;
   };
 
   static FileKey get_key(std::size_t index) { return {"acme", std::to_string(index)}; }
@@ -353,7 +318,7 @@ TEST(SpoolFaultTest, KeepsItsPromisesWithFaultsDuringRecovery) {
   }
 }
 
-TEST(SpoolFaultTest, KeepsItsPromisesWhileCheckpointsRestartTheLog) {
+TEST(SpoolFaultTest, KeepsItsPromisesWhileEachSmallFileStartsAPack) {
   for (std::uint64_t seed = 0; seed < get_seed_count(30); ++seed) {
     Random random(seed);
     SpoolFaultRun run(random(), /*inline_bytes=*/2 * kMegabyte);
@@ -361,7 +326,7 @@ TEST(SpoolFaultTest, KeepsItsPromisesWhileCheckpointsRestartTheLog) {
     run.added_file_count = 8;
     run.disk.set_faults({.sync_failure_probability = 0.08});
     for (const SpoolFault fault : {SpoolFault::Kill, SpoolFault::Error, SpoolFault::PowerLoss}) {
-      run.run_process(fault, random.draw_below(8000));
+      run.run_process(fault, random.draw_below(300));
     }
     run.disk.set_faults({});
     ASSERT_EQ(run.check_promises(), "ok") << "seed " << seed;

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 
 from audit.history import Event, History, select_events
 
-# Smaller files may be inside the spool's database, where a scan of the disk cannot find them.
+# Smaller files may be inside the spool's packs, where a scan of the disk cannot find them.
 MIN_SCANNED_BYTES = 65_536
 
 
@@ -36,6 +36,15 @@ class FileHistory:
     def has_request(self, kind: str, node: str, start: float, end: float) -> bool:
         requests = select_events(self.events, kind)
         return any(request.node == node and request.start <= end and start <= request.end for request in requests)
+
+    def is_spooled_again(self, event: Event, later: Event) -> bool:
+        """A submission of a released file opens a new transfer, which the ground must acknowledge again."""
+        return self.is_released(later.sha256, later.end) and any(
+            (other.node, other.sha256) == (later.node, later.sha256)
+            and other.start <= later.end
+            and (other.kind == "watch" or event.start <= other.end)  # A watch submits again after a crash.
+            for other in self.possible_acceptances
+        )
 
     def list_later_statuses(self, event: Event) -> History:
         """Returns the statuses that must reflect `event`."""
@@ -108,11 +117,15 @@ def find_wrong_conflicts(file: FileHistory) -> Iterator[Event]:
 def find_reverted_states(file: FileHistory) -> Iterator[Event]:
     for event in file.statuses:
         if event.outcome in ("acknowledged", "cancelled"):
-            yield from (later for later in file.list_later_statuses(event) if later.outcome != event.outcome)
+            for later in file.list_later_statuses(event):
+                is_repeated = event.outcome == "acknowledged" and file.is_spooled_again(event, later)
+                if later.outcome != event.outcome and not is_repeated:
+                    yield later
     for event in select_events(file.events, "cancel", "pause"):
         for later in file.list_later_statuses(event) if event.outcome == "confirmed" else []:
             is_resumed = event.kind == "pause" and file.has_request("resume", event.node, event.start, later.end)
-            if later.outcome in ("queued", "sending", "awaiting_receipt") and not is_resumed:
+            is_active = later.outcome in ("queued", "sending", "awaiting_receipt")
+            if is_active and not is_resumed and not file.is_spooled_again(event, later):
                 yield later
 
 

@@ -54,9 +54,10 @@ def drain_source(client: Client, deadline: float) -> None:
     for transfer in client.list_transfers("paused"):
         client.change_transfer("resume", format_key(transfer), transfer["name"])
     probe = File(TENANTS[0], f"probe-{client.name}", f"probe-{client.name}", b"admission has resumed")
+    is_admitting = False
     while time.monotonic() < deadline:
         time.sleep(0.3)
-        is_admitting = client.submit_by_http(probe) == "accepted"
+        is_admitting = is_admitting or client.submit_by_http(probe) == "accepted"
         if not is_admitting or client.node.get_report()["intake"]["watch_pending_files"] > 0:
             client.cancel_conflicts()
         elif client.node.get_report()["sender"]["open_transfers"] == 0:

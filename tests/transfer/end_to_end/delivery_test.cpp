@@ -51,7 +51,8 @@ TEST(IntakeTest, AcceptsRetryInFullSpoolAndRefusesOtherContents) {
             ErrorCode::NoSpace);
   EXPECT_EQ(contents.get_offset(), 0);
   EXPECT_TRUE(network.deliver_file(file));
-  EXPECT_EQ(network.try_submit_file(file).value().status.state, TransferState::Acknowledged);
+  EXPECT_TRUE(network.try_submit_file(file).value().is_duplicate);
+  EXPECT_TRUE(network.deliver_file(file));
 }
 
 TEST(IntakeTest, AppliesQuotaOfOwnDomain) {

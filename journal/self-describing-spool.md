@@ -1,0 +1,54 @@
+# A spool that describes itself
+
+**Problem.** In format 1, SQLite was the authority, and a start deleted all content that it did not name. One flipped bit in the
+log ended the log early and silently, and 19 of 20 intact files were deleted. Files up to 32 KiB existed only in the database, whose
+free pages were never returned. A receipt needed free space, so a volume that another program had filled never drained.
+
+## Options
+
+Only the last was built. The others fail a requirement, so they were not measured.
+
+| Option | Why not |
+| --- | --- |
+| Keep SQLite, and keep orphans | Nothing is deleted, but nothing is delivered either, and small files are still lost |
+| One file for each transfer | A sync for each small file. [Format 1](spool.md) measured 1,390-2,810 such files a second, and 5,000 are needed |
+| A description after the content | Adopting a user's file by rename would have to change it before it is accepted |
+| SQLite as a cache of described content | It needs free space to commit, has no page checksums, and would need a second recovery path |
+| Packs, and a checksummed log as the index | Chosen. SQLite remains only to read format 1 |
+
+The costs are a second file for each large transfer, a start that reads every pack, and a second copy of each record in memory.
+
+Room for later work: a content file has no header, so it can be a reflink or a renamed file whose pack was synced first. Its
+`.partial` name is stable during an upload, so early segments can be read. A status slot has 8 spare bytes for a deadline and 15
+spare flags. A `cancelling` record stays `cancelling` without its content, which is what a tombstone needs.
+
+## What the fault tests found
+
+All three were in the migration, with an error injected at each operation.
+
+- `PRAGMA integrity_check` reports a failed read as text, so one I/O error made an intact database look damaged.
+- A failed removal of an acknowledged file's content was ignored. The database, the only proof, was then deleted.
+- After a failed sync of the index, the next attempt saw the history in the page cache and skipped it. A power loss dropped it.
+
+## Trials of the manual's assumptions about a satellite's disk
+
+Volumes are 40 MiB of tmpfs under real nodes. The other rows are tests on the simulated disk or in `test_spool.py`.
+
+| Assumption or warning | Trial | Result |
+| --- | --- | --- |
+| It returns the bytes that were written | A flipped bit in each byte of the index, and in each byte of two packs without an index | Every record is intact. Only a flip in content harms that one file |
+| The same | An unreadable index and pack; both descriptions damaged; both statuses damaged | The other files continue; the bytes are kept and reported; the file is paused |
+| The same, in format 1 | Flips across a hot log, and in the database's header | The content and the database are kept and reported. Files after the damage are not delivered, and a pause after it is lost |
+| Never delete state | Everything but `content/` is removed | All files are delivered, and paused and cancelled ones are not |
+| The same | A content file and a pack are removed, then returned | `failed` and a fault; both resume |
+| Never restore state | Eight older indexes | No open file changes |
+| The same | A backup is copied over a spool with four newer files | Three are recovered. **One small file is lost without a fault:** the copy overwrote its pack and the index that named it |
+| The disk is not replaced | An empty mount point, another spool, and a volume that disappears while running | Refused with a fault. The node relays, and resumes with the volume |
+| 16 MiB stay free | A program keeps the volume full across a restart | 200 of 200 files are delivered, with no spool error |
+| Freed space is free | 804 files of 30 kB fill the volume and drain | 0.5 MB stay in use, and a 20 MB file is accepted |
+| An upgrade has room | Format 1 fills the volume with 684 such files | 512 convert at once, the rest as those drain; all are delivered |
+| The volume is writable | It is mounted read-only, then writable | 503 with the cause; the files are delivered without a restart |
+| A sync is durable | The disk ignores syncs | Files are lost, and the checker says so |
+
+Not tried: a rename that is not atomic, a power loss that changes synced bytes, and a full copy-on-write volume. For the last, the
+index gives up its allocation and writes again.

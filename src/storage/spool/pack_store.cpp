@@ -1,0 +1,202 @@
+#include "storage/spool/pack_store.hpp"
+
+#include <charconv>
+#include <set>
+#include <tuple>
+
+#include "storage/file_system/buffer_cursor.hpp"
+
+namespace crossflow {
+namespace {
+/// A pack may exceed this by one group. It bounds what one file pins on a volume that cannot free parts of a file.
+constexpr std::uint64_t kTargetPackBytes = 1 << 20;
+}  // namespace
+
+std::string format_spool_name(std::uint64_t number, std::string_view suffix) {
+  return fmt::format("{:016x}{}", number, suffix);
+}
+
+std::optional<std::uint64_t> parse_spool_name(std::string_view name, std::string_view suffix) {
+  std::uint64_t number = 0;
+  std::from_chars(name.data(), name.data() + name.size(), number, 16);
+  return number != 0 && name == format_spool_name(number, suffix) ? std::optional(number) : std::nullopt;
+}
+
+void PackStore::restore_layouts(std::map<std::uint64_t, PackLayout> layouts, std::uint64_t seed) {
+  const std::lock_guard lock(mutex_);
+  layouts_ = std::move(layouts);
+  random_ = Random(seed);
+}
+
+std::string PackStore::get_path(std::uint64_t number, std::string_view suffix) const {
+  return directory_ + "/" + format_spool_name(number, suffix);
+}
+
+std::uint64_t PackStore::draw_number() {
+  const std::lock_guard lock(mutex_);
+  return std::max<std::uint64_t>(random_(), 1);
+}
+
+Result<> PackStore::append_files(std::span<NewSpoolFile> files) {
+  std::unique_lock lock(mutex_);
+  const bool is_leader = !open_group_;
+  if (is_leader) open_group_ = std::make_shared<CommitGroup>();
+  const std::shared_ptr<CommitGroup> group = open_group_;
+  for (NewSpoolFile& file : files) group->files.push_back(&file);
+  if (!is_leader) {
+    group->completion.wait(lock, [&] { return group->result.has_value(); });
+    return *group->result;
+  }
+  lock.unlock();
+
+  std::unique_lock append_lock(append_mutex_);
+  lock.lock();
+  open_group_.reset();
+  lock.unlock();
+  Result<> result = commit_group(group->files);
+  append_lock.unlock();
+
+  lock.lock();
+  group->result = result;
+  lock.unlock();
+  group->completion.notify_all();
+  return result;
+}
+
+Result<> PackStore::commit_group(std::span<NewSpoolFile* const> files) {
+  const std::uint64_t new_pack = draw_number();
+  std::unique_lock lock(mutex_);
+  if (!layouts_.contains(shared_pack_) || shared_pack_bytes_ >= kTargetPackBytes) {
+    shared_pack_ = new_pack;
+    shared_pack_bytes_ = 0;
+  }
+  // This range keeps the pack while its other entries are erased. The group's first entry replaces it.
+  const SpoolHandle placeholder{.pack = shared_pack_, .entry_offset = static_cast<std::uint32_t>(shared_pack_bytes_)};
+  layouts_[shared_pack_].live_ranges[shared_pack_bytes_] = UINT64_MAX;
+  lock.unlock();
+
+  const Result<std::uint64_t> end = write_entries(placeholder.pack, placeholder.entry_offset, files, {});
+  lock.lock();
+  shared_pack_bytes_ = end.value_or(kTargetPackBytes);  // Nothing is appended after bytes in an unknown state.
+  lock.unlock();
+  if (end) return {};
+  erase_entries({&placeholder, 1});
+  return tl::make_unexpected(end.error());
+}
+
+Result<> PackStore::describe_content_file(NewSpoolFile& file, bool is_partial) {
+  const std::uint64_t number = file.record.handle.content_file;
+  // The rename needs no sync, because recovery repeats it for a file that has a description.
+  RETURN_IF_ERROR(write_entries(number, 0, std::array{&file}, [&] {
+    return is_partial ? file_system_.rename_path(get_path(number, kPartialSuffix), get_path(number)) : Result<>();
+  }));
+  return {};
+}
+
+Result<std::uint64_t> PackStore::write_entries(std::uint64_t pack, std::uint64_t offset,
+                                               std::span<NewSpoolFile* const> files,
+                                               const std::function<Result<>()>& finish) {
+  std::vector<Bytes> entries;
+  std::uint64_t end = offset;
+  for (NewSpoolFile* file : files) end += entries.emplace_back(encode_pack_entry(*file, pack, end)).size();
+
+  // Opened by its path each time, so that no file is accepted into a pack that has been removed or replaced.
+  const std::string path = get_path(pack, kPackSuffix);
+  ASSIGN_OR_RETURN(const auto pack_file,
+                   file_system_.open_file(path, offset == 0 ? OpenMode::CreateExclusive : OpenMode::Write));
+  Result<> result = pack_file->write_vectored(offset, std::vector<ByteView>(entries.begin(), entries.end()));
+  if (result) result = pack_file->sync_data();
+  if (result && offset == 0) result = file_system_.sync_directory(directory_);
+  if (result && finish) result = finish();
+  if (!result) {
+    // If this fails too, the refused files can reappear at the next start, intact.
+    std::ignore = pack_file->set_size(offset).and_then([&] { return pack_file->sync_data(); });
+    if (offset == 0) std::ignore = file_system_.remove_path(path);
+    return tl::make_unexpected(result.error());
+  }
+  std::ignore = pack_file->write_bytes(end, get_commit_marker());
+
+  const std::lock_guard lock(mutex_);
+  PackLayout& layout = layouts_[pack];
+  for (const NewSpoolFile* file : files)
+    layout.live_ranges[file->record.handle.entry_offset] = get_entry_end(file->record.handle);
+  layout.committed_bytes = end;
+  return end + kPackUnitBytes;
+}
+
+Result<> PackStore::read_entry(const SpoolHandle& handle, std::uint64_t pack_offset,
+                               std::span<const MutableByteView> buffers) {
+  ASSIGN_OR_RETURN(const auto file, file_system_.open_file(get_path(handle.pack, kPackSuffix), OpenMode::Read));
+  RETURN_IF_ERROR(file->read_vectored(pack_offset, buffers));
+  // Checked after the read, because an erased entry reads as zeros.
+  const std::lock_guard lock(mutex_);
+  const auto layout = layouts_.find(handle.pack);
+  if (layout != layouts_.end() && layout->second.live_ranges.contains(handle.entry_offset)) return {};
+  return make_error(ErrorCode::NotFound, "the spool has no content for record {}", handle.sequence);
+}
+
+Result<Bytes> PackStore::read_manifest(const SpoolHandle& handle) {
+  Bytes frames(std::size_t{2} * handle.frame_bytes);
+  RETURN_IF_ERROR(read_entry(handle, get_description_offset(handle), std::array{MutableByteView(frames)}));
+  return parse_entry_manifest(frames, handle);
+}
+
+Result<> PackStore::read_content(const SpoolHandle& handle, std::uint64_t offset,
+                                 std::span<const MutableByteView> buffers) {
+  if (handle.content_file != 0) {
+    ASSIGN_OR_RETURN(const auto file, file_system_.open_file(get_path(handle.content_file), OpenMode::Read));
+    return file->read_vectored(offset, buffers);
+  }
+  const std::size_t size = BufferCursor(buffers).get_remaining_bytes();
+  if (offset > handle.inline_bytes || size > handle.inline_bytes - offset) {
+    return make_error(ErrorCode::Corrupt, "the content of spool record {} is shorter than {} bytes", handle.sequence,
+                      offset + size);
+  }
+  return read_entry(handle, get_inline_offset(handle) + offset, buffers);
+}
+
+Result<> PackStore::write_statuses(std::span<const StoredRecord> records) {
+  std::map<std::uint64_t, std::vector<const StoredRecord*>> records_by_pack;
+  for (const StoredRecord& stored : records) records_by_pack[stored.record.handle.pack].push_back(&stored);
+  for (const auto& [pack, pack_records] : records_by_pack) {
+    const auto file = file_system_.open_file(get_path(pack, kPackSuffix), OpenMode::Write);
+    if (!file && file.error().code == ErrorCode::NotFound) continue;  // The index alone records what became of them.
+    RETURN_IF_ERROR(file);
+    for (const StoredRecord* stored : pack_records)
+      RETURN_IF_ERROR((*file)->write_bytes(stored->record.handle.entry_offset, encode_status_slots(*stored)));
+    RETURN_IF_ERROR((*file)->sync_data());
+  }
+  return {};
+}
+
+void PackStore::erase_entries(std::span<const SpoolHandle> handles) {
+  std::vector<std::uint64_t> empty_packs;
+  std::set<std::tuple<std::uint64_t, std::uint64_t, std::uint64_t>> gaps;  // Pack, offset and end.
+  std::unique_lock lock(mutex_);
+  for (const SpoolHandle& handle : handles) layouts_[handle.pack].live_ranges.erase(handle.entry_offset);
+  for (const SpoolHandle& handle : handles) {
+    const auto layout = layouts_.find(handle.pack);
+    if (layout == layouts_.end()) continue;
+    const auto& [live_ranges, committed_bytes] = layout->second;
+    if (live_ranges.empty()) {
+      empty_packs.push_back(handle.pack);
+      layouts_.erase(layout);
+      continue;
+    }
+    // The whole gap is erased, because entries share blocks.
+    const auto next = live_ranges.upper_bound(handle.entry_offset);
+    const std::uint64_t offset = next == live_ranges.begin() ? 0 : std::prev(next)->second;
+    const std::uint64_t end =
+        next == live_ranges.end() ? std::max(committed_bytes, get_entry_end(handle)) : next->first;
+    if (offset < end) gaps.emplace(handle.pack, offset, end);
+  }
+  lock.unlock();
+
+  for (const std::uint64_t pack : empty_packs) std::ignore = file_system_.remove_path(get_path(pack, kPackSuffix));
+  for (const auto& [pack, offset, end] : gaps) {
+    if (const auto file = file_system_.open_file(get_path(pack, kPackSuffix), OpenMode::Write))
+      std::ignore = (*file)->erase_range(offset, end - offset);
+  }
+}
+
+}  // namespace crossflow

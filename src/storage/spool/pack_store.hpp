@@ -1,0 +1,78 @@
+// The packs in a spool's content directory. Small files share packs, and each content file has a pack of the same name
+// for its description.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+
+#include "base/random.hpp"
+#include "storage/spool/spool_encoding.hpp"
+
+namespace crossflow {
+
+inline constexpr std::string_view kPackSuffix = ".pack";
+/// A content file has this suffix until its description is durable.
+inline constexpr std::string_view kPartialSuffix = ".partial";
+
+std::string format_spool_name(std::uint64_t number, std::string_view suffix = "");
+/// The inverse of format_spool_name().
+std::optional<std::uint64_t> parse_spool_name(std::string_view name, std::string_view suffix = "");
+
+struct PackLayout {
+  std::map<std::uint64_t, std::uint64_t> live_ranges;  ///< The end of each range that must stay, by its offset.
+  std::uint64_t committed_bytes = 0;                   ///< The offset of the last commit marker.
+};
+
+/// Blocking and thread-safe.
+class PackStore {
+ public:
+  PackStore(FileSystem& file_system, std::string directory)
+      : file_system_(file_system), directory_(std::move(directory)) {}
+
+  /// Call it before any change. `seed` is for the names of new files.
+  void restore_layouts(std::map<std::uint64_t, PackLayout> layouts, std::uint64_t seed);
+  [[nodiscard]] const std::string& get_directory() const { return directory_; }
+  [[nodiscard]] std::string get_path(std::uint64_t number, std::string_view suffix = "") const;
+  /// Never returns 0.
+  std::uint64_t draw_number();
+
+  /// Stores small files durably, and completes their handles. Concurrent calls share one sync, and fail together.
+  Result<> append_files(std::span<NewSpoolFile> files);
+  /// Durably describes a synced content file, and completes its handle. If `is_partial`, then removes its suffix.
+  Result<> describe_content_file(NewSpoolFile& file, bool is_partial);
+
+  /// These fail with NotFound once the entry is erased.
+  Result<Bytes> read_manifest(const SpoolHandle& handle);
+  Result<> read_content(const SpoolHandle& handle, std::uint64_t offset, std::span<const MutableByteView> buffers);
+
+  /// Durably overwrites the status slots, which needs no free space.
+  Result<> write_statuses(std::span<const StoredRecord> records);
+  /// Frees the blocks around each entry, or removes its pack if no other remains. Recovery repeats what fails here.
+  void erase_entries(std::span<const SpoolHandle> handles);
+
+ private:
+  struct CommitGroup {
+    std::vector<NewSpoolFile*> files;
+    std::optional<Result<>> result;
+    std::condition_variable completion;
+  };
+
+  Result<> commit_group(std::span<NewSpoolFile* const> files);
+  /// Writes and syncs `files` at `offset`, runs `finish`, and adds a commit marker. Returns the marker's end.
+  Result<std::uint64_t> write_entries(std::uint64_t pack, std::uint64_t offset, std::span<NewSpoolFile* const> files,
+                                      const std::function<Result<>()>& finish);
+  Result<> read_entry(const SpoolHandle& handle, std::uint64_t pack_offset, std::span<const MutableByteView> buffers);
+
+  FileSystem& file_system_;
+  const std::string directory_;
+  std::mutex append_mutex_;  // Held by the caller that writes a group.
+
+  std::mutex mutex_;  // Guards the members below, and is never held during I/O.
+  Random random_{0};
+  std::map<std::uint64_t, PackLayout> layouts_;
+  std::shared_ptr<CommitGroup> open_group_;  ///< Its first caller waits for append_mutex_.
+  std::uint64_t shared_pack_ = 0;            ///< Receives the next group if layouts_ still has it.
+  std::uint64_t shared_pack_bytes_ = 0;
+};
+
+}  // namespace crossflow

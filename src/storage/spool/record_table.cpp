@@ -1,0 +1,110 @@
+#include "storage/spool/record_table.hpp"
+
+#include <algorithm>
+
+namespace crossflow {
+
+void RecordTable::put_record(StoredRecord stored) {
+  const std::lock_guard lock(mutex_);
+  if (const auto known = records_by_key_.find(stored.record.key); known != records_by_key_.end())
+    erase_record(known->second->record.handle.sequence);
+  const std::int64_t sequence = stored.record.handle.sequence;
+  last_sequence_ = std::max(last_sequence_, sequence);
+  const auto [position, is_new] = records_.emplace(sequence, std::move(stored));
+  CROSSFLOW_CHECK(is_new);
+  StoredRecord& added = position->second;
+  records_by_key_.emplace(added.record.key, &added);
+  ++totals_.record_count;
+  if (is_final(added.record.status.state)) {
+    history_.push_back(sequence);
+    erase_oldest_final_records(max_final_record_count_);
+  } else {
+    totals_.lost_record_count += added.is_lost ? 1 : 0;
+    totals_.pending_index_bytes += estimate_index_frame_bytes(added.record);
+  }
+}
+
+void RecordTable::erase_record(std::int64_t sequence) {
+  const auto position = records_.find(sequence);
+  if (position == records_.end()) return;
+  const StoredRecord& stored = position->second;
+  if (!is_final(stored.record.status.state)) {
+    totals_.lost_record_count -= stored.is_lost ? 1 : 0;
+    totals_.pending_index_bytes -= estimate_index_frame_bytes(stored.record);
+  }
+  --totals_.record_count;
+  records_by_key_.erase(stored.record.key);
+  records_.erase(position);
+  CROSSFLOW_CHECK(records_.size() == records_by_key_.size());
+}
+
+void RecordTable::erase_oldest_final_records(std::uint64_t max_count) {
+  for (; history_.size() > max_count; history_.pop_front()) erase_record(history_.front());
+}
+
+void RecordTable::prune_history(std::uint64_t max_count) {
+  const std::lock_guard lock(mutex_);
+  erase_oldest_final_records(max_count);
+}
+
+std::int64_t RecordTable::allocate_sequence() {
+  const std::lock_guard lock(mutex_);
+  return ++last_sequence_;
+}
+
+std::optional<StoredRecord> RecordTable::start_update(const FileKey& key) {
+  const std::lock_guard lock(mutex_);
+  const auto position = records_by_key_.find(key);
+  if (position == records_by_key_.end() || is_final(position->second->record.status.state)) return std::nullopt;
+  ++position->second->status_version;
+  return *position->second;
+}
+
+void RecordTable::lock_key(const FileKey& key) {
+  std::unique_lock lock(mutex_);
+  key_unlocked_.wait(lock, [&] { return locked_keys_.insert(key).second; });
+}
+
+void RecordTable::unlock_key(const FileKey& key) {
+  const std::lock_guard lock(mutex_);
+  locked_keys_.erase(key);
+  key_unlocked_.notify_all();
+}
+
+std::optional<SpoolRecord> RecordTable::find_record(const FileKey& key) const {
+  const std::lock_guard lock(mutex_);
+  const auto position = records_by_key_.find(key);
+  return position == records_by_key_.end() ? std::nullopt : std::optional(position->second->record);
+}
+
+std::vector<SpoolRecord> RecordTable::list_records(const SpoolQuery& query) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<SpoolRecord> records;
+  for (auto position = records_.upper_bound(query.after_sequence);
+       position != records_.end() && records.size() < query.limit; ++position) {
+    const SpoolRecord& record = position->second.record;
+    if (query.tenant && record.key.tenant != *query.tenant) continue;
+    if (query.states.empty() || std::ranges::count(query.states, record.status.state) > 0) records.push_back(record);
+  }
+  return records;
+}
+
+Bytes RecordTable::encode_index() const {
+  const std::lock_guard lock(mutex_);
+  Bytes frames;
+  for (const std::int64_t sequence : history_) {
+    if (const auto position = records_.find(sequence); position != records_.end())
+      append_index_frame(position->second, frames);
+  }
+  for (const auto& [sequence, stored] : records_) {
+    if (!is_final(stored.record.status.state)) append_index_frame(stored, frames);
+  }
+  return frames;
+}
+
+RecordTable::Totals RecordTable::get_totals() const {
+  const std::lock_guard lock(mutex_);
+  return totals_;
+}
+
+}  // namespace crossflow

@@ -1,0 +1,56 @@
+// The records of an open spool, in memory.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <set>
+
+#include "storage/spool/spool_encoding.hpp"
+
+namespace crossflow {
+
+/// Thread-safe, and performs no I/O.
+class RecordTable {
+ public:
+  explicit RecordTable(std::uint64_t max_final_record_count) : max_final_record_count_(max_final_record_count) {}
+
+  /// Adds `stored`, or replaces the record with its key. Beyond the limit, the oldest final record is forgotten.
+  void put_record(StoredRecord stored);
+  void prune_history(std::uint64_t max_count);
+  std::int64_t allocate_sequence();
+  /// Returns the record of `key` with a status version that no earlier call has returned, unless it is absent or final.
+  std::optional<StoredRecord> start_update(const FileKey& key);
+  /// Waits until no other thread has locked `key`.
+  void lock_key(const FileKey& key);
+  void unlock_key(const FileKey& key);
+
+  [[nodiscard]] std::optional<SpoolRecord> find_record(const FileKey& key) const;
+  [[nodiscard]] std::vector<SpoolRecord> list_records(const SpoolQuery& query) const;
+  /// Returns an index that restores the table.
+  [[nodiscard]] Bytes encode_index() const;
+
+  struct Totals {
+    std::uint64_t record_count = 0;
+    std::uint64_t lost_record_count = 0;  ///< Of those that are not final.
+    /// What the index needs to make every record final.
+    std::uint64_t pending_index_bytes = 0;
+  };
+  [[nodiscard]] Totals get_totals() const;
+
+ private:
+  void erase_record(std::int64_t sequence);
+  void erase_oldest_final_records(std::uint64_t max_count);
+
+  const std::uint64_t max_final_record_count_;
+  mutable std::mutex mutex_;
+  std::condition_variable key_unlocked_;
+  std::set<FileKey> locked_keys_;
+  std::map<std::int64_t, StoredRecord> records_;  ///< By sequence.
+  std::map<std::reference_wrapper<const FileKey>, StoredRecord*, std::less<FileKey>> records_by_key_;
+  std::deque<std::int64_t> history_;  ///< Sequences, in the order of becoming final. Some have been replaced since.
+  std::int64_t last_sequence_ = 0;
+  Totals totals_;
+};
+
+}  // namespace crossflow

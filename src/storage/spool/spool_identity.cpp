@@ -1,0 +1,72 @@
+#include "storage/spool/spool_identity.hpp"
+
+#include <algorithm>
+#include <tuple>
+
+#include "storage/spool/pack_store.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr std::string_view kFormatPrefix = "format-";
+constexpr std::string_view kIdentityPrefix = "format-2.id-";
+
+/// The ID is repeated, so that a damaged binding is not taken for that of another spool.
+std::string format_binding(std::uint64_t id) { return fmt::format("{0}\n{0}\n", format_spool_name(id)); }
+
+/// Returns nullopt if the file is absent or damaged.
+Result<std::optional<std::uint64_t>> read_binding(FileSystem& file_system, const std::optional<std::string>& path) {
+  const Result<Bytes> contents = path ? read_whole_file(file_system, *path) : Bytes();
+  if (!contents && contents.error().code == ErrorCode::NotFound) return std::nullopt;
+  RETURN_IF_ERROR(contents);
+  const std::string_view text = as_string_view(*contents);
+  const std::optional<std::uint64_t> id = parse_spool_name(text.substr(0, text.find('\n')));
+  return id && text == format_binding(*id) ? id : std::nullopt;
+}
+
+/// Returns the ID that the spool has or must get.
+Result<std::uint64_t> select_spool_id(FileSystem& file_system, const SpoolSettings& settings,
+                                      std::optional<std::uint64_t> bound_id) {
+  Result<std::vector<std::string>> names = file_system.list_directory(settings.directory);
+  if (!names && names.error().code == ErrorCode::NotFound) names.emplace();
+  RETURN_IF_ERROR(names);
+  std::vector<std::uint64_t> ids;  // There are several if one spool was copied over another.
+  for (const std::string_view name : *names) {
+    if (name.starts_with(kIdentityPrefix)) {
+      if (const auto id = parse_spool_name(name.substr(kIdentityPrefix.size()))) ids.push_back(*id);
+    } else if (name.starts_with(kFormatPrefix)) {
+      return make_error(ErrorCode::UnsupportedFormat, "{} has spool format version {}, expected 2", settings.directory,
+                        name.substr(0, name.find('.')).substr(kFormatPrefix.size()));
+    }
+  }
+  // A spool of format 1 has no ID, and neither has one whose identity file was removed.
+  const bool is_unnamed_spool = ids.empty() && std::ranges::count(*names, "content") > 0;
+  if (bound_id && !is_unnamed_spool && std::ranges::count(ids, *bound_id) == 0) {
+    return make_error(ErrorCode::Unavailable,
+                      "{} holds {}, but {} names spool {}; mount its volume, or run `crossflow spool adopt` to "
+                      "continue without its files",
+                      settings.directory, ids.empty() ? "no spool" : "spool " + format_spool_name(ids.front()),
+                      *settings.binding_path, format_spool_name(*bound_id));
+  }
+  return bound_id.value_or(ids.empty() ? Random(settings.seed)() | 1 : ids.front());
+}
+
+}  // namespace
+
+Result<SpoolClaim> claim_spool(FileSystem& file_system, const SpoolSettings& settings) {
+  ASSIGN_OR_RETURN(const auto bound_id, read_binding(file_system, settings.binding_path));
+  ASSIGN_OR_RETURN(const std::uint64_t id, select_spool_id(file_system, settings, bound_id));
+  RETURN_IF_ERROR(create_directories(file_system, get_spool_content_directory(settings.directory)));
+  SpoolClaim claim{.identity_path = fmt::format("{}/{}{}", settings.directory, kIdentityPrefix, format_spool_name(id))};
+  ASSIGN_OR_RETURN(claim.lock, file_system.open_file(settings.directory + "/lock", OpenMode::Lock));
+  const std::string binding = format_binding(id);
+  ASSIGN_OR_RETURN(const bool has_identity, file_system.has_path(claim.identity_path));
+  RETURN_IF_ERROR(has_identity ? file_system.sync_directory(settings.directory)
+                               : replace_file(file_system, claim.identity_path, as_byte_view(binding)));
+  // A full state directory must not keep the spool from draining. The next start tries again.
+  if (settings.binding_path && !bound_id)
+    std::ignore = replace_file(file_system, *settings.binding_path, as_byte_view(binding));
+  return claim;
+}
+
+}  // namespace crossflow

@@ -1,0 +1,25 @@
+// Converts a spool of format 1. The database stays the authority until every file has an entry, so a migration can be
+// interrupted and repeated at any point.
+#pragma once
+
+#include "storage/spool/spool_encoding.hpp"
+
+namespace crossflow {
+
+class MigrationTarget {
+ public:
+  virtual ~MigrationTarget() = default;
+
+  [[nodiscard]] virtual std::optional<SpoolRecord> find_imported_record(const FileKey& key) const = 0;
+  /// Durably adds small files, or one file with a content file.
+  virtual Result<> import_open_files(std::span<NewSpoolFile> files) = 0;
+  /// Adds `records` to the history, and removes content files that they have left.
+  virtual Result<> import_final_records(std::vector<SpoolRecord> records) = 0;
+  /// Moves the file at `path` into the content directory, and reports it.
+  virtual Result<> keep_damaged_file(const std::string& path, const Error& cause) = 0;
+};
+
+/// Does nothing if `directory` has no database. Removes the database only if it is intact and every file is imported.
+Result<> migrate_spool(FileSystem& file_system, const std::string& directory, MigrationTarget& target);
+
+}  // namespace crossflow

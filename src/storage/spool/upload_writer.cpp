@@ -1,0 +1,122 @@
+#include "storage/spool/upload_writer.hpp"
+
+#include <tuple>
+
+namespace crossflow {
+namespace {
+
+constexpr std::size_t kWriteChunkBytes = 1 << 20;
+
+class UploadWriter final : public SpoolWriter {
+ public:
+  UploadWriter(const UploadEnvironment& environment, std::string tenant, std::optional<std::uint64_t> declared_size)
+      : spool_(environment),
+        tenant_(std::move(tenant)),
+        reserved_bytes_(declared_size.value_or(0)),
+        is_size_known_(declared_size.has_value()) {}
+  ~UploadWriter() override {
+    if (is_committed_) return;
+    // If this fails, the next start removes the file.
+    if (content_file_ != 0)
+      std::ignore = spool_.file_system.remove_path(spool_.packs.get_path(content_file_, kPartialSuffix));
+    spool_.target.release_reservation(tenant_, reserved_bytes_);
+  }
+
+  void allow_replacement(std::int64_t sequence) override { replaced_sequence_ = sequence; }
+
+  Result<> append_bytes(ByteView bytes) override {
+    if (state_) state_ = reserve_bytes(bytes.size());
+    if (state_) state_ = buffer_bytes(bytes);
+    return state_;
+  }
+
+  Result<> append_zeros(std::uint64_t count) override {
+    if (state_) state_ = reserve_bytes(count);
+    if (state_) state_ = flush_buffer();
+    if (state_) state_ = file_->set_size(written_bytes_ += count);
+    return state_;
+  }
+
+  Result<SpoolCommit> commit_file(SpoolRecord record, ByteView manifest) override {
+    RETURN_IF_ERROR(std::exchange(state_, make_error(ErrorCode::InvalidArgument, "the spool writer is closed")));
+    CROSSFLOW_CHECK(record.key.tenant == tenant_ && !is_final(record.status.state));
+    RETURN_IF_ERROR(validate_file_id(record.key.file_id));
+    RETURN_IF_ERROR(validate_file_name(record.name));
+    record.size = get_size();
+    if (record.size != reserved_bytes_) {
+      return make_error(ErrorCode::InvalidArgument, "the content ended after {} of the declared {} bytes", record.size,
+                        reserved_bytes_);
+    }
+    if (file_ || record.size > spool_.max_inline_bytes) {
+      RETURN_IF_ERROR(flush_buffer());
+      RETURN_IF_ERROR(file_->sync_data());
+    }
+    record.handle.content_file = content_file_;
+    auto commit =
+        spool_.target.commit_upload({std::move(record), to_bytes(manifest), std::move(buffer_)}, replaced_sequence_);
+    is_committed_ = commit && commit->is_new;
+    return commit;
+  }
+
+ private:
+  [[nodiscard]] std::uint64_t get_size() const { return written_bytes_ + buffer_.size(); }
+
+  Result<> reserve_bytes(std::uint64_t count) {
+    if (count <= reserved_bytes_ - get_size()) return {};
+    if (is_size_known_) {
+      return make_error(ErrorCode::InvalidArgument, "the content exceeds the declared {} bytes", reserved_bytes_);
+    }
+    RETURN_IF_ERROR(spool_.target.extend_reservation(tenant_, reserved_bytes_, count));
+    reserved_bytes_ += count;
+    return {};
+  }
+
+  /// Writes whole chunks, which are aligned and large enough to bypass the page cache, and keeps the rest.
+  Result<> buffer_bytes(ByteView bytes) {
+    if (const std::size_t pending_bytes = buffer_.size() + bytes.size(); pending_bytes >= kWriteChunkBytes) {
+      const std::size_t remainder = pending_bytes % kWriteChunkBytes;
+      RETURN_IF_ERROR(flush_buffer(bytes.first(bytes.size() - remainder)));
+      bytes = bytes.last(remainder);
+    }
+    buffer_.insert(buffer_.end(), bytes.begin(), bytes.end());
+    return {};
+  }
+
+  Result<> flush_buffer(ByteView suffix = {}) {
+    while (!file_) RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, create_content_file()));
+    const ByteView pieces[] = {buffer_, suffix};
+    RETURN_IF_ERROR(file_->write_vectored(written_bytes_, std::span(pieces, suffix.empty() ? 1 : 2)));
+    written_bytes_ += buffer_.size() + suffix.size();
+    buffer_.clear();
+    return {};
+  }
+
+  Result<> create_content_file() {
+    const std::uint64_t content_file = spool_.packs.draw_number();
+    ASSIGN_OR_RETURN(file_, spool_.file_system.open_file(spool_.packs.get_path(content_file, kPartialSuffix),
+                                                         OpenMode::CreateExclusive));
+    content_file_ = content_file;
+    return {};
+  }
+
+  const UploadEnvironment spool_;
+  const std::string tenant_;
+  std::uint64_t reserved_bytes_;
+  std::uint64_t content_file_ = 0;
+  std::optional<std::int64_t> replaced_sequence_;
+  const bool is_size_known_;
+  bool is_committed_ = false;
+  Result<> state_;
+  std::unique_ptr<File> file_;
+  std::uint64_t written_bytes_ = 0;
+  Bytes buffer_;
+};
+
+}  // namespace
+
+std::unique_ptr<SpoolWriter> make_upload_writer(const UploadEnvironment& environment, std::string tenant,
+                                                std::optional<std::uint64_t> declared_size) {
+  return std::make_unique<UploadWriter>(environment, std::move(tenant), declared_size);
+}
+
+}  // namespace crossflow

@@ -1,0 +1,140 @@
+// Spools of format 1 under faults. tests/system/test_upgrade.py uses those of the released executable.
+#include <gmock/gmock.h>
+
+#include "storage/spool/sqlite_vfs.hpp"
+#include "tests/storage/spool/spool_machine.hpp"
+
+namespace crossflow {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+const std::string kDatabasePath = "/state/spool/spool.db";
+
+/// Has small and large files, of which 3 and 4 are paused and 5 and 6 acknowledged. All are only in the database's log.
+class SpoolMigrationTest : public testing::Test, protected SpoolMachine {
+ protected:
+  static constexpr int kFileCount = 6;
+
+  SpoolMigrationTest() {
+    const auto old_process = disk.mount_file_system();
+    require_value(create_directories(*old_process, get_spool_content_directory(settings.directory)));
+    SqliteVfs vfs(*old_process);
+    sqlite3* connection = nullptr;
+    CROSSFLOW_CHECK(vfs.open_connection(kDatabasePath, &connection) == SQLITE_OK);
+    std::string script =
+        "PRAGMA locking_mode = EXCLUSIVE; PRAGMA synchronous = FULL; PRAGMA journal_mode = WAL; BEGIN;"
+        "CREATE TABLE files (sequence INTEGER PRIMARY KEY, content_file INTEGER, tenant TEXT, file_id TEXT, name TEXT,"
+        " size INTEGER, manifest_hash BLOB, sha256 BLOB, accept_time INTEGER, state INTEGER, priority INTEGER,"
+        " is_paused INTEGER, failure_reason TEXT, update_time INTEGER, UNIQUE (tenant, file_id));"
+        "CREATE TABLE contents (sequence INTEGER PRIMARY KEY, manifest BLOB, inline_content BLOB);"
+        "CREATE TABLE history (position INTEGER PRIMARY KEY, sequence INTEGER); PRAGMA user_version = 1; COMMIT;";
+    for (int index = 1; index <= kFileCount; ++index) {
+      const Bytes content = get_content(index);
+      const bool is_large = index % 2 == 0;
+      if (is_large) write_file(get_content_path(index), content);
+      script += fmt::format(
+          "BEGIN; INSERT INTO files VALUES ({0}, {1}, 'acme', '{0}', 'name', {2}, zeroblob(32),"
+          " zeroblob(32), 7, {3}, 2, {4}, '', 8);",
+          index, is_large ? index : 0, content.size(), index > 4 ? 4 : 0, index > 2);
+      script += index > 4 ? fmt::format("INSERT INTO history (sequence) VALUES ({}); COMMIT;", index)
+                          : fmt::format("INSERT INTO contents VALUES ({}, x'2a', x'{}'); COMMIT;", index,
+                                        is_large ? "" : to_hex(content));
+    }
+    CROSSFLOW_CHECK(sqlite3_exec(connection, script.c_str(), nullptr, nullptr, nullptr) == SQLITE_OK);
+    old_process->kill_process();
+    sqlite3_close(connection);
+  }
+
+  static Bytes get_content(int index) { return generate_content(index, index % 2 == 0 ? 40'000 : 1000); }
+  static std::string get_content_path(int index) { return "/state/spool/content/" + format_spool_name(index); }
+
+  static std::string check_migrated_spool(SpoolMachine& machine) {
+    if (const Result<> result = machine.restart_process(); !result) return describe_result(result);
+    for (int index = 1; index <= kFileCount; ++index) {
+      const auto record = require_value(machine.spool->find_record({"acme", std::to_string(index)}));
+      const SpoolStatus expected{index > 4 ? SpoolState::Acknowledged : SpoolState::Active, 2, index > 2, "",
+                                 WallTime(8ns)};
+      if (!record || record->status != expected || record->accept_time != WallTime(7ns))
+        return fmt::format("record {} differs", index);
+      if (index <= 4 && (read_spooled_content(*machine.spool, *record) != get_content(index) ||
+                         require_value(machine.spool->read_manifest(record->handle)) != Bytes{0x2a}))
+        return fmt::format("content {} differs", index);
+    }
+    if (machine.spool->has_faults()) return machine.spool->list_faults().front();
+    for (const std::string& name : require_value(machine.process->list_directory(machine.settings.directory))) {
+      if (name.starts_with("spool.db")) return name + " remains";
+    }
+    return machine.spool->get_usage().used_bytes == 82'000 && machine.list_content_files().size() == 2
+               ? "ok"
+               : "the usage differs";
+  }
+};
+
+TEST_F(SpoolMigrationTest, SurvivesAFaultAtEveryOperation) {
+  for (int variant = 0; variant < 4; ++variant) {
+    bool has_failed = true;
+    for (int fault_index = 0; has_failed; ++fault_index) {
+      SpoolMachine machine = clone_machine();
+      int operation_count = 0;
+      std::ignore = machine.restart_process([&](std::string_view, const std::string&) -> Result<> {
+        if (operation_count++ != fault_index) return {};
+        if (variant == 1) machine.process->kill_process();
+        if (variant >= 2) machine.disk.lose_power();
+        return make_error(ErrorCode::Io, "injected");
+      });
+      has_failed = operation_count > fault_index;
+      for (int count = 0; count < 2; ++count) {
+        ASSERT_EQ(check_migrated_spool(machine), "ok") << "variant " << variant << ", operation " << fault_index;
+        machine.disk.lose_power();
+      }
+    }
+  }
+}
+
+TEST_F(SpoolMigrationTest, ServesImportedFilesWhileTheRestLacksSpace) {
+  process = disk.mount_file_system();
+  process->set_operation_hook([](std::string_view, const std::string& path) -> Result<> {
+    if (path != get_content_path(4) + ".pack") return {};
+    return make_error(ErrorCode::NoSpace, "injected");
+  });
+  spool = Spool::create(*process, settings);
+  EXPECT_EQ(describe_result(spool->recover_state()), "no_space: injected");
+  EXPECT_EQ(describe_result(spool->create_writer("acme", 1)), "unavailable: the spool is unavailable: injected");
+  EXPECT_EQ(read_spooled_content(*spool, require_value(spool->list_records({})).at(0)), get_content(1));
+  require_value(set_spool_state(*spool, {"acme", "1"}, SpoolState::Acknowledged));
+  process->set_operation_hook({});
+  require_value(spool->recover_state());
+  EXPECT_EQ(spool->get_usage().file_count, 3U);
+  EXPECT_FALSE(spool->has_faults());
+}
+
+TEST_F(SpoolMigrationTest, KeepsAndReportsADamagedLogAndAllContent) {
+  const std::string log_path = kDatabasePath + "-wal";
+  for (std::size_t offset = 0, size = read_file(log_path).size(); offset < size; offset += offset < 64 ? 3 : 997) {
+    SpoolMachine machine = clone_machine();
+    machine.flip_bit(log_path, offset);
+    const Bytes log = machine.read_file(log_path);
+    require_value(machine.restart_process());
+    require_value(machine.restart_process());
+    ASSERT_THAT(machine.spool->list_faults(), ElementsAre(HasSubstr("no intact record"))) << "offset " << offset;
+    std::vector<Bytes> contents;
+    for (const std::string& name : machine.list_content_files())
+      contents.push_back(machine.read_file("/state/spool/content/" + name));
+    for (const Bytes& expected : {log, get_content(2), get_content(4)})
+      ASSERT_EQ(std::ranges::count(contents, expected), 1) << "offset " << offset;
+  }
+}
+
+TEST_F(SpoolMigrationTest, AcceptsNewFilesAlthoughTheDatabaseIsUnusable) {
+  require_value(disk.mount_observer()->remove_path(kDatabasePath + "-wal"));
+  flip_bit(kDatabasePath, 0);
+  require_value(restart_process());
+  EXPECT_THAT(spool->list_faults(), ElementsAre(HasSubstr("spool.db")));
+  EXPECT_EQ(read_file(get_content_path(2)), get_content(2));
+  EXPECT_EQ(describe_result(spool_file(*spool, {"acme", "new"}, {})), "ok");
+}
+
+}  // namespace
+}  // namespace crossflow

@@ -1,0 +1,250 @@
+// Damage, operators' mistakes and full volumes.
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include "tests/storage/spool/spool_machine.hpp"
+
+namespace crossflow {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+using testing::StartsWith;
+
+const std::string kIndexPath = "/state/spool/index";
+const std::string kContentPrefix = "/state/spool/content/";
+
+/// Has a small and a large file in each of the states active, paused, cancelling and acknowledged.
+class SpoolRecoveryTest : public testing::Test, protected SpoolMachine {
+ protected:
+  static constexpr int kOpenFileCount = 6;
+
+  SpoolRecoveryTest() {
+    require_value(restart_process());
+    for (int index = 0; index < 8; ++index) {
+      records_.push_back(require_value(spool_file(*spool, get_key(index), get_content(index))).record);
+      old_indexes_.push_back(read_file(kIndexPath));
+    }
+    for (int index = 2; index < 8; ++index) {
+      const SpoolState states[] = {SpoolState::Active, SpoolState::Cancelling, SpoolState::Acknowledged};
+      records_[index].status = {.state = states[index / 2 - 1], .priority = 2, .is_paused = index < 4};
+      require_value(spool->update_records({{SpoolUpdate{get_key(index), records_[index].status}}}));
+    }
+    process->kill_process();
+  }
+
+  static FileKey get_key(int index) { return {"acme", std::to_string(index)}; }
+  static Bytes get_content(int index) { return generate_content(index, index % 2 == 0 ? 100 : 40'000); }
+  [[nodiscard]] std::string get_path(int index, std::string_view suffix = "") const {
+    return kContentPrefix + format_spool_name(records_[index].handle.pack, suffix);
+  }
+  SpoolStatus get_status(int index) { return require_value(spool->find_record(get_key(index))).value().status; }
+  void remove_path(const std::string& path) { require_value(remove_tree(*disk.mount_observer(), path)); }
+  void rename_path(const std::string& path, const std::string& new_path) {
+    require_value(disk.mount_observer()->rename_path(path, new_path));
+  }
+
+  /// Restarts `machine`, and returns "ok" if every open file has its record and its manifest.
+  std::string check_open_files(SpoolMachine& machine, int max_damaged_count = 0) {
+    if (const Result<> result = machine.restart_process(); !result) return describe_result(result);
+    for (int index = 0; index < kOpenFileCount; ++index) {
+      const SpoolRecord& expected = records_[index];
+      if (require_value(machine.spool->find_record(expected.key)) != expected)
+        return fmt::format("record {} differs", index);
+      if (as_string_view(require_value(machine.spool->read_manifest(expected.handle))) != expected.key.file_id)
+        return fmt::format("manifest {} differs", index);
+      if (read_spooled_content(*machine.spool, expected) != get_content(index) && --max_damaged_count < 0)
+        return fmt::format("content {} differs", index);
+    }
+    return "ok";
+  }
+
+  std::vector<SpoolRecord> records_;
+  std::vector<Bytes> old_indexes_;
+};
+
+TEST_F(SpoolRecoveryTest, ContentDirectoryAloneRestoresEveryFileAndStatus) {
+  for (const std::string& name : require_value(disk.mount_observer()->list_directory(settings.directory))) {
+    if (name != "content") remove_path(settings.directory + "/" + name);
+  }
+  EXPECT_EQ(check_open_files(*this), "ok");
+  EXPECT_THAT(spool->take_warnings(), ElementsAre(HasSubstr("rebuilt 6 index records")));
+  EXPECT_EQ(spool->get_usage().file_count, 6U);
+  EXPECT_THAT(spool->list_faults(), IsEmpty());
+  EXPECT_EQ(check_open_files(*this), "ok");
+  EXPECT_THAT(spool->take_warnings(), IsEmpty());
+}
+
+TEST_F(SpoolRecoveryTest, OlderIndexChangesNoOpenFile) {
+  for (const Bytes& old_index : old_indexes_) {
+    SpoolMachine machine = clone_machine();
+    machine.write_file(kIndexPath, old_index);
+    EXPECT_EQ(check_open_files(machine), "ok");
+  }
+}
+
+TEST_F(SpoolRecoveryTest, FlippedBitInAnyByteOfTheIndexChangesNoOpenFile) {
+  const std::size_t end = as_string_view(read_file(kIndexPath)).find_last_not_of('\0') + 10;
+  for (std::size_t offset = 0; offset < end; ++offset) {
+    SpoolMachine machine = clone_machine();
+    machine.flip_bit(kIndexPath, offset);
+    ASSERT_EQ(check_open_files(machine), "ok") << "offset " << offset;
+  }
+}
+
+TEST_F(SpoolRecoveryTest, FlippedBitInAnyByteOfAPackHarmsAtMostThatContentEvenWithoutTheIndex) {
+  remove_path(kIndexPath);
+  for (const int index : {0, 3}) {
+    const std::string path = get_path(index, kPackSuffix);
+    for (std::size_t offset = read_file(path).size(); offset-- > 0;) {
+      SpoolMachine machine = clone_machine();
+      machine.flip_bit(path, offset);
+      ASSERT_EQ(check_open_files(machine, index == 0 ? 1 : 0), "ok") << path << ", offset " << offset;
+      ASSERT_THAT(machine.spool->list_faults(), IsEmpty());
+    }
+  }
+}
+
+TEST_F(SpoolRecoveryTest, UnreadableIndexOrPackDoesNotStopTheOtherFiles) {
+  const auto fail_reads = [this](std::string_view operation, const std::string& path) -> Result<> {
+    if (operation != "read" || (path != kIndexPath && path != get_path(0, kPackSuffix))) return {};
+    return make_error(ErrorCode::Io, "bad sector");
+  };
+  require_value(restart_process(fail_reads));
+  EXPECT_EQ(require_value(spool->find_record(get_key(1))), records_[1]);
+  EXPECT_THAT(spool->list_faults(), ElementsAre(HasSubstr("bad sector")));
+  EXPECT_EQ(check_open_files(*this), "ok");
+}
+
+TEST_F(SpoolRecoveryTest, FileWithoutAnyStatusIsPaused) {
+  remove_path(kIndexPath);
+  for (const std::uint64_t offset : {0U, kPackUnitBytes}) flip_bit(get_path(5, kPackSuffix), offset);
+  require_value(restart_process());
+  EXPECT_TRUE(get_status(5).is_paused);
+  EXPECT_THAT(get_status(5).failure_reason, HasSubstr("paused or cancelled"));
+}
+
+TEST_F(SpoolRecoveryTest, MissingContentIsReportedUntilItReturns) {
+  rename_path(get_path(0, kPackSuffix), "/small");
+  rename_path(get_path(1), "/large");
+  require_value(restart_process());
+  for (const int index : {0, 1}) {
+    EXPECT_EQ(get_status(index).state, SpoolState::Failed);
+    EXPECT_THAT(get_status(index).failure_reason, HasSubstr(get_path(index)));
+  }
+  EXPECT_THAT(spool->list_faults(), ElementsAre(HasSubstr("lacks files")));
+  rename_path("/small", get_path(0, kPackSuffix));
+  rename_path("/large", get_path(1));
+  EXPECT_EQ(check_open_files(*this), "ok");
+}
+
+TEST_F(SpoolRecoveryTest, ContentWithoutAnyDescriptionIsKeptAndReportedUntilItIsRemoved) {
+  remove_path(kIndexPath);
+  remove_path(get_path(1, kPackSuffix));
+  const SpoolHandle& handle = records_[0].handle;
+  for (const std::uint64_t offset : {get_description_offset(handle) + 20, get_inline_offset(handle) - 1})
+    flip_bit(get_path(0, kPackSuffix), offset);
+  require_value(restart_process());
+  for (const int index : {2, 3, 4, 5}) require_value(set_spool_state(*spool, get_key(index), SpoolState::Cancelled));
+  require_value(restart_process());
+  EXPECT_THAT(spool->list_faults(), ElementsAre(HasSubstr("-0.unidentified")));
+  EXPECT_EQ(read_file(get_path(1)), get_content(1));
+  EXPECT_FALSE(std::ranges::search(static_cast<const Bytes&>(read_file(get_path(0, "-0.unidentified"))), get_content(0))
+                   .empty());
+
+  ASSERT_THAT(list_content_directory(), SizeIs(2));
+  for (const std::string& name : list_content_directory()) remove_path(kContentPrefix + name);
+  require_value(spool->recover_state());
+  EXPECT_FALSE(spool->has_faults());
+}
+
+TEST_F(SpoolRecoveryTest, EmptyMountPointAndOtherSpoolAreRefusedUntilAdopted) {
+  rename_path(settings.directory, "/volume");
+  require_value(disk.mount_observer()->create_directory(settings.directory));
+  EXPECT_THAT(describe_result(restart_process()), HasSubstr("holds no spool"));
+  EXPECT_THAT(require_value(process->list_directory(settings.directory)), IsEmpty());
+
+  remove_path(*settings.binding_path);
+  require_value(restart_process());
+  remove_path(settings.directory);
+  rename_path("/volume", settings.directory);
+  EXPECT_THAT(describe_result(restart_process()), HasSubstr("holds spool"));
+  remove_path(*settings.binding_path);
+  EXPECT_EQ(check_open_files(*this), "ok");
+  flip_bit(*settings.binding_path, 0);
+  EXPECT_EQ(check_open_files(*this), "ok");
+}
+
+TEST_F(SpoolRecoveryTest, VolumeThatDisappearsFromARunningSpoolOnlyDelaysIt) {
+  require_value(restart_process());
+  rename_path(settings.directory, "/volume");
+  EXPECT_THAT(describe_result(spool->read_manifest(records_[0].handle)), StartsWith("unavailable"));
+  EXPECT_THAT(describe_result(spool_file(*spool, get_key(9), {})), StartsWith("unavailable"));
+  EXPECT_THAT(describe_result(set_spool_state(*spool, get_key(0), SpoolState::Failed)), StartsWith("unavailable"));
+  EXPECT_THAT(spool->list_faults(), ElementsAre(HasSubstr("has disappeared")));
+  rename_path("/volume", settings.directory);
+  require_value(spool->recover_state());
+  EXPECT_EQ(describe_result(spool_file(*spool, get_key(9), {})), "ok");
+  EXPECT_EQ(check_open_files(*this), "ok");
+}
+
+TEST_F(SpoolRecoveryTest, FullVolumeOpensAndCommitsEveryCancellationAndReceipt) {
+  constexpr int kFileCount = 1500;  // Their final records exceed any fixed margin of the index.
+  require_value(restart_process());
+  for (int index = 8; index < kFileCount; ++index) require_value(spool_file(*spool, get_key(index), {}));
+  disk.set_faults({.is_full = true, .allows_overwrites = true});
+  require_value(restart_process());
+  EXPECT_EQ(describe_result(set_spool_state(*spool, get_key(0), SpoolState::Cancelling)), "ok");
+  for (int index = 0; index < kFileCount; ++index)
+    ASSERT_EQ(describe_result(set_spool_state(*spool, get_key(index), SpoolState::Acknowledged)), "ok");
+  EXPECT_THAT(list_content_directory(), IsEmpty());
+}
+
+TEST_F(SpoolRecoveryTest, CompactionBoundsTheIndexAndSurvivesAFaultAtEveryOperation) {
+  settings.max_final_record_count = 2;
+  require_value(restart_process());
+  require_value(spool->update_records(std::vector(1000, SpoolUpdate{get_key(0)})));
+  bool has_failed = true;
+  for (int run_index = 0; has_failed; ++run_index) {
+    SpoolMachine machine = clone_machine();
+    require_value(machine.restart_process());
+    int operation_count = 0;
+    machine.process->set_operation_hook([&](std::string_view, const std::string&) -> Result<> {
+      if (operation_count++ != run_index / 2) return {};
+      if (run_index % 2 == 0) machine.disk.lose_power();
+      return make_error(ErrorCode::Io, "injected");
+    });
+    std::ignore = machine.spool->update_records(std::vector(100, SpoolUpdate{get_key(0)}));
+    has_failed = operation_count > run_index / 2;
+    const bool is_acknowledged = spool_file(*machine.spool, get_key(9), {}) &&
+                                 set_spool_state(*machine.spool, get_key(9), SpoolState::Acknowledged);
+    machine.disk.lose_power();
+    ASSERT_EQ(check_open_files(machine), "ok") << "run " << run_index;
+    EXPECT_TRUE(!is_acknowledged ||
+                is_final(require_value(machine.spool->find_record(get_key(9))).value().status.state));
+    EXPECT_TRUE(has_failed || machine.read_file(kIndexPath).size() < 140'000);
+  }
+}
+
+TEST(PosixSpoolTest, FreesTheBlocksOfSmallFilesWhileOthersOfTheirPackRemain) {
+  const TemporaryDirectory directory;
+  const auto spool = require_value(Spool::open(get_posix_file_system(), {.directory = directory.get_path()}));
+  std::vector<SpoolUpdate> updates;
+  for (int index = 0; index < 100; ++index) {
+    const FileKey key{"acme", std::to_string(index)};
+    require_value(spool_file(*spool, key, generate_content(index, 3000)));
+    if (index != 50) updates.push_back({key, {.state = SpoolState::Acknowledged}});
+  }
+  require_value(spool->update_records(updates));
+  const SpoolRecord record = require_value(spool->find_record({"acme", "50"})).value();
+  EXPECT_EQ(read_spooled_content(*spool, record), generate_content(50, 3000));
+  struct stat status{};
+  const std::string path = directory.get_path() + "/content/" + format_spool_name(record.handle.pack, kPackSuffix);
+  ASSERT_EQ(::stat(path.c_str(), &status), 0);
+  EXPECT_LE(status.st_blocks * 512, 20'000);
+}
+
+}  // namespace
+}  // namespace crossflow

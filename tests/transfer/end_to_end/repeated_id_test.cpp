@@ -1,0 +1,84 @@
+// A client may delete its copy after any successful submission, so a repeated file ID must not succeed from history.
+#include <gmock/gmock.h>
+
+#include "tests/transfer/transfer_network.hpp"
+
+namespace crossflow {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(RepeatedIdTest, ReleasedFileIsAcknowledgedByTheGroundWithoutBeingSentAgain) {
+  TransferNetwork network;
+  const TestFile file = network.submit_file();
+  ASSERT_TRUE(network.deliver_file(file));
+  const std::uint64_t sent_symbols = network.sent_symbols;
+  network.reply_filter = [](Bytes&) { return false; };
+  EXPECT_EQ(network.run_until_final(network.submit_file(file), 5s), TransferState::Queued);
+  network.reply_filter = nullptr;
+  network.restart_source();
+  EXPECT_EQ(network.get_status(file).state, TransferState::Queued);
+  EXPECT_TRUE(network.deliver_file(file));
+  EXPECT_EQ(network.sent_symbols, sent_symbols);
+  EXPECT_EQ(network.release_counts[file.file_id], 1);
+}
+
+TEST(RepeatedIdTest, FileThatARestoredStoreLacksIsReleasedAgain) {
+  for (const std::uint64_t size : {1000, 1'000'000}) {
+    TransferNetwork network;
+    const SimulatedDisk backup = network.store_disk.take_snapshot();
+    const TestFile file = network.submit_file({.size = size});
+    ASSERT_TRUE(network.deliver_file(file));
+    network.store_disk = backup;
+    network.restart_all_grounds();
+    EXPECT_TRUE(network.deliver_file(network.submit_file(file)));
+  }
+}
+
+TEST(RepeatedIdTest, SubmissionAtAnyMomentOfATransferIsNeverStranded) {
+  for (int step_count = 0; step_count < 40; ++step_count) {
+    TransferNetwork network({.max_job_delay = 50ms});
+    const TestFile file = network.submit_file({.size = 1000});
+    // Also between the commit of the receipt and its report to the sender.
+    for (int step = 0; step < step_count; ++step) network.run_step();
+    network.sources[0].executor->advance_job(network.now += 50ms);
+    ASSERT_TRUE(network.deliver_file(network.submit_file(file)));
+    network.run_for(2s);
+    EXPECT_EQ(network.sources[0].spool->get_usage().file_count, 0) << step_count;
+  }
+}
+
+TEST(RepeatedIdTest, OtherNameOrMetadataIsAConflictBeforeAndAfterTheReceipt) {
+  TransferNetwork network;
+  const TestFile file = network.submit_file({.size = 1000});
+  for (int count = 0; count < 2; ++count) {
+    const Error error = network.try_submit_file({.size = 1000, .name = "other.raw"}).error();
+    EXPECT_EQ(error.code, ErrorCode::Conflict);
+    EXPECT_THAT(error.message, HasSubstr("the name 'image.raw'"));
+    TestContentReader contents(file.seed, file.size);
+    const SubmitRequest request{
+        .tenant = file.tenant, .file_id = file.file_id, .name = file.name, .metadata = {{"orbit", "2"}}};
+    EXPECT_THAT(network.sources[0].intake->accept_file(request, contents, [] { return WallTime(); }).error().message,
+                HasSubstr("other metadata"));
+    ASSERT_TRUE(network.deliver_file(file));
+  }
+}
+
+TEST(RepeatedIdTest, RetryFailsIfTheSpooledCopyIsDamaged) {
+  TransferNetwork network;
+  const std::uint64_t content_file = network.try_submit_file({}).value().record.handle.content_file;
+  ASSERT_TRUE(network.sources[0].disk.flip_bit(fmt::format("spool/content/{:016x}", content_file)));
+  EXPECT_THAT(network.try_submit_file({}).error().message, HasSubstr("keep yours"));
+}
+
+TEST(IntakeTest, AcceptedTimeFollowsTheLastByte) {
+  TransferNetwork network;
+  TestContentReader contents(1, 500'000);
+  const auto read_clock = [&] { return WallTime(std::chrono::seconds(contents.get_offset())); };
+  EXPECT_EQ(
+      network.sources[0].intake->accept_file({.tenant = "alpha"}, contents, read_clock).value().status.accepted_time,
+      WallTime(500'000s));
+}
+
+}  // namespace
+}  // namespace crossflow

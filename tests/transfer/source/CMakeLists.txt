@@ -1,0 +1,1 @@
+crossflow_add_tests(transfer_source crossflow_transfer_source)
