@@ -22,6 +22,10 @@ These were compared by reasoning; only the last was built.
 Entries list file IDs, because a counter cannot show that one ledger record is gone. That also gives `releases verify` the names
 of lost records, and gives the node an index that stops the second release itself.
 
+Measured cost: a backlog of 3,000 tiny files into a directory store wrote 48 entries, so at three operations an entry a file costs
+at most 0.05. With eight ground nodes whose heads change every second, a satellite link carries under 100 bit/s of these messages
+(`StoreWitnessTest`). The effect on throughput and on the latency of a receipt was not measured.
+
 ## Wrong guesses
 
 - I first wanted the oldest store to win every conflict. A mistyped prefix that points to an older store would then displace the
@@ -45,3 +49,28 @@ The same announcements give `plan publish` each node's number of terminals.
 
 ## The manual's assumptions, tried
 
+Each was tried on real processes, except where a unit test is named.
+
+| The manual said | Trial | Result |
+| --- | --- | --- |
+| Ground nodes must share the store | A second node on an empty mount point | Fault on that node; all files in the first store |
+| Mount the store first | A missing directory; one of two stores unmounted, with the node's state lost | Fault; the other store delivers; the rest resumes after the mount |
+| Leave `.crossflow/` alone | Moved it away, deleted a record, and deleted `format` on MinIO, while the node ran | Nothing is created or released again; a restored record resumes the store |
+| List stores in the same order | Reversed them, and listed one of two, for `releases`; reversed them for a node and tried `store adopt --create` | Refused, with the cause |
+| Keep `TENANT/` | Removed it as the operator; renamed it as a tenant | Created again with mode 0700, so the grant must be repeated; the tenant is denied |
+| Neither stations nor ground nodes have state that needs a backup | Restored the store, and wiped all nodes but one, for each role | Detected in all three |
+| `fetch` replaces an earlier copy | `--output` was the store itself | Every file verified and was replaced by its own copy |
+| Issue from one copy of the key directory | Two copies gave two satellites ID 1 | Both delivered; the ground node reports the ID |
+| A key goes to one node only | Two ground nodes with one key; a cloned satellite behind a relay | Both are reported. The relay's share is the control plane's matter |
+| Keys have mode 0600 | Mode 0644 | The node refuses the key |
+| An empty disk knows no revocations | Wiped all nodes after a revocation | Refused through `ca.crt`. A node that is given an older `ca.crt` still needs a neighbor |
+| `verify` knows no revocations | Receipts before and after one | Accepted and refused |
+| After a new CA, remove `STATE_DIRECTORY/fleet` | Kept it | `fleet_error`; files are delivered |
+| A lower quota deletes nothing | Quota 0 with an open file | Accepted; the transfer is still listed |
+| Tenant and domain names in a policy | Misspelled each | A note for the tenant. The domain setting silently applies to nobody |
+| Check the terminals before publishing | A wrong terminal, a wrong name, a rate above the port's | Refused, refused, capped. A forced plan leaves the satellite its contacts |
+| `--epoch` is second 0 | The year 2090, then a restart | The link comes up and delivers |
+
+The trials found one more fault. With `CROSSFLOW_SOCKET`, `CROSSFLOW_STORE`, `CROSSFLOW_TENANT` or `CROSSFLOW_KEYS` set, the
+variable overrode the explicit option of every two-word command, because CLI11 also applies the environment to sibling subcommands,
+which share their variables. `releases fetch --tenant A` could thus copy tenant B's files. Only the selected subcommand now reads it.

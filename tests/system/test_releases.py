@@ -113,3 +113,10 @@ def test_verify_refuses_only_receipts_that_follow_a_revocation(chain: LocalFleet
 def test_directory_that_is_not_a_store_is_reported_and_unchanged(tmp_path: Path) -> None:
     assert "is not a delivery store" in run_crossflow("releases", "list", "--store", tmp_path, exit_code=5).stderr
     assert not list(tmp_path.iterdir())
+
+
+def test_explicit_options_override_the_environment(chain: LocalFleet) -> None:
+    deliver_file(chain, "image.tif")
+    environment = os.environ | {"CROSSFLOW_STORE": str(chain.store_directory), "CROSSFLOW_TENANT": "other"}
+    assert "image.tif" not in run_crossflow("releases", "list", env=environment).stdout
+    assert "image.tif" in run_crossflow("releases", "list", "--tenant", TENANT, env=environment).stdout

@@ -25,6 +25,21 @@ bool flush_standard_output() {
   return std::cout.flush().good() && std::fflush(stdout) == 0 && std::ferror(stdout) == 0;
 }
 
+/// CLI11 also reads the environment for subcommands that are not selected. Siblings share their variables, so that
+/// would overwrite an explicit option.
+void limit_environment_to_selected_subcommand(CLI::App& parent) {
+  const std::vector<CLI::App*> commands = parent.get_subcommands([](CLI::App* /*command*/) { return true; });
+  for (CLI::App* command : commands) {
+    limit_environment_to_selected_subcommand(*command);
+    command->preparse_callback([commands, command](std::size_t /*argument_count*/) {
+      for (CLI::App* sibling : commands) {
+        if (sibling == command) continue;
+        for (CLI::Option* option : sibling->get_options()) option->envname("");
+      }
+    });
+  }
+}
+
 int run_command(const std::string& program_name, int argument_count, char** arguments,
                 const CommandRegistrar& add_commands) {
   CLI::App app("Crossflow delivers files from a satellite mesh to the ground.", program_name);
@@ -33,6 +48,7 @@ int run_command(const std::string& program_name, int argument_count, char** argu
   app.require_subcommand(0, 1);
   int exit_code = kExitSuccess;
   add_commands(app, exit_code);
+  limit_environment_to_selected_subcommand(app);
 
   try {
     app.parse(argument_count, arguments);
