@@ -26,14 +26,8 @@ Result<std::vector<FileKey>> list_selected_keys(DeliveryStore& store, const Rele
 
 Result<LedgerRecord> read_published_record(DeliveryStore& store, const FileKey& key) {
   ASSIGN_OR_RETURN(auto record, store.read_record(key));
-  Result<bool> is_published = record ? store.is_published(*record) : false;
-  if (!is_published && is_published.error().code != ErrorCode::Unavailable) {
-    // A tenant cannot look into staging.
-    const auto file = store.open_release(*record);
-    is_published = file || file.error().code != ErrorCode::NotFound;
-  }
-  RETURN_IF_ERROR(is_published);
-  if (*is_published) return std::move(*record);
+  ASSIGN_OR_RETURN(const bool is_published, record ? store.is_published(*record) : false);
+  if (is_published) return std::move(*record);
   const bool is_cancelled = record && !record->release;
   return make_error(is_cancelled ? ErrorCode::Conflict : ErrorCode::NotFound, R"(file ID "{}" of tenant "{}" {})",
                     key.file_id, key.tenant, is_cancelled ? "was cancelled" : "has not been released");

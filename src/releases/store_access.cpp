@@ -163,8 +163,7 @@ Json make_s3_policy(std::string_view location, const std::string& tenant) {
   const auto make_pattern = [&](std::string_view area) {
     return fmt::format("{}{}/{}/*", prefix, area, escape_policy_text(tenant));
   };
-  const std::vector patterns{prefix + "format", make_pattern("ledger"), make_pattern(kStagingArea),
-                             make_pattern("objects")};
+  const std::vector patterns{prefix + "format", make_pattern("ledger"), make_pattern("objects")};
   std::vector<std::string> resources;
   for (const std::string& pattern : patterns) resources.push_back(fmt::format("{}/{}", bucket, pattern));
   const auto make_statement = [](const char* action, const Json& resource) {

@@ -91,7 +91,8 @@ def test_printed_policy_confines_a_tenant_on_minio(fleet: LocalFleet, request: p
     command = [*curl, "--aws-sigv4", "aws:amz:us-east-1:sts", "--user", f"{ACCESS_KEY_ID}:{SECRET_ACCESS_KEY}"]
     command += ["--data", "Action=AssumeRole&Version=2011-06-15", "--data-urlencode", f"Policy={policy}"]
     reply = ElementTree.fromstring(subprocess.check_output([*command, f"http://{server.address}/"]))
-    key_id, secret, token = (reply.findtext(".//{*}" + tag) for tag in ("AccessKeyId", "SecretAccessKey", "SessionToken"))
+    tags = ("AccessKeyId", "SecretAccessKey", "SessionToken")
+    key_id, secret, token = (reply.findtext(".//{*}" + tag) for tag in tags)
     operator = os.environ | server.client_environment
     tenant = operator | {"AWS_ACCESS_KEY_ID": key_id, "AWS_SECRET_ACCESS_KEY": secret, "AWS_SESSION_TOKEN": token}
 
