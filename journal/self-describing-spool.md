@@ -22,6 +22,20 @@ Room for later work: a content file has no header, so it can be a reflink or a r
 `.partial` name is stable during an upload, so early segments can be read. A status slot has 8 spare bytes for a deadline and 15
 spare flags. A `cancelling` record stays `cancelling` without its content, which is what a tombstone needs.
 
+## Speed
+
+Files a second from `storage_benchmarks --benchmark_filter=spool_small_files/threads:16`, with the formats run alternately. The
+load average was 30 on 8 cores with a shared disk, so only the ratios mean something, and 5,000 files a second on a disk is not shown.
+
+| Volume and size | Format 1 | Format 2 |
+| --- | --- | --- |
+| Disk, 1 kB | 859, 863 | 1,108, 980 |
+| tmpfs, 1 kB | 13,600 | 18,100 |
+| tmpfs, 32,769 bytes | 5,900 | 3,800 |
+
+The last row is the cost of the second file. A pack writes content only once, so a higher `max_inline_bytes` should now pay off; that
+is not tried.
+
 ## What the fault tests found
 
 All three were in the migration, with an error injected at each operation.
