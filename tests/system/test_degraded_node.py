@@ -64,6 +64,46 @@ def test_peer_name_is_resolved_again(fleet: LocalFleet) -> None:
     assert list(source.get_faults()) == ["port 1"]
 
 
+def test_relay_works_without_its_state_directory(fleet: LocalFleet) -> None:
+    source = fleet.add_chain(1)
+    relay, state = fleet.nodes["relay-0"], fleet.directory / "relay-0"
+    move_socket(fleet, relay)
+    state.symlink_to("volume/state")
+    fleet.start_nodes()
+    assert "state_directory" in relay.get_faults()
+    source.send_files("--wait", "-", input="relayed")
+    relay.send_files("-", input="refused", exit_code=4)
+    (fleet.directory / "volume/state").mkdir(parents=True)
+    wait_for_fault(relay, "state_directory", is_expected=False)
+    relay.send_files("--wait", "-", input="accepted")
+
+
+def test_node_writes_nothing_to_an_empty_mount_point(fleet: LocalFleet) -> None:
+    source = fleet.add_node("source", "satellite", state_mount_point="source")
+    move_socket(fleet, source)
+    (fleet.directory / "source").mkdir()
+    source.start()
+    assert "no volume is mounted" in source.get_faults()["state_directory"]
+    source.send_files("-", input="refused", exit_code=4)
+    assert os.listdir(fleet.directory / "source") == []
+
+
+def test_transfers_resume_after_the_state_volume_returns(fleet: LocalFleet) -> None:
+    source, state = fleet.add_chain(), fleet.directory / "source"
+    move_socket(fleet, source)
+    source.start()
+    [transfer] = source.send_files("-", input="x" * 200_000)
+    state.rename(fleet.directory / "unmounted")
+    state.mkdir()
+    wait_for_fault(source, "state_directory")
+    source.send_files("-", input="refused", exit_code=4)
+    (fleet.directory / "unmounted").replace(state)  # Fails unless the mount point is still empty.
+    wait_for_fault(source, "state_directory", is_expected=False)
+    fleet.start_nodes()
+    source.run_client("status", "--wait", transfer["file_id"])
+    assert len(source.read_log_events("state_directory_created")) == 1
+
+
 def test_removed_socket_is_created_again(fleet: LocalFleet) -> None:
     source = fleet.add_node("source", "satellite")
     source.start()
