@@ -1,4 +1,4 @@
-"""`crossflow simulate` and `crossflow simulate-faults`, as a user runs them."""
+"""`crossflow simulate`, `simulate-faults` and `simulate-fleets`, as a user runs them."""
 
 from pathlib import Path
 
@@ -59,3 +59,19 @@ def test_fault_seed_gives_the_same_log_alone_and_among_others() -> None:
     log = alone.partition("Fault or recovery path")[0]
     assert "\nfault " in log and log in among_others
     assert "4 of 4 seeds passed" in among_others
+
+
+def test_written_fleet_repeats_the_run_of_its_seed(tmp_path: Path) -> None:
+    arguments = ["--routing", "shortest-path"]
+    output = run_crossflow("simulate-fleets", *arguments, "--seed", "117", "-v", "-o", tmp_path, exit_code=1).stdout
+    assert "The worst window" in output
+    assert "crossflow simulate-fleets --routing shortest-path --seed 117 --verbose" in output
+    scenario = tmp_path / "seed-117" / "fleet"
+    run_crossflow("simulate", scenario, *arguments, "--no-payload", "--output", tmp_path / "repeated")
+    assert read_table(tmp_path / "repeated", "progress.csv") == read_table(scenario / "run", "progress.csv")
+
+
+def test_fleets_command_refuses_an_empty_selection_and_an_unusable_output(tmp_path: Path) -> None:
+    assert "excludes every seed" in run_crossflow("simulate-fleets", "--max-satellites", "1", exit_code=2).stderr
+    (tmp_path / "file").touch()
+    assert "cannot create" in run_crossflow("simulate-fleets", "--output", tmp_path / "file", exit_code=2).stderr

@@ -1,0 +1,1 @@
+crossflow_add_tests(fleet_trials crossflow_fleet_trials)
