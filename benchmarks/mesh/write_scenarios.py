@@ -121,9 +121,8 @@ VARIANTS = {
 
 def write_variant(directory: Path, variant: Variant, seed: int) -> None:
     write_scenario(directory, PROFILES[variant.profile], seed)
-    rows = read_rows(directory / variant.table)
-    replaced_rows = [list(replaced.values()) for row in rows for replaced in variant.replace_row(row)]
-    write_csv(directory / variant.table, " ".join(rows[0]), replaced_rows)
+    rows = [replaced for row in read_rows(directory / variant.table) for replaced in variant.replace_row(row)]
+    write_csv(directory / variant.table, " ".join(rows[0]), [list(row.values()) for row in rows])
     with (directory / "scenario.toml").open("a") as settings:
         settings.write(variant.settings)
     variant.edit_directory(directory)
