@@ -35,6 +35,7 @@ Scenario make_unloaded_scenario(std::uint64_t seed, const FleetParameters& fleet
   for (std::uint32_t index = 0; index < fleet.ground_node_count; ++index)
     scenario.nodes.push_back({fmt::format("ground-{}", index), Role::Ground});
   scenario.links = draw_links(fleet, random);
+  set_default_storage_speeds(scenario);
   return scenario;
 }
 

@@ -10,6 +10,7 @@
 #include "base/identity.hpp"
 #include "base/policy.hpp"
 #include "testbed/link_model/link_model.hpp"
+#include "testbed/scenario/storage_speed.hpp"
 #include "transfer/format/transfer_types.hpp"
 
 namespace crossflow {
@@ -89,6 +90,9 @@ struct Scenario {
   ByteCount relay_buffer_bytes = 128 << 20;
   Duration backhaul_delay = 20ms;
   Rate backhaul_rate = 10'000_mbps;
+  /// Only `simulate` applies these two. nullopt is infinitely fast; a scenario that was read from files has both.
+  std::optional<StorageSpeed> spool_speed;
+  std::optional<StorageSpeed> store_speed;
 
   std::vector<ScenarioNode> nodes;  ///< The rows of nodes.csv, then the ground nodes.
   std::vector<ScenarioLink> links;

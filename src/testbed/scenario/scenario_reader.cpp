@@ -34,6 +34,17 @@ void check_cell(CsvRow& row, std::string_view column, const Result<>& result) {
   if (!result) row.reject_cell(column, result.error().message);
 }
 
+/// The parts of a StorageSpeed that scenario.toml states.
+struct StatedSpeed {
+  std::optional<Rate> rate;
+  std::optional<Duration> sync_latency;
+
+  void replace_defaults(StorageSpeed& speed, double scale) const {
+    if (rate) speed.rate = *rate * scale;
+    if (sync_latency) speed.sync_latency = *sync_latency;
+  }
+};
+
 class ScenarioReader {
  public:
   ScenarioReader(std::filesystem::path directory, const ScenarioOverrides& overrides)
@@ -58,6 +69,9 @@ class ScenarioReader {
       RETURN_IF_ERROR(read_rows("faults.csv", {{"at_s", "node", "action", "duration_s"}}, &ScenarioReader::read_fault));
     }
     if (has_file("positions.csv")) scenario_.positions_path = directory_ / "positions.csv";
+    set_default_storage_speeds(scenario_);
+    stated_spool_speed_.replace_defaults(scenario_.spool_speed.value(), overrides_.scale);
+    stated_store_speed_.replace_defaults(scenario_.store_speed.value(), overrides_.scale);
     return std::move(scenario_);
   }
 
@@ -121,6 +135,10 @@ class ScenarioReader {
     scenario_.backhaul_delay =
         table.get_duration("backhaul_delay_ms", 1ms, 0, kMaxDelayMilliseconds).value_or(defaults.backhaul_delay);
     scenario_.backhaul_rate = table.get_rate("backhaul_rate_mbps").value_or(defaults.backhaul_rate) * overrides_.scale;
+    stated_spool_speed_ = {table.get_rate("intake_rate_mbps"),
+                           table.get_duration("spool_sync_ms", 1ms, 0, kMaxDelayMilliseconds)};
+    stated_store_speed_ = {table.get_rate("store_rate_mbps"),
+                           table.get_duration("store_sync_ms", 1ms, 0, kMaxDelayMilliseconds)};
   }
 
   bool add_node(ScenarioNode node) {
@@ -261,6 +279,8 @@ class ScenarioReader {
   std::filesystem::path directory_;
   ScenarioOverrides overrides_;
   Scenario scenario_;
+  StatedSpeed stated_spool_speed_;
+  StatedSpeed stated_store_speed_;
   std::size_t ground_node_count_ = 3;
   std::size_t station_count_ = 0;
   std::map<std::string, NodeIndex, std::less<>> node_indices_;

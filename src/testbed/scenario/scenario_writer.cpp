@@ -31,6 +31,14 @@ std::string format_settings(const Scenario& scenario) {
   add_key("ground_nodes", scenario.list_nodes(Role::Ground).size());
   add_key("backhaul_delay_ms", to_milliseconds(scenario.backhaul_delay));
   add_rate("backhaul_rate_mbps", scenario.backhaul_rate);
+  if (scenario.spool_speed) {
+    add_rate("intake_rate_mbps", scenario.spool_speed->rate);
+    add_key("spool_sync_ms", to_milliseconds(scenario.spool_speed->sync_latency));
+  }
+  if (scenario.store_speed) {
+    add_rate("store_rate_mbps", scenario.store_speed->rate);
+    add_key("store_sync_ms", to_milliseconds(scenario.store_speed->sync_latency));
+  }
   return text;
 }
 

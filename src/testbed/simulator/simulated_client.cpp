@@ -30,7 +30,7 @@ SimulatedClient::SimulatedClient(const Scenario& scenario, std::vector<Submissio
   }
 }
 
-void SimulatedClient::connect_node(SatelliteNode& node, Executor& executor) {
+void SimulatedClient::connect_node(SatelliteNode& node, VirtualExecutor& executor) {
   node_ = &node;
   executor_ = &executor;
   node.get_sender().set_state_listener(
@@ -72,6 +72,8 @@ void SimulatedClient::submit_file(std::size_t index, WallTime wall_time) {
   const Submission& submission = submissions_[index];
   executor_->submit_work(
       [this, &submission, wall_time] {
+        const ScenarioTransfer& transfer = scenario_.transfers[submission.row];
+        if (transfer.start_s > 0) executor_->charge_bytes(transfer.size_bytes);
         GeneratedContentReader reader(scenario_, submission.row);
         return node_->get_intake().accept_file(scenario_.make_submit_request(submission.row), reader,
                                                [wall_time] { return wall_time; });

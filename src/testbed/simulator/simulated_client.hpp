@@ -5,8 +5,8 @@
 #include <set>
 #include <vector>
 
-#include "base/executor.hpp"
 #include "testbed/run_record/run_observations.hpp"
+#include "testbed/simulator/virtual_executor.hpp"
 #include "testbed/simulator/virtual_time.hpp"
 
 namespace crossflow {
@@ -29,7 +29,7 @@ class SimulatedClient {
   SimulatedClient(const Scenario& scenario, std::vector<Submission> submissions);
 
   /// Call when a process has started. The arguments must stay valid until disconnect_node().
-  void connect_node(SatelliteNode& node, Executor& executor);
+  void connect_node(SatelliteNode& node, VirtualExecutor& executor);
   /// Call when the process has died. The client repeats the requests that were in progress.
   void disconnect_node();
   /// Call at the start of each step.
@@ -62,7 +62,7 @@ class SimulatedClient {
   std::vector<Submission> submissions_;
   SatelliteNode* node_ = nullptr;
   bool must_query_statuses_ = false;  ///< The node has restarted, and may not have loaded its spool yet.
-  Executor* executor_ = nullptr;
+  VirtualExecutor* executor_ = nullptr;
   TimePoint now_;
   std::multimap<TimePoint, Request> due_requests_;
   std::map<std::size_t, Request> running_requests_;

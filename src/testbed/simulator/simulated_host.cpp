@@ -4,6 +4,7 @@
 #include "node/ground/station_node.hpp"
 #include "node/satellite/satellite_node.hpp"
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
+#include "testbed/simulator/charged_content.hpp"
 #include "testbed/simulator/omitted_content.hpp"
 #include "testbed/simulator/omitted_payload.hpp"
 #include "testbed/simulator/virtual_executor.hpp"
@@ -21,6 +22,7 @@ struct SimulatedHost::Process {
   std::unique_ptr<Credentials> credentials;
   std::unique_ptr<SimulatedFileSystem> file_system;
   std::unique_ptr<SimulatedFileSystem> store_file_system;
+  std::unique_ptr<ContentHandler> content_handler;
   std::unique_ptr<Node> node;
   std::unique_ptr<VirtualExecutor> executor;  ///< Last, because its jobs refer to the node.
 
@@ -97,7 +99,9 @@ Result<> SimulatedHost::start_process(TimePoint now) {
   if (settings.symbol_format.has_payload)
     process.credentials = add_memory_faults(std::move(process.credentials), memory_faults_);
   process.file_system = mount_disk(disk_);
-  process.executor = std::make_unique<VirtualExecutor>(random_(), process_time);
+  const Scenario& scenario = environment_.scenario;
+  process.executor = std::make_unique<VirtualExecutor>(
+      random_(), process_time, settings_.identity.role == Role::Ground ? scenario.store_speed : scenario.spool_speed);
   process.executor->set_max_delay(settings_.max_job_delay + conditions_.extra_job_delay);
   const NodeEnvironment environment{*process.credentials,     *process.executor, *process.file_system,
                                     kSimulatedStateDirectory, random_(),         get_wall_clock(process),
@@ -111,7 +115,9 @@ Result<> SimulatedHost::start_process(TimePoint now) {
   } else {
     process.store_file_system = mount_disk(environment_.store_disk);
     DeliveryStoreSettings store_settings{.seed = random_()};
-    store_settings.content_handler = &select_content_handler(settings.symbol_format.has_payload);
+    process.content_handler = std::make_unique<ChargedContentHandler>(
+        select_content_handler(settings.symbol_format.has_payload), *process.executor);
+    store_settings.content_handler = process.content_handler.get();
     const GroundStores stores{{make_directory_location(*process.store_file_system, kSimulatedStoreDirectory)},
                               store_settings};
     ASSIGN_OR_RETURN(process.node, GroundNode::open(settings, environment, stores, this, process_time));
@@ -125,6 +131,7 @@ std::unique_ptr<SimulatedFileSystem> SimulatedHost::mount_disk(SimulatedDisk& di
   std::unique_ptr<SimulatedFileSystem> file_system = disk.mount_file_system();
   file_system->set_operation_hook([this, &disk](std::string_view operation, const std::string& /*path*/) {
     has_disk_changed_ |= operation != "read" && operation != "open" && operation != "stat";
+    if (process_ && operation.starts_with("sync")) process_->executor->charge_sync();
     if (armed_crash_ && armed_crash_->remaining_operations-- == 0) {
       process_->kill_file_systems();
       if (armed_crash_->loses_power) disk.lose_power();
