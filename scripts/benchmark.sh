@@ -74,7 +74,9 @@ run_recovery_suite() {
 run_simulated_suite() {
   for seed in "${seeds[@]}"; do
     for name in "${mesh_scenarios[@]}"; do
-      for routing in bargaining ecmp; do start_simulation "$routing" "$seed" "$name" --scale 0.02 --routing "$routing"; done
+      for routing in bargaining backpressure ecmp; do
+        start_simulation "$routing" "$seed" "$name" --scale 0.02 --routing "$routing"
+      done
     done
   done
   for name in "${mesh_scenarios[@]}"; do

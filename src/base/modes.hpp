@@ -8,9 +8,10 @@
 
 namespace crossflow {
 
-/// The baselines use fewer hops and less relay CPU, but lose goodput and fairness under uneven load. Select them only
-/// to measure that difference (journal/routing.md).
-enum class RoutingMode : std::uint8_t { Bargaining, ShortestPath, Ecmp };
+/// `ShortestPath` and `Ecmp` use fewer hops and less relay CPU, but lose goodput and fairness under uneven load.
+/// `Backpressure` needs no coordinator, but queues more data and takes longer paths. Select them only to measure those
+/// differences (journal/routing.md, journal/backpressure.md).
+enum class RoutingMode : std::uint8_t { Bargaining, ShortestPath, Ecmp, Backpressure };
 
 /// `Recode` repairs loss on each link with mixtures. `EndToEnd` repairs only from the source: relays retain nothing,
 /// but goodput falls with every hop. `None` retransmits on each link: less CPU, more delay. Select the baselines only

@@ -26,6 +26,8 @@ class Egress {
   virtual void send_batch(PortIndex port, SymbolBatch batch, TimePoint now) = 0;
   /// Reports that symbols have left the node's queue, which returns their credit to `source`.
   virtual void release_credit(const std::optional<CreditSource>& source, std::size_t symbol_count, TimePoint now) = 0;
+  /// Sends `message` reliably to the peer's Forwarder::handle_message(). Returns false if the link cannot queue it.
+  virtual bool send_forwarder_message(PortIndex /*port*/, ByteView /*message*/, TimePoint /*now*/) { return false; }
 };
 
 }  // namespace crossflow

@@ -91,9 +91,13 @@ void Forwarder::drop_batches(TimePoint now) {
   batches_over_hop_limit_.clear();
   if (now < next_age_check_time_) return;
   next_age_check_time_ = now + kMaxRelayAge / 10;
-  for (RelayQueue* queue : {&express_queue_, &bulk_queue_}) {
-    drop_all(queue->extract_arrived_before(now - kMaxRelayAge), counters_.age_limit_dropped_symbols);
-  }
+  drop_all(extract_arrived_before(now - kMaxRelayAge), counters_.age_limit_dropped_symbols);
+}
+
+std::vector<RelayedBatch> Forwarder::extract_arrived_before(TimePoint time) {
+  std::vector<RelayedBatch> entries = express_queue_.extract_arrived_before(time);
+  std::ranges::move(bulk_queue_.extract_arrived_before(time), std::back_inserter(entries));
+  return entries;
 }
 
 std::size_t Forwarder::get_handoff_symbols(Rate rate) const {

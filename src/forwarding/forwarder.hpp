@@ -1,8 +1,10 @@
 // What every routing mode of a satellite has in common: the limits on relayed data, and starting a handoff.
 #pragma once
 
+#include <memory>
 #include <vector>
 
+#include "base/policy.hpp"
 #include "forwarding/egress.hpp"
 #include "forwarding/flow_source.hpp"
 #include "forwarding/forwarder_counters.hpp"
@@ -19,6 +21,7 @@ struct ForwardingSettings {
   std::size_t symbol_bytes = 0;
   Duration poll_interval{};
   ByteCount express_file_bytes = 0;
+  ByteCount relay_buffer_bytes = 0;
 };
 
 /// The referenced objects must outlive the forwarder.
@@ -44,6 +47,9 @@ class Forwarder {
   /// Starts every handoff that the links allow now. Call it after every input that can change a link or a flow.
   void poll(TimePoint now, bool may_send_own_data);
   [[nodiscard]] OptionalTime get_wake_time() const { return retry_time_; }
+  virtual void set_policy(const std::shared_ptr<const FleetPolicy>& /*policy*/) {}
+  /// Receives what the forwarder of the peer on `port` has sent.
+  virtual void handle_message(PortIndex /*port*/, ByteView /*message*/) {}
 
   [[nodiscard]] FlowTotals get_flow_totals(std::size_t flow_index) const;
   [[nodiscard]] const ForwarderCounters& get_counters() const { return counters_; }
@@ -51,8 +57,9 @@ class Forwarder {
  protected:
   explicit Forwarder(const ForwardingContext& context) : context_(context) {}
 
-  /// Receives each batch that is within the hop limit. It must end up in one of the two queues.
+  /// Receives each batch that is within the hop limit. A subclass with its own queues overrides both of these.
   virtual void queue_batch(RelayedBatch entry) { get_queue(entry.batch.header.is_express).push(std::move(entry)); }
+  virtual std::vector<RelayedBatch> extract_arrived_before(TimePoint time);
   virtual void start_handoffs(TimePoint now, bool may_send_own_data) = 0;
 
   [[nodiscard]] const ForwardingContext& get_context() const { return context_; }

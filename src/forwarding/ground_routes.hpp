@@ -1,6 +1,8 @@
 // The hop distances that every routing mode has.
 #pragma once
 
+#include <optional>
+
 #include "base/identity.hpp"
 
 namespace crossflow {
@@ -9,6 +11,8 @@ class GroundRoutes {
  public:
   virtual ~GroundRoutes() = default;
 
+  /// Returns the hops to the nearest working station, or nullopt without a route.
+  [[nodiscard]] virtual std::optional<unsigned> get_hop_distance() const { return std::nullopt; }
   /// True if the peer on `port` is fewer hops from a working station than this node.
   [[nodiscard]] virtual bool is_closer_to_ground(PortIndex port) const = 0;
   /// True if the peer on `port` has a route to a working station whose next hop is not this node.

@@ -42,6 +42,8 @@ struct LinkPlan {
 };
 
 enum class MessageChannel : std::uint8_t { Control, Ground, Fleet, Backhaul };
+/// Between two satellites. Each channel enlarges all feedback, and a crosslink has no other use for this one.
+inline constexpr MessageChannel kForwarderChannel = MessageChannel::Backhaul;
 inline constexpr std::size_t kMessageChannelCount = 4;
 inline constexpr std::size_t kMaxLinkMessageBytes = 64 << 10;
 

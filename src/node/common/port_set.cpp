@@ -127,6 +127,10 @@ void PortSet::release_credit(const std::optional<CreditSource>& source, std::siz
   if (credit_pool_.remove_queued(source, symbol_count)) ports_[source->port].link.release_symbols(symbol_count, now);
 }
 
+bool PortSet::send_forwarder_message(PortIndex port, ByteView message, TimePoint now) {
+  return get_link(port).send_message(kForwarderChannel, to_bytes(message), now);
+}
+
 bool PortSet::send_fleet_message(PortIndex port, Bytes message, TimePoint now) {
   return ports_[port].link.send_message(MessageChannel::Fleet, std::move(message), now);
 }

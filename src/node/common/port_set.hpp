@@ -36,6 +36,7 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
   [[nodiscard]] std::optional<EgressLink> get_egress_link(PortIndex port) const override;
   void send_batch(PortIndex port, SymbolBatch batch, TimePoint now) override;
   void release_credit(const std::optional<CreditSource>& source, std::size_t symbol_count, TimePoint now) override;
+  bool send_forwarder_message(PortIndex port, ByteView message, TimePoint now) override;
 
   bool send_fleet_message(PortIndex port, Bytes message, TimePoint now) override;
   [[nodiscard]] std::size_t get_queued_fleet_bytes(PortIndex port) const override;

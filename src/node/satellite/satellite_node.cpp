@@ -3,6 +3,7 @@
 #include "crypto/credentials.hpp"
 #include "fleet_documents/fleet_agent.hpp"
 #include "fleet_documents/node_roster.hpp"
+#include "forwarding/backpressure_forwarder.hpp"
 #include "forwarding/fewest_hops_forwarder.hpp"
 #include "forwarding/mesh_forwarder.hpp"
 #include "forwarding/routed_message.hpp"
@@ -101,7 +102,13 @@ void SatelliteNode::handle_routed_message(RoutedMessage message, TimePoint now) 
 
 void SatelliteNode::set_policy(const std::shared_ptr<const FleetPolicy>& policy) {
   MeshNode::set_policy(policy);
+  forwarder_->set_policy(policy);
   get_intake().set_policy(policy);
+}
+
+void SatelliteNode::on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) {
+  if (channel == kForwarderChannel) return forwarder_->handle_message(port, message);
+  MeshNode::on_message(port, channel, message, now);
 }
 
 void SatelliteNode::on_batch(RelayedBatch entry, TimePoint /*now*/) { forwarder_->enqueue_batch(std::move(entry)); }
@@ -121,6 +128,8 @@ Rate SatelliteNode::get_planned_rate(PortIndex port) const {
 
 bool SatelliteNode::has_planned_inflow(PortIndex port) const { return get_controller().has_planned_inflow(port); }
 
+std::optional<unsigned> SatelliteNode::get_hop_distance() const { return get_controller().get_hop_distance(); }
+
 bool SatelliteNode::is_closer_to_ground(PortIndex port) const {
   const std::optional<unsigned> neighbor_distance = get_controller().get_neighbor_distance(port);
   return neighbor_distance && neighbor_distance < get_controller().get_hop_distance();
@@ -139,11 +148,13 @@ Duration SatelliteNode::get_deadline_advance(std::size_t flow_index) const {
 std::unique_ptr<Forwarder> SatelliteNode::make_forwarder(const NodeSettings& settings) {
   const RoutingPlan& plan = *this;
   const ForwardingContext context{{settings.ports.size(), settings.symbol_format.get_symbol_bytes(),
-                                   settings.poll_interval, settings.express_file_bytes},
+                                   settings.poll_interval, settings.express_file_bytes, settings.relay_buffer_bytes},
                                   get_ports(),
                                   plan,
                                   *sender_};
   if (settings.routing == RoutingMode::Bargaining) return std::make_unique<MeshForwarder>(context, plan);
+  if (settings.routing == RoutingMode::Backpressure)
+    return std::make_unique<BackpressureForwarder>(context, settings.policy);
   return std::make_unique<FewestHopsForwarder>(context, /*is_multipath=*/settings.routing == RoutingMode::Ecmp);
 }
 

@@ -53,10 +53,12 @@ class SatelliteNode final : public MeshNode, private RoutingPlan {
   void poll_role(TimePoint now) override;
   void handle_routed_message(RoutedMessage message, TimePoint now) override;
   void set_policy(const std::shared_ptr<const FleetPolicy>& policy) override;
+  void on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) override;
   void on_batch(RelayedBatch entry, TimePoint now) override;
   std::span<const FlowDemand> get_demands() override;
   [[nodiscard]] Rate get_planned_rate(PortIndex port) const override;
   [[nodiscard]] bool has_planned_inflow(PortIndex port) const override;
+  [[nodiscard]] std::optional<unsigned> get_hop_distance() const override;
   [[nodiscard]] bool is_closer_to_ground(PortIndex port) const override;
   [[nodiscard]] bool has_independent_route(PortIndex port) const override;
   [[nodiscard]] Rate get_share(std::size_t flow_index) const override;

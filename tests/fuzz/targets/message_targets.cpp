@@ -6,6 +6,7 @@
 #include "fleet_documents/fleet.pb.h"
 #include "fleet_documents/fleet_plan.hpp"
 #include "fleet_documents/policy_replica.hpp"
+#include "forwarding/queue_report.hpp"
 #include "forwarding/routed_message.hpp"
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
@@ -86,6 +87,8 @@ void add_transfer_targets(FuzzTargets& targets) {
         return message;
       },
       encode_routed_message));
+  targets.push_back(
+      make_codec_target<QueueReport>("queue_report", {{3, {0, 40, 700}}}, parse_queue_report, encode_queue_report));
   targets.push_back(make_codec_target<StreamHeader>(
       "stream_header",
       {{.key = {{"tenant", "file"}}, .segmentation = {9000, 4096}, .segment_index = 1, .generation_size = 64}},
