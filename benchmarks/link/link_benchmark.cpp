@@ -3,7 +3,7 @@
 
 #include <ctime>
 
-#include "tests/link/link_pair.hpp"
+#include "tests/link/relay_chain.hpp"
 
 namespace crossflow {
 namespace {
@@ -159,6 +159,37 @@ BENCHMARK_CAPTURE(measure_burst_delay, proactive_bulk, CodingMode::Recode, Role:
     ->Apply(configure_burst_delay);
 BENCHMARK_CAPTURE(measure_burst_delay, proactive_express, CodingMode::Recode, Role::Satellite, true)
     ->Apply(configure_burst_delay);
+
+/// What each of five relays adds, beyond propagation, to the time of 1 MB over idle 2.5 Gbit/s links with 5% loss.
+void measure_relay_delay(benchmark::State& state) {
+  constexpr std::size_t kBurstSymbols = 711;
+  constexpr std::size_t kRelayCount = 5;
+  LinkPairOptions options{.conditions = {2500_mbps, 9500us, 0.05}};
+  options.settings.poll_interval = 1ms;
+  options.settings.coding = static_cast<CodingMode>(state.range(0));
+  const auto measure_mean_delay = [&](std::size_t hop_count) {
+    constexpr int kBurstCount = 300;
+    RelayChain chain(options, hop_count);
+    chain.get_source().is_express = state.range(1) != 0;
+    Duration total_delay{};
+    for (int index = 1; index <= kBurstCount; ++index) {
+      chain.get_source().backlog_symbols = kBurstSymbols;
+      for (; chain.get_sink().received_symbols < index * kBurstSymbols; total_delay += 1ms) chain.run_step();
+      chain.run_for(100ms);
+    }
+    return total_delay / kBurstCount;
+  };
+  while (state.KeepRunning()) {
+    const Duration added_delay = (measure_mean_delay(1 + kRelayCount) - measure_mean_delay(1)) / int{kRelayCount};
+    state.counters["ms_per_relay"] = 1e3 * to_seconds(added_delay - options.conditions.delay);
+  }
+}
+BENCHMARK(measure_relay_delay)
+    ->ArgNames({"coding", "express"})
+    ->Args({0, 1})
+    ->Args({0, 0})
+    ->Args({2, 1})
+    ->Iterations(1);
 
 }  // namespace
 }  // namespace crossflow

@@ -73,13 +73,21 @@ void CreditPool::add_returned(std::size_t symbol_count) {
 bool CreditPool::remove_queued(const std::optional<CreditSource>& source, std::size_t symbol_count) {
   needs_rebalancing_ = true;
   const bool is_live = source && accounts_[source->port].session_number == source->session_number;
-  (is_live ? accounts_[source->port].held_symbols : sessionless_symbols_) -= symbol_count;
+  std::size_t& charged_symbols = is_live ? accounts_[source->port].held_symbols : sessionless_symbols_;
+  CROSSFLOW_CHECK(symbol_count <= charged_symbols);  // Credit returns once, and to the account that was charged.
+  charged_symbols -= symbol_count;
   return is_live;
 }
 
 void CreditPool::add_sent(PortIndex port, std::size_t symbol_count) {
   get_send_account().add_symbols(symbol_count, accounts_[port].send_hold_seconds);
   needs_rebalancing_ = true;
+}
+
+void CreditPool::set_unconfirmed(std::size_t symbol_count) {
+  // A link holds no symbol that add_sent() has not charged.
+  CROSSFLOW_CHECK(symbol_count <= get_send_account().held_symbols);
+  get_send_account().held_symbols = symbol_count;
 }
 
 void CreditPool::Account::add_symbols(std::size_t symbol_count, double hold_seconds) {

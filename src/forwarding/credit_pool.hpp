@@ -34,7 +34,7 @@ class CreditPool {
 
   void add_sent(PortIndex port, std::size_t symbol_count);
   /// Reports the symbols that the links hold for handoffs in progress.
-  void set_unconfirmed(std::size_t symbol_count) { get_send_account().held_symbols = symbol_count; }
+  void set_unconfirmed(std::size_t symbol_count);
 
   /// Recomputes the limits if that is due. Returns true if it did.
   bool rebalance(TimePoint now);

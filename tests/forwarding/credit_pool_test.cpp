@@ -96,5 +96,16 @@ TEST(CreditPoolTest, DataOfAnEndedSessionStaysChargedAndReleasesNothingToTheNext
   EXPECT_EQ(pool.get_wake_time(), std::nullopt);
 }
 
+TEST(CreditPoolDeathTest, SymbolsThatWereNotChargedAbort) {
+  CreditPool pool(/*port_count=*/1, kCapacity);
+  pool.open_session(0);
+  const CreditSource source = pool.add_received(0, 10);
+  EXPECT_DEATH(pool.remove_queued(std::nullopt, 10), "charged_symbols");
+  pool.remove_queued(source, 10);
+  EXPECT_DEATH(pool.remove_queued(source, 1), "charged_symbols");
+  pool.add_sent(0, 10);
+  EXPECT_DEATH(pool.set_unconfirmed(11), "held_symbols");
+}
+
 }  // namespace
 }  // namespace crossflow

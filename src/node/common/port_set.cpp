@@ -120,7 +120,9 @@ std::optional<EgressLink> PortSet::get_egress_link(PortIndex port) const {
 
 void PortSet::send_batch(PortIndex port, SymbolBatch batch, TimePoint now) {
   credit_pool_.add_sent(port, batch.get_symbol_count());
+  const std::size_t expected_symbols = get_status(port).unconfirmed_symbols + batch.get_symbol_count();
   ports_[port].link.send_batch(std::move(batch), now);
+  CROSSFLOW_CHECK(get_status(port).unconfirmed_symbols == expected_symbols);
 }
 
 void PortSet::release_credit(const std::optional<CreditSource>& source, std::size_t symbol_count, TimePoint now) {
