@@ -42,6 +42,13 @@ StatisticFields<ForwarderCounters> get_statistic_fields(const ForwarderCounters&
   static constexpr StatisticField<Record> kFields[] = {
       {"source_symbols", Counter, &Record::source_symbols, "Symbols of this satellite's files given to a link."},
       {"relayed_symbols", Counter, &Record::relayed_symbols, "Symbols of other satellites given to a link."},
+      {"disjoint_paths", Gauge, &Record::disjoint_paths, "Known paths to the ground that share no relay."},
+      {"protected_symbols", Counter, &Record::protected_symbols, "Own symbols sent with path redundancy."},
+      {"unprotected_symbols", Counter, &Record::unprotected_symbols,
+       "Own symbols that lacked a path or budget for it."},
+      {"redundant_symbols", Counter, &Record::redundant_symbols, "Symbols added to protected_symbols."},
+      {"dropped_redundant_symbols", Counter, &Record::dropped_redundant_symbols,
+       "Redundant symbols of other satellites for which a link had no budget or room."},
       {"hop_limit_dropped_symbols", Counter, &Record::hop_limit_dropped_symbols, "Symbols dropped at the hop limit."},
       {"age_limit_dropped_symbols", Counter, &Record::age_limit_dropped_symbols, "Symbols dropped at the age limit."},
   };
@@ -88,6 +95,7 @@ StatisticFields<ReceiverCounters> get_statistic_fields(const ReceiverCounters&) 
   using Record = ReceiverCounters;
   static constexpr StatisticField<Record> kFields[] = {
       {"received_symbols", Counter, &Record::received_symbols, "Symbols received from stations."},
+      {"solved_symbols", Counter, &Record::solved_symbols, "Original symbols computed from mixtures."},
       {"non_innovative_symbols", Counter, &Record::non_innovative_symbols,
        "Received symbols that did not raise a rank."},
       {"stored_segments", Counter, &Record::stored_segments, "Verified segments written to the delivery store."},

@@ -23,8 +23,9 @@ struct ProactiveRepair {
     // The divisor accounts for adjacent losses and for the loss of the mixtures themselves.
     const double expected_losses =
         static_cast<double>(packet_count) * loss_event_rate / std::max(1 - 2 * loss_event_rate, 0.5);
-    const double standard_deviations = is_express ? 2.5 : 1;
-    const double margin = has_spare_capacity ? standard_deviations * std::sqrt(expected_losses) + 0.5 : 0;
+    // An express file waits for the last of hundreds of handoffs, so about 1 in 1,000 of them may need a second round.
+    const double spare_margin = is_express ? 3 * std::sqrt(expected_losses) + 1.5 : std::sqrt(expected_losses) + 0.5;
+    const double margin = has_spare_capacity ? spare_margin : 0;
     const double optional_count = has_spare_capacity || is_express ? expected_losses + margin : 0;
     const double required_count = min_margin ? expected_losses + *min_margin * std::sqrt(expected_losses) + 0.5 : 0;
     return static_cast<std::size_t>(std::min(std::max(optional_count, required_count), 64.0));

@@ -64,12 +64,16 @@ struct MixtureList {
   [[nodiscard]] std::span<const MixtureVector> get_vectors() const { return {vectors.data(), count}; }
 };
 
+/// What a source asks for a batch: no redundancy across paths, or redundancy from one of two budgets.
+enum class Protection : std::uint8_t { None, Normal, Urgent };
+
 /// Holds either the rows of header.row_mask as the source made them, or mixtures of those rows.
 struct SymbolBatch {
   BatchHeader header;
   /// One for each row, lowest first, or one for each mixture. It may be empty if the symbols store no bytes.
   std::vector<Symbol> symbols;
   MixtureList mixtures;
+  Protection protection = Protection::None;  ///< Not sent, so only the source has it.
 
   [[nodiscard]] bool has_mixtures() const { return mixtures.count > 0; }
   [[nodiscard]] std::size_t get_symbol_count() const {

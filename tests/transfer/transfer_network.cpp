@@ -39,7 +39,7 @@ void BlockingExecutor::complete_jobs(TimePoint end_time, TimePoint now) {
 
 TransferNetwork::TransferNetwork(TransferNetworkSettings initial_settings)
     : settings(std::move(initial_settings)), random(settings.seed), store_disk(random()) {
-  settings.intake.payload = settings.sender.payload = &select_payload_handler(settings.sender.symbol_format);
+  settings.intake.payload = settings.sender.payload = &omitted_payload.select_handler(settings.sender.symbol_format);
   settings.receiver.symbol_format = settings.sender.symbol_format;
   for (NodeId index = 0; index < settings.source_count; ++index) {
     sources.push_back({SimulatedDisk(random()), make_simulated_credentials({kFirstSourceId + index, Role::Satellite,

@@ -12,6 +12,7 @@
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 #include "testbed/simulator/omitted_content.hpp"
+#include "testbed/simulator/omitted_payload.hpp"
 #include "testbed/simulator/virtual_executor.hpp"
 #include "transfer/ground/receiver.hpp"
 #include "transfer/source/sender.hpp"
@@ -131,6 +132,7 @@ class TransferNetwork : private ReceiverObserver {
   [[nodiscard]] std::size_t find_busiest_ground() const;
 
   TransferNetworkSettings settings;
+  OmittedPayload omitted_payload;
   TimePoint now{1000s};
   Random random;
   SimulatedDisk store_disk;
@@ -151,6 +153,9 @@ class TransferNetwork : private ReceiverObserver {
 
  private:
   void on_decoded(const DecodedRange& range) override { decoded_bytes[std::string(range.file_id)] += range.length; }
+  [[nodiscard]] ByteView get_omitted_prefix(std::uint64_t stream_id) const override {
+    return omitted_payload.get_prefix(stream_id);
+  }
   void on_released(const ReleasedFile& file, TimePoint) override { ++release_counts[file.key.file_id]; }
 
   /// Returns the directory in the store that has the release, or else in the last one.

@@ -42,6 +42,8 @@ void add_run_options(CLI::App& command, RunOptions& options) {
   add_routing_option(command, protocol.routing);
   add_mode_option(command, "--coding", protocol.coding, parse_coding_mode,
                   "recode (default), or the baseline end-to-end or none");
+  command.add_option("--path-count", protocol.path_count, "Disjoint paths for express data; 1 sends no redundancy")
+      ->check(CLI::Range(std::size_t{1}, kMaxPathCount));
   command.add_option("--generation-size", protocol.generation_size, "Symbols in a generation")
       ->check(CLI::Range(std::size_t{1}, std::size_t{kMaxGenerationSymbols}));
   add_milliseconds_option(command, "--round-period-ms", protocol.round_period, "Time between bargaining rounds")

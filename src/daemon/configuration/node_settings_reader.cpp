@@ -58,6 +58,7 @@ void read_node_settings(ConfigurationTable& root, WallTime time_origin, NodeSett
   settings.poll_interval = root.get_duration("poll_interval_ms", 1ms, 0.1, 100).value_or(settings.poll_interval);
   settings.transmit_start = root.get_time("transmit_start", time_origin);
   settings.symbol_format.mtu = root.get_integer("mtu", kMinMtu, kMaxMtu).value_or(settings.symbol_format.mtu);
+  settings.path_count = root.get_integer("path_count", 1, kMaxPathCount).value_or(settings.path_count);
   settings.generation_size =
       root.get_integer("generation_size", 1, kMaxGenerationSymbols).value_or(settings.generation_size);
   settings.round_period = root.get_duration("round_period_ms", 1ms, 10, 60'000).value_or(settings.round_period);

@@ -14,6 +14,8 @@
 
 namespace crossflow {
 
+inline constexpr std::size_t kMaxPathCount = 4;
+
 struct PortSettings {
   /// The terminal's configured rates, in UDP payload bytes. They apply where no planned contact does.
   Rate send_rate;
@@ -31,6 +33,8 @@ struct NodeSettings {
 
   SymbolFormat symbol_format;
   std::size_t generation_size = 64;
+  /// Express data uses up to this many disjoint paths, and survives the loss of any one. 1 sends no redundancy.
+  std::size_t path_count = 3;
   RoutingMode routing = RoutingMode::Bargaining;
   CodingMode coding = CodingMode::Recode;
   Duration round_period = 200ms;

@@ -10,6 +10,7 @@
 #include "node/common/node_seeds.hpp"
 #include "node/common/node_statistics.hpp"
 #include "node/common/port_set.hpp"
+#include "node/satellite/path_agent.hpp"
 
 namespace crossflow {
 
@@ -32,6 +33,7 @@ SatelliteNode::SatelliteNode(const NodeSettings& settings, const NodeEnvironment
       id_(environment.credentials.get_identity().id),
       source_(std::move(source)),
       sender_(&source_->get_sender()),
+      path_agent_(PathAgent::create(settings, id_, get_ports(), *this)),
       forwarder_(make_forwarder(settings)),
       wall_clock_(environment.wall_clock),
       transmit_start_(settings.transmit_start) {}
@@ -41,6 +43,7 @@ SatelliteNode::~SatelliteNode() = default;
 OptionalTime SatelliteNode::get_wake_time() const {
   OptionalTime wake_time = get_earliest(MeshNode::get_wake_time(), sender_->get_wake_time());
   wake_time = get_earliest(wake_time, source_->get_wake_time());
+  if (path_agent_) wake_time = get_earliest(wake_time, path_agent_->get_wake_time());
   if (transmit_start_) wake_time = get_earliest(wake_time, wall_clock_.to_time_point(*transmit_start_));
   return get_earliest(wake_time, forwarder_->get_wake_time());
 }
@@ -54,6 +57,7 @@ void SatelliteNode::set_wall_clock(WallClock wall_clock, TimePoint now) {
 NodeStatistics SatelliteNode::get_statistics() const {
   NodeStatistics statistics = MeshNode::get_statistics();
   statistics.forwarder = forwarder_->get_counters();
+  if (path_agent_) path_agent_->add_counters(statistics.forwarder);
   source_->add_statistics(statistics);
   for (const FlowBacklog& flow : sender_->get_flows()) {
     const std::size_t index = statistics.flows.size();
@@ -85,11 +89,22 @@ void SatelliteNode::poll_role(TimePoint now) {
   const std::optional<PortIndex> port_to_ground = find_port_to_ground();
   sender_->set_path_available(port_to_ground.has_value(), now);
   get_fleet_agent().get_roster().set_port_to_ground(port_to_ground);
+  if (path_agent_) path_agent_->poll(*forwarder_, now);
   forwarder_->poll(now, /*may_send_own_data=*/!transmit_start_);
   source_->poll(now);
   while (std::optional<GroundRequest> request = sender_->poll_request(now)) {
     send_routed_message(port_to_ground, {.route = {.source = id_}, .queries = std::move(*request)}, now);
   }
+}
+
+void SatelliteNode::on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) {
+  MeshNode::on_session_change(port, peer, now);
+  if (path_agent_) path_agent_->handle_session_change(port);
+}
+
+void SatelliteNode::on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) {
+  if (channel != kForwarderChannel) return MeshNode::on_message(port, channel, message, now);
+  path_agent_ ? path_agent_->handle_message(port, message) : forwarder_->handle_message(port, message);
 }
 
 void SatelliteNode::handle_routed_message(RoutedMessage message, TimePoint now) {
@@ -106,12 +121,10 @@ void SatelliteNode::set_policy(const std::shared_ptr<const FleetPolicy>& policy)
   get_intake().set_policy(policy);
 }
 
-void SatelliteNode::on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) {
-  if (channel == kForwarderChannel) return forwarder_->handle_message(port, message);
-  MeshNode::on_message(port, channel, message, now);
+void SatelliteNode::on_batch(RelayedBatch entry, TimePoint /*now*/) {
+  if (path_agent_ && entry.batch.header.path_label != 0) return path_agent_->enqueue_batch(std::move(entry));
+  forwarder_->enqueue_batch(std::move(entry));
 }
-
-void SatelliteNode::on_batch(RelayedBatch entry, TimePoint /*now*/) { forwarder_->enqueue_batch(std::move(entry)); }
 
 std::span<const FlowDemand> SatelliteNode::get_demands() {
   demands_.clear();
@@ -147,9 +160,10 @@ Duration SatelliteNode::get_deadline_advance(std::size_t flow_index) const {
 
 std::unique_ptr<Forwarder> SatelliteNode::make_forwarder(const NodeSettings& settings) {
   const RoutingPlan& plan = *this;
+  Egress& egress = path_agent_ ? static_cast<Egress&>(path_agent_->get_egress()) : get_ports();
   const ForwardingContext context{{settings.ports.size(), settings.symbol_format.get_symbol_bytes(),
                                    settings.poll_interval, settings.express_file_bytes, settings.relay_buffer_bytes},
-                                  get_ports(),
+                                  egress,
                                   plan,
                                   *sender_};
   if (settings.routing == RoutingMode::Bargaining) return std::make_unique<MeshForwarder>(context, plan);

@@ -8,6 +8,7 @@
 namespace crossflow {
 
 class Forwarder;
+class PathAgent;
 
 /// What limits an open transfer.
 enum class WaitReason : std::uint8_t {
@@ -51,6 +52,7 @@ class SatelliteNode final : public MeshNode, private RoutingPlan {
                 TimePoint now);
 
   void poll_role(TimePoint now) override;
+  void on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) override;
   void handle_routed_message(RoutedMessage message, TimePoint now) override;
   void set_policy(const std::shared_ptr<const FleetPolicy>& policy) override;
   void on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) override;
@@ -70,7 +72,8 @@ class SatelliteNode final : public MeshNode, private RoutingPlan {
 
   NodeId id_;
   std::unique_ptr<FileSource> source_;
-  Sender* sender_;  ///< Owned by source_.
+  Sender* sender_;                         ///< Owned by source_.
+  std::unique_ptr<PathAgent> path_agent_;  ///< Null under a baseline.
   std::unique_ptr<Forwarder> forwarder_;
   WallClock wall_clock_;
   std::optional<WallTime> transmit_start_;  ///< nullopt once it has passed.

@@ -53,6 +53,7 @@ toml::table encode_settings(const NodeSettings& settings) {
                    {"striped_file_bytes", to_integer(settings.striped_file_bytes)},
                    {"poll_interval_ms", to_milliseconds(settings.poll_interval)},
                    {"mtu", to_integer(settings.symbol_format.mtu)},
+                   {"path_count", to_integer(settings.path_count)},
                    {"generation_size", to_integer(settings.generation_size)},
                    {"round_period_ms", to_milliseconds(settings.round_period)},
                    {"routing", to_string(settings.routing)},

@@ -72,7 +72,7 @@ CROSSFLOW_DEFINE_JSON_ARRAY(StagingSample, time_s, staging_bytes)
 CROSSFLOW_DEFINE_JSON_ARRAY(RunObservations, submissions, decodes, releases, outcomes, violations, resources, traffic,
                             staging, reports)
 CROSSFLOW_DEFINE_JSON_ARRAY(ScenarioOverrides, scale, duration_s, drain_s, seed)
-CROSSFLOW_DEFINE_JSON_ARRAY(ProtocolOptions, routing, coding, generation_size, round_period, poll_interval)
+CROSSFLOW_DEFINE_JSON_ARRAY(ProtocolOptions, routing, coding, generation_size, round_period, poll_interval, path_count)
 CROSSFLOW_DEFINE_JSON_ARRAY(HostRecord, scenario_fingerprint, overrides, protocol, start_time_s, host_count, host_index,
                             end_s, is_finished, process_count, cpu_seconds, setup_cpu_seconds, launcher_cpu_seconds,
                             late_timer_fraction, unexpected_exits, observations)

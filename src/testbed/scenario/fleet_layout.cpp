@@ -104,9 +104,10 @@ std::vector<PlannedContact> derive_contacts(const Scenario& scenario, const Dire
   return contacts;
 }
 
-/// One interval of the fastest link must fit in a socket buffer, and be a small part of the relay buffer.
+/// A long interval saves wake-ups in a scaled-down fleet, but adds to the delay of every hop. It saves little once an
+/// interval of the fastest link has a few hundred packets, so a fleet at full rate gets a real node's 1 ms.
 Duration select_poll_interval(const Scenario& scenario) {
-  const ByteCount max_burst_bytes = std::min<ByteCount>(4 << 20, scenario.relay_buffer_bytes / 16);
+  const ByteCount max_burst_bytes = std::min<ByteCount>(512 << 10, scenario.relay_buffer_bytes / 16);
   Rate max_rate;
   for (const ScenarioLink& link : scenario.links)
     max_rate = std::max(max_rate, link.planned_rate.value_or(link.conditions.rate));
@@ -120,6 +121,7 @@ NodeSettings derive_common_settings(const Scenario& scenario, const ProtocolOpti
   NodeSettings settings;
   settings.policy = std::make_shared<FleetPolicy>(scenario.policy);
   settings.symbol_format.mtu = scenario.mtu;
+  settings.path_count = options.path_count.value_or(settings.path_count);
   settings.generation_size = options.generation_size.value_or(settings.generation_size);
   settings.routing = options.routing;
   settings.coding = options.coding;

@@ -16,6 +16,7 @@ struct ProtocolOptions {
   std::optional<std::size_t> generation_size;
   std::optional<Duration> round_period;
   std::optional<Duration> poll_interval;  ///< nullopt selects 10 ms, or less if the planned rates need it.
+  std::optional<std::size_t> path_count;
 
   [[nodiscard]] bool is_baseline() const { return routing != RoutingMode::Bargaining || coding != CodingMode::Recode; }
 };

@@ -108,8 +108,9 @@ Result<> SimulatedHost::start_process(TimePoint now) {
                                     &control_profile_};
 
   if (settings_.identity.role == Role::Satellite) {
-    ASSIGN_OR_RETURN(process.node, SatelliteNode::open(settings, environment, process_time,
-                                                       select_payload_handler(settings.symbol_format)));
+    ASSIGN_OR_RETURN(process.node,
+                     SatelliteNode::open(settings, environment, process_time,
+                                         environment_.omitted_payload->select_handler(settings.symbol_format)));
   } else if (settings_.identity.role == Role::Station) {
     ASSIGN_OR_RETURN(process.node, StationNode::open(settings, environment, process_time));
   } else {

@@ -11,6 +11,7 @@
 #include "testbed/simulator/control_profile.hpp"
 #include "testbed/simulator/memory_faults.hpp"
 #include "testbed/simulator/network_interface.hpp"
+#include "testbed/simulator/omitted_payload.hpp"
 #include "testbed/simulator/simulated_client.hpp"
 #include "transfer/ground/receiver.hpp"
 
@@ -51,6 +52,7 @@ struct HostEnvironment {
   const Scenario& scenario;
   SimulatedDisk& store_disk;
   RunRecorder& recorder;  ///< Only ground nodes use it during a step.
+  std::shared_ptr<const OmittedPayload> omitted_payload = std::make_shared<OmittedPayload>();
 };
 
 /// Different hosts may step on different threads, except that ground nodes share the store's disk. All times are
@@ -97,6 +99,9 @@ class SimulatedHost final : private ReceiverObserver {
   void run_process(std::span<const NetworkInterface::ReceivedDatagram> datagrams, BurstPool& pool);
   [[nodiscard]] WallClock get_wall_clock(const Process& process) const;
   void on_decoded(const DecodedRange& range) override;
+  [[nodiscard]] ByteView get_omitted_prefix(std::uint64_t stream_id) const override {
+    return environment_.omitted_payload->get_prefix(stream_id);
+  }
   void on_released(const ReleasedFile& /*file*/, TimePoint /*now*/) override {}
 
   TimePoint wake_time_ = TimePoint::min();

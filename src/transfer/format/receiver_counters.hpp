@@ -8,6 +8,7 @@ namespace crossflow {
 
 struct ReceiverCounters {
   std::uint64_t received_symbols = 0;
+  std::uint64_t solved_symbols = 0;          ///< Originals that were computed from mixtures.
   std::uint64_t non_innovative_symbols = 0;  ///< Received symbols that did not raise a rank.
   std::uint64_t stored_segments = 0;
   std::uint64_t stored_bytes = 0;

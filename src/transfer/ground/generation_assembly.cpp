@@ -30,9 +30,8 @@ std::size_t GenerationAssembly::add_batch(SymbolBatch& batch) {
   if (is_complete()) {
     std::array<std::uint8_t*, kMaxGenerationSymbols> slots{};
     std::ranges::transform(symbols_, slots.begin(), &Symbol::data);
-    const std::size_t stored_bytes = symbols_.front().size();
-    decoder_.solve_symbols({slots.data(), symbols_.size()}, stored_bytes);
-    if (stored_bytes == 0) release_symbols();
+    solved_count_ = symbols_.size() - std::popcount(get_known_mask());
+    decoder_.solve_symbols({slots.data(), symbols_.size()}, symbols_.front().size());
   }
   return decoder_.get_rank() - previous_rank;
 }

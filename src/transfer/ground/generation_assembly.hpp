@@ -22,6 +22,7 @@ class GenerationAssembly {
   /// Bit i is set if get_symbols()[i] is original i.
   [[nodiscard]] std::uint64_t get_known_mask() const { return decoder_.get_original_mask(); }
   [[nodiscard]] std::span<const Symbol> get_symbols() const { return symbols_; }
+  [[nodiscard]] std::size_t get_solved_count() const { return solved_count_; }
 
  private:
   void add_mixture(const CoefficientRow& coefficients, Symbol& symbol);
@@ -29,6 +30,7 @@ class GenerationAssembly {
 
   Decoder decoder_;
   std::vector<Symbol> symbols_;  ///< The decoder's slots.
+  std::size_t solved_count_ = 0;
 };
 
 }  // namespace crossflow

@@ -178,11 +178,6 @@ class Receiver::Implementation final : public StoreListener {
 
   void answer_stream_query(NodeId source, std::uint32_t query_id, const status_format::StreamQuery& query,
                            TimePoint now) {
-    if (!query.prefix().empty()) {
-      change_stream(query.stream_id(), now, [&](StreamAssembly& assembly) {
-        return assembly.add_detached_prefix(as_byte_view(query.prefix()));
-      });
-    }
     status_format::StreamReport report;
     report.set_query_id(query_id);
     if (const FinishedStreams::Record* record = finished_.find_record(query.stream_id(), now)) {
@@ -196,10 +191,7 @@ class Receiver::Implementation final : public StoreListener {
         report.set_state(status_format::DECODED);
       } else {
         entry->assembly->write_ranks(query.needs_original_masks(), report);
-        report.set_lacks_header(!entry->assembly->get_header());
       }
-    } else {
-      report.set_lacks_header(true);
     }
     outbox_.add_stream_report(source, query.stream_id(), std::move(report));
   }
@@ -251,7 +243,9 @@ void Receiver::handle_batch(SymbolBatch batch, TimePoint now) {
   const std::size_t symbol_count = batch.get_symbol_count();
   Result<std::size_t> innovative_count = 0;
   implementation_->change_stream(batch.header.block.stream_id, now, [&](StreamAssembly& assembly) {
+    const std::size_t solved_count = assembly.get_solved_symbols();
     innovative_count = assembly.add_batch(std::move(batch), now);
+    implementation_->counters_.solved_symbols += assembly.get_solved_symbols() - solved_count;
     return innovative_count;
   });
   implementation_->counters_.received_symbols += symbol_count;

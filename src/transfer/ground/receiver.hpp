@@ -57,6 +57,8 @@ class ReceiverObserver {
   virtual void on_decoded(const DecodedRange& range) = 0;
   /// This node has published the file. A crash can omit the call, so the delivery store is the authority.
   virtual void on_released(const ReleasedFile& file, TimePoint now) = 0;
+  /// Returns the prefix of a stream whose first symbol is decoded but stores no bytes, as in a simulation.
+  [[nodiscard]] virtual ByteView get_omitted_prefix(std::uint64_t /*stream_id*/) const { return {}; }
 };
 
 /// Runs on the node's thread.

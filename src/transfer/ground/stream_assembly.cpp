@@ -28,22 +28,19 @@ Result<std::size_t> StreamAssembly::add_batch(SymbolBatch batch, TimePoint now) 
   const std::uint64_t previous_mask = generation.get_known_mask();
   const std::size_t innovative_count = generation.add_batch(batch);
   resident_bytes_ += innovative_count * format_.get_stored_bytes();
-  if (generation.is_complete()) ++complete_generation_count_;
+  if (generation.is_complete()) {
+    ++complete_generation_count_;
+    solved_symbols_ += generation.get_solved_count();
+  }
   const std::uint64_t new_mask = generation.get_known_mask() & ~previous_mask;
   if (observer_ != nullptr && new_mask != 0) unreported_rows_.push_back({block.generation_index, new_mask, now});
-  if (block.generation_index == 0 && (new_mask & 1) != 0 && !is_prefix_detached()) {
-    RETURN_IF_ERROR(read_header(generation.get_symbols()[0].get_bytes()));
+  if (block.generation_index == 0 && (new_mask & 1) != 0) {
+    const Symbol& symbol = generation.get_symbols().front();
+    if (!symbol && observer_ != nullptr) omitted_prefix_ = observer_->get_omitted_prefix(stream_id_);
+    RETURN_IF_ERROR(read_header(symbol ? symbol.get_bytes() : omitted_prefix_));
   }
   report_decoded_rows();
   return innovative_count;
-}
-
-Result<> StreamAssembly::add_detached_prefix(ByteView prefix) {
-  if (header_ || !is_prefix_detached()) return {};
-  RETURN_IF_ERROR(read_header(prefix));
-  detached_prefix_ = to_bytes(prefix);
-  report_decoded_rows();
-  return {};
 }
 
 Result<> StreamAssembly::read_header(ByteView stream_start) {
@@ -137,7 +134,7 @@ std::vector<ByteView> StreamAssembly::get_pieces(ByteRange range, ByteView scrat
     if (part.length > 0) pieces.push_back(bytes.subspan(part.offset, part.length));
     stream_offset += bytes.size();
   };
-  append_piece(detached_prefix_);
+  append_piece(omitted_prefix_);
   for (const auto& [index, generation] : generations_) {
     if (generation.scratch_offset) {
       append_piece(scratch.subspan(*generation.scratch_offset, generation.get_size() * layout_.symbol_bytes));

@@ -29,8 +29,6 @@ class StreamAssembly {
   /// Returns the number of symbols that raised a rank. Fails if the batch contradicts the stream or has a malformed
   /// header; the stream is then unusable.
   Result<std::size_t> add_batch(SymbolBatch batch, TimePoint now);
-  /// Without payload, supplies the bytes that the first symbols would hold. Fails as add_batch() does.
-  Result<> add_detached_prefix(ByteView prefix);
 
   [[nodiscard]] std::uint64_t get_stream_id() const { return stream_id_; }
   /// Set once the first symbol is known.
@@ -42,6 +40,8 @@ class StreamAssembly {
   }
   [[nodiscard]] std::uint64_t get_resident_bytes() const { return resident_bytes_; }
   [[nodiscard]] std::uint64_t get_spilled_bytes() const { return spilled_bytes_; }
+  /// Returns how many originals were computed from mixtures.
+  [[nodiscard]] std::size_t get_solved_symbols() const { return solved_symbols_; }
   void write_ranks(bool needs_original_masks, status_format::StreamReport& report) const;
 
   /// Selects every complete generation in memory. The views stay valid until finish_spill().
@@ -63,7 +63,6 @@ class StreamAssembly {
     TimePoint time;
   };
 
-  [[nodiscard]] bool is_prefix_detached() const { return format_.get_stored_bytes() == 0; }
   Result<> read_header(ByteView stream_start);
   [[nodiscard]] Result<> check_generation(std::size_t index, std::size_t size) const;
   void report_decoded_rows();
@@ -73,9 +72,10 @@ class StreamAssembly {
   ReceiverObserver* observer_;
   std::optional<StreamHeader> header_;
   StreamLayout layout_;
-  Bytes detached_prefix_;
+  ByteView omitted_prefix_;
   std::map<std::uint16_t, Generation> generations_;
   std::size_t complete_generation_count_ = 0;
+  std::size_t solved_symbols_ = 0;
   std::vector<DecodedRows> unreported_rows_;
   std::uint64_t resident_bytes_ = 0;
   std::uint64_t spilled_bytes_ = 0;

@@ -3,6 +3,7 @@
 #include "base/arithmetic.hpp"
 #include "transfer/format/receipt.hpp"
 #include "transfer/format/status_format.pb.h"
+#include "transfer/source/record_status.hpp"
 #include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
@@ -15,6 +16,8 @@ constexpr std::size_t kMaxProbedStreams = 16;
 constexpr Duration kMinFileQueryInterval = 500ms;
 constexpr Duration kMaxFileQueryInterval = 3s;
 constexpr Duration kLeaseRenewalInterval = 10min;
+/// A file that has waited longer is part of a backlog. Redundancy would lengthen that by more than a fade costs.
+constexpr Duration kMaxProtectedAge = 300ms;
 
 }  // namespace
 
@@ -96,8 +99,17 @@ SymbolBatch OutgoingFile::take_batch(std::size_t max_symbol_count, TimePoint dea
   OutgoingStream& stream = streams_.at(taken.source->segment_index);
   stream.record_sent(taken, deadline, now);
   taken.batch.header.destination = stream.get_destination();
+  taken.batch.protection = select_protection(now);
   advance_queue(now);
   return std::move(taken.batch);
+}
+
+Protection OutgoingFile::select_protection(TimePoint now) const {
+  const SenderSettings& settings = context_.settings;
+  if (get_priority(record_) == Priority::Urgent)
+    return get_unsent_bytes() <= settings.express_file_bytes ? Protection::Urgent : Protection::None;
+  const bool is_fresh = settings.wall_clock.to_wall_time(now) - record_.accept_time < kMaxProtectedAge;
+  return is_fresh && record_.size <= settings.express_file_bytes ? Protection::Normal : Protection::None;
 }
 
 OptionalTime OutgoingFile::get_query_time() const {

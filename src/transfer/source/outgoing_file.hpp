@@ -79,6 +79,7 @@ class OutgoingFile {
   };
 
   /// Removes the segment's stream unless `state` is Open.
+  [[nodiscard]] Protection select_protection(TimePoint now) const;
   void set_segment_state(std::uint32_t index, SegmentState state);
   void mark_stored(std::uint32_t index, TimePoint now);
   void start_new_epoch(std::uint32_t index);

@@ -40,7 +40,7 @@ OutgoingStream::OutgoingStream(SendContext& context, BatchQueue& queue, StreamHe
   source.prefix.insert(source.prefix.end(), manifest.begin(), manifest.end());
   generations_.resize(source.layout.get_generation_count());
   source_ = std::make_shared<const StreamSource>(std::move(source));
-  query_prefix_ = context.settings.payload->get_query_prefix(source_->prefix);
+  context.settings.payload->record_prefix(source_->stream_id, source_->prefix);
 }
 
 void OutgoingStream::queue_originals() {
@@ -79,7 +79,6 @@ void OutgoingStream::record_sent(const QueuedBatch& sent, TimePoint deadline, Ti
     (sent.kind == BatchKind::Original ? counters.original_symbols : counters.redundant_symbols) += count;
     generation.first_pass_count += static_cast<std::uint16_t>(count);
   }
-  if (!query_time_ && !query_prefix_.empty()) query_time_ = now;
   record_dropped(sent, now);
 }
 
@@ -95,8 +94,7 @@ void OutgoingStream::record_dropped(const QueuedBatch& dropped, TimePoint now) {
 void OutgoingStream::write_query(status_format::StreamQuery& query, TimePoint now) {
   query.set_stream_id(source_->stream_id);
   query.set_needs_original_masks(context_.coding->needs_original_masks());
-  if (!query_prefix_.empty()) query.set_prefix(to_field(query_prefix_));
-  const bool needs_report = is_first_pass_sent_ || is_probing_ || !query_prefix_.empty();
+  const bool needs_report = is_first_pass_sent_ || is_probing_;
   query_time_ = context_.align_query_time(now, needs_report ? get_query_interval(now) : kKeepAliveInterval);
 }
 
@@ -108,7 +106,6 @@ void OutgoingStream::handle_report(const status_format::StreamReport& report, No
     query_time_ = get_earliest(query_time_, context_.align_query_time(now, kOwnerQueryInterval));
     return;
   }
-  query_prefix_ = report.lacks_header() ? context_.settings.payload->get_query_prefix(source_->prefix) : ByteView();
   const std::size_t previous_rank = total_rank_;
   if (is_decoded) {
     confirm_all(ground_node, now);

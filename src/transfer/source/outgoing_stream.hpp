@@ -80,7 +80,6 @@ class OutgoingStream {
   TimePoint last_deadline_;
   bool is_probing_ = false;
   bool is_first_pass_sent_ = false;
-  ByteView query_prefix_;  ///< The part of source_->prefix that queries carry until the ground has it.
 
   GroundAddress destination_;  ///< Names the owner once a ground node has reported data.
   bool has_report_from_other_node_ = false;

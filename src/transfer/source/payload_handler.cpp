@@ -85,7 +85,6 @@ class SpooledPayloadHandler final : public PayloadHandler {
 
   [[nodiscard]] std::size_t limit_read_ahead(std::size_t symbol_count) const override { return symbol_count; }
   [[nodiscard]] bool is_batch_loaded(const SymbolBatch& batch) const override { return !batch.symbols.empty(); }
-  [[nodiscard]] ByteView get_query_prefix(ByteView /*prefix*/) const override { return {}; }
 };
 
 }  // namespace

@@ -11,7 +11,7 @@ namespace crossflow {
 struct Manifest;
 struct SymbolBatch;
 
-/// Stateless and thread-safe.
+/// Thread-safe.
 class PayloadHandler {
  public:
   virtual ~PayloadHandler() = default;
@@ -26,8 +26,8 @@ class PayloadHandler {
   /// Returns how many of a file's next `symbol_count` symbols must be read from the spool.
   [[nodiscard]] virtual std::size_t limit_read_ahead(std::size_t symbol_count) const = 0;
   [[nodiscard]] virtual bool is_batch_loaded(const SymbolBatch& batch) const = 0;
-  /// Returns the part of a stream's `prefix` that its symbols do not carry, and that its queries must carry instead.
-  [[nodiscard]] virtual ByteView get_query_prefix(ByteView prefix) const = 0;
+  /// Receives the header and the manifest of each new stream, which are also its first bytes.
+  virtual void record_prefix(std::uint64_t /*stream_id*/, ByteView /*prefix*/) const {}
 };
 
 /// Returns the handler that hashes, stores and sends every byte.

@@ -9,8 +9,6 @@ namespace {
 constexpr Duration kMinRequestInterval = 20ms;
 /// A request may exceed this by one query.
 constexpr std::size_t kTargetRequestBytes = 4096;
-/// Without payload, queries also carry stream prefixes. Those count against this size instead, and are not paced.
-constexpr std::size_t kTargetRequestBytesWithPrefixes = 10 << 10;
 /// Requests exceed kUnansweredRequestRate only by what replies have earned. A file query is this many times as large as
 /// its answer.
 constexpr std::size_t kRequestBytesPerReplyByte = 12;
@@ -57,9 +55,7 @@ std::optional<GroundRequest> StatusExchange::poll_request(TimePoint now) {
 
   GroundRequest request;
   std::size_t byte_count = 0;
-  std::size_t paced_byte_count = 0;
-  while (paced_byte_count < kTargetRequestBytes && byte_count < kTargetRequestBytesWithPrefixes && !schedule_.empty() &&
-         schedule_.begin()->first.first <= now) {
+  while (byte_count < kTargetRequestBytes && !schedule_.empty() && schedule_.begin()->first.first <= now) {
     Transfer& transfer = *schedule_.begin()->second;
     status_format::Query query;
     query.set_query_id(first_query_id_ + static_cast<std::uint32_t>(sent_queries_.size()));
@@ -71,8 +67,8 @@ std::optional<GroundRequest> StatusExchange::poll_request(TimePoint now) {
     sent_queries_.push_back({transfer.file->get_file_digest(), target.stream, now});
     stale_routes_.erase(target.destination);
     byte_count += request.emplace_back(encode_query(query, target.destination)).payload.size();
-    if (query.stream().prefix().empty()) paced_byte_count += request.back().payload.size();
   }
+  std::size_t paced_byte_count = byte_count;
   if (!request.empty()) {
     first_unanswered_time_ = first_unanswered_time_.value_or(now);
     condition_.is_silent = now - *first_unanswered_time_ >= kSilenceTimeout;

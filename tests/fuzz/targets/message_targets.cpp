@@ -6,6 +6,7 @@
 #include "fleet_documents/fleet.pb.h"
 #include "fleet_documents/fleet_plan.hpp"
 #include "fleet_documents/policy_replica.hpp"
+#include "forwarding/exit_routes.hpp"
 #include "forwarding/queue_report.hpp"
 #include "forwarding/routed_message.hpp"
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
@@ -36,6 +37,26 @@ FuzzTarget make_codec_target(std::string name, const std::vector<Value>& samples
   return target;
 }
 
+/// The input is a neighbor's table.
+FuzzTarget make_exit_routes_target() {
+  ExitRoutes gateway(/*id=*/1, /*port_count=*/2, /*typical_bytes=*/1000);
+  gateway.set_link(0, ExitLink{2, 5ms, 8_mbps});
+  gateway.set_link(1, ExitLink{3, 5ms, 8_mbps, /*is_downlink=*/true});
+  gateway.update_routes();
+  FuzzTarget target{"exit_routes", {gateway.make_message(0).value()}};
+  target.run_input = [](ByteView input) {
+    ExitRoutes routes(/*id=*/2, /*port_count=*/1, /*typical_bytes=*/1000);
+    routes.set_link(0, ExitLink{1, 5ms, 8_mbps});
+    routes.handle_message(0, input);
+    routes.update_routes();
+    CROSSFLOW_CHECK(routes.make_message(0).value().size() < 300);
+    for (const ExitRoute& route : routes.get_disjoint_routes())
+      CROSSFLOW_CHECK(route.peer_slot < kExitSlotCount && std::ranges::count(route.nodes, NodeId{2}) == 0);
+    return !routes.get_disjoint_routes().empty();
+  };
+  return target;
+}
+
 void add_link_targets(FuzzTargets& targets) {
   targets.push_back(make_codec_target<DataHeader>(
       "data_header", {{.batch = {.block = {7, 1, 64, 0}, .row_mask = 0xff}, .coding_index = 3}},
@@ -61,6 +82,8 @@ void add_link_targets(FuzzTargets& targets) {
         encoded.resize(encode_control_packet(packet, encoded.data()));
         return encoded;
       }));
+
+  targets.push_back(make_exit_routes_target());
 
   using Reports = std::vector<HandoffReport>;
   targets.push_back(make_codec_target<Reports>(
