@@ -118,7 +118,7 @@ TEST(FleetLayoutTest, FastLinksShortenThePollInterval) {
   EXPECT_EQ(derive_node_settings(load_scenario({}), {}, WallTime())[0].poll_interval, 10ms);
   EXPECT_EQ(
       derive_node_settings(load_scenario({.links = "0,9,far,0,near,0,10000,,5,0"}), {}, WallTime())[0].poll_interval,
-      2ms);
+      1ms);
 }
 
 TEST(GeneratedContentTest, AnyRangeMatchesTheSequentialGenerator) {
