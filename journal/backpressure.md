@@ -44,10 +44,13 @@ Then the candidates for 60 s. Cells are efficiency / share ratio / hops.
 | A = 0.5, B = 0.25 | 0.947 / 0.39 / 9.5 | 0.945 / 0.61 / 12.3 | 0.916 / 0.90 / 11.7 | 0.888 / 0.45 / 7.2 |
 | **The same with 2% (chosen)** | 0.947 / 0.38 / 9.0 | 0.946 / 0.63 / 10.5 | 0.921 / 0.91 / 9.4 | 0.889 / 0.44 / 7.2 |
 
+On the unseen seed 21, with cut-through relays and the final code, `saturated` gives 0.918 / 0.33 / 6.7. Whether the seed
+or the relays cost the 0.03 was not determined, so the constants may deserve another round.
+
 ## What this shows
 
-- **Goodput needs no control plane.** Backpressure is within 0.01 of the prices on `saturated` and `nominal`, and within
-  0.04 on the other two. What a control plane buys is fairness and latency: the chosen baseline's median small file takes
+- **Most of the goodput needs no control plane.** Backpressure reaches 0.89-0.95, and the prices 0.93-0.95 on other seeds
+  of these scenarios. What a control plane buys is fairness and latency: the chosen baseline's median small file takes
   10 s on `saturated` and 1 s on `nominal`.
 - **Fair queues on each link do not give fair totals.** The likely cause is that a tenant's queue of about 50 symbols
   holds a gradient over only three hops, so a tenant on few satellites cannot reach distant stations. Longer queues made

@@ -50,3 +50,14 @@ probably the pooled packet buffers, which never shrink; that was not confirmed.
 - **That a scaled run represents the full rate.** At scale 1, downlinks with independent loss were only 82-99% busy
   (efficiency 0.90), while at scale 0.01 they were full (0.95). After the next forwarding change, which among other things
   exempted downlinks from the window, scale 1 gave 0.95. Check forwarding changes at both scales.
+
+## Finite storage speed
+
+An infinitely fast store hid the question of who waits when the store is the bottleneck. A job now pays for its file bytes
+and its syncs, and the jobs of a node share one rate. A FIFO device was rejected without a trial, because a small file
+would wait for a 200 GB one, which no real disk requires.
+
+A stated rate follows `--scale`. The defaults follow the links, but stop at 16 Gbit/s, as the disks of `emulate` do not
+shrink. A second reason was the guess that a scaled intake would violate promise 4, because the score counts a file from
+its submission. One run did not support that: on 60 s of `nominal` at scale 0.02, a scaled 16 Gbit/s gave an efficiency of
+0.947 and a share ratio of 0.94, against 0.948 and 0.92 with the default.
