@@ -8,6 +8,16 @@
 
 namespace crossflow {
 
+/// Returns the count, at most 64, that losses with a Poisson distribution exceed in 1 of 1,000 rounds. An express file
+/// waits for the last of hundreds of handoffs, so no more of them may need a second round.
+inline double bound_losses(double expected_losses) {
+  double probability = std::exp(-expected_losses);
+  int count = 0;
+  for (double total = probability; total < 0.999 && count < 64; total += probability)
+    probability *= expected_losses / ++count;
+  return count;
+}
+
 struct ProactiveRepair {
   /// 0 disables proactive mixtures. A fade counts as one event, because a few mixtures cannot cover it.
   double loss_event_rate = 0;
@@ -23,10 +33,9 @@ struct ProactiveRepair {
     // The divisor accounts for adjacent losses and for the loss of the mixtures themselves.
     const double expected_losses =
         static_cast<double>(packet_count) * loss_event_rate / std::max(1 - 2 * loss_event_rate, 0.5);
-    // An express file waits for the last of hundreds of handoffs, so about 1 in 1,000 of them may need a second round.
-    const double spare_margin = is_express ? 3 * std::sqrt(expected_losses) + 1.5 : std::sqrt(expected_losses) + 0.5;
-    const double margin = has_spare_capacity ? spare_margin : 0;
-    const double optional_count = has_spare_capacity || is_express ? expected_losses + margin : 0;
+    double optional_count = is_express ? expected_losses : 0;
+    if (has_spare_capacity)
+      optional_count = is_express ? bound_losses(expected_losses) : expected_losses + std::sqrt(expected_losses) + 0.5;
     const double required_count = min_margin ? expected_losses + *min_margin * std::sqrt(expected_losses) + 0.5 : 0;
     return static_cast<std::size_t>(std::min(std::max(optional_count, required_count), 64.0));
   }

@@ -1,6 +1,7 @@
 // Cut-through recoding over a chain of links, the omission of padding, and the conservation checks.
 #include <gtest/gtest.h>
 
+#include "link/proactive_repair.hpp"
 #include "tests/link/relay_chain.hpp"
 #include "wire/packet.hpp"
 
@@ -30,6 +31,13 @@ TEST(RecodingTest, RelaysForwardAnIncompleteHandoffWithinOnePollInterval) {
   chain.run_for(1ms + 4 * (10ms + 1ms));
   EXPECT_EQ(chain.get_sink().received_symbols, 40);
   EXPECT_EQ(chain.get_sink().invalid_symbols, 0);
+}
+
+TEST(RecodingTest, ExpressMarginFollowsTheLossRate) {
+  const ProactiveRepair lossy{.loss_event_rate = 0.05, .has_spare_capacity = true};
+  EXPECT_EQ(lossy.get_mixture_count(1, /*is_express=*/true), 2);
+  EXPECT_EQ(lossy.get_mixture_count(64, /*is_express=*/true), 11);
+  EXPECT_EQ(ProactiveRepair{.has_spare_capacity = true}.get_mixture_count(64, /*is_express=*/true), 0);
 }
 
 TEST(RecodingTest, LinkOmitsThePaddingAndRestoresIt) {
