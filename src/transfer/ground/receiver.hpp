@@ -33,6 +33,8 @@ struct ReceiverSettings {
 
 /// File bytes that have become known, before their hash check. A receiver reports each byte once for each epoch of its
 /// segment, so ranges can overlap after a restart or a failed check. The views are valid only during the call.
+/// Within a generation, ranges are assigned in the order of decoding and not by position. Losses scatter the decoded
+/// symbols, so exact positions would take about 20 ranges for each generation, and the scores need only the counts.
 struct DecodedRange {
   std::string_view source_name;
   std::string_view tenant;

@@ -33,7 +33,10 @@ Result<std::size_t> StreamAssembly::add_batch(SymbolBatch batch, TimePoint now) 
     solved_symbols_ += generation.get_solved_count();
   }
   const std::uint64_t new_mask = generation.get_known_mask() & ~previous_mask;
-  if (observer_ != nullptr && new_mask != 0) unreported_rows_.push_back({block.generation_index, new_mask, now});
+  if (observer_ != nullptr && new_mask != 0) {
+    unreported_rows_.push_back({block.generation_index, static_cast<std::uint8_t>(std::popcount(previous_mask)),
+                                static_cast<std::uint8_t>(std::popcount(new_mask)), now});
+  }
   if (block.generation_index == 0 && (new_mask & 1) != 0) {
     const Symbol& symbol = generation.get_symbols().front();
     if (!symbol && observer_ != nullptr) omitted_prefix_ = observer_->get_omitted_prefix(stream_id_);
@@ -67,16 +70,11 @@ Result<> StreamAssembly::check_generation(std::size_t index, std::size_t size) c
 void StreamAssembly::report_decoded_rows() {
   if (!header_) return;
   for (const DecodedRows& rows : unreported_rows_) {
-    for (std::uint64_t mask = rows.row_mask; mask != 0;) {
-      const auto first_row = static_cast<std::size_t>(std::countr_zero(mask));
-      const auto row_count = static_cast<std::size_t>(std::countr_one(mask >> first_row));
-      mask &= ~make_low_mask(first_row + row_count);
-      const ByteRange range =
-          clip_range(layout_.get_row_range(rows.generation_index, first_row, row_count), layout_.content);
-      if (range.length == 0) continue;
-      observer_->on_decoded({header_->source_name, header_->key.file.tenant, header_->key.file.file_id,
-                             layout_.file_offset + range.offset, range.length, rows.time});
-    }
+    const ByteRange range =
+        clip_range(layout_.get_row_range(rows.generation_index, rows.previous_count, rows.count), layout_.content);
+    if (range.length == 0) continue;
+    observer_->on_decoded({header_->source_name, header_->key.file.tenant, header_->key.file.file_id,
+                           layout_.file_offset + range.offset, range.length, rows.time});
   }
   unreported_rows_.clear();
 }

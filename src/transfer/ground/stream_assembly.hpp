@@ -59,7 +59,8 @@ class StreamAssembly {
   };
   struct DecodedRows {
     std::uint16_t generation_index = 0;
-    std::uint64_t row_mask = 0;
+    std::uint8_t previous_count = 0;
+    std::uint8_t count = 0;
     TimePoint time;
   };
 
