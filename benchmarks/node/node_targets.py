@@ -39,11 +39,11 @@ def write_random_file(path: Path, size_bytes: int) -> Path:
     return path
 
 
-def write_small_files(fleet: LocalFleet, file_count: int) -> Path:
+def write_small_files(fleet: LocalFleet, options: argparse.Namespace) -> Path:
     directory = fleet.directory / "input"
     directory.mkdir()
-    for index in range(file_count):
-        (directory / f"{index}.bin").write_bytes(os.urandom(1000))
+    for index in range(options.file_count):
+        (directory / f"{index}.bin").write_bytes(os.urandom(options.small_file_bytes))
     return directory
 
 
@@ -173,15 +173,15 @@ def measure_send(fleet: LocalFleet, path: Path, file_count: int) -> Figures:
 
 
 def run_small_files_case(fleet: LocalFleet, options: argparse.Namespace) -> Figures:
-    """Files of 1 kB through `crossflow send --wait`."""
+    """Small files through `crossflow send --wait`."""
     fleet.add_chain(0, options.rate_mbps, delay_ms=DELAY_MS, loss=LOSS)
-    figures = measure_send(fleet, write_small_files(fleet, options.file_count), options.file_count)
+    figures = measure_send(fleet, write_small_files(fleet, options), options.file_count)
     return {"files_per_s": options.file_count / figures["seconds"]} | figures
 
 
 def run_queue_case(fleet: LocalFleet, options: argparse.Namespace) -> Figures:
-    """Operations on a satellite that has no link and a long queue of 1 kB files."""
-    directory = write_small_files(fleet, options.file_count)
+    """Operations on a satellite that has no link and a long queue of small files."""
+    directory = write_small_files(fleet, options)
     source = fleet.add_node("source", "satellite", watch=[{"directory": directory, "tenant": TENANT, "settle_s": 0.1}])
 
     def accept_files() -> None:
@@ -307,6 +307,7 @@ def main() -> None:
     parser.add_argument("--file-bytes", type=int, default=4_000_000_000)
     parser.add_argument("--two-path-bytes", type=int, default=5_000_000_000)
     parser.add_argument("--file-count", type=int, default=20_000)
+    parser.add_argument("--small-file-bytes", type=int, default=1000)
     parser.add_argument("--plane-count", type=int, default=40, help="of the idle fleet; at least 3")
     options = parser.parse_args()
     for name in options.cases * options.repeats:
