@@ -66,3 +66,26 @@ Volumes are 40 MiB of tmpfs under real nodes. The other rows are tests on the si
 
 Not tried: a rename that is not atomic, a power loss that changes synced bytes, and a full copy-on-write volume. For the last, the
 index gives up its allocation and writes again.
+
+## Closing the gaps
+
+**A backup over a live spool.** The lost file had been appended to a pack that the backup also held. The missing invariant was that
+a name never stands for less than before.
+
+| Option | Verdict |
+| --- | --- |
+| Count acceptances outside the spool | It only reports the loss, and a backup of the whole state directory overwrites the count too |
+| A hard link for each version of a pack | `cp` overwrites the inode, and with it every link |
+| A new pack for each group of files | Lossless, but it costs a second sync for each group, and a block for each lone file |
+| Rename the pack with each write | Chosen. The rename needs no sync of its own, because recovery accepts either name |
+
+The test takes a backup at every operation of five submissions. Writing it revealed two more losses by reading: recovery renamed a
+restored `.partial` file over the complete one, and a description could be copied while it was still empty.
+
+**An empty mount point.** [The first decision](degraded-nodes.md) rejected a marker outside the state directory, because it would stop
+a satellite whose disk was replaced. A marker that records the *mount point* does not: a new disk at that point is used, with a fault
+that says what may be left behind, and only a missing volume refuses files. The same fault covers the reverse order, in which the
+first start precedes the first mount. Refusing every empty directory was rejected, since systemd creates one before a first start.
+
+**Delivered files that look lost.** Each start now asks the ground once about every `failed` transfer. Showing such a file as `queued`
+until the answer was rejected, because a satellite without a path would hide a real loss.

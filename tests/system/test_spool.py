@@ -4,6 +4,7 @@ import os
 import signal
 
 from local_fleet import TENANT, run_crossflow, wait_until
+from unix_users import needs_mounts
 
 
 def list_spool_faults(node):
@@ -61,3 +62,59 @@ def test_operator_adopts_a_new_spool_while_the_node_runs(fleet):
     run_crossflow("spool", "adopt", "--config", source.configuration_path)
     source.send_files("--wait", source.configuration_path)
     assert list_spool_faults(source) == []
+
+
+def test_ground_tells_delivered_from_lost_files_after_an_old_index_is_restored(fleet):
+    source = fleet.add_chain()
+    source.start()
+    for file_id in "delivered", "lost":
+        source.send_files("--file-id", file_id, "-", input=file_id)
+    source.run_client("pause", "lost")
+    index_path = fleet.directory / "source/spool/index"
+    old_index = index_path.read_bytes()
+    fleet.start_nodes()
+    source.run_client("status", "--wait", "delivered")
+    source.stop()
+    index_path.write_bytes(old_index)
+    for path in (fleet.directory / "source/spool/content").iterdir():
+        path.unlink()
+
+    source.start()
+    wait_until(lambda: source.send_request("GET", f"/v1/transfers/{TENANT}/delivered").json["state"] == "acknowledged")
+    assert source.send_request("GET", f"/v1/transfers/{TENANT}/lost").json["state"] == "failed"
+
+
+def test_empty_mount_point_of_the_state_directory_accepts_no_file_until_it_is_adopted(fleet):
+    source = fleet.add_chain()
+    source.start()
+    source.stop()
+    (fleet.directory / "source").rename(fleet.directory / "volume")
+    (fleet.directory / "source").mkdir()
+    source.start()
+    assert source.send_request("POST", f"/v1/transfers?tenant={TENANT}", b"new").status == 503
+    assert "mount its volume" in source.get_faults()["state_directory"]
+    run_crossflow("spool", "adopt", "--config", source.configuration_path)
+    source.send_files("--retry", source.configuration_path)
+    assert source.get_faults() == {}
+
+
+@needs_mounts
+def test_node_learns_its_mount_point_and_reports_state_that_a_mount_has_covered(fleet):
+    source = fleet.add_chain()
+    source.start()
+    source.stop()
+    script = 'mount -t tmpfs volume "$0"; mkdir "$0/spool"; exec "$@"'
+    source.command_prefix = ["unshare", "--mount", "sh", "-ec", script, str(fleet.directory / "source")]
+    source.socket_path = fleet.directory / "api.sock"
+    source.settings["api"] = {"socket": source.socket_path}
+    source.start()
+    source.send_files("-", input="a new volume works")
+    assert "had other state" in source.get_faults()["state_directory"]
+    source.stop()
+
+    (fleet.directory / ".source.toml.binding").unlink()
+    source.start()
+    source.stop()
+    source.command_prefix = []
+    source.start()
+    assert "mount its volume" in source.get_faults()["state_directory"]

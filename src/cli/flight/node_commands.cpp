@@ -4,6 +4,7 @@
 #include "cli/flight/flight_commands.hpp"
 #include "daemon/configuration/configuration.hpp"
 #include "daemon/process/daemon.hpp"
+#include "daemon/process/state_binding.hpp"
 #include "node/satellite/file_source.hpp"
 
 namespace crossflow {
@@ -27,7 +28,7 @@ Result<> adopt_spool(const NodeOptions& options, const DaemonComponents& compone
   const std::string& directory = configuration.state_directory;
   FileSystem& file_system = get_posix_file_system();
   RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, file_system.remove_path(get_spool_binding_path(directory))));
-  RETURN_IF_ERROR(file_system.sync_directory(directory));
+  RETURN_IF_ERROR(request_state_adoption(directory));
   fmt::print("The node will use the spool in {}, or create one there. Restart it if it has opened another.\n",
              get_spool_directory(directory));
   return {};

@@ -71,7 +71,7 @@ class Daemon {
     node_ = &role_->get_node();
     loop_.emplace(*node_, *network_, tasks_, configuration_.node.poll_interval, environment_.wall_clock);
     RETURN_IF_ERROR(start_servers());
-    faults_.record_result("state_directory", state_directory_.get_status());
+    faults_.record_result("state_directory", state_directory_.get_fault());
     component_checker_ = start_periodic_thread(kComponentCheckInterval, [this] { return check_components(); });
     const auto stop_daemon = [this] {
       is_stopping_ = true;
@@ -137,7 +137,7 @@ class Daemon {
       stop_loop();
       return false;
     }
-    faults_.record_result("state_directory", state_directory_.get_status());
+    faults_.record_result("state_directory", state_directory_.get_fault());
     faults_.record_result("api", servers_->start_api_server());
     faults_.record_result("metrics", servers_->start_metrics_server());
     faults_.record_result("log", check_log_output());
@@ -243,7 +243,10 @@ Result<> run_until_stop_signal(NodeConfiguration& configuration, Credentials& cr
                                const DaemonComponents& components) {
   std::vector<std::string> mount_points = list_required_mount_points("/etc/fstab", configuration.state_directory);
   if (configuration.state_mount_point) mount_points = {*configuration.state_mount_point};
-  StateDirectory state_directory(configuration.state_directory, std::move(mount_points));
+  std::optional<StateBinding> binding;
+  if (credentials.get_identity().role == Role::Satellite)
+    binding.emplace(get_state_binding_path(configuration.path), configuration.state_directory);
+  StateDirectory state_directory(configuration.state_directory, std::move(mount_points), std::move(binding));
   if (const Result<>& status = state_directory.get_status(); !status && status.error().code == ErrorCode::Conflict)
     return status;
   for (std::atomic<bool> is_stopping = false; !is_stopping;)

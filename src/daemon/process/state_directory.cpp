@@ -12,14 +12,13 @@ namespace {
 
 constexpr const char* kLockFileName = "/node.lock";
 
-/// Compares devices, because a service sandbox adds bind mounts that a mount table would count as the volume.
+}  // namespace
+
 bool has_mounted_volume(const std::string& mount_point) {
   const std::optional<FileIdentity> root = find_file_identity(mount_point);
   const std::optional<FileIdentity> parent = find_file_identity(resolve_links(mount_point).parent_path());
   return root && parent && (root->device != parent->device || *root == *parent);
 }
-
-}  // namespace
 
 std::vector<std::string> list_required_mount_points(const std::string& table_path, const std::string& directory) {
   std::vector<std::string> mount_points;
@@ -36,13 +35,17 @@ std::vector<std::string> list_required_mount_points(const std::string& table_pat
   return mount_points;
 }
 
-StateDirectory::StateDirectory(std::string path, std::vector<std::string> mount_points)
-    : path_(std::move(path)), mount_points_(std::move(mount_points)) {
+StateDirectory::StateDirectory(std::string path, std::vector<std::string> mount_points,
+                               std::optional<StateBinding> binding)
+    : path_(std::move(path)), mount_points_(std::move(mount_points)), binding_(std::move(binding)) {
   refresh_lock();
 }
 
 bool StateDirectory::refresh_lock() {
-  if (lock_ && find_file_identity(path_) == locked_identity_) return false;
+  if (lock_ && find_file_identity(path_) == locked_identity_) {
+    if (binding_ && !binding_status_) binding_status_ = binding_->bind_directory();
+    return false;
+  }
   const bool had_lock = std::exchange(lock_, nullptr) != nullptr;
   const Result<> volume_status = check_volume();
   status_ = volume_status ? acquire_lock() : volume_status;
@@ -66,7 +69,7 @@ Result<> StateDirectory::check_volume() const {
     return make_error(ErrorCode::Unavailable,
                       "{} was removed or unmounted; restore it, or restart the node to begin with empty state", path_);
   }
-  return {};
+  return binding_ ? binding_->check_volume() : Result<>();
 }
 
 Result<> StateDirectory::acquire_lock() {
@@ -81,6 +84,7 @@ Result<> StateDirectory::acquire_lock() {
     return make_error(ErrorCode::Conflict, "another node is running with state_directory {}", path_);
   ASSIGN_OR_RETURN(lock_, std::move(lock));
   locked_identity_ = find_file_identity(path_);
+  if (binding_) binding_status_ = binding_->bind_directory();
   if (is_new) {
     log_event(LogLevel::Warning, "state_directory_created",
               {{"directory", path_}, {"fix", "if this node has run before, mount its volume before files are sent"}});

@@ -2,22 +2,28 @@
 #pragma once
 
 #include "api/file_identity.hpp"
+#include "daemon/process/state_binding.hpp"
 #include "storage/file_system/file_system.hpp"
 
 namespace crossflow {
 
+/// Compares devices, because a service sandbox adds bind mounts that a mount table would count as the volume.
+bool has_mounted_volume(const std::string& mount_point);
 /// Returns the mount points that the file `table_path`, in the format of fstab(5), lists at or above `directory`.
 std::vector<std::string> list_required_mount_points(const std::string& table_path, const std::string& directory);
 
 class StateDirectory {
  public:
-  /// The directory is used only while a volume is mounted at each of `mount_points`.
-  StateDirectory(std::string path, std::vector<std::string> mount_points);
+  /// The directory is used only while a volume is mounted at each of `mount_points`. A node whose state
+  /// cannot be replaced also has a `binding`.
+  StateDirectory(std::string path, std::vector<std::string> mount_points, std::optional<StateBinding> binding = {});
 
   /// Checks the lock, and tries to acquire a missing one. Returns true if the node must load its state again.
   bool refresh_lock();
   /// Succeeds while the lock is held. Conflict means that another node holds it.
   [[nodiscard]] const Result<>& get_status() const { return status_; }
+  /// Fails also while the node works with another directory than before.
+  [[nodiscard]] const Result<>& get_fault() const { return status_ ? binding_status_ : status_; }
   /// While writes would reach the wrong volume or another node's state, returns a path at which every operation fails.
   [[nodiscard]] std::string get_access_path() const;
 
@@ -27,9 +33,11 @@ class StateDirectory {
 
   std::string path_;
   std::vector<std::string> mount_points_;
+  std::optional<StateBinding> binding_;
   std::unique_ptr<File> lock_;
   std::optional<FileIdentity> locked_identity_;  // Of the directory that was locked last.
   Result<> status_;
+  Result<> binding_status_;
   bool is_accessible_ = false;
 };
 

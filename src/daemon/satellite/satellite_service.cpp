@@ -7,6 +7,7 @@
 
 #include "api/node_report.hpp"
 #include "daemon/configuration/configuration.hpp"
+#include "daemon/process/state_binding.hpp"
 #include "daemon/runtime/log.hpp"
 #include "daemon/satellite/local_file_routes.hpp"
 #include "daemon/satellite/transfer_routes.hpp"
@@ -22,6 +23,7 @@ std::vector<std::string> list_node_paths(const NodeConfiguration& configuration)
   return {configuration.state_directory,
           get_spool_directory(configuration.state_directory),
           std::filesystem::absolute(configuration.path),
+          get_state_binding_path(configuration.path),
           keys.ca_certificate,
           keys.certificate,
           keys.private_key};

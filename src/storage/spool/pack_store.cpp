@@ -22,6 +22,16 @@ std::optional<std::uint64_t> parse_spool_name(std::string_view name, std::string
   return number != 0 && name == format_spool_name(number, suffix) ? std::optional(number) : std::nullopt;
 }
 
+std::string format_version_suffix(std::uint64_t end) { return fmt::format("-{}{}", end, kPackSuffix); }
+
+std::optional<PackVersion> parse_pack_version(std::string_view name) {
+  const std::string_view digits = name.substr(name.find('-') + 1);
+  std::uint64_t end = 0;
+  std::from_chars(digits.data(), digits.data() + digits.size(), end);
+  const std::optional<std::uint64_t> pack = parse_spool_name(name, format_version_suffix(end));
+  return pack ? std::optional(PackVersion{*pack, end}) : std::nullopt;
+}
+
 void PackStore::restore_layouts(std::map<std::uint64_t, PackLayout> layouts, std::uint64_t seed) {
   const std::lock_guard lock(mutex_);
   layouts_ = std::move(layouts);
@@ -30,6 +40,33 @@ void PackStore::restore_layouts(std::map<std::uint64_t, PackLayout> layouts, std
 
 std::string PackStore::get_path(std::uint64_t number, std::string_view suffix) const {
   return directory_ + "/" + format_spool_name(number, suffix);
+}
+
+std::string PackStore::get_pack_path(std::uint64_t pack) const {
+  const auto position = version_suffixes_.find(pack);
+  return get_path(pack, position == version_suffixes_.end() ? kPackSuffix : position->second);
+}
+
+Result<std::unique_ptr<File>> PackStore::open_pack(std::uint64_t pack, OpenMode mode) {
+  const std::shared_lock lock(name_mutex_);
+  return file_system_.open_file(get_pack_path(pack), mode);
+}
+
+Result<> PackStore::rename_pack(std::uint64_t pack, std::string_view suffix) {
+  const std::lock_guard lock(name_mutex_);
+  if (!version_suffixes_.contains(pack)) return {};
+  RETURN_IF_ERROR(file_system_.rename_path(get_pack_path(pack), get_path(pack, suffix)));
+  version_suffixes_[pack] = suffix;
+  if (suffix == kPackSuffix) version_suffixes_.erase(pack);
+  return {};
+}
+
+void PackStore::remove_pack(std::uint64_t pack) {
+  std::unique_lock lock(name_mutex_);
+  const std::string path = get_pack_path(pack);
+  version_suffixes_.erase(pack);
+  lock.unlock();
+  std::ignore = file_system_.remove_path(path);
 }
 
 std::uint64_t PackStore::draw_number() {
@@ -66,6 +103,7 @@ Result<> PackStore::append_files(std::span<NewSpoolFile> files) {
 Result<> PackStore::commit_group(std::span<NewSpoolFile* const> files) {
   const std::uint64_t new_pack = draw_number();
   std::unique_lock lock(mutex_);
+  const std::uint64_t previous_pack = shared_pack_;
   if (!layouts_.contains(shared_pack_) || shared_pack_bytes_ >= kTargetPackBytes) {
     shared_pack_ = new_pack;
     shared_pack_bytes_ = 0;
@@ -75,12 +113,16 @@ Result<> PackStore::commit_group(std::span<NewSpoolFile* const> files) {
   layouts_[shared_pack_].live_ranges[shared_pack_bytes_] = UINT64_MAX;
   lock.unlock();
 
+  if (placeholder.pack != previous_pack)
+    std::ignore = rename_pack(previous_pack, kPackSuffix);  // Or at the next start.
   const Result<std::uint64_t> end = write_entries(placeholder.pack, placeholder.entry_offset, files, {});
   lock.lock();
   shared_pack_bytes_ = end.value_or(kTargetPackBytes);  // Nothing is appended after bytes in an unknown state.
   lock.unlock();
   if (end) return {};
   erase_entries({&placeholder, 1});
+  const bool is_pack_removed = end.error().code == ErrorCode::NotFound && placeholder.entry_offset > 0;
+  if (is_pack_removed) return commit_group(files);  // Starts a new pack.
   return tl::make_unexpected(end.error());
 }
 
@@ -100,18 +142,23 @@ Result<std::uint64_t> PackStore::write_entries(std::uint64_t pack, std::uint64_t
   std::uint64_t end = offset;
   for (NewSpoolFile* file : files) end += entries.emplace_back(encode_pack_entry(*file, pack, end)).size();
 
+  if (offset == 0) {
+    const std::lock_guard lock(name_mutex_);
+    version_suffixes_[pack] = format_version_suffix(0);
+  }
+  const bool can_grow = files.front()->record.handle.content_file == 0;
+  const std::string suffix = can_grow ? format_version_suffix(end) : std::string(kPackSuffix);
   // Opened by its path each time, so that no file is accepted into a pack that has been removed or replaced.
-  const std::string path = get_path(pack, kPackSuffix);
-  ASSIGN_OR_RETURN(const auto pack_file,
-                   file_system_.open_file(path, offset == 0 ? OpenMode::CreateExclusive : OpenMode::Write));
+  ASSIGN_OR_RETURN(const auto pack_file, open_pack(pack, offset == 0 ? OpenMode::CreateExclusive : OpenMode::Write));
   Result<> result = pack_file->write_vectored(offset, std::vector<ByteView>(entries.begin(), entries.end()));
+  if (result) result = rename_pack(pack, suffix);  // Recovery accepts either name.
   if (result) result = pack_file->sync_data();
   if (result && offset == 0) result = file_system_.sync_directory(directory_);
   if (result && finish) result = finish();
   if (!result) {
     // If this fails too, the refused files can reappear at the next start, intact.
     std::ignore = pack_file->set_size(offset).and_then([&] { return pack_file->sync_data(); });
-    if (offset == 0) std::ignore = file_system_.remove_path(path);
+    if (offset == 0) remove_pack(pack);
     return tl::make_unexpected(result.error());
   }
   std::ignore = pack_file->write_bytes(end, get_commit_marker());
@@ -126,7 +173,7 @@ Result<std::uint64_t> PackStore::write_entries(std::uint64_t pack, std::uint64_t
 
 Result<> PackStore::read_entry(const SpoolHandle& handle, std::uint64_t pack_offset,
                                std::span<const MutableByteView> buffers) {
-  ASSIGN_OR_RETURN(const auto file, file_system_.open_file(get_path(handle.pack, kPackSuffix), OpenMode::Read));
+  ASSIGN_OR_RETURN(const auto file, open_pack(handle.pack, OpenMode::Read));
   RETURN_IF_ERROR(file->read_vectored(pack_offset, buffers));
   // Checked after the read, because an erased entry reads as zeros.
   const std::lock_guard lock(mutex_);
@@ -159,7 +206,7 @@ Result<> PackStore::write_statuses(std::span<const StoredRecord> records) {
   std::map<std::uint64_t, std::vector<const StoredRecord*>> records_by_pack;
   for (const StoredRecord& stored : records) records_by_pack[stored.record.handle.pack].push_back(&stored);
   for (const auto& [pack, pack_records] : records_by_pack) {
-    const auto file = file_system_.open_file(get_path(pack, kPackSuffix), OpenMode::Write);
+    const auto file = open_pack(pack, OpenMode::Write);
     if (!file && file.error().code == ErrorCode::NotFound) continue;  // The index alone records what became of them.
     RETURN_IF_ERROR(file);
     for (const StoredRecord* stored : pack_records)
@@ -192,10 +239,9 @@ void PackStore::erase_entries(std::span<const SpoolHandle> handles) {
   }
   lock.unlock();
 
-  for (const std::uint64_t pack : empty_packs) std::ignore = file_system_.remove_path(get_path(pack, kPackSuffix));
+  for (const std::uint64_t pack : empty_packs) remove_pack(pack);
   for (const auto& [pack, offset, end] : gaps) {
-    if (const auto file = file_system_.open_file(get_path(pack, kPackSuffix), OpenMode::Write))
-      std::ignore = (*file)->erase_range(offset, end - offset);
+    if (const auto file = open_pack(pack, OpenMode::Write)) std::ignore = (*file)->erase_range(offset, end - offset);
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <shared_mutex>
 
 #include "base/random.hpp"
 #include "storage/spool/spool_encoding.hpp"
@@ -17,6 +18,17 @@ inline constexpr std::string_view kPartialSuffix = ".partial";
 std::string format_spool_name(std::uint64_t number, std::string_view suffix = "");
 /// The inverse of format_spool_name().
 std::optional<std::uint64_t> parse_spool_name(std::string_view name, std::string_view suffix = "");
+
+/// A pack that can still grow is named NUMBER-END.pack after the end of its last entry. No name therefore ever stands
+/// for fewer entries than before, and a backup that is copied over the spool cannot overwrite a newer file.
+struct PackVersion {
+  std::uint64_t pack = 0;
+  std::uint64_t end = 0;
+
+  auto operator<=>(const PackVersion&) const = default;
+};
+std::string format_version_suffix(std::uint64_t end);
+std::optional<PackVersion> parse_pack_version(std::string_view name);
 
 struct PackLayout {
   std::map<std::uint64_t, std::uint64_t> live_ranges;  ///< The end of each range that must stay, by its offset.
@@ -62,10 +74,18 @@ class PackStore {
   Result<std::uint64_t> write_entries(std::uint64_t pack, std::uint64_t offset, std::span<NewSpoolFile* const> files,
                                       const std::function<Result<>()>& finish);
   Result<> read_entry(const SpoolHandle& handle, std::uint64_t pack_offset, std::span<const MutableByteView> buffers);
+  /// Requires name_mutex_.
+  [[nodiscard]] std::string get_pack_path(std::uint64_t pack) const;
+  Result<std::unique_ptr<File>> open_pack(std::uint64_t pack, OpenMode mode);
+  Result<> rename_pack(std::uint64_t pack, std::string_view suffix);
+  void remove_pack(std::uint64_t pack);
 
   FileSystem& file_system_;
   const std::string directory_;
   std::mutex append_mutex_;  // Held by the caller that writes a group.
+
+  std::shared_mutex name_mutex_;  // Guards version_suffixes_, and is held while a pack is opened or renamed.
+  std::map<std::uint64_t, std::string> version_suffixes_;  ///< Of the packs whose name has a version.
 
   std::mutex mutex_;  // Guards the members below, and is never held during I/O.
   Random random_{0};

@@ -147,7 +147,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
   }
 
   /// After a failure, the spool refuses files until recover_state() finds its volume again.
-  Result<> require_volume() {
+  Result<> require_volume() override {
     if (is_open_) {
       const Result<> result = check_identity();
       if (result) return {};

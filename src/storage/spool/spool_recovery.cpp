@@ -36,6 +36,7 @@ class Recovery {
       : file_system_(file_system), index_(index), packs_(packs), probe_path_(probe_path) {}
 
   Result<RecoveredSpool> run(std::uint64_t seed) {
+    RETURN_IF_ERROR(close_growing_packs());
     RETURN_IF_ERROR(file_system_.sync_directory(packs_.get_directory()));
     ASSIGN_OR_RETURN(names_, file_system_.list_directory(packs_.get_directory()));
     RETURN_IF_ERROR(load_index());
@@ -58,6 +59,35 @@ class Recovery {
   [[nodiscard]] bool has_content_file(std::uint64_t number) const {
     return std::ranges::binary_search(names_, format_spool_name(number)) ||
            std::ranges::binary_search(names_, format_spool_name(number, kPartialSuffix));
+  }
+
+  /// Gives the newest version of each pack the pack's final name. Older versions come from a restored backup.
+  Result<> close_growing_packs() {
+    ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system_.list_directory(packs_.get_directory()));
+    std::set<PackVersion, std::greater<>> versions;
+    for (const std::string& name : names) {
+      if (const std::optional<PackVersion> version = parse_pack_version(name)) versions.insert(*version);
+    }
+    for (const auto& [pack, end] : versions) {
+      const std::string path = packs_.get_path(pack, format_version_suffix(end));
+      const std::string final_path = packs_.get_path(pack, kPackSuffix);
+      ASSIGN_OR_RETURN(const bool has_newer_version, file_system_.has_path(final_path));
+      if (has_newer_version) {
+        std::ignore = restore_entries(path, end, final_path);  // Otherwise the file is kept and reported.
+      } else {
+        RETURN_IF_ERROR(file_system_.rename_path(path, final_path));
+      }
+    }
+    return {};
+  }
+
+  /// Moves the entries before `end` into the newer pack, as the restore would have, and keeps its later entries.
+  Result<> restore_entries(const std::string& path, std::uint64_t end, const std::string& newer_path) {
+    ASSIGN_OR_RETURN(const Bytes bytes, read_file(path));
+    ASSIGN_OR_RETURN(const auto file, file_system_.open_file(newer_path, OpenMode::Write));
+    RETURN_IF_ERROR(file->write_bytes(0, ByteView(bytes).first(std::min<std::uint64_t>(end, bytes.size()))));
+    RETURN_IF_ERROR(file->sync_data());
+    return file_system_.remove_path(path);
   }
 
   std::vector<Candidate*> list_candidates(std::uint64_t pack) {
@@ -222,8 +252,8 @@ class Recovery {
       if (!candidate.stored.is_lost || status.state != SpoolState::Active) continue;
       status.state = SpoolState::Failed;
       status.failure_reason = fmt::format(
-          "the spooled copy is damaged: {}{} is missing; if the index is older than the content, the file may have "
-          "been released",
+          "the spooled copy is damaged: {}{} is missing; the transfer becomes acknowledged if the ground has "
+          "released the file",
           lacks_content_file ? "" : "its entry in ",
           packs_.get_path(handle.pack, lacks_content_file ? "" : kPackSuffix));
     }
@@ -254,7 +284,9 @@ class Recovery {
   }
 
   static bool prefers_earlier(const Candidate& earlier, const Candidate& later) {
-    if (earlier.has_final_state() || earlier.stored.is_lost || later.has_final_state()) return false;
+    if (earlier.has_final_state() || earlier.stored.is_lost) return false;
+    // Sequences start again after the loss of an index, so a restored final record can be older than it seems.
+    if (later.has_final_state()) return earlier.stored.record.accept_time > later.stored.record.accept_time;
     // Only the record that clients have seen can have a changed status or a frame in the index.
     return later.stored.is_lost || std::pair(earlier.stored.status_version, earlier.index_position != 0) >
                                        std::pair(later.stored.status_version, later.index_position != 0);
@@ -293,7 +325,9 @@ class Recovery {
     const auto is_obsolete = [](const Candidate* owner) { return owner->has_final_state() || owner->is_redundant; };
     const auto is_open = [](const Candidate* owner) { return !owner->has_final_state() && !owner->is_displaced; };
     const std::string path = packs_.get_directory() + "/" + name;
-    if (std::ranges::any_of(owners, is_open)) {
+    if (partial_number && std::ranges::binary_search(names_, format_spool_name(number))) {
+      std::ignore = file_system_.remove_path(path);  // A backup has copied the start of this file during its upload.
+    } else if (std::ranges::any_of(owners, is_open)) {
       if (partial_number) return file_system_.rename_path(path, packs_.get_path(number));
     } else if (owners.empty() ? partial_number && !damaged_packs_.contains(number)
                               : std::ranges::all_of(owners, is_obsolete)) {

@@ -93,8 +93,10 @@ class UploadWriter final : public SpoolWriter {
 
   Result<> create_content_file() {
     const std::uint64_t content_file = spool_.packs.draw_number();
-    ASSIGN_OR_RETURN(file_, spool_.file_system.open_file(spool_.packs.get_path(content_file, kPartialSuffix),
-                                                         OpenMode::CreateExclusive));
+    auto file =
+        spool_.file_system.open_file(spool_.packs.get_path(content_file, kPartialSuffix), OpenMode::CreateExclusive);
+    if (!file) RETURN_IF_ERROR(spool_.target.require_volume());
+    ASSIGN_OR_RETURN(file_, std::move(file));
     content_file_ = content_file;
     return {};
   }

@@ -10,6 +10,8 @@ class UploadTarget {
   virtual ~UploadTarget() = default;
 
   virtual Result<> extend_reservation(const std::string& tenant, std::uint64_t old_size, std::uint64_t added_bytes) = 0;
+  /// Fails with Unavailable if the volume has disappeared.
+  virtual Result<> require_volume() = 0;
   virtual void release_reservation(const std::string& tenant, std::uint64_t size) = 0;
   /// A content file is synced, and still has kPartialSuffix. A new record takes over the reservation.
   virtual Result<SpoolCommit> commit_upload(NewSpoolFile file, std::optional<std::int64_t> replaced_sequence) = 0;

@@ -150,7 +150,7 @@ void remove_deployment_state(const Deployment& deployment, bool keeps_store) {
   std::error_code ignored_error;
   fs::remove_all(deployment.output_directory / kNodesDirectoryName / kRunKeyDirectoryName, ignored_error);
   for (const NodeIndex node : deployment.local_nodes) {
-    for (const char* name : {kNodeStateName, kNodeSocketName, kNodeDecodeLogName}) {
+    for (const char* name : {kNodeStateName, kNodeBindingName, kNodeSocketName, kNodeDecodeLogName}) {
       fs::remove_all(deployment.get_node_directory(node) / name, ignored_error);
     }
   }

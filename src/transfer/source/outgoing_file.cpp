@@ -41,6 +41,11 @@ void OutgoingFile::set_manifest(Manifest manifest, Bytes encoded_manifest, TimeP
   advance_queue(now);
 }
 
+void OutgoingFile::start_ledger_query(TimePoint now) {
+  phase_ = Phase::QueryingLedger;
+  file_query_time_ = now;
+}
+
 void OutgoingFile::start_cancellation(TimePoint now) {
   if (phase_ == Phase::Cancelling) return;
   phase_ = Phase::Cancelling;
@@ -165,6 +170,7 @@ bool OutgoingFile::handle_stream_report(StreamReference reference, const status_
 }
 
 void OutgoingFile::handle_file_report(const status_format::FileReport& report, TimePoint query_time, TimePoint now) {
+  if (phase_ == Phase::QueryingLedger) phase_ = Phase::Sending;
   if (segments_.empty() || phase_ == Phase::Cancelling || query_time < store_query_time_) return;
   store_query_time_ = query_time;
   std::vector<bool> is_stored;

@@ -29,6 +29,8 @@ class OutgoingFile {
   OutgoingFile(SendContext& context, const SpoolRecord& record, bool must_resume);
 
   void set_manifest(Manifest manifest, Bytes encoded_manifest, TimePoint now);
+  /// Replaces set_manifest() for a failed file: only asks whether the ground has an outcome.
+  void start_ledger_query(TimePoint now);
   /// Discards all streams, and from then on only asks the ground to cancel. Idempotent.
   void start_cancellation(TimePoint now);
 
@@ -70,7 +72,7 @@ class OutgoingFile {
   void record_release(NodeId ground_node, TimePoint now);
 
  private:
-  enum class Phase : std::uint8_t { QueryingStore, ProbingStreams, Sending, Cancelling };
+  enum class Phase : std::uint8_t { QueryingLedger, QueryingStore, ProbingStreams, Sending, Cancelling };
   enum class SegmentState : std::uint8_t { Unsent, Open, Rejected, Stored };
   struct Segment {
     SegmentState state = SegmentState::Unsent;

@@ -40,7 +40,7 @@ void apply_outcome(DeliveryOutcome outcome, SpoolStatus& status) {
     status.failure_reason.clear();
   } else if (status.state == SpoolState::Cancelling) {
     status.state = SpoolState::Cancelled;
-  } else {
+  } else if (status.state != SpoolState::Failed) {
     status.state = SpoolState::Conflict;
     status.failure_reason = outcome == DeliveryOutcome::Conflict
                                 ? "the ground has released another file under this file ID"
@@ -75,6 +75,12 @@ class SpoolSender final : public Sender, private TransferListener {
     if (transfer == nullptr) return false;
     const SpoolState state = transfer->record.status.state;
     if (is_final(state)) table_.retire_transfer(*transfer);
+    if (state == SpoolState::Failed) {
+      // With an index that is older than the content, a delivered file looks like a lost one.
+      transfer->needs_ledger_query = true;
+      set_phase(*transfer, AwaitingQuery);
+      on_changed(*transfer, now);
+    }
     if (!is_in_progress(state)) return true;
     const bool must_resume = may_be_sent && transfer->record.size >= kMinResumedFileBytes;
     set_phase(*transfer, must_resume ? AwaitingQuery : Queued);
@@ -98,6 +104,9 @@ class SpoolSender final : public Sender, private TransferListener {
   [[nodiscard]] std::vector<TransferStatus> list_transfers(const TransferFilter& filter,
                                                            const TransferPage& page) const override {
     return table_.list_transfers(filter, page);
+  }
+  [[nodiscard]] std::vector<TransferStatus> list_current_transfers(std::size_t max_count) const override {
+    return table_.list_current_transfers(max_count);
   }
 
   void cancel_transfer(const TransferKey& key, ChangeCallback callback, TimePoint now) override {
@@ -217,7 +226,9 @@ class SpoolSender final : public Sender, private TransferListener {
   void advance_phase(Transfer& transfer, TimePoint now) {
     const SpoolState state = transfer.record.status.state;
     if (!is_in_progress(state)) {
-      if (transfer.phase != Idle) set_phase(transfer, Idle);
+      const bool has_answer = transfer.is_committing() || (transfer.file && !transfer.file->is_awaiting_ground());
+      if (has_answer || state != SpoolState::Failed) transfer.needs_ledger_query = false;
+      if (transfer.phase != Idle && !transfer.needs_ledger_query) set_phase(transfer, Idle);
     } else if (state == SpoolState::Cancelling) {
       if (transfer.phase == Idle || transfer.phase == Queued) set_phase(transfer, AwaitingQuery);
       if (transfer.file) transfer.file->start_cancellation(now);
@@ -350,6 +361,7 @@ class SpoolSender final : public Sender, private TransferListener {
   void open_file(Transfer& transfer, TransferPhase phase, TimePoint now) {
     set_phase(transfer, phase);
     if (transfer.record.status.state == SpoolState::Active) reader_.load_manifest(transfer);
+    if (transfer.record.status.state == SpoolState::Failed) transfer.file->start_ledger_query(now);
     on_changed(transfer, now);
   }
 

@@ -75,6 +75,9 @@ class Sender : public FlowSource {
   [[nodiscard]] virtual std::optional<TransferStatus> get_status(const TransferKey& key) const = 0;
   [[nodiscard]] virtual std::vector<TransferStatus> list_transfers(const TransferFilter& filter,
                                                                    const TransferPage& page) const = 0;
+  /// Returns the oldest `max_count` transfers that occupy the spool, then the `max_count` that have left it last,
+  /// newest first. Its cost does not depend on the other transfers.
+  [[nodiscard]] virtual std::vector<TransferStatus> list_current_transfers(std::size_t max_count) const = 0;
 
   /// Enters the state Cancelling. For a transfer in the state Conflict or Failed, this is how the kept copy is deleted.
   virtual void cancel_transfer(const TransferKey& key, ChangeCallback callback, TimePoint now) = 0;

@@ -1,5 +1,7 @@
 #include "transfer/source/transfer_table.hpp"
 
+#include <ranges>
+
 #include "transfer/source/record_status.hpp"
 
 namespace crossflow {
@@ -26,7 +28,9 @@ Transfer* TransferTable::add_transfer(SpoolRecord record, TimePoint now) {
   auto transfer = std::make_unique<Transfer>(Transfer{.record = std::move(record), .load_time = now});
   const TransferKey& key = transfer->record.key;
   const auto [position, is_new] = transfers_.try_emplace(key, std::move(transfer));
-  return is_new ? position->second.get() : nullptr;
+  if (!is_new) return nullptr;
+  unretired_transfers_.emplace(position->second->record.handle.sequence, position->second.get());
+  return position->second.get();
 }
 
 Transfer* TransferTable::find_transfer(const TransferKey& key) const {
@@ -48,7 +52,18 @@ std::vector<TransferStatus> TransferTable::list_transfers(const TransferFilter& 
   return statuses;
 }
 
+std::vector<TransferStatus> TransferTable::list_current_transfers(std::size_t max_count) const {
+  std::vector<TransferStatus> statuses;
+  for (const auto& [sequence, transfer] : unretired_transfers_ | std::views::take(max_count))
+    statuses.push_back(transfer->get_status());
+  for (const Transfer* transfer : retired_transfers_ | std::views::reverse | std::views::take(max_count)) {
+    if (transfer != nullptr) statuses.push_back(transfer->get_status());
+  }
+  return statuses;
+}
+
 void TransferTable::retire_transfer(Transfer& transfer) {
+  unretired_transfers_.erase(transfer.record.handle.sequence);
   transfer.retirement_index = forgotten_count_ + retired_transfers_.size();
   retired_transfers_.push_back(&transfer);
   if (retired_transfers_.size() <= kMaxRetiredTransfers) return;

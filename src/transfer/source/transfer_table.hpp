@@ -27,6 +27,7 @@ struct Transfer {
   TimePoint load_time;
   TimePoint deferral_end_time = TimePoint::min();  ///< Of its latest deferral.
   TransferPhase phase = TransferPhase::Idle;       ///< Only the sender changes it.
+  bool needs_ledger_query = false;                 ///< It was loaded as Failed, but the ground may have released it.
   std::unique_ptr<Error> read_error;               ///< Set while a read of the spool is being retried.
   std::optional<SendOrder> send_order;             ///< Its key in its TenantFlow.
   OptionalTime query_time;                         ///< Its key in the StatusExchange.
@@ -60,11 +61,14 @@ class TransferTable {
   [[nodiscard]] Transfer* find_transfer(const TransferKey& key) const;
   [[nodiscard]] std::vector<TransferStatus> list_transfers(const TransferFilter& filter,
                                                            const TransferPage& page) const;
+  /// See Sender::list_current_transfers().
+  [[nodiscard]] std::vector<TransferStatus> list_current_transfers(std::size_t max_count) const;
   /// Call it once the spool has deleted the transfer's contents. Beyond a limit, the oldest such transfer is forgotten.
   void retire_transfer(Transfer& transfer);
 
  private:
   std::map<std::reference_wrapper<const TransferKey>, std::unique_ptr<Transfer>, std::less<TransferKey>> transfers_;
+  std::map<std::int64_t, const Transfer*> unretired_transfers_;  ///< By sequence.
   /// Oldest first. A transfer that has been replaced leaves a null pointer.
   std::deque<const Transfer*> retired_transfers_;
   std::uint64_t forgotten_count_ = 0;

@@ -32,6 +32,7 @@ class SpoolRecoveryTest : public testing::Test, protected SpoolMachine {
       records_[index].status = {.state = states[index / 2 - 1], .priority = 2, .is_paused = index < 4};
       require_value(spool->update_records({{SpoolUpdate{get_key(index), records_[index].status}}}));
     }
+    require_value(restart_process());  // Gives the shared pack its final name.
     process->kill_process();
   }
 
@@ -82,6 +83,29 @@ TEST_F(SpoolRecoveryTest, OlderIndexChangesNoOpenFile) {
     SpoolMachine machine = clone_machine();
     machine.write_file(kIndexPath, old_index);
     EXPECT_EQ(check_open_files(machine), "ok");
+  }
+}
+
+TEST_F(SpoolRecoveryTest, BackupFromAnyMomentCopiedOverTheSpoolLosesNoNewerFile) {
+  std::vector<std::map<std::string, Bytes>> backups;
+  require_value(restart_process());
+  process->set_operation_hook([&](std::string_view, const std::string&) {
+    auto& backup = backups.emplace_back();
+    backup[kIndexPath] = read_file(kIndexPath);
+    for (const std::string& name : list_content_directory())
+      backup[kContentPrefix + name] = read_file(kContentPrefix + name);
+    return Result<>();
+  });
+  for (int index = 8; index < 13; ++index) require_value(spool_file(*spool, get_key(index), get_content(index)));
+  for (const auto& backup : backups) {
+    SpoolMachine machine = clone_machine();
+    for (const auto& [path, bytes] : backup) machine.write_file(path, bytes);
+    ASSERT_EQ(check_open_files(machine), "ok");
+    for (int index = 8; index < 13; ++index) {
+      const SpoolRecord record = require_value(machine.spool->find_record(get_key(index))).value();
+      ASSERT_EQ(read_spooled_content(*machine.spool, record), get_content(index));
+    }
+    ASSERT_THAT(machine.spool->list_faults(), IsEmpty());
   }
 }
 
@@ -241,7 +265,9 @@ TEST(PosixSpoolTest, FreesTheBlocksOfSmallFilesWhileOthersOfTheirPackRemain) {
   const SpoolRecord record = require_value(spool->find_record({"acme", "50"})).value();
   EXPECT_EQ(read_spooled_content(*spool, record), generate_content(50, 3000));
   struct stat status{};
-  const std::string path = directory.get_path() + "/content/" + format_spool_name(record.handle.pack, kPackSuffix);
+  const auto names = require_value(get_posix_file_system().list_directory(directory.get_path() + "/content"));
+  ASSERT_THAT(names, SizeIs(1));
+  const std::string path = directory.get_path() + "/content/" + names.front();
   ASSERT_EQ(::stat(path.c_str(), &status), 0);
   EXPECT_LE(status.st_blocks * 512, 20'000);
 }

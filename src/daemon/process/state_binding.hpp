@@ -1,0 +1,44 @@
+// Remembers a satellite's state directory in a file outside of it, so that an empty mount point is not taken for a
+// first start (docs/spool.md).
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "base/error.hpp"
+
+namespace crossflow {
+
+/// Returns a hidden file in $CROSSFLOW_BINDING_DIRECTORY, or else beside the configuration.
+std::string get_state_binding_path(const std::filesystem::path& configuration_path);
+/// Makes the node accept `state_directory` as it is, and forget any earlier one.
+Result<> request_state_adoption(const std::string& state_directory);
+
+class StateBinding {
+ public:
+  StateBinding(std::string path, std::string state_directory)
+      : path_(std::move(path)), state_directory_(std::move(state_directory)) {}
+
+  /// Fails if files that the node accepted now could be hidden by a later mount. Changes nothing.
+  [[nodiscard]] Result<> check_volume() const;
+  /// Records the locked directory. Fails, and keeps the old record, if the node has had other state before.
+  [[nodiscard]] Result<> bind_directory() const;
+
+ private:
+  struct Record {
+    std::string id;
+    std::string directory;
+    std::string mount_point;  ///< Of the directory's volume; empty if that also holds the record.
+
+    bool operator==(const Record&) const = default;
+  };
+
+  /// Returns nullopt if the record is absent or damaged, or if an adoption overrules it.
+  [[nodiscard]] std::optional<Record> read_record() const;
+  [[nodiscard]] bool has_entry(std::string_view name) const;
+
+  std::string path_;
+  std::string state_directory_;
+};
+
+}  // namespace crossflow
