@@ -135,6 +135,7 @@ StatisticFields<LinkStatus> get_statistic_fields(const LinkStatus&) {
       {"is_usable", Gauge, &Record::is_usable, "1 if the link is up, answers and is not draining."},
       {"is_silent", Gauge, &Record::is_silent, "1 if the link is up but feedback is overdue."},
       {"is_fading", Gauge, &Record::is_fading, "1 if feedback is overdue, but for no longer than recent fades."},
+      {"is_open_loop", Gauge, &Record::is_open_loop, "1 if the link has no feedback, so that it is used by its plan."},
       {"features", Gauge, &Record::features, "Bit set of the optional protocol features that both ends support."},
       {"capacity_bytes_per_second", Gauge, &Record::capacity, "Estimated capacity, net of loss and framing."},
       {"loss_ratio", Gauge, &Record::loss, "Estimated fraction of sent packets that are lost."},

@@ -24,10 +24,11 @@ class PlanReader {
     has_planned_times_ |= !planned_end.empty() || !row.get_text("planned_start_s").empty();
     const char* const end_column = select_column(row, "planned_end_s", "end_s");
     const float rate = get_rate(row, select_column(row, "planned_rate_mbps", "rate_mbps")).value_or(0);
-    const PlannedLink link{get_time_ms(row, select_column(row, "planned_start_s", "start_s")),
-                           get_time_ms(row, end_column),
-                           {get_end(row, "node_a", "terminal_a", rate),
-                            get_end(row, "node_b", "terminal_b", get_rate(row, "reverse_rate_mbps").value_or(rate))}};
+    const PlannedLink link{
+        get_time_ms(row, select_column(row, "planned_start_s", "start_s")),
+        get_time_ms(row, end_column),
+        {get_end(row, "node_a", "terminal_a", rate),
+         get_end(row, "node_b", "terminal_b", get_rate(row, "reverse_rate_mbps", /*min_mbps=*/0).value_or(rate))}};
     if (link.end_ms < link.start_ms) row.reject_cell(end_column, "the link ends before its start");
     if (link.ends[0].node_index == link.ends[1].node_index)
       row.reject_cell("node_b", "a link needs two different nodes");
@@ -59,8 +60,8 @@ class PlanReader {
     return row.get_text(preferred).empty() ? fallback : preferred;
   }
 
-  static std::optional<float> get_rate(CsvRow& row, std::string_view column) {
-    const std::optional<double> rate_mbps = row.get_number(column, 1e-6, 1e7);
+  static std::optional<float> get_rate(CsvRow& row, std::string_view column, double min_mbps = 1e-6) {
+    const std::optional<double> rate_mbps = row.get_number(column, min_mbps, 1e7);
     if (!rate_mbps) return std::nullopt;
     return static_cast<float>(Rate::from_megabits_per_second(*rate_mbps).to_bytes_per_second());
   }

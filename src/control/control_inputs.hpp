@@ -30,7 +30,8 @@ struct NeighborLink {
   Role peer_role = Role::Satellite;
   BytesPerSecond capacity = 0;  ///< Outward, net of loss and framing.
   Duration round_trip{};
-  bool is_usable = false;  ///< Neither silent nor draining.
+  bool is_usable = false;   ///< Neither silent nor draining.
+  bool is_one_way = false;  ///< A downlink without an uplink. Its station may never send a message.
 };
 
 /// One tenant's data on this satellite. The totals never decrease.

@@ -26,6 +26,7 @@ struct Controller::State {
   ControlCounters counters{};
   NeighborTable neighbors{settings};
   DistanceVector ground_routes{RouteScope::Ground, neighbors};
+  DistanceVector uplink_routes{RouteScope::Uplink, neighbors};
   std::optional<BargainingAgent> agent{};  ///< Absent on stations and under the baselines.
 
   void request_poll(TimePoint time) { wake_time = std::min(wake_time, time); }
@@ -48,6 +49,7 @@ void Controller::set_policy(std::shared_ptr<const FleetPolicy> policy) {
 void Controller::handle_session_change(PortIndex port, TimePoint now) {
   state_->neighbors.reset_session(port);
   state_->ground_routes.reset_session(port);
+  state_->uplink_routes.reset_session(port);
   if (state_->agent) state_->agent->reset_session(port);
   state_->request_poll(now);
 }
@@ -70,6 +72,7 @@ void Controller::handle_message(PortIndex port, ByteView message, TimePoint now)
   }
   state_->neighbors.handle_message(port, parsed->message);
   if (parsed->message.has_ground_route()) state_->ground_routes.handle_route(port, parsed->message.ground_route());
+  if (parsed->message.has_uplink_route()) state_->uplink_routes.handle_route(port, parsed->message.uplink_route());
   if (state_->agent) state_->agent->handle_message(port, parsed->message);
   if (state_->agent && parsed->plan) state_->agent->handle_plan(std::move(*parsed->plan));
   state_->request_poll(now);
@@ -81,10 +84,12 @@ void Controller::poll(TimePoint now) {
   ControlOutbox outbox;
   state.neighbors.poll(state.inputs, outbox, now);
   if (state.settings.role == Role::Station) {
-    state.ground_routes.set_root_key(state.inputs.get_ground_capacity() > 0 ? std::optional(kGroundRootKey)
-                                                                            : std::nullopt);
+    const auto root_key = state.inputs.get_ground_capacity() > 0 ? std::optional(kGroundRootKey) : std::nullopt;
+    state.ground_routes.set_root_key(root_key);
+    state.uplink_routes.set_root_key(root_key);
   }
   state.ground_routes.poll(outbox, now);
+  state.uplink_routes.poll(outbox, now);
   if (state.agent) state.agent->poll(state.ground_routes.get_route().has_value(), outbox, now);
 
   state.poll_time = now;
@@ -92,11 +97,13 @@ void Controller::poll(TimePoint now) {
   for (const PortIndex port : outbox.send_messages(state.inputs, state.counters, now)) {
     state.neighbors.reset_sent_state(port);
     state.ground_routes.reset_sent_state(port);
+    state.uplink_routes.reset_sent_state(port);
     if (state.agent) state.agent->reset_sent_state(port);
     state.request_poll(now + kSendRetryInterval);
   }
-  for (const OptionalTime wake_time : {state.neighbors.get_wake_time(), state.ground_routes.get_wake_time(),
-                                       state.agent ? state.agent->get_wake_time() : std::nullopt}) {
+  for (const OptionalTime wake_time :
+       {state.neighbors.get_wake_time(), state.ground_routes.get_wake_time(), state.uplink_routes.get_wake_time(),
+        state.agent ? state.agent->get_wake_time() : std::nullopt}) {
     if (wake_time) state.request_poll(*wake_time);
   }
 }
@@ -104,6 +111,8 @@ void Controller::poll(TimePoint now) {
 OptionalTime Controller::get_wake_time() const { return state_->wake_time; }
 
 std::optional<unsigned> Controller::get_hop_distance() const { return get_distance(state_->ground_routes.get_route()); }
+
+std::optional<PortIndex> Controller::get_uplink_port() const { return state_->uplink_routes.get_parent_port(); }
 
 std::optional<unsigned> Controller::get_neighbor_distance(PortIndex port) const {
   return get_distance(state_->ground_routes.get_neighbor_route(port));

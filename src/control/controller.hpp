@@ -48,6 +48,8 @@ class Controller {
 
   /// Hops to a working station: 0 at one, nullopt without a path.
   [[nodiscard]] std::optional<unsigned> get_hop_distance() const;
+  /// Returns the next hop toward the nearest station that has an uplink.
+  [[nodiscard]] std::optional<PortIndex> get_uplink_port() const;
   [[nodiscard]] std::optional<unsigned> get_neighbor_distance(PortIndex port) const;
   /// Returns whether the peer on `port` has a route to the ground whose next hop is not this node.
   [[nodiscard]] bool has_independent_route(PortIndex port) const;

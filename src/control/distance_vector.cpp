@@ -23,6 +23,7 @@ constexpr int kLostRootRoundTrips = 100;
 
 control::Route& add_route(control::Message& message, RouteScope scope) {
   if (scope == RouteScope::Ground) return *message.mutable_ground_route();
+  if (scope == RouteScope::Uplink) return *message.mutable_uplink_route();
   return scope == RouteScope::Domain ? *message.mutable_domain_route() : *message.mutable_fleet_route();
 }
 
@@ -48,13 +49,17 @@ bool DistanceVector::is_child(PortIndex port) const {
 }
 
 std::optional<DistanceVector::Route> DistanceVector::get_neighbor_route(PortIndex port) const {
-  return is_in_scope(port) && neighbors_.get_neighbors()[port].is_active ? ports_[port].received.route : std::nullopt;
+  const ControlNeighbor& neighbor = neighbors_.get_neighbors()[port];
+  if (!is_in_scope(port) || !neighbor.is_active) return std::nullopt;
+  return neighbor.is_station && neighbor.is_one_way ? Route{} : ports_[port].received.route;
 }
 
 bool DistanceVector::is_in_scope(PortIndex port) const {
   const ControlNeighbor& neighbor = neighbors_.get_neighbors()[port];
-  return neighbor.has_session && !neighbor.is_station ? scope_ != RouteScope::Domain || neighbor.is_in_domain
-                                                      : neighbor.has_session && scope_ == RouteScope::Ground;
+  return neighbor.has_session && !neighbor.is_station
+             ? scope_ != RouteScope::Domain || neighbor.is_in_domain
+             : neighbor.has_session &&
+                   (scope_ == RouteScope::Ground || (scope_ == RouteScope::Uplink && !neighbor.is_one_way));
 }
 
 void DistanceVector::select_route(TimePoint now) {
@@ -110,7 +115,7 @@ void DistanceVector::start_hold_down(TimePoint now) {
   if (lost_route_ && lost_route_->root <= best_recent_route_.root &&
       now < loss_time_ + kLostRootRoundTrips * round_trip)
     return;
-  const unsigned max_increase = scope_ == RouteScope::Ground ? kMaxGroundDistanceIncrease : kMaxDistanceIncrease;
+  const unsigned max_increase = scope_ != RouteScope::Fleet ? kMaxGroundDistanceIncrease : kMaxDistanceIncrease;
   lost_route_ = {best_recent_route_.root, best_recent_route_.distance + max_increase};
   loss_time_ = now;
 }

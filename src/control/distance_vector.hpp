@@ -8,7 +8,8 @@
 
 namespace crossflow {
 
-enum class RouteScope : std::uint8_t { Ground, Domain, Fleet };
+/// Uplink is Ground without the downlinks of receive-only stations.
+enum class RouteScope : std::uint8_t { Ground, Uplink, Domain, Fleet };
 
 /// Counting to infinity is cut short by poisoned reverse, and by a hold-down: a node whose route vanishes or lengthens
 /// by more than a few hops retracts it, and selects none to that root until the retraction has passed its neighbors.

@@ -36,12 +36,14 @@ void NeighborTable::poll(ControlInputs& inputs, ControlOutbox& outbox, TimePoint
     update_capacity(session, *link, now);
     advertise_link(port, outbox);
     const bool is_station = link->peer_role == Role::Station;
-    const BytesPerSecond downlink_capacity = session.capacity * session.backhaul_ratio;
+    const BytesPerSecond downlink_capacity =
+        session.capacity * session.backhaul_ratio.value_or(link->is_one_way ? 1 : 0);
     const LinkCapacity capacity = is_station ? LinkCapacity{downlink_capacity, downlink_capacity}
                                              : LinkCapacity{session.capacity, session.peer_capacity};
     neighbors_[port] = {.id = link->peer,
                         .has_session = true,
                         .is_station = is_station,
+                        .is_one_way = link->is_one_way,
                         .is_in_domain = session.is_in_domain && !is_station,
                         .is_usable = link->is_usable,
                         .is_active = capacity.outward > 0 && capacity.inward > 0,

@@ -12,6 +12,7 @@ struct ControlNeighbor {
   NodeId id = 0;
   bool has_session = false;  ///< With a satellite or a station. Ground nodes take no part in control.
   bool is_station = false;
+  bool is_one_way = false;
   bool is_in_domain = false;
   bool is_usable = false;  ///< As the link states it now.
   bool is_active = false;  ///< Both ends use the link, apart from short fades.
@@ -46,7 +47,7 @@ class NeighborTable {
   struct Session {
     BytesPerSecond capacity = 0;
     BytesPerSecond peer_capacity = 0;
-    double backhaul_ratio = 0;
+    std::optional<double> backhaul_ratio;
     bool is_in_domain = false;
     OptionalTime fade_deadline;
     SentState sent;

@@ -35,6 +35,15 @@ class SignatureVerifier {
   std::set<NodeId> revoked_ids_;
 };
 
+inline constexpr std::size_t kEncapsulationBytes = 65;
+
+/// The key of a direction whose receiver cannot answer.
+struct OneWayKey {
+  NodeIdentity peer;
+  std::unique_ptr<PacketCipher> cipher;
+  Bytes encapsulation;  ///< What the receiver needs besides the sender's certificate. Empty at the receiver.
+};
+
 /// Thread-safe. Must outlive its handshakes. See x509_credentials.hpp.
 class Credentials : public SignatureVerifier {
  public:
@@ -44,6 +53,10 @@ class Credentials : public SignatureVerifier {
   /// `max_datagram_bytes` is at least 256. Only simulated credentials use `seed`, which differs for each attempt.
   [[nodiscard]] virtual std::unique_ptr<Handshake> start_handshake(bool is_initiator, std::size_t max_datagram_bytes,
                                                                    std::uint64_t seed, TimePoint now) const = 0;
+  /// Returns a new key for sending to the holder of `certificate`. Only simulated credentials use `seed`.
+  [[nodiscard]] virtual Result<OneWayKey> encapsulate_key(ByteView certificate, std::uint64_t seed) const = 0;
+  /// A packet that the key opens is from the holder of `certificate`. The caller must reject a repeated encapsulation.
+  [[nodiscard]] virtual Result<OneWayKey> decapsulate_key(ByteView certificate, ByteView encapsulation) const = 0;
   /// Returns at most 72 bytes.
   [[nodiscard]] virtual Bytes sign(SignaturePurpose purpose, ByteView message) const = 0;
 };

@@ -1,12 +1,20 @@
 #include "crypto/x509_credentials.hpp"
 
 #include "crypto/dtls_key_exchange.hpp"
+#include "crypto/key_encapsulation.hpp"
 #include "crypto/pem_file.hpp"
 #include "crypto/revocation_list.hpp"
 #include "crypto/x509_verifier.hpp"
 
 namespace crossflow {
 namespace {
+
+Bytes encode_certificate(X509& certificate) {
+  Bytes encoded(i2d_X509(&certificate, nullptr));
+  std::uint8_t* position = encoded.data();
+  CROSSFLOW_CHECK(i2d_X509(&certificate, &position) > 0);
+  return encoded;
+}
 
 /// Implements verify() for SignatureVerifier or for Credentials.
 template <typename Interface>
@@ -29,12 +37,9 @@ class X509Credentials final : public WithX509Verifier<Credentials> {
   X509Credentials(X509& ca_certificate, X509& certificate, OpensslPointer<EVP_PKEY> private_key, NodeIdentity identity)
       : WithX509Verifier(ca_certificate),
         identity_(std::move(identity)),
-        certificate_(i2d_X509(&certificate, nullptr)),
+        certificate_(encode_certificate(certificate)),
         private_key_(std::move(private_key)),
-        dtls_context_(make_dtls_context(certificate, *private_key_)) {
-    std::uint8_t* position = certificate_.data();
-    CROSSFLOW_CHECK(i2d_X509(&certificate, &position) > 0);
-  }
+        dtls_context_(make_dtls_context(certificate, *private_key_)) {}
 
   const NodeIdentity& get_identity() const override { return identity_; }
   ByteView get_certificate() const override { return certificate_; }
@@ -49,6 +54,18 @@ class X509Credentials final : public WithX509Verifier<Credentials> {
                                              is_initiator, max_datagram_bytes, now);
   }
 
+  Result<OneWayKey> encapsulate_key(ByteView certificate, std::uint64_t) const override {
+    return make_one_way_key(certificate, [&](EVP_PKEY& peer_key, OneWayKey& key) {
+      return encapsulate_secret(peer_key, *private_key_, key.encapsulation);
+    });
+  }
+
+  Result<OneWayKey> decapsulate_key(ByteView certificate, ByteView encapsulation) const override {
+    return make_one_way_key(certificate, [&](EVP_PKEY& peer_key, OneWayKey&) {
+      return decapsulate_secret(encapsulation, *private_key_, peer_key);
+    });
+  }
+
   Bytes sign(SignaturePurpose purpose, ByteView message) const override {
     const Digest digest = compute_signed_digest(purpose, message);
     const auto context = adopt_object(EVP_PKEY_CTX_new(private_key_.get(), nullptr));
@@ -61,6 +78,16 @@ class X509Credentials final : public WithX509Verifier<Credentials> {
   }
 
  private:
+  Result<OneWayKey> make_one_way_key(ByteView certificate, const auto& derive_secret) const {
+    ASSIGN_OR_RETURN(const auto peer, verifier_.get_signer(certificate));
+    OneWayKey key;
+    ASSIGN_OR_RETURN(key.peer, authorize_peer(peer.subject, *this));
+    ASSIGN_OR_RETURN(TrafficSecret secret, derive_secret(*peer.public_key, key));
+    key.cipher = make_updating_cipher(secret);
+    OPENSSL_cleanse(secret.data(), secret.size());
+    return key;
+  }
+
   NodeIdentity identity_;
   Bytes certificate_;
   OpensslPointer<EVP_PKEY> private_key_;
@@ -96,6 +123,13 @@ Result<std::unique_ptr<Credentials>> load_credentials(const CredentialFiles& fil
                       files.private_key.string(), files.ca_certificate.string(), credentials.error().message);
   }
   return credentials;
+}
+
+Result<std::pair<NodeIdentity, Bytes>> load_peer_certificate(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const std::string pem, read_certificate_file(path));
+  ASSIGN_OR_RETURN(const auto certificate, parse_certificate_pem(pem));
+  ASSIGN_OR_RETURN(const CertificateSubject subject, read_certificate_subject(*certificate));
+  return std::pair(subject.identity, encode_certificate(*certificate));
 }
 
 Result<std::unique_ptr<SignatureVerifier>> load_signature_verifier(const std::filesystem::path& ca_certificate) {

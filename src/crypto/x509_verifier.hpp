@@ -27,14 +27,15 @@ class X509Verifier {
   Result<CertificateSubject> verify_signature(SignaturePurpose purpose, ByteView message, ByteView signature,
                                               ByteView certificate) const;
 
- private:
   struct Signer {
     CertificateSubject subject;
     std::shared_ptr<EVP_PKEY> public_key;
   };
 
+  /// Verifies a DER certificate.
   Result<Signer> get_signer(ByteView certificate) const;
 
+ private:
   OpensslPointer<X509_STORE> store_;
   mutable std::mutex mutex_;
   mutable std::map<std::string, Signer, std::less<>> signer_cache_;  // Keyed by DER certificate.

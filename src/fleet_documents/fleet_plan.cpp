@@ -82,7 +82,8 @@ Result<> validate_link(const PlannedLink& link, std::size_t node_count) {
                       link.start_ms, link.end_ms);
   }
   for (const PlannedLink::End& end : link.ends) {
-    if (end.node_index >= node_count || !std::isfinite(end.send_rate) || end.send_rate <= 0) {
+    if (end.node_index >= node_count || !std::isfinite(end.send_rate) || end.send_rate < 0 ||
+        link.ends[0].send_rate + link.ends[1].send_rate == 0) {
       return make_error(ErrorCode::InvalidArgument,
                         "a link has node index {} and rate {}, expected an index below {} and a positive rate",
                         end.node_index, end.send_rate, node_count);

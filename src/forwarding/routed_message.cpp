@@ -25,6 +25,7 @@ Bytes encode_routed_message(const RoutedMessage& message) {
     encoded.set_uplink_id(message.route.uplink->uplink_id);
     encoded.set_uplink_bytes_per_second(message.route.uplink->bytes_per_second);
   }
+  if (message.tunnel_port) encoded.set_tunnel_port(*message.tunnel_port);
   encoded.set_reply(std::string(as_string_view(message.reply_payload)));
   return to_bytes(as_byte_view(encoded.SerializeAsString()));
 }
@@ -38,6 +39,7 @@ Result<RoutedMessage> decode_routed_message(ByteView bytes, PortIndex arrival_po
                         .reply_payload = to_bytes(as_byte_view(encoded.reply()))};
   if (encoded.uplink_bytes_per_second() > 0)
     message.route.uplink = {encoded.uplink_id(), encoded.uplink_bytes_per_second()};
+  if (encoded.has_tunnel_port()) message.tunnel_port = encoded.tunnel_port();
   for (const routed::Query& query : encoded.queries()) {
     message.queries.push_back({{query.address(), query.is_node_id()}, to_bytes(as_byte_view(query.payload()))});
   }

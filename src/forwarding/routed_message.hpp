@@ -14,8 +14,11 @@ struct RoutedMessage {
   ReturnRoute route;
   GroundRequest queries;  ///< Empty in a reply.
   Bytes reply_payload;
+  /// The source's port with a receive-only downlink. Such a request has no queries, and goes to the station that hears
+  /// the port. Each reply is one of that station's datagrams.
+  std::optional<PortIndex> tunnel_port;
 
-  [[nodiscard]] bool is_request() const { return !queries.empty(); }
+  [[nodiscard]] bool is_request() const { return tunnel_port ? reply_payload.empty() : !queries.empty(); }
   /// Removes and returns the port through which a reply leaves this node; nullopt at the end of the route.
   std::optional<PortIndex> pop_return_port();
 };

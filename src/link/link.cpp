@@ -2,16 +2,26 @@
 
 #include "link/link_connector.hpp"
 #include "link/link_session.hpp"
+#include "link/open_loop_receiver.hpp"
+#include "link/open_loop_sender.hpp"
 
 namespace crossflow {
+namespace {
+
+/// Bounds the public-key operations that invalid key offers can cause.
+constexpr Duration kMinKeyOfferInterval = 20ms;
+
+}  // namespace
 
 class Link::State {
  public:
-  State(const LinkSettings& link_settings, Credentials& credentials, LinkObserver& link_observer, std::uint64_t seed)
-      : connector(link_settings, credentials, status, counters, seed),
+  State(const LinkSettings& link_settings, Credentials& node_credentials, LinkObserver& link_observer,
+        std::uint64_t seed)
+      : connector(link_settings, node_credentials, status, counters, seed),
         settings(link_settings),
         observer(link_observer),
-        role(credentials.get_identity().role) {}
+        credentials(node_credentials),
+        random(derive_seed(seed, 1)) {}
 
   /// Unauthenticated packets cannot end a session. They cause a probe, and start a handshake only if feedback is
   /// overdue; only a completed handshake replaces it.
@@ -21,10 +31,56 @@ class Link::State {
     std::optional<SessionKeys> keys = connector.handle_packet(type, datagram, !session || session->is_overdue(), now);
     if (!keys) return;
     if (session) end_session(now);
-    session = std::make_unique<LinkSession>(settings, role, std::move(*keys), plan, observer, status, counters, now);
+    start_session(std::make_unique<LinkSession>(settings, credentials.get_identity().role, std::move(*keys), plan,
+                                                observer, status, counters, now),
+                  now);
+  }
+
+  void handle_key_offer(ByteView datagram, KeyOfferAcceptor& acceptor, TimePoint now) {
+    if (std::ranges::equal(datagram, accepted_offer) || now < key_retry_time) return;
+    if (session && !session->is_overdue()) return session->request_probe();
+    Result<OneWayKey> key = acceptor.accept_offer(datagram, plan.wall_clock, now);
+    if (!key) return record_key_failure(key.error(), now + kMinKeyOfferInterval);
+    if (!status.is_open_loop || status.peer != key->peer) {
+      close_session(now);
+      start_session(std::make_unique<OpenLoopReceiver>(settings, key->peer, observer, status, counters), now);
+    }
+    status.connection_error.clear();
+    accepted_offer = to_bytes(datagram);
+    static_cast<OpenLoopReceiver&>(*session).start_period(std::move(key->cipher), now);
+  }
+
+  [[nodiscard]] bool needs_open_loop_sender() const {
+    return !plan.peer_certificate.empty() && (!session || status.is_silent);
+  }
+
+  void start_open_loop_sender(TimePoint now) {
+    Result<OneWayKey> key = credentials.encapsulate_key(plan.peer_certificate, random());
+    if (!key) return record_key_failure(key.error(), now + kKeyOfferLifetime);
+    close_session(now);
+    start_session(std::make_unique<OpenLoopSender>(settings, credentials, std::move(*key), plan, observer, status,
+                                                   counters, random(), now),
+                  now);
+  }
+
+  void record_key_failure(const Error& error, TimePoint retry_time) {
+    ++counters.handshakes_failed;
+    status.connection_error = error.message;
+    key_retry_time = retry_time;
+  }
+
+  void start_session(std::unique_ptr<Session> new_session, TimePoint now) {
+    session = std::move(new_session);
     session->set_receive_limit(receive_limit);
+    status.is_one_way = plan.is_one_way;
     ++counters.sessions_established;
     observer.on_link_up(settings.port, *status.peer, now);
+  }
+
+  void close_session(TimePoint now) {
+    if (!session) return;
+    end_session(now);
+    connector.start_discovery(now);
   }
 
   void end_session(TimePoint now) {
@@ -36,11 +92,14 @@ class Link::State {
 
   LinkCounters counters;
   LinkStatus status;
-  std::unique_ptr<LinkSession> session;
+  std::unique_ptr<Session> session;
   LinkConnector connector;
   LinkSettings settings;
   LinkObserver& observer;
-  Role role;
+  const Credentials& credentials;
+  Random random;
+  Bytes accepted_offer;
+  TimePoint key_retry_time;
   LinkPlan plan;
   std::size_t receive_limit = 0;
 };
@@ -56,6 +115,10 @@ Link::Link(Link&& other) noexcept = default;
 Link::~Link() = default;
 
 void Link::set_plan(const LinkPlan& plan, TimePoint now) {
+  const LinkStatus& status = state_->status;
+  if (status.is_one_way != plan.is_one_way ||
+      (status.is_open_loop && plan.peer_certificate != state_->plan.peer_certificate))
+    close_session(now);
   state_->plan = plan;
   state_->connector.set_plan(plan, now);
   if (state_->session) state_->session->set_plan(plan, now);
@@ -63,7 +126,7 @@ void Link::set_plan(const LinkPlan& plan, TimePoint now) {
 
 void Link::handle_datagram(ByteView datagram, TimePoint arrival, TimePoint now) {
   LinkCounters& counters = state_->counters;
-  LinkSession* session = state_->session.get();
+  Session* session = state_->session.get();
   ++counters.received_packets;
   counters.received_bytes += datagram.size();
   const std::optional<PacketType> type = parse_packet_type(datagram);
@@ -80,11 +143,19 @@ void Link::handle_datagram(ByteView datagram, TimePoint arrival, TimePoint now) 
   }
 }
 
+void Link::handle_key_offer(ByteView datagram, KeyOfferAcceptor& acceptor, TimePoint now) {
+  CROSSFLOW_CHECK(state_->plan.peer_certificate.empty());
+  ++state_->counters.received_packets;
+  state_->counters.received_bytes += datagram.size();
+  state_->handle_key_offer(datagram, acceptor, now);
+}
+
 void Link::deliver_received_rows(TimePoint now) {
   if (state_->status.receiving_symbols > 0) state_->session->deliver_received_rows(now);
 }
 
 void Link::poll_transmit(TimePoint now, DatagramSink& sink) {
+  if (state_->needs_open_loop_sender() && now >= state_->key_retry_time) state_->start_open_loop_sender(now);
   // The last flight of a handshake must precede the first packet under its keys.
   if (now >= state_->connector.get_wake_time()) state_->connector.poll_transmit(now, sink);
   if (!state_->session || now < state_->session->get_wake_time()) return;
@@ -93,8 +164,9 @@ void Link::poll_transmit(TimePoint now, DatagramSink& sink) {
 }
 
 OptionalTime Link::get_wake_time() const {
-  return std::min(state_->connector.get_wake_time(),
-                  state_->session ? state_->session->get_wake_time() : TimePoint::max());
+  return std::min({state_->connector.get_wake_time(),
+                   state_->session ? state_->session->get_wake_time() : TimePoint::max(),
+                   state_->needs_open_loop_sender() ? state_->key_retry_time : TimePoint::max()});
 }
 
 const LinkStatus& Link::get_status() const { return state_->status; }
@@ -131,10 +203,6 @@ ByteCount Link::get_queued_message_bytes(MessageChannel channel) const {
   return state_->session ? state_->session->get_queued_message_bytes(channel) : 0;
 }
 
-void Link::close_session(TimePoint now) {
-  if (!state_->session) return;
-  state_->end_session(now);
-  state_->connector.start_discovery(now);
-}
+void Link::close_session(TimePoint now) { state_->close_session(now); }
 
 }  // namespace crossflow

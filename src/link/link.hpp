@@ -9,6 +9,7 @@
 namespace crossflow {
 
 class Credentials;
+class KeyOfferAcceptor;
 
 /// One for each port, for the life of the node. The peer behind the port changes over time and may restart. Performs no
 /// I/O; `now` must not decrease.
@@ -26,6 +27,8 @@ class Link {
   void handle_datagram(ByteView datagram, TimePoint arrival, TimePoint now);
   /// Passes the symbols that have arrived to the observer. Call it after the last pending datagram.
   void deliver_received_rows(TimePoint now);
+  /// Takes a datagram of PacketType::KeyOffer on a receive-only port.
+  void handle_key_offer(ByteView datagram, KeyOfferAcceptor& acceptor, TimePoint now);
   /// Runs the timers and sends what pacing allows, repairs first. Cheap before get_wake_time().
   void poll_transmit(TimePoint now, DatagramSink& sink);
   /// Does not include get_ready_time(): a caller that has data for this link must wake up at that time by itself.

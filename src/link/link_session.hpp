@@ -16,42 +16,36 @@
 #include "link/packet_opener.hpp"
 #include "link/path_mtu_monitor.hpp"
 #include "link/planned_end.hpp"
+#include "link/session.hpp"
 
 namespace crossflow {
 
-/// The members that Link also has follow Link's contracts. Each keeps `status` and `counters` current.
-class LinkSession {
+/// A session with feedback.
+class LinkSession final : public Session {
  public:
   LinkSession(const LinkSettings& settings, Role role, SessionKeys keys, const LinkPlan& plan, LinkObserver& observer,
               LinkStatus& status, LinkCounters& counters, TimePoint now);
-  LinkSession(const LinkSession&) = delete;
-  LinkSession& operator=(const LinkSession&) = delete;
 
-  void set_plan(const LinkPlan& plan, TimePoint now);
-  /// Each returns false if the packet is malformed, not authentic or replayed.
-  bool handle_data_packet(ByteView datagram, TimePoint arrival, TimePoint now);
-  bool handle_control_packet(ByteView datagram, TimePoint arrival, TimePoint now);
-  void deliver_received_rows(TimePoint now);
-  /// Checks soon whether the peer still answers.
-  void request_probe();
-  void poll_transmit(TimePoint now, DatagramSink& sink);
-  /// Passes all rows that the session holds to the observer. Call it before destroying the session.
-  void flush_batches(TimePoint now);
+  void set_plan(const LinkPlan& plan, TimePoint now) override;
+  bool handle_data_packet(ByteView datagram, TimePoint arrival, TimePoint now) override;
+  bool handle_control_packet(ByteView datagram, TimePoint arrival, TimePoint now) override;
+  void deliver_received_rows(TimePoint now) override;
+  void request_probe() override;
+  void poll_transmit(TimePoint now, DatagramSink& sink) override;
+  void flush_batches(TimePoint now) override;
 
-  void send_batch(SymbolBatch batch, TimePoint now);
-  void set_receive_limit(std::size_t symbols);
-  void set_send_limit(std::size_t symbols) { send_limit_ = symbols; }
-  void release_symbols(std::size_t count, TimePoint now);
-  bool send_message(MessageChannel channel, ByteView message);
+  void send_batch(SymbolBatch batch, TimePoint now) override;
+  void set_receive_limit(std::size_t symbols) override;
+  void set_send_limit(std::size_t symbols) override { send_limit_ = symbols; }
+  void release_symbols(std::size_t count, TimePoint now) override;
+  bool send_message(MessageChannel channel, ByteView message) override;
 
-  [[nodiscard]] TimePoint get_wake_time() const { return wake_time_; }
-  [[nodiscard]] TimePoint get_ready_time() const { return ready_time_; }
-  [[nodiscard]] ByteCount get_queued_message_bytes(MessageChannel channel) const {
+  [[nodiscard]] ByteCount get_queued_message_bytes(MessageChannel channel) const override {
     return messages_.get_queued_bytes(channel);
   }
-  [[nodiscard]] bool is_responsive() const { return liveness_.has_progress() && !is_overdue(); }
-  [[nodiscard]] bool is_overdue() const { return liveness_.is_overdue(); }
-  [[nodiscard]] bool has_ended(TimePoint now) const;
+  [[nodiscard]] bool is_responsive() const override { return liveness_.has_progress() && !is_overdue(); }
+  [[nodiscard]] bool is_overdue() const override { return liveness_.is_overdue(); }
+  [[nodiscard]] bool has_ended(TimePoint now) const override;
 
  private:
   void reset_handoffs(std::uint32_t epoch, TimePoint now);
@@ -63,14 +57,13 @@ class LinkSession {
 
   void send_data_packets(TimePoint now, DatagramSink& sink);
   void send_control_packet(bool is_probe, TimePoint now, DatagramSink& sink);
+  TimePoint record_control_packet(ByteCount packet_bytes, TimePoint now);
 
   [[nodiscard]] ProactiveRepair get_proactive_repair() const;
   [[nodiscard]] std::size_t get_sendable_packets() const;
   [[nodiscard]] bool must_reset_handoffs() const;
   [[nodiscard]] bool can_send_fragment(TimePoint now) const;
 
-  TimePoint wake_time_;
-  TimePoint ready_time_;
   LinkSettings settings_;
   LinkObserver& observer_;
   LinkStatus& status_;

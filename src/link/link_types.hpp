@@ -25,6 +25,7 @@ struct LinkSettings {
   /// The driver may delay any wake time or received datagram until the next multiple of this interval.
   Duration poll_interval = 1ms;
   FeatureSet features = kSupportedFeatures;
+  double open_loop_loss = 0;  ///< The loss that an open-loop session must expect.
 };
 
 /// A slower direction cannot carry the handshake and the keepalives of a session.
@@ -38,7 +39,11 @@ struct LinkPlan {
   std::optional<TimePoint> start;
   std::optional<TimePoint> end;
 
-  bool operator==(const LinkPlan&) const = default;
+  /// The station's packets take another path, to which the rate of that direction refers.
+  bool is_one_way = false;
+  /// A satellite sends open loop to the holder of this certificate, if any, unless a session gets feedback.
+  Bytes peer_certificate;
+  WallClock wall_clock;  ///< Dates the keys of open-loop sessions.
 };
 
 enum class MessageChannel : std::uint8_t { Control, Ground, Fleet, Backhaul };
@@ -61,6 +66,7 @@ struct LinkStatus {
   std::string connection_error;         ///< Why the port has no session, or why its session cannot carry data.
   bool is_fading = false;   ///< Feedback is overdue, but for no longer than this link's recent fades. It stays usable.
   bool is_one_way = false;  ///< A downlink that has no uplink of its own.
+  bool is_open_loop = false;       ///< The session has no feedback, so the satellite sends by its plan.
   bool is_mtu_black_hole = false;  ///< Only short packets arrive, so the link is not usable.
   FeatureSet features = 0;         ///< Those that both ends support. Final once the link is usable.
   Rate message_rate;               ///< What the message channels can deliver together.

@@ -6,6 +6,11 @@
 
 namespace crossflow {
 
+/// The terminal's queue must outlast a poll that is two intervals late, and stay below its 50 ms limit.
+constexpr Duration select_queue_target(Duration poll_interval) {
+  return std::clamp<Duration>(poll_interval * 7 / 2, 2ms, 40ms);
+}
+
 class Pacer {
  public:
   /// Sending is allowed while the modelled queue is no longer than `queue_target`. Call set_rate() before any send.

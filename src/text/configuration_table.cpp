@@ -198,8 +198,8 @@ std::optional<Duration> ConfigurationTable::get_duration(std::string_view key, D
   return count ? std::optional(from_seconds(*count * to_seconds(unit))) : std::nullopt;
 }
 
-std::optional<Rate> ConfigurationTable::get_rate(std::string_view key) {
-  const std::optional<double> rate = get_number(key, kMinRateMbps, kMaxRateMbps);
+std::optional<Rate> ConfigurationTable::get_rate(std::string_view key, double min_mbps) {
+  const std::optional<double> rate = get_number(key, min_mbps, kMaxRateMbps);
   return rate ? std::optional(Rate::from_megabits_per_second(*rate)) : std::nullopt;
 }
 

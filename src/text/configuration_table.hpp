@@ -47,7 +47,7 @@ class ConfigurationTable {
   /// The file gives a number of `unit`, from `minimum` to `maximum`.
   std::optional<Duration> get_duration(std::string_view key, Duration unit, double minimum, double maximum);
   /// The file gives a positive number of Mbit/s.
-  std::optional<Rate> get_rate(std::string_view key);
+  std::optional<Rate> get_rate(std::string_view key, double min_mbps = kMinRateMbps);
   /// The file gives a date-time with an offset, or seconds after `origin`.
   std::optional<WallTime> get_time(std::string_view key, WallTime origin);
   std::optional<std::string> get_path(std::string_view key);

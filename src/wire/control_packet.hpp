@@ -33,11 +33,11 @@ struct Feedback {
   std::uint32_t delay_microseconds = 0;     ///< From that arrival to this feedback.
   std::uint64_t pair_count = 0;        ///< Back-to-back data packets that arrived directly after their predecessor.
   std::uint64_t pair_nanoseconds = 0;  ///< The sum of the gaps between the arrivals of those pairs.
-  std::uint32_t released_symbols = 0;
+  std::uint64_t released_symbols = 0;
   std::uint32_t receive_limit = 0;
-  std::uint32_t unrepaired_symbols = 0;  ///< Received with ReportRequest::None.
+  std::uint64_t unrepaired_symbols = 0;  ///< Received with ReportRequest::None.
   std::array<FragmentAcknowledgement, kWireChannelCount> channels;
-  std::uint32_t first_handoff_id = 0;  ///< Every earlier handoff is complete.
+  std::uint64_t first_handoff_id = 0;  ///< Every earlier handoff is complete.
   ByteView handoff_reports;            ///< From first_handoff_id on; see HandoffReportReader.
   bool is_truncated = false;           ///< If false, no packet has arrived of any handoff after the reported ones.
   std::uint64_t short_packet_run = 0;  ///< The highest packet number minus that of the last packet of full size.

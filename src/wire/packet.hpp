@@ -10,7 +10,15 @@ namespace crossflow {
 
 inline constexpr std::uint8_t kWireVersion = 2;
 
-enum class PacketType : std::uint8_t { Discovery, InitiatorHandshake, ResponderHandshake, Data, Control };
+enum class PacketType : std::uint8_t {
+  Discovery,
+  InitiatorHandshake,
+  ResponderHandshake,
+  Data,
+  Control,
+  KeyOffer,
+  Beacon
+};
 
 /// Returns the first byte of a datagram.
 constexpr std::uint8_t encode_packet_type(PacketType type) {
@@ -20,7 +28,7 @@ constexpr std::uint8_t encode_packet_type(PacketType type) {
 /// Returns nullopt if `datagram` is empty, or has another version or an unknown type.
 constexpr std::optional<PacketType> parse_packet_type(ByteView datagram) {
   if (datagram.empty() || datagram[0] < encode_packet_type(PacketType::Discovery) ||
-      datagram[0] > encode_packet_type(PacketType::Control)) {
+      datagram[0] > encode_packet_type(PacketType::Beacon)) {
     return std::nullopt;
   }
   return static_cast<PacketType>(datagram[0] & 0xf);

@@ -36,8 +36,8 @@ Bytes encode_packet(const ControlPacket& packet) {
 }
 
 TEST(PacketTypeTest, RejectsOtherVersionsAndUnknownTypes) {
-  EXPECT_EQ(parse_packet_type(Bytes{0x13}), PacketType::Data);
-  for (const Bytes& datagram : {Bytes{}, Bytes{0x03}, Bytes{0x23}, Bytes{0x15}})
+  EXPECT_EQ(parse_packet_type(Bytes{0x23}), PacketType::Data);
+  for (const Bytes& datagram : {Bytes{}, Bytes{0x03}, Bytes{0x13}, Bytes{0x2f}})
     EXPECT_FALSE(parse_packet_type(datagram));
 }
 

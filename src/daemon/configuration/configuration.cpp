@@ -33,8 +33,8 @@ void read_ports(ConfigurationTable& root, NodeConfiguration& configuration) {
   std::set<std::pair<std::string, std::string>> used_addresses;
   root.read_tables("ports", [&](ConfigurationTable& table) {
     table.require_keys({"rate_mbps"});
-    const Rate rate = table.get_rate("rate_mbps").value_or(Rate());
-    configuration.node.ports.push_back({rate, table.get_rate("receive_rate_mbps").value_or(rate)});
+    const Rate rate = table.get_rate("rate_mbps", /*min_mbps=*/0).value_or(Rate());
+    configuration.node.ports.push_back({rate, table.get_rate("receive_rate_mbps", /*min_mbps=*/0).value_or(rate)});
     if (configuration.is_emulated) return;
 
     table.require_keys({"peer"});
@@ -129,6 +129,7 @@ void read_root(ConfigurationTable& root, NodeConfiguration& configuration, Emula
     configuration.credential_files = {table.get_path("ca_certificate").value_or(""),
                                       table.get_path("certificate").value_or(""),
                                       table.get_path("private_key").value_or("")};
+    read_station_certificates(table, configuration.node);
   });
   root.read_table("log", [&log = configuration.log](ConfigurationTable& table) {
     log.level = table.get_parsed("level", parse_log_level).value_or(log.level);
@@ -209,6 +210,14 @@ Result<std::unique_ptr<Credentials>> load_node_credentials(const NodeConfigurati
   Result<std::unique_ptr<Credentials>> credentials = load_credentials(configuration.credential_files);
   if (!credentials) return make_key_error(configuration, "keys", credentials.error().message);
   const Role role = (*credentials)->get_identity().role;
+  for (const PortSettings& port : configuration.node.ports) {
+    if ((port.send_rate.is_zero() && role != Role::Station) ||
+        (port.receive_rate.is_zero() && role != Role::Satellite)) {
+      return make_key_error(configuration, "ports",
+                            "only an uplink can have the rate 0: rate_mbps on a station that has a receive_rate_mbps, "
+                            "or receive_rate_mbps on a satellite");
+    }
+  }
   const std::string wrong_role = fmt::format("the certificate has the role {}; remove this section", to_string(role));
   const bool has_store = !configuration.store.locations.empty();
   if (role == Role::Ground && !has_store) {

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "crypto/x509_credentials.hpp"
 #include "storage/naming/names.hpp"
 #include "wire/symbol_batch.hpp"
 
@@ -14,12 +15,15 @@ void read_contacts(ConfigurationTable& root, WallTime time_origin, NodeSettings&
     table.require_keys({"peer_name", "start", "end"});
     const std::optional<PortIndex> port = read_port_index(table, "port", settings.ports.size());
     const PortSettings defaults = port ? settings.ports[*port] : PortSettings();
-    const PlannedContact contact{.port = port.value_or(0),
-                                 .peer_name = table.get_string("peer_name").value_or(""),
-                                 .start = table.get_time("start", time_origin).value_or(WallTime()),
-                                 .end = table.get_time("end", time_origin).value_or(WallTime()),
-                                 .send_rate = table.get_rate("rate_mbps").value_or(defaults.send_rate),
-                                 .receive_rate = table.get_rate("receive_rate_mbps").value_or(defaults.receive_rate)};
+    const PlannedContact contact{
+        .port = port.value_or(0),
+        .peer_name = table.get_string("peer_name").value_or(""),
+        .start = table.get_time("start", time_origin).value_or(WallTime()),
+        .end = table.get_time("end", time_origin).value_or(WallTime()),
+        .send_rate = table.get_rate("rate_mbps", /*min_mbps=*/0).value_or(defaults.send_rate),
+        .receive_rate = table.get_rate("receive_rate_mbps", /*min_mbps=*/0).value_or(defaults.receive_rate)};
+    if (port && contact.send_rate.is_zero() && contact.receive_rate.is_zero())
+      table.reject_key("rate_mbps", "rate_mbps and receive_rate_mbps are both 0");
     intervals.add_interval(table, contact.port, contact.start, contact.end);
     settings.contacts.push_back(contact);
   });
@@ -64,8 +68,24 @@ void read_node_settings(ConfigurationTable& root, WallTime time_origin, NodeSett
   settings.round_period = root.get_duration("round_period_ms", 1ms, 10, 60'000).value_or(settings.round_period);
   settings.routing = root.get_parsed("routing", parse_routing_mode).value_or(settings.routing);
   settings.coding = root.get_parsed("coding", parse_coding_mode).value_or(settings.coding);
+  settings.open_loop_loss = root.get_number("open_loop_loss", 0, 0.25).value_or(settings.open_loop_loss);
   settings.policy = std::make_shared<const FleetPolicy>(read_tenants(root));
   read_contacts(root, time_origin, settings);
+}
+
+void read_station_certificates(ConfigurationTable& keys, NodeSettings& settings) {
+  constexpr std::string_view kKey = "station_certificates";
+  for (const std::string& path : keys.get_strings(kKey).value_or(std::vector<std::string>())) {
+    const auto certificate = load_peer_certificate(keys.resolve_path(path));
+    if (!certificate) {
+      keys.reject_key(kKey, certificate.error().message);
+    } else if (certificate->first.role != Role::Station) {
+      keys.reject_key(kKey,
+                      fmt::format("{} has the role {}, expected station", path, to_string(certificate->first.role)));
+    } else if (!settings.station_certificates.emplace(certificate->first.name, certificate->second).second) {
+      keys.reject_key(kKey, fmt::format("{} is the second certificate of {}", path, certificate->first.name));
+    }
+  }
 }
 
 std::optional<PortIndex> read_port_index(ConfigurationTable& table, std::string_view key, std::size_t port_count) {

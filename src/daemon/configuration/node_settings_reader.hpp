@@ -10,6 +10,8 @@ namespace crossflow {
 
 /// `settings.ports` must have been read.
 void read_node_settings(ConfigurationTable& root, WallTime time_origin, NodeSettings& settings);
+/// `keys` is the table [keys].
+void read_station_certificates(ConfigurationTable& keys, NodeSettings& settings);
 
 /// Reads a required index into the node's `port_count` ports.
 std::optional<PortIndex> read_port_index(ConfigurationTable& table, std::string_view key, std::size_t port_count);

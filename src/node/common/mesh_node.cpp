@@ -1,6 +1,7 @@
 #include "node/common/mesh_node.hpp"
 
 #include "crypto/credentials.hpp"
+#include "forwarding/routed_message.hpp"
 #include "node/common/control_timer.hpp"
 #include "node/common/node_seeds.hpp"
 #include "node/common/node_statistics.hpp"
@@ -45,6 +46,10 @@ void MeshNode::poll_controller(TimePoint now) {
   control_timer_->stop_interval(controller_.get_counters().coordinated_rounds > round_count);
 }
 
+void MeshNode::route_tunnel_request(RoutedMessage request, TimePoint now) {
+  if (const std::optional<PortIndex> port = controller_.get_uplink_port()) send_routed_message(port, request, now);
+}
+
 void MeshNode::set_policy(const std::shared_ptr<const FleetPolicy>& policy) { controller_.set_policy(policy); }
 
 void MeshNode::on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) {
@@ -67,8 +72,8 @@ void MeshNode::on_message(PortIndex port, MessageChannel channel, ByteView messa
 std::optional<NeighborLink> MeshNode::get_link(PortIndex port) {
   const LinkStatus& status = get_ports().get_status(port);
   if (!status.peer) return std::nullopt;
-  return NeighborLink{status.peer->id, status.peer->role, status.capacity.to_bytes_per_second(), status.round_trip,
-                      status.is_usable};
+  return NeighborLink{status.peer->id,   status.peer->role, status.capacity.to_bytes_per_second(),
+                      status.round_trip, status.is_usable,  status.is_one_way};
 }
 
 bool MeshNode::send_message(PortIndex port, Bytes message, TimePoint now) {

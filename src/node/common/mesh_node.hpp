@@ -19,6 +19,8 @@ class MeshNode : public Node, private ControlInputs {
   void on_usability_change(PortIndex port, TimePoint now) override;
   void on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) override;
 
+  void route_tunnel_request(RoutedMessage request, TimePoint now) override;
+
   void poll_controller(TimePoint now);
   [[nodiscard]] Controller& get_controller() { return controller_; }
   [[nodiscard]] const Controller& get_controller() const { return controller_; }

@@ -29,6 +29,8 @@ void Node::poll(TimePoint now, DatagramSink& sink) {
   ports_->update_links(now);
   poll_role(now);
   ports_->transmit_datagrams(now, sink);
+  for (RoutedMessage& message : ports_->take_tunnel_messages())
+    message.is_request() ? route_tunnel_request(std::move(message), now) : forward_reply(std::move(message), now);
 }
 
 void Node::poll_fleet_agent(TimePoint now) {
@@ -78,6 +80,10 @@ void Node::on_message(PortIndex port, MessageChannel channel, ByteView message, 
     ++dropped_message_count_;
   } else if (!routed->is_request() && routed->reply_payload.empty()) {
     ++unknown_message_count_;
+  } else if (routed->tunnel_port && routed->is_request()) {
+    route_tunnel_request(std::move(*routed), now);
+  } else if (routed->tunnel_port && routed->route.arrival_ports.empty()) {
+    ports_->handle_tunnel_reply(*routed, now);
   } else if (routed->is_request() || routed->route.arrival_ports.empty()) {
     handle_routed_message(std::move(*routed), now);
   } else {

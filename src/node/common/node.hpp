@@ -57,6 +57,8 @@ class Node : protected PortObserver {
   virtual void poll_role(TimePoint now) = 0;
   /// Receives each request, and each reply at the end of its route.
   virtual void handle_routed_message(RoutedMessage message, TimePoint now) = 0;
+  /// Sends a tunnel request on toward the station that hears its terminal.
+  virtual void route_tunnel_request(RoutedMessage request, TimePoint now) = 0;
   /// Returns false if the node does not know the kind of the message.
   virtual bool handle_backhaul_message(PortIndex /*port*/, ByteView /*message*/) { return false; }
   /// Receives the tenant policy whenever a fleet document has changed it.

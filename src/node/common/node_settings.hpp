@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -30,6 +31,9 @@ struct NodeSettings {
   /// The contact plan and the policy apply until a signed fleet document replaces them.
   std::vector<PlannedContact> contacts;
   std::shared_ptr<const FleetPolicy> policy = std::make_shared<FleetPolicy>();
+  /// Satellites only: the certificates of receive-only stations, by name, and the loss to expect without feedback.
+  std::map<std::string, Bytes> station_certificates;
+  double open_loop_loss = 0.05;
 
   SymbolFormat symbol_format;
   std::size_t generation_size = 64;

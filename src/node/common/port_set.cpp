@@ -5,6 +5,7 @@
 #include "base/arithmetic.hpp"
 #include "base/random.hpp"
 #include "crypto/credentials.hpp"
+#include "wire/packet.hpp"
 
 namespace crossflow {
 namespace {
@@ -30,10 +31,17 @@ PortSet::PortSet(const NodeSettings& settings, Credentials& credentials, PortObs
       symbol_bytes_(settings.symbol_format.get_symbol_bytes()),
       relay_buffer_bytes_(settings.relay_buffer_bytes),
       credit_pool_(settings.ports.size(), get_pool_bytes(role_, settings.relay_buffer_bytes) / symbol_bytes_),
-      schedule_(settings.contacts) {
+      schedule_(settings.contacts),
+      station_certificates_(settings.station_certificates),
+      key_offer_acceptor_(credentials, now) {
   ports_.reserve(settings.ports.size());
   for (PortIndex port = 0; port < settings.ports.size(); ++port) {
-    const LinkSettings link_settings{port, settings.symbol_format, settings.coding, settings.poll_interval};
+    const LinkSettings link_settings{port,
+                                     settings.symbol_format,
+                                     settings.coding,
+                                     settings.poll_interval,
+                                     kSupportedFeatures,
+                                     settings.open_loop_loss};
     ports_.push_back({Link(link_settings, credentials, *this, derive_seed(seed, port), now), settings.ports[port]});
   }
 }
@@ -56,11 +64,43 @@ void PortSet::close_revoked_sessions(TimePoint now) {
 }
 
 void PortSet::handle_datagram(PortIndex port, ByteView datagram, TimePoint arrival, TimePoint now) {
+  if (TunnelSink* tunnel = ports_[port].tunnel_sink.get()) {
+    const std::optional<PacketType> type = parse_packet_type(datagram);
+    if (type == PacketType::Beacon) return tunnel->handle_beacon(datagram, now);
+    if (type == PacketType::KeyOffer) {
+      ports_[port].link.handle_key_offer(datagram, key_offer_acceptor_, now);
+      return rebalance_credit(now);  // Data follows without waiting for credit.
+    }
+  }
   ports_[port].link.handle_datagram(datagram, arrival, now);
   // Dispatched outside the link's callback, so that the observer may answer on the same link.
-  for (const ReceivedMessage& message : received_messages_)
-    observer_.on_message(message.port, message.channel, message.bytes, now);
-  received_messages_.clear();
+  // A tunnelled datagram adds further messages.
+  while (!received_messages_.empty()) {
+    for (const ReceivedMessage& message : std::exchange(received_messages_, {}))
+      observer_.on_message(message.port, message.channel, message.bytes, now);
+  }
+}
+
+void PortSet::set_uplink_reachable(bool is_reachable, TimePoint now) {
+  if (std::exchange(is_uplink_reachable_, is_reachable) != is_reachable && !station_certificates_.empty())
+    plan_update_time_ = now;
+}
+
+bool PortSet::accept_tunnel_request(const RoutedMessage& request, TimePoint now) {
+  bool is_accepted = false;
+  for (Port& port : ports_) is_accepted |= port.tunnel_sink && port.tunnel_sink->accept_request(request, now);
+  if (is_accepted) plan_update_time_ = now;  // The tunnel's rate may have changed.
+  return is_accepted;
+}
+
+void PortSet::handle_tunnel_reply(const RoutedMessage& reply, TimePoint now) {
+  const PortIndex port = *reply.tunnel_port;
+  if (reply.route.source == get_identity().id && port < size() && ports_[port].tunnel_requester)
+    ports_[port].link.handle_datagram(reply.reply_payload, now, now);
+}
+
+std::optional<TerminalId> PortSet::get_heard_terminal(PortIndex port, TimePoint now) const {
+  return ports_[port].tunnel_sink ? ports_[port].tunnel_sink->get_heard_terminal(now) : std::nullopt;
 }
 
 void PortSet::update_links(TimePoint now) {
@@ -71,8 +111,10 @@ void PortSet::update_links(TimePoint now) {
     ports_[port].link.deliver_received_rows(now);
     const LinkStatus& status = get_status(port);
     unconfirmed_symbols += status.unconfirmed_symbols;
-    if (std::exchange(ports_[port].was_usable, status.is_usable) != status.is_usable)
+    if (std::exchange(ports_[port].was_usable, status.is_usable) != status.is_usable) {
       observer_.on_usability_change(port, now);
+      if (!status.is_usable) plan_update_time_ = now;  // A contact with another peer may now apply.
+    }
   }
   credit_pool_.set_unconfirmed(unconfirmed_symbols);
 }
@@ -81,7 +123,12 @@ void PortSet::transmit_datagrams(TimePoint now, DatagramSink& sink) {
   max_buffered_bytes_ = std::max(max_buffered_bytes_, get_buffered_bytes());
   if (credit_pool_.get_wake_time().value_or(TimePoint::max()) <= now) rebalance_credit(now);
   for (PortIndex port = 0; port < size(); ++port) {
-    ports_[port].link.poll_transmit(now, sink);
+    if (TunnelRequester* requester = ports_[port].tunnel_requester.get()) {
+      if (auto request = requester->poll_transmit(now, sink)) tunnel_messages_.push_back(std::move(*request));
+    }
+    TunnelSink* tunnel = ports_[port].tunnel_sink.get();
+    ports_[port].link.poll_transmit(now, tunnel != nullptr ? *tunnel : sink);
+    if (tunnel != nullptr) tunnel->take_replies(tunnel_messages_, now);
     if (ports_[port].was_usable != get_status(port).is_usable) usability_change_time_ = now;
   }
 }
@@ -208,7 +255,8 @@ void PortSet::apply_contact_plan(TimePoint now) {
   plan_update_time_.reset();
   for (PortIndex port = 0; port < size(); ++port) {
     LinkPlan plan{ports_[port].settings.send_rate, ports_[port].settings.receive_rate};
-    if (const PlannedContact* contact = schedule_.find_contact(port, wall_clock_.to_wall_time(now))) {
+    const PlannedContact* contact = schedule_.find_contact(port, wall_clock_.to_wall_time(now));
+    if (contact != nullptr) {
       const TimePoint start = wall_clock_.to_time_point(contact->start);
       const TimePoint end = wall_clock_.to_time_point(contact->end);
       plan_update_time_ = get_earliest(plan_update_time_, now < start ? start : end);
@@ -220,7 +268,38 @@ void PortSet::apply_contact_plan(TimePoint now) {
                 schedule_.is_continued(*contact) ? std::nullopt : OptionalTime(end)};
       }
     }
+    apply_one_way_plan(port, contact, plan, now);
     ports_[port].link.set_plan(plan, now);
+  }
+}
+
+/// The contact in progress, or else the port's configuration, says whether the station can transmit.
+void PortSet::apply_one_way_plan(PortIndex port, const PlannedContact* contact, LinkPlan& plan, TimePoint now) {
+  Port& state = ports_[port];
+  const LinkStatus& status = get_status(port);
+  const bool has_other_peer =
+      contact != nullptr && status.is_usable && !status.is_open_loop && status.peer->name != contact->peer_name;
+  const bool is_in_contact = contact != nullptr && wall_clock_.to_time_point(contact->start) <= now && !has_other_peer;
+  const PortSettings rates = is_in_contact ? PortSettings{contact->send_rate, contact->receive_rate} : state.settings;
+  const bool is_sender =
+      role_ == Role::Satellite && std::min(rates.receive_rate, state.settings.receive_rate) < kMinLinkRate;
+  const bool is_receiver = role_ == Role::Station && std::min(rates.send_rate, state.settings.send_rate) < kMinLinkRate;
+  plan.is_one_way = is_sender || is_receiver;
+  plan.wall_clock = wall_clock_;
+  if (!is_sender) state.tunnel_requester.reset();
+  if (!is_receiver) state.tunnel_sink.reset();
+  if (is_receiver) {
+    if (!state.tunnel_sink) state.tunnel_sink = std::make_unique<TunnelSink>();
+    plan.send_rate = state.tunnel_sink->get_rate();
+  } else if (is_sender) {
+    if (!state.tunnel_requester)
+      state.tunnel_requester = std::make_unique<TunnelRequester>(get_identity().id, port, now);
+    plan.receive_rate = kMaxTunnelRate;
+    const auto certificate =
+        is_in_contact ? station_certificates_.find(contact->peer_name) : station_certificates_.end();
+    if (!is_uplink_reachable_ && certificate != station_certificates_.end())
+      plan.peer_certificate = certificate->second;
+    state.tunnel_requester->set_active(is_in_contact || status.is_usable, now);
   }
 }
 

@@ -7,10 +7,12 @@
 #include "fleet_documents/fleet_transport.hpp"
 #include "forwarding/credit_pool.hpp"
 #include "forwarding/egress.hpp"
+#include "link/key_offer.hpp"
 #include "link/link.hpp"
 #include "node/common/contact_schedule.hpp"
 #include "node/common/node_settings.hpp"
 #include "node/common/port_observer.hpp"
+#include "node/common/return_tunnel.hpp"
 
 namespace crossflow {
 
@@ -38,6 +40,16 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
   void release_credit(const std::optional<CreditSource>& source, std::size_t symbol_count, TimePoint now) override;
   bool send_forwarder_message(PortIndex port, ByteView message, TimePoint now) override;
 
+  /// A satellite reports whether any station with an uplink is reachable. Without one, it sends open loop.
+  void set_uplink_reachable(bool is_reachable, TimePoint now);
+  /// Returns the tunnel requests and replies that transmit_datagrams() has produced.
+  std::vector<RoutedMessage> take_tunnel_messages() { return std::exchange(tunnel_messages_, {}); }
+  /// Returns true if a port of this station hears the terminal that `request` names.
+  bool accept_tunnel_request(const RoutedMessage& request, TimePoint now);
+  /// Takes a reply at the end of its route. Call it only from PortObserver::on_message().
+  void handle_tunnel_reply(const RoutedMessage& reply, TimePoint now);
+  [[nodiscard]] std::optional<TerminalId> get_heard_terminal(PortIndex port, TimePoint now) const;
+
   bool send_fleet_message(PortIndex port, Bytes message, TimePoint now) override;
   [[nodiscard]] std::size_t get_queued_fleet_bytes(PortIndex port) const override;
 
@@ -56,6 +68,9 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
     Link link;
     PortSettings settings;
     bool was_usable = false;
+    /// One of these is set while the plan says that the link is a receive-only downlink.
+    std::unique_ptr<TunnelRequester> tunnel_requester;
+    std::unique_ptr<TunnelSink> tunnel_sink;
   };
   struct ReceivedMessage {
     PortIndex port;
@@ -72,6 +87,7 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
 
   void rebalance_credit(TimePoint now);
   void apply_contact_plan(TimePoint now);
+  void apply_one_way_plan(PortIndex port, const PlannedContact* contact, LinkPlan& plan, TimePoint now);
 
   PortObserver& observer_;
   const Credentials& credentials_;
@@ -81,6 +97,10 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
   CreditPool credit_pool_;
   ContactSchedule schedule_;
   WallClock wall_clock_;
+  std::map<std::string, Bytes> station_certificates_;
+  KeyOfferAcceptor key_offer_acceptor_;
+  bool is_uplink_reachable_ = false;
+  std::vector<RoutedMessage> tunnel_messages_;
   std::vector<Port> ports_;
   std::vector<ReceivedMessage> received_messages_;
   ByteCount max_buffered_bytes_ = 0;

@@ -131,6 +131,13 @@ void GroundNode::handle_routed_message(RoutedMessage message, TimePoint now) {
   receiver_.handle_queries(message.route, std::move(payloads), now);
 }
 
+void GroundNode::route_tunnel_request(RoutedMessage request, TimePoint now) {
+  const TerminalId terminal = make_terminal_id(request.route.source, *request.tunnel_port);
+  for (PortIndex port = 0; port < get_ports().size(); ++port) {
+    if (relay_.hears_terminal(port, terminal)) send_routed_message(port, request, now);
+  }
+}
+
 void GroundNode::on_batch(RelayedBatch entry, TimePoint now) {
   if (entry.credit_source && early_inputs_.contains(entry.credit_source->port))
     return early_inputs_[entry.credit_source->port].batches.push_back(std::move(entry));

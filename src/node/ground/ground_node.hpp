@@ -43,6 +43,7 @@ class GroundNode final : public Node {
   bool handle_backhaul_message(PortIndex port, ByteView message) override {
     return relay_.handle_message(port, message);
   }
+  void route_tunnel_request(RoutedMessage request, TimePoint now) override;
   void on_batch(RelayedBatch entry, TimePoint now) override;
   void decode_batch(RelayedBatch entry, TimePoint now);
   void on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) override;

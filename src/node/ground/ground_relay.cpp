@@ -23,6 +23,7 @@ bool GroundRelay::handle_message(PortIndex port, ByteView message) {
   if (!parsed || !parsed->has_station_report()) return false;
   const backhaul::StationReport& report = parsed->station_report();
   set_ground_nodes(port, {report.ground_nodes().begin(), report.ground_nodes().end()});
+  stations_[port].heard_terminals = {report.heard_terminals().begin(), report.heard_terminals().end()};
   return true;
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "forwarding/relay_queue.hpp"
+#include "node/common/return_tunnel.hpp"
 
 namespace crossflow {
 
@@ -27,6 +28,9 @@ class GroundRelay {
   /// Returns the owner of `address`, if that is another node and the station at `arrival_port` does not reach it.
   [[nodiscard]] std::optional<NodeId> find_missed_owner(PortIndex arrival_port, GroundAddress address) const;
   [[nodiscard]] std::optional<PortIndex> find_station(NodeId owner) const;
+  [[nodiscard]] bool hears_terminal(PortIndex port, TerminalId terminal) const {
+    return stations_[port].heard_terminals.contains(terminal);
+  }
 
   /// The batch keeps its credit until it leaves. Calls no link.
   void enqueue_batch(NodeId owner, RelayedBatch entry) { queues_[owner].push(std::move(entry)); }
@@ -38,6 +42,7 @@ class GroundRelay {
  private:
   struct Station {
     std::set<NodeId> ground_nodes;
+    std::set<TerminalId> heard_terminals;
     bool has_credit_request = false;
   };
 

@@ -34,6 +34,14 @@ void StationNode::handle_routed_message(RoutedMessage message, TimePoint now) {
   for (auto& [port, queries] : requests) send_routed_message(port, {message.route, std::move(queries)}, now);
 }
 
+void StationNode::route_tunnel_request(RoutedMessage request, TimePoint now) {
+  const bool is_from_satellite = !request.route.uplink;
+  if (is_from_satellite) request.route.uplink = reporter_.get_uplink_share(request.route.arrival_ports.back());
+  if (get_ports().accept_tunnel_request(request, now) || !is_from_satellite) return;
+  // The ground nodes take turns, because some may not reach the receive-only station.
+  send_routed_message(selector_.select_port({++tunnel_request_count_}), request, now);
+}
+
 void StationNode::on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) {
   MeshNode::on_session_change(port, peer, now);
   selector_.remove_port(port);

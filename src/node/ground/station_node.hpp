@@ -24,12 +24,14 @@ class StationNode final : public MeshNode {
   bool handle_backhaul_message(PortIndex port, ByteView message) override {
     return reporter_.handle_message(port, message);
   }
+  void route_tunnel_request(RoutedMessage request, TimePoint now) override;
   void on_batch(RelayedBatch entry, TimePoint now) override;
   BytesPerSecond get_ground_capacity() override;
 
   GroundSelector selector_;
   StationForwarder forwarder_;
   StationReporter reporter_;
+  std::uint32_t tunnel_request_count_ = 0;
 };
 
 }  // namespace crossflow

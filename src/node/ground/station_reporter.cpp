@@ -22,6 +22,7 @@ void StationReporter::poll(TimePoint now) {
   backhaul::Message message;
   backhaul::StationReport& report = *message.mutable_station_report();
   for (PortIndex port = 0; port < ports_.size(); ++port) {
+    if (const auto terminal = ports_.get_heard_terminal(port, now)) report.add_heard_terminals(*terminal);
     const LinkStatus& status = ports_.get_status(port);
     if (selector_.is_selectable(port) && !status.is_silent) report.add_ground_nodes(status.peer->id);
   }
@@ -42,8 +43,7 @@ UplinkShare StationReporter::get_uplink_share(PortIndex port) const {
   const Duration queue_time = ports_.get_link(port).get_queued_message_bytes(MessageChannel::Ground) / message_rate;
   const Rate share =
       message_rate * std::clamp(2 - to_seconds(queue_time), 0.25, 1.0) / static_cast<double>(ground_node_count_);
-  return {std::uint64_t{id_} << 32 | port,
-          static_cast<std::uint32_t>(std::clamp(share.to_bytes_per_second(), 32.0, 1e9))};
+  return {make_terminal_id(id_, port), static_cast<std::uint32_t>(std::clamp(share.to_bytes_per_second(), 32.0, 1e9))};
 }
 
 }  // namespace crossflow

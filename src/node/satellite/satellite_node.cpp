@@ -86,6 +86,7 @@ void SatelliteNode::poll_role(TimePoint now) {
   if (transmit_start_ && wall_clock_.to_wall_time(now) >= *transmit_start_) transmit_start_.reset();
   report_new_demand(now);
   poll_controller(now);
+  get_ports().set_uplink_reachable(get_controller().get_uplink_port().has_value(), now);
   const std::optional<PortIndex> port_to_ground = find_port_to_ground();
   sender_->set_path_available(port_to_ground.has_value(), now);
   get_fleet_agent().get_roster().set_port_to_ground(port_to_ground);
@@ -183,6 +184,8 @@ void SatelliteNode::report_new_demand(TimePoint now) {
 }
 
 std::optional<PortIndex> SatelliteNode::find_port_to_ground() const {
+  const std::optional<PortIndex> uplink_port = get_controller().get_uplink_port();
+  if (uplink_port && get_ports().get_status(*uplink_port).is_usable) return uplink_port;
   for (PortIndex port = 0; port < get_ports().size(); ++port) {
     if (get_ports().get_status(port).is_usable && is_closer_to_ground(port)) return port;
   }

@@ -98,13 +98,17 @@ toml::table encode_emulation(const Deployment& deployment, NodeIndex node, std::
   return emulation;
 }
 
-void add_paths(const Deployment& deployment, NodeIndex node, toml::table& root) {
+void add_paths(const Deployment& deployment, NodeIndex node, const NodeSettings& settings, toml::table& root) {
   const CredentialFiles keys =
       get_credential_files(std::filesystem::path("..") / kRunKeyDirectoryName, deployment.scenario.nodes[node].name);
   root.insert("state_directory", kNodeStateName);
   root.insert("keys", toml::table{{"ca_certificate", keys.ca_certificate.string()},
                                   {"certificate", keys.certificate.string()},
                                   {"private_key", keys.private_key.string()}});
+  toml::array certificates;
+  for (const std::string& name : list_receive_only_stations(deployment.scenario, settings))
+    certificates.push_back(get_credential_files(keys.certificate.parent_path(), name).certificate.string());
+  if (!certificates.empty()) root["keys"].as_table()->insert("station_certificates", std::move(certificates));
   // A path through the node's working directory fits a socket address however long the output path is.
   root.insert("api", toml::table{{"socket", std::string("/proc/self/cwd/") + kNodeSocketName}});
   if (deployment.scenario.nodes[node].role != Role::Ground) return;
@@ -125,7 +129,7 @@ ConfigurationWriter::ConfigurationWriter(const Deployment& deployment, const Pro
     toml::table root = encode_settings(settings[node]);
     root.insert("listen", deployment.addresses[node]);
     root.insert("emulation", encode_emulation(deployment, node, port_links[node]));
-    add_paths(deployment, node, root);
+    add_paths(deployment, node, settings[node], root);
     texts_[node] = (std::ostringstream() << root).str();
   }
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "link/link_types.hpp"
+
 namespace crossflow {
 namespace {
 
@@ -53,7 +55,8 @@ std::vector<PortSettings> derive_terminals(const DirectedLinks& links) {
     port.send_rate = std::max(port.send_rate, link.planned_rates.send_rate);
     port.receive_rate = std::max(port.receive_rate, link.planned_rates.receive_rate);
   }
-  std::ranges::replace_if(ports, [](const PortSettings& port) { return port.send_rate.is_zero(); }, kUnusedPort);
+  std::ranges::replace_if(
+      ports, [](const PortSettings& port) { return (port.send_rate + port.receive_rate).is_zero(); }, kUnusedPort);
   return ports;
 }
 
@@ -163,11 +166,23 @@ std::vector<NodeSettings> derive_node_settings(const Scenario& scenario, const P
   return node_settings;
 }
 
+std::set<std::string> list_receive_only_stations(const Scenario& scenario, const NodeSettings& settings) {
+  std::set<std::string> names;
+  for (const PlannedContact& contact : settings.contacts) {
+    if (contact.receive_rate < kMinLinkRate) names.insert(contact.peer_name);
+  }
+  for (const auto& node : scenario.nodes) {
+    if (node.role != Role::Station) names.erase(node.name);
+  }
+  return names;
+}
+
 std::vector<std::vector<PortLink>> derive_port_links(const Scenario& scenario) {
   const std::vector<DirectedLinks> node_links = group_links_by_node(scenario);
   std::vector<std::vector<PortLink>> port_links(scenario.nodes.size());
   for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
     for (const DirectedLink& link : node_links[node]) {
+      if (link.actual_rate.is_zero()) continue;
       port_links[node].push_back(
           {link.terminal, link.peer, include_warm_up(link.row->start_s), link.row->end_s, link.row->conditions});
       port_links[node].back().conditions.rate = link.actual_rate;

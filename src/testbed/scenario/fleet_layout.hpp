@@ -4,6 +4,9 @@
 // node, and a ground node one per station, in the order of Scenario::nodes.
 #pragma once
 
+#include <set>
+#include <string>
+
 #include "node/common/node_settings.hpp"
 #include "testbed/scenario/scenario.hpp"
 
@@ -24,6 +27,9 @@ struct ProtocolOptions {
 /// Returns each node's settings, which hold only planned values. `time_origin` is the wall time of second 0.
 std::vector<NodeSettings> derive_node_settings(const Scenario& scenario, const ProtocolOptions& options,
                                                WallTime time_origin);
+
+/// Returns the stations whose certificates a node with `settings` needs.
+std::set<std::string> list_receive_only_stations(const Scenario& scenario, const NodeSettings& settings);
 
 /// The actual sending direction of one port during one interval. Only link models and scores may read it.
 struct PortLink {

@@ -189,7 +189,7 @@ class ScenarioReader {
                                      .loss = row.get_number("loss", 0, 1).value_or(0),
                                      .mean_fade = get_milliseconds(row, "burst_ms"),
                                      .corruption = row.get_number("corrupt", 0, 1).value_or(0)},
-                      .reverse_rate = get_rate(row, "reverse_rate_mbps"),
+                      .reverse_rate = get_rate(row, "reverse_rate_mbps", /*minimum=*/0),
                       .is_planned = !find_name_index("planned_end_s", kUnplanned, row.get_text("planned_end_s")),
                       .planned_start_s = get_seconds(row, "planned_start_s"),
                       .planned_rate = get_rate(row, "planned_rate_mbps")};
@@ -197,6 +197,8 @@ class ScenarioReader {
     if (link.reverse_rate) link.reverse_rate_floor = std::min(*link.reverse_rate / overrides_.scale, kReverseRateFloor);
     if (link.end_s < link.start_s)
       row.reject_cell("end_s", fmt::format("{} is before start_s {}", link.end_s, link.start_s));
+    if (link.reverse_rate == Rate() && scenario_.nodes[link.b.node].role != Role::Station)
+      row.reject_cell("reverse_rate_mbps", "only a downlink can have the rate 0");
     if (link.a.node == link.b.node) row.reject_cell("node_b", "a link needs two different nodes");
     if (scenario_.nodes[link.a.node].role != Role::Satellite) {
       row.reject_cell("node_a", "expected a satellite; in a downlink, the station is node_b");

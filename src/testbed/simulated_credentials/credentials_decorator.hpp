@@ -16,6 +16,12 @@ class CredentialsDecorator : public Credentials {
                               ByteView certificate) const override {
     return inner_->verify(purpose, message, signature, certificate);
   }
+  Result<OneWayKey> encapsulate_key(ByteView certificate, std::uint64_t seed) const override {
+    return inner_->encapsulate_key(certificate, seed);
+  }
+  Result<OneWayKey> decapsulate_key(ByteView certificate, ByteView encapsulation) const override {
+    return inner_->decapsulate_key(certificate, encapsulation);
+  }
   std::unique_ptr<Handshake> start_handshake(bool is_initiator, std::size_t max_datagram_bytes, std::uint64_t seed,
                                              TimePoint now) const override {
     return std::make_unique<HandshakeDecorator>(inner_->start_handshake(is_initiator, max_datagram_bytes, seed, now),

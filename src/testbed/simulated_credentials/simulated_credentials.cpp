@@ -178,6 +178,23 @@ class SimulatedCredentials final : public Credentials {
     return std::make_unique<FlightHandshake>(std::move(key_exchange), is_initiator, max_datagram_bytes, now);
   }
 
+  Result<OneWayKey> encapsulate_key(ByteView certificate, std::uint64_t seed) const override {
+    Random random(seed);
+    Bytes encapsulation(kEncapsulationBytes);
+    fill_bytes(random, encapsulation);
+    ASSIGN_OR_RETURN(OneWayKey key, decapsulate_key(certificate, encapsulation));
+    key.encapsulation = std::move(encapsulation);
+    return key;
+  }
+
+  Result<OneWayKey> decapsulate_key(ByteView certificate, ByteView encapsulation) const override {
+    ASSIGN_OR_RETURN(const auto subject,
+                     verify_certificate(decode_record<CertificateRecord>(certificate), record_.authority_id));
+    ASSIGN_OR_RETURN(const NodeIdentity peer, authorize_peer(subject, *this));
+    return OneWayKey{peer,
+                     make_cipher(hash_bytes(mix_bits(peer.id) ^ mix_bits(identity_.id), encapsulation), has_payload_)};
+  }
+
   Bytes sign(SignaturePurpose purpose, ByteView message) const override {
     return compute_signature(purpose, message, certificate_);
   }

@@ -1,5 +1,7 @@
 #include "testbed/simulator/simulation.hpp"
 
+#include "testbed/simulated_credentials/simulated_credentials.hpp"
+
 namespace crossflow {
 namespace {
 
@@ -33,6 +35,12 @@ SimulationSetup make_simulation_setup(const Scenario& scenario, const ProtocolOp
   for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
     HostSettings host{.identity = scenario.get_identity(node), .node = std::move(settings[node])};
     host.node.symbol_format.has_payload = has_payload;
+    for (const std::string& name : list_receive_only_stations(scenario, host.node)) {
+      const auto station =
+          static_cast<NodeIndex>(std::ranges::find(scenario.nodes, name, &ScenarioNode::name) - scenario.nodes.begin());
+      host.node.station_certificates[name] =
+          to_bytes(make_simulated_credentials(scenario.get_identity(station))->get_certificate());
+    }
     host.ports = make_ports(host.node.ports.size(), links[node]);
     setup.hosts.push_back(std::move(host));
   }

@@ -1,6 +1,7 @@
 // What anyone without a key can send: the datagrams of a DTLS handshake, and receipts with their certificates.
 #include "authority/certificate_authority.hpp"
 #include "crypto/revocation_list.hpp"
+#include "link/key_offer.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
 
 namespace crossflow {
@@ -51,11 +52,23 @@ bool run_signature_script(MessageMutator& mutator) {
   return is_accepted;
 }
 
+bool run_key_offer_script(MessageMutator& mutator) {
+  const auto& [satellite, ground] = get_credentials();
+  const Bytes original = encode_key_offer(require_value(satellite->encapsulate_key(ground->get_certificate(), 0)),
+                                          satellite->get_certificate(), WallTime(1min));
+  Bytes offer = original;
+  mutator.mutate_message(offer);
+  const bool is_accepted = KeyOfferAcceptor(*ground, TimePoint()).accept_offer(offer, {}, TimePoint(1min)).has_value();
+  CROSSFLOW_CHECK(is_accepted == (offer == original));
+  return is_accepted;
+}
+
 }  // namespace
 
 void add_crypto_targets(FuzzTargets& targets) {
   targets.push_back(make_script_target("x509_handshake", /*max_skip_count=*/5, run_handshake_script));
   targets.push_back(make_script_target("x509_signature", /*max_skip_count=*/5, run_signature_script));
+  targets.push_back(make_script_target("x509_key_offer", /*max_skip_count=*/0, run_key_offer_script));
   targets.push_back(
       make_text_target("revocation_list", {format_revocation({.id = 2, .name = "node"}, WallTime())},
                        [](std::string_view text) { return parse_revocations(std::string(text)).has_value(); }));

@@ -79,5 +79,56 @@ TEST(LinkCasesTest, StationsThatEachMissAGroundNodeLoseNoGoodput) {
   EXPECT_GT(list_statistics(record, scenario.get_ground_node(0)).at(0).redirected_symbols, 0U);
 }
 
+TEST(ReceiveOnlyStationTest, FeedbackTakesACrosslinkAndAnotherStation) {
+  const LinkConditions link{40_mbps, 5ms, 0.05};
+  TestScenario scenario(2, 2, 2);
+  scenario.relay_buffer_bytes = 16 << 20;
+  ScenarioLink& downlink = scenario.add_link(0, scenario.get_station(0), link);
+  downlink.reverse_rate = Rate();
+  downlink.is_planned = false;
+  scenario.add_link(0, 1);
+  scenario.add_link(1, scenario.get_station(1), {0.25_mbps, 5ms, 0.05});
+  scenario.add_file(0, 100'000'000);
+  Simulation simulation(scenario, make_simulation_setup(scenario, {}, /*has_payload=*/false));
+  simulation.run_until(15);
+  const LinkCounters station = simulation.get_hosts()[scenario.get_station(0)].get_report()->node.ports.at(0).counters;
+  const Rate goodput =
+      Rate::from_bytes_and_duration((station.received_data_packets - station.non_innovative_packets) * 1408, 15s);
+  EXPECT_GT(goodput / (link.rate * (1 - link.loss)), 0.92);
+  EXPECT_TRUE(has_kept_promises(simulation.finish_run()));
+}
+
+/// A receive-only pass until 15 s, and a contact with an uplink from 20 s.
+TestScenario make_open_loop_scenario() {
+  TestScenario scenario(1, 2, 2);
+  ScenarioLink& downlink = scenario.add_link(0, scenario.get_station(0));
+  downlink.reverse_rate = Rate();
+  downlink.end_s = 15;
+  scenario.add_link(0, scenario.get_station(1)).start_s = 20;
+  for (int index = 0; index < 10; ++index) scenario.add_file(0, 1'210'000);  // 0.85 of the pass.
+  return scenario;
+}
+
+TEST(ReceiveOnlyStationTest, SatelliteSendsByItsPlanAndCollectsReceiptsLater) {
+  const TestScenario scenario = make_open_loop_scenario();
+  for (const bool has_payload : {true, false}) {
+    const RunRecord record = Simulation(scenario, make_simulation_setup(scenario, {}, has_payload)).finish_run();
+    ASSERT_TRUE(has_kept_promises(record));
+    EXPECT_GE(std::ranges::count_if(record.deliveries, [](const auto& delivery) { return delivery.released_s < 15; }),
+              8);
+    for (const auto& delivery : record.deliveries) EXPECT_GT(delivery.acknowledged_s, 20);
+    EXPECT_LT(list_statistics(record, 0).at(0).ports.at(1).counters.sent_data_packets, 40U);
+  }
+}
+
+TEST(ReceiveOnlyStationTest, RestartedStationJoinsThePassAgain) {
+  TestScenario scenario = make_open_loop_scenario();
+  scenario.faults.push_back(
+      {.at_s = 2, .node = scenario.get_station(0), .action = FaultAction::Kill, .duration_s = 0.5});
+  const RunRecord record = Simulation(scenario, make_audited_plan(scenario)).finish_run();
+  ASSERT_TRUE(has_kept_promises(record));
+  EXPECT_GT(list_statistics(record, scenario.get_station(0)).at(1).ports.at(0).counters.received_data_packets, 5000U);
+}
+
 }  // namespace
 }  // namespace crossflow

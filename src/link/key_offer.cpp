@@ -1,0 +1,60 @@
+#include "link/key_offer.hpp"
+
+#include <algorithm>
+
+#include "wire/little_endian.hpp"
+#include "wire/packet.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr std::size_t kEncapsulationOffset = 1 + sizeof(std::int64_t);
+constexpr std::size_t kCertificateOffset = kEncapsulationOffset + kEncapsulationBytes;
+/// A station receives nothing for this long after its start, so the tolerance is small.
+constexpr Duration kClockTolerance = 2s;
+
+}  // namespace
+
+Bytes encode_key_offer(const OneWayKey& key, ByteView certificate, WallTime time) {
+  CROSSFLOW_CHECK(key.encapsulation.size() == kEncapsulationBytes);
+  const std::size_t tag_offset = kCertificateOffset + certificate.size();
+  Bytes offer(tag_offset + kPacketTagBytes, encode_packet_type(PacketType::KeyOffer));
+  store_little_endian<std::int64_t>(&offer[1], time.time_since_epoch() / 1ns);
+  std::ranges::copy(key.encapsulation, &offer[kEncapsulationOffset]);
+  std::ranges::copy(certificate, &offer[kCertificateOffset]);
+  key.cipher->seal(0, ByteView(offer).first(tag_offset), ByteView(offer).subspan(tag_offset, 0), &offer[tag_offset]);
+  return offer;
+}
+
+Result<OneWayKey> KeyOfferAcceptor::accept_offer(ByteView datagram, WallClock wall_clock, TimePoint now) {
+  if (datagram.size() <= kCertificateOffset + kPacketTagBytes)
+    return make_error(ErrorCode::Corrupt, "the key offer has only {} bytes", datagram.size());
+  const ByteView body = datagram.first(datagram.size() - kPacketTagBytes);
+  const ByteView encapsulation = body.subspan(kEncapsulationOffset, kEncapsulationBytes);
+  ASSIGN_OR_RETURN(OneWayKey key, credentials_.decapsulate_key(body.subspan(kCertificateOffset), encapsulation));
+  std::uint8_t unused_plaintext = 0;
+  if (key.peer.role != Role::Satellite ||
+      !key.cipher->open(0, body, datagram.last(kPacketTagBytes), &unused_plaintext)) {
+    return make_error(ErrorCode::Unauthenticated,
+                      "the key offer of {} is corrupt or is for another station certificate", key.peer.name);
+  }
+
+  const WallTime time(Duration(load_little_endian<std::int64_t>(&datagram[1])));
+  const WallTime own_time = wall_clock.to_wall_time(now);
+  const WallTime window_start = own_time - kKeyOfferLifetime - 2 * kClockTolerance;
+  if (time < window_start || time > own_time + kClockTolerance) {
+    return make_error(ErrorCode::Unauthenticated,
+                      "the key offer of {} is replayed, or its clock differs by more than {} s", key.peer.name,
+                      kClockTolerance / 1s);
+  }
+  while (!accepted_offers_.empty() && accepted_offers_.begin()->first < window_start)
+    forgotten_time_ = accepted_offers_.extract(accepted_offers_.begin()).value().first;
+  if (time <= std::max(forgotten_time_, wall_clock.to_wall_time(start_time_) + kClockTolerance) ||
+      !accepted_offers_.emplace(time, to_bytes(encapsulation)).second) {
+    return make_error(ErrorCode::Unauthenticated, "the key offer of {} is repeated, or too near this station's start",
+                      key.peer.name);
+  }
+  return key;
+}
+
+}  // namespace crossflow
