@@ -313,7 +313,8 @@ void LinkSession::send_control_packet(bool is_probe, TimePoint now, DatagramSink
   if (packet.fragment_count > 0) liveness_.record_request(sealer_.get_last_number(), departure);
 
   // A lost fragment blocks its channel for a round trip. On a long link, a second copy costs much less.
-  if (packet.fragment_count > 0 && status_.round_trip > kLongRoundTrip && status_.loss > 0 && control_pacer_.get_utilization() < kMaxDuplicationUtilization) {
+  if (packet.fragment_count > 0 && status_.round_trip > kLongRoundTrip && status_.loss > 0 &&
+      control_pacer_.get_utilization() < kMaxDuplicationUtilization) {
     sealer_.send_packet(PacketType::Control, {plaintext.data(), plaintext_bytes}, /*omitted_bytes=*/0, sink);
     record_control_packet(packet_bytes, now);
   }

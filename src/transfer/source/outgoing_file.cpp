@@ -9,8 +9,8 @@
 namespace crossflow {
 namespace {
 
-/// Bounds a file's memory while the ground does not answer. It allows at least 2 GiB in flight.
-constexpr std::size_t kMaxOpenStreams = 256;
+/// Bounds a file's memory while the ground does not answer. It allows at least 32 GiB in an open-loop pass.
+constexpr std::size_t kMaxOpenStreams = 4096;
 /// How many unstored segments a resumed file asks about. Later ones are sent from their start.
 constexpr std::size_t kMaxProbedStreams = 16;
 constexpr Duration kMinFileQueryInterval = 500ms;
