@@ -23,8 +23,6 @@ constexpr std::size_t kMinBurstPackets = 2;
 /// The size of feedback about a busy link.
 constexpr ByteCount kTypicalFeedbackBytes = 200;
 constexpr Duration kMaxRoundTripTimeout = 3s;
-constexpr Duration kLongRoundTrip = 200ms;
-constexpr double kMaxDuplicationUtilization = 0.01;
 constexpr Duration kBlackHoleProbeInterval = 500ms;
 
 /// A handoff that loses a packet needs a second round, unless proactive mixtures cover the loss. Covering half of such
@@ -306,27 +304,14 @@ void LinkSession::send_control_packet(bool is_probe, TimePoint now, DatagramSink
 
   const std::size_t packet_bytes = plaintext_bytes + kSealingOverheadBytes;
   const std::size_t feedback_bytes = packet.padded_bytes > 0 ? kSealingOverheadBytes : packet_bytes - fragment_bytes;
-  const TimePoint departure = record_control_packet(packet_bytes, now);
-  if (packet.feedback)
-    feedback_scheduler_.record_feedback(pacer_.get_link_time(feedback_bytes) + 1ns, messages_.has_fragment(), now);
-  if (is_probe) liveness_.record_probe(sealer_.get_last_number(), departure, now);
-  if (packet.fragment_count > 0) liveness_.record_request(sealer_.get_last_number(), departure);
-
-  // A lost fragment blocks its channel for a round trip. On a long link, a second copy costs much less.
-  if (packet.fragment_count > 0 && status_.round_trip > kLongRoundTrip && status_.loss > 0 &&
-      control_pacer_.get_utilization() < kMaxDuplicationUtilization) {
-    sealer_.send_packet(PacketType::Control, {plaintext.data(), plaintext_bytes}, /*omitted_bytes=*/0, sink);
-    record_control_packet(packet_bytes, now);
-  }
-}
-
-/// Returns the packet's departure time.
-TimePoint LinkSession::record_control_packet(ByteCount packet_bytes, TimePoint now) {
   control_pacer_.record_send(packet_bytes, now);
   const TimePoint departure = pacer_.record_send(packet_bytes, now);
   counters_.sent_control_bytes += packet_bytes;
   sent_packets_.record_control_packet(sealer_.get_last_number(), departure, now);
-  return departure;
+  if (packet.feedback)
+    feedback_scheduler_.record_feedback(pacer_.get_link_time(feedback_bytes) + 1ns, messages_.has_fragment(), now);
+  if (is_probe) liveness_.record_probe(sealer_.get_last_number(), departure, now);
+  if (packet.fragment_count > 0) liveness_.record_request(sealer_.get_last_number(), departure);
 }
 
 void LinkSession::flush_batches(TimePoint now) {

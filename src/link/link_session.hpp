@@ -57,7 +57,6 @@ class LinkSession final : public Session {
 
   void send_data_packets(TimePoint now, DatagramSink& sink);
   void send_control_packet(bool is_probe, TimePoint now, DatagramSink& sink);
-  TimePoint record_control_packet(ByteCount packet_bytes, TimePoint now);
 
   [[nodiscard]] ProactiveRepair get_proactive_repair() const;
   [[nodiscard]] std::size_t get_sendable_packets() const;

@@ -22,7 +22,6 @@ void OpenLoopReceiver::start_period(std::unique_ptr<PacketCipher> cipher, TimePo
   handoffs_->set_limit(std::numeric_limits<std::size_t>::max());
   Feedback unsent_feedback;  // A limit takes effect with the feedback that states it.
   handoffs_->fill_feedback(unsent_feedback, {});
-  message_start_number_ = 0;
   wake_time_ = now + kSessionTimeout;
 }
 
@@ -35,26 +34,6 @@ bool OpenLoopReceiver::handle_data_packet(ByteView datagram, TimePoint arrival, 
   handoffs_->handle_packet(packet->header, std::move(packet->symbol), now);
   if (count_discarded_packets() == previous_count) ++held_symbols_;
   status_.receiving_symbols = handoffs_->get_receiving_symbols();
-  return true;
-}
-
-bool OpenLoopReceiver::handle_control_packet(ByteView datagram, TimePoint /*arrival*/, TimePoint now) {
-  if (datagram.size() <= kSealingOverheadBytes) return false;
-  Bytes plaintext(datagram.size() - kSealingOverheadBytes);
-  const std::optional<std::uint64_t> number = opener_->open_packet(datagram, plaintext.data());
-  const std::optional<ControlPacket> packet = number ? parse_control_packet(plaintext) : std::nullopt;
-  if (!packet) return false;
-  for (const MessageFragment& fragment : packet->get_fragments()) {
-    if (fragment.channel_index != static_cast<std::uint32_t>(MessageChannel::Ground)) {
-      ++counters_.unknown_packets;
-      continue;
-    }
-    const std::uint64_t start_number = *number - fragment.sequence;
-    if (std::exchange(message_start_number_, start_number) != start_number) message_ = {};
-    message_.add_fragment(fragment);
-    while (std::optional<Bytes> message = message_.take_message())
-      observer_.on_message(settings_.port, MessageChannel::Ground, std::move(*message), now);
-  }
   return true;
 }
 

@@ -5,7 +5,6 @@
 
 #include "link/handoff_receiver.hpp"
 #include "link/key_offer.hpp"
-#include "link/message_channel.hpp"
 #include "link/packet_opener.hpp"
 #include "link/session.hpp"
 
@@ -22,7 +21,6 @@ class OpenLoopReceiver final : public Session {
   void start_period(std::unique_ptr<PacketCipher> cipher, TimePoint now);
 
   bool handle_data_packet(ByteView datagram, TimePoint arrival, TimePoint now) override;
-  bool handle_control_packet(ByteView datagram, TimePoint arrival, TimePoint now) override;
   void deliver_received_rows(TimePoint now) override;
   void flush_batches(TimePoint now) override { deliver_received_rows(now); }
   void send_batch(SymbolBatch batch, TimePoint now) override {
@@ -39,8 +37,6 @@ class OpenLoopReceiver final : public Session {
   LinkCounters& counters_;
   std::optional<PacketOpener> opener_;
   std::optional<HandoffReceiver> handoffs_;
-  MessageReceiver message_;
-  std::uint64_t message_start_number_ = 0;  // Of the packet with the first fragment of message_.
   std::size_t receive_limit_ = 0;
   std::size_t held_symbols_ = 0;
 };

@@ -5,8 +5,6 @@
 #include <iterator>
 #include <limits>
 
-#include "link/message_channel.hpp"
-
 namespace crossflow {
 namespace {
 
@@ -16,9 +14,6 @@ constexpr double kRedundancyMargin = 3;
 constexpr int kInitialOfferCount = 3;
 constexpr Duration kMinOfferInterval = 50ms;
 constexpr int kOfferIntervalInLinkTimes = 200;
-/// Queries get no answer here, so they get little of the link.
-constexpr double kMessageLinkFraction = 0.02;
-constexpr Duration kMaxMessageBurst = 1s;
 /// The link accepts batches while fewer symbols wait than this much link time, within these bounds.
 constexpr Duration kMergeTime = 500ms;
 constexpr std::size_t kMinMergeSymbols = 2 * kMaxGenerationSymbols;
@@ -72,8 +67,7 @@ OpenLoopSender::OpenLoopSender(const LinkSettings& settings, const Credentials& 
       counters_(counters),
       plan_(plan),
       random_(seed),
-      pacer_(select_queue_target(settings.poll_interval), now),
-      message_pacer_(kMaxMessageBurst, now) {
+      pacer_(select_queue_target(settings.poll_interval), now) {
   status_.peer = first_key.peer;
   status_.is_open_loop = true;
   status_.loss = settings.open_loop_loss;
@@ -86,7 +80,6 @@ void OpenLoopSender::set_plan(const LinkPlan& plan, TimePoint now) {
   plan_ = plan;
   const Rate rate = std::max(plan.send_rate, kMinLinkRate);
   pacer_.set_rate(rate);
-  message_pacer_.set_rate(kMessageLinkFraction * rate);
   const ProactiveRepair repair{.loss_event_rate = settings_.open_loop_loss, .min_margin = kRedundancyMargin};
   const std::size_t packet_count =
       kMaxGenerationSymbols + repair.get_mixture_count(kMaxGenerationSymbols, /*is_express=*/false);
@@ -133,15 +126,6 @@ void OpenLoopSender::start_handoffs(TimePoint now) {
   }
 }
 
-bool OpenLoopSender::send_message(MessageChannel channel, ByteView message) {
-  if (channel != MessageChannel::Ground || message.size() > kMaxLinkMessageBytes ||
-      message_pacer_.get_send_time() > wake_time_)
-    return false;
-  message_pacer_.record_send(message.size(), wake_time_);
-  messages_.push_back(to_bytes(message));
-  return true;
-}
-
 void OpenLoopSender::poll_transmit(TimePoint now, DatagramSink& sink) {
   // The station keeps each incomplete handoff of a period open.
   if (now >= periods_.back().end_time || periods_.back().confirmed_handoff_count > kMaxOpenHandoffs / 2) {
@@ -155,7 +139,6 @@ void OpenLoopSender::poll_transmit(TimePoint now, DatagramSink& sink) {
     KeyPeriod& period = periods_.front();
     const ByteCount previous_bytes = counters_.sent_bytes;
     if (now >= period.offer_time) send_offer(period, now, sink);
-    send_messages(period.sealer, sink);
     counters_.sent_control_bytes += counters_.sent_bytes - previous_bytes;
     if (now >= pacer_.get_send_time()) {
       const std::size_t allowed_packets =
@@ -178,21 +161,6 @@ void OpenLoopSender::send_offer(KeyPeriod& period, TimePoint now, DatagramSink& 
   }
   period.offer_time =
       now + std::max(kMinOfferInterval, kOfferIntervalInLinkTimes * pacer_.get_link_time(period.offer.size()));
-}
-
-void OpenLoopSender::send_messages(PacketSealer& sealer, DatagramSink& sink) {
-  const std::size_t plaintext_bytes = settings_.symbol_format.get_datagram_bytes() - kSealingOverheadBytes;
-  const std::size_t max_bytes = plaintext_bytes - kMaxControlHeaderBytes - kMaxFragmentHeaderBytes;
-  for (const Bytes& message : std::exchange(messages_, {})) {
-    Bytes plaintext(plaintext_bytes);
-    MessageSender stream;  // Each message is a stream of its own, so a lost fragment costs only that message.
-    stream.add_message(message);
-    while (std::optional<MessageFragment> fragment = stream.take_fragment(max_bytes, max_bytes, /*packet_number=*/0)) {
-      fragment->channel_index = static_cast<std::uint32_t>(MessageChannel::Ground);
-      const std::size_t size = encode_control_packet({.fragment_count = 1, .fragments = {*fragment}}, plaintext.data());
-      sealer.send_packet(PacketType::Control, {plaintext.data(), size}, /*omitted_bytes=*/0, sink);
-    }
-  }
 }
 
 void OpenLoopSender::flush_batches(TimePoint now) {

@@ -25,8 +25,6 @@ class OpenLoopSender final : public Session {
   void poll_transmit(TimePoint now, DatagramSink& sink) override;
   void flush_batches(TimePoint now) override;
   void send_batch(SymbolBatch batch, TimePoint now) override;
-  /// Takes only MessageChannel::Ground, whose users tolerate loss. A message is sent once.
-  bool send_message(MessageChannel channel, ByteView message) override;
   [[nodiscard]] bool has_ended(TimePoint /*now*/) const override { return has_key_failed_; }
 
  private:
@@ -49,7 +47,6 @@ class OpenLoopSender final : public Session {
   void start_period(OneWayKey key, TimePoint now);
   void start_handoffs(TimePoint now);
   void send_offer(KeyPeriod& period, TimePoint now, DatagramSink& sink);
-  void send_messages(PacketSealer& sealer, DatagramSink& sink);
   void update_schedule(TimePoint now);
 
   LinkSettings settings_;
@@ -60,12 +57,10 @@ class OpenLoopSender final : public Session {
   LinkPlan plan_;
   Random random_;
   Pacer pacer_;
-  Pacer message_pacer_;
   std::deque<KeyPeriod> periods_;  // The first one is being sent, and the last one takes new handoffs.
   /// The margin of a small handoff costs much more, so batches wait here and merge with later rows of their block.
   std::deque<SymbolBatch> waiting_batches_;
   std::size_t waiting_symbols_ = 0;
-  std::vector<Bytes> messages_;
   bool has_key_failed_ = false;
 };
 

@@ -11,8 +11,9 @@ def test_files_arrive_open_loop_and_a_later_uplink_carries_receipts_and_feedback
     rented = fleet.add_node("rented", "station")
     uplink = fleet.add_node("uplink", "station")
     ground = fleet.add_node("ground", "ground")
-    for first, second, rate_mbps in (source, rented, 20), (source, uplink, 1), (rented, ground, 100), (uplink, ground, 100):
-        link_nodes(first, second, rate_mbps)
+    for station, rate_mbps in (rented, 20), (uplink, 1):
+        link_nodes(source, station, rate_mbps)
+        link_nodes(station, ground, 100)
     source.settings["ports"][0]["receive_rate_mbps"] = 0
     rented.settings["ports"][0] |= {"rate_mbps": 0, "receive_rate_mbps": 20}
     source.settings["keys"]["station_certificates"] = ["keys/rented.crt"]
