@@ -58,6 +58,7 @@ Bytes mutate_fragment(ByteView fragment, MessageMutator& mutator) {
 Bytes mutate_control_packet(ByteView datagram, Layer layer, MessageMutator& mutator) {
   ControlPacket packet =
       parse_control_packet(datagram.subspan(kSealedPrefixBytes, datagram.size() - kSealingOverheadBytes)).value();
+  packet.padded_bytes = datagram.size() - kSealingOverheadBytes;  // A probe of the path MTU keeps its size.
   std::deque<Bytes> buffers;
   if (layer == Layer::Feedback && packet.feedback) mutate_feedback(*packet.feedback, buffers.emplace_back(), mutator);
   for (MessageFragment& fragment : std::span(packet.fragments).first(packet.fragment_count)) {
