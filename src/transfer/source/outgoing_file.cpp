@@ -102,6 +102,7 @@ bool OutgoingFile::is_next_express() const {
 SymbolBatch OutgoingFile::take_batch(std::size_t max_symbol_count, TimePoint deadline, TimePoint now) {
   QueuedBatch taken = queue_.pop_rows(max_symbol_count);
   OutgoingStream& stream = streams_.at(taken.source->segment_index);
+  stream.set_urgent(get_priority(record_) == Priority::Urgent);
   stream.record_sent(taken, deadline, now);
   taken.batch.header.destination = stream.get_destination();
   taken.batch.protection = select_protection(now);
@@ -111,10 +112,10 @@ SymbolBatch OutgoingFile::take_batch(std::size_t max_symbol_count, TimePoint dea
 
 Protection OutgoingFile::select_protection(TimePoint now) const {
   const SenderSettings& settings = context_.settings;
-  if (get_priority(record_) == Priority::Urgent)
-    return get_unsent_bytes() <= settings.express_file_bytes ? Protection::Urgent : Protection::None;
+  if (record_.size > settings.express_file_bytes) return Protection::None;
+  if (get_priority(record_) == Priority::Urgent) return Protection::Urgent;
   const bool is_fresh = settings.wall_clock.to_wall_time(now) - record_.accept_time < kMaxProtectedAge;
-  return is_fresh && record_.size <= settings.express_file_bytes ? Protection::Normal : Protection::None;
+  return is_fresh ? Protection::Normal : Protection::None;
 }
 
 OptionalTime OutgoingFile::get_query_time() const {

@@ -16,6 +16,8 @@ constexpr Duration kOwnerQueryInterval = 400ms;
 constexpr Duration kKeepAliveInterval = 60s;
 /// A stream whose symbols are still arriving is draining from a queue, so its repairs wait this many timeouts.
 constexpr int kTimeoutsDespiteProgress = 3;
+/// Replaces the learned timeout in the tail of an urgent file (journal/path-redundancy.md).
+constexpr Duration kEarlyRepairTimeout = 300ms;
 
 }  // namespace
 
@@ -168,6 +170,10 @@ void OutgoingStream::queue_repairs(TimePoint store_query_time, TimePoint now) {
 
 bool OutgoingStream::is_overdue(TimePoint deadline, bool is_loss_expected, TimePoint query_time, TimePoint now) const {
   const RepairTimeout& timeout = context_.repair_timeout;
+  if (may_repair_early(now) && queue_.get_original_count() == 0 && !has_recent_progress_ &&
+      timeout.get_lateness(deadline, query_time) >= kEarlyRepairTimeout) {
+    return true;
+  }
   const bool may_be_draining = has_recent_progress_ && deadline >= revocation_time_;
   return timeout.get_lateness(deadline, query_time) >=
          timeout.get_timeout(now) * (may_be_draining ? kTimeoutsDespiteProgress : 1) +
@@ -232,13 +238,18 @@ void OutgoingStream::set_rank(std::size_t index, std::size_t rank, NodeId ground
   generation.original_mask = 0;
 }
 
+bool OutgoingStream::may_repair_early(TimePoint now) const {
+  return is_urgent_ && context_.repair_timeout.allows_early_repair(now);
+}
+
 bool OutgoingStream::may_be_stored(TimePoint store_query_time) const {
   return (total_rank_ == 0 && store_query_time < last_deadline_) || store_query_time < revocation_time_;
 }
 
 Duration OutgoingStream::get_query_interval(TimePoint now) const {
   const Duration lateness = now - last_deadline_;
-  const Duration half_timeout = context_.repair_timeout.get_timeout(now) / 2;
+  const Duration half_timeout =
+      (may_repair_early(now) ? kEarlyRepairTimeout : context_.repair_timeout.get_timeout(now)) / 2;
   return std::min(kMaxQueryInterval, lateness < 0s ? half_timeout - lateness : std::max(half_timeout, lateness / 4));
 }
 

@@ -30,6 +30,8 @@ class OutgoingStream {
   [[nodiscard]] std::uint64_t get_confirmed_bytes() const;
   [[nodiscard]] bool is_generation_complete(std::size_t index) const;
 
+  void set_urgent(bool is_urgent) { is_urgent_ = is_urgent; }
+
   /// One of these is called for each row that leaves the queue.
   void record_sent(const QueuedBatch& sent, TimePoint deadline, TimePoint now);
   void record_dropped(const QueuedBatch& dropped, TimePoint now);
@@ -66,6 +68,7 @@ class OutgoingStream {
   void set_rank(std::size_t index, std::size_t rank, NodeId ground_node, TimePoint now);
   /// Returns whether a symbol with `deadline` counts as lost if it was missing at `query_time`.
   [[nodiscard]] bool is_overdue(TimePoint deadline, bool is_loss_expected, TimePoint query_time, TimePoint now) const;
+  [[nodiscard]] bool may_repair_early(TimePoint now) const;
   [[nodiscard]] bool may_be_stored(TimePoint store_query_time) const;
   [[nodiscard]] Duration get_query_interval(TimePoint now) const;
 
@@ -78,6 +81,7 @@ class OutgoingStream {
   std::size_t queued_count_ = 0;
   std::size_t total_rank_ = 0;
   TimePoint last_deadline_;
+  bool is_urgent_ = false;
   bool is_probing_ = false;
   bool is_first_pass_sent_ = false;
 

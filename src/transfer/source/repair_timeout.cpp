@@ -14,6 +14,8 @@ constexpr Duration kMaxCongestionMargin = 12s;
 /// The margin grows by a second for each time that recent repairs use up this allowance.
 constexpr double kRepairAllowanceSymbols = 32;
 constexpr double kRepairAllowancePerSentSymbol = 0.05;
+/// Even if all of these repairs are needless, the tenant keeps more than the promised 80% of its share.
+constexpr double kMaxEarlyRepairFraction = 0.1;
 
 }  // namespace
 
@@ -28,6 +30,10 @@ Duration RepairTimeout::get_congestion_margin(const std::string& tenant, TimePoi
   const auto backlog = backlog_start_times_.find(tenant);
   const Duration backlog_duration = backlog == backlog_start_times_.end() ? 0s : now - backlog->second;
   return std::min(kMaxCongestionMargin, backlog_duration + from_seconds(repair_symbols_.get_value(now) / allowance));
+}
+
+bool RepairTimeout::allows_early_repair(TimePoint now) const {
+  return repair_symbols_.get_value(now) < kMaxEarlyRepairFraction * sent_symbols_.get_value(now);
 }
 
 void RepairTimeout::add_sample(Duration lateness, TimePoint now) {

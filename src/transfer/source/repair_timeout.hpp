@@ -16,6 +16,8 @@ class RepairTimeout {
   /// Returns how much longer to wait if the timeout is the only evidence of loss. Samples arrive only after a queue has
   /// drained, so the margin follows two earlier signs of congestion: the flow's backlog, and many recent repairs.
   [[nodiscard]] Duration get_congestion_margin(const std::string& tenant, TimePoint now) const;
+  /// Returns whether recent repairs are few enough to risk another one before the timeout.
+  [[nodiscard]] bool allows_early_repair(TimePoint now) const;
   [[nodiscard]] Duration get_lateness(TimePoint deadline, TimePoint now) const {
     return now - std::max(deadline, restart_time_);
   }

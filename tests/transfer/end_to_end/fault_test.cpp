@@ -57,6 +57,35 @@ TEST(RepairTest, AnotherTenantsBacklogDoesNotDelayARepair) {
   EXPECT_TRUE(network.deliver_file(file, 2s));
 }
 
+TEST(RepairTest, TailOfAnUrgentFileIsRepairedBeforeTheTimeout) {
+  for (const Priority priority : {Priority::Urgent, Priority::Normal}) {
+    TransferNetwork network;
+    network.batch_filter = [count = 0](SymbolBatch&) mutable {
+      return ++count == 2 ? std::nullopt : std::optional(0s);
+    };
+    network.submit_file({.size = 50'000, .priority = priority});
+    network.run_for(750ms);
+    EXPECT_EQ(network.decoded_bytes["file"] == 50'000, priority == Priority::Urgent);
+  }
+}
+
+TEST(RepairTest, OnlyFreshOrUrgentSmallFilesRequestProtection) {
+  const auto get_last_protection = [](ByteCount size, Priority priority) {
+    TransferNetwork network({.sender = {.express_file_bytes = 1'000'000}});
+    Protection protection{};
+    network.batch_filter = [&](SymbolBatch& batch) {
+      protection = batch.protection;
+      return std::optional(0s);
+    };
+    EXPECT_TRUE(network.deliver_file(network.submit_file({.size = size, .priority = priority})));
+    return protection;
+  };
+  EXPECT_EQ(get_last_protection(50'000, Priority::Normal), Protection::Normal);
+  EXPECT_EQ(get_last_protection(900'000, Priority::Normal), Protection::None);  // Its last batch waits for 0.8 s.
+  EXPECT_EQ(get_last_protection(900'000, Priority::Urgent), Protection::Urgent);
+  EXPECT_EQ(get_last_protection(1'100'000, Priority::Urgent), Protection::None);
+}
+
 class CodingModeTest : public testing::TestWithParam<std::tuple<CodingMode, bool>> {};
 
 TEST_P(CodingModeTest, DeliversUnderSymbolLossWithLittleWaste) {
