@@ -1,0 +1,66 @@
+# Redundancy across paths
+
+## Problem
+
+Mixtures on a link do not cover a fade, and a dead relay costs a timeout. With a relay killed under every tenth small file, the
+p99 rose from 0.39 s to 1.45 s.
+
+The scenarios come from `benchmarks/mesh/write_small_file_scenarios.py` on `nominal` of generator seed 7: 600 satellites at scale 1, without
+payload. All runs on this page used the price-based control plane unless they say otherwise.
+
+## Small files
+
+519 files in 80 s, before the express margin of `cut-through.md` was raised. Cells are p50 / p99 in seconds.
+
+| Variant | Added symbols | 10 ms polls | With kills | 1 ms polls, no kills |
+| --- | --- | --- | --- | --- |
+| `--coding none` | 0 | 0.227 / 0.650 | 0.246 / 1.51 | 0.111 / 0.306 |
+| One path | 0 | 0.162 / 0.385 | 0.182 / 1.45 | 0.083 / 0.257 |
+| A copy through another first hop, then ordinary routing | 100% | | 0.149 / 1.23 | |
+| A copy on a disjoint, labelled path | 100% | 0.143 / 0.275 | 0.147 / 0.386 | 0.069 / 0.156 |
+| Any two of three labelled paths (chosen) | 56% | 0.150 / 0.278 | 0.155 / 0.310 | 0.073 / 0.140 |
+
+Another first hop is not enough, presumably because both copies converge on the nearest gateway. That is why there is a path vector. I expected
+three paths to be slower than two, because a file waits for its second-fastest path. The median is, by 4 ms, but each downlink
+carries only half of the file, which gains more for the large files in the tail.
+
+The mixtures are made in the egress, from the batch that is leaving. Queuing them in the sender would have needed a second read from the
+spool, and would have doubled the demand of a flood of small files. The price is a dense encoding on the event loop, which the budget bounds.
+
+## The budget
+
+Efficiency is that of `saturated` at scale 0.02 for 40 s, where redundancy did not improve the latency of small files (p99 1.9 to 2.2 s in every row).
+
+| Variant | Efficiency | Non-innovative | p99 of `nominal`'s small files alone, at normal priority |
+| --- | --- | --- | --- |
+| No redundancy | 0.9493 | 0.01% | 0.257 |
+| Two paths, 2% of a link | 0.9421 | 0.75% | |
+| Three paths, 2% | 0.9427 | 0.63% | 0.140 |
+| Three paths, 1% | 0.9455 | 0.40% | 0.140 |
+| The same, only for files younger than 0.3 s, with the higher express margin (chosen) | 0.9445 | 0.36% | 0.137 |
+| The same with 0.5% | 0.9466 | 0.19% | 0.174 |
+
+The age limit cut the symbols that sources add from 29,000 to 11,000. Without it, the files that are onboard at the start spend
+every link's burst allowance at once: the first 3 s of `small` had an efficiency of 0.87 instead of 0.93 with two paths.
+
+I did not build a budget that grows with a link's idle time. A downlink whose backhaul or store is the bottleneck also looks idle.
+
+## Large urgent files
+
+440 urgent files of 50 to 150 MB at scale 0.02. A relay is killed 0.4 s after every fifth one starts.
+
+| Variant | Non-innovative without kills | p50 / p99 s | With kills: p50 / p95 / p99 s | Files over 3 s |
+| --- | --- | --- | --- | --- |
+| Nothing | 0.04% | 0.89 / 2.26 | 1.03 / 6.19 / 8.09 | 45 |
+| Three paths for the whole file | 23% | 0.74 / 2.58 | 0.81 / 3.26 / 7.98 | 28 |
+| Three paths for the last 10 MB | 7.1% (1) | 0.84 / 2.56 | 0.96 / 5.69 / 7.61 | 43 |
+| One early repair | 0.4% | 0.91 / 1.79 | 1.05 / 2.03 / 7.12 | 9 |
+| Both of the last two | 7.8% (1) | 0.84 / 1.66 | 0.96 / 1.78 / 3.55 | 5 |
+| Repeated early repairs within a budget (chosen, because it needs less state) | 0.3% | 0.93 / 1.84 | 1.02 / 1.90 / 6.51 | 9 |
+
+(1) Commit 7ffd488 has this variant.
+
+Redundancy for a whole file exceeds the budgets, which dropped half of it. Redundancy for the tail protects the wrong symbols: a relay
+dies with whatever it holds. Repairing the reported deficit early costs a twentieth as much and gains more.
+
+The target of 0.3 s is missed for such files. I did not find out why nine of them still wait for the ordinary timeout.
