@@ -217,7 +217,7 @@ paths:
       summary: Get the state of a ground node's delivery stores.
       responses:
         "200":
-          description: The array `stores`, with `location`, and `id`, `generation` and `fault`, which may be null.
+          description: The array `stores`, with `location`, `unresolved_files`, and `id`, `generation` and `fault`, which may be null.
           content: { application/json: { schema: { type: object } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/stores/adopt:
@@ -231,6 +231,17 @@ paths:
         "200":
           description: The array `adopted`, with the locations that have a new identity.
           content: { application/json: { schema: { type: object } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/stores/resolve:
+    post:
+      operationId: resolvePublication
+      summary: State whether a tenant has had a file of `unresolved_files`.
+      parameters:
+        - { name: tenant, in: query, required: true, schema: { type: string } }
+        - { name: file_id, in: query, required: true, schema: { type: string } }
+        - { name: outcome, in: query, required: true, schema: { type: string, enum: [published, lost] } }
+      responses:
+        "200": { description: The recorded answer., content: { application/json: { schema: { type: object } } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/fleet:
     get:

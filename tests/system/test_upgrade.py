@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import shutil
 import signal
 from contextlib import ExitStack
 
@@ -166,3 +167,30 @@ def test_files_that_a_released_version_committed_but_did_not_publish_finish(rele
         site.wait_for_receipts()
         for name, content in site.contents.items():
             assert (tenant_path / name / name).read_bytes() == content, name
+
+
+def test_operator_resolves_missing_files_that_a_released_version_committed(released_binary, monkeypatch):
+    with create_fleet() as fleet:
+        site = Site(fleet, minio=None)
+        fleet.start_nodes()
+        tenant_path = fleet.store_directory / TENANT
+        tenant_path.touch()  # Makes each publication fail.
+        for name in "lost", "published":
+            site.send_file(name, 100_000)
+        wait_until(lambda: len(list(fleet.store_directory.glob(".crossflow/ledger/*/*.json"))) == 2)
+        for node in fleet.nodes.values():
+            node.stop(signal.SIGKILL)
+        shutil.rmtree(fleet.store_directory / ".crossflow/staging")
+        tenant_path.unlink()
+
+        monkeypatch.undo()
+        fleet.start_nodes()
+        socket_option = "--socket", site.ground.socket_path
+        wait_until(lambda: run_crossflow("store", "show", *socket_option).stdout.count("unresolved: ") == 2)
+        assert f"{TENANT}/lost" in site.ground.get_faults()["publication"]
+        assert "acknowledged" not in {transfer["state"] for transfer in site.get_transfers().values()}
+        for name in site.contents:
+            run_crossflow("store", "resolve", *socket_option, "--as", name, f"{TENANT}/{name}")
+        site.wait_for_receipts()
+        assert [path.read_bytes() for path in tenant_path.glob("*/*")] == [site.contents["lost"]]
+        assert "publication" not in site.ground.get_faults()

@@ -90,8 +90,11 @@ void TransferNetwork::restart_ground(std::size_t index) {
   settings.receiver.content_handler = &select_content_handler(settings.sender.symbol_format.has_payload);
   store_settings.content_handler = settings.receiver.content_handler;
   std::vector<std::unique_ptr<DeliveryStore>> stores;
-  for (const std::string& directory : settings.store_directories)
-    stores.push_back(open_directory_store(*ground.store_file_system, directory, store_settings).value());
+  for (const std::string& directory : settings.store_directories) {
+    stores.push_back(settings.open_store
+                         ? settings.open_store(*ground.store_file_system)
+                         : open_directory_store(*ground.store_file_system, directory, store_settings).value());
+  }
   ground.store = combine_stores(std::move(stores));
   ground.executor = std::make_unique<VirtualExecutor>(random(), now);
   ground.executor->set_max_delay(settings.max_job_delay);

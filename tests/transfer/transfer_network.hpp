@@ -65,6 +65,7 @@ struct TransferNetworkSettings {
   std::size_t source_count = 1;
   std::size_t ground_count = 2;
   std::vector<std::string> store_directories{"store"};
+  std::function<std::unique_ptr<DeliveryStore>(FileSystem&)> open_store;  ///< Replaces store_directories.
   IntakeSettings intake{.min_segment_bytes = 256 << 10};
   SpoolSettings spool{.directory = "spool"};
   SenderSettings sender;  ///< Its symbol format applies to the intake and the receivers too.

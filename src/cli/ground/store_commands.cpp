@@ -1,5 +1,7 @@
 #include <nlohmann/json.hpp>
 
+#include "api/url_encoding.hpp"
+#include "base/field_parser.hpp"
 #include "cli/common/exit_code.hpp"
 #include "cli/ground/fleet_options.hpp"
 #include "cli/ground/ground_commands.hpp"
@@ -16,6 +18,8 @@ struct StoreOptions {
   FleetOptions fleet;
   std::optional<std::size_t> index;
   bool may_create = false;
+  std::string outcome;
+  std::vector<std::string> files;
 };
 
 Result<Json> parse_array_field(const std::string& response, const char* name) {
@@ -36,6 +40,8 @@ Result<std::string> show_stores(const StoreOptions& options) {
       state = fmt::format("ID {}, generation {}", store.value("id", ""), store.at("generation").dump());
     if (store.at("fault").is_string()) state = "FAULT: " + store.value("fault", "");
     output += fmt::format("store {} at {}: {}\n", index, store.value("location", ""), state);
+    for (const Json& file : store.value("unresolved_files", Json::array()))
+      output += fmt::format("  unresolved: {}/{}\n", file.value("tenant", ""), file.value("file_id", ""));
   }
   return output;
 }
@@ -54,10 +60,24 @@ Result<std::string> adopt_stores(const StoreOptions& options) {
          "with 'crossflow send --replaces'.\n";
 }
 
+Result<std::string> resolve_publications(const StoreOptions& options) {
+  for (const std::string& file : options.files) {
+    std::string_view file_id = file;
+    const std::string_view tenant = take_field(file_id, '/');
+    if (file_id.empty()) return make_error(ErrorCode::InvalidArgument, "file is {:?}, expected TENANT/FILE_ID", file);
+    const std::string target =
+        fmt::format("/v1/stores/resolve?tenant={}&file_id={}&outcome={}", encode_url_component(tenant),
+                    encode_url_component(file_id), options.outcome);
+    ASSIGN_OR_RETURN(const std::string response, HttpClient(options.fleet.socket_path, kTimeout).send_post(target));
+    fmt::print("{}", options.fleet.prints_json ? response : fmt::format("Resolved {} as {}\n", file, options.outcome));
+  }
+  return "";
+}
+
 }  // namespace
 
 void add_store_commands(CLI::App& app, int& exit_code) {
-  CLI::App* const store = app.add_subcommand("store", "Show or adopt the delivery stores of a ground node");
+  CLI::App* const store = app.add_subcommand("store", "Show, adopt or repair the delivery stores of a ground node");
   store->require_subcommand(1);
   const auto options = std::make_shared<StoreOptions>();
   const auto add_command = [&](const char* name, const char* description, auto run) {
@@ -72,6 +92,12 @@ void add_store_commands(CLI::App& app, int& exit_code) {
   CLI::App* const adopt = add_command("adopt", "Make a restored, incomplete or new store the fleet's", adopt_stores);
   adopt->add_option("--index", options->index, "Only this entry of store.locations, from 0");
   adopt->add_flag("--create", options->may_create, "Also accept a new, empty store");
+  CLI::App* const resolve =
+      add_command("resolve", "State whether tenants have had the files that 'show' lists", resolve_publications);
+  resolve->add_option("--as", options->outcome, "'published' acknowledges each file; 'lost' delivers it again")
+      ->required()
+      ->check(CLI::IsMember({"published", "lost"}));
+  resolve->add_option("file", options->files, "TENANT/FILE_ID")->required();
 }
 
 }  // namespace crossflow

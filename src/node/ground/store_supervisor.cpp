@@ -110,6 +110,14 @@ void StoreSupervisor::adopt_stores(std::optional<std::size_t> index, bool may_cr
       });
 }
 
+void StoreSupervisor::resolve_publication(const FileKey& key, bool was_published,
+                                          std::function<void(Result<>)> callback) {
+  GuardedStore* const store = stores_[combined_store_->get_store_index(key)].store;
+  executor_.submit_work(
+      [=] { return store->resolve_publication(key, was_published); },
+      [callback = std::move(callback)](Result<> result, TimePoint /*now*/) { callback(std::move(result)); });
+}
+
 std::size_t StoreSupervisor::count_closed_stores() const {
   return std::ranges::count(stores_, true, &SupervisedStore::is_closed);
 }
@@ -120,7 +128,7 @@ std::vector<StoreReport> StoreSupervisor::get_reports() const {
     StoreCondition condition = supervised.store->get_condition();
     if (!condition.fault && !supervised.check_time && poll_time_ > supervised.check_start_time + kCheckTimeout)
       condition.fault = {ErrorCode::Unavailable, "its check has timed out"};
-    reports.push_back({supervised.store->get_name(), std::move(condition)});
+    reports.push_back({supervised.store->get_name(), std::move(condition), supervised.store->list_unresolved_files()});
   }
   return reports;
 }
@@ -128,14 +136,20 @@ std::vector<StoreReport> StoreSupervisor::get_reports() const {
 void StoreSupervisor::add_faults(std::vector<ComponentFault>& faults) const {
   const std::vector<StoreReport> reports = get_reports();
   for (std::size_t index = 0; index < reports.size(); ++index) {
+    const std::string suffix = reports.size() == 1 ? "" : fmt::format(" {}", index);
+    if (const std::vector<FileKey>& keys = reports[index].unresolved_files; !keys.empty()) {
+      faults.push_back({"publication" + suffix,
+                        fmt::format("{} cannot tell whether {}/{} and {} other files reached their tenants. List them "
+                                    "with 'crossflow store show', and answer with 'crossflow store resolve'",
+                                    reports[index].location, keys[0].tenant, keys[0].file_id, keys.size() - 1)});
+    }
     const std::optional<Error>& fault = reports[index].condition.fault;
     if (!fault) continue;
     const char* const advice = fault->code != ErrorCode::Conflict
                                    ? ""
                                    : ". Mount or repair the fleet's store, or correct store.locations; to continue "
                                      "with this one instead, run 'crossflow store adopt'";
-    faults.push_back({reports.size() == 1 ? "store" : fmt::format("store {}", index),
-                      fmt::format("{}: {}{}", reports[index].location, fault->message, advice)});
+    faults.push_back({"store" + suffix, fmt::format("{}: {}{}", reports[index].location, fault->message, advice)});
   }
 }
 

@@ -15,6 +15,7 @@ struct GroundStores {
 struct StoreReport {
   std::string location;
   StoreCondition condition;
+  std::vector<FileKey> unresolved_files;
 };
 
 /// Runs on the node's thread.
@@ -36,6 +37,8 @@ class StoreSupervisor {
   void allow_announcements();
   /// Adopts each store that is wrong or incomplete (see GuardedStore::adopt_store), or only the one at `index`.
   void adopt_stores(std::optional<std::size_t> index, bool may_create, AdoptionCallback callback);
+  /// Calls DeliveryStore::resolve_publication().
+  void resolve_publication(const FileKey& key, bool was_published, std::function<void(Result<>)> callback);
 
   [[nodiscard]] DeliveryStore& get_store() { return *combined_store_; }
   [[nodiscard]] std::size_t get_store_count() const { return stores_.size(); }

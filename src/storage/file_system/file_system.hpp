@@ -13,12 +13,16 @@
 
 namespace crossflow {
 
+using ChangeTime = std::uint64_t;
+
 /// An open file. Calls block; several threads may access disjoint ranges concurrently.
 class File {
  public:
   virtual ~File() = default;
 
   virtual Result<std::uint64_t> get_size() = 0;
+  /// Returns a value that the kernel changes at each write, and that no program can set. Only equality has a meaning.
+  virtual Result<ChangeTime> get_change_time() { return 0; }
   /// Fills `buffers` in order, starting at `offset`. Fails with Corrupt if the file ends first.
   virtual Result<> read_vectored(std::uint64_t offset, std::span<const MutableByteView> buffers) = 0;
   /// Writes all of `buffers` in order, starting at `offset`. A gap before `offset` reads as zeros.
@@ -52,6 +56,8 @@ enum class OpenMode : std::uint8_t {
   Lock              ///< As Create, and holds an exclusive lock while open; Conflict if the lock is held elsewhere.
 };
 
+enum class PathKind : std::uint8_t { Absent, Directory, Other };
+
 /// Blocking and thread-safe. A change to a directory is visible at once, and durable only after sync_directory().
 /// Errors: NotFound (ENOENT), AlreadyExists (EEXIST, ENOTEMPTY), NoSpace (ENOSPC, EDQUOT), otherwise Io.
 class FileSystem {
@@ -60,10 +66,14 @@ class FileSystem {
 
   virtual Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) = 0;
   virtual Result<bool> has_path(const std::string& path) = 0;
+  virtual Result<PathKind> get_path_kind(const std::string& path) = 0;
   /// Adds a hard link. Never replaces `new_path`.
   virtual Result<> link_file(const std::string& path, const std::string& new_path) = 0;
   /// Atomic. Replaces a file or an empty directory at `new_path`, but never a directory that has entries.
   virtual Result<> rename_path(const std::string& path, const std::string& new_path) = 0;
+  /// As rename_path(), but fails with NotFound unless `path` is a directory. A tombstone is an entry of PathKind::Other
+  /// at `path`. It appears atomically with the rename where the volume supports that, and otherwise after it.
+  virtual Result<> rename_directory(const std::string& path, const std::string& new_path, bool leaves_tombstone) = 0;
   /// Removes a file or an empty directory.
   virtual Result<> remove_path(const std::string& path) = 0;
   virtual Result<> create_directory(const std::string& path) = 0;

@@ -11,6 +11,7 @@
 #include <cstdio>
 #include <filesystem>
 #include <mutex>
+#include <tuple>
 
 #include "base/posix.hpp"
 #include "storage/file_system/buffer_cursor.hpp"
@@ -70,6 +71,11 @@ class PosixFile final : public File {
   Result<std::uint64_t> get_size() override {
     ASSIGN_OR_RETURN(const auto status, read_status());
     return status.stx_size;
+  }
+
+  Result<ChangeTime> get_change_time() override {
+    ASSIGN_OR_RETURN(const auto status, read_status(STATX_CTIME));
+    return static_cast<ChangeTime>(status.stx_ctime.tv_sec) * std::nano::den + status.stx_ctime.tv_nsec;
   }
 
   Result<> allow_all_readers() override {
@@ -146,9 +152,9 @@ class PosixFile final : public File {
 
  private:
   /// Bypasses the attribute cache of a network file system, which could show another host's write as unfinished.
-  Result<struct statx> read_status() {
+  Result<struct statx> read_status(unsigned mask = STATX_SIZE) {
     struct statx status{};
-    if (::statx(descriptor_.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status) != 0)
+    if (::statx(descriptor_.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, mask, &status) != 0)
       return make_system_error("stat", path_);
     return status;
   }
@@ -227,6 +233,13 @@ class PosixFileSystem final : public FileSystem {
     return make_system_error("access", path);
   }
 
+  Result<PathKind> get_path_kind(const std::string& path) override {
+    if (struct stat status{}; ::lstat(path.c_str(), &status) == 0)
+      return S_ISDIR(status.st_mode) ? PathKind::Directory : PathKind::Other;
+    if (errno == ENOENT) return PathKind::Absent;
+    return make_system_error("stat", path);
+  }
+
   Result<> link_file(const std::string& path, const std::string& new_path) override {
     if (::link(path.c_str(), new_path.c_str()) != 0) return make_system_error("create the link", new_path);
     return {};
@@ -235,6 +248,22 @@ class PosixFileSystem final : public FileSystem {
   Result<> rename_path(const std::string& path, const std::string& new_path) override {
     if (std::rename(path.c_str(), new_path.c_str()) != 0) return make_system_error("rename to", new_path);
     return {};
+  }
+
+  Result<> rename_directory(const std::string& path, const std::string& new_path, bool leaves_tombstone) override {
+    const std::string source = path + "/";  // The kernel then refuses anything but a directory.
+    if (leaves_tombstone && ::renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, new_path.c_str(), RENAME_WHITEOUT) == 0)
+      return {};
+    // NFS and overlayfs have no whiteouts, and Linux before 5.8 requires CAP_MKNOD for one.
+    const bool needs_plain_rename =
+        !leaves_tombstone || errno == EINVAL || errno == EPERM || errno == ENOSYS || errno == EOPNOTSUPP;
+    if (needs_plain_rename && std::rename(source.c_str(), new_path.c_str()) == 0) {
+      if (leaves_tombstone) std::ignore = open_file(path, OpenMode::Create);
+      return {};
+    }
+    auto failure = make_system_error("rename to", new_path);
+    if (get_path_kind(path) == PathKind::Other) failure.value().code = ErrorCode::NotFound;
+    return failure;
   }
 
   Result<> remove_path(const std::string& path) override {

@@ -1,4 +1,5 @@
 // The release protocol, which is the same for every backend. docs/storage.md derives its order of writes.
+#include <set>
 #include <tuple>
 
 #include "storage/store/file_locks.hpp"
@@ -17,7 +18,13 @@ Result<> validate_layout(const StagedFile& file) {
   return {};
 }
 
-enum class CommitState : std::uint8_t { Incomplete, ReadingBack, Ready };
+/// Further files still get no receipt, and are listed once these are resolved.
+constexpr std::size_t kMaxUnresolvedFileCount = 10'000;
+
+struct CommitState {
+  bool is_complete = false;
+  std::optional<ChangeTime> verified_change_time;  ///< nullopt until the verification has ended.
+};
 
 class BackendStore final : public DeliveryStore {
  public:
@@ -51,11 +58,13 @@ class BackendStore final : public DeliveryStore {
       for (const WholeFile* file : new_files) outcomes[file - files.data()] = tl::make_unexpected(batch_key.error());
       return outcomes;
     }
-    const BatchResults staged = backend_->stage_files(attempts, new_files);
-    std::vector<LedgerRecord> proposals;
+    std::vector<ChangeTime> change_times(attempts.size());
+    const BatchResults staged = backend_->stage_files(attempts, new_files, change_times);
+    std::vector<LedgerProposal> proposals;
     for (std::size_t index = 0; index < attempts.size(); ++index) {
       const WholeFile& file = *new_files[index];
-      if (staged[index]) proposals.push_back(ledger_.make_proposal(file.key, file.release, attempts[index]));
+      if (staged[index])
+        proposals.push_back(ledger_.make_proposal(file.key, file.release, attempts[index], change_times[index]));
     }
     auto records = ledger_.commit_records(std::move(proposals));
 
@@ -141,12 +150,28 @@ class BackendStore final : public DeliveryStore {
   Result<LedgerRecord> cancel_file(const DeliveryKey& key) override {
     ASSIGN_OR_RETURN(auto record, find_final_record(key));
     if (record) return std::move(*record);
-    return commit_record({.key = key});
+    return commit_record({.record = {.key = key}});
   }
 
   Result<std::size_t> collect_staging(WallTime now) override { return staging_.collect_attempts(batches_, now); }
   Result<> probe_write_access(std::size_t /*store_index*/, std::uint64_t byte_count) override {
     return staging_.probe_write_access(byte_count);
+  }
+
+  std::vector<FileKey> list_unresolved_files() override {
+    const std::lock_guard lock(mutex_);
+    return {unresolved_files_.begin(), unresolved_files_.end()};
+  }
+
+  Result<> resolve_publication(const FileKey& key, std::optional<bool> was_published) override {
+    ASSIGN_OR_RETURN(const auto entry, ledger_.finalize_entry(key));
+    const bool is_unknown = entry && entry->publication.state == PublicationState::Unknown;
+    if (is_unknown && !was_published.has_value()) return {};
+    if (is_unknown) RETURN_IF_ERROR(backend_->resolve_publication(entry->publication.attempt, *was_published));
+    const std::lock_guard lock(mutex_);
+    unresolved_files_.erase(key);
+    if (is_unknown || !was_published.has_value()) return {};
+    return make_error(ErrorCode::Conflict, "{}/{} has no unresolved publication", key.tenant, key.file_id);
   }
 
   Result<std::vector<std::string>> list_tenants() override { return ledger_.list_tenants(); }
@@ -197,14 +222,18 @@ class BackendStore final : public DeliveryStore {
   }
 
   Result<std::optional<LedgerRecord>> accept_entry(const DeliveryKey& key, const LedgerEntry& entry) {
+    if (entry.publication.state == PublicationState::Unknown && entry.record.key == key) {
+      const std::lock_guard lock(mutex_);
+      if (unresolved_files_.size() < kMaxUnresolvedFileCount) unresolved_files_.insert(key.file);
+    }
     ASSIGN_OR_RETURN(auto record, entry.get_final_record(key));
     if (record) remove_remains(key, *record);
     return record;
   }
 
-  Result<LedgerRecord> commit_record(const LedgerRecord& proposal) {
+  Result<LedgerRecord> commit_record(const LedgerProposal& proposal) {
     ASSIGN_OR_RETURN(LedgerRecord record, std::move(ledger_.commit_records({proposal})[0]));
-    remove_remains(proposal.key, record);
+    remove_remains(proposal.record.key, record);
     return record;
   }
 
@@ -257,21 +286,22 @@ class BackendStore final : public DeliveryStore {
     ASSIGN_OR_RETURN(const auto election, staging_.find_election(file.key));
     if (!election) return get_status(file.key, now);
     ASSIGN_OR_RETURN(const CommitState state, prepare_commit(*election, file, segment_hashes, release, now));
-    if (state != CommitState::Ready) {
+    if (!state.verified_change_time) {
       ASSIGN_OR_RETURN(DeliveryStatus status, get_status(file.key, now));
-      status.is_reading_back |= state == CommitState::ReadingBack && !status.record;
+      status.is_reading_back |= state.is_complete && !status.record;
       return status;
     }
-    ASSIGN_OR_RETURN(auto record, commit_record(ledger_.make_proposal(file.key, release, election->upload.attempt)));
+    ASSIGN_OR_RETURN(auto record, commit_record(ledger_.make_proposal(file.key, release, election->upload.attempt,
+                                                                      *state.verified_change_time)));
     return DeliveryStatus{.record = std::move(record)};
   }
 
-  /// Returns Ready if the attempt is complete, verified, safe from collection and ready for publication.
+  /// A verified attempt is also safe from collection and ready for publication.
   Result<CommitState> prepare_commit(const Election& election, const StagedFile& file,
                                      std::span<const Digest> segment_hashes, const ReleaseInfo& release, WallTime now) {
     const auto abandon = [&] {
       uploads_.remove_election(file.key);
-      return staging_.abandon_election(election).map([] { return CommitState::Incomplete; });
+      return staging_.abandon_election(election).map([] { return CommitState{}; });
     };
     if (election.file != file) return abandon();
     ASSIGN_OR_RETURN(const AttemptProgress progress, staging_.refresh_progress(election, now));
@@ -281,21 +311,22 @@ class BackendStore final : public DeliveryStore {
       ranges.push_back(
           {index * file.segment_bytes, file.get_segment_size(index), segment.checksum, segment_hashes[index]});
     }
-    if (ranges.size() < segment_hashes.size()) return CommitState::Incomplete;
+    if (ranges.size() < segment_hashes.size()) return CommitState{};
     const Attempt& attempt = election.upload.attempt;
     ASSIGN_OR_RETURN(const bool may_commit, staging_.propose_decision(attempt, AttemptDecision::Commit));
     if (!may_commit) return abandon();
     // A collector removes its decision after the content, so only this step shows that the content still exists.
-    const Result<bool> is_verified =
+    const auto change_time =
         backend_->complete_upload(election.upload, file, segment_hashes, release.name)
-            .and_then([&](const std::unique_ptr<File>& content) {
-              return content ? read_back_.verify_segments(attempt, *content, ranges, now) : true;
+            .and_then([&](const std::unique_ptr<File>& content) -> Result<std::optional<ChangeTime>> {
+              if (!content) return ChangeTime{};
+              return read_back_.verify_segments(attempt, *content, ranges, now);
             });
-    if (is_verified) return *is_verified ? CommitState::Ready : CommitState::ReadingBack;
-    if (is_verified.error().code == ErrorCode::NotFound) return abandon();
+    if (change_time) return CommitState{.is_complete = true, .verified_change_time = *change_time};
+    if (change_time.error().code == ErrorCode::NotFound) return abandon();
     // The caller still gets the error, because the operator must learn that the store damages data.
-    if (is_verified.error().code == ErrorCode::Corrupt) RETURN_IF_ERROR(abandon());
-    return tl::make_unexpected(is_verified.error());
+    if (change_time.error().code == ErrorCode::Corrupt) RETURN_IF_ERROR(abandon());
+    return tl::make_unexpected(change_time.error());
   }
 
   const ContentHandler& content_handler_;
@@ -306,6 +337,8 @@ class BackendStore final : public DeliveryStore {
   ReadBack read_back_;
   UploadCache uploads_;  ///< Empty unless the backend is remote.
   FileLocks file_locks_;
+  std::mutex mutex_;
+  std::set<FileKey> unresolved_files_;
 };
 
 }  // namespace

@@ -87,6 +87,18 @@ class DeliveryStore {
   /// the number of attempts removed. Call it at start-up and then every few minutes.
   virtual Result<std::size_t> collect_staging(WallTime now) = 0;
 
+  /// Does not block. Increases when a store is found to be wrong or incomplete, or is replaced. The records that were
+  /// returned until then must lead to no further receipt.
+  [[nodiscard]] virtual std::uint64_t get_closure_count() const { return 0; }
+  /// Does not block. Returns the files for which calls of this process fail, because the store cannot tell whether
+  /// their tenant has had them.
+  [[nodiscard]] virtual std::vector<FileKey> list_unresolved_files() { return {}; }
+  /// Records an operator's answer for such a file, and fails with Conflict for any other. Without an answer, it only
+  /// updates the list.
+  virtual Result<> resolve_publication(const FileKey& /*key*/, std::optional<bool> /*was_published*/) {
+    return make_error(ErrorCode::InvalidArgument, "this store cannot resolve publications");
+  }
+
   /// File IDs can be spread over several stores, which fail independently.
   [[nodiscard]] virtual std::size_t get_store_count() const { return 1; }
   [[nodiscard]] virtual std::size_t get_store_index(const FileKey& /*key*/) const { return 0; }

@@ -41,11 +41,15 @@ class DirectoryBackend final : public StoreBackend {
 
   BatchResults create_records(std::span<const StoreRecord> records) override {
     std::vector<std::string> temporary_paths(records.size());
+    // Consecutive records with one text are links to one file, so they share its sync.
+    const auto repeats_text = [&](std::size_t index) {
+      return index > 0 && !records[index].text.empty() && records[index].text == records[index - 1].text;
+    };
     BatchResults results =
         write_and_sync_files(records.size(), [&](std::size_t index) -> Result<std::unique_ptr<File>> {
           const StoreRecord& record = records[index];
           RETURN_IF_ERROR(create_parent_directories(record.key));
-          if (record.text.empty()) return nullptr;
+          if (record.text.empty() || repeats_text(index)) return nullptr;
           temporary_paths[index] = get_path(fmt::format("{}/{}", kTemporaryArea, temporary_names_.draw_name()));
           ASSIGN_OR_RETURN(auto file, file_system_.open_file(temporary_paths[index], OpenMode::CreateExclusive));
           // A link inherits no ACL, so the record's directory alone decides who can read it.
@@ -53,9 +57,13 @@ class DirectoryBackend final : public StoreBackend {
           RETURN_IF_ERROR(file->write_bytes(0, as_byte_view(record.text)));
           return file;
         });
+    std::vector<std::size_t> source_indices(records.size());
+    for (std::size_t index = 0; index < records.size(); ++index)
+      source_indices[index] = repeats_text(index) ? source_indices[index - 1] : index;
+    results.apply_step([&](std::size_t index) { return results[source_indices[index]]; });
     results.apply_step([&](std::size_t index) -> Result<> {
       const std::string path = get_path(records[index].key);
-      if (!records[index].text.empty()) return file_system_.link_file(temporary_paths[index], path);
+      if (!records[index].text.empty()) return file_system_.link_file(temporary_paths[source_indices[index]], path);
       RETURN_IF_ERROR(file_system_.open_file(path, OpenMode::CreateExclusive));
       return {};
     });
@@ -107,7 +115,8 @@ class DirectoryBackend final : public StoreBackend {
 
   [[nodiscard]] bool is_remote() const override { return false; }
 
-  BatchResults stage_files(std::span<const Attempt> attempts, std::span<const WholeFile* const> files) override {
+  BatchResults stage_files(std::span<const Attempt> attempts, std::span<const WholeFile* const> files,
+                           std::span<ChangeTime> verified_change_times) override {
     BatchResults results = write_and_sync_files(files.size(), [&](std::size_t index) -> Result<std::unique_ptr<File>> {
       const WholeFile& input = *files[index];
       ASSIGN_OR_RETURN(auto file, create_staged_file(attempts[index], input.release.name));
@@ -117,7 +126,9 @@ class DirectoryBackend final : public StoreBackend {
     DirectoryMemo synced;
     results.apply_step(
         [&](std::size_t index) { return sync_staged_path(synced, attempts[index], files[index]->release.name); });
-    results.apply_step([&](std::size_t index) { return read_back_file(attempts[index], *files[index]); });
+    results.apply_step([&](std::size_t index) {
+      return read_back_file(attempts[index], *files[index], verified_change_times[index]);
+    });
     return results;
   }
 
@@ -134,7 +145,9 @@ class DirectoryBackend final : public StoreBackend {
   Result<> write_segment(const Upload& upload, const StagedFile& file, std::uint32_t index, const Digest& hash,
                          ContentPieces content) override {
     RETURN_IF_ERROR(claim_segment(*this, upload.attempt, index, hash));
-    ASSIGN_OR_RETURN(const auto output, file_system_.open_file(get_upload_path(upload), OpenMode::Write));
+    ASSIGN_OR_RETURN(
+        const auto output,
+        publisher_.classify_failure(upload.attempt, file_system_.open_file(get_upload_path(upload), OpenMode::Write)));
     // The read-back would find a truncation too, but only after the rest of the file had been sent.
     RETURN_IF_ERROR(check_staged_size(*output, upload.attempt, file.size));
     const ContentRange range{index * file.segment_bytes, file.get_segment_size(index),
@@ -152,14 +165,7 @@ class DirectoryBackend final : public StoreBackend {
   Result<std::unique_ptr<File>> complete_upload(const Upload& upload, const StagedFile& file,
                                                 std::span<const Digest> /*segment_hashes*/,
                                                 const std::string& name) override {
-    const std::string path = get_staging_path(upload.attempt) + "/" + name;
-    RETURN_IF_ERROR(create_name_directories(upload.attempt, name));
-    RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, file_system_.rename_path(get_upload_path(upload), path)));
-    ASSIGN_OR_RETURN(auto content, file_system_.open_file(path, OpenMode::Read));
-    RETURN_IF_ERROR(check_staged_size(*content, upload.attempt, file.size));
-    DirectoryMemo synced;
-    RETURN_IF_ERROR(sync_staged_path(synced, upload.attempt, name));
-    return content;
+    return publisher_.classify_failure(upload.attempt, rename_upload(upload, file, name));
   }
 
   BatchResults publish_attempts(std::span<const CommittedAttempt> attempts) override {
@@ -167,6 +173,9 @@ class DirectoryBackend final : public StoreBackend {
   }
   Result<Publication> finish_publication(const CommittedAttempt& attempt) override {
     return publisher_.finish_publication(attempt);
+  }
+  Result<> resolve_publication(const Attempt& attempt, bool was_published) override {
+    return publisher_.resolve_publication(attempt, was_published);
   }
   Result<> replace_attempt(const Attempt& lost_attempt, const std::optional<std::string>& attempt_id) override {
     return publisher_.replace_attempt(lost_attempt, attempt_id);
@@ -206,9 +215,21 @@ class DirectoryBackend final : public StoreBackend {
     return get_staging_path(upload.attempt) + "/" + upload.upload_id;
   }
 
-  Result<> read_back_file(const Attempt& attempt, const WholeFile& file) {
+  Result<std::unique_ptr<File>> rename_upload(const Upload& upload, const StagedFile& file, const std::string& name) {
+    const std::string path = get_staging_path(upload.attempt) + "/" + name;
+    RETURN_IF_ERROR(create_name_directories(upload.attempt, name));
+    RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, file_system_.rename_path(get_upload_path(upload), path)));
+    ASSIGN_OR_RETURN(auto content, file_system_.open_file(path, OpenMode::Read));
+    RETURN_IF_ERROR(check_staged_size(*content, upload.attempt, file.size));
+    DirectoryMemo synced;
+    RETURN_IF_ERROR(sync_staged_path(synced, upload.attempt, name));
+    return content;
+  }
+
+  Result<> read_back_file(const Attempt& attempt, const WholeFile& file, ChangeTime& change_time) {
     const std::string path = get_staging_path(attempt) + "/" + file.release.name;
     ASSIGN_OR_RETURN(const auto content, file_system_.open_file(path, OpenMode::Read));
+    ASSIGN_OR_RETURN(change_time, content->get_change_time());
     ASSIGN_OR_RETURN(
         const bool is_intact,
         content_handler_.verify_range(*content, {0, file.release.size, compute_content_checksum(file.content)}));
@@ -222,8 +243,9 @@ class DirectoryBackend final : public StoreBackend {
     if (result || result.error().code != ErrorCode::NotFound) return;
     std::ignore = file_system_.create_directory(get_path(kTemporaryArea));
     const std::lock_guard lock(mutex_);
-    std::erase_if(permanent_directories_,
-                  [&](const std::string& path) { return !path.starts_with(get_path(kLedgerArea)); });
+    std::erase_if(permanent_directories_, [&](const std::string& path) {
+      return !path.starts_with(get_path(kLedgerArea)) || path == get_path(kIntentDirectory);
+    });
   }
 
   Result<> sync_parent(DirectoryMemo& synced, const std::string& path) {

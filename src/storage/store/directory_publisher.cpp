@@ -7,8 +7,6 @@
 namespace crossflow {
 namespace {
 
-/// An empty file beside a staged attempt, from just before its rename until the rename has failed or is proved.
-constexpr const char* kIntentInfix = "-publishing-";
 /// A damaged attempt is renamed, which excludes its publication by a node that has verified it earlier.
 constexpr const char* kDamagedSuffix = "-damaged";
 constexpr const char* kCancellationText = "cancelled";
@@ -25,7 +23,8 @@ std::string get_marker_key(const Attempt& attempt, std::string_view kind) {
 std::string get_proof_key(const Attempt& attempt) { return get_marker_key(attempt, "published"); }
 std::string get_loss_key(const Attempt& attempt) { return get_marker_key(attempt, "lost"); }
 std::string get_replacement_key(const Attempt& attempt) { return get_marker_key(attempt, "replacement"); }
-/// Format 1 wrote no proofs, so its missing attempts count as published unless they have this marker.
+/// A missing proof shows nothing, because format 1 wrote none and a copy of the ledger may omit hidden files. So a node
+/// that finds a committed attempt unpublished records that.
 std::string get_unpublished_key(const Attempt& attempt) { return get_marker_key(attempt, "unpublished"); }
 
 bool is_damage(const Error& error) { return error.code == ErrorCode::Corrupt || error.code == ErrorCode::NotFound; }
@@ -48,78 +47,104 @@ BatchResults DirectoryPublisher::publish_attempts(std::span<const CommittedAttem
       return tenants.run_once(attempts[index].file.tenant, [&](const std::string&) { return step(attempts[index]); });
     });
   };
-  std::vector<std::string> intent_paths(attempts.size());
   apply_tenant_step([&](const Attempt& attempt) {
     const std::string directory = get_parent_path(get_published_path(attempt));
     return ignore_error(ErrorCode::AlreadyExists, file_system_.create_private_directory(directory)).and_then([&] {
       return file_system_.sync_directory(get_parent_path(directory));
     });
   });
-  results.apply_step([&](std::size_t index) -> Result<> {
-    intent_paths[index] = get_staging_path(attempts[index]) + kIntentInfix + intent_names_.draw_name();
-    RETURN_IF_ERROR(file_system_.open_file(intent_paths[index], OpenMode::Create));
-    return {};
+  std::vector<std::string> intent_keys(attempts.size());
+  results.apply_step([&](std::size_t index) {
+    intent_keys[index] = fmt::format("{}/{}-{}", kIntentDirectory, attempts[index].id, intent_names_.draw_name());
+    return ignore_error(ErrorCode::AlreadyExists, backend_.create_record(intent_keys[index], ""));
   });
-  apply_tenant_step([&](const Attempt& attempt) { return sync_staging(attempt); });
+  apply_tenant_step([&](const Attempt&) { return backend_.sync_records(std::string(kIntentDirectory)); });
   for (std::size_t index = 0; index < attempts.size(); ++index) {
-    if (!results[index] && !intent_paths[index].empty()) std::ignore = file_system_.remove_path(intent_paths[index]);
+    if (!results[index] && !intent_keys[index].empty()) std::ignore = backend_.remove_record(intent_keys[index]);
   }
-  results.apply_step([&](std::size_t index) { return rename_to_tenant(attempts[index], intent_paths[index]); });
+  results.apply_step([&](std::size_t index) { return rename_to_tenant(attempts[index], intent_keys[index]); });
+  for (std::size_t index = 0; index < attempts.size(); ++index) {
+    if (!results[index]) mark_unpublished(attempts[index]);
+  }
   apply_tenant_step([&](const Attempt& attempt) { return sync_rename(attempt); });
   results.apply_step([&](std::size_t index) {
-    const Result<> result = file_system_.rename_path(intent_paths[index], get_path(get_proof_key(attempts[index])));
+    const Result<> result =
+        file_system_.rename_path(get_path(intent_keys[index]), get_path(get_proof_key(attempts[index])));
     return result ? result : prove_publication(attempts[index]);
   });
   apply_tenant_step([&](const Attempt& attempt) {
     std::unique_lock lock(mutex_);
     failures_.erase(attempt.file.tenant);
     lock.unlock();
-    return sync_staging(attempt);
+    return backend_.sync_records(get_parent_path(get_proof_key(attempt)));
   });
+  results.apply_step([&](std::size_t index) { return remove_tombstone(attempts[index]); });
   return results;
 }
 
-Result<> DirectoryPublisher::rename_to_tenant(const CommittedAttempt& attempt, const std::string& intent_path) {
+Result<> DirectoryPublisher::rename_to_tenant(const CommittedAttempt& attempt, const std::string& intent_key) {
+  const std::string staging_path = get_staging_path(attempt);
+  const auto withdraw_intent = [&](const Error& error) -> Result<> {
+    RETURN_IF_ERROR(backend_.remove_record(intent_key));
+    RETURN_IF_ERROR(backend_.sync_records(std::string(kIntentDirectory)));
+    return tl::make_unexpected(error);
+  };
   // Several syncs have passed since the read-back, and a rename would also succeed for an emptied directory.
   const auto content = open_staged_file(attempt);
-  Result<> result = content.and_then(
-      [&](const auto&) { return file_system_.rename_path(get_staging_path(attempt), get_published_path(attempt)); });
-  if (result) return {};
-  if (content && result.error().code != ErrorCode::NotFound) {
-    ASSIGN_OR_RETURN(const bool is_staged, file_system_.has_path(get_staging_path(attempt)));
-    if (!is_staged) return {};  // The rename has taken effect despite its error.
+  if (!content) return withdraw_intent(content.error());
+  Result<ChangeTime> change_time = (*content)->get_change_time();
+  if (!change_time) return withdraw_intent(change_time.error());
+  if (*change_time != attempt.verified_change_time)
+    return withdraw_intent({ErrorCode::NotFound, staging_path + " has changed since its read-back"});
+
+  if (const Result<> result =
+          file_system_.rename_directory(staging_path, get_published_path(attempt), /*leaves_tombstone=*/true);
+      !result) {
+    const bool may_have_taken_effect =
+        result.error().code != ErrorCode::NotFound && file_system_.get_path_kind(staging_path) != PathKind::Directory;
+    return may_have_taken_effect ? result : withdraw_intent(result.error());
   }
-  RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, file_system_.remove_path(intent_path)));
+  // A tenant that takes the file at once also alters the change time, but not the bytes.
+  ASSIGN_OR_RETURN(*change_time, (*content)->get_change_time());
+  if (*change_time == attempt.verified_change_time) return {};
+  ASSIGN_OR_RETURN(const bool is_intact, verify_content(attempt, **content));
+  if (is_intact) return {};
+  // The write may have preceded the rename. An intent without a tombstone gives the state Unknown.
+  RETURN_IF_ERROR(backend_.discard_attempt(attempt));
   RETURN_IF_ERROR(sync_staging(attempt));
-  return result;
+  return make_error(ErrorCode::NotFound, "{} has changed during its publication", staging_path);
 }
 
 Result<Publication> DirectoryPublisher::finish_publication(const CommittedAttempt& first_attempt) {
   ASSIGN_OR_RETURN(Publication publication, read_markers(first_attempt));
   // The creator of a record or marker may have crashed before its sync. A publication must not outlive either.
   RETURN_IF_ERROR(backend_.sync_records(get_parent_path(get_proof_key(first_attempt))));
+  if (publication.state == PublicationState::Complete) std::ignore = remove_tombstone(publication.attempt);
   if (publication.state != PublicationState::Pending) return publication;
 
-  const CommittedAttempt attempt{publication.attempt, first_attempt.release};
+  CommittedAttempt attempt{publication.attempt, first_attempt.release};
   const std::string staging_path = get_staging_path(attempt);
-  ASSIGN_OR_RETURN(bool is_staged, file_system_.has_path(staging_path));
-  if (is_staged) {
+  ASSIGN_OR_RETURN(PathKind kind, file_system_.get_path_kind(staging_path));
+  if (kind == PathKind::Directory) {
     RETURN_IF_ERROR(repeat_failure(attempt.file));
-    if (attempt.has_format_1())
-      RETURN_IF_ERROR(
-          ignore_error(ErrorCode::AlreadyExists, backend_.create_record(get_unpublished_key(attempt), "\n")));
-    const Result<bool> is_verified = read_back_attempt(attempt);
-    if (!is_verified && is_damage(is_verified.error())) {
-      RETURN_IF_ERROR(
-          ignore_error(ErrorCode::NotFound, file_system_.rename_path(staging_path, staging_path + kDamagedSuffix)));
-      return resolve_missing_attempt(attempt, is_verified.error().message);
+    mark_unpublished(attempt);
+    const auto change_time = read_back_attempt(attempt);
+    if (!change_time && is_damage(change_time.error())) {
+      RETURN_IF_ERROR(ignore_error(
+          ErrorCode::NotFound,
+          file_system_.rename_directory(staging_path, staging_path + kDamagedSuffix, /*leaves_tombstone=*/false)));
+      return resolve_missing_attempt(attempt, change_time.error().message);
     }
-    RETURN_IF_ERROR(is_verified);
-    if (!*is_verified) return publication;
+    RETURN_IF_ERROR(change_time);
+    if (!*change_time) return publication;
+    attempt.verified_change_time = **change_time;
     const Result<> result = publish_verified_attempt(attempt);
-    if (result) return Publication{PublicationState::Complete, publication.attempt};
-    ASSIGN_OR_RETURN(is_staged, file_system_.has_path(staging_path));
-    if (is_staged) return tl::make_unexpected(result.error());
+    if (result) {
+      remove_obsolete_markers(attempt);
+      return Publication{PublicationState::Complete, publication.attempt};
+    }
+    ASSIGN_OR_RETURN(kind, file_system_.get_path_kind(staging_path));
+    if (kind == PathKind::Directory) return tl::make_unexpected(result.error());
   }
   return resolve_missing_attempt(attempt, attempt.get_key(kStagingArea) + " is missing");
 }
@@ -141,7 +166,7 @@ Result<Publication> DirectoryPublisher::read_markers(const Attempt& first_attemp
                     get_replacement_key(attempt), kMaxReplacementCount);
 }
 
-Result<bool> DirectoryPublisher::read_back_attempt(const CommittedAttempt& attempt) {
+Result<std::optional<ChangeTime>> DirectoryPublisher::read_back_attempt(const CommittedAttempt& attempt) {
   ASSIGN_OR_RETURN(const auto content, open_staged_file(attempt));
   ASSIGN_OR_RETURN(const auto progress_names, backend_.list_entries(attempt.get_key(kProgressArea)));
   std::vector<ContentRange> ranges;
@@ -157,7 +182,7 @@ Result<bool> DirectoryPublisher::read_back_attempt(const CommittedAttempt& attem
 
 Result<> DirectoryPublisher::publish_verified_attempt(const CommittedAttempt& attempt) {
   Result<> result = publish_attempts({&attempt, 1})[0];
-  if (result) return {};
+  if (result || result.error().code == ErrorCode::NotFound) return result;
   // A backup of a running store can hold a file both before and after its rename.
   if (result.error().code == ErrorCode::AlreadyExists && has_intact_release(attempt).value_or(false)) {
     RETURN_IF_ERROR(prove_publication(attempt));
@@ -183,13 +208,10 @@ Result<> DirectoryPublisher::repeat_failure(const FileKey& key) {
 
 Result<Publication> DirectoryPublisher::resolve_missing_attempt(const CommittedAttempt& attempt,
                                                                 const std::string& problem) {
-  ASSIGN_OR_RETURN(const bool has_evidence, has_publication_evidence(attempt));
-  Publication publication{has_evidence ? PublicationState::Complete : PublicationState::Lost,
-                          {attempt.file, attempt.id}};
-  if (has_evidence) {
-    RETURN_IF_ERROR(prove_publication(attempt));
-    return publication;
-  }
+  ASSIGN_OR_RETURN(const PublicationState state, infer_state(attempt));
+  Publication publication{state, {attempt.file, attempt.id}};
+  if (state == PublicationState::Complete) RETURN_IF_ERROR(resolve_publication(attempt, /*was_published=*/true));
+  if (state != PublicationState::Lost) return publication;
   RETURN_IF_ERROR(sync_staging(attempt));
   const Result<> result = backend_.create_record(get_loss_key(attempt), problem + "\n");
   // The one call that creates the marker fails, because the operator must learn that the store loses data.
@@ -201,30 +223,67 @@ Result<Publication> DirectoryPublisher::resolve_missing_attempt(const CommittedA
   return publication;
 }
 
-Result<bool> DirectoryPublisher::has_publication_evidence(const CommittedAttempt& attempt) {
-  const std::string name = fmt::format("{}.{}", attempt.file.file_id, attempt.id);
-  ASSIGN_OR_RETURN(const auto names, backend_.list_entries(get_parent_path(attempt.get_key(kStagingArea))));
-  if (std::ranges::binary_search(names, name + kDamagedSuffix)) return false;
-  const auto intent = std::ranges::lower_bound(names, name + kIntentInfix);
-  if (intent != names.end() && intent->starts_with(name + kIntentInfix)) return true;
-  // An intent becomes the proof, so this order of reads cannot miss both.
-  ASSIGN_OR_RETURN(const bool has_proof, backend_.has_entry(get_proof_key(attempt)));
+Result<> DirectoryPublisher::resolve_publication(const Attempt& attempt, bool was_published) {
+  RETURN_IF_ERROR(was_published ? prove_publication(attempt)
+                                : backend_.create_record(get_loss_key(attempt), "resolved by an operator\n"));
+  remove_obsolete_markers(attempt);
+  return was_published ? remove_tombstone(attempt) : Result<>();
+}
+
+Result<PublicationState> DirectoryPublisher::infer_state(const CommittedAttempt& attempt) {
+  ASSIGN_OR_RETURN(const bool is_damaged, file_system_.has_path(get_staging_path(attempt) + kDamagedSuffix));
+  if (is_damaged) return PublicationState::Lost;
+  // The tombstone and the intent remain until the proof exists, so this order of reads cannot miss a publication.
+  ASSIGN_OR_RETURN(const PathKind kind, file_system_.get_path_kind(get_staging_path(attempt)));
+  ASSIGN_OR_RETURN(const auto intent_keys, list_intent_keys(attempt));
   ASSIGN_OR_RETURN(const bool was_unpublished, backend_.has_entry(get_unpublished_key(attempt)));
-  if (has_proof || (attempt.has_format_1() && !was_unpublished)) return true;
-  return has_intact_release(attempt);
+  ASSIGN_OR_RETURN(const bool has_proof, backend_.has_entry(get_proof_key(attempt)));
+  if (has_proof || kind == PathKind::Other) return PublicationState::Complete;
+  ASSIGN_OR_RETURN(const bool is_released, has_intact_release(attempt));
+  if (is_released) return PublicationState::Complete;
+  return was_unpublished && intent_keys.empty() ? PublicationState::Lost : PublicationState::Unknown;
+}
+
+Result<std::vector<std::string>> DirectoryPublisher::list_intent_keys(const Attempt& attempt) {
+  ASSIGN_OR_RETURN(const auto names, backend_.list_entries(std::string(kIntentDirectory)));
+  std::vector<std::string> keys;
+  for (const std::string& name : names) {
+    if (name.starts_with(attempt.id + "-")) keys.push_back(fmt::format("{}/{}", kIntentDirectory, name));
+  }
+  return keys;
+}
+
+/// Without the marker, a later loss only needs an operator's answer, so errors are ignored.
+void DirectoryPublisher::mark_unpublished(const Attempt& attempt) {
+  if (backend_.has_entry(get_proof_key(attempt)) == false && backend_.create_record(get_unpublished_key(attempt), ""))
+    std::ignore = backend_.sync_records(get_parent_path(get_unpublished_key(attempt)));
+}
+
+void DirectoryPublisher::remove_obsolete_markers(const Attempt& attempt) {
+  std::ignore = backend_.remove_record(get_unpublished_key(attempt));
+  for (const std::string& key : list_intent_keys(attempt).value_or(std::vector<std::string>()))
+    std::ignore = backend_.remove_record(key);
+}
+
+Result<> DirectoryPublisher::remove_tombstone(const Attempt& attempt) {
+  return backend_.remove_record(attempt.get_key(kStagingArea));
+}
+
+Result<bool> DirectoryPublisher::verify_content(const CommittedAttempt& attempt, File& content) {
+  const ContentRange range{.size = attempt.release->size, .sha256 = attempt.release->sha256};
+  const auto result = check_staged_size(content, attempt, range.size).and_then([&] {
+    return read_back_.verify_segments(attempt, content, {&range, 1});
+  });
+  if (!result && !is_damage(result.error())) return tl::make_unexpected(result.error());
+  return result.has_value();
 }
 
 Result<bool> DirectoryPublisher::has_intact_release(const CommittedAttempt& attempt) {
-  const ContentRange range{.size = attempt.release->size, .sha256 = attempt.release->sha256};
-  const auto verify_content = [&](const std::unique_ptr<File>& content) -> Result<bool> {
-    RETURN_IF_ERROR(check_staged_size(*content, attempt, range.size));
-    RETURN_IF_ERROR(content->sync_data());
-    return read_back_.verify_segments(attempt, *content, {&range, 1});
-  };
-  Result<bool> is_intact =
-      backend_.open_release(backend_.get_release_path(attempt, attempt.release->name)).and_then(verify_content);
-  if (!is_intact && is_damage(is_intact.error())) return false;
-  return is_intact;
+  const auto content = backend_.open_release(backend_.get_release_path(attempt, attempt.release->name));
+  if (!content && is_damage(content.error())) return false;
+  RETURN_IF_ERROR(content);
+  RETURN_IF_ERROR((*content)->sync_data());
+  return verify_content(attempt, **content);
 }
 
 Result<> DirectoryPublisher::prove_publication(const Attempt& attempt) {
@@ -240,6 +299,7 @@ Result<> DirectoryPublisher::replace_attempt(const Attempt& lost_attempt,
   if (attempt_id) {
     ASSIGN_OR_RETURN(const bool is_lost, backend_.has_entry(get_loss_key({lost_attempt.file, *attempt_id})));
     if (is_lost) return {};
+    mark_unpublished({lost_attempt.file, *attempt_id});
   }
   return ignore_error(ErrorCode::AlreadyExists, backend_.create_record(get_replacement_key(lost_attempt),
                                                                        attempt_id.value_or(kCancellationText)));
@@ -250,7 +310,8 @@ Result<bool> DirectoryPublisher::is_published(const Attempt& first_attempt) {
   if (publication.state != PublicationState::Pending) return publication.state == PublicationState::Complete;
   const Attempt& attempt = publication.attempt;
   // A tenant usually has no access to the staging area.
-  if (file_system_.has_path(get_staging_path(attempt)).value_or(false)) return false;
+  if (file_system_.get_path_kind(get_staging_path(attempt)) == PathKind::Directory) return false;
+  // Lists must keep the files that tenants took before the upgrade, and this function leads to no receipt.
   ASSIGN_OR_RETURN(const bool was_unpublished, backend_.has_entry(get_unpublished_key(attempt)));
   if (attempt.has_format_1() && !was_unpublished) return true;
   return file_system_.has_path(get_published_path(attempt));  // The proof follows the rename by one sync.
@@ -267,10 +328,20 @@ Result<> DirectoryPublisher::sync_staging(const Attempt& attempt) {
 }
 
 Result<std::unique_ptr<File>> DirectoryPublisher::open_staged_file(const CommittedAttempt& attempt) {
-  ASSIGN_OR_RETURN(auto content,
-                   file_system_.open_file(get_staging_path(attempt) + "/" + attempt.release->name, OpenMode::Read));
+  ASSIGN_OR_RETURN(
+      auto content,
+      classify_failure(
+          attempt, file_system_.open_file(get_staging_path(attempt) + "/" + attempt.release->name, OpenMode::Read)));
   RETURN_IF_ERROR(check_staged_size(*content, attempt, attempt.release->size));
   return content;
+}
+
+Result<std::unique_ptr<File>> DirectoryPublisher::classify_failure(const Attempt& attempt,
+                                                                   Result<std::unique_ptr<File>> file) {
+  if (!file &&
+      file_system_.get_path_kind(get_staging_path(attempt)).value_or(PathKind::Directory) != PathKind::Directory)
+    file.error().code = ErrorCode::NotFound;
+  return file;
 }
 
 std::string DirectoryPublisher::get_path(const std::string& key) const {

@@ -5,6 +5,10 @@
 
 namespace crossflow {
 
+/// Holds an empty record for each rename to a tenant, from just before it until it has failed or is proved. It is part
+/// of the ledger, so it outlasts a removal of the staging area.
+inline constexpr std::string_view kIntentDirectory = "ledger/.intents";
+
 /// Blocking and thread-safe. StoreBackend describes the public functions.
 class DirectoryPublisher {
  public:
@@ -15,6 +19,10 @@ class DirectoryPublisher {
   Result<Publication> finish_publication(const CommittedAttempt& first_attempt);
   Result<> replace_attempt(const Attempt& lost_attempt, const std::optional<std::string>& attempt_id);
   Result<bool> is_published(const Attempt& first_attempt);
+  Result<> resolve_publication(const Attempt& attempt, bool was_published);
+
+  /// Changes the error of an access to a staged file to NotFound if a tombstone has replaced its directory.
+  Result<std::unique_ptr<File>> classify_failure(const Attempt& attempt, Result<std::unique_ptr<File>> file);
 
  private:
   /// A rename that has failed after a read-back.
@@ -25,15 +33,23 @@ class DirectoryPublisher {
 
   /// Returns what the ledger's markers say, with the state Pending if they do not decide.
   Result<Publication> read_markers(const Attempt& first_attempt);
-  /// Fails with Corrupt or NotFound if the staged content is damaged or missing, and returns false between steps.
-  Result<bool> read_back_attempt(const CommittedAttempt& attempt);
+  /// As ReadBack::verify_segments(). Also fails with NotFound if the staged content is missing.
+  Result<std::optional<ChangeTime>> read_back_attempt(const CommittedAttempt& attempt);
   Result<> publish_verified_attempt(const CommittedAttempt& attempt);
-  /// Decides between Complete and Lost for an attempt that is not staged. `problem` describes a loss.
+  /// Records the state of an attempt that is not staged, unless it is Unknown. `problem` describes a loss.
   Result<Publication> resolve_missing_attempt(const CommittedAttempt& attempt, const std::string& problem);
-  Result<bool> has_publication_evidence(const CommittedAttempt& attempt);
+  Result<PublicationState> infer_state(const CommittedAttempt& attempt);
+  Result<std::vector<std::string>> list_intent_keys(const Attempt& attempt);
+  void mark_unpublished(const Attempt& attempt);
+  /// Requires a durable proof or record of the loss.
+  void remove_obsolete_markers(const Attempt& attempt);
+  /// Requires a durable proof.
+  Result<> remove_tombstone(const Attempt& attempt);
+  /// Returns false if `content` does not have the SHA-256 of the release.
+  Result<bool> verify_content(const CommittedAttempt& attempt, File& content);
   /// Returns whether the tenant's directory holds the file's bytes, and syncs them if so.
   Result<bool> has_intact_release(const CommittedAttempt& attempt);
-  Result<> rename_to_tenant(const CommittedAttempt& attempt, const std::string& intent_path);
+  Result<> rename_to_tenant(const CommittedAttempt& attempt, const std::string& intent_key);
   Result<> prove_publication(const Attempt& attempt);
   Result<> sync_rename(const Attempt& attempt);
   Result<> sync_staging(const Attempt& attempt);

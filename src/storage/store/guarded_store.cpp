@@ -47,12 +47,32 @@ Result<StoreContents> inspect_store(const StoreLocation& location, bool ignores_
 }
 
 /// The store publishes a file right after its commit, so a check afterwards could withhold only the receipt.
-Result<> check_before_commit(StoreSession& session, std::span<const FileKey* const> keys) {
+Result<> check_before_commit(StoreSession& session, const FileKey& key) {
+  RETURN_IF_ERROR(validate_file_key(key));
   RETURN_IF_ERROR(session.check_continuity());
-  for (const FileKey* key : keys) {
-    if (session.is_in_history(*key)) RETURN_IF_ERROR(session.check_ledger_record(*key));
-  }
-  return {};
+  return session.admit_file_ids({&key, 1})[0];
+}
+
+/// Releases the files that would pass check_before_commit(), with one check for all.
+Result<std::vector<Result<LedgerRecord>>> release_admitted_files(StoreSession& session,
+                                                                 std::span<const WholeFile> files) {
+  RETURN_IF_ERROR(session.check_continuity());
+  BatchResults checks(files.size());
+  std::vector<FileKey> keys;
+  checks.apply_step([&](std::size_t index) {
+    return validate_file_key(files[index].key.file).map([&] { keys.push_back(files[index].key.file); });
+  });
+  const BatchResults admissions = session.admit_file_ids(keys);
+  if (const auto loss = session.get_loss()) return make_error(ErrorCode::Conflict, "{}", loss->message);
+  std::vector<WholeFile> admitted_files;
+  std::size_t key_index = 0;
+  checks.apply_step(
+      [&](std::size_t index) { return admissions[key_index++].map([&] { admitted_files.push_back(files[index]); }); });
+  std::vector<Result<LedgerRecord>> records = session.get_store().release_files(admitted_files);
+  std::vector<Result<LedgerRecord>> outcomes;
+  for (std::size_t index = 0, record_index = 0; index < files.size(); ++index)
+    outcomes.push_back(checks[index].and_then([&] { return std::move(records[record_index++]); }));
+  return outcomes;
 }
 
 }  // namespace
@@ -71,9 +91,10 @@ GuardedStore::GuardedStore(StoreLocation location, StorePosition position, const
 
 void GuardedStore::set_known_stores(const KnownStores& known, bool is_urgent, WallTime now) {
   const std::lock_guard lock(mutex_);
+  // In a directory, a comparison costs so little that it need not wait.
+  if (is_urgent || (session_ && !session_->is_remote() && known != known_)) ++urgent_count_;
   known_ = known;
   wall_time_ = now;
-  if (is_urgent) ++urgent_count_;
 }
 
 KnownStores GuardedStore::get_announcement() {
@@ -137,7 +158,7 @@ auto GuardedStore::refresh_session() -> Result<SessionPointer> {
   const std::uint64_t urgent_count = urgent_count_;
   const auto loss = loss_;
   // After an adoption on another node, the location holds the new identity.
-  if (session_ && !check_store_identity(known, session_->get_identity())) session_.reset();
+  if (session_ && !check_store_identity(known, session_->get_identity())) end_session();
   SessionPointer session = session_;
   lock.unlock();
 
@@ -164,6 +185,11 @@ auto GuardedStore::refresh_session() -> Result<SessionPointer> {
   return session;
 }
 
+void GuardedStore::end_session() {
+  session_.reset();
+  ++closure_count_;
+}
+
 /// Ends `session`, which may be null, if it has found a loss. Returns the error to report.
 Error GuardedStore::record_failure(const SessionPointer& session, Error error) {
   const auto loss = session ? session->get_loss() : std::nullopt;
@@ -172,7 +198,7 @@ Error GuardedStore::record_failure(const SessionPointer& session, Error error) {
   const std::lock_guard lock(mutex_);
   if (loss->check_repair) loss_.emplace(session->get_identity(), *loss);
   if (session == session_) {
-    session_.reset();
+    end_session();
     fault_ = error;
     ++version_;
   }
@@ -254,6 +280,8 @@ std::invoke_result_t<Call, StoreSession&> GuardedStore::call_session(const Call&
 template <typename Call>
 Result<DeliveryStatus> GuardedStore::call_for_status(const FileKey& key, const Call& call) {
   return call_session([&](StoreSession& session) -> Result<DeliveryStatus> {
+    // In a directory, every call can publish a file that was committed earlier.
+    if (!session.is_remote()) RETURN_IF_ERROR(session.check_continuity());
     ASSIGN_OR_RETURN(DeliveryStatus status, call(session));
     if (status.record) {
       RETURN_IF_ERROR(session.append_records(std::array{&std::as_const(*status.record)}));
@@ -266,10 +294,7 @@ Result<DeliveryStatus> GuardedStore::call_for_status(const FileKey& key, const C
 
 std::vector<Result<LedgerRecord>> GuardedStore::release_files(std::span<const WholeFile> files) {
   auto outcomes = call_session([&](StoreSession& session) -> Result<std::vector<Result<LedgerRecord>>> {
-    std::vector<const FileKey*> keys;
-    for (const WholeFile& file : files) keys.push_back(&file.key.file);
-    RETURN_IF_ERROR(check_before_commit(session, keys));
-    std::vector<Result<LedgerRecord>> results = session.get_store().release_files(files);
+    ASSIGN_OR_RETURN(auto results, release_admitted_files(session, files));
     std::vector<const LedgerRecord*> records;
     for (const Result<LedgerRecord>& result : results) {
       if (result) records.push_back(&*result);
@@ -298,7 +323,7 @@ Result<DeliveryStatus> GuardedStore::write_manifest(const StagedFile& file, Byte
 Result<DeliveryStatus> GuardedStore::commit_file(const StagedFile& file, std::span<const Digest> segment_hashes,
                                                  const ReleaseInfo& release, WallTime now) {
   return call_for_status(file.key.file, [&](StoreSession& session) -> Result<DeliveryStatus> {
-    RETURN_IF_ERROR(check_before_commit(session, std::array{&file.key.file}));
+    RETURN_IF_ERROR(check_before_commit(session, file.key.file));
     return session.get_store().commit_file(file, segment_hashes, release, now);
   });
 }
@@ -309,7 +334,7 @@ Result<DeliveryStatus> GuardedStore::get_status(const DeliveryKey& key, WallTime
 
 Result<LedgerRecord> GuardedStore::cancel_file(const DeliveryKey& key) {
   const auto cancel = [&](StoreSession& session) -> Result<DeliveryStatus> {
-    RETURN_IF_ERROR(check_before_commit(session, std::array{&key.file}));
+    RETURN_IF_ERROR(check_before_commit(session, key.file));
     ASSIGN_OR_RETURN(LedgerRecord record, session.get_store().cancel_file(key));
     return DeliveryStatus{.record = std::move(record)};
   };
@@ -325,6 +350,16 @@ Result<std::size_t> GuardedStore::collect_staging(WallTime now) {
   return call_session([&](StoreSession& session) {
     return session.check_continuity().and_then([&] { return session.get_store().collect_staging(now); });
   });
+}
+
+std::vector<FileKey> GuardedStore::list_unresolved_files() {
+  const std::lock_guard lock(mutex_);
+  return session_ ? session_->get_store().list_unresolved_files() : std::vector<FileKey>();
+}
+
+Result<> GuardedStore::resolve_publication(const FileKey& key, std::optional<bool> was_published) {
+  return call_session(
+      [&](StoreSession& session) { return session.get_store().resolve_publication(key, was_published); });
 }
 
 Result<> GuardedStore::probe_write_access(std::size_t store_index, std::uint64_t byte_count) {

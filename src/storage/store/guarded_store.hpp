@@ -43,6 +43,7 @@ class GuardedStore final : public DeliveryStore {
   [[nodiscard]] StoreCondition get_condition();
   /// Increases whenever one of the two results above may have changed.
   [[nodiscard]] std::uint64_t get_version() const { return version_; }
+  [[nodiscard]] std::uint64_t get_closure_count() const override { return closure_count_; }
   [[nodiscard]] const std::string& get_name() const { return location_.name; }
 
   /// Opens the store if necessary, and audits a part of it. Call it every few seconds; calls must not overlap.
@@ -61,6 +62,8 @@ class GuardedStore final : public DeliveryStore {
   Result<DeliveryStatus> get_status(const DeliveryKey& key, WallTime now) override;
   Result<LedgerRecord> cancel_file(const DeliveryKey& key) override;
   Result<std::size_t> collect_staging(WallTime now) override;
+  [[nodiscard]] std::vector<FileKey> list_unresolved_files() override;
+  Result<> resolve_publication(const FileKey& key, std::optional<bool> was_published) override;
   Result<> probe_write_access(std::size_t store_index, std::uint64_t byte_count) override;
   Result<std::vector<std::string>> list_tenants() override;
   Result<std::vector<std::string>> list_file_ids(const std::string& tenant) override;
@@ -79,6 +82,8 @@ class GuardedStore final : public DeliveryStore {
   Result<DeliveryStatus> call_for_status(const FileKey& key, const Call& call);
   Result<SessionPointer> acquire_session();
   Error record_failure(const SessionPointer& session, Error error);
+  /// Requires mutex_.
+  void end_session();
 
   // These require open_mutex_.
   Result<SessionPointer> refresh_session();
@@ -91,6 +96,7 @@ class GuardedStore final : public DeliveryStore {
   const DeliveryStoreSettings settings_;
   const NodeId node_;
   std::atomic<std::uint64_t> version_ = 0;
+  std::atomic<std::uint64_t> closure_count_ = 0;
 
   std::mutex open_mutex_;  // Held during I/O, and before mutex_.
   Random random_;

@@ -18,6 +18,10 @@ Result<std::optional<LedgerRecord>> LedgerEntry::get_final_record(const Delivery
     return make_error(ErrorCode::Conflict, "{} is being read back before its publication",
                       publication.attempt.get_key(kStagingArea));
   }
+  if (publication.state == PublicationState::Unknown && record.key == key) {
+    return make_error(ErrorCode::Conflict, "cannot tell whether {}/{} was published; run 'crossflow store resolve'",
+                      key.file.tenant, key.file.file_id);
+  }
   if (publication.state == PublicationState::Lost && record.key == key) return std::nullopt;
   return record;
 }
@@ -62,36 +66,39 @@ Result<LedgerRecord> Ledger::finalize_winner(const LedgerRecord& proposal) {
   return make_error(ErrorCode::Corrupt, "the content of {} was lost before its publication", get_record_key(key));
 }
 
-std::vector<Result<LedgerRecord>> Ledger::commit_records(std::vector<LedgerRecord> proposals) {
+std::vector<Result<LedgerRecord>> Ledger::commit_records(std::vector<LedgerProposal> proposals) {
   std::vector<StoreRecord> records;
-  for (const LedgerRecord& proposal : proposals) {
-    records.push_back({get_record_key(proposal.key.file), encode_ledger_record(proposal)});
+  for (const LedgerProposal& proposal : proposals) {
+    records.push_back({get_record_key(proposal.record.key.file), encode_ledger_record(proposal.record)});
   }
   const BatchResults created = backend_.create_records(records);
 
   std::vector<CommittedAttempt> winners;
   for (std::size_t index = 0; index < proposals.size(); ++index) {
-    if (created[index] && proposals[index].release)
-      winners.push_back({get_released_attempt(proposals[index]), &*proposals[index].release});
+    const auto& [record, verified_change_time] = proposals[index];
+    if (created[index] && record.release)
+      winners.push_back({get_released_attempt(record), &*record.release, verified_change_time});
   }
   const BatchResults published = backend_.publish_attempts(winners);
 
   std::size_t winner_index = 0;
   const auto get_outcome = [&](std::size_t index) -> Result<LedgerRecord> {
     RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, created[index]));
-    if (!created[index]) return finalize_winner(proposals[index]);
-    const Result<> publication = proposals[index].release ? published[winner_index++] : Result<>();
+    LedgerRecord& proposal = proposals[index].record;
+    if (!created[index]) return finalize_winner(proposal);
+    const Result<> publication = proposal.release ? published[winner_index++] : Result<>();
     RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, publication));
-    if (!publication) return finalize_winner(proposals[index]);
-    return std::move(proposals[index]);
+    if (!publication) return finalize_winner(proposal);
+    return std::move(proposal);
   };
   std::vector<Result<LedgerRecord>> outcomes;
   for (std::size_t index = 0; index < proposals.size(); ++index) outcomes.push_back(get_outcome(index));
   return outcomes;
 }
 
-LedgerRecord Ledger::make_proposal(const DeliveryKey& key, const ReleaseInfo& release, const Attempt& attempt) const {
-  return {key, release, attempt.id, backend_.get_release_path(attempt, release.name)};
+LedgerProposal Ledger::make_proposal(const DeliveryKey& key, const ReleaseInfo& release, const Attempt& attempt,
+                                     ChangeTime verified_change_time) const {
+  return {{key, release, attempt.id, backend_.get_release_path(attempt, release.name)}, verified_change_time};
 }
 
 Result<std::vector<std::string>> Ledger::list_tenants() {

@@ -7,11 +7,16 @@ namespace crossflow {
 
 struct LedgerEntry {
   /// Returns the record for which a receipt for `key` may be signed, or nullopt if that file must be stored again.
-  /// Fails with Conflict while a read-back needs further calls.
+  /// Fails with Conflict while a read-back needs further calls, or an operator must resolve the publication.
   [[nodiscard]] Result<std::optional<LedgerRecord>> get_final_record(const DeliveryKey& key) const;
 
   LedgerRecord record;
   Publication publication;  ///< Never Cancelled: `record` then is a cancellation.
+};
+
+struct LedgerProposal {
+  LedgerRecord record;
+  ChangeTime verified_change_time = 0;
 };
 
 /// Blocking and thread-safe.
@@ -25,9 +30,9 @@ class Ledger {
   Result<std::optional<LedgerEntry>> finalize_entry(const FileKey& key);
   /// Offers each proposal, whose attempt must be ready for publication, and returns the finalized record that won its
   /// file ID. After Unavailable a proposal may still win later.
-  std::vector<Result<LedgerRecord>> commit_records(std::vector<LedgerRecord> proposals);
-  [[nodiscard]] LedgerRecord make_proposal(const DeliveryKey& key, const ReleaseInfo& release,
-                                           const Attempt& attempt) const;
+  std::vector<Result<LedgerRecord>> commit_records(std::vector<LedgerProposal> proposals);
+  [[nodiscard]] LedgerProposal make_proposal(const DeliveryKey& key, const ReleaseInfo& release, const Attempt& attempt,
+                                             ChangeTime verified_change_time) const;
 
   Result<std::vector<std::string>> list_tenants();
   Result<std::vector<std::string>> list_file_ids(const std::string& tenant);

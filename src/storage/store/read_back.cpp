@@ -11,10 +11,12 @@ constexpr std::size_t kMaxAttemptCount = 100'000;
 
 }  // namespace
 
-Result<bool> ReadBack::verify_segments(const Attempt& attempt, File& content, std::span<const ContentRange> segments,
-                                       WallTime now) {
+Result<std::optional<ChangeTime>> ReadBack::verify_segments(const Attempt& attempt, File& content,
+                                                            std::span<const ContentRange> segments, WallTime now) {
   const Key key{attempt.id, segments.size()};
   Progress progress = get_progress(key, now);
+  ASSIGN_OR_RETURN(const ChangeTime change_time, content.get_change_time());
+  if (progress.change_time != change_time) progress = {.time = now, .change_time = change_time};
   const std::size_t first_index = progress.next_index;
   std::size_t count = 0;
   for (std::uint64_t size = 0; first_index + count < segments.size() && size < bytes_per_call_; ++count)
@@ -28,7 +30,7 @@ Result<bool> ReadBack::verify_segments(const Attempt& attempt, File& content, st
   const BatchResults results = run_in_parallel(count, verify_segment, content.get_max_reader_count());
   for (std::size_t index = 0; index < count; ++index) {
     if (results[index]) {
-      progress = {.next_index = progress.next_index + 1, .time = now};
+      progress = {.next_index = progress.next_index + 1, .time = now, .change_time = change_time};
       continue;
     }
     const Error& error = results[index].error();
@@ -43,7 +45,7 @@ Result<bool> ReadBack::verify_segments(const Attempt& attempt, File& content, st
   }
   const bool is_complete = progress.next_index >= segments.size();
   set_progress(key, is_complete ? std::nullopt : std::optional(progress));
-  return is_complete;
+  return is_complete ? std::optional(change_time) : std::nullopt;
 }
 
 ReadBack::Progress ReadBack::get_progress(const Key& key, WallTime now) {

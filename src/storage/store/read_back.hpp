@@ -13,10 +13,11 @@ class ReadBack {
   explicit ReadBack(const DeliveryStoreSettings& settings)
       : content_handler_(*settings.content_handler), bytes_per_call_(settings.read_back_bytes_per_call) {}
 
-  /// Verifies the next of `segments`, and returns true after the last one. The call after that starts again.
-  /// Fails with Corrupt if a segment is damaged, or has been unreadable in several consecutive calls.
-  Result<bool> verify_segments(const Attempt& attempt, File& content, std::span<const ContentRange> segments,
-                               WallTime now = {});
+  /// Verifies the next of `segments`. After the last one, it returns the change time that `content` had before the
+  /// first, and the call after that starts again. So does a call that finds another change time. Fails with Corrupt if
+  /// a segment is damaged, or has been unreadable in several consecutive calls.
+  Result<std::optional<ChangeTime>> verify_segments(const Attempt& attempt, File& content,
+                                                    std::span<const ContentRange> segments, WallTime now = {});
 
  private:
   using Key = std::pair<std::string, std::size_t>;  ///< An attempt ID and a segment count.
@@ -24,6 +25,7 @@ class ReadBack {
     std::size_t next_index = 0;
     int read_error_count = 0;  ///< Of the segment at next_index.
     WallTime time;
+    ChangeTime change_time = 0;
   };
 
   Progress get_progress(const Key& key, WallTime now);

@@ -98,7 +98,8 @@ class S3Backend final : public StoreBackend {
 
   [[nodiscard]] bool is_remote() const override { return true; }
 
-  BatchResults stage_files(std::span<const Attempt> attempts, std::span<const WholeFile* const> files) override {
+  BatchResults stage_files(std::span<const Attempt> attempts, std::span<const WholeFile* const> files,
+                           std::span<ChangeTime> /*verified_change_times*/) override {
     return run_in_parallel(files.size(), [&](std::size_t index) {
       return send_command({.method = "PUT",
                            .key = get_object_key(attempts[index]),

@@ -53,6 +53,12 @@ class ShardedStore final : public DeliveryStore {
     return total_count;
   }
 
+  [[nodiscard]] std::uint64_t get_closure_count() const override {
+    std::uint64_t count = 0;
+    for (const auto& store : stores_) count += store->get_closure_count();
+    return count;
+  }
+
   [[nodiscard]] std::size_t get_store_count() const override { return stores_.size(); }
   /// The hash is part of the store format.
   [[nodiscard]] std::size_t get_store_index(const FileKey& key) const override {

@@ -42,12 +42,14 @@ inline std::string get_progress_key(const Attempt& attempt, std::string_view nam
 /// An attempt that the ledger names.
 struct CommittedAttempt : Attempt {
   const ReleaseInfo* release = nullptr;
+  ChangeTime verified_change_time = 0;  ///< Of the staged file, from before this process read it back.
 };
 
 enum class PublicationState : std::uint8_t {
   Pending,   ///< Its read-back needs further calls.
   Complete,  ///< The tenant has, or has had, the verified file.
   Lost,      ///< The content was damaged or removed before its publication, so the source must send it again.
+  Unknown,   ///< The content is gone, and so is the evidence of whether its tenant has had it. An operator must decide.
   Cancelled  ///< The source has cancelled the file instead.
 };
 
@@ -112,9 +114,13 @@ class StoreBackend {
 
   /// True if each call is a request that costs a round trip and a fee.
   [[nodiscard]] virtual bool is_remote() const = 0;
+  /// The number of threads over which one job should spread independent calls.
+  [[nodiscard]] std::size_t get_max_caller_count() const { return is_remote() ? 16 : 1; }
 
-  /// Durably stores and verifies files[i] under the new attempts[i], ready for publication.
-  virtual BatchResults stage_files(std::span<const Attempt> attempts, std::span<const WholeFile* const> files) = 0;
+  /// Durably stores and verifies files[i] under the new attempts[i], ready for publication. Sets
+  /// verified_change_times[i].
+  virtual BatchResults stage_files(std::span<const Attempt> attempts, std::span<const WholeFile* const> files,
+                                   std::span<ChangeTime> verified_change_times) = 0;
   /// Creates the staging of a new attempt, and returns its upload ID.
   virtual Result<std::string> start_upload(const Attempt& attempt, std::uint64_t size) = 0;
   /// Durably stores a segment. Creates no staging: fails with NotFound if the upload has ended or is lost. May fail
@@ -136,6 +142,8 @@ class StoreBackend {
   /// Syncs the ledger record that names `attempt`, and verifies and publishes content that is still staged. The call
   /// that detects a loss fails with Corrupt, and later ones return the state Lost.
   virtual Result<Publication> finish_publication(const CommittedAttempt& attempt) = 0;
+  /// Makes a publication whose state is Unknown Complete or Lost.
+  virtual Result<> resolve_publication(const Attempt& /*attempt*/, bool /*was_published*/) { return {}; }
   /// Proposes the successor of a lost attempt: one that is ready for publication, or nullopt for a cancellation.
   virtual Result<> replace_attempt(const Attempt& lost_attempt, const std::optional<std::string>& attempt_id) = 0;
   /// Needs only read access. `attempt` is that of a ledger record.

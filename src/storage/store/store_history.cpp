@@ -70,8 +70,7 @@ Result<std::vector<HistoryDirectory>> list_history_directories(StoreBackend& bac
   return directories;
 }
 
-Result<std::uint64_t> find_history_head(StoreBackend& backend, const HistoryDirectory& directory) {
-  std::uint64_t head = 0;
+Result<std::uint64_t> find_history_head(StoreBackend& backend, const HistoryDirectory& directory, std::uint64_t head) {
   bool is_bounded = false;
   for (std::uint64_t step = 1; step > 0; step = is_bounded ? step / 2 : step * 2) {
     ASSIGN_OR_RETURN(const bool exists, backend.has_entry(directory.get_entry_key(head + step)));

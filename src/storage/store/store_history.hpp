@@ -9,7 +9,7 @@ namespace crossflow {
 
 struct HistoryFile {
   FileKey key;
-  std::uint32_t outcome_hash = 0;  ///< Distinguishes the possible ledger records of `key`.
+  std::uint32_t outcome_hash = 0;  ///< Distinguishes the possible ledger records of `key`. 0 for an imported one.
 
   bool operator==(const HistoryFile&) const = default;
 };
@@ -41,8 +41,9 @@ struct HistoryDirectory {
 
 /// Returns the chains of the store's present and former identities, oldest first.
 Result<std::vector<HistoryDirectory>> list_history_directories(StoreBackend& backend);
-/// Returns the number of an entry without a successor, or 0, after a logarithmic number of reads.
-Result<std::uint64_t> find_history_head(StoreBackend& backend, const HistoryDirectory& directory);
+/// Returns the number of an entry without a successor, or `head` if that has none, after a logarithmic number of reads.
+Result<std::uint64_t> find_history_head(StoreBackend& backend, const HistoryDirectory& directory,
+                                        std::uint64_t head = 0);
 /// Returns nullopt if the entry is absent or damaged.
 Result<std::optional<HistoryEntry>> read_history_entry(StoreBackend& backend, const HistoryDirectory& directory,
                                                        std::uint64_t number);

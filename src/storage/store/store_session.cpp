@@ -1,5 +1,8 @@
 #include "storage/store/store_session.hpp"
 
+#include <tuple>
+
+#include "storage/store/file_id_marks.hpp"
 #include "storage/store/store_identity.hpp"
 
 namespace crossflow {
@@ -10,6 +13,7 @@ constexpr int kLoadReadCount = 64;
 constexpr int kHeadSearchReadCount = 4;  // The share of kLoadReadCount that a search counts for.
 constexpr int kFirstAuditReadCount = 256;
 constexpr int kAuditReadCount = 16;
+constexpr std::size_t kImportFileCount = 4096;
 /// A pass over the ledger starts at most once in this many audits, so that a small, idle store gets few requests.
 constexpr std::uint64_t kAuditCountPerPass = 15;
 
@@ -21,7 +25,8 @@ StoreSession::StoreSession(std::unique_ptr<StoreBackend> backend, const Delivery
       store_(make_backend_store(std::move(backend), settings)),
       identity_(identity),
       chain_(chain),
-      writer_(backend_, {identity.id, chain}, std::bind_front(&StoreSession::confirm_entry, this)) {}
+      writer_(backend_, {identity.id, chain}, std::bind_front(&StoreSession::confirm_entry, this)),
+      is_ledger_imported_(identity.creation_time_ms != 0 && identity.generation == 0) {}
 
 tl::unexpected<Error> StoreSession::record_loss(Loss loss) {
   const std::lock_guard lock(mutex_);
@@ -76,14 +81,112 @@ Result<> StoreSession::check_ledger_record(const FileKey& key) {
   return {};
 }
 
+BatchResults StoreSession::create_marks(std::span<const FileKey> keys) {
+  std::unique_lock lock(mutex_);
+  const std::string text = encode_mark(seen_heads_);
+  lock.unlock();
+  std::vector<StoreRecord> marks;
+  for (const FileKey& key : keys) marks.push_back({get_mark_key(key), text});
+  return backend_.create_records(marks);
+}
+
+BatchResults StoreSession::admit_file_ids(std::span<const FileKey> keys) {
+  const BatchResults created = create_marks(keys);
+  // An earlier try has marked these IDs. Either it did not reach its commit, or its record is lost.
+  std::set<FileKey> unrecorded_keys;
+  std::set<HistoryHeads> marks;
+  std::mutex result_mutex;
+  DirectoryMemo synced;
+  const auto check_key = [&](std::size_t index) -> Result<> {
+    const FileKey& key = keys[index];
+    if (is_in_history(key)) return check_ledger_record(key);
+    if (created[index]) return {};
+    RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, created[index]));
+    ASSIGN_OR_RETURN(const auto record, store_->read_record(key));
+    ASSIGN_OR_RETURN(const auto mark, backend_.read_record(get_mark_key(key)));
+    const std::lock_guard lock(result_mutex);
+    if (!record) {
+      unrecorded_keys.insert(key);
+      marks.insert(parse_mark(mark.value_or("")));
+    }
+    // The mark's creator may have crashed before its sync.
+    return synced.run_once(get_parent_path(get_mark_key(key)), std::bind_front(&StoreBackend::sync_records, &backend_));
+  };
+  const bool needs_reads = !created.get_first_failure();
+  BatchResults results = run_in_parallel(keys.size(), check_key, needs_reads ? backend_.get_max_caller_count() : 1);
+  if (unrecorded_keys.empty()) return results;
+  const Result<> search_result = search_history(unrecorded_keys, marks);
+  results.apply_step(
+      [&](std::size_t index) { return unrecorded_keys.contains(keys[index]) ? search_result : Result<>(); });
+  return results;
+}
+
+Result<> StoreSession::search_history(const std::set<FileKey>& keys, const std::set<HistoryHeads>& marks) {
+  ASSIGN_OR_RETURN(const auto directories, list_history_directories(backend_));
+  const auto search_chain = [&](std::size_t index) -> Result<> {
+    const HistoryDirectory& directory = directories[index];
+    std::uint64_t start = UINT64_MAX;
+    for (const HistoryHeads& mark : marks)
+      start = std::min(start, count_earlier_entries(mark, directory.chain).value_or(UINT64_MAX));
+    if (directory.store_id != identity_.id || start == UINT64_MAX) return {};
+    ASSIGN_OR_RETURN(std::uint64_t number, find_history_head(backend_, directory, start));
+    while (number > start) {
+      ASSIGN_OR_RETURN(const HistoryEntry entry, read_entry(directory.chain, number));
+      for (const HistoryFile& file : entry.files) {
+        if (keys.contains(file.key)) RETURN_IF_ERROR(check_ledger_record(file.key));
+      }
+      number -= entry.span;
+    }
+    return {};
+  };
+  return run_in_parallel(directories.size(), search_chain, backend_.get_max_caller_count()).get_first_failure();
+}
+
+Result<> StoreSession::import_ledger() {
+  if (is_ledger_imported_) return {};
+  const std::string completion_key = fmt::format("{}/.imported-{:016x}", kMarkArea, identity_.id);
+  if (!unimported_tenants_) {
+    ASSIGN_OR_RETURN(is_ledger_imported_, backend_.has_entry(completion_key));
+    if (is_ledger_imported_) return {};
+    ASSIGN_OR_RETURN(unimported_tenants_, store_->list_tenants());
+  }
+  for (; unimported_keys_.size() < kImportFileCount && !unimported_tenants_->empty(); unimported_tenants_->pop_back()) {
+    const std::string& tenant = unimported_tenants_->back();
+    ASSIGN_OR_RETURN(auto file_ids, store_->list_file_ids(tenant));
+    RETURN_IF_ERROR(backend_.sync_records(fmt::format("{}/{}", kLedgerArea, tenant)));
+    for (std::string& file_id : file_ids) {
+      if (validate_file_id(file_id)) unimported_keys_.push_back({tenant, std::move(file_id)});
+    }
+  }
+  const std::size_t remaining_count = unimported_keys_.size() - std::min(unimported_keys_.size(), kImportFileCount);
+  std::vector<FileKey> keys;
+  std::vector<HistoryFile> files;
+  for (const FileKey& key : std::span(unimported_keys_).subspan(remaining_count)) {
+    if (is_in_history(key)) continue;
+    keys.push_back(key);
+    files.push_back({key});
+  }
+  const BatchResults created = create_marks(keys);
+  for (std::size_t index = 0; index < keys.size(); ++index)
+    RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, created[index]));
+  if (!files.empty()) RETURN_IF_ERROR(writer_.append_files(files));
+  index_.add_files(files);
+  unimported_keys_.resize(remaining_count);
+  if (remaining_count > 0 || !unimported_tenants_->empty()) return {};
+  RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, backend_.create_record(completion_key, "")));
+  unimported_keys_.shrink_to_fit();
+  is_ledger_imported_ = true;
+  return {};
+}
+
 Result<> StoreSession::check_heads(const HistoryHeads& heads) {
   for (const auto& [chain, number] : heads) {
     std::unique_lock lock(mutex_);
-    if (seen_heads_[chain] >= number) continue;
+    if (checked_heads_[chain] >= number) continue;
     lock.unlock();
     RETURN_IF_ERROR(check_entry(chain, number));
     lock.lock();
-    newest_heads_[chain] = seen_heads_[chain] = std::max(seen_heads_[chain], number);
+    newest_heads_[chain] = checked_heads_[chain] = seen_heads_[chain] = std::max(seen_heads_[chain], number);
   }
   return {};
 }
@@ -98,8 +201,8 @@ Result<> StoreSession::check_newest_heads() {
 }
 
 Result<> StoreSession::check_continuity() {
-  // Under load, confirm_entry() makes this check continuously.
-  return writer_.is_writing() ? Result<>() : check_newest_heads();
+  // Under load, confirm_entry() makes this check continuously, which saves a remote store a request.
+  return is_remote() && writer_.is_writing() ? Result<>() : check_newest_heads();
 }
 
 /// The check follows the write, so it also covers the ledger records that were written before.
@@ -108,7 +211,7 @@ Result<> StoreSession::confirm_entry(std::uint64_t number, const Result<>& write
   RETURN_IF_ERROR(write_result);
   const std::lock_guard lock(mutex_);
   if (loss_) return make_error(ErrorCode::Conflict, "{}", loss_->message);
-  own_head_ = seen_heads_[chain_] = number;
+  own_head_ = checked_heads_[chain_] = seen_heads_[chain_] = number;
   newest_heads_ = {{chain_, number}};
   return {};
 }
@@ -178,6 +281,7 @@ Result<> StoreSession::audit_ledger(int read_count) {
   for (; read_count > 0; --read_count) {
     if (!unaudited_files_.empty()) {
       RETURN_IF_ERROR(check_ledger_record(unaudited_files_.back().key));
+      if (!oldest_key_) oldest_key_ = unaudited_files_.back().key;
       unaudited_files_.pop_back();
     } else if (!unaudited_ranges_.empty()) {
       EntryRange& range = unaudited_ranges_.front();
@@ -205,8 +309,17 @@ Result<> StoreSession::audit_store() {
   }
   lock.unlock();
   if (newest_key) RETURN_IF_ERROR(check_ledger_record(*newest_key));
+  // A pass over a large ledger takes months, and an expiry rule removes the oldest record first.
+  if (oldest_key_ && audit_count_ % kAuditCountPerPass == 0) RETURN_IF_ERROR(check_ledger_record(*oldest_key_));
   if (unloaded_ranges_.empty()) schedule_new_entries();
   RETURN_IF_ERROR(load_entries());
+  RETURN_IF_ERROR(import_ledger());
+  // An operator may have resolved these through another node.
+  const std::vector<FileKey> unresolved_keys = store_->list_unresolved_files();
+  for (std::size_t index = 0; index < std::min<std::size_t>(unresolved_keys.size(), kAuditReadCount); ++index) {
+    const FileKey& key = unresolved_keys[(audit_count_ * kAuditReadCount + index) % unresolved_keys.size()];
+    std::ignore = store_->resolve_publication(key, std::nullopt);
+  }
   return audit_ledger(audit_count_++ == 0 ? kFirstAuditReadCount : kAuditReadCount);
 }
 

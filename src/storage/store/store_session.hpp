@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <deque>
+#include <set>
 
 #include "storage/store/history_index.hpp"
 #include "storage/store/history_writer.hpp"
@@ -30,12 +31,15 @@ class StoreSession {
   Result<> check_continuity();
   /// Checks that the ledger has a record for `key`, which the history lists.
   Result<> check_ledger_record(const FileKey& key);
+  /// Must precede each commit. Marks the file IDs, and checks that the ledger has not lost the record of any.
+  BatchResults admit_file_ids(std::span<const FileKey> keys);
   /// Lists durable `records` in the history. Afterwards their receipts may be signed.
   Result<> append_records(std::span<const LedgerRecord* const> records);
   /// Checks the store's own records, and compares a bounded part of the history with the ledger.
   Result<> audit_store();
 
   [[nodiscard]] bool is_in_history(const FileKey& key) { return index_.find_outcome_hash(key).has_value(); }
+  [[nodiscard]] bool is_remote() const { return backend_.is_remote(); }
   [[nodiscard]] DeliveryStore& get_store() { return *store_; }
   [[nodiscard]] const StoreIdentity& get_identity() const { return identity_; }
   /// Returns the head of this session's chain, if it has one.
@@ -57,6 +61,11 @@ class StoreSession {
   Result<> check_newest_heads();
   Result<> confirm_entry(std::uint64_t number, const Result<>& write_result);
   Result<HistoryEntry> read_entry(const HistoryChain& chain, std::uint64_t number);
+  BatchResults create_marks(std::span<const FileKey> keys);
+  /// Checks the ledger record of each of `keys` that the history lists after one of `marks`.
+  Result<> search_history(const std::set<FileKey>& keys, const std::set<HistoryHeads>& marks);
+  /// Marks and lists some of the ledger records that are older than the store's identity.
+  Result<> import_ledger();
   void schedule_new_entries();
   Result<> load_entries();
   Result<> audit_ledger(int read_count);
@@ -72,7 +81,8 @@ class StoreSession {
   std::mutex mutex_;  // Guards this group.
   std::optional<Loss> loss_;
   HistoryHeads seen_heads_;
-  HistoryHeads newest_heads_;  // The last entry that this session wrote, and the heads that it has seen since.
+  HistoryHeads checked_heads_;  // Those that have been in newest_heads_.
+  HistoryHeads newest_heads_;   // The last entry that this session wrote, and the heads that it has seen since.
   std::optional<FileKey> newest_key_;
 
   // For open_history() and audit_store().
@@ -81,7 +91,11 @@ class StoreSession {
   std::size_t loaded_file_count_ = 0;        // Since unloaded_ranges_ was empty.
   std::deque<EntryRange> unaudited_ranges_;
   std::vector<HistoryFile> unaudited_files_;
+  std::optional<FileKey> oldest_key_;
   std::uint64_t audit_count_ = 0;
+  bool is_ledger_imported_;
+  std::optional<std::vector<std::string>> unimported_tenants_;  // nullopt until they are listed.
+  std::vector<FileKey> unimported_keys_;
 };
 
 }  // namespace crossflow

@@ -20,6 +20,7 @@ struct Inode {
 
   ExtentMap content;
   std::uint64_t size = 0;
+  ChangeTime change_time = 0;  ///< Counts the writes.
   ExtentMap durable_content;
   std::uint64_t durable_size = 0;
   std::vector<std::pair<std::uint64_t, std::uint64_t>> dirty_ranges;  ///< Begin and end.

@@ -28,6 +28,13 @@ class ProcessFileSystem final : public SimulatedFileSystem {
     return entry && entry->inode;
   }
 
+  Result<PathKind> get_path_kind(const std::string& path) override {
+    RETURN_IF_ERROR(start_operation("stat", path, Access::Lookup));
+    const auto entry = disk_->find_existing_entry(path);
+    if (!entry) return PathKind::Absent;
+    return entry->inode->is_directory ? PathKind::Directory : PathKind::Other;
+  }
+
   Result<> link_file(const std::string& path, const std::string& new_path) override {
     RETURN_IF_ERROR(start_operation("link", new_path, Access::Lookup));
     ASSIGN_OR_RETURN(const DirectoryEntry source, disk_->find_existing_entry(path));
@@ -37,16 +44,15 @@ class ProcessFileSystem final : public SimulatedFileSystem {
   Result<> rename_path(const std::string& path, const std::string& new_path) override {
     RETURN_IF_ERROR(start_operation("rename", new_path, Access::Change));
     ASSIGN_OR_RETURN(DirectoryEntry source, disk_->find_existing_entry(path));
-    ASSIGN_OR_RETURN(DirectoryEntry target, disk_->find_entry(new_path));
-    if (target.inode == source.inode) return {};
-    if (target.inode && target.inode->is_directory != source.inode->is_directory) {
-      return make_error(ErrorCode::Io, "only one of {} and {} is a directory", path, new_path);
-    }
-    if (target.inode) RETURN_IF_ERROR(check_empty(*target.inode, new_path));
-    target.inode = std::exchange(source.inode, nullptr);
-    disk_->change_entries({std::move(source), std::move(target)});
-    if (disk_->rename_observer) disk_->rename_observer(new_path);
-    return {};
+    return move_entry(std::move(source), new_path, /*replacement=*/nullptr);
+  }
+
+  Result<> rename_directory(const std::string& path, const std::string& new_path, bool leaves_tombstone) override {
+    RETURN_IF_ERROR(start_operation("rename", new_path, Access::Change));
+    ASSIGN_OR_RETURN(DirectoryEntry source, disk_->find_existing_entry(path));
+    if (!source.inode->is_directory) return make_error(ErrorCode::NotFound, "{}: Not a directory", path);
+    return move_entry(std::move(source), new_path,
+                      leaves_tombstone ? disk_->create_inode(/*is_directory=*/false) : nullptr);
   }
 
   Result<> remove_path(const std::string& path) override {
@@ -116,6 +122,19 @@ class ProcessFileSystem final : public SimulatedFileSystem {
     return make_error(ErrorCode::AlreadyExists, "{}: Directory not empty", path);
   }
 
+  Result<> move_entry(DirectoryEntry source, const std::string& new_path, InodePointer replacement) {
+    ASSIGN_OR_RETURN(DirectoryEntry target, disk_->find_entry(new_path));
+    if (target.inode == source.inode) return {};
+    if (target.inode && target.inode->is_directory != source.inode->is_directory) {
+      return make_error(ErrorCode::Io, "only one of {} and {} is a directory", source.name, new_path);
+    }
+    if (target.inode) RETURN_IF_ERROR(check_empty(*target.inode, new_path));
+    target.inode = std::exchange(source.inode, std::move(replacement));
+    disk_->change_entries({std::move(source), std::move(target)});
+    if (disk_->rename_observer) disk_->rename_observer(new_path);
+    return {};
+  }
+
   Result<> add_entry(const std::string& path, InodePointer inode) {
     ASSIGN_OR_RETURN(DirectoryEntry entry, disk_->find_entry(path));
     if (entry.inode) return make_error(ErrorCode::AlreadyExists, "{}: File exists", path);
@@ -148,6 +167,11 @@ class ProcessFileSystem::OpenFile final : public File {
   Result<std::uint64_t> get_size() override {
     RETURN_IF_ERROR(process_.start_operation("stat", path_, Access::Lookup));
     return inode_->size;
+  }
+
+  Result<ChangeTime> get_change_time() override {
+    RETURN_IF_ERROR(process_.start_operation("stat", path_, Access::Lookup));
+    return inode_->change_time;
   }
 
   Result<> read_vectored(std::uint64_t offset, std::span<const MutableByteView> buffers) override {

@@ -43,6 +43,11 @@ class FinishedStreams {
       if (record.state == status_format::DECODED && record.store_index == store_index) record.expiry_time = now;
     }
   }
+  void expire_stored_streams() {
+    for (auto& [stream_id, record] : records_) {
+      if (record.state == status_format::STORED) record.expiry_time = TimePoint::min();
+    }
+  }
   void add_record(std::uint64_t stream_id, const Record& record) {
     if (records_.insert_or_assign(stream_id, record).second) stream_ids_.push_back(stream_id);
     if (stream_ids_.size() <= kMaxRecordCount) return;
@@ -151,6 +156,15 @@ class Receiver::Implementation final : public StoreListener {
     scheduler_.add_segment(entry->assembly, assemblies_.get_scratch_path(*entry), entry->counted_bytes, now);
   }
 
+  /// A receipt from a store that has since been restored or replaced would make its source delete the only copy.
+  void discard_outdated_receipts() {
+    const std::uint64_t closure_count = store_.get_closure_count();
+    if (closure_count == closure_count_) return;
+    closure_count_ = closure_count;
+    finished_.expire_stored_streams();
+    outbox_.discard_receipts();
+  }
+
   /// Frees a decoded segment whose store has failed, so that it does not occupy the backlog that all stores share.
   void drop_segment(const StreamAssembly& assembly) {
     ++counters_.deferred_segments;
@@ -227,6 +241,7 @@ class Receiver::Implementation final : public StoreListener {
   FinishedStreams finished_;
   StoreScheduler scheduler_;
   ReplyOutbox outbox_;
+  std::uint64_t closure_count_ = 0;
 };
 
 Receiver::Receiver(const ReceiverSettings& settings, DeliveryStore& store, FileSystem& scratch,
@@ -268,7 +283,10 @@ void Receiver::poll(TimePoint now) {
   implementation_->scheduler_.poll(now, implementation_->settings_.wall_clock.to_wall_time(now));
 }
 
-std::optional<GroundReply> Receiver::poll_reply() { return implementation_->outbox_.poll_reply(); }
+std::optional<GroundReply> Receiver::poll_reply() {
+  implementation_->discard_outdated_receipts();
+  return implementation_->outbox_.poll_reply();
+}
 
 OptionalTime Receiver::get_wake_time() const {
   return get_earliest(

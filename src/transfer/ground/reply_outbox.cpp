@@ -59,6 +59,10 @@ void ReplyOutbox::add_receipt_entry(NodeId source, const ReceiptEntry& entry) {
   schedule_source(state);
 }
 
+void ReplyOutbox::discard_receipts() {
+  for (auto& [id, source] : sources_) source.receipts = {};
+}
+
 void ReplyOutbox::remove_stream_report(NodeId source, std::uint64_t stream_id) {
   sources_[source].reports.erase(stream_id);
 }

@@ -29,6 +29,8 @@ class ReplyOutbox {
   void add_file_report(NodeId source, const DeliveryKey& key, status_format::FileReport report);
   /// Without a route, a bounded number of entries wait for one.
   void add_receipt_entry(NodeId source, const ReceiptEntry& entry);
+  /// Withdraws all unsent receipts. Their sources ask again.
+  void discard_receipts();
   /// Withdraws an unsent report that a receipt has made obsolete.
   void remove_stream_report(NodeId source, std::uint64_t stream_id);
   /// Answers a query about a file whose store has failed.

@@ -23,6 +23,8 @@ constexpr double kMeanCollectionIntervalSeconds = 300;
 /// After an error, a collection this much later finds out whether the store works again, even if there is no traffic.
 constexpr Duration kRecoveryCheckDelay = 10s;
 
+Error make_closure_error() { return {ErrorCode::Unavailable, "a store was closed before the receipt was signed"}; }
+
 bool is_store_failure(const SegmentResult& result) {
   return !result && result.error().step == SegmentFailure::Step::Store;
 }
@@ -119,7 +121,12 @@ void StoreScheduler::start_segment_job(std::size_t store_index, SegmentQueue& qu
         run_segment_job(*job, wall_time);
         return std::move(*job);
       },
-      [this, store_index, &queue](SegmentJob finished_job, TimePoint finish_time) {
+      [this, store_index, &queue, closure_count = store_.get_closure_count()](SegmentJob finished_job,
+                                                                              TimePoint finish_time) {
+        for (SegmentResult& result : finished_job.results) {
+          if (result && result->outcome && closure_count != store_.get_closure_count())
+            result = tl::make_unexpected(SegmentFailure{SegmentFailure::Step::Publish, make_closure_error()});
+        }
         monitor_.record_job_finish(store_index, finish_time);
         finish_segment_job(queue, std::move(finished_job), finish_time);
       });
@@ -252,8 +259,10 @@ void StoreScheduler::start_query_job(std::size_t store_index, QueryQueue& queue,
         }
         return results;
       },
-      [this, batch, store_index, may_commit, &queue](const std::vector<Result<FileProgress>>& results,
-                                                     TimePoint finish_time) {
+      [this, batch, store_index, may_commit, &queue, closure_count = store_.get_closure_count()](
+          std::vector<Result<FileProgress>> results, TimePoint finish_time) {
+        if (closure_count != store_.get_closure_count())
+          results.assign(results.size(), tl::make_unexpected(make_closure_error()));
         queue.finish_job();
         monitor_.record_job_finish(store_index, finish_time);
         for (std::size_t index = 0; index < batch->size(); ++index)

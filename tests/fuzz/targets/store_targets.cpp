@@ -2,6 +2,10 @@
 #include <mutex>
 
 #include "base/timestamp.hpp"
+#include "storage/store/batch_journal.hpp"
+#include "storage/store/file_id_marks.hpp"
+#include "storage/store/guarded_store.hpp"
+#include "storage/store/segment_records.hpp"
 #include "storage/store/store_history.hpp"
 #include "storage/store/store_identity.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
@@ -27,6 +31,38 @@ bool run_store_record(std::string_view text) {
   const Result<HistoryEntry> entry = parse_history_entry(text);
   if (entry) CROSSFLOW_CHECK(parse_history_entry(encode_history_entry(*entry)).value() == *entry);
   return entry || parse_store_identity(std::string(text));
+}
+
+bool run_file_id_mark(std::string_view text) {
+  const HistoryHeads heads = parse_mark(text);
+  CROSSFLOW_CHECK(parse_mark(encode_mark(heads)) == heads);
+  for (const auto& [chain, number] : heads) CROSSFLOW_CHECK(count_earlier_entries(heads, chain) == number);
+  return !heads.empty();
+}
+
+bool run_segment_marker(std::string_view text) {
+  return !parse_segment_markers(std::vector{std::string(text)}).empty();
+}
+
+bool run_s3_field(std::string_view text) {
+  CROSSFLOW_CHECK(decode_listed_key(std::string(text)).size() <= text.size());
+  const std::optional<Digest> digest = parse_s3_checksum(text);
+  if (digest) CROSSFLOW_CHECK(parse_s3_checksum(encode_s3_checksum(*digest)) == digest);
+  return digest.has_value();
+}
+
+bool run_batch_journal(std::string_view text) {
+  const auto file_system = SimulatedDisk(1).mount_file_system();
+  const auto backend = require_value(open_directory_backend(*file_system, "store", {}));
+  require_value(backend->create_record("batches/record", std::string(text)));
+  bool has_attempt = false;
+  require_value(BatchJournal(*backend, /*seed=*/1).collect_records([&](const Attempt& attempt) {
+    const std::filesystem::path key = attempt.get_key(kStagingArea);
+    CROSSFLOW_CHECK(key.lexically_normal().parent_path().parent_path() == kStagingArea);
+    has_attempt = true;
+    return true;
+  }));
+  return has_attempt;
 }
 
 /// Aborts if an operation leaves the store, or enters the directory of a tenant other than `tenant`.
@@ -90,6 +126,24 @@ bool run_directory_script(MessageMutator& mutator) {
   return open_directory_store(*file_system, "store", {.seed = 1}) && is_complete;
 }
 
+/// Covers the identity, the history, the marks, and the markers of a lost and replaced attempt.
+bool run_guarded_script(MessageMutator& mutator) {
+  const auto file_system = SimulatedDisk(1).mount_file_system();
+  const StoreLocation location = make_directory_location(*file_system, "store");
+  const SampleFile file({"tenant", "file"}, 1, 10);
+  GuardedStore store(location, {}, {.seed = 1}, /*node=*/1);
+  require_value(store.check_store());
+  require_value(file_system->open_file("store/tenant", OpenMode::Create));
+  CROSSFLOW_CHECK(!file.deliver_file(store));
+  for (const char* path : {"store/tenant", "store/.crossflow/staging/tenant"})
+    require_value(remove_tree(*file_system, path));
+  for (int try_count = 0; !file.deliver_file(store); ++try_count) CROSSFLOW_CHECK(try_count < 4);
+  mutate_tree(*file_system, "store", mutator);
+  GuardedStore reopened_store(location, {}, {.seed = 2}, /*node=*/1);
+  reopened_store.set_known_stores(store.get_announcement(), /*is_urgent=*/true, kStartTime);
+  return reopened_store.check_store() && file.deliver_file(reopened_store);
+}
+
 bool run_s3_script(MessageMutator& mutator) {
   static MockS3Server server;
   server.clear_bucket();
@@ -121,6 +175,13 @@ void add_store_targets(FuzzTargets& targets) {
       run_store_record));
   targets.push_back(make_text_target("names", {"tenant\nfile\npass/image.tif", "a..\nb..\nc../.../d"}, run_names));
   targets.push_back(make_script_target("store_directory", /*max_skip_count=*/31, run_directory_script));
+  targets.push_back(make_script_target("guarded_store", /*max_skip_count=*/31, run_guarded_script));
+  targets.push_back(
+      make_text_target("file_id_mark", {encode_mark({{{1, 2, 3}, 4}, {{5, 6, 7}, 8}})}, run_file_id_mark));
+  targets.push_back(make_text_target("segment_marker", {fmt::format("segment_1_{}_2_3", to_hex(file.release.sha256))},
+                                     run_segment_marker));
+  targets.push_back(make_text_target("batch_journal", {"tenant/file/w1\n"}, run_batch_journal));
+  targets.push_back(make_text_target("s3_field", {encode_s3_checksum(file.release.sha256)}, run_s3_field));
   targets.push_back(make_script_target("s3_replies", /*max_skip_count=*/31, run_s3_script));
 }
 

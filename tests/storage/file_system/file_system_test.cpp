@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <set>
+#include <thread>
 
 #include "testbed/simulated_disk/simulated_disk.hpp"
 #include "tests/storage/test_support.hpp"
@@ -52,6 +53,24 @@ TEST_P(FileSystemTest, VectoredTransfersOfAnySizeAndAlignmentMatchAByteArray) {
     ASSERT_EQ(require_value(file->get_size()), expected.size());
     ASSERT_THAT(describe_result(file->read_bytes(read_offset + 1, output)), StartsWith("corrupt"));
   }
+}
+
+TEST_P(FileSystemTest, TombstoneCannotBeRenamedAsADirectory) {
+  require_value(file_system.create_directory(root + "first"));
+  const auto file = require_value(file_system.open_file(root + "first/file", OpenMode::Create));
+  const ChangeTime change_time = require_value(file->get_change_time());
+  require_value(file_system.rename_directory(root + "first", root + "second", /*leaves_tombstone=*/true));
+  EXPECT_EQ(require_value(file_system.get_path_kind(root + "first")), PathKind::Other);
+  EXPECT_EQ(require_value(file_system.get_path_kind(root + "second")), PathKind::Directory);
+  EXPECT_THAT(describe_result(file_system.rename_directory(root + "first", root + "third", /*leaves_tombstone=*/true)),
+              StartsWith("not_found"));
+  EXPECT_EQ(require_value(file_system.get_path_kind(root + "third")), PathKind::Absent);
+  require_value(file_system.remove_path(root + "first"));
+
+  EXPECT_EQ(require_value(file->get_change_time()), change_time);
+  std::this_thread::sleep_for(20ms);  // Exceeds the resolution of an older kernel's file times.
+  require_value(file->write_bytes(0, Bytes(1)));
+  EXPECT_NE(require_value(file->get_change_time()), change_time);
 }
 
 TEST_P(FileSystemTest, ExclusiveOperationsReplaceNothing) {

@@ -4,6 +4,7 @@
 
 #include "crypto/sha256.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
+#include "tests/storage/test_support.hpp"
 
 namespace crossflow {
 namespace {
@@ -133,6 +134,32 @@ TEST_F(GuardedStoreTest, NeverRepeatsReleaseWhoseLedgerRecordIsLost) {
     EXPECT_THAT(node->check_store(), HasSubstr("lost the record of tenant/200"));
   }
   EXPECT_FALSE(has_path(disk_, "store/tenant/200"));
+}
+
+TEST_F(GuardedStoreTest, NeverRepeatsReleaseThatItsIndexLacks) {
+  TestNode running_node(disk_, known_, 2, 2);
+  ASSERT_TRUE(running_node.release_file("own"));
+  for (int index = 0; index < 40; ++index) ASSERT_TRUE(node_.release_file(std::to_string(index)));
+  remove_path("store/.crossflow/ledger/tenant/20.json");
+  remove_path("store/tenant/20");
+  EXPECT_FALSE(running_node.release_file("20"));
+  EXPECT_FALSE(has_path(disk_, "store/tenant/20"));
+  EXPECT_THAT(running_node.check_store(), HasSubstr("lost the record of tenant/20"));
+  EXPECT_EQ(running_node.store.adopt_store(/*may_create=*/false), true);
+  EXPECT_TRUE(running_node.release_file("20"));
+}
+
+TEST_F(GuardedStoreTest, NeverRepeatsReleaseThatIsOlderThanTheHistory) {
+  const auto observer = disk_.mount_observer();
+  require_value(
+      SampleFile({"tenant", "old"}, 1, 10).deliver_file(*require_value(open_directory_store(*observer, "store", {}))));
+  ASSERT_EQ(node_.check_store(), "");
+  remove_path("store/.crossflow/ledger/tenant/old.json");
+  remove_path("store/tenant/old");
+  TestNode other_node(disk_, known_, 2, 2);
+  EXPECT_FALSE(other_node.release_file("old"));
+  EXPECT_FALSE(has_path(disk_, "store/tenant/old"));
+  EXPECT_THAT(other_node.check_store(), HasSubstr("lost the record of tenant/old"));
 }
 
 TEST_F(GuardedStoreTest, AuditFindsEachLostRecordWithoutTraffic) {

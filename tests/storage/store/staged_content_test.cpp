@@ -64,6 +64,28 @@ class StagedContentTest : public testing::Test {
     EXPECT_FALSE(is_visible());
   }
 
+  /// Kills store_ before the first `operation` on `path_part`.
+  void crash_during_delivery(const std::string& operation, const std::string& path_part) {
+    intercept_operation(operation, path_part, [&] { processes_[0]->kill_process(); });
+    EXPECT_FALSE(file_.deliver_file(*store_));
+    store_ = open_store();
+  }
+
+  void expect_unresolved_publication() {
+    require_value(store_->collect_staging(kTimeAfterLease));
+    EXPECT_THAT(describe_result(file_.deliver_file(*store_)), HasSubstr("crossflow store resolve"));
+    EXPECT_FALSE(store_->cancel_file(file_.key));
+    EXPECT_EQ(store_->list_unresolved_files(), std::vector{file_.key.file});
+  }
+
+  /// Answers through another process.
+  void resolve_publication(bool was_published) {
+    require_value(open_store()->resolve_publication(file_.key.file, was_published));
+    require_value(store_->resolve_publication(file_.key.file, std::nullopt));
+    EXPECT_THAT(store_->list_unresolved_files(), IsEmpty());
+    EXPECT_THAT(describe_result(store_->resolve_publication(file_.key.file, !was_published)), StartsWith("conflict"));
+  }
+
   /// Sends the file again, takes it as its tenant, and sends it a third time.
   void expect_one_release() {
     const auto store = open_store();
@@ -152,14 +174,31 @@ TEST_F(StagedContentTest, RunningNodeCreatesRemovedWorkingDirectoriesAgain) {
   expect_one_release();
 }
 
-TEST_F(StagedContentTest, Format1ReleaseNeedsNoProofUnlessItWasSeenUnpublished) {
-  const LedgerRecord record{file_.key, file_.release, "p1", "acme/scene/" + file_.release.name};
-  write_file("store/.crossflow/ledger/acme/scene.json", as_byte_view(encode_ledger_record(record)));
-  EXPECT_TRUE(require_value(store_->is_published(record)));
-  const auto snapshot = disk_.take_snapshot().mount_file_system();
-  EXPECT_EQ(require_value(file_.deliver_file(*require_value(open_directory_store(*snapshot, "store", {})))), record);
-  EXPECT_FALSE(require_value(snapshot->has_path("store/acme/scene")));
+class Format1ContentTest : public StagedContentTest {
+ protected:
+  Format1ContentTest() {
+    require_value(create_directories(*file_system_, kStagingPath));
+    write_file("store/.crossflow/ledger/acme/scene.json", as_byte_view(encode_ledger_record(record_)));
+  }
 
+  const LedgerRecord record_{file_.key, file_.release, "p1", "acme/scene/" + file_.release.name};
+};
+
+TEST_F(Format1ContentTest, VisibleReleaseIsItsOwnProof) {
+  write_file("store/" + record_.path, file_.content);
+  expect_one_release();
+}
+
+TEST_F(Format1ContentTest, MissingFileIsListedButNotAcknowledged) {
+  EXPECT_TRUE(require_value(store_->is_published(record_)));
+  EXPECT_EQ(require_value(SampleFile(file_.key.file, 2, 10).deliver_file(*store_)), record_);
+  expect_unresolved_publication();
+  EXPECT_FALSE(is_visible());
+  resolve_publication(/*was_published=*/false);
+  expect_one_release();
+}
+
+TEST_F(Format1ContentTest, FileThatWasSeenUnpublishedIsSentAgain) {
   write_file(kStagingPath + "/scene.p1/" + file_.release.name, file_.content);
   ASSERT_NO_FATAL_FAILURE(commit_without_publication());
   require_value(remove_tree(*file_system_, kStagingPath));
@@ -209,6 +248,51 @@ TEST_P(CommittedContentTest, PausedPublisherCannotRepeatTheReleaseOfAReplacement
   });
   EXPECT_TRUE(file_.deliver_file(*store_));
   EXPECT_FALSE(is_visible());
+}
+
+TEST_P(CommittedContentTest, RemovalAfterACrashBeforeTheRenameGivesNoReceipt) {
+  crash_during_delivery("rename", "store/acme/scene");
+  require_value(remove_tree(*file_system_, kStagingPath + "/" + file_system_->list_directory(kStagingPath)->at(0)));
+  expect_unresolved_publication();
+  EXPECT_FALSE(is_visible());
+  resolve_publication(/*was_published=*/false);
+  expect_one_release();
+}
+
+TEST_P(CommittedContentTest, ClearedStagingAfterACrashAfterTheRenameGivesNoSecondRelease) {
+  crash_during_delivery("sync_directory", "store/acme");
+  ASSERT_TRUE(is_visible());
+  require_value(remove_tree(*file_system_, "store/acme/scene"));
+  require_value(remove_tree(*file_system_, kStagingPath));
+  expect_unresolved_publication();
+  resolve_publication(/*was_published=*/true);
+  EXPECT_TRUE(require_value(file_.deliver_file(*store_)).release);
+  EXPECT_FALSE(is_visible());
+}
+
+TEST_P(CommittedContentTest, WriteAfterTheReadBackIsNotReleased) {
+  intercept_operation("sync_directory", ".intents", [&] { damage_staged_file(); });
+  EXPECT_THAT(describe_result(file_.deliver_file(*store_)), HasSubstr("acme/scene was lost"));
+  EXPECT_FALSE(is_visible());
+  expect_one_release();
+}
+
+TEST_P(CommittedContentTest, RepeatedWriteOfTheSameBytesOnlyRepeatsTheReadBack) {
+  intercept_operation("sync_directory", ".intents", [&] {
+    require_value(
+        require_value(file_system_->open_file(find_staged_file(), OpenMode::Write))->write_bytes(0, file_.content));
+  });
+  require_value(file_.deliver_file(*store_));
+  expect_one_release();
+}
+
+TEST_P(CommittedContentTest, WriteDuringTheRenameGivesNoReceipt) {
+  intercept_operation("rename", "store/acme/scene", [&] { damage_staged_file(); });
+  EXPECT_FALSE(file_.deliver_file(*store_));
+  expect_unresolved_publication();
+  require_value(remove_tree(*file_system_, "store/acme/scene"));
+  resolve_publication(/*was_published=*/false);
+  expect_one_release();
 }
 
 TEST_P(CommittedContentTest, BackupThatHoldsTheReleaseButNotItsRecordCompletes) {
