@@ -49,3 +49,11 @@ Each step delays express data and messages by one more poll interval, on full li
 A link that has carried no data advertises its planned rate. A bottleneck that drops without queueing shows as loss,
 which corrects the advertised capacity but not the sending rate. The estimator has run on the link model and on
 loopback, not on a real terminal.
+
+## Bottlenecks without a queue
+
+The limit above was real: a 25 Mbit/s link that was planned at 100, with a 1 ms queue, dropped 71-75% of the packets for good.
+Accepting a lower pair rate without excess delay would not cover a policer, which does not spread packets either. The sender
+now tests whether sending less removes the loss (`OverflowLimiter`). In `ShallowQueueTest`, the first version still dropped
+15% and reached 0.85 of the bottleneck, because the pacer waited to make its bursts large. Without that wait it drops under 8%
+and reaches over 0.95. At 35% random loss, the failed trials cost under 3%.

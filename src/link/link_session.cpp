@@ -212,7 +212,9 @@ void LinkSession::update_schedule(TimePoint now) {
   const bool lacks_mtu_confirmation = carries_data_ && !path_mtu_.is_confirmed();
   if (lacks_mtu_confirmation)
     liveness_.request_probe(path_mtu_.is_black_hole() ? padded_probe_time_ + kBlackHoleProbeInterval : now);
-  status_.is_usable = liveness_.has_progress() && !liveness_.is_silent() && !lacks_mtu_confirmation;
+  // An idle downlink is lost goodput, so it sends through a fade. The mesh does better by avoiding a fading crosslink.
+  const bool is_interrupted = status_.peer->role == Role::Station ? liveness_.is_silent() : liveness_.is_overdue();
+  status_.is_usable = liveness_.has_progress() && !is_interrupted && !lacks_mtu_confirmation;
   status_.planned_end = planned_end_.get_time();
   status_.is_fading = liveness_.is_overdue() && !liveness_.is_silent();
   status_.is_silent = liveness_.is_silent();

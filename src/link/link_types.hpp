@@ -64,12 +64,12 @@ struct LinkStatus {
   std::size_t receiving_symbols = 0;    ///< Held by this link until Link::deliver_received_rows().
   std::size_t credit_symbols = 0;       ///< What the peer's limit still allows.
   std::string connection_error;         ///< Why the port has no session, or why its session cannot carry data.
-  bool is_fading = false;   ///< Feedback is overdue, but for no longer than this link's recent fades. It stays usable.
-  bool is_one_way = false;  ///< A downlink that has no uplink of its own.
-  bool is_open_loop = false;       ///< The session has no feedback, so the satellite sends by its plan.
-  bool is_mtu_black_hole = false;  ///< Only short packets arrive, so the link is not usable.
-  FeatureSet features = 0;         ///< Those that both ends support. Final once the link is usable.
-  Rate message_rate;               ///< What the message channels can deliver together.
+  bool is_fading = false;               ///< Feedback is overdue, but for no longer than this link's recent fades.
+  bool is_one_way = false;              ///< A downlink that has no uplink of its own.
+  bool is_open_loop = false;            ///< The session has no feedback, so the satellite sends by its plan.
+  bool is_mtu_black_hole = false;       ///< Only short packets arrive, so the link is not usable.
+  FeatureSet features = 0;              ///< Those that both ends support. Final once the link is usable.
+  Rate message_rate;                    ///< What the message channels can deliver together.
   /// How long a symbol occupies the sender's memory, and the receiver's credit, if half of the repairs are proactive.
   Duration send_hold_time{};
   Duration receive_hold_time{};

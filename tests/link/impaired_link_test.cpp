@@ -48,7 +48,7 @@ TEST(MtuBlackHoleTest, BusyLinkReturnsItsDataAndRecoversInTheSameSession) {
 
 TEST(LongFadeTest, LinkKeepsItsSessionAndSendsThroughFadesOfTheFeedback) {
   for (const Duration mean_fade : {500ms, 2000ms}) {
-    LinkPair pair({.conditions = {2_mbps, 5ms, 0.2, mean_fade}});
+    LinkPair pair({.conditions = {2_mbps, 5ms, 0.2, mean_fade}, .receiver_role = Role::Station});
     pair.forward = ImpairedChannel({{kStartTime, kEndOfTime, 0, {2_mbps, 5ms, 0.2}}}, 1);
     EXPECT_GT(pair.measure_efficiency(600s), 0.93);
     EXPECT_EQ(pair.sender.down_count + pair.receiver.down_count, 0);

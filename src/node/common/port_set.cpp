@@ -82,8 +82,7 @@ void PortSet::handle_datagram(PortIndex port, ByteView datagram, TimePoint arriv
 }
 
 void PortSet::set_uplink_reachable(bool is_reachable, TimePoint now) {
-  if (std::exchange(is_uplink_reachable_, is_reachable) != is_reachable && !station_certificates_.empty())
-    plan_update_time_ = now;
+  if (std::exchange(is_uplink_reachable_, is_reachable) != is_reachable) plan_update_time_ = now;
 }
 
 bool PortSet::accept_tunnel_request(const RoutedMessage& request, TimePoint now) {
@@ -211,6 +210,12 @@ std::vector<ComponentFault> PortSet::list_faults() const {
                                      relay_buffer_bytes_)});
   }
   for (PortIndex port = 0; port < size(); ++port) {
+    if (const std::optional<std::string>& station = ports_[port].uncertified_station) {
+      faults.push_back(
+          {fmt::format("port {}", port), fmt::format("{} is receive-only and no uplink is reachable; to use such a "
+                                                     "contact, list its certificate in station_certificates",
+                                                     *station)});
+    }
     if (!get_status(port).is_mtu_black_hole) continue;
     faults.push_back({fmt::format("port {}", port),
                       get_status(port).connection_error + "; repair the path, or lower mtu on every node"});
@@ -286,6 +291,7 @@ void PortSet::apply_one_way_plan(PortIndex port, const PlannedContact* contact, 
   const bool is_receiver = role_ == Role::Station && std::min(rates.send_rate, state.settings.send_rate) < kMinLinkRate;
   plan.is_one_way = is_sender || is_receiver;
   plan.wall_clock = wall_clock_;
+  state.uncertified_station.reset();
   if (!is_sender) state.tunnel_requester.reset();
   if (!is_receiver) state.tunnel_sink.reset();
   if (is_receiver) {
@@ -299,6 +305,8 @@ void PortSet::apply_one_way_plan(PortIndex port, const PlannedContact* contact, 
         is_in_contact ? station_certificates_.find(contact->peer_name) : station_certificates_.end();
     if (!is_uplink_reachable_ && certificate != station_certificates_.end())
       plan.peer_certificate = certificate->second;
+    if (!is_uplink_reachable_ && is_in_contact && plan.peer_certificate.empty())
+      state.uncertified_station = contact->peer_name;
     state.tunnel_requester->set_active(is_in_contact || status.is_usable, now);
   }
 }

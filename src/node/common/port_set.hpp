@@ -71,6 +71,7 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
     /// One of these is set while the plan says that the link is a receive-only downlink.
     std::unique_ptr<TunnelRequester> tunnel_requester;
     std::unique_ptr<TunnelSink> tunnel_sink;
+    std::optional<std::string> uncertified_station;  ///< Set while only its missing certificate prevents sending.
   };
   struct ReceivedMessage {
     PortIndex port;

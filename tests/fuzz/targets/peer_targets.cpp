@@ -15,8 +15,16 @@
 namespace crossflow {
 namespace {
 
-/// The first three have the values of their MessageChannel.
-enum class Layer : std::uint8_t { ControlMessages, GroundMessages, FleetMessages, Packets, Feedback, StateFiles };
+/// The first four have the values of their MessageChannel.
+enum class Layer : std::uint8_t {
+  ControlMessages,
+  GroundMessages,
+  FleetMessages,
+  BackhaulMessages,
+  Packets,
+  Feedback,
+  StateFiles
+};
 
 constexpr std::size_t kSatelliteCount = 3;
 constexpr std::size_t kFileSizes[] = {3'000, 80'000};
@@ -226,6 +234,7 @@ void add_peer_targets(FuzzTargets& targets) {
   add_target("peer_control_messages", Layer::ControlMessages, 7);
   add_target("peer_ground_messages", Layer::GroundMessages, 7);
   add_target("peer_fleet_messages", Layer::FleetMessages, 15);
+  add_target("peer_backhaul_messages", Layer::BackhaulMessages, 0);
   add_target("node_state_files", Layer::StateFiles, 15);
 }
 

@@ -1,0 +1,34 @@
+# Receive-only stations
+
+## Problem
+
+A handshake and feedback need a reverse direction, so a downlink without one was unused.
+
+## With a return path
+
+A separate feedback protocol would have duplicated repair, credit and key handling. Tunnelling the station's datagrams
+needs none of that. The satellite could have addressed the station by its planned name, but a beacon also finds an
+unplanned link.
+
+## Without one
+
+| Source of the key | Assessment |
+| --- | --- |
+| A session from an earlier contact | There may have been none, and a restart loses it or risks a repeated nonce |
+| A fleet-wide secret | One stolen node exposes every pass |
+| CMS enveloped data with a signature | An estimated 770 bytes, more than the smallest MTU |
+| HPKE's authenticated encapsulation (chosen) | 434 bytes. OpenSSL 3.0 has no HPKE, but its KEM is two ECDH calls and one HKDF call, checked against the vector of RFC 9180 |
+
+Replay protection on disk would not survive a wiped station. A time window does, at the cost of 2 to 3 s after each start.
+
+Relays forward handoffs of about 10 symbols, and three standard deviations of a small handoff cost far more than of a full
+one. At 8 Mbit/s, a workload of 0.85 of a pass left 528 packets for the next contact. With batches merged in a queue of
+500 ms, it leaves fewer than 40.
+
+| `simulate --no-payload`, 100 Mbit/s, 5% loss, 70 s | Efficiency |
+| --- | --- |
+| Return path over a crosslink and a 250 kbit/s uplink | 0.954 |
+| Return path over a 16 kbit/s uplink | 0.946 |
+| None | 0.881 |
+| None, for data from a neighbor | 0.862 |
+| A return path from 20 s to 40 s only | 0.881 |
