@@ -56,7 +56,8 @@ TEST_F(ContactPlanTest, IonDirectionsPairUpAndSplitWhereTheirConditionsChange) {
       "200,210,node-1,0,node-2,0,2,10,0,0\n";
   EXPECT_EQ(import_text(plan), expected);
   EXPECT_THAT(report_.notes,
-              ElementsAre(HasSubstr("2 links have a contact in one direction"), HasSubstr("1 contacts have no range")));
+              ElementsAre(HasSubstr("2 links have a contact in one direction"), HasSubstr("1 contacts have no range"),
+                          HasSubstr("2 links have a one-way delay of 1000 ms or more")));
   for (const char* line_end : {"\r\n", "\r", "  \n\n"}) {
     std::string variant = "\xef\xbb\xbf";
     for (const char character : plan) character == '\n' ? variant += line_end : variant += character;
@@ -132,10 +133,10 @@ TEST_F(ContactPlanTest, HdtnOverlapsMergeAndStationsGetDownlinks) {
       {"source": 1, "dest": 2, "startTime": -5}, 7]})"),
             "0,10,sat-a,4,gs-a,0,5,3,1000,0\n10,20,sat-a,4,gs-a,0,1000,3,1000,0\n20,30,sat-a,4,gs-a,0,5,3,1000,0\n");
   EXPECT_EQ(report_.epoch_s, kMarch2027);
-  EXPECT_THAT(report_.notes,
-              ElementsAre(StartsWith("contact 2: warning: it overlaps contact 1"),
-                          StartsWith("contact 4: skipped: it does not end"),
-                          StartsWith("contact 5: skipped: startTime is -5"), StartsWith("contact 6: skipped")));
+  EXPECT_THAT(report_.notes, ElementsAre(StartsWith("contact 2: warning: it overlaps contact 1"),
+                                         StartsWith("contact 4: skipped: it does not end"),
+                                         StartsWith("contact 5: skipped: startTime is -5"),
+                                         StartsWith("contact 6: skipped"), HasSubstr("3 links have a one-way delay")));
 }
 
 TEST_F(ContactPlanTest, NodeNumberWithZeroFractionIsRefused) {
