@@ -34,7 +34,9 @@ std::vector<FlowProgress> tabulate_progress(const Scenario& scenario, std::span<
     const ScenarioTransfer& transfer = scenario.transfers[decode.row];
     const ByteRange range(std::min(decode.offset, transfer.size_bytes),
                           std::min(decode.offset + decode.length, transfer.size_bytes));
-    const std::uint64_t new_bytes = boost::icl::length(range) - boost::icl::length(known_ranges & range);
+    decltype(known_ranges) overlap;
+    boost::icl::add_intersection(overlap, known_ranges, range);  // The operator & would copy all of known_ranges.
+    const std::uint64_t new_bytes = boost::icl::length(range) - boost::icl::length(overlap);
     known_ranges += range;
     if (new_bytes > 0) totals[{std::max(0, decode.second), get_flow_key(transfer, tenants)}] += new_bytes;
   }
