@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: scripts/benchmark.sh [SUITE...]
-# Reproduces the figures of docs/performance.md. The suites are node, peers, emulated, recovery, simulated, targets,
+# Reproduces the figures of docs/performance.md. The suites are node, store, peers, emulated, recovery, simulated, targets,
 # fleets, shapes, throughput, scale, endurance and operator. Together they take about four hours on 32 cores and need
 # 70 GB of disk. The suite peers also needs cargo.
 #
@@ -62,6 +62,11 @@ run_node_suite() {
 run_peers_suite() {
   scripts/install-quinn-peer.sh
   "$PYTHON" benchmarks/node/compare_peers.py --repeats 3 | tee "$output_directory/peers.jsonl"
+}
+
+run_store_suite() {
+  scripts/install-minio.sh
+  "$PYTHON" benchmarks/store/store_targets.py --repeats 3 | tee "$output_directory/store.jsonl"
 }
 
 run_emulated_suite() {
@@ -148,7 +153,7 @@ run_operator_suite() {
   build/release/storage_benchmarks
 }
 
-(($# > 0)) || set -- node peers emulated recovery simulated targets fleets shapes throughput scale endurance operator
+(($# > 0)) || set -- node store peers emulated recovery simulated targets fleets shapes throughput scale endurance operator
 for suite in "$@"; do
   declare -F "run_${suite}_suite" >/dev/null || { echo "Unknown suite '$suite'; see the top of $0." >&2 && exit 2; }
 done

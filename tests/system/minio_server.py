@@ -22,10 +22,11 @@ class MinioServer:
             "AWS_ACCESS_KEY_ID": ACCESS_KEY_ID,
             "AWS_SECRET_ACCESS_KEY": SECRET_ACCESS_KEY,
             "AWS_SESSION_TOKEN": "",
+            "AWS_EC2_METADATA_DISABLED": "true",
             "no_proxy": "127.0.0.1",
         }
 
-    def start_process(self) -> None:
+    def start_process(self, **variables: str) -> None:
         """Returns when BUCKET exists."""
         environment = {
             "HOME": str(self.directory),
@@ -36,14 +37,18 @@ class MinioServer:
             "MINIO_BROWSER": "off",
         }
         command = [str(MINIO_PROGRAM), "server", "--quiet", "--address", self.address, str(self.directory / "minio")]
-        self.process = subprocess.Popen(command, env=environment)
+        self.process = subprocess.Popen(command, env=environment | variables)
         wait_until(self.create_bucket)
 
     def create_bucket(self) -> bool:
-        command = ["curl", "--silent", "--noproxy", "*", "--write-out", "%{http_code}", "--request", "PUT"]
+        return self.send_request(BUCKET, "--request", "PUT").startswith(("HTTP/1.1 200", "HTTP/1.1 409"))
+
+    def send_request(self, path: str, *curl_options: str) -> str:
+        """Returns the response with its headers."""
+        command = ["curl", "--silent", "--noproxy", "*", "--include", *curl_options]
         command += ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"{ACCESS_KEY_ID}:{SECRET_ACCESS_KEY}"]
-        command += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD", f"http://{self.address}/{BUCKET}"]
-        return subprocess.run(command, capture_output=True, text=True).stdout.endswith(("200", "409"))
+        command += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD", f"http://{self.address}/{path}"]
+        return subprocess.run(command, capture_output=True, text=True).stdout
 
     def kill_process(self) -> None:
         if self.process:

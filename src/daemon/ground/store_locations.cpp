@@ -30,7 +30,8 @@ Result<GroundStores> configure_stores(const NodeConfiguration& configuration) {
   for (const std::string& location : configuration.store.locations) {
     RETURN_IF_ERROR(open_store_backend(location, {.is_read_only = true}));
     stores.locations.push_back({location, std::bind_front(open_store_backend, location),
-                                std::bind_front(authorize_creation, std::cref(configuration), location)});
+                                std::bind_front(authorize_creation, std::cref(configuration), location),
+                                location.starts_with(kS3Scheme)});
   }
   return stores;
 }

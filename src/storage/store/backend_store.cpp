@@ -69,13 +69,16 @@ class BackendStore final : public DeliveryStore {
     auto records = ledger_.commit_records(std::move(proposals));
 
     bool has_remains = false;
+    std::vector<const Attempt*> losers;
     for (std::size_t index = 0, record_index = 0; index < attempts.size(); ++index) {
       Result<LedgerRecord>& outcome = outcomes[new_files[index] - files.data()];
       outcome = staged[index].and_then([&] { return std::move(records[record_index++]); });
-      if (outcome && outcome->attempt_id == attempts[index].id) continue;
       const bool may_win = !outcome && outcome.error().code == ErrorCode::Unavailable;
-      has_remains |= may_win || !staging_.retire_attempt(attempts[index]);
+      has_remains |= may_win;
+      if (!may_win && (!outcome || outcome->attempt_id != attempts[index].id)) losers.push_back(&attempts[index]);
     }
+    const auto retire_loser = [&](std::size_t index) { return staging_.retire_attempt(*losers[index]); };
+    has_remains |= !run_in_parallel(losers.size(), retire_loser, backend_->get_max_caller_count()).get_first_failure();
     if (backend_->is_remote() && !has_remains) batches_.release_record(*batch_key);
     return outcomes;
   }
@@ -91,11 +94,11 @@ class BackendStore final : public DeliveryStore {
     ASSIGN_OR_RETURN(WriteTarget target, find_write_target(file));
     if (target.record) return DeliveryStatus{.record = std::move(target.record)};
     const Election& election = target.election;
-    const Result<> result = uploads_.start_write(election, index, hash).and_then([&] {
+    const Result<std::string> entity_tag = uploads_.start_write(election, index, hash).and_then([&] {
       return backend_->write_segment(election.upload, file, index, hash, content);
     });
-    if (!result) RETURN_IF_ERROR(handle_write_failure(election, index, result.error(), now));
-    ASSIGN_OR_RETURN(DeliveryStatus status, get_status_after_write(election, index, now));
+    if (!entity_tag) RETURN_IF_ERROR(handle_write_failure(election, index, entity_tag.error(), now));
+    ASSIGN_OR_RETURN(DeliveryStatus status, get_status_after_write(election, index, entity_tag.value_or(""), now));
     // The write may have recreated progress records after a concurrent release or cancel removed them.
     if (status.record) std::ignore = staging_.retire_attempt(election.upload.attempt);
     return status;
@@ -103,13 +106,15 @@ class BackendStore final : public DeliveryStore {
 
   Result<DeliveryStatus> write_manifest(const StagedFile& file, ByteView manifest, WallTime /*now*/) override {
     RETURN_IF_ERROR(validate_layout(file));
-    ASSIGN_OR_RETURN(WriteTarget target, find_write_target(file, /*may_use_cache=*/false));
+    ASSIGN_OR_RETURN(WriteTarget target, find_write_target(file));
     if (target.record) return DeliveryStatus{.record = std::move(target.record)};
     RETURN_IF_ERROR(staging_.write_manifest(target.election.upload.attempt, manifest));
+    uploads_.set_manifest(target.election, manifest);
     return DeliveryStatus{.has_manifest = true};
   }
 
   Result<Bytes> read_manifest(const DeliveryKey& key) override {
+    if (auto manifest = uploads_.find_manifest(key)) return std::move(*manifest);
     ASSIGN_OR_RETURN(const auto election, staging_.find_election(key));
     if (election) {
       ASSIGN_OR_RETURN(const auto manifest, staging_.read_manifest(election->upload.attempt));
@@ -150,10 +155,13 @@ class BackendStore final : public DeliveryStore {
   Result<LedgerRecord> cancel_file(const DeliveryKey& key) override {
     ASSIGN_OR_RETURN(auto record, find_final_record(key));
     if (record) return std::move(*record);
-    return commit_record({.record = {.key = key}});
+    ASSIGN_OR_RETURN(record, std::move(ledger_.commit_records({{.record = {.key = key}}})[0]));
+    remove_remains(key, *record);
+    return std::move(*record);
   }
 
   Result<std::size_t> collect_staging(WallTime now) override { return staging_.collect_attempts(batches_, now); }
+  [[nodiscard]] bool is_remote(std::size_t /*store_index*/) const override { return backend_->is_remote(); }
   Result<> probe_write_access(std::size_t /*store_index*/, std::uint64_t byte_count) override {
     return staging_.probe_write_access(byte_count);
   }
@@ -231,22 +239,15 @@ class BackendStore final : public DeliveryStore {
     return record;
   }
 
-  Result<LedgerRecord> commit_record(const LedgerProposal& proposal) {
-    ASSIGN_OR_RETURN(LedgerRecord record, std::move(ledger_.commit_records({proposal})[0]));
-    remove_remains(proposal.record.key, record);
-    return record;
-  }
-
   /// A receipt does not depend on this cleanup: collect_staging() repeats it and reports errors.
   void remove_remains(const DeliveryKey& key, const LedgerRecord& record) {
     uploads_.remove_election(key);
     std::ignore = staging_.remove_remains(key, record);
   }
 
-  Result<WriteTarget> find_write_target(const StagedFile& file, bool may_use_cache = true) {
+  Result<WriteTarget> find_write_target(const StagedFile& file) {
     return file_locks_.run_exclusively(file.key, [&]() -> Result<WriteTarget> {
-      if (auto election = may_use_cache ? uploads_.use_election(file) : std::nullopt)
-        return WriteTarget{.election = std::move(*election)};
+      if (auto election = uploads_.use_election(file)) return WriteTarget{.election = std::move(*election)};
       WriteTarget target;
       ASSIGN_OR_RETURN(target.record, find_final_record(file.key));
       if (target.record) return target;
@@ -267,12 +268,12 @@ class BackendStore final : public DeliveryStore {
   }
 
   /// Lists the progress only if the file may be complete, because a list after every write would take quadratic time.
-  Result<DeliveryStatus> get_status_after_write(const Election& election, std::uint32_t index, WallTime now) {
+  Result<DeliveryStatus> get_status_after_write(const Election& election, std::uint32_t index, std::string entity_tag,
+                                                WallTime now) {
     const StagedFile& file = election.file;
     if (backend_->is_remote()) {
-      auto known_segments = uploads_.finish_write(election, index);
-      if (!known_segments) return get_status(file.key, now);
-      return DeliveryStatus{.stored_segments = std::move(*known_segments)};
+      auto status = uploads_.finish_write(election, index, std::move(entity_tag));
+      return status ? std::move(*status) : get_status(file.key, now);
     }
     ASSIGN_OR_RETURN(const bool has_last_claim,
                      has_segment_claim(*backend_, election.upload.attempt, file.get_segment_count() - 1));
@@ -283,31 +284,52 @@ class BackendStore final : public DeliveryStore {
 
   Result<DeliveryStatus> advance_commit(const StagedFile& file, std::span<const Digest> segment_hashes,
                                         const ReleaseInfo& release, WallTime now) {
+    if (const auto upload = uploads_.find_complete_upload(file)) {
+      Result<DeliveryStatus> status = commit_upload(*upload, file, segment_hashes, release, now);
+      // An encrypted part gets a new entity tag each time that any node uploads it, and S3 refuses the old one.
+      if (status || status.error().code != ErrorCode::Io) return status;
+      uploads_.remove_election(file.key);
+    }
     ASSIGN_OR_RETURN(const auto election, staging_.find_election(file.key));
     if (!election) return get_status(file.key, now);
-    ASSIGN_OR_RETURN(const CommitState state, prepare_commit(*election, file, segment_hashes, release, now));
+    ASSIGN_OR_RETURN(AttemptProgress progress, staging_.refresh_progress(*election, now));
+    return commit_upload({*election, std::move(progress.segments)}, file, segment_hashes, release, now);
+  }
+
+  Result<DeliveryStatus> commit_upload(const UploadProgress& upload, const StagedFile& file,
+                                       std::span<const Digest> segment_hashes, const ReleaseInfo& release,
+                                       WallTime now) {
+    ASSIGN_OR_RETURN(const CommitState state,
+                     prepare_commit(upload.election, upload.segments, file, segment_hashes, release, now));
     if (!state.verified_change_time) {
       ASSIGN_OR_RETURN(DeliveryStatus status, get_status(file.key, now));
       status.is_reading_back |= state.is_complete && !status.record;
       return status;
     }
-    ASSIGN_OR_RETURN(auto record, commit_record(ledger_.make_proposal(file.key, release, election->upload.attempt,
-                                                                      *state.verified_change_time)));
+    const Attempt& attempt = upload.election.upload.attempt;
+    const LedgerProposal proposal = ledger_.make_proposal(file.key, release, attempt, *state.verified_change_time);
+    ASSIGN_OR_RETURN(LedgerRecord record, std::move(ledger_.commit_records({proposal})[0]));
+    if (backend_->is_remote() && record.attempt_id == attempt.id) {
+      uploads_.remove_election(file.key);
+      std::ignore = staging_.remove_released_upload(upload.election, upload.may_have_lease);
+    } else {
+      remove_remains(file.key, record);
+    }
     return DeliveryStatus{.record = std::move(record)};
   }
 
   /// A verified attempt is also safe from collection and ready for publication.
-  Result<CommitState> prepare_commit(const Election& election, const StagedFile& file,
+  Result<CommitState> prepare_commit(const Election& election, StoredSegments segments, const StagedFile& file,
                                      std::span<const Digest> segment_hashes, const ReleaseInfo& release, WallTime now) {
     const auto abandon = [&] {
       uploads_.remove_election(file.key);
       return staging_.abandon_election(election).map([] { return CommitState{}; });
     };
     if (election.file != file) return abandon();
-    ASSIGN_OR_RETURN(const AttemptProgress progress, staging_.refresh_progress(election, now));
     std::vector<ContentRange> ranges;
-    for (const auto& [index, segment] : progress.segments) {
+    for (auto& [index, segment] : segments) {
       if (index >= segment_hashes.size() || (segment.hash && segment.hash != segment_hashes[index])) return abandon();
+      segment.hash = segment_hashes[index];
       ranges.push_back(
           {index * file.segment_bytes, file.get_segment_size(index), segment.checksum, segment_hashes[index]});
     }
@@ -317,7 +339,7 @@ class BackendStore final : public DeliveryStore {
     if (!may_commit) return abandon();
     // A collector removes its decision after the content, so only this step shows that the content still exists.
     const auto change_time =
-        backend_->complete_upload(election.upload, file, segment_hashes, release.name)
+        backend_->complete_upload(election.upload, file, segments, release.name)
             .and_then([&](const std::unique_ptr<File>& content) -> Result<std::optional<ChangeTime>> {
               if (!content) return ChangeTime{};
               return read_back_.verify_segments(attempt, *content, ranges, now);

@@ -102,6 +102,8 @@ class DeliveryStore {
   /// File IDs can be spread over several stores, which fail independently.
   [[nodiscard]] virtual std::size_t get_store_count() const { return 1; }
   [[nodiscard]] virtual std::size_t get_store_index(const FileKey& /*key*/) const { return 0; }
+  /// True if each operation of the store waits for a network request, so that many calls must overlap.
+  [[nodiscard]] virtual bool is_remote(std::size_t /*store_index*/) const { return false; }
   /// Durably creates and then removes a record of `byte_count` > 0 bytes that belongs to no tenant. This distinguishes
   /// an outage of the store from an error of one file.
   virtual Result<> probe_write_access(std::size_t store_index, std::uint64_t byte_count) = 0;

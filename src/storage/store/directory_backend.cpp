@@ -132,7 +132,7 @@ class DirectoryBackend final : public StoreBackend {
     return results;
   }
 
-  /// The file's name is not known yet, so the upload ID is its provisional name.
+  /// The file's name is not known yet, so the attempt's ID is its provisional name.
   Result<std::string> start_upload(const Attempt& attempt, std::uint64_t size) override {
     ASSIGN_OR_RETURN(const auto file, create_staged_file(attempt, attempt.id));
     RETURN_IF_ERROR(file->set_size(size));
@@ -142,8 +142,8 @@ class DirectoryBackend final : public StoreBackend {
     return attempt.id;
   }
 
-  Result<> write_segment(const Upload& upload, const StagedFile& file, std::uint32_t index, const Digest& hash,
-                         ContentPieces content) override {
+  Result<std::string> write_segment(const Upload& upload, const StagedFile& file, std::uint32_t index,
+                                    const Digest& hash, ContentPieces content) override {
     RETURN_IF_ERROR(claim_segment(*this, upload.attempt, index, hash));
     ASSIGN_OR_RETURN(
         const auto output,
@@ -154,7 +154,8 @@ class DirectoryBackend final : public StoreBackend {
                              compute_content_checksum(content), hash};
     RETURN_IF_ERROR(output->write_vectored(range.offset, content));
     RETURN_IF_ERROR(output->sync_data());
-    return create_segment_marker(*this, upload.attempt, index, range);
+    RETURN_IF_ERROR(create_segment_marker(*this, upload.attempt, index, range));
+    return {};
   }
 
   Result<StoredSegments> list_segments(const Upload& /*upload*/, const StagedFile& /*file*/,
@@ -163,8 +164,7 @@ class DirectoryBackend final : public StoreBackend {
   }
 
   Result<std::unique_ptr<File>> complete_upload(const Upload& upload, const StagedFile& file,
-                                                std::span<const Digest> /*segment_hashes*/,
-                                                const std::string& name) override {
+                                                const StoredSegments& /*segments*/, const std::string& name) override {
     return publisher_.classify_failure(upload.attempt, rename_upload(upload, file, name));
   }
 
@@ -212,7 +212,7 @@ class DirectoryBackend final : public StoreBackend {
     return get_path(attempt.get_key(kStagingArea));
   }
   [[nodiscard]] std::string get_upload_path(const Upload& upload) const {
-    return get_staging_path(upload.attempt) + "/" + upload.upload_id;
+    return get_staging_path(upload.attempt) + "/" + upload.attempt.id;
   }
 
   Result<std::unique_ptr<File>> rename_upload(const Upload& upload, const StagedFile& file, const std::string& name) {

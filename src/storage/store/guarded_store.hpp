@@ -17,6 +17,7 @@ struct StoreLocation {
   std::function<Result<std::unique_ptr<StoreBackend>>(const DeliveryStoreSettings&)> open_backend;
   /// Optional. Runs before an empty store is created, by an adoption or for a fleet that has none.
   std::function<Result<>(bool is_adoption)> authorize_creation;
+  bool is_remote = false;
 };
 
 /// `file_system` must outlive the result.
@@ -44,6 +45,7 @@ class GuardedStore final : public DeliveryStore {
   /// Increases whenever one of the two results above may have changed.
   [[nodiscard]] std::uint64_t get_version() const { return version_; }
   [[nodiscard]] std::uint64_t get_closure_count() const override { return closure_count_; }
+  [[nodiscard]] bool is_remote(std::size_t /*store_index*/) const override { return location_.is_remote; }
   [[nodiscard]] const std::string& get_name() const { return location_.name; }
 
   /// Opens the store if necessary, and audits a part of it. Call it every few seconds; calls must not overlap.

@@ -6,6 +6,7 @@
 #include <pugixml.hpp>
 #include <sstream>
 
+#include "base/timestamp.hpp"
 #include "crypto/sha256.hpp"
 #include "storage/store/s3_object.hpp"
 
@@ -13,6 +14,7 @@ namespace crossflow {
 namespace {
 
 constexpr std::string_view kObjectArea = "objects";
+constexpr std::size_t kMaxDeletedKeyCount = 1000;
 /// CompleteMultipartUpload can take minutes, during which the store sends only occasional white space.
 constexpr std::chrono::seconds kCompletionTimeout = 10min;
 
@@ -23,11 +25,18 @@ std::string get_listed_key(pugi::xml_node page, const char* text) {
   return std::string_view(page.child_value("EncodingType")) == "url" ? decode_listed_key(text) : text;
 }
 
-/// Returns the checksum that S3 reports for an object whose parts have `hashes`.
-std::string compute_composite_checksum(std::span<const Digest> hashes) {
+/// Returns whether `checksum` is that of an object with the parts `segments`. Some stores omit the number of parts.
+bool is_composite_checksum(const std::string& checksum, const StoredSegments& segments) {
   Sha256 composite;
-  for (const Digest& hash : hashes) composite.update(hash);
-  return fmt::format("{}-{}", encode_s3_checksum(composite.finish()), hashes.size());
+  for (const auto& [index, segment] : segments) composite.update(segment.hash.value());
+  const std::string expected = encode_s3_checksum(composite.finish());
+  return checksum == expected || checksum == fmt::format("{}-{}", expected, segments.size());
+}
+
+std::string encode_document(const pugi::xml_document& document) {
+  std::ostringstream text;
+  document.save(text, "", pugi::format_raw);
+  return std::move(text).str();
 }
 
 class S3Backend final : public StoreBackend {
@@ -35,16 +44,19 @@ class S3Backend final : public StoreBackend {
   explicit S3Backend(S3Settings settings) : client_(std::move(settings)) {}
 
   BatchResults create_records(std::span<const StoreRecord> records) override {
-    return run_in_parallel(records.size(), [&](std::size_t index) {
-      const ByteView body[] = {as_byte_view(records[index].text)};
-      return send_command(
-          {.method = "PUT", .key = get_full_key(records[index].key), .headers = {"If-None-Match: *"}, .body = body});
-    });
+    std::vector<ByteView> bodies(records.size());
+    std::vector<S3Request> requests;
+    for (std::size_t index = 0; index < records.size(); ++index) {
+      bodies[index] = as_byte_view(records[index].text);
+      requests.push_back(make_creation_request(records[index].key, {&bodies[index], 1}));
+      requests.back().headers.emplace_back("If-None-Match: *");
+    }
+    return send_commands(requests);
   }
 
   Result<> replace_record(const std::string& key, const std::string& text) override {
     const ByteView body[] = {as_byte_view(text)};
-    return send_command({.method = "PUT", .key = get_full_key(key), .body = body});
+    return send_command(make_creation_request(key, body));
   }
 
   Result<std::optional<std::string>> read_record(const std::string& key) override {
@@ -89,52 +101,61 @@ class S3Backend final : public StoreBackend {
     return ignore_error(ErrorCode::NotFound, send_command({.method = "DELETE", .key = get_full_key(key)}));
   }
 
+  Result<> remove_records(std::span<const std::string> keys) override {
+    // Some stores lack DeleteObjects, and XML cannot hold every key.
+    if (keys.size() > 1 && keys.size() <= kMaxDeletedKeyCount && try_delete_objects(keys)) return {};
+    return StoreBackend::remove_records(keys);
+  }
+
   Result<> remove_directory(const std::string& directory) override {
-    ASSIGN_OR_RETURN(const auto names, list_entries(directory));
-    return run_in_parallel(names.size(),
-                           [&](std::size_t index) { return remove_record(directory + "/" + names[index]); })
-        .get_first_failure();
+    ASSIGN_OR_RETURN(auto keys, list_entries(directory));
+    for (std::string& key : keys) key.insert(0, directory + "/");
+    return remove_records(keys);
   }
 
   [[nodiscard]] bool is_remote() const override { return true; }
 
   BatchResults stage_files(std::span<const Attempt> attempts, std::span<const WholeFile* const> files,
                            std::span<ChangeTime> /*verified_change_times*/) override {
-    return run_in_parallel(files.size(), [&](std::size_t index) {
-      return send_command({.method = "PUT",
-                           .key = get_object_key(attempts[index]),
-                           .body = files[index]->content,
-                           .body_sha256 = files[index]->release.sha256});
-    });
+    std::vector<S3Request> requests;
+    for (std::size_t index = 0; index < files.size(); ++index) {
+      requests.push_back(make_creation_request(attempts[index].get_key(kObjectArea), files[index]->content));
+      requests.back().body_sha256 = files[index]->release.sha256;
+    }
+    return send_commands(requests);
   }
 
   Result<std::string> start_upload(const Attempt& attempt, std::uint64_t /*size*/) override {
     RETURN_IF_ERROR(replace_record(attempt.get_key(kStagingArea), ""));
-    ASSIGN_OR_RETURN(const auto document, fetch_document({.method = "POST",
-                                                          .key = get_object_key(attempt),
-                                                          .query = {{"uploads", ""}},
-                                                          .headers = {"x-amz-checksum-algorithm: SHA256"}}));
+    S3Request request = make_creation_request(attempt.get_key(kObjectArea), {});
+    request.method = "POST";
+    request.query = {{"uploads", ""}};
+    request.headers.emplace_back("x-amz-checksum-algorithm: SHA256");
+    ASSIGN_OR_RETURN(const S3Response response, client_.send_request(request));
+    ASSIGN_OR_RETURN(const auto document, parse_document(response));
     std::string upload_id = document.document_element().child_value("UploadId");
     if (upload_id.empty()) return make_error(ErrorCode::Corrupt, "{} returned no UploadId", get_location());
+    if (response.was_repeated) RETURN_IF_ERROR(abort_uploads(attempt, /*kept_upload_id=*/upload_id));
     return upload_id;
   }
 
-  Result<> write_segment(const Upload& upload, const StagedFile& /*file*/, std::uint32_t index, const Digest& hash,
-                         ContentPieces content) override {
+  Result<std::string> write_segment(const Upload& upload, const StagedFile& /*file*/, std::uint32_t index,
+                                    const Digest& hash, ContentPieces content) override {
     S3Request request = make_upload_request("PUT", upload);
     request.query["partNumber"] = std::to_string(index + 1);
     request.body = content;
     request.body_sha256 = hash;
     request.has_checksum_header = !upload.attempt.has_format_1();  // S3 refuses one that the upload has not declared.
-    return send_command(request);
+    ASSIGN_OR_RETURN(S3Response response, client_.send_request(request));
+    return std::move(response.entity_tag);
   }
 
   Result<StoredSegments> list_segments(const Upload& upload, const StagedFile& file,
                                        std::span<const std::string> /*progress_names*/) override {
     StoredSegments segments;
     const Result<> result = visit_parts(upload, [&](pugi::xml_node part) {
-      segments[part.child("PartNumber").text().as_uint() - 1].hash =
-          parse_s3_checksum(part.child_value("ChecksumSHA256"));
+      segments[part.child("PartNumber").text().as_uint() - 1] = {
+          .hash = parse_s3_checksum(part.child_value("ChecksumSHA256")), .entity_tag = part.child_value("ETag")};
     });
     if (result) return segments;
     RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, result));
@@ -145,24 +166,22 @@ class S3Backend final : public StoreBackend {
   }
 
   Result<std::unique_ptr<File>> complete_upload(const Upload& upload, const StagedFile& file,
-                                                std::span<const Digest> segment_hashes,
-                                                const std::string& /*name*/) override {
+                                                const StoredSegments& segments, const std::string& /*name*/) override {
+    const Result<std::string> checksum = assemble_parts(upload, segments);
+    if (checksum && is_composite_checksum(*checksum, segments)) return nullptr;
     // NotFound is also the answer when another node, or a try whose reply was lost, has completed the upload.
-    RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, assemble_parts(upload, file, segment_hashes)));
+    if (!checksum && checksum.error().code != ErrorCode::NotFound) return tl::make_unexpected(checksum.error());
     const std::string key = get_object_key(upload.attempt);
     ASSIGN_OR_RETURN(const auto response,
                      client_.send_request({.method = "HEAD", .key = key, .headers = {"x-amz-checksum-mode: ENABLED"}}));
     std::unique_ptr<File> object = open_s3_object(client_, key, response.content_length);
     RETURN_IF_ERROR(check_staged_size(*object, upload.attempt, file.size));
-    RETURN_IF_ERROR(abort_uploads(upload.attempt));  // A retry of start_upload() can have left a second one.
-    if (response.sha256_header == compute_composite_checksum(segment_hashes)) return nullptr;
+    if (is_composite_checksum(response.sha256_header, segments)) return nullptr;
     return object;
   }
 
   BatchResults publish_attempts(std::span<const CommittedAttempt> attempts) override {
-    BatchResults results(attempts.size());
-    results.apply_step([&](std::size_t index) { return remove_staging_entry(attempts[index]); });
-    return results;
+    return BatchResults(attempts.size());
   }
 
   /// The ledger record is the publication and its proof, and follows the verification at once.
@@ -236,6 +255,30 @@ class S3Backend final : public StoreBackend {
         .method = std::move(method), .key = get_object_key(upload.attempt), .query = {{"uploadId", upload.upload_id}}};
   }
 
+  /// Returns a PUT with the settings' encryption and retention.
+  [[nodiscard]] S3Request make_creation_request(const std::string& key, ContentPieces body) const {
+    const S3Settings& settings = client_.get_settings();
+    S3Request request{.method = "PUT", .key = get_full_key(key), .body = body};
+    if (settings.kms_key_id) {
+      request.headers.emplace_back("x-amz-server-side-encryption: aws:kms");
+      request.headers.push_back("x-amz-server-side-encryption-aws-kms-key-id: " + *settings.kms_key_id);
+    }
+    if (settings.object_lock && (key.starts_with(kObjectArea) || key.starts_with(kLedgerArea))) {
+      const auto end_time =
+          std::chrono::ceil<std::chrono::seconds>(WallTime::clock::now()) + settings.object_lock->duration;
+      request.headers.push_back("x-amz-object-lock-mode: " + settings.object_lock->mode);
+      request.headers.push_back("x-amz-object-lock-retain-until-date: " + format_timestamp(end_time));
+    }
+    return request;
+  }
+
+  BatchResults send_commands(std::span<const S3Request> requests) {
+    const auto responses = client_.send_requests(requests);
+    BatchResults results(requests.size());
+    results.apply_step([&](std::size_t index) { return responses[index].map([](const S3Response&) {}); });
+    return results;
+  }
+
   Result<> send_command(const S3Request& request) {
     RETURN_IF_ERROR(client_.send_request(request));
     return {};
@@ -243,6 +286,10 @@ class S3Backend final : public StoreBackend {
 
   Result<pugi::xml_document> fetch_document(const S3Request& request) {
     ASSIGN_OR_RETURN(const auto response, client_.send_request(request));
+    return parse_document(response);
+  }
+
+  [[nodiscard]] Result<pugi::xml_document> parse_document(const S3Response& response) const {
     pugi::xml_document document;
     if (const auto result = document.load_buffer(response.body.data(), response.body.size()); !result) {
       return make_error(ErrorCode::Corrupt, "{} returned invalid XML: {}", get_location(), result.description());
@@ -280,34 +327,42 @@ class S3Backend final : public StoreBackend {
                        });
   }
 
-  /// The ETags come from the store, because an encrypted part gets a new one each time that any node uploads it. The
-  /// checksums come from the manifest, so the store refuses any other part.
-  Result<> assemble_parts(const Upload& upload, const StagedFile& file, std::span<const Digest> segment_hashes) {
+  bool try_delete_objects(std::span<const std::string> keys) {
+    pugi::xml_document document;
+    pugi::xml_node objects = document.append_child("Delete");
+    for (const std::string& key : keys)
+      objects.append_child("Object").append_child("Key").text() = get_full_key(key).c_str();
+    const std::string text = encode_document(document);
+    const ByteView body[] = {as_byte_view(text)};
+    const auto reply = fetch_document(
+        {.method = "POST", .query = {{"delete", ""}}, .headers = {make_md5_header(body[0])}, .body = body});
+    return reply && !reply->document_element().child("Error");
+  }
+
+  /// Returns the object's checksum, if the store reports one. The parts' checksums come from the manifest, so the store
+  /// refuses any other part.
+  Result<std::string> assemble_parts(const Upload& upload, const StoredSegments& segments) {
     pugi::xml_document document;
     pugi::xml_node parts = document.append_child("CompleteMultipartUpload");
-    std::uint64_t size = 0;
-    RETURN_IF_ERROR(visit_parts(upload, [&](pugi::xml_node listed_part) {
-      const std::uint32_t index = listed_part.child("PartNumber").text().as_uint() - 1;
-      if (index >= segment_hashes.size()) return;
+    for (const auto& [index, segment] : segments) {
+      if (segment.entity_tag.empty()) return make_error(ErrorCode::NotFound, "the upload has no part {}", index + 1);
       pugi::xml_node part = parts.append_child("Part");
-      part.append_copy(listed_part.child("PartNumber"));
-      part.append_copy(listed_part.child("ETag"));
+      part.append_child("PartNumber").text() = index + 1;
+      part.append_child("ETag").text() = segment.entity_tag.c_str();
       if (!upload.attempt.has_format_1())
-        part.append_child("ChecksumSHA256").text() = encode_s3_checksum(segment_hashes[index]).c_str();
-      size += listed_part.child("Size").text().as_ullong();
-    }));
-    if (size != file.size) return make_error(ErrorCode::NotFound, "the parts have {} of {} bytes", size, file.size);
-    std::ostringstream text;
-    document.save(text, "", pugi::format_raw);
-    const ByteView body[] = {as_byte_view(text.view())};
+        part.append_child("ChecksumSHA256").text() = encode_s3_checksum(segment.hash.value()).c_str();
+    }
+    const std::string text = encode_document(document);
+    const ByteView body[] = {as_byte_view(text)};
     S3Request request = make_upload_request("POST", upload);
     request.body = body;
     request.stall_timeout = kCompletionTimeout;
-    return send_command(request);
+    ASSIGN_OR_RETURN(const auto reply, fetch_document(request));
+    return reply.document_element().child_value("ChecksumSHA256");
   }
 
   /// Finds the uploads by key, because a node may have crashed before it recorded the upload ID.
-  Result<> abort_uploads(const Attempt& attempt) {
+  Result<> abort_uploads(const Attempt& attempt, const std::string& kept_upload_id = {}) {
     const std::string key = get_object_key(attempt);
     std::vector<Upload> uploads;
     RETURN_IF_ERROR(visit_pages(
@@ -319,6 +374,7 @@ class S3Backend final : public StoreBackend {
           }
         }));
     for (const Upload& upload : uploads) {
+      if (upload.upload_id == kept_upload_id) continue;
       RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, send_command(make_upload_request("DELETE", upload))));
     }
     return {};

@@ -66,6 +66,7 @@ class ShardedStore final : public DeliveryStore {
     for (const unsigned char byte : key.file_id) hash = mix_bits(hash ^ byte);
     return hash % stores_.size();
   }
+  [[nodiscard]] bool is_remote(std::size_t store_index) const override { return stores_[store_index]->is_remote(0); }
   Result<> probe_write_access(std::size_t store_index, std::uint64_t byte_count) override {
     return stores_[store_index]->probe_write_access(0, byte_count);
   }

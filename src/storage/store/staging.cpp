@@ -26,6 +26,12 @@ std::string to_string(AttemptDecision decision) { return decision == AttemptDeci
 
 std::int64_t to_unix_seconds(WallTime time) { return std::chrono::system_clock::to_time_t(time); }
 
+/// No hash covers the satellite's name and the accept time in a manifest, and the ledger record signs them.
+std::string append_checksum(std::string_view manifest) {
+  const ByteView pieces[] = {as_byte_view(manifest)};
+  return fmt::format("{}\n{:016x}", manifest, compute_content_checksum(pieces));
+}
+
 /// Omits the segments, which only the backend can list.
 AttemptProgress parse_progress(std::span<const std::string> names) {
   AttemptProgress progress;
@@ -107,11 +113,16 @@ Result<Election> Staging::elect_attempt(const StagedFile& file) {
 }
 
 Result<> Staging::write_manifest(const Attempt& attempt, ByteView manifest) {
-  return backend_.replace_record(get_progress_key(attempt, kManifestName), std::string(as_string_view(manifest)));
+  const std::string text(as_string_view(manifest));
+  return backend_.replace_record(get_progress_key(attempt, kManifestName),
+                                 attempt.has_format_1() ? text : append_checksum(text));
 }
 
 Result<std::optional<std::string>> Staging::read_manifest(const Attempt& attempt) {
-  return backend_.read_record(get_progress_key(attempt, kManifestName));
+  ASSIGN_OR_RETURN(auto text, backend_.read_record(get_progress_key(attempt, kManifestName)));
+  if (!text || attempt.has_format_1()) return text;
+  const std::string manifest = text->substr(0, text->rfind('\n'));
+  return append_checksum(manifest) == *text ? manifest : "";
 }
 
 Result<AttemptProgress> Staging::refresh_progress(const Election& election, WallTime now) {
@@ -171,6 +182,14 @@ Result<> Staging::remove_remains(const DeliveryKey& key, const LedgerRecord& rec
   if (attempt.id != record.attempt_id) RETURN_IF_ERROR(backend_.discard_attempt(attempt));
   RETURN_IF_ERROR(backend_.remove_record(get_election_key(key)));
   return backend_.remove_directory(attempt.get_key(kProgressArea));
+}
+
+Result<> Staging::remove_released_upload(const Election& election, bool may_have_lease) {
+  const Attempt& attempt = election.upload.attempt;
+  const std::string keys[] = {attempt.get_key(kStagingArea), get_election_key(election.file.key),
+                              get_progress_key(attempt, kManifestName), get_progress_key(attempt, kDecisionName)};
+  RETURN_IF_ERROR(backend_.remove_records(keys));
+  return may_have_lease ? backend_.remove_directory(attempt.get_key(kProgressArea)) : Result<>();
 }
 
 Result<> Staging::retire_attempt(const Attempt& attempt) {

@@ -36,6 +36,7 @@ class Staging {
   Result<Election> elect_attempt(const StagedFile& file);
 
   Result<> write_manifest(const Attempt& attempt, ByteView manifest);
+  /// Returns an empty string for a damaged manifest.
   Result<std::optional<std::string>> read_manifest(const Attempt& attempt);
   /// Renews the lease. If the attempt has been collected or published, ends the election and returns no progress.
   Result<AttemptProgress> refresh_progress(const Election& election, WallTime now);
@@ -46,6 +47,8 @@ class Staging {
   Result<> abandon_election(const Election& election);
   /// Removes what remains of `key` once `record` is finalized.
   Result<> remove_remains(const DeliveryKey& key, const LedgerRecord& record);
+  /// Removes the records of a remote store's `election` in one request, once the ledger names its attempt.
+  Result<> remove_released_upload(const Election& election, bool may_have_lease);
   /// Requires that no future ledger record can name `attempt`. Publishes it if the present one does, else discards it.
   Result<> retire_attempt(const Attempt& attempt);
 

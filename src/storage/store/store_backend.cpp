@@ -11,6 +11,11 @@ Result<std::string> StoreBackend::elect_record(const std::string& key, const std
   return std::move(*elected_text);
 }
 
+Result<> StoreBackend::remove_records(std::span<const std::string> keys) {
+  for (const std::string& key : keys) RETURN_IF_ERROR(remove_record(key));
+  return {};
+}
+
 Result<> check_staged_size(File& content, const Attempt& attempt, std::uint64_t expected_size) {
   ASSIGN_OR_RETURN(const std::uint64_t size, content.get_size());
   if (size == expected_size) return {};

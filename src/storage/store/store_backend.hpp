@@ -62,6 +62,7 @@ struct StoredSegment {
   std::optional<Digest> hash;  ///< nullopt if the store does not list it.
   std::optional<std::uint64_t> checksum;
   std::uint64_t size = 0;  ///< Set together with `checksum`.
+  std::string entity_tag;  ///< Of a part of an incomplete upload to S3.
 };
 using StoredSegments = std::map<std::uint32_t, StoredSegment>;  ///< By index.
 
@@ -110,6 +111,7 @@ class StoreBackend {
   virtual Result<std::vector<std::string>> list_entries(const std::string& directory) = 0;
   /// These succeed if there is nothing to remove, and need not be durable.
   virtual Result<> remove_record(const std::string& key) = 0;
+  virtual Result<> remove_records(std::span<const std::string> keys);
   virtual Result<> remove_directory(const std::string& directory) = 0;
 
   /// True if each call is a request that costs a round trip and a fee.
@@ -123,19 +125,18 @@ class StoreBackend {
                                    std::span<ChangeTime> verified_change_times) = 0;
   /// Creates the staging of a new attempt, and returns its upload ID.
   virtual Result<std::string> start_upload(const Attempt& attempt, std::uint64_t size) = 0;
-  /// Durably stores a segment. Creates no staging: fails with NotFound if the upload has ended or is lost. May fail
-  /// with Conflict if `index` has another hash.
-  virtual Result<> write_segment(const Upload& upload, const StagedFile& file, std::uint32_t index, const Digest& hash,
-                                 ContentPieces content) = 0;
+  /// Durably stores a segment, and returns its entity tag. Creates no staging: fails with NotFound if the upload has
+  /// ended or is lost. May fail with Conflict if `index` has another hash.
+  virtual Result<std::string> write_segment(const Upload& upload, const StagedFile& file, std::uint32_t index,
+                                            const Digest& hash, ContentPieces content) = 0;
   /// `progress_names` are the entries of the attempt's progress directory. May fail with NotFound if the upload is
   /// lost.
   virtual Result<StoredSegments> list_segments(const Upload& upload, const StagedFile& file,
                                                std::span<const std::string> progress_names) = 0;
   /// Makes the attempt ready for publication. Returns its content for a read-back, or null if the store's own checksum
-  /// matches `segment_hashes`. Idempotent. Fails with NotFound if the content is lost.
+  /// matches `segments`, which all have their hash. Idempotent. Fails with NotFound if the content is lost.
   virtual Result<std::unique_ptr<File>> complete_upload(const Upload& upload, const StagedFile& file,
-                                                        std::span<const Digest> segment_hashes,
-                                                        const std::string& name) = 0;
+                                                        const StoredSegments& segments, const std::string& name) = 0;
   /// Durably publishes attempts that this process has just verified and committed. NotFound calls for
   /// finish_publication().
   virtual BatchResults publish_attempts(std::span<const CommittedAttempt> attempts) = 0;

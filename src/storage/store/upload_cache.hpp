@@ -5,7 +5,14 @@
 
 namespace crossflow {
 
-/// Thread-safe. An outdated entry can only waste a write or delay a commit, because a commit reads the store itself.
+struct UploadProgress {
+  Election election;
+  StoredSegments segments;
+  bool may_have_lease = true;
+};
+
+/// Thread-safe. An outdated entry can only waste a write or delay a commit, because the store itself decides a commit
+/// and checks its parts.
 class UploadCache {
  public:
   /// Also returns nullopt after every few uses, so that the caller notices a cancellation or a newer election.
@@ -15,9 +22,13 @@ class UploadCache {
 
   /// Fails with Conflict if the segment at `index` is known to have another hash.
   Result<> start_write(const Election& election, std::uint32_t index, const Digest& hash);
-  /// Returns the segments that are known to be stored, or nullopt if the caller should ask the store, because the
-  /// upload may be complete.
-  std::optional<std::vector<std::uint32_t>> finish_write(const Election& election, std::uint32_t index);
+  /// Returns what is known to be stored, or nullopt if the caller should ask the store, because other processes may
+  /// have stored the rest.
+  std::optional<DeliveryStatus> finish_write(const Election& election, std::uint32_t index, std::string entity_tag);
+  void set_manifest(const Election& election, ByteView manifest);
+  std::optional<Bytes> find_manifest(const DeliveryKey& key);
+  /// Returns the upload if this process alone has stored all of its segments.
+  std::optional<UploadProgress> find_complete_upload(const StagedFile& file);
   /// Returns false if `election` is not the cached one.
   bool add_segments(const Election& election, const StoredSegments& segments);
 
@@ -25,12 +36,15 @@ class UploadCache {
   struct Segment {
     std::optional<Digest> hash;
     bool is_stored = false;
+    std::string entity_tag;
   };
   struct Entry {
     Election election;
     int remaining_use_count = 0;
     bool needs_listing = false;
     bool has_other_writer = false;
+    bool was_listed = false;
+    std::optional<Bytes> manifest;
     std::map<std::uint32_t, Segment> segments;  ///< Those that are stored, or that this process has begun to write.
   };
 

@@ -296,7 +296,7 @@ OptionalTime Receiver::get_wake_time() const {
 
 bool Receiver::is_backlogged() const {
   return implementation_->counters_.store_backlog_bytes >
-         implementation_->settings_.max_store_backlog_bytes + implementation_->scheduler_.get_throttled_bytes();
+         implementation_->settings_.max_store_backlog_bytes + implementation_->scheduler_.get_exempt_backlog_bytes();
 }
 
 const ReceiverCounters& Receiver::get_counters() const { return implementation_->counters_; }

@@ -40,8 +40,14 @@ StoreScheduler::StoreScheduler(ReleaseProtocol protocol, DeliveryStore& store, E
       counters_(counters),
       random_(seed),
       monitor_(store, executor, counters, std::bind_front(&StoreScheduler::handle_store_change, this)),
-      queues_(store.get_store_count()),
-      collection_time_(now) {}
+      collection_time_(now) {
+  queues_.reserve(store.get_store_count());
+  for (std::size_t index = 0; index < store.get_store_count(); ++index) {
+    const StoreJobLimits& limits = store.is_remote(index) ? kRemoteJobLimits : kDirectoryJobLimits;
+    queues_.emplace_back(limits);
+    exempt_backlog_bytes_ = std::max(exempt_backlog_bytes_, limits.exempt_backlog_bytes);
+  }
+}
 
 void StoreScheduler::add_segment(const std::shared_ptr<const StreamAssembly>& assembly, std::string scratch_path,
                                  std::uint64_t backlog_bytes, TimePoint now) {
@@ -210,7 +216,9 @@ void StoreScheduler::release_backlog_bytes(SegmentTask& task) {
   task_backlog_bytes_ -= std::exchange(task.backlog_bytes, 0);
 }
 
-std::uint64_t StoreScheduler::get_throttled_bytes() const { return std::min(throttled_bytes_, kMaxThrottledBytes); }
+std::uint64_t StoreScheduler::get_exempt_backlog_bytes() const {
+  return exempt_backlog_bytes_ + std::min(throttled_bytes_, kMaxThrottledBytes);
+}
 
 void StoreScheduler::retain_segment(SegmentQueue& queue, SegmentTask task, const DecodedStream& stream, TimePoint now) {
   if (stream.assembly->get_spilled_bytes() > 0) return;  // The listener removes its scratch file.

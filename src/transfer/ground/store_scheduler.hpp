@@ -6,7 +6,7 @@
 #include "base/random.hpp"
 #include "transfer/ground/query_queue.hpp"
 #include "transfer/ground/release_protocol.hpp"
-#include "transfer/ground/segment_queue.hpp"
+#include "transfer/ground/store_job_limits.hpp"
 #include "transfer/ground/store_monitor.hpp"
 
 namespace crossflow {
@@ -38,8 +38,9 @@ class StoreScheduler {
   [[nodiscard]] bool is_store_failed(const FileKey& key) const {
     return monitor_.is_failed(store_.get_store_index(key));
   }
-  /// Returns the part of the backlog that waits for the end of throttling, and should not delay other files.
-  [[nodiscard]] std::uint64_t get_throttled_bytes() const;
+  /// Returns the part of the backlog that should not delay other files, because it waits for the end of throttling or
+  /// for the latency of a remote store.
+  [[nodiscard]] std::uint64_t get_exempt_backlog_bytes() const;
 
   void poll(TimePoint now, WallTime wall_time);
   [[nodiscard]] OptionalTime get_wake_time() const;
@@ -55,15 +56,20 @@ class StoreScheduler {
   /// Each store has its own job limits, so one that hangs delays no job of another. Small files and large segments
   /// have separate queues, so that neither waits for the other.
   struct StoreQueues {
+    explicit StoreQueues(const StoreJobLimits& limits)
+        : small_files(limits.small_files),
+          large_segments(limits.large_segments),
+          queries(limits.query_job_count, limits.query_batch_size),
+          commits(limits.commit_job_count, /*max_batch_size=*/1) {}
+
     [[nodiscard]] bool has_segments() const { return !small_files.is_idle() || !large_segments.is_idle(); }
 
-    /// The syncs within one job are sequential, so job_count limits the release rate (journal/node-speed.md).
-    SegmentQueue small_files{{.job_count = 6, .batch_size = 64, .reserved_job_count = 2, .reserved_batch_size = 8}};
-    SegmentQueue large_segments{{.job_count = 6, .batch_size = 1}};
-    QueryQueue queries{/*max_job_count=*/2, /*max_batch_size=*/32};
+    SegmentQueue small_files;
+    SegmentQueue large_segments;
+    QueryQueue queries;
     /// Queries that have found a complete file. Its commit can read it back, which must not delay the other
     /// queries. After each step of a read-back, its query returns to the end of this queue.
-    QueryQueue commits{/*max_job_count=*/1, /*max_batch_size=*/1};
+    QueryQueue commits;
   };
 
   void handle_store_change(std::size_t store_index, TimePoint now);
@@ -103,7 +109,8 @@ class StoreScheduler {
   std::map<RetentionKey, TimePoint> first_failure_times_;
   std::uint64_t task_backlog_bytes_ = 0;  ///< Of the tasks that wait or run.
   std::uint64_t throttled_bytes_ = 0;     ///< Of those that are throttled.
-  OptionalTime collection_time_;          ///< nullopt while a collection runs.
+  std::uint64_t exempt_backlog_bytes_ = 0;
+  OptionalTime collection_time_;  ///< nullopt while a collection runs.
 };
 
 }  // namespace crossflow

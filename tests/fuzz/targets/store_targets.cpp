@@ -2,6 +2,8 @@
 #include <mutex>
 
 #include "base/timestamp.hpp"
+#include "storage/store/aws_credential_sources.hpp"
+#include "storage/store/aws_profile.hpp"
 #include "storage/store/batch_journal.hpp"
 #include "storage/store/file_id_marks.hpp"
 #include "storage/store/guarded_store.hpp"
@@ -49,6 +51,14 @@ bool run_s3_field(std::string_view text) {
   const std::optional<Digest> digest = parse_s3_checksum(text);
   if (digest) CROSSFLOW_CHECK(parse_s3_checksum(encode_s3_checksum(*digest)) == digest);
   return digest.has_value();
+}
+
+bool run_aws_credentials(std::string_view text) {
+  const auto credentials =
+      parse_json_credentials(text).or_else([&](const Error&) { return parse_sts_credentials(text); });
+  if (credentials)
+    CROSSFLOW_CHECK((credentials->access_key_id + credentials->session_token).find('\n') == std::string::npos);
+  return credentials || !parse_aws_profile(text, "default").empty();
 }
 
 bool run_batch_journal(std::string_view text) {
@@ -180,6 +190,13 @@ void add_store_targets(FuzzTargets& targets) {
       make_text_target("file_id_mark", {encode_mark({{{1, 2, 3}, 4}, {{5, 6, 7}, 8}})}, run_file_id_mark));
   targets.push_back(make_text_target("segment_marker", {fmt::format("segment_1_{}_2_3", to_hex(file.release.sha256))},
                                      run_segment_marker));
+  targets.push_back(make_text_target(
+      "aws_credentials",
+      {"[default]\nregion = a\n",
+       R"({"AccessKeyId": "a", "SecretAccessKey": "b", "Token": "c", "Expiration": "2027-01-01T00:00:00Z"})",
+       "<Response><AssumeRoleWithWebIdentityResult><Credentials><AccessKeyId>a</AccessKeyId>"
+       "<SecretAccessKey>b</SecretAccessKey></Credentials></AssumeRoleWithWebIdentityResult></Response>"},
+      run_aws_credentials));
   targets.push_back(make_text_target("batch_journal", {"tenant/file/w1\n"}, run_batch_journal));
   targets.push_back(make_text_target("s3_field", {encode_s3_checksum(file.release.sha256)}, run_s3_field));
   targets.push_back(make_script_target("s3_replies", /*max_skip_count=*/31, run_s3_script));

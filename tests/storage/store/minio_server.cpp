@@ -28,8 +28,7 @@ MinioServer::MinioServer() {
   const std::string address = fmt::format("127.0.0.1:{}", find_free_port());
   settings_ = {.bucket = "imagery",
                .endpoint_url = "http://" + address,
-               .access_key_id = "test-user",
-               .secret_access_key = "test-password"};
+               .credentials = make_fixed_credentials({"test-user", "test-password"})};
   const std::string home_variable = "HOME=" + directory_.get_path();
   const std::string data_directory = directory_.get_path() + "/data";
   const char* const environment[] = {home_variable.c_str(),

@@ -33,6 +33,7 @@ std::string make_element(std::string_view name, std::string_view text) {
 
 std::string get_operation(http::verb method, const Request& request) {
   const bool has_upload = request.query.contains("uploadId");
+  if (request.query.contains("delete")) return "DeleteObjects";
   if (request.key.empty()) return request.query.contains("uploads") ? "ListMultipartUploads" : "ListObjects";
   if (method == http::verb::post) return has_upload ? "CompleteMultipartUpload" : "CreateMultipartUpload";
   if (method == http::verb::put) return has_upload ? "UploadPart" : "PutObject";
@@ -91,6 +92,12 @@ struct Bucket {
       uploads[upload_id].key = request.key;
       return {200, fmt::format("<Result>{}</Result>", make_element("UploadId", upload_id))};
     }
+    if (request.operation == "DeleteObjects") {
+      std::erase_if(objects, [&](const auto& object) {
+        return request.body.find("<Key>" + object.first + "</Key>") != std::string::npos;
+      });
+      return {200, "<DeleteResult/>"};
+    }
     if (request.operation == "DeleteObject") {
       objects.erase(request.key);
       return {204};
@@ -142,7 +149,7 @@ struct Bucket {
       const int number = std::stoi(request.query["partNumber"]);
       parts[number] = {fmt::format("<PartNumber>{}</PartNumber><ETag>{}</ETag>", number, next_number++), request.body,
                        request.checksum};
-      return {};
+      return {.entity_tag = std::to_string(next_number - 1)};
     }
     if (request.operation == "ListParts") {
       std::map<std::string, std::string> items;
@@ -167,7 +174,7 @@ struct Bucket {
       objects[request.key] = std::move(content);
     }
     uploads.erase(upload);
-    return {200, "<Result/>"};
+    return {200, fmt::format("<Result>{}</Result>", make_element("ChecksumSHA256", checksums[request.key]))};
   }
 
   std::map<std::string, std::string> objects;
@@ -206,6 +213,7 @@ struct MockS3Server::State {
       http::response<http::string_body> message(static_cast<http::status>(response.status), 11,
                                                 std::move(response.body));
       if (!response.checksum.empty()) message.set("x-amz-checksum-sha256", response.checksum);
+      if (!response.entity_tag.empty()) message.set(http::field::etag, response.entity_tag);
       message.prepare_payload();
       if (parser.get().method() == http::verb::head) message.body().clear();
       http::write(socket, message);
@@ -246,8 +254,7 @@ Response MockS3Server::make_failure(unsigned status, std::string_view code) {
 S3Settings MockS3Server::get_settings() const {
   return {.bucket = "imagery",
           .endpoint_url = fmt::format("http://127.0.0.1:{}", state_->acceptor.local_endpoint().port()),
-          .access_key_id = "test-user",
-          .secret_access_key = "test-password",
+          .credentials = make_fixed_credentials({"test-user", "test-password"}),
           .retry_delay = 0ms};
 }
 

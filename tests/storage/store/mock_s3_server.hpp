@@ -24,6 +24,7 @@ class MockS3Server {
     unsigned status = 200;  ///< 0 closes the connection without a reply.
     std::string body;
     std::string checksum;
+    std::string entity_tag;
   };
   /// Runs on the connection's thread. It may change the request, and calls `execute` to apply it to the bucket.
   using Interceptor = std::function<Response(Request& request, const std::function<Response()>& execute)>;

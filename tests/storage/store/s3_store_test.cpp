@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <atomic>
+#include <latch>
 
 #include "tests/storage/store/mock_s3_server.hpp"
 #include "tests/storage/test_support.hpp"
@@ -82,6 +83,39 @@ TEST_F(S3StoreTest, SegmentTakesLittleMoreThanOneRequest) {
   EXPECT_EQ(require_value(file.write_segment(*store, 101)).stored_segments.size(), 102U);
 }
 
+TEST_F(S3StoreTest, UploadOfOneNodeTakesTenRequestsBesidesItsParts) {
+  const int request_count = count_requests([&] {
+    require_value(store->write_manifest(file.layout, file.key.manifest_hash, kStartTime));
+    for (std::uint32_t index = 0; index < 10; ++index) require_value(file.write_segment(*store, index));
+    require_value(store->read_manifest(file.key));
+    EXPECT_TRUE(require_value(file.commit_file(*store)).record);
+  });
+  EXPECT_EQ(request_count, 20);
+  EXPECT_EQ(server.list_keys().size(), 3U);
+}
+
+TEST_F(S3StoreTest, CommitsAfterAnotherNodeHasRepeatedAPart) {
+  for (std::uint32_t index = 0; index < 10; ++index) require_value(file.write_segment(*store, index));
+  require_value(file.write_segment(*require_value(open_s3_store(server.get_settings(), 2)), 3));
+  EXPECT_TRUE(require_value(file.commit_file(*store)).record);
+  expect_delivery();
+}
+
+TEST_F(S3StoreTest, RemovesRecordsSinglyFromAStoreWithoutDeleteObjects) {
+  fail_requests("DeleteObjects", 100, MockS3Server::make_failure(501, "NotImplemented"));
+  require_value(file.deliver_file(*store));
+  EXPECT_EQ(server.list_keys().size(), 3U);
+}
+
+TEST_F(S3StoreTest, RequestsOfABatchOverlap) {
+  std::latch arrivals(CurlPool::kMaxConcurrentRequestCount);
+  server.set_interceptor(
+      [&](Request& /*request*/, const auto& execute) { return arrivals.arrive_and_wait(), execute(); });
+  const std::vector<S3Request> requests(CurlPool::kMaxConcurrentRequestCount, {.method = "PUT", .key = "key"});
+  for (const auto& response : S3Client(server.get_settings()).send_requests(requests))
+    EXPECT_FALSE(require_value(response).was_repeated);
+}
+
 TEST_F(S3StoreTest, EveryPutHasAChecksumSoNothingIsReadBack) {
   server.set_interceptor([](Request& request, const auto& execute) {
     const bool is_put = request.operation == "PutObject" || request.operation == "UploadPart";
@@ -110,6 +144,7 @@ TEST_F(S3StoreTest, RefusedReadBackOfAStoreWithoutChecksumsKeepsTheProgress) {
     request.checksum.clear();
     Response response = execute();
     response.checksum.clear();
+    if (request.operation == "CompleteMultipartUpload" && response.status == 200) response.body = "<Result/>";
     return response;
   });
   for (int count = 0; count < 5; ++count)
@@ -197,9 +232,10 @@ TEST_F(S3StoreTest, RefusesAListThatNeverEnds) {
 }
 
 TEST(S3SettingsTest, ReadsTheUrlAndTheEnvironment) {
+  ::setenv("AWS_EC2_METADATA_DISABLED", "true", 1);
+  ::setenv("AWS_ACCESS_KEY_ID", "test-user", 1);
   ::unsetenv("AWS_SECRET_ACCESS_KEY");
   EXPECT_THAT(describe_result(read_s3_settings("s3://imagery")), HasSubstr("AWS_SECRET_ACCESS_KEY"));
-  ::setenv("AWS_ACCESS_KEY_ID", "test-user", 1);
   ::setenv("AWS_SECRET_ACCESS_KEY", "test-password", 1);
   ::setenv("AWS_ENDPOINT_URL_S3", "127.0.0.1:9000", 1);
   EXPECT_THAT(describe_result(read_s3_settings("s3://imagery")), HasSubstr("must start with https://"));

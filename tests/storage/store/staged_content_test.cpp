@@ -137,6 +137,14 @@ TEST_F(StagedContentTest, WholeFileIsReadBackBeforeItsCommit) {
   expect_one_release();
 }
 
+TEST_F(StagedContentTest, DamagedManifestIsNotReturned) {
+  require_value(store_->write_manifest(file_.layout, file_.content, kStartTime));
+  EXPECT_TRUE(require_value(store_->read_manifest(file_.key)) == file_.content);
+  const std::string directory = "store/.crossflow/progress/acme/";
+  require_value(disk_.flip_bit(directory + file_system_->list_directory(directory)->at(0) + "/manifest"));
+  EXPECT_THAT(require_value(store_->read_manifest(file_.key)), IsEmpty());
+}
+
 TEST_F(StagedContentTest, ReadBackTakesBoundedSteps) {
   store_ = open_store({.read_back_bytes_per_call = kSegmentBytes});
   write_all_segments();

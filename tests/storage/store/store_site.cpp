@@ -71,7 +71,7 @@ class S3Site final : public StoreSite {
     processes_.emplace_back().gate = std::move(gate);
     lock.unlock();
     S3Settings settings = server_.get_settings();
-    settings.access_key_id = std::to_string(index);
+    settings.credentials = make_fixed_credentials({std::to_string(index), "test-password"});
     return open_s3_store(settings, index);
   }
 

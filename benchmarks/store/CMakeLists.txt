@@ -1,0 +1,2 @@
+add_executable(s3_latency_proxy s3_latency_proxy.cpp)
+target_link_libraries(s3_latency_proxy PRIVATE crossflow_base)

@@ -1,0 +1,208 @@
+#include "storage/store/aws_credential_sources.hpp"
+
+#include <strings.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <cstring>
+#include <ctime>
+#include <nlohmann/json.hpp>
+#include <pugixml.hpp>
+#include <set>
+
+#include "base/posix.hpp"
+#include "storage/file_system/file_system.hpp"
+#include "storage/store/aws_profile.hpp"
+#include "storage/store/curl_pool.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr std::size_t kMaxProcessOutputBytes = 64 << 10;
+constexpr int kProcessTimeoutSeconds = 30;
+constexpr const char* kContainerHost = "169.254.170.2";
+constexpr const char* kInstanceMetadataUrl = "http://169.254.169.254";
+
+/// Accepts any RFC 3339 time, and drops its fraction of a second.
+Result<WallTime> parse_expiry_time(const std::string& text) {
+  std::tm fields{};
+  const char* rest = ::strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S", &fields);
+  if (rest == nullptr || ::strptime(rest + std::strspn(rest, ".0123456789"), "%z", &fields) == nullptr)
+    return make_error(ErrorCode::Corrupt, "Expiration is not an RFC 3339 time");
+  const std::chrono::seconds offset(fields.tm_gmtoff);
+  constexpr auto kLimit = std::chrono::floor<std::chrono::seconds>(Duration::max());
+  return WallTime(std::clamp(std::chrono::seconds(::timegm(&fields)) - offset, 0s, kLimit));
+}
+
+bool fits_header(std::string_view value) {
+  return std::ranges::all_of(value, [](char character) { return character >= ' ' && character <= '~'; });
+}
+
+/// `get_field` returns an empty string for an absent field.
+Result<AwsCredentials> make_credentials(const std::function<std::string(const char*)>& get_field) {
+  AwsCredentials credentials{get_field("AccessKeyId"), get_field("SecretAccessKey"), get_field("SessionToken")};
+  if (credentials.session_token.empty()) credentials.session_token = get_field("Token");
+  if (credentials.access_key_id.empty() || credentials.secret_access_key.empty() ||
+      !fits_header(credentials.access_key_id + credentials.session_token))
+    return make_error(ErrorCode::Corrupt, "the source's reply has no valid AccessKeyId and SecretAccessKey");
+  if (const std::string expiration = get_field("Expiration"); !expiration.empty()) {
+    ASSIGN_OR_RETURN(credentials.expiry_time, parse_expiry_time(expiration));
+  }
+  return credentials;
+}
+
+/// The platform replaces a token file, so each renewal reads it again.
+Result<std::string> read_token_file(const std::string& path) {
+  ASSIGN_OR_RETURN(const Bytes bytes, read_whole_file(get_posix_file_system(), path));
+  const std::string_view text = as_string_view(bytes);
+  return std::string(text.substr(0, text.find_last_not_of("\r\n") + 1));
+}
+
+Result<std::string> fetch_text(const CurlRequest& request) {
+  if (!std::ranges::all_of(request.headers, fits_header))
+    return make_error(ErrorCode::InvalidArgument, "the token for {} has a control character", request.url);
+  ASSIGN_OR_RETURN(CurlResponse response,
+                   Result<CurlResponse>(CurlPool(get_variable({"AWS_CA_BUNDLE"})).perform_requests({&request, 1})[0]));
+  if (response.status == 200) return std::move(response.body);
+  pugi::xml_document document;
+  document.load_buffer(response.body.data(), response.body.size());
+  return make_error(ErrorCode::Unavailable, "{} {} failed with HTTP {} {}", request.method, request.url,
+                    response.status, document.document_element().child("Error").child_value("Code"));
+}
+
+Result<AwsCredentials> read_profile_credentials() {
+  ASSIGN_OR_RETURN(AwsProfile profile, read_aws_profile());
+  if (!profile.contains("aws_access_key_id") || !profile.contains("aws_secret_access_key"))
+    return make_error(ErrorCode::NotFound, "the profile lacks aws_access_key_id or aws_secret_access_key");
+  return AwsCredentials{profile["aws_access_key_id"], profile["aws_secret_access_key"], profile["aws_session_token"]};
+}
+
+Result<AwsCredentials> run_credential_process(const std::string& command) {
+  // NOLINTNEXTLINE(cert-env33-c): the setting is a command line.
+  FILE* const pipe =
+      ::popen(fmt::format("exec </dev/null timeout -s KILL {} {}", kProcessTimeoutSeconds, command).c_str(), "re");
+  if (pipe == nullptr) return make_errno_error(ErrorCode::Io, "cannot start credential_process");
+  std::string output(kMaxProcessOutputBytes, '\0');
+  output.resize(std::fread(output.data(), 1, output.size(), pipe));
+  const int status = ::pclose(pipe);
+  if (status == 0) return parse_json_credentials(output);
+  if (WIFEXITED(status))
+    return make_error(ErrorCode::Io, "credential_process exited with code {}", WEXITSTATUS(status));
+  return make_error(ErrorCode::Io, "credential_process was killed; its timeout is {} s", kProcessTimeoutSeconds);
+}
+
+AwsCredentialSource make_web_identity_source(const std::string& region, const std::string& role,
+                                             const std::string& token_path, const std::string& session_name) {
+  const std::string url = get_variable({"AWS_ENDPOINT_URL_STS", "AWS_ENDPOINT_URL"})
+                              .value_or(fmt::format("https://sts.{}.amazonaws.com", region));
+  return [=]() -> Result<AwsCredentials> {
+    ASSIGN_OR_RETURN(const std::string token, read_token_file(token_path));
+    const std::string form = fmt::format(
+        "Action=AssumeRoleWithWebIdentity&Version=2011-06-15&RoleArn={}&RoleSessionName={}&WebIdentityToken={}",
+        percent_encode(role), percent_encode(session_name.empty() ? "crossflow" : session_name), percent_encode(token));
+    const ByteView body[] = {as_byte_view(form)};
+    return fetch_text({.method = "POST", .url = url, .body = body}).and_then(parse_sts_credentials);
+  };
+}
+
+Result<AwsCredentialSource> make_container_source(const std::string& url) {
+  const std::set<std::string> local_hosts{"localhost",    "127.0.0.1",      "[::1]",
+                                          kContainerHost, "169.254.170.23", "[fd00:ec2::23]"};
+  const bool is_local = local_hosts.contains(get_url_host(url));
+  if (!is_local && !url.starts_with("https://")) {
+    return make_error(
+        ErrorCode::InvalidArgument,
+        "the container credentials URL {:?} must use HTTPS, or HTTP on loopback or the container agent's address", url);
+  }
+  return [=]() -> Result<AwsCredentials> {
+    CurlRequest request{.url = url, .may_use_proxy = !is_local};
+    std::optional<std::string> token = get_variable({"AWS_CONTAINER_AUTHORIZATION_TOKEN"});
+    if (const auto path = get_variable({"AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE"})) {
+      ASSIGN_OR_RETURN(token, read_token_file(*path));
+    }
+    if (token) request.headers.push_back("Authorization: " + *token);
+    return fetch_text(request).and_then(parse_json_credentials);
+  };
+}
+
+/// IMDSv2.
+Result<AwsCredentials> fetch_instance_credentials(const std::string& endpoint_url) {
+  const std::string root = endpoint_url.substr(0, endpoint_url.find_last_not_of('/') + 1) + "/latest";
+  ASSIGN_OR_RETURN(const std::string token, fetch_text({.method = "PUT",
+                                                        .url = root + "/api/token",
+                                                        .headers = {"X-aws-ec2-metadata-token-ttl-seconds: 60"},
+                                                        .may_use_proxy = false}));
+  CurlRequest request{.url = root + "/meta-data/iam/security-credentials/",
+                      .headers = {"X-aws-ec2-metadata-token: " + token},
+                      .may_use_proxy = false};
+  ASSIGN_OR_RETURN(const std::string roles, fetch_text(request));
+  request.url += roles.substr(0, roles.find_first_of("\r\n"));
+  return fetch_text(request).and_then(parse_json_credentials);
+}
+
+}  // namespace
+
+Result<AwsCredentials> parse_json_credentials(std::string_view text) {
+  const auto json = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
+  return make_credentials([&](const char* name) {
+    return json.contains(name) && json[name].is_string() ? json[name].get<std::string>() : "";
+  });
+}
+
+Result<AwsCredentials> parse_sts_credentials(std::string_view text) {
+  pugi::xml_document document;
+  document.load_buffer(text.data(), text.size());
+  const pugi::xml_node fields =
+      document.document_element().child("AssumeRoleWithWebIdentityResult").child("Credentials");
+  return make_credentials([&](const char* name) { return fields.child_value(name); });
+}
+
+Result<AwsCredentialSource> select_credential_source(const std::string& region) {
+  if (get_variable({"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"})) {
+    const AwsCredentials credentials{get_variable({"AWS_ACCESS_KEY_ID"}).value_or(""),
+                                     get_variable({"AWS_SECRET_ACCESS_KEY"}).value_or(""),
+                                     get_variable({"AWS_SESSION_TOKEN"}).value_or("")};
+    if (credentials.access_key_id.empty() || credentials.secret_access_key.empty())
+      return make_error(ErrorCode::InvalidArgument, "set both AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or neither");
+    return [=] { return credentials; };
+  }
+  if (const auto token_path = get_variable({"AWS_WEB_IDENTITY_TOKEN_FILE"})) {
+    const auto role = get_variable({"AWS_ROLE_ARN"});
+    if (!role) return make_error(ErrorCode::InvalidArgument, "AWS_WEB_IDENTITY_TOKEN_FILE needs AWS_ROLE_ARN");
+    return make_web_identity_source(region, *role, *token_path, get_variable({"AWS_ROLE_SESSION_NAME"}).value_or(""));
+  }
+
+  ASSIGN_OR_RETURN(AwsProfile profile, read_aws_profile());
+  if (profile.contains("role_arn") && profile.contains("web_identity_token_file"))
+    return make_web_identity_source(region, profile["role_arn"], profile["web_identity_token_file"],
+                                    profile["role_session_name"]);
+  // A later source would act under another identity than the profile's.
+  for (const char* name : {"role_arn", "sso_session", "sso_start_url"}) {
+    if (!profile.contains(name)) continue;
+    return make_error(ErrorCode::InvalidArgument,
+                      "the AWS profile's {} is not supported; use a second profile with "
+                      "'credential_process = aws configure export-credentials --profile NAME'",
+                      name);
+  }
+  if (profile.contains("aws_access_key_id")) return AwsCredentialSource(read_profile_credentials);
+  if (profile.contains("credential_process"))
+    return std::bind_front(run_credential_process, profile["credential_process"]);
+
+  if (const auto path = get_variable({"AWS_CONTAINER_CREDENTIALS_RELATIVE_URI"}))
+    return make_container_source(fmt::format("http://{}{}", kContainerHost, *path));
+  if (const auto url = get_variable({"AWS_CONTAINER_CREDENTIALS_FULL_URI"})) return make_container_source(*url);
+
+  // This source spares an EC2 instance a stored key, so enable it there. It is off by default, because at a ground
+  // site any host of the local network could answer at that address (journal/s3-credentials.md).
+  const auto endpoint_url = get_variable({"AWS_EC2_METADATA_SERVICE_ENDPOINT"});
+  const std::string is_disabled = get_variable({"AWS_EC2_METADATA_DISABLED"}).value_or("true");
+  if (::strcasecmp(is_disabled.c_str(), "false") == 0)
+    return std::bind_front(fetch_instance_credentials, endpoint_url.value_or(kInstanceMetadataUrl));
+  return make_error(
+      ErrorCode::InvalidArgument,
+      "an S3 store needs credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE, or "
+      "AWS_EC2_METADATA_DISABLED=false for the role of an EC2 instance");
+}
+
+}  // namespace crossflow

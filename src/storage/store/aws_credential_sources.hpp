@@ -1,0 +1,16 @@
+// The places from which AWS tools take credentials (docs/s3.md).
+#pragma once
+
+#include "storage/store/aws_credentials.hpp"
+
+namespace crossflow {
+
+/// Selects a source by the environment and the profile files, without calling it.
+Result<AwsCredentialSource> select_credential_source(const std::string& region);
+
+/// Parses the output of a credential_process, or the reply of a container or instance metadata service.
+Result<AwsCredentials> parse_json_credentials(std::string_view text);
+/// Parses the reply to AssumeRoleWithWebIdentity.
+Result<AwsCredentials> parse_sts_credentials(std::string_view text);
+
+}  // namespace crossflow

@@ -1,0 +1,64 @@
+#include "storage/store/s3_settings.hpp"
+
+#include "base/field_parser.hpp"
+#include "storage/naming/names.hpp"
+#include "storage/store/aws_credential_sources.hpp"
+#include "storage/store/aws_profile.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr std::string_view kUnreservedCharacters = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-._~";
+constexpr int kMaxRetentionDays = 36'500;
+
+Result<ObjectLock> parse_object_lock(const std::string& text) {
+  std::string_view fields = text;
+  const std::string mode(take_field(fields, ':'));
+  int day_count = 0;
+  if ((mode == "GOVERNANCE" || mode == "COMPLIANCE") && take_number(fields, ':', day_count) && day_count > 0 &&
+      day_count <= kMaxRetentionDays && text == fmt::format("{}:{}", mode, day_count)) {
+    return ObjectLock{mode, std::chrono::days(day_count)};
+  }
+  return make_error(ErrorCode::InvalidArgument,
+                    "CROSSFLOW_S3_OBJECT_LOCK is {:?}, expected GOVERNANCE:DAYS or COMPLIANCE:DAYS, with 1 to {} days",
+                    text, kMaxRetentionDays);
+}
+
+}  // namespace
+
+Result<S3Settings> read_s3_settings(std::string_view url) {
+  const std::string_view path = url.substr(kS3Scheme.size(), url.find_last_not_of('/') + 1 - kS3Scheme.size());
+  S3Settings settings{.bucket = std::string(path.substr(0, path.find('/')))};
+  if (!validate_file_name(path) || settings.bucket.find_first_not_of(kUnreservedCharacters) != std::string::npos) {
+    return make_error(ErrorCode::InvalidArgument, R"("{}" is not a store URL, expected s3://BUCKET[/PREFIX])", url);
+  }
+  if (path.size() > settings.bucket.size())
+    settings.prefix = fmt::format("{}/", path.substr(settings.bucket.size() + 1));
+  settings.endpoint_url = get_variable({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"});
+  if (const auto& endpoint = settings.endpoint_url;
+      endpoint && !endpoint->starts_with("https://") && !endpoint->starts_with("http://")) {
+    return make_error(ErrorCode::InvalidArgument, R"(AWS_ENDPOINT_URL "{}" must start with https:// or http://)",
+                      *endpoint);
+  }
+  if (const std::string endpoint = settings.endpoint_url.value_or("") + "/";
+      endpoint.find("/" + settings.bucket + "/", endpoint.find("://") + 3) != std::string::npos) {
+    return make_error(ErrorCode::InvalidArgument, R"(AWS_ENDPOINT_URL "{}" must not include the bucket "{}")",
+                      *settings.endpoint_url, settings.bucket);
+  }
+  const std::string style = get_variable({"CROSSFLOW_S3_ADDRESSING_STYLE"}).value_or("path");
+  if (style != "path" && style != "virtual")
+    return make_error(ErrorCode::InvalidArgument, "CROSSFLOW_S3_ADDRESSING_STYLE is {:?}, expected path or virtual",
+                      style);
+  settings.is_virtual_hosted = style == "virtual";
+  settings.ca_bundle_path = get_variable({"AWS_CA_BUNDLE"});
+  settings.kms_key_id = get_variable({"CROSSFLOW_S3_KMS_KEY_ID"});
+  if (const auto text = get_variable({"CROSSFLOW_S3_OBJECT_LOCK"})) {
+    ASSIGN_OR_RETURN(settings.object_lock, parse_object_lock(*text));
+  }
+  ASSIGN_OR_RETURN(settings.region, read_aws_region());
+  ASSIGN_OR_RETURN(AwsCredentialSource source, select_credential_source(settings.region));
+  settings.credentials = std::make_shared<AwsCredentialCache>(std::move(source));
+  return settings;
+}
+
+}  // namespace crossflow

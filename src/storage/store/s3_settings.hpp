@@ -1,0 +1,33 @@
+// Where an S3 store is, and how its objects are protected (docs/s3.md).
+#pragma once
+
+#include "storage/store/aws_credentials.hpp"
+
+namespace crossflow {
+
+inline constexpr std::string_view kS3Scheme = "s3://";
+
+struct ObjectLock {
+  std::string mode;  ///< GOVERNANCE or COMPLIANCE.
+  std::chrono::days duration{};
+};
+
+struct S3Settings {
+  std::string bucket;
+  std::string prefix;  ///< Of every key. Empty, or ends with '/'.
+  /// Such as https://minio.example:9000. nullopt selects AWS's endpoint for `region`.
+  std::optional<std::string> endpoint_url;
+  bool is_virtual_hosted = false;  ///< The bucket precedes the endpoint's host name, instead of starting the path.
+  std::string region = "us-east-1";
+  std::shared_ptr<AwsCredentialCache> credentials;
+  std::optional<std::string> ca_bundle_path;
+  std::optional<std::string> kms_key_id;
+  std::optional<ObjectLock> object_lock;
+  /// The delay before the first retry of a request; it doubles for each further one.
+  Duration retry_delay = 50ms;
+};
+
+/// Combines s3://BUCKET[/PREFIX] with the environment variables and the AWS profile. Sends no request.
+Result<S3Settings> read_s3_settings(std::string_view url);
+
+}  // namespace crossflow

@@ -1,0 +1,35 @@
+// How many jobs a ground node runs for one store. journal/store-speed.md derives the values.
+#pragma once
+
+#include "transfer/ground/segment_queue.hpp"
+
+namespace crossflow {
+
+struct StoreJobLimits {
+  SegmentQueue::Limits small_files;
+  SegmentQueue::Limits large_segments;
+  std::size_t query_job_count = 0;
+  std::size_t query_batch_size = 0;
+  std::size_t commit_job_count = 0;
+  /// Segments that are in flight at the full rate. They withhold no credit.
+  std::uint64_t exempt_backlog_bytes = 0;
+};
+
+/// The syncs within one job are sequential, so the number of jobs limits the release rate.
+inline constexpr StoreJobLimits kDirectoryJobLimits{
+    .small_files = {.job_count = 6, .batch_size = 64, .reserved_job_count = 2, .reserved_batch_size = 8},
+    .large_segments = {.job_count = 6, .batch_size = 1},
+    .query_job_count = 2,
+    .query_batch_size = 32,
+    .commit_job_count = 1};
+
+/// For 10 Gbit/s or 4,000 small files a second, at 30 ms a request and 90 MB/s a connection.
+inline constexpr StoreJobLimits kRemoteJobLimits{
+    .small_files = {.job_count = 8, .batch_size = 256, .reserved_job_count = 2, .reserved_batch_size = 8},
+    .large_segments = {.job_count = 64, .batch_size = 1},
+    .query_job_count = 16,
+    .query_batch_size = 4,
+    .commit_job_count = 4,
+    .exempt_backlog_bytes = 256 << 20};
+
+}  // namespace crossflow
