@@ -274,6 +274,124 @@ paths:
       responses:
         "200": { description: The chunks are durable on this node. }
         default: { $ref: "#/components/responses/Error" }
+  /v1/fleet/nodes:
+    get:
+      operationId: listFleetNodes
+      summary: On a ground node, get the latest telemetry of every node that it has heard from, ordered by name.
+      parameters:
+        - { name: details, in: query, description: "Adds links, tenants and errors.", schema: { type: boolean, default: false } }
+      responses:
+        "200":
+          description: The nodes. One whose key is revoked is omitted.
+          content:
+            application/json:
+              schema: { type: object, properties: { nodes: { type: array, items: { $ref: "#/components/schemas/FleetNode" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/fleet/nodes/{name}:
+    parameters:
+      - { name: name, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: getFleetNode
+      summary: On a ground node, get the latest telemetry of one node, with its details.
+      responses:
+        "200": { description: The node., content: { application/json: { schema: { $ref: "#/components/schemas/FleetNode" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/fleet/tenants:
+    get:
+      operationId: listFleetTenants
+      summary: On a ground node, get the totals of each tenant that has data on any satellite.
+      responses:
+        "200":
+          description: The tenants. The rates omit satellites whose telemetry is stale.
+          content:
+            application/json:
+              schema: { type: object, properties: { tenants: { type: array, items: { $ref: "#/components/schemas/FleetTenant" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/fleet/transfers:
+    get:
+      operationId: listFleetTransfers
+      summary: On a ground node, list the transfers in the satellites' latest telemetry.
+      parameters:
+        - { name: node, in: query, schema: { type: string } }
+        - { name: tenant, in: query, schema: { type: string } }
+        - { name: state, in: query, schema: { $ref: "#/components/schemas/State" } }
+        - { name: contains, in: query, description: A part of the file ID or name., schema: { type: string } }
+        - &fleet_limit { name: limit, in: query, schema: { type: integer, minimum: 0, maximum: 100000, default: 1000 } }
+      responses: &fleet_transfer_responses
+        "200":
+          description: The matching transfers.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  transfers: { type: array, items: { $ref: "#/components/schemas/FleetTransfer" } }
+                  match_count: { type: integer, description: Includes those beyond `limit`. }
+                  unlisted_count: { type: integer, description: Open transfers for which telemetry had no room. }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/fleet/transfers/{file_id}:
+    parameters:
+      - { name: file_id, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: findFleetTransfers
+      summary: On a ground node, find a file. Unless recent telemetry lists it, this asks all satellites for up to 1.5 s.
+      parameters:
+        - { name: tenant, in: query, schema: { type: string } }
+      responses: *fleet_transfer_responses
+  /v1/fleet/commands:
+    get:
+      operationId: listCommands
+      summary: List the commands that were submitted to this ground node, newest first.
+      parameters:
+        - { name: node, in: query, schema: { type: string } }
+        - *fleet_limit
+      responses: &command_list_responses
+        "200":
+          description: The commands.
+          content:
+            application/json:
+              schema: { type: object, properties: { commands: { type: array, items: { $ref: "#/components/schemas/Command" } } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: submitCommands
+      summary: Store signed commands durably on a ground node, all or none. Repeating a request changes nothing.
+      requestBody:
+        description: A DocumentList of at most 8 MiB. Each document holds a Command (src/commands/commands.proto).
+        content: { application/x-protobuf: {} }
+      responses: *command_list_responses
+  /v1/fleet/commands/{id}:
+    parameters: &command_id
+      - { name: id, in: path, required: true, schema: { type: string, pattern: "^[0-9a-f]{16}$" } }
+    get:
+      operationId: getCommand
+      summary: Get a command, after waiting up to `timeout_s` for it to become final.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      responses: &command_responses
+        "200": { description: The command., content: { application/json: { schema: { $ref: "#/components/schemas/Command" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/fleet/commands/{id}/withdraw:
+    parameters: *command_id
+    post:
+      operationId: withdrawCommand
+      summary: Stop sending a command. A copy that is already on its way can still run.
+      responses: *command_responses
+  /v1/fleet/uploads:
+    post:
+      operationId: addUploadContents
+      summary: Store up to 4 GiB on a ground node, for the upload commands that follow.
+      requestBody: { content: { application/octet-stream: {} } }
+      responses:
+        "200":
+          description: The contents are durable.
+          content: { application/json: { schema: { type: object, properties: { sha256: { type: string } } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /metrics/fleet:
+    get:
+      operationId: getFleetMetrics
+      summary: On a ground node, get the telemetry of all nodes in the Prometheus text format.
+      responses:
+        "200": { description: The metrics., content: { text/plain: {} } }
   /metrics:
     get:
       operationId: getMetrics
@@ -316,6 +434,88 @@ components:
     State:
       description: The last four are final.
       enum: [queued, sending, awaiting_receipt, paused, cancelling, acknowledged, cancelled, conflict, failed]
+    FleetNode:
+      type: object
+      properties:
+        name: { type: string }
+        id: { type: integer }
+        role: { enum: [satellite, station, ground] }
+        version: { type: string }
+        domain: { type: [string, "null"] }
+        age_s: { type: number, description: Time since the node made this report. }
+        is_stale: { type: boolean, description: The next report is overdue. }
+        uptime_s: { type: integer }
+        hop_distance: { type: [integer, "null"] }
+        spool_capacity_bytes: { type: integer }
+        spool_used_bytes: { type: integer }
+        seconds_until_full: { type: [integer, "null"], description: Null unless the spool grew in the last minute. }
+        open_transfers: { type: integer }
+        port_count: { type: integer }
+        session_count: { type: integer }
+        policy_version: { type: integer }
+        plan_version: { type: integer }
+        revocation_count: { type: integer }
+        journal_id: { type: [string, "null"], description: In hexadecimal. Each command for the satellite names it. }
+        faults:
+          type: array
+          items: { type: object, properties: { component: { type: string }, message: { type: string } } }
+        links:
+          type: array
+          description: One for each port. This and the following fields are the node's details.
+          items:
+            type: object
+            properties:
+              peer_id: { type: [integer, "null"], description: Null without a session. }
+              peer: { type: [string, "null"], description: Also null if the ground has not heard from the peer. }
+              is_usable: { type: boolean }
+              capacity_bytes_per_second: { type: integer }
+              sent_bytes_per_second: { type: integer }
+              loss_ratio: { type: number }
+              round_trip_seconds: { type: number }
+        tenants: { type: array, items: { $ref: "#/components/schemas/FleetTenant" } }
+        errors: { type: array, description: "Up to five error lines of the last hour, newest first.", items: { type: string } }
+    FleetTenant:
+      type: object
+      properties:
+        tenant: { type: string }
+        spool_bytes: { type: integer }
+        unsent_bytes: { type: integer }
+        share_bytes_per_second: { type: integer }
+        sent_bytes_per_second: { type: integer }
+        satellite_count: { type: integer, description: Only in the fleet's totals. }
+    FleetTransfer:
+      type: object
+      description: The fields after the first two are those of Transfer.
+      properties:
+        node: { type: string }
+        age_s: { type: number }
+        tenant: { type: string }
+        file_id: { type: string }
+        name: { type: string }
+        priority: { $ref: "#/components/schemas/Priority" }
+        state: { $ref: "#/components/schemas/State" }
+        wait_reason: { type: [string, "null"] }
+        size_bytes: { type: integer }
+        sent_bytes: { type: integer }
+        confirmed_bytes: { type: integer }
+        accepted_time: { type: string, format: date-time }
+        failure_reason: { type: [string, "null"] }
+    Command:
+      type: object
+      properties:
+        id: { type: string }
+        node: { type: string }
+        description: { type: string }
+        signer: { type: string }
+        state: { description: The last four are final., enum: [waiting, running, succeeded, failed, expired, withdrawn] }
+        issue_time: { type: string, format: date-time }
+        expiry_time: { type: string, format: date-time }
+        finished_time: { type: [string, "null"], format: date-time }
+        output: { type: [string, "null"] }
+        error: { type: [object, "null"], properties: { code: { type: string }, message: { type: string } } }
+        size_bytes: { type: [integer, "null"], description: Of an upload. }
+        uploaded_bytes: { type: [integer, "null"], description: How far the satellite has requested an upload. }
+        signed_reply: { type: [string, "null"], description: "The satellite's Reply, in hexadecimal. Lists omit it." }
     Transfer:
       type: object
       required: [tenant, file_id, name, priority, state, wait_reason, size_bytes, sent_bytes, confirmed_bytes, sha256,

@@ -1,4 +1,5 @@
 # Prometheus alerting rules for Crossflow. Adjust each "for" to the length of your gaps between contacts.
+# They work on the nodes' own /metrics and on a ground node's /metrics/fleet (docs/monitoring.md).
 groups:
   - name: crossflow
     rules:
@@ -38,6 +39,11 @@ groups:
         for: 15m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} has files but no path to the ground." }
+      - alert: CrossflowTelemetryStale
+        expr: crossflow_telemetry_is_stale == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "The ground no longer hears from {{ $labels.instance }}. See crossflow fleet status." }
       - alert: CrossflowHandshakesFail
         expr: increase(crossflow_link_handshakes_failed_total[10m]) > 10 and crossflow_link_is_up == 0
         labels: { severity: warning }

@@ -11,9 +11,9 @@ FLIGHT_LAYERS = [
     "link storage/file_system tenant_access transfer/format",
     "control forwarding storage/spool",
     "fleet_documents transfer/source",
-    "node/common",
+    "commands node/common",
     "api node/satellite",
-    "client daemon/runtime",
+    "client daemon/runtime telemetry",
     "daemon/http daemon/udp daemon/watch",
     "daemon/configuration",
     "daemon/process",
@@ -22,7 +22,7 @@ FLIGHT_LAYERS = [
 ]
 GROUND_LAYERS = [
     "authority contact_plan storage/store",
-    "publishing releases transfer/ground",
+    "operations publishing releases transfer/ground",
     "node/ground",
     "cli/ground daemon/ground",
 ]

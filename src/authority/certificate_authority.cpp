@@ -2,6 +2,7 @@
 
 #include <openssl/x509v3.h>
 
+#include "crypto/key_generation.hpp"
 #include "crypto/openssl_objects.hpp"
 #include "crypto/secure_random.hpp"
 
@@ -10,8 +11,6 @@ namespace {
 
 constexpr const char* kNoExpirationTime = "99991231235959Z";  // RFC 5280, section 4.1.2.5.
 constexpr std::uint64_t kAuthoritySerialNumber = 1ULL << 32;  // Above every NodeId.
-
-OpensslPointer<EVP_PKEY> generate_key() { return adopt_object(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256")); }
 
 void add_name_entry(X509& certificate, int attribute, std::string_view text) {
   CROSSFLOW_CHECK(X509_NAME_add_entry_by_NID(X509_get_subject_name(&certificate), attribute, MBSTRING_ASC,
@@ -69,13 +68,20 @@ Result<CertificateAuthority> CertificateAuthority::parse(std::string_view certif
 }
 
 Result<PemCredentials> CertificateAuthority::issue_credentials(const CertificateSubject& subject) const {
+  PemKeyPair key = generate_key_pair();
+  ASSIGN_OR_RETURN(std::string certificate, issue_certificate(subject, key.public_key));
+  return PemCredentials{get_certificate_pem(), std::move(certificate), std::move(key.private_key)};
+}
+
+Result<std::string> CertificateAuthority::issue_certificate(const CertificateSubject& subject,
+                                                            std::string_view public_key_pem) const {
   RETURN_IF_ERROR(check_subject_name(subject.identity.name));
-  const auto key = generate_key();
+  ASSIGN_OR_RETURN(const auto key, parse_public_key_pem(public_key_pem));
   const auto certificate = make_unsigned_certificate(subject.identity.id, subject.identity.name, *key);
   add_name_entry(*certificate, NID_organizationalUnitName, get_role_name(subject));
   add_extension(*certificate, NID_key_usage, "critical,digitalSignature");
   sign_certificate(*certificate, *state_->certificate, *state_->private_key);
-  return PemCredentials{get_certificate_pem(), format_certificate_pem(*certificate), format_private_key_pem(*key)};
+  return format_certificate_pem(*certificate);
 }
 
 std::string CertificateAuthority::get_certificate_pem() const { return format_certificate_pem(*state_->certificate); }

@@ -17,6 +17,9 @@ class CertificateAuthority {
 
   /// Generates a key and its certificate. The caller keeps the IDs unique. Fails if check_subject_name() does.
   [[nodiscard]] Result<PemCredentials> issue_credentials(const CertificateSubject& subject) const;
+  /// Returns the PEM certificate for a key that its holder has generated.
+  [[nodiscard]] Result<std::string> issue_certificate(const CertificateSubject& subject,
+                                                      std::string_view public_key_pem) const;
 
   [[nodiscard]] std::string get_certificate_pem() const;
   [[nodiscard]] std::string get_private_key_pem() const;

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/posix.hpp"
+#include "crypto/key_generation.hpp"
 #include "crypto/pem_file.hpp"
 #include "crypto/revocation_list.hpp"
 #include "crypto/x509_verifier.hpp"
@@ -148,18 +149,24 @@ Result<> KeyDirectory::check_new_name(std::string_view name) const {
 
 Result<NodeIdentity> KeyDirectory::issue_credentials(CertificateSubject subject) {
   RETURN_IF_ERROR(check_new_name(subject.identity.name));
+  const PemKeyPair key = generate_key_pair();
+  ASSIGN_OR_RETURN(const std::string certificate, issue_certificate(subject, key.public_key));
+  RETURN_IF_ERROR(write_key_pair(get_credential_files(directory_, subject.identity.name), certificate, key.private_key,
+                                 durability_));
+  return subject.identity;
+}
+
+Result<std::string> KeyDirectory::issue_certificate(CertificateSubject& subject, std::string_view public_key_pem) {
   const bool is_id_automatic = subject.identity.id == 0;
   while (true) {
     if (is_id_automatic) subject.identity.id = get_next_id(subject)++;
-    ASSIGN_OR_RETURN(const PemCredentials pem, authority_.issue_credentials(subject));
+    ASSIGN_OR_RETURN(std::string certificate, authority_.issue_certificate(subject, public_key_pem));
     const path record = directory_ / kIssuedDirectory / fmt::format("{}.crt", subject.identity.id);
-    const Result<> reservation = write_new_file(record, pem.certificate, kPublicMode, durability_);
+    const Result<> reservation = write_new_file(record, certificate, kPublicMode, durability_);
     if (is_id_automatic && !reservation && reservation.error().code == ErrorCode::AlreadyExists) continue;
     RETURN_IF_ERROR(reservation);
     RETURN_IF_ERROR(sync_directory(record.parent_path(), durability_));
-    RETURN_IF_ERROR(write_key_pair(get_credential_files(directory_, subject.identity.name), pem.certificate,
-                                   pem.private_key, durability_));
-    return subject.identity;
+    return certificate;
   }
 }
 

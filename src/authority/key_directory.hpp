@@ -34,6 +34,8 @@ class KeyDirectory {
   [[nodiscard]] Result<> check_new_name(std::string_view name) const;
   /// Writes a new key and certificate. An `identity.id` of 0 selects the next unused ID; node IDs start at 1.
   Result<NodeIdentity> issue_credentials(CertificateSubject subject);
+  /// Records and returns the PEM certificate for a key that its holder has generated. Replaces an ID of 0 as above.
+  Result<std::string> issue_certificate(CertificateSubject& subject, std::string_view public_key_pem);
   /// Returns operator credentials with kRevocationSignerId, which exist only in memory.
   [[nodiscard]] Result<std::unique_ptr<Credentials>> issue_revocation_signer() const;
   /// Appends to ca.crt, so that a node that is installed later knows the revocation before its first link.

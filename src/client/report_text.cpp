@@ -1,11 +1,11 @@
 #include "client/report_text.hpp"
 
 #include <algorithm>
-#include <cctype>
 
 #include "api/node_report.hpp"
 #include "base/format_units.hpp"
 #include "base/timestamp.hpp"
+#include "client/text_table.hpp"
 
 namespace crossflow {
 namespace {
@@ -31,10 +31,7 @@ std::string format_watch_report(const WatchReport& watch) {
   if (watch.rejected_count > 0) text += fmt::format(", {} rejected", watch.rejected_count);
   if (watch.ignored_count > 0) text += fmt::format(", {} ignored", watch.ignored_count);
   for (const WatchEntryReport& entry : watch.entries) {
-    std::string line = fmt::format("{} {}: {}", entry.state, entry.name, entry.reason);
-    // A name is a producer's text, and must not start a line or control the terminal.
-    std::ranges::replace_if(line, [](unsigned char character) { return std::iscntrl(character) != 0; }, '?');
-    text += "\n  " + line;
+    text += "\n  " + mask_control_characters(fmt::format("{} {}: {}", entry.state, entry.name, entry.reason));
   }
   return text + '\n';
 }

@@ -2,6 +2,7 @@
 
 #include "api/api_json.hpp"
 #include "api/node_report.hpp"
+#include "client/remote_status.hpp"
 #include "client/report_text.hpp"
 #include "client/transfer_export.hpp"
 #include "client/transfer_waiter.hpp"
@@ -83,7 +84,14 @@ class TransferCommand {
   }
 
   Result<> apply_to_transfers(TransferAction action) {
-    ASSIGN_OR_RETURN(const EventPage start, client_.poll_events("latest", 0s));
+    const Result<EventPage> latest = client_.poll_events("latest", 0s);
+    if (!latest && latest.error().code == ErrorCode::InvalidArgument && action == TransferAction::Show) {
+      if (const auto node = client_.get_node_report(); node && node->identity.role == Role::Ground) {
+        print_remote_status(client_options_, options_, output_);
+        return {};
+      }
+    }
+    ASSIGN_OR_RETURN(const EventPage start, latest);
     std::vector<TransferStatus> awaited;
     for (const std::string& text : options_.transfers) {
       const Result<TransferReport> report = apply_action(action, text);

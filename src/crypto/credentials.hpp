@@ -11,9 +11,10 @@ namespace crossflow {
 
 /// A signature is valid only for the purpose that it was made for.
 enum class SignaturePurpose : std::uint8_t {
-  Receipt,       ///< Verifies only with the certificate of a ground node.
-  Release,       ///< The statement that is stored with a released file. Verifies as Receipt does.
-  FleetDocument  ///< Verifies only with the certificate of an operator, whose identity has Role::Ground.
+  Receipt,        ///< Verifies only with the certificate of a ground node.
+  Release,        ///< The statement that is stored with a released file. Verifies as Receipt does.
+  FleetDocument,  ///< Verifies only with the certificate of an operator, whose identity has Role::Ground.
+  CommandResult   ///< Verifies only with the certificate of a satellite.
 };
 
 /// Thread-safe.

@@ -21,6 +21,14 @@ std::string take_openssl_error() {
   return reason != nullptr ? reason : "unknown error";
 }
 
+OpensslPointer<EVP_PKEY> generate_key() { return adopt_object(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256")); }
+
+Result<OpensslPointer<EVP_PKEY>> parse_public_key_pem(std::string_view pem) {
+  OpensslPointer<EVP_PKEY> key(PEM_read_bio_PUBKEY(open_text(pem).get(), nullptr, refuse_passphrase, nullptr));
+  if (!key) return make_error(ErrorCode::InvalidArgument, "not a PEM public key ({})", take_openssl_error());
+  return key;
+}
+
 Result<OpensslPointer<X509>> parse_certificate_pem(std::string_view pem) {
   OpensslPointer<X509> certificate(PEM_read_bio_X509(open_text(pem).get(), nullptr, refuse_passphrase, nullptr));
   if (!certificate) return make_error(ErrorCode::InvalidArgument, "not a PEM certificate ({})", take_openssl_error());

@@ -38,6 +38,9 @@ OpensslPointer<Object> adopt_object(Object* object) {
 /// Returns the reason of the first entry of this thread's error queue, and clears the queue.
 std::string take_openssl_error();
 
+/// Returns a P-256 key.
+OpensslPointer<EVP_PKEY> generate_key();
+Result<OpensslPointer<EVP_PKEY>> parse_public_key_pem(std::string_view pem);
 Result<OpensslPointer<X509>> parse_certificate_pem(std::string_view pem);
 Result<OpensslPointer<EVP_PKEY>> parse_private_key_pem(std::string_view pem);
 std::string format_certificate_pem(const X509& certificate);

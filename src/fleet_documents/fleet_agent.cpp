@@ -2,6 +2,7 @@
 
 #include "fleet_documents/fleet_messages.hpp"
 #include "fleet_documents/node_roster.hpp"
+#include "fleet_documents/operations_router.hpp"
 #include "fleet_documents/plan_exchange.hpp"
 #include "fleet_documents/policy_exchange.hpp"
 #include "fleet_documents/store_witness.hpp"
@@ -29,6 +30,7 @@ struct FleetAgent::State {
       credentials.get_identity().role, settings.directory, file_system, executor, transport, errors};
   NodeRoster roster{credentials.get_identity(), settings.port_count,
                     static_cast<std::uint32_t>(mix_bits(settings.seed)), transport};
+  OperationsRouter operations_router{credentials.get_identity(), roster, transport, derive_seed(settings.seed, 1)};
   std::set<PortIndex> session_ports;
 
   std::shared_ptr<const FleetPolicy> effective_policy = settings.configured_policy;
@@ -68,6 +70,7 @@ void FleetAgent::handle_session_change(PortIndex port, std::optional<Role> peer_
   const bool is_up = peer_role.has_value();
   state_->store_witness.handle_session_change(port, peer_role);
   state_->roster.handle_session_change(port, peer_role);
+  state_->operations_router.handle_session_change(port, peer_role);
   state_->session_ports.erase(port);
   if (is_up) state_->session_ports.insert(port);
   state_->policy_exchange.handle_session_change(port, is_up);
@@ -97,6 +100,8 @@ void FleetAgent::handle_message(PortIndex port, ByteView message) {
       return state.errors.record_failure(state.store_witness.handle_message(port, decoded->known_stores()));
     case fleet::Message::kNodeAnnouncement:
       return state.errors.record_failure(state.roster.handle_announcement(port, decoded->node_announcement()));
+    case fleet::Message::kOperationsEnvelope:
+      return state.operations_router.handle_envelope(port, decoded->operations_envelope());
     case fleet::Message::CONTENT_NOT_SET:  // A message of a later release.
       return;
   }
@@ -159,6 +164,7 @@ FleetChanges FleetAgent::poll(TimePoint now) {
   if (!state.is_storing && state.store_time && now >= *state.store_time) store_policy();
   state.store_witness.poll(now);
   state.roster.poll(now);
+  state.operations_router.poll(now);
   state.policy_exchange.send_messages(now);
   state.changes.contacts = state.plan_exchange->poll(now);
   return std::exchange(state.changes, {});
@@ -166,7 +172,7 @@ FleetChanges FleetAgent::poll(TimePoint now) {
 
 OptionalTime FleetAgent::get_wake_time() const {
   return get_earliest(
-      state_->is_storing ? std::nullopt : state_->store_time,
+      get_earliest(state_->is_storing ? std::nullopt : state_->store_time, state_->operations_router.get_wake_time()),
       get_earliest(state_->plan_exchange->get_wake_time(),
                    get_earliest(state_->store_witness.get_wake_time(), state_->roster.get_wake_time())));
 }
@@ -175,6 +181,7 @@ const FleetPolicy& FleetAgent::get_effective_policy() const { return *state_->ef
 const PolicyReplica& FleetAgent::get_policy_replica() const { return state_->replica; }
 StoreWitness& FleetAgent::get_store_witness() { return state_->store_witness; }
 NodeRoster& FleetAgent::get_roster() const { return state_->roster; }
+OperationsRouter& FleetAgent::get_operations_router() { return state_->operations_router; }
 
 void FleetAgent::add_faults(std::vector<ComponentFault>& faults) const {
   if (const auto& refusal = state_->plan_exchange->get_refusal()) faults.push_back({"plan", *refusal});

@@ -14,6 +14,7 @@ class Credentials;
 class Executor;
 class FileSystem;
 class NodeRoster;
+class OperationsRouter;
 class PolicyReplica;
 class StoreWitness;
 
@@ -60,6 +61,7 @@ class FleetAgent {
   [[nodiscard]] FleetStatus get_status() const;
   [[nodiscard]] StoreWitness& get_store_witness();
   [[nodiscard]] NodeRoster& get_roster() const;
+  [[nodiscard]] OperationsRouter& get_operations_router();
   void add_faults(std::vector<ComponentFault>& faults) const;
 
  private:

@@ -4,8 +4,14 @@
 #include "base/bytes.hpp"
 #include "base/identity.hpp"
 #include "base/time.hpp"
+#include "base/units.hpp"
 
 namespace crossflow {
+
+struct OperationsLink {
+  Rate capacity;
+  Duration round_trip{};
+};
 
 class FleetTransport {
  public:
@@ -14,6 +20,8 @@ class FleetTransport {
   virtual bool send_fleet_message(PortIndex port, Bytes message, TimePoint now) = 0;
   /// Returns the bytes that the neighbor has not acknowledged.
   [[nodiscard]] virtual std::size_t get_queued_fleet_bytes(PortIndex port) const = 0;
+  /// Returns nullopt unless the port has a session whose ends both support telemetry and commands.
+  [[nodiscard]] virtual std::optional<OperationsLink> get_operations_link(PortIndex port) const = 0;
 };
 
 }  // namespace crossflow

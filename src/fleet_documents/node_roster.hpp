@@ -39,6 +39,8 @@ class NodeRoster {
   void poll(TimePoint now);
   [[nodiscard]] OptionalTime get_wake_time() const;
 
+  /// Returns a satellite's next hop, a station's ground nodes, or a ground node's stations.
+  [[nodiscard]] std::span<const PortIndex> get_output_ports() const { return output_ports_; }
   /// Ordered by ID. Only a ground node lists other nodes than itself.
   [[nodiscard]] std::vector<RosterEntry> get_entries() const;
 

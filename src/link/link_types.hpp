@@ -14,9 +14,10 @@
 namespace crossflow {
 
 /// One bit for each optional part of the wire format. A node uses such a part only if LinkStatus::features has its bit,
-/// so a fleet can be upgraded node by node. None is defined yet (docs/wire-format.md).
+/// so a fleet can be upgraded node by node (docs/wire-format.md).
 using FeatureSet = std::uint64_t;
-inline constexpr FeatureSet kSupportedFeatures = 0;
+inline constexpr FeatureSet kOperationsFeature = 1;  ///< Telemetry, commands and uploads.
+inline constexpr FeatureSet kSupportedFeatures = kOperationsFeature;
 
 struct LinkSettings {
   PortIndex port = 0;

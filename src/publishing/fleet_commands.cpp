@@ -7,6 +7,8 @@
 #include "authority/key_directory.hpp"
 #include "base/format_units.hpp"
 #include "client/http_client.hpp"
+#include "client/remote_status.hpp"
+#include "client/text_table.hpp"
 #include "fleet_documents/policy_replica.hpp"
 #include "publishing/plan_check.hpp"
 
@@ -19,12 +21,7 @@ constexpr Duration kTimeout = 120s;
 constexpr const char* kPolicyDocumentsPath = "/v1/fleet/policy-documents";
 constexpr std::size_t kChunksPerRequest = 256;
 
-Result<Json> fetch_report(HttpClient& client) {
-  ASSIGN_OR_RETURN(const std::string text, client.send_get("/v1/fleet"));
-  Json report = Json::parse(text, nullptr, /*allow_exceptions=*/false);
-  if (!report.is_object()) return make_error(ErrorCode::Corrupt, "the node's fleet report is not a JSON object");
-  return report;
-}
+Result<Json> fetch_report(HttpClient& client) { return client.send_get("/v1/fleet").and_then(parse_json_object); }
 
 Result<PolicyReplica> fetch_replica(HttpClient& client, const SignatureVerifier& verifier) {
   ASSIGN_OR_RETURN(const std::string encoded, client.send_get(kPolicyDocumentsPath));
@@ -49,15 +46,12 @@ std::string format_cell(const Json& value) {
 void print_table(std::string_view title, const Json& rows, std::initializer_list<const char*> columns) {
   fmt::print("\n{}:{}\n", title, rows.empty() ? " none" : "");
   if (rows.empty()) return;
-  std::vector<std::string> lines(rows.size() + 1);
-  for (const char* column : columns) {
-    std::vector<std::string> cells{column};
-    for (const Json& row : rows) cells.push_back(format_cell(row.at(column)));
-    const std::size_t width = std::ranges::max(cells, {}, &std::string::size).size();
-    for (std::size_t index = 0; index < lines.size(); ++index)
-      lines[index] += fmt::format("  {:<{}}", cells[index], width);
+  TextRows cells(1, {columns.begin(), columns.end()});
+  for (const Json& row : rows) {
+    cells.emplace_back();
+    for (const char* column : columns) cells.back().push_back(format_cell(row.at(column)));
   }
-  for (const std::string& line : lines) fmt::print("{}\n", line.substr(0, line.find_last_not_of(' ') + 1));
+  fmt::print("{}", format_text_table(cells, "  "));
 }
 
 void print_setting(std::string_view action, const TenantSetting& setting) {

@@ -9,7 +9,7 @@
 #include <sstream>
 
 #include "text/text_file.hpp"
-#include "text/toml_key_depth.hpp"
+#include "text/toml_text.hpp"
 
 namespace crossflow {
 namespace {
@@ -98,16 +98,12 @@ struct ConfigurationTable::State {
   }
 };
 
-Result<> ConfigurationTable::read_file(const std::filesystem::path& path, const Reader& reader) {
+Result<> ConfigurationTable::read_file(const std::filesystem::path& path, const Reader& reader,
+                                       std::string_view overrides) {
   ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
-  RETURN_IF_ERROR(check_toml_key_depth(path.string(), text));
-  toml::table root;
-  try {
-    root = toml::parse(text);
-  } catch (const toml::parse_error& error) {
-    return make_error(ErrorCode::InvalidArgument, "{}:{}: {}", path.string(), error.source().begin.line,
-                      error.description());
-  }
+  ASSIGN_OR_RETURN(toml::table root, parse_toml_text(path.string(), text));
+  ASSIGN_OR_RETURN(const toml::table overriding, parse_toml_text("overrides", overrides));
+  merge_toml_table(root, overriding);
   FileState file{path};
   State{file, root}.read_keys(reader);
   const std::optional<std::string>& error = file.unknown_key_error ? file.unknown_key_error : file.first_error;

@@ -22,7 +22,8 @@ class ConfigurationTable {
  public:
   using Reader = std::function<void(ConfigurationTable&)>;
 
-  static Result<> read_file(const std::filesystem::path& path, const Reader& reader);
+  /// The keys of the TOML text `overrides` replace those of the file.
+  static Result<> read_file(const std::filesystem::path& path, const Reader& reader, std::string_view overrides = "");
 
   /// Returns false if the table is absent.
   bool read_table(std::string_view key, const Reader& reader);

@@ -67,6 +67,11 @@ struct TestFleetNode final : FleetTransport, Executor {
     return channels.at(port).queued_bytes;
   }
 
+  [[nodiscard]] std::optional<OperationsLink> get_operations_link(PortIndex port) const override {
+    if (!channels.contains(port)) return std::nullopt;
+    return OperationsLink{channels.at(port).rate, 2 * kDelay};
+  }
+
   NodeId id;
   SimulatedDisk disk;
   std::unique_ptr<SimulatedFileSystem> file_system;

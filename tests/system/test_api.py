@@ -147,12 +147,15 @@ def test_cursor_of_an_earlier_process_reports_a_gap(node: Node) -> None:
     assert node.send_request("GET", f"/v1/events?cursor={cursor}&timeout_s=300").json["has_gap"]
 
 
-def test_openapi_file_matches_the_node(node: Node) -> None:
+def test_openapi_file_matches_the_node(node: Node, fleet: LocalFleet) -> None:
+    ground = fleet.add_node("ground", "ground")
+    ground.start()
     document = yaml.safe_load((REPOSITORY / "docs/openapi.yaml").read_text())
     transfer = node.send_request("POST", f"{SUBMIT}&file_id=one", b"").json
     assert set(transfer) == {"is_duplicate", *document["components"]["schemas"]["Transfer"]["properties"]}
     for path, item in document["paths"].items():
-        response = node.send_request("OPTIONS", re.sub(r"{\w+}", "any", path))
+        responses = (server.send_request("OPTIONS", re.sub(r"{\w+}", "any", path)) for server in (node, ground))
+        response = next(response for response in responses if response.status != 404)
         assert set(response.headers["Allow"].lower().split(", ")) == set(item) - {"parameters"}
 
 

@@ -8,6 +8,7 @@
 #include "base/enum_names.hpp"
 #include "daemon/configuration/emulation.hpp"
 #include "daemon/configuration/node_settings_reader.hpp"
+#include "daemon/configuration/rotated_key.hpp"
 #include "storage/naming/delivery_key.hpp"
 #include "text/configuration_table.hpp"
 #include "text/text_file.hpp"
@@ -78,6 +79,35 @@ void read_store(ConfigurationTable& table, StoreSettings& store) {
   store.lease_duration = table.get_duration("lease_hours", 1h, 0.01, 100'000);
 }
 
+/// A watcher must never send or remove the node's own files, and an upload must never replace them.
+void reject_overlap(ConfigurationTable& table, std::string_view key, const std::string& path,
+                    const NodeConfiguration& configuration) {
+  const CredentialFiles& keys = configuration.credential_files;
+  std::vector<fs::path> other_paths{configuration.state_directory, keys.private_key, configuration.path,
+                                    configuration.operations.rotated_key_file};
+  if (path == configuration.operations.upload_directory)
+    other_paths.insert(other_paths.end(), {keys.certificate, keys.ca_certificate});
+  for (const WatchSettings& other : configuration.watches) other_paths.emplace_back(other.directory);
+  const fs::path directory = resolve_links(path);
+  for (const fs::path& other_path : other_paths) {
+    const fs::path resolved = resolve_links(other_path);
+    if (is_within_directory(directory, resolved) || is_within_directory(resolved, directory))
+      table.reject_key(key, fmt::format("it overlaps {}; use a separate directory", other_path.string()));
+  }
+}
+
+/// The watches must have been read.
+void read_operations(ConfigurationTable& table, NodeConfiguration& configuration) {
+  OperationsSettings& settings = configuration.operations;
+  for (const std::string& directory : table.get_strings("send_directories").value_or(std::vector<std::string>()))
+    settings.send_directories.push_back(table.resolve_path(directory));
+  settings.rotated_key_file = table.get_path("rotated_key_file").value_or(settings.rotated_key_file);
+  if (settings.rotated_key_file == configuration.credential_files.private_key)
+    table.reject_key("rotated_key_file", "expected another file than keys.private_key");
+  settings.upload_directory = table.get_path("upload_directory");
+  if (settings.upload_directory) reject_overlap(table, "upload_directory", *settings.upload_directory, configuration);
+}
+
 void read_watch(ConfigurationTable& table, NodeConfiguration& configuration) {
   table.require_keys({"directory", "tenant"});
   WatchSettings watch{.tenant = table.get_string("tenant").value_or("")};
@@ -99,17 +129,7 @@ void read_watch(ConfigurationTable& table, NodeConfiguration& configuration) {
   watch.ignore_patterns = table.get_strings("ignore").value_or(watch.ignore_patterns);
 
   watch.directory = table.get_path("directory").value_or("");
-  // A watcher must never send, or remove, the node's own files.
-  std::vector<fs::path> other_paths{configuration.state_directory, configuration.credential_files.private_key,
-                                    configuration.path};
-  for (const WatchSettings& other : configuration.watches) other_paths.emplace_back(other.directory);
-  const fs::path directory = resolve_links(watch.directory);
-  for (const fs::path& other_path : other_paths) {
-    const fs::path resolved = resolve_links(other_path);
-    if (is_within_directory(directory, resolved) || is_within_directory(resolved, directory)) {
-      table.reject_key("directory", fmt::format("it overlaps {}; use a separate directory", other_path.string()));
-    }
-  }
+  reject_overlap(table, "directory", watch.directory, configuration);
   configuration.watches.push_back(std::move(watch));
 }
 
@@ -131,6 +151,7 @@ void read_root(ConfigurationTable& root, NodeConfiguration& configuration, Emula
                                       table.get_path("private_key").value_or("")};
     read_station_certificates(table, configuration.node);
   });
+  configuration.operations.rotated_key_file = configuration.credential_files.private_key.string() + ".rotated";
   root.read_table("log", [&log = configuration.log](ConfigurationTable& table) {
     log.level = table.get_parsed("level", parse_log_level).value_or(log.level);
     log.format = table.get_parsed("format", parse_log_format).value_or(log.format);
@@ -148,6 +169,7 @@ void read_root(ConfigurationTable& root, NodeConfiguration& configuration, Emula
   read_api(root, configuration);
   root.read_table("store", [&](ConfigurationTable& table) { read_store(table, configuration.store); });
   root.read_tables("watch", [&](ConfigurationTable& table) { read_watch(table, configuration); });
+  root.read_table("operations", [&](ConfigurationTable& table) { read_operations(table, configuration); });
   if (emulation != nullptr)
     root.read_table("emulation", [&](ConfigurationTable& table) { emulation->read_settings(table, configuration); });
 }
@@ -165,10 +187,11 @@ std::optional<SocketAddress> read_peer_address(ConfigurationTable& table, const 
   });
 }
 
-Result<NodeConfiguration> load_node_configuration(const fs::path& path, Emulation* emulation) {
+Result<NodeConfiguration> load_node_configuration(const fs::path& path, Emulation* emulation,
+                                                  std::string_view overrides) {
   NodeConfiguration configuration{.path = path};
   RETURN_IF_ERROR(ConfigurationTable::read_file(
-      path, [&](ConfigurationTable& root) { read_root(root, configuration, emulation); }));
+      path, [&](ConfigurationTable& root) { read_root(root, configuration, emulation); }, overrides));
   // A certificate that was replaced under the same path also needs a restart.
   const CredentialFiles& files = configuration.credential_files;
   for (const auto& [key, file] :
@@ -207,7 +230,7 @@ std::vector<std::string> list_restart_keys(const NodeConfiguration& running, con
 }
 
 Result<std::unique_ptr<Credentials>> load_node_credentials(const NodeConfiguration& configuration) {
-  Result<std::unique_ptr<Credentials>> credentials = load_credentials(configuration.credential_files);
+  Result<std::unique_ptr<Credentials>> credentials = load_current_credentials(configuration);
   if (!credentials) return make_key_error(configuration, "keys", credentials.error().message);
   const Role role = (*credentials)->get_identity().role;
   for (const PortSettings& port : configuration.node.ports) {
@@ -227,6 +250,9 @@ Result<std::unique_ptr<Credentials>> load_node_credentials(const NodeConfigurati
   if (role != Role::Ground && has_store) return make_key_error(configuration, "store", wrong_role);
   if (role != Role::Satellite && !configuration.watches.empty())
     return make_key_error(configuration, "watch", wrong_role);
+  const OperationsSettings& operations = configuration.operations;
+  if (role != Role::Satellite && (operations.upload_directory || !operations.send_directories.empty()))
+    return make_key_error(configuration, "operations", wrong_role);
   return credentials;
 }
 

@@ -25,6 +25,13 @@ struct StoreSettings {
   std::optional<Duration> lease_duration;
 };
 
+/// What commands from the ground may touch on a satellite.
+struct OperationsSettings {
+  std::vector<std::string> send_directories;
+  std::optional<std::string> upload_directory;
+  std::string rotated_key_file;
+};
+
 /// Every path is absolute.
 struct NodeConfiguration {
   std::filesystem::path path;
@@ -41,14 +48,16 @@ struct NodeConfiguration {
   StoreSettings store;
   ApiSettings api;
   LogSettings log;
+  OperationsSettings operations;
   std::vector<WatchSettings> watches;
   /// The values that a running node cannot change, by key.
   std::map<std::string, std::string> startup_values;
 };
 
 /// Passes an [emulation] section to `emulation`, and rejects the section if that is null. Each error names the file and
-/// the key.
-Result<NodeConfiguration> load_node_configuration(const std::filesystem::path& path, Emulation* emulation);
+/// the key. The keys of the TOML text `overrides` replace those of the file.
+Result<NodeConfiguration> load_node_configuration(const std::filesystem::path& path, Emulation* emulation,
+                                                  std::string_view overrides = "");
 
 /// Checks what a running node waits for instead: that each host name resolves and each watched directory exists.
 Result<> check_configured_resources(const NodeConfiguration& configuration);

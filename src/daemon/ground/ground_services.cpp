@@ -1,5 +1,6 @@
 #include "daemon/ground/ground_services.hpp"
 
+#include "daemon/ground/ground_operations.hpp"
 #include "daemon/ground/store_locations.hpp"
 #include "daemon/ground/store_routes.hpp"
 #include "daemon/satellite/transfer_routes.hpp"
@@ -16,6 +17,13 @@ struct GroundService final : RoleService {
   void add_routes(HttpRouter& router) override {
     add_transfer_routes(router, /*service=*/nullptr, /*on_refusal=*/{});
     if (supervisor != nullptr) add_store_routes(router, *supervisor, tasks);
+    if (operations) operations->add_routes(router);
+  }
+  void add_metrics_routes(HttpRouter& router) override {
+    if (operations) operations->add_metrics_routes(router);
+  }
+  void prepare_telemetry(TelemetryInput& /*input*/, TimePoint /*now*/) override {
+    if (operations) operations->update_wall_clock();
   }
 
   TaskQueue& tasks;
@@ -24,6 +32,7 @@ struct GroundService final : RoleService {
   std::unique_ptr<ReceiverObserver> observer;
 
   std::unique_ptr<Node> node;
+  std::optional<GroundOperations> operations;  // nullopt on a station.
 };
 
 }  // namespace
@@ -44,6 +53,7 @@ Result<std::unique_ptr<RoleService>> open_ground_service(const RoleEnvironment& 
                                                service->observer.get(), TimePoint::clock::now()));
   service->supervisor = &node->get_store_supervisor();
   service->node = std::move(node);
+  service->operations.emplace(*service->node, environment);
   return service;
 }
 

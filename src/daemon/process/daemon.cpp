@@ -11,6 +11,7 @@
 #include "daemon/process/fleet_routes.hpp"
 #include "daemon/process/metrics.hpp"
 #include "daemon/process/state_directory.hpp"
+#include "daemon/process/trial_supervisor.hpp"
 #include "daemon/runtime/clock.hpp"
 #include "daemon/runtime/event_loop.hpp"
 #include "daemon/runtime/periodic_thread.hpp"
@@ -21,6 +22,7 @@
 #include "daemon/udp/port_connector.hpp"
 #include "fleet_documents/fleet_agent.hpp"
 #include "node/common/node.hpp"
+#include "telemetry/telemetry_reporter.hpp"
 
 namespace crossflow {
 namespace {
@@ -29,6 +31,9 @@ namespace {
 constexpr std::size_t kWorkerCountPerStore = 100;
 constexpr std::size_t kOtherWorkerCount = 4;
 constexpr Duration kComponentCheckInterval = 1s;
+/// Telemetry includes this many of the errors of this period.
+constexpr std::size_t kRecentErrorCount = 5;
+constexpr Duration kRecentErrorPeriod = 1h;
 
 /// Removes what concerns the tenants that `caller` may not act for.
 void restrict_report(NodeReport& report, const ApiCaller& caller) {
@@ -46,11 +51,12 @@ class Daemon {
  public:
   /// A reload updates `configuration`. A stop signal sets `is_stopping`.
   Daemon(NodeConfiguration& configuration, Credentials& credentials, const DaemonComponents& components,
-         StateDirectory& state_directory, std::atomic<bool>& is_stopping)
+         StateDirectory& state_directory, TrialSupervisor& trials, std::atomic<bool>& is_stopping)
       : configuration_(configuration),
         credentials_(credentials),
         components_(components),
         state_directory_(state_directory),
+        trials_(trials),
         is_stopping_(is_stopping),
         workers_(configuration.worker_thread_count.value_or(
                      std::max(kOtherWorkerCount, kWorkerCountPerStore * configuration.store.locations.size())),
@@ -67,11 +73,13 @@ class Daemon {
   Result<> run() {
     RETURN_IF_ERROR(open_network());
     const RoleFactory& open_role = components_.role_factories.at(credentials_.get_identity().role);
-    ASSIGN_OR_RETURN(role_, open_role({configuration_, environment_, tasks_}));
+    ASSIGN_OR_RETURN(role_, open_role({configuration_, environment_, tasks_, trials_}));
     node_ = &role_->get_node();
     loop_.emplace(*node_, *network_, tasks_, configuration_.node.poll_interval, environment_.wall_clock);
     RETURN_IF_ERROR(start_servers());
     faults_.record_result("state_directory", state_directory_.get_fault());
+    faults_.record_result("settings", trials_.get_status());
+    telemetry_.emplace(node_->get_fleet_agent().get_operations_router());
     component_checker_ = start_periodic_thread(kComponentCheckInterval, [this] { return check_components(); });
     const auto stop_daemon = [this] {
       is_stopping_ = true;
@@ -88,9 +96,12 @@ class Daemon {
     ChangeLogger change_logger;
     loop_->run([&](TimePoint now) {
       role_->finish_step();
+      schedule_telemetry(now);
       change_logger.log_changes([this] { return get_statistics(); }, now);
     });
-    log_event(LogLevel::Info, is_stopping_ ? "node_stopping" : "state_directory_changed");
+    const char* restart_event =
+        trials_.needs_restart(TimePoint::clock::now()) ? "node_restarting" : "state_directory_changed";
+    log_event(LogLevel::Info, is_stopping_ ? "node_stopping" : restart_event);
     return {};
   }
 
@@ -119,6 +130,7 @@ class Daemon {
                                                       .content_type = kMetricsContentType};
                                 });
                               }});
+    role_->add_metrics_routes(metrics_router);
     HttpRouter api_router = metrics_router;
     add_private_routes(api_router);
     const ApiSettings& settings = configuration_.api;
@@ -133,7 +145,7 @@ class Daemon {
 
   /// Retries the components that have failed, and may block. Returns false once the node must load its state again.
   bool check_components() {
-    if (state_directory_.refresh_lock()) {
+    if (trials_.needs_restart(TimePoint::clock::now()) || state_directory_.refresh_lock()) {
       stop_loop();
       return false;
     }
@@ -143,6 +155,25 @@ class Daemon {
     faults_.record_result("log", check_log_output());
     tasks_.post_task([](TimePoint /*now*/) {});  // An idle node logs its faults after this task.
     return true;
+  }
+
+  /// Reports from the node's own thread, so that a disk that hangs does not silence the node. The task causes a poll.
+  void schedule_telemetry(TimePoint now) {
+    if (now < telemetry_time_) return;
+    telemetry_time_ = std::max(telemetry_time_, now - TelemetryReporter::kInterval / 2) + TelemetryReporter::kInterval;
+    tasks_.post_task(std::bind_front(&Daemon::send_telemetry, this));
+  }
+
+  void send_telemetry(TimePoint now) {
+    NodeReport report{.identity = credentials_.get_identity(),
+                      .node = get_statistics(),
+                      .process = {.uptime = now - start_time_},
+                      .loop = loop_->get_statistics()};
+    role_->add_counters(report);
+    TelemetryInput input{.version = CROSSFLOW_VERSION,
+                         .errors = list_recent_log_lines(LogLevel::Error, kRecentErrorCount, now - kRecentErrorPeriod)};
+    role_->prepare_telemetry(input, now);
+    telemetry_->send_report(report, input, now);
   }
 
   void add_private_routes(HttpRouter& router) {
@@ -183,8 +214,7 @@ class Daemon {
   /// A failure remains a fault until the next reload, because the file no longer describes the running node.
   Result<> reload_configuration() {
     const std::scoped_lock lock(reload_mutex_);
-    Result<> result = load_node_configuration(configuration_.path, components_.emulation)
-                          .and_then(std::bind_front(&Daemon::apply_configuration, this));
+    Result<> result = trials_.load_configuration().and_then(std::bind_front(&Daemon::apply_configuration, this));
     if (result) {
       log_event(LogLevel::Info, "configuration_reloaded");
     } else {
@@ -218,6 +248,7 @@ class Daemon {
   Credentials& credentials_;
   const DaemonComponents& components_;
   StateDirectory& state_directory_;
+  TrialSupervisor& trials_;
   std::atomic<bool>& is_stopping_;
   const TimePoint start_time_ = TimePoint::clock::now();
   std::mutex reload_mutex_;
@@ -233,24 +264,32 @@ class Daemon {
   std::unique_ptr<RoleService> role_;
   Node* node_ = nullptr;
   std::optional<EventLoop> loop_;
+  std::optional<TelemetryReporter> telemetry_;
+  TimePoint telemetry_time_ = start_time_;
   std::optional<ApiServers> servers_;
   std::jthread component_checker_;
   std::optional<SignalListener> signal_listener_;
 };
 
-/// Builds the node anew whenever its state directory changes, so that it never mixes the state of two directories.
-Result<> run_until_stop_signal(NodeConfiguration& configuration, Credentials& credentials,
+/// Builds the node anew whenever its state directory changes, so that it never mixes the state of two directories, and
+/// at the start and the rollback of each trial.
+Result<> run_until_stop_signal(NodeConfiguration& configuration, std::unique_ptr<Credentials> credentials,
                                const DaemonComponents& components) {
   std::vector<std::string> mount_points = list_required_mount_points("/etc/fstab", configuration.state_directory);
   if (configuration.state_mount_point) mount_points = {*configuration.state_mount_point};
   std::optional<StateBinding> binding;
-  if (credentials.get_identity().role == Role::Satellite)
+  if (credentials->get_identity().role == Role::Satellite)
     binding.emplace(get_state_binding_path(configuration.path), configuration.state_directory);
   StateDirectory state_directory(configuration.state_directory, std::move(mount_points), std::move(binding));
   if (const Result<>& status = state_directory.get_status(); !status && status.error().code == ErrorCode::Conflict)
     return status;
-  for (std::atomic<bool> is_stopping = false; !is_stopping;)
-    RETURN_IF_ERROR(Daemon(configuration, credentials, components, state_directory, is_stopping).run());
+  TrialSupervisor trials(configuration, credentials, components.emulation);
+  for (std::atomic<bool> is_stopping = false; !is_stopping;) {
+    trials.prepare_start(state_directory.get_access_path(), TimePoint::clock::now());
+    configure_log(configuration.log);
+    Result<> result = Daemon(configuration, *credentials, components, state_directory, trials, is_stopping).run();
+    if (!result && !trials.handle_start_failure(result.error())) return result;
+  }
   return {};
 }
 
@@ -272,10 +311,9 @@ Result<> run_daemon(const std::filesystem::path& configuration_path, const Daemo
   adapt_to_resource_limits();
   ASSIGN_OR_RETURN(NodeConfiguration configuration, load_node_configuration(configuration_path, components.emulation));
   configure_log(configuration.log);
-  ASSIGN_OR_RETURN(const std::unique_ptr<Credentials> credentials,
-                   load_supported_credentials(configuration, components));
+  ASSIGN_OR_RETURN(std::unique_ptr<Credentials> credentials, load_supported_credentials(configuration, components));
   start_log_thread();
-  Result<> result = run_until_stop_signal(configuration, *credentials, components);
+  Result<> result = run_until_stop_signal(configuration, std::move(credentials), components);
   flush_log();
   return result;
 }

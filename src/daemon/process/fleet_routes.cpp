@@ -70,17 +70,6 @@ std::string encode_fleet_report(const NodeIdentity& identity, const FleetAgent& 
   return report.dump() + '\n';
 }
 
-Result<std::vector<Bytes>> read_documents(ContentReader& body) {
-  Bytes contents;
-  Bytes buffer(64 << 10);
-  while (contents.size() <= kMaxBodyBytes) {
-    ASSIGN_OR_RETURN(const std::size_t size, body.read_bytes(buffer));
-    if (size == 0) return decode_document_list(contents);
-    contents.insert(contents.end(), buffer.data(), buffer.data() + size);
-  }
-  return make_error(ErrorCode::InvalidArgument, "the request body exceeds {} bytes", kMaxBodyBytes);
-}
-
 /// `publish` is a publishing member function of FleetAgent.
 template <typename Method>
 HttpRoute make_publishing_route(const char* path, Method publish, FleetAgent& agent, TaskQueue& tasks) {
@@ -94,6 +83,17 @@ HttpRoute make_publishing_route(const char* path, Method publish, FleetAgent& ag
 }
 
 }  // namespace
+
+Result<std::vector<Bytes>> read_documents(ContentReader& body) {
+  Bytes contents;
+  Bytes buffer(64 << 10);
+  while (contents.size() <= kMaxBodyBytes) {
+    ASSIGN_OR_RETURN(const std::size_t size, body.read_bytes(buffer));
+    if (size == 0) return decode_document_list(contents);
+    contents.insert(contents.end(), buffer.data(), buffer.data() + size);
+  }
+  return make_error(ErrorCode::InvalidArgument, "the request body exceeds {} bytes", kMaxBodyBytes);
+}
 
 void add_fleet_routes(HttpRouter& router, const NodeIdentity& identity, FleetAgent& agent, TaskQueue& tasks) {
   const auto add_get_route = [&](const char* path, const char* content_type, auto encode_body) {

@@ -1,47 +1,8 @@
 #include "daemon/process/metrics.hpp"
 
-#include <prometheus/metric_family.h>
-#include <prometheus/text_serializer.h>
-
-#include "api/statistic_fields.hpp"
+#include "daemon/process/metric_collector.hpp"
 
 namespace crossflow {
-namespace {
-
-using Labels = std::vector<prometheus::ClientMetric::Label>;
-
-class MetricCollector {
- public:
-  void add_sample(std::string_view name, StatisticKind kind, const char* description, const Labels& labels,
-                  double value) {
-    const bool is_counter = kind == StatisticKind::Counter;
-    const auto [entry, is_new] =
-        family_indexes_.try_emplace(fmt::format("crossflow_{}{}", name, is_counter ? "_total" : ""), families_.size());
-    if (is_new)
-      families_.push_back(
-          {entry->first, description, is_counter ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge});
-    prometheus::ClientMetric& sample = families_[entry->second].metric.emplace_back();
-    sample.label = labels;
-    sample.counter.value = sample.gauge.value = value;
-  }
-
-  template <typename Record>
-  void add_record(std::string_view prefix, const Record& record, const Labels& labels = {}) {
-    for (const StatisticField<Record>& field : get_statistic_fields(record)) {
-      const double value =
-          std::visit([&](auto member) { return static_cast<double>(to_plain_value(record.*member)); }, field.member);
-      add_sample(fmt::format("{}_{}", prefix, field.name), field.kind, field.description, labels, value);
-    }
-  }
-
-  [[nodiscard]] std::string format_text() const { return prometheus::TextSerializer().Serialize(families_); }
-
- private:
-  std::vector<prometheus::MetricFamily> families_;
-  std::map<std::string, std::size_t> family_indexes_;
-};
-
-}  // namespace
 
 std::string format_metrics(const NodeReport& report) {
   using enum StatisticKind;
@@ -67,7 +28,7 @@ std::string format_metrics(const NodeReport& report) {
   visit_statistic_groups(report, [&](const char* name, const auto& group) { collector.add_record(name, group); });
   for (std::size_t index = 0; index < node.ports.size(); ++index) {
     // The peer is not a label, because each change of peer would start new time series.
-    const Labels labels{{"port", std::to_string(index)}};
+    const MetricLabels labels{{"port", std::to_string(index)}};
     collector.add_sample("link_is_up", Gauge, "1 if the port has a session.", labels,
                          node.ports[index].status.peer ? 1 : 0);
     visit_port_groups(node.ports[index], [&](const auto& group) { collector.add_record("link", group, labels); });

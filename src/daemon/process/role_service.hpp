@@ -7,21 +7,25 @@
 
 #include "base/component_fault.hpp"
 #include "base/error.hpp"
+#include "base/time.hpp"
 
 namespace crossflow {
 
 class HttpRouter;
 class Node;
 class TaskQueue;
+class TrialSupervisor;
 struct NodeConfiguration;
 struct NodeEnvironment;
 struct NodeReport;
+struct TelemetryInput;
 
 /// The referenced objects outlive the service.
 struct RoleEnvironment {
   const NodeConfiguration& configuration;
   const NodeEnvironment& node;
   TaskQueue& tasks;
+  TrialSupervisor& trials;
 };
 
 /// Runs on the node's thread, except where a member states otherwise.
@@ -31,6 +35,10 @@ class RoleService {
 
   [[nodiscard]] virtual Node& get_node() = 0;
   virtual void add_routes(HttpRouter& router) = 0;
+  /// These routes are also served on the unauthenticated metrics listener.
+  virtual void add_metrics_routes(HttpRouter& /*router*/) {}
+  /// Runs before each telemetry report.
+  virtual void prepare_telemetry(TelemetryInput& /*input*/, TimePoint /*now*/) {}
   /// Thread-safe.
   virtual void add_counters(NodeReport& /*report*/) const {}
   /// Appends the active faults that are not in the node's statistics. Runs at least once a second.

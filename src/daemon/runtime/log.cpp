@@ -24,6 +24,8 @@ constexpr Duration kLineInterval = 1s;
 constexpr int kBurstLines = 20;
 constexpr std::size_t kMaxQueuedBytes = 1 << 20;
 constexpr Duration kBlockedWriteTimeout = 3s;
+constexpr std::size_t kRecentLinesPerLevel = 256;
+constexpr std::size_t kMaxRecentLineBytes = 2048;
 
 struct EventLimiter {
   TimePoint virtual_time{};  ///< Advances by kLineInterval for each line that is written.
@@ -105,6 +107,8 @@ std::uint64_t dropped_line_count = 0;
 LogSettings log_settings;
 std::mutex log_mutex;
 std::map<std::string, EventLimiter, std::less<>> limiters;
+using RecentLine = std::pair<TimePoint, std::string>;
+std::map<LogLevel, std::deque<RecentLine>> recent_lines;  // Newest first.
 
 bool can_omit_quotes(const std::string& text) {
   return !text.empty() && std::ranges::all_of(text, [](char character) {
@@ -163,8 +167,25 @@ void log_event(LogLevel level, std::string_view event, std::initializer_list<Log
   if (limiter.suppressed_count > 0) record["suppressed"] = std::exchange(limiter.suppressed_count, 0);
   if (dropped_line_count > 0) record["dropped"] = dropped_line_count;
   const std::string line = (log_settings.format == LogFormat::Json ? dump_json(record) : dump_logfmt(record)) + '\n';
+  std::deque<RecentLine>& recent = recent_lines[level];
+  if (recent.size() == kRecentLinesPerLevel) recent.pop_back();
+  recent.emplace_front(now, line.substr(0, std::min(line.size() - 1, kMaxRecentLineBytes)));
   const bool is_accepted = line_queue ? line_queue->push_line(line) : write_line(line) == 0;
   dropped_line_count = is_accepted ? 0 : dropped_line_count + 1;
+}
+
+std::vector<std::string> list_recent_log_lines(LogLevel min_level, std::size_t max_count, TimePoint min_time) {
+  const std::scoped_lock lock(log_mutex);
+  std::vector<const RecentLine*> matches;
+  for (auto entry = recent_lines.lower_bound(min_level); entry != recent_lines.end(); ++entry) {
+    for (const RecentLine& line : entry->second) {
+      if (line.first >= min_time) matches.push_back(&line);
+    }
+  }
+  std::ranges::sort(matches, std::greater(), &RecentLine::first);
+  std::vector<std::string> lines(std::min(matches.size(), max_count));
+  for (std::size_t index = 0; index < lines.size(); ++index) lines[index] = matches[index]->second;
+  return lines;
 }
 
 }  // namespace crossflow

@@ -6,8 +6,10 @@
 #include <initializer_list>
 #include <string_view>
 #include <variant>
+#include <vector>
 
 #include "base/error.hpp"
+#include "base/time.hpp"
 
 namespace crossflow {
 
@@ -45,5 +47,8 @@ Result<> check_log_output();
 /// Thread-safe. Each `event` name may write a burst of 20 lines, then one a second. The next line that it writes has
 /// the number of omitted lines in the field "suppressed".
 void log_event(LogLevel level, std::string_view event, std::initializer_list<LogField> fields = {});
+/// Thread-safe. Returns lines that this process has logged since `min_time`, newest first and without newlines. Each
+/// level keeps its own latest lines, so frequent events do not displace errors.
+std::vector<std::string> list_recent_log_lines(LogLevel min_level, std::size_t max_count, TimePoint min_time);
 
 }  // namespace crossflow

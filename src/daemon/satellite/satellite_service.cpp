@@ -10,6 +10,7 @@
 #include "daemon/process/state_binding.hpp"
 #include "daemon/runtime/log.hpp"
 #include "daemon/satellite/local_file_routes.hpp"
+#include "daemon/satellite/satellite_operations.hpp"
 #include "daemon/satellite/transfer_routes.hpp"
 #include "daemon/satellite/transfer_service.hpp"
 #include "daemon/watch/directory_watcher.hpp"
@@ -38,7 +39,8 @@ class SatelliteService final : public RoleService {
         watch_environment_{environment.node.credentials.get_identity().name,
                            environment.node.state_directory + "/watch", protected_files_,
                            [this](const TransferKey& key) { return transfers_.wait_for_transfer(key, TimePoint()); },
-                           std::bind_front(&TransferService::submit_file, &transfers_)} {
+                           std::bind_front(&TransferService::submit_file, &transfers_)},
+        operations_(*node_, transfers_, protected_files_, environment) {
     for (const WatchSettings& settings : environment.configuration.watches)
       watchers_.emplace_back(settings, watch_environment_);
   }
@@ -55,6 +57,7 @@ class SatelliteService final : public RoleService {
   void add_faults(std::vector<ComponentFault>& faults) const override {
     for (const DirectoryWatcher& watcher : watchers_) watcher.add_faults(faults);
   }
+  void prepare_telemetry(TelemetryInput& input, TimePoint now) override { operations_.add_telemetry(input, now); }
   void finish_step() override {
     for (const std::string& warning : node_->get_spool().take_warnings())
       log_event(LogLevel::Warning, "spool_repaired", {{"repair", warning}});
@@ -73,6 +76,7 @@ class SatelliteService final : public RoleService {
   ProtectedFiles protected_files_{node_paths_};
   const WatchEnvironment watch_environment_;
   std::list<DirectoryWatcher> watchers_;
+  SatelliteOperations operations_;
 };
 
 }  // namespace

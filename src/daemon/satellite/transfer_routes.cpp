@@ -1,8 +1,7 @@
 #include "daemon/satellite/transfer_routes.hpp"
 
-#include <charconv>
-
 #include "api/api_json.hpp"
+#include "daemon/http/request_parameters.hpp"
 #include "daemon/runtime/log.hpp"
 #include "daemon/satellite/transfer_service.hpp"
 
@@ -10,40 +9,10 @@ namespace crossflow {
 namespace {
 
 constexpr int kStatusCreated = 201;
-/// How soon a long poll ends after its client has left.
-constexpr Duration kAbandonCheckInterval = 1s;
 
 template <typename Value>
 Result<HttpResponse> make_response(const Result<Value>& result) {
   return result.map([](const Value& value) { return HttpResponse{.body = encode_json(value)}; });
-}
-
-Result<std::string> get_required_parameter(const HttpRequest& request, std::string_view name) {
-  if (std::optional<std::string> value = request.find_parameter(name)) return std::move(*value);
-  return make_error(ErrorCode::InvalidArgument, "the query parameter \"{}\" is required", name);
-}
-
-template <typename Number>
-Result<Number> get_number_parameter(const HttpRequest& request, std::string_view name, Number fallback,
-                                    Number maximum) {
-  const std::optional<std::string> text = request.find_parameter(name);
-  if (!text) return fallback;
-  Number value{};
-  const auto [end, error] = std::from_chars(text->data(), text->data() + text->size(), value);
-  if (error == std::errc() && end == text->data() + text->size() && value >= Number{} && value <= maximum) return value;
-  return make_error(ErrorCode::InvalidArgument, "{} is \"{}\"; expected a number from 0 to {}", name, *text, maximum);
-}
-
-/// Repeats `wait_until` until it returns true, the request's timeout passes or the client leaves.
-Result<> run_long_poll(const HttpRequest& request, const std::function<Result<bool>(TimePoint deadline)>& wait_until) {
-  ASSIGN_OR_RETURN(const double seconds,
-                   get_number_parameter(request, "timeout_s", 0.0, to_seconds(kMaxLongPollTimeout)));
-  const TimePoint deadline = TimePoint::clock::now() + from_seconds(seconds);
-  while (true) {
-    ASSIGN_OR_RETURN(const bool is_done,
-                     wait_until(std::min(deadline, TimePoint::clock::now() + kAbandonCheckInterval)));
-    if (is_done || TimePoint::clock::now() >= deadline || request.is_abandoned()) return {};
-  }
 }
 
 TransferKey get_key(const HttpRequest& request) { return {request.path_arguments[0], request.path_arguments[1]}; }

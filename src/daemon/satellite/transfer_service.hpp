@@ -28,10 +28,11 @@ class TransferService {
   Result<std::string> read_content(const TransferKey& key, std::uint64_t offset, std::size_t length);
 
   [[nodiscard]] TransferEvents& get_events() { return events_; }
+  /// Only for the node's thread.
+  [[nodiscard]] TransferReport make_report(TransferStatus status, TimePoint now) const;
 
  private:
   Result<TransferReport> get_transfer(const TransferKey& key);
-  [[nodiscard]] TransferReport make_report(TransferStatus status, TimePoint now) const;
 
   SatelliteNode& node_;
   TaskQueue& tasks_;

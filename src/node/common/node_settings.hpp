@@ -42,6 +42,7 @@ struct NodeSettings {
   RoutingMode routing = RoutingMode::Bargaining;
   CodingMode coding = CodingMode::Recode;
   Duration round_period = 200ms;
+  std::uint64_t disabled_features = 0;  ///< A FeatureSet that the node does not offer to its peers.
 
   /// The driver may delay any wake time or received datagram until the next multiple of this interval.
   Duration poll_interval = 1ms;

@@ -40,7 +40,7 @@ PortSet::PortSet(const NodeSettings& settings, Credentials& credentials, PortObs
                                      settings.symbol_format,
                                      settings.coding,
                                      settings.poll_interval,
-                                     kSupportedFeatures,
+                                     kSupportedFeatures & ~settings.disabled_features,
                                      settings.open_loop_loss};
     ports_.push_back({Link(link_settings, credentials, *this, derive_seed(seed, port), now), settings.ports[port]});
   }
@@ -185,6 +185,12 @@ bool PortSet::send_fleet_message(PortIndex port, Bytes message, TimePoint now) {
 
 std::size_t PortSet::get_queued_fleet_bytes(PortIndex port) const {
   return ports_[port].link.get_queued_message_bytes(MessageChannel::Fleet);
+}
+
+std::optional<OperationsLink> PortSet::get_operations_link(PortIndex port) const {
+  const LinkStatus& status = get_status(port);
+  if (!status.peer || (status.features & kOperationsFeature) == 0) return std::nullopt;
+  return OperationsLink{status.capacity, status.round_trip};
 }
 
 ByteCount PortSet::get_buffered_bytes() const {

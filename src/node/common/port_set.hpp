@@ -52,6 +52,7 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
 
   bool send_fleet_message(PortIndex port, Bytes message, TimePoint now) override;
   [[nodiscard]] std::size_t get_queued_fleet_bytes(PortIndex port) const override;
+  [[nodiscard]] std::optional<OperationsLink> get_operations_link(PortIndex port) const override;
 
   [[nodiscard]] std::size_t size() const { return ports_.size(); }
   [[nodiscard]] Link& get_link(PortIndex port) { return ports_[port].link; }

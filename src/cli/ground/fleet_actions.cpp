@@ -1,0 +1,251 @@
+#include "cli/ground/fleet_actions.hpp"
+
+#include "api/url_encoding.hpp"
+#include "authority/key_directory.hpp"
+#include "cli/common/exit_code.hpp"
+#include "client/remote_status.hpp"
+#include "operations/command_client.hpp"
+#include "operations/fleet_text.hpp"
+
+namespace crossflow {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr Duration kQueryTimeout = 30s;
+/// A satellite that is in contact answers sooner.
+constexpr Duration kWaitNoticeDelay = 3s;
+
+/// Omits the parameters that are empty.
+std::string make_target(std::string target, std::initializer_list<std::pair<const char*, std::string>> parameters) {
+  target += '?';
+  for (const auto& [name, value] : parameters) {
+    if (!value.empty()) target += fmt::format("{}={}&", name, encode_url_component(value));
+  }
+  return target;
+}
+
+Result<> print_response(const FleetActionOptions& options, const Result<std::string>& response,
+                        std::string (*format_response)(const Json&)) {
+  if (!response && response.error().message.starts_with("unknown path"))
+    return make_error(ErrorCode::InvalidArgument, "{} is not the socket of a ground node", options.fleet.socket_path);
+  ASSIGN_OR_RETURN(const std::string text,
+                   options.fleet.prints_json ? response : response.and_then(parse_json_object).map(format_response));
+  fmt::print("{}", text);
+  return {};
+}
+
+Result<> print_query(const FleetActionOptions& options, const std::string& target,
+                     std::string (*format_response)(const Json&)) {
+  return print_response(options, HttpClient(options.fleet.socket_path, kQueryTimeout).send_get(target),
+                        format_response);
+}
+
+Result<CommandClient> open_client(const FleetActionOptions& options) {
+  ASSIGN_OR_RETURN(auto signer,
+                   load_credentials(get_credential_files(options.fleet.key_directory, options.fleet.operator_name)));
+  return CommandClient(options.fleet.socket_path, std::move(signer), options.lifetime_hours * 1h);
+}
+
+TimePoint get_wait_deadline(const FleetActionOptions& options) {
+  return get_deadline(options.skips_wait ? 0 : options.timeout_seconds).value_or(TimePoint::max());
+}
+
+Result<Json> wait_with_notice(CommandClient& client, const std::string& id, TimePoint deadline) {
+  const TimePoint notice_time = TimePoint::clock::now() + kWaitNoticeDelay;
+  if (notice_time < deadline) {
+    Result<Json> status = client.wait_for_command(id, notice_time);
+    if (status && !status->at("finished_time").is_null()) return status;
+    if (status) {
+      fmt::print(stderr, "crossflow: note: command {} for {} is {}; it continues if you stop waiting\n", id,
+                 status->value("node", ""), status->value("state", ""));
+    }
+  }
+  return client.wait_for_command(id, deadline);
+}
+
+Result<> print_result(const FleetActionOptions& options, const Json& status) {
+  const bool is_accepted = options.skips_wait && status.at("finished_time").is_null();
+  Result<> result = is_accepted ? Result<>() : check_command_success(status);
+  if (options.fleet.prints_json) fmt::print("{}\n", status.dump());
+  if (!options.fleet.prints_json && result) fmt::print("{}", format_command_result(status));
+  return result;
+}
+
+/// Prints the result of each satellite, and returns the last failure.
+Result<> run_commands(CommandClient& client, const FleetActionOptions& options, std::span<const std::string> nodes,
+                      const commands::Command& command) {
+  ASSIGN_OR_RETURN(const std::vector<Json> statuses, client.submit_commands(nodes, command));
+  const TimePoint deadline = get_wait_deadline(options);
+  Result<> last_result;
+  for (const Json& status : statuses) {
+    Result<> result = wait_with_notice(client, status.at("id"), deadline).and_then([&](const Json& current) {
+      return print_result(options, current);
+    });
+    if (result) continue;
+    report_result(last_result);
+    last_result = std::move(result);
+  }
+  return last_result;
+}
+
+Result<> run_command(const FleetActionOptions& options, const std::string& node, const commands::Command& command) {
+  ASSIGN_OR_RETURN(CommandClient client, open_client(options));
+  return run_commands(client, options, {&node, 1}, command);
+}
+
+/// Returns the output that the satellite has signed.
+Result<std::string> run_verified_command(CommandClient& client, const std::string& node,
+                                         const commands::Command& command, TimePoint deadline) {
+  ASSIGN_OR_RETURN(const std::vector<Json> statuses, client.submit_commands({&node, 1}, command));
+  ASSIGN_OR_RETURN(const Json status, wait_with_notice(client, statuses.front().at("id"), deadline));
+  return client.verify_output(status, node);
+}
+
+Result<std::string> find_transfer_node(const FleetActionOptions& options) {
+  if (!options.node.empty()) return options.node;
+  HttpClient client(options.fleet.socket_path, kQueryTimeout);
+  const Result<Json> matches = find_remote_transfers(client, "", options.transfer);
+  if (!matches && matches.error().code == ErrorCode::NotFound)
+    return make_error(ErrorCode::NotFound, "{}; if its satellite is cut off, add --node", matches.error().message);
+  RETURN_IF_ERROR(matches);
+  if (matches->size() == 1) return matches->front().value("node", "");
+  return make_error(ErrorCode::InvalidArgument, "{} satellites have {}; add --node", matches->size(), options.transfer);
+}
+
+/// A shell removes quotes, so a bare word such as debug becomes a TOML string.
+std::string to_toml_value(const std::string& text) {
+  const bool is_word = !text.empty() && std::isalpha(static_cast<unsigned char>(text.front())) != 0;
+  return is_word && text != "true" && text != "false" ? Json(text).dump() : text;
+}
+
+}  // namespace
+
+Result<> show_fleet_status(const FleetActionOptions& options) {
+  if (!options.node.empty())
+    return print_query(options, "/v1/fleet/nodes/" + encode_url_component(options.node), format_fleet_node);
+  return print_query(options, fmt::format("/v1/fleet/nodes?details={}", options.fleet.prints_json), format_fleet_nodes);
+}
+
+Result<> show_fleet_tenants(const FleetActionOptions& options) {
+  return print_query(options, "/v1/fleet/tenants", format_fleet_tenants);
+}
+
+Result<> show_fleet_transfers(const FleetActionOptions& options) {
+  const std::string target = make_target("/v1/fleet/transfers", {{"node", options.node},
+                                                                 {"tenant", options.tenant},
+                                                                 {"state", options.state},
+                                                                 {"contains", options.contained_text},
+                                                                 {"limit", std::to_string(options.limit)}});
+  return print_query(options, target, format_fleet_transfers);
+}
+
+Result<> show_commands(const FleetActionOptions& options) {
+  const std::string target =
+      make_target("/v1/fleet/commands", {{"node", options.node}, {"limit", std::to_string(options.limit)}});
+  return print_query(options, target, format_commands);
+}
+
+Result<> show_command_result(const FleetActionOptions& options) {
+  CommandClient client(options.fleet.socket_path, /*signer=*/nullptr, /*lifetime=*/{});
+  RETURN_IF_ERROR(client.wait_for_command(options.command_id, TimePoint::clock::now()));  // A wrong socket fails now.
+  ASSIGN_OR_RETURN(const Json status, wait_with_notice(client, options.command_id, get_wait_deadline(options)));
+  return print_result(options, status);
+}
+
+Result<> withdraw_command(const FleetActionOptions& options) {
+  const std::string target = fmt::format("/v1/fleet/commands/{}/withdraw", encode_url_component(options.command_id));
+  return print_response(options, HttpClient(options.fleet.socket_path, kQueryTimeout).send_post(target),
+                        format_command_result);
+}
+
+Result<> change_remote_transfer(const std::string& change, const FleetActionOptions& options) {
+  const std::size_t separator = options.transfer.find('/');
+  if (separator == std::string::npos)
+    return make_error(ErrorCode::InvalidArgument, "the transfer is \"{}\"; expected TENANT/FILE_ID", options.transfer);
+  commands::Command command;
+  commands::ChangeTransfer& request = *command.mutable_change_transfer();
+  request.set_tenant(options.transfer.substr(0, separator));
+  request.set_file_id(options.transfer.substr(separator + 1));
+  request.set_change(change);
+  RETURN_IF_ERROR(validate_file_key({request.tenant(), request.file_id()}));
+  RETURN_IF_ERROR(parse_priority(options.priority));
+  if (change == "priority") request.set_priority(options.priority);
+  ASSIGN_OR_RETURN(const std::string node, find_transfer_node(options));
+  return run_command(options, node, command);
+}
+
+Result<> send_remote_file(const FleetActionOptions& options) {
+  RETURN_IF_ERROR(parse_priority(options.priority));
+  RETURN_IF_ERROR(validate_tenant_name(options.tenant));
+  commands::Command command;
+  commands::SendFile& request = *command.mutable_send_file();
+  request.set_path(options.path);
+  request.set_tenant(options.tenant);
+  request.set_file_id(options.file_id);
+  request.set_priority(options.priority);
+  return run_command(options, options.node, command);
+}
+
+Result<> fetch_remote_logs(const FleetActionOptions& options) {
+  commands::Command command;
+  command.mutable_fetch_logs()->set_min_level(options.log_level);
+  command.mutable_fetch_logs()->set_line_count(options.line_count);
+  return run_command(options, options.node, command);
+}
+
+Result<> change_remote_settings(const FleetActionOptions& options) {
+  commands::Command command;
+  commands::ChangeSettings& request = *command.mutable_change_settings();
+  request.set_rollback_timeout_s(options.rollback_seconds);
+  for (const std::string& text : options.assignments) {
+    const std::size_t separator = text.find('=');
+    if (separator == std::string::npos)
+      return make_error(ErrorCode::InvalidArgument, "the setting is \"{}\"; expected KEY=VALUE", text);
+    commands::ChangeSettings::Assignment& assignment = *request.add_assignments();
+    assignment.set_key(text.substr(0, separator));
+    assignment.set_value(to_toml_value(text.substr(separator + 1)));
+  }
+  return run_command(options, options.node, command);
+}
+
+Result<> upload_file(const FleetActionOptions& options) {
+  if (options.selects_all != options.nodes.empty())
+    return make_error(ErrorCode::InvalidArgument, "give either the names of satellites or --all");
+  ASSIGN_OR_RETURN(CommandClient client, open_client(options));
+  ASSIGN_OR_RETURN(const std::vector<std::string> nodes,
+                   options.selects_all ? client.list_satellites() : options.nodes);
+  if (nodes.empty()) return make_error(ErrorCode::NotFound, "the ground node has not heard from any satellite");
+  commands::Command command;
+  ASSIGN_OR_RETURN(*command.mutable_upload_file(), client.stage_upload(options.path, options.name));
+  command.mutable_upload_file()->set_may_replace(options.may_replace);
+  return run_commands(client, options, nodes, command);
+}
+
+Result<> rotate_remote_key(const FleetActionOptions& options) {
+  ASSIGN_OR_RETURN(KeyDirectory keys, KeyDirectory::open(options.fleet.key_directory));
+  ASSIGN_OR_RETURN(const auto issued, list_issued_subjects(options.fleet.key_directory));
+  // Every earlier certificate of the name is revoked, so a repetition also completes an interrupted rotation.
+  std::vector<std::string> old_subjects;
+  for (const CertificateSubject& subject : issued) {
+    if (subject.identity.name == options.node && subject.identity.role == Role::Satellite)
+      old_subjects.push_back(fmt::format("id:{}", subject.identity.id));
+  }
+  if (old_subjects.empty())
+    return make_error(ErrorCode::NotFound, "{} has no satellite \"{}\"", options.fleet.key_directory, options.node);
+  ASSIGN_OR_RETURN(CommandClient client, open_client(options));
+  const TimePoint deadline = get_wait_deadline(options);
+
+  commands::Command command;
+  command.mutable_create_key();
+  ASSIGN_OR_RETURN(const std::string public_key, run_verified_command(client, options.node, command, deadline));
+  CertificateSubject subject{{0, Role::Satellite, options.node}};
+  ASSIGN_OR_RETURN(const std::string certificate, keys.issue_certificate(subject, public_key));
+  command.mutable_install_certificate()->set_certificate(certificate);
+  command.mutable_install_certificate()->set_rollback_timeout_s(options.rollback_seconds);
+  RETURN_IF_ERROR(run_verified_command(client, options.node, command, deadline));
+  fmt::print("{} uses a new key with ID {}\n", options.node, subject.identity.id);
+  return publish_revocations(options.fleet, old_subjects);
+}
+
+}  // namespace crossflow

@@ -1,0 +1,51 @@
+// What the subcommands of `crossflow fleet` do (docs/operations.md). Each prints its result to standard output.
+#pragma once
+
+#include "publishing/fleet_commands.hpp"
+
+namespace crossflow {
+
+struct FleetActionOptions {
+  FleetOptions fleet;
+  std::string node;
+  std::vector<std::string> nodes;
+  bool selects_all = false;
+  std::string tenant;
+  std::string transfer;  ///< TENANT/FILE_ID.
+  std::string priority = "normal";
+
+  std::string state;
+  std::string contained_text;
+  std::size_t limit = kMaxPageSize;
+
+  std::string command_id;
+  bool skips_wait = false;
+  std::optional<double> timeout_seconds;
+  std::uint32_t lifetime_hours = 168;
+  std::uint32_t rollback_seconds = 600;
+
+  std::string path;
+  std::string name;
+  std::string file_id;
+  bool may_replace = false;
+  std::string log_level = "info";
+  std::uint32_t line_count = 100;
+  std::vector<std::string> assignments;
+};
+
+Result<> show_fleet_status(const FleetActionOptions& options);
+Result<> show_fleet_tenants(const FleetActionOptions& options);
+Result<> show_fleet_transfers(const FleetActionOptions& options);
+Result<> show_commands(const FleetActionOptions& options);
+Result<> show_command_result(const FleetActionOptions& options);
+Result<> withdraw_command(const FleetActionOptions& options);
+
+/// `change` is that of commands.ChangeTransfer.
+Result<> change_remote_transfer(const std::string& change, const FleetActionOptions& options);
+Result<> send_remote_file(const FleetActionOptions& options);
+Result<> fetch_remote_logs(const FleetActionOptions& options);
+Result<> change_remote_settings(const FleetActionOptions& options);
+Result<> upload_file(const FleetActionOptions& options);
+Result<> rotate_remote_key(const FleetActionOptions& options);
+
+}  // namespace crossflow

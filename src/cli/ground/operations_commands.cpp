@@ -1,0 +1,137 @@
+#include "cli/common/exit_code.hpp"
+#include "cli/ground/fleet_actions.hpp"
+#include "cli/ground/fleet_options.hpp"
+#include "cli/ground/ground_commands.hpp"
+
+namespace crossflow {
+namespace {
+
+using FleetAction = std::function<Result<>(const FleetActionOptions&)>;
+
+struct FleetCommandTable {
+  CLI::App& parent;
+  int& exit_code;
+  std::shared_ptr<FleetActionOptions> options = std::make_shared<FleetActionOptions>();
+
+  CLI::App& add_command(const std::string& name, const char* description, const FleetAction& action) const {
+    return *parent.add_subcommand(name, description)->callback([values = options, action, &result = exit_code] {
+      result = report_result(action(*values));
+    });
+  }
+  CLI::App& add_query(const char* name, const char* description, const FleetAction& action) const {
+    CLI::App& command = add_command(name, description, action);
+    add_showing_options(command, options->fleet);
+    return command;
+  }
+  void add_timeout_option(CLI::App& command) const {
+    command.add_option("--timeout", options->timeout_seconds, "Stop waiting after this many seconds")
+        ->check(CLI::NonNegativeNumber);
+  }
+  void add_wait_options(CLI::App& command) const {
+    add_timeout_option(command);
+    command.add_flag("--no-wait", options->skips_wait, "Do not wait for the satellite's answer");
+  }
+  CLI::App& add_signed_command(const std::string& name, const char* description, const FleetAction& action) const {
+    CLI::App& command = add_command(name, description, action);
+    add_publishing_options(command, options->fleet);
+    add_wait_options(command);
+    command.add_flag("--json", options->fleet.prints_json, "Print one JSON object for each satellite");
+    command.add_option("--expire-hours", options->lifetime_hours, "Abandon the command after this many hours")
+        ->check(CLI::Range(1, 8760))
+        ->capture_default_str();
+    return command;
+  }
+  void add_node_argument(CLI::App& command) const {
+    command.add_option("node", options->node, "The satellite's name")->required();
+  }
+  void add_rollback_option(CLI::App& command) const {
+    command
+        .add_option("--rollback-after", options->rollback_seconds,
+                    "Undo the change unless the satellite regains contact within this many seconds")
+        ->check(CLI::Range(1, 86'400))
+        ->capture_default_str();
+  }
+};
+
+void add_queries(const FleetCommandTable& table) {
+  FleetActionOptions& options = *table.options;
+  table.add_query("status", "Show every node, or one in detail", show_fleet_status)
+      .add_option("node", options.node, "The node's name");
+  table.add_query("tenants", "Show each tenant's backlog and rate in the whole fleet", show_fleet_tenants);
+  CLI::App& transfers = table.add_query("transfers", "List the satellites' current transfers", show_fleet_transfers);
+  transfers.add_option("-t,--tenant", options.tenant, "Only this tenant");
+  transfers.add_option("--state", options.state, "Only this state");
+  transfers.add_option("--contains", options.contained_text, "Only file IDs and names that contain this text");
+  CLI::App& commands = table.add_query("commands", "List this ground node's commands, newest first", show_commands);
+  for (CLI::App* list : {&transfers, &commands}) {
+    list->add_option("--node", options.node, "Only this satellite");
+    list->add_option("--limit", options.limit, "The most rows to print")->capture_default_str();
+  }
+  CLI::App& result = table.add_query("result", "Wait for a command, and print its result", show_command_result);
+  table.add_wait_options(result);
+  CLI::App& withdraw = table.add_query("withdraw", "Stop sending a command that has not finished", withdraw_command);
+  for (CLI::App* command : {&result, &withdraw})
+    command->add_option("id", options.command_id, "The command's ID")->required();
+}
+
+void add_transfer_changes(const FleetCommandTable& table) {
+  FleetActionOptions& options = *table.options;
+  const auto add_change = [&](const std::string& change, const char* description) {
+    CLI::App& command = table.add_signed_command(change, description, std::bind_front(change_remote_transfer, change));
+    command.add_option("transfer", options.transfer, "TENANT/FILE_ID")->required();
+    command.add_option("--node", options.node, "The satellite that has the transfer, if the ground cannot find it");
+    return &command;
+  };
+  add_change("priority", "Change the priority of a satellite's transfer")
+      ->add_option("priority", options.priority, "bulk, normal or urgent")
+      ->required();
+  add_change("pause", "Stop sending a satellite's transfer");
+  add_change("resume", "Continue a paused transfer");
+  add_change("cancel", "Cancel a satellite's transfer");
+}
+
+void add_node_changes(const FleetCommandTable& table) {
+  FleetActionOptions& options = *table.options;
+  CLI::App& send = table.add_signed_command("send", "Make a satellite send one of its files", send_remote_file);
+  table.add_node_argument(send);
+  send.add_option("path", options.path, "An absolute path in one of the satellite's send_directories")->required();
+  send.add_option("-t,--tenant", options.tenant, "The tenant that receives the file")->required();
+  send.add_option("--file-id", options.file_id, "The default is the command's ID");
+  send.add_option("--priority", options.priority, "bulk, normal or urgent")->capture_default_str();
+
+  CLI::App& logs = table.add_signed_command("logs", "Fetch the latest lines of a satellite's log", fetch_remote_logs);
+  table.add_node_argument(logs);
+  logs.add_option("--level", options.log_level, "The lowest level to include")->capture_default_str();
+  logs.add_option("-n,--lines", options.line_count, "The most lines to fetch")->capture_default_str();
+
+  CLI::App& set = table.add_signed_command("set", "Change a satellite's configuration", change_remote_settings);
+  table.add_node_argument(set);
+  set.add_option("setting", options.assignments, "KEY=VALUE, or KEY= to restore the configured value")->required();
+  table.add_rollback_option(set);
+
+  CLI::App& upload = table.add_signed_command("upload", "Copy a file to satellites' upload directories", upload_file);
+  upload.add_option("file", options.path, "The local file")->required();
+  upload.add_option("node", options.nodes, "The satellites' names");
+  upload.add_flag("--all", options.selects_all, "Select every satellite that the ground node has heard from");
+  upload.add_option("--name", options.name, "The file's name on the satellites");
+  upload.add_flag("--replace", options.may_replace, "Replace a file that has this name and other contents");
+
+  CLI::App& rotate =
+      table.add_command("rotate-key", "Give a satellite a new key, and revoke its old one", rotate_remote_key);
+  add_publishing_options(rotate, options.fleet);
+  table.add_node_argument(rotate);
+  table.add_timeout_option(rotate);
+  table.add_rollback_option(rotate);
+}
+
+}  // namespace
+
+void add_fleet_commands(CLI::App& app, int& exit_code) {
+  CLI::App* const fleet = app.add_subcommand("fleet", "Observe and command the satellites through a ground node");
+  const FleetCommandTable table{*fleet->require_subcommand(1), exit_code};
+  add_queries(table);
+  add_transfer_changes(table);
+  add_node_changes(table);
+}
+
+}  // namespace crossflow

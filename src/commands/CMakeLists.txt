@@ -1,0 +1,1 @@
+crossflow_add_module(commands crossflow_fleet_documents)

@@ -1,0 +1,73 @@
+#include "commands/partial_upload.hpp"
+
+#include "base/arithmetic.hpp"
+#include "fleet_documents/signed_document.hpp"
+#include "storage/file_system/file_hash.hpp"
+
+namespace crossflow {
+
+PartialUpload::PartialUpload(FileSystem& file_system, std::string directory, commands::UploadFile upload)
+    : file_system_(file_system),
+      directory_(std::move(directory)),
+      upload_(std::move(upload)),
+      path_(directory_ + '/' + upload_.name()),
+      partial_path_(fmt::format("{}/.crossflow-upload.{:016x}", directory_,
+                                compute_short_hash(as_byte_view(upload_.sha256() + upload_.name())))) {}
+
+Result<std::uint64_t> PartialUpload::open_file() {
+  ASSIGN_OR_RETURN(const bool is_present, check_destination());
+  if (is_present) return upload_.size();
+  ASSIGN_OR_RETURN(file_, file_system_.open_file(partial_path_, OpenMode::Create));
+  ASSIGN_OR_RETURN(const std::uint64_t size, file_->get_size());
+  ASSIGN_OR_RETURN(const std::uint64_t available_bytes, file_system_.get_available_bytes(directory_));
+  if (size + available_bytes < upload_.size()) {
+    return make_error(ErrorCode::NoSpace, "{} has {} free bytes, but the upload has {}", directory_, available_bytes,
+                      upload_.size());
+  }
+  // The last append may have crossed a multiple of the sync interval without its sync.
+  const std::uint64_t interval_count = std::min(size, upload_.size()) / kMaxAppendBytes;
+  const std::uint64_t offset = subtract_saturating(interval_count, std::uint64_t{1}) * kMaxAppendBytes;
+  RETURN_IF_ERROR(file_->set_size(offset));
+  return offset;
+}
+
+Result<> PartialUpload::append_bytes(std::uint64_t offset, ByteView contents) {
+  CROSSFLOW_CHECK(contents.size() <= kMaxAppendBytes);
+  RETURN_IF_ERROR(file_->write_bytes(offset, contents));
+  return offset % kMaxAppendBytes + contents.size() >= kMaxAppendBytes ? file_->sync_data() : Result<>();
+}
+
+Result<std::string> PartialUpload::publish_file() {
+  if (file_) {
+    RETURN_IF_ERROR(file_->allow_all_readers());
+    RETURN_IF_ERROR(file_->sync_data());
+    ASSIGN_OR_RETURN(const bool is_valid, has_signed_contents(*file_));
+    if (!is_valid) return make_error(ErrorCode::Corrupt, "the received contents do not have the signed SHA-256");
+    RETURN_IF_ERROR(check_destination());
+    RETURN_IF_ERROR(file_system_.rename_path(partial_path_, path_));
+  }
+  RETURN_IF_ERROR(file_system_.sync_directory(directory_));
+  return path_;
+}
+
+Result<> PartialUpload::remove_file() {
+  return ignore_error(ErrorCode::NotFound, file_system_.remove_path(partial_path_));
+}
+
+Result<bool> PartialUpload::has_signed_contents(File& file) const {
+  ASSIGN_OR_RETURN(const std::uint64_t size, file.get_size());
+  if (size != upload_.size()) return false;
+  ASSIGN_OR_RETURN(const Digest digest, compute_file_sha256(file, 0, size));
+  return as_string_view(digest) == upload_.sha256();
+}
+
+Result<bool> PartialUpload::check_destination() const {
+  const Result<std::unique_ptr<File>> existing = file_system_.open_untrusted_file(directory_, upload_.name());
+  if (!existing && existing.error().code == ErrorCode::NotFound) return false;
+  RETURN_IF_ERROR(existing);
+  ASSIGN_OR_RETURN(const bool is_equal, has_signed_contents(**existing));
+  if (is_equal || upload_.may_replace()) return is_equal;
+  return make_error(ErrorCode::AlreadyExists, "{} exists with other contents; add --replace", path_);
+}
+
+}  // namespace crossflow

@@ -1,0 +1,42 @@
+// The signatures of commands and of their outcomes.
+#pragma once
+
+#include <functional>
+
+#include "commands/commands.pb.h"
+#include "crypto/credentials.hpp"
+
+namespace crossflow {
+
+inline constexpr std::size_t kMaxCommandBytes = 16 << 10;
+inline constexpr std::size_t kMaxOutcomeTextBytes = 32 << 10;
+inline constexpr std::size_t kUploadChunkBytes = 8 << 10;
+inline constexpr std::uint64_t kMaxUploadBytes = std::uint64_t{4} << 30;
+
+/// Receives a failure from which its caller recovers by itself.
+using ErrorListener = std::function<void(const Error&)>;
+
+struct VerifiedCommand {
+  std::uint64_t id = 0;
+  NodeIdentity signer;
+  commands::Command body;
+};
+
+Bytes sign_command(const Credentials& signer, const commands::Command& command);
+/// Succeeds if an operator that is not revoked signed `document` as a command.
+Result<VerifiedCommand> verify_command(const SignatureVerifier& verifier, ByteView document);
+/// Returns true if later commands need only wait for the start of `command`, not for its end.
+bool is_long_running(const commands::Command& command);
+/// Returns one line for people.
+std::string describe_command(const commands::Command& command);
+/// An upload's name is one path component that does not start with a dot.
+Result<> validate_upload(const commands::UploadFile& upload);
+
+commands::Outcome to_outcome(const Result<std::string>& result);
+Result<std::string> to_result(const commands::Outcome& outcome);
+commands::Reply sign_outcome(const Credentials& satellite, std::uint64_t command_id, commands::Outcome outcome);
+/// Succeeds if the satellite `node_name` signed the outcome of the command `command_id`.
+Result<commands::Outcome> verify_outcome(const SignatureVerifier& verifier, const commands::Reply& reply,
+                                         std::string_view node_name, std::uint64_t command_id);
+
+}  // namespace crossflow

@@ -1,0 +1,148 @@
+#include "commands/upload_receiver.hpp"
+
+#include "base/executor.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr std::size_t kMaxUploadCount = 8;
+constexpr std::size_t kMaxWindowChunks = PartialUpload::kMaxAppendBytes / kUploadChunkBytes;
+constexpr Duration kMinTimeout = 1s;
+constexpr Duration kMaxTimeout = 120s;
+/// After this many, and once the timeout is at its maximum, the upload waits until the ground sends its command again.
+constexpr int kMaxTimeoutCount = 3;
+
+}  // namespace
+
+UploadReceiver::UploadReceiver(OperationsEnvironment environment, std::optional<std::string> upload_directory)
+    : environment_(std::move(environment)), upload_directory_(std::move(upload_directory)) {
+  environment_.router.add_endpoint(*this);
+}
+
+void UploadReceiver::start_upload(const VerifiedCommand& command, CommandCallback callback) {
+  const commands::UploadFile& request = command.body.upload_file();
+  if (!upload_directory_) {
+    return callback(make_error(ErrorCode::InvalidArgument,
+                               "the satellite accepts no uploads, because operations.upload_directory is not set"));
+  }
+  if (const Result<> valid = validate_upload(request); !valid) return callback(tl::make_unexpected(valid.error()));
+  const auto has_name = [&](const auto& entry) { return entry.second.name == request.name(); };
+  if (std::ranges::any_of(uploads_, has_name))
+    return callback(make_error(ErrorCode::Conflict, "another upload of {} is in progress", request.name()));
+  if (uploads_.size() == kMaxUploadCount) return callback(std::nullopt);
+
+  Upload added{
+      request.name(), request.size(), {environment_.file_system, *upload_directory_, request}, std::move(callback)};
+  Upload& upload = uploads_.emplace(command.id, std::move(added)).first->second;
+  environment_.executor.submit_work([&upload] { return upload.file.open_file(); },
+                                    [&upload](const Result<std::uint64_t>& offset, TimePoint now) {
+                                      upload.has_disk_job = false;
+                                      upload.progress_time = now;
+                                      upload.stored_bytes = offset.value_or(0);
+                                      upload.chunks.clear();
+                                      if (!offset) upload.error = offset.error();
+                                    });
+}
+
+void UploadReceiver::handle_message(const OperationsMessage& message, TimePoint now) {
+  commands::Chunk chunk;
+  if (message.topic != OperationsTopic::Chunk || !chunk.ParseFromString(message.payload)) return;
+  const auto entry = uploads_.find(chunk.command_id());
+  if (entry == uploads_.end()) return;
+  Upload& upload = entry->second;
+  if (chunk.contents().empty()) {
+    upload.error = {ErrorCode::Conflict, "the ground has abandoned the upload"};
+    return;
+  }
+  const std::uint64_t offset = chunk.offset();
+  if (offset < upload.stored_bytes || offset % kUploadChunkBytes != 0 ||
+      offset >= std::min(upload.size, upload.stored_bytes + PartialUpload::kMaxAppendBytes) ||
+      chunk.contents().size() != std::min<std::uint64_t>(kUploadChunkBytes, upload.size - offset) ||
+      !upload.chunks.try_emplace(offset, std::move(*chunk.mutable_contents())).second)
+    return;
+  upload.window_chunks = std::min<double>(upload.window_chunks + 1 / upload.window_chunks, kMaxWindowChunks);
+  const Duration gap = now - std::exchange(upload.progress_time, now);
+  upload.timeout = std::clamp(std::max(3 * gap, upload.timeout * 7 / 8), kMinTimeout, kMaxTimeout);
+  upload.timeout_count = 0;
+}
+
+void UploadReceiver::poll(TimePoint now) {
+  for (auto next = uploads_.begin(); next != uploads_.end();) {
+    const auto entry = next++;
+    auto& [id, upload] = *entry;
+    if (upload.has_disk_job) continue;
+    if (upload.error || upload.stored_bytes == upload.size) {
+      finish_upload(id, upload);
+    } else if (upload.timeout_count >= kMaxTimeoutCount && upload.timeout == kMaxTimeout) {
+      uploads_.extract(entry).mapped().callback(std::nullopt);
+    } else {
+      store_chunks(upload);
+      request_chunks(id, upload, now);
+    }
+  }
+}
+
+OptionalTime UploadReceiver::get_wake_time() const {
+  OptionalTime wake_time;
+  for (const auto& [id, upload] : uploads_) {
+    if (!upload.has_disk_job) wake_time = get_earliest(wake_time, upload.progress_time + upload.timeout);
+  }
+  return wake_time;
+}
+
+void UploadReceiver::request_chunks(std::uint64_t id, Upload& upload, TimePoint now) {
+  if (upload.has_path && now >= upload.progress_time + upload.timeout) {
+    upload.request_offset = 0;
+    upload.window_chunks = std::max(1.0, upload.window_chunks / 2);
+    upload.timeout = std::min(2 * upload.timeout, kMaxTimeout);
+    upload.progress_time = now;
+    ++upload.timeout_count;
+  }
+  const std::uint64_t window_bytes = static_cast<std::uint64_t>(upload.window_chunks) * kUploadChunkBytes;
+  std::uint64_t& offset = upload.request_offset;
+  for (offset = std::max(offset, upload.stored_bytes);
+       offset < std::min(upload.size, upload.stored_bytes + window_bytes); offset += kUploadChunkBytes) {
+    if (upload.chunks.contains(offset)) continue;
+    commands::ChunkRequest request;
+    request.set_command_id(id);
+    request.set_offset(offset);
+    // An outage is not congestion, so its time does not count toward a timeout.
+    if (!upload.has_path) upload.progress_time = now;
+    upload.has_path =
+        environment_.router.send_to_ground(OperationsTopic::ChunkRequest, request.SerializeAsString(), now);
+    if (!upload.has_path) {
+      offset = 0;
+      return;
+    }
+  }
+}
+
+void UploadReceiver::store_chunks(Upload& upload) {
+  const std::uint64_t offset = upload.stored_bytes;
+  std::string contents;
+  while (const auto chunk = upload.chunks.extract(offset + contents.size())) contents += chunk.mapped();
+  if (contents.empty()) return;
+  upload.stored_bytes += contents.size();
+  upload.has_disk_job = true;
+  environment_.executor.submit_work(
+      [&upload, offset, bytes = std::move(contents)] { return upload.file.append_bytes(offset, as_byte_view(bytes)); },
+      [&upload](const Result<>& result, TimePoint /*now*/) {
+        upload.has_disk_job = false;
+        if (!result) upload.error = result.error();
+      });
+}
+
+void UploadReceiver::finish_upload(std::uint64_t id, Upload& upload) {
+  upload.has_disk_job = true;
+  environment_.executor.submit_work(
+      [&upload, error = upload.error] {
+        Result<std::string> path = error ? tl::make_unexpected(*error) : upload.file.publish_file();
+        if (!path) std::ignore = upload.file.remove_file();
+        return path;
+      },
+      [this, id](Result<std::string> path, TimePoint /*now*/) {
+        uploads_.extract(id).mapped().callback(std::move(path));
+      });
+}
+
+}  // namespace crossflow

@@ -1,0 +1,163 @@
+#include "daemon/ground/ground_operations.hpp"
+
+#include <thread>
+
+#include "crypto/secure_random.hpp"
+#include "daemon/ground/fleet_metrics.hpp"
+#include "daemon/http/request_parameters.hpp"
+#include "daemon/process/fleet_routes.hpp"
+#include "daemon/process/metrics.hpp"
+#include "daemon/process/operations_environment.hpp"
+#include "daemon/runtime/clock.hpp"
+#include "daemon/runtime/task_queue.hpp"
+#include "operations/command_queue.hpp"
+#include "operations/operations_json.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr std::size_t kMaxListSize = 100'000;
+constexpr Duration kCommandCheckInterval = 20ms;
+
+HttpResponse make_json_response(std::string body) { return {.body = std::move(body)}; }
+
+Result<std::uint64_t> parse_command_id(const HttpRequest& request) {
+  const std::string& text = request.path_arguments[0];
+  std::uint64_t id = 0;
+  std::from_chars(text.data(), text.data() + text.size(), id, 16);
+  if (fmt::format("{:016x}", id) == text) return id;
+  return make_error(ErrorCode::InvalidArgument, "the command ID is \"{}\"; expected 16 hexadecimal digits", text);
+}
+
+}  // namespace
+
+/// The handlers run on the connections' threads. They format copies, so that a large response does not stall the node.
+struct GroundOperations::State {
+  const OperationsEnvironment environment;
+  TaskQueue& tasks;
+  WallClock wall_clock = read_wall_clock();
+  FleetTable table{environment, wall_clock, TimePoint::clock::now()};
+  CommandQueue queue{environment, wall_clock};
+
+  Result<FleetSnapshot> get_snapshot() {
+    return tasks.await_result<FleetSnapshot>([this](TimePoint now) { return table.get_snapshot(now); });
+  }
+  Result<CommandRecord> get_record(std::uint64_t id) {
+    return tasks.await_result<CommandRecord>([&](TimePoint /*now*/) { return queue.get_command(id); });
+  }
+
+  Result<HttpResponse> get_metrics(const HttpRequest& /*request*/) {
+    ASSIGN_OR_RETURN(const FleetSnapshot snapshot, get_snapshot());
+    return HttpResponse{.body = format_fleet_metrics(snapshot), .content_type = kMetricsContentType};
+  }
+
+  Result<HttpResponse> list_nodes(const HttpRequest& request) {
+    const std::string details = request.find_parameter("details").value_or("false");
+    if (details != "true" && details != "false")
+      return make_error(ErrorCode::InvalidArgument, "details is \"{}\"; expected true or false", details);
+    ASSIGN_OR_RETURN(const FleetSnapshot snapshot, get_snapshot());
+    return make_json_response(encode_fleet_nodes(snapshot, details == "true"));
+  }
+
+  Result<HttpResponse> get_node(const HttpRequest& request) {
+    ASSIGN_OR_RETURN(const FleetSnapshot snapshot, get_snapshot());
+    return encode_fleet_node(snapshot, request.path_arguments[0]).map(make_json_response);
+  }
+
+  Result<HttpResponse> list_tenants(const HttpRequest& /*request*/) {
+    return get_snapshot().map(encode_fleet_tenants).map(make_json_response);
+  }
+
+  Result<HttpResponse> list_transfers(const HttpRequest& request) {
+    FleetTransferFilter filter{.node = request.find_parameter("node"),
+                               .tenant = request.find_parameter("tenant"),
+                               .text = request.find_parameter("contains").value_or("")};
+    if (const std::optional<std::string> text = request.find_parameter("state")) {
+      ASSIGN_OR_RETURN(const TransferState state, parse_transfer_state(*text));
+      filter.state = to_string(state);
+    }
+    ASSIGN_OR_RETURN(filter.max_count, get_number_parameter(request, "limit", kMaxPageSize, kMaxListSize));
+    ASSIGN_OR_RETURN(const FleetSnapshot snapshot, get_snapshot());
+    if (filter.node) RETURN_IF_ERROR(encode_fleet_node(snapshot, *filter.node));
+    return make_json_response(encode_fleet_transfers(snapshot, filter));
+  }
+
+  Result<HttpResponse> find_transfers(const HttpRequest& request) {
+    const FileKey key{request.find_parameter("tenant").value_or(""), request.path_arguments[0]};
+    RETURN_IF_ERROR(key.tenant.empty() ? validate_file_id(key.file_id) : validate_file_key(key));
+    ASSIGN_OR_RETURN(const FleetSnapshot matches, tasks.await_callback<FleetSnapshot>([&](auto finish, TimePoint now) {
+      table.find_transfers(key, finish, now);
+    }));
+    return make_json_response(encode_fleet_transfers(matches, {}));
+  }
+
+  Result<HttpResponse> submit_commands(const HttpRequest& request) {
+    ASSIGN_OR_RETURN(const std::vector<Bytes> documents, read_documents(request.body));
+    ASSIGN_OR_RETURN(const std::vector<CommandRecord> records, verify_commands(environment.credentials, documents));
+    ASSIGN_OR_RETURN(const auto accepted,
+                     tasks.await_callback<std::vector<CommandRecord>>(
+                         [&](auto finish, TimePoint now) { queue.submit_commands(records, finish, now); }));
+    return make_json_response(encode_commands(accepted));
+  }
+
+  Result<HttpResponse> list_commands(const HttpRequest& request) {
+    ASSIGN_OR_RETURN(const std::size_t limit, get_number_parameter(request, "limit", kMaxPageSize, kMaxListSize));
+    ASSIGN_OR_RETURN(const auto records, tasks.await_result<std::vector<CommandRecord>>([&](TimePoint /*now*/) {
+      return queue.list_commands(request.find_parameter("node"), limit);
+    }));
+    return make_json_response(encode_commands(records));
+  }
+
+  Result<HttpResponse> get_command(const HttpRequest& request) {
+    ASSIGN_OR_RETURN(const std::uint64_t id, parse_command_id(request));
+    ASSIGN_OR_RETURN(CommandRecord record, get_record(id));
+    RETURN_IF_ERROR(run_long_poll(request, [&](TimePoint deadline) -> Result<bool> {
+      if (is_final(record.state) || TimePoint::clock::now() >= deadline) return true;
+      std::this_thread::sleep_for(kCommandCheckInterval);
+      ASSIGN_OR_RETURN(record, get_record(id));
+      return is_final(record.state);
+    }));
+    return make_json_response(encode_command(record));
+  }
+
+  Result<HttpResponse> withdraw_command(const HttpRequest& request) {
+    ASSIGN_OR_RETURN(const std::uint64_t id, parse_command_id(request));
+    RETURN_IF_ERROR(
+        tasks.await_callback<void>([&](auto finish, TimePoint now) { queue.withdraw_command(id, finish, now); }));
+    return get_record(id).map(encode_command).map(make_json_response);
+  }
+
+  [[nodiscard]] Result<HttpResponse> add_upload_contents(const HttpRequest& request) const {
+    ASSIGN_OR_RETURN(const Digest digest, queue.get_store().add_contents(request.body, draw_secure_seed()));
+    return make_json_response(fmt::format("{{\"sha256\":\"{}\"}}\n", to_hex(digest)));
+  }
+};
+
+GroundOperations::GroundOperations(Node& node, const RoleEnvironment& environment)
+    : state_(new State{make_operations_environment(node, environment.node), environment.tasks}) {}
+
+GroundOperations::~GroundOperations() = default;
+
+void GroundOperations::add_routes(HttpRouter& router) {
+  const auto add_route = [&](const char* method, const char* path, std::vector<std::string> parameters, auto handler) {
+    router.add_route({method, path, std::move(parameters), std::bind_front(handler, state_.get())});
+  };
+  add_route("GET", "/v1/fleet/nodes", {"details"}, &State::list_nodes);
+  add_route("GET", "/v1/fleet/nodes/{name}", {}, &State::get_node);
+  add_route("GET", "/v1/fleet/tenants", {}, &State::list_tenants);
+  add_route("GET", "/v1/fleet/transfers", {"node", "tenant", "state", "contains", "limit"}, &State::list_transfers);
+  add_route("GET", "/v1/fleet/transfers/{file_id}", {"tenant"}, &State::find_transfers);
+  add_route("POST", "/v1/fleet/commands", {}, &State::submit_commands);
+  add_route("GET", "/v1/fleet/commands", {"node", "limit"}, &State::list_commands);
+  add_route("GET", "/v1/fleet/commands/{id}", {"timeout_s"}, &State::get_command);
+  add_route("POST", "/v1/fleet/commands/{id}/withdraw", {}, &State::withdraw_command);
+  add_route("POST", "/v1/fleet/uploads", {}, &State::add_upload_contents);
+}
+
+void GroundOperations::add_metrics_routes(HttpRouter& router) {
+  router.add_route({"GET", "/metrics/fleet", {}, std::bind_front(&State::get_metrics, state_.get())});
+}
+
+void GroundOperations::update_wall_clock() { state_->wall_clock = read_wall_clock(); }
+
+}  // namespace crossflow

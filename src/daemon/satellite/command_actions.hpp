@@ -1,0 +1,25 @@
+// What each command does on a satellite.
+#pragma once
+
+#include "commands/command_runner.hpp"
+
+namespace crossflow {
+
+class ProtectedFiles;
+class TaskQueue;
+class TransferService;
+class TrialSupervisor;
+struct NodeConfiguration;
+
+struct CommandResources {
+  const NodeConfiguration& configuration;
+  TaskQueue& tasks;
+  TrialSupervisor& trials;
+  TransferService& transfers;
+  ProtectedFiles& protected_files;
+};
+
+/// Blocks. Returns the argument for a CommandCallback. Repeating an interrupted action adds no second effect.
+std::optional<Result<std::string>> run_command_action(const CommandResources& resources, const CommandAttempt& attempt);
+
+}  // namespace crossflow

@@ -1,0 +1,100 @@
+#include "daemon/satellite/satellite_operations.hpp"
+
+#include "commands/upload_receiver.hpp"
+#include "daemon/configuration/configuration.hpp"
+#include "daemon/process/operations_environment.hpp"
+#include "daemon/runtime/worker_pool.hpp"
+#include "daemon/satellite/command_actions.hpp"
+#include "daemon/satellite/transfer_service.hpp"
+#include "node/satellite/satellite_node.hpp"
+#include "telemetry/telemetry_reporter.hpp"
+
+namespace crossflow {
+namespace {
+
+/// Telemetry lists an acknowledged or cancelled transfer for this long.
+constexpr Duration kFinishedListingPeriod = 60s;
+
+}  // namespace
+
+class SatelliteOperations::State {
+ public:
+  State(SatelliteNode& node, const CommandResources& resources, const OperationsEnvironment& environment)
+      : node_(node),
+        resources_(resources),
+        search_responder_(environment.router, std::bind_front(&State::find_transfers, this)),
+        uploads_(environment, resources.configuration.operations.upload_directory),
+        runner_(environment, std::bind_front(&State::start_command, this)) {}
+
+  void add_telemetry(TelemetryInput& input, TimePoint now) {
+    input.domain = resources_.configuration.node.domain;
+    input.journal_id = runner_.get_journal_id();
+    const WallTime min_finished_time = WallTime::clock::now() - kFinishedListingPeriod;
+    for (TransferStatus& status : node_.get_sender().list_current_transfers(TelemetryReporter::kMaxTransferCount)) {
+      if (status.state != TransferState::Acknowledged && status.state != TransferState::Cancelled) {
+        input.open_transfers.push_back(resources_.transfers.make_report(std::move(status), now));
+      } else if (status.finished_time >= min_finished_time) {
+        input.finished_transfers.push_back({std::move(status)});
+      }
+    }
+  }
+
+ private:
+  std::vector<TransferReport> find_transfers(const TransferKey& key, TimePoint now) {
+    const Sender& sender = node_.get_sender();
+    std::vector<TransferReport> reports;
+    // Each step skips to the next tenant that has any transfer.
+    for (TransferPage page{.max_count = 1};;) {
+      const std::vector<TransferStatus> next = sender.list_transfers({}, page);
+      if (next.empty()) return reports;
+      const std::string& tenant = next.front().key.tenant;
+      page.after = TransferKey{tenant, kLastFileId};
+      if (!key.tenant.empty() && key.tenant != tenant) continue;
+      if (std::optional<TransferStatus> status = sender.get_status({tenant, key.file_id}))
+        reports.push_back(resources_.transfers.make_report(std::move(*status), now));
+    }
+  }
+
+  void start_command(const CommandAttempt& attempt, CommandCallback callback) {
+    const commands::Command& body = attempt.command.body;
+    if (!attempt.is_resumed) {
+      log_event(LogLevel::Info, "command_started",
+                {{"command", fmt::format("{:016x}", attempt.command.id)},
+                 {"signer", attempt.command.signer.name},
+                 {"action", describe_command(body)}});
+    }
+    if (body.has_upload_file()) return uploads_.start_upload(attempt.command, std::move(callback));
+    std::optional<WorkerPool>& worker = is_long_running(body) ? file_worker_ : command_worker_;
+    try {
+      if (!worker) worker.emplace(1, resources_.tasks);
+    } catch (const std::system_error&) {
+      return callback(std::nullopt);  // The process has reached its thread limit.
+    }
+    worker->submit_work([this, attempt] { return run_command_action(resources_, attempt); },
+                        [finish = std::move(callback)](auto result, TimePoint /*now*/) { finish(std::move(result)); });
+  }
+
+  SatelliteNode& node_;
+  const CommandResources resources_;
+  SearchResponder search_responder_;
+  UploadReceiver uploads_;
+  CommandRunner runner_;
+  // The actions wait for the node's own workers, so they must not occupy those.
+  std::optional<WorkerPool> command_worker_;
+  std::optional<WorkerPool> file_worker_;
+};
+
+SatelliteOperations::SatelliteOperations(SatelliteNode& node, TransferService& transfers,
+                                         ProtectedFiles& protected_files, const RoleEnvironment& environment)
+    : state_(std::make_unique<State>(node,
+                                     CommandResources{environment.configuration, environment.tasks, environment.trials,
+                                                      transfers, protected_files},
+                                     make_operations_environment(node, environment.node))) {}
+
+SatelliteOperations::~SatelliteOperations() = default;
+
+void SatelliteOperations::add_telemetry(TelemetryInput& input, TimePoint now) const {
+  state_->add_telemetry(input, now);
+}
+
+}  // namespace crossflow

@@ -1,0 +1,136 @@
+// Carries telemetry and commands between the ground nodes and every other node (docs/operations.md).
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "base/random.hpp"
+#include "fleet_documents/fleet_transport.hpp"
+
+namespace crossflow {
+
+class NodeRoster;
+namespace fleet {
+class OperationsEnvelope;
+}
+
+/// The values are part of the wire format. A relay forwards topics that it does not know.
+enum class OperationsTopic : std::uint8_t {
+  Route,         ///< Empty. It only gives the ground nodes a current route.
+  RouteRequest,  ///< The names, each between two spaces, of the satellites that must send a Route.
+  Summary,
+  Details,
+  Search,
+  SearchAnswer,
+  Command,
+  CommandReply,
+  ChunkRequest,
+  Chunk
+};
+
+/// The path on which a message reached a ground node. It leads back to the node until one of its links ends.
+struct NodeRoute {
+  std::string node_name;
+  std::uint32_t instance = 0;  ///< Random for each start of the node.
+  std::vector<PortIndex> arrival_ports;
+};
+
+struct OperationsMessage {
+  OperationsTopic topic = OperationsTopic::Route;
+  std::string payload;
+  NodeRoute route;
+  /// In the local clock. Each hop adds its delay to the message's age, so the clocks of the nodes need not agree.
+  TimePoint creation_time;
+};
+
+/// Receives every message for its node, and ignores the topics of other endpoints.
+class OperationsEndpoint {
+ public:
+  virtual ~OperationsEndpoint() = default;
+  virtual void handle_message(const OperationsMessage& message, TimePoint now) = 0;
+  virtual void poll(TimePoint /*now*/) {}
+  [[nodiscard]] virtual OptionalTime get_wake_time() const { return std::nullopt; }
+};
+
+/// Runs on the node's thread. Any message can be lost, and its sender repeats it if necessary.
+class OperationsRouter {
+ public:
+  /// Limit on the part of any link's capacity that periodic messages use, with their framing.
+  static constexpr double kPeriodicFraction = 0.0009;
+
+  /// `roster` supplies the next hop toward the ground. The referenced objects must outlive the router.
+  OperationsRouter(NodeIdentity identity, const NodeRoster& roster, FleetTransport& transport, std::uint64_t seed);
+
+  /// `endpoint` must exist during every later poll().
+  void add_endpoint(OperationsEndpoint& endpoint) { endpoints_.push_back(&endpoint); }
+
+  /// These two do not call the transport. `peer_role` is nullopt at the end of a session.
+  void handle_session_change(PortIndex port, std::optional<Role> peer_role);
+  void handle_envelope(PortIndex port, const fleet::OperationsEnvelope& encoded);
+  void poll(TimePoint now);
+  [[nodiscard]] OptionalTime get_wake_time() const;
+
+  /// Sends a snapshot to all ground nodes. Wherever it has to wait, the next one of the same node and topic replaces
+  /// it, so a thin link lowers the frequency of snapshots without any feedback to their sources.
+  void send_periodic(OperationsTopic topic, std::string payload, TimePoint now);
+  /// Sends to all ground nodes at once. Returns false without a path.
+  bool send_to_ground(OperationsTopic topic, std::string payload, TimePoint now);
+  /// For a ground node. A Chunk is dropped at a busy link, so that uploads do not delay other messages.
+  void send_to_node(OperationsTopic topic, std::string payload, NodeRoute route, TimePoint now);
+  /// For a ground node: floods all satellites. Returns false without a station.
+  bool send_to_all(OperationsTopic topic, std::string payload, TimePoint now);
+
+  /// Returns what periodic messages may use on the next hop.
+  [[nodiscard]] Rate get_periodic_rate() const;
+  [[nodiscard]] std::uint32_t get_instance() const { return instance_; }
+
+ private:
+  enum class Delivery : std::uint8_t { Periodic, ToGround, ToNode, ToAll };
+  struct Envelope {
+    Delivery delivery = Delivery::Periodic;
+    OperationsMessage message;  // With ToAll, route.instance identifies the flood.
+    std::optional<PortIndex> arrival_port;
+  };
+  using SnapshotKey = std::pair<std::string, OperationsTopic>;
+  struct Snapshot {
+    Envelope envelope;
+    std::uint64_t start_tag = 0;
+    std::size_t size = 0;
+  };
+
+  [[nodiscard]] Envelope make_envelope(Delivery delivery, OperationsTopic topic, std::string payload,
+                                       TimePoint now) const;
+  [[nodiscard]] std::vector<PortIndex> get_ports_to_ground() const;
+  [[nodiscard]] OptionalTime get_snapshot_time() const;
+  void route_envelope(Envelope envelope, TimePoint now);
+  void deliver_message(const OperationsMessage& message, TimePoint now);
+  void forward_to_node(Envelope envelope, TimePoint now);
+  bool flood_envelope(const Envelope& envelope, TimePoint now);
+  /// Skips the arrival port. Returns the number of copies that the links accepted.
+  std::size_t send_envelope(const Envelope& envelope, std::span<const PortIndex> ports, TimePoint now);
+  void enqueue_snapshot(Envelope envelope);
+  void send_snapshots(TimePoint now);
+
+  const NodeIdentity identity_;
+  const NodeRoster& roster_;
+  FleetTransport& transport_;
+  Random random_;
+  const std::uint32_t instance_;
+  std::vector<OperationsEndpoint*> endpoints_;
+  std::map<PortIndex, Role> peer_roles_;
+  std::vector<std::pair<Envelope, Duration>> received_;  // Since the last poll, each with its age.
+  std::deque<std::uint32_t> recent_floods_;
+  bool is_route_due_ = true;
+
+  // Self-clocked fair queueing gives each node and topic the same number of bytes.
+  std::map<SnapshotKey, Snapshot> snapshots_;
+  std::set<std::pair<std::uint64_t, SnapshotKey>> finish_tags_;
+  std::uint64_t virtual_time_ = 0;
+  std::size_t snapshot_bytes_ = 0;
+  ByteCount last_snapshot_bytes_ = 0;
+  TimePoint last_snapshot_time_;
+};
+
+}  // namespace crossflow

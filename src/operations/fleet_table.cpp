@@ -1,0 +1,180 @@
+#include "operations/fleet_table.hpp"
+
+#include "base/executor.hpp"
+#include "fleet_documents/fleet_plan.hpp"
+#include "operations/operations.pb.h"
+#include "wire/protobuf_bytes.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr const char* kFileName = "/telemetry.1";  // A StoredTelemetry. The suffix is the format version.
+constexpr Duration kStoreInterval = 60s;
+/// Applies to a new node or journal ID, without which no command can be signed.
+constexpr Duration kUrgentStoreInterval = 1s;
+constexpr Duration kMinStaleTimeout = 15s;
+/// An older list of transfers does not replace a search.
+constexpr Duration kMaxListAge = 5s;
+constexpr Duration kSearchTimeout = 1500ms;
+/// After the first answer, in case that another satellite has the same file ID.
+constexpr Duration kFurtherAnswerTimeout = 100ms;
+constexpr std::size_t kMaxSearchCount = 16;
+
+std::uint32_t to_unix_seconds(const WallClock& clock, TimePoint time) {
+  return time == TimePoint::min() ? 0 : static_cast<std::uint32_t>(clock.to_wall_time(time).time_since_epoch() / 1s);
+}
+
+Bytes encode_table(const FleetSnapshot& snapshot, const WallClock& clock) {
+  operations::StoredTelemetry stored;
+  for (const NodeTelemetry& node : snapshot.nodes) {
+    operations::StoredTelemetry::Node& entry = *stored.add_nodes();
+    entry.set_name(node.name);
+    entry.set_summary(node.summary->SerializeAsString());
+    entry.set_summary_time_s(to_unix_seconds(clock, node.summary_time));
+    entry.set_details(node.details->SerializeAsString());
+    entry.set_details_time_s(to_unix_seconds(clock, node.details_time));
+  }
+  return encode_protobuf(stored);
+}
+
+}  // namespace
+
+FleetTable::FleetTable(OperationsEnvironment environment, const WallClock& wall_clock, TimePoint now)
+    : environment_(std::move(environment)), wall_clock_(wall_clock), random_(environment_.seed) {
+  environment_.router.add_endpoint(*this);
+  // The nodes replace a missing or damaged table.
+  const auto stored = read_whole_file(environment_.file_system, environment_.state_directory + kFileName)
+                          .and_then(parse_protobuf<operations::StoredTelemetry>);
+  if (!stored) return;
+  // A clock that was set back must not make the stored reports newer than those to come.
+  const auto to_time = [&](std::uint32_t unix_seconds) {
+    return std::min(now, wall_clock_.to_time_point(WallTime(std::chrono::seconds(unix_seconds))));
+  };
+  for (const operations::StoredTelemetry::Node& node : stored->nodes()) {
+    update_summary(node.name(), node.summary(), to_time(node.summary_time_s()), to_time(node.summary_time_s()));
+    update_details(node.name(), node.details(), to_time(node.details_time_s()));
+  }
+  store_time_.reset();
+}
+
+void FleetTable::handle_message(const OperationsMessage& message, TimePoint now) {
+  const std::string& name = message.route.node_name;
+  if (message.topic == OperationsTopic::Summary) update_summary(name, message.payload, message.creation_time, now);
+  if (message.topic == OperationsTopic::Details) update_details(name, message.payload, message.creation_time);
+  if (message.topic == OperationsTopic::SearchAnswer) handle_search_answer(message, now);
+}
+
+FleetTable::Entry* FleetTable::find_or_add_entry(const std::string& name) {
+  if (entries_.size() >= kMaxPlanNodeCount && !entries_.contains(name)) return nullptr;
+  Entry& entry = entries_[name];
+  entry.telemetry.name = name;
+  return &entry;
+}
+
+void FleetTable::update_summary(const std::string& name, const std::string& payload, TimePoint creation_time,
+                                TimePoint now) {
+  auto summary = std::make_shared<telemetry::Summary>();
+  if (!summary->ParseFromString(payload) || summary->role() > static_cast<std::uint32_t>(Role::Ground)) return;
+  Entry* entry = find_or_add_entry(name);
+  if (entry == nullptr || creation_time < entry->telemetry.summary_time) return;
+  NodeTelemetry& node = entry->telemetry;
+  const bool is_new = node.summary_time == TimePoint::min();
+  const bool is_urgent = is_new || summary->journal_id() != node.summary->journal_id();
+  store_time_ = get_earliest(store_time_, now + (is_urgent ? kUrgentStoreInterval : kStoreInterval));
+
+  // One long interval is an outage, and two in a row are the rate that the path allows.
+  const Duration interval = is_new ? Duration() : creation_time - node.summary_time;
+  node.stale_time =
+      now + std::max(kMinStaleTimeout, 3 * std::min(interval, std::exchange(entry->last_interval, interval)));
+  node.summary = std::move(summary);
+  node.summary_time = creation_time;
+  if (!node.summary->has_details()) update_details(name, "", creation_time);
+}
+
+void FleetTable::update_details(const std::string& name, const std::string& payload, TimePoint creation_time) {
+  auto details = std::make_shared<telemetry::Details>();
+  Entry* entry = details->ParseFromString(payload) ? find_or_add_entry(name) : nullptr;
+  if (entry == nullptr || creation_time < entry->telemetry.details_time) return;
+  entry->telemetry.details = std::move(details);
+  entry->telemetry.details_time = creation_time;
+}
+
+FleetSnapshot FleetTable::get_snapshot(TimePoint now) const {
+  FleetSnapshot snapshot{.time = now};
+  snapshot.nodes.reserve(entries_.size());
+  for (const auto& [name, entry] : entries_) {
+    const NodeTelemetry& node = entry.telemetry;
+    if (node.summary_time != TimePoint::min() && !environment_.credentials.is_revoked(node.summary->id()))
+      snapshot.nodes.push_back(node);
+  }
+  return snapshot;
+}
+
+void FleetTable::find_transfers(const FileKey& key, SearchCallback callback, TimePoint now) {
+  Search search{.end_time = now + kSearchTimeout, .callback = std::move(callback)};
+  for (const auto& [name, entry] : entries_) {
+    telemetry::Details matching;
+    for (const telemetry::TransferEntry& transfer : entry.telemetry.details->transfers()) {
+      if (transfer.file_id() == key.file_id && (key.tenant.empty() || transfer.tenant() == key.tenant))
+        *matching.add_transfers() = transfer;
+    }
+    if (matching.transfers().empty() || environment_.credentials.is_revoked(entry.telemetry.summary->id())) continue;
+    NodeTelemetry& match = search.matches.emplace(name, entry.telemetry).first->second;
+    match.details = std::make_shared<telemetry::Details>(std::move(matching));
+    if (now - match.details_time <= kMaxListAge) search.end_time = now;
+  }
+  telemetry::Search request;
+  request.set_id(random_());
+  request.set_tenant(key.tenant);
+  request.set_file_id(key.file_id);
+  if (search.end_time > now) {
+    if (searches_.size() >= kMaxSearchCount)
+      return search.callback(make_error(ErrorCode::Unavailable, "{} searches are already running", kMaxSearchCount));
+    environment_.router.send_to_all(OperationsTopic::Search, request.SerializeAsString(), now);
+  }
+  searches_.emplace(request.id(), std::move(search));
+}
+
+void FleetTable::handle_search_answer(const OperationsMessage& message, TimePoint now) {
+  telemetry::SearchAnswer answer;
+  if (!answer.ParseFromString(message.payload) || !searches_.contains(answer.id())) return;
+  Search& search = searches_.at(answer.id());
+  search.matches[message.route.node_name] = {.name = message.route.node_name,
+                                             .details = std::make_shared<telemetry::Details>(answer.details()),
+                                             .details_time = message.creation_time};
+  search.end_time = std::min(search.end_time, now + kFurtherAnswerTimeout);
+}
+
+void FleetTable::poll(TimePoint now) {
+  if (!is_storing_ && store_time_ && now >= *store_time_) store_table(now);
+  std::erase_if(searches_, [&](const auto& entry) {
+    const Search& search = entry.second;
+    if (now < search.end_time) return false;
+    FleetSnapshot snapshot{.time = now};
+    for (const auto& [name, node] : search.matches) snapshot.nodes.push_back(node);
+    search.callback(std::move(snapshot));
+    return true;
+  });
+}
+
+OptionalTime FleetTable::get_wake_time() const {
+  OptionalTime wake_time = is_storing_ ? std::nullopt : store_time_;
+  for (const auto& [id, search] : searches_) wake_time = get_earliest(wake_time, search.end_time);
+  return wake_time;
+}
+
+void FleetTable::store_table(TimePoint now) {
+  store_time_.reset();
+  is_storing_ = true;
+  environment_.executor.submit_work(
+      [this, snapshot = get_snapshot(now), clock = wall_clock_] {
+        return replace_file(environment_.file_system, environment_.state_directory + kFileName,
+                            encode_table(snapshot, clock));
+      },
+      [this](const Result<>& result, TimePoint /*now*/) {
+        is_storing_ = false;
+        if (!result) environment_.on_error(result.error());
+      });
+}
+
+}  // namespace crossflow

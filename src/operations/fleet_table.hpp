@@ -1,0 +1,75 @@
+// A ground node's copy of the newest telemetry of every node.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "commands/command_runner.hpp"
+#include "storage/naming/names.hpp"
+#include "telemetry/telemetry.pb.h"
+
+namespace crossflow {
+
+/// The messages are immutable, so a copy is cheap and another thread can format it.
+struct NodeTelemetry {
+  std::string name;
+  std::shared_ptr<const telemetry::Summary> summary = std::make_shared<telemetry::Summary>();
+  TimePoint summary_time = TimePoint::min();
+  std::shared_ptr<const telemetry::Details> details = std::make_shared<telemetry::Details>();
+  TimePoint details_time = TimePoint::min();
+  /// When the next summary is overdue. It follows the observed interval, which is longer behind a thin link.
+  TimePoint stale_time = TimePoint::min();
+};
+
+struct FleetSnapshot {
+  std::vector<NodeTelemetry> nodes;  ///< Ordered by name.
+  TimePoint time;
+};
+
+/// Runs on the node's thread. The table is stored from time to time, so that a satellite that is cut off stays visible,
+/// and can be given commands, after a restart of the ground node.
+class FleetTable final : public OperationsEndpoint {
+ public:
+  /// Receives the nodes that have the file, each with only the matching transfers as its details.
+  using SearchCallback = std::function<void(Result<FleetSnapshot>)>;
+
+  /// Blocks while it loads the stored table. `wall_clock` must outlive the table.
+  FleetTable(OperationsEnvironment environment, const WallClock& wall_clock, TimePoint now);
+
+  void handle_message(const OperationsMessage& message, TimePoint now) override;
+  void poll(TimePoint now) override;
+  [[nodiscard]] OptionalTime get_wake_time() const override;
+
+  /// Omits the nodes whose key is revoked.
+  [[nodiscard]] FleetSnapshot get_snapshot(TimePoint now) const;
+  /// Asks all satellites unless recent telemetry lists the file. An empty tenant selects all tenants.
+  void find_transfers(const FileKey& key, SearchCallback callback, TimePoint now);
+
+ private:
+  struct Entry {
+    NodeTelemetry telemetry;
+    Duration last_interval{};
+  };
+  struct Search {
+    std::map<std::string, NodeTelemetry> matches;
+    TimePoint end_time;
+    SearchCallback callback;
+  };
+
+  /// Returns null if the table is full.
+  Entry* find_or_add_entry(const std::string& name);
+  void update_summary(const std::string& name, const std::string& payload, TimePoint creation_time, TimePoint now);
+  void update_details(const std::string& name, const std::string& payload, TimePoint creation_time);
+  void handle_search_answer(const OperationsMessage& message, TimePoint now);
+  void store_table(TimePoint now);
+
+  OperationsEnvironment environment_;
+  const WallClock& wall_clock_;
+  Random random_;
+  std::map<std::string, Entry> entries_;
+  std::map<std::uint64_t, Search> searches_;
+  OptionalTime store_time_;
+  bool is_storing_ = false;
+};
+
+}  // namespace crossflow

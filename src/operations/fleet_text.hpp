@@ -1,0 +1,17 @@
+// Describes the responses of a ground node's fleet API for people. Each result ends with a newline.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+
+namespace crossflow {
+
+std::string format_fleet_nodes(const nlohmann::ordered_json& response);
+std::string format_fleet_node(const nlohmann::ordered_json& node);
+std::string format_fleet_tenants(const nlohmann::ordered_json& response);
+std::string format_fleet_transfers(const nlohmann::ordered_json& response);
+std::string format_commands(const nlohmann::ordered_json& response);
+/// Returns a command's state and output.
+std::string format_command_result(const nlohmann::ordered_json& status);
+
+}  // namespace crossflow

@@ -1,0 +1,1 @@
+crossflow_add_module(telemetry crossflow_api crossflow_fleet_documents)

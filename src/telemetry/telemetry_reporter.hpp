@@ -1,0 +1,67 @@
+// Describes a node to the ground (docs/operations.md).
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "api/api_types.hpp"
+#include "fleet_documents/operations_router.hpp"
+
+namespace crossflow {
+
+struct NodeReport;
+namespace telemetry {
+class Summary;
+}
+
+/// What a NodeReport lacks.
+struct TelemetryInput {
+  std::string version;
+  std::string domain;
+  std::uint64_t journal_id = 0;
+  std::vector<TransferReport> open_transfers;  ///< Each list is cut at its end if it does not fit.
+  std::vector<TransferReport> finished_transfers;
+  std::vector<std::string> errors;
+};
+
+class TelemetryReporter {
+ public:
+  static constexpr Duration kInterval = 2s;
+  /// No report has room for more.
+  static constexpr std::size_t kMaxTransferCount = 256;
+
+  explicit TelemetryReporter(OperationsRouter& router) : router_(router) {}
+
+  /// Call it every kInterval, with or without a path.
+  void send_report(const NodeReport& report, const TelemetryInput& input, TimePoint now);
+
+ private:
+  void add_links(const NodeReport& report, telemetry::Summary& summary, TimePoint now);
+  void add_tenants(const NodeReport& report, telemetry::Summary& summary, TimePoint now);
+  void add_time_until_full(telemetry::Summary& summary, TimePoint now);
+  /// Returns the bytes a second since the last report, and sets `previous_bytes` to `bytes`.
+  std::uint64_t update_rate(ByteCount& previous_bytes, ByteCount bytes, TimePoint now) const;
+
+  OperationsRouter& router_;
+  OptionalTime report_time_;
+  std::vector<ByteCount> link_bytes_;
+  std::map<std::string, ByteCount> tenant_bytes_;
+  std::deque<std::pair<TimePoint, ByteCount>> spool_samples_;
+};
+
+/// Answers the ground's search for a file that the periodic reports omit.
+class SearchResponder final : public OperationsEndpoint {
+ public:
+  /// An empty tenant selects all tenants.
+  using Finder = std::function<std::vector<TransferReport>(const TransferKey&, TimePoint now)>;
+
+  SearchResponder(OperationsRouter& router, Finder find_transfers);
+  void handle_message(const OperationsMessage& message, TimePoint now) override;
+
+ private:
+  OperationsRouter& router_;
+  Finder find_transfers_;
+};
+
+}  // namespace crossflow

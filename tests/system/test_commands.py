@@ -1,0 +1,174 @@
+"""Signed commands and uploads, from a ground node's socket."""
+
+import os
+import random
+import shutil
+import signal
+from typing import Any
+
+import pytest
+
+from fleet_operator import Operator
+from local_fleet import TENANT, LocalFleet, Node, run_crossflow, wait_until
+
+ORDER = f"{TENANT}/order"
+
+
+@pytest.fixture
+def operator(fleet: LocalFleet) -> Operator:
+    source = fleet.add_chain(relay_count=1)
+    for name in "archive", "source-uploads", "relay-uploads":
+        (fleet.directory / name).mkdir()
+    source.settings["transmit_start"] = 4e9
+    source.settings["operations"] = {"send_directories": ["archive"], "upload_directory": "source-uploads"}
+    fleet.nodes["relay-0"].settings["operations"] = {"upload_directory": "relay-uploads"}
+    fleet.nodes["station"].settings["ports"][0]["rate_mbps"] = 8
+    fleet.start_nodes()
+    Operator(fleet).wait_for_nodes("source", "relay-0")
+    return Operator(fleet)
+
+
+def get_order(source: Node) -> Any:
+    return source.send_request("GET", f"/v1/transfers/{ORDER}").json
+
+
+def test_commands_change_transfers_and_wait_for_contact(fleet: LocalFleet, operator: Operator) -> None:
+    source, relay = fleet.nodes["source"], fleet.nodes["relay-0"]
+    source.send_files("--file-id", "order", "-", input="contents")
+    wait_until(lambda: operator.list_transfers()["transfers"])
+    assert operator.run_command("priority", ORDER, "urgent").stdout == f"source: {ORDER} is queued, priority urgent\n"
+    operator.run_command("pause", ORDER)
+    assert (get_order(source)["state"], get_order(source)["priority"]) == ("paused", "urgent")
+    assert "failed" in operator.run_command("pause", f"{TENANT}/absent", "--node", "source", exit_code=5).stderr
+    assert f"pause {ORDER}" in operator.run_command("logs", "source").stdout
+
+    relay.stop()
+    changes = [("priority", ORDER, "bulk"), ("priority", ORDER, "normal"), ("resume", ORDER), ("cancel", ORDER)]
+    bulk, withdrawn, resumption, cancellation = (
+        operator.run_json(*arguments, "--node", "source", "--no-wait")["id"] for arguments in changes
+    )
+    operator.run_command("withdraw", withdrawn)
+    assert "still waiting" in operator.run_command("result", bulk, "--timeout", "0", exit_code=4).stderr
+    wait_until(lambda: any(b"source" in path.read_bytes() for path in fleet.directory.glob("ground/telemetry.1")))
+    for node in operator.ground, source:
+        node.stop(signal.SIGKILL)
+        node.start()
+    assert operator.get_node("source")["journal_id"]
+    relay.start()
+    operator.run_command("result", cancellation)
+    states = [operator.get_command(command_id)["state"] for command_id in (bulk, withdrawn, resumption)]
+    assert states == ["succeeded", "withdrawn", "succeeded"]
+    wait_until(lambda: get_order(source)["state"] == "cancelled")
+    assert get_order(source)["priority"] == "bulk"
+    assert operator.run_command("commands").stdout.splitlines()[1].endswith(f"cancel {ORDER}")
+
+
+def test_only_current_operator_commands_run(fleet: LocalFleet, operator: Operator) -> None:
+    source, keys = fleet.nodes["source"], fleet.directory / "keys"
+    run_crossflow("keys", "init", "--keys", fleet.directory / "other-keys")
+    operator.run_command("logs", "source", "--keys", fleet.directory / "other-keys", exit_code=1)
+    assert "expected operator" in operator.run_command("logs", "source", "--operator", "ground", exit_code=1).stderr
+    assert operator.ground.send_request("POST", "/v1/fleet/commands", b"\xff").status == 400
+    assert operator.run_json("commands")["commands"] == []
+
+    source.stop()
+    fleet.issue_keys("operator", "former")
+    revoked = operator.run_json("logs", "source", "--operator", "former", "--no-wait")["id"]
+    outdated = operator.run_json("pause", ORDER, "--node", "source", "--no-wait")["id"]
+    run_crossflow("keys", "revoke", "former", "--keys", keys, "--socket", operator.ground.socket_path)
+    shutil.rmtree(fleet.directory / "source")
+    source.start()
+    assert "revoked" in operator.run_command("result", revoked, exit_code=1).stderr
+    assert "replaced its state directory" in operator.run_command("result", outdated, exit_code=6).stderr
+    assert source.read_log_events("command_started") == []
+
+
+def test_satellite_sends_only_from_allowed_directories(fleet: LocalFleet, operator: Operator) -> None:
+    archive = fleet.directory / "archive"
+    (archive / "orbit").mkdir()
+    (archive / "orbit/scene.tif").write_text("scene")
+    (fleet.directory / "outside").write_text("outside")
+    (archive / "link").symlink_to(fleet.directory / "outside")
+    shutil.copy(fleet.directory / "keys/source.key", archive / "key")
+    os.mkfifo(archive / "pipe")
+    reasons = {"../outside": "send_directories", "link": "send_directories", "key": "private key", "pipe": "regular"}
+    for name, reason in reasons.items():
+        assert reason in operator.run_command("send", "source", archive / name, "-t", TENANT, exit_code=2).stderr
+    operator.run_command("send", "relay-0", archive / "orbit/scene.tif", "-t", TENANT, exit_code=2)
+
+    operator.run_command("send", "source", archive / "orbit/scene.tif", "-t", TENANT, "--file-id", "order")
+    operator.run_command("set", "source", "transmit_start=0")
+    wait_until(lambda: get_order(fleet.nodes["source"]).get("state") == "acknowledged")
+    assert (fleet.store_directory / ORDER / "orbit/scene.tif").read_text() == "scene"
+
+
+def test_settings_persist_only_if_contact_returns(fleet: LocalFleet, operator: Operator) -> None:
+    source = fleet.nodes["source"]
+    reasons = {'operations.send_directories=["/"]': "cannot be set", "mtu=1": "mtu", "mtu=1500\nwatch=[]": "one line"}
+    for setting, reason in reasons.items():
+        assert reason in operator.run_command("set", "source", setting, exit_code=2).stderr
+    operator.run_command("set", "source", "spool_bytes=7000000", "log.level=debug")
+
+    result = operator.run_command("set", "source", "mtu=9000", "spool_bytes=1", "--rollback-after", "1", exit_code=1)
+    assert "rolled back" in result.stderr
+    assert source.get_report()["spool"]["capacity_bytes"] == 7_000_000
+
+    start_count = len(source.read_log_events("node_started"))
+    interrupted = operator.run_json("set", "source", "mtu=9000", "--no-wait")["id"]
+    wait_until(lambda: len(source.read_log_events("node_started")) > start_count)
+    source.stop(signal.SIGKILL)
+    source.start()
+    assert "rolled back" in operator.run_command("result", interrupted, exit_code=1).stderr
+    assert source.get_report()["spool"]["capacity_bytes"] == 7_000_000
+    assert source.reload().status == 200
+    operator.run_command("set", "source", "spool_bytes=")
+    assert source.get_report()["spool"]["capacity_bytes"] > 7_000_000
+
+
+def test_rotated_key_stays_on_the_satellite(fleet: LocalFleet, operator: Operator) -> None:
+    source = fleet.nodes["source"]
+    source.send_files("--file-id", "order", "-", input="contents")
+    old_id = source.get_report()["id"]
+    assert f"Revoked source (ID {old_id})" in operator.run_command("rotate-key", "source").stdout
+    wait_until(lambda: fleet.nodes["relay-0"].get_report()["fleet"]["revocations"] == 1)
+    source.stop(signal.SIGKILL)
+    del source.settings["transmit_start"]
+    source.start()
+    wait_until(lambda: get_order(source).get("state") == "acknowledged")
+    new_id = source.get_report()["id"]
+    assert new_id != old_id
+    wait_until(lambda: operator.get_node("source").get("id") == new_id)
+
+    rotated_path = fleet.directory / "keys/source.key.rotated"
+    secret = rotated_path.read_bytes().partition(b"PRIVATE KEY-----\n")[2][:128]
+    holders = {path.name for path in fleet.directory.rglob("*") if path.is_file() and secret in path.read_bytes()}
+    assert holders <= {rotated_path.name, f"{rotated_path.name}.pending"} and rotated_path.stat().st_mode & 0o77 == 0
+
+    source.stop()
+    for suffix in "key", "crt":
+        (fleet.directory / f"keys/source.{suffix}").unlink()
+    fleet.issue_keys("satellite", "source")
+    source.start()
+    assert source.get_report()["id"] == new_id + 1
+
+
+def test_upload_resumes_after_restarts(fleet: LocalFleet, operator: Operator) -> None:
+    path, uploaded_path = fleet.directory / "model.bin", fleet.directory / "source-uploads/model.bin"
+    path.write_bytes(random.Random(1).randbytes(2_000_001))
+    command_id = operator.run_json("upload", path, "source", "--no-wait")["id"]
+    wait_until(lambda: operator.get_command(command_id)["uploaded_bytes"] > 1_400_000)
+    for node in operator.ground, fleet.nodes["source"]:
+        node.stop(signal.SIGKILL)
+    assert not uploaded_path.exists() or uploaded_path.read_bytes() == path.read_bytes()
+    fleet.start_nodes()
+    assert operator.run_command("result", command_id).stdout == f"source: {uploaded_path}\n"
+    assert uploaded_path.read_bytes() == path.read_bytes()
+    assert fleet.nodes["source"].get_report()["network"]["received_bytes"] < 1_900_000
+
+    path.write_bytes(b"")
+    assert "--replace" in operator.run_command("upload", path, "source", exit_code=6).stderr
+    operator.run_command("upload", path, "source", "--name", "../source.toml", exit_code=2)
+    operator.run_command("upload", path, "--all", "--replace")
+    for directory in fleet.directory.glob("*-uploads"):
+        assert {entry.name: entry.read_bytes() for entry in directory.iterdir()} == {"model.bin": b""}
+    wait_until(lambda: not any((fleet.directory / "ground/uploads.1").iterdir()))

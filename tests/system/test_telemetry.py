@@ -1,0 +1,74 @@
+"""What a ground node knows about the fleet."""
+
+import json
+import re
+import socket
+import urllib.request
+
+import yaml
+
+from fleet_operator import Operator
+from local_fleet import REPOSITORY, TENANT, LocalFleet, find_free_port, link_nodes, run_crossflow, wait_until
+
+SCHEMAS = yaml.safe_load((REPOSITORY / "docs/openapi.yaml").read_text())["components"]["schemas"]
+
+
+def test_every_ground_node_shows_the_satellites(fleet: LocalFleet) -> None:
+    source = fleet.add_chain(relay_count=1)
+    link_nodes(fleet.nodes["station"], fleet.add_node("other", "ground"), 200)
+    source.settings |= {"transmit_start": 4e9, "spool_bytes": 10**7, "watch": [{"directory": "no", "tenant": TENANT}]}
+    address = f"127.0.0.1:{find_free_port(socket.SOCK_STREAM)}"
+    fleet.nodes["ground"].settings["api"] = {"metrics_listen": address}
+    fleet.start_nodes()
+    Operator(fleet).wait_for_nodes("source")
+    name = 'caf\u00e9 "1".tif'
+    source.send_files("--file-id", "order", "--name", name, "-", input="x" * 1_000_000)
+
+    for operator in Operator(fleet), Operator(fleet, "other"):
+        operator.wait_for_nodes(*fleet.nodes)
+        wait_until(lambda: operator.list_transfers()["transfers"] and operator.get_node("source")["open_transfers"])
+        node = operator.run_json("status", "source")
+        assert set(node) == set(SCHEMAS["FleetNode"]["properties"])
+        assert [(entry["tenant"], entry["spool_bytes"]) for entry in node["tenants"]] == [(TENANT, 1_000_000)]
+        assert node["seconds_until_full"] > 0 and not node["is_stale"]
+        assert [fault["component"] for fault in node["faults"]] == ["watch"]
+        assert any("fault_raised" in line for line in node["errors"])
+        [transfer] = operator.run_json("transfers", "--contains", "caf")["transfers"]
+        assert set(transfer) == set(SCHEMAS["FleetTransfer"]["properties"])
+        assert (transfer["node"], transfer["name"], transfer["wait_reason"]) == ("source", name, "transmit_start")
+
+    wait_until(lambda: re.search(r"0 +relay-0 +up", operator.run_command("status", "source").stdout))
+    table = operator.run_command("status").stdout
+    assert re.search(r"source +satellite .* 1\.\d\d MB +1\d%", table) and "FAULT source watch" in table
+    assert re.search(rf"{TENANT} +1.00 MB", operator.run_command("tenants").stdout)
+    assert name in operator.run_command("transfers", "--node", "source", "--state", "QUEUED").stdout
+    assert operator.run_json("transfers", "--tenant", "absent")["transfers"] == []
+    assert "source, as of" in operator.ground.run_client("status", "order").stdout
+    assert "has not heard" in operator.run_command("status", "absent", exit_code=5).stderr
+    assert "not the socket of" in run_crossflow("fleet", "status", "-s", source.socket_path, exit_code=2).stderr
+
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{address}/metrics/fleet") as reply:
+        metrics = reply.read().decode()
+    assert 'crossflow_component_faults{instance="source",component="watch"} 1' in metrics
+    alert_metrics = set(re.findall(r"crossflow_\w+", (REPOSITORY / "examples/alerts.yml").read_text()))
+    assert len(alert_metrics) > 10 and [metric for metric in alert_metrics if f"\n{metric}{{" not in metrics] == []
+
+
+def test_status_finds_a_file_that_telemetry_has_no_room_for(fleet: LocalFleet) -> None:
+    source = fleet.add_chain()
+    source.settings["transmit_start"] = 4e9
+    fleet.start_nodes()
+    operator = Operator(fleet)
+    file_ids = [f"{index:0120}" for index in range(60)]
+    for file_id in file_ids:
+        source.send_request("POST", f"/v1/transfers?tenant={TENANT}&file_id={file_id}&name={'n' * 250}", b"x")
+    wait_until(lambda: (listing := operator.list_transfers())["match_count"] + listing["unlisted_count"] == 60)
+    assert file_ids[-1] not in [transfer["file_id"] for transfer in operator.list_transfers()["transfers"]]
+    assert "no room" in operator.run_command("transfers").stdout
+
+    wait_until(lambda: operator.ground.send_request("GET", f"/v1/fleet/transfers/{file_ids[-1]}").json["transfers"])
+    assert "no satellite" in operator.ground.run_client("status", f"other/{file_ids[-1]}", exit_code=5).stderr
+    del source.settings["transmit_start"]
+    source.reload()
+    result = operator.ground.run_client("status", "--wait", "--json", f"{TENANT}/{file_ids[0]}")
+    assert json.loads(result.stdout)["state"] == "acknowledged"
