@@ -1,8 +1,10 @@
 #include "testbed/fault_trials/fault_trial.hpp"
 
 #include "node/satellite/satellite_node.hpp"
+#include "testbed/fault_trials/random_mistakes.hpp"
 #include "testbed/fault_trials/random_scenario.hpp"
 #include "testbed/fault_trials/random_setup.hpp"
+#include "testbed/fault_trials/simulated_operator.hpp"
 #include "testbed/random_trials/seed_runner.hpp"
 #include "testbed/run_record/promise_checker.hpp"
 
@@ -89,11 +91,16 @@ std::string format_final_state(Simulation& simulation, const RunRecord& record) 
 TrialResult run_fault_trial(std::uint64_t seed) {
   Scenario scenario = make_random_scenario(seed);
   RandomSetup random_setup = make_random_setup(scenario);
+  const std::vector<MistakePlan> mistakes = draw_mistakes(scenario, random_setup.setup);
   TrialResult result{.log = format_random_setup(scenario, random_setup)};
   Simulation simulation(scenario, std::move(random_setup.setup));
+  OperatorRecord operator_record = run_with_operator(scenario, simulation, mistakes);
   const RunRecord record = simulation.finish_run();
 
-  result.violations = record.violations;
+  result.violations = std::move(operator_record.violations);
+  std::ranges::copy(record.violations, std::back_inserter(result.violations));
+  result.mistake_counts = std::move(operator_record.counts);
+  result.log += operator_record.log;
   check_liveness(simulation, scenario, result);
   check_relay_memory(record, result);
   result.counts = simulation.get_fault_counts();

@@ -7,7 +7,9 @@ namespace crossflow {
 
 struct TrialResult {
   std::vector<Violation> violations;
-  FaultCounts counts;     ///< The faults that took effect, and the recovery paths that ran.
+  FaultCounts counts;  ///< The faults that took effect, and the recovery paths that ran.
+  FaultCounts
+      mistake_counts;     ///< Likewise for the mistakes of the operator, and the faults that nodes reported for them.
   double recovery_s = 0;  ///< From the end of the fault period to the last final answer.
   std::string log;        ///< The setup, each file's history and each node's final state.
 };

@@ -143,9 +143,9 @@ std::string format_random_setup(const Scenario& scenario, const RandomSetup& ran
   const NodeSettings& settings = random_setup.setup.hosts.front().node;
   std::string text = fmt::format(
       "routing {}, coding {}, mtu {}, generation_size {}, min_segment_bytes {}, relay_buffer_bytes {}, spool_bytes "
-      "{}\n",
+      "{}, store_count {}\n",
       to_string(settings.routing), to_string(settings.coding), scenario.mtu, settings.generation_size,
-      settings.min_segment_bytes, scenario.relay_buffer_bytes, scenario.spool_bytes);
+      settings.min_segment_bytes, scenario.relay_buffer_bytes, scenario.spool_bytes, random_setup.setup.store_count);
   for (const ScenarioLink& link : scenario.links) {
     text += fmt::format("link  {}  {}:{} to {}:{}, {:.2f} Mbit/s{}\n",
                         format_period(to_virtual_time(link.start_s), from_seconds(link.end_s - link.start_s)),

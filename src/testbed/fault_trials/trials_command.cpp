@@ -15,16 +15,18 @@ class TrialTotals {
   void add_result(std::uint64_t seed, const TrialResult& result) {
     failure_count_ += !result.violations.empty();
     recoveries_.emplace_back(result.recovery_s, seed);
-    for (const auto& [name, count] : result.counts) {
-      events_[name].seed_count += count > 0;
-      events_[name].total_count += count;
+    for (const FaultCounts* counts : {&result.counts, &result.mistake_counts}) {
+      for (const auto& [name, count] : *counts) {
+        events_[name].seed_count += count > 0;
+        events_[name].total_count += count;
+      }
     }
   }
 
   void print_totals() {
-    fmt::print("{:<26}{:>8}{:>14}\n", "Fault or recovery path", "Seeds", "Total");
+    fmt::print("{:<34}{:>8}{:>14}\n", "Fault or recovery path", "Seeds", "Total");
     for (const auto& [name, totals] : events_)
-      fmt::print("{:<26}{:>8}{:>14}\n", name, totals.seed_count, totals.total_count);
+      fmt::print("{:<34}{:>8}{:>14}\n", name, totals.seed_count, totals.total_count);
     std::ranges::sort(recoveries_);
     const std::size_t count = recoveries_.size();
     fmt::print("\nFrom the end of the faults to the last file: median {:.1f} s, p99 {:.1f} s.\n",

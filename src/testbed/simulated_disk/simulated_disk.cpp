@@ -88,6 +88,7 @@ class ProcessFileSystem final : public SimulatedFileSystem {
 
   Result<std::uint64_t> get_available_bytes(const std::string& path) override {
     RETURN_IF_ERROR(start_operation("statfs", path, Access::Lookup));
+    RETURN_IF_ERROR(disk_->find_existing_entry(path));
     return disk_->faults.is_full ? 0 : std::uint64_t{1} << 60;
   }
 

@@ -23,7 +23,7 @@ SubmissionOutcome classify_error(ErrorCode code) {
 }  // namespace
 
 SimulatedClient::SimulatedClient(const Scenario& scenario, std::vector<Submission> submissions)
-    : scenario_(scenario), submissions_(std::move(submissions)) {
+    : scenario_(scenario), submissions_(submissions.begin(), submissions.end()) {
   for (std::size_t index = 0; index < submissions_.size(); ++index) {
     const double start_s = scenario.transfers[submissions_[index].row].start_s;
     due_requests_.emplace(to_virtual_time(start_s <= 0 ? -kWarmUpSeconds : start_s), Request{index, Action::Submit});
@@ -46,6 +46,11 @@ void SimulatedClient::disconnect_node() {
   }
   running_requests_.clear();
   node_ = nullptr;
+}
+
+void SimulatedClient::add_submission(RowIndex row, TimePoint time) {
+  due_requests_.emplace(time, Request{submissions_.size(), Action::Submit});
+  submissions_.push_back({row});
 }
 
 void SimulatedClient::send_requests(TimePoint process_time, WallTime wall_time) {

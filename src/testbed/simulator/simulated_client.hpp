@@ -1,6 +1,7 @@
 // The client of one simulated satellite. It outlives the satellite's processes.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 #include <vector>
@@ -32,6 +33,8 @@ class SimulatedClient {
   void connect_node(SatelliteNode& node, VirtualExecutor& executor);
   /// Call when the process has died. The client repeats the requests that were in progress.
   void disconnect_node();
+  /// Submits `row` once more, at `time`.
+  void add_submission(RowIndex row, TimePoint time);
   /// Call at the start of each step.
   void set_time(TimePoint now) { now_ = now; }
   /// Starts the requests that are due. Requires a process, whose clocks are `process_time` and `wall_time`.
@@ -59,7 +62,7 @@ class SimulatedClient {
   void record_attempt(const Request& request, SubmissionOutcome outcome, std::string reason);
 
   const Scenario& scenario_;
-  std::vector<Submission> submissions_;
+  std::deque<Submission> submissions_;  // Jobs refer to its elements.
   SatelliteNode* node_ = nullptr;
   bool must_query_statuses_ = false;  ///< The node has restarted, and may not have loaded its spool yet.
   VirtualExecutor* executor_ = nullptr;

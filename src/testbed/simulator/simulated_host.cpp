@@ -119,8 +119,11 @@ Result<> SimulatedHost::start_process(TimePoint now) {
     process.content_handler = std::make_unique<ChargedContentHandler>(
         select_content_handler(settings.symbol_format.has_payload), *process.executor);
     store_settings.content_handler = process.content_handler.get();
-    const GroundStores stores{{make_directory_location(*process.store_file_system, kSimulatedStoreDirectory)},
-                              store_settings};
+    GroundStores stores{.settings = store_settings};
+    for (std::size_t index = 0; index < environment_.store_count; ++index) {
+      stores.locations.push_back(
+          make_directory_location(*process.store_file_system, get_simulated_store_directory(index)));
+    }
     ASSIGN_OR_RETURN(process.node, GroundNode::open(settings, environment, stores, this, process_time));
   }
   if (process.has_crashed()) return make_error(ErrorCode::Io, "the process crashed while it started");
@@ -179,6 +182,12 @@ SatelliteNode* SimulatedHost::get_satellite() const {
   return process_ && settings_.identity.role == Role::Satellite ? static_cast<SatelliteNode*>(process_->node.get())
                                                                 : nullptr;
 }
+
+GroundNode* SimulatedHost::get_ground_node() const {
+  return settings_.identity.role == Role::Ground ? static_cast<GroundNode*>(get_node()) : nullptr;
+}
+
+Node* SimulatedHost::get_node() const { return process_ ? process_->node.get() : nullptr; }
 
 std::optional<NodeReport> SimulatedHost::get_report() const {
   if (!process_) return std::nullopt;

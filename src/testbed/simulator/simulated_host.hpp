@@ -17,8 +17,12 @@
 
 namespace crossflow {
 
+class GroundNode;
+class Node;
+
 inline constexpr char kSimulatedStateDirectory[] = "state";
-inline constexpr char kSimulatedStoreDirectory[] = "store";
+
+inline std::string get_simulated_store_directory(std::size_t index) { return "store-" + std::to_string(index); }
 
 struct HostSettings {
   NodeIdentity identity;
@@ -53,6 +57,7 @@ struct HostEnvironment {
   SimulatedDisk& store_disk;
   RunRecorder& recorder;  ///< Only ground nodes use it during a step.
   std::shared_ptr<const OmittedPayload> omitted_payload = std::make_shared<OmittedPayload>();
+  std::size_t store_count = 1;
 };
 
 /// Different hosts may step on different threads, except that ground nodes share the store's disk. All times are
@@ -71,6 +76,8 @@ class SimulatedHost final : private ReceiverObserver {
   /// As SIGKILL. The next step starts a new process, unless HostConditions::is_stopped.
   void kill_process();
   void replace_disk(SimulatedDisk disk);
+  /// Applies to the next process.
+  void set_identity(NodeIdentity identity) { settings_.identity = std::move(identity); }
   void arm_crash(std::optional<ArmedCrash> crash) { armed_crash_ = crash; }
 
   [[nodiscard]] const NodeIdentity& get_identity() const { return settings_.identity; }
@@ -83,6 +90,10 @@ class SimulatedHost final : private ReceiverObserver {
   std::vector<NodeReport>& get_exit_reports() { return exit_reports_; }
   /// Returns null unless a satellite's process is running.
   [[nodiscard]] SatelliteNode* get_satellite() const;
+  /// Returns null unless a ground node's process is running.
+  [[nodiscard]] GroundNode* get_ground_node() const;
+  /// Returns null unless a process is running.
+  [[nodiscard]] Node* get_node() const;
   /// Returns nullopt unless a process is running.
   [[nodiscard]] std::optional<NodeReport> get_report() const;
   /// Returns why the last attempt to start a process failed, or nullopt if it succeeded.

@@ -59,7 +59,8 @@ Simulation::Simulation(const Scenario& scenario, SimulationSetup setup)
       now_(to_virtual_time(-kWarmUpSeconds) - poll_interval_),
       recorder_(scenario),
       store_disk_(scenario.seed),
-      environment_{scenario, store_disk_, recorder_},
+      environment_{
+          .scenario = scenario, .store_disk = store_disk_, .recorder = recorder_, .store_count = setup.store_count},
       constellation_(std::move(setup.hosts), environment_, setup.thread_count),
       store_(environment_, description_.has_payload),
       sources_(environment_, constellation_, store_, description_.has_payload),

@@ -12,6 +12,7 @@ struct SimulationSetup {
   RunDescription description;
   std::vector<HostSettings> hosts;  ///< Indexed by NodeIndex.
   std::vector<SimulatedFault> faults;
+  std::size_t store_count = 1;  ///< The stores are directories of one disk.
   std::size_t thread_count = 1;
   /// Recovers a copy of a satellite's spool after every step that changed its disk, which finds a loss in the step that
   /// causes it. Off by default, because the cost of each step then grows with the spool; the spools are still audited
@@ -28,6 +29,8 @@ class Simulation {
   /// `scenario` must outlive the simulation and its record.
   Simulation(const Scenario& scenario, SimulationSetup setup);
 
+  /// Advances by one poll interval.
+  void run_step();
   /// Returns early once is_finished().
   void run_until(double time_s);
   /// True at the end of the drain, or once every client has a final answer for every row.
@@ -41,9 +44,10 @@ class Simulation {
   [[nodiscard]] FaultCounts get_fault_counts() const { return injector_.get_counts(); }
   SimulatedDisk& get_store_disk() { return store_disk_; }
   std::deque<SimulatedHost>& get_hosts() { return constellation_.get_hosts(); }
+  StoreAuditor& get_store_auditor() { return store_; }
+  SourceAuditor& get_source_auditor() { return sources_; }
 
  private:
-  void run_step();
   void collect_events(NodeIndex node);
   void record_samples();
 

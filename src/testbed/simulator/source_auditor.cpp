@@ -45,10 +45,22 @@ void SourceAuditor::audit_spool(NodeIndex node, bool compares_content, TimePoint
 
 void SourceAuditor::audit_cancellations(TimePoint now) {
   for (const RowIndex row : cancelled_rows_) {
-    if (store_.is_released(scenario_.get_file_key(row))) {
+    if (const FileKey key = scenario_.get_file_key(row); store_.is_released(key) && !store_.is_record_lost(key)) {
       report_violation(Promise::IntactSingleRelease, row, "is both cancelled and released", now);
     }
   }
+}
+
+void SourceAuditor::repeat_submissions(TimePoint now) {
+  for (const RowIndex row : acknowledged_rows_) {
+    if (unfinished_rows_.insert(row).second)
+      constellation_.get_hosts()[scenario_.transfers[row].node].get_client().add_submission(row, now);
+  }
+}
+
+void SourceAuditor::allow_silent_loss(RowIndex row) {
+  reverted_rows_.insert(row);
+  required_rows_[scenario_.transfers[row].node].erase(row);
 }
 
 void SourceAuditor::on_old_disk(NodeIndex node) {
@@ -72,6 +84,7 @@ void SourceAuditor::handle_outcome(const ClientOutcome& outcome, TimePoint now) 
   unfinished_rows_.erase(submitted_row);
   if (status && status->state == TransferState::Cancelled) cancelled_rows_.insert(row);
   if (status && status->state == TransferState::Acknowledged) {
+    acknowledged_rows_.insert(row);
     store_.check_acknowledgement(status->key);
     recorder_.record_outcome({submitted_row, to_run_seconds(now)});
   } else if (!is_explained(row, status)) {
@@ -83,7 +96,11 @@ void SourceAuditor::handle_outcome(const ClientOutcome& outcome, TimePoint now) 
 }
 
 bool SourceAuditor::is_explained(RowIndex row, const std::optional<TransferStatus>& status) const {
-  if (!status) return reverted_rows_.contains(row);
+  if (!status) {
+    const bool may_be_final = is_cancel_requested(row) || store_.is_released(scenario_.get_file_key(row));
+    return reverted_rows_.contains(row) ||
+           (may_be_final && nodes_without_history_.contains(scenario_.transfers[row].node));
+  }
   // An old disk does not record a cancellation, so the ground's record of it is then a conflict.
   return status->state == TransferState::Failed ? damaged_rows_.contains(row) : is_cancel_requested(row);
 }
@@ -93,8 +110,8 @@ bool SourceAuditor::is_cancel_requested(RowIndex row) const {
 }
 
 SpooledCopies SourceAuditor::list_copies(NodeIndex node, bool compares_content) {
-  Result<SpooledCopies> copies =
-      inspect_spool(scenario_, constellation_.get_hosts()[node].get_disk(), compares_content && has_payload_);
+  Result<SpooledCopies> copies = inspect_spool(scenario_, constellation_.get_hosts()[node].get_disk(),
+                                               compares_content && has_payload_, spool_directories_[node]);
   if (copies) return std::move(*copies);
   recorder_.record_violation(Promise::NoLoss, fmt::format("the spool of {} cannot be recovered: {}",
                                                           scenario_.nodes[node].name, copies.error().message));

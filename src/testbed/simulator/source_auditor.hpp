@@ -9,7 +9,8 @@
 
 namespace crossflow {
 
-/// A file may end unacknowledged only if its client cancels it, a flipped bit has damaged it, or an old disk lacks it.
+/// A file may end unacknowledged only if its client cancels it, a flipped bit has damaged it, an old disk lacks it, or
+/// an operator has destroyed it.
 class SourceAuditor final : public FaultObserver {
  public:
   SourceAuditor(const HostEnvironment& environment, Constellation& constellation, StoreAuditor& store,
@@ -24,6 +25,21 @@ class SourceAuditor final : public FaultObserver {
 
   /// Returns the rows whose client has no final answer yet.
   [[nodiscard]] const std::set<RowIndex>& get_unfinished_rows() const { return unfinished_rows_; }
+
+  /// These are original rows.
+  [[nodiscard]] const std::set<RowIndex>& get_acknowledged_rows() const { return acknowledged_rows_; }
+  /// Lets the clients submit each acknowledged and finished file again.
+  void repeat_submissions(TimePoint now);
+
+  // The consequences of an operator's mistake. Each `row` is an original row.
+  /// The files of `node` must now be in `directory`, to which its volume has moved.
+  void set_spool_directory(NodeIndex node, std::string directory) { spool_directories_[node] = std::move(directory); }
+  /// The transfer may end as failed, but its satellite must still know it.
+  void allow_failure(RowIndex row) { damaged_rows_.insert(row); }
+  /// No record of the transfer is left.
+  void allow_silent_loss(RowIndex row);
+  /// `node` may forget the transfers that are released or cancelled.
+  void allow_history_loss(NodeIndex node) { nodes_without_history_.insert(node); }
 
   void on_old_disk(NodeIndex node) override;
   void on_spool_damage(NodeIndex node) override;
@@ -41,12 +57,15 @@ class SourceAuditor final : public FaultObserver {
   StoreAuditor& store_;
   bool has_payload_;
 
+  std::map<NodeIndex, std::optional<std::string>> spool_directories_;
+  std::set<NodeIndex> nodes_without_history_;
   std::set<RowIndex> unfinished_rows_;
   // These hold original rows.
   std::map<NodeIndex, std::set<RowIndex>> required_rows_;  // Accepted, and not known to be durable in the store.
   std::set<RowIndex> damaged_rows_;
   std::set<RowIndex> reverted_rows_;  // Accepted before their satellite restarted on an old disk.
   std::set<RowIndex> cancelled_rows_;
+  std::set<RowIndex> acknowledged_rows_;
 };
 
 }  // namespace crossflow

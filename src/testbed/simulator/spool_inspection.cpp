@@ -15,9 +15,12 @@ bool has_last_byte(Spool& spool, const SpoolRecord& record) {
 
 }  // namespace
 
-Result<SpooledCopies> inspect_spool(const Scenario& scenario, const SimulatedDisk& disk, bool compares_content) {
+Result<SpooledCopies> inspect_spool(const Scenario& scenario, const SimulatedDisk& disk, bool compares_content,
+                                    const std::optional<std::string>& spool_directory) {
   const std::unique_ptr<FileSystem> file_system = disk.take_snapshot().mount_observer();
-  ASSIGN_OR_RETURN(const auto spool, Spool::open(*file_system, {get_spool_directory(kSimulatedStateDirectory)}));
+  ASSIGN_OR_RETURN(
+      const auto spool,
+      Spool::open(*file_system, {spool_directory.value_or(get_spool_directory(kSimulatedStateDirectory))}));
   SpooledCopies copies;
   SpoolQuery query{.states = {SpoolState::Active, SpoolState::Cancelling, SpoolState::Failed, SpoolState::Conflict}};
   while (true) {

@@ -13,7 +13,9 @@ enum class CopyState : std::uint8_t { Intact, Damaged };
 using SpooledCopies = std::map<RowIndex, CopyState>;
 
 /// Opens the spool on a snapshot of `disk`, so the running process is neither trusted nor disturbed. With
-/// `compares_content`, a copy is intact only if every byte equals the submitted one.
-Result<SpooledCopies> inspect_spool(const Scenario& scenario, const SimulatedDisk& disk, bool compares_content);
+/// `compares_content`, a copy is intact only if every byte equals the submitted one. The default `spool_directory` is
+/// that of a simulated satellite.
+Result<SpooledCopies> inspect_spool(const Scenario& scenario, const SimulatedDisk& disk, bool compares_content,
+                                    const std::optional<std::string>& spool_directory = {});
 
 }  // namespace crossflow

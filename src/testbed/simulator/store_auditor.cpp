@@ -8,10 +8,6 @@ namespace {
 
 constexpr double kMaxRemovalDelaySeconds = 20;
 
-std::string get_release_directory(const FileKey& key) {
-  return fmt::format("{}/{}/{}", kSimulatedStoreDirectory, key.tenant, key.file_id);
-}
-
 std::uint64_t sum_file_sizes(FileSystem& file_system, const std::string& path) {
   if (const auto file = file_system.open_file(path, OpenMode::Read)) return *(*file)->get_size();
   std::uint64_t size = 0;
@@ -37,7 +33,8 @@ void StoreAuditor::audit_store(TimePoint now) {
   if (power_loss_detector_->is_killed()) {
     power_loss_detector_ = environment_.store_disk.mount_file_system();
     for (const auto& [key, publication] : publications_) {
-      if (const std::optional<ObservedRelease> release = read_release(key)) {
+      if (publication.is_hidden) continue;
+      if (const std::optional<ObservedRelease> release = read_release(key, publication.directory)) {
         check_unchanged(*release);
       } else if (publication.is_acknowledged) {
         report_violation(Promise::VerifiedDelivery, key, "was acknowledged, and lost in a power loss of the store");
@@ -59,32 +56,65 @@ bool StoreAuditor::is_durably_released(const FileKey& key) const {
   if (removed_keys_.contains(key)) return true;
   const auto entry = publications_.find(key);
   return entry != publications_.end() &&
-         environment_.store_disk.is_durable(get_release_directory(key) + "/" + entry->second.release.name);
+         (entry->second.is_hidden ||
+          environment_.store_disk.is_durable(entry->second.directory + "/" + first_releases_.at(key).name));
 }
 
 std::uint64_t StoreAuditor::get_staging_bytes() const {
-  return sum_file_sizes(*file_system_,
-                        fmt::format("{}/{}/{}", kSimulatedStoreDirectory, kStoreStateDirectory, kStagingArea));
+  std::uint64_t size = 0;
+  for (std::size_t index = 0; index < environment_.store_count; ++index) {
+    size += sum_file_sizes(*file_system_, fmt::format("{}/{}/{}", get_simulated_store_directory(index),
+                                                      kStoreStateDirectory, kStagingArea));
+  }
+  return size;
 }
 
-void StoreAuditor::handle_rename(std::string_view path) {
-  path.remove_prefix(path.find('/') + 1);
-  if (path.starts_with(kStoreStateDirectory)) return;
-  const std::size_t separator = path.find('/');
-  const FileKey key{std::string(path.substr(0, separator)), std::string(path.substr(separator + 1))};
-  const ObservedRelease release = read_release(key).value();
-  if (publications_.emplace(key, Publication{release}).second) {
+void StoreAuditor::change_volume(const std::function<void()>& change) {
+  std::set<FileKey> visible_keys;
+  for (const auto& [key, publication] : publications_) {
+    if (*file_system_->has_path(publication.directory)) visible_keys.insert(key);
+  }
+  change();
+  for (auto& [key, publication] : publications_) {
+    const bool is_visible = *file_system_->has_path(publication.directory);
+    if (is_visible == visible_keys.contains(key)) continue;
+    publication.is_hidden = !is_visible;
+    if (is_visible) removals_.emplace(now_, key);
+  }
+}
+
+void StoreAuditor::expire_hidden_releases() {
+  std::erase_if(publications_, [](const auto& entry) { return entry.second.is_hidden; });
+}
+
+void StoreAuditor::set_record_lost(const FileKey& key, bool is_lost) {
+  lost_records_.erase(key);
+  if (is_lost) lost_records_.emplace(key, 0);
+}
+
+void StoreAuditor::handle_rename(const std::string& path) {
+  // Only a release has the form STORE/TENANT/FILE_ID.
+  if (std::ranges::count(path, '/') != 2 || path.find(kStoreStateDirectory) != std::string::npos) return;
+  const std::size_t first = path.find('/');
+  const std::size_t second = path.rfind('/');
+  const FileKey key{path.substr(first + 1, second - first - 1), path.substr(second + 1)};
+  if (release_listener_) release_listener_(std::string_view(path).substr(0, first), key);
+  const ObservedRelease release = read_release(key, path).value();
+  const bool is_first = first_releases_.emplace(key, release).second;
+  Publication& publication = publications_[key];
+  // If a power loss undid a rename before the tenant took the file, this one completes the same release.
+  const bool is_new = publication.directory != path || publication.is_hidden;
+  if (is_new) publication = {path};
+  if (is_first || (is_new && !(is_record_lost(key) && ++lost_records_[key] == 1))) {
     environment_.recorder.record_release(release);
   } else {
-    // A power loss undid the first rename before the tenant took the file, so this completes the same release.
     check_unchanged(release);
   }
   removals_.emplace(now_ + from_seconds(kMaxRemovalDelaySeconds * random_.draw_fraction() * random_.draw_fraction()),
                     key);
 }
 
-std::optional<ObservedRelease> StoreAuditor::read_release(const FileKey& key) {
-  const std::string directory = get_release_directory(key);
+std::optional<ObservedRelease> StoreAuditor::read_release(const FileKey& key, const std::string& directory) {
   const auto names = file_system_->list_directory(directory);
   if (!names) return std::nullopt;
   ObservedRelease release{key, to_run_seconds(now_)};
@@ -100,14 +130,15 @@ std::optional<ObservedRelease> StoreAuditor::read_release(const FileKey& key) {
 }
 
 void StoreAuditor::check_unchanged(const ObservedRelease& release) {
-  const ObservedRelease& expected = publications_.at(release.key).release;
+  const ObservedRelease& expected = first_releases_.at(release.key);
   if (release.name != expected.name || release.size_bytes != expected.size_bytes || release.sha256 != expected.sha256) {
     report_violation(Promise::IntactSingleRelease, release.key, "changed in the store after its release");
   }
 }
 
 void StoreAuditor::remove_release(const FileKey& key) {
-  const std::string directory = get_release_directory(key);
+  if (!publications_.contains(key)) return;
+  const std::string directory = publications_.at(key).directory;
   if (!*file_system_->has_path(directory)) return;
   CROSSFLOW_CHECK(remove_tree(*file_system_, directory));
   CROSSFLOW_CHECK(file_system_->sync_directory(get_parent_path(directory)));

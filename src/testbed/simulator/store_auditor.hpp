@@ -1,6 +1,7 @@
 // Watches the simulated delivery store as its tenants would, and checks that acknowledged files are durable.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -20,22 +21,33 @@ class StoreAuditor {
   /// Records a violation unless the file would survive a power loss now, or its tenant has taken it.
   void check_acknowledgement(const FileKey& key);
 
-  [[nodiscard]] bool is_released(const FileKey& key) const {
-    return publications_.contains(key) || removed_keys_.contains(key);
-  }
+  [[nodiscard]] bool is_released(const FileKey& key) const { return first_releases_.contains(key); }
   [[nodiscard]] bool is_durably_released(const FileKey& key) const;
   /// Returns the total size of the files that are staged and not published.
   [[nodiscard]] std::uint64_t get_staging_bytes() const;
 
+  /// `listener` receives the store's directory and the key, in the instant of each publication.
+  using ReleaseListener = std::function<void(std::string_view, const FileKey&)>;
+  void set_release_listener(ReleaseListener listener) { release_listener_ = std::move(listener); }
+  /// Runs `change`, with which an operator hides or brings back published files. A hidden file still justifies an
+  /// acknowledgement, because its receipt may be in transit.
+  void change_volume(const std::function<void()>& change);
+  /// From now on, an acknowledgement of a hidden file needs a new release.
+  void expire_hidden_releases();
+  /// Without its ledger record, a file ID may have a second outcome.
+  void set_record_lost(const FileKey& key, bool is_lost);
+  [[nodiscard]] bool is_record_lost(const FileKey& key) const { return lost_records_.contains(key); }
+
  private:
   struct Publication {
-    ObservedRelease release;
+    std::string directory;
     bool is_acknowledged = false;
+    bool is_hidden = false;
   };
 
-  void handle_rename(std::string_view path);
+  void handle_rename(const std::string& path);
   /// Returns nullopt if the file's directory is absent.
-  std::optional<ObservedRelease> read_release(const FileKey& key);
+  std::optional<ObservedRelease> read_release(const FileKey& key, const std::string& directory);
   void check_unchanged(const ObservedRelease& release);
   void remove_release(const FileKey& key);
   void report_violation(Promise promise, const FileKey& key, std::string_view problem);
@@ -46,9 +58,12 @@ class StoreAuditor {
   TimePoint now_;
   std::unique_ptr<FileSystem> file_system_;
   std::unique_ptr<SimulatedFileSystem> power_loss_detector_;
+  ReleaseListener release_listener_;
+  std::map<FileKey, ObservedRelease> first_releases_;
   std::map<FileKey, Publication> publications_;
   std::multimap<TimePoint, FileKey> removals_;
   std::set<FileKey> removed_keys_;
+  std::map<FileKey, std::size_t> lost_records_;  // With the number of releases since the loss.
 };
 
 }  // namespace crossflow

@@ -1,0 +1,105 @@
+// Mistakes that destroy only what a source or a neighbor can replace. They excuse nothing.
+#include "storage/store/store_backend.hpp"
+#include "testbed/fault_trials/file_tree.hpp"
+#include "testbed/fault_trials/mistake.hpp"
+
+namespace crossflow {
+namespace {
+
+std::vector<std::string> list_paths(FileSystem& file_system, const std::string& directory) {
+  std::vector<std::string> paths = file_system.list_directory(directory).value_or(std::vector<std::string>());
+  for (std::string& path : paths) path = fmt::format("{}/{}", directory, path);
+  return paths;
+}
+
+/// A cleanup job or a faulty program that works on the unfinished files of a store until `end`.
+class StagingMistake final : public Mistake {
+ public:
+  using Mistake::Mistake;
+
+  void apply_mistake() override {
+    for (const std::string_view area : {"staging", "progress", "elections"}) {
+      const std::string directory =
+          fmt::format("{}/{}/{}", get_simulated_store_directory(plan_.store_index), kStoreStateDirectory, area);
+      plan_.kind == MistakeKind::StagingDeleted ? delete_entries(directory) : flip_bits(directory);
+    }
+  }
+
+  void poll(TimePoint now) override {
+    if (now < plan_.end) apply_mistake();
+  }
+
+ private:
+  void flip_bits(const std::string& directory) {
+    for (const std::string& path : list_paths(*file_system_, directory)) {
+      if (random_.draw_event(probability_) && disk_.flip_bit(path)) count_change("flips a bit of " + path);
+      flip_bits(path);
+    }
+  }
+
+  void delete_entries(const std::string& path) {
+    if (!*file_system_->has_path(path)) return;
+    if (!random_.draw_event(probability_)) {
+      for (const std::string& child : list_paths(*file_system_, path)) delete_entries(child);
+      return;
+    }
+    remove_durably(*file_system_, path);
+    count_change("deletes " + path);
+  }
+
+  void count_change(std::string_view event) {
+    context_.log_event(event);
+    ++context_.record.counts["mistaken_staging_changes"];
+  }
+
+  SimulatedDisk& disk_ = context_.simulation.get_store_disk();
+  const std::unique_ptr<FileSystem> file_system_ = disk_.mount_observer();
+  const double probability_ = random_.draw_log_uniform(0.02, 0.5);
+};
+
+class StateMistake final : public Mistake {
+ public:
+  using Mistake::Mistake;
+
+  void apply_mistake() override {
+    SimulatedHost& host = get_host(plan_.node);
+    if (plan_.restarts_nodes) host.kill_process();
+    const std::unique_ptr<FileSystem> file_system = host.get_disk().mount_observer();
+    for (const auto& [relative_path, contents] : read_tree(*file_system, kSimulatedStateDirectory)) {
+      if (relative_path.starts_with("/spool") || random_.draw_event(0.3)) continue;
+      const std::string path = kSimulatedStateDirectory + relative_path;
+      if (random_.draw_event(0.5)) {
+        remove_durably(*file_system, path);
+      } else {
+        std::ignore = host.get_disk().flip_bit(path);
+      }
+    }
+  }
+};
+
+/// Both processes reach the ground nodes once the faults have ended.
+class ClonedKey final : public Mistake {
+ public:
+  using Mistake::Mistake;
+
+  void apply_mistake() override { install_key(plan_.other_node); }
+  [[nodiscard]] bool explains_alarm(const Alarm& alarm) const override { return alarm.subject == Alarm::Subject::Key; }
+  [[nodiscard]] bool is_detectable() const override { return true; }
+  void start_recovery() override { install_key(plan_.node); }
+
+ private:
+  void install_key(NodeIndex owner) {
+    get_host(plan_.node).kill_process();
+    get_host(plan_.node).set_identity(context_.scenario.get_identity(owner));
+  }
+};
+
+}  // namespace
+
+std::unique_ptr<Mistake> make_lossless_mistake(const MistakePlan& plan, const MistakeContext& context) {
+  if (plan.kind == MistakeKind::KeyCloned) return std::make_unique<ClonedKey>(plan, context);
+  if (plan.kind == MistakeKind::StateDamaged) return std::make_unique<StateMistake>(plan, context);
+  return std::make_unique<StagingMistake>(plan, context);
+}
+
+}  // namespace crossflow

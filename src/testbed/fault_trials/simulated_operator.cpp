@@ -1,0 +1,162 @@
+#include "testbed/fault_trials/simulated_operator.hpp"
+
+#include "node/ground/ground_node.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr Duration kCheckInterval = 100ms;
+
+std::string get_count_name(MistakeKind kind) {
+  static constexpr std::string_view kNames[] = {"spool_empty",           "spool_wrong",          "spool_restored",
+                                                "spool_partly_deleted",  "index_damaged",        "index_restored",
+                                                "state_empty",           "state_wrong",          "store_empty",
+                                                "store_wrong",           "store_restored",       "ground_restored",
+                                                "ledger_partly_deleted", "store_record_deleted", "staging_deleted",
+                                                "staging_damaged",       "state_damaged",        "key_cloned"};
+  static_assert(std::size(kNames) == kMistakeKindCount);
+  return fmt::format("mistake_{}", kNames[static_cast<std::size_t>(kind)]);
+}
+
+std::unique_ptr<Mistake> make_mistake(const MistakePlan& plan, const MistakeContext& context) {
+  if (plan.kind <= MistakeKind::StateWrong) return make_spool_mistake(plan, context);
+  return plan.kind <= MistakeKind::StoreRecordDeleted ? make_store_mistake(plan, context)
+                                                      : make_lossless_mistake(plan, context);
+}
+
+/// A spool also has a fault while its disk fails, which is no alarm.
+bool is_disk_error(const std::string& message) {
+  return message.find("Input/output error") != std::string::npos || message.find("No space left") != std::string::npos;
+}
+
+std::vector<Alarm> list_alarms(Simulation& simulation) {
+  std::vector<Alarm> alarms;
+  for (NodeIndex node = 0; node < simulation.get_hosts().size(); ++node) {
+    const SimulatedHost& host = simulation.get_hosts()[node];
+    if (host.get_node() == nullptr) continue;
+    for (const auto& [component, message] : host.get_node()->get_statistics().faults) {
+      if (component == "spool" && !is_disk_error(message)) alarms.push_back({Alarm::Subject::Spool, node, 0, message});
+      if (component == "identity") alarms.push_back({Alarm::Subject::Key, node, 0, message});
+    }
+    if (host.get_ground_node() == nullptr) continue;
+    const std::vector<StoreReport> reports = host.get_ground_node()->get_store_supervisor().get_reports();
+    for (std::size_t index = 0; index < reports.size(); ++index) {
+      if (const auto& fault = reports[index].condition.fault; fault && fault->code == ErrorCode::Conflict)
+        alarms.push_back({Alarm::Subject::Store, node, index, fault->message});
+    }
+  }
+  return alarms;
+}
+
+class SimulatedOperator {
+ public:
+  SimulatedOperator(const MistakeContext& context, std::span<const MistakePlan> plans) : context_(context) {
+    for (const MistakePlan& plan : plans) incidents_.push_back({plan, make_mistake(plan, context)});
+    FaultCounts& counts = context.record.counts;
+    for (std::size_t kind = 0; kind < kMistakeKindCount; ++kind)
+      counts[get_count_name(static_cast<MistakeKind>(kind))] = 0;
+    counts["mistakes"] = plans.size();
+  }
+
+  void run_simulation() {
+    Simulation& simulation = context_.simulation;
+    run_until_finished();
+    if (!incidents_.empty() && simulation.get_time_s() < context_.scenario.get_end_s()) {
+      context_.log_event("submits the acknowledged files again");
+      simulation.get_store_auditor().expire_hidden_releases();
+      simulation.get_source_auditor().repeat_submissions(to_virtual_time(simulation.get_time_s()));
+      run_until_finished();
+    }
+    for (const Incident& incident : incidents_) {
+      incident.mistake->finish_checks();
+      if (incident.phase != Phase::Recovered)
+        context_.report_violation(Promise::ExplicitRefusal,
+                                  "no node has reported " + get_count_name(incident.plan.kind));
+    }
+  }
+
+ private:
+  enum class Phase : std::uint8_t { Planned, BackedUp, Applied, Recovered };
+  struct Incident {
+    MistakePlan plan;
+    std::unique_ptr<Mistake> mistake;
+    Phase phase = Phase::Planned;
+    bool is_reported = false;
+  };
+
+  void run_until_finished() {
+    Simulation& simulation = context_.simulation;
+    const auto is_resolved = [&] {
+      return incidents_.empty() ||
+             (!has_store_alarm_ &&
+              std::ranges::count(incidents_, Phase::Recovered, &Incident::phase) == std::ssize(incidents_));
+    };
+    while (simulation.get_time_s() < context_.scenario.get_end_s() && !(simulation.is_finished() && is_resolved())) {
+      simulation.run_step();
+      const TimePoint now = to_virtual_time(simulation.get_time_s());
+      if (now < check_time_) continue;
+      check_time_ = now + kCheckInterval;
+      has_store_alarm_ = false;
+      for (const Alarm& alarm : list_alarms(simulation)) handle_alarm(alarm);
+      for (Incident& incident : incidents_) advance_incident(incident, now);
+    }
+  }
+
+  void handle_alarm(const Alarm& alarm) {
+    const std::string description =
+        fmt::format("{} reports: {}", context_.scenario.nodes[alarm.node].name, alarm.message);
+    const auto incident = std::ranges::find_if(incidents_, [&](const Incident& candidate) {
+      return candidate.phase >= Phase::Applied && candidate.mistake->explains_alarm(alarm);
+    });
+    const bool is_new = seen_alarms_.insert(description).second;
+    if (is_new) context_.log_event(description);
+    if (incident == incidents_.end()) {
+      if (is_new) context_.report_violation(Promise::ExplicitRefusal, "false alarm: " + description);
+      return;
+    }
+    has_store_alarm_ |= alarm.subject == Alarm::Subject::Store;
+    if (!std::exchange(incident->is_reported, true)) ++context_.record.counts["mistakes_reported"];
+    if (incident->phase == Phase::Recovered) incident->mistake->resolve_alarm(alarm);
+  }
+
+  void advance_incident(Incident& incident, TimePoint now) {
+    const MistakePlan& plan = incident.plan;
+    Mistake& mistake = *incident.mistake;
+    if (incident.phase >= Phase::Applied) mistake.poll(now);
+    if (incident.phase == Phase::Applied && now >= plan.end && (incident.is_reported || !mistake.is_detectable())) {
+      context_.log_event("recovers from " + get_count_name(plan.kind));
+      mistake.start_recovery();
+      incident.phase = Phase::Recovered;
+    }
+    if (incident.phase == Phase::Planned && now >= plan.backup_time) {
+      mistake.take_backup();
+      incident.phase = Phase::BackedUp;
+    }
+    if (incident.phase == Phase::BackedUp && now >= plan.start) {
+      const std::vector<ScenarioNode>& nodes = context_.scenario.nodes;
+      context_.log_event(
+          fmt::format("{}: node {}, other_node {}, store {}, backup at {:.2f} s, restarts_nodes {}, is_permanent {}",
+                      get_count_name(plan.kind), nodes[plan.node].name, nodes[plan.other_node].name, plan.store_index,
+                      to_run_seconds(plan.backup_time), plan.restarts_nodes, plan.is_permanent));
+      ++context_.record.counts[get_count_name(plan.kind)];
+      mistake.apply_mistake();
+      incident.phase = Phase::Applied;
+    }
+  }
+
+  MistakeContext context_;
+  std::vector<Incident> incidents_;
+  std::set<std::string> seen_alarms_;
+  bool has_store_alarm_ = false;
+  TimePoint check_time_ = TimePoint::min();
+};
+
+}  // namespace
+
+OperatorRecord run_with_operator(const Scenario& scenario, Simulation& simulation, std::span<const MistakePlan> plans) {
+  OperatorRecord record;
+  SimulatedOperator({scenario, simulation, record}, plans).run_simulation();
+  return record;
+}
+
+}  // namespace crossflow
