@@ -28,7 +28,7 @@ struct FleetAgent::State {
   std::optional<PlanExchange> plan_exchange;  // Constructed after the revocations are loaded.
   StoreWitness store_witness{
       credentials.get_identity().role, settings.directory, file_system, executor, transport, errors};
-  NodeRoster roster{credentials.get_identity(), settings.port_count,
+  NodeRoster roster{credentials.get_identity(), settings.port_count, settings.domain,
                     static_cast<std::uint32_t>(mix_bits(settings.seed)), transport};
   OperationsRouter operations_router{credentials.get_identity(), roster, transport, derive_seed(settings.seed, 1)};
   std::set<PortIndex> session_ports;

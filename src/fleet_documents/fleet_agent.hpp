@@ -24,6 +24,7 @@ struct FleetAgentSettings {
   std::shared_ptr<const FleetPolicy> configured_policy;
   std::uint64_t seed = 0;  ///< Must differ at each start.
   std::size_t port_count = 0;
+  std::string domain;
 };
 
 /// What the node must apply.

@@ -5,6 +5,7 @@
 #include "crypto/certificate_subject.hpp"
 #include "fleet_documents/fleet_messages.hpp"
 #include "fleet_documents/fleet_plan.hpp"
+#include "storage/naming/names.hpp"
 
 namespace crossflow {
 namespace {
@@ -30,6 +31,17 @@ void NodeRoster::handle_session_change(PortIndex port, std::optional<Role> peer_
   if (identity_.role == Role::Station) send_time_.reset();
 }
 
+void NodeRoster::set_neighbor_id(PortIndex port, std::optional<NodeId> peer_id) {
+  const bool has_changed =
+      peer_id == identity_.id ? cloned_neighbor_ports_.insert(port).second : cloned_neighbor_ports_.erase(port) > 0;
+  if (has_changed) send_time_.reset();
+}
+
+RosterEntry NodeRoster::make_own_entry() const {
+  return {identity_.id, identity_.name, port_count_, identity_.role == Role::Satellite ? domain_ : "",
+          !cloned_neighbor_ports_.empty()};
+}
+
 void NodeRoster::set_port_to_ground(std::optional<PortIndex> port) {
   output_ports_.clear();
   if (port) output_ports_.push_back(*port);
@@ -38,7 +50,10 @@ void NodeRoster::set_port_to_ground(std::optional<PortIndex> port) {
 Result<> NodeRoster::handle_announcement(PortIndex port, const fleet::NodeAnnouncement& announcement) {
   RETURN_IF_ERROR(check_subject_name(announcement.name()));
   if (announcement.hop_count() >= kMaxHopCount) return {};
-  received_.push_back({.entry = {announcement.id(), announcement.name(), announcement.port_count()},
+  // A setting can name only a domain that follows the rules for tenant names.
+  const std::string domain = validate_tenant_name(announcement.domain()) ? announcement.domain() : "";
+  received_.push_back({.entry = {announcement.id(), announcement.name(), announcement.port_count(), domain,
+                                 announcement.has_cloned_neighbor()},
                        .instance = announcement.instance(),
                        .uptime = std::chrono::milliseconds(std::min(announcement.uptime_ms(), kMaxUptimeMs)),
                        .hop_count = announcement.hop_count() + 1,
@@ -52,7 +67,7 @@ void NodeRoster::poll(TimePoint now) {
   for (const Announcement& announcement : std::exchange(received_, {}))
     identity_.role == Role::Ground ? record_announcement(announcement, now) : send_announcement(announcement, now);
   if (output_ports_.empty() || send_time_ > now) return;
-  const Announcement announcement{{identity_.id, identity_.name, port_count_}, instance_, now - *start_time_};
+  const Announcement announcement{make_own_entry(), instance_, now - *start_time_};
   send_time_ = now + std::clamp(announcement.uptime, kMinInterval, kMaxInterval);
   record_announcement(announcement, now);
   send_announcement(announcement, now);
@@ -68,6 +83,8 @@ void NodeRoster::send_announcement(const Announcement& announcement, TimePoint n
   encoded.set_id(announcement.entry.id);
   encoded.set_name(announcement.entry.name);
   encoded.set_port_count(announcement.entry.port_count);
+  encoded.set_domain(announcement.entry.domain);
+  encoded.set_has_cloned_neighbor(announcement.entry.is_duplicated);
   encoded.set_instance(announcement.instance);
   encoded.set_uptime_ms(announcement.uptime / 1ms);
   encoded.set_hop_count(announcement.hop_count);
@@ -90,7 +107,7 @@ void NodeRoster::record_announcement(const Announcement& announcement, TimePoint
   Process& process = current->second;
   process = {std::min(process.start_time, now - announcement.uptime), std::max(process.uptime, announcement.uptime)};
   member.entry = announcement.entry;
-  member.entry.is_duplicated = std::ranges::any_of(member.processes, [&](const auto& other) {
+  member.entry.is_duplicated |= std::ranges::any_of(member.processes, [&](const auto& other) {
     const Duration overlap =
         std::min(get_end_time(other), get_end_time(*current)) - std::max(other.second.start_time, process.start_time);
     return other.first != announcement.instance && overlap > kMinOverlap;
@@ -98,7 +115,7 @@ void NodeRoster::record_announcement(const Announcement& announcement, TimePoint
 }
 
 std::vector<RosterEntry> NodeRoster::get_entries() const {
-  if (members_.empty()) return {{identity_.id, identity_.name, port_count_}};
+  if (members_.empty()) return {make_own_entry()};
   std::vector<RosterEntry> entries;
   for (const auto& [id, member] : members_) entries.push_back(member.entry);
   return entries;

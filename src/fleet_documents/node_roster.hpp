@@ -1,8 +1,9 @@
-// Each node describes itself to the ground nodes, which thereby know the fleet's terminals and notice a key that two
-// processes use at once.
+// Each node describes itself to the ground nodes, which thereby know the fleet's terminals and domains, and notice a
+// key that two processes use at once.
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "fleet_documents/fleet_transport.hpp"
@@ -17,6 +18,7 @@ struct RosterEntry {
   NodeId id = 0;
   std::string name;
   std::size_t port_count = 0;
+  std::string domain;  ///< Empty unless the node is a satellite.
   bool is_duplicated = false;
 
   bool operator==(const RosterEntry&) const = default;
@@ -28,11 +30,18 @@ class NodeRoster {
   static constexpr Duration kMaxInterval = 60s;
 
   /// `instance` must differ at each start. `transport` must outlive the roster.
-  NodeRoster(NodeIdentity identity, std::size_t port_count, std::uint32_t instance, FleetTransport& transport)
-      : identity_(std::move(identity)), port_count_(port_count), instance_(instance), transport_(transport) {}
+  NodeRoster(NodeIdentity identity, std::size_t port_count, std::string domain, std::uint32_t instance,
+             FleetTransport& transport)
+      : identity_(std::move(identity)),
+        port_count_(port_count),
+        domain_(std::move(domain)),
+        instance_(instance),
+        transport_(transport) {}
 
   /// `peer_role` is nullopt at the end of a session.
   void handle_session_change(PortIndex port, std::optional<Role> peer_role);
+  /// A clone has no route through its original, so the original reports it. `peer_id` is nullopt without a session.
+  void set_neighbor_id(PortIndex port, std::optional<NodeId> peer_id);
   /// For a satellite: its next hop, or nullopt without a path.
   void set_port_to_ground(std::optional<PortIndex> port);
   Result<> handle_announcement(PortIndex port, const fleet::NodeAnnouncement& announcement);
@@ -46,7 +55,7 @@ class NodeRoster {
 
  private:
   struct Announcement {
-    RosterEntry entry;
+    RosterEntry entry;  // is_duplicated means that a neighbor has the same key.
     std::uint32_t instance = 0;
     Duration uptime{};
     std::uint32_t hop_count = 0;
@@ -61,14 +70,17 @@ class NodeRoster {
     std::map<std::uint32_t, Process> processes;  // By instance.
   };
 
+  [[nodiscard]] RosterEntry make_own_entry() const;
   void send_announcement(const Announcement& announcement, TimePoint now);
   void record_announcement(const Announcement& announcement, TimePoint now);
 
   const NodeIdentity identity_;
   const std::size_t port_count_;
+  const std::string domain_;
   const std::uint32_t instance_;
   FleetTransport& transport_;
 
+  std::set<PortIndex> cloned_neighbor_ports_;
   std::vector<PortIndex> output_ports_;
   std::vector<Announcement> received_;  // Since the last poll.
   std::map<NodeId, Member> members_;

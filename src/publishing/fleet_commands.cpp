@@ -1,6 +1,7 @@
 #include "publishing/fleet_commands.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <nlohmann/json.hpp>
 
@@ -66,6 +67,24 @@ void warn_if_isolated(const Json& report) {
              format_cell(report.at("node")));
 }
 
+/// This is no error, because a whole domain can be out of contact.
+void warn_about_unknown_domains(const Json& report, std::span<const TenantSetting> settings) {
+  std::set<std::string> known_domains;
+  for (const Json& node : report.value("nodes", Json::array())) {
+    if (const Json domain = node.value("domain", Json()); domain.is_string()) known_domains.insert(format_cell(domain));
+  }
+  std::set<std::string> unknown_domains;
+  for (const auto& [key, value] : settings) {
+    if (!key.domain.empty() && !known_domains.contains(key.domain)) unknown_domains.insert(key.domain);
+  }
+  for (const std::string& domain : unknown_domains) {
+    fmt::print(stderr,
+               "crossflow: warning: {} knows no satellite in domain {}, so the change may apply to none; it knows the "
+               "domains [{}]\n",
+               format_cell(report.at("node")), domain, fmt::join(known_domains, ", "));
+  }
+}
+
 Result<NodeIdentity> find_subject(std::span<const CertificateSubject> issued, const std::string& name_or_id) {
   std::vector<NodeIdentity> matches;
   for (const auto& [identity, is_operator] : issued) {
@@ -116,6 +135,7 @@ Result<> publish_settings(const FleetOptions& options, std::span<const TenantSet
                  format_cell(report.at("node")), setting.key.tenant);
     }
   }
+  warn_about_unknown_domains(report, settings);
   warn_if_isolated(report);
   return {};
 }

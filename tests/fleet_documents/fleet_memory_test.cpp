@@ -65,7 +65,7 @@ class NodeRosterTest : public testing::Test {
   }
 
   TestFleetNode transport_{9};
-  NodeRoster roster_{{9, Role::Ground, "ground"}, 1, 1, transport_};
+  NodeRoster roster_{{9, Role::Ground, "ground"}, 1, "", 1, transport_};
 };
 
 TEST_F(NodeRosterTest, ReportsOverlappingProcessesUntilOneHasEnded) {

@@ -69,6 +69,18 @@ def test_setting_reaches_a_node_that_was_down_and_survives_its_crash(fleet):
     assert "min_rate_mbps  12.5" in show_state(fleet, "source", "policy", "show")
 
 
+def test_domain_without_a_known_satellite_gets_a_warning(fleet):
+    source = fleet.nodes["source"]
+    source.stop()
+    source.settings["domain"] = "polar"
+    source.start()
+    wait_until(lambda: any(node["domain"] == "polar" for node in get_state(fleet, "ground")["nodes"]))
+    command = ["policy", "set", TENANT, "--weight", "2", "--domain"]
+    assert "domain" not in publish_change(fleet, *command, "polar").stderr
+    warning = publish_change(fleet, *command, "poler").stderr
+    assert "no satellite in domain poler" in warning and "polar" in warning
+
+
 def test_invalid_or_unauthorized_setting_is_refused(fleet):
     command = ["policy", "set", TENANT, "--weight"]
     assert "expected operator" in publish_change(fleet, *command, "2", "--operator", "ground", exit_code=1).stderr

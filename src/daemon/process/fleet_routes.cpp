@@ -66,7 +66,10 @@ std::string encode_fleet_report(const NodeIdentity& identity, const FleetAgent& 
   for (const auto& [id, name] : agent.get_policy_replica().get_revocations())
     report["revoked"].push_back({{"id", id}, {"name", name}});
   for (const RosterEntry& entry : agent.get_roster().get_entries())
-    report["nodes"].push_back({{"id", entry.id}, {"name", entry.name}, {"port_count", entry.port_count}});
+    report["nodes"].push_back({{"id", entry.id},
+                               {"name", entry.name},
+                               {"port_count", entry.port_count},
+                               {"domain", to_domain_json(entry.domain)}});
   return report.dump() + '\n';
 }
 

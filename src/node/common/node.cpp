@@ -1,6 +1,7 @@
 #include "node/common/node.hpp"
 
 #include "fleet_documents/fleet_agent.hpp"
+#include "fleet_documents/node_roster.hpp"
 #include "forwarding/routed_message.hpp"
 #include "node/common/node_seeds.hpp"
 #include "node/common/node_statistics.hpp"
@@ -13,7 +14,7 @@ Node::Node(const NodeSettings& settings, const NodeEnvironment& environment, Tim
                                        derive_seed(environment, SeedLabel::Ports), now)),
       fleet_agent_(std::make_unique<FleetAgent>(
           FleetAgentSettings{environment.state_directory + "/fleet", settings.policy,
-                             derive_seed(environment, SeedLabel::Fleet), settings.ports.size()},
+                             derive_seed(environment, SeedLabel::Fleet), settings.ports.size(), settings.domain},
           environment.credentials, environment.file_system, environment.executor, *ports_)) {
   ports_->set_wall_clock(environment.wall_clock, now);
 }
@@ -69,6 +70,7 @@ NodeId Node::get_id() const { return ports_->get_identity().id; }
 
 void Node::on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint /*now*/) {
   fleet_agent_->handle_session_change(port, peer != nullptr ? std::optional(peer->role) : std::nullopt);
+  fleet_agent_->get_roster().set_neighbor_id(port, peer != nullptr ? std::optional(peer->id) : std::nullopt);
 }
 
 void Node::on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) {

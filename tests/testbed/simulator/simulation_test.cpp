@@ -69,6 +69,16 @@ TEST(SimulationTest, ClockSkewDoesNotStopAContactThatSeemsToHaveEnded) {
   EXPECT_TRUE(has_kept_promises(Simulation(scenario, make_audited_plan(scenario)).finish_run()));
 }
 
+TEST(SimulationTest, GroundReportsACloneWhoseOnlyNeighborIsItsOriginal) {
+  TestScenario scenario = make_chain_scenario();
+  scenario.add_file(1, 1000, /*start_s=*/3);
+  SimulationSetup setup = make_audited_plan(scenario);
+  setup.hosts[0].identity = setup.hosts[1].identity;
+  const RunRecord record = Simulation(scenario, std::move(setup)).finish_run();
+  EXPECT_THAT(list_statistics(record, scenario.get_ground_node(0)).back().faults,
+              Contains(Field(&ComponentFault::component, "identity")));
+}
+
 TEST(AuditorTest, ReportsAFileLostByASpoolDiskThatIgnoresSyncs) {
   TestScenario scenario = make_chain_scenario();
   for (int index = 0; index < 10; ++index) scenario.add_file(0, 500'000, /*start_s=*/1);
