@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks the promises from outside, on real nodes under load and faults. Exits with 1 if one is violated.
+"""Checks the promises from outside, on real nodes under load, faults and mistakes. Exits with 1 if one is violated.
 
 The seed fixes each user's files and each node's faults, but not their interleaving.
 CROSSFLOW_BINARY selects the binary.
@@ -11,11 +11,12 @@ import shutil
 import sys
 import tempfile
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import asdict
 from pathlib import Path
 
 from audit.checks import find_violations
-from audit.fault_run import record_fault_run
+from audit.fault_run import record_fault_run, record_mistake_run
 from audit.history import History
 from audit.share_run import MIN_SHARE_RATIO, measure_share_ratios
 from local_fleet import LocalFleet, create_fleet
@@ -28,10 +29,10 @@ def save_evidence(fleet: LocalFleet, history: History) -> None:
     print(f"The history, logs and disks are in {output_directory}")
 
 
-def audit_faults(seed: int, duration_s: float, fault_interval_s: float) -> bool:
+def audit_run(record_history: Callable[[LocalFleet], History]) -> bool:
     with create_fleet() as fleet:
-        history = record_fault_run(fleet, seed, duration_s, fault_interval_s)
-        for kind in "fault", "submit", "watch", "cancel", "pause", "final", "release":
+        history = record_history(fleet)
+        for kind in "fault", "mistake", "submit", "watch", "cancel", "pause", "final", "release":
             counts = Counter(event.outcome for event in history if event.kind == kind)
             print(f"{kind}: " + ", ".join(f"{count} {outcome}" for outcome, count in counts.most_common()))
         violations = find_violations(history)
@@ -56,7 +57,9 @@ def main() -> int:
     parser.add_argument("--fault-interval", type=float, default=10, help="mean seconds between one node's faults")
     parser.add_argument("--skip-shares", action="store_true", help="omit the 70 s measurement of the tenants' shares")
     arguments = parser.parse_args()
-    has_passed = audit_faults(arguments.seed, arguments.duration, arguments.fault_interval)
+    seed, interval_s = arguments.seed, arguments.fault_interval
+    has_passed = audit_run(lambda fleet: record_fault_run(fleet, seed, arguments.duration, interval_s))
+    has_passed &= audit_run(lambda fleet: record_mistake_run(fleet, seed, interval_s))
     has_passed &= arguments.skip_shares or audit_shares()
     print("PASSED" if has_passed else "FAILED")
     return 0 if has_passed else 1

@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from audit.checks import FILE_CHECKS, find_violations
-from audit.fault_run import record_fault_run
+from audit.fault_run import record_fault_run, record_mistake_run
 from audit.history import Event, History, select_events
 from audit.share_run import MIN_SHARE_RATIO, compute_share_ratios
 from local_fleet import LocalFleet
@@ -23,6 +23,8 @@ ACCEPTED = make_event("submit", "accepted")
 RELEASED = [make_event("release"), make_event("manifest")]
 DELIVERED = [*RELEASED, make_event("final", "acknowledged")]
 CANCELLED = make_event("final", "cancelled")
+INDEX_LOSS = Event("index_loss", node="source")
+RECORD_LOSS = Event("record_loss", key="imaging/id")
 VIOLATIONS = [
     ("early_acknowledgement", [ACCEPTED, make_event("status", "acknowledged"), *DELIVERED]),
     ("early_deletion", [ACCEPTED, Event("disk", node="source"), *DELIVERED]),
@@ -30,17 +32,24 @@ VIOLATIONS = [
     ("lost_file", [ACCEPTED, Event("disk_loss", node="source")]),
     ("lost_file", [ACCEPTED, make_event("submit", "accepted", "other"), *DELIVERED]),
     ("lost_file", [make_event("watch", "move")]),
+    ("lost_file", [ACCEPTED, INDEX_LOSS]),
     ("stalled_file", [ACCEPTED, make_event("final", "sending")]),
     ("wrong_release", [make_event("submit", "unknown", "other"), *RELEASED]),
     ("wrong_release", [make_event("submit", "refused"), *RELEASED]),
     ("wrong_release", [make_event("submit", "truncated"), *RELEASED]),
     ("repeated_release", [ACCEPTED, *DELIVERED, make_event("release")]),
+    ("repeated_release", [ACCEPTED, *DELIVERED, replace(RECORD_LOSS, key="imaging/other"), make_event("release")]),
+    ("repeated_release", [ACCEPTED, *DELIVERED, RECORD_LOSS, make_event("release"), make_event("release")]),
     ("wrong_cancellation", [ACCEPTED, CANCELLED]),
     ("wrong_cancellation", [ACCEPTED, make_event("cancel", "confirmed"), CANCELLED, *RELEASED]),
     ("wrong_conflict", [ACCEPTED, make_event("final", "conflict")]),
     ("reverted_state", [ACCEPTED, *DELIVERED, make_event("status", "queued")]),
     ("reverted_state", [ACCEPTED, make_event("pause", "confirmed"), make_event("status", "sending"), *DELIVERED]),
     ("reverted_state", [ACCEPTED, make_event("cancel", "confirmed"), make_event("status", "queued"), CANCELLED]),
+    ("reverted_state", [ACCEPTED, *DELIVERED, ACCEPTED, make_event("status", "failed")]),
+    ("reverted_state", [make_event("watch", "keep"), *DELIVERED, make_event("status", "queued")]),
+    ("reverted_state", [ACCEPTED, make_event("pause", "confirmed"), INDEX_LOSS, make_event("status", "sending"),
+                        *DELIVERED]),
     ("wrong_manifest", [make_event("submit", "unknown"), make_event("manifest")]),
     ("spool_leak", [ACCEPTED, *DELIVERED, Event("spool", node="source", size=1)]),
     ("anomaly", [Event("anomaly", "exit code -11")]),
@@ -66,3 +75,9 @@ def test_promises_hold_under_faults(fleet: LocalFleet) -> None:
     assert find_violations(history) == {}
     assert len(select_events(history, "release")) >= 20
     assert {fault.node for fault in select_events(history, "fault")} == set(fleet.nodes)
+
+
+def test_promises_hold_after_mistakes(fleet: LocalFleet) -> None:
+    history = record_mistake_run(fleet, seed=1, fault_interval_s=5)
+    assert find_violations(history) == {}
+    assert len(select_events(history, "release")) >= 20

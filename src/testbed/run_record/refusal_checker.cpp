@@ -65,8 +65,10 @@ bool is_refusal(const ObservedSubmission& submission) {
 LoadHistories build_load_histories(const Scenario& scenario, const RunObservations& observations,
                                    std::span<const Delivery> deliveries) {
   std::map<RowIndex, double> start_times;
+  std::map<RowIndex, double> accepted_start_times;
   for (const ObservedSubmission& submission : observations.submissions) {
     if (is_refusal(submission)) continue;
+    if (submission.outcome == SubmissionOutcome::Accepted) accepted_start_times[submission.row] = submission.start_s;
     double& start_s = start_times.try_emplace(submission.row, submission.start_s).first->second;
     start_s = std::min(start_s, submission.start_s);
   }
@@ -78,8 +80,12 @@ LoadHistories build_load_histories(const Scenario& scenario, const RunObservatio
   const auto find_removal_time = [&](RowIndex row) -> std::optional<double> {
     const std::optional<RowIndex> original_row = scenario.transfers[row].duplicate_of;
     if (!original_row || !deliveries[row].accepted_s) return deliveries[row].acknowledged_s;
-    const auto next = acknowledgements.lower_bound({*original_row, *deliveries[row].accepted_s});
-    return next != acknowledgements.end() && next->first == *original_row ? std::optional(next->second) : std::nullopt;
+    // That receipt can overtake the answer to the submission.
+    for (const double earliest_s : {*deliveries[row].accepted_s, accepted_start_times.at(row)}) {
+      const auto next = acknowledgements.lower_bound({*original_row, earliest_s});
+      if (next != acknowledgements.end() && next->first == *original_row) return next->second;
+    }
+    return std::nullopt;
   };
   LoadHistories histories;
   for (const auto& [row, start_s] : start_times) {

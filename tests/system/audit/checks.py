@@ -7,6 +7,7 @@ from audit.history import Event, History, select_events
 
 # Smaller files may be inside the spool's packs, where a scan of the disk cannot find them.
 MIN_SCANNED_BYTES = 65_536
+ACTIVE_STATES = ("queued", "sending", "awaiting_receipt")
 
 
 class FileHistory:
@@ -27,6 +28,23 @@ class FileHistory:
         losses = select_events(self.disk_events, "disk_loss")
         return any(loss.node == node and loss.start <= end and start <= loss.end for loss in losses)
 
+    def has_index_loss(self, node: str, start: float, end: float) -> bool:
+        losses = select_events(self.disk_events, "index_loss")
+        return any(loss.node == node and start <= loss.start <= end for loss in losses)
+
+    def has_record_loss(self) -> bool:
+        """The file ID may then have a second outcome."""
+        lost_keys = {loss.key for loss in select_events(self.disk_events, "record_loss")}
+        return any(event.key in lost_keys for event in self.events)
+
+    def may_be_forgotten(self, event: Event) -> bool:
+        """Only the index remembers a transfer once it is acknowledged or cancelled."""
+        return any(
+            loss.node == event.node and event.start <= loss.start
+            and (self.is_released(event.sha256, float("inf")) or self.has_request("cancel", event.node, 0, loss.start))
+            for loss in select_events(self.disk_events, "index_loss")
+        )
+
     def is_durable(self, event: Event) -> bool:
         return not self.has_disk_loss(event.node, event.start, event.end)
 
@@ -39,10 +57,11 @@ class FileHistory:
 
     def is_spooled_again(self, event: Event, later: Event) -> bool:
         """A submission of a released file opens a new transfer, which the ground must acknowledge again."""
-        return self.is_released(later.sha256, later.end) and any(
+        is_open = later.outcome in (*ACTIVE_STATES, "paused", "cancelling")
+        return (is_open or self.has_record_loss()) and self.is_released(later.sha256, later.end) and any(
             (other.node, other.sha256) == (later.node, later.sha256)
             and other.start <= later.end
-            and (other.kind == "watch" or event.start <= other.end)  # A watch submits again after a crash.
+            and (other.outcome == "move" or event.start <= other.end)  # Such a watch submits again after a crash.
             for other in self.possible_acceptances
         )
 
@@ -73,7 +92,7 @@ def find_early_deletions(file: FileHistory) -> Iterator[Event]:
 def find_lost_files(file: FileHistory) -> Iterator[Event]:
     listed = {(final.node, final.sha256) for final in select_events(file.events, "final")}
     for event in file.acceptances + file.statuses:
-        if (event.node, event.sha256) not in listed and file.is_durable(event):
+        if (event.node, event.sha256) not in listed and file.is_durable(event) and not file.may_be_forgotten(event):
             yield event
     for event in select_events(file.events, "watch"):
         is_excused = event.outcome == "move" and file.has_disk_loss(event.node, event.start, float("inf"))
@@ -96,14 +115,15 @@ def find_wrong_releases(file: FileHistory) -> Iterator[Event]:
 
 
 def find_repeated_releases(file: FileHistory) -> Iterator[Event]:
-    yield from file.releases[1:]
+    yield from file.releases[2 if file.has_record_loss() else 1:]
 
 
 def find_wrong_cancellations(file: FileHistory) -> Iterator[Event]:
     for status in file.statuses:
-        if status.outcome == "cancelled" and (
-            file.is_released(status.sha256, float("inf")) or not file.has_request("cancel", status.node, 0, status.end)
-        ):
+        if status.outcome != "cancelled":
+            continue
+        is_released = file.is_released(status.sha256, float("inf")) and not file.has_record_loss()
+        if is_released or not file.has_request("cancel", status.node, 0, status.end):
             yield status
 
 
@@ -119,13 +139,15 @@ def find_reverted_states(file: FileHistory) -> Iterator[Event]:
         if event.outcome in ("acknowledged", "cancelled"):
             for later in file.list_later_statuses(event):
                 is_repeated = event.outcome == "acknowledged" and file.is_spooled_again(event, later)
-                if later.outcome != event.outcome and not is_repeated:
+                is_forgotten = file.has_index_loss(event.node, event.start, later.end)
+                if later.outcome != event.outcome and not is_repeated and not is_forgotten:
                     yield later
     for event in select_events(file.events, "cancel", "pause"):
         for later in file.list_later_statuses(event) if event.outcome == "confirmed" else []:
             is_resumed = event.kind == "pause" and file.has_request("resume", event.node, event.start, later.end)
-            is_active = later.outcome in ("queued", "sending", "awaiting_receipt")
-            if is_active and not is_resumed and not file.is_spooled_again(event, later):
+            is_active = later.outcome in ACTIVE_STATES
+            is_forgotten = file.may_be_forgotten(event) and file.has_request("submit", event.node, event.end, later.end)
+            if is_active and not is_resumed and not is_forgotten and not file.is_spooled_again(event, later):
                 yield later
 
 
@@ -133,7 +155,7 @@ def find_wrong_manifests(file: FileHistory) -> Iterator[Event]:
     events = select_events(file.events, "release", "manifest")
     for event in events:
         kinds = {other.kind for other in events if (other.key, other.sha256) == (event.key, event.sha256)}
-        if kinds != {"release", "manifest"}:
+        if "release" not in kinds or ("manifest" not in kinds and not file.has_record_loss()):
             yield event
 
 
@@ -164,7 +186,7 @@ def find_violations(history: History) -> dict[str, History]:
     events_by_name: dict[str, History] = defaultdict(list)
     for event in history:
         events_by_name[event.name].append(event)
-    disk_events = select_events(history, "disk", "disk_loss")
+    disk_events = select_events(history, "disk", "disk_loss", "index_loss", "record_loss")
     files = [FileHistory(events, disk_events) for events in events_by_name.values()]
     violations = {name: [event for file in files for event in check(file)] for name, check in FILE_CHECKS.items()}
     violations["spool_leak"] = list(find_spool_leaks(history))

@@ -1,12 +1,15 @@
-"""Runs nine nodes under load and faults, lets them drain, and records the history."""
+"""Runs nine nodes under load and either faults or mistakes, lets them drain, and records the history."""
 
 import json
 import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from audit.client import Client, File
 from audit.faults import DISK_FAULTS, PROCESS_FAULTS, FaultInjector
 from audit.history import Event, History, format_key
+from audit.mistakes import SpoolOperator, StoreOperator
 from audit.tenant import Tenant
 from audit.threads import Loop, make_loop, run_loops
 from audit.workload import SEGMENT_BYTES, TENANTS, Workload
@@ -20,6 +23,8 @@ SOURCE_FAULTS = {
     "source-1": PROCESS_FAULTS + ["old_disk"],
     "source-2": PROCESS_FAULTS + DISK_FAULTS,
 }
+# Parts of the faults that only a mistake may cause.
+ALARMS = ["store adopt", "spool adopt", "lacks files", "no intact record", "several running nodes"]
 NEIGHBORS: dict[str, list[str]] = {
     "source-0": ["source-1", "relay-0"],
     "source-1": ["source-2", "relay-1"],
@@ -73,33 +78,77 @@ def record_final_state(fleet: LocalFleet, clients: list[Client], history: Histor
     for name, node in fleet.nodes.items():
         if exit_code := node.stop():
             history.append(Event("anomaly", f"exit code {exit_code} at the end of the run", name))
-    listing = run_crossflow("releases", "list", "--json", "--store", fleet.store_directory).stdout
+    listing = run_crossflow("releases", "list", "--json", *clients[0].tenant.format_store_options()).stdout
     for manifest in map(json.loads, listing.splitlines()):
         history.append(Event("manifest", key=format_key(manifest), name=manifest["name"], sha256=manifest["sha256"]))
 
 
-def record_fault_run(fleet: LocalFleet, seed: int, duration_s: float, fault_interval_s: float) -> History:
-    """`fleet` must have no nodes. `fault_interval_s` is the mean time between the faults of one node."""
+def record_run(fleet: LocalFleet, seed: int, store_count: int, disturb: Callable[[list[Client]], None]) -> History:
+    """`fleet` must have no nodes. The load lasts until `disturb` returns."""
     configure_fleet(fleet)
-    fleet.start_nodes()
     history: History = []
-    tenant = Tenant(fleet.store_directory, history)
+    tenant = Tenant([fleet.directory / f"store-{index}" for index in range(store_count)], history)
+    for directory in tenant.store_directories:
+        directory.mkdir()
+    for name in NEIGHBORS["station-0"]:
+        fleet.nodes[name].settings["store"]["locations"] = tenant.store_directories
+    fleet.start_nodes()
     clients = [Client(name, fleet.nodes[name], tenant, history) for name in SOURCE_FAULTS]
     observers = [make_loop(tenant.take_releases, 0.01)] + [make_loop(client.poll_events, 0.01) for client in clients]
-    actors = [make_loop(Workload(f"user-{index}", seed, clients).run_operation, 0.1) for index in range(USER_COUNT)]
-    source_faults: list[Loop] = []
-    for name, node in fleet.nodes.items():
-        injector = FaultInjector(node, SOURCE_FAULTS.get(name, PROCESS_FAULTS + DISK_FAULTS), seed, tenant, history)
-        (source_faults if name in SOURCE_FAULTS else actors).append(partial(injector.inject_faults, fault_interval_s))
+    users = [make_loop(Workload(f"user-{index}", seed, clients).run_operation, 0.1) for index in range(USER_COUNT)]
     with run_loops(observers):
-        with run_loops(actors):
-            # A source's restart would end a stalled transfer and hide it, so the last third has only other faults.
-            with run_loops(source_faults):
-                time.sleep(duration_s * 2 / 3)
-            time.sleep(duration_s / 3)
+        with run_loops(users):
+            disturb(clients)
         deadline = time.monotonic() + DRAIN_TIMEOUT_S
         for client in clients:
             drain_source(client, deadline)
         record_final_state(fleet, clients, history)
     tenant.take_releases()
     return history
+
+
+def make_fault_loops(fleet: LocalFleet, kinds: dict[str, list[str]], seed: int, interval_s: float,
+                     tenant: Tenant) -> list[Loop]:
+    return [partial(FaultInjector(fleet.nodes[name], kinds[name], seed, tenant, tenant.history).inject_faults,
+                    interval_s) for name in kinds]
+
+
+def record_fault_run(fleet: LocalFleet, seed: int, duration_s: float, fault_interval_s: float) -> History:
+    """`fault_interval_s` is the mean time between the faults of one node."""
+    def inject_faults(clients: list[Client]) -> None:
+        other_faults = {name: PROCESS_FAULTS + DISK_FAULTS for name in NEIGHBORS if name not in SOURCE_FAULTS}
+        with run_loops(make_fault_loops(fleet, other_faults, seed, fault_interval_s, clients[0].tenant)):
+            # A source's restart would end a stalled transfer and hide it, so the last third has only other faults.
+            with run_loops(make_fault_loops(fleet, SOURCE_FAULTS, seed, fault_interval_s, clients[0].tenant)):
+                time.sleep(duration_s * 2 / 3)
+            time.sleep(duration_s / 3)
+
+    history = record_run(fleet, seed, 1, inject_faults)
+    for name, node in fleet.nodes.items():
+        lines = node.log_path.read_text().splitlines()
+        history += [Event("anomaly", line, name) for line in lines if any(alarm in line for alarm in ALARMS)]
+    return history
+
+
+def record_mistake_run(fleet: LocalFleet, seed: int, fault_interval_s: float) -> History:
+    """Uses two stores. The nodes that no operator controls have process faults meanwhile."""
+    def make_mistakes(clients: list[Client]) -> None:
+        nodes, history = fleet.nodes, clients[0].history
+        ground_nodes = [nodes[name] for name in NEIGHBORS["station-0"]]
+        store_operator = StoreOperator(ground_nodes, clients[1], seed, history)
+        faults = dict.fromkeys(["relay-0", "station-0", "station-1"], PROCESS_FAULTS)
+        with (
+            run_loops(make_fault_loops(fleet, faults, seed, fault_interval_s, clients[0].tenant)),
+            store_operator.clone_key(nodes["relay-1"], nodes["source-0"], ground_nodes),
+            ThreadPoolExecutor() as executor,
+        ):
+            for future in [
+                executor.submit(store_operator.make_mistakes),
+                executor.submit(SpoolOperator(nodes["source-1"], seed, history).make_reversible_mistakes),
+                executor.submit(SpoolOperator(nodes["source-2"], seed, history).make_destructive_mistakes),
+            ]:
+                future.result()
+        for transfer in clients[2].list_transfers("failed"):
+            clients[2].change_transfer("cancel", format_key(transfer), transfer["name"])
+
+    return record_run(fleet, seed, 2, make_mistakes)

@@ -20,7 +20,10 @@ class Event:
     manifest    none: `crossflow releases list` printed this file
     disk        none: `hashes` are those of the files in a killed satellite's state directory
     disk_loss   none: the node lost whatever it wrote between `start` and `end`
+    index_loss  none: the node's spool lost its index, or a part of it
+    record_loss none: the restoration of a store removed the ledger record of `key`
     fault       the kind of fault
+    mistake     the kind of an operator's mistake
     spool       none: `size` is the spool's usage at the end of the run
     anomaly     a description of a response or process exit that the manual does not allow
     """

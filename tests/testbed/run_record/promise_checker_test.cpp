@@ -104,6 +104,16 @@ TEST_F(PromiseCheckerTest, RefusalNeedsAFullSpoolOrDisk) {
   EXPECT_THAT(find_violations(), IsEmpty());
 }
 
+TEST_F(PromiseCheckerTest, RespooledDuplicateExplainsRefusalsOnlyUntilItsReceipt) {
+  observations_.submissions.push_back({1, 60, 60.1, Refused});
+  EXPECT_THAT(find_violations(), IsEmpty());
+  for (const double receipt_s : {50.5, 55.0}) {
+    observations_.outcomes.push_back({0, receipt_s});
+    EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal)) << receipt_s;
+    observations_.outcomes.pop_back();
+  }
+}
+
 TEST_F(PromiseCheckerTest, DefaultQuotaExplainsOnlyRefusalsAboveIt) {
   scenario_.transfers[3].size_bytes = 301;
   observations_.submissions.push_back({3, 5, 5.1, Refused});
