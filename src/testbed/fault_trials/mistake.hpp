@@ -11,6 +11,7 @@ enum class MistakeKind : std::uint8_t {
   SpoolEmpty,
   SpoolWrong,
   SpoolRestored,
+  SpoolOverwritten,  ///< A backup is copied over it.
   SpoolPartlyDeleted,
   IndexDamaged,
   IndexRestored,

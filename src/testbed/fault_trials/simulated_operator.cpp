@@ -8,12 +8,13 @@ namespace {
 constexpr Duration kCheckInterval = 100ms;
 
 std::string get_count_name(MistakeKind kind) {
-  static constexpr std::string_view kNames[] = {"spool_empty",           "spool_wrong",          "spool_restored",
-                                                "spool_partly_deleted",  "index_damaged",        "index_restored",
-                                                "state_empty",           "state_wrong",          "store_empty",
-                                                "store_wrong",           "store_restored",       "ground_restored",
-                                                "ledger_partly_deleted", "store_record_deleted", "staging_deleted",
-                                                "staging_damaged",       "state_damaged",        "key_cloned"};
+  static constexpr std::string_view kNames[] = {"spool_empty",       "spool_wrong",           "spool_restored",
+                                                "spool_overwritten", "spool_partly_deleted",  "index_damaged",
+                                                "index_restored",    "state_empty",           "state_wrong",
+                                                "store_empty",       "store_wrong",           "store_restored",
+                                                "ground_restored",   "ledger_partly_deleted", "store_record_deleted",
+                                                "staging_deleted",   "staging_damaged",       "state_damaged",
+                                                "key_cloned"};
   static_assert(std::size(kNames) == kMistakeKindCount);
   return fmt::format("mistake_{}", kNames[static_cast<std::size_t>(kind)]);
 }

@@ -34,7 +34,8 @@ SpoolEvidence collect_evidence(const FileTree& spool) {
   for (const auto& [path, contents] : spool) {
     const std::string name = path.substr(path.rfind('/') + 1);
     if (parse_spool_name(name)) evidence.undescribed_files.emplace(path, contents);
-    const std::optional<std::uint64_t> pack = parse_spool_name(name, kPackSuffix);
+    const std::optional<PackVersion> version = parse_pack_version(name);
+    const std::optional<std::uint64_t> pack = version ? version->pack : parse_spool_name(name, kPackSuffix);
     if (!pack) continue;
     Bytes bytes = *contents;
     for (const ScannedEntry& entry : scan_pack(bytes, *pack).entries) {
@@ -58,7 +59,8 @@ class SpoolMistake final : public Mistake {
 
   void take_backup() override {
     const bool is_foreign = plan_.kind == SpoolWrong || plan_.kind == StateWrong;
-    if (!is_foreign && plan_.kind != SpoolRestored && plan_.kind != IndexRestored) return;
+    if (!is_foreign && plan_.kind != SpoolRestored && plan_.kind != SpoolOverwritten && plan_.kind != IndexRestored)
+      return;
     backup_ = read_tree(*get_host(is_foreign ? plan_.other_node : plan_.node).get_disk().mount_observer(),
                         plan_.kind == StateWrong ? kSimulatedStateDirectory : directory_);
   }
@@ -75,6 +77,8 @@ class SpoolMistake final : public Mistake {
     const FileTree original = read_tree(*file_system_, directory_);
     if (plan_.kind == SpoolPartlyDeleted) {
       delete_files(original);
+    } else if (plan_.kind == SpoolOverwritten) {
+      write_tree(*file_system_, directory_, backup_);
     } else if (plan_.kind == IndexDamaged) {
       damage_index();
     } else if (plan_.kind == IndexRestored) {
