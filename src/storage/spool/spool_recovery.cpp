@@ -30,6 +30,19 @@ EntryId make_entry_id(const SpoolRecord& record) {
           std::hash<std::string>()(record.key.file_id)};
 }
 
+/// An interrupted append leaves a short file, or sectors of zeros. Any other difference is damage to a complete entry.
+bool is_torn(const ScannedEntry& entry, ByteView pack_bytes) {
+  constexpr std::uint64_t kSectorBytes = 512;
+  if (entry.has_intact_content(pack_bytes)) return false;
+  const std::uint64_t end = get_entry_end(entry.stored.record.handle);
+  if (end > pack_bytes.size()) return true;
+  for (std::uint64_t offset = get_inline_offset(entry.stored.record.handle) / kSectorBytes * kSectorBytes; offset < end;
+       offset += kSectorBytes) {
+    if (std::ranges::max(pack_bytes.subspan(offset, std::min(kSectorBytes, end - offset))) == 0) return true;
+  }
+  return false;
+}
+
 class Recovery {
  public:
   Recovery(FileSystem& file_system, SpoolIndex& index, PackStore& packs, const std::string& probe_path)
@@ -138,13 +151,14 @@ class Recovery {
     RETURN_IF_ERROR(bytes);
     ScannedPack scanned = scan_pack(*bytes, pack);
     layouts_[pack].committed_bytes = scanned.committed_bytes;
+    std::uint64_t accepted_bytes = 0;
     std::unique_ptr<File> file;
     for (ScannedEntry& entry : scanned.entries) {
       const SpoolHandle handle = entry.stored.record.handle;
       const bool is_committed =
           handle.entry_offset < scanned.committed_bytes || candidates_.contains(make_entry_id(entry.stored.record));
-      if (!is_committed && !(handle.content_file != 0 ? has_content_file(pack) : entry.has_intact_content(*bytes)))
-        continue;
+      if (!is_committed && !(handle.content_file != 0 ? has_content_file(pack) : !is_torn(entry, *bytes))) continue;
+      accepted_bytes = get_entry_end(handle);
       if (!merge_entry(std::move(entry))) continue;
       // After a kill, these bytes may be only in the page cache. A sync alone is not enough, because Linux marks pages
       // clean when their writeback fails.
@@ -155,6 +169,8 @@ class Recovery {
       RETURN_IF_ERROR(file->write_bytes(handle.entry_offset, prefix.subspan(handle.entry_offset)));
     }
     if (file) RETURN_IF_ERROR(file->sync_data());
+    if (file && accepted_bytes > scanned.committed_bytes)
+      std::ignore = file->write_bytes(accepted_bytes, get_commit_marker());
     classify_ranges(pack, ByteView(*bytes).first(scanned.committed_bytes));
     return {};
   }

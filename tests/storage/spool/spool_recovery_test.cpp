@@ -131,6 +131,29 @@ TEST_F(SpoolRecoveryTest, FlippedBitInAnyByteOfAPackHarmsAtMostThatContentEvenWi
   }
 }
 
+TEST_F(SpoolRecoveryTest, EntryWithoutItsCommitMarkerIsDiscardedOnlyIfItIsTorn) {
+  require_value(restart_process());
+  const SpoolRecord record = require_value(spool_file(*spool, get_key(8), generate_content(8, 5000))).record;
+  require_value(restart_process());
+  remove_path(kIndexPath);
+  const std::string path = kContentPrefix + format_spool_name(record.handle.pack, kPackSuffix);
+  const auto is_recovered = [&](const Bytes& pack) {
+    SpoolMachine machine = clone_machine();
+    machine.write_file(path, pack);
+    require_value(machine.restart_process());
+    if (!require_value(machine.spool->find_record(record.key))) return false;
+    EXPECT_TRUE(as_string_view(machine.read_file(path)).ends_with(as_string_view(get_commit_marker())));
+    return true;
+  };
+  Bytes pack = read_file(path);
+  pack.resize(get_entry_end(record.handle));
+  pack[3000] ^= 1;
+  EXPECT_TRUE(is_recovered(pack));
+  EXPECT_FALSE(is_recovered(Bytes(pack.begin(), pack.begin() + 4096)));
+  std::fill_n(pack.begin() + 2048, 512, 0);
+  EXPECT_FALSE(is_recovered(pack));
+}
+
 TEST_F(SpoolRecoveryTest, UnreadableIndexOrPackDoesNotStopTheOtherFiles) {
   const auto fail_reads = [this](std::string_view operation, const std::string& path) -> Result<> {
     if (operation != "read" || (path != kIndexPath && path != get_path(0, kPackSuffix))) return {};
