@@ -22,6 +22,10 @@ constexpr std::uint64_t kMaxUptimeMs = std::uint64_t{1} << 41;  // 70 years.
 
 }  // namespace
 
+bool NodeRoster::Process::may_precede(const Process& other) const {
+  return get_end_time() - other.start_time <= (is_confirmed ? kMinOverlap : kMaxInterval);
+}
+
 void NodeRoster::handle_session_change(PortIndex port, std::optional<Role> peer_role) {
   if (identity_.role == Role::Satellite) return;
   std::erase(output_ports_, port);
@@ -96,21 +100,24 @@ void NodeRoster::send_announcement(const Announcement& announcement, TimePoint n
 void NodeRoster::record_announcement(const Announcement& announcement, TimePoint now) {
   if (members_.size() >= kMaxPlanNodeCount && !members_.contains(announcement.entry.id)) return;
   Member& member = members_[announcement.entry.id];
-  const auto get_end_time = [](const auto& entry) { return entry.second.start_time + entry.second.uptime; };
+  const auto get_end_time = [](const auto& entry) { return entry.second.get_end_time(); };
   std::erase_if(member.processes, [&](const auto& entry) {
     return entry.first != announcement.instance && now > get_end_time(entry) + kProcessLifetime;
   });
   if (member.processes.size() == kMaxProcessCount && !member.processes.contains(announcement.instance))
     member.processes.erase(std::ranges::min_element(member.processes, {}, get_end_time));
 
-  const auto current = member.processes.try_emplace(announcement.instance, Process{TimePoint::max()}).first;
-  Process& process = current->second;
-  process = {std::min(process.start_time, now - announcement.uptime), std::max(process.uptime, announcement.uptime)};
+  const TimePoint start_time = now - announcement.uptime;
+  Process& process =
+      member.processes.try_emplace(announcement.instance, Process{start_time, announcement.uptime}).first->second;
+  process.is_confirmed |=
+      abs(announcement.uptime - process.uptime) > kMinOverlap && abs(start_time - process.start_time) < kMinOverlap / 2;
+  process.start_time = std::min(process.start_time, start_time);
+  process.uptime = std::max(process.uptime, announcement.uptime);
   member.entry = announcement.entry;
   member.entry.is_duplicated |= std::ranges::any_of(member.processes, [&](const auto& other) {
-    const Duration overlap =
-        std::min(get_end_time(other), get_end_time(*current)) - std::max(other.second.start_time, process.start_time);
-    return other.first != announcement.instance && overlap > kMinOverlap;
+    return other.first != announcement.instance && std::min(process.uptime, other.second.uptime) > kMinOverlap &&
+           !process.may_precede(other.second) && !other.second.may_precede(process);
   });
 }
 

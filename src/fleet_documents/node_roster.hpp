@@ -64,6 +64,12 @@ class NodeRoster {
   struct Process {
     TimePoint start_time;  // Late by the shortest delay of its announcements.
     Duration uptime{};     // The highest that it has announced.
+    /// Two announcements have had about the same delay, which those that a stalled queue releases together cannot.
+    bool is_confirmed = false;
+
+    [[nodiscard]] TimePoint get_end_time() const { return start_time + uptime; }
+    /// Returns whether delays can explain the times if this process ended before `other` started.
+    [[nodiscard]] bool may_precede(const Process& other) const;
   };
   struct Member {
     RosterEntry entry;

@@ -75,6 +75,13 @@ TEST_F(NodeRosterTest, ReportsOverlappingProcessesUntilOneHasEnded) {
   EXPECT_FALSE(receive_announcement(1, 300s, 300s));
 }
 
+TEST_F(NodeRosterTest, RestartIsNoDuplicateIfTheOnlyOldAnnouncementWasDelayed) {
+  EXPECT_FALSE(receive_announcement(1, 8s, 20s));
+  EXPECT_FALSE(receive_announcement(2, 4s, 20s));
+  EXPECT_FALSE(receive_announcement(2, 16s, 26s));
+  EXPECT_FALSE(receive_announcement(2, 32s, 42s));
+}
+
 TEST_F(NodeRosterTest, DelayedAnnouncementOfRestartedNodeIsNoDuplicate) {
   EXPECT_FALSE(receive_announcement(1, 40s, 40s));
   EXPECT_FALSE(receive_announcement(2, 16s, 117s));
