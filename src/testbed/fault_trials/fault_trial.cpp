@@ -68,10 +68,10 @@ std::string format_final_state(Simulation& simulation, const RunRecord& record) 
     const NodeStatistics& node = report->node;
     text += fmt::format(
         "{}: hop_distance {}, relay_buffer_bytes {}, original_symbols {}, repair_symbols {}, requests {}, replies {}, "
-        "store_errors {}\n",
+        "store_errors {} {}\n",
         report->identity.name, node.hop_distance ? std::to_string(*node.hop_distance) : "none", node.relay_buffer_bytes,
         node.sender.original_symbols, node.sender.repair_symbols, node.sender.requests, node.sender.replies,
-        node.receiver.store_errors);
+        node.receiver.store_errors, node.receiver.last_store_error);
     for (const PortStatistics& port : node.ports) {
       const LinkStatus& status = port.status;
       if (!status.peer) continue;

@@ -103,6 +103,12 @@ class SimulatedOperator {
     }
   }
 
+  /// A spool repairs one flipped bit in its records, but two can destroy both copies.
+  [[nodiscard]] bool is_caused_by_bit_flips(const Alarm& alarm) const {
+    const FaultCounts counts = context_.simulation.get_fault_counts();
+    return alarm.subject == Alarm::Subject::Spool && counts.find(to_string(FaultKind::SpoolBitFlip))->second >= 2;
+  }
+
   void handle_alarm(const Alarm& alarm) {
     const std::string description =
         fmt::format("{} reports: {}", context_.scenario.nodes[alarm.node].name, alarm.message);
@@ -112,7 +118,8 @@ class SimulatedOperator {
     const bool is_new = seen_alarms_.insert(description).second;
     if (is_new) context_.log_event(description);
     if (incident == incidents_.end()) {
-      if (is_new) context_.report_violation(Promise::ExplicitRefusal, "false alarm: " + description);
+      if (is_new && !is_caused_by_bit_flips(alarm))
+        context_.report_violation(Promise::ExplicitRefusal, "false alarm: " + description);
       return;
     }
     has_store_alarm_ |= alarm.subject == Alarm::Subject::Store;

@@ -108,13 +108,18 @@ class SpoolMistake final : public Mistake {
     check_kept(backup_);
     auditor_.set_spool_directory(plan_.node, directory_);
     if (plan_.is_permanent) {
-      remove_durably(*file_system_, get_spool_binding_path(kSimulatedStateDirectory));  // As `crossflow spool adopt`.
+      adopt_spool();
       if (!is_restarted_) host_.kill_process();
       derive_losses(read_tree(*file_system_, kUnmountedVolume));
     } else {
       remove_durably(*file_system_, directory_);
       move_volume(*file_system_, kUnmountedVolume, directory_);
     }
+  }
+
+  /// The deletion may have left no spool at all.
+  void resolve_alarm(const Alarm& alarm) override {
+    if (plan_.kind == SpoolPartlyDeleted && alarm.message.find("holds no spool") != std::string::npos) adopt_spool();
   }
 
   /// A process that was running still knew these files, and may have finished them.
@@ -124,6 +129,9 @@ class SpoolMistake final : public Mistake {
 
  private:
   [[nodiscard]] bool is_unmounting() const { return plan_.kind == SpoolEmpty || plan_.kind == SpoolWrong; }
+
+  /// As `crossflow spool adopt`.
+  void adopt_spool() { remove_durably(*file_system_, get_spool_binding_path(kSimulatedStateDirectory)); }
 
   void delete_files(const FileTree& spool) {
     const auto probability = random_.draw_element<double>({0.15, 0.4, 0.6});

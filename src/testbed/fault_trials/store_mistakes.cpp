@@ -73,10 +73,12 @@ class StoreMistake final : public Mistake {
   /// A node that is down may have the evidence on its disk.
   [[nodiscard]] bool is_detectable() const override {
     const auto is_missing = [this](const std::string& path) { return !*file_system_->has_path(path); };
+    const bool lacks_description =
+        is_missing(state_directory_ + "/format") || is_missing(state_directory_ + "/identity");
     return std::ranges::any_of(provably_lost_paths_, is_missing) ||
            std::ranges::any_of(context_.simulation.get_hosts(), [&](const SimulatedHost& host) {
              return host.get_node() == nullptr || knows_missing_entry(host) ||
-                    (plan_.kind == StoreRecordDeleted && !list_known_entries(host).empty());
+                    (lacks_description && !list_known_entries(host).empty());
            });
   }
 
