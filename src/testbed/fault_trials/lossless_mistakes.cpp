@@ -1,4 +1,4 @@
-// Mistakes that destroy only what a source or a neighbor can replace. They excuse nothing.
+// Mistakes that destroy only what a source or a neighbor can replace. They excuse no loss.
 #include "storage/store/store_backend.hpp"
 #include "testbed/fault_trials/file_tree.hpp"
 #include "testbed/fault_trials/mistake.hpp"
@@ -27,6 +27,12 @@ class StagingMistake final : public Mistake {
 
   void poll(TimePoint now) override {
     if (now < plan_.end) apply_mistake();
+  }
+
+  /// A committed file that has vanished may have been deleted here, or taken by its tenant.
+  [[nodiscard]] bool explains_alarm(const Alarm& alarm) const override {
+    return plan_.kind == MistakeKind::StagingDeleted && alarm.subject == Alarm::Subject::Publication &&
+           alarm.store_index == plan_.store_index;
   }
 
  private:

@@ -48,12 +48,13 @@ struct MistakePlan {
 
 /// A node's fault that claims a wrong or incomplete volume, or a duplicate key.
 struct Alarm {
-  enum class Subject : std::uint8_t { Spool, Store, Key };
+  enum class Subject : std::uint8_t { Spool, Store, Publication, Key };
 
   Subject subject = Subject::Spool;
   NodeIndex node = 0;
   std::size_t store_index = 0;
   std::string message;
+  FileKey file;  ///< Of an unresolved publication.
 };
 
 struct OperatorRecord {

@@ -6,6 +6,7 @@ namespace crossflow {
 namespace {
 
 constexpr Duration kCheckInterval = 100ms;
+constexpr double kResolutionIntervalSeconds = 3;
 
 std::string get_count_name(MistakeKind kind) {
   static constexpr std::string_view kNames[] = {"spool_empty",       "spool_wrong",           "spool_restored",
@@ -44,6 +45,9 @@ std::vector<Alarm> list_alarms(Simulation& simulation) {
     for (std::size_t index = 0; index < reports.size(); ++index) {
       if (const auto& fault = reports[index].condition.fault; fault && fault->code == ErrorCode::Conflict)
         alarms.push_back({Alarm::Subject::Store, node, index, fault->message});
+      for (const FileKey& key : reports[index].unresolved_files)
+        alarms.push_back(
+            {Alarm::Subject::Publication, node, index, key.file_id + " has an unresolved publication", key});
     }
   }
   return alarms;
@@ -122,9 +126,21 @@ class SimulatedOperator {
         context_.report_violation(Promise::ExplicitRefusal, "false alarm: " + description);
       return;
     }
+    if (alarm.subject == Alarm::Subject::Publication) return resolve_publication(alarm);
     has_store_alarm_ |= alarm.subject == Alarm::Subject::Store;
     if (!std::exchange(incident->is_reported, true)) ++context_.record.counts["mistakes_reported"];
     if (incident->phase == Phase::Recovered) incident->mistake->resolve_alarm(alarm);
+  }
+
+  /// Asks the tenant, as the manual says.
+  void resolve_publication(const Alarm& alarm) {
+    const double time_s = context_.simulation.get_time_s();
+    if (time_s < context_.scenario.duration_s || time_s < resolution_times_s_[alarm.file]) return;
+    resolution_times_s_[alarm.file] = time_s + kResolutionIntervalSeconds;
+    const bool was_published = context_.simulation.get_store_auditor().has_reached_tenant(alarm.file);
+    context_.log_event(fmt::format("resolves {} as {}", alarm.file.file_id, was_published ? "published" : "lost"));
+    context_.simulation.get_hosts()[alarm.node].get_ground_node()->get_store_supervisor().resolve_publication(
+        alarm.file, was_published, [](const Result<>& /*result*/) {});
   }
 
   void advance_incident(Incident& incident, TimePoint now) {
@@ -155,6 +171,7 @@ class SimulatedOperator {
   MistakeContext context_;
   std::vector<Incident> incidents_;
   std::set<std::string> seen_alarms_;
+  std::map<FileKey, double> resolution_times_s_;  // The earliest time of the next command.
   bool has_store_alarm_ = false;
   TimePoint check_time_ = TimePoint::min();
 };

@@ -59,7 +59,8 @@ class StoreMistake final : public Mistake {
     for (const auto& [path, row] : lost_paths_) {
       // The history lists every file with a receipt, so only the loss of another file's record leaves no evidence.
       const bool is_in_history = plan_.kind == LedgerPartlyDeleted && acknowledged_rows.contains(row);
-      if (is_in_history) provably_lost_paths_.push_back(path);
+      // A lost proof costs neither a file nor a record, so it needs a report only once its file is submitted again.
+      if (is_in_history && path.ends_with(".json")) provably_lost_paths_.push_back(path);
       auditor_.set_record_lost(context_.scenario.get_file_key(row), !is_in_history);
     }
     auditor_.set_release_listener(std::bind_front(&StoreMistake::check_release, this));
@@ -67,7 +68,8 @@ class StoreMistake final : public Mistake {
   }
 
   [[nodiscard]] bool explains_alarm(const Alarm& alarm) const override {
-    return alarm.subject == Alarm::Subject::Store && alarm.store_index == plan_.store_index;
+    return (alarm.subject == Alarm::Subject::Store || alarm.subject == Alarm::Subject::Publication) &&
+           alarm.store_index == plan_.store_index;
   }
 
   /// A node that is down may have the evidence on its disk.

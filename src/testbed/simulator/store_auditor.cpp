@@ -60,6 +60,12 @@ bool StoreAuditor::is_durably_released(const FileKey& key) const {
           environment_.store_disk.is_durable(entry->second.directory + "/" + first_releases_.at(key).name));
 }
 
+bool StoreAuditor::has_reached_tenant(const FileKey& key) const {
+  const auto entry = publications_.find(key);
+  return removed_keys_.contains(key) ||
+         (entry != publications_.end() && *file_system_->has_path(entry->second.directory));
+}
+
 std::uint64_t StoreAuditor::get_staging_bytes() const {
   std::uint64_t size = 0;
   for (std::size_t index = 0; index < environment_.store_count; ++index) {

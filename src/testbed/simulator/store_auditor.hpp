@@ -23,6 +23,8 @@ class StoreAuditor {
 
   [[nodiscard]] bool is_released(const FileKey& key) const { return first_releases_.contains(key); }
   [[nodiscard]] bool is_durably_released(const FileKey& key) const;
+  /// Returns whether the tenant has taken the file, or can see it now.
+  [[nodiscard]] bool has_reached_tenant(const FileKey& key) const;
   /// Returns the total size of the files that are staged and not published.
   [[nodiscard]] std::uint64_t get_staging_bytes() const;
 

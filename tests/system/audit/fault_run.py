@@ -24,7 +24,7 @@ SOURCE_FAULTS = {
     "source-2": PROCESS_FAULTS + DISK_FAULTS,
 }
 # Parts of the faults that only a mistake may cause.
-ALARMS = ["store adopt", "spool adopt", "lacks files", "no intact record", "several running nodes"]
+ALARMS = ["store adopt", "store resolve", "spool adopt", "lacks files", "no intact record", "several running nodes"]
 NEIGHBORS: dict[str, list[str]] = {
     "source-0": ["source-1", "relay-0"],
     "source-1": ["source-2", "relay-1"],
@@ -83,8 +83,9 @@ def record_final_state(fleet: LocalFleet, clients: list[Client], history: Histor
         history.append(Event("manifest", key=format_key(manifest), name=manifest["name"], sha256=manifest["sha256"]))
 
 
-def record_run(fleet: LocalFleet, seed: int, store_count: int, disturb: Callable[[list[Client]], None]) -> History:
-    """`fleet` must have no nodes. The load lasts until `disturb` returns."""
+def record_run(fleet: LocalFleet, seed: int, store_count: int,
+               disturb: Callable[[list[Client]], list[Loop]]) -> History:
+    """`fleet` must have no nodes. The load lasts until `disturb` returns the loops to run during the drain."""
     configure_fleet(fleet)
     history: History = []
     tenant = Tenant([fleet.directory / f"store-{index}" for index in range(store_count)], history)
@@ -98,10 +99,11 @@ def record_run(fleet: LocalFleet, seed: int, store_count: int, disturb: Callable
     users = [make_loop(Workload(f"user-{index}", seed, clients).run_operation, 0.1) for index in range(USER_COUNT)]
     with run_loops(observers):
         with run_loops(users):
-            disturb(clients)
+            recovery_loops = disturb(clients)
         deadline = time.monotonic() + DRAIN_TIMEOUT_S
-        for client in clients:
-            drain_source(client, deadline)
+        with run_loops(recovery_loops):
+            for client in clients:
+                drain_source(client, deadline)
         record_final_state(fleet, clients, history)
     tenant.take_releases()
     return history
@@ -115,13 +117,14 @@ def make_fault_loops(fleet: LocalFleet, kinds: dict[str, list[str]], seed: int, 
 
 def record_fault_run(fleet: LocalFleet, seed: int, duration_s: float, fault_interval_s: float) -> History:
     """`fault_interval_s` is the mean time between the faults of one node."""
-    def inject_faults(clients: list[Client]) -> None:
+    def inject_faults(clients: list[Client]) -> list[Loop]:
         other_faults = {name: PROCESS_FAULTS + DISK_FAULTS for name in NEIGHBORS if name not in SOURCE_FAULTS}
         with run_loops(make_fault_loops(fleet, other_faults, seed, fault_interval_s, clients[0].tenant)):
             # A source's restart would end a stalled transfer and hide it, so the last third has only other faults.
             with run_loops(make_fault_loops(fleet, SOURCE_FAULTS, seed, fault_interval_s, clients[0].tenant)):
                 time.sleep(duration_s * 2 / 3)
             time.sleep(duration_s / 3)
+        return []
 
     history = record_run(fleet, seed, 1, inject_faults)
     for name, node in fleet.nodes.items():
@@ -132,7 +135,7 @@ def record_fault_run(fleet: LocalFleet, seed: int, duration_s: float, fault_inte
 
 def record_mistake_run(fleet: LocalFleet, seed: int, fault_interval_s: float) -> History:
     """Uses two stores. The nodes that no operator controls have process faults meanwhile."""
-    def make_mistakes(clients: list[Client]) -> None:
+    def make_mistakes(clients: list[Client]) -> list[Loop]:
         nodes, history = fleet.nodes, clients[0].history
         ground_nodes = [nodes[name] for name in NEIGHBORS["station-0"]]
         store_operator = StoreOperator(ground_nodes, clients[1], seed, history)
@@ -150,5 +153,6 @@ def record_mistake_run(fleet: LocalFleet, seed: int, fault_interval_s: float) ->
                 future.result()
         for transfer in clients[2].list_transfers("failed"):
             clients[2].change_transfer("cancel", format_key(transfer), transfer["name"])
+        return [make_loop(store_operator.resolve_publications, 0.5)]
 
     return record_run(fleet, seed, 2, make_mistakes)

@@ -8,9 +8,10 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from urllib.parse import urlencode
 
 from audit.client import Client, File
-from audit.history import Event, History
+from audit.history import Event, History, format_key
 from audit.workload import TENANTS
 from local_fleet import Node, run_crossflow, wait_until
 
@@ -222,6 +223,16 @@ class StoreOperator(Operator):
         with self.pause_store_users():
             shutil.rmtree(store / ".crossflow" / self.random.choice(["staging", "progress", "elections"]),
                           ignore_errors=True)
+
+    def resolve_publications(self) -> None:
+        """Asks the tenant about each committed file that the deletion of staging has left without evidence."""
+        for node in self.ground_nodes:
+            stores = node.send_request("GET", "/v1/stores").json["stores"]
+            for file in [file for store in stores for file in store["unresolved_files"]]:
+                self.tenant.take_releases()
+                was_published = any((event.kind, event.key) == ("release", format_key(file)) for event in self.history)
+                query = urlencode(file | {"outcome": "published" if was_published else "lost"})
+                node.send_request("POST", f"/v1/stores/resolve?{query}")
 
     def restore_store(self, store: Path) -> None:
         with self.pause_store_users():

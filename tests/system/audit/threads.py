@@ -20,7 +20,7 @@ def make_loop(operation: Callable[[], object], interval_s: float) -> Loop:
 @contextmanager
 def run_loops(loops: Sequence[Loop]) -> Iterator[None]:
     stop = threading.Event()
-    with ThreadPoolExecutor(len(loops)) as executor:
+    with ThreadPoolExecutor(max(len(loops), 1)) as executor:
         futures = [executor.submit(loop, stop) for loop in loops]
         try:
             yield
