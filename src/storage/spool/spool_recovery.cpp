@@ -169,8 +169,10 @@ class Recovery {
       RETURN_IF_ERROR(file->write_bytes(handle.entry_offset, prefix.subspan(handle.entry_offset)));
     }
     if (file) RETURN_IF_ERROR(file->sync_data());
-    if (file && accepted_bytes > scanned.committed_bytes)
-      std::ignore = file->write_bytes(accepted_bytes, get_commit_marker());
+    if (accepted_bytes > scanned.committed_bytes) {  // A crash has lost the marker.
+      if (!file) file = file_system_.open_file(path, OpenMode::Write).value_or(nullptr);
+      if (file) std::ignore = file->write_bytes(accepted_bytes, get_commit_marker());
+    }
     classify_ranges(pack, ByteView(*bytes).first(scanned.committed_bytes));
     return {};
   }
