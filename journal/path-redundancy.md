@@ -64,3 +64,17 @@ Redundancy for a whole file exceeds the budgets, which dropped half of it. Redun
 dies with whatever it holds. Repairing the reported deficit early costs a twentieth as much and gains more.
 
 The target of 0.3 s is missed for such files. I did not find out why nine of them still wait for the ordinary timeout.
+
+## The whole of `nominal` at scale 1
+
+`--duration 20 --drain 1 --no-payload`. There are 127 small files, so the p99 is the second slowest, and it is noisy.
+
+| Variant | Small files: p50 / p99 s | Efficiency | Non-innovative |
+| --- | --- | --- | --- |
+| Commit 1402ec3 with `--poll-interval-ms 1` | 0.095 / 0.229 | 0.9496 | 0.02% |
+| `--coding none` | 0.112 / 0.226 | 0.9500 | 0.01% |
+| The default | 0.084 / 0.168 | 0.9474 | 0.19% |
+| The default, on a draft of direct allocation | 0.089 / 0.253 | 0.9393 | 0.19% |
+
+The target of half the p99 of `--coding none` is missed. Half of 0.226 s is less than the 0.117 s that propagation, the backhaul and the link time of one
+downlink take at the 99th percentile.
