@@ -23,8 +23,8 @@ SOURCE_FAULTS = {
     "source-1": PROCESS_FAULTS + ["old_disk"],
     "source-2": PROCESS_FAULTS + DISK_FAULTS,
 }
-# Parts of the faults that only a mistake may cause.
-ALARMS = ["store adopt", "store resolve", "spool adopt", "lacks files", "no intact record", "several running nodes"]
+# Parts of the faults that only a mistake may cause. A wiped satellite rightly reports its lost state.
+ALARMS = ["store adopt", "store resolve", "names spool", "lacks files", "no intact record", "several running nodes"]
 NEIGHBORS: dict[str, list[str]] = {
     "source-0": ["source-1", "relay-0"],
     "source-1": ["source-2", "relay-1"],
