@@ -527,7 +527,7 @@ components:
         priority: { $ref: "#/components/schemas/Priority" }
         state: { $ref: "#/components/schemas/State" }
         wait_reason:
-          enum: [null, transmit_start, no_feedback, no_path, store_down, ground_silent, share, receipt]
+          enum: [null, transmit_start, no_feedback, no_path, store_down, ground_silent, share, other_files, receipt]
         size_bytes: { type: integer }
         sent_bytes: { type: integer, description: Sent at least once. }
         confirmed_bytes: { type: integer, description: Reported by the ground. It can decrease. }

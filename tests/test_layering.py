@@ -8,7 +8,7 @@ import pytest
 FLIGHT_LAYERS = [
     "base",
     "bargaining coding crypto storage/naming text wire",
-    "link storage/file_system tenant_access transfer/format",
+    "allocation link storage/file_system tenant_access transfer/format",
     "control forwarding storage/spool",
     "fleet_documents transfer/source",
     "commands node/common",

@@ -29,9 +29,9 @@ StatisticFields<ControlCounters> get_statistic_fields(const ControlCounters&) {
       {"received_messages", Counter, &Record::received_messages, "Control messages received."},
       {"malformed_messages", Counter, &Record::malformed_messages, "Control messages that could not be parsed."},
       {"coordinated_rounds", Counter, &Record::coordinated_rounds, "Bargaining rounds solved as the coordinator."},
-      {"newton_iterations", Counter, &Record::newton_iterations, "Iterations of the price solver."},
-      {"applied_plans", Counter, &Record::applied_plans, "Plans taken from a coordinator."},
-      {"fallback_rounds", Counter, &Record::fallback_rounds, "Rounds solved alone for lack of a fresh plan."},
+      {"incomplete_rounds", Counter, &Record::incomplete_rounds, "Rounds solved without some domain's summary."},
+      {"applied_plans", Counter, &Record::applied_plans, "Allocations received from a coordinator."},
+      {"fallback_rounds", Counter, &Record::fallback_rounds, "Rounds whose allocation was late or lost."},
       {"coordinator_changes", Counter, &Record::coordinator_changes, "Changes of the coordinator."},
   };
   return kFields;
@@ -187,7 +187,8 @@ StatisticFields<FlowStatistics> get_statistic_fields(const FlowStatistics&) {
   static constexpr StatisticField<Record> kFields[] = {
       {"unsent_bytes", Gauge, &Record::unsent_bytes, "Bytes of the tenant that wait to be sent."},
       {"sent_bytes", Counter, &Record::sent_bytes, "Bytes of the tenant given to a link."},
-      {"share_bytes_per_second", Gauge, &Record::share, "The tenant's bargained rate on this satellite."},
+      {"share_bytes_per_second", Gauge, &Record::share, "The tenant's granted rate on this satellite."},
+      {"tenant_share_bytes_per_second", Gauge, &Record::tenant_share, "The tenant's bargained rate in the fleet."},
   };
   return kFields;
 }

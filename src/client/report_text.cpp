@@ -46,6 +46,7 @@ std::string_view describe_wait_reason(std::string_view reason) {
       {"store_down", "the delivery store is down"},
       {"ground_silent", "the ground does not answer"},
       {"share", "sending at the tenant's share"},
+      {"other_files", "waiting for the tenant's more urgent or shorter files"},
       {"receipt", "waiting for the ground's signed answer"}};
   for (const auto& [name, description] : kDescriptions) {
     if (name == reason) return description;

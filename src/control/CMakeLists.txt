@@ -1,1 +1,1 @@
-crossflow_add_module(control crossflow_bargaining)
+crossflow_add_module(control crossflow_allocation)

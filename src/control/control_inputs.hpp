@@ -1,17 +1,13 @@
-// What the control plane reads from its node, and how it sends messages.
+// What the control plane needs of its node.
 #pragma once
 
-#include <cstdint>
+#include <functional>
+#include <memory>
 #include <optional>
-#include <span>
 #include <string>
-#include <string_view>
 
+#include "allocation/round_output.hpp"
 #include "base/bytes.hpp"
-#include "base/identity.hpp"
-#include "base/modes.hpp"
-#include "base/time.hpp"
-#include "base/units.hpp"
 
 namespace crossflow {
 
@@ -20,41 +16,57 @@ struct ControlSettings {
   Role role = Role::Satellite;
   std::string domain;  ///< Satellites only.
   std::size_t port_count = 0;
-  RoutingMode routing = RoutingMode::Bargaining;
-  Duration round_period = 200ms;
+  bool has_allocation = true;     ///< If false, the node only finds hop distances.
+  Duration round_period = 200ms;  ///< The minimum. A larger or slower fleet has longer rounds.
   Duration poll_interval = 1ms;
+};
+
+struct ControlCounters {
+  std::uint64_t sent_messages = 0;
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t received_messages = 0;
+  std::uint64_t malformed_messages = 0;
+  std::uint64_t coordinated_rounds = 0;  ///< Rounds that this node solved as a coordinator.
+  std::uint64_t incomplete_rounds = 0;   ///< Those of them for which another domain's summary was missing.
+  std::uint64_t applied_plans = 0;       ///< Allocations that this node received.
+  std::uint64_t fallback_rounds = 0;     ///< Rounds whose allocation came late by half a period or more, or never.
+  std::uint64_t coordinator_changes = 0;
 };
 
 struct NeighborLink {
   NodeId peer = 0;
   Role peer_role = Role::Satellite;
-  BytesPerSecond capacity = 0;  ///< Outward, net of loss and framing.
+  Rate capacity;  ///< Outward, net of loss and framing.
   Duration round_trip{};
   bool is_usable = false;   ///< Neither silent nor draining.
   bool is_one_way = false;  ///< A downlink without an uplink. Its station may never send a message.
+  OptionalTime planned_end;
 };
 
-/// One tenant's data on this satellite. The totals never decrease.
-struct FlowDemand {
-  std::string_view tenant;
-  std::uint64_t unsent_bytes = 0;
-  std::uint64_t total_sent_bytes = 0;  ///< Includes total_express_bytes.
-  std::uint64_t total_express_bytes = 0;
-};
-
-/// Implemented by the node. No function may call back into the Controller.
+/// Implemented by the node. No function may call the Controller.
 class ControlInputs {
  public:
+  using RoundCallback = std::function<void(std::shared_ptr<const RoundOutput>)>;
+
   virtual ~ControlInputs() = default;
 
   /// Returns nullopt while the port has no session.
   virtual std::optional<NeighborLink> get_link(PortIndex port) = 0;
-  /// A flow keeps its index. The span must stay valid until the next call.
-  virtual std::span<const FlowDemand> get_demands() = 0;
-  /// Returns a station's backhaul rate, or 0 while no ground node answers.
-  virtual BytesPerSecond get_ground_capacity() = 0;
   /// Reliable and ordered within a session. Returns false if the channel's queue is full.
   virtual bool send_message(PortIndex port, Bytes message, TimePoint now) = 0;
+  /// Returns the rate at which the ground takes a station's data, or 0 while no ground node answers.
+  virtual Rate get_ground_capacity() { return {}; }
+  /// Returns a station's port to the ground node that all stations select if they can reach it.
+  [[nodiscard]] virtual std::optional<PortIndex> select_ground_port() const { return std::nullopt; }
+
+  // Satellites only.
+
+  [[nodiscard]] virtual bool has_waiting_data() const { return false; }
+  /// Returns the flows and the queue, net of every grant so far, and restarts the measurements of both.
+  virtual SatelliteState sample_load(TimePoint /*now*/) { return {}; }
+  virtual void apply_allocation(ScheduledAllocation /*allocation*/, TimePoint /*now*/) {}
+  /// Passes solve_round(*input) to `callback` on the node's thread, at once or later.
+  virtual void start_round(std::shared_ptr<const RoundInput> /*input*/, RoundCallback /*callback*/) {}
 };
 
 }  // namespace crossflow

@@ -1,7 +1,10 @@
 #include "control/controller.hpp"
 
-#include "control/bargaining_agent.hpp"
+#include "allocation/name_hash.hpp"
+#include "base/random.hpp"
+#include "control/allocation_agent.hpp"
 #include "control/message_codec.hpp"
+#include "control/usage_exchange.hpp"
 
 namespace crossflow {
 namespace {
@@ -9,44 +12,42 @@ namespace {
 /// Capacity estimates change without notice, so the links are read at least this often.
 constexpr Duration kIdlePollInterval = 1s;
 constexpr Duration kSendRetryInterval = 100ms;
-/// The ground is one destination, so every station advertises the same root.
-constexpr std::uint64_t kGroundRootKey = 0;
-
-std::optional<unsigned> get_distance(const std::optional<DistanceVector::Route>& route) {
-  return route ? std::optional(route->distance) : std::nullopt;
-}
+/// A member ID is a node ID followed by this many random bits, and then takes four bytes in a fleet of 16,000.
+constexpr int kMemberNonceBits = 14;
 
 }  // namespace
 
 struct Controller::State {
   ControlSettings settings;
   ControlInputs& inputs;
-  TimePoint poll_time;
-  TimePoint wake_time = poll_time;
+  std::uint64_t seed;
+  TimePoint wake_time;
+  MemberId member = MemberId{settings.id} << kMemberNonceBits | mix_bits(seed) >> (64 - kMemberNonceBits);
   ControlCounters counters{};
-  NeighborTable neighbors{settings};
-  DistanceVector ground_routes{RouteScope::Ground, neighbors};
-  DistanceVector uplink_routes{RouteScope::Uplink, neighbors};
-  std::optional<BargainingAgent> agent{};  ///< Absent on stations and under the baselines.
+  ControlChannels channels{settings.port_count, wake_time};
+  NeighborTable neighbors{settings, member, channels};
+  DistanceVector ground_routes{RouteTarget::Ground, neighbors};
+  DistanceVector uplink_routes{RouteTarget::Uplink, neighbors};
+  std::optional<AllocationAgent> agent{};
+  std::vector<std::pair<PortIndex, control::Message>> inbox{};  ///< For the parts that use `inputs`.
+  bool is_working_station = false;
 
   void request_poll(TimePoint time) { wake_time = std::min(wake_time, time); }
 };
 
 Controller::Controller(ControlSettings settings, ControlInputs& inputs, std::uint64_t seed, TimePoint now)
-    : state_(new State{std::move(settings), inputs, now}) {
-  if (state_->settings.role == Role::Satellite && state_->settings.routing == RoutingMode::Bargaining) {
-    state_->agent.emplace(state_->settings, inputs, state_->neighbors, state_->counters, seed, now);
-  }
+    : state_(new State{std::move(settings), inputs, seed, now}) {
+  State& state = *state_;
+  if (state.settings.role != Role::Satellite || !state.settings.has_allocation) return;
+  state.agent.emplace(ControlContext{state.settings, state.member, hash_name(state.settings.domain), inputs,
+                                     state.channels, state.neighbors, state.ground_routes, state.uplink_routes,
+                                     state.counters});
 }
 
 Controller::~Controller() = default;
 
-void Controller::set_policy(std::shared_ptr<const FleetPolicy> policy) {
-  if (state_->agent) state_->agent->set_policy(std::move(policy));
-  state_->request_poll(state_->poll_time);
-}
-
 void Controller::handle_session_change(PortIndex port, TimePoint now) {
+  state_->channels.reset_session(port);
   state_->neighbors.reset_session(port);
   state_->ground_routes.reset_session(port);
   state_->uplink_routes.reset_session(port);
@@ -54,53 +55,45 @@ void Controller::handle_session_change(PortIndex port, TimePoint now) {
   state_->request_poll(now);
 }
 
-void Controller::handle_link_change(PortIndex /*port*/, TimePoint now) { handle_demand_change(now); }
-
-void Controller::handle_ground_change(TimePoint now) { state_->request_poll(now); }
-
-void Controller::handle_demand_change(TimePoint now) {
-  if (state_->agent) state_->agent->invalidate_rates();
-  state_->request_poll(now);
-}
+void Controller::handle_input_change(TimePoint now) { state_->request_poll(now); }
 
 void Controller::handle_message(PortIndex port, ByteView message, TimePoint now) {
-  ++state_->counters.received_messages;
-  Result<ParsedControlMessage> parsed = parse_control_message(message);
-  if (!parsed) {
-    ++state_->counters.malformed_messages;
-    return;
-  }
-  state_->neighbors.handle_message(port, parsed->message);
-  if (parsed->message.has_ground_route()) state_->ground_routes.handle_route(port, parsed->message.ground_route());
-  if (parsed->message.has_uplink_route()) state_->uplink_routes.handle_route(port, parsed->message.uplink_route());
-  if (state_->agent) state_->agent->handle_message(port, parsed->message);
-  if (state_->agent && parsed->plan) state_->agent->handle_plan(std::move(*parsed->plan));
-  state_->request_poll(now);
+  State& state = *state_;
+  ++state.counters.received_messages;
+  // A message waits for the receiver's next poll.
+  const Duration poll_wait = state.settings.poll_interval / 2;
+  const Duration transit_time = std::max(state.neighbors.get_neighbors()[port].delay, poll_wait) + poll_wait;
+  Result<std::optional<control::Message>> received = state.channels.receive_part(port, message, transit_time, now);
+  if (!received) ++state.counters.malformed_messages;
+  if (!received || !*received) return;
+  control::Message& parsed = **received;
+  state.neighbors.handle_message(port, parsed);
+  if (parsed.has_ground_route()) state.ground_routes.handle_route(port, parsed.ground_route());
+  if (parsed.has_uplink_route()) state.uplink_routes.handle_route(port, parsed.uplink_route());
+  state.inbox.emplace_back(port, std::move(parsed));
+  state.request_poll(now);
 }
 
 void Controller::poll(TimePoint now) {
   State& state = *state_;
-  if (now < state.wake_time) return;
-  ControlOutbox outbox;
-  state.neighbors.poll(state.inputs, outbox, now);
+  if (now < state.wake_time && !(state.agent && state.agent->has_solution())) return;
+  state.neighbors.poll(state.inputs, now);
   if (state.settings.role == Role::Station) {
-    const auto root_key = state.inputs.get_ground_capacity() > 0 ? std::optional(kGroundRootKey) : std::nullopt;
-    state.ground_routes.set_root_key(root_key);
-    state.uplink_routes.set_root_key(root_key);
+    state.is_working_station = state.inputs.get_ground_capacity().is_positive();
+  } else {
+    state.ground_routes.poll(state.channels, now);
+    state.uplink_routes.poll(state.channels, now);
   }
-  state.ground_routes.poll(outbox, now);
-  state.uplink_routes.poll(outbox, now);
-  if (state.agent) state.agent->poll(state.ground_routes.get_route().has_value(), outbox, now);
+  for (auto& [port, message] : state.inbox) {
+    relay_usage(port, state.is_working_station ? state.inputs.select_ground_port() : get_uplink_port(), state.neighbors,
+                state.channels, message);
+    if (state.agent) state.agent->handle_message(port, message, now);
+  }
+  state.inbox.clear();
+  if (state.agent) state.agent->poll(now);
 
-  state.poll_time = now;
-  state.wake_time = now + kIdlePollInterval;
-  for (const PortIndex port : outbox.send_messages(state.inputs, state.counters, now)) {
-    state.neighbors.reset_sent_state(port);
-    state.ground_routes.reset_sent_state(port);
-    state.uplink_routes.reset_sent_state(port);
-    if (state.agent) state.agent->reset_sent_state(port);
-    state.request_poll(now + kSendRetryInterval);
-  }
+  const bool has_sent_all = state.channels.send_messages(state.inputs, state.counters, now);
+  state.wake_time = now + (has_sent_all ? kIdlePollInterval : kSendRetryInterval);
   for (const OptionalTime wake_time :
        {state.neighbors.get_wake_time(), state.ground_routes.get_wake_time(), state.uplink_routes.get_wake_time(),
         state.agent ? state.agent->get_wake_time() : std::nullopt}) {
@@ -110,33 +103,23 @@ void Controller::poll(TimePoint now) {
 
 OptionalTime Controller::get_wake_time() const { return state_->wake_time; }
 
-std::optional<unsigned> Controller::get_hop_distance() const { return get_distance(state_->ground_routes.get_route()); }
-
-std::optional<PortIndex> Controller::get_uplink_port() const { return state_->uplink_routes.get_parent_port(); }
+std::optional<unsigned> Controller::get_hop_distance() const {
+  return state_->is_working_station ? 0 : state_->ground_routes.get_distance();
+}
 
 std::optional<unsigned> Controller::get_neighbor_distance(PortIndex port) const {
-  return get_distance(state_->ground_routes.get_neighbor_route(port));
+  return state_->ground_routes.get_neighbor_distance(port);
 }
 
 bool Controller::has_independent_route(PortIndex port) const {
-  return state_->ground_routes.get_neighbor_route(port) && !state_->ground_routes.is_child(port);
+  return get_neighbor_distance(port) && !state_->ground_routes.is_child(port);
 }
 
-BytesPerSecond Controller::get_planned_rate(PortIndex port) const {
-  return state_->agent ? state_->agent->get_planned_rate(port) : 0;
+Rate Controller::get_route_rate(PortIndex port) const {
+  return Rate::from_bytes_per_second(state_->ground_routes.get_route_rate(port));
 }
 
-bool Controller::has_planned_inflow(PortIndex port) const {
-  return state_->agent && state_->agent->has_planned_inflow(port);
-}
-
-BytesPerSecond Controller::get_share(std::size_t flow_index) const {
-  return std::max(1.0, state_->agent ? state_->agent->get_share(flow_index) : 0);
-}
-
-Duration Controller::get_deadline_advance(std::size_t flow_index) const {
-  return state_->agent ? state_->agent->get_deadline_advance(flow_index) : Duration{};
-}
+std::optional<PortIndex> Controller::get_uplink_port() const { return state_->uplink_routes.get_parent_port(); }
 
 const ControlCounters& Controller::get_counters() const { return state_->counters; }
 

@@ -1,5 +1,7 @@
 #include "control/distance_vector.hpp"
 
+#include <utility>
+
 #include "control/message_codec.hpp"
 
 namespace crossflow {
@@ -8,94 +10,81 @@ namespace {
 /// The detour around one failed link of a grid. A larger increase may be a routing loop.
 constexpr unsigned kMaxDistanceIncrease = 2;
 /// When a contact ends, the next station is usually at most this much farther.
-constexpr unsigned kMaxGroundDistanceIncrease = 6;
+constexpr unsigned kMaxStationDistanceIncrease = 6;
 /// Long enough for a retraction that needs several retransmissions.
 constexpr int kHoldDownRoundTrips = 5;
-/// Lasts until the other satellites have also given up a lost fleet root.
-constexpr int kFleetHoldDownRoundTrips = 11;
-constexpr int kMaxHoldDownRoundTrips = 20;
 /// A route that has lasted this long is not part of a loop.
 constexpr int kStableRoundTrips = 20;
-/// A route that circles after its root has gone grows by at least two hops in a round trip, four times this limit.
+/// A route that circles after its station has gone grows by at least two hops in a round trip, four times this limit.
 constexpr int kRoundTripsPerAddedHop = 2;
-/// By then no route to a lost root circles any more.
-constexpr int kLostRootRoundTrips = 100;
-
-control::Route& add_route(control::Message& message, RouteScope scope) {
-  if (scope == RouteScope::Ground) return *message.mutable_ground_route();
-  if (scope == RouteScope::Uplink) return *message.mutable_uplink_route();
-  return scope == RouteScope::Domain ? *message.mutable_domain_route() : *message.mutable_fleet_route();
-}
+/// By then no route to a lost station circles any more.
+constexpr int kLostRouteRoundTrips = 100;
+/// A route's rate only paces data that has no allocation, so smaller changes are not worth a message.
+constexpr double kRateTolerance = 0.2;
 
 }  // namespace
 
-DistanceVector::DistanceVector(RouteScope scope, const NeighborTable& neighbors)
-    : scope_(scope), neighbors_(neighbors), ports_(neighbors.get_neighbors().size()) {}
+DistanceVector::DistanceVector(RouteTarget target, const NeighborTable& neighbors)
+    : target_(target), neighbors_(neighbors), ports_(neighbors.get_neighbors().size()) {}
 
 void DistanceVector::handle_route(PortIndex port, const control::Route& route) {
   ports_[port].received = route.has_distance()
-                              ? Advertisement{Route{route.root(), route.distance()}, route.is_via_receiver()}
+                              ? Advertisement{route.distance(), route.is_via_receiver(), decode_magnitude(route.rate())}
                               : Advertisement{};
 }
 
-void DistanceVector::poll(ControlOutbox& outbox, TimePoint now) {
-  wake_time_ = now < hold_down_end_ ? OptionalTime(hold_down_end_) : std::nullopt;
+void DistanceVector::poll(ControlChannels& channels, TimePoint now) {
+  wake_time_.reset();
   select_route(now);
-  advertise_route(outbox);
+  if (now < hold_down_end_) wake_time_ = hold_down_end_;
+  advertise_route(channels);
 }
 
-bool DistanceVector::is_child(PortIndex port) const {
-  return ports_[port].received.is_via_receiver && get_neighbor_route(port) && port != parent_port_;
-}
-
-std::optional<DistanceVector::Route> DistanceVector::get_neighbor_route(PortIndex port) const {
+std::optional<unsigned> DistanceVector::get_neighbor_distance(PortIndex port) const {
   const ControlNeighbor& neighbor = neighbors_.get_neighbors()[port];
-  if (!is_in_scope(port) || !neighbor.is_active) return std::nullopt;
-  return neighbor.is_station && neighbor.is_one_way ? Route{} : ports_[port].received.route;
+  if (!neighbor.is_active || (neighbor.is_one_way && target_ == RouteTarget::Uplink)) return std::nullopt;
+  return neighbor.is_station ? 0 : ports_[port].received.distance;
 }
 
-bool DistanceVector::is_in_scope(PortIndex port) const {
+BytesPerSecond DistanceVector::get_route_rate(PortIndex port) const {
+  const std::optional<unsigned> neighbor_distance = get_neighbor_distance(port);
+  if (!neighbor_distance || neighbor_distance >= distance_) return 0;
   const ControlNeighbor& neighbor = neighbors_.get_neighbors()[port];
-  return neighbor.has_session && !neighbor.is_station
-             ? scope_ != RouteScope::Domain || neighbor.is_in_domain
-             : neighbor.has_session &&
-                   (scope_ == RouteScope::Ground || (scope_ == RouteScope::Uplink && !neighbor.is_one_way));
+  return neighbor.is_station ? neighbor.capacity : std::min(neighbor.capacity, ports_[port].received.rate);
 }
 
 void DistanceVector::select_route(TimePoint now) {
-  std::optional<Route> best_route;
+  std::optional<unsigned> best_distance;
   std::optional<PortIndex> best_port;
-  if (root_key_) best_route = Route{*root_key_, 0};
   const Duration round_trip = neighbors_.get_max_round_trip();
   for (PortIndex port = 0; port < ports_.size(); ++port) {
-    std::optional<Route> route = get_neighbor_route(port);
-    if (!route || ports_[port].received.is_via_receiver || ++route->distance > kMaxRouteDistance) continue;
-    if (now < hold_down_end_ && route->root <= held_root_) continue;
-    if (lost_route_ && route->root == lost_route_->root && route->distance > lost_route_->distance) {
-      const TimePoint accept_time =
-          loss_time_ + (route->distance - lost_route_->distance) * kRoundTripsPerAddedHop * round_trip;
+    std::optional<unsigned> distance = get_neighbor_distance(port);
+    if (!distance || is_child(port) || ++*distance > kMaxRouteDistance) continue;
+    if (now < hold_down_end_ && *distance > 1) continue;  // A downlink cannot be part of a loop.
+    if (lost_distance_ && *distance > *lost_distance_) {
+      const TimePoint accept_time = loss_time_ + (*distance - *lost_distance_) * kRoundTripsPerAddedHop * round_trip;
       if (now < accept_time) {
         wake_time_ = get_earliest(wake_time_, accept_time);
         continue;
       }
     }
-    if (!best_route || *route < *best_route || (*route == *best_route && port == parent_port_)) {
-      best_route = route;
+    if (!best_distance || distance < best_distance || (distance == best_distance && port == parent_port_)) {
+      best_distance = distance;
       best_port = port;
     }
   }
 
-  if (route_) {
-    if (now - change_time_ > kStableRoundTrips * round_trip) best_recent_route_ = *route_;
-    if (!best_route ||
-        *best_route > Route{best_recent_route_.root, best_recent_route_.distance + kMaxDistanceIncrease}) {
+  if (distance_) {
+    if (now - change_time_ > kStableRoundTrips * round_trip) best_recent_distance_ = *distance_;
+    if (!best_distance || *best_distance > best_recent_distance_ + kMaxDistanceIncrease) {
       start_hold_down(now);
-      best_route.reset();
+      best_distance.reset();
       best_port.reset();
     }
   }
-  if (best_route) best_recent_route_ = route_ ? std::min(best_recent_route_, *best_route) : *best_route;
-  if (std::exchange(route_, best_route) != best_route) change_time_ = now;
+  if (best_distance)
+    best_recent_distance_ = distance_ ? std::min(best_recent_distance_, *best_distance) : *best_distance;
+  if (std::exchange(distance_, best_distance) != best_distance) change_time_ = now;
   parent_port_ = best_port;
 }
 
@@ -103,34 +92,33 @@ void DistanceVector::select_route(TimePoint now) {
 void DistanceVector::start_hold_down(TimePoint now) {
   const Duration round_trip = neighbors_.get_max_round_trip();
   const bool is_repeated = now < hold_down_end_ + kStableRoundTrips * round_trip;
-  const int initial_round_trips = scope_ == RouteScope::Fleet ? kFleetHoldDownRoundTrips : kHoldDownRoundTrips;
-  hold_down_round_trips_ =
-      is_repeated ? std::min(kMaxHoldDownRoundTrips, 2 * hold_down_round_trips_) : initial_round_trips;
+  hold_down_round_trips_ = is_repeated ? std::min(kStableRoundTrips, 2 * hold_down_round_trips_) : kHoldDownRoundTrips;
   hold_down_end_ = now + hold_down_round_trips_ * round_trip;
-  held_root_ = best_recent_route_.root;
-  wake_time_ = now + 1ns;  // The next poll selects among the other roots.
 
-  // Beyond one domain, laps can outlast any hold-down.
-  if (scope_ == RouteScope::Domain) return;
-  if (lost_route_ && lost_route_->root <= best_recent_route_.root &&
-      now < loss_time_ + kLostRootRoundTrips * round_trip)
-    return;
-  const unsigned max_increase = scope_ != RouteScope::Fleet ? kMaxGroundDistanceIncrease : kMaxDistanceIncrease;
-  lost_route_ = {best_recent_route_.root, best_recent_route_.distance + max_increase};
+  // In a large fleet, laps can outlast any hold-down.
+  if (lost_distance_ && now < loss_time_ + kLostRouteRoundTrips * round_trip) return;
+  lost_distance_ = best_recent_distance_ + kMaxStationDistanceIncrease;
   loss_time_ = now;
 }
 
-void DistanceVector::advertise_route(ControlOutbox& outbox) {
+void DistanceVector::advertise_route(ControlChannels& channels) {
+  BytesPerSecond rate = 0;
+  for (PortIndex port = 0; port < ports_.size(); ++port) rate = std::max(rate, get_route_rate(port));
+  if (target_ == RouteTarget::Ground && differs_relatively(advertised_rate_, rate, kRateTolerance))
+    advertised_rate_ = rate;
+
   for (PortIndex port = 0; port < ports_.size(); ++port) {
-    // A station never routes through a satellite.
-    if (!is_in_scope(port) || neighbors_.get_neighbors()[port].is_station) continue;
-    const Advertisement advertisement{route_, port == parent_port_};
+    const ControlNeighbor& neighbor = neighbors_.get_neighbors()[port];
+    if (!neighbor.has_session || neighbor.is_station || channels.is_congested(port)) continue;
+    const Advertisement advertisement{distance_, port == parent_port_, advertised_rate_};
     if (std::exchange(ports_[port].sent, advertisement) == advertisement) continue;
-    control::Route& encoded = add_route(outbox.get_message(port), scope_);
-    if (!route_) continue;
-    encoded.set_root(route_->root);
-    encoded.set_distance(route_->distance);
-    encoded.set_is_via_receiver(advertisement.is_via_receiver);
+    control::Message& message = channels.get_message(port);
+    control::Route& route =
+        target_ == RouteTarget::Ground ? *message.mutable_ground_route() : *message.mutable_uplink_route();
+    if (!distance_) continue;
+    route.set_distance(*distance_);
+    route.set_is_via_receiver(advertisement.is_via_receiver);
+    route.set_rate(encode_magnitude(advertised_rate_));
   }
 }
 

@@ -1,5 +1,4 @@
-// A distance-vector protocol toward the lowest root key. It yields hop distances to the ground (all stations share one
-// key), the election of a coordinator with a tree toward it, and the fleet tree.
+// A distance-vector protocol that finds each satellite's fewest hops to a station.
 #pragma once
 
 #include <vector>
@@ -8,67 +7,56 @@
 
 namespace crossflow {
 
-/// Uplink is Ground without the downlinks of receive-only stations.
-enum class RouteScope : std::uint8_t { Ground, Uplink, Domain, Fleet };
+/// Any working station, or only one that can also transmit to its satellite.
+enum class RouteTarget : std::uint8_t { Ground, Uplink };
 
 /// Counting to infinity is cut short by poisoned reverse, and by a hold-down: a node whose route vanishes or lengthens
-/// by more than a few hops retracts it, and selects none to that root until the retraction has passed its neighbors.
-/// The election of the next root proceeds meanwhile.
+/// by more than a few hops retracts it, and selects none until the retraction has passed its neighbors.
 class DistanceVector {
  public:
-  struct Route {
-    std::uint64_t root = 0;
-    unsigned distance = 0;
+  DistanceVector(RouteTarget target, const NeighborTable& neighbors);
 
-    auto operator<=>(const Route&) const = default;
-  };
-
-  DistanceVector(RouteScope scope, const NeighborTable& neighbors);
-
-  /// Sets the key with which this node is a candidate root.
-  void set_root_key(std::optional<std::uint64_t> key) { root_key_ = key; }
   void reset_session(PortIndex port) { ports_[port] = {}; }
-  void reset_sent_state(PortIndex port) { ports_[port].sent.reset(); }
   void handle_route(PortIndex port, const control::Route& route);
-  void poll(ControlOutbox& outbox, TimePoint now);
+  void poll(ControlChannels& channels, TimePoint now);
   [[nodiscard]] OptionalTime get_wake_time() const { return wake_time_; }
 
-  [[nodiscard]] const std::optional<Route>& get_route() const { return route_; }
-  [[nodiscard]] bool is_root() const { return route_ && !parent_port_; }
+  [[nodiscard]] std::optional<unsigned> get_distance() const { return distance_; }
   [[nodiscard]] std::optional<PortIndex> get_parent_port() const { return parent_port_; }
-  [[nodiscard]] bool is_child(PortIndex port) const;
-  [[nodiscard]] std::optional<Route> get_neighbor_route(PortIndex port) const;
+  [[nodiscard]] std::optional<unsigned> get_neighbor_distance(PortIndex port) const;
+  [[nodiscard]] bool is_child(PortIndex port) const { return ports_[port].received.is_via_receiver; }
+  /// Returns the lowest capacity along the widest of the shortest routes through `port`, or 0 if the peer is no closer.
+  [[nodiscard]] BytesPerSecond get_route_rate(PortIndex port) const;
 
  private:
   struct Advertisement {
-    std::optional<Route> route;
+    std::optional<unsigned> distance;
     bool is_via_receiver = false;
+    BytesPerSecond rate = 0;
 
     bool operator==(const Advertisement&) const = default;
   };
   struct Port {
     Advertisement received;
-    std::optional<Advertisement> sent = Advertisement{};  ///< nullopt if the neighbor's view is unknown.
+    Advertisement sent;
   };
 
-  [[nodiscard]] bool is_in_scope(PortIndex port) const;
   void select_route(TimePoint now);
   void start_hold_down(TimePoint now);
-  void advertise_route(ControlOutbox& outbox);
+  void advertise_route(ControlChannels& channels);
 
-  RouteScope scope_;
+  RouteTarget target_;
   const NeighborTable& neighbors_;
   std::vector<Port> ports_;
-  std::optional<std::uint64_t> root_key_;
-  std::optional<Route> route_;
+  std::optional<unsigned> distance_;
   std::optional<PortIndex> parent_port_;
-  Route best_recent_route_;
+  BytesPerSecond advertised_rate_ = 0;
+  unsigned best_recent_distance_ = 0;
   TimePoint change_time_;
   TimePoint hold_down_end_ = TimePoint::min();
-  std::uint64_t held_root_ = 0;  ///< The hold-down applies to this key and to lower ones.
   int hold_down_round_trips_ = 0;
-  /// The longest route to a lost root that was acceptable at loss_time_. Longer ones become acceptable gradually.
-  std::optional<Route> lost_route_;
+  /// The longest route that was acceptable at loss_time_. Longer ones become acceptable gradually.
+  std::optional<unsigned> lost_distance_;
   TimePoint loss_time_;
   OptionalTime wake_time_;
 };

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "bargaining/tenant_fraction.hpp"
+#include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
 namespace {
@@ -11,71 +11,26 @@ namespace {
 constexpr double kMagnitudeStepsPerOctave = 128;
 constexpr std::uint32_t kUnitMagnitudeCode = 8192;
 constexpr std::uint32_t kMaxMagnitudeCode = 16383;
-constexpr double kPriceStepsPerUnit = 2048;
-constexpr std::int32_t kMaxPriceCode = 64 * 2048;
+constexpr Duration kMaxDuration = kValidPeriods * kMaxRoundPeriod;
 
-bool is_magnitude(std::uint32_t code) { return code <= kMaxMagnitudeCode; }
-bool is_positive_magnitude(std::uint32_t code) { return code > 0 && is_magnitude(code); }
-bool is_fraction(std::uint32_t code) { return code > 0 && code <= kUnitMagnitudeCode; }
-bool is_price(std::int32_t code) { return code >= -kMaxPriceCode && code <= kMaxPriceCode; }
+/// False for NaN too.
+bool is_bounded(float value) { return value >= 0 && value <= 0x1p100F; }
 
-bool are_port_prices(const google::protobuf::RepeatedField<std::int32_t>& codes) {
-  return std::cmp_less_equal(codes.size(), kMaxPlannedPorts) && std::ranges::all_of(codes, is_price);
+bool is_valid_satellite(const control::Satellite& satellite) {
+  return std::ranges::all_of(satellite.flows(), [](const control::Flow& flow) { return is_bounded(flow.min_rate()); });
 }
 
-bool are_tenant_keys(const google::protobuf::RepeatedField<std::uint32_t>& keys) {
-  return std::cmp_less_equal(keys.size(), kMaxActiveTenants) &&
-         std::ranges::adjacent_find(keys, std::greater_equal()) == keys.end();
+bool is_valid_account(const control::Account& account) {
+  return is_bounded(std::abs(account.credit_bytes())) && is_bounded(account.recent_share()) &&
+         is_bounded(account.express_debt_seconds());
 }
 
-bool is_valid_report(const control::Report& report) {
-  if (!is_price(report.price()) || !are_port_prices(report.boundary_prices())) return false;
-  std::uint32_t min_port = 0;
-  for (const control::ReportedLink& link : report.links()) {
-    if (link.port() < min_port || std::cmp_greater_equal(link.port(), report.boundary_prices_size())) return false;
-    if (link.has_peer() && link.peer() == report.node()) return false;
-    if (!is_positive_magnitude(link.outward_capacity()) || !is_positive_magnitude(link.inward_capacity())) return false;
-    min_port = link.port() + 1;
+bool is_valid_delivery(const control::Delivery& delivery) {
+  for (std::int64_t remaining_count = delivery.entries_size(); const auto& entry : delivery.entries()) {
+    if (entry.descendant_count() > --remaining_count) return false;
   }
-  return report.claims_size() % kMagnitudesPerClaim == 0 &&
-         std::cmp_less_equal(report.claims_size() / kMagnitudesPerClaim, kMaxReportedClaims) &&
-         std::ranges::all_of(report.claims(), is_magnitude);
-}
-
-bool is_activity(std::uint32_t code) {
-  static const std::uint32_t kMaxActivityCode = encode_magnitude(kMaxActivitySeconds);
-  return code <= kMaxActivityCode;
-}
-bool is_compensation(std::int32_t code) { return std::abs(decode_price(code)) <= 1; }
-
-template <typename Column, typename Predicate>
-bool is_valid_column(const Column& column, int row_count, Predicate is_valid_cell) {
-  return column.size() == row_count && std::ranges::all_of(column, is_valid_cell);
-}
-
-bool is_valid_usage(const control::Usage& usage) {
-  const int row_count = usage.tenant_keys_size();
-  return are_tenant_keys(usage.tenant_keys()) &&
-         is_valid_column(usage.backlogged_flow_counts(), row_count,
-                         [](auto count) { return count <= kMaxFlowCount; }) &&
-         is_valid_column(usage.satisfied_fractions(), row_count, is_magnitude) &&
-         is_valid_column(usage.share_rates(), row_count, is_magnitude) &&
-         is_valid_column(usage.send_rates(), row_count, is_magnitude) && is_magnitude(usage.downlink_capacity()) &&
-         is_magnitude(usage.admitted_rate()) && is_magnitude(usage.downlink_rate()) &&
-         is_magnitude(usage.satellite_count()) && usage.height() <= kMaxRouteDistance;
-}
-
-bool are_valid_fractions(const control::Fractions& table) {
-  const int row_count = table.tenant_keys_size();
-  return are_tenant_keys(table.tenant_keys()) && is_valid_column(table.fractions(), row_count, is_fraction) &&
-         is_valid_column(table.compensations(), row_count, is_compensation) &&
-         is_valid_column(table.activities(), row_count, is_activity);
-}
-
-bool are_valid_scales(const control::Scales& scales) {
-  return is_positive_magnitude(scales.reference_level()) && is_positive_magnitude(scales.rate_scale()) &&
-         is_magnitude(scales.satellite_count()) && scales.price_offset() >= 0 && is_price(scales.price_offset()) &&
-         scales.price_decrement() >= 0 && decode_price(scales.price_decrement()) <= 1;
+  return !delivery.entries().empty() && delivery.period_ms() > 0 &&
+         delivery.shares().tenants_size() == delivery.shares().shares_size();
 }
 
 }  // namespace
@@ -87,49 +42,42 @@ std::uint32_t encode_magnitude(double value) {
 }
 
 double decode_magnitude(std::uint32_t code) {
-  return code == 0 ? 0 : std::exp2((static_cast<double>(code) - kUnitMagnitudeCode) / kMagnitudeStepsPerOctave);
+  const double exponent = static_cast<double>(std::min(code, kMaxMagnitudeCode)) - kUnitMagnitudeCode;
+  return code == 0 ? 0 : std::exp2(exponent / kMagnitudeStepsPerOctave);
 }
 
-std::int32_t encode_price(double price) {
-  return static_cast<std::int32_t>(
-      std::lround(std::clamp<double>(price * kPriceStepsPerUnit, -kMaxPriceCode, kMaxPriceCode)));
+std::uint32_t encode_milliseconds(Duration duration) {
+  return static_cast<std::uint32_t>(std::clamp(duration, Duration{}, kMaxDuration) / 1ms);
 }
 
-double decode_price(std::int32_t code) { return code / kPriceStepsPerUnit; }
+Duration decode_milliseconds(std::uint32_t code) { return std::min<Duration>(code * 1ms, kMaxDuration); }
 
 bool differs_relatively(double first, double second, double tolerance) {
   return std::abs(first - second) > tolerance * std::max(first, second);
 }
 
-Result<ParsedControlMessage> parse_control_message(ByteView bytes) {
-  Result<ParsedControlMessage> parsed;
-  auto& [message, plan] = *parsed;
-  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-    return make_error(ErrorCode::Corrupt, "control message of {} bytes is not valid protobuf", bytes.size());
-  }
+Result<control::Message> parse_control_message(ByteView bytes) {
+  ASSIGN_OR_RETURN(control::Message message, parse_protobuf<control::Message>(bytes));
   const std::pair<const char*, bool> checks[] = {
-      {"capacity", is_magnitude(message.capacity())},
+      {"send_time", message.send_time() >= 0 && message.send_time() <= kMaxTimeCode},
       {"backhaul_ratio", message.backhaul_ratio() <= kUnitMagnitudeCode},
-      {"boundary_price", is_price(message.boundary_price())},
       {"ground_route", message.ground_route().distance() <= kMaxRouteDistance},
-      {"domain_route", message.domain_route().distance() <= kMaxRouteDistance},
-      {"fleet_route", message.fleet_route().distance() <= kMaxRouteDistance},
-
-      {"plan", !message.has_plan() ||
-                   (plan.emplace().ParseFromString(message.plan()) && are_port_prices(plan->boundary_prices()))},
-      {"usage", is_valid_usage(message.usage())},
-      {"scales", !message.has_scales() || are_valid_scales(message.scales())},
-      {"fractions", !message.has_fractions() || are_valid_fractions(message.fractions())}};
+      {"uplink_route", message.uplink_route().distance() <= kMaxRouteDistance},
+      {"reports", std::ranges::all_of(message.reports(), is_valid_satellite, &control::Report::satellite)},
+      {"deliveries", std::ranges::all_of(message.deliveries(), is_valid_delivery)}};
   for (const auto& [field, is_valid] : checks) {
     if (!is_valid) return make_error(ErrorCode::Corrupt, "control message field '{}' is out of range", field);
   }
-  return parsed;
+  return message;
 }
 
-Result<> parse_report_list(const std::string& bytes, control::ReportList& list) {
-  if (list.ParseFromString(bytes) && std::all_of(list.reports().begin(), list.reports().end(), is_valid_report))
-    return {};
-  return make_error(ErrorCode::Corrupt, "report list of {} bytes is malformed", bytes.size());
+Result<control::Summary> parse_summary(ByteView bytes) {
+  ASSIGN_OR_RETURN(control::Summary summary, parse_protobuf<control::Summary>(bytes));
+  if (std::ranges::all_of(summary.satellites(), is_valid_satellite) &&
+      std::ranges::all_of(summary.accounts(), is_valid_account)) {
+    return summary;
+  }
+  return make_error(ErrorCode::Corrupt, "summary of {} bytes has a number that is out of range", bytes.size());
 }
 
 }  // namespace crossflow

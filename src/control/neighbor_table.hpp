@@ -1,36 +1,34 @@
 // A node's own link state, filtered so that fades and estimation noise cause no control traffic.
 #pragma once
 
+#include <span>
 #include <vector>
 
-#include "bargaining/link_law.hpp"
-#include "control/control_outbox.hpp"
+#include "control/control_channels.hpp"
 
 namespace crossflow {
 
 struct ControlNeighbor {
-  NodeId id = 0;
-  bool has_session = false;  ///< With a satellite or a station. Ground nodes take no part in control.
+  std::optional<MemberId> member;  ///< Set once a satellite has introduced itself.
+  bool has_session = false;        ///< With a satellite or a station. Ground nodes take no part in control.
   bool is_station = false;
   bool is_one_way = false;
-  bool is_in_domain = false;
-  bool is_usable = false;  ///< As the link states it now.
-  bool is_active = false;  ///< Both ends use the link, apart from short fades.
-  LinkCapacity capacity;   ///< Positive while active. That of a downlink is limited by the station's backhaul.
+  bool is_active = false;       ///< Both ends use the link, apart from short fades.
+  BytesPerSecond capacity = 0;  ///< Outward, and positive while active. A station's backhaul limits its downlinks.
+  Duration delay{};             ///< One way, without queueing.
+  OptionalTime planned_end;
 
   [[nodiscard]] bool is_active_crosslink() const { return is_active && !is_station; }
 };
 
 class NeighborTable {
  public:
-  explicit NeighborTable(const ControlSettings& settings);
+  NeighborTable(const ControlSettings& settings, MemberId member, ControlChannels& channels);
 
   void reset_session(PortIndex port);
-  /// Makes the next poll repeat this node's state on `port`.
-  void reset_sent_state(PortIndex port) { sessions_[port].sent = {}; }
   void handle_message(PortIndex port, const control::Message& message);
   /// Reads the links and advertises their changes.
-  void poll(ControlInputs& inputs, ControlOutbox& outbox, TimePoint now);
+  void poll(ControlInputs& inputs, TimePoint now);
   [[nodiscard]] OptionalTime get_wake_time() const { return wake_time_; }
 
   /// Indexed by port.
@@ -39,25 +37,23 @@ class NeighborTable {
   [[nodiscard]] Duration get_max_round_trip() const { return max_round_trip_; }
 
  private:
-  struct SentState {
-    bool has_domain = false;
-    std::optional<BytesPerSecond> capacity;
-    std::optional<double> backhaul_ratio;
-  };
   struct Session {
+    std::optional<MemberId> member;
     BytesPerSecond capacity = 0;
     BytesPerSecond peer_capacity = 0;
     std::optional<double> backhaul_ratio;
-    bool is_in_domain = false;
     OptionalTime fade_deadline;
-    SentState sent;
+    std::optional<BytesPerSecond> sent_capacity;
+    std::optional<double> sent_backhaul_ratio;
   };
 
   void update_capacity(Session& session, const NeighborLink& link, TimePoint now);
-  void advertise_link(PortIndex port, ControlOutbox& outbox);
-  void advertise_backhaul(BytesPerSecond ground_capacity, ControlOutbox& outbox);
+  void advertise_link(PortIndex port);
+  void advertise_backhaul(BytesPerSecond ground_capacity);
 
   const ControlSettings& settings_;
+  MemberId member_;
+  ControlChannels& channels_;
   std::vector<Session> sessions_;
   std::vector<ControlNeighbor> neighbors_;
   Duration max_round_trip_{};

@@ -1,1 +1,1 @@
-crossflow_add_module(forwarding crossflow_coding crossflow_wire)
+crossflow_add_module(forwarding crossflow_allocation crossflow_coding crossflow_wire)

@@ -63,9 +63,9 @@ SymbolBatch Forwarder::take_relayed_batch(RelayQueue& queue, std::size_t max_sym
 }
 
 SymbolBatch Forwarder::take_own_batch(std::size_t flow_index, std::size_t max_symbol_count, TimePoint deadline,
-                                      bool is_express, TimePoint now) {
+                                      bool is_express, TimePoint now, FileChoice file) {
   // The repair timeout starts at the deadline, so one in the past would cause needless repair.
-  SymbolBatch batch = context_.source.take_batch(flow_index, max_symbol_count, std::max(deadline, now), now);
+  SymbolBatch batch = context_.source.take_batch(flow_index, file, max_symbol_count, std::max(deadline, now), now);
   batch.header.deadline = deadline;
   batch.header.is_express = is_express;
   const ByteCount byte_count = batch.get_byte_count(context_.settings.symbol_bytes);

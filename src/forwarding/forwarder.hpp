@@ -67,6 +67,7 @@ class Forwarder {
   /// Requests a poll at `time` at the latest. Each poll discards the earlier requests.
   void request_poll(OptionalTime time) { retry_time_ = get_earliest(retry_time_, time); }
 
+  [[nodiscard]] std::size_t get_handoff_symbols(Rate rate) const;
   /// Returns the size of the handoff that `link` can start now if it carries `rate`, or 0. Requests a poll if only the
   /// link's pacing prevents one.
   std::size_t poll_handoff_size(const EgressLink& link, Rate rate, TimePoint now);
@@ -80,13 +81,12 @@ class Forwarder {
   SymbolBatch take_relayed_batch(RelayQueue& queue, std::size_t max_symbol_count, TimePoint now);
   /// Requires a ready flow. The batch carries `deadline` and `is_express`.
   SymbolBatch take_own_batch(std::size_t flow_index, std::size_t max_symbol_count, TimePoint deadline, bool is_express,
-                             TimePoint now);
+                             TimePoint now, FileChoice file = FileChoice::Next);
   /// Every batch leaves through this function. One of this satellite's own has a hop_count of 0.
   void send_batch(PortIndex port, SymbolBatch batch, TimePoint now);
 
  private:
   void drop_batches(TimePoint now);
-  [[nodiscard]] std::size_t get_handoff_symbols(Rate rate) const;
 
   ForwardingContext context_;
   RelayQueue express_queue_;

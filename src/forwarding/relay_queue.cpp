@@ -4,14 +4,15 @@ namespace crossflow {
 
 void RelayQueue::push(RelayedBatch entry) {
   const TimePoint deadline = entry.batch.header.deadline;
+  symbol_count_ += entry.batch.get_symbol_count();
   entries_.emplace(deadline, std::move(entry));
 }
 
 RelayedBatch RelayQueue::pop(std::size_t max_symbol_count) {
   RelayedBatch& first = entries_.begin()->second;
+  symbol_count_ -= std::min(first.batch.get_symbol_count(), max_symbol_count);
   if (first.batch.get_symbol_count() > max_symbol_count) {
-    return {first.batch.extract_first_rows(max_symbol_count), first.credit_source, first.arrival_time,
-            first.has_looped};
+    return {first.batch.extract_first_rows(max_symbol_count), first.credit_source, first.arrival_time};
   }
   return std::move(entries_.extract(entries_.begin()).mapped());
 }
@@ -22,6 +23,7 @@ std::vector<RelayedBatch> RelayQueue::extract_arrived_before(TimePoint time) {
     const auto current = entry++;
     if (current->second.arrival_time < time) extracted.push_back(std::move(entries_.extract(current).mapped()));
   }
+  for (const RelayedBatch& entry : extracted) symbol_count_ -= entry.batch.get_symbol_count();
   return extracted;
 }
 

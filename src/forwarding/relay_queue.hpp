@@ -19,7 +19,6 @@ struct RelayedBatch {
   SymbolBatch batch;
   std::optional<CreditSource> credit_source;  ///< nullopt for a batch that a failed link returned.
   TimePoint arrival_time;
-  bool has_looped = false;
 };
 
 /// Batches with equal deadlines leave in arrival order. Link credits bound the size.
@@ -31,10 +30,12 @@ class RelayQueue {
   std::vector<RelayedBatch> extract_arrived_before(TimePoint time);
 
   [[nodiscard]] bool empty() const { return entries_.empty(); }
+  [[nodiscard]] std::size_t get_symbol_count() const { return symbol_count_; }
   [[nodiscard]] const RelayedBatch& front() const { return entries_.begin()->second; }
 
  private:
   std::multimap<TimePoint, RelayedBatch> entries_;
+  std::size_t symbol_count_ = 0;
 };
 
 }  // namespace crossflow

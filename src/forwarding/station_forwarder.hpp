@@ -13,21 +13,29 @@ std::size_t send_queued_batches(RelayQueue& queue, Egress& egress, PortIndex por
 
 class StationForwarder {
  public:
-  StationForwarder(std::size_t port_count, Egress& egress, const GroundSelector& selector);
+  StationForwarder(std::size_t port_count, std::size_t symbol_bytes, Duration poll_interval, Egress& egress,
+                   const GroundSelector& selector);
 
   /// Calls no link, so a link's callback may call it.
   void enqueue_batch(RelayedBatch entry);
   /// Call after the selector's set of ground nodes has changed. Calls no link.
   void reassign_batches();
-  void poll(TimePoint now);
+  /// The ground nodes share one backhaul, so their links together are paced at `backhaul_rate`.
+  void poll(Rate backhaul_rate, TimePoint now);
   [[nodiscard]] OptionalTime get_wake_time() const { return retry_time_; }
+  [[nodiscard]] ByteCount count_queued_bytes() const;
+  [[nodiscard]] ByteCount get_sent_bytes() const { return sent_bytes_; }
 
  private:
+  std::size_t symbol_bytes_;
+  Duration poll_interval_;
   Egress& egress_;
   const GroundSelector& selector_;
   /// One per port, and a last one for the batches that wait for any ground node to answer.
   std::vector<RelayQueue> queues_;
   OptionalTime retry_time_;
+  TimePoint paced_time_;
+  ByteCount sent_bytes_ = 0;
 };
 
 }  // namespace crossflow

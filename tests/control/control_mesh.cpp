@@ -9,7 +9,7 @@ constexpr double kLossProbability = 0.05;
 
 bool ControlMesh::Node::send_message(PortIndex port, Bytes message, TimePoint now) {
   const std::optional<NeighborLink>& link = ports[port].link;
-  CROSSFLOW_CHECK(link.has_value());
+  CROSSFLOW_CHECK(link.has_value() && message.size() <= 64 << 10);
   if (refuses_messages) return false;
   TimePoint arrival = now + link->round_trip / 2;
   while (mesh.random_.draw_fraction() < kLossProbability) arrival += link->round_trip + 4 * kPollInterval;
@@ -19,7 +19,9 @@ bool ControlMesh::Node::send_message(PortIndex port, Bytes message, TimePoint no
 
 void ControlMesh::connect_nodes(NodeId first, NodeId second, BytesPerSecond capacity, Duration delay) {
   const auto attach_port = [&](NodeId id, PortIndex port, NodeId peer, PortIndex peer_port) {
-    nodes_[id].ports[port] = {NeighborLink{peer, nodes_[peer].settings.role, capacity, 2 * delay, true}, peer_port};
+    nodes_[id].ports[port] = {
+        NeighborLink{peer, nodes_[peer].settings.role, Rate::from_bytes_per_second(capacity), 2 * delay, true},
+        peer_port};
     nodes_[id].controller->handle_session_change(port, now_);
   };
   const PortIndex first_port = find_port(first, std::nullopt);
@@ -47,18 +49,11 @@ void ControlMesh::restart_node(NodeId id) {
   isolate_node(id);
   Node& node = nodes_[id];
   node.controller = std::make_unique<Controller>(node.settings, node, random_(), now_);
-  node.controller->set_policy(policy_);
 }
 
-void ControlMesh::set_policy(FleetPolicy policy) {
-  policy_ = std::make_shared<FleetPolicy>(std::move(policy));
-  for (Node& node : nodes_) node.controller->set_policy(policy_);
-}
-
-std::size_t ControlMesh::add_flow(NodeId id, std::string_view tenant, std::uint64_t unsent_bytes) {
-  nodes_[id].demands.push_back({tenant, unsent_bytes});
-  nodes_[id].controller->handle_demand_change(now_);
-  return nodes_[id].demands.size() - 1;
+void ControlMesh::add_flow(NodeId id, TenantKey tenant, double weight) {
+  nodes_[id].flows.push_back({.tenant = tenant, .weight = weight, .classes = {{kRanksPerPriority, 1e9}}});
+  nodes_[id].controller->handle_input_change(now_);
 }
 
 void ControlMesh::run_for(Duration duration) {
@@ -84,7 +79,20 @@ PortIndex ControlMesh::find_port(NodeId id, std::optional<NodeId> peer) {
 }
 
 BytesPerSecond ControlMesh::get_planned_rate(NodeId from, NodeId to) {
-  return get_controller(from).get_planned_rate(find_port(from, to));
+  const std::vector<PortAllocation> ports = get_recent_allocation(from).ports;
+  const auto port = std::ranges::find(ports, find_port(from, to), &PortAllocation::port);
+  return port == ports.end() ? 0 : port->rate.to_bytes_per_second();
+}
+
+BytesPerSecond ControlMesh::get_granted_rate(NodeId id) {
+  Rate rate;
+  for (const Grant& grant : get_recent_allocation(id).grants) rate += grant.next_file_rate;
+  return rate.to_bytes_per_second();
+}
+
+SatelliteAllocation ControlMesh::get_recent_allocation(NodeId id) {
+  const ScheduledAllocation& round = nodes_[id].round;
+  return now_ < round.start + 3 * round.period ? round.allocation : SatelliteAllocation{};
 }
 
 std::uint64_t ControlMesh::sum_counter(std::uint64_t ControlCounters::* counter) {

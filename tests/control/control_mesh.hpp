@@ -4,6 +4,7 @@
 #include <deque>
 #include <vector>
 
+#include "allocation/round_solver.hpp"
 #include "base/random.hpp"
 #include "control/controller.hpp"
 
@@ -25,16 +26,22 @@ class ControlMesh {
     Node(ControlMesh& owner, ControlSettings node_settings) : mesh(owner), settings(std::move(node_settings)) {}
 
     std::optional<NeighborLink> get_link(PortIndex port) override { return ports[port].link; }
-    std::span<const FlowDemand> get_demands() override { return demands; }
-    BytesPerSecond get_ground_capacity() override { return ground_capacity; }
+    Rate get_ground_capacity() override { return ground_capacity; }
+    [[nodiscard]] bool has_waiting_data() const override { return !flows.empty(); }
+    SatelliteState sample_load(TimePoint /*now*/) override { return {.flows = flows}; }
+    void apply_allocation(ScheduledAllocation allocation, TimePoint /*now*/) override { round = std::move(allocation); }
+    void start_round(std::shared_ptr<const RoundInput> input, RoundCallback callback) override {
+      callback(std::make_shared<const RoundOutput>(solve_round(*input)));
+    }
     bool send_message(PortIndex port, Bytes message, TimePoint now) override;
 
     ControlMesh& mesh;
     ControlSettings settings;
     std::unique_ptr<Controller> controller;
     std::array<Port, kPortCount> ports;
-    std::vector<FlowDemand> demands;
-    BytesPerSecond ground_capacity = 1e12;
+    std::vector<FlowState> flows;
+    ScheduledAllocation round;
+    Rate ground_capacity = 1e6_mbps;
     bool refuses_messages = false;
     bool is_paused = false;
   };
@@ -48,26 +55,27 @@ class ControlMesh {
   void isolate_node(NodeId id);
   /// Isolates the node and replaces its controller.
   void restart_node(NodeId id);
-  void set_policy(FleetPolicy policy);
   /// Applies to nodes that are added later.
   ControlSettings& get_default_settings() { return default_settings_; }
-  /// Returns the flow's index. `tenant` must outlive the mesh.
-  std::size_t add_flow(NodeId id, std::string_view tenant, std::uint64_t unsent_bytes);
+  /// The flow has an endless backlog.
+  void add_flow(NodeId id, TenantKey tenant, double weight = 1);
   void run_for(Duration duration);
 
   Node& get_node(NodeId id) { return nodes_[id]; }
   Controller& get_controller(NodeId id) { return *nodes_[id].controller; }
   PortIndex find_port(NodeId id, std::optional<NodeId> peer);
+  /// These two return 0 unless the node has an allocation from the last three rounds.
+  BytesPerSecond get_granted_rate(NodeId id);
   BytesPerSecond get_planned_rate(NodeId from, NodeId to);
   std::uint64_t sum_counter(std::uint64_t ControlCounters::* counter);
   [[nodiscard]] TimePoint get_time() const { return now_; }
 
  private:
+  SatelliteAllocation get_recent_allocation(NodeId id);
   NodeId add_node(Role role, std::string domain);
 
   std::deque<Node> nodes_;
   ControlSettings default_settings_{.port_count = kPortCount, .poll_interval = kPollInterval};
-  std::shared_ptr<const FleetPolicy> policy_ = std::make_shared<FleetPolicy>();
   Random random_{1};
   TimePoint now_;
 };

@@ -3,62 +3,55 @@
 #include <cmath>
 
 #include "control/message_codec.hpp"
+#include "control/state_codec.hpp"
 #include "tests/control/control_mesh.hpp"
+#include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
 namespace {
 
-control::ReportList make_report_list() {
-  control::ReportList list;
-  control::Report& report = *list.add_reports();
-  report.set_node(1);
-  report.set_sequence(1000);
-  report.add_boundary_prices(encode_price(1));
-  control::ReportedLink& link = *report.add_links();
-  link.set_peer(0);
-  link.set_outward_capacity(encode_magnitude(1e6));
-  link.set_inward_capacity(encode_magnitude(1e6));
-  for (const double value : {1.0, 1e3, 1e6}) report.add_claims(encode_magnitude(value));
-  return list;
+SatelliteState make_satellite(MemberId id) {
+  return {id,
+          {{0, std::nullopt, 0x1p20, 4ms}, {1, 9, 0x1p21, 6ms}},
+          {{.tenant = 7, .classes = {{150, 0x1p24}}}},
+          4096,
+          8192};
 }
 
 control::Message make_complete_message() {
   control::Message message;
+  message.set_send_time(1000);
   message.set_capacity(encode_magnitude(1e6));
-  message.set_boundary_price(encode_price(2));
   message.mutable_ground_route()->set_distance(3);
-  message.mutable_fleet_route()->set_distance(1);
-  message.mutable_fleet_route()->set_is_via_receiver(true);
-  message.set_reports(make_report_list().SerializeAsString());
-  control::Plan plan;
-  plan.add_children()->set_node(1);
-  plan.set_report_sequence(3);
-  plan.mutable_boundary_prices()->Resize(ControlMesh::kPortCount, encode_price(1));
-  message.set_plan(plan.SerializeAsString());
-  message.mutable_usage()->add_tenant_keys(7);
-  message.mutable_usage()->add_backlogged_flow_counts(2);
-  message.mutable_usage()->add_satisfied_fractions(encode_magnitude(0.1));
-  message.mutable_usage()->add_share_rates(encode_magnitude(1e5));
-  message.mutable_usage()->add_send_rates(encode_magnitude(1e5));
-  message.mutable_fractions()->add_tenant_keys(7);
-  message.mutable_fractions()->add_compensations(encode_price(0.1));
-  message.mutable_fractions()->add_fractions(encode_magnitude(0.5));
-  message.mutable_fractions()->add_activities(encode_magnitude(5));
-  message.mutable_scales()->set_reference_level(encode_magnitude(1e6));
-  message.mutable_scales()->set_rate_scale(encode_magnitude(1e6));
+  encode_changes({}, make_satellite(5), *message.add_reports()->mutable_satellite());
+  control::Summary summary;
+  encode_changes({}, DomainState{{5, make_satellite(5)}}, summary);
+  *summary.add_accounts() = encode_account(1, {1000, 1000, 1, true});
+  *summary.mutable_remote_usage() = encode_usage({{1, {1, 0.25}}});
+  control::Announcement& announcement = *message.add_announcements();
+  announcement.set_validity_ms(10);
+  announcement.set_summary(summary.SerializeAsString());
+  control::Delivery& delivery = *message.add_deliveries();
+  delivery.set_period_ms(200);
+  delivery.add_entries()->set_descendant_count(1);
+  delivery.add_entries();
+  message.add_usage_replies()->add_route(1);
   return message;
 }
 
-Bytes serialize_message(const control::Message& message) { return to_bytes(as_byte_view(message.SerializeAsString())); }
+Bytes encode_part(const control::Message& message) {
+  Bytes bytes = encode_protobuf(message);
+  bytes.insert(bytes.begin(), 0);
+  return bytes;
+}
 
-/// Satellite 0 has a flow, which reaches station 2 through satellite 1.
 class ControlMessageTest : public testing::Test {
  protected:
   ControlMessageTest() {
     mesh.add_satellite();
     mesh.connect_nodes(0, mesh.add_satellite(), 2e6);
     mesh.connect_nodes(1, mesh.add_station(), 1e6);
-    mesh.add_flow(0, "tenant", 1'000'000'000);
+    mesh.add_flow(0, /*tenant=*/1);
     mesh.run_for(5s);
   }
 
@@ -66,77 +59,73 @@ class ControlMessageTest : public testing::Test {
 };
 
 TEST(ControlNumberTest, EncodesWithBoundedErrorAndSaturates) {
-  for (double value = 1e-15; value < 1e15; value *= 1.7)
-    EXPECT_NEAR(decode_magnitude(encode_magnitude(value)) / value, 1, 0.003);
-  for (const double value : {0.0, -1.0, std::nan("")}) EXPECT_EQ(decode_magnitude(encode_magnitude(value)), 0);
-  EXPECT_LT(decode_magnitude(encode_magnitude(INFINITY)), 0x1p64);
-  EXPECT_NEAR(decode_price(encode_price(-3.1234)), -3.1234, 0.00025);
-  EXPECT_EQ(decode_price(encode_price(1e9)), 64);
+  for (const double value : {1e-9, 1.0, 12345.0, 1e15}) EXPECT_NEAR(round_to_magnitude(value) / value, 1, 0.003);
+  EXPECT_EQ(round_to_magnitude(NAN), 0);
+  EXPECT_LE(round_to_magnitude(INFINITY), 0x1p64);
+  EXPECT_LE(decode_magnitude(UINT32_MAX), 0x1p64);
+}
+
+TEST(StateCodecTest, ASummaryCarriesOnlyTheChanges) {
+  const DomainState base{{1, make_satellite(1)}, {2, make_satellite(2)}, {3, make_satellite(3)}};
+  DomainState expected = base;
+  expected.erase(1);
+  expected[2].links.pop_back();
+  expected[2].flows[0].tenant = 8;
+  expected[2].queued_bytes = 0;
+  expected[4] = make_satellite(4);
+  control::Summary summary;
+  encode_changes(base, expected, summary);
+  EXPECT_EQ(summary.satellites_size(), 2);
+  EXPECT_EQ(summary.satellites(0).links_size(), 0);
+  DomainState state = base;
+  apply_changes(summary, state);
+  EXPECT_EQ(state, expected);
 }
 
 TEST_F(ControlMessageTest, MalformedMessageChangesNothing) {
   using Message = control::Message;
   const std::vector<void (*)(Message&)> defects = {
-      [](Message& message) { message.set_capacity(1 << 30); },
+      [](Message& message) { message.set_send_time(INT64_MAX); },
       [](Message& message) { message.set_backhaul_ratio(encode_magnitude(2)); },
-      [](Message& message) { message.set_boundary_price(INT32_MIN); },
       [](Message& message) { message.mutable_ground_route()->set_distance(UINT32_MAX); },
-      [](Message& message) { message.set_plan("\xff"); },
-      [](Message& message) { message.mutable_usage()->add_tenant_keys(8); },
-      [](Message& message) { message.mutable_usage()->set_backlogged_flow_counts(0, UINT32_MAX); },
-      [](Message& message) { message.mutable_fractions()->set_fractions(0, 0); },
-      [](Message& message) { message.mutable_fractions()->set_compensations(0, INT32_MAX); },
-      [](Message& message) { message.mutable_fractions()->set_activities(0, UINT32_MAX); },
-      [](Message& message) { message.mutable_fractions()->clear_activities(); },
-      [](Message& message) { message.mutable_scales()->set_price_offset(-1); },
-      [](Message& message) { message.mutable_scales()->set_reference_level(0); }};
-  using Report = control::Report;
-  const std::vector<void (*)(Report&)> report_defects = {
-      [](Report& report) { report.mutable_links(0)->set_port(1); },
-      [](Report& report) { report.mutable_links(0)->set_peer(1); },
-      [](Report& report) { report.mutable_links(0)->set_inward_capacity(0); },
-      [](Report& report) { report.mutable_boundary_prices()->Resize(1000, 0); },
-      [](Report& report) { report.add_claims(1); }};
-  ASSERT_TRUE(parse_control_message(serialize_message(make_complete_message())));
+      [](Message& message) { message.mutable_uplink_route()->set_distance(UINT32_MAX); },
+      [](Message& message) { message.mutable_reports(0)->mutable_satellite()->mutable_flows(0)->set_min_rate(NAN); },
+      [](Message& message) { message.mutable_deliveries(0)->mutable_entries(1)->set_descendant_count(1); },
+      [](Message& message) { message.mutable_deliveries(0)->clear_entries(); },
+      [](Message& message) { message.mutable_deliveries(0)->set_period_ms(0); },
+      [](Message& message) { message.mutable_deliveries(0)->mutable_shares()->add_shares(1); }};
+  ASSERT_TRUE(parse_control_message(encode_protobuf(make_complete_message())));
 
   Controller& controller = mesh.get_controller(0);
-  const auto get_outputs = [&] {
-    return std::tuple(controller.get_hop_distance(), controller.get_planned_rate(0), controller.get_share(0));
-  };
-  const auto expected_outputs = get_outputs();
   for (const auto add_defect : defects) {
     Message message = make_complete_message();
     add_defect(message);
-    controller.handle_message(0, serialize_message(message), mesh.get_time());
+    controller.handle_message(0, encode_part(message), mesh.get_time());
   }
   controller.handle_message(0, Bytes(100, 0xff), mesh.get_time());
-  for (const auto add_defect : report_defects) {
-    control::ReportList list = make_report_list();
-    add_defect(*list.mutable_reports(0));
-    Message message;
-    message.set_reports(list.SerializeAsString());
-    controller.handle_message(0, serialize_message(message), mesh.get_time());
-    mesh.run_for(ControlMesh::kPollInterval);
-  }
-  EXPECT_EQ(controller.get_counters().malformed_messages, defects.size() + report_defects.size() + 1);
-  EXPECT_EQ(get_outputs(), expected_outputs);
+  mesh.run_for(1s);
+  EXPECT_EQ(controller.get_counters().malformed_messages, defects.size() + 1);
+  EXPECT_EQ(controller.get_hop_distance(), 2U);
+  EXPECT_NEAR(mesh.get_granted_rate(0), 1e6, 2e4);
 }
 
 TEST_F(ControlMessageTest, OutputsStayFiniteUnderMutatedMessagesAndRecoverInNewSession) {
   Random random(1);
-  Controller& controller = mesh.get_controller(0);
-  for (int iteration = 0; iteration < 20'000; ++iteration) {
-    Bytes bytes = serialize_message(make_complete_message());
+  control::Message message = make_complete_message();
+  for (std::uint64_t iteration = 1; iteration <= 10'000; ++iteration) {
+    message.mutable_announcements(0)->set_sequence(2 * iteration);
+    message.mutable_announcements(0)->set_round(iteration);
+    Bytes bytes = encode_part(message);
     for (int count = 0; count < 2; ++count)
-      bytes[random.draw_below(bytes.size())] = static_cast<std::uint8_t>(random());
-    controller.handle_message(0, bytes, mesh.get_time());
+      bytes[1 + random.draw_below(bytes.size() - 1)] = static_cast<std::uint8_t>(random());
+    mesh.get_controller(0).handle_message(0, bytes, mesh.get_time());
     mesh.run_for(ControlMesh::kPollInterval);
-    ASSERT_TRUE(std::isfinite(controller.get_planned_rate(0)) && std::isfinite(controller.get_share(0)));
+    ASSERT_TRUE(std::isfinite(mesh.get_planned_rate(0, 1) + mesh.get_granted_rate(0)));
   }
   mesh.disconnect_nodes(0, 1);
   mesh.connect_nodes(0, 1, 2e6);
-  mesh.run_for(5s);
-  EXPECT_NEAR(controller.get_share(0), 1e6, 2e4);
+  mesh.run_for(2 * kValidPeriods * kMaxRoundPeriod);
+  EXPECT_NEAR(mesh.get_granted_rate(0), 1e6, 2e4);
 }
 
 }  // namespace

@@ -243,7 +243,8 @@ void TransferNetwork::poll_source(Source& source) {
   Sender& sender = *source.sender;
   for (std::size_t flow_index = 0; flow_index < sender.get_flows().size(); ++flow_index) {
     for (std::size_t budget = settings.symbols_per_step; budget > 0 && sender.get_flows()[flow_index].is_ready;) {
-      auto batch = std::make_shared<SymbolBatch>(sender.take_batch(flow_index, budget, /*deadline=*/now, now));
+      const FileChoice file = sent_symbols / 64 % 12 == 0 ? FileChoice::Oldest : FileChoice::Next;
+      auto batch = std::make_shared<SymbolBatch>(sender.take_batch(flow_index, file, budget, /*deadline=*/now, now));
       budget -= batch->get_symbol_count();
       sent_symbols += batch->get_symbol_count();
       const std::optional<Duration> extra_delay = batch_filter ? batch_filter(*batch) : 0s;

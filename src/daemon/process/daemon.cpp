@@ -22,6 +22,7 @@
 #include "daemon/udp/port_connector.hpp"
 #include "fleet_documents/fleet_agent.hpp"
 #include "node/common/node.hpp"
+#include "node/common/round_executor.hpp"
 #include "telemetry/telemetry_reporter.hpp"
 
 namespace crossflow {
@@ -67,6 +68,7 @@ class Daemon {
     tasks_.close();
     if (role_) role_->close();
     workers_.stop();
+    round_worker_.stop();
   }
 
   /// Returns after a stop signal, or when the state directory has changed.
@@ -256,9 +258,11 @@ class Daemon {
 
   TaskQueue tasks_;
   WorkerPool workers_;
+  WorkerPool round_worker_{1, tasks_};
+  JobRoundExecutor round_executor_{round_worker_};
   const NodeEnvironment environment_{
-      credentials_,       workers_,         get_posix_file_system(), state_directory_.get_access_path(),
-      draw_secure_seed(), read_wall_clock()};
+      credentials_,       workers_,          get_posix_file_system(),   state_directory_.get_access_path(),
+      draw_secure_seed(), read_wall_clock(), /*control_timer=*/nullptr, &round_executor_};
   std::unique_ptr<Network> network_;
   std::optional<PortConnector> port_connector_;
   std::unique_ptr<RoleService> role_;

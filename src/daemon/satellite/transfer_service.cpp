@@ -106,7 +106,7 @@ Result<std::string> TransferService::read_content(const TransferKey& key, std::u
 }
 
 TransferReport TransferService::make_report(TransferStatus status, TimePoint now) const {
-  const WaitReason reason = node_.get_wait_reason(status.state, now);
+  const WaitReason reason = node_.get_wait_reason(status, now);
   return {std::move(status), std::string(reason == WaitReason::None ? "" : to_string(reason))};
 }
 

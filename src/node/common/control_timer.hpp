@@ -8,8 +8,7 @@ class ControlTimer {
  public:
   virtual ~ControlTimer() = default;
   virtual void start_interval() = 0;
-  /// `has_solved_round` is true if the node solved its domain's bargaining round in the interval.
-  virtual void stop_interval(bool has_solved_round) = 0;
+  virtual void stop_interval() = 0;
 };
 
 }  // namespace crossflow

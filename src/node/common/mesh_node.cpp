@@ -6,6 +6,7 @@
 #include "node/common/node_seeds.hpp"
 #include "node/common/node_statistics.hpp"
 #include "node/common/port_set.hpp"
+#include "node/common/round_executor.hpp"
 
 namespace crossflow {
 
@@ -15,13 +16,12 @@ MeshNode::MeshNode(const NodeSettings& settings, const NodeEnvironment& environm
                    .role = environment.credentials.get_identity().role,
                    .domain = settings.domain,
                    .port_count = settings.ports.size(),
-                   .routing = settings.routing,
+                   .has_allocation = settings.routing == RoutingMode::Bargaining,
                    .round_period = settings.round_period,
                    .poll_interval = settings.poll_interval},
                   *this, derive_seed(environment, SeedLabel::Control), now),
-      control_timer_(environment.control_timer) {
-  controller_.set_policy(settings.policy);
-}
+      control_timer_(environment.control_timer),
+      round_executor_(environment.round_executor) {}
 
 OptionalTime MeshNode::get_wake_time() const {
   return get_earliest(Node::get_wake_time(), controller_.get_wake_time());
@@ -31,39 +31,33 @@ NodeStatistics MeshNode::get_statistics() const {
   NodeStatistics statistics = Node::get_statistics();
   statistics.hop_distance = controller_.get_hop_distance();
   statistics.control = controller_.get_counters();
-  for (PortIndex port = 0; port < statistics.ports.size(); ++port) {
-    statistics.ports[port].planned_rate = Rate::from_bytes_per_second(controller_.get_planned_rate(port));
-  }
   return statistics;
 }
 
 void MeshNode::poll_controller(TimePoint now) {
   const bool is_timed = control_timer_ != nullptr && controller_.get_wake_time().value_or(TimePoint::max()) <= now;
   if (!is_timed) return controller_.poll(now);
-  const std::uint64_t round_count = controller_.get_counters().coordinated_rounds;
   control_timer_->start_interval();
   controller_.poll(now);
-  control_timer_->stop_interval(controller_.get_counters().coordinated_rounds > round_count);
+  control_timer_->stop_interval();
 }
 
 void MeshNode::route_tunnel_request(RoutedMessage request, TimePoint now) {
   if (const std::optional<PortIndex> port = controller_.get_uplink_port()) send_routed_message(port, request, now);
 }
 
-void MeshNode::set_policy(const std::shared_ptr<const FleetPolicy>& policy) { controller_.set_policy(policy); }
-
 void MeshNode::on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) {
   Node::on_session_change(port, peer, now);
   controller_.handle_session_change(port, now);
 }
 
-void MeshNode::on_usability_change(PortIndex port, TimePoint now) { controller_.handle_link_change(port, now); }
+void MeshNode::on_usability_change(PortIndex /*port*/, TimePoint now) { controller_.handle_input_change(now); }
 
 void MeshNode::on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) {
   if (channel == MessageChannel::Control) {
     if (control_timer_ != nullptr) control_timer_->start_interval();
     controller_.handle_message(port, message, now);
-    if (control_timer_ != nullptr) control_timer_->stop_interval(/*has_solved_round=*/false);
+    if (control_timer_ != nullptr) control_timer_->stop_interval();
   } else {
     Node::on_message(port, channel, message, now);
   }
@@ -72,12 +66,17 @@ void MeshNode::on_message(PortIndex port, MessageChannel channel, ByteView messa
 std::optional<NeighborLink> MeshNode::get_link(PortIndex port) {
   const LinkStatus& status = get_ports().get_status(port);
   if (!status.peer) return std::nullopt;
-  return NeighborLink{status.peer->id,   status.peer->role, status.capacity.to_bytes_per_second(),
-                      status.round_trip, status.is_usable,  status.is_one_way};
+  return NeighborLink{status.peer->id,  status.peer->role, status.capacity,   status.round_trip,
+                      status.is_usable, status.is_one_way, status.planned_end};
 }
 
 bool MeshNode::send_message(PortIndex port, Bytes message, TimePoint now) {
   return get_ports().get_link(port).send_message(MessageChannel::Control, std::move(message), now);
+}
+
+void MeshNode::start_round(std::shared_ptr<const RoundInput> input, RoundCallback callback) {
+  if (round_executor_ != nullptr) return round_executor_->start_round(std::move(input), std::move(callback));
+  callback(std::make_shared<const RoundOutput>(solve_round(*input)));
 }
 
 }  // namespace crossflow

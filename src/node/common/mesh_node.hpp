@@ -6,7 +6,7 @@
 
 namespace crossflow {
 
-class MeshNode : public Node, private ControlInputs {
+class MeshNode : public Node, protected ControlInputs {
  public:
   [[nodiscard]] OptionalTime get_wake_time() const override;
   [[nodiscard]] NodeStatistics get_statistics() const override;
@@ -14,7 +14,6 @@ class MeshNode : public Node, private ControlInputs {
  protected:
   MeshNode(const NodeSettings& settings, const NodeEnvironment& environment, TimePoint now);
 
-  void set_policy(const std::shared_ptr<const FleetPolicy>& policy) override;
   void on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) override;
   void on_usability_change(PortIndex port, TimePoint now) override;
   void on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) override;
@@ -27,12 +26,12 @@ class MeshNode : public Node, private ControlInputs {
 
  private:
   std::optional<NeighborLink> get_link(PortIndex port) override;
-  std::span<const FlowDemand> get_demands() override { return {}; }
-  BytesPerSecond get_ground_capacity() override { return 0; }
   bool send_message(PortIndex port, Bytes message, TimePoint now) override;
+  void start_round(std::shared_ptr<const RoundInput> input, RoundCallback callback) override;
 
   Controller controller_;
   ControlTimer* control_timer_;
+  RoundExecutor* round_executor_;
 };
 
 }  // namespace crossflow

@@ -16,6 +16,7 @@ class Executor;
 class FileSystem;
 class FleetAgent;
 class PortSet;
+class RoundExecutor;
 struct NodeStatistics;
 struct RoutedMessage;
 
@@ -27,7 +28,8 @@ struct NodeEnvironment {
   std::string state_directory;  ///< Holds fleet/, a satellite's spool/ and a ground node's scratch/.
   std::uint64_t seed = 0;       ///< Must differ at each start.
   WallClock wall_clock;
-  ControlTimer* control_timer = nullptr;  ///< Optional.
+  ControlTimer* control_timer = nullptr;    ///< Optional.
+  RoundExecutor* round_executor = nullptr;  ///< If null, rounds are solved on the node's thread.
 };
 
 /// Performs no I/O, and runs on one thread; `now` must not decrease. A driver delivers all pending datagrams, job

@@ -26,7 +26,8 @@ struct FlowStatistics {
   std::string tenant;
   ByteCount unsent_bytes = 0;
   ByteCount sent_bytes = 0;
-  Rate share;
+  Rate share;         ///< What the latest round has granted to this flow.
+  Rate tenant_share;  ///< The tenant's bargained rate on all connected satellites together.
 };
 
 /// The members that do not apply to the node's role keep their defaults.

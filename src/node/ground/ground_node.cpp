@@ -138,6 +138,12 @@ void GroundNode::route_tunnel_request(RoutedMessage request, TimePoint now) {
   }
 }
 
+void GroundNode::on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) {
+  if (channel != MessageChannel::Control) return Node::on_message(port, channel, message, now);
+  if (std::optional<Bytes> answer = usage_board_.handle_message(message, now))
+    get_ports().get_link(port).send_message(channel, std::move(*answer), now);
+}
+
 void GroundNode::on_batch(RelayedBatch entry, TimePoint now) {
   if (entry.credit_source && early_inputs_.contains(entry.credit_source->port))
     return early_inputs_[entry.credit_source->port].batches.push_back(std::move(entry));

@@ -1,6 +1,7 @@
 // A ground node: decodes what the stations send, releases files to the delivery store and signs receipts.
 #pragma once
 
+#include "control/usage_exchange.hpp"
 #include "forwarding/relay_queue.hpp"
 #include "forwarding/routed_message.hpp"
 #include "node/common/node.hpp"
@@ -44,6 +45,7 @@ class GroundNode final : public Node {
     return relay_.handle_message(port, message);
   }
   void route_tunnel_request(RoutedMessage request, TimePoint now) override;
+  void on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) override;
   void on_batch(RelayedBatch entry, TimePoint now) override;
   void decode_batch(RelayedBatch entry, TimePoint now);
   void on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) override;
@@ -56,6 +58,7 @@ class GroundNode final : public Node {
   StallDetector stall_detector_;
   std::vector<StoreState> announced_states_;  ///< By port.
   std::vector<WithheldCredit> withheld_credits_;
+  UsageBoard usage_board_;
   WallClock wall_clock_;
   std::uint64_t received_symbol_hops_ = 0;
   GroundRelay relay_{get_id(), get_ports()};

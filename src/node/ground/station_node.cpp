@@ -12,7 +12,8 @@ Result<std::unique_ptr<StationNode>> StationNode::open(const NodeSettings& setti
 
 StationNode::StationNode(const NodeSettings& settings, const NodeEnvironment& environment, TimePoint now)
     : MeshNode(settings, environment, now),
-      forwarder_(settings.ports.size(), get_ports(), selector_),
+      forwarder_(settings.ports.size(), settings.symbol_format.get_symbol_bytes(), settings.poll_interval, get_ports(),
+                 selector_),
       reporter_(get_id(), get_ports(), selector_) {}
 
 OptionalTime StationNode::get_wake_time() const {
@@ -22,7 +23,10 @@ OptionalTime StationNode::get_wake_time() const {
 void StationNode::poll_role(TimePoint now) {
   poll_controller(now);
   reporter_.poll(now);
-  forwarder_.poll(now);
+  const Rate capacity = get_backhaul_capacity();
+  forwarder_.poll(capacity, now);
+  if (meter_.update_limit(forwarder_.count_queued_bytes(), forwarder_.get_sent_bytes(), capacity, now))
+    get_controller().handle_input_change(now);
 }
 
 void StationNode::handle_routed_message(RoutedMessage message, TimePoint now) {
@@ -47,25 +51,25 @@ void StationNode::on_session_change(PortIndex port, const NodeIdentity* peer, Ti
   selector_.remove_port(port);
   if (peer != nullptr && peer->role == Role::Ground) selector_.add_ground_node(port, peer->id);
   forwarder_.reassign_batches();
-  get_controller().handle_ground_change(now);
+  get_controller().handle_input_change(now);
 }
 
 void StationNode::on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) {
-  if (channel != MessageChannel::Control || !selector_.has_port(port))
+  if (channel != MessageChannel::Control || !selector_.has_port(port) || message.size() != 1)
     return MeshNode::on_message(port, channel, message, now);
-  selector_.set_fault_level(port, message.empty() ? 0 : message[0]);  // A StoreState.
+  selector_.set_fault_level(port, message[0]);  // A StoreState.
   forwarder_.reassign_batches();
 }
 
 void StationNode::on_batch(RelayedBatch entry, TimePoint /*now*/) { forwarder_.enqueue_batch(std::move(entry)); }
 
-BytesPerSecond StationNode::get_ground_capacity() {
+Rate StationNode::get_backhaul_capacity() const {
   Rate capacity;  // The ground nodes share one backhaul, so their capacities do not add.
   for (PortIndex port = 0; port < get_ports().size(); ++port) {
     const LinkStatus& status = get_ports().get_status(port);
     if (status.peer && status.peer->role == Role::Ground) capacity = std::max(capacity, status.capacity);
   }
-  return capacity.to_bytes_per_second();
+  return capacity;
 }
 
 }  // namespace crossflow

@@ -3,6 +3,7 @@
 
 #include "forwarding/station_forwarder.hpp"
 #include "node/common/mesh_node.hpp"
+#include "node/ground/backhaul_meter.hpp"
 #include "node/ground/station_reporter.hpp"
 
 namespace crossflow {
@@ -26,12 +27,15 @@ class StationNode final : public MeshNode {
   }
   void route_tunnel_request(RoutedMessage request, TimePoint now) override;
   void on_batch(RelayedBatch entry, TimePoint now) override;
-  BytesPerSecond get_ground_capacity() override;
+  Rate get_ground_capacity() override { return meter_.get_capacity(get_backhaul_capacity()); }
+  [[nodiscard]] std::optional<PortIndex> select_ground_port() const override { return selector_.select_port({}); }
+  [[nodiscard]] Rate get_backhaul_capacity() const;
 
   GroundSelector selector_;
   StationForwarder forwarder_;
   StationReporter reporter_;
   std::uint32_t tunnel_request_count_ = 0;
+  BackhaulMeter meter_;
 };
 
 }  // namespace crossflow

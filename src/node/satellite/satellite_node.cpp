@@ -1,11 +1,13 @@
 #include "node/satellite/satellite_node.hpp"
 
+#include <utility>
+
 #include "crypto/credentials.hpp"
 #include "fleet_documents/fleet_agent.hpp"
 #include "fleet_documents/node_roster.hpp"
+#include "forwarding/allocation_forwarder.hpp"
 #include "forwarding/backpressure_forwarder.hpp"
 #include "forwarding/fewest_hops_forwarder.hpp"
-#include "forwarding/mesh_forwarder.hpp"
 #include "forwarding/routed_message.hpp"
 #include "node/common/node_seeds.hpp"
 #include "node/common/node_statistics.hpp"
@@ -15,8 +17,9 @@
 namespace crossflow {
 
 std::string_view to_string(WaitReason reason) {
-  static constexpr std::string_view kNames[] = {"none",       "transmit_start", "no_feedback", "no_path",
-                                                "store_down", "ground_silent",  "share",       "receipt"};
+  static constexpr std::string_view kNames[] = {"none",    "transmit_start", "no_feedback",
+                                                "no_path", "store_down",     "ground_silent",
+                                                "share",   "other_files",    "receipt"};
   return kNames[static_cast<std::size_t>(reason)];
 }
 
@@ -61,13 +64,20 @@ NodeStatistics SatelliteNode::get_statistics() const {
   source_->add_statistics(statistics);
   for (const FlowBacklog& flow : sender_->get_flows()) {
     const std::size_t index = statistics.flows.size();
-    statistics.flows.push_back(
-        {flow.tenant, flow.unsent_bytes, forwarder_->get_flow_totals(index).sent_bytes, get_share(index)});
+    statistics.flows.push_back({flow.tenant, flow.unsent_bytes, forwarder_->get_flow_totals(index).sent_bytes});
   }
+  if (allocation_forwarder_ == nullptr) return statistics;
+  for (std::size_t index = 0; FlowStatistics & flow : statistics.flows) {
+    flow.share = allocation_forwarder_->get_grants().get_granted_rate(index);
+    flow.tenant_share = allocation_forwarder_->get_grants().get_tenant_share(index++);
+  }
+  for (PortIndex port = 0; port < statistics.ports.size(); ++port)
+    statistics.ports[port].planned_rate = allocation_forwarder_->get_allocated_rate(port);
   return statistics;
 }
 
-WaitReason SatelliteNode::get_wait_reason(TransferState state, TimePoint now) const {
+WaitReason SatelliteNode::get_wait_reason(const TransferStatus& status, TimePoint now) const {
+  const TransferState state = status.state;
   if (is_final(state) || state == TransferState::Paused) return WaitReason::None;
   if (transmit_start_ && wall_clock_.to_wall_time(now) < *transmit_start_) return WaitReason::TransmitStart;
   if (!find_port_to_ground()) {
@@ -79,12 +89,17 @@ WaitReason SatelliteNode::get_wait_reason(TransferState state, TimePoint now) co
   const GroundCondition ground = sender_->get_ground_condition();
   if (ground.is_store_down) return WaitReason::StoreDown;
   if (ground.is_silent) return WaitReason::GroundSilent;
-  return state == TransferState::Queued || state == TransferState::Sending ? WaitReason::Share : WaitReason::Receipt;
+  if (state != TransferState::Queued && state != TransferState::Sending) return WaitReason::Receipt;
+  const std::optional<std::size_t> flow_index = sender_->find_selecting_flow(status.key, now);
+  const bool is_preempted = !flow_index || (allocation_forwarder_ != nullptr &&
+                                            allocation_forwarder_->get_grants().is_preempted(*flow_index));
+  return is_preempted ? WaitReason::OtherFiles : WaitReason::Share;
 }
 
 void SatelliteNode::poll_role(TimePoint now) {
   if (transmit_start_ && wall_clock_.to_wall_time(now) >= *transmit_start_) transmit_start_.reset();
-  report_new_demand(now);
+  const bool has_data = has_waiting_data();
+  if (!std::exchange(had_waiting_data_, has_data) && has_data) get_controller().handle_input_change(now);
   poll_controller(now);
   get_ports().set_uplink_reachable(get_controller().get_uplink_port().has_value(), now);
   const std::optional<PortIndex> port_to_ground = find_port_to_ground();
@@ -117,7 +132,6 @@ void SatelliteNode::handle_routed_message(RoutedMessage message, TimePoint now) 
 }
 
 void SatelliteNode::set_policy(const std::shared_ptr<const FleetPolicy>& policy) {
-  MeshNode::set_policy(policy);
   forwarder_->set_policy(policy);
   get_intake().set_policy(policy);
 }
@@ -127,20 +141,15 @@ void SatelliteNode::on_batch(RelayedBatch entry, TimePoint /*now*/) {
   forwarder_->enqueue_batch(std::move(entry));
 }
 
-std::span<const FlowDemand> SatelliteNode::get_demands() {
-  demands_.clear();
-  for (const FlowBacklog& flow : sender_->get_flows()) {
-    const FlowTotals totals = forwarder_->get_flow_totals(demands_.size());
-    demands_.push_back({flow.tenant, flow.unsent_bytes, totals.sent_bytes, totals.express_bytes});
-  }
-  return demands_;
+bool SatelliteNode::has_waiting_data() const {
+  return std::ranges::any_of(sender_->get_flows(), [](const FlowBacklog& flow) { return flow.unsent_bytes > 0; });
 }
 
-Rate SatelliteNode::get_planned_rate(PortIndex port) const {
-  return Rate::from_bytes_per_second(get_controller().get_planned_rate(port));
-}
+SatelliteState SatelliteNode::sample_load(TimePoint now) { return allocation_forwarder_->sample_load(now); }
 
-bool SatelliteNode::has_planned_inflow(PortIndex port) const { return get_controller().has_planned_inflow(port); }
+void SatelliteNode::apply_allocation(ScheduledAllocation allocation, TimePoint now) {
+  allocation_forwarder_->add_round(std::move(allocation), now);
+}
 
 std::optional<unsigned> SatelliteNode::get_hop_distance() const { return get_controller().get_hop_distance(); }
 
@@ -151,36 +160,25 @@ bool SatelliteNode::is_closer_to_ground(PortIndex port) const {
 
 bool SatelliteNode::has_independent_route(PortIndex port) const { return get_controller().has_independent_route(port); }
 
-Rate SatelliteNode::get_share(std::size_t flow_index) const {
-  return Rate::from_bytes_per_second(get_controller().get_share(flow_index));
-}
-
-Duration SatelliteNode::get_deadline_advance(std::size_t flow_index) const {
-  return get_controller().get_deadline_advance(flow_index);
-}
+Rate SatelliteNode::get_route_rate(PortIndex port) const { return get_controller().get_route_rate(port); }
 
 std::unique_ptr<Forwarder> SatelliteNode::make_forwarder(const NodeSettings& settings) {
-  const RoutingPlan& plan = *this;
+  const GroundRoutes& routes = *this;
   Egress& egress = path_agent_ ? static_cast<Egress&>(path_agent_->get_egress()) : get_ports();
   const ForwardingContext context{{settings.ports.size(), settings.symbol_format.get_symbol_bytes(),
                                    settings.poll_interval, settings.express_file_bytes, settings.relay_buffer_bytes},
                                   egress,
-                                  plan,
+                                  routes,
                                   *sender_};
-  if (settings.routing == RoutingMode::Bargaining) return std::make_unique<MeshForwarder>(context, plan);
   if (settings.routing == RoutingMode::Backpressure)
     return std::make_unique<BackpressureForwarder>(context, settings.policy);
-  return std::make_unique<FewestHopsForwarder>(context, /*is_multipath=*/settings.routing == RoutingMode::Ecmp);
-}
-
-void SatelliteNode::report_new_demand(TimePoint now) {
-  const std::span<const FlowBacklog> flows = sender_->get_flows();
-  had_backlog_.resize(flows.size());
-  for (std::size_t index = 0; index < flows.size(); ++index) {
-    const bool has_backlog = flows[index].unsent_bytes > 0;
-    if (has_backlog && !had_backlog_[index]) get_controller().handle_demand_change(now);
-    had_backlog_[index] = has_backlog;
+  if (settings.routing == RoutingMode::Bargaining) {
+    auto forwarder = std::make_unique<AllocationForwarder>(context, settings.domain, settings.round_period);
+    forwarder->set_policy(settings.policy);
+    allocation_forwarder_ = forwarder.get();
+    return forwarder;
   }
+  return std::make_unique<FewestHopsForwarder>(context, /*is_multipath=*/settings.routing == RoutingMode::Ecmp);
 }
 
 std::optional<PortIndex> SatelliteNode::find_port_to_ground() const {

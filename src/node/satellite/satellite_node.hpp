@@ -1,12 +1,13 @@
 // A satellite: spools and sends its own files, and relays those of others.
 #pragma once
 
-#include "forwarding/routing_plan.hpp"
+#include "forwarding/ground_routes.hpp"
 #include "node/common/mesh_node.hpp"
 #include "node/satellite/file_source.hpp"
 
 namespace crossflow {
 
+class AllocationForwarder;
 class Forwarder;
 class PathAgent;
 
@@ -18,14 +19,15 @@ enum class WaitReason : std::uint8_t {
   NoPath,         ///< No neighbor has a path to a working station.
   StoreDown,      ///< A ground node reports that the delivery store fails.
   GroundSilent,   ///< Status requests get no reply.
-  Share,          ///< The tenant's files are leaving at the rate that its share and the links allow.
+  Share,          ///< The file is leaving at the rate that its tenant's share and the links allow.
+  OtherFiles,     ///< The tenant's share goes to its more urgent or shorter files, here or on other satellites.
   Receipt         ///< Everything is sent, and the ground has not yet confirmed the result.
 };
 
 /// Returns the stable snake_case name that the API uses.
 std::string_view to_string(WaitReason reason);
 
-class SatelliteNode final : public MeshNode, private RoutingPlan {
+class SatelliteNode final : public MeshNode, private GroundRoutes {
  public:
   /// Blocks while it opens and loads the spool.
   static Result<std::unique_ptr<SatelliteNode>> open(const NodeSettings& settings, const NodeEnvironment& environment,
@@ -45,7 +47,7 @@ class SatelliteNode final : public MeshNode, private RoutingPlan {
   /// Poll the node after each non-const call.
   [[nodiscard]] Sender& get_sender() { return *sender_; }
   [[nodiscard]] const FileSource& get_source() const { return *source_; }
-  [[nodiscard]] WaitReason get_wait_reason(TransferState state, TimePoint now) const;
+  [[nodiscard]] WaitReason get_wait_reason(const TransferStatus& status, TimePoint now) const;
 
  private:
   SatelliteNode(const NodeSettings& settings, const NodeEnvironment& environment, std::unique_ptr<FileSource> source,
@@ -57,28 +59,26 @@ class SatelliteNode final : public MeshNode, private RoutingPlan {
   void set_policy(const std::shared_ptr<const FleetPolicy>& policy) override;
   void on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) override;
   void on_batch(RelayedBatch entry, TimePoint now) override;
-  std::span<const FlowDemand> get_demands() override;
-  [[nodiscard]] Rate get_planned_rate(PortIndex port) const override;
-  [[nodiscard]] bool has_planned_inflow(PortIndex port) const override;
+  [[nodiscard]] bool has_waiting_data() const override;
+  SatelliteState sample_load(TimePoint now) override;
+  void apply_allocation(ScheduledAllocation allocation, TimePoint now) override;
   [[nodiscard]] std::optional<unsigned> get_hop_distance() const override;
   [[nodiscard]] bool is_closer_to_ground(PortIndex port) const override;
   [[nodiscard]] bool has_independent_route(PortIndex port) const override;
-  [[nodiscard]] Rate get_share(std::size_t flow_index) const override;
-  [[nodiscard]] Duration get_deadline_advance(std::size_t flow_index) const override;
+  [[nodiscard]] Rate get_route_rate(PortIndex port) const override;
 
   std::unique_ptr<Forwarder> make_forwarder(const NodeSettings& settings);
-  void report_new_demand(TimePoint now);
   [[nodiscard]] std::optional<PortIndex> find_port_to_ground() const;
 
   NodeId id_;
   std::unique_ptr<FileSource> source_;
-  Sender* sender_;                         ///< Owned by source_.
-  std::unique_ptr<PathAgent> path_agent_;  ///< Null under a baseline.
+  Sender* sender_;                                       ///< Owned by source_.
+  std::unique_ptr<PathAgent> path_agent_;                ///< Null under a baseline.
+  AllocationForwarder* allocation_forwarder_ = nullptr;  ///< forwarder_, unless that is a baseline.
   std::unique_ptr<Forwarder> forwarder_;
   WallClock wall_clock_;
   std::optional<WallTime> transmit_start_;  ///< nullopt once it has passed.
-  std::vector<bool> had_backlog_;
-  std::vector<FlowDemand> demands_;
+  bool had_waiting_data_ = false;
 };
 
 }  // namespace crossflow

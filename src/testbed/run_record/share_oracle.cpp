@@ -3,7 +3,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "testbed/run_record/min_cut.hpp"
+#include "bargaining/min_cut.hpp"
 
 namespace crossflow {
 namespace {

@@ -42,7 +42,7 @@ SimulatedHost::SimulatedHost(HostSettings settings, const HostEnvironment& envir
       random_(seed),
       disk_(random_()),
       environment_(environment),
-      control_profile_(seed),
+      control_profile_(*environment.round_cache, seed),
       memory_faults_{settings_.node.symbol_format.get_symbol_bytes(), Random(random_())} {}
 
 SimulatedHost::~SimulatedHost() {
@@ -105,7 +105,7 @@ Result<> SimulatedHost::start_process(TimePoint now) {
   process.executor->set_max_delay(settings_.max_job_delay + conditions_.extra_job_delay);
   const NodeEnvironment environment{*process.credentials,     *process.executor, *process.file_system,
                                     kSimulatedStateDirectory, random_(),         get_wall_clock(process),
-                                    &control_profile_};
+                                    &control_profile_,        &control_profile_};
 
   if (settings_.identity.role == Role::Satellite) {
     ASSIGN_OR_RETURN(process.node,

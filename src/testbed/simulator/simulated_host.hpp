@@ -58,6 +58,7 @@ struct HostEnvironment {
   RunRecorder& recorder;  ///< Only ground nodes use it during a step.
   std::shared_ptr<const OmittedPayload> omitted_payload = std::make_shared<OmittedPayload>();
   std::size_t store_count = 1;
+  std::shared_ptr<RoundCache> round_cache = std::make_shared<RoundCache>();
 };
 
 /// Different hosts may step on different threads, except that ground nodes share the store's disk. All times are

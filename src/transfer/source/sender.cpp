@@ -143,18 +143,35 @@ class SpoolSender final : public Sender, private TransferListener {
 
   [[nodiscard]] std::span<const FlowBacklog> get_flows() const override { return backlogs_; }
 
-  SymbolBatch take_batch(std::size_t flow_index, std::size_t max_symbol_count, TimePoint deadline,
+  [[nodiscard]] std::optional<std::size_t> find_selecting_flow(const TransferKey& key, TimePoint now) const override {
+    const auto index = flow_indices_.find(key.tenant);
+    const Transfer* transfer = table_.find_transfer(key);
+    if (index == flow_indices_.end() || transfer == nullptr) return std::nullopt;
+    return flows_[index->second].queue.is_behind_others(*transfer, now) ? std::nullopt : std::optional(index->second);
+  }
+
+  void visit_files(std::size_t flow_index, const FileVisitor& visit) const override {
+    flows_[flow_index].queue.visit_files(visit);
+  }
+
+  [[nodiscard]] std::optional<WallTime> find_oldest_file_time(std::size_t flow_index, TimePoint now) const override {
+    const Transfer* aged = flows_[flow_index].queue.find_aged_transfer(now);
+    return aged == nullptr ? std::nullopt : std::optional(aged->record.accept_time);
+  }
+
+  SymbolBatch take_batch(std::size_t flow_index, FileChoice file, std::size_t max_symbol_count, TimePoint deadline,
                          TimePoint now) override {
     Flow& flow = flows_[flow_index];
     CROSSFLOW_CHECK(flow.next_transfer != nullptr && max_symbol_count > 0);
-    Transfer& transfer = *flow.next_transfer;
+    Transfer* aged = file == FileChoice::Oldest ? flow.queue.find_aged_transfer(now) : nullptr;
+    Transfer& transfer = aged != nullptr && aged->file && aged->file->is_ready() ? *aged : *flow.next_transfer;
     SymbolBatch batch = transfer.file->take_batch(max_symbol_count, deadline, now);
     CROSSFLOW_CHECK(transfer.phase == Sending && batch.get_symbol_count() <= max_symbol_count);
     taken_symbol_count_ += batch.get_symbol_count();
     const SenderCounters& counters = context_.counters;
     CROSSFLOW_CHECK(taken_symbol_count_ ==
                     counters.original_symbols + counters.repair_symbols + counters.redundant_symbols);
-    flow.queue.record_sent(transfer, batch.get_symbol_count(), now);
+    flow.queue.record_sent(file, batch.get_symbol_count(), now);
     if (!transfer.file->has_unsent_data()) exchange_.refresh_route(batch.header.destination);
     on_changed(transfer, now);
     return batch;
@@ -352,7 +369,7 @@ class SpoolSender final : public Sender, private TransferListener {
     if (backlog.unsent_bytes > 0) --backlogged_flow_count_;
     backlog.unsent_bytes = flow.queue.get_unsent_bytes();
     if (backlog.unsent_bytes > 0) ++backlogged_flow_count_;
-    flow.next_transfer = flow.queue.select_transfer(now);
+    flow.next_transfer = flow.queue.select_transfer();
     backlog.is_ready = flow.next_transfer != nullptr;
     backlog.is_next_express = backlog.is_ready && flow.next_transfer->file->is_next_express();
     context_.repair_timeout.set_backlog(backlog.tenant, backlog.unsent_bytes > 0, now);

@@ -97,6 +97,8 @@ class Sender : public FlowSource {
   virtual void handle_reply(ByteView payload, TimePoint now) = 0;
   [[nodiscard]] virtual OptionalTime get_wake_time() const = 0;
 
+  /// Returns the index of the transfer's flow, or nullopt if that flow sends other files first.
+  [[nodiscard]] virtual std::optional<std::size_t> find_selecting_flow(const TransferKey& key, TimePoint now) const = 0;
   [[nodiscard]] virtual GroundCondition get_ground_condition() const = 0;
   [[nodiscard]] virtual const SenderCounters& get_counters() const = 0;
 };

@@ -9,9 +9,8 @@
 namespace crossflow {
 namespace {
 
-constexpr Duration kAgeingDelay = 60s;
-/// The other files send this many symbols for each symbol of the aged file.
-constexpr std::int64_t kAgeingRatio = 9;
+/// Most files of a busy tenant finish within this time, and ageing would only delay them.
+constexpr Duration kAgeingDelay = 5s;
 /// Several times the latency of a read, so that a flow that its read-ahead limits grows it exponentially.
 constexpr Duration kReadAheadDuration = 100ms;
 constexpr std::size_t kMinReadAheadSymbols = kMaxGenerationSymbols;
@@ -48,11 +47,7 @@ void TenantFlow::update_transfer(Transfer& transfer, bool has_unsent_data) {
   unsent_bytes_ += order.unsent_bytes;
 }
 
-Transfer* TenantFlow::select_transfer(TimePoint now) const {
-  if (ageing_credit_ > 0) {
-    Transfer* aged = find_aged_transfer(now);
-    if (aged != nullptr && aged->file && aged->file->is_ready()) return aged;
-  }
+Transfer* TenantFlow::select_transfer() const {
   // Read-ahead covers no later file, and thousands of open files can need repair at once.
   for (const auto& [order, transfer] : open_transfers_ | std::views::take(kMaxReadAheadFiles)) {
     if (transfer->file->is_ready()) return transfer;
@@ -60,36 +55,46 @@ Transfer* TenantFlow::select_transfer(TimePoint now) const {
   return nullptr;
 }
 
-void TenantFlow::record_sent(const Transfer& transfer, std::size_t symbol_count, TimePoint now) {
-  recent_symbols_.add_count(symbol_count, now);
-  const Transfer* aged = find_aged_transfer(now);
-  if (aged == nullptr) return;
-  const auto max_credit =
-      static_cast<std::int64_t>(recent_symbols_.get_value(now)) + kAgeingRatio * std::int64_t{kMaxGenerationSymbols};
-  const auto change = static_cast<std::int64_t>(symbol_count) * (aged == &transfer ? -kAgeingRatio : 1);
-  ageing_credit_ = std::clamp(ageing_credit_ + change, -max_credit, max_credit);
+void TenantFlow::record_sent(FileChoice file, std::size_t symbol_count, TimePoint now) {
+  (file == FileChoice::Oldest ? recent_aged_symbols_ : recent_symbols_).add_count(symbol_count, now);
+}
+
+template <typename Visitor>
+void TenantFlow::visit_transfers(bool includes_closed, Visitor visit) const {
+  auto next_open = open_transfers_.begin();
+  auto next_closed = includes_closed ? closed_transfers_.begin() : closed_transfers_.end();
+  while (true) {
+    const bool has_open = next_open != open_transfers_.end();
+    const bool has_closed = next_closed != closed_transfers_.end();
+    if (!has_open && !has_closed) return;
+    auto& next = has_open && (!has_closed || next_open->first < next_closed->first) ? next_open : next_closed;
+    const auto& [order, transfer] = *next++;
+    if (!visit(order, transfer)) return;
+  }
+}
+
+void TenantFlow::visit_files(const FlowSource::FileVisitor& visit) const {
+  visit_transfers(/*includes_closed=*/true, [&](const SendOrder& order, const Transfer* /*transfer*/) {
+    return visit(static_cast<unsigned>(-order.negated_priority), order.unsent_bytes);
+  });
 }
 
 std::vector<TenantFlow::ReadTarget> TenantFlow::select_read_ahead(std::size_t max_symbol_count, bool may_open_files,
                                                                   TimePoint now) const {
-  const std::size_t total_count =
-      kMinReadAheadSymbols + std::min(max_symbol_count, static_cast<std::size_t>(recent_symbols_.get_value(now)));
+  const auto get_symbol_count = [&](const DecayingValue& recent_symbols) {
+    return kMinReadAheadSymbols + std::min(max_symbol_count, static_cast<std::size_t>(recent_symbols.get_value(now)));
+  };
   std::vector<ReadTarget> targets;
-  auto next_open = open_transfers_.begin();
-  auto next_closed = may_open_files ? closed_transfers_.begin() : closed_transfers_.end();
-  for (std::size_t remaining_count = total_count; remaining_count > 0 && targets.size() < kMaxReadAheadFiles;) {
-    const bool has_open = next_open != open_transfers_.end();
-    const bool has_closed = next_closed != closed_transfers_.end();
-    if (!has_open && !has_closed) break;
-    auto& next = has_open && (!has_closed || next_open->first < next_closed->first) ? next_open : next_closed;
-    const auto& [order, transfer] = *next++;
+  std::size_t remaining_count = get_symbol_count(recent_symbols_);
+  visit_transfers(may_open_files, [&](const SendOrder& order, Transfer* transfer) {
     targets.push_back({transfer, remaining_count});
     remaining_count =
         subtract_saturating(remaining_count, divide_rounding_up(order.unsent_bytes, context_.get_symbol_bytes()));
-  }
-  if (Transfer* aged = find_aged_transfer(now); aged != nullptr && (aged->file || may_open_files)) {
-    targets.push_back({aged, total_count / kAgeingRatio});
-  }
+    return remaining_count > 0 && targets.size() < kMaxReadAheadFiles;
+  });
+  Transfer* aged = find_granted_aged_transfer(now);
+  if (aged != nullptr && (aged->file || may_open_files))
+    targets.push_back({aged, get_symbol_count(recent_aged_symbols_)});
   return targets;
 }
 
@@ -99,8 +104,20 @@ void TenantFlow::discard_other_buffers(const std::vector<ReadTarget>& targets) {
   }
 }
 
+bool TenantFlow::is_behind_others(const Transfer& transfer, TimePoint now) const {
+  const auto has_earlier_transfer = [&](const Queue& queue) {
+    return !queue.empty() && queue.begin()->first < transfer.send_order;
+  };
+  return (has_earlier_transfer(open_transfers_) || has_earlier_transfer(closed_transfers_)) &&
+         &transfer != find_granted_aged_transfer(now);
+}
+
+Transfer* TenantFlow::find_granted_aged_transfer(TimePoint now) const {
+  return recent_aged_symbols_.get_value(now) > 0.01 ? find_aged_transfer(now) : nullptr;
+}
+
 Transfer* TenantFlow::find_aged_transfer(TimePoint now) const {
-  if (transfers_by_age_.size() < 2) return nullptr;
+  if (transfers_by_age_.empty()) return nullptr;
   Transfer* oldest = transfers_by_age_.begin()->second;
   return now - oldest->load_time >= kAgeingDelay ? oldest : nullptr;
 }

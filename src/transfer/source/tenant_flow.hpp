@@ -5,8 +5,8 @@
 
 namespace crossflow {
 
-/// Files go by priority, then shortest remaining first. Once the oldest file of the highest priority has waited for a
-/// minute, it gets a tenth of the flow, so that a stream of small files cannot starve it and it cannot block them.
+/// Files go by priority, then shortest remaining first. The oldest file of the highest priority has grants of its own,
+/// so that a stream of small files cannot starve it.
 class TenantFlow {
  public:
   struct ReadTarget {
@@ -21,8 +21,13 @@ class TenantFlow {
   [[nodiscard]] std::uint64_t get_unsent_bytes() const { return unsent_bytes_; }
 
   /// Returns the transfer that sends next, or null if none has a batch in memory.
-  [[nodiscard]] Transfer* select_transfer(TimePoint now) const;
-  void record_sent(const Transfer& transfer, std::size_t symbol_count, TimePoint now);
+  [[nodiscard]] Transfer* select_transfer() const;
+  /// Returns the oldest transfer of the highest priority, or null unless it has waited for several seconds.
+  [[nodiscard]] Transfer* find_aged_transfer(TimePoint now) const;
+  /// `file` is the one that was requested, so that an aged transfer is read ahead once it has a grant.
+  void record_sent(FileChoice file, std::size_t symbol_count, TimePoint now);
+  [[nodiscard]] bool is_behind_others(const Transfer& transfer, TimePoint now) const;
+  void visit_files(const FlowSource::FileVisitor& visit) const;
 
   /// Returns the transfers that will send in the near future, and how many symbols each should have in memory. Their
   /// total follows the flow's recent rate, up to about `max_symbol_count`.
@@ -34,7 +39,11 @@ class TenantFlow {
  private:
   using Queue = std::map<SendOrder, Transfer*>;
 
-  [[nodiscard]] Transfer* find_aged_transfer(TimePoint now) const;
+  /// Returns the aged transfer if it has recently had a grant.
+  [[nodiscard]] Transfer* find_granted_aged_transfer(TimePoint now) const;
+  /// Calls `visit(order, transfer)` in the order of sending, until it returns false.
+  template <typename Visitor>
+  void visit_transfers(bool includes_closed, Visitor visit) const;
 
   const SendContext& context_;
   /// Separate, so that the search for a ready batch never visits the possibly many files that are not open.
@@ -42,8 +51,8 @@ class TenantFlow {
   Queue closed_transfers_;
   Queue transfers_by_age_;  ///< Its keys have no unsent_bytes.
   std::uint64_t unsent_bytes_ = 0;
-  std::int64_t ageing_credit_ = 0;  ///< The aged transfer sends while this is positive.
   DecayingValue recent_symbols_;
+  DecayingValue recent_aged_symbols_ = recent_symbols_;
 };
 
 }  // namespace crossflow

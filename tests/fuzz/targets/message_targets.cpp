@@ -2,6 +2,7 @@
 #include <cmath>
 
 #include "control/message_codec.hpp"
+#include "control/state_codec.hpp"
 #include "crypto/sha256.hpp"
 #include "fleet_documents/fleet.pb.h"
 #include "fleet_documents/fleet_plan.hpp"
@@ -126,33 +127,19 @@ void add_transfer_targets(FuzzTargets& targets) {
 }
 
 void add_control_targets(FuzzTargets& targets) {
-  control::ReportList reports;
-  control::Report& report = *reports.add_reports();
-  report.add_boundary_prices(1);
-  report.add_links()->set_outward_capacity(1);
-  report.mutable_links(0)->set_inward_capacity(1);
-  targets.push_back(make_codec_target<control::ReportList>(
-      "control_reports", {reports},
-      [](ByteView input) {
-        control::ReportList list;
-        return parse_report_list(to_field(input), list).map([&] { return list; });
-      },
-      encode_protobuf<control::ReportList>));
+  control::Summary summary;
+  encode_changes({}, DomainState{{1, {1, {{0, 2, 1e6}}, {{.tenant = 7, .classes = {{150, 1e7}}}}}}}, summary);
+  *summary.add_accounts() = encode_account(7, {1000, 1000, 1, true});
+  targets.push_back(make_codec_target<control::Summary>("control_summary", {summary}, parse_summary,
+                                                        encode_protobuf<control::Summary>));
 
-  control::Plan plan;
-  plan.add_boundary_prices(1);
-  plan.add_children()->set_node(1);
   control::Message message;
   message.set_capacity(encode_magnitude(1e6));
   message.mutable_ground_route()->set_distance(3);
-  message.set_plan(plan.SerializeAsString());
-  message.mutable_usage()->set_height(1);
-  targets.push_back(make_codec_target<control::Message>(
-      "control_message", {message},
-      [](ByteView input) {
-        return parse_control_message(input).map([](const auto& parsed) { return parsed.message; });
-      },
-      encode_protobuf<control::Message>));
+  message.add_announcements()->set_summary(summary.SerializeAsString());
+  *message.add_reports()->mutable_satellite() = summary.satellites(0);
+  targets.push_back(make_codec_target<control::Message>("control_message", {message}, parse_control_message,
+                                                        encode_protobuf<control::Message>));
 }
 
 /// The input is a document's body, which gets a valid signature.

@@ -170,9 +170,18 @@ TEST(MeshTest, TenantOnOneSatelliteGetsItsShareBesideTenantsOnSix) {
 
 struct RecoveryCase {
   std::string name;
-  NodeIndex node;
+  std::optional<NodeIndex> node;  ///< nullopt for the busiest satellite that has neither files nor a downlink.
   std::size_t max_recovery_s;
 };
+
+NodeIndex find_busiest_relay(const Scenario& scenario, double time_s) {
+  Simulation simulation(scenario, make_simulation_setup(scenario, {}, /*has_payload=*/false));
+  simulation.run_until(time_s);
+  return std::ranges::max(scenario.list_nodes(Role::Satellite), {}, [&](NodeIndex node) {
+    const NodeStatistics statistics = simulation.get_hosts()[node].get_report()->node;
+    return statistics.flows.empty() && statistics.hop_distance > 1 ? statistics.forwarder.relayed_symbols : 0;
+  });
+}
 
 class RecoveryTest : public testing::TestWithParam<RecoveryCase> {};
 
@@ -181,12 +190,14 @@ TEST_P(RecoveryTest, GoodputReturnsTo90PercentOfWhatRemainsPossible) {
   TestScenario scenario = make_grid_scenario(100'000'000);
   scenario.drain_s = 0;
   scenario.must_drain = false;
-  scenario.faults.push_back({kFaultSecond, GetParam().node, FaultAction::Kill, 1000});
+  const std::optional<NodeIndex> fixed_node = GetParam().node;
+  const NodeIndex node = fixed_node ? *fixed_node : find_busiest_relay(scenario, kFaultSecond);
+  scenario.faults.push_back({kFaultSecond, node, FaultAction::Kill, 1000});
   const RunRecord record =
       Simulation(scenario, make_simulation_setup(scenario, {}, /*has_payload=*/false)).finish_run();
 
   ASSERT_TRUE(has_kept_promises(record));
-  const NodeStatistics killed_node = list_statistics(record, GetParam().node).at(0);
+  const NodeStatistics killed_node = list_statistics(record, node).at(0);
   if (GetParam().name == "Coordinator") {
     ASSERT_GT(killed_node.control.coordinated_rounds, 10U);
   }
@@ -211,9 +222,9 @@ TEST_P(RecoveryTest, GoodputReturnsTo90PercentOfWhatRemainsPossible) {
 }
 
 INSTANTIATE_TEST_SUITE_P(SingleFaults, RecoveryTest,
-                         testing::Values(RecoveryCase{"Relay", 18, 3}, RecoveryCase{"RelayWithDownlink", 8, 3},
-                                         RecoveryCase{"Coordinator", 0, 3}, RecoveryCase{"Station", 25, 3},
-                                         RecoveryCase{"GroundNode", 30, 10}),
+                         testing::Values(RecoveryCase{"Relay", std::nullopt, 3},
+                                         RecoveryCase{"RelayWithDownlink", 8, 3}, RecoveryCase{"Coordinator", 0, 3},
+                                         RecoveryCase{"Station", 25, 3}, RecoveryCase{"GroundNode", 30, 10}),
                          [](const auto& test) { return test.param.name; });
 
 }  // namespace

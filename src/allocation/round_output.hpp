@@ -1,0 +1,51 @@
+// What a round decides.
+#pragma once
+
+#include "allocation/round_input.hpp"
+
+namespace crossflow {
+
+struct PortAllocation {
+  PortIndex port = 0;
+  Rate rate;
+  Rate spare_rate;             ///< Unallocated, from this port all the way to the ground.
+  bool is_bottleneck = false;  ///< The link is part of a minimum cut, so its idle time is lost goodput.
+};
+
+struct Grant {
+  TenantKey tenant = 0;
+  Rate next_file_rate;
+  Rate oldest_file_rate;
+};
+
+struct SatelliteAllocation {
+  bool has_path = false;
+  Rate rate_per_weight;  ///< What a new flow would get here beyond its minimum rate, for each unit of weight.
+  std::vector<PortAllocation> ports;    ///< Those with a rate or a spare rate.
+  std::optional<PortIndex> spare_port;  ///< The next hop for relayed data that the round did not expect.
+  std::vector<Grant> grants;
+};
+
+struct TenantShare {
+  TenantKey tenant = 0;
+  Rate rate;  ///< The tenant's total in the bargaining solution.
+  bool may_send_express = true;
+};
+
+struct RoundOutput {
+  std::vector<SatelliteAllocation> satellites;  ///< Parallel to RoundInput::satellites.
+  std::vector<TenantShare> shares;              ///< Sorted by tenant.
+  std::map<TenantKey, TenantAccount> accounts;
+  std::map<TenantKey, TenantUsage> usage;
+};
+
+/// One satellite's part of a round, with the times in its own clock.
+struct ScheduledAllocation {
+  TimePoint start;
+  Duration period{};
+  Duration lead{};
+  SatelliteAllocation allocation;
+  std::vector<TenantShare> shares;  ///< Omits the tenants that have no flow in the domain and may send express.
+};
+
+}  // namespace crossflow

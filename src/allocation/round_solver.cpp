@@ -1,0 +1,256 @@
+#include "allocation/round_solver.hpp"
+
+#include <array>
+#include <cmath>
+#include <limits>
+
+#include "allocation/min_cost_flow.hpp"
+#include "allocation/spare_routes.hpp"
+#include "allocation/tenant_accounts.hpp"
+#include "base/random.hpp"
+
+namespace crossflow {
+namespace {
+
+// Each kind of cost outweighs the ones before it, except that a file of half the size is worth a detour of four hops.
+constexpr std::int64_t kHopCost = 128;
+constexpr std::int64_t kRankCost = 2 * kHopCost;
+constexpr std::int64_t kPriorityCost = 10'000 * kHopCost;
+constexpr std::int64_t kTierCost = 10 * kPriorityCost;
+/// Parts of a tenant's target rate, in falling order of value. The first nine are the target. They spread a shortage
+/// or a surplus over the tenants, and a last tier without a limit leaves no capacity idle.
+constexpr std::array kTierFractions = {0.06, 0.06, 0.08, 0.1, 0.15, 0.15, 0.2, 0.1, 0.1, 0.2, 0.6, 2.0};
+/// Beyond this load a crosslink costs three times as much, so that it keeps room for bursts if a detour is short.
+constexpr double kPreferredLoad = 0.9;
+/// A tenant's oldest file gets this part of its rate, which is over a tenth of its share after headers.
+constexpr double kOldestFileFraction = 0.125;
+/// The queue in front of a bottleneck lasts this many rounds, which covers the jitter between rounds.
+constexpr double kQueueRounds = 1;
+/// A queue's error is corrected over this multiple of the delay of that feedback, which keeps the loop from ringing.
+constexpr double kQueueCorrectionDelays = 2;
+
+///   ground --(tiers)--> tenant --(files)--> satellite --(links)--> ground, and ground <--(queue)--> satellite
+class RoundSolver {
+ public:
+  explicit RoundSolver(const RoundInput& input)
+      : input_(input),
+        period_(to_seconds(input.period)),
+        ground_(static_cast<std::uint32_t>(input.satellites.size())),
+        links_(list_mesh_links(input.satellites)) {
+    std::erase_if(links_, [](const MeshLink& link) { return link.capacity == 0; });
+    output_.satellites.resize(ground_);
+  }
+
+  RoundOutput solve() {
+    collect_flows();
+    compute_shares();
+    add_link_arcs();
+    add_queue_arcs();
+    add_tenant_arcs();
+    add_file_arcs();
+    const std::vector<BytesPerSecond> rates = solve_circulation(ground_ + 1 + tenants_.size(), arcs_);
+    write_ports(rates);
+    write_grants(rates);
+    return std::move(output_);
+  }
+
+ private:
+  struct Flow {
+    const FlowState* state = nullptr;
+    std::uint32_t satellite = 0;
+    std::uint32_t tenant = 0;
+    std::size_t first_arc = 0;  ///< For the oldest file if `has_oldest_file`, and then one for each class.
+    std::size_t end_arc = 0;
+    bool has_oldest_file = false;
+  };
+
+  /// Lists the flows that have a path, and their tenants.
+  void collect_flows() {
+    std::vector<PathArc> reversed_arcs;
+    for (const MeshLink& link : links_) reversed_arcs.push_back({link.to, link.from, 1});
+    const PathTree paths = find_shortest_paths(ground_ + 1, reversed_arcs, ground_);
+
+    std::map<TenantKey, TenantRound> tenants;
+    for (const auto& [key, account] : input_.accounts) tenants[key].account = account;
+    for (std::uint32_t satellite = 0; satellite < ground_; ++satellite) {
+      if (!paths.is_reachable(satellite)) continue;
+      output_.satellites[satellite].has_path = true;
+      for (const FlowState& flow : input_.satellites[satellite].flows) {
+        TenantRound& tenant = tenants[flow.tenant];
+        tenant.weight = std::max(tenant.weight, flow.weight);
+        tenant.demand_bytes += flow.get_demand_bytes();
+        tenant.express_bytes += flow.express_bytes;
+        tenant.unused_bytes += flow.unused_bytes;
+        if (flow.get_demand_bytes() + flow.express_bytes > 0) flows_.push_back({&flow, satellite});
+      }
+    }
+    for (const auto& [key, tenant] : tenants) tenants_.emplace_back(tenant).key = key;
+    for (Flow& flow : flows_) {
+      const auto tenant = std::ranges::lower_bound(tenants_, flow.state->tenant, {}, &TenantRound::key);
+      flow.tenant = static_cast<std::uint32_t>(tenant - tenants_.begin());
+    }
+  }
+
+  void compute_shares() {
+    BargainingProblem problem{.downlink_capacities = std::vector<BytesPerSecond>(ground_)};
+    BytesPerSecond capacity = 0;
+    for (const MeshLink& link : links_) {
+      if (link.to == ground_) {
+        problem.downlink_capacities[link.from] += link.capacity;
+        capacity += link.capacity;
+      } else {
+        problem.crosslinks.push_back({link.from, link.to, link.capacity});
+      }
+    }
+    for (const Flow& flow : flows_) {
+      const BytesPerSecond demand = (flow.state->get_demand_bytes() + flow.state->express_bytes) / period_;
+      problem.flows.push_back({flow.satellite, flow.tenant, flow.state->weight, flow.state->min_rate, demand});
+    }
+    for (const TenantRound& tenant : tenants_) {
+      const auto usage = input_.remote_usage.find(tenant.key);
+      problem.remote_usage.push_back(usage == input_.remote_usage.end() ? TenantUsage{} : usage->second);
+    }
+
+    BargainingSolution solution = solve_bargaining(problem);
+    levels_ = std::move(solution.levels);
+    for (std::uint32_t index = 0; index < ground_; ++index)
+      output_.satellites[index].rate_per_weight = Rate::from_bytes_per_second(std::max(0.0, levels_[index]));
+    levels_.push_back(std::numeric_limits<double>::infinity());
+    for (std::size_t index = 0; index < flows_.size(); ++index)
+      tenants_[flows_[index].tenant].share += solution.flow_rates[index];
+    for (std::size_t index = 0; index < tenants_.size(); ++index) {
+      if (solution.usage[index] != TenantUsage{}) output_.usage[tenants_[index].key] = solution.usage[index];
+    }
+    open_accounts(tenants_, capacity, input_);
+  }
+
+  [[nodiscard]] bool is_bottleneck(const MeshLink& link) const { return levels_[link.to] > levels_[link.from]; }
+
+  /// Link i has the arcs 2i and 2i + 1.
+  void add_link_arcs() {
+    for (const MeshLink& link : links_) {
+      // Without ties the optimum is unique, so similar inputs give similar routes.
+      const auto tie_breaker = static_cast<std::int64_t>(derive_seed(input_.satellites[link.from].id, link.port) % 8);
+      const std::int64_t cost = kHopCost + link.delay / 1ms + tie_breaker;
+      const BytesPerSecond preferred_rate = std::floor(kPreferredLoad * link.capacity);
+      arcs_.push_back({link.from, link.to, preferred_rate, cost});
+      arcs_.push_back({link.from, link.to, link.capacity - preferred_rate, 3 * cost});
+    }
+  }
+
+  /// The one feedback loop on rates: a queue above its target is supply, and one below it is a sink.
+  void add_queue_arcs() {
+    std::vector<double> target_bytes(ground_);
+    for (const MeshLink& link : links_) {
+      if (is_bottleneck(link)) target_bytes[link.from] += kQueueRounds * period_ * link.capacity;
+    }
+    std::vector<double> inflow(ground_);
+    for (const MeshLink& link : links_) {
+      if (link.to != ground_ && levels_[link.from] <= levels_[link.to]) inflow[link.to] += link.capacity;
+    }
+    const double correction_seconds = kQueueCorrectionDelays * to_seconds(input_.lead + 2 * input_.period);
+    for (std::uint32_t index = 0; index < ground_; ++index) {
+      const SatelliteState& satellite = input_.satellites[index];
+      // Only relayed data forms a queue.
+      const double target = inflow[index] > 0 ? std::min(target_bytes[index], satellite.max_queue_bytes) : 0;
+      const BytesPerSecond excess = (satellite.queued_bytes - target) / correction_seconds;
+      if (excess > 0) arcs_.push_back({ground_, index, excess, -(std::ssize(kTierFractions) + 2) * kTierCost});
+      if (excess < 0) arcs_.push_back({index, ground_, -excess, kTierCost / 2});
+    }
+  }
+
+  void add_tenant_arcs() {
+    for (std::uint32_t vertex = ground_ + 1; const TenantRound& tenant : tenants_) {
+      std::int64_t tier = std::ssize(kTierFractions) + 1;
+      for (const double fraction : kTierFractions)
+        arcs_.push_back({ground_, vertex, fraction * tenant.target_rate, -tier-- * kTierCost});
+      arcs_.push_back({ground_, vertex++, tenant.demand_bytes / period_, -kTierCost});
+    }
+  }
+
+  void select_oldest_files() {
+    const auto get_order = [](const Flow* flow) {
+      return std::pair(flow->state->classes.front().rank / kRanksPerPriority, flow->state->oldest_file_time);
+    };
+    std::vector<Flow*> oldest_flows(tenants_.size());
+    for (Flow& flow : flows_) {
+      if (flow.state->oldest_file_time == 0 || flow.state->classes.empty()) continue;
+      Flow*& oldest = oldest_flows[flow.tenant];
+      if (oldest == nullptr || get_order(&flow) < get_order(oldest)) oldest = &flow;
+    }
+    for (Flow* flow : oldest_flows) {
+      if (flow != nullptr) flow->has_oldest_file = true;
+    }
+  }
+
+  void add_file_arcs() {
+    select_oldest_files();
+    for (Flow& flow : flows_) {
+      const auto add_arc = [&](std::uint32_t rank, double byte_count) {
+        arcs_.push_back({ground_ + 1 + flow.tenant, flow.satellite, byte_count / period_,
+                         rank / kRanksPerPriority * kPriorityCost + rank % kRanksPerPriority * kRankCost});
+      };
+      flow.first_arc = arcs_.size();
+      FlowState state = *flow.state;
+      if (flow.has_oldest_file) {
+        const double byte_count =
+            std::min(kOldestFileFraction * tenants_[flow.tenant].target_rate * period_, state.get_demand_bytes());
+        add_arc(state.classes.front().rank / kRanksPerPriority * kRanksPerPriority, byte_count);
+        state.subtract_grant(0, byte_count);
+      }
+      for (const DemandClass& demand : state.classes) add_arc(demand.rank, demand.bytes);
+      flow.end_arc = arcs_.size();
+    }
+  }
+
+  void write_ports(std::span<const BytesPerSecond> arc_rates) {
+    std::vector<BytesPerSecond> rates(links_.size());
+    for (std::size_t index = 0; index < links_.size(); ++index)
+      rates[index] = arc_rates[2 * index] + arc_rates[2 * index + 1];
+    const SpareRoutes spare = find_spare_routes(ground_, links_, rates);
+    for (std::size_t index = 0; index < links_.size(); ++index) {
+      const MeshLink& link = links_[index];
+      if (rates[index] + spare.link_rates[index] == 0) continue;
+      SatelliteAllocation& satellite = output_.satellites[link.from];
+      satellite.spare_port = spare.next_ports[link.from];
+      satellite.ports.push_back({link.port, Rate::from_bytes_per_second(rates[index]),
+                                 Rate::from_bytes_per_second(spare.link_rates[index]),
+                                 is_bottleneck(link) && rates[index] >= link.capacity});
+    }
+  }
+
+  void write_grants(std::span<const BytesPerSecond> arc_rates) {
+    for (const Flow& flow : flows_) {
+      Grant grant{flow.state->tenant};
+      for (std::size_t arc = flow.first_arc; arc < flow.end_arc; ++arc) {
+        (flow.has_oldest_file && arc == flow.first_arc ? grant.oldest_file_rate : grant.next_file_rate) +=
+            Rate::from_bytes_per_second(arc_rates[arc]);
+        tenants_[flow.tenant].granted_rate += arc_rates[arc];
+      }
+      if ((grant.next_file_rate + grant.oldest_file_rate).is_positive())
+        output_.satellites[flow.satellite].grants.push_back(grant);
+    }
+    for (const TenantRound& tenant : tenants_) {
+      output_.shares.push_back(
+          {tenant.key, Rate::from_bytes_per_second(tenant.share), may_send_express(tenant.account)});
+      if (const std::optional<TenantAccount> account = close_account(tenant, input_.period))
+        output_.accounts[tenant.key] = *account;
+    }
+  }
+
+  const RoundInput& input_;
+  double period_;
+  std::uint32_t ground_;  ///< The satellites' vertices precede this one, and the tenants' follow it.
+  std::vector<MeshLink> links_;
+  std::vector<Flow> flows_;
+  std::vector<TenantRound> tenants_;  ///< Sorted by key.
+  std::vector<double> levels_;        ///< By vertex, up to the ground.
+  std::vector<FlowArc> arcs_;
+  RoundOutput output_;
+};
+
+}  // namespace
+
+RoundOutput solve_round(const RoundInput& input) { return RoundSolver(input).solve(); }
+
+}  // namespace crossflow

@@ -1,0 +1,94 @@
+#include "allocation/tenant_accounts.hpp"
+
+#include <cmath>
+
+namespace crossflow {
+namespace {
+
+/// Half of the window over which shares are promised. An older error would be repaid in a window that it did not
+/// affect.
+constexpr double kCreditDecaySeconds = 30;
+/// The promise holds in every window, including one in which a tenant repays a debt. This much costs it 5%.
+constexpr double kMaxDebtSeconds = 3;
+constexpr double kMaxCreditSeconds = 6;
+/// A credit is repaid over this many rounds. A large debt takes longer, because the target stays positive.
+constexpr double kRepaymentRounds = 4;
+/// Express data bypasses the allocation, so a tenant may send only this part of its share that way, in bursts of this
+/// time at its share.
+constexpr double kExpressShareRatio = 0.2;
+
+/// A new backlog waits for a report, for the lead and in a queue before its first byte arrives. The tenant is credited
+/// with its share of that time, but only as far as it has left its share unused since its last backlog.
+double update_backlog(TenantRound& tenant, const RoundInput& input) {
+  const double period = to_seconds(input.period);
+  const double start_delay = to_seconds(input.lead + 2 * input.period);
+  TenantAccount& account = tenant.account;
+  const bool was_backlogged = account.is_backlogged;
+  account.is_backlogged = tenant.share * period < 0.999 * (tenant.demand_bytes + tenant.express_bytes);
+  const BytesPerSecond increase = tenant.share - account.recent_share;
+  account.recent_share +=
+      static_cast<float>(account.is_backlogged ? increase : std::min(increase, 0.0) * period / start_delay);
+  return account.is_backlogged && !was_backlogged ? std::max(increase, 0.0) * start_delay : 0;
+}
+
+void update_express_debt(TenantRound& tenant, BytesPerSecond rate_per_weight, double period) {
+  // The share of a tenant without a backlog is only its demand.
+  const BytesPerSecond share = tenant.account.is_backlogged ? tenant.share : tenant.weight * rate_per_weight;
+  const double debt = tenant.account.express_debt_seconds + tenant.express_bytes / std::max(share, 1.0);
+  tenant.account.express_debt_seconds = static_cast<float>(
+      std::clamp(debt - kExpressShareRatio * period, 0.0, 2 * kExpressShareRatio * kCreditDecaySeconds));
+}
+
+}  // namespace
+
+void open_accounts(std::span<TenantRound> tenants, BytesPerSecond capacity, const RoundInput& input) {
+  const double period = to_seconds(input.period);
+  double total_weight = 0;
+  double backlogged_credit = 0;
+  BytesPerSecond backlogged_share = 0;
+  for (TenantRound& tenant : tenants) {
+    double credit = tenant.account.credit_bytes / (1 + period / kCreditDecaySeconds) + update_backlog(tenant, input) +
+                    tenant.unused_bytes;
+    const BytesPerSecond share = std::max<double>(tenant.share, tenant.account.recent_share);
+    credit = std::clamp(credit, -kMaxDebtSeconds * share, kMaxCreditSeconds * share);
+    tenant.account.credit_bytes = static_cast<float>(credit);
+    total_weight += tenant.weight;
+    if (!tenant.account.is_backlogged) continue;
+    backlogged_credit += credit;
+    backlogged_share += tenant.share;
+  }
+  // Only another tenant can repay a credit, so the part that all have in common is void.
+  const double common_credit_seconds = backlogged_credit / std::max(backlogged_share, 1.0);
+  BytesPerSecond backlogged_target = 0;
+  for (TenantRound& tenant : tenants) {
+    if (tenant.account.is_backlogged)
+      tenant.account.credit_bytes -= static_cast<float>(common_credit_seconds * tenant.share);
+    const BytesPerSecond correction = (tenant.account.credit_bytes / kRepaymentRounds - tenant.express_bytes) / period;
+    tenant.target_rate =
+        correction >= 0 ? tenant.share + correction : tenant.share * tenant.share / (tenant.share - correction);
+    update_express_debt(tenant, total_weight > 0 ? capacity / total_weight : 0, period);
+    if (tenant.account.is_backlogged) backlogged_target += tenant.target_rate;
+  }
+  for (TenantRound& tenant : tenants) {
+    if (tenant.account.is_backlogged && backlogged_target > 0)
+      tenant.target_rate *= backlogged_share / backlogged_target;
+  }
+}
+
+std::optional<TenantAccount> close_account(const TenantRound& tenant, Duration period) {
+  TenantAccount account = tenant.account;
+  const double owed_bytes = account.credit_bytes + tenant.share * to_seconds(period) - tenant.express_bytes;
+  // A tenant cannot be owed more than it has to send.
+  account.credit_bytes =
+      static_cast<float>(std::min(owed_bytes, tenant.demand_bytes) - tenant.granted_rate * to_seconds(period));
+  constexpr float kNegligibleBytes = 1000;
+  const bool is_settled = !account.is_backlogged && account.express_debt_seconds == 0 &&
+                          std::abs(account.credit_bytes) + account.recent_share < kNegligibleBytes;
+  return is_settled ? std::nullopt : std::optional(account);
+}
+
+bool may_send_express(const TenantAccount& account) {
+  return account.express_debt_seconds <= to_seconds(kExpressBurstTime);
+}
+
+}  // namespace crossflow

@@ -1,0 +1,30 @@
+// Carries each tenant's shortfall or excess from one round to the next, so that errors of any cause average out.
+#pragma once
+
+#include <span>
+
+#include "allocation/round_input.hpp"
+
+namespace crossflow {
+
+/// One tenant in one round. The byte counts are sums over its flows that have a path.
+struct TenantRound {
+  TenantKey key = 0;
+  TenantAccount account;
+  double weight = 0;
+  double demand_bytes = 0;
+  double express_bytes = 0;
+  double unused_bytes = 0;
+  BytesPerSecond share = 0;        ///< Its bargained rate, for the demand and the express bytes together.
+  BytesPerSecond target_rate = 0;  ///< What the round should grant.
+  BytesPerSecond granted_rate = 0;
+};
+
+/// Books the shares and what was sent outside the grants, and sets each target rate. `capacity` is that of all
+/// downlinks.
+void open_accounts(std::span<TenantRound> tenants, BytesPerSecond capacity, const RoundInput& input);
+/// Books the granted rate. Returns nullopt if there is nothing to carry over.
+std::optional<TenantAccount> close_account(const TenantRound& tenant, Duration period);
+[[nodiscard]] bool may_send_express(const TenantAccount& account);
+
+}  // namespace crossflow

@@ -1,0 +1,52 @@
+// The weighted Nash bargaining solution between flows that all end at the ground.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/units.hpp"
+
+namespace crossflow {
+
+/// How much of a tenant's bargaining power some of its flows use.
+struct TenantUsage {
+  double limited_flow_count = 0;  ///< Flows that get less than their demand. They have equal fractions.
+  double satisfied_fraction = 0;  ///< The sum of the fractions that the other flows need.
+
+  bool operator==(const TenantUsage&) const = default;
+};
+
+/// Satellites and tenants are indices into `downlink_capacities` and `remote_usage`.
+struct BargainingProblem {
+  struct Crosslink {
+    std::uint32_t from = 0;
+    std::uint32_t to = 0;
+    BytesPerSecond capacity = 0;
+  };
+  struct Flow {
+    std::uint32_t satellite = 0;  ///< Must have a path to the ground.
+    std::uint32_t tenant = 0;
+    double weight = 1;  ///< Positive.
+    BytesPerSecond min_rate = 0;
+    BytesPerSecond demand = 0;  ///< Positive.
+  };
+
+  std::vector<BytesPerSecond> downlink_capacities;
+  std::vector<Crosslink> crosslinks;
+  std::vector<Flow> flows;
+  std::vector<TenantUsage> remote_usage;  ///< By flows on satellites that are not part of this problem.
+};
+
+struct BargainingSolution {
+  std::vector<BytesPerSecond> flow_rates;
+  /// By satellite: the rate that a unit of weight gets beyond the minimum rates, or infinity if every demand is met.
+  /// From -1 to 0, the minimum rates are met to the fraction 1 + level. A link to a higher level is saturated.
+  std::vector<double> levels;
+  std::vector<TenantUsage> usage;  ///< By tenant, without the remote usage.
+};
+
+/// Each flow gets min(demand, fraction x (min_rate + weight x level)), where the fractions that a tenant's flows use
+/// add up to 1. The sum of the rates is the maximum flow.
+BargainingSolution solve_bargaining(const BargainingProblem& problem);
+
+}  // namespace crossflow

@@ -1,0 +1,90 @@
+#include "control/allocation_agent.hpp"
+
+#include <utility>
+
+#include "control/message_codec.hpp"
+
+namespace crossflow {
+
+void AllocationAgent::handle_message(PortIndex port, control::Message& message, TimePoint now) {
+  for (const control::Announcement& announcement : message.announcements())
+    handle_announcement(port, announcement, now);
+  for (control::Report& report : *message.mutable_reports()) route_report(std::move(report), now);
+  for (control::Delivery& delivery : *message.mutable_deliveries()) route_delivery(std::move(delivery), now);
+  for (control::Usage& reply : *message.mutable_usage_replies()) {
+    if (coordinator_) coordinator_->handle_usage_reply(std::move(reply), now);
+  }
+}
+
+void AllocationAgent::poll(TimePoint now) {
+  // The member's report may start a round, and the round's announcement schedules its next report.
+  poll_member(now);
+  poll_coordinator(now);
+  poll_member(now);
+  directory_.send_announcements(now);
+}
+
+OptionalTime AllocationAgent::get_wake_time() const {
+  return get_earliest(member_.get_wake_time(), coordinator_ ? coordinator_->get_wake_time() : expiry_time_);
+}
+
+void AllocationAgent::handle_announcement(PortIndex port, const control::Announcement& announcement, TimePoint now) {
+  if (announcement.coordinator() == context_.member) {
+    if (announcement.sequence() <= announcement_sequence_ || announcement.domain() != context_.domain) return;
+    announcement_sequence_ = announcement.sequence();
+    if (coordinator_) coordinator_->handle_challenge();
+  }
+  const bool is_news = directory_.add_announcement(port, announcement, now);
+  if (is_news && coordinator_ && announcement.domain() != context_.domain)
+    coordinator_->handle_announcement(announcement, now);
+}
+
+void AllocationAgent::route_report(control::Report report, TimePoint now) {
+  if (coordinator_ && report.domain() == context_.domain) return coordinator_->handle_report(report, now);
+  const DomainEntry* entry = directory_.find_entry(report.domain(), now);
+  if (entry == nullptr || !entry->port || !context_.can_send(*entry->port)) return;
+  // The ports can form a loop while two coordinators compete.
+  if (report.hop_count() >= kMaxDomainMembers / 8) return;
+  report.set_hop_count(report.hop_count() + 1);
+  *context_.channels.get_message(*entry->port).add_reports() = std::move(report);
+}
+
+void AllocationAgent::route_delivery(control::Delivery delivery, TimePoint now) {
+  if (delivery.entries(0).member() != context_.member) return;
+  if (delivery.entries(0).has_allocation()) member_.handle_delivery(delivery, now);
+  forward_delivery(context_, std::move(delivery));
+}
+
+void AllocationAgent::poll_coordinator(TimePoint now) {
+  const DomainEntry* entry = directory_.find_entry(context_.domain, now);
+  if (entry != nullptr && entry->announcement.coordinator() != context_.member) return coordinator_.reset();
+  if (!coordinator_)
+    coordinator_ =
+        std::make_unique<DomainCoordinator>(context_, directory_, last_announcement_, announcement_sequence_, now);
+  coordinator_->poll(now);
+  for (control::Delivery& delivery : coordinator_->take_deliveries()) route_delivery(std::move(delivery), now);
+}
+
+void AllocationAgent::poll_member(TimePoint now) {
+  const DomainEntry* entry = directory_.find_entry(context_.domain, now);
+  if (entry != nullptr) {
+    const bool is_new_coordinator = entry->announcement.coordinator() != last_announcement_.coordinator();
+    if (is_new_coordinator || entry->announcement.sequence() / 2 != last_announcement_.sequence() / 2) {
+      context_.counters.coordinator_changes += is_new_coordinator ? 1 : 0;
+      last_announcement_ = entry->announcement;
+      last_announcement_time_ = now;
+      member_.handle_announcement(*entry, now);
+    }
+    // An idle coordinator's announcement is old, so the coordinator or the route to it may be gone.
+    if (entry->is_idle() && !entry->is_challenged() &&
+        (directory_.get_demand_time() > last_announcement_time_ ||
+         (context_.has_path() && context_.inputs.has_waiting_data()))) {
+      directory_.challenge_coordinator(now);
+      member_.request_report(now);
+    }
+    expiry_time_ = entry->expiry_time;
+  }
+  if (std::optional<control::Report> report = member_.poll_report(now)) route_report(std::move(*report), now);
+}
+
+}  // namespace crossflow

@@ -1,0 +1,106 @@
+#include "control/domain_directory.hpp"
+
+#include "control/message_codec.hpp"
+
+namespace crossflow {
+
+bool DomainDirectory::add_announcement(std::optional<PortIndex> port, const control::Announcement& announcement,
+                                       TimePoint now) {
+  const bool is_new = is_news(announcement, now);
+  if (is_new) {
+    record_entry(port, announcement, now);
+    unsent_news_.push_back({announcement});
+  }
+  for (auto& [news, arrival_ports] : unsent_news_) {
+    if (port && news.coordinator() == announcement.coordinator() && news.sequence() == announcement.sequence() &&
+        news.has_summary() == announcement.has_summary()) {
+      arrival_ports.push_back(*port);
+    }
+  }
+  return is_new;
+}
+
+void DomainDirectory::record_entry(std::optional<PortIndex> port, const control::Announcement& announcement,
+                                   TimePoint now) {
+  DomainEntry& entry = entries_[announcement.domain()];
+  if (entry.announcement.coordinator() != announcement.coordinator()) entry = {};
+  const bool is_repeated = entry.announcement.sequence() / 2 == announcement.sequence() / 2;
+  entry.announcement = announcement;
+  entry.announcement.set_allocated_summary(nullptr);  // Unlike clear_summary(), this frees the memory.
+  entry.had_summary = announcement.has_summary() || (is_repeated && entry.had_summary);
+  entry.expiry_time = now + decode_milliseconds(announcement.validity_ms());
+  if (!is_repeated) {
+    // A copy with less validity has waited at a node that has just become a neighbor.
+    if (announcement.validity_ms() == kValidPeriods * announcement.period_ms()) {
+      const Duration latency =
+          std::clamp(now - context_.channels.decode_time(announcement.time()), Duration{}, kMaxRoundPeriod);
+      // Messages that have waited out a link's outage say nothing about later ones.
+      if (latency < entry.latency.get_value() / 2) entry.latency = {};
+      entry.latency.add_sample(latency);
+    }
+    entry.port = port;
+  }
+  if (announcement.has_demand()) demand_time_ = now;
+}
+
+void DomainDirectory::challenge_coordinator(TimePoint now) {
+  const DomainEntry& entry = entries_.at(context_.domain);
+  control::Announcement challenge = entry.announcement;
+  challenge.set_sequence(challenge.sequence() | 1);
+  challenge.set_has_demand(true);
+  challenge.set_validity_ms(encode_milliseconds(
+      kValidPeriods * std::max(context_.settings.round_period, decode_milliseconds(challenge.lead_ms()))));
+  add_announcement(std::nullopt, challenge, now);
+}
+
+void DomainDirectory::send_announcements(TimePoint now) {
+  for (PortIndex port = 0; port < is_synchronized_.size(); ++port) {
+    const bool was_synchronized = is_synchronized_[port];
+    is_synchronized_[port] = context_.can_send(port);
+    if (!is_synchronized_[port]) continue;
+    for (const News& news : unsent_news_) {
+      if (std::ranges::count(news.arrival_ports, port) == 0)
+        *context_.channels.get_message(port).add_announcements() = news.announcement;
+    }
+    if (was_synchronized) continue;
+    for (const auto& [domain, entry] : entries_) {
+      if (entry.expiry_time <= now) continue;
+      control::Announcement& copy = *context_.channels.get_message(port).add_announcements() = entry.announcement;
+      copy.set_validity_ms(encode_milliseconds(entry.expiry_time - now));
+    }
+  }
+  unsent_news_.clear();
+}
+
+const DomainEntry* DomainDirectory::find_entry(DomainKey domain, TimePoint now) const {
+  const auto entry = entries_.find(domain);
+  return entry != entries_.end() && entry->second.expiry_time > now ? &entry->second : nullptr;
+}
+
+std::vector<const DomainEntry*> DomainDirectory::list_other_entries(TimePoint now) const {
+  std::vector<const DomainEntry*> entries;
+  for (const auto& [domain, entry] : entries_) {
+    if (domain != context_.domain && entry.expiry_time > now) entries.push_back(&entry);
+  }
+  return entries;
+}
+
+Duration DomainDirectory::get_max_latency(TimePoint now) const {
+  Duration latency{};
+  for (const DomainEntry* entry : list_other_entries(now)) latency = std::max(latency, entry->latency.get_value());
+  return latency;
+}
+
+bool DomainDirectory::is_news(const control::Announcement& announcement, TimePoint now) const {
+  if (announcement.domain() == context_.domain && announcement.coordinator() > context_.member) return false;
+  const auto position = entries_.find(announcement.domain());
+  if (position == entries_.end()) return entries_.size() < kMaxDomains || announcement.domain() == context_.domain;
+  const DomainEntry& entry = position->second;
+  if (announcement.coordinator() != entry.announcement.coordinator())
+    return announcement.coordinator() < entry.announcement.coordinator() || entry.expiry_time <= now;
+  // A new neighbor's copy has no summary, and can overtake the original.
+  return std::pair(announcement.sequence(), announcement.has_summary()) >
+         std::pair(entry.announcement.sequence(), entry.had_summary);
+}
+
+}  // namespace crossflow

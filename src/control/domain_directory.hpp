@@ -1,0 +1,61 @@
+// Floods the coordinators' announcements, and remembers each domain's coordinator and the way to it.
+#pragma once
+
+#include <map>
+
+#include "control/control_context.hpp"
+
+namespace crossflow {
+
+struct DomainEntry {
+  control::Announcement announcement;  ///< Without its summary.
+  bool had_summary = false;
+  TimePoint expiry_time;
+  /// Where the announcement arrived first. Each node's neighbor there had it earlier, so these ports form no loop.
+  std::optional<PortIndex> port;
+  MovingAverage<Duration> latency;  ///< From the coordinator to this node.
+
+  [[nodiscard]] bool is_idle() const { return announcement.period_ms() == 0; }
+  [[nodiscard]] bool is_challenged() const { return announcement.sequence() % 2 == 1; }
+};
+
+/// A node passes on only the announcements of each domain's lowest live member, and that is the whole election.
+class DomainDirectory {
+ public:
+  explicit DomainDirectory(const ControlContext& context)
+      : context_(context), is_synchronized_(context.settings.port_count) {}
+
+  void reset_session(PortIndex port) { is_synchronized_[port] = false; }
+  /// Records the announcement if it is news, and returns whether it was. `port` is nullopt for this node's.
+  bool add_announcement(std::optional<PortIndex> port, const control::Announcement& announcement, TimePoint now);
+  /// Gives the coordinator of this node's domain a short time to announce itself again. Requires a live entry.
+  void challenge_coordinator(TimePoint now);
+  /// Floods the news, and tells each new neighbor about the live coordinators.
+  void send_announcements(TimePoint now);
+
+  /// Returns null unless the domain has a live coordinator.
+  [[nodiscard]] const DomainEntry* find_entry(DomainKey domain, TimePoint now) const;
+  /// Returns the live entries of the other domains, sorted by key.
+  [[nodiscard]] std::vector<const DomainEntry*> list_other_entries(TimePoint now) const;
+  /// Returns the time that an announcement of the farthest other domain takes to arrive.
+  [[nodiscard]] Duration get_max_latency(TimePoint now) const;
+  /// When an announcement last said that its domain has data to send.
+  [[nodiscard]] TimePoint get_demand_time() const { return demand_time_; }
+
+ private:
+  struct News {
+    control::Announcement announcement;
+    std::vector<PortIndex> arrival_ports;
+  };
+
+  void record_entry(std::optional<PortIndex> port, const control::Announcement& announcement, TimePoint now);
+  [[nodiscard]] bool is_news(const control::Announcement& announcement, TimePoint now) const;
+
+  const ControlContext& context_;
+  std::map<DomainKey, DomainEntry> entries_;
+  std::vector<News> unsent_news_;
+  std::vector<bool> is_synchronized_;  ///< By port.
+  TimePoint demand_time_ = TimePoint::min();
+};
+
+}  // namespace crossflow

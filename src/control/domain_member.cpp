@@ -1,0 +1,92 @@
+#include "control/domain_member.hpp"
+
+#include <utility>
+
+#include "control/message_codec.hpp"
+#include "control/state_codec.hpp"
+
+namespace crossflow {
+namespace {
+
+/// A report needs up to one period to arrive, one to enter a round, and one for the allocation to return.
+constexpr int kAcknowledgementPeriods = 3;
+/// A round that is older by more than this belongs to another numbering, as after a partition.
+constexpr std::uint64_t kMaxReorderedRounds = 8;
+
+}  // namespace
+
+void DomainMember::handle_announcement(const DomainEntry& entry, TimePoint now) {
+  period_ = std::max(context_.settings.round_period, decode_milliseconds(entry.announcement.period_ms()));
+  if (std::exchange(coordinator_, entry.announcement.coordinator()) != entry.announcement.coordinator())
+    return request_report(now);
+  // A report has only one path, so it is slower than the announcement. It should arrive just before a round begins.
+  const Duration travel_time = entry.latency.get_value() * 3 / 2 + 2 * context_.settings.poll_interval;
+  const Duration phase = (now + travel_time - context_.channels.decode_time(entry.announcement.time())) % period_;
+  const TimePoint time = entry.is_idle() ? now : now + period_ - phase;
+  (sample_time_ && *sample_time_ < time - period_ / 2 ? next_sample_time_ : sample_time_) = time;
+}
+
+void DomainMember::handle_delivery(const control::Delivery& delivery, TimePoint now) {
+  control::Allocation allocation;
+  if (!allocation.ParseFromString(delivery.entries(0).allocation())) {
+    ++context_.counters.malformed_messages;
+    return;
+  }
+  if (allocation.report_sequence() == sequence_) acknowledgement_time_ = now;
+  if (last_round_ - delivery.round() < kMaxReorderedRounds) return;
+  const std::uint64_t missed_count = delivery.round() - std::exchange(last_round_, delivery.round()) - 1;
+  // The coordinator has subtracted its grants from its copy of the demand, whether or not they have arrived.
+  if (missed_count > 0 || !allocation.grants().empty()) reported_state_.reset();
+
+  ScheduledAllocation round{.start = context_.channels.decode_time(delivery.start_time()),
+                            .period = decode_milliseconds(delivery.period_ms()),
+                            .lead = decode_milliseconds(delivery.lead_ms()),
+                            .allocation = decode_allocation(allocation),
+                            .shares = decode_shares(delivery.shares())};
+  round.start = std::clamp(round.start, now - round.period, now + round.lead + round.period);
+  ++context_.counters.applied_plans;
+  if (missed_count < kMaxReorderedRounds) context_.counters.fallback_rounds += missed_count;
+  if (now >= round.start + round.period / 2) ++context_.counters.fallback_rounds;
+  context_.inputs.apply_allocation(std::move(round), now);
+}
+
+void DomainMember::request_report(TimePoint now) {
+  reported_state_.reset();
+  sample_time_ = now;
+}
+
+std::optional<control::Report> DomainMember::poll_report(TimePoint now) {
+  if (!sample_time_ || now < *sample_time_) return std::nullopt;
+  sample_time_ = std::exchange(next_sample_time_, std::nullopt);
+
+  control::Report report;
+  SatelliteState state = context_.inputs.sample_load(now);
+  state.id = context_.member;
+  std::vector<OptionalTime> ends(context_.settings.port_count);
+  for (PortIndex port = 0; port < ends.size(); ++port) {
+    const ControlNeighbor& neighbor = context_.neighbors.get_neighbors()[port];
+    if (!neighbor.is_active) continue;
+    // Rounded, so that noise in these two causes no report.
+    state.links.push_back({port, neighbor.member, neighbor.capacity, (neighbor.delay + 1ms) / 2ms * 2ms});
+    if (!neighbor.planned_end) continue;
+    ends[port] = std::chrono::floor<std::chrono::seconds>(*neighbor.planned_end);
+    control::ContactEnd& end = *report.add_contact_ends();
+    end.set_port(port);
+    end.set_time(context_.channels.encode_time(*neighbor.planned_end));
+  }
+  const bool is_overdue = now >= std::max(report_time_, acknowledgement_time_) + kAcknowledgementPeriods * period_;
+  if (!is_overdue && state == reported_state_ && ends == reported_ends_) return std::nullopt;
+
+  report.set_domain(context_.domain);
+  report.set_sequence(++sequence_);
+  report.set_last_round(last_round_);
+  encode_changes({}, state, *report.mutable_satellite());
+  // The coordinator counts these bytes once, so the same numbers in the next sample are news.
+  const auto has_events = [](const FlowState& flow) { return flow.express_bytes != 0 || flow.unused_bytes != 0; };
+  reported_state_ = std::ranges::any_of(state.flows, has_events) ? std::nullopt : std::optional(std::move(state));
+  reported_ends_ = std::move(ends);
+  report_time_ = acknowledgement_time_ = now;
+  return report;
+}
+
+}  // namespace crossflow

@@ -1,0 +1,36 @@
+// A satellite's end of a round: it reports its state, and receives its allocation.
+#pragma once
+
+#include "control/domain_directory.hpp"
+
+namespace crossflow {
+
+class DomainMember {
+ public:
+  explicit DomainMember(const ControlContext& context) : context_(context) {}
+
+  /// Call for each new announcement of this node's domain.
+  void handle_announcement(const DomainEntry& entry, TimePoint now);
+  /// Applies the first entry of `delivery`, which must have an allocation.
+  void handle_delivery(const control::Delivery& delivery, TimePoint now);
+  /// Makes the next poll return a report.
+  void request_report(TimePoint now);
+  /// Returns a report if a sample is due and the coordinator may lack its result.
+  std::optional<control::Report> poll_report(TimePoint now);
+  [[nodiscard]] OptionalTime get_wake_time() const { return sample_time_; }
+
+ private:
+  const ControlContext& context_;
+  MemberId coordinator_ = 0;
+  Duration period_{};
+  OptionalTime sample_time_;
+  OptionalTime next_sample_time_;
+  std::optional<SatelliteState> reported_state_;  ///< nullopt if the coordinator's copy is wrong.
+  std::vector<OptionalTime> reported_ends_;       ///< By port.
+  TimePoint report_time_;
+  std::uint32_t sequence_ = 0;
+  TimePoint acknowledgement_time_;  ///< When an allocation last acknowledged `sequence_`.
+  std::uint64_t last_round_ = 0;
+};
+
+}  // namespace crossflow

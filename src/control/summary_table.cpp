@@ -1,0 +1,69 @@
+#include "control/summary_table.hpp"
+
+#include "allocation/mesh_graph.hpp"
+#include "control/message_codec.hpp"
+
+namespace crossflow {
+namespace {
+
+std::vector<SatelliteState> select_connected(std::vector<SatelliteState> satellites, MemberId root) {
+  const std::optional<std::uint32_t> root_index = find_satellite(satellites, root);
+  if (!root_index) return {};
+  std::vector<PathArc> arcs;
+  for (const MeshLink& link : list_mesh_links(satellites)) arcs.push_back({link.from, link.to, 1});
+  const PathTree paths = find_shortest_paths(satellites.size() + 1, arcs, *root_index);
+  std::vector<SatelliteState> connected;
+  for (std::uint32_t index = 0; index < satellites.size(); ++index) {
+    if (paths.is_reachable(index)) connected.push_back(std::move(satellites[index]));
+  }
+  return connected;
+}
+
+}  // namespace
+
+void SummaryTable::add_summary(const control::Announcement& announcement, const control::Summary& summary) {
+  DomainSummary& domain = domains_[announcement.domain()];
+  if (domain.coordinator != announcement.coordinator()) domain.sequence = 0;
+  domain.coordinator = announcement.coordinator();
+  domain.round = announcement.round();
+  domain.min_period = decode_milliseconds(summary.min_period_ms());
+  domain.min_lead = decode_milliseconds(summary.min_lead_ms());
+  domain.remote_usage = decode_usage(summary.remote_usage());
+  domain.accounts.clear();
+  for (const control::Account& account : summary.accounts())
+    domain.accounts[account.tenant()] = decode_account(account);
+
+  const bool is_complete = summary.base_sequence() == 0;
+  domain.is_missing_base = !is_complete && summary.base_sequence() != domain.sequence;
+  if (domain.is_missing_base) return;
+  if (is_complete) domain.satellites.clear();
+  domain.change_bytes.add_sample(is_complete ? domain.change_bytes.get_value()
+                                             : static_cast<double>(announcement.summary().size()));
+  apply_changes(summary, domain.satellites);
+  domain.sequence = announcement.sequence();
+}
+
+RoundInput SummaryTable::build_input(std::uint64_t round, MemberId root) const {
+  RoundInput input;
+  std::map<MemberId, const SatelliteState*> states;
+  for (const auto& [key, domain] : domains_) {
+    for (const auto& [id, satellite] : domain.satellites) states.emplace(id, &satellite);
+    // A coordinator that has died cannot say so, and neither can its neighbors in its domain.
+    if (domain.round + 1 < round) states.erase(domain.coordinator);
+    if (round - domain.round > kValidPeriods) continue;
+    input.accounts.insert(domain.accounts.begin(), domain.accounts.end());
+    input.remote_usage.insert(domain.remote_usage.begin(), domain.remote_usage.end());
+    input.period = std::max(input.period, std::min(domain.min_period, kMaxRoundPeriod));
+    input.lead = std::max(input.lead, domain.min_lead);
+  }
+  for (const auto& [id, satellite] : states) input.satellites.push_back(*satellite);
+  input.satellites = select_connected(std::move(input.satellites), root);
+  return input;
+}
+
+const DomainSummary* SummaryTable::find_domain(DomainKey domain) const {
+  const auto entry = domains_.find(domain);
+  return entry == domains_.end() ? nullptr : &entry->second;
+}
+
+}  // namespace crossflow

@@ -1,0 +1,36 @@
+// A coordinator's copy of every domain's published state, its own included.
+#pragma once
+
+#include "control/control_context.hpp"
+#include "control/state_codec.hpp"
+
+namespace crossflow {
+
+struct DomainSummary {
+  MemberId coordinator = 0;
+  std::uint64_t sequence = 0;    ///< Of the last summary that could be applied.
+  std::uint64_t round = 0;       ///< Of the last summary that has arrived.
+  bool is_missing_base = false;  ///< That one could not be applied.
+  DomainState satellites;
+  std::map<TenantKey, TenantAccount> accounts;
+  std::map<TenantKey, TenantUsage> remote_usage;
+  Duration min_period{};
+  Duration min_lead{};
+  MovingAverage<double> change_bytes;  ///< The size of a summary that is not complete.
+};
+
+class SummaryTable {
+ public:
+  /// A domain keeps its earlier state while its summaries cannot be applied.
+  void add_summary(const control::Announcement& announcement, const control::Summary& summary);
+
+  /// Returns the input for `round`, with the satellites that crosslinks connect to `root`.
+  [[nodiscard]] RoundInput build_input(std::uint64_t round, MemberId root) const;
+  [[nodiscard]] const std::map<DomainKey, DomainSummary>& get_domains() const { return domains_; }
+  [[nodiscard]] const DomainSummary* find_domain(DomainKey domain) const;
+
+ private:
+  std::map<DomainKey, DomainSummary> domains_;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,38 @@
+// Groups of satellites that no crosslinks connect tell one another, through the ground, how much of each tenant's
+// bargaining power they use. A tenant would otherwise have its whole weight in each group.
+#pragma once
+
+#include <map>
+
+#include "control/control_inputs.hpp"
+
+namespace crossflow {
+
+namespace control {
+class Message;
+}  // namespace control
+
+class ControlChannels;
+class NeighborTable;
+
+/// Passes the requests of `message` toward the ground, recording their route, and its replies back along theirs.
+/// Leaves in `message` only the replies for this node.
+void relay_usage(PortIndex arrival_port, std::optional<PortIndex> ground_port, const NeighborTable& neighbors,
+                 ControlChannels& channels, control::Message& message);
+
+/// A ground node's soft state: the latest request of each group.
+class UsageBoard {
+ public:
+  /// Takes a station's control message. Returns the answer, or nullopt if there is only one group.
+  std::optional<Bytes> handle_message(ByteView part, TimePoint now);
+
+ private:
+  struct Entry {
+    std::map<TenantKey, TenantUsage> usage;
+    TimePoint expiry_time;
+  };
+
+  std::map<MemberId, Entry> groups_;  ///< By their lowest coordinator.
+};
+
+}  // namespace crossflow

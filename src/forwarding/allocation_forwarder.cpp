@@ -1,0 +1,318 @@
+#include "forwarding/allocation_forwarder.hpp"
+
+#include <utility>
+
+namespace crossflow {
+namespace {
+
+/// Data reaches the end of its path up to this many rounds late, so a quota stays valid for as long. A longer queue is
+/// not one that a round has planned.
+constexpr double kMaxLagRounds = 2;
+/// A satellite repeats its last round this often, which outlasts the election of another coordinator.
+constexpr int kMaxRepeatedRounds = 8;
+/// The rest of the buffer is for the data in flight on the satellite's links.
+constexpr double kQueueBufferFraction = 0.25;
+/// Queues are ordered by when each file's last byte leaves its source, so the end of a file overtakes the middle of
+/// others, by up to this time.
+constexpr Duration kMaxDeadline = 700ms;
+/// Data that no round expects may form a queue of this length at the next hop.
+constexpr std::size_t kPeerQueueSymbols = 24;
+constexpr Duration kPeerQueueTime = 80ms;
+/// Sources send whole batches and clocks differ, so a quota may be used this many rounds early.
+constexpr double kMaxEarlyRounds = 0.25;
+
+}  // namespace
+
+AllocationForwarder::AllocationForwarder(const ForwardingContext& context, std::string domain, Duration round_period)
+    : Forwarder(context),
+      grants_(get_context(), std::move(domain)),
+      ports_(context.settings.port_count),
+      period_(round_period),
+      max_queue_bytes_(kQueueBufferFraction * static_cast<double>(context.settings.relay_buffer_bytes)) {}
+
+void AllocationForwarder::add_round(ScheduledAllocation round, TimePoint now) {
+  grants_.update_flows(now);
+  // A repetition has already covered a part of this round.
+  if (std::exchange(repeated_round_count_, 0) > 0 && round_) round.start = std::max(round.start, now);
+  schedule_round(std::move(round));
+}
+
+SatelliteState AllocationForwarder::sample_load(TimePoint now) {
+  grants_.update_flows(now);
+  const double waiting_bytes = count_waiting_bytes(now);
+  return {
+      .flows = grants_.take_flow_states(now),
+      .queued_bytes = std::min(waiting_bytes, std::exchange(min_waiting_bytes_, std::nullopt).value_or(waiting_bytes)),
+      .max_queue_bytes = max_queue_bytes_};
+}
+
+void AllocationForwarder::start_handoffs(TimePoint now, bool may_send_own_data) {
+  grants_.update_flows(now);
+  advance_rounds(now);
+  if (!may_send_own_data) grants_.expire_grants(now);
+  const auto repeat = [&](bool (AllocationForwarder::*start)(TimePoint)) {
+    while ((this->*start)(now)) {
+    }
+  };
+  repeat(&AllocationForwarder::relay_express_data);
+  if (may_send_own_data) repeat(&AllocationForwarder::send_express_data);
+  while ((may_send_own_data && send_granted_data(now)) || relay_bulk_data(now)) {
+  }
+  if (may_send_own_data) repeat(&AllocationForwarder::send_spare_data);
+  if (min_waiting_bytes_ == 0) return;
+  const double waiting_bytes = count_waiting_bytes(now);
+  min_waiting_bytes_ = std::min(min_waiting_bytes_.value_or(waiting_bytes), waiting_bytes);
+}
+
+void AllocationForwarder::schedule_round(ScheduledAllocation round) {
+  std::erase_if(round.allocation.ports, [&](const PortAllocation& port) { return port.port >= ports_.size(); });
+  for (const PortAllocation& port : round.allocation.ports)
+    ports_[port.port].quota.add_round(round.start, round.period, port.rate);
+  grants_.add_round(round);
+  later_rounds_.push_back(std::move(round));
+}
+
+void AllocationForwarder::advance_rounds(TimePoint now) {
+  if (round_ && (later_rounds_.empty() || later_rounds_.front().start >= round_->start + 2 * period_)) {
+    const TimePoint end = round_->start + period_;
+    if (now < end + period_ / 2) {
+      request_poll(end + period_ / 2);
+    } else if (++repeated_round_count_ > kMaxRepeatedRounds || !later_rounds_.empty() || now > end + 2 * period_) {
+      if (later_rounds_.empty()) set_current_round(std::nullopt);
+    } else {
+      round_->start = end;
+      schedule_round(*round_);
+    }
+  }
+  for (; !later_rounds_.empty() && later_rounds_.front().start <= now; later_rounds_.pop_front())
+    set_current_round(std::move(later_rounds_.front()));
+  if (!later_rounds_.empty()) request_poll(later_rounds_.front().start);
+
+  const TimePoint expiry_time = now - from_seconds(kMaxLagRounds * to_seconds(period_));
+  grants_.expire_grants(expiry_time);
+  for (Port& port : ports_) port.quota.expire_bytes(expiry_time);
+}
+
+void AllocationForwarder::set_current_round(std::optional<ScheduledAllocation> round) {
+  round_ = std::move(round);
+  for (Port& port : ports_) port.allocation = {};
+  if (!round_) return grants_.clear_shares();
+  period_ = round_->period;
+  for (const PortAllocation& allocation : round_->allocation.ports) ports_[allocation.port].allocation = allocation;
+}
+
+template <typename MakeOffer>
+std::optional<AllocationForwarder::Slot> AllocationForwarder::select_link(MakeOffer make_offer, TimePoint now) {
+  std::optional<Slot> best_slot;
+  TimePoint best_order;
+  for (PortIndex port = 0; port < ports_.size(); ++port) {
+    const std::optional<EgressLink> link = get_context().egress.get_egress_link(port);
+    if (!link || (link->is_downlink && !get_context().routes.is_closer_to_ground(port))) continue;
+    const std::optional<Offer> offer = make_offer(port, *link);
+    if (!offer || (best_slot && offer->order >= best_order)) continue;
+    if (const std::size_t symbol_count = poll_handoff_size(*link, offer->rate, now); symbol_count > 0) {
+      best_slot = {port, symbol_count, offer->rate, offer->uses_quota};
+      best_order = offer->order;
+    }
+  }
+  return best_slot;
+}
+
+bool AllocationForwarder::relay_express_data(TimePoint now) {
+  RelayQueue& queue = get_queue(/*is_express=*/true);
+  if (queue.empty()) return false;
+  const std::optional<Slot> slot = select_express_link(/*is_paced=*/false, now);
+  if (slot) start_handoff(*slot, take_relayed_batch(queue, slot->max_symbol_count, now), now);
+  return slot.has_value();
+}
+
+bool AllocationForwarder::send_express_data(TimePoint now) {
+  const Duration grant_delay = 2 * period_ + (round_ ? round_->lead : Duration{});
+  const std::optional<std::size_t> flow_index = grants_.select_express_flow(grant_delay, now);
+  std::optional<Slot> slot = flow_index ? select_express_link(/*is_paced=*/true, now) : std::nullopt;
+  if (!slot) return false;
+  slot->max_symbol_count = std::min(slot->max_symbol_count, grants_.count_express_symbols(*flow_index));
+  const ByteCount byte_count = send_own_data(*flow_index, FileChoice::Next, /*is_express=*/true, *slot, now);
+  TimePoint& express_time = ports_[slot->port].express_time;
+  express_time = advance_paced_time(express_time, byte_count / slot->rate, now);
+  return true;
+}
+
+bool AllocationForwarder::send_granted_data(TimePoint now) {
+  const std::optional<GrantTable::DueGrant> grant = grants_.select_grant();
+  if (!grant) return false;
+  Quota& quota = *grant->quota;
+  if (quota.get_due_time() > now) {
+    request_poll(quota.get_due_time());
+    return false;
+  }
+  // A grant waits behind the relayed data that arrived before it was due, unless it would then expire.
+  const RelayQueue& queue = get_queue(/*is_express=*/false);
+  const bool can_wait = !is_small_file(grant->flow_index, grant->file) && now < *quota.get_due_time() + period_ * 3 / 2;
+  if (can_wait && !queue.empty() && queue.front().arrival_time <= quota.get_due_time()) return false;
+  std::optional<Slot> slot = select_bulk_link(/*is_overdue=*/false, now);
+  if (!slot) return false;
+  slot->max_symbol_count = std::min({slot->max_symbol_count, get_handoff_symbols(quota.get_rate()),
+                                     quota.count_round_symbols(get_context().settings.symbol_bytes)});
+  slot->rate = quota.get_rate();
+  const ByteCount byte_count = send_own_data(grant->flow_index, grant->file, /*is_express=*/false, *slot, now);
+  quota.consume_bytes(static_cast<double>(byte_count));
+  if (grant->is_passed_on) grants_.record_overuse(grant->flow_index, byte_count);
+  return true;
+}
+
+bool AllocationForwarder::relay_bulk_data(TimePoint now) {
+  RelayQueue& queue = get_queue(/*is_express=*/false);
+  if (queue.empty()) return false;
+  const std::optional<Slot> slot = select_bulk_link(queue.front().batch.header.deadline < now, now);
+  if (slot) start_handoff(*slot, take_relayed_batch(queue, slot->max_symbol_count, now), now);
+  return slot.has_value();
+}
+
+bool AllocationForwarder::send_spare_data(TimePoint now) {
+  const std::optional<std::size_t> flow_index = grants_.select_any_flow();
+  if (!flow_index) return false;
+  const auto make_offer = [&](PortIndex port, const EgressLink& link) {
+    const PortAllocation& allocation = ports_[port].allocation;
+    // All other data has had its turn, so a bottleneck that is still ready would be idle.
+    const Rate spare_rate = allocation.is_bottleneck && is_unpaced(port, link) ? link.capacity : allocation.spare_rate;
+    const Rate rate = has_routes() ? spare_rate : get_context().routes.get_route_rate(port);
+    return is_peer_queue_shorter(link, rate * kPeerQueueTime) ? make_paced_offer(rate, ports_[port].spare_time, now)
+                                                              : std::nullopt;
+  };
+  const std::optional<Slot> slot = select_link(make_offer, now);
+  if (!slot) return false;
+  const ByteCount byte_count = send_own_data(*flow_index, FileChoice::Next, /*is_express=*/false, *slot, now);
+  if (!has_routes() || ports_[slot->port].allocation.is_bottleneck) grants_.record_overuse(*flow_index, byte_count);
+  TimePoint& spare_time = ports_[slot->port].spare_time;
+  spare_time = advance_paced_time(spare_time, byte_count / slot->rate, now);
+  return true;
+}
+
+ByteCount AllocationForwarder::send_own_data(std::size_t flow_index, FileChoice file, bool is_express, const Slot& slot,
+                                             TimePoint now) {
+  const TimePoint deadline = now + estimate_remaining_time(flow_index, file, slot.rate);
+  const ByteCount byte_count =
+      start_handoff(slot, take_own_batch(flow_index, slot.max_symbol_count, deadline, is_express, now, file), now);
+  grants_.record_sent(flow_index, byte_count, is_express);
+  return byte_count;
+}
+
+ByteCount AllocationForwarder::start_handoff(const Slot& slot, SymbolBatch batch, TimePoint now) {
+  const ByteCount byte_count = batch.get_byte_count(get_context().settings.symbol_bytes);
+  if (slot.uses_quota) ports_[slot.port].quota.consume_bytes(static_cast<double>(byte_count));
+  send_batch(slot.port, std::move(batch), now);
+  return byte_count;
+}
+
+std::optional<AllocationForwarder::Slot> AllocationForwarder::select_express_link(bool is_paced, TimePoint now) {
+  const GroundRoutes& routes = get_context().routes;
+  Rate best_rate;
+  for (PortIndex port = 0; port < ports_.size(); ++port) {
+    if (get_context().egress.get_egress_link(port)) best_rate = std::max(best_rate, routes.get_route_rate(port));
+  }
+  const auto make_offer = [&](PortIndex port, const EgressLink& link) -> std::optional<Offer> {
+    const Rate rate = routes.get_route_rate(port);
+    if (rate <= best_rate / 2) return std::nullopt;
+    return is_paced ? make_paced_offer(rate, ports_[port].express_time, now) : Offer{rate, link.ready_time};
+  };
+  return select_link(make_offer, now);
+}
+
+// A bottleneck takes whatever it can, and the other links their quotas in the order of the due times.
+std::optional<AllocationForwarder::Slot> AllocationForwarder::select_bulk_link(bool is_overdue, TimePoint now) {
+  // Data may be early, but the queue in front of a bottleneck must not leave on the other links' future quotas.
+  const bool has_bottleneck =
+      std::ranges::any_of(ports_, [](const Port& port) { return port.allocation.is_bottleneck; });
+  const Duration tolerance = has_bottleneck ? Duration{} : from_seconds(kMaxEarlyRounds * to_seconds(period_));
+  Rate drain_rate;
+  const auto make_offer = [&](PortIndex port, const EgressLink& link) -> std::optional<Offer> {
+    const Quota& quota = ports_[port].quota;
+    const OptionalTime due_time = quota.get_due_time();
+    const bool is_due = due_time && *due_time <= now + tolerance;
+    if (is_unpaced(port, link)) {
+      drain_rate += link.capacity;
+      return Offer{link.capacity, TimePoint::min(), is_due};
+    }
+    if (due_time && !is_due) request_poll(*due_time - tolerance);
+    if (!is_due) return std::nullopt;
+    drain_rate += quota.get_rate();
+    return Offer{quota.get_rate(), *due_time, /*uses_quota=*/true};
+  };
+  if (std::optional<Slot> slot = select_link(make_offer, now)) return slot;
+
+  const double max_waiting_bytes =
+      kMaxLagRounds * std::min(drain_rate.to_bytes_per_second() * to_seconds(period_), max_queue_bytes_);
+  return count_waiting_bytes(now) >= max_waiting_bytes ? select_excess_link(is_overdue, now) : std::nullopt;
+}
+
+// Data beyond the quotas takes the first of these that has a usable link: the spare route, the round's links, and the
+// fewest hops.
+std::optional<AllocationForwarder::Slot> AllocationForwarder::select_excess_link(bool is_overdue, TimePoint now) {
+  bool has_link = false;
+  const auto select_among = [&](auto get_rate) {
+    const auto make_offer = [&](PortIndex port, const EgressLink& link) -> std::optional<Offer> {
+      const Rate rate = get_rate(port);
+      has_link |= rate.is_positive();
+      if (!rate.is_positive() || !is_window_open(link, rate)) return std::nullopt;
+      // The end of a file may join a queue that a round has planned.
+      if (!is_peer_queue_shorter(link, rate * (is_overdue ? 2 * period_ : kPeerQueueTime))) return std::nullopt;
+      return Offer{rate, now + link.outstanding_symbols * get_context().settings.symbol_bytes / rate};
+    };
+    return select_link(make_offer, now);
+  };
+  std::optional<Slot> slot = select_among([&](PortIndex port) {
+    return round_ && port == round_->allocation.spare_port
+               ? ports_[port].allocation.spare_rate + ports_[port].allocation.rate
+               : Rate();
+  });
+  if (!has_link) slot = select_among([&](PortIndex port) { return ports_[port].allocation.rate; });
+  if (!has_link) slot = select_among([&](PortIndex port) { return get_context().routes.get_route_rate(port); });
+  return slot;
+}
+
+std::optional<AllocationForwarder::Offer> AllocationForwarder::make_paced_offer(Rate rate, TimePoint paced_time,
+                                                                                TimePoint now) {
+  if (!rate.is_positive()) return std::nullopt;
+  if (paced_time <= now) return Offer{rate, paced_time};
+  request_poll(paced_time);
+  return std::nullopt;
+}
+
+TimePoint AllocationForwarder::advance_paced_time(TimePoint paced_time, Duration link_time, TimePoint now) const {
+  // The limit lets a higher rate take effect within a round.
+  return std::min(std::max(paced_time, now - 2 * get_context().settings.poll_interval) + link_time, now + period_);
+}
+
+bool AllocationForwarder::is_peer_queue_shorter(const EgressLink& link, ByteCount byte_count) const {
+  return link.peer_queued_symbols < kPeerQueueSymbols + byte_count / get_context().settings.symbol_bytes;
+}
+
+bool AllocationForwarder::is_unpaced(PortIndex port, const EgressLink& link) const {
+  if (!link.is_downlink) return ports_[port].allocation.is_bottleneck;
+  // If the station takes less than the link's rate, the queue would move to where no round can redirect it.
+  return get_context().routes.get_route_rate(port) > 0.9 * link.capacity;
+}
+
+Duration AllocationForwarder::estimate_remaining_time(std::size_t flow_index, FileChoice file, Rate rate) const {
+  Duration time = kMaxDeadline;
+  if (file == FileChoice::Oldest) return time;
+  get_context().source.visit_files(flow_index, [&](unsigned /*priority*/, ByteCount unsent_bytes) {
+    time = std::min(time, unsent_bytes / rate);
+    return false;
+  });
+  return time;
+}
+
+bool AllocationForwarder::is_small_file(std::size_t flow_index, FileChoice file) const {
+  return file == FileChoice::Next && get_context().source.get_flows()[flow_index].is_next_express;
+}
+
+double AllocationForwarder::count_waiting_bytes(TimePoint now) {
+  const ForwardingSettings& settings = get_context().settings;
+  // A grant that has become due since the last poll is not waiting yet.
+  return static_cast<double>(get_queue(/*is_express=*/false).get_symbol_count() * settings.symbol_bytes) +
+         grants_.count_bytes_due_before(now - 2 * settings.poll_interval);
+}
+
+}  // namespace crossflow

@@ -1,0 +1,86 @@
+// What each of a satellite's flows may send, and the demand that remains.
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "allocation/round_output.hpp"
+#include "base/policy.hpp"
+#include "forwarding/forwarder.hpp"
+#include "forwarding/quota.hpp"
+
+namespace crossflow {
+
+class GrantTable {
+ public:
+  struct DueGrant {
+    Quota* quota = nullptr;
+    std::size_t flow_index = 0;  ///< A ready flow.
+    FileChoice file = FileChoice::Next;
+    bool is_passed_on = false;  ///< The quota belongs to another flow, which has nothing left to send.
+  };
+
+  GrantTable(const ForwardingContext& context, std::string domain) : context_(context), domain_(std::move(domain)) {}
+
+  void set_policy(std::shared_ptr<const FleetPolicy> policy);
+  /// Call before any of the following, whenever the source may have changed.
+  void update_flows(TimePoint now);
+  void add_round(const ScheduledAllocation& round);
+  /// Forgets the shares and the limits on express data.
+  void clear_shares();
+  /// Discards the grants that were due before `time`.
+  void expire_grants(TimePoint time);
+
+  /// Returns the grant with the earliest due time among those that a flow can use.
+  [[nodiscard]] std::optional<DueGrant> select_grant();
+  /// Returns a flow that may send its next batch as express, because no round has had `max_delay` to grant it.
+  [[nodiscard]] std::optional<std::size_t> select_express_flow(Duration max_delay, TimePoint now) const;
+  [[nodiscard]] std::size_t count_express_symbols(std::size_t flow_index) const {
+    return count_express_symbols(flows_[flow_index]);
+  }
+  /// Returns the ready flow that has sent least recently.
+  [[nodiscard]] std::optional<std::size_t> select_any_flow() const;
+  void record_sent(std::size_t flow_index, ByteCount byte_count, bool is_express);
+  /// Charges the flow's tenant for bulk data that took capacity from others without a grant.
+  void record_overuse(std::size_t flow_index, ByteCount byte_count) {
+    flows_[flow_index].state.unused_bytes -= static_cast<double>(byte_count);
+  }
+
+  [[nodiscard]] double count_bytes_due_before(TimePoint time) const;
+  /// Returns the flows that have demand or events, sorted by tenant, and clears the events.
+  std::vector<FlowState> take_flow_states(TimePoint now);
+  /// These two return 0 for an unknown flow.
+  [[nodiscard]] Rate get_granted_rate(std::size_t flow_index) const;
+  [[nodiscard]] Rate get_tenant_share(std::size_t flow_index) const;
+  /// True if the tenant has a share, and the latest round has granted all of it to the tenant's other satellites.
+  [[nodiscard]] bool is_preempted(std::size_t flow_index) const {
+    return get_tenant_share(flow_index).is_positive() && get_granted_rate(flow_index).is_zero();
+  }
+
+ private:
+  struct Flow {
+    FlowState state;              ///< The terms and the events.
+    std::array<Quota, 2> quotas;  ///< By FileChoice.
+    Rate granted_rate;
+    TenantShare share;
+    std::uint64_t last_send_number = 0;
+    OptionalTime express_start_time;  ///< Since when the flow's next file has been small.
+    ByteCount express_bytes = 0;      ///< Since then.
+  };
+
+  [[nodiscard]] std::size_t count_express_symbols(const Flow& flow) const;
+  void load_terms(std::size_t flow_index);
+  void load_share(Flow& flow) const;
+  template <typename Predicate>
+  [[nodiscard]] std::optional<std::size_t> select_ready_flow(Predicate is_eligible) const;
+
+  const ForwardingContext& context_;
+  std::string domain_;
+  std::shared_ptr<const FleetPolicy> policy_ = std::make_shared<FleetPolicy>();
+  std::vector<Flow> flows_;
+  std::vector<TenantShare> shares_;
+  std::optional<Rate> rate_per_weight_;
+  std::uint64_t send_count_ = 0;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,1 @@
+crossflow_add_tests(allocation crossflow_allocation)

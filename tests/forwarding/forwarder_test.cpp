@@ -1,0 +1,213 @@
+#include <gtest/gtest.h>
+
+#include <array>
+
+#include "allocation/name_hash.hpp"
+#include "forwarding/allocation_forwarder.hpp"
+#include "forwarding/fewest_hops_forwarder.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr std::size_t kSymbolBytes = 1000;
+constexpr BytesPerSecond kCapacity = 1e6;
+
+Rate scale_capacity(double fraction) { return Rate::from_bytes_per_second(fraction * kCapacity); }
+Grant make_grant(std::size_t flow_index, double fraction) {
+  return {hash_name(std::to_string(flow_index)), scale_capacity(fraction)};
+}
+
+/// Two links that transmit at kCapacity to peers that forward at once, and flows that never run out.
+class ForwarderTest : public testing::Test, public Egress, public GroundRoutes, public FlowSource {
+ protected:
+  struct FakeLink {
+    bool is_usable = true;
+    bool is_closer = false;
+    std::size_t allowed_symbols = 1000;
+    TimePoint ready_time;
+    double sent_bytes = 0;
+    bool is_peer_stalled = false;
+  };
+
+  std::optional<EgressLink> get_egress_link(PortIndex port) const override {
+    if (!links[port].is_usable) return std::nullopt;
+    const auto queued =
+        static_cast<std::size_t>(links[port].is_peer_stalled ? links[port].sent_bytes / kSymbolBytes : 0);
+    return EgressLink{Rate::from_bytes_per_second(kCapacity),
+                      10ms,
+                      queued,
+                      links[port].allowed_symbols,
+                      links[port].ready_time,
+                      queued};
+  }
+  void send_batch(PortIndex port, SymbolBatch batch, TimePoint time) override {
+    const auto bytes = static_cast<double>(batch.get_symbol_count() * kSymbolBytes);
+    links[port].ready_time = std::max(links[port].ready_time, time - 1ms) + from_seconds(bytes / kCapacity);
+    links[port].sent_bytes += bytes;
+    stream_bytes[batch.header.block.stream_id] += bytes;
+    sent_headers.push_back(batch.header);
+  }
+  void release_credit(const std::optional<CreditSource>&, std::size_t count, TimePoint) override {
+    released_symbols += count;
+  }
+  bool is_closer_to_ground(PortIndex port) const override { return links[port].is_closer; }
+  bool has_independent_route(PortIndex port) const override { return links[port].is_closer; }
+  Rate get_route_rate(PortIndex port) const override { return scale_capacity(links[port].is_closer ? 1 : 0); }
+  std::span<const FlowBacklog> get_flows() const override { return flows; }
+  void visit_files(std::size_t flow_index, const FileVisitor& visit) const override {
+    visit(1, flows[flow_index].unsent_bytes);
+  }
+  std::optional<WallTime> find_oldest_file_time(std::size_t, TimePoint) const override { return std::nullopt; }
+  SymbolBatch take_batch(std::size_t flow_index, FileChoice, std::size_t max_symbol_count, TimePoint,
+                         TimePoint) override {
+    return {{.block = {.stream_id = flow_index}, .row_mask = make_low_mask(max_symbol_count)}};
+  }
+
+  ForwardingContext make_context() {
+    return {{links.size(), kSymbolBytes, 1ms, 10'000'000, 1 << 27}, *this, *this, *this};
+  }
+  void add_flow(bool is_express = false) { flows.push_back({std::to_string(flows.size()), 1 << 30, true, is_express}); }
+  RelayedBatch make_relayed(std::uint64_t stream_id, Duration time_remaining, std::uint8_t hop_count = 1) const {
+    return {
+        {{.block = {.stream_id = stream_id}, .row_mask = 1, .deadline = now + time_remaining, .hop_count = hop_count}},
+        {},
+        now};
+  }
+  void run_for(Forwarder& polled, Duration duration) {
+    for (const TimePoint end = now + duration; now < end; now += 1ms) polled.poll(now, /*may_send_own_data=*/true);
+  }
+  void run_rounds(int round_count, SatelliteAllocation allocation) {
+    allocation.has_path = true;
+    for (int round = 0; round < round_count; ++round) {
+      forwarder.add_round({now, 200ms, {}, allocation}, now);
+      run_for(forwarder, 200ms);
+    }
+  }
+
+  std::array<FakeLink, 2> links;
+  std::vector<FlowBacklog> flows;
+  std::map<std::uint64_t, double> stream_bytes;
+  std::vector<BatchHeader> sent_headers;
+  std::size_t released_symbols = 0;
+  TimePoint now{1h};
+  AllocationForwarder forwarder{make_context(), "domain", 200ms};
+};
+
+TEST_F(ForwarderTest, FlowsSendTheirGrantsEvenBelowOneSymbolARound) {
+  add_flow();
+  add_flow();
+  run_rounds(100, {.ports = {{0, scale_capacity(0.801)}}, .grants = {make_grant(0, 0.001), make_grant(1, 0.8)}});
+  EXPECT_NEAR(stream_bytes[0], 20 * 0.001 * kCapacity, kSymbolBytes);
+  EXPECT_NEAR(stream_bytes[1] / (20 * kCapacity), 0.8, 0.002);
+}
+
+TEST_F(ForwarderTest, LinksCarryTheirQuotas) {
+  add_flow();
+  run_rounds(50, {.ports = {{0, scale_capacity(0.2)}, {1, scale_capacity(0.4)}}, .grants = {make_grant(0, 0.6)}});
+  EXPECT_NEAR(links[0].sent_bytes / (10 * kCapacity), 0.2, 0.005);
+  EXPECT_NEAR(links[1].sent_bytes / (10 * kCapacity), 0.4, 0.005);
+}
+
+TEST_F(ForwarderTest, LateDataFollowsTheRoundThatAllocatedIt) {
+  run_rounds(1, {.ports = {{0, scale_capacity(0.5)}}});
+  for (int index = 0; index < 150; ++index) forwarder.enqueue_batch(make_relayed(1, 1s));
+  run_rounds(1, {.ports = {{1, scale_capacity(0.25)}}});
+  EXPECT_NEAR(links[0].sent_bytes, 100 * kSymbolBytes, 2 * kSymbolBytes);
+}
+
+TEST_F(ForwarderTest, ABacklogOfSmallFilesGetsOneSecondOfItsShareAsExpress) {
+  links[0].is_closer = true;
+  add_flow(/*is_express=*/true);
+  run_rounds(50, {.rate_per_weight = scale_capacity(0.05)});
+  EXPECT_TRUE(sent_headers.at(0).is_express);
+  EXPECT_NEAR(stream_bytes[0], 0.05 * kCapacity, kSymbolBytes);
+}
+
+TEST_F(ForwarderTest, AFlowWithoutAGrantUsesTheSpareRate) {
+  add_flow();
+  run_rounds(50, {.ports = {{1, {}, scale_capacity(0.3)}}});
+  EXPECT_NEAR(links[1].sent_bytes / (10 * kCapacity), 0.3, 0.01);
+}
+
+TEST_F(ForwarderTest, AnotherFlowUsesTheGrantOfOneThatHasEnded) {
+  add_flow();
+  add_flow();
+  flows[0] = {"0"};
+  run_rounds(5, {.ports = {{0, scale_capacity(0.5)}}, .grants = {make_grant(0, 0.5)}});
+  EXPECT_NEAR(stream_bytes[1] / kCapacity, 0.5, 0.01);
+}
+
+TEST_F(ForwarderTest, ReportsTheGrantsThatABlockedFlowCouldNotUse) {
+  add_flow();
+  links[0].allowed_symbols = 0;
+  run_rounds(10, {.ports = {{0, scale_capacity(1)}}, .grants = {make_grant(0, 1)}});
+  const SatelliteState load = forwarder.sample_load(now);
+  EXPECT_GT(load.flows.at(0).unused_bytes, kCapacity);
+  EXPECT_EQ(forwarder.sample_load(now).flows.at(0).unused_bytes, 0);
+}
+
+TEST_F(ForwarderTest, RepeatsTheLastRoundAndThenTakesTheFewestHops) {
+  links[1].is_closer = true;
+  add_flow();
+  run_rounds(1, {.ports = {{0, scale_capacity(0.5)}}, .grants = {make_grant(0, 0.5)}});
+  run_for(forwarder, 1400ms);
+  EXPECT_NEAR(links[0].sent_bytes / kCapacity, 0.8, 0.05);
+  run_for(forwarder, 2s);
+  EXPECT_GT(links[1].sent_bytes, 1.4 * kCapacity);
+}
+
+TEST_F(ForwarderTest, DataWithoutAnAllocationDoesNotPoolAtAStalledNeighbor) {
+  links[0] = {.is_closer = true, .is_peer_stalled = true};
+  add_flow();
+  run_for(forwarder, 5s);
+  EXPECT_GT(links[0].sent_bytes, 0);
+  EXPECT_LT(links[0].sent_bytes, 0.2 * kCapacity);
+}
+
+TEST_F(ForwarderTest, UsesFewestHopsWhenTheAllocatedLinkIsDown) {
+  links[0].is_usable = false;
+  links[1].is_closer = true;
+  add_flow();
+  run_rounds(5, {.ports = {{0, scale_capacity(1)}}, .grants = {make_grant(0, 1)}});
+  EXPECT_EQ(links[0].sent_bytes, 0);
+  EXPECT_GT(links[1].sent_bytes, 0.9 * kCapacity);
+}
+
+TEST_F(ForwarderTest, ShortestPathUsesOneLinkAndEcmpBoth) {
+  links[0].is_closer = links[1].is_closer = true;
+  add_flow();
+  FewestHopsForwarder shortest_path(make_context(), /*is_multipath=*/false);
+  run_for(shortest_path, 1s);
+  EXPECT_EQ(links[1].sent_bytes, 0);
+  FewestHopsForwarder ecmp(make_context(), /*is_multipath=*/true);
+  run_for(ecmp, 1s);
+  EXPECT_GT(links[1].sent_bytes, 0.9 * kCapacity);
+}
+
+TEST_F(ForwarderTest, KeepsBatchesWithoutCreditThenSendsTheEarliestDeadlineFirst) {
+  links[0] = {.is_closer = true, .allowed_symbols = 0};
+  forwarder.enqueue_batch(make_relayed(1, 5s));
+  forwarder.enqueue_batch(make_relayed(2, 1s));
+  run_for(forwarder, 1s);
+  EXPECT_EQ(released_symbols, 0);
+  links[0].allowed_symbols = 10;
+  run_for(forwarder, 1s);
+  ASSERT_EQ(sent_headers.size(), 2);
+  EXPECT_EQ(sent_headers[0].block.stream_id, 2);
+  EXPECT_EQ(sent_headers[0].hop_count, 2);
+  EXPECT_EQ(released_symbols, 2);
+}
+
+TEST_F(ForwarderTest, CountsBatchesPastTheHopAndAgeLimitsAndReleasesTheirCredit) {
+  forwarder.enqueue_batch(make_relayed(1, 0s, kMaxHopCount));
+  forwarder.enqueue_batch(make_relayed(2, 0s));
+  run_for(forwarder, kMaxRelayAge);
+  EXPECT_EQ(forwarder.get_counters().hop_limit_dropped_symbols, 1);
+  EXPECT_EQ(forwarder.get_counters().age_limit_dropped_symbols, 0);
+  run_for(forwarder, kMaxRelayAge / 5);
+  EXPECT_EQ(forwarder.get_counters().age_limit_dropped_symbols, 1);
+  EXPECT_EQ(released_symbols, 2);
+}
+
+}  // namespace
+}  // namespace crossflow

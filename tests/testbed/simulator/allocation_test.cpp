@@ -1,0 +1,104 @@
+// The allocation in whole simulated fleets, on workloads at the edges of its design.
+#include "tests/testbed/simulator/test_scenario.hpp"
+
+namespace crossflow {
+namespace {
+
+LinkConditions make_link(Rate rate) { return {.rate = rate, .delay = 5ms, .loss = 0.02}; }
+
+RunRecord run_without_payload(const Scenario& scenario) {
+  return Simulation(scenario, make_simulation_setup(scenario, {}, /*has_payload=*/false)).finish_run();
+}
+
+void expect_scores(TestScenario& scenario, double min_efficiency, double min_share_ratio) {
+  scenario.duration_s = 62;
+  scenario.drain_s = 0;
+  scenario.must_drain = false;
+  const RunRecord record = run_without_payload(scenario);
+  EXPECT_TRUE(has_kept_promises(record));
+  EXPECT_GT(record.scores.efficiency, min_efficiency);
+  ASSERT_TRUE(record.scores.worst_window.has_value());
+  EXPECT_GT(record.scores.worst_window.value().ratio, min_share_ratio);
+}
+
+/// Satellite 0 has a downlink of `direct_rate`, and a faster one through satellite 1.
+TestScenario make_detour_scenario(Rate direct_rate) {
+  TestScenario scenario(2, 2, 1);
+  scenario.add_link(0, scenario.get_station(0), make_link(direct_rate));
+  scenario.add_link(0, 1, make_link(50_mbps));
+  scenario.add_link(1, scenario.get_station(1), make_link(16_mbps));
+  return scenario;
+}
+
+TEST(AllocationTest, ABacklogOfSmallFilesUsesEveryDownlink) {
+  TestScenario scenario = make_detour_scenario(4_mbps);
+  for (int index = 0; index < 90; ++index) scenario.add_file(0, 2'000'000);
+  expect_scores(scenario, 0.945, 0.94);
+}
+
+TEST(AllocationTest, ANearbySlowDownlinkDelaysNoFile) {
+  for (const std::uint64_t size : {2'000'000, 20'000'000}) {
+    TestScenario scenario = make_detour_scenario(0.25_mbps);
+    scenario.add_file(0, size, /*start_s=*/2);
+    EXPECT_LT(run_without_payload(scenario).deliveries[0].released_s.value(), 2 + 0.6 + to_seconds(size / 15_mbps));
+  }
+}
+
+TEST(AllocationTest, AHundredSlowTenantsGetTheirShares) {
+  TestScenario scenario = make_chain_scenario(make_link(20_mbps));
+  for (NodeIndex index = 0; index < 100; ++index)
+    scenario.add_file(index % 2, 20'000'000, 0, fmt::format("t{}", index));
+  expect_scores(scenario, 0.945, 0.93);
+}
+
+TEST(AllocationTest, AMinimumRateCountsUdpPayload) {
+  TestScenario scenario = make_chain_scenario(make_link(10_mbps));
+  for (const char* tenant : {"alpha", "beta"}) scenario.add_file(1, 100'000'000, 0, tenant);
+  scenario.policy["alpha"].fleet_terms.min_rate = 9_mbps;
+  expect_scores(scenario, 0.945, 0.85);
+}
+
+TEST(AllocationTest, ATenantsWeightIsSplitBetweenUnconnectedSatellites) {
+  TestScenario scenario(3, 3, 2);
+  for (NodeIndex index = 0; index < 3; ++index) {
+    scenario.add_link(index, scenario.get_station(index), make_link(4_mbps));
+    scenario.add_file(index, 100'000'000, 0, "alpha");
+  }
+  scenario.add_file(0, 100'000'000, 0, "beta");
+  expect_scores(scenario, 0.945, 0.92);
+}
+
+TEST(AllocationTest, ASlowBackhaulToManyGroundNodesIsSharedByWeight) {
+  TestScenario scenario(2, 1, 8);
+  scenario.backhaul_rate = 5_mbps;
+  scenario.add_link(0, 1, make_link(50_mbps));
+  scenario.add_link(1, scenario.get_station(0), make_link(20_mbps));
+  for (NodeIndex index = 0; index < 8; ++index) {
+    const std::string tenant = fmt::format("t{}", index);
+    scenario.add_file(index % 2, 100'000'000, 0, tenant);
+    scenario.policy[tenant].fleet_terms.weight = 1 + index;
+  }
+  expect_scores(scenario, 0.92, 0.88);
+}
+
+TEST(AllocationTest, AnUrgentFileTakesItsTenantsShareFromAnotherSatellite) {
+  TestScenario scenario = make_chain_scenario(make_link(20_mbps));
+  for (int index = 0; index < 3; ++index) scenario.add_file(1, 11'000'000);
+  scenario.add_file(0, 12'000'000, /*start_s=*/2);
+  scenario.transfers.back().priority = Priority::Urgent;
+  EXPECT_LT(run_without_payload(scenario).deliveries[3].released_s.value(), 2 + 1 + to_seconds(12'000'000 / 18.7_mbps));
+}
+
+TEST(AllocationTest, ALargeFileGetsATenthBesideEndlessSmallFilesOnAnySatellite) {
+  for (const NodeIndex flooded_satellite : {0, 1}) {
+    TestScenario scenario = make_chain_scenario(make_link(20_mbps));
+    scenario.add_file(0, 20_mbps * 60s / 10);
+    for (int index = 0; index < 150; ++index) scenario.add_file(flooded_satellite, 1'000'000, 0.1 + index / 6.0);
+    const RunRecord record = run_without_payload(scenario);
+    EXPECT_LT(record.deliveries[0].released_s.value(), 60);
+    EXPECT_GT(record.deliveries[0].released_s.value(), 40) << "the small files must keep most of the share";
+  }
+}
+
+}  // namespace
+}  // namespace crossflow
