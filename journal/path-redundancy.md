@@ -75,6 +75,8 @@ The target of 0.3 s is missed for such files. I did not find out why nine of the
 | `--coding none` | 0.112 / 0.226 | 0.9500 | 0.01% |
 | The default | 0.084 / 0.168 | 0.9474 | 0.19% |
 | The default, on a draft of direct allocation | 0.089 / 0.253 | 0.9393 | 0.19% |
+| `--path-count 1`, on that draft | 0.103 / 0.233 | 0.9404 | 0.03% |
+| `--coding none`, on that draft | 0.126 / 0.339 | 0.9403 | 0.03% |
 
 The target of half the p99 of `--coding none` is missed. Half of 0.226 s is less than the 0.117 s that propagation, the backhaul and the link time of one
 downlink take at the 99th percentile.
