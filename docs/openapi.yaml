@@ -25,6 +25,10 @@ paths:
           description: Relative path of the released file. The default is the file ID.
           schema: { type: string }
         - { name: priority, in: query, schema: { $ref: "#/components/schemas/Priority" } }
+        - name: descriptor
+          in: query
+          description: The contents are those of an attached file descriptor, and a body of one byte confirms them.
+          schema: { enum: [copy, move] }
       requestBody:
         content:
           application/octet-stream: {}

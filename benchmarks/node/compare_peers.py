@@ -8,6 +8,8 @@ hashes, syncs, reads the stored file back and crosses a second link. scripts/ins
 
 import argparse
 import json
+import os
+import shutil
 import subprocess
 import time
 from collections.abc import Callable
@@ -43,6 +45,12 @@ QUIC_COMMAND += [str(REPOSITORY / "build/quinn/quinn_transfer")]
 def run_crossflow_case(fleet: LocalFleet, options: argparse.Namespace, file_count: int, file_bytes: int) -> Figures:
     file_bytes = int(file_bytes * options.scale)
     paths = [write_random_file(fleet.directory / f"{index}.bin", file_bytes) for index in range(file_count)]
+    arguments: list[str | Path] = [*paths]
+    if options.move:
+        arguments.append("--move")
+        (fleet.directory / "expected").mkdir()
+        paths = [Path(shutil.copy(path, fleet.directory / "expected")) for path in paths]
+        os.sync()
     with create_impaired_chain(fleet, 0, options), ThreadPoolExecutor() as executor:
         start_connected(fleet)
         source = fleet.nodes["source"]
@@ -55,7 +63,7 @@ def run_crossflow_case(fleet: LocalFleet, options: argparse.Namespace, file_coun
 
         first_packet = executor.submit(measure_delay, "original_symbols", 1)
         acceptance = executor.submit(measure_delay, "accepted_files", file_count)
-        figures = measure_action(fleet, lambda: transfers.extend(source.send_files("--wait", *paths, timeout=600)))
+        figures = measure_action(fleet, lambda: transfers.extend(source.send_files("--wait", *arguments)))
         figures["cpu_seconds"]["client"] = get_child_cpu_seconds() - start_cpu
         figures |= {"first_packet_seconds": first_packet.result(), "acceptance_seconds": acceptance.result()}
     release_paths = {transfer["name"]: fleet.get_release_path(transfer) for transfer in transfers}
@@ -112,6 +120,7 @@ def main() -> None:
     parser.add_argument("--directory", type=Path, help="for inputs, spools and the store; needs 24 GB; default $TMPDIR")
     parser.add_argument("--rate-mbps", type=float, default=25_000, help="of each link")
     parser.add_argument("--scale", type=float, default=1, help="multiplies the size of each file")
+    parser.add_argument("--move", action="store_true", help="lets the spool rename the files instead of copying them")
     parser.set_defaults(impairment="proxy")
     options = parser.parse_args()
     for name in options.cases * options.repeats:

@@ -13,6 +13,8 @@ inline constexpr std::string_view kDefaultApiSocket = "/run/crossflow/api.sock";
 inline constexpr std::size_t kMaxPageSize = 1000;
 /// Limit on the bytes of a spooled copy in one response.
 inline constexpr std::size_t kMaxContentReadBytes = 1 << 20;
+/// A smaller file cannot be submitted by its descriptor. That excludes the files of /proc and /sys.
+inline constexpr std::uint64_t kMinAttachedFileBytes = 1 << 20;
 /// Limit on the timeout of a long poll.
 inline constexpr Duration kMaxLongPollTimeout = 300s;
 /// The value of the Retry-After header.

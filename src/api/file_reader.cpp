@@ -27,7 +27,10 @@ FileVersion FileVersion::from_status(const struct stat& status) {
 }
 
 Result<FileReader> FileReader::open(const std::string& path, int extra_flags) {
-  FileDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOCTTY | extra_flags));
+  return from_descriptor(FileDescriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOCTTY | extra_flags)), path);
+}
+
+Result<FileReader> FileReader::from_descriptor(FileDescriptor descriptor, const std::string& path) {
   struct stat status{};
   if (!descriptor || fstat(descriptor.get(), &status) != 0) {
     return make_errno_error(ErrorCode::InvalidArgument, "cannot open {}", path);
@@ -49,7 +52,10 @@ FileReader::FileReader(std::string path, FileDescriptor descriptor, std::optiona
 
 Result<std::size_t> FileReader::read_bytes(MutableByteView buffer) {
   if (is_at_end()) return 0;
-  const ssize_t count = TEMP_FAILURE_RETRY(read(descriptor_.get(), buffer.data(), buffer.size()));
+  // Another process can share the file offset.
+  const ssize_t count =
+      TEMP_FAILURE_RETRY(version_ ? pread(descriptor_.get(), buffer.data(), buffer.size(), static_cast<off_t>(offset_))
+                                  : read(descriptor_.get(), buffer.data(), buffer.size()));
   if (count < 0) return make_errno_error(ErrorCode::Io, "cannot read {}", path_);
   offset_ += static_cast<std::uint64_t>(count);
   if (read_hash_) read_hash_->update(buffer.first(static_cast<std::size_t>(count)));
@@ -82,7 +88,7 @@ struct stat FileReader::read_status() const {
 }
 
 bool FileReader::rewind_contents() {
-  if (version_ && lseek(descriptor_.get(), 0, SEEK_SET) == 0) offset_ = 0;
+  if (version_) offset_ = 0;
   if (read_hash_) read_hash_.emplace();
   return offset_ == 0;
 }

@@ -34,6 +34,8 @@ class FileReader final : public ContentReader {
  public:
   /// `extra_flags` are for open(2).
   static Result<FileReader> open(const std::string& path, int extra_flags = 0);
+  /// `path` is for messages only.
+  static Result<FileReader> from_descriptor(FileDescriptor descriptor, const std::string& path);
   static FileReader open_standard_input();
 
   Result<std::size_t> read_bytes(MutableByteView buffer) override;
@@ -48,6 +50,7 @@ class FileReader final : public ContentReader {
   [[nodiscard]] struct stat read_status() const;
   [[nodiscard]] bool has_changed() const { return version_ && FileVersion::from_status(read_status()) != *version_; }
   [[nodiscard]] bool is_at_end() const { return version_ && offset_ == version_->size; }
+  [[nodiscard]] std::uint64_t get_offset() const { return offset_; }
   /// Restarts at the first byte. Returns false for a stream that has been read.
   bool rewind_contents();
   /// Makes the last read compare the whole file with what was read, because a write through a shared mapping need not

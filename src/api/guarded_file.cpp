@@ -85,6 +85,22 @@ Result<> GuardedFile::remove_file() {
   return result;
 }
 
+Result<> GuardedFile::move_file(const std::string& new_path) {
+  const std::string& path = reader_.get_path();
+  const std::string private_path =
+      fmt::format("{}/{}{}", get_parent_path(path), kRemovalPrefix, std::filesystem::path(path).filename().string());
+  RETURN_IF_ERROR(check_entry(AT_FDCWD, path));
+  RETURN_IF_ERROR(rename_without_replacing(path, private_path));
+  change_time_.reset();
+  Result<> result = check_entry(AT_FDCWD, private_path);
+  if (result) result = rename_without_replacing(private_path, new_path);
+  const std::string& current_path = result ? new_path : private_path;
+  if (result) result = get_posix_file_system().sync_directory(get_parent_path(new_path));
+  if (!result && !rename_without_replacing(current_path, path))
+    return make_error(ErrorCode::Conflict, "{}; it is kept as {}", result.error().message, current_path);
+  return result;
+}
+
 Result<> GuardedFile::check_entry(int directory, const std::string& name) const {
   struct stat status{};
   if (fstatat(directory, name.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0)

@@ -27,6 +27,8 @@ class GuardedFile final : public ContentReader {
   [[nodiscard]] Result<> check_removable() const;
   /// Removes the file's name, unless it now belongs to another file or check_finished() fails.
   [[nodiscard]] Result<> remove_file();
+  /// As remove_file(), but durably renames the file to `new_path`, and fails with NotFound if its name is gone.
+  [[nodiscard]] Result<> move_file(const std::string& new_path);
 
  private:
   [[nodiscard]] Result<> check_entry(int directory, const std::string& name) const;

@@ -1,10 +1,17 @@
 #include "base/parallel_loop.hpp"
 
+#include <system_error>
+
 namespace crossflow {
 
 ParallelLoop::ParallelLoop(std::size_t thread_count) {
-  for (std::size_t index = 1; index < thread_count; ++index)
-    threads_.emplace_back([this, index] { run_worker(index); });
+  for (std::size_t index = 1; index < thread_count; ++index) {
+    try {
+      threads_.emplace_back([this, index] { run_worker(index); });
+    } catch (const std::system_error&) {
+      return;  // The other threads run all tasks.
+    }
+  }
 }
 
 ParallelLoop::~ParallelLoop() {

@@ -22,6 +22,17 @@ void add_timeout_parameter(std::string& target, Duration timeout) {
   add_parameter(target, "timeout_s", fmt::format("{:.3f}", to_seconds(std::clamp(timeout, 0ns, kMaxLongPollTimeout))));
 }
 
+std::string make_submit_target(const SubmitRequest& request) {
+  std::string target = "/v1/transfers";
+  add_parameter(target, "tenant", request.tenant);
+  if (request.file_id) add_parameter(target, "file_id", *request.file_id);
+  if (!request.name.empty()) add_parameter(target, "name", request.name);
+  add_parameter(target, "priority", to_string(request.priority));
+  for (const auto& [key, value] : request.metadata)
+    add_parameter(target, std::string(kMetadataParameterPrefix) + key, value);
+  return target;
+}
+
 }  // namespace
 
 ApiClient::ApiClient(std::string socket_path, Duration timeout, OptionalTime deadline)
@@ -30,14 +41,14 @@ ApiClient::ApiClient(ApiClient&&) noexcept = default;
 ApiClient::~ApiClient() = default;
 
 Result<SubmitResponse> ApiClient::submit_file(const SubmitRequest& request, ContentReader& contents) {
-  std::string target = "/v1/transfers";
-  add_parameter(target, "tenant", request.tenant);
-  if (request.file_id) add_parameter(target, "file_id", *request.file_id);
-  if (!request.name.empty()) add_parameter(target, "name", request.name);
-  add_parameter(target, "priority", to_string(request.priority));
-  for (const auto& [key, value] : request.metadata)
-    add_parameter(target, std::string(kMetadataParameterPrefix) + key, value);
-  return http_->stream_post(target, contents, request.size).and_then(decode_submit_response);
+  return http_->stream_post(make_submit_target(request), contents, request.size).and_then(decode_submit_response);
+}
+
+Result<SubmitResponse> ApiClient::submit_descriptor(const SubmitRequest& request, const AttachedFile& file,
+                                                    bool may_move) {
+  std::string target = make_submit_target(request);
+  add_parameter(target, "descriptor", may_move ? "move" : "copy");
+  return http_->post_file(target, file).and_then(decode_submit_response);
 }
 
 Result<TransferReport> ApiClient::get_transfer(const TransferKey& key, Duration timeout) {

@@ -5,6 +5,7 @@
 #include <system_error>
 
 #include "api/api_json.hpp"
+#include "client/descriptor_request.hpp"
 
 namespace crossflow {
 namespace {
@@ -104,6 +105,17 @@ Result<std::string> HttpClient::stream_post(const std::string& target, ContentRe
   curl_easy_setopt(handle, CURLOPT_EXPECT_100_TIMEOUT_MS, static_cast<long>(2 * timeout_ / 1ms));
   Result<std::string> response = perform_request(target, 0s, "Expect: 100-continue");
   if (upload.error) return tl::make_unexpected(*upload.error);
+  return response;
+}
+
+Result<std::string> HttpClient::post_file(const std::string& target, const AttachedFile& file) {
+  if (has_stalled_after_deadline_)
+    return make_error(ErrorCode::Unavailable, "the node at {} did not answer: timeout", socket_path_);
+  StallDetector detector{timeout_, deadline_};
+  Result<std::string> response = post_descriptor(socket_path_, target, file, [&](std::uint64_t offset) {
+    return detect_stall(&detector, 0, 0, 0, static_cast<curl_off_t>(offset)) != 0;
+  });
+  has_stalled_after_deadline_ = detector.is_overdue;
   return response;
 }
 

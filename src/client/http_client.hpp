@@ -8,6 +8,8 @@
 
 namespace crossflow {
 
+struct AttachedFile;
+
 /// Each request returns the body of a successful response, or else the error that the node sent. See ApiClient.
 class HttpClient {
  public:
@@ -18,6 +20,7 @@ class HttpClient {
   Result<std::string> send_post(const std::string& target, std::string_view body = "");
   /// A body of unknown `size` is chunked.
   Result<std::string> stream_post(const std::string& target, ContentReader& body, std::optional<std::uint64_t> size);
+  Result<std::string> post_file(const std::string& target, const AttachedFile& file);
 
  private:
   Result<std::string> perform_request(const std::string& target, Duration wait_time, const char* expect_header);

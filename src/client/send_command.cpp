@@ -10,6 +10,7 @@
 #include "api/guarded_file.hpp"
 #include "api/protected_files.hpp"
 #include "base/format_units.hpp"
+#include "client/descriptor_request.hpp"
 #include "client/send_inputs.hpp"
 #include "client/transfer_waiter.hpp"
 #include "crypto/secure_random.hpp"
@@ -66,6 +67,12 @@ struct OpenedFile {
 
   [[nodiscard]] ContentReader& get_contents() { return guard ? static_cast<ContentReader&>(*guard) : reader; }
 
+  [[nodiscard]] Result<> check_unchanged() const {
+    if (guard) RETURN_IF_ERROR(guard->check_finished());
+    if (reader.has_changed()) return make_error(ErrorCode::Io, "it changed before the node could accept it");
+    return {};
+  }
+
   Result<> remove_file() {
     const Result<> result = guard ? guard->remove_file() : Result<>();
     if (result) return {};
@@ -74,6 +81,7 @@ struct OpenedFile {
 
   FileReader reader;
   std::optional<GuardedFile> guard;  ///< For --move.
+  bool has_writer = false;
 };
 
 class SendCommand {
@@ -168,6 +176,7 @@ class SendCommand {
     } else if (file->reader.get_version() && detect_writer(file->reader.get_descriptor()) == WriterState::Present) {
       print_notice(fmt::format("warning: {} is open for writing; its present contents are sent", input.path));
       file->reader.enable_second_read();
+      file->has_writer = true;
     }
     return file;
   }
@@ -191,15 +200,24 @@ class SendCommand {
     request.file_id = options_.file_id.value_or(generate_file_id());
     request.name = options_.name.value_or(input.name);
     if (const std::optional<FileVersion>& version = file.reader.get_version()) request.size = version->size;
-    CountingReader contents(file.get_contents(), std::bind_front(&SendCommand::add_progress, this));
-    Result<SubmitResponse> response = client.submit_file(request, contents);
+    Result<SubmitResponse> response = submit_contents(client, request, file);
     while (!response && is_persistent() && file.reader.rewind_contents() && wait_before_retry(response.error())) {
-      // An empty file is never read, so no read would notice its change.
-      if (file.guard) RETURN_IF_ERROR(file.guard->check_finished());
-      if (file.reader.has_changed()) return make_error(ErrorCode::Io, "it changed before the node could accept it");
-      response = client.submit_file(request, contents);
+      RETURN_IF_ERROR(file.check_unchanged());  // An empty file is never read, so no read would notice its change.
+      response = submit_contents(client, request, file);
     }
     return response;
+  }
+
+  Result<SubmitResponse> submit_contents(ApiClient& client, const SubmitRequest& request, OpenedFile& file) {
+    const auto on_read = std::bind_front(&SendCommand::add_progress, this);
+    if (request.size >= kMinAttachedFileBytes && !file.has_writer) {
+      const AttachedFile attached{file.reader.get_descriptor(), on_read, [&] { return file.check_unchanged(); }};
+      Result<SubmitResponse> response = client.submit_descriptor(request, attached, options_.removes_files);
+      // A forwarded socket passes no descriptors.
+      if (response || response.error().code != ErrorCode::InvalidArgument) return response;
+    }
+    CountingReader contents(file.get_contents(), on_read);
+    return client.submit_file(request, contents);
   }
 
   /// Returns false if a retry is pointless or too late.

@@ -13,6 +13,8 @@ namespace crossflow {
 struct ApiCaller {
   bool is_operator = false;  ///< An operator may use every route, for every tenant.
   std::set<std::string> group_names;
+  bool has_node_privileges =
+      false;  ///< It is root or the node's user, so the node can do nothing for it that it cannot.
 
   /// Fails with Unauthenticated unless the caller may act for `tenant`.
   [[nodiscard]] Result<> authorize_tenant(std::string_view tenant) const;

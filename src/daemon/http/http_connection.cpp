@@ -9,6 +9,9 @@
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/status.hpp>
+#include <cstring>
+
+#include "base/posix.hpp"
 
 namespace crossflow {
 namespace {
@@ -34,7 +37,17 @@ class SocketStream {
   }
 
   std::size_t read_some(boost::asio::mutable_buffer buffer, beast::error_code& error) {
-    const ssize_t count = TEMP_FAILURE_RETRY(recv(descriptor_, buffer.data(), buffer.size(), 0));
+    iovec bytes{buffer.data(), buffer.size()};
+    alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))];
+    // The kernel closes the descriptors that do not fit this length, which has no room for a second one.
+    msghdr message{.msg_iov = &bytes, .msg_iovlen = 1, .msg_control = control, .msg_controllen = CMSG_LEN(sizeof(int))};
+    const ssize_t count = TEMP_FAILURE_RETRY(recvmsg(descriptor_, &message, MSG_CMSG_CLOEXEC));
+    if (const cmsghdr* header = count > 0 ? CMSG_FIRSTHDR(&message) : nullptr;
+        header != nullptr && header->cmsg_level == SOL_SOCKET && header->cmsg_type == SCM_RIGHTS) {
+      int received = -1;
+      std::memcpy(&received, CMSG_DATA(header), sizeof(received));
+      attached_descriptor_ = FileDescriptor(received);
+    }
     error = {};
     if (count > 0) return static_cast<std::size_t>(count);
     if (count == 0) {
@@ -49,6 +62,8 @@ class SocketStream {
   std::size_t read_some(const Buffers&, beast::error_code&);
   template <typename Buffers>
   std::size_t read_some(const Buffers&);
+
+  FileDescriptor take_attached_descriptor() { return std::move(attached_descriptor_); }
 
   bool write_text(std::string_view text) {
     while (!text.empty()) {
@@ -71,6 +86,7 @@ class SocketStream {
 
  private:
   int descriptor_;
+  FileDescriptor attached_descriptor_;
 };
 
 /// Parses one request.
@@ -175,6 +191,8 @@ void serve_http_connection(int descriptor, const HttpRouter& router, const Resul
     }
     HttpRequest request = reader.get_request();
     request.caller = *caller;
+    const FileDescriptor attached = stream.take_attached_descriptor();
+    request.attached_descriptor = attached.get();
     request.is_abandoned = [descriptor] { return has_peer_closed(descriptor); };
     const HttpResponse response = router.handle_request(request);
     keep_alive = reader.finish_request();

@@ -23,6 +23,7 @@ struct HttpRequest {
   ApiCaller caller;
   /// Returns true once the client has closed the connection, so that a handler need not wait any longer.
   std::function<bool()> is_abandoned;
+  int attached_descriptor = -1;  ///< Arrived with the header as SCM_RIGHTS. It is open until the handler returns.
 
   // The router sets these, without percent-encoding.
   std::vector<std::string> path_arguments;

@@ -3,6 +3,7 @@
 #include "api/api_json.hpp"
 #include "daemon/http/request_parameters.hpp"
 #include "daemon/runtime/log.hpp"
+#include "daemon/satellite/attached_file.hpp"
 #include "daemon/satellite/transfer_service.hpp"
 
 namespace crossflow {
@@ -31,7 +32,9 @@ Result<HttpResponse> submit_file(TransferService& service, const HttpRequest& re
     if (name.starts_with(kMetadataParameterPrefix))
       submission.metadata[name.substr(kMetadataParameterPrefix.size())] = value;
   }
-  ASSIGN_OR_RETURN(const SubmitResponse accepted, service.submit_file(submission, request.body));
+  const std::optional<std::string> mode = request.find_parameter("descriptor");
+  ASSIGN_OR_RETURN(const SubmitResponse accepted, mode ? submit_attached_file(service, request, submission, *mode)
+                                                       : service.submit_file(submission, request.body));
   HttpResponse response{.body = encode_json(accepted)};
   if (!accepted.is_duplicate) response.status = kStatusCreated;
   return response;
@@ -143,7 +146,8 @@ void add_transfer_routes(HttpRouter& router, TransferService* service, const std
     };
     router.add_route({method, path, std::move(parameters), checked_handler, /*admits_tenants=*/true});
   };
-  add_route("POST", "/v1/transfers", {"tenant", "file_id", "name", "priority", std::string(kMetadataParameterPrefix)},
+  add_route("POST", "/v1/transfers",
+            {"tenant", "file_id", "name", "priority", "descriptor", std::string(kMetadataParameterPrefix)},
             make_submit_handler(on_refusal));
   add_route("GET", "/v1/transfers", {"tenant", "state", "after", "limit"}, list_transfers);
   add_route("GET", "/v1/transfers/{tenant}/{file_id}", {"timeout_s"}, get_transfer);

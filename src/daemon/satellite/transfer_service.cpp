@@ -3,6 +3,7 @@
 #include "crypto/secure_random.hpp"
 #include "daemon/runtime/log.hpp"
 #include "node/satellite/satellite_node.hpp"
+#include "transfer/source/file_upload.hpp"
 
 namespace crossflow {
 namespace {
@@ -32,15 +33,33 @@ TransferService::TransferService(SatelliteNode& node, TaskQueue& tasks)
   });
 }
 
+Result<AcceptedFile> TransferService::stream_upload(FileUpload& upload) {
+  for (bool has_more_segments = true; has_more_segments;) {
+    std::vector<UploadSegment> segments;
+    ASSIGN_OR_RETURN(has_more_segments, upload.copy_segment(segments));
+    for (const UploadSegment& segment : segments)
+      tasks_.post_task([this, segment](TimePoint now) { node_.get_sender().add_upload_segment(segment, now); });
+  }
+  return upload.accept_file(WallTime::clock::now);
+}
+
 Result<SubmitResponse> TransferService::submit_file(const SubmitRequest& request, ContentReader& contents) {
-  ASSIGN_OR_RETURN(AcceptedFile file, node_.get_intake().accept_file(request, contents, WallTime::clock::now));
-  SubmitResponse response{file.status, file.is_duplicate};
-  log_event(LogLevel::Debug, "transfer_accepted",
-            {{"tenant", request.tenant}, {"file_id", file.status.key.file_id}, {"bytes", file.status.size}});
+  // With more uploads than this, the cores are busy without further threads and their buffers.
+  static const unsigned kMaxPipelinedUploadCount = std::thread::hardware_concurrency() / 2;
+  const bool may_use_threads = ++upload_count_ <= kMaxPipelinedUploadCount;
+  Result<FileUpload> upload = node_.get_intake().start_upload(request, contents, may_use_threads);
+  const Result<AcceptedFile> file = upload.and_then([this](FileUpload& started) { return stream_upload(started); });
+  --upload_count_;
+  RETURN_IF_ERROR(upload);
   // Tasks run in order, so the response need not wait. If the node stops first, its next start loads the file.
-  tasks_.post_task([this, accepted = std::move(file)](TimePoint now) mutable {
-    node_.get_sender().handle_accepted(std::move(accepted), now);
+  tasks_.post_task([this, file, upload_id = upload->get_id()](TimePoint now) {
+    if (file) node_.get_sender().handle_accepted(*file, now);
+    node_.get_sender().end_upload(upload_id, now);
   });
+  RETURN_IF_ERROR(file);
+  SubmitResponse response{file->status, file->is_duplicate};
+  log_event(LogLevel::Debug, "transfer_accepted",
+            {{"tenant", request.tenant}, {"file_id", file->status.key.file_id}, {"bytes", file->status.size}});
   if (response.is_duplicate) {
     if (Result<TransferReport> current = get_transfer(response.status.key))
       response.status = std::move(current->status);

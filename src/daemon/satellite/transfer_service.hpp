@@ -30,13 +30,17 @@ class TransferService {
   [[nodiscard]] TransferEvents& get_events() { return events_; }
   /// Only for the node's thread.
   [[nodiscard]] TransferReport make_report(TransferStatus status, TimePoint now) const;
+  [[nodiscard]] bool is_closed() const { return tasks_.is_closed(); }
 
  private:
+  /// Passes segments to the sender while it copies the rest.
+  Result<AcceptedFile> stream_upload(FileUpload& upload);
   Result<TransferReport> get_transfer(const TransferKey& key);
 
   SatelliteNode& node_;
   TaskQueue& tasks_;
   TransferEvents events_;
+  std::atomic<unsigned> upload_count_ = 0;
 };
 
 }  // namespace crossflow

@@ -2,28 +2,13 @@
 
 #include <fcntl.h>
 
-#include "api/guarded_file.hpp"
+#include "api/local_file.hpp"
 #include "crypto/sha256.hpp"
 
 namespace crossflow {
 namespace {
 
 constexpr std::size_t kFileIdBytes = 16;
-
-class StoppableReader final : public ContentReader {
- public:
-  StoppableReader(ContentReader& source, const std::stop_token& stop_token)
-      : source_(source), stop_token_(stop_token) {}
-
-  Result<std::size_t> read_bytes(MutableByteView buffer) override {
-    if (stop_token_.stop_requested()) return make_error(ErrorCode::Unavailable, "the node is shutting down");
-    return source_.read_bytes(buffer);
-  }
-
- private:
-  ContentReader& source_;
-  const std::stop_token& stop_token_;
-};
 
 std::string derive_file_id(std::string_view identity) {
   const Digest digest = compute_sha256(as_byte_view(identity));
@@ -39,7 +24,7 @@ class Submission {
         file_(file),
         reader_(reader),
         guard_(reader, [&file] { return file.presumed_writer; }),
-        contents_(guard_, stop_token),
+        stop_token_(stop_token),
         // The ID omits the inode and the change time, so a file keeps it through chmod or a restore from a backup.
         identity_(fmt::format("{}\n{}\n{}\n{}", environment.node_name, file.name, version.size,
                               version.modification_time.count())),
@@ -53,7 +38,7 @@ class Submission {
     }
     const Result<> removable = settings_.removes_files ? guard_.check_removable() : Result<>();
     const bool removes_file = settings_.removes_files && removable;
-    const Result<WatchOutcome> outcome = submit_contents(/*trusts_history=*/!removes_file);
+    const Result<WatchOutcome> outcome = submit_contents(removes_file);
     if (!outcome) return guard_.check_finished() ? outcome : WatchOutcome::Unfinished;
     const Result<> removal = removes_file ? guard_.remove_file() : removable;
     if (removal) return outcome;
@@ -63,21 +48,27 @@ class Submission {
  private:
   /// The satellite's history shows that a file was delivered, but not that the store still has it. The history can
   /// therefore save a transfer, but never justifies a removal.
-  Result<WatchOutcome> submit_contents(bool trusts_history) {
+  Result<WatchOutcome> submit_contents(bool removes_file) {
     if (file_.is_marker && request_.size == 0) return WatchOutcome::Skipped;
+    const auto check_progress = [this](std::uint64_t offset) -> Result<> {
+      if (stop_token_.stop_requested()) return make_error(ErrorCode::Unavailable, "the node is shutting down");
+      return offset == request_.size ? guard_.check_finished() : Result<>();
+    };
+    LocalFile contents(reader_, check_progress, removes_file ? &guard_ : nullptr);
     if (const Result<TransferReport> first = get_transfer()) {
-      ASSIGN_OR_RETURN(const Digest content_hash, hash_contents(contents_));
+      ASSIGN_OR_RETURN(const Digest content_hash, hash_contents(contents));
       reader_.rewind_contents();
       // Other contents have had the same name, size and modification time.
       if (content_hash != first->status.content_hash)
         request_.file_id = derive_file_id(identity_ + to_hex(content_hash));
       const Result<TransferReport> earlier = get_transfer();
-      if (trusts_history && earlier && earlier->status.state == TransferState::Acknowledged)
+      if (!removes_file && earlier && earlier->status.state == TransferState::Acknowledged)
         return WatchOutcome::Skipped;
     } else if (first.error().code != ErrorCode::NotFound) {
       return tl::make_unexpected(first.error());
     }
-    ASSIGN_OR_RETURN(const SubmitResponse response, environment_.submit_file(request_, contents_));
+    ASSIGN_OR_RETURN(const SubmitResponse response,
+                     contents.submit_contents(std::bind_front(environment_.submit_file, request_)));
     RETURN_IF_ERROR(check_deliverable(response.status));
     return WatchOutcome::Accepted;
   }
@@ -91,7 +82,7 @@ class Submission {
   const WatchedFile& file_;
   FileReader& reader_;
   GuardedFile guard_;
-  StoppableReader contents_;
+  const std::stop_token& stop_token_;
   const std::string identity_;
   SubmitRequest request_;
 };

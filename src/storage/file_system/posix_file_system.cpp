@@ -64,6 +64,11 @@ MutableByteView get_transfer_buffer(bool is_direct) {
   return buffer->bytes;
 }
 
+/// Returns whether a direct transfer can use the caller's buffer.
+bool is_block_aligned(std::uint64_t offset, ByteView buffer) {
+  return (offset | buffer.size() | reinterpret_cast<std::uintptr_t>(buffer.data())) % kBlockBytes == 0;
+}
+
 class PosixFile final : public File {
  public:
   PosixFile(int descriptor, std::string path) : descriptor_(descriptor), path_(std::move(path)) {}
@@ -105,6 +110,8 @@ class PosixFile final : public File {
     BufferCursor cursor(buffers);
     const bool is_direct = should_bypass_cache(cursor.get_remaining_bytes());
     if (!is_direct && buffers.size() == 1) return write_range(descriptor_.get(), offset, buffers[0]);
+    if (buffers.size() == 1 && is_block_aligned(offset, buffers[0]))
+      return write_range(direct_descriptor_.get(), offset, buffers[0]);
     while (cursor.get_remaining_bytes() > 0) {
       std::size_t size = std::min(cursor.get_remaining_bytes(), kTransferBufferBytes);
       int descriptor = descriptor_.get();  // A partial block at either end goes through the page cache.

@@ -126,13 +126,15 @@ Result<> PackStore::commit_group(std::span<NewSpoolFile* const> files) {
   return tl::make_unexpected(end.error());
 }
 
-Result<> PackStore::describe_content_file(NewSpoolFile& file, bool is_partial) {
-  const std::uint64_t number = file.record.handle.content_file;
-  // The rename needs no sync, because recovery repeats it for a file that has a description.
-  RETURN_IF_ERROR(write_entries(number, 0, std::array{&file}, [&] {
-    return is_partial ? file_system_.rename_path(get_path(number, kPartialSuffix), get_path(number)) : Result<>();
-  }));
+Result<> PackStore::describe_content_file(NewSpoolFile& file) {
+  RETURN_IF_ERROR(write_entries(file.record.handle.content_file, 0, std::array{&file}, file.move_content));
   return {};
+}
+
+void PackStore::set_upload_file(std::uint64_t content_file, std::shared_ptr<File> file) {
+  const std::lock_guard lock(mutex_);
+  upload_files_.erase(content_file);
+  if (file) upload_files_.emplace(content_file, std::move(file));
 }
 
 Result<std::uint64_t> PackStore::write_entries(std::uint64_t pack, std::uint64_t offset,
@@ -191,7 +193,13 @@ Result<Bytes> PackStore::read_manifest(const SpoolHandle& handle) {
 Result<> PackStore::read_content(const SpoolHandle& handle, std::uint64_t offset,
                                  std::span<const MutableByteView> buffers) {
   if (handle.content_file != 0) {
-    ASSIGN_OR_RETURN(const auto file, file_system_.open_file(get_path(handle.content_file), OpenMode::Read));
+    std::unique_lock lock(mutex_);
+    const auto upload = upload_files_.find(handle.content_file);
+    std::shared_ptr<File> file = upload == upload_files_.end() ? nullptr : upload->second;
+    lock.unlock();
+    if (!file) {
+      ASSIGN_OR_RETURN(file, file_system_.open_file(get_path(handle.content_file), OpenMode::Read));
+    }
     return file->read_vectored(offset, buffers);
   }
   const std::size_t size = BufferCursor(buffers).get_remaining_bytes();

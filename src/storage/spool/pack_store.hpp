@@ -50,8 +50,10 @@ class PackStore {
 
   /// Stores small files durably, and completes their handles. Concurrent calls share one sync, and fail together.
   Result<> append_files(std::span<NewSpoolFile> files);
-  /// Durably describes a synced content file, and completes its handle. If `is_partial`, then removes its suffix.
-  Result<> describe_content_file(NewSpoolFile& file, bool is_partial);
+  /// Durably describes a synced content file, and completes its handle. Then calls file.move_content.
+  Result<> describe_content_file(NewSpoolFile& file);
+  /// Makes read_content() use `file` for a content file that does not have its name yet. Null ends that.
+  void set_upload_file(std::uint64_t content_file, std::shared_ptr<File> file);
 
   /// These fail with NotFound once the entry is erased.
   Result<Bytes> read_manifest(const SpoolHandle& handle);
@@ -90,6 +92,7 @@ class PackStore {
   std::mutex mutex_;  // Guards the members below, and is never held during I/O.
   Random random_{0};
   std::map<std::uint64_t, PackLayout> layouts_;
+  std::map<std::uint64_t, std::shared_ptr<File>> upload_files_;
   std::shared_ptr<CommitGroup> open_group_;  ///< Its first caller waits for append_mutex_.
   std::uint64_t shared_pack_ = 0;            ///< Receives the next group if layouts_ still has it.
   std::uint64_t shared_pack_bytes_ = 0;

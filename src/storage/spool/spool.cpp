@@ -187,21 +187,21 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     table_.lock_key(key);
     std::optional<SpoolRecord> known = table_.find_record(key);
     const bool is_new = !known || (is_final(known->status.state) && known->handle.sequence == replaced_sequence);
-    const Result<> result = is_new ? store_files({&file, 1}, /*is_partial=*/true) : Result<>();
+    const Result<> result = is_new ? store_files({&file, 1}) : Result<>();
     table_.unlock_key(key);
     RETURN_IF_ERROR(explain_error(result));
     return SpoolCommit{std::move(is_new ? file.record : *known), is_new};
   }
 
   /// `files` are small files, or one file with a content file.
-  Result<> store_files(std::span<NewSpoolFile> files, bool is_partial) {
+  Result<> store_files(std::span<NewSpoolFile> files) {
     std::uint64_t frame_bytes = 0;
     for (NewSpoolFile& file : files) {
       file.record.handle.sequence = table_.allocate_sequence();
       frame_bytes += estimate_index_frame_bytes(file.record);
     }
     RETURN_IF_ERROR(reserve_index_space(2 * frame_bytes));
-    RETURN_IF_ERROR(files[0].record.handle.content_file != 0 ? packs_.describe_content_file(files[0], is_partial)
+    RETURN_IF_ERROR(files[0].record.handle.content_file != 0 ? packs_.describe_content_file(files[0])
                                                              : packs_.append_files(files));
     std::vector<StoredRecord> records;
     for (const NewSpoolFile& file : files) table_.put_record(records.emplace_back(StoredRecord{file.record}));
@@ -245,7 +245,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
   }
 
   Result<> import_open_files(std::span<NewSpoolFile> files) override {
-    RETURN_IF_ERROR(store_files(files, /*is_partial=*/false));
+    RETURN_IF_ERROR(store_files(files));
     for (const NewSpoolFile& file : files) {
       space_.restore_file(file.record.key.tenant, file.record.size);
       identify_content_file(file.record.handle.content_file);

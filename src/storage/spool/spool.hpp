@@ -16,6 +16,8 @@
 
 namespace crossflow {
 
+class AdoptableFile;
+
 inline constexpr std::uint64_t kMinDeferredReclaimBytes = 64 << 20;
 
 /// The values are stored.
@@ -61,8 +63,9 @@ struct SpoolRecord {
   Digest sha256{};
   WallTime accept_time;
   SpoolStatus status;
-  std::uint64_t size = 0;  ///< Set by SpoolWriter::commit_file().
-  SpoolHandle handle;      ///< Set by SpoolWriter::commit_file().
+  std::uint64_t size = 0;       ///< Set by SpoolWriter::commit_file().
+  SpoolHandle handle;           ///< Set by SpoolWriter::commit_file().
+  std::uint64_t upload_id = 0;  ///< See make_staging_key().
 
   bool operator==(const SpoolRecord&) const = default;
 };
@@ -79,6 +82,10 @@ class SpoolWriter {
  public:
   virtual ~SpoolWriter() = default;
 
+  /// Takes the content from `file` by reflink or rename, if it can. All bytes must still be appended afterwards.
+  virtual Result<> adopt_file(AdoptableFile& file) = 0;
+  /// Returns a handle with which Spool::read_content() reads the bytes appended so far, also after the commit.
+  virtual Result<SpoolHandle> share_content() = 0;
   /// Buffers internally, so `bytes` may have any size. Fails with InvalidArgument beyond the declared size, and with
   /// NoSpace if a file of unknown size outgrows the spool or the quota.
   virtual Result<> append_bytes(ByteView bytes) = 0;

@@ -128,6 +128,7 @@ spool_format::Record to_message(const SpoolRecord& record) {
   message.set_manifest_hash(to_field(record.manifest_hash));
   message.set_sha256(to_field(record.sha256));
   message.set_accept_time_ns(to_nanoseconds(record.accept_time));
+  message.set_upload_id(record.upload_id);
   message.set_has_content_file(record.handle.content_file != 0);
   return message;
 }
@@ -144,7 +145,8 @@ SpoolRecord to_record(const spool_format::Record& message, Location location, st
                      .pack = location.pack,
                      .entry_offset = static_cast<std::uint32_t>(location.entry_offset),
                      .frame_bytes = static_cast<std::uint32_t>(frame_bytes),
-                     .inline_bytes = static_cast<std::uint32_t>(message.has_content_file() ? 0 : message.size())}};
+                     .inline_bytes = static_cast<std::uint32_t>(message.has_content_file() ? 0 : message.size())},
+          .upload_id = message.upload_id()};
 }
 
 /// Makes both halves of `copies` equal to that with `intact_index`. Returns whether they differed.

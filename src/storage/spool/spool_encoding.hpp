@@ -25,6 +25,8 @@ struct NewSpoolFile {
   SpoolRecord record;
   Bytes manifest;
   Bytes inline_content;  ///< Empty if record.handle.content_file is set.
+  /// Gives the content file its name, once its description is durable. Empty if it already has that.
+  std::function<Result<>()> move_content;
 };
 
 constexpr std::uint64_t get_description_offset(const SpoolHandle& handle) {

@@ -2,6 +2,8 @@
 
 #include <tuple>
 
+#include "base/content_reader.hpp"
+
 namespace crossflow {
 namespace {
 
@@ -15,14 +17,35 @@ class UploadWriter final : public SpoolWriter {
         reserved_bytes_(declared_size.value_or(0)),
         is_size_known_(declared_size.has_value()) {}
   ~UploadWriter() override {
+    if (content_file_ != 0) spool_.packs.set_upload_file(content_file_, nullptr);
     if (is_committed_) return;
     // If this fails, the next start removes the file.
-    if (content_file_ != 0)
-      std::ignore = spool_.file_system.remove_path(spool_.packs.get_path(content_file_, kPartialSuffix));
+    if (content_file_ != 0) std::ignore = spool_.file_system.remove_path(get_partial_path());
     spool_.target.release_reservation(tenant_, reserved_bytes_);
   }
 
   void allow_replacement(std::int64_t sequence) override { replaced_sequence_ = sequence; }
+
+  Result<> adopt_file(AdoptableFile& file) override {
+    CROSSFLOW_CHECK(!file_ && buffer_.empty());
+    if (reserved_bytes_ < kWriteChunkBytes) return {};  // The copy costs less than a further sync.
+    if (const std::optional<std::string> path = file.prepare_move(spool_.packs.get_directory()))
+      file_ = spool_.file_system.open_file(*path, OpenMode::Read).value_or(nullptr);
+    if (file_) {
+      moved_file_ = &file;
+      content_file_ = spool_.packs.draw_number();
+    }
+    RETURN_IF_ERROR(flush_buffer());
+    is_adopted_ = moved_file_ != nullptr || file.clone_file(get_partial_path());
+    return {};
+  }
+
+  Result<SpoolHandle> share_content() override {
+    if (state_) state_ = flush_buffer();
+    RETURN_IF_ERROR(state_);
+    spool_.packs.set_upload_file(content_file_, file_);
+    return SpoolHandle{.content_file = content_file_};
+  }
 
   Result<> append_bytes(ByteView bytes) override {
     if (state_) state_ = reserve_bytes(bytes.size());
@@ -52,14 +75,22 @@ class UploadWriter final : public SpoolWriter {
       RETURN_IF_ERROR(file_->sync_data());
     }
     record.handle.content_file = content_file_;
-    auto commit =
-        spool_.target.commit_upload({std::move(record), to_bytes(manifest), std::move(buffer_)}, replaced_sequence_);
+    NewSpoolFile file{std::move(record), to_bytes(manifest), std::move(buffer_), [this] { return move_content(); }};
+    auto commit = spool_.target.commit_upload(std::move(file), replaced_sequence_);
     is_committed_ = commit && commit->is_new;
     return commit;
   }
 
  private:
   [[nodiscard]] std::uint64_t get_size() const { return written_bytes_ + buffer_.size(); }
+  [[nodiscard]] std::string get_partial_path() const { return spool_.packs.get_path(content_file_, kPartialSuffix); }
+
+  Result<> move_content() {
+    const std::string path = spool_.packs.get_path(content_file_);
+    // The rename of a partial file needs no sync, because recovery repeats it for a file that has a description.
+    return moved_file_ != nullptr ? moved_file_->move_file(path)
+                                  : spool_.file_system.rename_path(get_partial_path(), path);
+  }
 
   Result<> reserve_bytes(std::uint64_t count) {
     if (count <= reserved_bytes_ - get_size()) return {};
@@ -73,6 +104,10 @@ class UploadWriter final : public SpoolWriter {
 
   /// Writes whole chunks, which are aligned and large enough to bypass the page cache, and keeps the rest.
   Result<> buffer_bytes(ByteView bytes) {
+    if (is_adopted_) {
+      written_bytes_ += bytes.size();
+      return {};
+    }
     if (const std::size_t pending_bytes = buffer_.size() + bytes.size(); pending_bytes >= kWriteChunkBytes) {
       const std::size_t remainder = pending_bytes % kWriteChunkBytes;
       RETURN_IF_ERROR(flush_buffer(bytes.first(bytes.size() - remainder)));
@@ -84,8 +119,9 @@ class UploadWriter final : public SpoolWriter {
 
   Result<> flush_buffer(ByteView suffix = {}) {
     while (!file_) RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, create_content_file()));
-    const ByteView pieces[] = {buffer_, suffix};
-    RETURN_IF_ERROR(file_->write_vectored(written_bytes_, std::span(pieces, suffix.empty() ? 1 : 2)));
+    std::vector<ByteView> pieces{buffer_, suffix};
+    std::erase_if(pieces, [](ByteView piece) { return piece.empty(); });
+    if (!pieces.empty()) RETURN_IF_ERROR(file_->write_vectored(written_bytes_, pieces));
     written_bytes_ += buffer_.size() + suffix.size();
     buffer_.clear();
     return {};
@@ -109,7 +145,9 @@ class UploadWriter final : public SpoolWriter {
   const bool is_size_known_;
   bool is_committed_ = false;
   Result<> state_;
-  std::unique_ptr<File> file_;
+  std::shared_ptr<File> file_;
+  bool is_adopted_ = false;  ///< file_ has had all bytes from the start.
+  AdoptableFile* moved_file_ = nullptr;
   std::uint64_t written_bytes_ = 0;
   Bytes buffer_;
 };

@@ -230,7 +230,7 @@ class BackendStore final : public DeliveryStore {
   }
 
   Result<std::optional<LedgerRecord>> accept_entry(const DeliveryKey& key, const LedgerEntry& entry) {
-    if (entry.publication.state == PublicationState::Unknown && entry.record.key == key) {
+    if (entry.publication.state == PublicationState::Unknown && may_be_same_file(entry.record.key, key)) {
       const std::lock_guard lock(mutex_);
       if (unresolved_files_.size() < kMaxUnresolvedFileCount) unresolved_files_.insert(key.file);
     }
@@ -307,7 +307,8 @@ class BackendStore final : public DeliveryStore {
       return status;
     }
     const Attempt& attempt = upload.election.upload.attempt;
-    const LedgerProposal proposal = ledger_.make_proposal(file.key, release, attempt, *state.verified_change_time);
+    const LedgerProposal proposal =
+        ledger_.make_proposal(file.get_ledger_key(), release, attempt, *state.verified_change_time);
     ASSIGN_OR_RETURN(LedgerRecord record, std::move(ledger_.commit_records({proposal})[0]));
     if (backend_->is_remote() && record.attempt_id == attempt.id) {
       uploads_.remove_election(file.key);

@@ -20,7 +20,10 @@ struct StagedFile {
   DeliveryKey key;
   std::uint64_t size = 0;           ///< Positive.
   std::uint64_t segment_bytes = 0;  ///< File bytes in every segment but the last. A multiple of 4,096 is cheapest.
+  /// For the commit of a file with an upload key. It is not part of the staging's identity.
+  std::optional<Digest> manifest_hash;
 
+  [[nodiscard]] DeliveryKey get_ledger_key() const { return {key.file, manifest_hash.value_or(key.manifest_hash)}; }
   [[nodiscard]] bool has_valid_layout() const {
     return size > 0 && segment_bytes > 0 && get_segment_count() <= kMaxStoredSegmentCount;
   }
@@ -28,7 +31,9 @@ struct StagedFile {
   [[nodiscard]] std::uint64_t get_segment_size(std::uint32_t index) const {
     return std::min(segment_bytes, size - index * segment_bytes);
   }
-  bool operator==(const StagedFile&) const = default;
+  bool operator==(const StagedFile& other) const {
+    return key == other.key && size == other.size && segment_bytes == other.segment_bytes;
+  }
 };
 
 /// A verified file that is completely in memory.

@@ -18,11 +18,11 @@ Result<std::optional<LedgerRecord>> LedgerEntry::get_final_record(const Delivery
     return make_error(ErrorCode::Conflict, "{} is being read back before its publication",
                       publication.attempt.get_key(kStagingArea));
   }
-  if (publication.state == PublicationState::Unknown && record.key == key) {
+  if (publication.state == PublicationState::Unknown && may_be_same_file(record.key, key)) {
     return make_error(ErrorCode::Conflict, "cannot tell whether {}/{} was published; run 'crossflow store resolve'",
                       key.file.tenant, key.file.file_id);
   }
-  if (publication.state == PublicationState::Lost && record.key == key) return std::nullopt;
+  if (publication.state == PublicationState::Lost && may_be_same_file(record.key, key)) return std::nullopt;
   return record;
 }
 

@@ -19,8 +19,7 @@ class OmittedPayload final : private PayloadHandler {
   [[nodiscard]] ByteView get_prefix(std::uint64_t stream_id) const;
 
  private:
-  Result<Manifest> copy_contents(ContentReader& contents, std::optional<std::uint64_t> size,
-                                 std::uint64_t segment_bytes, SpoolWriter* writer) const override;
+  [[nodiscard]] std::unique_ptr<ContentCopier> make_copier(const CopyRequest& request) const override;
   Result<> verify_range(Spool& /*spool*/, const SpoolHandle& /*handle*/, std::uint64_t /*offset*/,
                         std::uint64_t /*length*/, const Digest& /*expected_hash*/) const override {
     return {};

@@ -2,6 +2,7 @@
 
 #include "node/satellite/satellite_node.hpp"
 #include "testbed/scenario/generated_content.hpp"
+#include "transfer/source/file_upload.hpp"
 
 namespace crossflow {
 namespace {
@@ -73,28 +74,64 @@ OptionalTime SimulatedClient::get_wake_time() const {
   return due_requests_.empty() ? OptionalTime() : due_requests_.begin()->first;
 }
 
+struct SimulatedClient::RunningUpload {
+  std::size_t submission_index;
+  GeneratedContentReader reader;
+  WallTime start_time;
+  std::optional<FileUpload> upload;
+  std::uint64_t segment_count = 0;
+  std::uint64_t charged_bytes = 0;
+  std::vector<UploadSegment> new_segments;
+};
+
 void SimulatedClient::submit_file(std::size_t index, WallTime wall_time) {
+  continue_upload(
+      std::make_shared<RunningUpload>(RunningUpload{index, {scenario_, submissions_[index].row}, wall_time}));
+}
+
+void SimulatedClient::continue_upload(const std::shared_ptr<RunningUpload>& running) {
+  executor_->submit_work([this, running] { return copy_segments(*running); },
+                         [this, running](Result<std::optional<AcceptedFile>> file, TimePoint process_time) {
+                           Sender& sender = node_->get_sender();
+                           for (const UploadSegment& segment : std::exchange(running->new_segments, {}))
+                             sender.add_upload_segment(segment, process_time);
+                           if (file && !*file) return continue_upload(running);
+                           if (file) sender.handle_accepted(std::move(**file), process_time);
+                           if (running->upload) sender.end_upload(running->upload->get_id(), process_time);
+                           finish_submission(running->submission_index, file.map([](const auto&) {}));
+                         });
+}
+
+Result<std::optional<AcceptedFile>> SimulatedClient::copy_segments(RunningUpload& running) {
+  const RowIndex row = submissions_[running.submission_index].row;
+  if (!running.upload) {
+    ASSIGN_OR_RETURN(FileUpload started,
+                     node_->get_intake().start_upload(scenario_.make_submit_request(row), running.reader,
+                                                      /*may_use_threads=*/false));
+    running.upload.emplace(std::move(started));
+  }
+  FileUpload& upload = *running.upload;
+  // The backlog of the start takes no time. For other files, the jobs grow, so that a large one needs few steps.
+  bool has_more_segments = scenario_.transfers[row].start_s > 0;
+  for (const std::uint64_t end = running.segment_count * 3 / 2 + 2; has_more_segments; ++running.segment_count) {
+    if (running.segment_count == end) return std::nullopt;
+    ASSIGN_OR_RETURN(has_more_segments, upload.copy_segment(running.new_segments));
+    const std::uint64_t copied_bytes = upload.get_copied_bytes();
+    executor_->charge_bytes(copied_bytes - std::exchange(running.charged_bytes, copied_bytes));
+  }
+  return upload.accept_file([&] { return running.start_time; });
+}
+
+void SimulatedClient::finish_submission(std::size_t index, const Result<>& result) {
+  const SubmissionOutcome outcome = result ? SubmissionOutcome::Accepted : classify_error(result.error().code);
+  record_attempt(running_requests_.at(index), outcome, result ? "" : result.error().message);
+  finish_request(index, outcome == SubmissionOutcome::Refused || outcome == SubmissionOutcome::Unanswered);
+  if (!result) return;
   const Submission& submission = submissions_[index];
-  executor_->submit_work(
-      [this, &submission, wall_time] {
-        const ScenarioTransfer& transfer = scenario_.transfers[submission.row];
-        if (transfer.start_s > 0) executor_->charge_bytes(transfer.size_bytes);
-        GeneratedContentReader reader(scenario_, submission.row);
-        return node_->get_intake().accept_file(scenario_.make_submit_request(submission.row), reader,
-                                               [wall_time] { return wall_time; });
-      },
-      [this, &submission, index](Result<AcceptedFile> file, TimePoint process_time) {
-        const SubmissionOutcome outcome = file ? SubmissionOutcome::Accepted : classify_error(file.error().code);
-        record_attempt(running_requests_.at(index), outcome, file ? "" : file.error().message);
-        finish_request(index, outcome == SubmissionOutcome::Refused || outcome == SubmissionOutcome::Unanswered);
-        if (!file) return;
-        const TransferKey key = scenario_.get_file_key(submission.row);
-        node_->get_sender().handle_accepted(std::move(*file), process_time);
-        open_submissions_[key].push_back(index);
-        query_status(key);
-        if (submission.cancel_delay)
-          due_requests_.emplace(now_ + *submission.cancel_delay, Request{index, Action::Cancel});
-      });
+  const TransferKey key = scenario_.get_file_key(submission.row);
+  open_submissions_[key].push_back(index);
+  query_status(key);
+  if (submission.cancel_delay) due_requests_.emplace(now_ + *submission.cancel_delay, Request{index, Action::Cancel});
 }
 
 void SimulatedClient::cancel_file(std::size_t index, TimePoint process_time) {

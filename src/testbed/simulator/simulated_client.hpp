@@ -13,6 +13,7 @@
 namespace crossflow {
 
 class SatelliteNode;
+struct AcceptedFile;
 
 struct Submission {
   RowIndex row = 0;
@@ -53,8 +54,13 @@ class SimulatedClient {
     Action action;
     TimePoint start;
   };
+  struct RunningUpload;
 
   void submit_file(std::size_t index, WallTime wall_time);
+  void continue_upload(const std::shared_ptr<RunningUpload>& running);
+  /// One job of an upload. The last one returns the file.
+  Result<std::optional<AcceptedFile>> copy_segments(RunningUpload& running);
+  void finish_submission(std::size_t index, const Result<>& result);
   void cancel_file(std::size_t index, TimePoint process_time);
   void finish_request(std::size_t index, bool must_retry);
   void query_status(const TransferKey& key);

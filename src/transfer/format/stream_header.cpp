@@ -29,6 +29,7 @@ Bytes encode_stream_header(const StreamHeader& header) {
   message.set_generation_size(header.generation_size);
   message.set_manifest_bytes(header.manifest_bytes);
   message.set_epoch(header.epoch);
+  message.set_upload_id(header.upload_id);
   Bytes encoded(kLengthFieldBytes + message.ByteSizeLong());
   boost::endian::store_big_u16(encoded.data(), static_cast<std::uint16_t>(encoded.size() - kLengthFieldBytes));
   message.SerializeWithCachedSizesToArray(encoded.data() + kLengthFieldBytes);
@@ -55,7 +56,8 @@ Result<ParsedStreamHeader> parse_stream_header(ByteView stream_start) {
                       .segment_index = message.segment_index(),
                       .generation_size = message.generation_size(),
                       .manifest_bytes = message.manifest_bytes(),
-                      .epoch = message.epoch()};
+                      .epoch = message.epoch(),
+                      .upload_id = message.upload_id()};
   RETURN_IF_ERROR(validate_file_key(header.key.file));
   ASSIGN_OR_RETURN(header.key.manifest_hash, to_digest(as_byte_view(message.manifest_hash())));
   ASSIGN_OR_RETURN(header.segment_hash, to_digest(as_byte_view(message.segment_hash())));

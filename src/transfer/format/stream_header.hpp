@@ -12,7 +12,7 @@ namespace crossflow {
 inline constexpr std::size_t kMaxStreamGenerations = 5000;
 
 struct StreamHeader {
-  DeliveryKey key;
+  DeliveryKey key;  ///< With an upload_id, only segment 0 has the manifest hash and accept_time.
   NodeId source_id = 0;
   std::string source_name;
   WallTime accept_time;
@@ -23,7 +23,9 @@ struct StreamHeader {
   std::uint32_t manifest_bytes = 0;   ///< Positive exactly in segment 0.
   /// 0 at first, so that a restarted source continues the same stream. Random after the ground has discarded the data.
   std::uint64_t epoch = 0;
+  std::uint64_t upload_id = 0;
 
+  [[nodiscard]] DeliveryKey get_staging_key() const { return make_staging_key(key, upload_id); }
   bool operator==(const StreamHeader&) const = default;
 };
 

@@ -53,7 +53,7 @@ void AssemblyTable::update_entry(Entry& entry) {
                             : assembly.get_resident_bytes();
   get_byte_gauge(entry) += entry.counted_bytes;
   if (!entry.file_digest && assembly.get_header()) {
-    entry.file_digest = compute_file_digest(assembly.get_header()->key);
+    entry.file_digest = compute_file_digest(assembly.get_header()->get_staging_key());
     file_streams_.emplace(*entry.file_digest, assembly.get_stream_id());
   }
 }
@@ -199,7 +199,7 @@ std::set<DeliveryKey> AssemblyTable::expire_entries(TimePoint now) {
     } else if (entry.file_digest &&
                idle_duration > std::max(kFirstIdleReportDelay, 2 * (entry.idle_report_time - entry.activity_time))) {
       entry.idle_report_time = now;
-      idle_files.insert(entry.assembly->get_header()->key);
+      idle_files.insert(entry.assembly->get_header()->get_staging_key());
     }
   }
   for (const std::uint64_t stream_id : expired_ids) remove_entry(stream_id);

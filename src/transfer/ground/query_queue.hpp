@@ -16,6 +16,7 @@ struct StoreQuery {
   DeliveryKey key;
   bool is_cancellation = false;
   bool needs_report = true;  ///< False if `source` has not asked, and only waits for the receipt.
+  std::uint64_t upload_id = 0;
 };
 
 class QueryQueue {

@@ -18,6 +18,7 @@ class FinishedStreams {
     Duration deferral{};
     std::size_t store_index = 0;  ///< Of a deferred stream.
     bool is_store_failed = false;
+    bool has_outcome = false;
   };
 
   [[nodiscard]] const Record* find_record(std::uint64_t stream_id, TimePoint now) const {
@@ -101,7 +102,7 @@ class Receiver::Implementation final : public StoreListener {
     if (result) {
       ++counters_.stored_segments;
       counters_.stored_bytes += assembly.get_layout().content.length;
-      if (result->outcome) return finish_file(header.source_id, header.key, *result, now);
+      if (result->has_outcome) return finish_file(header.source_id, header.key, header.upload_id, *result, now);
       finish_stream(assembly.get_stream_id(), {status_format::STORED});
     } else if (result.error().step == SegmentFailure::Step::Verify) {
       reject_stream(assembly.get_stream_id());
@@ -130,11 +131,11 @@ class Receiver::Implementation final : public StoreListener {
   }
 
   void on_query_finished(const StoreQuery& query, const Result<FileProgress>& result, TimePoint now) override {
-    if (result && result->outcome) return finish_file(query.source, query.key, *result, now);
+    if (result && result->has_outcome) return finish_file(query.source, query.key, query.upload_id, *result, now);
     if (!query.source) return;
     if (!result) return outbox_.add_store_notice(*query.source);
     if (!query.needs_report) return;
-    const bool has_streams = !assemblies_.list_file_streams(compute_file_digest(query.key)).empty();
+    const bool has_streams = !list_streams(query.key, query.upload_id).empty();
     outbox_.add_file_report(*query.source, query.key,
                             make_file_report(query.query_id, result->stored_segments, has_streams));
   }
@@ -185,7 +186,12 @@ class Receiver::Implementation final : public StoreListener {
         outbox_.add_deferral(source, query.query_id());
         if (!query.file().is_cancellation()) return {};  // A cancellation can free a full store.
       }
-      scheduler_.add_query({source, query.query_id(), {std::move(key), manifest_hash}, query.file().is_cancellation()});
+      scheduler_.add_query({source,
+                            query.query_id(),
+                            {std::move(key), manifest_hash},
+                            query.file().is_cancellation(),
+                            /*needs_report=*/true,
+                            query.file().upload_id()});
     }
     return {};
   }
@@ -198,6 +204,7 @@ class Receiver::Implementation final : public StoreListener {
       if (record->receipt_entry) return outbox_.add_receipt_entry(source, *record->receipt_entry);
       if (record->is_store_failed) return outbox_.add_deferral(source, query_id);
       report.set_state(record->state);
+      report.set_has_outcome(record->has_outcome);
     } else if (AssemblyTable::Entry* entry = assemblies_.find_entry(query.stream_id())) {
       entry->activity_time = now;
       entry->is_queried = true;
@@ -210,12 +217,18 @@ class Receiver::Implementation final : public StoreListener {
     outbox_.add_stream_report(source, query.stream_id(), std::move(report));
   }
 
+  [[nodiscard]] std::vector<std::uint64_t> list_streams(const DeliveryKey& key, std::uint64_t upload_id) const {
+    return assemblies_.list_file_streams(compute_file_digest(make_staging_key(key, upload_id)));
+  }
+
   /// Sends the receipt, and frees every stream of the file.
-  void finish_file(std::optional<NodeId> source, const DeliveryKey& key, const FileProgress& progress, TimePoint now) {
-    const ReceiptEntry entry{compute_file_digest(key), *progress.outcome};
-    if (source) outbox_.add_receipt_entry(*source, entry);
-    for (const std::uint64_t stream_id : assemblies_.list_file_streams(entry.file_digest)) {
-      finish_stream(stream_id, {.receipt_entry = entry});
+  void finish_file(std::optional<NodeId> source, const DeliveryKey& key, std::uint64_t upload_id,
+                   const FileProgress& progress, TimePoint now) {
+    if (source && progress.receipt_entry) outbox_.add_receipt_entry(*source, *progress.receipt_entry);
+    const FinishedStreams::Record record{.receipt_entry = is_upload_key(key) ? std::nullopt : progress.receipt_entry,
+                                         .has_outcome = true};
+    for (const std::uint64_t stream_id : list_streams(key, upload_id)) {
+      finish_stream(stream_id, record);
       if (source) outbox_.remove_stream_report(*source, stream_id);
     }
     if (!progress.released_file) return;

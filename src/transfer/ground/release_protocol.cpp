@@ -1,5 +1,7 @@
 #include "transfer/ground/release_protocol.hpp"
 
+#include <tuple>
+
 namespace crossflow {
 namespace {
 
@@ -15,13 +17,14 @@ struct FilePrefix {
   Manifest manifest;
 };
 
-Result<FilePrefix> parse_file_prefix(ByteView prefix, const DeliveryKey& key) {
+Result<FilePrefix> parse_file_prefix(ByteView prefix, const DeliveryKey& staging_key) {
   ASSIGN_OR_RETURN(ParsedStreamHeader parsed, parse_stream_header(prefix));
-  ASSIGN_OR_RETURN(Manifest manifest, parse_manifest(prefix.subspan(parsed.encoded_bytes), key.manifest_hash));
-  if (parsed.header.key != key || parsed.header.segmentation != manifest.segmentation ||
+  ASSIGN_OR_RETURN(Manifest manifest,
+                   parse_manifest(prefix.subspan(parsed.encoded_bytes), parsed.header.key.manifest_hash));
+  if (parsed.header.get_staging_key() != staging_key || parsed.header.segmentation != manifest.segmentation ||
       parsed.header.segment_hash != manifest.get_segment_hash(0)) {
     return make_error(ErrorCode::Corrupt, "the stream header of file ID '{}' contradicts its manifest",
-                      key.file.file_id);
+                      staging_key.file.file_id);
   }
   return FilePrefix{std::move(parsed.header), std::move(manifest)};
 }
@@ -32,8 +35,13 @@ FileProgress to_progress(const DeliveryKey& key, DeliveryStatus status, const Re
     if (!status.has_manifest) std::erase(status.stored_segments, 0U);
     return {.stored_segments = std::move(status.stored_segments), .needs_commit = status.is_reading_back};
   }
-  FileProgress progress{.outcome = get_delivery_outcome(*status.record, key)};
+  FileProgress progress{.has_outcome = true};
   const std::optional<ReleaseInfo>& release = status.record->release;
+  if (!is_upload_key(key)) {
+    progress.receipt_entry = {compute_file_digest(key), get_delivery_outcome(*status.record, key)};
+  } else if (release) {
+    progress.receipt_entry = {compute_file_digest(status.record->key), DeliveryOutcome::Released};
+  }
   if (proposed_release != nullptr && release && release->signature == proposed_release->signature) {
     progress.released_file = ReleasedFile{release->satellite, key.file, release->name, release->size};
   }
@@ -93,13 +101,16 @@ std::vector<SegmentResult> ReleaseProtocol::store_segments(std::span<const Decod
   return results;
 }
 
-Result<FileProgress> ReleaseProtocol::query_file(const DeliveryKey& key, bool may_commit, WallTime now) const {
-  ASSIGN_OR_RETURN(DeliveryStatus status, store_.get_status(key, now));
-  return commit_if_complete(key, std::move(status), may_commit, now);
+Result<FileProgress> ReleaseProtocol::query_file(const DeliveryKey& key, std::uint64_t upload_id, bool may_commit,
+                                                 WallTime now) const {
+  ASSIGN_OR_RETURN(DeliveryStatus status, store_.get_status(make_staging_key(key, upload_id), now));
+  return commit_if_complete(key, upload_id, std::move(status), may_commit, now);
 }
 
-Result<FileProgress> ReleaseProtocol::cancel_file(const DeliveryKey& key) const {
+Result<FileProgress> ReleaseProtocol::cancel_file(const DeliveryKey& key, std::uint64_t upload_id, WallTime now) const {
   ASSIGN_OR_RETURN(LedgerRecord record, store_.cancel_file(key));
+  // This removes the upload's staging. A collection repeats that.
+  if (upload_id != 0) std::ignore = store_.get_status(make_staging_key(key, upload_id), now);
   return to_progress(key, {.record = std::move(record)});
 }
 
@@ -120,7 +131,7 @@ auto ReleaseProtocol::verify_segment(const DecodedStream& stream) const
     for (const ByteView piece : assembly.get_pieces({0, content_range.offset}, segment.scratch)) {
       segment.prefix.insert(segment.prefix.end(), piece.begin(), piece.end());
     }
-    Result<FilePrefix> prefix = parse_file_prefix(segment.prefix, header.key);
+    Result<FilePrefix> prefix = parse_file_prefix(segment.prefix, header.get_staging_key());
     if (!prefix) return make_failure(SegmentFailure::Step::Verify, prefix.error());
     segment.manifest = std::move(prefix->manifest);
   }
@@ -143,25 +154,26 @@ SegmentResult ReleaseProtocol::classify_result(const DeliveryKey& key, Result<Fi
 
 Result<FileProgress> ReleaseProtocol::stage_segment(const StreamHeader& header, const VerifiedSegment& segment,
                                                     WallTime now) const {
-  const StagedFile file{header.key, header.segmentation.file_size, header.segmentation.segment_bytes};
+  const StagedFile file{header.get_staging_key(), header.segmentation.file_size, header.segmentation.segment_bytes};
   if (header.segment_index == 0) RETURN_IF_ERROR(store_.write_manifest(file, segment.prefix, now));
   ASSIGN_OR_RETURN(DeliveryStatus status,
                    store_.write_segment(file, header.segment_index, header.segment_hash, segment.content, now));
   if (status.stored_segments.size() < file.get_segment_count()) return to_progress(header.key, std::move(status));
-  return commit_if_complete(header.key, std::move(status), /*may_commit=*/true, now);
+  return commit_if_complete(header.key, header.upload_id, std::move(status), /*may_commit=*/true, now);
 }
 
-Result<FileProgress> ReleaseProtocol::commit_if_complete(const DeliveryKey& key, DeliveryStatus status, bool may_commit,
-                                                         WallTime now) const {
+Result<FileProgress> ReleaseProtocol::commit_if_complete(const DeliveryKey& key, std::uint64_t upload_id,
+                                                         DeliveryStatus status, bool may_commit, WallTime now) const {
   if (status.record || status.is_reading_back || !status.has_manifest) return to_progress(key, std::move(status));
-  const Result<Bytes> stored_prefix = store_.read_manifest(key);
+  const DeliveryKey staging_key = make_staging_key(key, upload_id);
+  const Result<Bytes> stored_prefix = store_.read_manifest(staging_key);
   if (!stored_prefix && stored_prefix.error().code == ErrorCode::NotFound) {
     // Another node has released or collected the file since `status`.
-    ASSIGN_OR_RETURN(status, store_.get_status(key, now));
+    ASSIGN_OR_RETURN(status, store_.get_status(staging_key, now));
     return to_progress(key, std::move(status));
   }
   RETURN_IF_ERROR(stored_prefix);
-  const Result<FilePrefix> parsed_prefix = parse_file_prefix(*stored_prefix, key);
+  const Result<FilePrefix> parsed_prefix = parse_file_prefix(*stored_prefix, staging_key);
   if (!parsed_prefix) {
     status.has_manifest = false;  // The source then sends segment 0 again, which replaces the damaged manifest.
     return to_progress(key, std::move(status));
@@ -174,8 +186,9 @@ Result<FileProgress> ReleaseProtocol::commit_if_complete(const DeliveryKey& key,
   std::vector<Digest> hashes(segmentation.get_segment_count());
   for (std::uint32_t index = 0; index < hashes.size(); ++index) hashes[index] = prefix.manifest.get_segment_hash(index);
   const ReleaseInfo release = sign_release(prefix.header, prefix.manifest, now);
-  ASSIGN_OR_RETURN(status,
-                   store_.commit_file({key, segmentation.file_size, segmentation.segment_bytes}, hashes, release, now));
+  const StagedFile file{staging_key, segmentation.file_size, segmentation.segment_bytes,
+                        prefix.header.key.manifest_hash};
+  ASSIGN_OR_RETURN(status, store_.commit_file(file, hashes, release, now));
   return to_progress(key, std::move(status), &release);
 }
 

@@ -10,7 +10,9 @@ namespace crossflow {
 
 /// What the delivery store holds of one file.
 struct FileProgress {
-  std::optional<DeliveryOutcome> outcome;      ///< Set once a receipt may be signed.
+  bool has_outcome = false;  ///< The ledger has decided the file ID.
+  /// May be signed. For an upload key, it is about the file that was released, and absent if there is none.
+  std::optional<ReceiptEntry> receipt_entry;
   std::vector<std::uint32_t> stored_segments;  ///< Ascending. Segment 0 counts only together with the manifest.
   std::optional<ReleasedFile> released_file;   ///< Set if this call released the file.
   bool needs_commit = false;                   ///< The file is complete, and waits for query_file() with may_commit.
@@ -42,8 +44,9 @@ class ReleaseProtocol {
   /// syncs. Returns one result for each of `streams`.
   [[nodiscard]] std::vector<SegmentResult> store_segments(std::span<const DecodedStream> streams, WallTime now) const;
   /// Renews the file's lease. With `may_commit`, also releases a complete file or continues its read-back.
-  [[nodiscard]] Result<FileProgress> query_file(const DeliveryKey& key, bool may_commit, WallTime now) const;
-  [[nodiscard]] Result<FileProgress> cancel_file(const DeliveryKey& key) const;
+  [[nodiscard]] Result<FileProgress> query_file(const DeliveryKey& key, std::uint64_t upload_id, bool may_commit,
+                                                WallTime now) const;
+  [[nodiscard]] Result<FileProgress> cancel_file(const DeliveryKey& key, std::uint64_t upload_id, WallTime now) const;
 
  private:
   struct VerifiedSegment;
@@ -53,8 +56,8 @@ class ReleaseProtocol {
                                               WallTime now) const;
   [[nodiscard]] Result<FileProgress> stage_segment(const StreamHeader& header, const VerifiedSegment& segment,
                                                    WallTime now) const;
-  [[nodiscard]] Result<FileProgress> commit_if_complete(const DeliveryKey& key, DeliveryStatus status, bool may_commit,
-                                                        WallTime now) const;
+  [[nodiscard]] Result<FileProgress> commit_if_complete(const DeliveryKey& key, std::uint64_t upload_id,
+                                                        DeliveryStatus status, bool may_commit, WallTime now) const;
   [[nodiscard]] ReleaseInfo sign_release(const StreamHeader& header, const Manifest& manifest, WallTime now) const;
 
   DeliveryStore& store_;

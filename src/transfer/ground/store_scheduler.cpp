@@ -130,7 +130,7 @@ void StoreScheduler::start_segment_job(std::size_t store_index, SegmentQueue& qu
       [this, store_index, &queue, closure_count = store_.get_closure_count()](SegmentJob finished_job,
                                                                               TimePoint finish_time) {
         for (SegmentResult& result : finished_job.results) {
-          if (result && result->outcome && closure_count != store_.get_closure_count())
+          if (result && result->has_outcome && closure_count != store_.get_closure_count())
             result = tl::make_unexpected(SegmentFailure{SegmentFailure::Step::Publish, make_closure_error()});
         }
         monitor_.record_job_finish(store_index, finish_time);
@@ -167,7 +167,8 @@ void StoreScheduler::finish_segment_job(SegmentQueue& queue, SegmentJob job, Tim
       monitor_.apply_event(store_index, StoreEvent::WriteSucceeded, now);
       first_failure_times_.erase({store_index, task.tenant});
       if (const StreamHeader& header = *assembly.get_header(); result->needs_commit)
-        queues_[store_index].commits.add_query({.source = header.source_id, .key = header.key, .needs_report = false});
+        queues_[store_index].commits.add_query(
+            {.source = header.source_id, .key = header.key, .needs_report = false, .upload_id = header.upload_id});
     } else if (is_store_failure(result) || result.error().step == SegmentFailure::Step::Publish) {
       monitor_.apply_event(store_index, is_store_failure(result) ? StoreEvent::WriteFailed : StoreEvent::CallFailed,
                            now);
@@ -259,8 +260,8 @@ void StoreScheduler::start_query_job(std::size_t store_index, QueryQueue& queue,
         Result<> store_state;
         for (const StoreQuery& query : *batch) {
           const Result<FileProgress>& result = results.emplace_back(store_state.and_then([&] {
-            return query.is_cancellation ? protocol_.cancel_file(query.key)
-                                         : protocol_.query_file(query.key, may_commit, wall_time);
+            return query.is_cancellation ? protocol_.cancel_file(query.key, query.upload_id, wall_time)
+                                         : protocol_.query_file(query.key, query.upload_id, may_commit, wall_time);
           }));
           if (!result && result.error().code == ErrorCode::Unavailable)
             store_state = tl::make_unexpected(result.error());

@@ -28,6 +28,16 @@ struct AcceptedFile {
   SpoolRecord record;
 };
 
+/// A segment of a file that is not accepted yet. Pass each to Sender::add_upload_segment().
+struct UploadSegment {
+  SpoolRecord record;  ///< Without hashes and times.
+  std::uint64_t segment_bytes = 0;
+  std::uint32_t index = 0;
+  Digest hash{};
+};
+
+class FileUpload;
+
 /// Blocking and thread-safe.
 class Intake {
  public:
@@ -46,11 +56,12 @@ class Intake {
   /// `read_clock` gives the time of acceptance, after the last byte of `contents`.
   Result<AcceptedFile> accept_file(const SubmitRequest& request, ContentReader& contents,
                                    const std::function<WallTime()>& read_clock);
+  /// Begins the steps of accept_file(), for a caller that passes segments to the sender meanwhile. `contents` must
+  /// outlive the result.
+  Result<FileUpload> start_upload(const SubmitRequest& request, ContentReader& contents, bool may_use_threads);
 
  private:
   Result<> validate_request(const SubmitRequest& request) const;
-  Result<Manifest> copy_contents(const SubmitRequest& request, ContentReader& contents, SpoolWriter* writer) const;
-  Result<AcceptedFile> accept_duplicate(const SpoolRecord& known);
   std::string generate_file_id();
 
   IntakeSettings settings_;

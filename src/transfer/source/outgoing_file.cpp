@@ -25,19 +25,35 @@ OutgoingFile::OutgoingFile(SendContext& context, const SpoolRecord& record, bool
     : context_(context),
       record_(record),
       file_digest_(compute_file_digest({record.key, record.manifest_hash})),
+      address_seed_(
+          truncate_digest(compute_file_digest(make_staging_key({record.key, record.manifest_hash}, record.upload_id)))),
       phase_(must_resume ? Phase::QueryingStore : Phase::Sending),
       unsent_segment_bytes_(record.size),
       queue_(context.buffered_symbols),
       file_query_address_(make_address(0)),
       file_query_interval_(kMinFileQueryInterval) {}
 
+void OutgoingFile::add_upload_segment(const UploadSegment& segment, TimePoint now) {
+  manifest_.segmentation = {record_.size, segment.segment_bytes};
+  segments_.resize(manifest_.segmentation.get_segment_count());
+  manifest_.segment_hashes.resize(segments_.size());
+  CROSSFLOW_CHECK(segment.index > 0 && segments_.at(segment.index).state == SegmentState::Withheld);
+  manifest_.segment_hashes[segment.index] = segment.hash;
+  set_segment_state(segment.index, SegmentState::Unsent);
+  advance_queue(now);
+}
+
+void OutgoingFile::update_file_digest() { file_digest_ = compute_file_digest({record_.key, record_.manifest_hash}); }
+
 void OutgoingFile::set_manifest(Manifest manifest, Bytes encoded_manifest, TimePoint now) {
   if (phase_ == Phase::Cancelling) return;
   manifest_ = std::move(manifest);
   encoded_manifest_ = std::move(encoded_manifest);
-  unsent_segment_count_ = manifest_.segmentation.get_segment_count();
-  segments_.resize(unsent_segment_count_);
-  file_query_time_ = phase_ == Phase::QueryingStore ? now : now + kLeaseRenewalInterval;
+  segments_.resize(manifest_.segmentation.get_segment_count());
+  for (std::uint32_t index = 0; index < segments_.size(); ++index) {
+    if (segments_[index].state == SegmentState::Withheld) set_segment_state(index, SegmentState::Unsent);
+  }
+  file_query_time_ = get_earliest(file_query_time_, phase_ == Phase::QueryingStore ? now : now + kLeaseRenewalInterval);
   advance_queue(now);
 }
 
@@ -75,7 +91,7 @@ std::uint64_t OutgoingFile::get_confirmed_bytes() const {
 }
 
 TransferState OutgoingFile::get_state() const {
-  if (!segments_.empty() && phase_ == Phase::Sending && unsent_segment_count_ == 0 &&
+  if (!encoded_manifest_.empty() && phase_ == Phase::Sending && unsent_segment_count_ == 0 &&
       queue_.get_original_count() == 0) {
     return TransferState::AwaitingReceipt;
   }
@@ -136,6 +152,7 @@ QueryTarget OutgoingFile::write_query(status_format::Query& query, TimePoint now
   file_query.set_tenant(record_.key.tenant);
   file_query.set_file_id(record_.key.file_id);
   file_query.set_manifest_hash(to_field(record_.manifest_hash));
+  file_query.set_upload_id(record_.upload_id);
   file_query.set_is_cancellation(phase_ == Phase::Cancelling);
   if (phase_ == Phase::QueryingStore || phase_ == Phase::Cancelling || stored_segment_count_ == segments_.size()) {
     file_query_time_ = context_.align_query_time(now, file_query_interval_);
@@ -158,6 +175,10 @@ bool OutgoingFile::handle_stream_report(StreamReference reference, const status_
   if (report.state() == status_format::STORED) {
     stream->confirm_all(ground_node, now);
     mark_stored(reference.segment_index, now);
+    if (report.has_outcome() && phase_ == Phase::Sending) {
+      phase_ = Phase::QueryingStore;
+      if (!encoded_manifest_.empty()) file_query_time_ = now;
+    }
   } else if (report.state() == status_format::CORRUPT) {
     set_segment_state(reference.segment_index, SegmentState::Rejected);
   } else if (stream->is_probing() && report.state() == status_format::RECEIVING && report.rank_runs().empty()) {
@@ -180,7 +201,7 @@ void OutgoingFile::handle_file_report(const status_format::FileReport& report, T
   }
   is_stored.resize(segments_.size());
   for (std::uint32_t index = 0; index < segments_.size(); ++index) {
-    if (is_stored[index]) {
+    if (is_stored[index] && segments_[index].state != SegmentState::Withheld) {
       mark_stored(index, now);
     } else if (segments_[index].state == SegmentState::Stored && segments_[index].stored_time <= query_time) {
       start_new_epoch(index);
@@ -213,7 +234,9 @@ void OutgoingFile::record_release(NodeId ground_node, TimePoint now) {
 void OutgoingFile::set_segment_state(std::uint32_t index, SegmentState state) {
   const std::uint64_t size = manifest_.segmentation.get_segment_size(index);
   const SegmentState previous_state = std::exchange(segments_[index].state, state);
-  if (previous_state == SegmentState::Unsent) {
+  if (previous_state == SegmentState::Withheld) {
+    unsent_segment_bytes_ -= size;
+  } else if (previous_state == SegmentState::Unsent) {
     --unsent_segment_count_;
     unsent_segment_bytes_ -= size;
   } else if (previous_state == SegmentState::Stored) {
@@ -263,7 +286,13 @@ OutgoingStream& OutgoingFile::open_next_stream() {
                       .segmentation = manifest_.segmentation,
                       .segment_index = index,
                       .segment_hash = manifest_.get_segment_hash(index),
-                      .epoch = segments_[index].needs_new_epoch ? context_.random() : 0};
+                      .epoch = segments_[index].needs_new_epoch ? context_.random() : 0,
+                      .upload_id = record_.upload_id};
+  if (index > 0 && header.upload_id != 0) {
+    // The stream ID must be the same before and after the acceptance.
+    header.key = header.get_staging_key();
+    header.accept_time = {};
+  }
   const ByteView manifest = index == 0 ? encoded_manifest_ : ByteView();
   return streams_.try_emplace(index, context_, queue_, std::move(header), manifest, make_address(index)).first->second;
 }

@@ -28,6 +28,10 @@ class OutgoingFile {
   /// `record` must outlive the file. If `must_resume`, it sends nothing before the ground has reported its progress.
   OutgoingFile(SendContext& context, const SpoolRecord& record, bool must_resume);
 
+  /// Lets one segment leave before set_manifest().
+  void add_upload_segment(const UploadSegment& segment, TimePoint now);
+  /// Call it when the record of an upload has received its manifest hash.
+  void update_file_digest();
   void set_manifest(Manifest manifest, Bytes encoded_manifest, TimePoint now);
   /// Replaces set_manifest() for a failed file: only asks whether the ground has an outcome.
   void start_ledger_query(TimePoint now);
@@ -73,9 +77,10 @@ class OutgoingFile {
 
  private:
   enum class Phase : std::uint8_t { QueryingLedger, QueryingStore, ProbingStreams, Sending, Cancelling };
-  enum class SegmentState : std::uint8_t { Unsent, Open, Rejected, Stored };
+  /// A withheld segment waits for the intake or the manifest.
+  enum class SegmentState : std::uint8_t { Withheld, Unsent, Open, Rejected, Stored };
   struct Segment {
-    SegmentState state = SegmentState::Unsent;
+    SegmentState state = SegmentState::Withheld;
     bool needs_new_epoch = false;
     TimePoint stored_time;  ///< When the source learned that the segment is stored.
   };
@@ -95,11 +100,12 @@ class OutgoingFile {
   SendContext& context_;
   const SpoolRecord& record_;
   Digest file_digest_;
+  std::uint64_t address_seed_;
   Phase phase_;
   Manifest manifest_;
   Bytes encoded_manifest_;
 
-  std::vector<Segment> segments_;         ///< Empty until the manifest is loaded.
+  std::vector<Segment> segments_;         ///< Empty until the segmentation is known.
   std::uint32_t first_unsent_index_ = 0;  ///< No earlier segment is unsent.
   std::uint32_t unsent_segment_count_ = 0;
   std::uint32_t stored_segment_count_ = 0;

@@ -1,14 +1,13 @@
 // Everything that a source does with the bytes of a file. The simulator substitutes a handler that omits them.
 #pragma once
 
-#include <optional>
-
 #include "base/content_reader.hpp"
 #include "storage/spool/spool.hpp"
 
 namespace crossflow {
 
-struct Manifest;
+class ContentCopier;
+struct CopyRequest;
 struct SymbolBatch;
 
 /// Thread-safe.
@@ -16,10 +15,7 @@ class PayloadHandler {
  public:
   virtual ~PayloadHandler() = default;
 
-  /// Reads `contents` to their end and appends them to `writer`, unless it is null. Returns a manifest without a name
-  /// and metadata.
-  virtual Result<Manifest> copy_contents(ContentReader& contents, std::optional<std::uint64_t> size,
-                                         std::uint64_t segment_bytes, SpoolWriter* writer) const = 0;
+  [[nodiscard]] virtual std::unique_ptr<ContentCopier> make_copier(const CopyRequest& request) const = 0;
   /// Fails with Corrupt unless the `length` spooled bytes at `offset` have `expected_hash`.
   virtual Result<> verify_range(Spool& spool, const SpoolHandle& handle, std::uint64_t offset, std::uint64_t length,
                                 const Digest& expected_hash) const = 0;

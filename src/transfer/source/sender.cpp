@@ -23,6 +23,8 @@ constexpr std::size_t kMaxQueryingFiles = 256;
 constexpr std::size_t kMinQueryingFilesPerFlow = 32;
 /// Asking about a smaller file after a restart would cost about as much as sending it again.
 constexpr std::uint64_t kMinResumedFileBytes = 4096;
+/// An upload has no sequence in the spool yet, and is newer than every file that has.
+constexpr std::int64_t kFirstUploadSequence = std::int64_t{1} << 62;
 
 constexpr bool is_in_progress(SpoolState state) {
   return state == SpoolState::Active || state == SpoolState::Cancelling;
@@ -66,6 +68,13 @@ class SpoolSender final : public Sender, private TransferListener {
 
   /// Returns false if the transfer is already known.
   bool add_record(SpoolRecord record, bool may_be_sent, TimePoint now) {
+    if (uploads_.contains(record.upload_id) && record.status.state == SpoolState::Active &&
+        table_.find_transfer(record.key) == nullptr) {
+      accept_upload(std::move(record), now);
+      return true;
+    }
+    end_upload(record.upload_id, now);
+    may_be_sent |= record.upload_id != 0;
     if (const Transfer* known = table_.find_transfer(record.key);
         known != nullptr && !is_final(known->record.status.state) &&
         known->record.handle.sequence < record.handle.sequence) {
@@ -95,6 +104,29 @@ class SpoolSender final : public Sender, private TransferListener {
 
   void handle_accepted(AcceptedFile file, TimePoint now) override {
     if (add_record(std::move(file.record), /*may_be_sent=*/file.is_duplicate, now)) ++context_.counters.accepted_files;
+  }
+
+  void add_upload_segment(const UploadSegment& segment, TimePoint now) override {
+    const std::uint64_t upload_id = segment.record.upload_id;
+    if (segment.index == 1) {
+      Transfer& transfer = *(uploads_[upload_id] = std::make_unique<Transfer>(Transfer{segment.record, nullptr, now}));
+      transfer.record.handle.sequence = next_upload_sequence_++;
+      transfer.record.manifest_hash = make_staging_key({}, upload_id).manifest_hash;
+      set_phase(transfer, Queued);
+      set_phase(transfer, Sending);
+    }
+    const auto upload = uploads_.find(upload_id);
+    if (upload == uploads_.end()) return;
+    upload->second->file->add_upload_segment(segment, now);
+    on_changed(*upload->second, now);
+  }
+
+  /// An upload that meets any obstacle also ends here. Once it is accepted, it resumes as after a restart.
+  void end_upload(std::uint64_t upload_id, TimePoint now) override {
+    const auto upload = uploads_.extract(upload_id);
+    if (!upload) return;
+    set_phase(*upload.mapped(), Idle);
+    on_changed(*upload.mapped(), now);
   }
 
   [[nodiscard]] std::optional<TransferStatus> get_status(const TransferKey& key) const override {
@@ -212,6 +244,19 @@ class SpoolSender final : public Sender, private TransferListener {
     std::set<std::int64_t> querying_sequences;        ///< Opened for a query, and neither resumed nor closed since.
   };
 
+  /// Turns an upload into the transfer of `record`, and keeps its streams.
+  void accept_upload(SpoolRecord record, TimePoint now) {
+    std::unique_ptr<Transfer> upload = std::move(uploads_.extract(record.upload_id).mapped());
+    exchange_.remove_transfer(*upload);
+    upload->record = std::move(record);
+    upload->file->update_file_digest();
+    Transfer& transfer = *table_.insert_transfer(std::move(upload));
+    exchange_.add_transfer(transfer);
+    reader_.load_manifest(transfer);
+    ++context_.counters.open_transfers;
+    on_changed(transfer, now);
+  }
+
   /// The only function that changes a phase, or opens or closes a file. Call on_changed() afterwards.
   void set_phase(Transfer& transfer, TransferPhase phase) {
     const TransferPhase previous = std::exchange(transfer.phase, phase);
@@ -283,6 +328,7 @@ class SpoolSender final : public Sender, private TransferListener {
   }
 
   void on_deferred(Transfer& transfer, TimePoint now) override {
+    if (transfer.is_upload()) return end_upload(transfer.record.upload_id, now);
     set_phase(transfer, Deferred);
     deferrals_.add_transfer(transfer, now);
     on_changed(transfer, now);
@@ -349,6 +395,7 @@ class SpoolSender final : public Sender, private TransferListener {
   }
 
   void finish_transfer(Transfer& transfer, TimePoint now, SpoolUpdater::StatusEdit edit) {
+    if (transfer.is_upload()) return end_upload(transfer.record.upload_id, now);
     set_phase(transfer, Committing);
     updater_.add_change(transfer.record.key, std::move(edit), nullptr);
     on_changed(transfer, now);
@@ -429,6 +476,8 @@ class SpoolSender final : public Sender, private TransferListener {
   std::size_t querying_file_count_ = 0;
   std::uint64_t taken_symbol_count_ = 0;
   DeferralQueue deferrals_;
+  std::map<std::uint64_t, std::unique_ptr<Transfer>> uploads_;  ///< By upload ID.
+  std::int64_t next_upload_sequence_ = kFirstUploadSequence;
   /// Records that replace a transfer whose final state the spool has committed, but has not reported yet.
   std::map<TransferKey, SpoolRecord> successors_;
 };

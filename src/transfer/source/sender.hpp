@@ -70,6 +70,11 @@ class Sender : public FlowSource {
   virtual void load_records(std::vector<SpoolRecord> records, TimePoint now) = 0;
   /// Idempotent.
   virtual void handle_accepted(AcceptedFile file, TimePoint now) = 0;
+  /// Sends a segment ahead of its file's acceptance. The segments of an upload arrive in order, from index 1. Clients
+  /// see no transfer until handle_accepted().
+  virtual void add_upload_segment(const UploadSegment& segment, TimePoint now) = 0;
+  /// Call it at the end of each such upload, after any handle_accepted(). Forgets an upload that was not accepted.
+  virtual void end_upload(std::uint64_t upload_id, TimePoint now) = 0;
 
   /// Acknowledged and cancelled transfers are remembered up to a limit, oldest first, across restarts too.
   [[nodiscard]] virtual std::optional<TransferStatus> get_status(const TransferKey& key) const = 0;

@@ -25,7 +25,10 @@ Transfer* TransferTable::add_transfer(SpoolRecord record, TimePoint now) {
     retired_transfers_[known->retirement_index - forgotten_count_] = nullptr;
     transfers_.erase(record.key);
   }
-  auto transfer = std::make_unique<Transfer>(Transfer{.record = std::move(record), .load_time = now});
+  return insert_transfer(std::make_unique<Transfer>(Transfer{.record = std::move(record), .load_time = now}));
+}
+
+Transfer* TransferTable::insert_transfer(std::unique_ptr<Transfer> transfer) {
   const TransferKey& key = transfer->record.key;
   const auto [position, is_new] = transfers_.try_emplace(key, std::move(transfer));
   if (!is_new) return nullptr;

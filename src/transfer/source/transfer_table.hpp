@@ -33,6 +33,8 @@ struct Transfer {
   OptionalTime query_time;                         ///< Its key in the StatusExchange.
   std::uint64_t retirement_index = 0;              ///< How many transfers were retired before it.
 
+  /// An upload is always in the phase Sending, and is in no TransferTable.
+  [[nodiscard]] bool is_upload() const { return record.handle.pack == 0 && record.upload_id != 0; }
   [[nodiscard]] bool is_committing() const { return phase == TransferPhase::Committing; }
   [[nodiscard]] TransferStatus get_status() const;
 };
@@ -58,6 +60,8 @@ class TransferTable {
  public:
   /// Replaces a final transfer that is older than `record`. Otherwise returns null if the key is already present.
   Transfer* add_transfer(SpoolRecord record, TimePoint now);
+  /// Returns null if the key is already present.
+  Transfer* insert_transfer(std::unique_ptr<Transfer> transfer);
   [[nodiscard]] Transfer* find_transfer(const TransferKey& key) const;
   [[nodiscard]] std::vector<TransferStatus> list_transfers(const TransferFilter& filter,
                                                            const TransferPage& page) const;

@@ -1,0 +1,38 @@
+// A regular file that the node reads itself, and that its spool may take without a copy (docs/spool.md).
+#pragma once
+
+#include "api/api_types.hpp"
+#include "api/guarded_file.hpp"
+
+namespace crossflow {
+
+class LocalFile final : public ContentReader, private AdoptableFile {
+ public:
+  /// Runs after each read, with the number of bytes read so far. An error refuses the file.
+  using ProgressCheck = std::function<Result<>(std::uint64_t offset)>;
+
+  /// With `movable_file`, which must be the same file, the spool may rename it.
+  LocalFile(FileReader& reader, ProgressCheck check_progress, GuardedFile* movable_file)
+      : reader_(reader), check_progress_(std::move(check_progress)), movable_file_(movable_file) {}
+
+  /// Calls `submit`, and calls it once more for a copy if the rename has failed.
+  Result<SubmitResponse> submit_contents(const std::function<Result<SubmitResponse>(ContentReader&)>& submit);
+
+  Result<std::size_t> read_bytes(MutableByteView buffer) override;
+  AdoptableFile* get_adoptable_file() override { return this; }
+
+ private:
+  bool clone_file(const std::string& path) override;
+  std::optional<std::string> prepare_move(const std::string& directory) override;
+  Result<> move_file(const std::string& path) override;
+  /// Another name or another owner could change the file after its acceptance.
+  [[nodiscard]] bool is_exclusive() const;
+
+  FileReader& reader_;
+  ProgressCheck check_progress_;
+  GuardedFile* movable_file_;
+  std::optional<FileReader> clone_;
+  bool is_moving_ = false;
+};
+
+}  // namespace crossflow

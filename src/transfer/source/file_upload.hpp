@@ -1,0 +1,38 @@
+// One file on its way into the spool.
+#pragma once
+
+#include "transfer/source/content_copier.hpp"
+#include "transfer/source/intake.hpp"
+
+namespace crossflow {
+
+/// Blocking, and for one thread at a time. Its errors are those of Intake::accept_file(), and end it.
+class FileUpload {
+ public:
+  /// Copies one more segment, and appends it to `segments` if it may be sent before the file is accepted. Returns
+  /// false after the last one.
+  Result<bool> copy_segment(std::vector<UploadSegment>& segments);
+  /// Copies what remains, and returns once the file is durable.
+  Result<AcceptedFile> accept_file(const std::function<WallTime()>& read_clock);
+  [[nodiscard]] std::uint64_t get_copied_bytes() const { return copier_->get_manifest().segmentation.file_size; }
+  /// Returns 0 unless copy_segment() has appended a segment.
+  [[nodiscard]] std::uint64_t get_id() const { return record_.upload_id; }
+
+ private:
+  friend class Intake;
+
+  FileUpload(Spool& spool, const PayloadHandler& payload) : spool_(spool), payload_(payload) {}
+  Result<AcceptedFile> accept_duplicate(const SpoolRecord& known);
+
+  Spool& spool_;
+  const PayloadHandler& payload_;
+  SpoolRecord record_;
+  FileMetadata metadata_;
+  std::optional<SpoolRecord> known_record_;  ///< What the spool had for the key at the start.
+  std::uint64_t streaming_id_ = 0;           ///< 0 if no segment may leave before the acceptance.
+  std::unique_ptr<SpoolWriter> writer_;      ///< Null if the spool already holds a copy.
+  std::unique_ptr<ContentCopier> copier_;
+  bool has_more_segments_ = true;
+};
+
+}  // namespace crossflow
