@@ -10,6 +10,9 @@ void RelayQueue::push(RelayedBatch entry) {
 
 RelayedBatch RelayQueue::pop(std::size_t max_symbol_count) {
   RelayedBatch& first = entries_.begin()->second;
+  // The count is the sum over the batches, of which none is empty.
+  CROSSFLOW_CHECK(entries_.size() > 1 ? first.batch.get_symbol_count() < symbol_count_
+                                      : first.batch.get_symbol_count() == symbol_count_);
   symbol_count_ -= std::min(first.batch.get_symbol_count(), max_symbol_count);
   if (first.batch.get_symbol_count() > max_symbol_count) {
     return {first.batch.extract_first_rows(max_symbol_count), first.credit_source, first.arrival_time};
