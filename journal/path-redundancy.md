@@ -43,6 +43,10 @@ Efficiency is that of `saturated` at scale 0.02 for 40 s, where redundancy did n
 The age limit cut the symbols that sources add from 29,000 to 11,000. Without it, the files that are onboard at the start spend
 every link's burst allowance at once: the first 3 s of `small` had an efficiency of 0.87 instead of 0.93 with two paths.
 
+At first each link measured the budget against its own rate, as in all other figures on this page. `simulate-fleets --seed 59` has slow downlinks
+behind fast crosslinks. Sources protected 44% of their symbols, the downlinks dropped the redundancy, and the labelled rows ignored the allocation:
+efficiency 0.742 and share ratio 0.71. Measured against the route's slowest link, they are 0.913 and 0.92, and 0.932 and 0.93 without redundancy.
+
 I did not build a budget that grows with a link's idle time. A downlink whose backhaul or store is the bottleneck also looks idle.
 
 ## Large urgent files

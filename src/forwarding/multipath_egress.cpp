@@ -49,7 +49,7 @@ void MultipathEgress::send_batch(PortIndex port, SymbolBatch batch, TimePoint no
   const std::size_t symbol_count = batch.get_symbol_count();
   const std::vector<const ExitRoute*> routes = select_routes(symbol_count, now);
   const std::size_t redundant_count = routes.size() < 2 ? 0 : count_redundant_symbols(symbol_count, routes.size());
-  if (redundant_count == 0 || !admit_redundancy(routes.back()->port, redundant_count, is_urgent, now)) {
+  if (redundant_count == 0 || !admit_redundancy(*routes.back(), redundant_count, is_urgent, now)) {
     counters_.unprotected_symbols += symbol_count;
     return links_.send_batch(port, std::move(batch), now);
   }
@@ -79,7 +79,7 @@ std::optional<RelayedBatch> MultipathEgress::relay_batch(RelayedBatch entry, Tim
   }
 
   links_.release_credit(entry.credit_source, symbol_count, now);
-  if (!has_link || (label.is_redundant && !admit_redundancy(route->port, symbol_count, label.is_urgent, now))) {
+  if (!has_link || (label.is_redundant && !admit_redundancy(*route, symbol_count, label.is_urgent, now))) {
     counters_.dropped_redundant_symbols += symbol_count;
     return std::nullopt;
   }
@@ -106,11 +106,12 @@ std::optional<EgressLink> MultipathEgress::find_link(const ExitRoute& route, std
   return link && link->allowed_symbols >= symbol_count && link->ready_time <= now + kMaxLinkWait ? link : std::nullopt;
 }
 
-/// The link of `port` must be usable.
-bool MultipathEgress::admit_redundancy(PortIndex port, std::size_t symbol_count, bool is_urgent, TimePoint now) {
-  const Duration link_time = symbol_count * symbol_bytes_ / links_.get_egress_link(port)->capacity;
-  return budgets_[port][is_urgent ? 1 : 0].admit_symbols(link_time, is_urgent ? kUrgentLinkFraction : kLinkFraction,
-                                                         now);
+/// Charges the time on the route's slowest link. A fast first hop would admit what the downlink must then drop.
+bool MultipathEgress::admit_redundancy(const ExitRoute& route, std::size_t symbol_count, bool is_urgent,
+                                       TimePoint now) {
+  const Duration link_time = symbol_count * symbol_bytes_ / route.rate;
+  return budgets_[route.port][is_urgent ? 1 : 0].admit_symbols(link_time,
+                                                               is_urgent ? kUrgentLinkFraction : kLinkFraction, now);
 }
 
 std::vector<const ExitRoute*> MultipathEgress::select_routes(std::size_t symbol_count, TimePoint now) const {

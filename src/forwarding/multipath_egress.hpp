@@ -33,7 +33,7 @@ class MultipathEgress final : public Egress {
   /// Returns the link of `route` if it can start `symbol_count` symbols soon.
   [[nodiscard]] std::optional<EgressLink> find_link(const ExitRoute& route, std::size_t symbol_count,
                                                     TimePoint now) const;
-  bool admit_redundancy(PortIndex port, std::size_t symbol_count, bool is_urgent, TimePoint now);
+  bool admit_redundancy(const ExitRoute& route, std::size_t symbol_count, bool is_urgent, TimePoint now);
   [[nodiscard]] std::vector<const ExitRoute*> select_routes(std::size_t symbol_count, TimePoint now) const;
 
   Egress& links_;
