@@ -167,7 +167,7 @@ class SpoolMistake final : public Mistake {
       const bool is_open = after.open_keys.contains(key);
       if ((is_open && copies.empty()) || !std::ranges::includes(copies, before.intact_copies[key]))
         auditor_.allow_failure(row);
-      if (!is_open && before.open_keys.contains(key)) auditor_.allow_silent_loss(row);
+      if (!is_open && before.open_keys.contains(key)) auditor_.allow_silent_loss(row, context_.simulation.get_time_s());
     }
     undescribed_files_ = std::move(after.undescribed_files);
   }

@@ -17,8 +17,9 @@ SourceAuditor::SourceAuditor(const HostEnvironment& environment, Constellation& 
 void SourceAuditor::collect_answers(NodeIndex node, TimePoint now) {
   SimulatedClient& client = constellation_.get_hosts()[node].get_client();
   for (ObservedSubmission& attempt : client.get_attempts()) {
-    if (attempt.outcome == SubmissionOutcome::Accepted)
-      required_rows_[node].insert(scenario_.get_original_row(attempt.row));
+    const RowIndex row = scenario_.get_original_row(attempt.row);
+    const bool is_destroyed = silent_loss_times_s_.contains(row) && attempt.start_s < silent_loss_times_s_.at(row);
+    if (attempt.outcome == SubmissionOutcome::Accepted && !is_destroyed) required_rows_[node].insert(row);
     if (attempt.outcome == SubmissionOutcome::Rejected) unfinished_rows_.erase(attempt.row);
     recorder_.record_submission(std::move(attempt));
   }
@@ -58,7 +59,8 @@ void SourceAuditor::repeat_submissions(TimePoint now) {
   }
 }
 
-void SourceAuditor::allow_silent_loss(RowIndex row) {
+void SourceAuditor::allow_silent_loss(RowIndex row, double time_s) {
+  silent_loss_times_s_[row] = time_s;
   reverted_rows_.insert(row);
   required_rows_[scenario_.transfers[row].node].erase(row);
 }

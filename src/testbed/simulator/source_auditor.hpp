@@ -36,8 +36,8 @@ class SourceAuditor final : public FaultObserver {
   void set_spool_directory(NodeIndex node, std::string directory) { spool_directories_[node] = std::move(directory); }
   /// The transfer may end as failed, but its satellite must still know it.
   void allow_failure(RowIndex row) { damaged_rows_.insert(row); }
-  /// No record of the transfer is left.
-  void allow_silent_loss(RowIndex row);
+  /// No record of the transfer is left. This also covers a submission whose answer is still on its way at `time_s`.
+  void allow_silent_loss(RowIndex row, double time_s);
   /// `node` may forget the transfers that are released or cancelled.
   void allow_history_loss(NodeIndex node) { nodes_without_history_.insert(node); }
 
@@ -66,6 +66,7 @@ class SourceAuditor final : public FaultObserver {
   std::set<RowIndex> reverted_rows_;  // Accepted before their satellite restarted on an old disk.
   std::set<RowIndex> cancelled_rows_;
   std::set<RowIndex> acknowledged_rows_;
+  std::map<RowIndex, double> silent_loss_times_s_;
 };
 
 }  // namespace crossflow
