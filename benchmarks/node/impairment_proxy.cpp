@@ -1,5 +1,6 @@
 // Puts the testbed's link model between a UDP client and server, in both directions.
 #include <deque>
+#include <mutex>
 #include <thread>
 
 #include "base/prefetch.hpp"
@@ -10,35 +11,39 @@
 namespace crossflow {
 namespace {
 
-/// Delays datagrams in the buffers that received them, so that one core forwards more than a node can send.
+constexpr Duration kIdleSleep = 100us;
+
+/// Delays datagrams in the buffers that received them. One thread adds batches and another one sends them, so that the
+/// proxy forwards more than a node can send.
 class Direction {
  public:
-  Direction(LinkModel model, const SocketAddress& destination) : model_(std::move(model)), destination_(destination) {}
-
-  void set_destination(const SocketAddress& destination) { destination_ = destination; }
+  explicit Direction(LinkModel model) : model_(std::move(model)) {}
 
   /// Takes batch.buffer, and replaces it if a free one exists.
-  void add_batch(ReceivedBatch& batch, TimePoint send_time) {
+  void add_batch(ReceivedBatch& batch, const SocketAddress& destination, TimePoint send_time) {
     send_time_ = std::max(send_time_, send_time);
-    const std::size_t previous_count = in_flight_.size();
+    DelayedBatch delayed{destination};
+    delayed.datagrams.reserve(64);
     for (std::size_t offset = 0; offset < batch.total_bytes; offset += batch.datagram_bytes) {
       const ByteView datagram = batch.get_datagram(offset);
       const PacketDelivery delivery = model_.send_packet(datagram.size(), send_time_);
-      if (delivery.outcome == PacketOutcome::Delivered) in_flight_.push_back({delivery.arrival, datagram});
+      if (delivery.outcome == PacketOutcome::Delivered) delayed.datagrams.push_back({delivery.arrival, datagram});
     }
-    if (in_flight_.size() == previous_count) return;
-    in_flight_.back().buffer = std::move(batch.buffer);
+    if (delayed.datagrams.empty()) return;
+    delayed.buffer = std::move(batch.buffer);
+    const std::scoped_lock lock(mutex_);
+    queued_batches_.push_back(std::move(delayed));
     if (free_buffers_.empty()) return;
     batch.buffer = std::move(free_buffers_.back());
     free_buffers_.pop_back();
   }
 
   void send_due_datagrams(UdpSocket& socket, TimePoint now) {
-    for (; !in_flight_.empty() && in_flight_.front().arrival <= now; in_flight_.pop_front()) {
-      auto& [arrival, bytes, buffer] = in_flight_.front();
-      if (in_flight_.size() > 1) prefetch_bytes(in_flight_[1].bytes.data(), in_flight_[1].bytes.size());
-      std::ranges::copy(bytes, socket.append_datagram(destination_, bytes.size()).begin());
-      if (buffer) free_buffers_.push_back(std::move(buffer));
+    for (; load_next_datagram() && current_.datagrams[next_index_].arrival <= now; ++next_index_) {
+      if (const std::size_t index = next_index_ + kPrefetchDistance; index < current_.datagrams.size())
+        prefetch_bytes(current_.datagrams[index].bytes.data(), current_.datagrams[index].bytes.size());
+      const ByteView bytes = current_.datagrams[next_index_].bytes;
+      std::ranges::copy(bytes, socket.append_datagram(current_.destination, bytes.size()).begin());
     }
     socket.flush_datagrams();
   }
@@ -47,13 +52,31 @@ class Direction {
   struct Datagram {
     TimePoint arrival;
     ByteView bytes;
-    std::unique_ptr<std::uint8_t[]> buffer;  ///< Set in the last datagram of a batch.
+  };
+  struct DelayedBatch {
+    SocketAddress destination;
+    std::vector<Datagram> datagrams;
+    std::unique_ptr<std::uint8_t[]> buffer;
   };
 
+  /// Returns true if next_index_ is then a datagram of current_.
+  bool load_next_datagram() {
+    if (next_index_ < current_.datagrams.size()) return true;
+    const std::scoped_lock lock(mutex_);
+    if (queued_batches_.empty()) return false;
+    free_buffers_.push_back(std::move(current_.buffer));
+    current_ = std::move(queued_batches_.front());
+    queued_batches_.pop_front();
+    next_index_ = 0;
+    return true;
+  }
+
   LinkModel model_;
-  SocketAddress destination_;
   TimePoint send_time_;
-  std::deque<Datagram> in_flight_;
+  alignas(64) DelayedBatch current_;  // Of the sending thread.
+  std::size_t next_index_ = 0;
+  alignas(64) std::mutex mutex_;  // Guards the members below.
+  std::deque<DelayedBatch> queued_batches_;
   std::vector<std::unique_ptr<std::uint8_t[]>> free_buffers_;
 };
 
@@ -66,25 +89,33 @@ Result<> run_proxy(std::span<char*> arguments) {
                               .conditions = {.rate = Rate::from_megabits_per_second(std::stod(arguments[2])),
                                              .delay = from_seconds(std::stod(arguments[3]) / 1000),
                                              .loss = std::stod(arguments[4])}};
-  Direction to_server(LinkModel({interval}, 1), server);
-  Direction to_client(LinkModel({interval}, 2), {});
+  Direction to_server(LinkModel({interval}, 1));
+  Direction to_client(LinkModel({interval}, 2));
   NetworkCounters counters;
   ASSIGN_OR_RETURN(UdpSocket socket, UdpSocket::open(listen, {}, counters));
   // With the kernel's timestamps, the time that a datagram waits for this process counts towards the link's delay.
   socket.enable_timestamps();
   const WallClock wall_clock = read_wall_clock();
+  const std::jthread sending_thread([&] {
+    while (true) {
+      const TimePoint now = TimePoint::clock::now();
+      to_client.send_due_datagrams(socket, now);
+      to_server.send_due_datagrams(socket, now);
+      std::this_thread::sleep_until(now + kIdleSleep);
+    }
+  });
+  SocketAddress client;
   ReceiveSlots slots;
   while (true) {
     const std::span<ReceivedBatch> batches = socket.receive_batches(slots);
     const TimePoint now = TimePoint::clock::now();
     for (ReceivedBatch& batch : batches) {
-      if (batch.sender != server) to_client.set_destination(batch.sender);
+      if (batch.sender != server) client = batch.sender;
       const TimePoint send_time = batch.timestamp ? std::min(now, wall_clock.to_time_point(*batch.timestamp)) : now;
-      (batch.sender == server ? to_client : to_server).add_batch(batch, send_time);
+      (batch.sender == server ? to_client : to_server)
+          .add_batch(batch, batch.sender == server ? client : server, send_time);
     }
-    to_server.send_due_datagrams(socket, now);
-    to_client.send_due_datagrams(socket, now);
-    if (batches.empty()) std::this_thread::sleep_for(200us);
+    if (batches.empty()) std::this_thread::sleep_for(kIdleSleep);
   }
 }
 

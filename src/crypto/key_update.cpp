@@ -34,14 +34,18 @@ void expand_label(TrafficSecret secret, std::string label, MutableByteView outpu
 class UpdatingCipher final : public PacketCipher {
  public:
   UpdatingCipher(const TrafficSecret& secret, unsigned packets_per_key_log2)
-      : secret_(secret), packets_per_key_log2_(packets_per_key_log2), current_(derive_cipher()) {}
+      : secret_(secret), packets_per_key_log2_(packets_per_key_log2) {
+    current_ = derive_cipher(0);
+    current_key_ = std::move(next_key_);
+  }
   ~UpdatingCipher() override { OPENSSL_cleanse(secret_.data(), secret_.size()); }
 
   void seal(std::uint64_t packet_number, ByteView associated, ByteView plaintext, std::uint8_t* output) override {
     const std::uint64_t key_index = packet_number >> packets_per_key_log2_;
     if (key_index != key_index_) {
       CROSSFLOW_CHECK(key_index == key_index_ + 1);
-      current_ = derive_cipher();
+      current_ = derive_cipher(key_index);
+      current_key_ = std::move(next_key_);
       key_index_ = key_index;
     }
     current_->seal(packet_number, associated, plaintext, output);
@@ -52,23 +56,24 @@ class UpdatingCipher final : public PacketCipher {
     if (key_index == key_index_) return current_->open(packet_number, associated, sealed, output);
     if (key_index + 1 == key_index_) return previous_ && previous_->open(packet_number, associated, sealed, output);
     if (key_index != key_index_ + 1) return false;
-    if (!next_) next_ = derive_cipher();
+    if (!next_) next_ = derive_cipher(key_index);
     if (!next_->open(packet_number, associated, sealed, output)) return false;
     previous_ = std::exchange(current_, std::move(next_));
+    current_key_ = std::move(next_key_);
     key_index_ = key_index;
     return true;
   }
 
  private:
-  /// Returns the cipher of secret_, and replaces secret_ with its successor.
-  std::unique_ptr<PacketCipher> derive_cipher() {
-    PacketKey key;
-    expand_label(secret_, "quic key", key.key);
-    expand_label(secret_, "quic iv", key.iv);
+  /// Sets next_key_ from secret_ and returns its cipher. Replaces secret_ with its successor.
+  std::unique_ptr<PacketCipher> derive_cipher(std::uint64_t key_index) {
+    next_key_ = std::make_shared<NumberedKey>();
+    next_key_->first_number = key_index << packets_per_key_log2_;
+    next_key_->end_number = (key_index + 1) << packets_per_key_log2_;
+    expand_label(secret_, "quic key", next_key_->key.key);
+    expand_label(secret_, "quic iv", next_key_->key.iv);
     expand_label(secret_, "quic ku", secret_);
-    std::unique_ptr<PacketCipher> cipher = make_packet_cipher(key);
-    OPENSSL_cleanse(&key, sizeof key);
-    return cipher;
+    return make_packet_cipher(next_key_->key);
   }
 
   TrafficSecret secret_;  // Of the first key that has no cipher yet.
@@ -77,6 +82,7 @@ class UpdatingCipher final : public PacketCipher {
   std::unique_ptr<PacketCipher> current_;
   std::unique_ptr<PacketCipher> previous_;
   std::unique_ptr<PacketCipher> next_;
+  std::shared_ptr<NumberedKey> next_key_;
 };
 
 }  // namespace

@@ -182,6 +182,8 @@ class IpsecMbCipher final : public PacketCipher {
 
 }  // namespace
 
+NumberedKey::~NumberedKey() { OPENSSL_cleanse(&key, sizeof key); }
+
 CipherBackend get_default_cipher_backend() {
   const char* const value = std::getenv("CROSSFLOW_PORTABLE");
   return value != nullptr && std::string_view(value) == "1" ? CipherBackend::Portable : CipherBackend::Fastest;

@@ -12,6 +12,23 @@ namespace crossflow {
 
 inline constexpr std::size_t kPacketTagBytes = 16;
 
+struct PacketKey {
+  std::array<std::uint8_t, 32> key{};
+  /// The nonce is `iv` XOR the big-endian packet number, as in TLS 1.3.
+  std::array<std::uint8_t, 12> iv{};
+};
+
+/// A key, and the packet numbers that it protects. The destructor erases the key.
+struct NumberedKey {
+  PacketKey key;
+  std::uint64_t first_number = 0;
+  std::uint64_t end_number = 0;
+
+  ~NumberedKey();
+  [[nodiscard]] bool covers_number(std::uint64_t number) const { return number >= first_number && number < end_number; }
+};
+using SharedKey = std::shared_ptr<const NumberedKey>;
+
 /// Not thread-safe. `output` may equal the input's address; otherwise the two must not overlap.
 class PacketCipher {
  public:
@@ -23,12 +40,12 @@ class PacketCipher {
   /// have any size. The caller rejects replays.
   [[nodiscard]] virtual bool open(std::uint64_t packet_number, ByteView associated, ByteView sealed,
                                   std::uint8_t* output) = 0;
-};
 
-struct PacketKey {
-  std::array<std::uint8_t, 32> key{};
-  /// The nonce is `iv` XOR the big-endian packet number, as in TLS 1.3.
-  std::array<std::uint8_t, 12> iv{};
+  /// Returns the key of the newest packet, from which another thread can make its own cipher. It may be null.
+  [[nodiscard]] const SharedKey& get_current_key() const { return current_key_; }
+
+ protected:
+  SharedKey current_key_;
 };
 
 enum class CipherBackend : std::uint8_t {

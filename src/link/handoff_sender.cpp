@@ -36,6 +36,15 @@ HandoffSender::HandoffSender(const LinkSettings& settings, PacketSealer& sealer,
       symbol_bytes_(settings.symbol_format.get_symbol_bytes()),
       stored_bytes_(settings.symbol_format.get_stored_bytes()) {}
 
+HandoffSender::~HandoffSender() {
+  for (const Handoff& handoff : handoffs_) wait_for_deferred_packets(handoff);
+}
+
+/// Call it before the symbols are freed, moved or sent again. After a round trip, it has nothing to wait for.
+void HandoffSender::wait_for_deferred_packets(const Handoff& handoff) const {
+  if (offload_ != nullptr) offload_->wait_for_packets(handoff.ticket);
+}
+
 std::size_t HandoffSender::get_credit_symbols() const {
   if (next_id_ - first_id_ >= kMaxOpenHandoffs) return 0;
   return subtract_saturating(peer_limit_, get_outstanding_symbols());
@@ -94,6 +103,7 @@ void HandoffSender::handle_feedback(const Feedback& feedback, std::uint64_t data
     if (report.is_complete || report.rank >= handoff->symbol_count || handoff->unconfirmed_mask == 0) {
       confirm_handoff(*handoff);
     } else if (handoff->queued_packets == 0 && handoff->last_packet_number <= feedback.highest_packet_number) {
+      wait_for_deferred_packets(*handoff);
       handoff->is_repairing = true;
       start_round(id, *handoff, handoff->symbol_count - report.rank, proactive);
     }
@@ -103,6 +113,7 @@ void HandoffSender::handle_feedback(const Feedback& feedback, std::uint64_t data
 
 void HandoffSender::confirm_handoff(Handoff& handoff) {
   CROSSFLOW_CHECK(!handoff.is_confirmed && handoff.symbol_count <= unconfirmed_symbols_);
+  wait_for_deferred_packets(handoff);
   handoff.is_confirmed = true;
   handoff.batch.symbols = std::vector<Symbol>();
   queued_packets_ -= std::exchange(handoff.queued_packets, 0);
@@ -117,7 +128,10 @@ void HandoffSender::remove_confirmed_handoffs() {
 }
 
 ByteCount HandoffSender::send_packets(std::size_t packet_count, TimePoint now, DatagramSink& sink) {
-  Burst burst{sink, now, {.report_request = report_request_}};
+  // Without reports, a handoff's symbols are freed as soon as it is sent.
+  PacketOffload* const offload = expects_reports() ? sealer_.find_offload(packet_count, sink) : nullptr;
+  if (offload != nullptr) offload_ = offload;
+  Burst burst{sink, offload, now, {.report_request = report_request_}};
   for (auto& queue : send_queues_) {
     while (packet_count > 0 && !queue.empty()) {
       // A handoff can be confirmed while it is queued.
@@ -148,16 +162,18 @@ void HandoffSender::send_round_packets(Handoff& handoff, std::size_t packet_coun
   for (; packet_count > 0 && handoff.queued_mask != 0; --packet_count) {
     const auto index = static_cast<std::uint8_t>(std::countr_zero(handoff.queued_mask));
     handoff.queued_mask &= handoff.queued_mask - 1;
-    for (std::size_t ahead = index == 0 ? 0 : kPrefetchDistance; ahead <= kPrefetchDistance; ++ahead)
-      prefetch_row(batch, index + ahead);
+    if (burst.offload == nullptr) {
+      for (std::size_t ahead = index == 0 ? 0 : kPrefetchDistance; ahead <= kPrefetchDistance; ++ahead)
+        prefetch_row(batch, index + ahead);
+    }
     header.coding_index = index;
     if (batch.has_mixtures()) header.mixture = {batch.mixtures.basis_seed, batch.mixtures.vectors[index]};
-    send_symbol(handoff, batch.symbols[index], burst);
+    send_symbol(handoff, {&batch.symbols[index], 1}, burst);
   }
   header.is_mixed = true;
   header.batch.padding_bytes = 0;
   while (packet_count > 0) {
-    const std::size_t group_size = std::min(packet_count, mixture_buffers_.size());
+    const std::size_t group_size = std::min(packet_count, kBasisSize);
     send_mixtures(handoff, group_size, burst);
     packet_count -= group_size;
   }
@@ -166,27 +182,25 @@ void HandoffSender::send_round_packets(Handoff& handoff, std::size_t packet_coun
 void HandoffSender::send_mixtures(Handoff& handoff, std::size_t packet_count, Burst& burst) {
   DataHeader& header = burst.header;
   std::array<CoefficientRow, kBasisSize> coefficients;
-  std::array<std::uint8_t*, kBasisSize> outputs;
   for (std::size_t index = 0; index < packet_count; ++index) {
-    if (!mixture_buffers_[index]) mixture_buffers_[index] = Symbol(stored_bytes_);
-    outputs[index] = mixture_buffers_[index].data();
     header.coding_index = static_cast<std::uint8_t>(handoff.next_mixture_index + index);
     coefficients[index] = make_handoff_coefficients(header);
   }
-  std::array<const std::uint8_t*, kMaxGenerationSymbols> inputs;
-  std::ranges::transform(handoff.batch.symbols, inputs.begin(), &Symbol::data);
-  mix_symbols({coefficients.data(), packet_count}, {inputs.data(), handoff.symbol_count},
-              {outputs.data(), packet_count}, stored_bytes_);
+  const std::span<const Symbol> inputs = handoff.batch.symbols;
+  std::span<const Symbol> mixtures;
+  if (burst.offload == nullptr)
+    mixtures = mixture_buffers_.compute_mixtures({coefficients.data(), packet_count}, inputs);
 
   if (handoff.batch.has_mixtures()) counters_.sent_remixed_packets += packet_count;
   for (std::size_t index = 0; index < packet_count; ++index) {
     header.coding_index = handoff.next_mixture_index++;
     header.mixture = make_mixture_name(handoff.batch, header, coefficients[index]);
-    send_symbol(handoff, mixture_buffers_[index], burst);
+    send_symbol(handoff, mixtures.empty() ? inputs : mixtures.subspan(index, 1), burst);
   }
 }
 
-void HandoffSender::send_symbol(Handoff& handoff, const Symbol& symbol, Burst& burst) {
+/// `inputs` is the symbol, or the symbols of a mixture that burst.offload computes.
+void HandoffSender::send_symbol(Handoff& handoff, std::span<const Symbol> inputs, Burst& burst) {
   ++counters_.sent_data_packets;
   if (handoff.queued_packets <= handoff.proactive_packets) {
     ++counters_.sent_proactive_packets;
@@ -200,12 +214,20 @@ void HandoffSender::send_symbol(Handoff& handoff, const Symbol& symbol, Burst& b
   // The peer derives the link rate from the gap before such a packet, and assumes the full size.
   header.is_back_to_back = burst.byte_count > 0 && sent_bytes == symbol_bytes_;
 
-  static_assert(kDataHeaderBytes <= Symbol::kHeadroomBytes);
-  std::uint8_t* plaintext = symbol.data() - kDataHeaderBytes;
-  const std::size_t stored_bytes = std::min(stored_bytes_, sent_bytes);
-  encode_data_header(header, burst.now, plaintext);
-  sealer_.send_packet(PacketType::Data, {plaintext, kDataHeaderBytes + stored_bytes}, sent_bytes - stored_bytes,
-                      burst.sink);
+  if (burst.offload != nullptr) {
+    DeferredPacket packet{.inputs = inputs,
+                          .datagram_bytes = static_cast<std::uint16_t>(kFramingBytes + sent_bytes),
+                          .is_mixed = header.is_mixed};
+    encode_data_header(header, burst.now, packet.header.data());
+    handoff.ticket = sealer_.defer_packet(packet, *burst.offload);
+  } else {
+    static_assert(kDataHeaderBytes <= Symbol::kHeadroomBytes);
+    std::uint8_t* plaintext = inputs.front().data() - kDataHeaderBytes;
+    const std::size_t stored_bytes = std::min(stored_bytes_, sent_bytes);
+    encode_data_header(header, burst.now, plaintext);
+    sealer_.send_packet(PacketType::Data, {plaintext, kDataHeaderBytes + stored_bytes}, sent_bytes - stored_bytes,
+                        burst.sink);
+  }
   burst.byte_count += kFramingBytes + sent_bytes;
   handoff.last_packet_number = sealer_.get_last_number();
 }
@@ -214,6 +236,7 @@ std::vector<SymbolBatch> HandoffSender::take_unconfirmed_batches() {
   std::vector<SymbolBatch> batches;
   for (Handoff& handoff : handoffs_) {
     if (handoff.is_confirmed) continue;
+    wait_for_deferred_packets(handoff);
     batches.push_back(handoff.batch.extract_symbols(handoff.unconfirmed_mask));
     confirm_handoff(handoff);
   }

@@ -18,6 +18,9 @@ namespace crossflow {
 class HandoffSender {
  public:
   HandoffSender(const LinkSettings& settings, PacketSealer& sealer, LinkCounters& counters);
+  HandoffSender(const HandoffSender&) = delete;
+  HandoffSender& operator=(const HandoffSender&) = delete;
+  ~HandoffSender();
 
   /// `batch` has at most get_credit_symbols() symbols.
   void add_batch(SymbolBatch batch, const ProactiveRepair& proactive);
@@ -42,6 +45,7 @@ class HandoffSender {
     std::uint64_t queued_mask = 0;
     std::uint64_t unconfirmed_mask = 0;
     std::uint64_t last_packet_number = 0;
+    PacketOffload::Ticket ticket = 0;     // Of the last deferred packet.
     std::uint8_t next_mixture_index = 0;  // Wraps: 256 mixtures have far more than the rank of any handoff.
     std::uint8_t symbol_count = 0;
     std::uint8_t queued_packets = 0;     // Those of queued_mask, then mixtures.
@@ -53,6 +57,7 @@ class HandoffSender {
   /// The state of one call of send_packets().
   struct Burst {
     DatagramSink& sink;
+    PacketOffload* offload;  // If null, packets are mixed and encrypted at once.
     TimePoint now;
     DataHeader header;
     ByteCount byte_count = 0;
@@ -61,11 +66,12 @@ class HandoffSender {
 
   [[nodiscard]] bool expects_reports() const { return report_request_ != ReportRequest::None; }
   void start_round(std::uint64_t id, Handoff& handoff, std::size_t missing_rank, const ProactiveRepair& proactive);
+  void wait_for_deferred_packets(const Handoff& handoff) const;
   void confirm_handoff(Handoff& handoff);
   void remove_confirmed_handoffs();
   void send_round_packets(Handoff& handoff, std::size_t packet_count, Burst& burst);
   void send_mixtures(Handoff& handoff, std::size_t packet_count, Burst& burst);
-  void send_symbol(Handoff& handoff, const Symbol& symbol, Burst& burst);
+  void send_symbol(Handoff& handoff, std::span<const Symbol> inputs, Burst& burst);
 
   PacketSealer& sealer_;
   LinkCounters& counters_;
@@ -84,9 +90,8 @@ class HandoffSender {
   std::size_t peer_limit_ = 0;
   std::deque<Handoff> handoffs_;
   std::array<std::deque<std::uint64_t>, kQueueCount> send_queues_;  // Handoff IDs.
-  /// Mixtures are computed in groups, so that the inputs are read once for several of them. The buffers are allocated
-  /// on first use and reused, because a new Symbol is not in the cache.
-  std::array<Symbol, kBasisSize> mixture_buffers_;
+  MixtureBuffers mixture_buffers_;
+  PacketOffload* offload_ = nullptr;  // Set once a packet has been deferred.
 };
 
 }  // namespace crossflow

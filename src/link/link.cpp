@@ -124,6 +124,18 @@ void Link::set_plan(const LinkPlan& plan, TimePoint now) {
   if (state_->session) state_->session->set_plan(plan, now);
 }
 
+ReceiveKey Link::get_receive_key() const {
+  return {state_->session ? state_->session->get_receive_key() : nullptr, state_->settings.symbol_format};
+}
+
+void Link::handle_decrypted_packets(const DecryptedPackets& decrypted, TimePoint now) {
+  LinkCounters& counters = state_->counters;
+  counters.received_packets += decrypted.packets.size();
+  counters.received_bytes += decrypted.datagram_bytes;
+  const std::size_t accepted_count = state_->session ? state_->session->handle_decrypted_packets(decrypted, now) : 0;
+  counters.rejected_packets += decrypted.packets.size() - accepted_count;
+}
+
 void Link::handle_datagram(ByteView datagram, TimePoint arrival, TimePoint now) {
   LinkCounters& counters = state_->counters;
   Session* session = state_->session.get();

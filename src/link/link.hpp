@@ -10,6 +10,8 @@ namespace crossflow {
 
 class Credentials;
 class KeyOfferAcceptor;
+struct DecryptedPackets;
+struct ReceiveKey;
 
 /// One for each port, for the life of the node. The peer behind the port changes over time and may restart. Performs no
 /// I/O; `now` must not decrease.
@@ -25,6 +27,10 @@ class Link {
 
   /// `arrival` is the receive timestamp, at or before `now`. Capacity estimation depends on its accuracy.
   void handle_datagram(ByteView datagram, TimePoint arrival, TimePoint now);
+  /// A driver may decrypt data packets with this key on any thread, and pass them to handle_decrypted_packets() instead
+  /// of handle_datagram(). They are rejected if the key has changed meanwhile.
+  [[nodiscard]] ReceiveKey get_receive_key() const;
+  void handle_decrypted_packets(const DecryptedPackets& decrypted, TimePoint now);
   /// Passes the symbols that have arrived to the observer. Call it after the last pending datagram.
   void deliver_received_rows(TimePoint now);
   /// Takes a datagram of PacketType::KeyOffer on a receive-only port.

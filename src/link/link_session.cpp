@@ -75,12 +75,25 @@ void LinkSession::set_plan(const LinkPlan& plan, TimePoint now) {
 
 bool LinkSession::handle_data_packet(ByteView datagram, TimePoint arrival, TimePoint now) {
   std::optional<DataPacket> packet = opener_.open_data_packet(datagram, settings_.symbol_format, arrival);
-  if (!packet || packet->number < peer_epoch_start_number_) return false;
+  return packet && accept_data_packet(*packet, arrival, now);
+}
 
-  const DataHeader& header = packet->header;
-  arrivals_.record_arrival(packet->number, header.is_back_to_back, /*is_full_size=*/header.get_padding_bytes() == 0,
+std::size_t LinkSession::handle_decrypted_packets(const DecryptedPackets& decrypted, TimePoint now) {
+  std::size_t accepted_count = 0;
+  for (DataPacket& packet : decrypted.packets) {
+    if (opener_.accept_number(decrypted.key, packet.number) && accept_data_packet(packet, decrypted.arrival, now))
+      ++accepted_count;
+  }
+  return accepted_count;
+}
+
+bool LinkSession::accept_data_packet(DataPacket& packet, TimePoint arrival, TimePoint now) {
+  if (packet.number < peer_epoch_start_number_) return false;
+
+  const DataHeader& header = packet.header;
+  arrivals_.record_arrival(packet.number, header.is_back_to_back, /*is_full_size=*/header.get_padding_bytes() == 0,
                            arrival);
-  if (handoff_receiver_->handle_packet(header, std::move(packet->symbol), now)) {
+  if (handoff_receiver_->handle_packet(header, std::move(packet.symbol), now)) {
     feedback_scheduler_.request_prompt_feedback();
   } else {
     feedback_scheduler_.request_delayed_feedback(now);

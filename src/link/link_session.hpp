@@ -47,7 +47,11 @@ class LinkSession final : public Session {
   [[nodiscard]] bool is_overdue() const override { return liveness_.is_overdue(); }
   [[nodiscard]] bool has_ended(TimePoint now) const override;
 
+  [[nodiscard]] SharedKey get_receive_key() const override { return opener_.get_current_key(); }
+  std::size_t handle_decrypted_packets(const DecryptedPackets& decrypted, TimePoint now) override;
+
  private:
+  bool accept_data_packet(DataPacket& packet, TimePoint arrival, TimePoint now);
   void reset_handoffs(std::uint32_t epoch, TimePoint now);
   void handle_feedback(const Feedback& feedback, bool is_current_epoch, TimePoint arrival, TimePoint now);
   void update_estimates(const Feedback& feedback, TimePoint arrival, TimePoint now);

@@ -5,6 +5,7 @@
 
 #include "crypto/packet_cipher.hpp"
 #include "link/link_types.hpp"
+#include "link/packet_offload.hpp"
 #include "wire/datagram_sink.hpp"
 #include "wire/little_endian.hpp"
 #include "wire/packet.hpp"
@@ -19,18 +20,21 @@ class PacketSealer {
       : cipher_(std::move(cipher)), counters_(counters), port_(port) {}
 
   void send_packet(PacketType type, ByteView plaintext, std::size_t omitted_bytes, DatagramSink& sink) {
-    ++last_number_;
-    if (plaintext.size() + omitted_bytes >= largest_bytes_) {
-      largest_bytes_ = plaintext.size() + omitted_bytes;
-      last_largest_number_ = last_number_;
-    }
-    const MutableByteView datagram =
-        sink.append_datagram(port_, plaintext.size() + kSealingOverheadBytes, omitted_bytes);
-    datagram[0] = encode_packet_type(type);
-    store_little_endian<std::uint32_t>(&datagram[1], static_cast<std::uint32_t>(last_number_));
-    cipher_->seal(last_number_, datagram.first(kSealedPrefixBytes), plaintext, &datagram[kSealedPrefixBytes]);
-    ++counters_.sent_packets;
-    counters_.sent_bytes += datagram.size() + omitted_bytes;
+    const std::size_t datagram_bytes = plaintext.size() + kSealingOverheadBytes;
+    const std::uint64_t number = assign_number(datagram_bytes + omitted_bytes);
+    seal_packet(*cipher_, type, number, plaintext, sink.append_datagram(port_, datagram_bytes, omitted_bytes));
+  }
+
+  /// Returns null unless defer_packet() may take the next `packet_count` packets. Only send_packet() updates the key.
+  [[nodiscard]] PacketOffload* find_offload(std::size_t packet_count, DatagramSink& sink) const {
+    const SharedKey& key = cipher_->get_current_key();
+    return key && key->covers_number(last_number_ + packet_count) ? sink.find_offload(port_) : nullptr;
+  }
+
+  /// Sets packet.number.
+  PacketOffload::Ticket defer_packet(DeferredPacket& packet, PacketOffload& offload) {
+    packet.number = assign_number(packet.datagram_bytes);
+    return offload.defer_packet(port_, cipher_->get_current_key(), packet);
   }
 
   /// Packet numbers start at 1. A packet carries the lower 32 bits.
@@ -39,6 +43,17 @@ class PacketSealer {
   [[nodiscard]] std::uint64_t get_last_largest_number() const { return last_largest_number_; }
 
  private:
+  std::uint64_t assign_number(std::size_t packet_bytes) {
+    ++last_number_;
+    if (packet_bytes >= largest_bytes_) {
+      largest_bytes_ = packet_bytes;
+      last_largest_number_ = last_number_;
+    }
+    ++counters_.sent_packets;
+    counters_.sent_bytes += packet_bytes;
+    return last_number_;
+  }
+
   std::unique_ptr<PacketCipher> cipher_;
   LinkCounters& counters_;
   PortIndex port_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "link/link_types.hpp"
+#include "link/packet_offload.hpp"
 #include "wire/datagram_sink.hpp"
 
 namespace crossflow {
@@ -19,6 +20,9 @@ class Session {
   /// Each returns false if the packet is malformed, not authentic or replayed.
   virtual bool handle_data_packet(ByteView /*datagram*/, TimePoint /*arrival*/, TimePoint /*now*/) { return false; }
   virtual bool handle_control_packet(ByteView /*datagram*/, TimePoint /*arrival*/, TimePoint /*now*/) { return false; }
+  [[nodiscard]] virtual SharedKey get_receive_key() const { return nullptr; }
+  /// Returns the number of accepted packets.
+  virtual std::size_t handle_decrypted_packets(const DecryptedPackets& /*decrypted*/, TimePoint /*now*/) { return 0; }
   virtual void deliver_received_rows(TimePoint /*now*/) {}
   /// Checks soon whether the peer still answers.
   virtual void request_probe() {}

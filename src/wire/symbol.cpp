@@ -49,8 +49,8 @@ class SharedPool {
 
   /// Returns the free blocks of one group, and the address of that group's first block.
   std::pair<BlockSet, std::uint8_t*> take_blocks() {
-    const std::lock_guard lock(mutex_);
-    if (free_group_indexes_.empty()) add_slab();
+    std::unique_lock lock(mutex_);
+    if (free_group_indexes_.empty()) add_slab(lock);
     const std::uint32_t index = free_group_indexes_.front();
     free_group_indexes_.pop();
     return {{index, std::exchange(groups_[index].free_mask, 0)}, groups_[index].address};
@@ -71,9 +71,11 @@ class SharedPool {
     std::uint64_t free_mask;
   };
 
-  void add_slab() {
+  /// Releases `lock` during the page faults, so that other threads can free and allocate meanwhile.
+  void add_slab(std::unique_lock<std::mutex>& lock) {
     const bool is_huge = total_bytes_ >= kHugePageThreshold;
     const std::size_t slab_bytes = std::max(block_bytes_, is_huge ? kHugePageBytes : kSmallSlabBytes);
+    lock.unlock();
     auto* slab = static_cast<std::uint8_t*>(
         ::operator new(slab_bytes, std::align_val_t{is_huge ? kHugePageBytes : kSymbolAlignment}));
     if (is_huge) {
@@ -82,6 +84,7 @@ class SharedPool {
       madvise(slab, slab_bytes, MADV_POPULATE_WRITE);
       madvise(slab, slab_bytes, MADV_HUGEPAGE);
     }
+    lock.lock();
     total_bytes_ += slab_bytes;
     const std::size_t block_count = slab_bytes / block_bytes_;
     for (std::size_t index = 0; index < block_count; index += kGroupBlocks) {

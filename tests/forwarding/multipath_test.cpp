@@ -117,6 +117,7 @@ TEST(PathCodeTest, AllPathsButAnyOneRebuildTheGeneration) {
           for (SymbolBatch& batch : paths.back()) assembly.add_batch(batch);
         }
         ASSERT_TRUE(assembly.is_complete());
+        assembly.solve_symbols();
         const SymbolBatch expected = make_generation(size);
         for (std::size_t row = 0; row < size; ++row)
           EXPECT_EQ(to_bytes(assembly.get_symbols()[row].get_bytes()), to_bytes(expected.symbols[row].get_bytes()));

@@ -143,6 +143,7 @@ void read_root(ConfigurationTable& root, NodeConfiguration& configuration, Emula
   UdpSettings& udp = configuration.udp;
   udp.buffer_bytes =
       static_cast<int>(root.get_integer("socket_buffer_bytes", 64 << 10, 512 << 20).value_or(udp.buffer_bytes));
+  udp.thread_count = root.get_integer("packet_threads", 1, 16);
   udp.use_offload = root.get_bool("udp_offload").value_or(udp.use_offload);
   root.read_table("keys", [&](ConfigurationTable& table) {
     table.require_keys({"ca_certificate", "certificate", "private_key"});

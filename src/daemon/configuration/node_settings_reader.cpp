@@ -30,6 +30,17 @@ void read_contacts(ConfigurationTable& root, WallTime time_origin, NodeSettings&
   });
 }
 
+/// At a 20 ms round trip and 5% loss, a relayed symbol occupies credit for 45 ms and send memory for 45 ms, and three
+/// quarters of the buffer are usable (journal/relay-buffer-sizing.md).
+ByteCount get_default_relay_buffer_bytes(const NodeSettings& settings) {
+  constexpr Duration kBufferTime = 120ms;
+  constexpr ByteCount kMaxDefaultBytes = 512 << 20;
+  ByteCount byte_count = settings.relay_buffer_bytes;
+  for (const PortSettings& port : settings.ports)
+    byte_count = std::max<ByteCount>(byte_count, std::max(port.send_rate, port.receive_rate) * kBufferTime);
+  return std::min(byte_count, kMaxDefaultBytes);
+}
+
 FleetPolicy read_tenants(ConfigurationTable& root) {
   FleetPolicy policy;
   std::set<std::pair<std::string, std::optional<std::string>>> seen_entries;
@@ -53,8 +64,8 @@ FleetPolicy read_tenants(ConfigurationTable& root) {
 void read_node_settings(ConfigurationTable& root, WallTime time_origin, NodeSettings& settings) {
   settings.domain = root.get_string("domain").value_or("default");
   settings.spool_bytes = root.get_integer("spool_bytes", 0).value_or(settings.spool_bytes);
-  settings.relay_buffer_bytes =
-      root.get_integer("relay_buffer_bytes", 64 << 10, std::uint64_t{1} << 40).value_or(settings.relay_buffer_bytes);
+  settings.relay_buffer_bytes = root.get_integer("relay_buffer_bytes", 64 << 10, std::uint64_t{1} << 40)
+                                    .value_or(get_default_relay_buffer_bytes(settings));
   settings.max_assembly_bytes = root.get_integer("assembly_bytes", 1 << 20).value_or(settings.max_assembly_bytes);
   settings.express_file_bytes = root.get_integer("express_file_bytes", 0).value_or(settings.express_file_bytes);
   settings.striped_file_bytes = root.get_integer("striped_file_bytes", 0).value_or(settings.striped_file_bytes);

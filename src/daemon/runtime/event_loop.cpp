@@ -1,6 +1,8 @@
 #include "daemon/runtime/event_loop.hpp"
 
 #include "daemon/runtime/clock.hpp"
+#include "link/link.hpp"
+#include "link/packet_offload.hpp"
 
 namespace crossflow {
 namespace {
@@ -21,9 +23,9 @@ EventLoop::EventLoop(Node& node, Network& network, TaskQueue& tasks, Duration po
       descriptors_(network.get_descriptors()) {}
 
 void EventLoop::run(const TaskQueue::Task& after_poll) {
-  std::size_t datagram_count = 0;
+  network_.set_decryption_target(*this);
   const Network::DatagramHandler handler = [&](PortIndex port, ByteView datagram, TimePoint arrival, TimePoint now) {
-    ++datagram_count;
+    ++datagram_count_;
     node_.handle_datagram(port, datagram, arrival, now);
   };
   TimePoint busy_until;
@@ -33,12 +35,12 @@ void EventLoop::run(const TaskQueue::Task& after_poll) {
     const bool has_run_tasks = tasks_.run_tasks(step_start);
     if (is_stopping_) return;
     if (has_run_tasks) descriptors_ = network_.get_descriptors();
-    datagram_count = 0;
+    datagram_count_ = 0;
     network_.receive_datagrams(wall_clock_, handler);
-    if (datagram_count >= kBusyDatagramCount) busy_until = round_up(step_start + 1ns);
+    if (datagram_count_ >= kBusyDatagramCount) busy_until = round_up(step_start + 1ns);
 
     const TimePoint now = TimePoint::clock::now();
-    if (has_run_tasks || datagram_count > 0 || (node_wake_time_ && *node_wake_time_ <= now)) {
+    if (has_run_tasks || datagram_count_ > 0 || (node_wake_time_ && *node_wake_time_ <= now)) {
       node_.poll(now, network_.get_sink(wall_clock_.to_wall_time(now)));
       network_.flush_datagrams();
       node_wake_time_ = node_.get_wake_time();
@@ -47,6 +49,13 @@ void EventLoop::run(const TaskQueue::Task& after_poll) {
     }
     wait_for_work(step_start, step_start < busy_until);
   }
+}
+
+ReceiveKey EventLoop::get_receive_key(PortIndex port) const { return node_.get_link(port).get_receive_key(); }
+
+void EventLoop::handle_decrypted_packets(PortIndex port, const DecryptedPackets& packets, TimePoint now) {
+  datagram_count_ += packets.packets.size();
+  node_.get_link(port).handle_decrypted_packets(packets, now);
 }
 
 void EventLoop::update_wall_clock(TimePoint now) {

@@ -10,7 +10,7 @@ namespace crossflow {
 /// A step delivers all pending datagrams and tasks, then polls the node once. Deadlines are rounded up to a multiple of
 /// `poll_interval` on the monotonic clock, which all processes of a machine share. Datagrams wake an idle node at once,
 /// and wait for the next multiple on a busy one. Only the loop's thread may call any member.
-class EventLoop {
+class EventLoop final : private DecryptionTarget {
  public:
   EventLoop(Node& node, Network& network, TaskQueue& tasks, Duration poll_interval, WallClock wall_clock);
 
@@ -21,6 +21,8 @@ class EventLoop {
   [[nodiscard]] const LoopStatistics& get_statistics() const { return statistics_; }
 
  private:
+  [[nodiscard]] ReceiveKey get_receive_key(PortIndex port) const override;
+  void handle_decrypted_packets(PortIndex port, const DecryptedPackets& packets, TimePoint now) override;
   void update_wall_clock(TimePoint now);
   void wait_for_work(TimePoint step_start, bool is_busy);
   void record_lateness(Duration lateness);
@@ -34,6 +36,7 @@ class EventLoop {
   std::vector<int> descriptors_;
   OptionalTime node_wake_time_ = TimePoint();
   LoopStatistics statistics_;
+  std::size_t datagram_count_ = 0;  // Of the current step.
   bool is_stopping_ = false;
 };
 

@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 #include <pthread.h>
+#include <sched.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 
@@ -36,6 +37,12 @@ void adapt_to_resource_limits() {
   pthread_attr_setstacksize(&attributes, kLimitedStackBytes);
   pthread_setattr_default_np(&attributes);
   pthread_attr_destroy(&attributes);
+}
+
+std::size_t count_usable_cores() {
+  cpu_set_t cores;
+  // The call fails only if the machine has more cores than a cpu_set_t.
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
 }
 
 bool has_spare_address_space() {

@@ -1,5 +1,7 @@
-// Fits the process to its limits on descriptors and address space.
+// Fits the process to its limits on descriptors, address space and cores.
 #pragma once
+
+#include <cstddef>
 
 namespace crossflow {
 
@@ -8,5 +10,8 @@ void adapt_to_resource_limits();
 
 /// Returns false if so little address space is left that more clients could make the node's own allocations fail.
 bool has_spare_address_space();
+
+/// Returns the number of cores in the calling thread's affinity mask.
+std::size_t count_usable_cores();
 
 }  // namespace crossflow

@@ -2,28 +2,33 @@
 
 #include <map>
 
-#include "daemon/runtime/log.hpp"
+#include "daemon/runtime/resource_limits.hpp"
+#include "daemon/udp/receive_pipeline.hpp"
+#include "daemon/udp/send_pipeline.hpp"
 
 namespace crossflow {
 namespace {
 
-/// Small enough that the datagrams of one call are still in the cache when they are decrypted (journal/node-speed.md).
-constexpr std::size_t kReceiveCallBytes = 2 * ReceivedBatch::kBufferBytes;
+/// Socket calls keep their order, so further threads help only with a slow cipher (journal/packet-threads.md).
+constexpr std::size_t kMaxDefaultThreadCount = 4;
 
-/// Returns how many batches of the largest size in `batches` fit in kReceiveCallBytes and in a ReceiveSlots.
-std::size_t choose_slot_count(std::span<const ReceivedBatch> batches) {
-  std::size_t batch_bytes = kReceiveCallBytes / std::tuple_size_v<ReceiveSlots>;
-  for (const ReceivedBatch& batch : batches) batch_bytes = std::max(batch_bytes, batch.total_bytes);
-  return kReceiveCallBytes / batch_bytes;
-}
-
-class SocketNetwork final : public UdpNetwork, private DatagramSink {
+class SocketNetwork final : public UdpNetwork, private DatagramSink, private PacketOffload {
  public:
-  SocketNetwork(std::span<const PortEndpoints> ports, const UdpSettings& settings) : settings_(settings) {
+  SocketNetwork(std::span<const PortEndpoints> ports, const UdpSettings& settings, std::size_t thread_count)
+      : settings_(settings),
+        receive_keys_(ports.size()),
+        pool_(thread_count,
+              [this](CooperativePool::Lock& lock, std::size_t thread_index) {
+                return sender_.run_job(lock, thread_index) || receiver_.run_job(lock, thread_index);
+              }),
+        sender_(pool_, thread_count),
+        receiver_(pool_, thread_count, receive_keys_) {
     std::map<std::string, std::size_t> port_counts;
     for (const PortEndpoints& port : ports) ++port_counts[port.listen];
     for (const PortEndpoints& port : ports) ports_.push_back({.shares_socket = port_counts[port.listen] > 1});
   }
+
+  ~SocketNetwork() override { pool_.stop(); }
 
   Result<> connect_port(PortIndex port, const PortAddresses& addresses) override {
     auto entry = listeners_.find(addresses.listen);
@@ -38,8 +43,7 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink {
                         to_string(addresses.peer));
     }
     listener.accepts_any_sender = listener.ports.size() == 1 && !ports_[port].shares_socket;
-    ports_[port].socket = &listener.socket;
-    ports_[port].peer = addresses.peer;
+    ports_[port].route = {&listener.socket, addresses.peer};
     return {};
   }
 
@@ -51,70 +55,76 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink {
 
   OptionalTime get_wake_time() const override { return std::nullopt; }
 
+  void set_decryption_target(DecryptionTarget& target) override { decryption_target_ = &target; }
+
   void receive_datagrams(const WallClock& wall_clock, const DatagramHandler& handler) override {
+    update_receive_keys();
+    const ReceivePipeline::RunHandler handle_run = [&](const ReceivedRun& run, std::span<DataPacket> packets,
+                                                       ByteView datagram) {
+      deliver_run(run, packets, datagram, handler);
+    };
     for (auto& [address, listener] : listeners_) {
-      for (std::size_t batch_count = 0; batch_count < kMaxReceiveCalls * slots_.size();) {
-        const std::span<ReceivedBatch> slots = std::span(slots_).first(listener.slot_count);
-        const std::span<ReceivedBatch> batches = listener.socket.receive_batches(slots);
-        for (const ReceivedBatch& batch : batches) deliver_batch(listener, batch, wall_clock, handler);
-        if (!batches.empty()) listener.slot_count = choose_slot_count(batches);
-        if (batches.size() < slots.size()) break;
-        batch_count += batches.size();
-      }
+      counters_.ignored_datagrams +=
+          receiver_.drain_socket(listener, kMaxReceiveCalls * std::tuple_size_v<ReceiveSlots>, wall_clock, handle_run);
     }
   }
 
   DatagramSink& get_sink(WallTime /*now*/) override { return *this; }
 
-  void flush_datagrams() override {
-    for (auto& [address, listener] : listeners_) listener.socket.flush_datagrams();
-  }
+  void flush_datagrams() override { sender_.flush_datagrams(counters_); }
 
   const NetworkCounters& get_counters() const override { return counters_; }
 
  private:
-  struct Listener {
-    UdpSocket socket;
-    std::map<SocketAddress, PortIndex> ports;
-    std::size_t slot_count = std::tuple_size_v<ReceiveSlots>;  ///< For the next receive call.
-    bool accepts_any_sender = false;
-  };
   struct Port {
-    UdpSocket* socket = nullptr;  ///< Null until the port is connected.
-    SocketAddress peer;
-    LocalAddress source{};  ///< The address by which the peer knows this node, once it has sent to it.
+    SendRoute route;  ///< Without a socket until the port is connected.
     bool shares_socket = false;
+    bool receives_data = false;
   };
 
   MutableByteView append_datagram(PortIndex port, std::size_t size, std::size_t /*omitted_bytes*/) override {
     ++counters_.sent_datagrams;
     counters_.sent_bytes += size;
-    if (ports_[port].socket == nullptr) {
+    if (ports_[port].route.socket == nullptr) {
       ++counters_.failed_datagrams;
       discarded_datagram_.resize(size);
       return discarded_datagram_;
     }
-    return ports_[port].socket->append_datagram(ports_[port].peer, size, ports_[port].source);
+    return sender_.append_datagram(ports_[port].route, size);
   }
 
-  void deliver_batch(const Listener& listener, const ReceivedBatch& batch, const WallClock& wall_clock,
-                     const DatagramHandler& handler) {
-    if (batch.total_bytes == 0) return;
-    const std::size_t datagram_count = (batch.total_bytes + batch.datagram_bytes - 1) / batch.datagram_bytes;
-    const auto port = listener.accepts_any_sender ? listener.ports.begin() : listener.ports.find(batch.sender);
-    if (port == listener.ports.end()) {
-      counters_.ignored_datagrams += datagram_count;
-      log_event(LogLevel::Warning, "unknown_sender", {{"address", to_string(batch.sender)}});
-      return;
+  PacketOffload* find_offload(PortIndex port) override { return ports_[port].route.socket != nullptr ? this : nullptr; }
+
+  Ticket defer_packet(PortIndex port, const SharedKey& key, const DeferredPacket& packet) override {
+    ++counters_.sent_datagrams;
+    counters_.sent_bytes += packet.datagram_bytes;
+    return sender_.defer_packet(ports_[port].route, key, packet);
+  }
+
+  void wait_for_packets(Ticket ticket) override { sender_.wait_for_packets(ticket); }
+
+  void update_receive_keys() {
+    if (decryption_target_ == nullptr) return;
+    for (PortIndex port = 0; port < ports_.size(); ++port) {
+      if (!ports_[port].receives_data) continue;
+      receive_keys_[port] = decryption_target_->get_receive_key(port);
+      ports_[port].receives_data = receive_keys_[port].key != nullptr;
     }
-    Port& state = ports_[port->second];
-    if (batch.sender == state.peer || state.source == LocalAddress{}) state.source = batch.local_address;
-    counters_.received_datagrams += datagram_count;
-    counters_.received_bytes += batch.total_bytes;
+  }
+
+  void deliver_run(const ReceivedRun& run, std::span<DataPacket> packets, ByteView datagram,
+                   const DatagramHandler& handler) {
+    Port& port = ports_[run.port];
+    if (run.is_from_peer || port.route.source == LocalAddress{}) port.route.source = run.local_address;
+    counters_.received_datagrams += std::max<std::size_t>(packets.size(), 1);
+    counters_.received_bytes += run.byte_count;
     const TimePoint now = TimePoint::clock::now();
-    const TimePoint arrival = batch.timestamp ? std::min(now, wall_clock.to_time_point(*batch.timestamp)) : now;
-    for (std::size_t offset = 0; offset < batch.total_bytes; offset += batch.datagram_bytes) {
-      handler(port->second, batch.get_datagram(offset), arrival, now);
+    if (packets.empty()) {
+      port.receives_data |= parse_packet_type(datagram) == PacketType::Data;
+      handler(run.port, datagram, run.arrival, now);
+    } else {
+      decryption_target_->handle_decrypted_packets(
+          run.port, {*receive_keys_[run.port].key, packets, run.byte_count, run.arrival}, now);
     }
   }
 
@@ -123,7 +133,11 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink {
   Bytes discarded_datagram_;
   std::map<SocketAddress, Listener> listeners_;
   std::vector<Port> ports_;
-  ReceiveSlots slots_;
+  DecryptionTarget* decryption_target_ = nullptr;
+  std::vector<ReceiveKey> receive_keys_;
+  CooperativePool pool_;
+  SendPipeline sender_;
+  ReceivePipeline receiver_;
 };
 
 }  // namespace
@@ -142,7 +156,9 @@ Result<PortAddresses> PortEndpoints::resolve_addresses() const {
 }
 
 std::unique_ptr<UdpNetwork> make_udp_network(std::span<const PortEndpoints> ports, const UdpSettings& settings) {
-  return std::make_unique<SocketNetwork>(ports, settings);
+  return std::make_unique<SocketNetwork>(
+      ports, settings,
+      settings.thread_count.value_or(get_tunable("T_N", std::min(count_usable_cores(), kMaxDefaultThreadCount))));
 }
 
 }  // namespace crossflow

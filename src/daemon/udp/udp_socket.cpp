@@ -7,12 +7,9 @@
 namespace crossflow {
 namespace {
 
-constexpr std::size_t kMaxBatchBytes = 65'507;  // The largest UDP payload over IPv4.
 /// Older kernels limit a batch, with its headers, to the size of 64 datagrams (journal/assumptions.md).
 constexpr std::size_t kMaxBatchDatagrams = 63;
 constexpr std::size_t kMaxPendingBatches = 64;
-/// Small enough that the kernel copies the datagrams out of the L2 cache.
-constexpr std::size_t kSendBufferBytes = 192 << 10;
 
 template <std::size_t Size>
 struct alignas(cmsghdr) ControlBuffer {
@@ -103,47 +100,62 @@ Result<UdpSocket> UdpSocket::open(const SocketAddress& address, const UdpSetting
   return UdpSocket(std::move(descriptor), has_segmentation, counters);
 }
 
-UdpSocket::UdpSocket(FileDescriptor descriptor, bool has_segmentation, NetworkCounters& counters)
+UdpSocket::UdpSocket(FileDescriptor descriptor, bool supports_segmentation, NetworkCounters& counters)
     : descriptor_(std::move(descriptor)),
-      has_segmentation_(has_segmentation),
-      counters_(&counters),
-      send_buffer_(std::make_unique_for_overwrite<std::uint8_t[]>(kSendBufferBytes)) {}
+      has_segmentation_(std::make_unique<std::atomic<bool>>(supports_segmentation)),
+      counters_(&counters) {}
 
 void UdpSocket::enable_timestamps() { set_option(descriptor_.get(), SOL_SOCKET, SO_TIMESTAMPNS, 1); }
 
-bool UdpSocket::can_extend_batch(const SocketAddress& destination, std::size_t size) const {
-  if (!has_segmentation_ || pending_batches_.empty()) return false;
-  const PendingBatch& batch = pending_batches_.back();
+bool SendBuffer::can_extend_batch(const SocketAddress& destination, std::size_t size,
+                                  const LocalAddress& source) const {
+  if (batches_.empty()) return false;
+  const Batch& batch = batches_.back();
   const bool ends_with_short_datagram = batch.total_bytes != batch.datagram_count * batch.datagram_bytes;
   return !ends_with_short_datagram && size <= batch.datagram_bytes && batch.datagram_count < kMaxBatchDatagrams &&
-         batch.total_bytes + size <= kMaxBatchBytes && batch.destination == destination;
+         batch.total_bytes + size <= kMaxBatchBytes && batch.destination == destination && batch.source == source;
+}
+
+MutableByteView SendBuffer::append_datagram(const SocketAddress& destination, std::size_t size,
+                                            const LocalAddress& source, bool may_segment) {
+  CROSSFLOW_CHECK(size > 0 && size <= kMaxBatchBytes && used_bytes_ + size <= kCapacityBytes);
+  if (!may_segment || !can_extend_batch(destination, size, source))
+    batches_.push_back({.destination = destination, .source = source, .offset = used_bytes_, .datagram_bytes = size});
+  batches_.back().total_bytes += size;
+  ++batches_.back().datagram_count;
+  used_bytes_ += size;
+  return {bytes_.get() + used_bytes_ - size, size};
 }
 
 MutableByteView UdpSocket::append_datagram(const SocketAddress& destination, std::size_t size,
                                            const LocalAddress& source) {
-  CROSSFLOW_CHECK(size > 0 && size <= kMaxBatchBytes);
-  if (!can_extend_batch(destination, size) || pending_batches_.back().source != source) {
-    if (pending_batches_.size() == kMaxPendingBatches || used_bytes_ + kMaxBatchBytes > kSendBufferBytes) {
-      flush_datagrams();
-    }
-    pending_batches_.push_back(
-        {.destination = destination, .source = source, .offset = used_bytes_, .datagram_bytes = size});
-  }
-  pending_batches_.back().total_bytes += size;
-  ++pending_batches_.back().datagram_count;
-  used_bytes_ += size;
-  return {send_buffer_.get() + used_bytes_ - size, size};
+  const bool may_segment = has_segmentation();
+  const bool can_start_batch = send_buffer_.batches_.size() < kMaxPendingBatches &&
+                               send_buffer_.used_bytes_ + kMaxBatchBytes <= SendBuffer::kCapacityBytes;
+  if (!can_start_batch && !(may_segment && send_buffer_.can_extend_batch(destination, size, source))) flush_datagrams();
+  return send_buffer_.append_datagram(destination, size, source, may_segment);
 }
 
-void UdpSocket::flush_datagrams() {
+SendResult UdpSocket::send_datagrams(SendBuffer& buffer) {
+  SendResult result{.batch_count = buffer.batches_.size()};
+  for (std::size_t index = 0; index < result.batch_count; index += kMaxPendingBatches) {
+    result.failed_datagram_count += send_batches(
+        {&buffer.batches_[index], std::min(kMaxPendingBatches, result.batch_count - index)}, buffer.bytes_.get());
+  }
+  buffer.batches_.clear();
+  buffer.used_bytes_ = 0;
+  return result;
+}
+
+std::size_t UdpSocket::send_batches(std::span<SendBuffer::Batch> batches, std::uint8_t* bytes) {
   std::array<mmsghdr, kMaxPendingBatches> messages;
   std::array<iovec, kMaxPendingBatches> vectors;
   std::array<ControlBuffer<CMSG_SPACE(sizeof(std::uint16_t)) + CMSG_SPACE(sizeof(in6_pktinfo))>, kMaxPendingBatches>
       controls;
-  const std::size_t count = pending_batches_.size();
+  const std::size_t count = batches.size();
   for (std::size_t index = 0; index < count; ++index) {
-    PendingBatch& batch = pending_batches_[index];
-    vectors[index] = {send_buffer_.get() + batch.offset, batch.total_bytes};
+    SendBuffer::Batch& batch = batches[index];
+    vectors[index] = {bytes + batch.offset, batch.total_bytes};
     msghdr& header = messages[index].msg_hdr;
     header = {.msg_name = &batch.destination.storage,
               .msg_namelen = batch.destination.size(),
@@ -155,35 +167,34 @@ void UdpSocket::flush_datagrams() {
       append_control_message(header, SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(batch.datagram_bytes));
     if (batch.source != LocalAddress{}) set_source_address(header, batch.destination.get_family(), batch.source);
   }
+  std::size_t failed_count = 0;
   for (std::size_t index = 0; index < count;) {
     const int sent_count = sendmmsg(descriptor_.get(), &messages[index], static_cast<unsigned>(count - index), 0);
     if (sent_count > 0) {
       index += static_cast<std::size_t>(sent_count);
     } else {
-      handle_send_error(pending_batches_[index++], errno);
+      failed_count += handle_send_error(batches[index++], bytes, errno);
     }
   }
-  counters_->sent_batches += count;
-  pending_batches_.clear();
-  used_bytes_ = 0;
+  return failed_count;
 }
 
-void UdpSocket::handle_send_error(const PendingBatch& batch, int error_number) {
+std::size_t UdpSocket::handle_send_error(const SendBuffer::Batch& batch, const std::uint8_t* bytes, int error_number) {
   std::size_t failed_count = batch.datagram_count;
   // Segmentation fails on a device without checksum offload (EIO), and if a datagram exceeds the path MTU.
   if (batch.datagram_count > 1 && (error_number == EIO || error_number == EINVAL || error_number == EMSGSIZE)) {
     for (std::size_t offset = 0; offset < batch.total_bytes; offset += batch.datagram_bytes) {
       const std::size_t size = std::min(batch.datagram_bytes, batch.total_bytes - offset);
-      if (sendto(descriptor_.get(), send_buffer_.get() + batch.offset + offset, size, 0, batch.destination.data(),
+      if (sendto(descriptor_.get(), bytes + batch.offset + offset, size, 0, batch.destination.data(),
                  batch.destination.size()) > 0) {
         --failed_count;
       }
     }
-    if (failed_count == 0) has_segmentation_ = false;
+    if (failed_count == 0) *has_segmentation_ = false;
   }
-  counters_->failed_datagrams += failed_count;
   log_event(LogLevel::Warning, failed_count == 0 ? "udp_segmentation_disabled" : "udp_send_failed",
             {{"peer", to_string(batch.destination)}, {"error", std::generic_category().message(error_number)}});
+  return failed_count;
 }
 
 std::span<ReceivedBatch> UdpSocket::receive_batches(std::span<ReceivedBatch> slots) {

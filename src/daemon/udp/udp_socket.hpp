@@ -4,7 +4,9 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <atomic>
 #include <memory>
+#include <vector>
 
 #include "api/driver_statistics.hpp"
 #include "base/bytes.hpp"
@@ -16,7 +18,11 @@ namespace crossflow {
 struct UdpSettings {
   int buffer_bytes = 16 << 20;
   bool use_offload = true;
+  /// For ciphers, mixtures and socket calls, the node's thread included. The default is one for each core, up to four.
+  std::optional<std::size_t> thread_count;
 };
+
+inline constexpr std::size_t kMaxBatchBytes = 65'507;  ///< The largest UDP payload over IPv4.
 
 /// The bytes of an in6_addr, or of an in_addr followed by zeros. All zeros let the kernel choose by its routes.
 using LocalAddress = std::array<std::uint8_t, 16>;
@@ -40,25 +46,20 @@ struct ReceivedBatch {
 
 using ReceiveSlots = std::array<ReceivedBatch, 16>;
 
-class UdpSocket {
+/// Datagrams for one call of UdpSocket::send_datagrams(), grouped into batches that the kernel segments.
+class SendBuffer {
  public:
-  /// Updates counters.sent_batches and counters.failed_datagrams, which must outlive the socket.
-  static Result<UdpSocket> open(const SocketAddress& address, const UdpSettings& settings, NetworkCounters& counters);
+  /// Small enough that the kernel copies the datagrams out of the L2 cache.
+  static constexpr std::size_t kCapacityBytes = 192 << 10;
 
-  void enable_timestamps();
-  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
-
-  /// Returns the buffer of a new datagram, which the caller must fill before the next non-const call.
-  MutableByteView append_datagram(const SocketAddress& destination, std::size_t size, const LocalAddress& source = {});
-  /// Sends the appended datagrams. Those that the kernel refuses are counted and dropped.
-  void flush_datagrams();
-
-  /// Makes one system call, and returns the slots that it filled. If those are all slots, more may be pending.
-  /// `slots` is all or part of a ReceiveSlots.
-  std::span<ReceivedBatch> receive_batches(std::span<ReceivedBatch> slots);
+  /// Returns the buffer of a new datagram, which must fit. Without `may_segment`, it is a batch of its own.
+  MutableByteView append_datagram(const SocketAddress& destination, std::size_t size, const LocalAddress& source,
+                                  bool may_segment);
 
  private:
-  struct PendingBatch {
+  friend class UdpSocket;
+
+  struct Batch {
     SocketAddress destination;
     LocalAddress source;
     std::size_t offset;
@@ -67,16 +68,57 @@ class UdpSocket {
     std::size_t datagram_count;
   };
 
-  UdpSocket(FileDescriptor descriptor, bool has_segmentation, NetworkCounters& counters);
-  [[nodiscard]] bool can_extend_batch(const SocketAddress& destination, std::size_t size) const;
-  void handle_send_error(const PendingBatch& batch, int error_number);
+  [[nodiscard]] bool can_extend_batch(const SocketAddress& destination, std::size_t size,
+                                      const LocalAddress& source) const;
+
+  std::unique_ptr<std::uint8_t[]> bytes_ = std::make_unique_for_overwrite<std::uint8_t[]>(kCapacityBytes);
+  std::size_t used_bytes_ = 0;
+  std::vector<Batch> batches_;
+};
+
+struct SendResult {
+  std::size_t batch_count = 0;
+  std::size_t failed_datagram_count = 0;
+
+  void add_to(NetworkCounters& counters) const {
+    counters.sent_batches += batch_count;
+    counters.failed_datagrams += failed_datagram_count;
+  }
+};
+
+class UdpSocket {
+ public:
+  /// flush_datagrams() updates counters.sent_batches and counters.failed_datagrams, which must outlive the socket.
+  static Result<UdpSocket> open(const SocketAddress& address, const UdpSettings& settings, NetworkCounters& counters);
+
+  void enable_timestamps();
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+
+  /// Returns the buffer of a new datagram, which the caller must fill before the next non-const call.
+  MutableByteView append_datagram(const SocketAddress& destination, std::size_t size, const LocalAddress& source = {});
+  /// Sends the appended datagrams. Those that the kernel refuses are counted and dropped.
+  void flush_datagrams() { send_datagrams(send_buffer_).add_to(*counters_); }
+
+  // Any thread may call the rest.
+
+  /// Empties `buffer`. Datagrams that the kernel refuses are dropped.
+  SendResult send_datagrams(SendBuffer& buffer);
+  [[nodiscard]] bool has_segmentation() const { return *has_segmentation_; }
+
+  /// Makes one system call, and returns the slots that it filled. If those are all slots, more may be pending.
+  /// `slots` is all or part of a ReceiveSlots.
+  std::span<ReceivedBatch> receive_batches(std::span<ReceivedBatch> slots);
+
+ private:
+  UdpSocket(FileDescriptor descriptor, bool supports_segmentation, NetworkCounters& counters);
+  /// These two return the number of failed datagrams.
+  std::size_t send_batches(std::span<SendBuffer::Batch> batches, std::uint8_t* bytes);
+  std::size_t handle_send_error(const SendBuffer::Batch& batch, const std::uint8_t* bytes, int error_number);
 
   FileDescriptor descriptor_;
-  bool has_segmentation_;
+  std::unique_ptr<std::atomic<bool>> has_segmentation_;  // A pointer, so that the socket is movable.
   NetworkCounters* counters_;
-  std::unique_ptr<std::uint8_t[]> send_buffer_;
-  std::size_t used_bytes_ = 0;
-  std::vector<PendingBatch> pending_batches_;
+  SendBuffer send_buffer_;
 };
 
 }  // namespace crossflow

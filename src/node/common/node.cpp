@@ -25,6 +25,8 @@ void Node::handle_datagram(PortIndex port, ByteView datagram, TimePoint arrival,
   ports_->handle_datagram(port, datagram, arrival, now);
 }
 
+Link& Node::get_link(PortIndex port) { return ports_->get_link(port); }
+
 void Node::poll(TimePoint now, DatagramSink& sink) {
   poll_fleet_agent(now);
   ports_->update_links(now);

@@ -15,6 +15,7 @@ class Credentials;
 class Executor;
 class FileSystem;
 class FleetAgent;
+class Link;
 class PortSet;
 class RoundExecutor;
 struct NodeStatistics;
@@ -40,6 +41,8 @@ class Node : protected PortObserver {
 
   /// `port` must be an index into NodeSettings::ports, and `arrival` is the receive timestamp.
   void handle_datagram(PortIndex port, ByteView datagram, TimePoint arrival, TimePoint now);
+  /// For a driver that decrypts data packets itself.
+  [[nodiscard]] Link& get_link(PortIndex port);
   void poll(TimePoint now, DatagramSink& sink);
   /// Valid after poll(). It may be at or before the time of that poll.
   [[nodiscard]] virtual OptionalTime get_wake_time() const;

@@ -27,13 +27,15 @@ std::size_t GenerationAssembly::add_batch(SymbolBatch& batch) {
       }
     }
   }
-  if (is_complete()) {
-    std::array<std::uint8_t*, kMaxGenerationSymbols> slots{};
-    std::ranges::transform(symbols_, slots.begin(), &Symbol::data);
-    solved_count_ = symbols_.size() - std::popcount(get_known_mask());
-    decoder_.solve_symbols({slots.data(), symbols_.size()}, symbols_.front().size());
-  }
+  if (is_complete()) solved_count_ = symbols_.size() - std::popcount(decoder_.get_original_mask());
   return decoder_.get_rank() - previous_rank;
+}
+
+void GenerationAssembly::solve_symbols() const {
+  if (symbols_.empty()) return;
+  std::array<std::uint8_t*, kMaxGenerationSymbols> slots{};
+  std::ranges::transform(symbols_, slots.begin(), &Symbol::data);
+  decoder_.solve_symbols({slots.data(), symbols_.size()}, symbols_.front().size());
 }
 
 void GenerationAssembly::add_mixture(const CoefficientRow& coefficients, Symbol& symbol) {

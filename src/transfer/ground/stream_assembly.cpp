@@ -31,6 +31,8 @@ Result<std::size_t> StreamAssembly::add_batch(SymbolBatch batch, TimePoint now) 
   if (generation.is_complete()) {
     ++complete_generation_count_;
     solved_symbols_ += generation.get_solved_count();
+    // The header is needed now. Otherwise the worker that calls get_pieces() does the arithmetic.
+    if (block.generation_index == 0 || !format_.has_payload) generation.solve_symbols();
   }
   const std::uint64_t new_mask = generation.get_known_mask() & ~previous_mask;
   if (observer_ != nullptr && new_mask != 0) {
@@ -106,6 +108,7 @@ SpillSelection StreamAssembly::select_spill() const {
   SpillSelection selection{.scratch_offset = spilled_bytes_};
   for (const auto& [index, generation] : generations_) {
     if (!generation.is_complete() || generation.get_symbols().empty()) continue;
+    generation.solve_symbols();
     selection.generation_indexes.push_back(index);
     for (const Symbol& symbol : generation.get_symbols()) selection.symbols.emplace_back(symbol.get_bytes());
   }
@@ -125,6 +128,9 @@ void StreamAssembly::finish_spill(const SpillSelection& selection) {
 }
 
 std::vector<ByteView> StreamAssembly::get_pieces(ByteRange range, ByteView scratch) const {
+  std::call_once(solve_flag_, [this] {
+    for (const auto& [index, generation] : generations_) generation.solve_symbols();
+  });
   std::vector<ByteView> pieces;
   std::uint64_t stream_offset = 0;
   const auto append_piece = [&](ByteView bytes) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 
 #include "transfer/format/stream_header.hpp"
 #include "transfer/ground/generation_assembly.hpp"
@@ -49,7 +50,7 @@ class StreamAssembly {
   /// Frees the symbols of `selection`, unless the stream has become decoded since.
   void finish_spill(const SpillSelection& selection);
   /// Returns the bytes of `range` of a decoded stream. `scratch` holds the first get_spilled_bytes() of its scratch
-  /// file. Without payload, only the prefix has bytes.
+  /// file. Without payload, only the prefix has bytes. The first call computes the missing originals.
   [[nodiscard]] std::vector<ByteView> get_pieces(ByteRange range, ByteView scratch) const;
 
  private:
@@ -75,6 +76,7 @@ class StreamAssembly {
   StreamLayout layout_;
   ByteView omitted_prefix_;
   std::map<std::uint16_t, Generation> generations_;
+  mutable std::once_flag solve_flag_;
   std::size_t complete_generation_count_ = 0;
   std::size_t solved_symbols_ = 0;
   std::vector<DecodedRows> unreported_rows_;

@@ -1,0 +1,129 @@
+#include "daemon/udp/receive_pipeline.hpp"
+
+#include <utility>
+
+#include "base/arithmetic.hpp"
+#include "daemon/runtime/log.hpp"
+
+namespace crossflow {
+namespace {
+
+/// Small enough that the datagrams of one call are still in the cache when they are decrypted (journal/node-speed.md).
+const std::size_t kReceiveCallBytes = get_tunable("T_RB", 2) * ReceivedBatch::kBufferBytes;
+constexpr std::size_t kMaxUndeliveredJobs = 32;
+
+/// Returns how many batches of the largest size in `batches` fit in kReceiveCallBytes and in a ReceiveSlots.
+std::size_t choose_slot_count(std::span<const ReceivedBatch> batches) {
+  std::size_t batch_bytes = kReceiveCallBytes / std::tuple_size_v<ReceiveSlots>;
+  for (const ReceivedBatch& batch : batches) batch_bytes = std::max(batch_bytes, batch.total_bytes);
+  return kReceiveCallBytes / batch_bytes;
+}
+
+bool is_data_packet_of_key(ByteView datagram, const NumberedKey* key) {
+  return key != nullptr && datagram.size() >= kFramingBytes && parse_packet_type(datagram) == PacketType::Data &&
+         key->covers_number(read_packet_number(datagram, key->first_number));
+}
+
+}  // namespace
+
+std::size_t ReceivePipeline::drain_socket(Listener& listener, std::size_t max_batch_count, const WallClock& wall_clock,
+                                          const RunHandler& handler) {
+  Lock lock = pool_.acquire_lock();
+  listener_ = &listener;
+  wall_clock_ = wall_clock;
+  remaining_batch_count_ = max_batch_count;
+  const std::size_t expected_bytes = std::exchange(listener.drained_bytes, 0);
+  std::size_t ignored_count = 0;
+  while (remaining_batch_count_ > 0 || !jobs_.empty()) {
+    if (!jobs_.empty() && jobs_.front()->is_finished) {
+      std::unique_ptr<Job> job = std::move(jobs_.front());
+      jobs_.pop_front();
+      pool_.run_unlocked(lock, [&] { deliver_runs(*job, handler); });
+      ignored_count += std::exchange(job->ignored_count, 0);
+      job->is_finished = false;
+      free_jobs_.push_back(std::move(job));
+    } else if (!run_job(lock, 0)) {
+      pool_.wait_for_progress(lock);
+    } else if (remaining_batch_count_ > 0) {
+      // The socket does not say how much it holds. A drain resembles the previous one, or continues as long as it has run.
+      pool_.request_threads(lock, cost_.get_thread_count(std::max(subtract_saturating(expected_bytes, listener.drained_bytes), subtract_saturating(listener.drained_bytes, expected_bytes))));
+    }
+  }
+  return ignored_count;
+}
+
+bool ReceivePipeline::run_job(Lock& lock, std::size_t thread_index) {
+  if (remaining_batch_count_ == 0 || is_reading_ || jobs_.size() >= kMaxUndeliveredJobs) return false;
+  ThreadState& thread = threads_[thread_index];
+  const std::span<ReceivedBatch> slots = std::span(thread.slots).first(listener_->slot_count);
+  std::span<ReceivedBatch> batches;
+  is_reading_ = true;
+  const TimePoint start = TimePoint::clock::now();
+  pool_.run_unlocked(lock, [&] { batches = listener_->socket.receive_batches(slots); });
+  is_reading_ = false;
+  const bool is_full = batches.size() == slots.size();
+  remaining_batch_count_ = is_full ? subtract_saturating(remaining_batch_count_, batches.size()) : 0;
+  if (batches.empty()) return true;
+
+  std::size_t byte_count = 0;
+  for (const ReceivedBatch& batch : batches) byte_count += batch.total_bytes;
+  listener_->drained_bytes += byte_count;
+  listener_->slot_count = choose_slot_count(batches);
+  if (free_jobs_.empty()) free_jobs_.push_back(std::make_unique<Job>());
+  Job& job = *jobs_.emplace_back(std::move(free_jobs_.back()));
+  free_jobs_.pop_back();
+  pool_.run_unlocked(lock, [&] {
+    for (const ReceivedBatch& batch : batches) decrypt_batch(batch, thread.decryptor, job);
+  });
+  cost_.add_sample(byte_count, TimePoint::clock::now() - start);
+  job.is_finished = true;
+  return true;
+}
+
+/// Copies each datagram that it cannot decrypt, so that the link decides about it as it would without this pipeline.
+void ReceivePipeline::decrypt_batch(const ReceivedBatch& batch, DataPacketDecryptor& decryptor, Job& job) const {
+  if (batch.total_bytes == 0) return;
+  const auto port = listener_->accepts_any_sender ? listener_->ports.begin() : listener_->ports.find(batch.sender);
+  if (port == listener_->ports.end()) {
+    job.ignored_count += (batch.total_bytes + batch.datagram_bytes - 1) / batch.datagram_bytes;
+    log_event(LogLevel::Warning, "unknown_sender", {{"address", to_string(batch.sender)}});
+    return;
+  }
+  const TimePoint now = TimePoint::clock::now();
+  const ReceivedRun empty_run{port->second, batch.sender == port->first, batch.local_address,
+                              batch.timestamp ? std::min(now, wall_clock_.to_time_point(*batch.timestamp)) : now};
+  const auto& [key, format] = keys_[port->second];
+  std::unique_ptr<PacketCipher> cipher;
+  for (std::size_t offset = 0; offset < batch.total_bytes; offset += batch.datagram_bytes) {
+    const ByteView datagram = batch.get_datagram(offset);
+    const bool has_key = is_data_packet_of_key(datagram, key.get());
+    if (has_key && !cipher) cipher = make_packet_cipher(key->key);
+    std::optional<DataPacket> packet =
+        has_key ? decryptor.decrypt_packet(*cipher, key->first_number, datagram, format, empty_run.arrival)
+                : std::nullopt;
+    if (!packet || offset == 0 || job.runs.back().packet_count == 0) job.runs.push_back(empty_run);
+    job.runs.back().byte_count += datagram.size();
+    if (packet) {
+      ++job.runs.back().packet_count;
+      job.packets.push_back(std::move(*packet));
+    } else {
+      job.bytes.insert(job.bytes.end(), datagram.begin(), datagram.end());
+    }
+  }
+}
+
+void ReceivePipeline::deliver_runs(Job& job, const RunHandler& handler) {
+  std::span<DataPacket> packets = job.packets;
+  ByteView bytes = job.bytes;
+  for (const ReceivedRun& run : job.runs) {
+    const std::size_t datagram_bytes = run.packet_count == 0 ? run.byte_count : 0;
+    handler(run, packets.first(run.packet_count), bytes.first(datagram_bytes));
+    packets = packets.subspan(run.packet_count);
+    bytes = bytes.subspan(datagram_bytes);
+  }
+  job.runs.clear();
+  job.packets.clear();
+  job.bytes.clear();
+}
+
+}  // namespace crossflow

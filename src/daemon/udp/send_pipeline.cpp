@@ -1,0 +1,154 @@
+#include "daemon/udp/send_pipeline.hpp"
+
+#include <utility>
+
+#include "base/arithmetic.hpp"
+
+namespace crossflow {
+namespace {
+
+/// Small enough that the kernel copies the datagrams out of the L2 cache.
+const std::size_t kBatchesPerJob = get_tunable("T_SB", 2);
+const bool kHelps = get_tunable("T_HELP", 1);  // TUNE
+/// With more, the node's thread runs jobs instead of adding them. That bounds the delay that the links do not model.
+constexpr std::size_t kMaxQueuedJobs = 64;
+const bool kCombining = get_tunable("T_COMB", 0);  // TUNE
+
+}  // namespace
+
+MutableByteView SendPipeline::append_datagram(const SendRoute& route, std::size_t size) {
+  Job& job = reserve_bytes(route, size);
+  job.runs.push_back({route, nullptr, size});
+  job.bytes.resize(job.bytes.size() + size);
+  return MutableByteView(job.bytes).last(size);
+}
+
+SendPipeline::Ticket SendPipeline::defer_packet(const SendRoute& route, const SharedKey& key,
+                                                const DeferredPacket& packet) {
+  Job& job = reserve_bytes(route, packet.datagram_bytes);
+  if (job.runs.empty() || job.runs.back().key != key) job.runs.push_back({route, key});
+  ++job.runs.back().size;
+  job.packets.push_back(packet);
+  return open_ticket_;
+}
+
+/// Returns the open job, which now has room for a datagram of `size` bytes on the socket of `route`.
+SendPipeline::Job& SendPipeline::reserve_bytes(const SendRoute& route, std::size_t size) {
+  CROSSFLOW_CHECK(size > 0 && size <= kMaxBatchBytes);
+  if (!open_job_->runs.empty() && (open_job_->runs.back().route.socket != route.socket ||
+                                   open_job_->total_bytes + size > kBatchesPerJob * (kMaxBatchBytes / size * size))) {
+    Lock lock = pool_.acquire_lock();
+    submit_open_job(lock);
+    run_until_sent(lock, subtract_saturating(open_ticket_, kMaxQueuedJobs));
+  }
+  open_job_->total_bytes += size;
+  return *open_job_;
+}
+
+void SendPipeline::submit_open_job(Lock& lock) {
+  if (open_job_->runs.empty()) return;
+  queued_bytes_ += open_job_->total_bytes;
+  if (free_jobs_.empty()) free_jobs_.push_back(std::make_unique<Job>());
+  jobs_.push_back(std::exchange(open_job_, std::move(free_jobs_.back())));
+  free_jobs_.pop_back();
+  ++open_ticket_;
+  pool_.report_progress(lock);
+  pool_.request_threads(lock, std::min(jobs_.size() - 1, cost_.get_thread_count(queued_bytes_)));
+}
+
+void SendPipeline::wait_for_packets(Ticket ticket) {
+  if (ticket <= known_sent_ticket_) return;
+  Lock lock = pool_.acquire_lock();
+  if (ticket == open_ticket_) submit_open_job(lock);
+  run_until_sent(lock, ticket);
+}
+
+void SendPipeline::flush_datagrams(NetworkCounters& counters) {
+  Lock lock = pool_.acquire_lock();
+  submit_open_job(lock);
+  while (kHelps && run_job(lock, 0)) continue;
+  run_until_sent(lock, pool_.get_awake_count(lock) == 0 ? open_ticket_ - 1 : 0);
+  std::exchange(uncounted_result_, {}).add_to(counters);
+}
+
+void SendPipeline::run_until_sent(Lock& lock, Ticket ticket) {
+  while (sent_ticket_ < ticket) {
+    if (!run_job(lock, 0)) pool_.wait_for_progress(lock);
+  }
+  known_sent_ticket_ = sent_ticket_;
+}
+
+bool SendPipeline::run_job(Lock& lock, std::size_t thread_index) {
+  if (started_count_ == jobs_.size()) return false;
+  if (kCombining) return run_combining(lock, thread_index);  // TUNE
+  Job& job = *jobs_[started_count_++];
+  ThreadState& thread = threads_[thread_index];
+  pool_.run_unlocked(lock, [&] { write_datagrams(job, thread.send_buffer, thread.mixture_buffers); });
+  // The peer would report reordered packets as lost.
+  while (jobs_.front().get() != &job) pool_.wait_for_progress(lock);
+  send_first_job(lock, thread.send_buffer);
+  return true;
+}
+
+bool SendPipeline::run_combining(Lock& lock, std::size_t thread_index) {
+  if (started_count_ > threads_.size()) return false;
+  Job& job = *jobs_[started_count_++];
+  ThreadState& thread = threads_[thread_index];
+  if (thread.buffers.empty()) thread.buffers.push_back(std::make_unique<SendBuffer>());
+  auto buffer = std::move(thread.buffers.back());
+  thread.buffers.pop_back();
+  pool_.run_unlocked(lock, [&] { write_datagrams(job, *buffer, thread.mixture_buffers); });
+  job.buffer = std::move(buffer);
+  job.thread_index = thread_index;
+  if (std::exchange(is_sending_, true)) return true;
+  while (!jobs_.empty() && jobs_.front()->buffer) {
+    buffer = std::move(jobs_.front()->buffer);
+    const std::size_t owner = jobs_.front()->thread_index;
+    send_first_job(lock, *buffer);
+    threads_[owner].buffers.push_back(std::move(buffer));
+  }
+  is_sending_ = false;
+  return true;
+}
+
+void SendPipeline::write_datagrams(Job& job, SendBuffer& send_buffer, MixtureBuffers& mixture_buffers) {
+  const TimePoint start = TimePoint::clock::now();
+  std::span<const DeferredPacket> packets = job.packets;
+  ByteView bytes = job.bytes;
+  for (const Run& run : job.runs) {
+    const auto append_to_buffer = [&](std::size_t size) {
+      return send_buffer.append_datagram(run.route.peer, size, run.route.source, run.route.socket->has_segmentation());
+    };
+    if (run.key) {
+      seal_deferred_packets(*run.key, packets.first(run.size), mixture_buffers, append_to_buffer);
+      packets = packets.subspan(run.size);
+    } else {
+      std::ranges::copy(bytes.first(run.size), append_to_buffer(run.size).begin());
+      bytes = bytes.subspan(run.size);
+    }
+  }
+  job.run_time = TimePoint::clock::now() - start;
+}
+
+void SendPipeline::send_first_job(Lock& lock, SendBuffer& send_buffer) {
+  Job& job = *jobs_.front();
+  SendResult result;
+  pool_.run_unlocked(lock, [&] {
+    const TimePoint start = TimePoint::clock::now();
+    result = job.runs.front().route.socket->send_datagrams(send_buffer);
+    job.run_time += TimePoint::clock::now() - start;
+    job.runs.clear();
+    job.packets.clear();
+    job.bytes.clear();
+  });
+  cost_.add_sample(job.total_bytes, job.run_time);
+  queued_bytes_ -= std::exchange(job.total_bytes, 0);
+  uncounted_result_.batch_count += result.batch_count;
+  uncounted_result_.failed_datagram_count += result.failed_datagram_count;
+  free_jobs_.push_back(std::move(jobs_.front()));
+  jobs_.pop_front();
+  --started_count_;
+  ++sent_ticket_;
+}
+
+}  // namespace crossflow
