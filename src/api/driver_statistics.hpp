@@ -37,6 +37,11 @@ struct NetworkCounters {
   std::uint64_t link_down_bytes = 0;
   std::uint64_t queue_full_bytes = 0;
   std::uint64_t lost_bytes = 0;
+  // What the real network under an emulated one did to the packets that were sent to this node.
+  std::uint64_t real_expected_packets = 0;
+  std::uint64_t real_received_packets = 0;
+  std::uint64_t real_late_packets = 0;  ///< Reached this host after their emulated arrival time.
+  Duration real_delay{};                ///< The sum over real_received_packets.
 };
 
 struct IntakeCounters {

@@ -34,6 +34,9 @@ CLI::Option* add_host_options(CLI::App& command, HostOptions& options) {
       ->capture_default_str()
       ->check(CLI::Range(1, 65'535))
       ->needs(hosts);
+  command.add_option("--pack-bytes", options.pack_bytes, "Join packets for another host into datagrams of this size")
+      ->check(CLI::Range(0, 65'507))
+      ->needs(hosts);
   command.add_flag("--resume", options.is_resumed, "Rejoin the run after this host has lost power")->needs(hosts);
   return hosts;
 }

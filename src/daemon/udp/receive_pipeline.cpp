@@ -45,8 +45,11 @@ std::size_t ReceivePipeline::drain_socket(Listener& listener, std::size_t max_ba
     } else if (!run_job(lock, 0)) {
       pool_.wait_for_progress(lock);
     } else if (remaining_batch_count_ > 0) {
-      // The socket does not say how much it holds. A drain resembles the previous one, or continues as long as it has run.
-      pool_.request_threads(lock, cost_.get_thread_count(std::max(subtract_saturating(expected_bytes, listener.drained_bytes), subtract_saturating(listener.drained_bytes, expected_bytes))));
+      // The socket does not say how much it holds. A drain resembles the previous one, or continues as long as it has
+      // run.
+      pool_.request_threads(
+          lock, cost_.get_thread_count(std::max(subtract_saturating(expected_bytes, listener.drained_bytes),
+                                                subtract_saturating(listener.drained_bytes, expected_bytes))));
     }
   }
   return ignored_count;

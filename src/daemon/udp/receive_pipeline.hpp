@@ -16,7 +16,7 @@ struct Listener {
   std::map<SocketAddress, PortIndex> ports;  ///< By the peer's address.
   bool accepts_any_sender = false;
   std::size_t slot_count = std::tuple_size_v<ReceiveSlots>;  ///< For the next receive call.
-  std::size_t drained_bytes = 0;  ///< By the current or last drain.
+  std::size_t drained_bytes = 0;                             ///< By the current or last drain.
 };
 
 /// Consecutive decrypted data packets of one batch, or else one datagram as it arrived.
@@ -38,8 +38,8 @@ class ReceivePipeline {
   /// `keys` has an entry for each port, which must not change during drain_socket().
   ReceivePipeline(CooperativePool& pool, std::size_t thread_count, std::span<const ReceiveKey> keys)
       : pool_(pool), keys_(keys), threads_(thread_count) {
- cost_.work = 1e3 * get_tunable("T_RW", 300);  // TUNE
-}
+    cost_.work = 1e3 * get_tunable("T_RW", 300);  // TUNE
+  }
 
   /// Calls `handler` on the calling thread, which owns the pool, until the socket is empty or `max_batch_count` batches
   /// are read. Returns the number of datagrams from unknown senders. No job runs after it has returned.

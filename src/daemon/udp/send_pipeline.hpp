@@ -22,8 +22,8 @@ class SendPipeline {
   using Ticket = PacketOffload::Ticket;
 
   SendPipeline(CooperativePool& pool, std::size_t thread_count) : pool_(pool), threads_(thread_count) {
- cost_.work = 1e3 * get_tunable("T_SW", 300);  // TUNE
-}
+    cost_.work = 1e3 * get_tunable("T_SW", 300);  // TUNE
+  }
 
   /// These three follow the contracts of DatagramSink and PacketOffload.
   MutableByteView append_datagram(const SendRoute& route, std::size_t size);

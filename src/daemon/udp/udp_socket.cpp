@@ -127,13 +127,31 @@ MutableByteView SendBuffer::append_datagram(const SocketAddress& destination, st
   return {bytes_.get() + used_bytes_ - size, size};
 }
 
+bool SendBuffer::can_start_batch() const {
+  return batches_.size() < kMaxPendingBatches && used_bytes_ + kMaxBatchBytes <= kCapacityBytes;
+}
+
 MutableByteView UdpSocket::append_datagram(const SocketAddress& destination, std::size_t size,
                                            const LocalAddress& source) {
   const bool may_segment = has_segmentation();
-  const bool can_start_batch = send_buffer_.batches_.size() < kMaxPendingBatches &&
-                               send_buffer_.used_bytes_ + kMaxBatchBytes <= SendBuffer::kCapacityBytes;
-  if (!can_start_batch && !(may_segment && send_buffer_.can_extend_batch(destination, size, source))) flush_datagrams();
+  if (!send_buffer_.can_start_batch() && !(may_segment && send_buffer_.can_extend_batch(destination, size, source)))
+    flush_datagrams();
   return send_buffer_.append_datagram(destination, size, source, may_segment);
+}
+
+MutableByteView UdpSocket::append_packed_bytes(const SocketAddress& destination, std::size_t size,
+                                               std::size_t max_bytes) {
+  CROSSFLOW_CHECK(max_bytes <= kMaxBatchBytes);
+  if (!send_buffer_.batches_.empty()) {
+    SendBuffer::Batch& batch = send_buffer_.batches_.back();
+    if (batch.datagram_count == 1 && batch.total_bytes + size <= max_bytes && batch.destination == destination) {
+      batch.datagram_bytes = batch.total_bytes += size;
+      send_buffer_.used_bytes_ += size;
+      return {send_buffer_.bytes_.get() + send_buffer_.used_bytes_ - size, size};
+    }
+  }
+  if (!send_buffer_.can_start_batch()) flush_datagrams();
+  return send_buffer_.append_datagram(destination, size, {}, /*may_segment=*/false);
 }
 
 SendResult UdpSocket::send_datagrams(SendBuffer& buffer) {

@@ -68,6 +68,7 @@ class SendBuffer {
     std::size_t datagram_count;
   };
 
+  [[nodiscard]] bool can_start_batch() const;
   [[nodiscard]] bool can_extend_batch(const SocketAddress& destination, std::size_t size,
                                       const LocalAddress& source) const;
 
@@ -96,6 +97,8 @@ class UdpSocket {
 
   /// Returns the buffer of a new datagram, which the caller must fill before the next non-const call.
   MutableByteView append_datagram(const SocketAddress& destination, std::size_t size, const LocalAddress& source = {});
+  /// As append_datagram(), but extends the last datagram if that has `destination` and then has at most `max_bytes`.
+  MutableByteView append_packed_bytes(const SocketAddress& destination, std::size_t size, std::size_t max_bytes);
   /// Sends the appended datagrams. Those that the kernel refuses are counted and dropped.
   void flush_datagrams() { send_datagrams(send_buffer_).add_to(*counters_); }
 

@@ -3,27 +3,38 @@
 #include <boost/endian/arithmetic.hpp>
 
 #include "base/prefetch.hpp"
+#include "crypto/secure_random.hpp"
 
 namespace crossflow {
 namespace {
 
+/// Precedes each packet. A real datagram holds one or more packets.
 struct Prefix {
   boost::endian::little_int64_t arrival_nanoseconds;
+  boost::endian::little_int64_t send_nanoseconds;
+  boost::endian::little_uint32_t sender_id;
+  boost::endian::little_uint32_t sequence_number;  ///< Counts the sender's packets to one address.
   boost::endian::little_uint32_t port;
-  boost::endian::little_uint32_t magic;
-};
-static_assert(sizeof(Prefix) == 16);
+  boost::endian::little_uint16_t packet_bytes;
+  boost::endian::little_uint16_t magic;
 
-constexpr std::uint32_t kPrefixMagic = 0x31454643;  // "CFE1"
+  [[nodiscard]] std::size_t get_total_bytes() const { return sizeof(Prefix) + packet_bytes; }
+};
+static_assert(sizeof(Prefix) == 32);
+
+constexpr std::uint16_t kPrefixMagic = 0xcfe2;
+constexpr std::size_t kMaxSenderCount = 100'000;
 /// A batch up to this size is copied, so that it does not occupy a whole receive buffer.
 constexpr std::size_t kMaxCopiedBytes = 2048;
 constexpr std::size_t kMaxHeldBytes = std::size_t{1} << 30;
 
 std::optional<Prefix> read_prefix(const ReceivedBatch& batch, std::size_t offset) {
-  if (offset >= batch.total_bytes || batch.get_datagram(offset).size() < sizeof(Prefix)) return std::nullopt;
+  if (offset + sizeof(Prefix) > batch.total_bytes) return std::nullopt;
   Prefix prefix;
   std::memcpy(&prefix, batch.buffer.get() + offset, sizeof(prefix));
-  return prefix.magic == kPrefixMagic && prefix.arrival_nanoseconds > 0 ? std::optional(prefix) : std::nullopt;
+  const bool is_valid = prefix.magic == kPrefixMagic && prefix.arrival_nanoseconds > 0 && prefix.send_nanoseconds > 0 &&
+                        offset + prefix.get_total_bytes() <= batch.total_bytes;
+  return is_valid ? std::optional(prefix) : std::nullopt;
 }
 
 TimePoint get_arrival(const Prefix& prefix) { return TimePoint(Duration(prefix.arrival_nanoseconds.value())); }
@@ -34,12 +45,17 @@ Result<std::unique_ptr<EmulatedNetwork>> EmulatedNetwork::open(const SocketAddre
                                                                const UdpSettings& settings, EmulatedLinks links) {
   std::unique_ptr<EmulatedNetwork> network(new EmulatedNetwork);
   ASSIGN_OR_RETURN(network->socket_, UdpSocket::open(address, settings, network->counters_));
+  network->socket_->enable_timestamps();
+  network->sender_id_ = static_cast<std::uint32_t>(draw_secure_seed());
   network->set_links(std::move(links));
   return network;
 }
 
 void EmulatedNetwork::set_links(EmulatedLinks links) {
   links_ = std::move(links);
+  destination_counts_.clear();
+  for (const EmulatedDestination& destination : links_.destinations)
+    destination_counts_.push_back(&sent_counts_[destination.address]);
   models_.clear();
   for (EmulatedPort& port : links_.ports)
     models_.emplace_back(std::move(port.intervals), derive_seed(links_.seed, models_.size()));
@@ -59,10 +75,19 @@ MutableByteView EmulatedNetwork::append_datagram(PortIndex port, std::size_t siz
   const PacketDelivery delivery = models_[settings.shared_port.value_or(port)].send_packet(size, send_time_);
   if (delivery.outcome != PacketOutcome::Delivered) return drop_datagram(delivery.outcome, size);
 
-  const EmulatedDestination& destination =
-      links_.destinations[settings.shared_port ? settings.shared_destination : delivery.destination];
-  const Prefix prefix{delivery.arrival.time_since_epoch().count(), destination.port, kPrefixMagic};
-  const MutableByteView datagram = socket_->append_datagram(destination.address, sizeof(prefix) + size);
+  const std::uint64_t destination_index = settings.shared_port ? settings.shared_destination : delivery.destination;
+  const EmulatedDestination& destination = links_.destinations[destination_index];
+  const Prefix prefix{.arrival_nanoseconds = delivery.arrival.time_since_epoch().count(),
+                      .send_nanoseconds = send_time_.time_since_epoch().count(),
+                      .sender_id = sender_id_,
+                      .sequence_number = ++*destination_counts_[destination_index],
+                      .port = destination.port,
+                      .packet_bytes = static_cast<std::uint16_t>(size),
+                      .magic = kPrefixMagic};
+  const MutableByteView datagram =
+      destination.pack_bytes == 0
+          ? socket_->append_datagram(destination.address, prefix.get_total_bytes())
+          : socket_->append_packed_bytes(destination.address, prefix.get_total_bytes(), destination.pack_bytes);
   std::memcpy(datagram.data(), &prefix, sizeof(prefix));
   if (delivery.is_corrupt) datagram_to_corrupt_ = datagram.subspan(sizeof(prefix));
   return datagram.subspan(sizeof(prefix));
@@ -96,7 +121,29 @@ void EmulatedNetwork::receive_datagrams(const WallClock& wall_clock, const Datag
   if (!held_batches_.empty()) wake_time_ = held_batches_.begin()->first - wall_clock.offset;
 }
 
+/// All packets of a batch have one sender. Its packets before the first one that arrives are not expected, because this
+/// process may not have been running.
+void EmulatedNetwork::measure_real_network(const ReceivedBatch& batch) {
+  std::optional<Prefix> prefix = read_prefix(batch, 0);
+  if (!prefix || !batch.timestamp) return;
+  if (highest_sequence_numbers_.size() == kMaxSenderCount) highest_sequence_numbers_.clear();
+  std::uint32_t& highest_number =
+      highest_sequence_numbers_.try_emplace(prefix->sender_id, prefix->sequence_number - 1).first->second;
+  const TimePoint real_arrival = to_model_time(*batch.timestamp);
+  for (std::size_t offset = 0; prefix; prefix = read_prefix(batch, offset += prefix->get_total_bytes())) {
+    if (const auto distance = static_cast<std::int32_t>(prefix->sequence_number - highest_number); distance > 0) {
+      counters_.real_expected_packets += distance;
+      highest_number = prefix->sequence_number;
+    }
+    ++counters_.real_received_packets;
+    if (real_arrival > get_arrival(*prefix)) ++counters_.real_late_packets;
+    counters_.real_delay +=
+        std::clamp<Duration>(real_arrival - TimePoint(Duration(prefix->send_nanoseconds.value())), 0s, 1min);
+  }
+}
+
 void EmulatedNetwork::hold_batch(ReceivedBatch& slot) {
+  measure_real_network(slot);
   const std::optional<Prefix> prefix = read_prefix(slot, 0);
   if (!prefix || held_bytes_ >= kMaxHeldBytes) {
     ++counters_.ignored_datagrams;
@@ -126,15 +173,15 @@ void EmulatedNetwork::deliver_due_datagrams(const WallClock& wall_clock, TimePoi
     HeldBatch& held = entry.mapped();
     std::optional<Prefix> prefix;
     for (; (prefix = read_prefix(held.batch, held.offset)) && get_arrival(*prefix) <= model_time;
-         held.offset += held.batch.datagram_bytes) {
+         held.offset += prefix->get_total_bytes()) {
       // The buffer has left the cache during the link's delay, unlike one that a real link has just filled.
-      if (const std::size_t next_offset = held.offset + kPrefetchDistance * held.batch.datagram_bytes;
+      if (const std::size_t next_offset = held.offset + kPrefetchDistance * prefix->get_total_bytes();
           next_offset < held.batch.total_bytes) {
-        const ByteView next = held.batch.get_datagram(next_offset);
-        prefetch_bytes(next.data(), next.size());
+        prefetch_bytes(&held.batch.buffer[next_offset],
+                       std::min(prefix->get_total_bytes(), held.batch.total_bytes - next_offset));
       }
       if (prefix->port >= links_.ports.size() || is_isolated(get_arrival(*prefix))) continue;
-      const ByteView payload = held.batch.get_datagram(held.offset).subspan(sizeof(Prefix));
+      const ByteView payload(held.batch.buffer.get() + held.offset + sizeof(Prefix), prefix->packet_bytes.value());
       ++counters_.received_datagrams;
       counters_.received_bytes += payload.size();
       handler(prefix->port, payload, get_arrival(*prefix) - wall_clock.offset, now);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <unordered_map>
 
 #include "daemon/runtime/network.hpp"
 #include "daemon/udp/udp_socket.hpp"
@@ -15,6 +16,8 @@ constexpr TimePoint to_model_time(WallTime time) { return TimePoint(time.time_si
 struct EmulatedDestination {
   SocketAddress address;
   PortIndex port = 0;
+  /// If not 0, consecutive packets share a real datagram of up to this size.
+  std::size_t pack_bytes = 0;
 };
 
 struct EmulatedPort {
@@ -62,6 +65,7 @@ class EmulatedNetwork final : public Network, private DatagramSink {
   MutableByteView append_datagram(PortIndex port, std::size_t size, std::size_t omitted_bytes) override;
   MutableByteView drop_datagram(PacketOutcome outcome, std::size_t size);
   void corrupt_previous_datagram();
+  void measure_real_network(const ReceivedBatch& batch);
   void hold_batch(ReceivedBatch& slot);
   void deliver_due_datagrams(const WallClock& wall_clock, TimePoint now, const DatagramHandler& handler);
   [[nodiscard]] bool is_isolated(TimePoint time) const;
@@ -72,10 +76,14 @@ class EmulatedNetwork final : public Network, private DatagramSink {
 
   std::vector<LinkModel> models_;
   TimePoint send_time_;
+  std::uint32_t sender_id_ = 0;                         // Differs at each start.
+  std::map<SocketAddress, std::uint32_t> sent_counts_;  // Modulo 2^32.
+  std::vector<std::uint32_t*> destination_counts_;      // The entry of sent_counts_ for each destination.
   Bytes dropped_datagram_;
   MutableByteView datagram_to_corrupt_;
 
   ReceiveSlots slots_;
+  std::unordered_map<std::uint32_t, std::uint32_t> highest_sequence_numbers_;  // By sender ID.
   std::multimap<TimePoint, HeldBatch> held_batches_;  // Keyed by the arrival of the next datagram.
   std::size_t held_bytes_ = 0;
   std::vector<std::unique_ptr<std::uint8_t[]>> free_buffers_;

@@ -30,7 +30,8 @@ void read_link(ConfigurationTable& table, const NodeConfiguration& configuration
   const std::optional<PortIndex> port = read_port_index(table, "port", links.ports.size());
   const std::uint64_t destination = links.destinations.size();
   links.destinations.push_back({read_peer_address(table, configuration.listen).value_or(SocketAddress()),
-                                static_cast<PortIndex>(table.get_integer("peer_port", 0, UINT32_MAX).value_or(0))});
+                                static_cast<PortIndex>(table.get_integer("peer_port", 0, UINT32_MAX).value_or(0)),
+                                table.get_integer("pack_bytes", 0, kMaxBatchBytes).value_or(0)});
   if (table.has_key("via_port")) {
     const std::optional<PortIndex> shared_port = read_port_index(table, "via_port", links.ports.size());
     if (port) links.ports[*port] = {.shared_port = shared_port, .shared_destination = destination};

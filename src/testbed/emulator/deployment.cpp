@@ -126,6 +126,7 @@ std::string Deployment::get_socket_path(NodeIndex node) const {
 Result<Deployment> create_deployment(const Scenario& scenario, const EmulationOptions& options) {
   Deployment deployment{scenario, fs::absolute(options.run.output_directory)};
   const HostOptions& hosts = options.hosts;
+  deployment.pack_bytes = hosts.pack_bytes;
   RETURN_IF_ERROR(assign_store_locations(deployment, options));
   RETURN_IF_ERROR(hosts.is_distributed() ? assign_host_addresses(deployment, hosts)
                                          : assign_loopback_addresses(deployment));

@@ -25,6 +25,7 @@ struct Deployment {
   std::vector<NodeIndex> local_nodes;  ///< Those of this host, in ascending order.
   FileDescriptor port_reservation;
   FileDescriptor nodes_directory;
+  std::size_t pack_bytes = 0;  ///< See HostOptions.
 
   [[nodiscard]] bool is_local(NodeIndex node) const { return std::ranges::binary_search(local_nodes, node); }
   [[nodiscard]] bool has_local_store() const { return !has_s3_store && is_local(scenario.nodes.size() - 1); }

@@ -13,6 +13,10 @@ struct HostOptions {
   std::string key_directory;  ///< Holds a copy of the CA that all hosts use.
   /// The nodes of one address listen on consecutive UDP ports from this one.
   std::uint16_t first_port = 10'000;
+  /// If not 0, packets to another host share datagrams of up to this size, which saves the real network's cost for each
+  /// packet. Off because larger datagrams than the path's MTU are fragmented; turn it on if the hosts have a large MTU
+  /// (journal/packed-datagrams.md).
+  std::size_t pack_bytes = 0;
   bool is_resumed = false;  ///< Continues the run of a launcher that died, on the same disk.
 
   [[nodiscard]] bool is_distributed() const { return !addresses.empty(); }

@@ -1,5 +1,7 @@
 #include "testbed/run_record/fleet_figures.hpp"
 
+#include "base/arithmetic.hpp"
+
 namespace crossflow {
 namespace {
 
@@ -22,9 +24,14 @@ class Ratio {
 
 FleetFigures compute_fleet_figures(std::span<const NodeReport> reports) {
   FleetFigures figures;
-  Ratio non_innovative, hops, link_down, control;
+  Ratio non_innovative, hops, link_down, control, real_loss, real_late, real_delay;
   for (const NodeReport& report : reports) {
     figures.cpu_seconds += to_seconds(report.process.cpu_time);
+    const NetworkCounters& network = report.network;
+    real_loss.add_sample(subtract_saturating(network.real_expected_packets, network.real_received_packets),
+                         network.real_expected_packets);
+    real_late.add_sample(network.real_late_packets, network.real_received_packets);
+    real_delay.add_sample(to_seconds(network.real_delay), network.real_received_packets);
     if (report.identity.role == Role::Ground) {
       // A packet can fail to raise the rank of its handoff on the backhaul, or that of its generation.
       for (const PortStatistics& port : report.node.ports) {
@@ -47,6 +54,9 @@ FleetFigures compute_fleet_figures(std::span<const NodeReport> reports) {
   figures.mean_hop_count = hops.get_value();
   figures.link_down_fraction = link_down.get_value();
   figures.control_fraction = control.get_value();
+  figures.real_loss_fraction = real_loss.get_value();
+  figures.real_late_fraction = real_late.get_value();
+  figures.real_delay_s = real_delay.get_value();
   return figures;
 }
 

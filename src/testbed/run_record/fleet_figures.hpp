@@ -11,6 +11,10 @@ struct FleetFigures {
   std::optional<double> mean_hop_count;
   std::optional<double> link_down_fraction;  ///< Of the bytes that satellites sent.
   std::optional<double> control_fraction;    ///< Of the bytes that satellites sent.
+  // Of the real network under an emulation.
+  std::optional<double> real_loss_fraction;
+  std::optional<double> real_late_fraction;
+  std::optional<double> real_delay_s;
   std::uint64_t max_relay_buffer_bytes = 0;
   std::optional<std::uint64_t> max_satellite_rss_bytes;
   double cpu_seconds = 0;

@@ -91,6 +91,9 @@ void add_figures(const RunRecord& record, Json& summary) {
   summary["mean_hop_count"] = encode_optional(figures.mean_hop_count);
   summary["link_down_fraction"] = encode_optional(figures.link_down_fraction);
   summary["control_fraction"] = encode_optional(figures.control_fraction);
+  summary["real_loss_fraction"] = encode_optional(figures.real_loss_fraction);
+  summary["real_late_fraction"] = encode_optional(figures.real_late_fraction);
+  summary["real_delay_s"] = encode_optional(figures.real_delay_s);
   summary["max_relay_buffer_bytes"] = figures.max_relay_buffer_bytes;
   summary["max_satellite_rss_bytes"] = encode_optional(figures.max_satellite_rss_bytes);
   summary["cpu_seconds"] = record.description.cpu_seconds.value_or(figures.cpu_seconds);

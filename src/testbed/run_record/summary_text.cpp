@@ -60,7 +60,15 @@ std::string format_resources(const RunRecord& record) {
                                  format_bytes(figures.max_relay_buffer_bytes));
   if (figures.max_satellite_rss_bytes)
     text += "; largest satellite process " + format_bytes(*figures.max_satellite_rss_bytes);
-  return format_line("Resources", text);
+  text = format_line("Resources", text);
+  if (!figures.real_delay_s) return text;
+  return text +
+         format_line(
+             "Network",
+             fmt::format(
+                 "the real network lost {:.2f}% of the packets, took {:.2f} ms on average, and delivered {:.2f}% late",
+                 100 * figures.real_loss_fraction.value_or(0), 1000 * *figures.real_delay_s,
+                 100 * figures.real_late_fraction.value_or(0)));
 }
 
 std::string format_verdict(const RunRecord& record, Promise promise) {

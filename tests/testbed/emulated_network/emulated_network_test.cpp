@@ -71,6 +71,44 @@ TEST_F(EmulatedNetworkTest, DeliversAtTheModelledTimes) {
   EXPECT_FALSE(network->get_wake_time());
 }
 
+TEST_F(EmulatedNetworkTest, PackingChangesOnlyTheNumberOfRealDatagrams) {
+  add_interval(0h, 10h, 0, {.rate = 8_mbps, .delay = 1h, .loss = 0.2});
+  send_datagrams(0h, 0, 40);
+  const std::size_t packet_count = 40 - network->get_counters().lost_bytes / kDatagramBytes;
+  const std::vector<Delivery> expected = receive_datagrams(2h, packet_count);
+  const std::uint64_t initial_batches = network->get_counters().sent_batches;
+
+  links.destinations[0].pack_bytes = 9000;  // Eight packets.
+  network->set_links(links);
+  send_datagrams(0h, 0, 40);
+  EXPECT_EQ(receive_datagrams(2h, packet_count), expected);
+  EXPECT_EQ(network->get_counters().sent_batches - initial_batches, (packet_count + 7) / 8);
+  EXPECT_LT(packet_count, 40);
+  EXPECT_EQ(network->get_counters().real_expected_packets, 2 * packet_count);
+  EXPECT_EQ(network->get_counters().real_received_packets, 2 * packet_count);
+  EXPECT_EQ(network->get_counters().real_late_packets, 0);
+}
+
+TEST_F(EmulatedNetworkTest, MeasuresTheLossAndDelayOfTheRealNetwork) {
+  const Duration send_time = WallTime::clock::now() - 1h - kStart;
+  add_interval(send_time, 10h, 0, {.rate = 8_mbps, .delay = 1s});
+  send_datagrams(send_time, 0, 2);
+  receive_datagrams(0h, 2);
+  send_datagrams(send_time, 0, 1);
+  pollfd input{network->get_descriptors()[0], POLLIN, 0};
+  ASSERT_EQ(poll(&input, 1, 10'000), 1);
+  ASSERT_EQ(recv(input.fd, nullptr, 0, 0), 0);  // Discards the datagram.
+  send_datagrams(send_time, 0, 3);
+  receive_datagrams(0h, 3);
+
+  const NetworkCounters& counters = network->get_counters();
+  EXPECT_EQ(counters.lost_bytes, 0);
+  EXPECT_EQ(counters.real_expected_packets, 6);
+  EXPECT_EQ(counters.real_received_packets, 5);
+  EXPECT_EQ(counters.real_late_packets, 5);
+  EXPECT_EQ(counters.real_delay, 5 * 1min);  // The limit for one packet.
+}
+
 TEST_F(EmulatedNetworkTest, FollowsThePeerAndCountsBytesSentIntoADownLink) {
   add_interval(0h, 10h, 0);
   add_interval(20h, 30h, 1);
