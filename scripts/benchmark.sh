@@ -55,6 +55,7 @@ run_node_suite() {
   "${node_targets[@]}" | tee "$output_directory/node.jsonl"
   "${node_targets[@]}" --cases file relay relay_portable --warmup-bytes 1000000000 |
     tee "$output_directory/node-warm.jsonl"
+  "$PYTHON" benchmarks/node/chain_rates.py --repeats 3 | tee "$output_directory/chain.jsonl"
   build/release/link_benchmarks
   build/release/control_benchmarks
 }

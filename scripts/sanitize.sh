@@ -8,11 +8,11 @@ readonly job_count=${JOBS:-$(get_job_count)}
 build_binary() {
   install_packages build test sanitize
   cmake --preset "$1" --log-level=WARNING >/dev/null
-  cmake --build --preset "$1" --parallel "$job_count" --target crossflow
+  cmake --build --preset "$1" --parallel "$job_count" --target crossflow "${@:2}"
 }
 
 run_thread_sanitizer() {
-  build_binary tsan
+  build_binary tsan daemon_udp_tests impairment_proxy
   # The tests kill nodes and discard their output, so each process writes its reports to a file.
   local directory=$PWD/build/tsan/run exit_code=0
   rm -rf "$directory"
@@ -21,6 +21,9 @@ run_thread_sanitizer() {
 
   "$CROSSFLOW_BINARY" simulate scenarios/demo --scale 0.002 --threads 4 --quiet -o "$directory/simulation" ||
     exit_code=1
+  build/tsan/daemon_udp_tests || exit_code=1
+  # Enough traffic to start the packet threads.
+  "$PYTHON" benchmarks/node/chain_rates.py --cases direct --file-bytes 30000000 || exit_code=1
   "$PYTHON" -m pytest tests/system/test_{api,client,fleet_policy,promise_audit,watch}.py \
     tests/system/test_emulate.py::test_files_are_released_once_although_every_role_is_killed || exit_code=1
   if compgen -G "$directory/report.*"; then

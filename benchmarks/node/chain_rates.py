@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Drains a spool of eight files through a chain of real nodes, and prints one JSON object per run.
+"""Drains a spool through a chain of real nodes, and prints one JSON object per run.
 
 Every link has a 20 ms round trip and 5% loss in each direction. "sustained" covers the time in which the ground node
 receives the middle 80% of the bytes; its node_thread_cores near 1 identify a node whose protocol thread is the limit.
@@ -28,9 +28,7 @@ from node_targets import (
 
 from local_fleet import LocalFleet, Node, create_fleet, wait_until  # isort: skip
 
-FILE_COUNT = 8
 SYMBOL_BYTES = 1408
-RELAY_CORE_COUNT = 4
 
 
 def get_received_bytes(ground: Node) -> int:
@@ -67,7 +65,7 @@ def measure_drain(fleet: LocalFleet, options: argparse.Namespace) -> Figures:
     source = fleet.nodes["source"]
     source.settings["transmit_start"] = time.time() + 86_400
     start_connected(fleet)
-    paths = [fleet.directory / f"{index}.bin" for index in range(FILE_COUNT)]
+    paths = [fleet.directory / f"{index:06}.bin" for index in range(options.file_count)]
     with ThreadPoolExecutor() as executor:
         list(executor.map(partial(write_random_file, size_bytes=options.file_bytes), paths))
     transfers = sorted(source.send_files(*paths, timeout=None), key=lambda transfer: transfer["name"])
@@ -76,13 +74,13 @@ def measure_drain(fleet: LocalFleet, options: argparse.Namespace) -> Figures:
     def drain_spool() -> None:
         del source.settings["transmit_start"]
         source.reload()
-        sustained.update(measure_sustained_rate(fleet, FILE_COUNT * options.file_bytes))
+        sustained.update(measure_sustained_rate(fleet, options.file_count * options.file_bytes))
         source.run_client("status", "--wait", *(transfer["file_id"] for transfer in transfers), timeout=600)
 
     figures = measure_action(fleet, drain_spool)
     for path, transfer in zip(paths, transfers, strict=True):
         check_contents(path, fleet.get_release_path(transfer))
-    return {"sustained": sustained} | add_rates(figures, FILE_COUNT * options.file_bytes)
+    return {"sustained": sustained} | add_rates(figures, options.file_count * options.file_bytes)
 
 
 def run_direct_case(fleet: LocalFleet, options: argparse.Namespace) -> Figures:
@@ -119,8 +117,9 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument("--directory", type=Path, help="for inputs, spools and the store; needs 24 GB; default $TMPDIR")
     parser.add_argument("--rate-mbps", type=float, default=25_000, help="of each link")
+    parser.add_argument("--file-count", type=int, default=8)
     parser.add_argument("--file-bytes", type=int, default=1_000_000_000)
-    parser.add_argument("--relay-cores", type=int, default=RELAY_CORE_COUNT)
+    parser.add_argument("--relay-cores", type=int, default=4)
     parser.set_defaults(impairment="proxy")
     options = parser.parse_args()
     for name in options.cases * options.repeats:

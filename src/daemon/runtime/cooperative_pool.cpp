@@ -5,13 +5,15 @@
 #include "daemon/runtime/log.hpp"
 
 namespace crossflow {
-std::size_t get_tunable(const char* name, std::size_t value) {
-  return getenv(name) ? atoi(getenv(name)) : value;
-}  // TUNE
 namespace {
 
 /// About the CPU time of sleeping and being woken, so spinning first costs at most twice the better choice.
-const Duration kSpinTime = 1us * get_tunable("T_SPIN", 20);
+constexpr Duration kSpinTime = 20us;
+/// Many times the cost of a wake-up, and well below a poll interval. A link takes the rate within its bursts for its
+/// capacity, so a burst that filled the interval would keep it from ever needing another thread.
+constexpr Duration kWorkPerThread = 300us;
+/// About one job, which threads cannot share.
+constexpr std::size_t kMinBytesPerThread = 128 << 10;
 /// The lock is held for well under a microsecond.
 constexpr int kLockAttempts = 200;
 
@@ -28,7 +30,8 @@ void JobCostEstimator::add_sample(std::size_t byte_count, Duration elapsed) {
 }
 
 std::size_t JobCostEstimator::get_thread_count(std::size_t byte_count) const {
-  return static_cast<std::size_t>(nanoseconds_per_byte_ * static_cast<double>(byte_count) / work);
+  const Duration work(static_cast<Duration::rep>(nanoseconds_per_byte_ * static_cast<double>(byte_count)));
+  return std::min<std::size_t>(work / kWorkPerThread, byte_count / kMinBytesPerThread);
 }
 
 CooperativePool::CooperativePool(std::size_t max_thread_count, JobRunner run_job)

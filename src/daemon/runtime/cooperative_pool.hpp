@@ -21,7 +21,6 @@ class JobCostEstimator {
   void add_sample(std::size_t byte_count, Duration elapsed);
   /// Excludes the owner. It is 0 before the first sample.
   [[nodiscard]] std::size_t get_thread_count(std::size_t byte_count) const;
-  double work = 0;  // TUNE
 
  private:
   double nanoseconds_per_byte_ = 0;
@@ -77,7 +76,5 @@ class CooperativePool {
   std::size_t wake_request_count_ = 0;
   bool is_stopping_ = false;
 };
-
-std::size_t get_tunable(const char* name, std::size_t value);  // TUNE
 
 }  // namespace crossflow

@@ -12,7 +12,7 @@ namespace crossflow {
 namespace {
 
 constexpr std::size_t kLimitedStackBytes = 1 << 20;
-/// The default relay_buffer_bytes.
+/// The smallest default of relay_buffer_bytes.
 constexpr std::size_t kSpareAddressBytes = 128 << 20;
 
 bool has_address_space_limit() {

@@ -9,7 +9,7 @@ namespace crossflow {
 namespace {
 
 /// Small enough that the datagrams of one call are still in the cache when they are decrypted (journal/node-speed.md).
-const std::size_t kReceiveCallBytes = get_tunable("T_RB", 2) * ReceivedBatch::kBufferBytes;
+constexpr std::size_t kReceiveCallBytes = 2 * ReceivedBatch::kBufferBytes;
 constexpr std::size_t kMaxUndeliveredJobs = 32;
 
 /// Returns how many batches of the largest size in `batches` fit in kReceiveCallBytes and in a ReceiveSlots.

@@ -37,9 +37,7 @@ class ReceivePipeline {
 
   /// `keys` has an entry for each port, which must not change during drain_socket().
   ReceivePipeline(CooperativePool& pool, std::size_t thread_count, std::span<const ReceiveKey> keys)
-      : pool_(pool), keys_(keys), threads_(thread_count) {
-    cost_.work = 1e3 * get_tunable("T_RW", 300);  // TUNE
-  }
+      : pool_(pool), keys_(keys), threads_(thread_count) {}
 
   /// Calls `handler` on the calling thread, which owns the pool, until the socket is empty or `max_batch_count` batches
   /// are read. Returns the number of datagrams from unknown senders. No job runs after it has returned.

@@ -8,11 +8,9 @@ namespace crossflow {
 namespace {
 
 /// Small enough that the kernel copies the datagrams out of the L2 cache.
-const std::size_t kBatchesPerJob = get_tunable("T_SB", 2);
-const bool kHelps = get_tunable("T_HELP", 1);  // TUNE
+constexpr std::size_t kBatchesPerJob = 2;
 /// With more, the node's thread runs jobs instead of adding them. That bounds the delay that the links do not model.
 constexpr std::size_t kMaxQueuedJobs = 64;
-const bool kCombining = get_tunable("T_COMB", 0);  // TUNE
 
 }  // namespace
 
@@ -66,7 +64,7 @@ void SendPipeline::wait_for_packets(Ticket ticket) {
 void SendPipeline::flush_datagrams(NetworkCounters& counters) {
   Lock lock = pool_.acquire_lock();
   submit_open_job(lock);
-  while (kHelps && run_job(lock, 0)) continue;
+  while (run_job(lock, 0)) continue;
   run_until_sent(lock, pool_.get_awake_count(lock) == 0 ? open_ticket_ - 1 : 0);
   std::exchange(uncounted_result_, {}).add_to(counters);
 }
@@ -80,34 +78,12 @@ void SendPipeline::run_until_sent(Lock& lock, Ticket ticket) {
 
 bool SendPipeline::run_job(Lock& lock, std::size_t thread_index) {
   if (started_count_ == jobs_.size()) return false;
-  if (kCombining) return run_combining(lock, thread_index);  // TUNE
   Job& job = *jobs_[started_count_++];
   ThreadState& thread = threads_[thread_index];
   pool_.run_unlocked(lock, [&] { write_datagrams(job, thread.send_buffer, thread.mixture_buffers); });
   // The peer would report reordered packets as lost.
   while (jobs_.front().get() != &job) pool_.wait_for_progress(lock);
   send_first_job(lock, thread.send_buffer);
-  return true;
-}
-
-bool SendPipeline::run_combining(Lock& lock, std::size_t thread_index) {
-  if (started_count_ > threads_.size()) return false;
-  Job& job = *jobs_[started_count_++];
-  ThreadState& thread = threads_[thread_index];
-  if (thread.buffers.empty()) thread.buffers.push_back(std::make_unique<SendBuffer>());
-  auto buffer = std::move(thread.buffers.back());
-  thread.buffers.pop_back();
-  pool_.run_unlocked(lock, [&] { write_datagrams(job, *buffer, thread.mixture_buffers); });
-  job.buffer = std::move(buffer);
-  job.thread_index = thread_index;
-  if (std::exchange(is_sending_, true)) return true;
-  while (!jobs_.empty() && jobs_.front()->buffer) {
-    buffer = std::move(jobs_.front()->buffer);
-    const std::size_t owner = jobs_.front()->thread_index;
-    send_first_job(lock, *buffer);
-    threads_[owner].buffers.push_back(std::move(buffer));
-  }
-  is_sending_ = false;
   return true;
 }
 

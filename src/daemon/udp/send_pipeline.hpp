@@ -21,9 +21,7 @@ class SendPipeline {
   using Lock = CooperativePool::Lock;
   using Ticket = PacketOffload::Ticket;
 
-  SendPipeline(CooperativePool& pool, std::size_t thread_count) : pool_(pool), threads_(thread_count) {
-    cost_.work = 1e3 * get_tunable("T_SW", 300);  // TUNE
-  }
+  SendPipeline(CooperativePool& pool, std::size_t thread_count) : pool_(pool), threads_(thread_count) {}
 
   /// These three follow the contracts of DatagramSink and PacketOffload.
   MutableByteView append_datagram(const SendRoute& route, std::size_t size);
@@ -51,21 +49,16 @@ class SendPipeline {
     Bytes bytes;
     std::size_t total_bytes = 0;
     Duration run_time{};
-    std::unique_ptr<SendBuffer> buffer;  // TUNE
-    std::size_t thread_index = 0;        // TUNE
   };
   struct alignas(64) ThreadState {
     SendBuffer send_buffer;
     MixtureBuffers mixture_buffers;
-    std::vector<std::unique_ptr<SendBuffer>> buffers;  // TUNE
   };
 
   Job& reserve_bytes(const SendRoute& route, std::size_t size);
   void submit_open_job(Lock& lock);
   void run_until_sent(Lock& lock, Ticket ticket);
   static void write_datagrams(Job& job, SendBuffer& send_buffer, MixtureBuffers& mixture_buffers);
-  bool run_combining(Lock& lock, std::size_t thread_index);  // TUNE
-  bool is_sending_ = false;                                  // TUNE
   void send_first_job(Lock& lock, SendBuffer& send_buffer);
 
   CooperativePool& pool_;

@@ -157,8 +157,7 @@ Result<PortAddresses> PortEndpoints::resolve_addresses() const {
 
 std::unique_ptr<UdpNetwork> make_udp_network(std::span<const PortEndpoints> ports, const UdpSettings& settings) {
   return std::make_unique<SocketNetwork>(
-      ports, settings,
-      settings.thread_count.value_or(get_tunable("T_N", std::min(count_usable_cores(), kMaxDefaultThreadCount))));
+      ports, settings, settings.thread_count.value_or(std::min(count_usable_cores(), kMaxDefaultThreadCount)));
 }
 
 }  // namespace crossflow

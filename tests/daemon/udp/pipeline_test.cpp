@@ -67,7 +67,7 @@ class PacketSource {
 
   Random random_{1};
   LinkCounters counters_;
-  PacketSealer sealer_{0, make_cipher(), counters_};
+  PacketSealer sealer_{1, make_cipher(), counters_};
   HandoffSender sender_{{}, sealer_, counters_};
 };
 
@@ -183,7 +183,7 @@ TEST_P(PipelineTest, StartsThreadsOnlyForALargeBurst) {
     receive_datagrams(1);
   }
   EXPECT_LE(count_threads(), initial_count);
-  source.send_burst(kMaxBurstHandoffs, network->get_sink({}));
+  source.send_burst(4 * kMaxBurstHandoffs, network->get_sink({}));
   EXPECT_EQ(count_threads() > initial_count, GetParam() > 1);
 }
 
