@@ -70,6 +70,14 @@ void SimulatedClient::send_requests(TimePoint process_time, WallTime wall_time) 
   }
 }
 
+std::set<RowIndex> SimulatedClient::list_uploading_rows() const {
+  std::set<RowIndex> rows;
+  for (const auto& [index, request] : running_requests_) {
+    if (request.action == Action::Submit) rows.insert(scenario_.get_original_row(submissions_[index].row));
+  }
+  return rows;
+}
+
 OptionalTime SimulatedClient::get_wake_time() const {
   return due_requests_.empty() ? OptionalTime() : due_requests_.begin()->first;
 }

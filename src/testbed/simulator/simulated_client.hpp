@@ -41,6 +41,8 @@ class SimulatedClient {
   /// Starts the requests that are due. Requires a process, whose clocks are `process_time` and `wall_time`.
   void send_requests(TimePoint process_time, WallTime wall_time);
   [[nodiscard]] OptionalTime get_wake_time() const;
+  /// Returns the original rows of the submissions that have no answer yet.
+  [[nodiscard]] std::set<RowIndex> list_uploading_rows() const;
   [[nodiscard]] bool has_requested_cancel(RowIndex row) const { return cancelled_rows_.contains(row); }
 
   /// The caller clears these lists.

@@ -21,6 +21,9 @@ void SourceAuditor::collect_answers(NodeIndex node, TimePoint now) {
     const bool is_destroyed = silent_loss_times_s_.contains(row) && attempt.start_s < silent_loss_times_s_.at(row);
     if (attempt.outcome == SubmissionOutcome::Accepted && !is_destroyed) required_rows_[node].insert(row);
     if (attempt.outcome == SubmissionOutcome::Rejected) unfinished_rows_.erase(attempt.row);
+    if (attempt.outcome == SubmissionOutcome::Accepted && exposed_rows_.erase(row) > 0 &&
+        list_copies(node, /*compares_content=*/true)[row] == CopyState::Damaged)
+      damaged_rows_.insert(row);
     recorder_.record_submission(std::move(attempt));
   }
   client.get_attempts().clear();
@@ -78,6 +81,7 @@ void SourceAuditor::on_spool_damage(NodeIndex node) {
   for (const auto& [row, state] : list_copies(node, /*compares_content=*/true)) {
     if (state == CopyState::Damaged) damaged_rows_.insert(row);
   }
+  exposed_rows_.merge(constellation_.get_hosts()[node].get_client().list_uploading_rows());
 }
 
 void SourceAuditor::handle_outcome(const ClientOutcome& outcome, TimePoint now) {

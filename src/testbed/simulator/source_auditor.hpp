@@ -59,6 +59,7 @@ class SourceAuditor final : public FaultObserver {
 
   std::map<NodeIndex, std::optional<std::string>> spool_directories_;
   std::set<NodeIndex> nodes_without_history_;
+  std::set<RowIndex> exposed_rows_;  // Being uploaded when a bit of their spool flipped.
   std::set<RowIndex> unfinished_rows_;
   // These hold original rows.
   std::map<NodeIndex, std::set<RowIndex>> required_rows_;  // Accepted, and not known to be durable in the store.
