@@ -25,6 +25,10 @@ paths:
           description: Relative path of the released file. The default is the file ID.
           schema: { type: string }
         - { name: priority, in: query, schema: { $ref: "#/components/schemas/Priority" } }
+        - name: deadline_s
+          in: query
+          description: Seconds from now. Within a priority, the earliest deadline goes first.
+          schema: { type: number, minimum: 0, maximum: 31536000 }
         - name: descriptor
           in: query
           description: The contents are those of an attached file descriptor, and a body of one byte confirms them.
@@ -108,6 +112,12 @@ paths:
     post:
       operationId: cancelTransfer
       summary: Enter the state `cancelling`. The ground then decides between `cancelled` and `acknowledged`.
+      responses: *transfer_responses
+  /v1/transfers/{tenant}/{file_id}/discard:
+    parameters: *transfer_key
+    post:
+      operationId: discardTransfer
+      summary: Cancel, and delete the spooled copy without waiting for the ground.
       responses: *transfer_responses
   /v1/events:
     get:
@@ -523,7 +533,7 @@ components:
     Transfer:
       type: object
       required: [tenant, file_id, name, priority, state, wait_reason, size_bytes, sent_bytes, confirmed_bytes, sha256,
-                 manifest_hash, accepted_time, finished_time, failure_reason]
+                 manifest_hash, accepted_time, deadline, finished_time, failure_reason]
       properties:
         tenant: { type: string }
         file_id: { type: string }
@@ -538,5 +548,6 @@ components:
         sha256: { type: string, description: Of the contents. }
         manifest_hash: { type: string, description: The hash that the receipt signs. }
         accepted_time: { type: string, format: date-time }
+        deadline: { type: [string, "null"], format: date-time }
         finished_time: { type: [string, "null"], format: date-time }
         failure_reason: { type: [string, "null"] }

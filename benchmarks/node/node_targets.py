@@ -179,6 +179,15 @@ def run_small_files_case(fleet: LocalFleet, options: argparse.Namespace) -> Figu
     return {"files_per_s": options.file_count / figures["seconds"]} | figures
 
 
+def run_small_intake_case(fleet: LocalFleet, options: argparse.Namespace) -> Figures:
+    """The same files into the spool of a satellite that has no link."""
+    directory = write_small_files(fleet, options)
+    source = fleet.add_node("source", "satellite")
+    source.start()
+    figures = measure_action(fleet, lambda: source.send_files(directory))
+    return {"files_per_s": source.get_report()["spool"]["files"] / figures["seconds"]} | figures
+
+
 def run_queue_case(fleet: LocalFleet, options: argparse.Namespace) -> Figures:
     """Operations on a satellite that has no link and a long queue of small files."""
     directory = write_small_files(fleet, options)
@@ -272,6 +281,7 @@ CASES: dict[str, Callable[[LocalFleet, argparse.Namespace], Figures]] = {
     "relay_portable": partial(run_relay_case, is_portable=True),
     "relay_unimpaired": run_unimpaired_relay_case,
     "small_files": run_small_files_case,
+    "small_intake": run_small_intake_case,
     "queue": run_queue_case,
     "two_paths": run_two_paths_case,
     "idle": run_idle_case,

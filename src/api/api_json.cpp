@@ -57,6 +57,7 @@ Json make_transfer_json(const TransferStatus& status, const std::string& wait_re
           {"sha256", to_hex(status.content_hash)},
           {"manifest_hash", to_hex(status.manifest_hash)},
           {"accepted_time", format_timestamp(status.accepted_time)},
+          {"deadline", status.deadline ? Json(format_timestamp(*status.deadline)) : Json()},
           {"finished_time", status.finished_time ? Json(format_timestamp(*status.finished_time)) : Json()},
           {"failure_reason", to_text_or_null(status.failure_reason)}};
 }
@@ -75,6 +76,8 @@ TransferReport get_transfer_report(const Json& json) {
                         .failure_reason = get_text_or_empty(json.at("failure_reason"))};
   if (const Json& time = json.at("finished_time"); !time.is_null())
     status.finished_time = parse_timestamp(time).value();
+  if (const Json time = json.value("deadline", Json()); !time.is_null())
+    status.deadline = parse_timestamp(time).value();
   return {std::move(status), get_text_or_empty(json.at("wait_reason"))};
 }
 

@@ -17,6 +17,7 @@ inline constexpr std::size_t kMaxContentReadBytes = 1 << 20;
 inline constexpr std::uint64_t kMinAttachedFileBytes = 1 << 20;
 /// Limit on the timeout of a long poll.
 inline constexpr Duration kMaxLongPollTimeout = 300s;
+inline constexpr double kMaxDeadlineSeconds = 365 * 86'400;
 /// The value of the Retry-After header.
 inline constexpr Duration kRetryDelay = 1s;
 /// A query parameter with this prefix sets one metadata key.

@@ -28,6 +28,10 @@ std::string make_submit_target(const SubmitRequest& request) {
   if (request.file_id) add_parameter(target, "file_id", *request.file_id);
   if (!request.name.empty()) add_parameter(target, "name", request.name);
   add_parameter(target, "priority", to_string(request.priority));
+  if (request.deadline) {
+    const double seconds = to_seconds(*request.deadline - WallTime::clock::now());
+    add_parameter(target, "deadline_s", fmt::format("{:.3f}", std::max(seconds, 0.0)));
+  }
   for (const auto& [key, value] : request.metadata)
     add_parameter(target, std::string(kMetadataParameterPrefix) + key, value);
   return target;
@@ -79,6 +83,10 @@ Result<std::string> ApiClient::read_content(const TransferKey& key, std::uint64_
 
 Result<TransferReport> ApiClient::cancel_transfer(const TransferKey& key) {
   return http_->send_post(get_transfer_path(key) + "/cancel").and_then(decode_transfer_report);
+}
+
+Result<TransferReport> ApiClient::discard_transfer(const TransferKey& key) {
+  return http_->send_post(get_transfer_path(key) + "/discard").and_then(decode_transfer_report);
 }
 
 Result<TransferReport> ApiClient::pause_transfer(const TransferKey& key) {

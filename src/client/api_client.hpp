@@ -46,6 +46,7 @@ class ApiClient {
   Result<std::string> read_content(const TransferKey& key, std::uint64_t offset, std::size_t length);
 
   Result<TransferReport> cancel_transfer(const TransferKey& key);
+  Result<TransferReport> discard_transfer(const TransferKey& key);
   Result<TransferReport> pause_transfer(const TransferKey& key);
   Result<TransferReport> resume_transfer(const TransferKey& key);
   Result<TransferReport> set_priority(const TransferKey& key, Priority priority);

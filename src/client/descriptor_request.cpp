@@ -53,8 +53,8 @@ Result<std::string> post_descriptor(const std::string& socket_path, const std::s
     count = recv(connection.get(), buffer, sizeof(buffer), 0);
     if (count < 0 && errno != EAGAIN && errno != EINTR) break;
     response.append(buffer, std::max<ssize_t>(count, 0));
-    const off_t previous_offset = std::exchange(offset, std::max(offset, lseek(file.descriptor, 0, SEEK_CUR)));
-    file.on_read(offset - previous_offset);
+    const off_t previous_offset = std::exchange(offset, lseek(file.descriptor, 0, SEEK_CUR));
+    file.on_read(std::max<off_t>(offset - previous_offset, 0));
     if (count < 0 && is_stalled(offset)) return make_silence_error("timeout");
     if (const std::size_t end = response.find(kHeaderEnd);
         response.starts_with("HTTP/1.1 100") && end != std::string::npos) {

@@ -28,6 +28,7 @@ std::string generate_file_id() {
 Result<SubmitRequest> make_common_request(const std::string& tenant, const SendOptions& options) {
   SubmitRequest request{.tenant = tenant};
   ASSIGN_OR_RETURN(request.priority, parse_priority(options.priority));
+  if (options.deadline_seconds) request.deadline = WallTime::clock::now() + from_seconds(*options.deadline_seconds);
   for (const std::string& entry : options.metadata) {
     const std::size_t separator = entry.find('=');
     if (separator == 0 || separator == std::string::npos) {

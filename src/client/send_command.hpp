@@ -18,6 +18,7 @@ struct SendOptions {
   bool removes_files = false;
   bool assumes_finished = false;  ///< If the kernel does not say whether a file has a writer, it has none.
   std::optional<double> timeout_seconds;
+  std::optional<double> deadline_seconds;
   std::size_t job_count = 16;
 };
 

@@ -125,7 +125,7 @@ class TransferCommand {
     ASSIGN_OR_RETURN(const TransferKey key, resolve_key(client_, action, client_options_.tenant, text));
     switch (action) {
       case TransferAction::Cancel:
-        return client_.cancel_transfer(key);
+        return options_.discards ? client_.discard_transfer(key) : client_.cancel_transfer(key);
       case TransferAction::Pause:
         return client_.pause_transfer(key);
       case TransferAction::Resume:

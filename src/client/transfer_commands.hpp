@@ -13,6 +13,7 @@ struct TransferOptions {
   std::vector<std::string> transfers;
   std::string priority;
   std::string output_path;
+  bool discards = false;
   bool waits = false;
   std::optional<double> timeout_seconds;
   // For the list.

@@ -116,3 +116,23 @@ def test_reflink_needs_no_space_and_is_independent_of_its_original(fleet):
     fleet.start_nodes()
     source.run_client("status", "--wait", transfer["file_id"])
     assert fleet.get_release_path(transfer).read_bytes() == contents
+
+
+def test_urgent_watch_gets_the_space_that_a_discard_frees(fleet):
+    watches = [{"directory": fleet.directory / name, "priority": name} for name in ("bulk", "urgent")]
+    for watch in watches:
+        watch["directory"].mkdir()
+        watch.update(tenant=TENANT, move=True, settle_s=0.1)
+    source = fleet.add_node("source", "satellite", spool_bytes=2_500_000, watch=watches)
+    source.start()
+    for file_id in "kept", "discarded":
+        [transfer] = source.send_files("--deadline", "60", "--file-id", file_id, "-", input="x" * 1_000_000)
+        assert transfer["deadline"] > transfer["accepted_time"]
+    write_input(fleet.directory / "urgent/alert", 1_000_000)
+    wait_until(lambda: source.read_log_events("watch_delayed"))
+    for index in range(30):
+        write_input(fleet.directory / f"bulk/{index}", 300_000)
+    wait_until(lambda: "priority urgent is waiting" in source.run_client("status").stdout)
+    assert "cancelling" in source.run_client("cancel", "--discard", "discarded").stdout
+    wait_until(lambda: not os.listdir(fleet.directory / "urgent"))
+    assert len(os.listdir(fleet.directory / "bulk")) == 30

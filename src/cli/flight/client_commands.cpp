@@ -1,5 +1,6 @@
 #include <CLI/CLI.hpp>
 
+#include "api/api_types.hpp"
 #include "cli/common/exit_code.hpp"
 #include "cli/flight/flight_commands.hpp"
 #include "client/send_command.hpp"
@@ -49,6 +50,10 @@ void add_send_command(CLI::App& app, int& exit_code) {
   add_literal_arguments(*command, "paths", options->paths, "Files, directories, or - for standard input", "./")
       ->required();
   command->add_option("-p,--priority", options->priority, "bulk, normal or urgent")->capture_default_str();
+  command
+      ->add_option("--deadline", options->deadline_seconds,
+                   "Seconds from now; within a priority, the earliest goes first")
+      ->check(CLI::Range(0.0, kMaxDeadlineSeconds).description(""));
   command->add_option("--file-id", options->file_id, "ID of a single file; repeating the command is then safe");
   command->add_option("--name", options->name, "Name of a single file on the ground");
   command->add_option("-m,--metadata", options->metadata, "KEY=VALUE for the manifest; repeatable")
@@ -89,6 +94,8 @@ void add_transfer_command(CLI::App& app, int& exit_code, TransferAction action, 
     transfers->expected(1);
     command->add_option("-o,--output", options->output_path, "The file to create")->required();
   }
+  if (action == TransferAction::Cancel)
+    command->add_flag("--discard", options->discards, "Delete the spool's copy now, without waiting for the ground");
   if (action == TransferAction::Show || action == TransferAction::Cancel) {
     command->add_flag("-w,--wait", options->waits, "Wait until each transfer is final")->needs(transfers);
     add_timeout_option(*command, options->timeout_seconds);

@@ -28,6 +28,10 @@ Result<HttpResponse> submit_file(TransferService& service, const HttpRequest& re
                            .size = request.body_bytes};
   ASSIGN_OR_RETURN(submission.tenant, get_required_parameter(request, "tenant"));
   ASSIGN_OR_RETURN(submission.priority, parse_priority(request.find_parameter("priority").value_or("normal")));
+  if (request.find_parameter("deadline_s")) {
+    ASSIGN_OR_RETURN(const double seconds, get_number_parameter(request, "deadline_s", 0.0, kMaxDeadlineSeconds));
+    submission.deadline = WallTime::clock::now() + from_seconds(seconds);
+  }
   for (const auto& [name, value] : request.query) {
     if (name.starts_with(kMetadataParameterPrefix))
       submission.metadata[name.substr(kMetadataParameterPrefix.size())] = value;
@@ -146,13 +150,15 @@ void add_transfer_routes(HttpRouter& router, TransferService* service, const std
     };
     router.add_route({method, path, std::move(parameters), checked_handler, /*admits_tenants=*/true});
   };
-  add_route("POST", "/v1/transfers",
-            {"tenant", "file_id", "name", "priority", "descriptor", std::string(kMetadataParameterPrefix)},
-            make_submit_handler(on_refusal));
+  add_route(
+      "POST", "/v1/transfers",
+      {"tenant", "file_id", "name", "priority", "deadline_s", "descriptor", std::string(kMetadataParameterPrefix)},
+      make_submit_handler(on_refusal));
   add_route("GET", "/v1/transfers", {"tenant", "state", "after", "limit"}, list_transfers);
   add_route("GET", "/v1/transfers/{tenant}/{file_id}", {"timeout_s"}, get_transfer);
   add_route("GET", "/v1/transfers/{tenant}/{file_id}/content", {"offset", "length"}, read_content);
   add_route("POST", "/v1/transfers/{tenant}/{file_id}/cancel", {}, make_change_handler(&Sender::cancel_transfer));
+  add_route("POST", "/v1/transfers/{tenant}/{file_id}/discard", {}, make_change_handler(&Sender::discard_transfer));
   add_route("POST", "/v1/transfers/{tenant}/{file_id}/pause", {}, make_change_handler(&Sender::pause_transfer));
   add_route("POST", "/v1/transfers/{tenant}/{file_id}/resume", {}, make_change_handler(&Sender::resume_transfer));
   add_route("POST", "/v1/transfers/{tenant}/{file_id}/priority", {"priority"}, set_priority);

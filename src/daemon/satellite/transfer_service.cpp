@@ -47,7 +47,8 @@ Result<SubmitResponse> TransferService::submit_file(const SubmitRequest& request
   // With more uploads than this, the cores are busy without further threads and their buffers.
   static const unsigned kMaxPipelinedUploadCount = std::thread::hardware_concurrency() / 2;
   const bool may_use_threads = ++upload_count_ <= kMaxPipelinedUploadCount;
-  Result<FileUpload> upload = node_.get_intake().start_upload(request, contents, may_use_threads);
+  Result<FileUpload> upload =
+      node_.get_intake().start_upload(request, contents, WallTime::clock::now(), may_use_threads);
   const Result<AcceptedFile> file = upload.and_then([this](FileUpload& started) { return stream_upload(started); });
   --upload_count_;
   RETURN_IF_ERROR(upload);

@@ -224,6 +224,12 @@ Result<> PackStore::write_statuses(std::span<const StoredRecord> records) {
   return {};
 }
 
+void PackStore::erase_inline_content(const SpoolHandle& handle) {
+  if (handle.inline_bytes == 0) return;
+  if (const auto file = open_pack(handle.pack, OpenMode::Write))
+    std::ignore = (*file)->erase_range(get_inline_offset(handle), handle.inline_bytes);
+}
+
 void PackStore::erase_entries(std::span<const SpoolHandle> handles) {
   std::vector<std::uint64_t> empty_packs;
   std::set<std::tuple<std::uint64_t, std::uint64_t, std::uint64_t>> gaps;  // Pack, offset and end.

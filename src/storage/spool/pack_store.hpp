@@ -61,6 +61,7 @@ class PackStore {
 
   /// Durably overwrites the status slots, which needs no free space.
   Result<> write_statuses(std::span<const StoredRecord> records);
+  void erase_inline_content(const SpoolHandle& handle);
   /// Frees the blocks around each entry, or removes its pack if no other remains. Recovery repeats what fails here.
   void erase_entries(std::span<const SpoolHandle> handles);
 

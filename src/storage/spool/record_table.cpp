@@ -14,25 +14,37 @@ void RecordTable::put_record(StoredRecord stored) {
   CROSSFLOW_CHECK(is_new);
   StoredRecord& added = position->second;
   records_by_key_.emplace(added.record.key, &added);
-  ++totals_.record_count;
-  if (is_final(added.record.status.state)) {
-    history_.push_back(sequence);
-    erase_oldest_final_records(max_final_record_count_);
-  } else {
-    totals_.lost_record_count += added.is_lost ? 1 : 0;
-    totals_.pending_index_bytes += estimate_index_frame_bytes(added.record);
-  }
+  update_totals(added, 1);
+  if (!is_final(added.record.status.state)) return;
+  history_.push_back(sequence);
+  erase_oldest_final_records(max_final_record_count_);
+}
+
+void RecordTable::update_totals(const StoredRecord& stored, int sign) {
+  const SpoolRecord& record = stored.record;
+  const auto factor = static_cast<std::uint64_t>(sign);  // The products wrap around.
+  totals_.record_count += factor;
+  if (is_final(record.status.state)) return;
+  totals_.open_record_count += factor;
+  totals_.lost_record_count += stored.is_lost ? factor : 0;
+  totals_.inline_bytes += factor * record.handle.inline_bytes;
+  totals_.pending_index_bytes += factor * estimate_index_frame_bytes(record);
+  if (record.status.state != SpoolState::Active || record.status.is_paused) return;
+  std::int64_t& active_count = active_counts_[record.key.tenant];
+  active_count += sign;
+  if (active_count == 0) active_counts_.erase(record.key.tenant);
+}
+
+bool RecordTable::has_active_files(const std::string& tenant) const {
+  const std::lock_guard lock(mutex_);
+  return active_counts_.contains(tenant);
 }
 
 void RecordTable::erase_record(std::int64_t sequence) {
   const auto position = records_.find(sequence);
   if (position == records_.end()) return;
   const StoredRecord& stored = position->second;
-  if (!is_final(stored.record.status.state)) {
-    totals_.lost_record_count -= stored.is_lost ? 1 : 0;
-    totals_.pending_index_bytes -= estimate_index_frame_bytes(stored.record);
-  }
-  --totals_.record_count;
+  update_totals(stored, -1);
   records_by_key_.erase(stored.record.key);
   records_.erase(position);
   CROSSFLOW_CHECK(records_.size() == records_by_key_.size());

@@ -27,18 +27,24 @@ class RecordTable {
 
   [[nodiscard]] std::optional<SpoolRecord> find_record(const FileKey& key) const;
   [[nodiscard]] std::vector<SpoolRecord> list_records(const SpoolQuery& query) const;
+  [[nodiscard]] bool has_active_files(const std::string& tenant) const;
   /// Returns an index that restores the table.
   [[nodiscard]] Bytes encode_index() const;
 
   struct Totals {
     std::uint64_t record_count = 0;
-    std::uint64_t lost_record_count = 0;  ///< Of those that are not final.
+    // The others count only records that are not final.
+    std::uint64_t open_record_count = 0;
+    std::uint64_t lost_record_count = 0;
+    std::uint64_t inline_bytes = 0;
     /// What the index needs to make every record final.
     std::uint64_t pending_index_bytes = 0;
   };
   [[nodiscard]] Totals get_totals() const;
 
  private:
+  /// `sign` is 1 for a record that is added, and -1 for one that is removed.
+  void update_totals(const StoredRecord& stored, int sign);
   void erase_record(std::int64_t sequence);
   void erase_oldest_final_records(std::uint64_t max_count);
 
@@ -51,6 +57,7 @@ class RecordTable {
   std::deque<std::int64_t> history_;  ///< Sequences, in the order of becoming final. Some have been replaced since.
   std::int64_t last_sequence_ = 0;
   Totals totals_;
+  std::map<std::string, std::int64_t> active_counts_;  ///< By tenant, without zeros.
 };
 
 }  // namespace crossflow

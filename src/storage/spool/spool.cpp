@@ -19,9 +19,22 @@ constexpr std::uint64_t kVolumeReserveBytes = 16 << 20;
 constexpr std::uint64_t kMaxSurplusFrameCount = 1024;
 /// The history that remains when it competes with a file for the volume.
 constexpr std::uint64_t kMinFinalRecordCount = 1000;
+/// During a burst, larger files share packs too (journal/streaming-intake.md). A start reads every pack, so that ends
+/// at kMaxBurstPackedBytes.
+constexpr std::uint64_t kMinBurstUploadCount = 4;
+constexpr std::uint64_t kBurstInlineFactor = 8;
+constexpr std::uint64_t kMaxBurstPackedBytes = 256 << 20;
 
-/// The content of a lost file is gone, so it must not keep other files out.
-std::uint64_t get_charged_bytes(const StoredRecord& stored) { return stored.is_lost ? 0 : stored.record.size; }
+/// The content of a lost or discarded file is gone, so it must not keep other files out.
+std::uint64_t get_charged_bytes(const StoredRecord& stored) {
+  return stored.is_lost || stored.record.status.is_discarded ? 0 : stored.record.size;
+}
+
+struct FreedFile {
+  SpoolHandle handle;
+  std::uint64_t charged_bytes = 0;
+  bool is_final = false;  ///< Otherwise it is discarded, and keeps its entry.
+};
 
 class DiskSpool final : public Spool, private UploadTarget, private MigrationTarget {
  public:
@@ -51,7 +64,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     RETURN_IF_ERROR(validate_tenant_name(tenant));
     RETURN_IF_ERROR(health_.check_available());
     RETURN_IF_ERROR(space_.reserve_file(tenant, size.value_or(0)));
-    auto writer = make_upload_writer({file_system_, packs_, *this, settings_.max_inline_bytes}, tenant, size);
+    auto writer = make_upload_writer({file_system_, packs_, *this}, tenant, size);
     RETURN_IF_ERROR(explain_error(ensure_volume_space(size.value_or(0))));
     return writer;
   }
@@ -77,23 +90,24 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     RETURN_IF_ERROR(require_volume());
     std::vector<StoredRecord> changed_records;
     std::vector<StoredRecord> open_records;
-    std::map<FileKey, StoredRecord> final_records;
+    std::map<FileKey, FreedFile> freed_files;
     for (const SpoolUpdate& update : updates) {
       std::optional<StoredRecord> stored = table_.start_update(update.key);
-      if (!stored || final_records.contains(update.key)) continue;
+      if (!stored || (freed_files.contains(update.key) && freed_files[update.key].is_final)) continue;
+      const bool becomes_final = is_final(update.status.state);
+      CROSSFLOW_CHECK(becomes_final || (update.status.is_discarded ? update.status.state == SpoolState::Cancelling
+                                                                   : !stored->record.status.is_discarded));
+      if (becomes_final || update.status.is_discarded)
+        freed_files[update.key] = {stored->record.handle, get_charged_bytes(*stored), becomes_final};
       stored->record.status = update.status;
       changed_records.push_back(*stored);
-      if (is_final(update.status.state)) {
-        final_records.emplace(update.key, std::move(*stored));
-      } else {
-        open_records.push_back(std::move(*stored));
-      }
+      if (!becomes_final) open_records.push_back(std::move(*stored));
     }
     if (changed_records.empty()) return {};
     RETURN_IF_ERROR(packs_.write_statuses(open_records));
     RETURN_IF_ERROR(index_.commit_records(changed_records));
     for (StoredRecord& stored : changed_records) table_.put_record(std::move(stored));
-    free_contents(final_records);
+    free_contents(freed_files);
     if (index_.get_frame_count() > 2 * table_.get_totals().record_count + kMaxSurplusFrameCount) compact_index();
     std::ignore = reserve_index_space(0);
     return {};
@@ -109,6 +123,9 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
 
   void set_quotas(TenantQuotas quotas) override { space_.set_quotas(std::move(quotas)); }
   [[nodiscard]] SpoolUsage get_usage() const override { return space_.get_usage(); }
+  [[nodiscard]] bool has_active_files(const std::string& tenant) const override {
+    return table_.has_active_files(tenant);
+  }
   [[nodiscard]] bool has_faults() const override { return health_.has_faults(); }
   [[nodiscard]] std::vector<std::string> list_faults() const override { return health_.list_faults(); }
   std::vector<std::string> take_warnings() override { return health_.take_warnings(); }
@@ -177,6 +194,13 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     return space_.extend_file(tenant, old_size, added_bytes);
   }
 
+  [[nodiscard]] bool should_inline(std::uint64_t size) const override {
+    if (size <= settings_.max_inline_bytes) return true;
+    const RecordTable::Totals totals = table_.get_totals();
+    return size <= kBurstInlineFactor * settings_.max_inline_bytes && totals.inline_bytes < kMaxBurstPackedBytes &&
+           space_.get_usage().file_count >= totals.open_record_count + kMinBurstUploadCount;
+  }
+
   void release_reservation(const std::string& tenant, std::uint64_t size) override {
     space_.release_file(tenant, size);
   }
@@ -222,22 +246,26 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
   }
 
   /// The next start repeats a removal that fails here.
-  void free_contents(const std::map<FileKey, StoredRecord>& records) {
+  void free_contents(const std::map<FileKey, FreedFile>& files) {
     std::vector<SpoolHandle> handles;
-    for (const auto& [key, stored] : records) {
-      const SpoolHandle& handle = handles.emplace_back(stored.record.handle);
+    for (const auto& [key, freed] : files) {
+      const SpoolHandle& handle = freed.handle;
+      freed.is_final ? handles.push_back(handle) : packs_.erase_inline_content(handle);
       if (handle.content_file == 0) continue;
       // An unlinked file keeps its blocks until it is closed.
       const std::string path = packs_.get_path(handle.content_file);
       std::unique_ptr<File> file;
-      if (stored.record.size >= kMinDeferredReclaimBytes)
+      if (freed.charged_bytes >= kMinDeferredReclaimBytes)
         file = file_system_.open_file(path, OpenMode::Read).value_or(nullptr);
       std::ignore = file_system_.remove_path(path);
       const std::lock_guard lock(mutex_);
       if (file) unlinked_files_.push_back(std::move(file));
     }
     packs_.erase_entries(handles);
-    for (const auto& [key, stored] : records) space_.release_file(key.tenant, get_charged_bytes(stored));
+    for (const auto& [key, freed] : files) {
+      if (!freed.is_final) space_.restore_file(key.tenant, 0);
+      space_.release_file(key.tenant, freed.charged_bytes);
+    }
   }
 
   [[nodiscard]] std::optional<SpoolRecord> find_imported_record(const FileKey& key) const override {

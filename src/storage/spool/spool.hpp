@@ -30,7 +30,7 @@ enum class SpoolState : std::uint8_t {
   Cancelled = 5
 };
 
-/// A final state never changes, and is the only kind of state in which the spool does not hold the content.
+/// A final state never changes, and the spool holds no content in it.
 constexpr bool is_final(SpoolState state) { return state >= SpoolState::Acknowledged; }
 
 /// The part of a record that can change.
@@ -40,6 +40,9 @@ struct SpoolStatus {
   bool is_paused = false;
   std::string failure_reason;
   WallTime update_time;
+  std::optional<WallTime> deadline;  ///< Opaque.
+  /// Only in the state Cancelling, and for good: the content is deleted, and the record remains as a tombstone.
+  bool is_discarded = false;
 
   bool operator==(const SpoolStatus&) const = default;
 };
@@ -164,7 +167,7 @@ class Spool {
   virtual Result<> read_content(const SpoolHandle& handle, std::uint64_t offset,
                                 std::span<const MutableByteView> buffers) = 0;
   /// Applies `updates` in order and durably, then deletes the content and manifest of each file that became
-  /// final. Skips an update whose record is absent or final.
+  /// final, and the content of each discarded one. Skips an update whose record is absent or final.
   virtual Result<> update_records(std::span<const SpoolUpdate> updates) = 0;
   /// Frees the blocks of deleted files of at least kMinDeferredReclaimBytes. That can take seconds, so update_records()
   /// only unlinks such a file. Call this after it has made one final.
@@ -175,6 +178,8 @@ class Spool {
   virtual void set_quotas(TenantQuotas quotas) = 0;
   /// This and the following members do not block.
   [[nodiscard]] virtual SpoolUsage get_usage() const = 0;
+  /// Returns whether `tenant` has a file that will leave the spool without an operator.
+  [[nodiscard]] virtual bool has_active_files(const std::string& tenant) const = 0;
   /// Cheap enough for each poll of a node.
   [[nodiscard]] virtual bool has_faults() const = 0;
   /// Returns the cause and the remedy of each problem that needs an operator.

@@ -18,6 +18,8 @@ constexpr std::string_view kFrameMagic = "\xffSP2";
 constexpr std::string_view kCommitMarker = "\xffSP2 entries above are committed";
 constexpr std::uint32_t kMaxBodyBytes = 1 << 20;
 constexpr std::uint8_t kPausedFlag = 1;
+constexpr std::uint8_t kDiscardedFlag = 2;
+constexpr std::uint8_t kDeadlineFlag = 4;
 
 struct FrameHeader {
   std::array<char, 4> magic{};
@@ -31,7 +33,7 @@ struct StatusSlot {
   std::uint8_t priority = 0;
   std::uint16_t flags = 0;
   std::int64_t update_time_ns = 0;
-  std::int64_t reserved = 0;  ///< For a time that can change, such as a deadline.
+  std::int64_t deadline_ns = 0;
   std::uint64_t checksum = 0;
 };
 
@@ -71,8 +73,14 @@ std::uint64_t compute_checksum(Location location, ByteView bytes) {
 
 StatusSlot make_slot(const SpoolRecord& record, std::uint32_t version) {
   const SpoolStatus& status = record.status;
-  StatusSlot slot{version, status.state, status.priority, status.is_paused ? kPausedFlag : std::uint8_t{0},
-                  to_nanoseconds(status.update_time)};
+  StatusSlot slot{version,
+                  status.state,
+                  status.priority,
+                  status.is_paused ? kPausedFlag : std::uint8_t{0},
+                  to_nanoseconds(status.update_time),
+                  to_nanoseconds(status.deadline.value_or(WallTime()))};
+  if (status.is_discarded) slot.flags |= kDiscardedFlag;
+  if (status.deadline) slot.flags |= kDeadlineFlag;
   slot.checksum = compute_checksum(get_location(record.handle), view_object(slot));
   return slot;
 }
@@ -91,7 +99,9 @@ void apply_slot(const StatusSlot& slot, StoredRecord& stored) {
   stored.record.status = {.state = slot.state,
                           .priority = slot.priority,
                           .is_paused = (slot.flags & kPausedFlag) != 0,
-                          .update_time = WallTime(Duration(slot.update_time_ns))};
+                          .update_time = WallTime(Duration(slot.update_time_ns)),
+                          .is_discarded = (slot.flags & kDiscardedFlag) != 0};
+  if ((slot.flags & kDeadlineFlag) != 0) stored.record.status.deadline = WallTime(Duration(slot.deadline_ns));
 }
 
 void append_frame(const spool_format::Record& message, Location location, Bytes& output) {

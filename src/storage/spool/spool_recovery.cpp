@@ -19,6 +19,7 @@ struct Candidate {
   bool is_displaced = false;  ///< Another record has its key.
 
   [[nodiscard]] const SpoolHandle& get_handle() const { return stored.record.handle; }
+  [[nodiscard]] bool needs_content() const { return !has_final_state() && !stored.record.status.is_discarded; }
   [[nodiscard]] bool has_final_state() const { return is_final(stored.record.status.state); }
 };
 
@@ -263,7 +264,7 @@ class Recovery {
   void mark_lost_files() {
     for (auto& [id, candidate] : candidates_) {
       const SpoolHandle& handle = candidate.get_handle();
-      if (candidate.has_final_state()) continue;
+      if (!candidate.needs_content()) continue;
       const bool lacks_content_file = handle.content_file != 0 && !has_content_file(handle.content_file);
       candidate.stored.is_lost = lacks_content_file || !candidate.has_entry;
       SpoolStatus& status = candidate.stored.record.status;
@@ -340,8 +341,8 @@ class Recovery {
     const std::optional<std::uint64_t> partial_number = parse_spool_name(name, kPartialSuffix);
     const std::uint64_t number = partial_number.value_or(parse_spool_name(name).value_or(0));
     const std::vector<Candidate*> owners = list_candidates(number);
-    const auto is_obsolete = [](const Candidate* owner) { return owner->has_final_state() || owner->is_redundant; };
-    const auto is_open = [](const Candidate* owner) { return !owner->has_final_state() && !owner->is_displaced; };
+    const auto is_obsolete = [](const Candidate* owner) { return !owner->needs_content() || owner->is_redundant; };
+    const auto is_open = [](const Candidate* owner) { return owner->needs_content() && !owner->is_displaced; };
     const std::string path = packs_.get_directory() + "/" + name;
     if (partial_number && std::ranges::binary_search(names_, format_spool_name(number))) {
       std::ignore = file_system_.remove_path(path);  // A backup has copied the start of this file during its upload.

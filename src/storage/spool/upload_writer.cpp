@@ -70,7 +70,7 @@ class UploadWriter final : public SpoolWriter {
       return make_error(ErrorCode::InvalidArgument, "the content ended after {} of the declared {} bytes", record.size,
                         reserved_bytes_);
     }
-    if (file_ || record.size > spool_.max_inline_bytes) {
+    if (file_ || !spool_.target.should_inline(record.size)) {
       RETURN_IF_ERROR(flush_buffer());
       RETURN_IF_ERROR(file_->sync_data());
     }

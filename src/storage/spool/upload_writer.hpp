@@ -12,6 +12,8 @@ class UploadTarget {
   virtual Result<> extend_reservation(const std::string& tenant, std::uint64_t old_size, std::uint64_t added_bytes) = 0;
   /// Fails with Unavailable if the volume has disappeared.
   virtual Result<> require_volume() = 0;
+  /// Returns whether a file of `size` bytes that is committed now belongs into a shared pack.
+  [[nodiscard]] virtual bool should_inline(std::uint64_t size) const = 0;
   virtual void release_reservation(const std::string& tenant, std::uint64_t size) = 0;
   /// A content file is synced, and still has kPartialSuffix. A new record takes over the reservation.
   virtual Result<SpoolCommit> commit_upload(NewSpoolFile file, std::optional<std::int64_t> replaced_sequence) = 0;
@@ -21,7 +23,6 @@ struct UploadEnvironment {
   FileSystem& file_system;
   PackStore& packs;
   UploadTarget& target;
-  std::uint64_t max_inline_bytes = 0;
 };
 
 /// Takes over a reservation of one file of `declared_size` bytes.

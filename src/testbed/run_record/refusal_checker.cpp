@@ -119,6 +119,28 @@ bool has_cause(const Scenario& scenario, const ObservedSubmission& refusal, Load
   });
 }
 
+/// The justified refusals, by satellite, tenant and priority, and then by their end.
+using WaitingFiles =
+    std::map<std::tuple<NodeIndex, std::string_view, Priority>, std::multimap<double, const ObservedSubmission*>>;
+
+/// Returns whether a file of the same tenant with a higher priority had just been refused, and was not accepted yet.
+bool yields_to_waiting_file(const Scenario& scenario, const ObservedSubmission& refusal, WaitingFiles& waiting_files,
+                            std::span<const Delivery> deliveries) {
+  constexpr double kRetryTimeoutSeconds = 3;
+  const ScenarioTransfer& transfer = scenario.transfers[refusal.row];
+  for (const Priority priority : {Priority::Urgent, Priority::Normal}) {
+    if (priority <= transfer.priority || refusal.outcome != SubmissionOutcome::Refused) break;
+    const auto& others = waiting_files[{transfer.node, transfer.tenant, priority}];
+    for (auto other = others.lower_bound(refusal.start_s - kRetryTimeoutSeconds); other != others.end(); ++other) {
+      const ObservedSubmission& waiting = *other->second;
+      if (waiting.outcome == SubmissionOutcome::Refused && waiting.start_s <= refusal.end_s &&
+          deliveries[waiting.row].accepted_s.value_or(refusal.start_s) >= refusal.start_s)
+        return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 std::vector<const ObservedSubmission*> find_unjustified_refusals(const Scenario& scenario,
@@ -128,10 +150,17 @@ std::vector<const ObservedSubmission*> find_unjustified_refusals(const Scenario&
   if (std::ranges::none_of(observations.submissions, is_refusal)) return refusals;
   LoadHistories histories = build_load_histories(scenario, observations, deliveries);
   std::set<RowIndex> reported_rows;
-  for (const ObservedSubmission& submission : observations.submissions) {
-    if (is_refusal(submission) && !has_cause(scenario, submission, histories) &&
-        reported_rows.insert(submission.row).second) {
-      refusals.push_back(&submission);
+  WaitingFiles waiting_files;
+  for (const Priority priority : {Priority::Urgent, Priority::Normal, Priority::Bulk}) {
+    for (const ObservedSubmission& submission : observations.submissions) {
+      const ScenarioTransfer& transfer = scenario.transfers[submission.row];
+      if (transfer.priority != priority || !is_refusal(submission)) continue;
+      if (has_cause(scenario, submission, histories) ||
+          yields_to_waiting_file(scenario, submission, waiting_files, deliveries)) {
+        waiting_files[{transfer.node, transfer.tenant, priority}].emplace(submission.end_s, &submission);
+      } else if (reported_rows.insert(submission.row).second) {
+        refusals.push_back(&submission);
+      }
     }
   }
   return refusals;

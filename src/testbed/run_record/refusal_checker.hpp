@@ -5,7 +5,7 @@
 
 namespace crossflow {
 
-/// Returns, for each row, one refusal or rejection that neither a disk_full fault nor the spool's documented limits
+/// Returns, for each row, one refusal or rejection that neither a disk_full fault nor the spool's admission rules
 /// explain. A spool is assumed to hold every file from the start of an attempt that was not refused until shortly after
 /// the file's acknowledgement.
 std::vector<const ObservedSubmission*> find_unjustified_refusals(const Scenario& scenario,

@@ -115,7 +115,7 @@ Result<std::optional<AcceptedFile>> SimulatedClient::copy_segments(RunningUpload
   if (!running.upload) {
     ASSIGN_OR_RETURN(FileUpload started,
                      node_->get_intake().start_upload(scenario_.make_submit_request(row), running.reader,
-                                                      /*may_use_threads=*/false));
+                                                      running.start_time, /*may_use_threads=*/false));
     running.upload.emplace(std::move(started));
   }
   FileUpload& upload = *running.upload;

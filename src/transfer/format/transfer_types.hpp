@@ -54,6 +54,7 @@ struct SubmitRequest {
   Priority priority = Priority::Normal;
   std::optional<std::uint64_t> size;  ///< If set, the contents must have exactly this many bytes.
   FileMetadata metadata;
+  std::optional<WallTime> deadline;  ///< Orders the files of one priority. A late file is still delivered.
 };
 
 struct TransferStatus {
@@ -69,6 +70,7 @@ struct TransferStatus {
   WallTime accepted_time;
   std::optional<WallTime> finished_time;  ///< When the state became final.
   std::string failure_reason;             ///< Set in the states Conflict and Failed, and while reads fail.
+  std::optional<WallTime> deadline;
 };
 
 struct TransferFilter {

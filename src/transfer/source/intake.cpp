@@ -21,17 +21,18 @@ void Intake::set_policy(std::shared_ptr<const FleetPolicy> policy) {
 
 Result<AcceptedFile> Intake::accept_file(const SubmitRequest& request, ContentReader& contents,
                                          const std::function<WallTime()>& read_clock) {
-  ASSIGN_OR_RETURN(FileUpload upload, start_upload(request, contents, /*may_use_threads=*/false));
+  ASSIGN_OR_RETURN(FileUpload upload, start_upload(request, contents, read_clock(), /*may_use_threads=*/false));
   return upload.accept_file(read_clock);
 }
 
-Result<FileUpload> Intake::start_upload(const SubmitRequest& request, ContentReader& contents, bool may_use_threads) {
+Result<FileUpload> Intake::start_upload(const SubmitRequest& request, ContentReader& contents, WallTime now,
+                                        bool may_use_threads) {
   RETURN_IF_ERROR(validate_request(request));
   const FileKey key{request.tenant, request.file_id ? *request.file_id : generate_file_id()};
   FileUpload upload(spool_, *settings_.payload);
   upload.record_ = {.key = key,
                     .name = request.name.empty() ? key.file_id : request.name,
-                    .status = {.priority = static_cast<std::uint8_t>(request.priority)},
+                    .status = {.priority = static_cast<std::uint8_t>(request.priority), .deadline = request.deadline},
                     .size = request.size.value_or(0)};
   upload.metadata_ = request.metadata;
   ASSIGN_OR_RETURN(upload.known_record_, spool_.find_record(key));
@@ -39,7 +40,7 @@ Result<FileUpload> Intake::start_upload(const SubmitRequest& request, ContentRea
   // An old receipt does not prove that the store still has the file, so such a file is spooled again, and the ground
   // decides. Any other retry needs no space, so a full spool must not refuse it.
   if (!known || known->status.state == SpoolState::Acknowledged) {
-    ASSIGN_OR_RETURN(upload.writer_, spool_.create_writer(request.tenant, request.size));
+    ASSIGN_OR_RETURN(upload.writer_, admission_.admit_file(request, now));
     if (known) upload.writer_->allow_replacement(known->handle.sequence);
   }
   const std::uint64_t segment_bytes = select_segment_bytes(request.size.value_or(0), settings_.min_segment_bytes);

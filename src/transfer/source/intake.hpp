@@ -10,6 +10,7 @@
 #include "base/random.hpp"
 #include "storage/spool/spool.hpp"
 #include "transfer/format/transfer_types.hpp"
+#include "transfer/source/admission_queue.hpp"
 #include "transfer/source/payload_handler.hpp"
 
 namespace crossflow {
@@ -58,7 +59,8 @@ class Intake {
                                    const std::function<WallTime()>& read_clock);
   /// Begins the steps of accept_file(), for a caller that passes segments to the sender meanwhile. `contents` must
   /// outlive the result.
-  Result<FileUpload> start_upload(const SubmitRequest& request, ContentReader& contents, bool may_use_threads);
+  Result<FileUpload> start_upload(const SubmitRequest& request, ContentReader& contents, WallTime now,
+                                  bool may_use_threads);
 
  private:
   Result<> validate_request(const SubmitRequest& request) const;
@@ -66,6 +68,7 @@ class Intake {
 
   IntakeSettings settings_;
   Spool& spool_;
+  AdmissionQueue admission_{spool_};
   mutable std::mutex mutex_;  // Guards the members below.
   std::shared_ptr<const FleetPolicy> policy_;
   Random random_;

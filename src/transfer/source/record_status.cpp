@@ -38,7 +38,8 @@ TransferStatus to_transfer_status(const SpoolRecord& record) {
           .manifest_hash = record.manifest_hash,
           .accepted_time = record.accept_time,
           .finished_time = is_final(state) ? std::optional(record.status.update_time) : std::nullopt,
-          .failure_reason = record.status.failure_reason};
+          .failure_reason = record.status.failure_reason,
+          .deadline = record.status.deadline};
 }
 
 }  // namespace crossflow

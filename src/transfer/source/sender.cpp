@@ -35,6 +35,12 @@ Result<> require_active(const SpoolStatus& status) {
   return make_error(ErrorCode::Conflict, "the transfer's state is {}", to_string(to_transfer_state(status)));
 }
 
+Result<> request_cancellation(SpoolStatus& status) {
+  if (status.state == SpoolState::Acknowledged) return require_active(status);
+  status.state = SpoolState::Cancelling;
+  return {};
+}
+
 /// The copy is deleted only if the ground has released it, or if this satellite's client has asked for that.
 void apply_outcome(DeliveryOutcome outcome, SpoolStatus& status) {
   if (outcome == DeliveryOutcome::Released) {
@@ -142,10 +148,12 @@ class SpoolSender final : public Sender, private TransferListener {
   }
 
   void cancel_transfer(const TransferKey& key, ChangeCallback callback, TimePoint now) override {
-    add_client_change(key, std::move(callback), now, [](SpoolStatus& status) -> Result<> {
-      if (status.state == SpoolState::Acknowledged) return require_active(status);
-      status.state = SpoolState::Cancelling;
-      return {};
+    add_client_change(key, std::move(callback), now, request_cancellation);
+  }
+  void discard_transfer(const TransferKey& key, ChangeCallback callback, TimePoint now) override {
+    add_client_change(key, std::move(callback), now, [](SpoolStatus& status) {
+      status.is_discarded = true;
+      return request_cancellation(status);
     });
   }
   void pause_transfer(const TransferKey& key, ChangeCallback callback, TimePoint now) override {

@@ -86,6 +86,8 @@ class Sender : public FlowSource {
 
   /// Enters the state Cancelling. For a transfer in the state Conflict or Failed, this is how the kept copy is deleted.
   virtual void cancel_transfer(const TransferKey& key, ChangeCallback callback, TimePoint now) = 0;
+  /// As cancel_transfer(), but deletes the copy without waiting for the ground.
+  virtual void discard_transfer(const TransferKey& key, ChangeCallback callback, TimePoint now) = 0;
   virtual void pause_transfer(const TransferKey& key, ChangeCallback callback, TimePoint now) = 0;
   virtual void resume_transfer(const TransferKey& key, ChangeCallback callback, TimePoint now) = 0;
   virtual void set_priority(const TransferKey& key, Priority priority, ChangeCallback callback, TimePoint now) = 0;

@@ -21,11 +21,11 @@ SendOrder compute_send_order(const Transfer& transfer, std::size_t symbol_bytes)
   std::uint64_t unsent_bytes = (transfer.record.size / symbol_bytes + 1) * symbol_bytes;
   // Opening a file reveals the size of its prefix, which must not move it behind the closed files of the same size.
   if (transfer.file) unsent_bytes = std::clamp<std::uint64_t>(transfer.file->get_unsent_bytes(), 1, unsent_bytes);
-  return {-static_cast<int>(get_priority(transfer.record)),
+  return {-static_cast<int>(get_priority(transfer.record)), transfer.record.status.deadline.value_or(WallTime::max()),
           divide_rounding_up(unsent_bytes, symbol_bytes) * symbol_bytes, transfer.record.handle.sequence};
 }
 
-SendOrder to_age_order(SendOrder order) { return {order.negated_priority, 0, order.sequence}; }
+SendOrder to_age_order(SendOrder order) { return {order.negated_priority, {}, 0, order.sequence}; }
 
 }  // namespace
 

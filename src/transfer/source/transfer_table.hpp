@@ -14,6 +14,7 @@ namespace crossflow {
 /// The order in which a flow sends its files.
 struct SendOrder {
   int negated_priority = 0;
+  WallTime deadline;
   std::uint64_t unsent_bytes = 0;
   std::int64_t sequence = 0;
 

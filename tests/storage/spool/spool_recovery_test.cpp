@@ -165,6 +165,17 @@ TEST_F(SpoolRecoveryTest, UnreadableIndexOrPackDoesNotStopTheOtherFiles) {
   EXPECT_EQ(check_open_files(*this), "ok");
 }
 
+TEST_F(SpoolRecoveryTest, MediumFileOfABurstSharesAPack) {
+  require_value(restart_process());
+  std::vector<std::unique_ptr<SpoolWriter>> other_uploads;
+  while (other_uploads.size() < 3) other_uploads.push_back(require_value(spool->create_writer("acme", 1)));
+  const SpoolRecord record = require_value(spool_file(*spool, get_key(9), get_content(9))).record;
+  EXPECT_EQ(record.handle.content_file, 0U);
+  other_uploads.clear();
+  require_value(restart_process());
+  EXPECT_EQ(read_spooled_content(*spool, record), get_content(9));
+}
+
 TEST_F(SpoolRecoveryTest, FileWithoutAnyStatusIsPaused) {
   remove_path(kIndexPath);
   for (const std::uint64_t offset : {0U, kPackUnitBytes}) flip_bit(get_path(5, kPackSuffix), offset);

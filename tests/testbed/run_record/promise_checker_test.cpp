@@ -122,6 +122,18 @@ TEST_F(PromiseCheckerTest, DefaultQuotaExplainsOnlyRefusalsAboveIt) {
   EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
 }
 
+TEST_F(PromiseCheckerTest, OnlyARecentlyRefusedFileOfHigherPriorityHoldsBackAnother) {
+  scenario_.transfers[3].size_bytes = 1;
+  scenario_.transfers[3].tenant = scenario_.transfers[1].tenant;
+  observations_.submissions.push_back({1, 5, 5.1, Refused});
+  observations_.submissions.push_back({3, 6, 6.1, Refused});
+  EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
+  scenario_.transfers[1].priority = Priority::Urgent;
+  EXPECT_THAT(find_violations(), IsEmpty());
+  observations_.submissions.push_back({3, 8.2, 8.3, Refused});
+  EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
+}
+
 TEST_F(PromiseCheckerTest, RejectionNeedsAFileLargerThanTheSpool) {
   observations_.submissions.push_back({3, 5, 5.1, Rejected});
   EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));

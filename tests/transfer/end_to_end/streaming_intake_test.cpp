@@ -16,7 +16,7 @@ class StreamingIntakeTest : public testing::Test {
     upload_.emplace(network_.sources[0]
                         .intake
                         ->start_upload({file_.tenant, file_.file_id, file_.name, file_.priority, file_.size}, contents_,
-                                       /*may_use_threads=*/false)
+                                       WallTime(), /*may_use_threads=*/false)
                         .value());
   }
 
