@@ -49,6 +49,19 @@ content has a sector of zeros if a power loss and a flipped bit both hit it befo
 - Two flipped bits can hit both descriptions of one file, which then correctly fails. The old auditor compared only the content
   (seed 127), and my check of false alarms repeated the error (seed 3631).
 - A deletion can remove the whole spool, after which the operator must adopt.
+- A deletion can destroy a file between its commit and the client's answer (seeds 6176 and 7124), and since uploads take several
+  steps, a bit can flip before the commit (38 seeds). The auditor required both files to be intact.
+
+### The last runs, and what is open
+
+All 10,000 seeds pass, 5,020 of them with 13,240 mistakes. Three earlier failures were not fixed, and stopped reproducing when other changes
+altered the timing or replaced the code.
+
+| Seed and commit | Failure | State |
+| --- | --- | --- |
+| 9561 at 7f38de7 | A station buffers 263,296 bytes with a limit of 262,144, without any mistake | Open. By reading, each batch that `CreditPool`'s drain reserve sends and gets back frees credit once more |
+| 6349 at a1277b8 | After a hidden bottleneck, a link with an MTU of 9,000 keeps an estimate of 9% of its rate for 120 s | It passes with the new forwarder. The cause was not confirmed; the estimator needs pairs of packets |
+| 4257, before a1277b8 | A satellite got no planned rate after its clone had stopped | That control plane is gone |
 
 ### What it does not cover
 
@@ -72,7 +85,10 @@ takes only one sample of each mistake in a run.
 ## The known cases
 
 All 26 scripts of the first two tables other than the cloned satellite's exit with 0. `spool_wal_bit_flip.sh` does so only because there is
-no log to damage. These trials on real nodes replace it, and cover the rows without a script.
+no log to damage. `cloned_satellite_starves_relay.sh` passes all eight rounds under direct allocation, also without its line that accepts
+any warning.
+
+These trials on real nodes replace the first of the two, and cover the rows without a script.
 
 | Trial | Result |
 | --- | --- |
