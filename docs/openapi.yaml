@@ -281,6 +281,14 @@ paths:
         "200": { description: The documents are durable on this node. }
         default: { $ref: "#/components/responses/Error" }
   /v1/fleet/plan-chunks:
+    get:
+      operationId: getPlanChunk
+      summary: Get one chunk of the newest contact plan.
+      parameters:
+        - { name: index, in: query, schema: { type: integer, minimum: 0, maximum: 65536, default: 0 } }
+      responses:
+        "200": { description: A SignedDocument., content: { application/x-protobuf: {} } }
+        default: { $ref: "#/components/responses/Error" }
     post:
       operationId: publishPlanChunks
       summary: Publish signed chunks of a contact plan, which takes effect once it is complete.

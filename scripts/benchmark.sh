@@ -151,6 +151,7 @@ run_endurance_suite() {
 run_operator_suite() {
   "$PYTHON" benchmarks/fleet/measure_import.py
   "$PYTHON" benchmarks/fleet/measure_spread.py --plan-days 7
+  build/release/fleet_benchmarks --benchmark_filter=operate_fleet
   build/release/storage_benchmarks
 }
 

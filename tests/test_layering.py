@@ -22,7 +22,7 @@ FLIGHT_LAYERS = [
 ]
 GROUND_LAYERS = [
     "authority contact_plan storage/store",
-    "operations publishing releases transfer/ground",
+    "inventory operations publishing releases transfer/ground",
     "node/ground",
     "cli/ground daemon/ground",
 ]

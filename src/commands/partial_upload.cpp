@@ -28,6 +28,7 @@ Result<std::uint64_t> PartialUpload::open_file() {
   const std::uint64_t interval_count = std::min(size, upload_.size()) / kMaxAppendBytes;
   const std::uint64_t offset = subtract_saturating(interval_count, std::uint64_t{1}) * kMaxAppendBytes;
   RETURN_IF_ERROR(file_->set_size(offset));
+  RETURN_IF_ERROR(file_system_.sync_directory(directory_));
   return offset;
 }
 

@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::size_t kMaxUploadCount = 8;
 constexpr std::size_t kMaxWindowChunks = PartialUpload::kMaxAppendBytes / kUploadChunkBytes;
+/// Below the queue at which a router drops chunks.
+constexpr Duration kMaxQueueingDelay = 100ms;
 constexpr Duration kMinTimeout = 1s;
 constexpr Duration kMaxTimeout = 120s;
 /// After this many, and once the timeout is at its maximum, the upload waits until the ground sends its command again.
@@ -60,10 +62,24 @@ void UploadReceiver::handle_message(const OperationsMessage& message, TimePoint 
       chunk.contents().size() != std::min<std::uint64_t>(kUploadChunkBytes, upload.size - offset) ||
       !upload.chunks.try_emplace(offset, std::move(*chunk.mutable_contents())).second)
     return;
-  upload.window_chunks = std::min<double>(upload.window_chunks + 1 / upload.window_chunks, kMaxWindowChunks);
+  update_window(upload, offset, now);
   const Duration gap = now - std::exchange(upload.progress_time, now);
   upload.timeout = std::clamp(std::max(3 * gap, upload.timeout * 7 / 8), kMinTimeout, kMaxTimeout);
   upload.timeout_count = 0;
+}
+
+void UploadReceiver::update_window(Upload& upload, std::uint64_t offset, TimePoint now) {
+  const auto answered = upload.request_times.extract(offset);
+  if (!answered) return;
+  // A route keeps the order of its messages, so the chunks of earlier requests are lost.
+  const std::size_t lost_count =
+      std::erase_if(upload.request_times, [&](const auto& entry) { return entry.second < answered.mapped(); });
+  const Duration round_trip = now - answered.mapped();
+  // With one chunk in flight, the upload causes no queue, so the sample also reveals a longer route.
+  upload.min_round_trip = upload.window_chunks < 2 ? round_trip : std::min(upload.min_round_trip, round_trip);
+  const bool is_congested = lost_count > 0 || round_trip - upload.min_round_trip > kMaxQueueingDelay;
+  upload.window_chunks += is_congested ? -0.5 : 1 / upload.window_chunks;
+  upload.window_chunks = std::clamp<double>(upload.window_chunks, 1, kMaxWindowChunks);
 }
 
 void UploadReceiver::poll(TimePoint now) {
@@ -92,17 +108,16 @@ OptionalTime UploadReceiver::get_wake_time() const {
 
 void UploadReceiver::request_chunks(std::uint64_t id, Upload& upload, TimePoint now) {
   if (upload.has_path && now >= upload.progress_time + upload.timeout) {
-    upload.request_offset = 0;
+    upload.request_times.clear();
     upload.window_chunks = std::max(1.0, upload.window_chunks / 2);
     upload.timeout = std::min(2 * upload.timeout, kMaxTimeout);
     upload.progress_time = now;
     ++upload.timeout_count;
   }
   const std::uint64_t window_bytes = static_cast<std::uint64_t>(upload.window_chunks) * kUploadChunkBytes;
-  std::uint64_t& offset = upload.request_offset;
-  for (offset = std::max(offset, upload.stored_bytes);
-       offset < std::min(upload.size, upload.stored_bytes + window_bytes); offset += kUploadChunkBytes) {
-    if (upload.chunks.contains(offset)) continue;
+  for (std::uint64_t offset = upload.stored_bytes; offset < std::min(upload.size, upload.stored_bytes + window_bytes);
+       offset += kUploadChunkBytes) {
+    if (upload.chunks.contains(offset) || upload.request_times.contains(offset)) continue;
     commands::ChunkRequest request;
     request.set_command_id(id);
     request.set_offset(offset);
@@ -110,10 +125,8 @@ void UploadReceiver::request_chunks(std::uint64_t id, Upload& upload, TimePoint 
     if (!upload.has_path) upload.progress_time = now;
     upload.has_path =
         environment_.router.send_to_ground(OperationsTopic::ChunkRequest, request.SerializeAsString(), now);
-    if (!upload.has_path) {
-      offset = 0;
-      return;
-    }
+    if (!upload.has_path) return upload.request_times.clear();
+    upload.request_times.emplace(offset, now);
   }
 }
 

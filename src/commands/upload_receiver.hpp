@@ -30,8 +30,9 @@ class UploadReceiver final : public OperationsEndpoint {
     bool has_disk_job = true;
     std::optional<Error> error;
 
-    std::uint64_t stored_bytes = 0;  // Includes those that the disk job is writing.
-    std::uint64_t request_offset = 0;
+    std::uint64_t stored_bytes = 0;                    // Includes those that the disk job is writing.
+    std::map<std::uint64_t, TimePoint> request_times;  // Of the unanswered requests, by offset.
+    Duration min_round_trip = Duration::max();
     std::map<std::uint64_t, std::string> chunks;  // By offset.
     double window_chunks = 2;
     TimePoint progress_time;  // Of the last chunk, timeout or request without a path.
@@ -40,6 +41,7 @@ class UploadReceiver final : public OperationsEndpoint {
     bool has_path = true;
   };
 
+  static void update_window(Upload& upload, std::uint64_t offset, TimePoint now);
   void request_chunks(std::uint64_t id, Upload& upload, TimePoint now);
   void store_chunks(Upload& upload);
   void finish_upload(std::uint64_t id, Upload& upload);

@@ -14,6 +14,7 @@ class ControlChannels {
  public:
   ControlChannels(std::size_t port_count, TimePoint now) : channels_(port_count), epoch_(now) {}
 
+  void add_port() { channels_.emplace_back(); }
   void reset_session(PortIndex port) { channels_[port] = {}; }
   /// Returns the message once its last part has arrived, with its times in this node's clock. `min_transit_time` is the
   /// link's one-way delay without queueing or loss.

@@ -46,6 +46,14 @@ Controller::Controller(ControlSettings settings, ControlInputs& inputs, std::uin
 
 Controller::~Controller() = default;
 
+void Controller::add_port() {
+  ++state_->settings.port_count;
+  state_->channels.add_port();
+  state_->neighbors.add_port();
+  state_->ground_routes.add_port();
+  state_->uplink_routes.add_port();
+}
+
 void Controller::handle_session_change(PortIndex port, TimePoint now) {
   state_->channels.reset_session(port);
   state_->neighbors.reset_session(port);

@@ -16,6 +16,8 @@ class Controller {
   Controller(ControlSettings settings, ControlInputs& inputs, std::uint64_t seed, TimePoint now);
   ~Controller();
 
+  /// For a station only.
+  void add_port();
   /// Call when a session starts or ends on `port`, before any message of the new session.
   void handle_session_change(PortIndex port, TimePoint now);
   /// Call when a link's usability or the ground capacity changes, or when has_waiting_data() becomes true.

@@ -16,6 +16,7 @@ class DistanceVector {
  public:
   DistanceVector(RouteTarget target, const NeighborTable& neighbors);
 
+  void add_port() { ports_.emplace_back(); }
   void reset_session(PortIndex port) { ports_[port] = {}; }
   void handle_route(PortIndex port, const control::Route& route);
   void poll(ControlChannels& channels, TimePoint now);

@@ -25,6 +25,10 @@ class NeighborTable {
  public:
   NeighborTable(const ControlSettings& settings, MemberId member, ControlChannels& channels);
 
+  void add_port() {
+    sessions_.emplace_back();
+    neighbors_.emplace_back();
+  }
   void reset_session(PortIndex port);
   void handle_message(PortIndex port, const control::Message& message);
   /// Reads the links and advertises their changes.

@@ -27,6 +27,7 @@ int main(int argument_count, char** arguments) {
     add_releases_commands(app, exit_code);
     add_store_commands(app, exit_code);
     add_fleet_commands(app, exit_code);
+    add_inventory_commands(app, exit_code);
     add_keys_commands(app, exit_code);
     add_policy_commands(app, exit_code);
     add_plan_commands(app, exit_code);

@@ -66,6 +66,11 @@ void FleetAgent::load_policy() {
   state.store_time.reset();
 }
 
+void FleetAgent::add_port() {
+  state_->roster.add_port();
+  state_->plan_exchange->add_port();
+}
+
 void FleetAgent::handle_session_change(PortIndex port, std::optional<Role> peer_role) {
   const bool is_up = peer_role.has_value();
   state_->store_witness.handle_session_change(port, peer_role);
@@ -116,6 +121,10 @@ void FleetAgent::publish_policy_documents(std::span<const Bytes> documents, Publ
 
 void FleetAgent::publish_plan_chunks(std::vector<Bytes> documents, PublishCallback callback) {
   state_->plan_exchange->publish_chunks(std::move(documents), std::move(callback));
+}
+
+void FleetAgent::read_plan_chunk(std::uint32_t index, std::function<void(Result<Bytes>)> callback) {
+  state_->plan_exchange->read_chunk(index, std::move(callback));
 }
 
 void FleetAgent::apply_replica() {

@@ -43,6 +43,7 @@ class FleetAgent {
              FleetTransport& transport);
   ~FleetAgent();
 
+  void add_port();
   /// These two do not call the transport. `peer_role` is nullopt at the end of a session.
   void handle_session_change(PortIndex port, std::optional<Role> peer_role);
   void handle_message(PortIndex port, ByteView message);
@@ -52,6 +53,8 @@ class FleetAgent {
   void publish_policy_documents(std::span<const Bytes> documents, PublishCallback callback);
   /// Publishes some chunks of a plan. The plan takes effect once all of its chunks are published.
   void publish_plan_chunks(std::vector<Bytes> documents, PublishCallback callback);
+  /// Reads a chunk of the newest plan. Fails with NotFound if the node lacks it.
+  void read_plan_chunk(std::uint32_t index, std::function<void(Result<Bytes>)> callback);
 
   /// Call after each input, job completion or acknowledgement on a link, and at get_wake_time().
   [[nodiscard]] FleetChanges poll(TimePoint now);

@@ -38,6 +38,7 @@ class NodeRoster {
         instance_(instance),
         transport_(transport) {}
 
+  void add_port() { ++port_count_; }
   /// `peer_role` is nullopt at the end of a session.
   void handle_session_change(PortIndex port, std::optional<Role> peer_role);
   /// A clone has no route through its original, so the original reports it. `peer_id` is nullopt without a session.
@@ -81,7 +82,7 @@ class NodeRoster {
   void record_announcement(const Announcement& announcement, TimePoint now);
 
   const NodeIdentity identity_;
-  const std::size_t port_count_;
+  std::size_t port_count_;
   const std::string domain_;
   const std::uint32_t instance_;
   FleetTransport& transport_;

@@ -19,8 +19,9 @@ constexpr std::uint64_t kMaxAgeMs = std::uint64_t{1} << 35;  // A year.
 /// A late poll may catch up on this much of the periodic rate.
 constexpr Duration kMaxBurstDuration = 50ms;
 
+/// The minimum lets one chunk wait behind another, so that a thin link does not idle between them.
 std::size_t get_max_bytes_before_chunk(Rate capacity) {
-  return std::clamp<std::size_t>(capacity * 250ms, 4 << 10, 256 << 10);
+  return std::clamp<std::size_t>(capacity * 250ms, 12 << 10, 256 << 10);
 }
 
 }  // namespace

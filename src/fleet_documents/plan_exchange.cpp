@@ -44,6 +44,10 @@ PlanExchange::PlanExchange(PlanStore store, Executor& executor, FleetTransport& 
   }
 }
 
+void PlanExchange::add_port() {
+  executor_.submit_work([this] { return store_.add_port(); }, [](std::size_t /*port_count*/, TimePoint /*now*/) {});
+}
+
 void PlanExchange::handle_session_change(PortIndex port, bool is_up) {
   neighbors_.erase(port);
   if (is_up) neighbors_[port].needs_inventory = inventory_.plan.chunk_count > 0;
@@ -55,7 +59,7 @@ Result<> PlanExchange::handle_inventory(PortIndex port, const fleet::PlanInvento
   const ByteView bitmap = as_byte_view(message.missing_chunks());
   ChunkSet missing_chunks(bitmap.begin(), bitmap.end());
   missing_chunks.resize(plan.chunk_count);
-  neighbors_.at(port).inventory = {plan, ~missing_chunks};
+  neighbors_.at(port).inventory = {plan, ~missing_chunks, std::min(message.inherited_chunk_count(), plan.chunk_count)};
   request_update_time_ = kImmediately;
   return {};
 }
@@ -92,6 +96,11 @@ void PlanExchange::publish_chunks(std::vector<Bytes> documents, PublishCallback 
         return store_.sync_chunks();
       },
       [callback = std::move(callback)](Result<> result, TimePoint) { callback(std::move(result)); });
+}
+
+void PlanExchange::read_chunk(std::uint32_t index, std::function<void(Result<Bytes>)> callback) {
+  submit_store_work([this, index] { return store_.read_chunk(store_.get_inventory().plan, index); },
+                    [finish = std::move(callback)](Result<Bytes> document, TimePoint) { finish(std::move(document)); });
 }
 
 std::optional<std::vector<PlannedContact>> PlanExchange::poll(TimePoint now) {
@@ -155,6 +164,7 @@ void PlanExchange::send_inventory(PortIndex port, Neighbor& neighbor, TimePoint 
   }
   fleet::Message message;
   write_plan_id(inventory_.plan, *message.mutable_plan_inventory()->mutable_plan());
+  message.mutable_plan_inventory()->set_inherited_chunk_count(inventory_.inherited_chunk_count);
   std::string& bitmap = *message.mutable_plan_inventory()->mutable_missing_chunks();
   boost::to_block_range(~inventory_.chunks, std::back_inserter(bitmap));
   bitmap.erase(bitmap.find_last_not_of('\0') + 1);
@@ -212,6 +222,8 @@ std::optional<std::uint32_t> PlanExchange::choose_chunk(const Neighbor& neighbor
   if (neighbor.sent_requests.size() == kRequestsPerNeighbor || plan < inventory_.plan) return std::nullopt;
   ChunkSet candidates = neighbor.inventory.chunks;
   if (plan == inventory_.plan) candidates -= inventory_.chunks;
+  // Only a chunk that names the new plan proves which of the stored chunks it inherits.
+  if (plan > inventory_.plan) candidates.reset(0, neighbor.inventory.inherited_chunk_count);
   if (candidates.none()) return std::nullopt;
   for (const auto& [port, other] : neighbors_) {
     for (const ChunkRequest& request : other.sent_requests) {

@@ -24,6 +24,7 @@ class PlanExchange {
   /// Blocks while it loads the active plan. The referenced objects must outlive the exchange.
   PlanExchange(PlanStore store, Executor& executor, FleetTransport& transport, FleetErrors& errors, std::uint64_t seed);
 
+  void add_port();
   void handle_session_change(PortIndex port, bool is_up);
   Result<> handle_inventory(PortIndex port, const fleet::PlanInventory& message);
   Result<> handle_request(PortIndex port, const fleet::ChunkRequest& message);
@@ -31,6 +32,7 @@ class PlanExchange {
   void handle_revocation();
   /// The caller bounds the number of publications in progress.
   void publish_chunks(std::vector<Bytes> documents, PublishCallback callback);
+  void read_chunk(std::uint32_t index, std::function<void(Result<Bytes>)> callback);
 
   /// Returns this node's contacts once after a plan has become active.
   std::optional<std::vector<PlannedContact>> poll(TimePoint now);

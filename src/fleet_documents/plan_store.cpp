@@ -15,6 +15,11 @@ constexpr const char* kContactsFileName = "/contacts.1";  // A SHA-256, then the
 constexpr std::size_t kLengthBytes = 4;
 constexpr std::uint64_t kSlotBytes = kLengthBytes + kMaxPlanChunkBytes;
 
+bool is_contact_before(const PlannedContact& left, const PlannedContact& right) {
+  return std::tie(left.start, left.port, left.end, left.peer_name, left.send_rate, left.receive_rate) <
+         std::tie(right.start, right.port, right.end, right.peer_name, right.send_rate, right.receive_rate);
+}
+
 Bytes encode_active_plan(const ActivePlan& active) {
   fleet::StoredContacts stored;
   write_plan_id(active.plan, *stored.mutable_plan());
@@ -51,14 +56,6 @@ Result<ActivePlan> decode_active_plan(ByteView bytes) {
 
 }  // namespace
 
-struct PlanStore::Chunk {
-  Bytes document;
-  PlanId plan;
-  std::uint32_t index;
-  NodeId signer_id;
-  std::string links;
-};
-
 PlanStore::PlanStore(FileSystem& file_system, std::string directory, const Credentials& credentials,
                      std::size_t port_count)
     : file_system_(file_system), directory_(std::move(directory)), credentials_(credentials), port_count_(port_count) {}
@@ -72,28 +69,27 @@ Result<> PlanStore::open_chunk_file() {
   return {};
 }
 
-Result<PlanStore::Chunk> PlanStore::verify_chunk(Bytes document) const {
-  fleet::DocumentBody body;
-  ASSIGN_OR_RETURN(const DocumentOrigin origin, verify_document(credentials_, document, body));
-  fleet::PlanChunk& chunk = *body.mutable_plan_chunk();
-  ASSIGN_OR_RETURN(const PlanId plan, read_plan_id(chunk.plan()));
-  if (chunk.index() >= plan.chunk_count || document.size() > kMaxPlanChunkBytes) {
-    return make_error(ErrorCode::InvalidArgument, "the document is not a plan chunk of at most {} bytes",
-                      kMaxPlanChunkBytes);
-  }
-  return Chunk{std::move(document), plan, chunk.index(), origin.signer.id, std::move(*chunk.mutable_links())};
+bool PlanStore::is_current(const Chunk& chunk) const {
+  return chunk.lineage.back() == get_chunk_owner(lineage_, chunk.index);
 }
 
 Result<PlanStore::Chunk> PlanStore::read_slot(std::uint32_t index) {
   Bytes slot(kSlotBytes);
   RETURN_IF_ERROR(chunk_file_->read_bytes(index * kSlotBytes, slot));
   const std::size_t length = std::min<std::size_t>(boost::endian::load_little_u32(slot.data()), kMaxPlanChunkBytes);
-  return verify_chunk(to_bytes(ByteView(slot).subspan(kLengthBytes, length)));
+  return verify_plan_chunk(credentials_, to_bytes(ByteView(slot).subspan(kLengthBytes, length)));
 }
 
 void PlanStore::adopt_newer_plan(const Chunk& chunk) {
-  if (chunk.plan <= inventory_.plan) return;
-  inventory_ = {chunk.plan, ChunkSet(chunk.plan.chunk_count)};
+  const PlanId& plan = chunk.lineage.back();
+  if (plan <= inventory_.plan) return;
+  inventory_.plan = plan;
+  inventory_.inherited_chunk_count = chunk.lineage.size() > 1 ? chunk.lineage.end()[-2].chunk_count : 0;
+  inventory_.chunks.resize(plan.chunk_count);
+  for (std::size_t index = 0; index < plan.chunk_count; ++index) {
+    if (get_chunk_owner(lineage_, index) != get_chunk_owner(chunk.lineage, index)) inventory_.chunks.reset(index);
+  }
+  lineage_ = chunk.lineage;
   signer_id_ = chunk.signer_id;
 }
 
@@ -104,19 +100,20 @@ Result<> PlanStore::scan_chunks() {
     const Result<Chunk> chunk = read_slot(index);
     if (!chunk || chunk->index != index) continue;
     adopt_newer_plan(*chunk);
-    if (chunk->plan == inventory_.plan) inventory_.chunks.set(index);
+    if (is_current(*chunk)) inventory_.chunks.set(index);
   }
   return {};
 }
 
 Result<> PlanStore::add_chunk(ByteView document) {
-  ASSIGN_OR_RETURN(const Chunk chunk, verify_chunk(to_bytes(document)));
-  if (chunk.plan < inventory_.plan) {
-    return make_error(ErrorCode::Conflict, "plan {} was replaced by plan {} during its publication", chunk.plan.version,
+  ASSIGN_OR_RETURN(const Chunk chunk, verify_plan_chunk(credentials_, to_bytes(document)));
+  const PlanId& plan = chunk.lineage.back();
+  if (plan <= inventory_.plan && !is_current(chunk)) {
+    return make_error(ErrorCode::Conflict, "plan {} was replaced by plan {} during its publication", plan.version,
                       inventory_.plan.version);
   }
   RETURN_IF_ERROR(open_chunk_file());
-  if (chunk.plan > inventory_.plan) RETURN_IF_ERROR(chunk_file_->set_size(chunk.plan.chunk_count * kSlotBytes));
+  if (plan > inventory_.plan) RETURN_IF_ERROR(chunk_file_->set_size(plan.chunk_count * kSlotBytes));
   adopt_newer_plan(chunk);
   Bytes slot(kSlotBytes);
   boost::endian::store_little_u32(slot.data(), static_cast<std::uint32_t>(document.size()));
@@ -134,7 +131,7 @@ Result<> PlanStore::sync_chunks() {
 
 Result<PlanStore::Chunk> PlanStore::read_listed_chunk(std::uint32_t index) {
   Result<Chunk> chunk = read_slot(index);
-  if (chunk && chunk->plan == inventory_.plan && chunk->index == index) return chunk;
+  if (chunk && is_current(*chunk) && chunk->index == index) return chunk;
   inventory_.chunks.reset(index);
   return make_error(ErrorCode::Corrupt, "chunk {} of plan {} is unreadable: {}", index, inventory_.plan.version,
                     chunk ? "its slot holds another chunk" : chunk.error().message);
@@ -149,28 +146,38 @@ Result<Bytes> PlanStore::read_chunk(const PlanId& plan, std::uint32_t index) {
 }
 
 void PlanStore::discard_revoked_plan() {
-  if (credentials_.is_revoked(signer_id_)) inventory_ = {};
+  if (!credentials_.is_revoked(signer_id_)) return;
+  inventory_ = {};
+  lineage_.clear();
 }
 
 Result<ActivePlan> PlanStore::activate_plan() {
   if (!inventory_.is_complete())
     return make_error(ErrorCode::NotFound, "plan {} is incomplete", inventory_.plan.version);
   ContactExtractor extractor(credentials_.get_identity().name);
+  std::vector<PlannedContact> added;
+  std::vector<PlannedContact> removed;
   Result<> extraction;
   // Reading continues after a failure, so that one pass finds every damaged chunk.
   for (std::uint32_t index = 0; index < inventory_.plan.chunk_count; ++index) {
     const Result<Chunk> chunk = read_listed_chunk(index);
     if (extraction)
       extraction = chunk ? extractor.add_block(as_byte_view(chunk->links)) : tl::make_unexpected(chunk.error());
+    if (extraction)
+      std::ranges::move(extractor.take_contacts(), std::back_inserter(chunk->is_removal ? removed : added));
   }
   RETURN_IF_ERROR(extraction);
-  ActivePlan active{inventory_.plan, extractor.take_contacts()};
+  std::ranges::sort(added, is_contact_before);
+  std::ranges::sort(removed, is_contact_before);
+  ActivePlan active{inventory_.plan};
+  std::ranges::set_difference(added, removed, std::back_inserter(active.contacts), is_contact_before);
   for (const PlannedContact& contact : active.contacts) {
     if (contact.port < port_count_) continue;
     return make_error(ErrorCode::Conflict,
                       "plan {} uses terminal {}, but this node has {} terminals; it keeps its previous contacts",
                       active.plan.version, contact.port, port_count_);
   }
+  std::ignore = chunk_file_->sync_data();  // Chunks that a power loss damages are fetched again.
   RETURN_IF_ERROR(replace_file(file_system_, directory_ + kContactsFileName, encode_active_plan(active)));
   return active;
 }

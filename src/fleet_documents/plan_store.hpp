@@ -4,7 +4,7 @@
 #include <boost/dynamic_bitset.hpp>
 
 #include "crypto/credentials.hpp"
-#include "fleet_documents/fleet_plan.hpp"
+#include "fleet_documents/plan_amendment.hpp"
 #include "storage/file_system/file_system.hpp"
 
 namespace crossflow {
@@ -13,7 +13,8 @@ using ChunkSet = boost::dynamic_bitset<std::uint8_t>;
 
 struct PlanInventory {
   PlanId plan;
-  ChunkSet chunks;  ///< Has plan.chunk_count bits.
+  ChunkSet chunks;                          ///< Has plan.chunk_count bits.
+  std::uint32_t inherited_chunk_count = 0;  ///< The first chunks, which belong to ancestors and do not name the plan.
 
   [[nodiscard]] bool is_complete() const { return !chunks.empty() && chunks.all(); }
   bool operator==(const PlanInventory&) const = default;
@@ -24,8 +25,8 @@ struct ActivePlan {
   std::vector<PlannedContact> contacts;
 };
 
-/// Blocking; calls must not overlap. The file plan-chunks has one fixed-size slot per chunk. It is never synced for a
-/// neighbor's chunk, because each read verifies the signature and a bad chunk is fetched again. The file contacts holds
+/// Blocking; calls must not overlap. The file plan-chunks has one fixed-size slot per chunk. It is not synced for each
+/// chunk, because each read verifies the signature and a bad chunk is fetched again. The file contacts holds
 /// this node's part of the last complete plan, which stays in effect while a newer plan overwrites the slots.
 class PlanStore {
  public:
@@ -33,10 +34,13 @@ class PlanStore {
 
   [[nodiscard]] const PlanInventory& get_inventory() const { return inventory_; }
 
+  /// Returns the new number of ports.
+  std::size_t add_port() { return ++port_count_; }
   [[nodiscard]] bool has_chunk_file() const;
   /// Rebuilds the inventory from the valid slots.
   Result<> scan_chunks();
-  /// A chunk of a newer plan discards the stored plan. A chunk of an older plan fails with Conflict.
+  /// A chunk of a newer plan discards the stored chunks that it does not inherit. A chunk of an older plan that is not
+  /// inherited fails with Conflict.
   Result<> add_chunk(ByteView document);
   Result<> sync_chunks();
   /// Fails with NotFound if the chunk is not in the inventory. Any other failure removes it from the inventory.
@@ -51,10 +55,10 @@ class PlanStore {
   [[nodiscard]] Result<ActivePlan> load_active_plan() const;
 
  private:
-  struct Chunk;
+  using Chunk = VerifiedPlanChunk;
 
   Result<> open_chunk_file();
-  [[nodiscard]] Result<Chunk> verify_chunk(Bytes document) const;
+  [[nodiscard]] bool is_current(const Chunk& chunk) const;
   Result<Chunk> read_slot(std::uint32_t index);
   Result<Chunk> read_listed_chunk(std::uint32_t index);
   void adopt_newer_plan(const Chunk& chunk);
@@ -65,6 +69,7 @@ class PlanStore {
   std::size_t port_count_;
   std::unique_ptr<File> chunk_file_;
   PlanInventory inventory_;
+  PlanLineage lineage_;
   NodeId signer_id_ = 0;
 };
 

@@ -27,10 +27,21 @@ CreditPool::CreditPool(std::size_t port_count, std::size_t capacity_symbols)
     : accounts_(port_count),
       drain_reserve_symbols_(std::max<std::size_t>(1, capacity_symbols / kDrainReserveDivisor)),
       capacity_symbols_(std::max(subtract_saturating(capacity_symbols, drain_reserve_symbols_), port_count + 1)) {
-  for (Account& account : accounts_)
-    account.reserve_symbols = std::max<std::size_t>(1, capacity_symbols_ / kPortReserveDivisor / port_count);
   const std::size_t send_reserve = std::max<std::size_t>(1, capacity_symbols_ / kSendReserveDivisor);
   accounts_.push_back({.is_open = true, .limit = send_reserve, .reserve_symbols = send_reserve});
+  divide_port_reserves();
+}
+
+void CreditPool::add_port() {
+  accounts_.insert(accounts_.end() - 1, Account());
+  capacity_symbols_ = std::max(capacity_symbols_, accounts_.size());
+  divide_port_reserves();
+}
+
+void CreditPool::divide_port_reserves() {
+  const std::size_t port_count = accounts_.size() - 1;
+  for (Account& account : std::span(accounts_).first(port_count))
+    account.reserve_symbols = std::max<std::size_t>(1, capacity_symbols_ / kPortReserveDivisor / port_count);
 }
 
 void CreditPool::open_session(PortIndex port) {

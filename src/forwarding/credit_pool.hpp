@@ -16,6 +16,7 @@ class CreditPool {
  public:
   CreditPool(std::size_t port_count, std::size_t capacity_symbols);
 
+  void add_port();
   /// Starts a session whose peer may send data.
   void open_session(PortIndex port);
   /// The session's queued symbols stay charged to the pool until they are removed.
@@ -69,6 +70,7 @@ class CreditPool {
     [[nodiscard]] std::size_t get_committed_symbols() const;
   };
 
+  void divide_port_reserves();
   void record_offered_limits(TimePoint now);
   Account& get_send_account() { return accounts_.back(); }
   [[nodiscard]] std::size_t get_committed_symbols() const;

@@ -16,6 +16,7 @@ class StationForwarder {
   StationForwarder(std::size_t port_count, std::size_t symbol_bytes, Duration poll_interval, Egress& egress,
                    const GroundSelector& selector);
 
+  void add_port() { queues_.emplace(queues_.end() - 1); }
   /// Calls no link, so a link's callback may call it.
   void enqueue_batch(RelayedBatch entry);
   /// Call after the selector's set of ground nodes has changed. Calls no link.

@@ -225,6 +225,10 @@ void CommandQueue::handle_chunk_request(const OperationsMessage& message, TimePo
     environment_.router.send_to_node(OperationsTopic::Chunk, chunk.SerializeAsString(), route, time);
   };
   if (is_final(record.state)) return send_chunk({}, now);
+  // The request shows that the upload is running, so its command need not be repeated.
+  record.state = CommandState::Running;
+  std::vector<Delivery>& deliveries = destinations_.at(message.route.node_name).deliveries;
+  *std::ranges::find(deliveries, record.command.id, &Delivery::id) = {record.command.id, now, kMaxTimeout};
   if (chunk_read_count_ == kMaxChunkReadCount) return;
   ++chunk_read_count_;
   record.uploaded_bytes = request.offset();
@@ -277,8 +281,14 @@ bool CommandQueue::serve_destination(const std::string& node_name, TimePoint now
   Destination& destination = destinations_.at(node_name);
   OptionalTime wake_time = expire_commands(destination, now);
   bool needs_route = false;
+  bool has_waiting_command = false;
   for (Delivery& delivery : destination.deliveries) {
     const CommandRecord& record = records_.at(delivery.id);
+    // Logs change nothing, and may explain why an earlier command waits.
+    if (!record.command.body.has_fetch_logs()) {
+      if (has_waiting_command) continue;
+      has_waiting_command = record.state == CommandState::Waiting;
+    }
     // A route that has lost one copy of the command is not used for another.
     if (now >= delivery.send_time + delivery.timeout && destination.route_time > delivery.send_time) {
       environment_.router.send_to_node(OperationsTopic::Command, record.document, destination.route, now);
@@ -288,7 +298,6 @@ bool CommandQueue::serve_destination(const std::string& node_name, TimePoint now
     const TimePoint retry_time = delivery.send_time + delivery.timeout;
     needs_route |= now >= retry_time;
     if (now < retry_time) wake_time = get_earliest(wake_time, retry_time);
-    if (record.state == CommandState::Waiting) break;
   }
   needs_route &= destination.route_request_count < kMaxRouteRequestCount;
   const bool is_request_due = needs_route && now >= destination.next_route_request_time;

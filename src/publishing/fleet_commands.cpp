@@ -10,6 +10,7 @@
 #include "client/http_client.hpp"
 #include "client/remote_status.hpp"
 #include "client/text_table.hpp"
+#include "fleet_documents/plan_amendment.hpp"
 #include "fleet_documents/policy_replica.hpp"
 #include "publishing/plan_check.hpp"
 
@@ -30,6 +31,14 @@ Result<PolicyReplica> fetch_replica(HttpClient& client, const SignatureVerifier&
   PolicyReplica replica(verifier);
   for (const Bytes& document : documents) RETURN_IF_ERROR(replica.merge_document(document));
   return replica;
+}
+
+/// Stops at the first chunk that the node cannot supply.
+std::vector<Bytes> fetch_plan_chunks(HttpClient& client) {
+  std::vector<Bytes> chunks;
+  while (const auto chunk = client.send_get(fmt::format("/v1/fleet/plan-chunks?index={}", chunks.size())))
+    chunks.push_back(to_bytes(as_byte_view(*chunk)));
+  return chunks;
 }
 
 Result<> post_documents(HttpClient& client, const char* path, std::span<const Bytes> documents) {
@@ -182,7 +191,7 @@ Result<> publish_plan(const FleetOptions& options, const std::function<Result<Fl
                    load_credentials(get_credential_files(options.key_directory, options.operator_name)));
   HttpClient client(options.socket_path, kTimeout);
   ASSIGN_OR_RETURN(const Json report, fetch_report(client));
-  ASSIGN_OR_RETURN(FleetPlan plan, read_plan());
+  ASSIGN_OR_RETURN(const FleetPlan plan, read_plan());
   ASSIGN_OR_RETURN(const std::size_t unchecked_count,
                    is_forced ? 0 : check_plan_nodes(plan, get_port_counts(options, report)));
   if (unchecked_count > 0) {
@@ -193,8 +202,9 @@ Result<> publish_plan(const FleetOptions& options, const std::function<Result<Fl
   const std::string summary = fmt::format("{} links of {} nodes", plan.links.size(), plan.node_names.size());
   const Json& newest_plan = report.at("newest_plan");
   const std::uint64_t latest_version = newest_plan.is_null() ? 0 : newest_plan.at("version").get<std::uint64_t>();
-  ASSIGN_OR_RETURN(const SignedPlan signed_plan,
-                   sign_plan(*signer, std::move(plan), get_next_version(latest_version, WallTime::clock::now())));
+  const WallTime now = WallTime::clock::now();
+  ASSIGN_OR_RETURN(const SignedPlan signed_plan, sign_plan_change(*signer, plan, get_next_version(latest_version, now),
+                                                                  fetch_plan_chunks(client), now));
 
   for (std::span<const Bytes> chunks = signed_plan.chunks; !chunks.empty();) {
     const std::size_t count = std::min(chunks.size(), kChunksPerRequest);
@@ -203,7 +213,8 @@ Result<> publish_plan(const FleetOptions& options, const std::function<Result<Fl
   }
   std::uint64_t plan_bytes = 0;
   for (const Bytes& chunk : signed_plan.chunks) plan_bytes += chunk.size();
-  fmt::print("Published plan {}: {}, {}\n", signed_plan.id.version, summary, format_bytes(plan_bytes));
+  fmt::print("Published plan {}: {}, {}{}\n", signed_plan.id.version, summary, format_bytes(plan_bytes),
+             signed_plan.chunks.size() < signed_plan.id.chunk_count ? " of differences" : "");
   warn_if_isolated(report);
   return {};
 }

@@ -134,6 +134,12 @@ void ConfigurationTable::read_tables(std::string_view key, const Reader& reader)
   }
 }
 
+void ConfigurationTable::skip_table(std::string_view key) {
+  read_table(key, [](ConfigurationTable& table) {
+    for (const auto& [name, node] : table.state_.table) table.state_.known_keys.insert(name.str());
+  });
+}
+
 bool ConfigurationTable::has_key(std::string_view key) const { return state_.table.contains(key); }
 
 std::map<std::string, std::string> ConfigurationTable::list_values(

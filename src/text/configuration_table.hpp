@@ -28,6 +28,8 @@ class ConfigurationTable {
   /// Returns false if the table is absent.
   bool read_table(std::string_view key, const Reader& reader);
   void read_tables(std::string_view key, const Reader& reader);
+  /// Accepts an optional table with any keys.
+  void skip_table(std::string_view key);
 
   [[nodiscard]] bool has_key(std::string_view key) const;
   /// Returns the value of each key, in a form that ignores layout and comments. The keys of a subtable have dotted

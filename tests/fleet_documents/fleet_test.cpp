@@ -4,6 +4,7 @@
 
 #include "base/random.hpp"
 #include "crypto/certificate_subject.hpp"
+#include "fleet_documents/plan_amendment.hpp"
 #include "fleet_documents/policy_replica.hpp"
 #include "tests/fleet_documents/test_fleet.hpp"
 
@@ -330,6 +331,56 @@ TEST(FleetAgentTest, ModifiedMessagesOfANeighborChangeNothing) {
   EXPECT_GT(fleet.nodes[1].agent->get_status().error_count, 1000);
   EXPECT_EQ(fleet.nodes[1].agent->get_status().policy_hash, fleet.nodes[0].agent->get_status().policy_hash);
   EXPECT_EQ(fleet.nodes[1].agent->get_status().plan.newest_plan, plan.id);
+}
+
+TEST(PlanAmendmentTest, ChangedRowsTravelAloneAndNewNodeGetsWholePlan) {
+  TestFleet fleet(3);
+  fleet.connect_nodes(0, 1);
+  FleetPlan plan = make_plan(10'000);
+  SignedPlan change = sign_plan(*kOperator, plan, /*version=*/1).value();
+  std::vector<Bytes> chunks = change.chunks;
+  ASSERT_TRUE(fleet.publish_plan(0, chunks));
+  ASSERT_TRUE(
+      fleet.run_until_all(60s, [&](const auto& node) { return node.id == 2 || has_active_plan(change)(node); }));
+
+  const auto row = std::ranges::find(plan.links, 1U, [](const PlannedLink& link) { return link.ends[0].node_index; });
+  plan.node_names.emplace_back("added");
+  std::uint64_t version = 1;
+  for (const std::uint32_t peer_index : {2, 30, 2}) {  // The last change restores a link that was removed.
+    row->ends[1].node_index = peer_index;
+    change = sign_plan_change(*kOperator, plan, ++version, chunks, kNow).value();
+    chunks.insert(chunks.end(), change.chunks.begin(), change.chunks.end());
+    fleet.restart_node(1);
+    fleet.connect_nodes(0, 1);
+    fleet.nodes[0].sent_bytes = 0;
+    ASSERT_TRUE(fleet.publish_plan(0, change.chunks));
+    fleet.run_for(2s);
+    EXPECT_EQ(fleet.nodes[1].contacts, get_expected_contacts(plan, 1));
+    EXPECT_LT(fleet.nodes[0].sent_bytes, 2000);
+  }
+  fleet.connect_nodes(1, 2);
+  ASSERT_TRUE(fleet.run_until_all(5s, has_active_plan(change)));
+  EXPECT_EQ(fleet.nodes[2].contacts, get_expected_contacts(plan, 2));
+}
+
+TEST(PlanAmendmentTest, PlanIsWholeUnlessAmendmentIsSafeAndSmall) {
+  const FleetPlan plan = make_plan(4000);
+  std::vector<Bytes> chunks = sign_plan(*kOperator, plan, /*version=*/1).value().chunks;
+  std::uint64_t version = 1;
+  const auto is_whole = [&](const Credentials& signer, const FleetPlan& next, std::span<const Bytes> current) {
+    const SignedPlan change = sign_plan_change(signer, next, ++version, current, kNow).value();
+    return change.chunks.size() == change.id.chunk_count;
+  };
+  EXPECT_TRUE(is_whole(*kOtherOperator, plan, chunks));
+  EXPECT_TRUE(is_whole(*kOperator, make_plan(4000, /*seed=*/2), chunks));
+  EXPECT_TRUE(is_whole(*kOperator, {}, chunks));
+  EXPECT_TRUE(is_whole(*kOperator, plan, std::span(chunks).first(chunks.size() - 1)));
+  for (std::size_t count = 0; count < kMaxAncestorCount; ++count) {
+    const SignedPlan change = sign_plan_change(*kOperator, plan, ++version, chunks, kNow).value();
+    ASSERT_EQ(change.chunks.size(), 1);
+    chunks.push_back(change.chunks.front());
+  }
+  EXPECT_TRUE(is_whole(*kOperator, plan, chunks));
 }
 
 }  // namespace

@@ -31,11 +31,11 @@ struct TestFleetNode final : FleetTransport, Executor {
     jobs.clear();
     agent.reset();
     file_system = disk.mount_file_system();
-    credentials = make_simulated_credentials({id, Role::Satellite, "node-" + std::to_string(id)});
+    credentials = make_simulated_credentials({id, role, "node-" + std::to_string(id)});
     policy = std::make_shared<FleetPolicy>(FleetPolicy{{"acme", {}}});
     contacts.clear();
-    agent.emplace(FleetAgentSettings{"state/fleet", policy, id, /*port_count=*/1000}, *credentials, *file_system, *this,
-                  *this);
+    agent.emplace(FleetAgentSettings{"state/fleet", policy, id + (start_count++ << 32), /*port_count=*/1000},
+                  *credentials, *file_system, *this, *this);
   }
 
   void poll(TimePoint now) {
@@ -73,6 +73,8 @@ struct TestFleetNode final : FleetTransport, Executor {
   }
 
   NodeId id;
+  Role role = Role::Satellite;  // Applies from the next restart.
+  std::uint64_t start_count = 0;
   SimulatedDisk disk;
   std::unique_ptr<SimulatedFileSystem> file_system;
   std::unique_ptr<Credentials> credentials;
@@ -93,7 +95,7 @@ struct TestFleet {
   void connect_nodes(NodeId first, NodeId second, double rate_mbps = 10) {
     for (const auto& [local, remote] : {std::pair(first, second), std::pair(second, first)}) {
       nodes[local].channels[remote] = {Rate::from_megabits_per_second(rate_mbps)};
-      nodes[local].agent->handle_session_change(remote, Role::Satellite);
+      nodes[local].agent->handle_session_change(remote, nodes[remote].role);
       nodes[local].has_input = true;
     }
   }

@@ -230,18 +230,19 @@ std::vector<std::string> list_restart_keys(const NodeConfiguration& running, con
   return keys;
 }
 
-Result<std::unique_ptr<Credentials>> load_node_credentials(const NodeConfiguration& configuration) {
-  Result<std::unique_ptr<Credentials>> credentials = load_current_credentials(configuration);
-  if (!credentials) return make_key_error(configuration, "keys", credentials.error().message);
-  const Role role = (*credentials)->get_identity().role;
-  for (const PortSettings& port : configuration.node.ports) {
-    if ((port.send_rate.is_zero() && role != Role::Station) ||
-        (port.receive_rate.is_zero() && role != Role::Satellite)) {
-      return make_key_error(configuration, "ports",
-                            "only an uplink can have the rate 0: rate_mbps on a station that has a receive_rate_mbps, "
-                            "or receive_rate_mbps on a satellite");
-    }
+bool has_only_appended_ports(const NodeConfiguration& running, const NodeConfiguration& changed) {
+  if (running.is_emulated || changed.port_endpoints.size() <= running.port_endpoints.size()) return false;
+  const auto get_port = [](const NodeConfiguration& configuration, std::size_t port) {
+    return std::tie(configuration.port_endpoints[port].listen, configuration.port_endpoints[port].peer,
+                    configuration.node.ports[port].send_rate, configuration.node.ports[port].receive_rate);
+  };
+  for (std::size_t port = 0; port < running.port_endpoints.size(); ++port) {
+    if (get_port(running, port) != get_port(changed, port)) return false;
   }
+  return true;
+}
+
+Result<> check_configured_role(const NodeConfiguration& configuration, Role role) {
   const std::string wrong_role = fmt::format("the certificate has the role {}; remove this section", to_string(role));
   const bool has_store = !configuration.store.locations.empty();
   if (role == Role::Ground && !has_store) {
@@ -254,6 +255,13 @@ Result<std::unique_ptr<Credentials>> load_node_credentials(const NodeConfigurati
   const OperationsSettings& operations = configuration.operations;
   if (role != Role::Satellite && (operations.upload_directory || !operations.send_directories.empty()))
     return make_key_error(configuration, "operations", wrong_role);
+  return {};
+}
+
+Result<std::unique_ptr<Credentials>> load_node_credentials(const NodeConfiguration& configuration) {
+  Result<std::unique_ptr<Credentials>> credentials = load_current_credentials(configuration);
+  if (!credentials) return make_key_error(configuration, "keys", credentials.error().message);
+  RETURN_IF_ERROR(check_configured_role(configuration, (*credentials)->get_identity().role));
   return credentials;
 }
 

@@ -65,8 +65,14 @@ Result<> check_configured_resources(const NodeConfiguration& configuration);
 /// Returns the keys of the `startup_values` that differ.
 std::vector<std::string> list_restart_keys(const NodeConfiguration& running, const NodeConfiguration& changed);
 
+/// Returns true if `changed` has more ports than `running`, and those of `running` are unchanged.
+bool has_only_appended_ports(const NodeConfiguration& running, const NodeConfiguration& changed);
+
 /// Reads the key "peer" as an address of the family of `listen`.
 std::optional<SocketAddress> read_peer_address(ConfigurationTable& table, const std::optional<SocketAddress>& listen);
+
+/// Fails if the configuration has a section that `role` cannot use, or lacks one that it needs.
+Result<> check_configured_role(const NodeConfiguration& configuration, Role role);
 
 /// Loads the keys, and checks that the configuration suits the role in the certificate.
 Result<std::unique_ptr<Credentials>> load_node_credentials(const NodeConfiguration& configuration);

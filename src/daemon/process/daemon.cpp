@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <list>
+
 #include "api/api_json.hpp"
 #include "api/node_report.hpp"
 #include "crypto/secure_random.hpp"
@@ -118,7 +120,8 @@ class Daemon {
       return {};
     }
     std::unique_ptr<UdpNetwork> network = make_udp_network(configuration_.port_endpoints, configuration_.udp);
-    port_connector_.emplace(configuration_.port_endpoints, *network, tasks_, faults_);
+    port_connectors_.emplace_back(configuration_.port_endpoints, *network, tasks_, faults_);
+    udp_network_ = network.get();
     network_ = std::move(network);
     return {};
   }
@@ -226,7 +229,22 @@ class Daemon {
     return result;
   }
 
+  Result<> append_ports(const NodeConfiguration& changed, TimePoint now) {
+    const auto first_port = static_cast<PortIndex>(configuration_.node.ports.size());
+    for (const PortSettings& port : std::span(changed.node.ports).subspan(first_port)) {
+      udp_network_->add_port();
+      node_->add_port(port, now);
+    }
+    configuration_.node.ports = changed.node.ports;
+    configuration_.port_endpoints = changed.port_endpoints;
+    configuration_.startup_values["ports"] = changed.startup_values.at("ports");
+    port_connectors_.emplace_back(configuration_.port_endpoints, *udp_network_, tasks_, faults_, first_port);
+    return {};
+  }
+
   Result<> apply_configuration(const NodeConfiguration& changed) {
+    if (credentials_.get_identity().role != Role::Satellite && has_only_appended_ports(configuration_, changed))
+      RETURN_IF_ERROR(tasks_.await_result<void>([&](TimePoint now) { return append_ports(changed, now); }));
     if (changed.node.ports.size() != configuration_.node.ports.size() ||
         changed.is_emulated != configuration_.is_emulated) {
       return make_error(ErrorCode::InvalidArgument, "{}: the ports have changed; restart the node",
@@ -264,7 +282,8 @@ class Daemon {
       credentials_,       workers_,          get_posix_file_system(),   state_directory_.get_access_path(),
       draw_secure_seed(), read_wall_clock(), /*control_timer=*/nullptr, &round_executor_};
   std::unique_ptr<Network> network_;
-  std::optional<PortConnector> port_connector_;
+  UdpNetwork* udp_network_ = nullptr;  // Null if the network is emulated.
+  std::list<PortConnector> port_connectors_;
   std::unique_ptr<RoleService> role_;
   Node* node_ = nullptr;
   std::optional<EventLoop> loop_;

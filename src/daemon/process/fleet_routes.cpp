@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "daemon/http/http_router.hpp"
+#include "daemon/http/request_parameters.hpp"
 #include "daemon/runtime/task_queue.hpp"
 #include "fleet_documents/fleet_agent.hpp"
 #include "fleet_documents/node_roster.hpp"
@@ -112,6 +112,13 @@ void add_fleet_routes(HttpRouter& router, const NodeIdentity& identity, FleetAge
   router.add_route(
       make_publishing_route("/v1/fleet/policy-documents", &FleetAgent::publish_policy_documents, agent, tasks));
   router.add_route(make_publishing_route("/v1/fleet/plan-chunks", &FleetAgent::publish_plan_chunks, agent, tasks));
+  const auto get_plan_chunk = [&agent, &tasks](const HttpRequest& request) -> Result<HttpResponse> {
+    ASSIGN_OR_RETURN(const auto index, get_number_parameter<std::uint32_t>(request, "index", 0, kMaxPlanChunkCount));
+    ASSIGN_OR_RETURN(const Bytes document, tasks.await_callback<Bytes>(
+                                               [&](auto finish, TimePoint) { agent.read_plan_chunk(index, finish); }));
+    return HttpResponse{.body = std::string(as_string_view(document)), .content_type = "application/x-protobuf"};
+  };
+  router.add_route({"GET", "/v1/fleet/plan-chunks", {"index"}, get_plan_chunk});
 }
 
 }  // namespace crossflow

@@ -10,9 +10,9 @@ constexpr Duration kConnectInterval = 1s;
 }  // namespace
 
 PortConnector::PortConnector(std::span<const PortEndpoints> ports, UdpNetwork& network, TaskQueue& tasks,
-                             FaultTable& faults)
+                             FaultTable& faults, PortIndex first_port)
     : network_(network), tasks_(tasks), faults_(faults) {
-  for (PortIndex port = 0; port < ports.size(); ++port) {
+  for (PortIndex port = first_port; port < ports.size(); ++port) {
     const auto connect_port = std::bind_front(&UdpNetwork::connect_port, &network, port);
     if (!ports[port].is_numeric() || !record_attempt(port, ports[port].resolve_addresses().and_then(connect_port)))
       unconnected_ports_.emplace(port, ports[port]);

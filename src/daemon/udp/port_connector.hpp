@@ -14,7 +14,9 @@ class PortConnector {
  public:
   /// Construct it on the thread that owns `network` and `tasks`, and close `tasks` before destroying it. Ports with
   /// numeric addresses are tried at once. Host names are resolved on another thread, because a resolver can block.
-  PortConnector(std::span<const PortEndpoints> ports, UdpNetwork& network, TaskQueue& tasks, FaultTable& faults);
+  /// The ports before `first_port` are skipped.
+  PortConnector(std::span<const PortEndpoints> ports, UdpNetwork& network, TaskQueue& tasks, FaultTable& faults,
+                PortIndex first_port = 0);
 
  private:
   /// Returns true if the port is connected.

@@ -36,7 +36,7 @@ class ReceivePipeline {
   using RunHandler = std::function<void(const ReceivedRun& run, std::span<DataPacket> packets, ByteView datagram)>;
 
   /// `keys` has an entry for each port, which must not change during drain_socket().
-  ReceivePipeline(CooperativePool& pool, std::size_t thread_count, std::span<const ReceiveKey> keys)
+  ReceivePipeline(CooperativePool& pool, std::size_t thread_count, const std::vector<ReceiveKey>& keys)
       : pool_(pool), keys_(keys), threads_(thread_count) {}
 
   /// Calls `handler` on the calling thread, which owns the pool, until the socket is empty or `max_batch_count` batches
@@ -65,7 +65,7 @@ class ReceivePipeline {
   static void deliver_runs(Job& job, const RunHandler& handler);
 
   CooperativePool& pool_;
-  std::span<const ReceiveKey> keys_;
+  const std::vector<ReceiveKey>& keys_;
   std::vector<ThreadState> threads_;
   Listener* listener_ = nullptr;  // These two are constant while a job runs.
   WallClock wall_clock_;

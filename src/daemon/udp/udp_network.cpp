@@ -47,6 +47,11 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
     return {};
   }
 
+  void add_port() override {
+    ports_.emplace_back();
+    receive_keys_.emplace_back();
+  }
+
   std::vector<int> get_descriptors() const override {
     std::vector<int> descriptors;
     for (const auto& [address, listener] : listeners_) descriptors.push_back(listener.socket.get_descriptor());

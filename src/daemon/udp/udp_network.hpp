@@ -25,6 +25,8 @@ struct PortEndpoints {
 /// of its own receives from any sender.
 class UdpNetwork : public Network {
  public:
+  /// Appends an unconnected port.
+  virtual void add_port() = 0;
   /// Until this succeeds, the port receives nothing, and its datagrams count as failed.
   virtual Result<> connect_port(PortIndex port, const PortAddresses& addresses) = 0;
 };

@@ -53,6 +53,12 @@ void Node::set_configured_contacts(std::vector<PlannedContact> contacts, TimePoi
   if (fleet_agent_->get_status().plan.active_plan.chunk_count == 0) ports_->set_contacts(std::move(contacts), now);
 }
 
+void Node::add_port(const PortSettings& port, TimePoint now) {
+  CROSSFLOW_CHECK(ports_->get_identity().role != Role::Satellite);
+  ports_->add_port(port, now);
+  fleet_agent_->add_port();
+}
+
 NodeStatistics Node::get_statistics() const {
   NodeStatistics statistics{.faults = ports_->list_faults(),
                             .relay_buffer_bytes = ports_->get_buffered_bytes(),

@@ -49,6 +49,8 @@ class Node : protected PortObserver {
   virtual void set_wall_clock(WallClock wall_clock, TimePoint now);
   /// Replaces NodeSettings::contacts. Has no effect once a signed plan applies.
   void set_configured_contacts(std::vector<PlannedContact> contacts, TimePoint now);
+  /// Appends to NodeSettings::ports. Only a station or a ground node supports it.
+  virtual void add_port(const PortSettings& port, TimePoint now);
 
   /// See node/common/node_statistics.hpp.
   [[nodiscard]] virtual NodeStatistics get_statistics() const;

@@ -21,6 +21,15 @@ bool accepts_data(Role receiver, Role sender) {
   return sender == (receiver == Role::Ground ? Role::Station : Role::Satellite);
 }
 
+/// Omits the contacts that are too slow for a session in both directions. They would keep a corrected plan from
+/// arriving.
+ContactSchedule make_schedule(std::vector<PlannedContact> contacts) {
+  std::erase_if(contacts, [](const PlannedContact& contact) {
+    return std::max(contact.send_rate, contact.receive_rate) < kMinLinkRate;
+  });
+  return ContactSchedule(std::move(contacts));
+}
+
 }  // namespace
 
 PortSet::PortSet(const NodeSettings& settings, Credentials& credentials, PortObserver& observer, std::uint64_t seed,
@@ -31,19 +40,29 @@ PortSet::PortSet(const NodeSettings& settings, Credentials& credentials, PortObs
       symbol_bytes_(settings.symbol_format.get_symbol_bytes()),
       relay_buffer_bytes_(settings.relay_buffer_bytes),
       credit_pool_(settings.ports.size(), get_pool_bytes(role_, settings.relay_buffer_bytes) / symbol_bytes_),
-      schedule_(settings.contacts),
+      schedule_(make_schedule(settings.contacts)),
       station_certificates_(settings.station_certificates),
-      key_offer_acceptor_(credentials, now) {
+      key_offer_acceptor_(credentials, now),
+      link_settings_{/*port=*/0,
+                     settings.symbol_format,
+                     settings.coding,
+                     settings.poll_interval,
+                     kSupportedFeatures & ~settings.disabled_features,
+                     settings.open_loop_loss},
+      seed_(seed) {
   ports_.reserve(settings.ports.size());
-  for (PortIndex port = 0; port < settings.ports.size(); ++port) {
-    const LinkSettings link_settings{port,
-                                     settings.symbol_format,
-                                     settings.coding,
-                                     settings.poll_interval,
-                                     kSupportedFeatures & ~settings.disabled_features,
-                                     settings.open_loop_loss};
-    ports_.push_back({Link(link_settings, credentials, *this, derive_seed(seed, port), now), settings.ports[port]});
-  }
+  for (const PortSettings& port : settings.ports) open_link(port, now);
+}
+
+void PortSet::add_port(const PortSettings& port, TimePoint now) {
+  open_link(port, now);
+  credit_pool_.add_port();
+  apply_contact_plan(now);
+}
+
+void PortSet::open_link(const PortSettings& port, TimePoint now) {
+  link_settings_.port = static_cast<PortIndex>(size());
+  ports_.push_back({Link(link_settings_, credentials_, *this, derive_seed(seed_, link_settings_.port), now), port});
 }
 
 void PortSet::set_wall_clock(WallClock wall_clock, TimePoint now) {
@@ -52,7 +71,7 @@ void PortSet::set_wall_clock(WallClock wall_clock, TimePoint now) {
 }
 
 void PortSet::set_contacts(std::vector<PlannedContact> contacts, TimePoint now) {
-  schedule_ = ContactSchedule(std::move(contacts));
+  schedule_ = make_schedule(std::move(contacts));
   apply_contact_plan(now);
 }
 

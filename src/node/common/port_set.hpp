@@ -22,6 +22,7 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
   PortSet(const NodeSettings& settings, Credentials& credentials, PortObserver& observer, std::uint64_t seed,
           TimePoint now);
 
+  void add_port(const PortSettings& port, TimePoint now);
   void set_wall_clock(WallClock wall_clock, TimePoint now);
   /// Replaces the contact plan. Sessions stay up, whether or not the new plan lists them.
   void set_contacts(std::vector<PlannedContact> contacts, TimePoint now);
@@ -87,12 +88,13 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
   void on_batch_returned(PortIndex port, SymbolBatch batch, TimePoint now) override;
   void on_message(PortIndex port, MessageChannel channel, Bytes message, TimePoint now) override;
 
+  void open_link(const PortSettings& port, TimePoint now);
   void rebalance_credit(TimePoint now);
   void apply_contact_plan(TimePoint now);
   void apply_one_way_plan(PortIndex port, const PlannedContact* contact, LinkPlan& plan, TimePoint now);
 
   PortObserver& observer_;
-  const Credentials& credentials_;
+  Credentials& credentials_;
   Role role_;
   std::size_t symbol_bytes_;
   ByteCount relay_buffer_bytes_;
@@ -101,6 +103,8 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
   WallClock wall_clock_;
   std::map<std::string, Bytes> station_certificates_;
   KeyOfferAcceptor key_offer_acceptor_;
+  LinkSettings link_settings_;
+  std::uint64_t seed_;
   bool is_uplink_reachable_ = false;
   std::vector<RoutedMessage> tunnel_messages_;
   std::vector<Port> ports_;

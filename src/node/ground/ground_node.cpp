@@ -41,6 +41,12 @@ OptionalTime GroundNode::get_wake_time() const {
       get_earliest(receiver_.get_wake_time(), stall_detector_.get_wake_time()));
 }
 
+void GroundNode::add_port(const PortSettings& port, TimePoint now) {
+  Node::add_port(port, now);
+  announced_states_.push_back(StoreState::Working);
+  relay_.add_port();
+}
+
 void GroundNode::set_wall_clock(WallClock wall_clock, TimePoint now) {
   Node::set_wall_clock(wall_clock, now);
   receiver_.set_wall_clock(wall_clock);

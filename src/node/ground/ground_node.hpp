@@ -20,6 +20,7 @@ class GroundNode final : public Node {
                                                   TimePoint now);
 
   [[nodiscard]] OptionalTime get_wake_time() const override;
+  void add_port(const PortSettings& port, TimePoint now) override;
   void set_wall_clock(WallClock wall_clock, TimePoint now) override;
   [[nodiscard]] NodeStatistics get_statistics() const override;
   [[nodiscard]] StoreSupervisor& get_store_supervisor() { return supervisor_; }

@@ -20,6 +20,7 @@ class GroundRelay {
  public:
   GroundRelay(NodeId id, PortSet& ports);
 
+  void add_port() { stations_.emplace_back(); }
   /// Takes a message of MessageChannel::Backhaul. Returns false if its kind is unknown.
   bool handle_message(PortIndex port, ByteView message);
   /// Call it when a session starts or ends. Calls no link.

@@ -20,6 +20,13 @@ OptionalTime StationNode::get_wake_time() const {
   return get_earliest(MeshNode::get_wake_time(), forwarder_.get_wake_time());
 }
 
+void StationNode::add_port(const PortSettings& port, TimePoint now) {
+  MeshNode::add_port(port, now);
+  get_controller().add_port();
+  forwarder_.add_port();
+  reporter_.add_port();
+}
+
 void StationNode::poll_role(TimePoint now) {
   poll_controller(now);
   reporter_.poll(now);

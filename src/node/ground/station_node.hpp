@@ -14,6 +14,7 @@ class StationNode final : public MeshNode {
                                                    TimePoint now);
 
   [[nodiscard]] OptionalTime get_wake_time() const override;
+  void add_port(const PortSettings& port, TimePoint now) override;
 
  private:
   StationNode(const NodeSettings& settings, const NodeEnvironment& environment, TimePoint now);

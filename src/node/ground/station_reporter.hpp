@@ -13,6 +13,7 @@ class StationReporter {
   StationReporter(NodeId id, PortSet& ports, const GroundSelector& selector)
       : id_(id), ports_(ports), selector_(selector), sent_reports_(ports.size()) {}
 
+  void add_port() { sent_reports_.emplace_back(); }
   /// Call it when a session starts or ends. Calls no link.
   void handle_session_change(PortIndex port) { sent_reports_[port].clear(); }
   /// Takes a message of MessageChannel::Backhaul from a ground node. Returns false if its kind is unknown.

@@ -1,0 +1,1 @@
+crossflow_add_module(inventory crossflow_authority crossflow_daemon_configuration)

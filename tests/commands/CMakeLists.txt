@@ -1,0 +1,1 @@
+crossflow_add_tests(commands crossflow_commands crossflow_simulated_disk)

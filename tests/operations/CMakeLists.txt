@@ -1,0 +1,1 @@
+crossflow_add_tests(operations crossflow_operations crossflow_simulated_credentials crossflow_simulated_disk)

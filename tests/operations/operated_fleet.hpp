@@ -1,0 +1,203 @@
+// A TestFleet whose nodes report telemetry and run commands.
+#pragma once
+
+#include "api/node_report.hpp"
+#include "commands/upload_receiver.hpp"
+#include "fleet_documents/node_roster.hpp"
+#include "operations/command_queue.hpp"
+#include "operations/fleet_table.hpp"
+#include "telemetry/telemetry_reporter.hpp"
+#include "tests/fleet_documents/test_fleet.hpp"
+#include "wire/protobuf_bytes.hpp"
+
+namespace crossflow {
+
+/// The endpoints of one start of a node. It also records the routes that reach a ground node.
+struct OperatedProcess final : OperationsEndpoint {
+  explicit OperatedProcess(OperationsRouter& node_router) : router(node_router), reporter(router) {
+    router.add_endpoint(*this);
+  }
+  void handle_message(const OperationsMessage& message, TimePoint /*now*/) override {
+    routes[message.route.node_name] = message.route;
+  }
+
+  OperationsRouter& router;
+  TelemetryReporter reporter;
+  std::optional<UploadReceiver> uploads;
+  std::optional<CommandRunner> runner;
+  std::optional<FleetTable> table;
+  std::optional<CommandQueue> queue;
+  std::map<std::string, NodeRoute> routes;
+};
+
+/// The satellites have the lowest IDs, and the only ground node has the highest.
+struct OperatedFleet {
+  static constexpr WallClock kWallClock{1'800'000'000s};
+
+  OperatedFleet(NodeId satellites, NodeId stations)
+      : satellite_count(satellites), ground_id(satellites + stations), mesh(ground_id + 1), processes(ground_id + 1) {
+    for (NodeId id = 0; id <= ground_id; ++id) {
+      mesh.nodes[id].role = id == ground_id ? Role::Ground : id < satellite_count ? Role::Satellite : Role::Station;
+      restart_node(id);
+    }
+    for (NodeId id = satellite_count; id < ground_id; ++id) mesh.connect_nodes(id, ground_id, /*rate_mbps=*/10'000);
+  }
+
+  /// Cuts the node's power, calls `change_disk`, and starts the node with the same neighbors.
+  void restart_node(NodeId id, const std::function<void(SimulatedDisk&)>& change_disk = {}) {
+    TestFleetNode& node = mesh.nodes[id];
+    const auto channels = node.channels;
+    processes[id].reset();
+    node.disk.lose_power();
+    if (change_disk) change_disk(node.disk);
+    mesh.restart_node(id);
+    std::ignore = create_directories(*node.file_system, "state/uploads");
+    OperatedProcess& process = processes[id].emplace(node.agent->get_operations_router());
+    const OperationsEnvironment environment{
+        process.router, *node.credentials, *node.file_system, node, "state", random(), [this](const Error& error) {
+          errors.push_back(error.message);
+        }};
+    if (node.role == Role::Ground) {
+      process.table.emplace(environment, kWallClock, mesh.now);
+      process.queue.emplace(environment, kWallClock);
+    } else if (node.role == Role::Satellite) {
+      process.uploads.emplace(environment, "state/uploads");
+      process.runner.emplace(environment,
+                             [this, &process](const CommandAttempt& attempt, const CommandCallback& finish) {
+                               if (attempt.command.body.has_upload_file())
+                                 return process.uploads->start_upload(attempt.command, finish);
+                               attempts.push_back(attempt);
+                               finish("done");
+                             });
+    }
+    for (const auto& [peer, channel] : channels) mesh.connect_nodes(id, peer, channel.rate.to_megabits_per_second());
+    if (!channels.empty()) update_routes();
+  }
+
+  /// Stands in for the control plane.
+  void update_routes() {
+    std::vector<std::optional<PortIndex>> next_hops(satellite_count);
+    std::deque<NodeId> reached;
+    for (NodeId id = satellite_count; id < ground_id; ++id) reached.push_back(id);
+    for (; !reached.empty(); reached.pop_front()) {
+      for (const auto& [peer, channel] : mesh.nodes[reached.front()].channels) {
+        if (peer >= satellite_count || next_hops[peer]) continue;
+        next_hops[peer] = reached.front();
+        reached.push_back(peer);
+      }
+    }
+    for (NodeId id = 0; id < satellite_count; ++id) {
+      mesh.nodes[id].agent->get_roster().set_port_to_ground(next_hops[id]);
+      mesh.nodes[id].has_input = true;
+    }
+  }
+
+  void run_step() {
+    constexpr NodeId kStepsPerReport = TelemetryReporter::kInterval / 10ms;
+    for (NodeId id = mesh.now.time_since_epoch() / 10ms % kStepsPerReport; id < satellite_count;
+         id += kStepsPerReport) {
+      report.identity = mesh.nodes[id].credentials->get_identity();
+      input.journal_id = processes[id]->runner->get_journal_id();
+      processes[id]->reporter.send_report(report, input, mesh.now);
+      mesh.nodes[id].has_input = true;
+    }
+    mesh.run_step();
+  }
+
+  bool run_until(Duration timeout, const std::function<bool()>& is_done) {
+    for (const TimePoint end = mesh.now + timeout; mesh.now < end && !is_done();) run_step();
+    return is_done();
+  }
+  void run_for(Duration duration) {
+    run_until(duration, [] { return false; });
+  }
+  CommandState wait_for_command(std::uint64_t id, Duration timeout) {
+    run_until(timeout, [&] { return is_final(get_state(id)); });
+    return get_state(id);
+  }
+
+  OperatedProcess& get_ground() { return *processes[ground_id]; }
+  CommandState get_state(std::uint64_t id) { return get_ground().queue->get_command(id).value().state; }
+  FleetSnapshot get_snapshot() { return get_ground().table->get_snapshot(mesh.now); }
+  /// Returns Duration::max() while a satellite is missing.
+  Duration get_max_age() {
+    const FleetSnapshot snapshot = get_snapshot();
+    if (snapshot.nodes.size() < satellite_count) return Duration::max();
+    return mesh.now - std::ranges::min_element(snapshot.nodes, {}, &NodeTelemetry::summary_time)->summary_time;
+  }
+
+  /// Gives every satellite five busy links, three tenants and `transfer_count` open transfers.
+  void set_load(std::size_t transfer_count) {
+    PortStatistics port;
+    port.status = {
+        .peer = NodeIdentity{500}, .is_usable = true, .capacity = 1000_mbps, .loss = 0.05, .round_trip = 20ms};
+    port.counters.sent_packets = 90'000'000;
+    port.counters.lost_packets = 4'000'000;
+    report.node.ports.assign(5, port);
+    report.node.spool.capacity_bytes = 512'000'000'000;
+    report.node.spool.used_bytes = 60'000'000'000;
+    for (const char* tenant : {"tenant-01", "tenant-02", "tenant-03"}) {
+      report.node.spool.tenant_bytes[tenant] = 20'000'000'000;
+      report.node.flows.push_back({.tenant = tenant, .unsent_bytes = 15'000'000'000, .share = 100_mbps});
+    }
+    report.node.sender.open_transfers = transfer_count;
+    input = {.version = "0.1.0", .domain = "plane-10"};
+    for (std::size_t index = 0; index < transfer_count; ++index) {
+      const TransferKey key{"tenant-01", fmt::format("{:032}", index)};
+      input.open_transfers.push_back({{.key = key, .name = "scene.tif", .size = 5'000'000'000}, "share"});
+    }
+  }
+
+  commands::Command make_command(NodeId satellite) {
+    commands::Command command;
+    command.set_node_name(mesh.nodes[satellite].credentials->get_identity().name);
+    command.set_journal_id(processes[satellite]->runner->get_journal_id());
+    command.set_issue_time_ms(kWallClock.to_wall_time(mesh.now).time_since_epoch() / 1ms);
+    command.set_expiry_time_ms(command.issue_time_ms() + 1h / 1ms);
+    command.set_nonce(random());
+    command.mutable_create_key();
+    return command;
+  }
+
+  /// Stores `contents` on the ground node.
+  commands::Command make_upload(NodeId satellite, ByteView contents) {
+    struct Reader final : ContentReader {
+      Result<std::size_t> read_bytes(MutableByteView buffer) override {
+        const std::size_t size = std::min(buffer.size(), rest.size());
+        std::ranges::copy(std::exchange(rest, rest.subspan(size)).first(size), buffer.begin());
+        return size;
+      }
+      ByteView rest;
+    } reader;
+    reader.rest = contents;
+    commands::Command command = make_command(satellite);
+    commands::UploadFile& upload = *command.mutable_upload_file();
+    upload.set_name("file");
+    upload.set_size(contents.size());
+    upload.set_sha256(to_field(get_ground().queue->get_store().add_contents(reader, random()).value()));
+    return command;
+  }
+
+  /// Returns the command's ID once it is durable.
+  Result<std::uint64_t> submit_command(const commands::Command& command) {
+    ASSIGN_OR_RETURN(const auto records, verify_commands(*signer, std::array{sign_command(*signer, command)}));
+    std::optional<Result<std::vector<CommandRecord>>> result;
+    get_ground().queue->submit_commands(records, [&](auto accepted) { result = std::move(accepted); }, mesh.now);
+    while (!result) run_step();
+    return result->map([](const auto& accepted) { return accepted.front().command.id; });
+  }
+
+  const NodeId satellite_count;
+  const NodeId ground_id;
+  const std::unique_ptr<Credentials> signer =
+      make_simulated_credentials({900'001, Role::Ground, "operator"}, {.is_operator = true});
+  Random random{1};
+  TestFleet mesh;
+  std::vector<std::optional<OperatedProcess>> processes;
+  NodeReport report;  // Every satellite reports these two.
+  TelemetryInput input;
+  std::vector<CommandAttempt> attempts;  // Without those of uploads.
+  std::vector<std::string> errors;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,232 @@
+#include <gtest/gtest.h>
+
+#include "tests/operations/operated_fleet.hpp"
+
+namespace crossflow {
+namespace {
+
+using enum CommandState;
+
+/// Satellite 0 reaches the station through satellite 1 or 2, and then 3.
+class OperationsTest : public testing::Test, protected OperatedFleet {
+ protected:
+  static constexpr NodeId kGateway = 3;
+  static constexpr NodeId kStation = 4;
+
+  OperationsTest() : OperatedFleet(4, 1) {
+    for (const NodeId relay : {1, 2}) {
+      mesh.connect_nodes(0, relay, 1000);
+      mesh.connect_nodes(relay, kGateway, 1000);
+    }
+    set_downlink(1000);
+    run_for(3s);
+  }
+
+  /// A rate of 0 ends the link.
+  void set_downlink(double rate_mbps) {
+    mesh.disconnect_nodes(kGateway, kStation);
+    if (rate_mbps > 0) mesh.connect_nodes(kGateway, kStation, rate_mbps);
+    update_routes();
+  }
+
+  /// Bypasses the queue and its checks.
+  void deliver_document(const Bytes& document) {
+    get_ground().router.send_to_node(OperationsTopic::Command, to_field(document), get_ground().routes.at("node-0"),
+                                     mesh.now);
+    run_for(1s);
+  }
+
+  Bytes make_contents(std::size_t size) {
+    Bytes contents(size);
+    std::ranges::generate(contents, std::ref(random));
+    return contents;
+  }
+  std::vector<std::string> list_uploads() { return mesh.nodes[0].file_system->list_directory("state/uploads").value(); }
+};
+
+TEST_F(OperationsTest, ThinDownlinkSlowsTelemetryOfAllSatellitesEqually) {
+  set_load(/*transfer_count=*/5);
+  for (const auto& [rate_mbps, max_age] : {std::pair(100.0, 3s), std::pair(1.0, 35s)}) {
+    set_downlink(rate_mbps);
+    run_for(60s);
+    std::size_t envelope_bytes = 0;
+    Duration highest_age{};
+    run_until(300s, [&] {
+      for (const auto& [arrival_time, message] : mesh.nodes[kGateway].channels.at(kStation).messages) {
+        if (arrival_time <= mesh.now + 10ms) envelope_bytes += message.size();
+      }
+      highest_age = std::max(highest_age, get_max_age());
+      return false;
+    });
+    EXPECT_LT(envelope_bytes, Rate::from_megabits_per_second(rate_mbps) * 300s / 1000);
+    EXPECT_LT(highest_age, max_age);
+    for (const NodeTelemetry& node : get_snapshot().nodes) {
+      EXPECT_GT(node.stale_time, mesh.now);
+      EXPECT_EQ(node.details->transfers_size(), 5);
+    }
+  }
+}
+
+TEST_F(OperationsTest, CutOffSatelliteStaysVisibleWithItsAgeAfterGroundRestart) {
+  set_downlink(0);
+  run_for(100s);
+  restart_node(ground_id);
+  ASSERT_EQ(get_snapshot().nodes.size(), 4);
+  EXPECT_LT(get_snapshot().nodes[0].stale_time, mesh.now);
+  EXPECT_NEAR(to_seconds(get_max_age()), 102, 2);
+  mesh.nodes[ground_id].credentials->add_revoked(1);
+  EXPECT_EQ(get_snapshot().nodes.size(), 3);
+}
+
+TEST_F(OperationsTest, CommandFindsNewRouteWithoutTelemetry) {
+  set_downlink(0.1);
+  run_for(5s);
+  mesh.disconnect_nodes(0, 1);
+  update_routes();
+  EXPECT_EQ(wait_for_command(submit_command(make_command(0)).value(), 1200ms), Succeeded);
+  EXPECT_EQ(attempts.size(), 1);
+}
+
+TEST_F(OperationsTest, CommandsStartOnceAndInOrderWhileNodesLosePower) {
+  std::vector<std::uint64_t> ids;
+  for (int index = 0; index < 150; ++index) {
+    ids.push_back(submit_command(make_command(0)).value());
+    run_for(10ms * random.draw_below(80));
+    restart_node(std::array<NodeId, 4>{0, 0, kStation, ground_id}[random.draw_below(4)]);
+  }
+  for (const std::uint64_t id : ids) ASSERT_EQ(wait_for_command(id, 60s), Succeeded);
+  std::vector<std::uint64_t> started_ids;
+  for (const CommandAttempt& attempt : attempts) {
+    if (started_ids.empty() || started_ids.back() != attempt.command.id) {
+      started_ids.push_back(attempt.command.id);
+    } else {
+      EXPECT_TRUE(attempt.is_resumed);
+    }
+  }
+  EXPECT_EQ(started_ids, ids);
+  EXPECT_TRUE(std::ranges::any_of(attempts, &CommandAttempt::is_resumed));
+}
+
+TEST_F(OperationsTest, ReplayedCommandDoesNothing) {
+  const Bytes document = sign_command(*signer, make_command(0));
+  deliver_document(document);
+  ASSERT_EQ(attempts.size(), 1);
+  deliver_document(document);
+  restart_node(0);
+  run_for(1s);
+  deliver_document(document);
+  ASSERT_EQ(attempts.size(), 1);
+
+  for (int index = 0; index < 1024; ++index) {  // These displace the command from the journal.
+    get_ground().router.send_to_node(OperationsTopic::Command, to_field(sign_command(*signer, make_command(0))),
+                                     get_ground().routes.at("node-0"), mesh.now);
+    if (index % 32 == 31) run_for(500ms);
+  }
+  ASSERT_EQ(std::exchange(attempts, {}).size(), 1025);
+  deliver_document(document);
+  restart_node(0, [](SimulatedDisk& disk) { disk = SimulatedDisk(2); });
+  run_for(1s);
+  deliver_document(document);
+  EXPECT_TRUE(attempts.empty());
+}
+
+TEST_F(OperationsTest, SatelliteIgnoresCommandWithoutValidOperatorSignature) {
+  const NodeIdentity identity{900'002, Role::Ground, "other"};
+  const auto foreign = make_simulated_credentials(identity, {.authority_id = 1, .is_operator = true});
+  deliver_document(sign_command(*foreign, make_command(0)));
+  deliver_document(sign_command(*mesh.nodes[ground_id].credentials, make_command(0)));
+  Bytes altered = sign_command(*signer, make_command(1));
+  altered[as_string_view(altered).find("node-1") + 5] = '0';
+  deliver_document(altered);
+  mesh.nodes[0].credentials->add_revoked(identity.id);
+  deliver_document(sign_command(*make_simulated_credentials(identity, {.is_operator = true}), make_command(0)));
+  EXPECT_EQ(errors.size(), 4);
+  deliver_document(sign_command(*signer, make_command(1)));
+  EXPECT_TRUE(attempts.empty());
+}
+
+TEST_F(OperationsTest, GroundIgnoresOutcomeOfAnotherSatellite) {
+  for (const NodeId relay : {1, 2}) mesh.disconnect_nodes(0, relay);
+  update_routes();
+  const std::uint64_t id = submit_command(make_command(0)).value();
+  const commands::Reply reply = sign_outcome(*mesh.nodes[1].credentials, id, to_outcome("done"));
+  processes[1]->router.send_to_ground(OperationsTopic::CommandReply, reply.SerializeAsString(), mesh.now);
+  EXPECT_EQ(wait_for_command(id, 5s), Waiting);
+  EXPECT_EQ(errors.size(), 1);
+}
+
+TEST_F(OperationsTest, CommandWaitsUntilItCanBeRecorded) {
+  mesh.nodes[0].disk.set_faults({.sync_failure_probability = 1});
+  const std::uint64_t id = submit_command(make_command(0)).value();
+  EXPECT_EQ(wait_for_command(id, 20s), Waiting);
+  EXPECT_TRUE(attempts.empty());
+  commands::Command logs = make_command(0);
+  logs.mutable_fetch_logs();
+  EXPECT_EQ(wait_for_command(submit_command(logs).value(), 2s), Succeeded);
+  mesh.nodes[0].disk.set_faults({.is_full = true, .allows_overwrites = true});
+  EXPECT_EQ(wait_for_command(id, 10s), Succeeded);
+}
+
+TEST_F(OperationsTest, ExpiredCommandIsNotSent) {
+  set_downlink(0);
+  commands::Command command = make_command(0);
+  command.set_expiry_time_ms(command.issue_time_ms() + 10'000);
+  EXPECT_EQ(wait_for_command(submit_command(command).value(), 11s), Expired);
+  set_downlink(1000);
+  run_for(5s);
+  EXPECT_TRUE(attempts.empty());
+  command.set_nonce(0);
+  EXPECT_FALSE(submit_command(command));
+}
+
+TEST_F(OperationsTest, UploadFillsItsUplinkWithoutBlockingCommands) {
+  set_downlink(2);
+  const Bytes contents = make_contents(3'000'001);  // 12 s at the link's rate.
+  const std::uint64_t id = submit_command(make_upload(0, contents)).value();
+  run_for(8s);
+  EXPECT_EQ(wait_for_command(submit_command(make_command(0)).value(), 1s), Succeeded);
+  ASSERT_EQ(wait_for_command(id, 7s), Succeeded);
+  restart_node(0);
+  EXPECT_TRUE(read_whole_file(*mesh.nodes[0].file_system, "state/uploads/file") == contents);
+}
+
+TEST_F(OperationsTest, UploadContinuesAfterOutageAndPowerLoss) {
+  set_downlink(2);
+  const Bytes contents = make_contents(4'000'000);
+  const std::uint64_t id = submit_command(make_upload(0, contents)).value();
+  run_for(5s);
+  set_downlink(0);
+  run_for(600s);
+  set_downlink(2);
+  for (const NodeId restarted : {NodeId{0}, ground_id}) {
+    ASSERT_EQ(wait_for_command(id, 5s), Running);
+    restart_node(restarted);
+  }
+  ASSERT_EQ(wait_for_command(id, 15s), Succeeded);
+  EXPECT_TRUE(read_whole_file(*mesh.nodes[0].file_system, "state/uploads/file") == contents);
+  EXPECT_LT(mesh.nodes[kStation].sent_bytes, 5'000'000);
+}
+
+TEST_F(OperationsTest, UploadCompletesOnVeryThinUplink) {
+  set_downlink(0.01);
+  EXPECT_EQ(wait_for_command(submit_command(make_upload(0, make_contents(200'000))).value(), 240s), Succeeded);
+}
+
+TEST_F(OperationsTest, DamagedOrWithdrawnUploadLeavesNoFile) {
+  const commands::Command damaged = make_upload(0, make_contents(50'000));
+  const std::string hash = to_hex(as_byte_view(damaged.upload_file().sha256()));
+  ASSERT_TRUE(mesh.nodes[ground_id].disk.flip_bit("state/uploads.1/" + hash));
+  EXPECT_EQ(wait_for_command(submit_command(damaged).value(), 10s), Failed);
+  EXPECT_TRUE(list_uploads().empty());
+
+  const std::uint64_t id = submit_command(make_upload(0, make_contents(2'000'000))).value();
+  run_for(1s);
+  EXPECT_EQ(list_uploads().size(), 1);
+  get_ground().queue->withdraw_command(id, [](const Result<>& result) { EXPECT_TRUE(result); }, mesh.now);
+  run_for(2s);
+  EXPECT_EQ(get_state(id), Withdrawn);
+  EXPECT_TRUE(list_uploads().empty());
+}
+
+}  // namespace
+}  // namespace crossflow
