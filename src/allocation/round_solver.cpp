@@ -37,8 +37,11 @@ class RoundSolver {
         period_(to_seconds(input.period)),
         ground_(static_cast<std::uint32_t>(input.satellites.size())),
         links_(list_mesh_links(input.satellites)) {
+    // A satellite whose last path is about to end must not fall back to the fewest hops.
+    const PathTree paths = find_paths_to_ground();
+    for (std::uint32_t index = 0; index < ground_; ++index)
+      output_.satellites.push_back({.has_path = paths.is_reachable(index)});
     std::erase_if(links_, [](const MeshLink& link) { return link.capacity == 0; });
-    output_.satellites.resize(ground_);
   }
 
   RoundOutput solve() {
@@ -64,19 +67,24 @@ class RoundSolver {
     bool has_oldest_file = false;
   };
 
-  /// Lists the flows that have a path, and their tenants.
-  void collect_flows() {
+  [[nodiscard]] PathTree find_paths_to_ground() const {
     std::vector<PathArc> reversed_arcs;
     for (const MeshLink& link : links_) reversed_arcs.push_back({link.to, link.from, 1});
-    const PathTree paths = find_shortest_paths(ground_ + 1, reversed_arcs, ground_);
+    return find_shortest_paths(ground_ + 1, reversed_arcs, ground_);
+  }
 
+  /// Lists the flows that have a path, and all tenants.
+  void collect_flows() {
+    const PathTree paths = find_paths_to_ground();
     std::map<TenantKey, TenantRound> tenants;
     for (const auto& [key, account] : input_.accounts) tenants[key].account = account;
     for (std::uint32_t satellite = 0; satellite < ground_; ++satellite) {
-      if (!paths.is_reachable(satellite)) continue;
-      output_.satellites[satellite].has_path = true;
       for (const FlowState& flow : input_.satellites[satellite].flows) {
         TenantRound& tenant = tenants[flow.tenant];
+        if (!paths.is_reachable(satellite)) {
+          tenant.unreachable_bytes += flow.get_demand_bytes();
+          continue;
+        }
         tenant.weight = std::max(tenant.weight, flow.weight);
         tenant.demand_bytes += flow.get_demand_bytes();
         tenant.express_bytes += flow.express_bytes;

@@ -10,7 +10,9 @@ namespace {
 constexpr double kCreditDecaySeconds = 30;
 /// The promise holds in every window, including one in which a tenant repays a debt. This much costs it 5%.
 constexpr double kMaxDebtSeconds = 3;
-constexpr double kMaxCreditSeconds = 6;
+constexpr double kMaxCreditSeconds = 10;
+/// A new backlog waits for its report, and the report for a round.
+constexpr double kReportRounds = 2;
 /// A credit is repaid over this many rounds. A large debt takes longer, because the target stays positive.
 constexpr double kRepaymentRounds = 4;
 /// Express data bypasses the allocation, so a tenant may send only this part of its share that way, in bursts of this
@@ -19,9 +21,7 @@ constexpr double kExpressShareRatio = 0.2;
 
 /// A new backlog waits for a report, for the lead and in a queue before its first byte arrives. The tenant is credited
 /// with its share of that time, but only as far as it has left its share unused since its last backlog.
-double update_backlog(TenantRound& tenant, const RoundInput& input) {
-  const double period = to_seconds(input.period);
-  const double start_delay = to_seconds(input.lead + 2 * input.period);
+double update_backlog(TenantRound& tenant, double start_delay, double period) {
   TenantAccount& account = tenant.account;
   const bool was_backlogged = account.is_backlogged;
   account.is_backlogged = tenant.share * period < 0.999 * (tenant.demand_bytes + tenant.express_bytes);
@@ -43,14 +43,19 @@ void update_express_debt(TenantRound& tenant, BytesPerSecond rate_per_weight, do
 
 void open_accounts(std::span<TenantRound> tenants, BytesPerSecond capacity, const RoundInput& input) {
   const double period = to_seconds(input.period);
+  double queued_bytes = 0;
+  for (const SatelliteState& satellite : input.satellites) queued_bytes += satellite.queued_bytes;
+  const double start_delay = kReportRounds * period + to_seconds(input.lead) +
+                             std::min(queued_bytes / std::max(capacity, 1.0), kMaxCreditSeconds);
   double total_weight = 0;
   double backlogged_credit = 0;
   BytesPerSecond backlogged_share = 0;
   for (TenantRound& tenant : tenants) {
-    double credit = tenant.account.credit_bytes / (1 + period / kCreditDecaySeconds) + update_backlog(tenant, input) +
-                    tenant.unused_bytes;
+    double credit = tenant.account.credit_bytes / (1 + period / kCreditDecaySeconds) +
+                    update_backlog(tenant, start_delay, period) + tenant.unused_bytes;
     const BytesPerSecond share = std::max<double>(tenant.share, tenant.account.recent_share);
-    credit = std::clamp(credit, -kMaxDebtSeconds * share, kMaxCreditSeconds * share);
+    if (tenant.share > 0 || tenant.unreachable_bytes == 0)
+      credit = std::clamp(credit, -kMaxDebtSeconds * share, kMaxCreditSeconds * share);
     tenant.account.credit_bytes = static_cast<float>(credit);
     total_weight += tenant.weight;
     if (!tenant.account.is_backlogged) continue;
@@ -79,8 +84,8 @@ std::optional<TenantAccount> close_account(const TenantRound& tenant, Duration p
   TenantAccount account = tenant.account;
   const double owed_bytes = account.credit_bytes + tenant.share * to_seconds(period) - tenant.express_bytes;
   // A tenant cannot be owed more than it has to send.
-  account.credit_bytes =
-      static_cast<float>(std::min(owed_bytes, tenant.demand_bytes) - tenant.granted_rate * to_seconds(period));
+  account.credit_bytes = static_cast<float>(std::min(owed_bytes, tenant.demand_bytes + tenant.unreachable_bytes) -
+                                            tenant.granted_rate * to_seconds(period));
   constexpr float kNegligibleBytes = 1000;
   const bool is_settled = !account.is_backlogged && account.express_debt_seconds == 0 &&
                           std::abs(account.credit_bytes) + account.recent_share < kNegligibleBytes;

@@ -7,11 +7,12 @@
 
 namespace crossflow {
 
-/// One tenant in one round. The byte counts are sums over its flows that have a path.
+/// One tenant in one round.
 struct TenantRound {
   TenantKey key = 0;
   TenantAccount account;
   double weight = 0;
+  double unreachable_bytes = 0;  ///< The demand of its flows without a path, which the other members exclude.
   double demand_bytes = 0;
   double express_bytes = 0;
   double unused_bytes = 0;

@@ -46,6 +46,11 @@ DomainCoordinator::DomainCoordinator(const ControlContext& context, DomainDirect
       connection_time_(now),
       ready_time_(now + 2 * std::min(period_, lead_) + context.settings.poll_interval) {}
 
+void DomainCoordinator::handle_report(const control::Report& report, TimePoint now) {
+  members_.handle_report(report, now);
+  max_allocation_delay_ = std::max(max_allocation_delay_, decode_milliseconds(report.allocation_delay_ms()));
+}
+
 void DomainCoordinator::handle_announcement(const control::Announcement& announcement, TimePoint now) {
   if (!announcement.has_summary()) return;
   const Result<control::Summary> summary = parse_summary(as_byte_view(announcement.summary()));
@@ -141,9 +146,10 @@ control::Summary DomainCoordinator::build_summary(TimePoint now) {
     encode_changes({}, state, summary);
   }
   write_timing(summary, now);
+  max_allocation_delay_ = {};
   if (now < usage_expiry_time_) *summary.mutable_remote_usage() = usage_reply_.table();
 
-  // Every coordinator computes every account, and each publishes some. A new coordinator thus has the same ones.
+  // Every coordinator computes every account, and each publishes some, or all of them to a new coordinator.
   std::size_t own_index = 0;
   for (const DomainEntry* entry : others) {
     const DomainKey domain = entry->announcement.domain();
@@ -152,7 +158,8 @@ control::Summary DomainCoordinator::build_summary(TimePoint now) {
     if (known != nullptr && known->is_missing_base) summary.add_missing_domains(domain);
   }
   for (const auto& [tenant, account] : accounts_) {
-    if (tenant % (others.size() + 1) == own_index) *summary.add_accounts() = encode_account(tenant, account);
+    if (summary.base_sequence() == 0 || tenant % (others.size() + 1) == own_index)
+      *summary.add_accounts() = encode_account(tenant, account);
   }
   return summary;
 }
@@ -174,7 +181,9 @@ void DomainCoordinator::write_timing(control::Summary& summary, TimePoint now) c
   // The last announcement must stay valid until the next one.
   summary.set_min_period_ms(
       encode_milliseconds(std::max(context_.settings.round_period, std::min(period, 2 * period_))));
-  const Duration lead = from_seconds(kLatencyMargin * (decision_seconds + to_seconds(delivery_time_.get_value())));
+  const Duration lead =
+      from_seconds(kLatencyMargin * std::max(decision_seconds + to_seconds(delivery_time_.get_value()),
+                                             to_seconds(max_allocation_delay_)));
   summary.set_min_lead_ms(encode_milliseconds(std::min(lead, kValidPeriods * period_)));
 }
 

@@ -19,7 +19,7 @@ class DomainCoordinator {
   DomainCoordinator(const ControlContext& context, DomainDirectory& directory, const control::Announcement& predecessor,
                     std::uint64_t& sequence, TimePoint now);
 
-  void handle_report(const control::Report& report, TimePoint now) { members_.handle_report(report, now); }
+  void handle_report(const control::Report& report, TimePoint now);
   /// Call for each new announcement of another domain.
   void handle_announcement(const control::Announcement& announcement, TimePoint now);
   void handle_usage_reply(control::Usage reply, TimePoint now);
@@ -81,7 +81,8 @@ class DomainCoordinator {
 
   MovingAverage<Duration> collection_time_;
   MovingAverage<Duration> solve_time_;
-  MovingAverage<Duration> delivery_time_;
+  MovingAverage<Duration> delivery_time_;  ///< As estimated from the links.
+  Duration max_allocation_delay_{};        ///< As reported since the last summary.
 };
 
 }  // namespace crossflow

@@ -44,6 +44,7 @@ void DomainMember::handle_delivery(const control::Delivery& delivery, TimePoint 
                             .allocation = decode_allocation(allocation),
                             .shares = decode_shares(delivery.shares())};
   round.start = std::clamp(round.start, now - round.period, now + round.lead + round.period);
+  allocation_delay_.add_sample(now - round.start + round.lead);
   ++context_.counters.applied_plans;
   if (missed_count < kMaxReorderedRounds) context_.counters.fallback_rounds += missed_count;
   if (now >= round.start + round.period / 2) ++context_.counters.fallback_rounds;
@@ -79,6 +80,7 @@ std::optional<control::Report> DomainMember::poll_report(TimePoint now) {
 
   report.set_domain(context_.domain);
   report.set_sequence(++sequence_);
+  report.set_allocation_delay_ms(encode_milliseconds(allocation_delay_.get_value()));
   report.set_last_round(last_round_);
   encode_changes({}, state, *report.mutable_satellite());
   // The coordinator counts these bytes once, so the same numbers in the next sample are news.

@@ -31,6 +31,7 @@ class DomainMember {
   std::uint32_t sequence_ = 0;
   TimePoint acknowledgement_time_;  ///< When an allocation last acknowledged `sequence_`.
   std::uint64_t last_round_ = 0;
+  MovingAverage<Duration> allocation_delay_;
 };
 
 }  // namespace crossflow

@@ -51,7 +51,11 @@ RoundInput SummaryTable::build_input(std::uint64_t round, MemberId root) const {
     // A coordinator that has died cannot say so, and neither can its neighbors in its domain.
     if (domain.round + 1 < round) states.erase(domain.coordinator);
     if (round - domain.round > kValidPeriods) continue;
-    input.accounts.insert(domain.accounts.begin(), domain.accounts.end());
+    for (const auto& [tenant, account] : domain.accounts) {
+      // When two groups merge, the account of the one that has been serving the tenant counts.
+      TenantAccount& merged = input.accounts.try_emplace(tenant, account).first->second;
+      if (account.recent_share > merged.recent_share) merged = account;
+    }
     input.remote_usage.insert(domain.remote_usage.begin(), domain.remote_usage.end());
     input.period = std::max(input.period, std::min(domain.min_period, kMaxRoundPeriod));
     input.lead = std::max(input.lead, domain.min_lead);

@@ -17,7 +17,7 @@ constexpr double kQueueBufferFraction = 0.25;
 constexpr Duration kMaxDeadline = 700ms;
 /// Data that no round expects may form a queue of this length at the next hop.
 constexpr std::size_t kPeerQueueSymbols = 24;
-constexpr Duration kPeerQueueTime = 80ms;
+constexpr Duration kPeerQueueTime = 40ms;
 /// Sources send whole batches and clocks differ, so a quota may be used this many rounds early.
 constexpr double kMaxEarlyRounds = 0.25;
 
@@ -32,9 +32,15 @@ AllocationForwarder::AllocationForwarder(const ForwardingContext& context, std::
 
 void AllocationForwarder::add_round(ScheduledAllocation round, TimePoint now) {
   grants_.update_flows(now);
-  // A repetition has already covered a part of this round.
-  if (std::exchange(repeated_round_count_, 0) > 0 && round_) round.start = std::max(round.start, now);
-  schedule_round(std::move(round));
+  const bool follows_repetition = std::exchange(repeated_round_count_, 0) > 0 && round_;
+  if (follows_repetition) {
+    // The repetition has covered the time until now, and this round covers only the rest.
+    grants_.end_grants(now);
+    for (Port& port : ports_) port.quota.end_rounds(now);
+  }
+  const TimePoint first_due_time = follows_repetition ? std::max(now, round.start) : round.start;
+  round.start = std::max(round.start, first_due_time - round.period);
+  schedule_round(std::move(round), first_due_time);
 }
 
 SatelliteState AllocationForwarder::sample_load(TimePoint now) {
@@ -64,11 +70,11 @@ void AllocationForwarder::start_handoffs(TimePoint now, bool may_send_own_data) 
   min_waiting_bytes_ = std::min(min_waiting_bytes_.value_or(waiting_bytes), waiting_bytes);
 }
 
-void AllocationForwarder::schedule_round(ScheduledAllocation round) {
+void AllocationForwarder::schedule_round(ScheduledAllocation round, TimePoint first_due_time) {
   std::erase_if(round.allocation.ports, [&](const PortAllocation& port) { return port.port >= ports_.size(); });
   for (const PortAllocation& port : round.allocation.ports)
-    ports_[port.port].quota.add_round(round.start, round.period, port.rate);
-  grants_.add_round(round);
+    ports_[port.port].quota.add_round(first_due_time, round.start + round.period, port.rate);
+  grants_.add_round(round, first_due_time);
   later_rounds_.push_back(std::move(round));
 }
 
@@ -81,7 +87,9 @@ void AllocationForwarder::advance_rounds(TimePoint now) {
       if (later_rounds_.empty()) set_current_round(std::nullopt);
     } else {
       round_->start = end;
-      schedule_round(*round_);
+      // The round is probably missing because the satellite is cut off, and its data would only strand in relays.
+      if (!get_context().routes.get_hop_distance()) round_->allocation = {};
+      schedule_round(*round_, end);
     }
   }
   for (; !later_rounds_.empty() && later_rounds_.front().start <= now; later_rounds_.pop_front())
@@ -201,8 +209,12 @@ ByteCount AllocationForwarder::send_own_data(std::size_t flow_index, FileChoice 
 ByteCount AllocationForwarder::start_handoff(const Slot& slot, SymbolBatch batch, TimePoint now) {
   const ByteCount byte_count = batch.get_byte_count(get_context().settings.symbol_bytes);
   if (slot.uses_quota) ports_[slot.port].quota.consume_bytes(static_cast<double>(byte_count));
+  // A share counts file bytes, so the flow is not charged for a stream's header. The limit of a sixth leaves the other
+  // tenants their promised 80% beside a tenant whose files are empty.
+  constexpr ByteCount kTypicalHeaderBytes = 256;
+  const bool has_header = batch.header.block.generation_index == 0 && (batch.header.row_mask & 1) != 0;
   send_batch(slot.port, std::move(batch), now);
-  return byte_count;
+  return byte_count - (has_header ? std::min(kTypicalHeaderBytes, byte_count / 6) : 0);
 }
 
 std::optional<AllocationForwarder::Slot> AllocationForwarder::select_express_link(bool is_paced, TimePoint now) {
@@ -256,7 +268,8 @@ std::optional<AllocationForwarder::Slot> AllocationForwarder::select_excess_link
       has_link |= rate.is_positive();
       if (!rate.is_positive() || !is_window_open(link, rate)) return std::nullopt;
       // The end of a file may join a queue that a round has planned.
-      if (!is_peer_queue_shorter(link, rate * (is_overdue ? 2 * period_ : kPeerQueueTime))) return std::nullopt;
+      if (!is_peer_queue_shorter(link, rate * (is_overdue && has_routes() ? 2 * period_ : kPeerQueueTime)))
+        return std::nullopt;
       return Offer{rate, now + link.outstanding_symbols * get_context().settings.symbol_bytes / rate};
     };
     return select_link(make_offer, now);

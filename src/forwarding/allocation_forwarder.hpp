@@ -42,7 +42,7 @@ class AllocationForwarder final : public Forwarder {
   };
 
   void start_handoffs(TimePoint now, bool may_send_own_data) override;
-  void schedule_round(ScheduledAllocation round);
+  void schedule_round(ScheduledAllocation round, TimePoint first_due_time);
   void advance_rounds(TimePoint now);
   void set_current_round(std::optional<ScheduledAllocation> round);
   /// False while there is no round, or the round knows of no path. Data then takes the fewest hops.

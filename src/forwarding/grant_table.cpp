@@ -64,7 +64,7 @@ void GrantTable::update_flows(TimePoint now) {
   if (!has_data) expire_grants(now);
 }
 
-void GrantTable::add_round(const ScheduledAllocation& round) {
+void GrantTable::add_round(const ScheduledAllocation& round, TimePoint first_due_time) {
   rate_per_weight_ = round.allocation.has_path ? std::optional(round.allocation.rate_per_weight) : std::nullopt;
   shares_ = round.shares;
   std::ranges::sort(shares_, {}, &TenantShare::tenant);
@@ -73,12 +73,18 @@ void GrantTable::add_round(const ScheduledAllocation& round) {
     const auto position = std::ranges::find(round.allocation.grants, flow.state.tenant, &Grant::tenant);
     const Grant grant = position == round.allocation.grants.end() ? Grant{} : *position;
     flow.granted_rate = grant.next_file_rate + grant.oldest_file_rate;
-    flow.quotas[0].add_round(round.start, round.period, grant.next_file_rate);
-    flow.quotas[1].add_round(round.start, round.period, grant.oldest_file_rate);
+    flow.quotas[0].add_round(first_due_time, round.start + round.period, grant.next_file_rate);
+    flow.quotas[1].add_round(first_due_time, round.start + round.period, grant.oldest_file_rate);
   }
 }
 
-void GrantTable::clear_shares() { add_round({}); }
+void GrantTable::end_grants(TimePoint time) {
+  for (Flow& flow : flows_) {
+    for (Quota& quota : flow.quotas) quota.end_rounds(time);
+  }
+}
+
+void GrantTable::clear_shares() { add_round({}, {}); }
 
 void GrantTable::expire_grants(TimePoint time) {
   const std::span<const FlowBacklog> backlogs = context_.source.get_flows();

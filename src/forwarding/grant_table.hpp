@@ -25,7 +25,10 @@ class GrantTable {
   void set_policy(std::shared_ptr<const FleetPolicy> policy);
   /// Call before any of the following, whenever the source may have changed.
   void update_flows(TimePoint now);
-  void add_round(const ScheduledAllocation& round);
+  /// Omits the part of the round before `first_due_time`.
+  void add_round(const ScheduledAllocation& round, TimePoint first_due_time);
+  /// Discards the grants that are due after `time`.
+  void end_grants(TimePoint time);
   /// Forgets the shares and the limits on express data.
   void clear_shares();
   /// Discards the grants that were due before `time`.

@@ -4,10 +4,15 @@
 
 namespace crossflow {
 
-void Quota::add_round(TimePoint start, Duration period, Rate rate) {
-  if (!rate.is_positive()) return;
-  rounds_.push_back({start, start + period, rate});
+void Quota::add_round(TimePoint start, TimePoint end, Rate rate) {
+  if (!rate.is_positive() || start >= end) return;
+  rounds_.push_back({start, end, rate});
   consume_bytes(std::exchange(overdraft_bytes_, 0));
+}
+
+void Quota::end_rounds(TimePoint time) {
+  std::erase_if(rounds_, [time](const Round& round) { return round.due_time >= time; });
+  for (Round& round : rounds_) round.end = std::min(round.end, time);
 }
 
 void Quota::consume_bytes(double byte_count) {

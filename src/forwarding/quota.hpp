@@ -12,7 +12,9 @@ namespace crossflow {
 class Quota {
  public:
   /// Ignores a rate of 0.
-  void add_round(TimePoint start, Duration period, Rate rate);
+  void add_round(TimePoint start, TimePoint end, Rate rate);
+  /// Discards the bytes that are due after `time`.
+  void end_rounds(TimePoint time);
   /// What exceeds the quota is taken from the next round.
   void consume_bytes(double byte_count);
   /// Discards the bytes that were due before `time`, and returns their count.
