@@ -145,8 +145,8 @@ control::Summary DomainCoordinator::build_summary(TimePoint now) {
   } else {
     encode_changes({}, state, summary);
   }
+  allocation_delay_.add_sample(std::exchange(max_allocation_delay_, {}));
   write_timing(summary, now);
-  max_allocation_delay_ = {};
   if (now < usage_expiry_time_) *summary.mutable_remote_usage() = usage_reply_.table();
 
   // Every coordinator computes every account, and each publishes some, or all of them to a new coordinator.
@@ -183,14 +183,15 @@ void DomainCoordinator::write_timing(control::Summary& summary, TimePoint now) c
       encode_milliseconds(std::max(context_.settings.round_period, std::min(period, 2 * period_))));
   const Duration lead =
       from_seconds(kLatencyMargin * std::max(decision_seconds + to_seconds(delivery_time_.get_value()),
-                                             to_seconds(max_allocation_delay_)));
+                                             to_seconds(allocation_delay_.get_value())));
   summary.set_min_lead_ms(encode_milliseconds(std::min(lead, kValidPeriods * period_)));
 }
 
 bool DomainCoordinator::has_all_summaries(TimePoint now) const {
   return std::ranges::all_of(directory_.list_other_entries(now), [&](const DomainEntry* entry) {
     const DomainSummary* domain = summaries_.find_domain(entry->announcement.domain());
-    return !entry->had_summary || (domain != nullptr && domain->round >= round_.number);
+    // One that has missed the last round too is probably out of reach.
+    return !entry->had_summary || (domain != nullptr && domain->round + 1 != round_.number);
   });
 }
 

@@ -83,6 +83,7 @@ class DomainCoordinator {
   MovingAverage<Duration> solve_time_;
   MovingAverage<Duration> delivery_time_;  ///< As estimated from the links.
   Duration max_allocation_delay_{};        ///< As reported since the last summary.
+  MovingAverage<Duration> allocation_delay_;
 };
 
 }  // namespace crossflow

@@ -23,6 +23,10 @@ bool DomainDirectory::add_announcement(std::optional<PortIndex> port, const cont
 void DomainDirectory::record_entry(std::optional<PortIndex> port, const control::Announcement& announcement,
                                    TimePoint now) {
   DomainEntry& entry = entries_[announcement.domain()];
+  if (entry.announcement.sequence() > 0 && entry.announcement.coordinator() < announcement.coordinator()) {
+    if (expired_sequences_.size() >= kMaxDomains) expired_sequences_.clear();
+    expired_sequences_[entry.announcement.coordinator()] = entry.announcement.sequence() | 1;
+  }
   if (entry.announcement.coordinator() != announcement.coordinator()) entry = {};
   const bool is_repeated = entry.announcement.sequence() / 2 == announcement.sequence() / 2;
   entry.announcement = announcement;
@@ -96,8 +100,11 @@ bool DomainDirectory::is_news(const control::Announcement& announcement, TimePoi
   const auto position = entries_.find(announcement.domain());
   if (position == entries_.end()) return entries_.size() < kMaxDomains || announcement.domain() == context_.domain;
   const DomainEntry& entry = position->second;
-  if (announcement.coordinator() != entry.announcement.coordinator())
+  if (announcement.coordinator() != entry.announcement.coordinator()) {
+    const auto expired = expired_sequences_.find(announcement.coordinator());
+    if (expired != expired_sequences_.end() && announcement.sequence() <= expired->second) return false;
     return announcement.coordinator() < entry.announcement.coordinator() || entry.expiry_time <= now;
+  }
   // A new neighbor's copy has no summary, and can overtake the original.
   return std::pair(announcement.sequence(), announcement.has_summary()) >
          std::pair(entry.announcement.sequence(), entry.had_summary);

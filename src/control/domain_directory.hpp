@@ -53,6 +53,8 @@ class DomainDirectory {
 
   const ControlContext& context_;
   std::map<DomainKey, DomainEntry> entries_;
+  /// The last sequences of expired coordinators. A late copy would depose the successor, and could circle forever.
+  std::map<MemberId, std::uint64_t> expired_sequences_;
   std::vector<News> unsent_news_;
   std::vector<bool> is_synchronized_;  ///< By port.
   TimePoint demand_time_ = TimePoint::min();

@@ -17,7 +17,7 @@ constexpr double kQueueBufferFraction = 0.25;
 constexpr Duration kMaxDeadline = 700ms;
 /// Data that no round expects may form a queue of this length at the next hop.
 constexpr std::size_t kPeerQueueSymbols = 24;
-constexpr Duration kPeerQueueTime = 40ms;
+constexpr Duration kPeerQueueTime = 100ms;
 /// Sources send whole batches and clocks differ, so a quota may be used this many rounds early.
 constexpr double kMaxEarlyRounds = 0.25;
 
@@ -191,7 +191,7 @@ bool AllocationForwarder::send_spare_data(TimePoint now) {
   const std::optional<Slot> slot = select_link(make_offer, now);
   if (!slot) return false;
   const ByteCount byte_count = send_own_data(*flow_index, FileChoice::Next, /*is_express=*/false, *slot, now);
-  if (!has_routes() || ports_[slot->port].allocation.is_bottleneck) grants_.record_overuse(*flow_index, byte_count);
+  if (ports_[slot->port].allocation.is_bottleneck) grants_.record_overuse(*flow_index, byte_count);
   TimePoint& spare_time = ports_[slot->port].spare_time;
   spare_time = advance_paced_time(spare_time, byte_count / slot->rate, now);
   return true;

@@ -141,6 +141,22 @@ TEST_F(ControllerTest, AnotherDomainKeepsAllocatingWhileACoordinatorIsReplaced) 
   expect_fair_allocation();
 }
 
+TEST_F(ControllerTest, ALateCopyOfADeadCoordinatorsAnnouncementDoesNotDeposeItsSuccessor) {
+  build_torus();
+  start_competing_flows();
+  mesh.get_node(1).is_paused = true;
+  mesh.run_for(300ms);
+  const auto late_messages = mesh.get_node(1).ports[mesh.find_port(1, 0)].inbox;
+  mesh.get_node(1).is_paused = false;
+  mesh.run_for(300ms);
+  mesh.isolate_node(0);
+  mesh.run_for(3s);
+  ASSERT_FALSE(late_messages.empty());
+  for (const auto& [arrival, message] : late_messages)
+    mesh.get_controller(1).handle_message(mesh.find_port(1, 2), message, mesh.get_time());
+  EXPECT_EQ(count_during(&ControlCounters::coordinator_changes, 2s), 0U);
+}
+
 TEST_F(ControllerTest, ASilentCoordinatorIsReplacedAndResumes) {
   build_torus(kSatelliteCount);
   start_competing_flows();

@@ -50,6 +50,7 @@ class ForwarderTest : public testing::Test, public Egress, public GroundRoutes, 
   void release_credit(const std::optional<CreditSource>&, std::size_t count, TimePoint) override {
     released_symbols += count;
   }
+  std::optional<unsigned> get_hop_distance() const override { return 2; }
   bool is_closer_to_ground(PortIndex port) const override { return links[port].is_closer; }
   bool has_independent_route(PortIndex port) const override { return links[port].is_closer; }
   Rate get_route_rate(PortIndex port) const override { return scale_capacity(links[port].is_closer ? 1 : 0); }
@@ -60,7 +61,7 @@ class ForwarderTest : public testing::Test, public Egress, public GroundRoutes, 
   std::optional<WallTime> find_oldest_file_time(std::size_t, TimePoint) const override { return std::nullopt; }
   SymbolBatch take_batch(std::size_t flow_index, FileChoice, std::size_t max_symbol_count, TimePoint,
                          TimePoint) override {
-    return {{.block = {.stream_id = flow_index}, .row_mask = make_low_mask(max_symbol_count)}};
+    return {{.block = {.stream_id = flow_index, .generation_index = 1}, .row_mask = make_low_mask(max_symbol_count)}};
   }
 
   ForwardingContext make_context() {
@@ -154,6 +155,17 @@ TEST_F(ForwarderTest, RepeatsTheLastRoundAndThenTakesTheFewestHops) {
   EXPECT_NEAR(links[0].sent_bytes / kCapacity, 0.8, 0.05);
   run_for(forwarder, 2s);
   EXPECT_GT(links[1].sent_bytes, 1.4 * kCapacity);
+}
+
+TEST_F(ForwarderTest, ALateRoundReplacesItsRepetition) {
+  add_flow();
+  const SatelliteAllocation allocation{
+      .has_path = true, .ports = {{0, scale_capacity(0.3)}}, .grants = {make_grant(0, 0.3)}};
+  for (int round = 0; round < 50; ++round) {
+    forwarder.add_round({now - 150ms, 200ms, {}, allocation}, now);
+    run_for(forwarder, 200ms);
+  }
+  EXPECT_NEAR(stream_bytes[0] / (10 * kCapacity), 0.3, 0.04);
 }
 
 TEST_F(ForwarderTest, DataWithoutAnAllocationDoesNotPoolAtAStalledNeighbor) {

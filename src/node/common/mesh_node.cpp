@@ -9,6 +9,12 @@
 #include "node/common/round_executor.hpp"
 
 namespace crossflow {
+namespace {
+
+/// The part of a relay's buffer that the data in flight on one path through it can fill. The rest is its queue.
+constexpr double kInFlightBufferFraction = 0.75;
+
+}  // namespace
 
 MeshNode::MeshNode(const NodeSettings& settings, const NodeEnvironment& environment, TimePoint now)
     : Node(settings, environment, now),
@@ -20,6 +26,7 @@ MeshNode::MeshNode(const NodeSettings& settings, const NodeEnvironment& environm
                    .round_period = settings.round_period,
                    .poll_interval = settings.poll_interval},
                   *this, derive_seed(environment, SeedLabel::Control), now),
+      relay_buffer_bytes_(settings.relay_buffer_bytes),
       control_timer_(environment.control_timer),
       round_executor_(environment.round_executor) {}
 
@@ -66,7 +73,11 @@ void MeshNode::on_message(PortIndex port, MessageChannel channel, ByteView messa
 std::optional<NeighborLink> MeshNode::get_link(PortIndex port) {
   const LinkStatus& status = get_ports().get_status(port);
   if (!status.peer) return std::nullopt;
-  return NeighborLink{status.peer->id,  status.peer->role, status.capacity,   status.round_trip,
+  // A relay with a small buffer cannot keep a fast link busy. The neighbor's buffer is assumed to equal this node's.
+  const Duration hold_time = std::max<Duration>(1ms, status.send_hold_time + status.receive_hold_time);
+  const Rate relay_rate = kInFlightBufferFraction * Rate::from_bytes_and_duration(relay_buffer_bytes_, hold_time);
+  const Rate capacity = status.peer->role == Role::Satellite ? std::min(status.capacity, relay_rate) : status.capacity;
+  return NeighborLink{status.peer->id,  status.peer->role, capacity,          status.round_trip,
                       status.is_usable, status.is_one_way, status.planned_end};
 }
 

@@ -30,6 +30,7 @@ class MeshNode : public Node, protected ControlInputs {
   void start_round(std::shared_ptr<const RoundInput> input, RoundCallback callback) override;
 
   Controller controller_;
+  ByteCount relay_buffer_bytes_;
   ControlTimer* control_timer_;
   RoundExecutor* round_executor_;
 };
