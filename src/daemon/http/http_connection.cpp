@@ -108,6 +108,7 @@ class RequestReader final : public ContentReader {
     HttpRequest request{std::string(parser_.get().method_string()), std::string(parser_.get().target()), {}, *this};
     if (const auto length = parser_.content_length()) request.body_bytes = *length;
     request.is_chunked = parser_.chunked();
+    request.get_header = [this](const char* name) { return std::string(parser_.get()[name]); };
     return request;
   }
 

@@ -29,6 +29,9 @@ struct HttpRequest {
   std::vector<std::string> path_arguments;
   std::map<std::string, std::string, std::less<>> query;
 
+  /// Returns the value of the first header field with `name` in any letter case, or an empty text.
+  std::function<std::string(const char* name)> get_header;
+
   [[nodiscard]] std::optional<std::string> find_parameter(std::string_view name) const;
 };
 
