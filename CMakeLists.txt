@@ -10,6 +10,7 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 option(CROSSFLOW_BUILD_TESTS "Build the tests and benchmarks" ON)
 
 include(cmake/Dependencies.cmake)
+include(cmake/EmbedText.cmake)
 include(cmake/Targets.cmake)
 
 crossflow_add_subdirectories(src)

@@ -318,10 +318,23 @@ paths:
       responses:
         "200": { description: The node., content: { application/json: { schema: { $ref: "#/components/schemas/FleetNode" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/fleet/links:
+    get:
+      operationId: listFleetLinks
+      summary: On a ground node, list each direction of every usable link in a compact form.
+      responses:
+        "200":
+          description: >-
+            Each link is the sender's ID, the peer's ID, the rate and the capacity, both in bytes a second and net
+            of loss. Senders whose telemetry is stale are omitted.
+          content:
+            application/json:
+              schema: { type: object, properties: { links: { type: array, items: { type: array, items: { type: integer } } } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/fleet/tenants:
     get:
       operationId: listFleetTenants
-      summary: On a ground node, get the totals of each tenant that has data on any satellite.
+      summary: On a ground node, get the totals of each tenant that has data or a recent acknowledgement on any satellite.
       responses:
         "200":
           description: The tenants. The rates omit satellites whose telemetry is stale.
@@ -472,6 +485,7 @@ components:
         spool_used_bytes: { type: integer }
         seconds_until_full: { type: [integer, "null"], description: Null unless the spool grew in the last minute. }
         open_transfers: { type: integer }
+        is_store_down: { type: boolean, description: A ground node's delivery store fails. }
         port_count: { type: integer }
         session_count: { type: integer }
         policy_version: { type: integer }
@@ -504,7 +518,10 @@ components:
         unsent_bytes: { type: integer }
         share_bytes_per_second: { type: integer }
         sent_bytes_per_second: { type: integer }
-        satellite_count: { type: integer, description: Only in the fleet's totals. }
+        satellite_count: { type: integer, description: This and the following are only in the fleet's totals. }
+        oldest_open_time: { type: [string, "null"], description: When the oldest listed file that is still on board was accepted. }
+        median_latency_s: { type: [number, "null"], description: From acceptance to acknowledgement of the last minute's listed files. }
+        max_latency_s: { type: [number, "null"] }
     FleetTransfer:
       type: object
       description: The fields after the first two are those of Transfer.

@@ -21,9 +21,9 @@ FLIGHT_LAYERS = [
     "cli/flight",
 ]
 GROUND_LAYERS = [
-    "authority contact_plan storage/store",
+    "authority contact_plan pages/common storage/store",
     "inventory operations publishing releases transfer/ground",
-    "node/ground",
+    "node/ground pages/operations",
     "cli/ground daemon/ground",
 ]
 TESTBED_LAYERS = [

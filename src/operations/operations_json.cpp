@@ -9,6 +9,7 @@
 #include "base/timestamp.hpp"
 #include "fleet_documents/fleet_plan.hpp"
 #include "fleet_documents/signed_document.hpp"
+#include "transfer/format/transfer_types.hpp"
 
 namespace crossflow {
 namespace {
@@ -93,6 +94,7 @@ void add_node_summary(JsonWriter& json, const NodeTelemetry& node, TimePoint now
   json.add_number("spool_used_bytes", summary.spool_used_bytes());
   json.add_number_if(summary.has_seconds_until_full(), "seconds_until_full", summary.seconds_until_full());
   json.add_number("open_transfers", summary.open_transfers());
+  json.add_bool("is_store_down", summary.is_store_down());
   json.add_number("port_count", summary.links_size());
   json.add_number("session_count", std::count_if(summary.links().begin(), summary.links().end(),
                                                  std::mem_fn(&telemetry::Summary::Link::has_peer_id)));
@@ -112,6 +114,42 @@ void add_tenant(JsonWriter& json, const telemetry::Summary::Tenant& tenant) {
   json.add_number("unsent_bytes", tenant.unsent_bytes());
   json.add_number("share_bytes_per_second", tenant.share());
   json.add_number("sent_bytes_per_second", tenant.send_rate());
+}
+
+struct TenantTotals {
+  telemetry::Summary::Tenant sums;
+  std::size_t satellite_count = 0;
+  std::optional<std::uint64_t> oldest_open_time_s;
+  std::vector<double> latencies_s;  ///< In ascending order.
+};
+
+std::map<std::string_view, TenantTotals> sum_tenant_telemetry(const FleetSnapshot& snapshot) {
+  std::map<std::string_view, TenantTotals> tenants;
+  for (const NodeTelemetry& node : snapshot.nodes) {
+    const bool is_stale = snapshot.time > node.stale_time;
+    for (const telemetry::Summary::Tenant& tenant : node.summary->tenants()) {
+      TenantTotals& totals = tenants[tenant.name()];
+      ++totals.satellite_count;
+      totals.sums.set_spool_bytes(totals.sums.spool_bytes() + tenant.spool_bytes());
+      totals.sums.set_unsent_bytes(totals.sums.unsent_bytes() + tenant.unsent_bytes());
+      if (is_stale) continue;  // A satellite that is cut off keeps its data, but sends none.
+      totals.sums.set_share(totals.sums.share() + tenant.share());
+      totals.sums.set_send_rate(totals.sums.send_rate() + tenant.send_rate());
+    }
+    for (const telemetry::TransferEntry& entry : node.details->transfers()) {
+      if (entry.has_latency_ms() && !is_stale) tenants[entry.tenant()].latencies_s.push_back(entry.latency_ms() / 1e3);
+      if (entry.state() == to_string(TransferState::Acknowledged) ||
+          entry.state() == to_string(TransferState::Cancelled))
+        continue;
+      std::optional<std::uint64_t>& oldest_time_s = tenants[entry.tenant()].oldest_open_time_s;
+      oldest_time_s = std::min<std::uint64_t>(oldest_time_s.value_or(UINT64_MAX), entry.accepted_time_s());
+    }
+  }
+  for (auto& [name, totals] : tenants) {
+    totals.sums.set_name(std::string(name));
+    std::ranges::sort(totals.latencies_s);
+  }
+  return tenants;
 }
 
 void add_node_details(JsonWriter& json, const NodeTelemetry& node, const NodeNames& names) {
@@ -201,23 +239,39 @@ Result<std::string> encode_fleet_node(const FleetSnapshot& snapshot, std::string
   });
 }
 
-std::string encode_fleet_tenants(const FleetSnapshot& snapshot) {
-  std::map<std::string_view, std::pair<telemetry::Summary::Tenant, std::size_t>> totals;
-  for (const NodeTelemetry& node : snapshot.nodes) {
-    for (const telemetry::Summary::Tenant& tenant : node.summary->tenants()) {
-      auto& [total, satellite_count] = totals[tenant.name()];
-      if (satellite_count++ == 0) total.set_name(tenant.name());
-      total.set_spool_bytes(total.spool_bytes() + tenant.spool_bytes());
-      total.set_unsent_bytes(total.unsent_bytes() + tenant.unsent_bytes());
-      if (snapshot.time > node.stale_time) continue;  // A satellite that is cut off keeps its data, but sends none.
-      total.set_share(total.share() + tenant.share());
-      total.set_send_rate(total.send_rate() + tenant.send_rate());
-    }
-  }
+std::string encode_fleet_links(const FleetSnapshot& snapshot) {
   return encode_object([&](JsonWriter& json) {
-    json.add_objects("tenants", totals, [&](const auto& entry) {
-      add_tenant(json, entry.second.first);
-      json.add_number("satellite_count", entry.second.second);
+    json.add_array("links", [&] {
+      for (const NodeTelemetry& node : snapshot.nodes) {
+        if (snapshot.time > node.stale_time) continue;
+        for (const telemetry::Summary::Link& link : node.summary->links()) {
+          if (!link.is_usable()) continue;
+          // The capacity is net of loss and framing, and the send rate is not.
+          const std::uint64_t lost_rate = link.send_rate() / 1000 * std::min(link.loss_per_mille(), 1000U);
+          const std::uint64_t rate = std::min<std::uint64_t>(link.send_rate() - lost_rate, link.capacity());
+          const std::uint64_t values[] = {node.summary->id(), link.peer_id(), rate, link.capacity()};
+          json.add_array("", [&] {
+            for (const std::uint64_t value : values) json.add_number("", value);
+          });
+        }
+      }
+    });
+  });
+}
+
+std::string encode_fleet_tenants(const FleetSnapshot& snapshot) {
+  return encode_object([&](JsonWriter& json) {
+    json.add_objects("tenants", sum_tenant_telemetry(snapshot), [&](const auto& entry) {
+      const TenantTotals& totals = entry.second;
+      add_tenant(json, totals.sums);
+      json.add_number("satellite_count", totals.satellite_count);
+      json.add_text_or_null("oldest_open_time",
+                            totals.oldest_open_time_s ? format_unix_time(1000 * *totals.oldest_open_time_s) : "");
+      const std::vector<double>& latencies = totals.latencies_s;
+      for (const auto& [key, rank] :
+           {std::pair("median_latency_s", latencies.size() / 2), std::pair("max_latency_s", latencies.size() - 1)}) {
+        latencies.empty() ? json.add_null(key) : json.add_number(key, latencies[rank]);
+      }
     });
   });
 }

@@ -17,6 +17,7 @@ struct FleetTransferFilter {
 /// Includes each node's links, tenants and errors if `has_details`.
 std::string encode_fleet_nodes(const FleetSnapshot& snapshot, bool has_details);
 Result<std::string> encode_fleet_node(const FleetSnapshot& snapshot, std::string_view name);
+std::string encode_fleet_links(const FleetSnapshot& snapshot);
 std::string encode_fleet_tenants(const FleetSnapshot& snapshot);
 std::string encode_fleet_transfers(const FleetSnapshot& snapshot, const FleetTransferFilter& filter);
 std::string encode_command(const CommandRecord& record);

@@ -38,6 +38,8 @@ void add_transfers(std::span<const TransferReport> reports, std::size_t max_byte
     entry.set_confirmed_bytes(status.confirmed_bytes);
     entry.set_accepted_time_s(static_cast<std::uint32_t>(status.accepted_time.time_since_epoch() / 1s));
     entry.set_failure_reason(status.failure_reason.substr(0, kMaxTextBytes));
+    if (status.state == TransferState::Acknowledged && status.finished_time >= status.accepted_time)
+      entry.set_latency_ms((*status.finished_time - status.accepted_time) / 1ms);
     size += entry.ByteSizeLong();
   }
 }

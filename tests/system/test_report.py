@@ -1,113 +1,122 @@
-"""The report page, offline and live, in headless Chromium."""
+"""The offline report page, in headless Chromium."""
 
-import html
 import json
-import os
-import re
-import shutil
-import subprocess
-import tempfile
 from pathlib import Path
 
 import pytest
 
-from emulation import read_until, start_emulation, write_scenario
-from local_fleet import REPOSITORY, run_crossflow
+from browser import MARKUP, Browser
+from emulation import read_summary, write_scenario
+from local_fleet import run_crossflow
 
-CHROMIUM_FLAGS = (
-    "--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking --no-proxy-server"
-    " --disable-component-update --disable-sync --enable-logging=stderr --dump-dom"
-).split()
 TRANSFERS = "0,sat-0,imaging,20000000,\n1,sat-1,weather,300000,\n"
+OVERLOAD = "0,sat-0,imaging,4000000000,\n0,sat-1,weather,2000000000,\n0,sat-2,weather,900000000,\n"
 LINK_TRAFFIC_HEADER = "start_s,end_s,node,peer,sent_bytes,link_bytes\n"
-MARKUP = '</script><!--<img src=x onerror="console.error(1)">&amp;'
 
 
-def load_page(url: str, *flags: str) -> tuple[str, list[str]]:
-    """Returns the page's DOM after its scripts have run, and its console messages."""
-    program = shutil.which("chromium")
-    assert program, "chromium is not on PATH; scripts/test.sh installs it"
-    sandbox_flags = ["--no-sandbox"] if os.geteuid() == 0 else []
-    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as profile_directory:
-        command = [program, *CHROMIUM_FLAGS, *sandbox_flags, *flags, f"--user-data-dir={profile_directory}", url]
-        result = subprocess.run(command, capture_output=True, text=True, check=True, timeout=300)
-    return result.stdout, [line for line in result.stderr.splitlines() if ":CONSOLE" in line]
+def simulate(scenario: Path, *arguments: str, name: str = "run", exit_code: int = 0) -> Path:
+    output = scenario.parent / name
+    run_crossflow("simulate", scenario, "--no-payload", "--output", output, *arguments, exit_code=exit_code)
+    return output
 
 
-def load_report(url: str, *flags: str) -> str:
-    """Asserts that the page was drawn without a console message. Returns its DOM without the scripts."""
-    page, messages = load_page(url, *flags)
-    assert messages == []
-    assert '<body data-state="drawn">' in page
-    return re.sub(r"<script.*?</script>", "", page, flags=re.DOTALL)
+def load_report(browser: Browser, output: Path, *arguments: str | Path) -> None:
+    run_crossflow("report", output, *arguments)
+    browser.load_page((output / "report.html").rename(output.parent / "moved.html").as_uri())
 
 
-def get_inner_html(page: str, element_id: str) -> str:
-    match = re.search(rf'<(\w+) id="{element_id}"[^>]*>(.*?)</\1>', page, re.DOTALL)
-    assert match, element_id
-    return match[2]
-
-
-def load_simulated_report(scenario: Path, exit_code: int = 0) -> str:
-    output = scenario.parent / "run"
-    run_crossflow("simulate", scenario, "--no-payload", "--output", output, exit_code=exit_code)
-    run_crossflow("report", output)
-    return load_report((output / "report.html").rename(scenario.parent / "moved.html").as_uri())
-
-
-def test_script_error_is_detected(tmp_path: Path) -> None:
-    (tmp_path / "page.html").write_text("<script>undefinedFunction()</script>")
-    _, [message] = load_page((tmp_path / "page.html").as_uri())
+def test_script_error_and_overflow_are_detected(tmp_path: Path, browser: Browser) -> None:
+    (tmp_path / "page.html").write_text('<p style="width: 2000px">text</p><script>undefinedFunction()</script>')
+    browser.driver.get((tmp_path / "page.html").as_uri())
+    [message] = browser.take_script_errors()
     assert "undefinedFunction" in message
+    assert len(browser.list_overflowing_elements()) == 1
 
 
 @pytest.mark.parametrize("has_positions", [True, False])
-def test_offline_page_shows_the_run_and_keeps_markup_as_text(tmp_path: Path, has_positions: bool) -> None:
-    settings = f"duration_s = 10\nname = {json.dumps(MARKUP)}"
-    scenario = write_scenario(tmp_path, TRANSFERS, "2,sat-2,kill,1\n", settings)
+def test_page_shows_the_run_on_every_display(tmp_path: Path, browser: Browser, has_positions: bool) -> None:
+    name = MARKUP + "{script}" + "x" * 200
+    scenario = write_scenario(tmp_path, TRANSFERS, "2,sat-2,kill,1\n", f"duration_s = 10\nname = {json.dumps(name)}")
     if has_positions:
-        (scenario / "positions.csv").write_text("time_s,node,latitude_deg,longitude_deg\n0,sat-1,9,179\n0,gs-0,0,-179")
-    page = load_simulated_report(scenario)
-    assert get_inner_html(page, "title") == f"Crossflow: {html.escape(MARKUP, quote=False)}"
-    assert "<img" not in page
-    assert get_inner_html(page, "verdict") == "No promise was violated"
-    assert "sat-1 → gs-0" in get_inner_html(page, "bottlenecks")
-    assert ">weather</option>" in get_inner_html(page, "tenant")
-    assert "<td>sat-2</td><td>kill</td>" in get_inner_html(page, "faults")
-    assert ("Positions are unknown" in page) != has_positions
+        positions = "time_s,node,latitude_deg,longitude_deg\n0,sat-1,9,179\n0,sat-2,9,9\n0,gs-0,0,-179"
+        (scenario / "positions.csv").write_text(positions)
+    load_report(browser, simulate(scenario))
+    assert browser.get_text("title") == name
+    assert browser.run_script("return document.images.length") == 0
+    assert browser.get_text("verdict") == "No promise was violated"
+    assert ("Positions are unknown" in browser.get_text("mesh-note")) != has_positions
+    assert browser.read_table("faults") == [{"Node": "sat-2", "Action": "Kill", "Start": "2 s", "Duration": "1 s"}]
+    assert browser.count_pixels("goodput", "--bad") > 0 and browser.count_pixels("mesh", "--bad") > 0
+    station_state = browser.read_table("stations")[0]["State"]
+    browser.check_other_displays(["sat-1 → gs-0", station_state, "over 85%", "Max-flow bound", "Kill", "weather"])
 
 
 @pytest.mark.parametrize("sample_s", [1, 4, 24])
-def test_link_rate_does_not_depend_on_the_sampling_period(tmp_path: Path, sample_s: int) -> None:
-    output = tmp_path / "run"
-    scenario = write_scenario(tmp_path, "23,sat-0,imaging,1000,\n", settings="duration_s = 24")
-    run_crossflow("simulate", scenario, "--output", output)
+def test_link_rate_does_not_depend_on_the_sampling_period(tmp_path: Path, browser: Browser, sample_s: int) -> None:
+    output = simulate(write_scenario(tmp_path, "23,sat-0,imaging,1000,\n", settings="duration_s = 24"))
     rows = [
         f"{start_s},{start_s + sample_s},sat-1,gs-0,{sample_s * 1_000_000},{sample_s * 2_000_000}\n"
         for start_s in range(0, 24, sample_s)
     ]
     (output / "link_traffic.csv").write_text(LINK_TRAFFIC_HEADER + "".join(rows))
-    run_crossflow("report", output)
-    assert "<td>8 Mbit/s</td><td>50%</td>" in load_report((output / "report.html").as_uri())
+    load_report(browser, output)
+    assert browser.read_table("links") == [{"Fullest links": "sat-1 → gs-0", "Rate": "8 Mbit/s", "Used": "50%"}]
+    states = {row["Station"]: row["State"] for row in browser.read_table("stations")}
+    assert states == {"gs-0": "Receiving", "gs-1": "No contact"}
+    assert browser.count_pixels("goodput", "--bad") == browser.count_pixels("mesh", "--bad") == 0
 
 
-def test_violated_promise_is_shown(tmp_path: Path) -> None:
-    page = load_simulated_report(write_scenario(tmp_path, TRANSFERS, "0,sat-0,isolate,999\n"), exit_code=1)
-    assert get_inner_html(page, "verdict") == "A promise was violated"
-    [statement] = re.findall(r">Violated</span></td><td>([^<]*)", get_inner_html(page, "promises"))
-    assert "must_drain" in statement
-    assert get_inner_html(page, "violations").count("<li>") == 1
+@pytest.mark.parametrize("transfers, state", [(OVERLOAD, "Backhaul full"), ("19,sat-0,imaging,1000,\n", "Idle")])
+def test_station_table_names_the_bottleneck(tmp_path: Path, browser: Browser, transfers: str, state: str) -> None:
+    settings = "duration_s = 20\ndrain_s = 0\nmust_drain = false\nbackhaul_rate_mbps = 2"
+    load_report(browser, simulate(write_scenario(tmp_path, transfers, settings=settings)))
+    assert {row["Station"]: row["State"] for row in browser.read_table("stations")} == {"gs-0": state, "gs-1": state}
 
 
-def test_live_page_is_drawn_and_refreshed(tmp_path: Path) -> None:
-    arguments = ["--keep-running", "--warm-up", "0"]
-    with start_emulation(REPOSITORY / "scenarios/minimal", tmp_path / "run", *arguments) as process:
-        url = read_until(process, "Live report: http://127.0.0.1:").split()[-1]
-        read_until(process, " send --socket ")
-        page = load_report(url, "--virtual-time-budget=7000")  # Two refresh intervals.
-    assert get_inner_html(page, "title") == "Crossflow: minimal"
-    assert get_inner_html(page, "verdict") == "No violation so far"
-    assert "Live updates have ended" not in page
+def test_unfair_baseline_is_explained_and_compared_at_full_scale(tmp_path: Path, browser: Browser) -> None:
+    scenario = write_scenario(tmp_path, OVERLOAD, settings="duration_s = 70\ndrain_s = 0\nmust_drain = false")
+    output = simulate(scenario, "--routing", "ecmp", "--scale", "0.1", name="ecmp")
+    other_output = simulate(scenario, "--scale", "0.2", name="bargaining")
+    assert "absent/summary.json" in run_crossflow("report", output, "--compare", "absent", exit_code=2).stderr
+    load_report(browser, output, "--compare", other_output)
+    assert browser.get_text("verdict") == "Share below 80%, not enforced"
+    assert "Below 80%, not enforced" in browser.get_text("promises")
+
+    summary = read_summary(output)
+    tenant, start_s = summary["min_share_tenant"], summary["min_share_start_s"]
+    ratio, window = f"{round(100 * summary['min_share_ratio'], 1):g}%", f"{start_s}–{start_s + 60} s"
+    assert f"{tenant}, {window}" in browser.get_text("figures")
+    assert f"Lowest share: {tenant}, {ratio}, {window}" in browser.get_text("goodput-legend")
+    worst, best = browser.read_table("tenants")
+    assert (worst["Tenant"], worst["Lowest share"].split()[0], worst["In window"]) == (tenant, ratio, window)
+    assert float(best["Lowest share"].split("%")[0]) > 100
+
+    def read_bounds() -> tuple[str, str]:
+        [row] = [row for row in browser.read_table("comparison") if row["Measure"] == "Max-flow bound"]
+        return row["This run"], row["Other run"]
+
+    assert "“bargaining”, which differs in: routing bargaining" in browser.get_text("comparison-note")
+    assert read_bounds() == ("38 Mbit/s", "38 Mbit/s")  # Two downlinks of 20 Mbit/s, with 5% loss.
+
+    browser.fill_field("#tenant", "weather")
+    assert browser.get_text("backlog-note").endswith("GB, 2 unreleased files")
+    assert [row["Satellite"] for row in browser.read_table("satellites")] == ["sat-1", "sat-2"]
+    classes = [(row["Class"].split()[0], row["Released"], row["p99"]) for row in browser.read_table("classes")]
+    assert classes == [("Medium", "0", "> 70 s"), ("Large", "0", "> 70 s")]
+
+    browser.fill_field("#units", "scaled")
+    assert read_bounds() == ("3.8 Mbit/s", "7.6 Mbit/s")
+    browser.check_other_displays(["Other run", "Delivery for weather", "Large (none released)"])
+
+
+def test_violations_are_counted_beyond_those_listed(tmp_path: Path, browser: Browser) -> None:
+    transfers, settings = "0,sat-0,imaging,1000,\n" * 120, "duration_s = 5\ndrain_s = 0"
+    load_report(browser, simulate(write_scenario(tmp_path, transfers, "0,sat-0,isolate,999\n", settings), exit_code=1))
+    assert browser.get_text("verdict") == "Failed: 120 violations"
+    assert "(must_drain)\nViolated 120 times" in browser.get_text("promises")
+    browser.click_button("violations", "Show 90 more")
+    assert len(browser.read_table("violations")) == 100
+    assert "100 of 120 violations shown" in browser.get_text("violations")
 
 
 @pytest.mark.parametrize(
@@ -118,8 +127,9 @@ def test_live_page_is_drawn_and_refreshed(tmp_path: Path) -> None:
         ("summary.json", "[]"),
         ("summary.json", '{"end_s": 1, "duration_s": 1, "is_finished": true, "scale": 1}'),
         ("summary.json", '{"end_s": 1, "duration_s": 1, "is_finished": true, "scale": 1, "format_version": 2}'),
+        ("summary.json", '{"end_s": 1e30, "duration_s": 1, "is_finished": true, "scale": 1, "format_version": 1}'),
         ("shares.csv", None),
-        ("deliveries.csv", "size_bytes,start_s\nlarge,0\n"),
+        ("deliveries.csv", "file_id,node,tenant,size_bytes,start_s\nrow-0,sat-0,imaging,large,0\n"),
         ("link_traffic.csv", LINK_TRAFFIC_HEADER + "0,1,absent,sat-0,1,1\n"),
     ],
 )

@@ -4,6 +4,7 @@
 #include "authority/key_directory.hpp"
 #include "cli/common/exit_code.hpp"
 #include "client/remote_status.hpp"
+#include "operations/command_builder.hpp"
 #include "operations/command_client.hpp"
 #include "operations/fleet_text.hpp"
 
@@ -113,12 +114,6 @@ Result<std::string> find_transfer_node(const FleetActionOptions& options) {
   return make_error(ErrorCode::InvalidArgument, "{} satellites have {}; add --node", matches->size(), options.transfer);
 }
 
-/// A shell removes quotes, so a bare word such as debug becomes a TOML string.
-std::string to_toml_value(const std::string& text) {
-  const bool is_word = !text.empty() && std::isalpha(static_cast<unsigned char>(text.front())) != 0;
-  return is_word && text != "true" && text != "false" ? Json(text).dump() : text;
-}
-
 }  // namespace
 
 Result<> show_fleet_status(const FleetActionOptions& options) {
@@ -163,49 +158,25 @@ Result<> change_remote_transfer(const std::string& change, const FleetActionOpti
   const std::size_t separator = options.transfer.find('/');
   if (separator == std::string::npos)
     return make_error(ErrorCode::InvalidArgument, "the transfer is \"{}\"; expected TENANT/FILE_ID", options.transfer);
-  commands::Command command;
-  commands::ChangeTransfer& request = *command.mutable_change_transfer();
-  request.set_tenant(options.transfer.substr(0, separator));
-  request.set_file_id(options.transfer.substr(separator + 1));
-  request.set_change(change);
-  RETURN_IF_ERROR(validate_file_key({request.tenant(), request.file_id()}));
-  RETURN_IF_ERROR(parse_priority(options.priority));
-  if (change == "priority") request.set_priority(options.priority);
+  const FileKey key{options.transfer.substr(0, separator), options.transfer.substr(separator + 1)};
+  ASSIGN_OR_RETURN(const commands::Command command, make_transfer_command(change, key, options.priority));
   ASSIGN_OR_RETURN(const std::string node, find_transfer_node(options));
   return run_command(options, node, command);
 }
 
 Result<> send_remote_file(const FleetActionOptions& options) {
-  RETURN_IF_ERROR(parse_priority(options.priority));
-  RETURN_IF_ERROR(validate_tenant_name(options.tenant));
-  commands::Command command;
-  commands::SendFile& request = *command.mutable_send_file();
-  request.set_path(options.path);
-  request.set_tenant(options.tenant);
-  request.set_file_id(options.file_id);
-  request.set_priority(options.priority);
+  ASSIGN_OR_RETURN(const commands::Command command,
+                   make_send_command(options.path, {options.tenant, options.file_id}, options.priority));
   return run_command(options, options.node, command);
 }
 
 Result<> fetch_remote_logs(const FleetActionOptions& options) {
-  commands::Command command;
-  command.mutable_fetch_logs()->set_min_level(options.log_level);
-  command.mutable_fetch_logs()->set_line_count(options.line_count);
-  return run_command(options, options.node, command);
+  return run_command(options, options.node, make_logs_command(options.log_level, options.line_count));
 }
 
 Result<> change_remote_settings(const FleetActionOptions& options) {
-  commands::Command command;
-  commands::ChangeSettings& request = *command.mutable_change_settings();
-  request.set_rollback_timeout_s(options.rollback_seconds);
-  for (const std::string& text : options.assignments) {
-    const std::size_t separator = text.find('=');
-    if (separator == std::string::npos)
-      return make_error(ErrorCode::InvalidArgument, "the setting is \"{}\"; expected KEY=VALUE", text);
-    commands::ChangeSettings::Assignment& assignment = *request.add_assignments();
-    assignment.set_key(text.substr(0, separator));
-    assignment.set_value(to_toml_value(text.substr(separator + 1)));
-  }
+  ASSIGN_OR_RETURN(const commands::Command command,
+                   make_settings_command(options.assignments, options.rollback_seconds));
   return run_command(options, options.node, command);
 }
 

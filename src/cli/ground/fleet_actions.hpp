@@ -1,6 +1,7 @@
 // What the subcommands of `crossflow fleet` do (docs/operations.md). Each prints its result to standard output.
 #pragma once
 
+#include "operations/command_defaults.hpp"
 #include "publishing/fleet_commands.hpp"
 
 namespace crossflow {
@@ -21,15 +22,15 @@ struct FleetActionOptions {
   std::string command_id;
   bool skips_wait = false;
   std::optional<double> timeout_seconds;
-  std::uint32_t lifetime_hours = 168;
-  std::uint32_t rollback_seconds = 600;
+  std::uint32_t lifetime_hours = kDefaultCommandLifetimeHours;
+  std::uint32_t rollback_seconds = kDefaultRollbackSeconds;
 
   std::string path;
   std::string name;
   std::string file_id;
   bool may_replace = false;
   std::string log_level = "info";
-  std::uint32_t line_count = 100;
+  std::uint32_t line_count = kDefaultLogLineCount;
   std::vector<std::string> assignments;
 };
 

@@ -2,6 +2,7 @@
 #include "cli/ground/fleet_actions.hpp"
 #include "cli/ground/fleet_options.hpp"
 #include "cli/ground/ground_commands.hpp"
+#include "pages/operations/operations_page.hpp"
 
 namespace crossflow {
 namespace {
@@ -124,6 +125,18 @@ void add_node_changes(const FleetCommandTable& table) {
   table.add_rollback_option(rotate);
 }
 
+void add_page_command(const FleetCommandTable& table) {
+  const auto options = std::make_shared<OperationsPageOptions>();
+  CLI::App& page = table.add_command("page", "Serve the operations page", [options](const FleetActionOptions& values) {
+    return serve_operations_page(values.fleet, *options);
+  });
+  add_publishing_options(page, table.options->fleet);
+  page.add_option("--listen", options->listen_address, "HOST:PORT; port 0 selects a free one")->capture_default_str();
+  page.add_option("--host-name", options->host_names, "A DNS name by which browsers may reach the page");
+  page.add_option("--token-file", options->token_path, "Holds the access token, which is otherwise random");
+  page.add_flag("--allow-commands", options->allows_commands, "Sign the page's commands with the operator's key");
+}
+
 }  // namespace
 
 void add_fleet_commands(CLI::App& app, int& exit_code) {
@@ -132,6 +145,7 @@ void add_fleet_commands(CLI::App& app, int& exit_code) {
   add_queries(table);
   add_transfer_changes(table);
   add_node_changes(table);
+  add_page_command(table);
 }
 
 }  // namespace crossflow

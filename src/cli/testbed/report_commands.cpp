@@ -10,9 +10,12 @@ namespace crossflow {
 void add_report_commands(CLI::App& app, int& exit_code) {
   CLI::App* report = app.add_subcommand("report", "Write DIRECTORY/report.html for a run");
   const CLI::Option* directory = report->add_option("DIRECTORY", "The --output of emulate or simulate")->required();
-  report->callback([directory, &exit_code] {
+  const CLI::Option* other = report->add_option("--compare", "The directory of another run to compare with");
+  report->callback([directory, other, &exit_code] {
+    ReportSource source{directory->as<std::string>()};
+    if (!other->empty()) source.other_directory = other->as<std::string>();
     const auto print_path = [](const std::filesystem::path& path) { fmt::print("Wrote {}\n", path.string()); };
-    exit_code = report_result(write_report_page(directory->as<std::string>()).map(print_path));
+    exit_code = report_result(write_report_page(source).map(print_path));
   });
 }
 

@@ -64,6 +64,10 @@ struct GroundOperations::State {
     return encode_fleet_node(snapshot, request.path_arguments[0]).map(make_json_response);
   }
 
+  Result<HttpResponse> list_links(const HttpRequest& /*request*/) {
+    return get_snapshot().map(encode_fleet_links).map(make_json_response);
+  }
+
   Result<HttpResponse> list_tenants(const HttpRequest& /*request*/) {
     return get_snapshot().map(encode_fleet_tenants).map(make_json_response);
   }
@@ -144,6 +148,7 @@ void GroundOperations::add_routes(HttpRouter& router) {
   };
   add_route("GET", "/v1/fleet/nodes", {"details"}, &State::list_nodes);
   add_route("GET", "/v1/fleet/nodes/{name}", {}, &State::get_node);
+  add_route("GET", "/v1/fleet/links", {}, &State::list_links);
   add_route("GET", "/v1/fleet/tenants", {}, &State::list_tenants);
   add_route("GET", "/v1/fleet/transfers", {"node", "tenant", "state", "contains", "limit"}, &State::list_transfers);
   add_route("GET", "/v1/fleet/transfers/{file_id}", {"tenant"}, &State::find_transfers);

@@ -2,6 +2,7 @@
 
 #include "testbed/emulator/host_record_file.hpp"
 #include "testbed/emulator/launcher.hpp"
+#include "testbed/report/live_report.hpp"
 #include "testbed/run_record/run_directory.hpp"
 
 namespace crossflow {
@@ -80,6 +81,26 @@ Result<RunVerdict> publish_host_record(const HostRecord& record, const std::stri
   return record.is_finished ? RunVerdict::Passed : RunVerdict::Interrupted;
 }
 
+/// Runs the nodes, and writes the final record.
+Result<RunVerdict> run_deployment(const Deployment& deployment, const EmulationOptions& options,
+                                  const HostRecord& history, LiveReport& live_report) {
+  const std::string& directory = options.run.output_directory;
+  Result<std::optional<HostRecord>> result = run_local_nodes(deployment, options, history, live_report);
+  remove_deployment_state(deployment, /*keeps_store=*/options.keeps_files || options.keeps_running);
+  ASSIGN_OR_RETURN(std::optional<HostRecord> host, std::move(result));
+  if (!host) return RunVerdict::Interrupted;
+  if (options.hosts.is_distributed()) return publish_host_record(*host, directory);
+
+  std::vector<HostRecord> hosts;
+  hosts.push_back(std::move(*host));
+  const RunRecord record = evaluate_host_records(deployment.scenario, std::move(hosts), 0);
+  // The printed summary covers only the scenario's files.
+  if (options.keeps_running && deployment.scenario.transfers.empty())
+    return write_run_record(record, directory).map([] { return RunVerdict::Passed; });
+  ASSIGN_OR_RETURN(const RunVerdict verdict, publish_record(record, directory));
+  return options.keeps_running && verdict == RunVerdict::Interrupted ? RunVerdict::Passed : verdict;
+}
+
 }  // namespace
 
 Result<RunVerdict> run_emulation(const EmulationOptions& options) {
@@ -93,18 +114,11 @@ Result<RunVerdict> run_emulation(const EmulationOptions& options) {
   ASSIGN_OR_RETURN(const Deployment deployment, create_deployment(scenario, options));
   ASSIGN_OR_RETURN(const HostRecord history, load_history(deployment, options));
 
-  Result<std::optional<HostRecord>> result = run_local_nodes(deployment, options, history);
-  remove_deployment_state(deployment, /*keeps_store=*/options.keeps_files || options.keeps_running);
-  ASSIGN_OR_RETURN(std::optional<HostRecord> record, std::move(result));
-  if (!record) return RunVerdict::Interrupted;
-  if (options.hosts.is_distributed()) return publish_host_record(*record, directory);
-
-  if (options.keeps_running && scenario.transfers.empty()) return RunVerdict::Passed;
-  std::vector<HostRecord> hosts;
-  hosts.push_back(std::move(*record));
-  ASSIGN_OR_RETURN(const RunVerdict verdict,
-                   publish_record(evaluate_host_records(scenario, std::move(hosts), 0), directory));
-  return options.keeps_running && verdict == RunVerdict::Interrupted ? RunVerdict::Passed : verdict;
+  LiveReport live_report(deployment.output_directory);
+  Result<RunVerdict> verdict = run_deployment(deployment, options, history, live_report);
+  std::fflush(stdout);
+  live_report.publish_outcome(verdict ? "" : verdict.error().message);
+  return verdict;
 }
 
 Result<RunVerdict> merge_emulation(const MergeOptions& options) {

@@ -7,9 +7,12 @@
 
 namespace crossflow {
 
+class UserFileTracker;
+
 class FleetMonitor {
  public:
-  FleetMonitor(const RunContext& context, const NodeProcesses& processes, NodeClients& clients);
+  FleetMonitor(const RunContext& context, const NodeProcesses& processes, NodeClients& clients,
+               UserFileTracker& user_files);
 
   /// Call it once the time origin is set.
   void start_sampling();
@@ -24,16 +27,19 @@ class FleetMonitor {
  private:
   struct NodeState {
     bool has_pending_request = false;
+    double request_time_s = 0;
     std::optional<pid_t> sampled_process_id;
     LoopStatistics loop;
   };
 
+  [[nodiscard]] bool is_sample_due(NodeIndex node) const;
   void request_report(NodeIndex node);
   void handle_report(NodeIndex node, pid_t process_id, NodeReport report);
 
   RunContext context_;
   const NodeProcesses& processes_;
   NodeClients& clients_;
+  UserFileTracker& user_files_;
   std::vector<NodeState> nodes_;
   std::vector<DecodeLogReader> decode_logs_;
   std::size_t pending_count_ = 0;

@@ -9,6 +9,7 @@
 #include "testbed/emulator/host_record_file.hpp"
 #include "testbed/emulator/progress_display.hpp"
 #include "testbed/emulator/spool_audit.hpp"
+#include "testbed/emulator/user_file_tracker.hpp"
 #include "testbed/report/live_report.hpp"
 
 namespace crossflow {
@@ -28,9 +29,11 @@ constexpr double kLiveReportLagSeconds = 0.5;
 
 class Launcher {
  public:
-  Launcher(const Deployment& deployment, const EmulationOptions& options, const HostRecord& history)
+  Launcher(const Deployment& deployment, const EmulationOptions& options, const HostRecord& history,
+           LiveReport& live_report)
       : options_(options),
         history_(history),
+        live_report_(live_report),
         scenario_(deployment.scenario),
         recorder_(scenario_),
         context_{options, scenario_, deployment, loop_, recorder_},
@@ -38,6 +41,7 @@ class Launcher {
 
   /// A worker that waits for a node returns when the node dies.
   ~Launcher() {
+    live_report_.stop_recording();
     processes_.kill_nodes();
     loop_.stop_workers();
   }
@@ -54,6 +58,7 @@ class Launcher {
     const bool is_finished = !loop_.is_interrupted();
     RETURN_IF_ERROR(stop_nodes());
     RETURN_IF_ERROR(audit_files());
+    RETURN_IF_ERROR(user_files_.write_tables());
     return make_host_record(end_s, is_finished);
   }
 
@@ -103,6 +108,7 @@ class Launcher {
     store_->start_observing();
     submitter_->start_schedule();
     monitor_.start_sampling();
+    user_files_.start_polling();
     processes_.schedule_faults();
     display_.start_updates();
     if (options_.hosts.is_distributed()) write_checkpoints();
@@ -118,7 +124,8 @@ class Launcher {
   Result<> start_live_report() {
     if (options_.hosts.is_distributed()) return {};
     const std::filesystem::path& directory = context_.deployment.output_directory;
-    const auto write_record = [this, &directory] {
+    const auto write_record = [this, &directory]() -> Result<> {
+      RETURN_IF_ERROR(user_files_.write_tables());
       const RunDescription description{.command = "emulate",
                                        .protocol = options_.run.protocol,
                                        .end_s = std::max(0.0, loop_.get_time_s() - kLiveReportLagSeconds),
@@ -126,8 +133,8 @@ class Launcher {
                                        .process_count = scenario_.nodes.size()};
       return write_run_record(evaluate_run(scenario_, description, get_settled_observations()), directory);
     };
-    ASSIGN_OR_RETURN(live_report_, LiveReport::start(options_.report_port, directory, write_record));
-    display_.print_message(fmt::format("Live report: {}", live_report_->get_url()));
+    ASSIGN_OR_RETURN(const std::string url, live_report_.start_serving(options_.report_port, write_record));
+    display_.print_message(fmt::format("Live report: {}", url));
     return {};
   }
 
@@ -157,8 +164,10 @@ class Launcher {
     listener_->stop_listening();
     processes_.stop_faults();
     monitor_.stop_sampling();
+    user_files_.stop_polling();
     const double timeout_s = loop_.get_time_s() + kReportTimeoutSeconds;
-    RETURN_IF_ERROR(loop_.finish_tasks([&] { return monitor_.is_idle() || loop_.get_time_s() > timeout_s; }));
+    RETURN_IF_ERROR(loop_.finish_tasks(
+        [&] { return (monitor_.is_idle() && user_files_.is_idle()) || loop_.get_time_s() > timeout_s; }));
     processes_.kill_nodes();
     monitor_.read_decode_logs();
     store_->scan_store();
@@ -237,6 +246,7 @@ class Launcher {
 
   const EmulationOptions& options_;
   const HostRecord& history_;
+  LiveReport& live_report_;
   const Scenario& scenario_;
   LauncherLoop loop_;
   RunRecorder recorder_;
@@ -245,11 +255,11 @@ class Launcher {
   ProgressDisplay display_{context_};
   NodeProcesses processes_{context_};
   NodeClients clients_{context_};
-  FleetMonitor monitor_{context_, processes_, clients_};
+  UserFileTracker user_files_{context_, clients_};
+  FleetMonitor monitor_{context_, processes_, clients_, user_files_};
   std::unique_ptr<StoreObserver> store_;
   std::optional<ReceiptListener> listener_;
   std::optional<FileSubmitter> submitter_;
-  std::unique_ptr<LiveReport> live_report_;
   std::size_t pending_count_ = 0;
   double setup_cpu_seconds_ = 0;
   double min_end_s_ =
@@ -259,10 +269,10 @@ class Launcher {
 }  // namespace
 
 Result<std::optional<HostRecord>> run_local_nodes(const Deployment& deployment, const EmulationOptions& options,
-                                                  const HostRecord& history) {
+                                                  const HostRecord& history, LiveReport& live_report) {
   const std::uint64_t required_bytes = options.hosts.is_resumed ? 0 : estimate_disk_bytes(deployment, options);
   RETURN_IF_ERROR(check_free_space(deployment.output_directory, required_bytes));
-  return Launcher(deployment, options, history).run_phases();
+  return Launcher(deployment, options, history, live_report).run_phases();
 }
 
 }  // namespace crossflow

@@ -6,9 +6,11 @@
 
 namespace crossflow {
 
+class LiveReport;
+
 /// Returns `history` with this run added, or nullopt after a stop signal before time 0. No node is running when it
 /// returns.
 Result<std::optional<HostRecord>> run_local_nodes(const Deployment& deployment, const EmulationOptions& options,
-                                                  const HostRecord& history);
+                                                  const HostRecord& history, LiveReport& live_report);
 
 }  // namespace crossflow

@@ -28,7 +28,8 @@ Result<FileDescriptor> claim_run_directory(const std::filesystem::path& director
   if (error) return make_error(ErrorCode::InvalidArgument, "cannot create {}: {}", directory.string(), error.message());
 
   std::vector<std::string_view> names = list_record_file_names();
-  names.insert(names.end(), {kStoreDirectoryName, kNodesDirectoryName, kPartialRecordFileName, kReportFileName});
+  names.insert(names.end(), {kStoreDirectoryName, kNodesDirectoryName, kPartialRecordFileName, kReportFileName,
+                             kUserFilesFileName, kUserProgressFileName});
   const auto has_entry = [&](std::string_view name) { return exists(symlink_status(directory / name, error)); };
   if (const auto name = std::ranges::find_if(names, has_entry); name != names.end() && !has_entry(kMarkerFileName)) {
     return make_error(

@@ -13,6 +13,8 @@ inline constexpr std::string_view kNodesDirectoryName = "nodes";
 /// The observations of one host of a run across several hosts.
 inline constexpr std::string_view kPartialRecordFileName = "partial_record.cbor";
 inline constexpr std::string_view kReportFileName = "report.html";
+inline constexpr std::string_view kUserFilesFileName = "user_files.csv";
+inline constexpr std::string_view kUserProgressFileName = "user_progress.csv";
 
 /// Creates `directory`, or removes the files of an earlier run from it, and locks it until the returned descriptor is
 /// closed. Refuses a directory that another run is using, and one in which it would replace a file that no run wrote.

@@ -16,15 +16,16 @@ constexpr std::string_view kSummaryFileName = "summary.json";
 constexpr std::string_view kPositionsFileName = "positions.csv";
 
 CsvWriter format_deliveries(const RunRecord& record) {
-  CsvWriter table{"row",           "file_id", "size_bytes", "sha256", "accepted_s", "released_s",  "acknowledged_s",
-                  "refusal_count", "path",    "node",       "tenant", "start_s",    "duplicate_of"};
+  CsvWriter table{"row",           "file_id", "size_bytes", "sha256", "accepted_s", "released_s",   "acknowledged_s",
+                  "refusal_count", "path",    "node",       "tenant", "start_s",    "duplicate_of", "priority"};
   for (RowIndex row = 0; row < record.deliveries.size(); ++row) {
     const Delivery& delivery = record.deliveries[row];
     const ScenarioTransfer& transfer = record.scenario.transfers[row];
     table.add_row(row, record.scenario.get_file_key(row).file_id, transfer.size_bytes,
                   delivery.sha256 ? to_hex(*delivery.sha256) : "", delivery.accepted_s, delivery.released_s,
                   delivery.acknowledged_s, delivery.refusal_count, delivery.path,
-                  record.scenario.nodes[transfer.node].name, transfer.tenant, transfer.start_s, transfer.duplicate_of);
+                  record.scenario.nodes[transfer.node].name, transfer.tenant, transfer.start_s, transfer.duplicate_of,
+                  to_string(transfer.priority));
   }
   return table;
 }
@@ -59,6 +60,20 @@ CsvWriter format_shares(const RunRecord& record) {
   return table;
 }
 
+bool is_backhaul_sample(const RunRecord& record, const TrafficSample& sample) {
+  return record.scenario.nodes[sample.sender.node].role == Role::Station;
+}
+
+CsvWriter format_backhaul(const RunRecord& record) {
+  CsvWriter table{"start_s", "end_s", "node", "port", "sent_bytes"};
+  for (const TrafficSample& sample : record.observations.traffic) {
+    if (!is_backhaul_sample(record, sample)) continue;
+    table.add_row(sample.start_s, sample.end_s, record.scenario.nodes[sample.sender.node].name, sample.sender.terminal,
+                  sample.sent_bytes);
+  }
+  return table;
+}
+
 /// The bytes of a sample that spans several links are divided in proportion to what each link could carry.
 CsvWriter format_link_traffic(const RunRecord& record) {
   CsvWriter table{"start_s",          "end_s",          "node",
@@ -67,6 +82,7 @@ CsvWriter format_link_traffic(const RunRecord& record) {
                   "planned_rate_mbps"};
   const LinkCapacities capacities(record.scenario);
   for (const TrafficSample& sample : record.observations.traffic) {
+    if (is_backhaul_sample(record, sample)) continue;
     const std::vector<LinkOverlap> links = capacities.find_links(sample.sender, sample.start_s, sample.end_s);
     double total_link_bytes = 0;
     for (const LinkOverlap& link : links) total_link_bytes += link.get_link_bytes();
@@ -109,14 +125,9 @@ CsvWriter format_faults(const RunRecord& record) {
 }
 
 constexpr std::pair<std::string_view, CsvWriter (*)(const RunRecord&)> kTables[] = {
-    {"deliveries.csv", format_deliveries},
-    {"progress.csv", format_progress},
-    {"goodput.csv", format_goodput},
-    {"shares.csv", format_shares},
-    {"link_traffic.csv", format_link_traffic},
-    {"resources.csv", format_resources},
-    {"staging.csv", format_staging},
-    {"nodes.csv", format_nodes},
+    {"deliveries.csv", format_deliveries}, {"progress.csv", format_progress},         {"goodput.csv", format_goodput},
+    {"shares.csv", format_shares},         {"link_traffic.csv", format_link_traffic}, {"backhaul.csv", format_backhaul},
+    {"resources.csv", format_resources},   {"staging.csv", format_staging},           {"nodes.csv", format_nodes},
     {"faults.csv", format_faults}};
 
 /// Makes the record independent of the order in which threads and hosts reported.

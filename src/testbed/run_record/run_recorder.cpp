@@ -81,10 +81,12 @@ void RunRecorder::record_node_report(NodeIndex node, double time_s, NodeReport r
     observations_.reports.emplace_back();
   }
   NodeReport& previous = observations_.reports[*latest.index];
-  if (report.identity.role == Role::Satellite && time_s > latest.time_s) {
+  if (report.identity.role != Role::Ground && time_s > latest.time_s) {
     previous.node.ports.resize(report.node.ports.size());
     for (PortIndex port = 0; port < report.node.ports.size(); ++port) {
       const PortStatistics& statistics = report.node.ports[port];
+      const bool is_backhaul = statistics.status.peer && statistics.status.peer->role == Role::Ground;
+      if (report.identity.role == Role::Station && !is_backhaul) continue;
       const std::uint64_t sent_bytes = statistics.counters.sent_bytes;
       observations_.traffic.push_back({{node, port},
                                        latest.time_s,

@@ -48,6 +48,7 @@ void add_description(const RunRecord& record, Json& summary) {
   summary["seed"] = scenario.seed;
   summary["scale"] = scenario.scale;
   summary["mtu"] = scenario.mtu;
+  summary["backhaul_rate_mbps"] = scenario.backhaul_rate.to_megabits_per_second();
   summary["routing"] = to_string(description.protocol.routing);
   summary["coding"] = to_string(description.protocol.coding);
   summary["has_payload"] = description.has_payload;

@@ -76,6 +76,8 @@ std::string format_verdict(const RunRecord& record, Promise promise) {
   if (promise == Promise::Drain && verdict.checked_count + verdict.violation_count == 0) return "";
   const std::string number = promise == Promise::Drain ? "  " : fmt::format("{}.", static_cast<int>(promise));
   std::string text = fmt::format("  {} {:<62}", number, verdict.statement);
+  if (promise == Promise::FairShare && verdict.checked_count == 0 && record.scores.worst_window)
+    return text + (find_share_violation(record.scores) ? "below 80%, not enforced\n" : "met, not enforced\n");
   if (verdict.violation_count == 0) {
     return text + (verdict.checked_count == 0
                        ? "not tested\n"

@@ -1,84 +1,108 @@
 // Fills the page, and refreshes it while `crossflow emulate` serves it.
-const REFRESH_INTERVAL_MS = 3000;
-const FRAME_INTERVAL_MS = 400;
-let reportData = JSON.parse(getElement('data').textContent);
-let playTimer = null;
+const PLAYBACK_INTERVAL_MS = 400;
+let currentRun = JSON.parse(getElement('data').textContent);
+let refreshError = null;
+let playbackTimer = null;
+// The frame that the user has chosen, as { run, index }. It keeps its own data once a growing run merges its frames.
+let selectedFrame = null;
 
-function drawVerdicts(summary) {
-  getElement('verdict').className = summary.passed ? 'passed' : 'failed';
-  getElement('verdict').textContent =
-    !summary.passed ? 'A promise was violated' : summary.is_finished ? 'No promise was violated' : 'No violation so far';
-  fillTable('promises', [], summary.promises.map((promise) => {
-    const [text, className] =
-      promise.violation_count ? ['Violated', 'failed'] : promise.checked_count ? ['Kept', 'passed'] : ['Not tested', ''];
-    const verdict = Object.assign(createElement('span', text), { className });
-    return [verdict, promise.statement, createElement('small', formatQuantity(promise.checked_count, promise.checked_unit))];
-  }));
-  fillList('violations', summary.violations.slice(0, 20).map((violation) => violation.message));
+const getLastFrameIndex = ({ mesh }) =>
+  Math.max(
+    0,
+    mesh.frames.findLastIndex((frame) => frame.links.length + frame.faults.length > 0),
+  );
+
+// A live page follows the run. Otherwise, the first fault or else the middle of the scored time is of most interest.
+function getDefaultFrameIndex(run) {
+  const time = run.is_running
+    ? Infinity
+    : (run.user_files[0]?.start_s ?? run.faults.rows[0]?.at_s ?? Math.min(run.scored_s, run.summary.end_s) / 2);
+  return Math.min(getLastFrameIndex(run), Math.floor(Math.max(0, time) / run.mesh.frame_s));
 }
 
-function drawSummary(summary) {
-  document.title = getElement('title').textContent = `Crossflow: ${summary.scenario}`;
-  getElement('setup').textContent = [
-    `${summary.command}${summary.has_payload ? '' : ' without payload'}`,
-    `${summary.satellite_count} satellites, ${summary.station_count} stations`,
-    `scale ${summary.scale}`, `routing ${summary.routing}`, `coding ${summary.coding}`, formatSeconds(summary.end_s),
-  ].join(' · ');
-  fillList('warnings', summary.warnings);
-  const describeLatency = (name) => [formatSeconds(summary[`${name}_p99_s`]), `median ${formatSeconds(summary[`${name}_p50_s`])}`];
-  const figures = [
-    ['Efficiency', formatPercent(summary.efficiency), 'of the max-flow bound'],
-    ['Goodput', formatRate(summary.goodput_mbps * 1e6), `bound ${formatRate(summary.bound_mbps * 1e6)}`],
-    ['Lowest share', formatPercent(summary.min_share_ratio), summary.min_share_tenant ?? 'no 60 s backlog'],
-    ['Files released', formatCount(summary.released_count), `of ${formatCount(summary.file_count)}`],
-    ['Small file p99', ...describeLatency('small')],
-    ['Medium file p99', ...describeLatency('medium')],
-  ];
-  getElement('figures').replaceChildren(...figures.map(([label, value, detail]) =>
-    createElement('div', createElement('dt', label), createElement('dd', value, createElement('small', detail)))));
+function drawNetwork() {
+  if (selectedFrame?.run.mesh.frame_s === currentRun.mesh.frame_s) selectedFrame.run = currentRun;
+  const { run, index } = selectedFrame ?? { run: currentRun, index: getDefaultFrameIndex(currentRun) };
+  getElement('frame').max = currentRun.is_running ? getLastFrameIndex(currentRun) : currentRun.mesh.frames.length - 1;
+  getElement('frame').value = Math.floor((index * run.mesh.frame_s) / currentRun.mesh.frame_s);
+  getElement('follow').hidden = !currentRun.is_running || !selectedFrame;
+  drawFrame(run, index);
 }
 
-const drawFrame = () => drawMesh(reportData, +getElement('frame').value);
+function selectFrame(index) {
+  selectedFrame = { run: currentRun, index: Math.min(index, currentRun.mesh.frames.length - 1) };
+  drawNetwork();
+}
+
+function drawStatus() {
+  const { summary, abort_reason: abortReason } = currentRun;
+  setBadge(
+    'verdict',
+    ...(refreshError && summary.passed ? ['No connection: verdict unknown', 'warning'] : getVerdict(currentRun)),
+  );
+  fillList(
+    'warnings',
+    [
+      refreshError &&
+        `The page shows the run at ${formatTime(summary.end_s)}, because ${refreshError.message}. It keeps retrying.`,
+      abortReason &&
+        `The run was aborted: ${abortReason}. The page shows its last record, at ${formatTime(summary.end_s)}.`,
+      ...summary.warnings.map((text) => `Warning: ${text}`),
+    ].filter(Boolean),
+  );
+}
 
 function drawPage() {
-  const { summary, mesh, faults } = reportData;
-  const [tenant, frame] = [getElement('tenant'), getElement('frame')];
-  const selectedTenant = tenant.value;
-  tenant.replaceChildren(new Option('All tenants', ''), ...Object.keys(reportData.tenants).map((name) => new Option(name, name)));
-  tenant.value = selectedTenant;
-  const followsRun = frame.max === '' || frame.value === frame.max;
-  frame.max = Math.max(0, mesh.links.findLastIndex((links) => links.length > 0));
-  if (followsRun) frame.value = summary.is_finished ? Math.floor(reportData.scored_s / mesh.frame_s / 2) : frame.max;
-
-  drawSummary(summary);
-  drawVerdicts(summary);
-  [drawGoodput, drawTenants, drawLatencies, drawFrame].forEach((draw) => draw(reportData));
-  getElement('fault-section').hidden = faults.count === 0;
-  getElement('fault-summary').textContent =
-    `Node faults: ${formatCount(faults.count)}${faults.count > faults.rows.length ? ` (the first ${faults.rows.length} are listed)` : ''}`;
-  fillTable('faults', ['Time (s)', 'Node', 'Action', 'Duration (s)'], faults.rows);
+  const { summary } = currentRun;
+  document.title = `Crossflow: ${summary.scenario}`;
+  setContent('title', summary.scenario);
+  setContent('setup', describeSetup(currentRun).join(' · '));
+  getElement('unit-control').hidden = summary.scale === 1 && (currentRun.other?.summary.scale ?? 1) === 1;
+  drawStatus();
+  for (const draw of [drawRunFigures, drawComparison, drawPromises, drawTenants, drawFaults]) draw(currentRun);
+  drawNetwork();
   document.body.dataset.state = 'drawn';
-  if (!summary.is_finished && location.protocol === 'http:') setTimeout(refreshPage, REFRESH_INTERVAL_MS);
 }
 
 async function refreshPage() {
-  const response = await fetch('data.json').catch(() => null);
-  if (!response?.ok) return fillList('warnings', ['Live updates have ended. Run "crossflow report" for the final page.']);
-  reportData = await response.json();
-  return drawPage();
+  currentRun = await fetchJson('data.json'); // The server delays its response.
+  refreshError = null;
+  drawPage();
+  return currentRun.is_running;
 }
 
-function togglePlayback() {
-  const frame = getElement('frame');
-  clearInterval(playTimer);
-  playTimer = playTimer ? null : setInterval(() => {
-    frame.value = (+frame.value + 1) % (+frame.max + 1);
-    drawFrame();
-  }, FRAME_INTERVAL_MS);
-  getElement('play').textContent = playTimer ? 'Pause' : 'Play';
+function setPlayback(isPlaying) {
+  const slider = getElement('frame');
+  clearInterval(playbackTimer);
+  playbackTimer = isPlaying
+    ? setInterval(() => selectFrame((+slider.value + 1) % (+slider.max + 1)), PLAYBACK_INTERVAL_MS)
+    : null;
+  setContent('play', isPlaying ? 'Pause' : 'Play');
 }
 
-getElement('tenant').addEventListener('change', () => drawGoodput(reportData));
-getElement('frame').addEventListener('input', drawFrame);
-getElement('play').addEventListener('click', togglePlayback);
+ACTIONS.set('togglePlayback', () => setPlayback(!playbackTimer));
+ACTIONS.set('followRun', () => {
+  setPlayback(false);
+  selectedFrame = null;
+  drawNetwork();
+});
+ACTIONS.set('showTime', (seconds) => {
+  selectFrame(Math.floor(Math.max(0, seconds) / currentRun.mesh.frame_s));
+  getElement('mesh').scrollIntoView({ block: 'center' });
+});
+ACTIONS.set('selectTenant', (name) => {
+  getElement('tenant').value = name;
+  drawTenants(currentRun);
+  getElement('delivery').scrollIntoView();
+});
+getElement('tenant').addEventListener('change', () => drawTenants(currentRun));
+getElement('units').addEventListener('change', drawPage);
+getElement('frame').addEventListener('input', (event) => selectFrame(+event.target.value));
+redrawOnDisplayChange(drawPage);
 drawPage();
+if (currentRun.is_running) {
+  refreshUntilDone(refreshPage, (error) => {
+    refreshError = error;
+    drawStatus();
+  });
+}

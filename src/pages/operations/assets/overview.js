@@ -1,0 +1,209 @@
+// The headline figures, the problems, the spools, the tenants, and the details of one node.
+const NEARLY_FULL_FRACTION = 0.9;
+const NEARLY_FULL_SECONDS = 3600;
+
+const createNodeLink = (name) => createLink(name, 'selectNode', name);
+const getSpoolFraction = (node) => computeRatio(node.spool_used_bytes, node.spool_capacity_bytes);
+// A satellite that is cut off continues to fill its spool.
+const getSecondsUntilFull = (node) =>
+  node.seconds_until_full === null ? null : Math.max(0, node.seconds_until_full - node.age_s);
+
+// Returns [{ name, tone, problem, detail }], the most severe first.
+function listProblems(fleet) {
+  const problems = [];
+  for (const node of fleet.nodes) {
+    const addProblem = (tone, problem, detail) => problems.push({ name: node.name, tone, problem, detail });
+    for (const { component, message } of node.faults) addProblem('bad', `Fault: ${component}`, message);
+    if (getSpoolFraction(node) >= NEARLY_FULL_FRACTION) {
+      addProblem(
+        'bad',
+        'Spool nearly full',
+        `${formatBytes(node.spool_used_bytes)} of ${formatBytes(node.spool_capacity_bytes)}`,
+      );
+    }
+    if (node.is_stale) addProblem('warning', 'No telemetry', `The last report is ${formatDuration(node.age_s)} old`);
+  }
+  return problems.sort((first, second) => (second.tone === 'bad') - (first.tone === 'bad'));
+}
+
+function drawProblems(fleet) {
+  const problems = listProblems(fleet);
+  if (problems.length === 0) setBadge('health', 'No problem reported', 'good');
+  else setBadge('health', formatQuantity(problems.length, 'problems'), problems[0].tone);
+  getElement('problem-section').hidden = problems.length === 0;
+  drawTable('problems', {
+    columns: [
+      makeTextColumn('Node', (row) => row.name, createNodeLink),
+      makeTextColumn(
+        'Problem',
+        (row) => row.problem,
+        (text, row) => createStatus(text, row.tone),
+      ),
+      makeTextColumn('Detail', (row) => row.detail),
+    ],
+    rows: problems,
+    noun: 'problems',
+    rowLimit: 5,
+  });
+}
+
+function drawFleetFigures(fleet, tenants) {
+  const { satellites, stations } = fleet;
+  const fullest = satellites.reduce(
+    (best, node) => (getSpoolFraction(node) > getSpoolFraction(best) ? node : best),
+    satellites[0],
+  );
+  const fullestFraction = fullest && getSpoolFraction(fullest);
+  const reportingCount = satellites.filter((node) => !node.is_stale).length;
+  drawFigures('figures', [
+    {
+      label: 'Satellites reporting',
+      value: formatCount(reportingCount),
+      detail: `of ${formatCount(satellites.length)}`,
+      tone: reportingCount < satellites.length ? 'warning' : '',
+    },
+    {
+      label: 'Stations in contact',
+      value: formatCount(stations.filter((node) => node.neighbors.length > 0).length),
+      detail: `of ${formatCount(stations.length)}`,
+    },
+    {
+      label: 'Downlink rate',
+      value: formatRate(fleet.downlinkRate),
+      detail: `of ${formatRate(fleet.downlinkCapacity)}`,
+    },
+    {
+      label: 'Backlog',
+      value: formatBytes(sumValues(tenants, (tenant) => tenant.unsent_bytes)),
+      detail: 'not yet sent',
+    },
+    {
+      label: 'Open files',
+      value: formatCount(sumValues(satellites, (node) => node.open_transfers)),
+      detail: 'not yet acknowledged',
+    },
+    {
+      label: 'Fullest spool',
+      value: formatPercent(fullestFraction),
+      detail: fullest ? createNodeLink(fullest.name) : 'no satellite',
+      tone: fullestFraction >= NEARLY_FULL_FRACTION ? 'bad' : '',
+    },
+  ]);
+}
+
+// The spools that are nearly full come first, then those that fill within an hour, and then the others by their use.
+function drawSpools({ satellites }) {
+  const getUrgency = (node) =>
+    getSpoolFraction(node) >= NEARLY_FULL_FRACTION
+      ? -1
+      : Math.min(NEARLY_FULL_SECONDS, getSecondsUntilFull(node) ?? Infinity);
+  drawTable('spools', {
+    columns: [
+      makeTextColumn('Satellite', (node) => node.name, createNodeLink),
+      makeMeterColumn('Used', getSpoolFraction, (fraction) => (fraction >= NEARLY_FULL_FRACTION ? 'bad' : '')),
+      makeNumberColumn('Free', (node) => Math.max(0, node.spool_capacity_bytes - node.spool_used_bytes), formatBytes),
+      makeNumberColumn('Full in', getSecondsUntilFull, formatDuration),
+    ],
+    rows: [...satellites].sort(
+      (first, second) => getUrgency(first) - getUrgency(second) || getSpoolFraction(second) - getSpoolFraction(first),
+    ),
+    noun: 'satellites',
+    rowLimit: 8,
+    printedRowLimit: 8,
+    emptyText: 'No satellite has reported.',
+  });
+}
+
+const TENANT_COLUMNS = [
+  makeTextColumn(
+    'Tenant',
+    (row) => row.tenant,
+    (name) => createLink(name, 'showFiles', name, ''),
+  ),
+  makeNumberColumn('Backlog', (row) => row.unsent_bytes, formatBytes),
+  makeNumberColumn('Bargained share', (row) => row.share_bytes_per_second, formatRate),
+  makeNumberColumn('Sending', (row) => row.sent_bytes_per_second, formatRate),
+];
+
+function drawTenants(tenants) {
+  drawTable('tenants', {
+    columns: [
+      ...TENANT_COLUMNS,
+      makeMeterColumn('Share used', (row) =>
+        row.unsent_bytes > 0 ? computeRatio(row.sent_bytes_per_second, row.share_bytes_per_second) : null,
+      ),
+      makeNumberColumn('Satellites', (row) => row.satellite_count, formatCount),
+      makeNumberColumn(
+        'Oldest open file',
+        (row) => Math.max(0, Math.round((Date.now() - Date.parse(row.oldest_open_time)) / 1000)),
+        formatDuration,
+      ),
+      makeNumberColumn('Median latency', (row) => row.median_latency_s, formatDuration),
+      makeNumberColumn('Highest latency', (row) => row.max_latency_s, formatDuration),
+    ],
+    rows: tenants,
+    noun: 'tenants',
+    sortLabel: 'Backlog',
+    isDescending: true,
+    emptyText: 'No tenant has data on board.',
+  });
+}
+
+// `node` is null, the API's FleetNode, or { name, error }.
+function drawNodeDetails(node, allowsCommands) {
+  getElement('node-section').hidden = !node;
+  if (!node) return;
+  const isSatellite = node.role === 'satellite';
+  setContent('node-title', node.name);
+  setContent(
+    'node-actions',
+    ...[
+      isSatellite && createLink('Files', 'showFiles', '', node.name),
+      isSatellite && allowsCommands && createLink('Command…', 'prepareCommand', 'logs', { node: node.name }),
+      createLink('Close', 'selectNode', ''),
+    ].filter(Boolean),
+  );
+  setContent(
+    'node-summary',
+    node.error ??
+      [
+        formatIdentifier(node.role),
+        node.domain && `domain ${node.domain}`,
+        `version ${node.version}`,
+        `up for ${formatDuration(node.uptime_s)}`,
+        isSatellite && `spool ${formatBytes(node.spool_used_bytes)} of ${formatBytes(node.spool_capacity_bytes)}`,
+        `reported ${formatDuration(node.age_s)} ago`,
+      ]
+        .filter(Boolean)
+        .join(' · '),
+  );
+  const makeLinkColumn = (label, key, format) =>
+    makeNumberColumn(label, (link) => (link.peer_id === null ? null : link[key]), format);
+  drawTable('node-links', {
+    columns: [
+      makeTextColumn('Port', (link) => `Port ${link.port}`),
+      makeTextColumn('Peer', (link) => link.peer ?? (link.peer_id === null ? null : `ID ${link.peer_id}`)),
+      makeTextColumn(
+        'State',
+        (link) => +link.is_usable,
+        (isUsable) => (isUsable ? createStatus('Up', 'good') : createStatus('Down', 'muted')),
+      ),
+      makeLinkColumn('Sending', 'sent_bytes_per_second', formatRate),
+      makeLinkColumn('Capacity', 'capacity_bytes_per_second', formatRate),
+      makeLinkColumn('Loss', 'loss_ratio', formatPercent),
+      makeLinkColumn('Round trip', 'round_trip_seconds', formatDuration),
+    ],
+    rows: (node.links ?? []).map((link, port) => ({ ...link, port })),
+    noun: 'ports',
+  });
+  drawTable('node-tenants', {
+    columns: TENANT_COLUMNS,
+    rows: node.tenants ?? [],
+    noun: 'tenants',
+    rowLimit: 5,
+    sortLabel: 'Backlog',
+    isDescending: true,
+  });
+  getElement('node-errors').hidden = !node.errors?.length;
+  setContent('node-errors', node.errors?.join('\n') ?? '');
+}

@@ -1,0 +1,94 @@
+#include "pages/operations/command_routes.hpp"
+
+#include <sstream>
+
+#include "authority/key_directory.hpp"
+#include "base/json_text.hpp"
+#include "crypto/sha256.hpp"
+#include "daemon/http/request_parameters.hpp"
+#include "operations/command_builder.hpp"
+#include "operations/command_client.hpp"
+#include "operations/command_defaults.hpp"
+#include "wire/protobuf_bytes.hpp"
+
+namespace crossflow {
+namespace {
+
+class HashingReader final : public ContentReader {
+ public:
+  explicit HashingReader(ContentReader& contents) : contents_(contents) {}
+
+  Result<std::size_t> read_bytes(MutableByteView buffer) override {
+    ASSIGN_OR_RETURN(const std::size_t size, contents_.read_bytes(buffer));
+    hash_.update(buffer.first(size));
+    return size;
+  }
+  Digest finish_hash() { return hash_.finish(); }
+
+ private:
+  ContentReader& contents_;
+  Sha256 hash_;
+};
+
+/// Passes the body to the ground node. The signed hash is computed here, so that node cannot substitute other contents.
+Result<commands::Command> stage_upload(const HttpRequest& request, CommandClient& client) {
+  if (!request.body_bytes) return make_error(ErrorCode::InvalidArgument, "an upload needs a Content-Length");
+  commands::Command command;
+  commands::UploadFile& upload = *command.mutable_upload_file();
+  upload.set_name(request.find_parameter("name").value_or(""));
+  upload.set_size(*request.body_bytes);
+  upload.set_may_replace(request.find_parameter("replace") == "true");
+  upload.set_sha256(to_field(Digest()));
+  RETURN_IF_ERROR(validate_upload(upload));
+  HashingReader contents(request.body);
+  RETURN_IF_ERROR(client.get_http_client().stream_post("/v1/fleet/uploads", contents, upload.size()));
+  upload.set_sha256(to_field(contents.finish_hash()));
+  return command;
+}
+
+std::vector<std::string> split_lines(const std::string& text) {
+  std::vector<std::string> lines;
+  std::istringstream stream(text);
+  for (std::string line; std::getline(stream >> std::ws, line);) lines.push_back(line);
+  return lines;
+}
+
+Result<commands::Command> make_command(const HttpRequest& request, CommandClient& client) {
+  const std::string& action = request.path_arguments[0];
+  const auto get_text = [&](std::string_view name) { return request.find_parameter(name).value_or(""); };
+  const FileKey key{get_text("tenant"), get_text("file_id")};
+  const std::string priority = request.find_parameter("priority").value_or("normal");
+  if (action == "priority" || action == "pause" || action == "resume" || action == "cancel")
+    return make_transfer_command(action, key, priority);
+  if (action == "send") return make_send_command(get_text("path"), key, priority);
+  if (action == "logs")
+    return make_logs_command(request.find_parameter("level").value_or("info"), kDefaultLogLineCount);
+  if (action == "set") return make_settings_command(split_lines(get_text("settings")), kDefaultRollbackSeconds);
+  if (action == "upload") return stage_upload(request, client);
+  return make_error(ErrorCode::NotFound, "there is no command \"{}\"", action);
+}
+
+Result<CommandClient> open_client(const FleetOptions& fleet) {
+  ASSIGN_OR_RETURN(auto signer, load_credentials(get_credential_files(fleet.key_directory, fleet.operator_name)));
+  return CommandClient(fleet.socket_path, std::move(signer), kDefaultCommandLifetimeHours * 1h);
+}
+
+Result<HttpResponse> submit_command(const FleetOptions& fleet, const HttpRequest& request) {
+  ASSIGN_OR_RETURN(const std::string node, get_required_parameter(request, "node"));
+  ASSIGN_OR_RETURN(CommandClient client, open_client(fleet));
+  ASSIGN_OR_RETURN(const commands::Command command, make_command(request, client));
+  ASSIGN_OR_RETURN(const auto statuses, client.submit_commands({&node, 1}, command));
+  return HttpResponse{.body = dump_json(statuses.front())};
+}
+
+}  // namespace
+
+Result<HttpRoute> make_command_route(const FleetOptions& fleet) {
+  RETURN_IF_ERROR(open_client(fleet));
+  return HttpRoute{"POST",
+                   "/commands/{action}",
+                   {"node", "tenant", "file_id", "priority", "path", "level", "settings", "name", "replace"},
+                   std::bind_front(submit_command, fleet)};
+}
+
+}  // namespace crossflow

@@ -1,0 +1,89 @@
+#include "testbed/emulator/user_file_tracker.hpp"
+
+#include "testbed/run_record/run_directory.hpp"
+#include "text/csv_writer.hpp"
+#include "text/text_file.hpp"
+
+namespace crossflow {
+namespace {
+
+Result<std::vector<TransferStatus>> list_user_transfers(const Scenario& scenario, ApiClient& client) {
+  std::vector<TransferStatus> statuses;
+  for (TransferPage page;;) {
+    ASSIGN_OR_RETURN(const std::vector<TransferReport> reports, client.list_transfers({}, page));
+    for (const TransferReport& report : reports) {
+      if (!scenario.find_row(report.status.key.tenant, report.status.key.file_id)) statuses.push_back(report.status);
+    }
+    if (reports.size() < page.max_count) return statuses;
+    page.after = reports.back().status.key;
+  }
+}
+
+}  // namespace
+
+void UserFileTracker::start_polling() {
+  if (!context_.options.keeps_running) return;
+  const std::vector<NodeIndex> satellites = context_.scenario.list_nodes(Role::Satellite);
+  const double interval_s = get_sample_interval_s(context_.scenario);
+  for (std::size_t index = 0; index < satellites.size(); ++index) {
+    context_.loop.schedule_periodic_task(interval_s * index / satellites.size(), interval_s,
+                                         [this, node = satellites[index]] {
+                                           if (!is_stopped_ && !is_polling_[node]) poll_satellite(node);
+                                         });
+  }
+}
+
+void UserFileTracker::stop_polling() {
+  is_stopped_ = true;
+  if (!context_.options.keeps_running) return;
+  for (const NodeIndex node : context_.scenario.list_nodes(Role::Satellite)) poll_satellite(node);
+}
+
+void UserFileTracker::poll_satellite(NodeIndex node) {
+  if (!context_.deployment.is_local(node)) return;
+  is_polling_[node] = true;
+  ++pending_count_;
+  const auto store_statuses = [this, node](const Result<std::vector<TransferStatus>>& statuses) {
+    is_polling_[node] = false;
+    --pending_count_;
+    if (!statuses) return;  // The node is down, and the next poll repeats the request.
+    const std::lock_guard lock(mutex_);
+    for (const TransferStatus& status : *statuses)
+      files_[{context_.scenario.nodes[node].name, status.key}].status = status;
+  };
+  clients_.call_node(node, std::bind_front(list_user_transfers, std::cref(context_.scenario)), store_statuses);
+}
+
+void UserFileTracker::record_decode(const DecodedRange& range, double time_s) {
+  if (!context_.options.keeps_running || context_.scenario.find_row(range.tenant, range.file_id)) return;
+  const SourceKey key{range.source_name, FileKey{std::string(range.tenant), std::string(range.file_id)}};
+  const auto interval = boost::icl::interval<std::uint64_t>::right_open(range.offset, range.offset + range.length);
+  const std::lock_guard lock(mutex_);
+  auto& decoded_ranges = files_[key].decoded_ranges;
+  progress_[{static_cast<std::int32_t>(std::max(0.0, time_s)), key.first, key.second.tenant}] +=
+      range.length - boost::icl::length(decoded_ranges & interval);
+  decoded_ranges += interval;
+}
+
+Result<> UserFileTracker::write_tables() const {
+  const std::lock_guard lock(mutex_);
+  if (files_.empty()) return {};
+  CsvWriter files{"node",  "tenant",     "file_id",       "name",    "priority",
+                  "state", "size_bytes", "decoded_bytes", "start_s", "finished_s"};
+  for (const auto& [key, file] : files_) {
+    if (!file.status) continue;
+    const TransferStatus& status = *file.status;
+    std::optional<double> finished_s;
+    if (status.finished_time) finished_s = context_.loop.to_run_seconds(*status.finished_time);
+    files.add_row(key.first, status.key.tenant, status.key.file_id, status.name, to_string(status.priority),
+                  to_string(status.state), status.size, boost::icl::length(file.decoded_ranges),
+                  context_.loop.to_run_seconds(status.accepted_time), finished_s);
+  }
+  CsvWriter progress{"second", "node", "tenant", "decoded_bytes"};
+  for (const auto& [key, bytes] : progress_) progress.add_row(get<0>(key), get<1>(key), get<2>(key), bytes);
+  const std::filesystem::path& directory = context_.deployment.output_directory;
+  RETURN_IF_ERROR(write_text_file(directory / kUserProgressFileName, progress.get_text()));
+  return write_text_file(directory / kUserFilesFileName, files.get_text());
+}
+
+}  // namespace crossflow

@@ -1,0 +1,42 @@
+// Derives values from a run's data (report_data.cpp). A group is one tenant or the whole fleet.
+const PROMISED_SHARE_RATIO = 0.8;
+const BYTES_PER_MEGABIT = 125000;
+const FILE_CLASSES = [
+  { key: 'small', label: 'Small', color: 'good', describe: (formatSize) => `up to ${formatSize(1e7)}` },
+  { key: 'medium', label: 'Medium', color: 'accent', describe: (formatSize) => `up to ${formatSize(1e9)}` },
+  { key: 'large', label: 'Large', color: 'load-4', describe: (formatSize) => `over ${formatSize(1e9)}` },
+  { key: 'urgent', label: 'Urgent', color: 'other', describe: () => 'of any size' },
+];
+
+// Converts a recorded size or rate to the selected units.
+const convertUnits = (run, value) =>
+  isAbsent(value) || getElement('units').value !== 'full' ? value : value / run.summary.scale;
+
+const findGroup = (run, tenant) => (tenant ? run?.tenants.find((group) => group.name === tenant) : run?.fleet);
+const getGoodput = (run, group) => convertUnits(run, computeRatio(group?.scored_decoded_bytes, run.scored_s));
+const getShare = (run, group) => convertUnits(run, computeRatio(sumValues(group.share_bytes), run.scored_s));
+const getFinalBacklog = (run, group) => convertUnits(run, Math.max(0, group?.backlog_bytes.at(-1)));
+const getFaultCount = (run) => sumValues(run.faults.bucket_counts);
+
+// Returns the group's window with the lowest share ratio, or null if none was scored.
+function getWorstWindow(run, group) {
+  const { min_share_ratio: ratio, min_share_tenant: tenant, min_share_start_s: start } = run.summary;
+  if (group !== run.fleet && group?.name !== tenant) return group?.worst_window;
+  return tenant === null ? null : { ratio, tenant, start_s: start, end_s: start + 60 };
+}
+
+const formatLatency = (seconds, isExact) => `${isExact ? '' : '> '}${formatDuration(seconds)}`;
+const formatPercentile = (percentile) => (percentile ? formatLatency(...percentile) : ABSENT);
+
+function describeSetup({ summary }) {
+  return [
+    `${summary.command === 'simulate' ? 'Simulated' : 'Emulated'}${summary.has_payload ? '' : ' without payload'}`,
+    formatQuantity(summary.satellite_count, 'satellites'),
+    formatQuantity(summary.station_count, 'stations'),
+    `routing ${summary.routing}`,
+    `coding ${summary.coding}`,
+    `seed ${summary.seed}`,
+    `run at scale ${summary.scale}`,
+    formatTime(summary.end_s),
+  ];
+}
