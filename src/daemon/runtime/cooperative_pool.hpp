@@ -4,6 +4,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <functional>
+#include <memory>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -11,6 +12,15 @@
 #include "base/time.hpp"
 
 namespace crossflow {
+
+/// Returns the object that was freed last, which is the most likely to be in the cache.
+template <typename Object>
+std::unique_ptr<Object> take_or_create(std::vector<std::unique_ptr<Object>>& free_objects) {
+  if (free_objects.empty()) return std::make_unique<Object>();
+  std::unique_ptr<Object> object = std::move(free_objects.back());
+  free_objects.pop_back();
+  return object;
+}
 
 /// Decides how many threads some bytes are worth, from the measured speed of earlier jobs.
 class JobCostEstimator {

@@ -72,9 +72,7 @@ bool ReceivePipeline::run_job(Lock& lock, std::size_t thread_index) {
   for (const ReceivedBatch& batch : batches) byte_count += batch.total_bytes;
   listener_->drained_bytes += byte_count;
   listener_->slot_count = choose_slot_count(batches);
-  if (free_jobs_.empty()) free_jobs_.push_back(std::make_unique<Job>());
-  Job& job = *jobs_.emplace_back(std::move(free_jobs_.back()));
-  free_jobs_.pop_back();
+  Job& job = *jobs_.emplace_back(take_or_create(free_jobs_));
   pool_.run_unlocked(lock, [&] {
     for (const ReceivedBatch& batch : batches) decrypt_batch(batch, thread.decryptor, job);
   });

@@ -46,9 +46,7 @@ SendPipeline::Job& SendPipeline::reserve_bytes(const SendRoute& route, std::size
 void SendPipeline::submit_open_job(Lock& lock) {
   if (open_job_->runs.empty()) return;
   queued_bytes_ += open_job_->total_bytes;
-  if (free_jobs_.empty()) free_jobs_.push_back(std::make_unique<Job>());
-  jobs_.push_back(std::exchange(open_job_, std::move(free_jobs_.back())));
-  free_jobs_.pop_back();
+  jobs_.push_back(std::exchange(open_job_, take_or_create(free_jobs_)));
   ++open_ticket_;
   pool_.report_progress(lock);
   pool_.request_threads(lock, std::min(jobs_.size() - 1, cost_.get_thread_count(queued_bytes_)));
@@ -64,7 +62,6 @@ void SendPipeline::wait_for_packets(Ticket ticket) {
 void SendPipeline::flush_datagrams(NetworkCounters& counters) {
   Lock lock = pool_.acquire_lock();
   submit_open_job(lock);
-  while (run_job(lock, 0)) continue;
   run_until_sent(lock, pool_.get_awake_count(lock) == 0 ? open_ticket_ - 1 : 0);
   std::exchange(uncounted_result_, {}).add_to(counters);
 }
@@ -77,13 +74,20 @@ void SendPipeline::run_until_sent(Lock& lock, Ticket ticket) {
 }
 
 bool SendPipeline::run_job(Lock& lock, std::size_t thread_index) {
-  if (started_count_ == jobs_.size()) return false;
+  // Encrypting further ahead of the socket would only move the datagrams out of the cache.
+  if (started_count_ == jobs_.size() || started_count_ >= 2 * threads_.size()) return false;
   Job& job = *jobs_[started_count_++];
   ThreadState& thread = threads_[thread_index];
-  pool_.run_unlocked(lock, [&] { write_datagrams(job, thread.send_buffer, thread.mixture_buffers); });
-  // The peer would report reordered packets as lost.
-  while (jobs_.front().get() != &job) pool_.wait_for_progress(lock);
-  send_first_job(lock, thread.send_buffer);
+  std::unique_ptr<SendBuffer> buffer = take_or_create(thread.free_buffers);
+  pool_.run_unlocked(lock, [&] { write_datagrams(job, *buffer, thread.mixture_buffers); });
+  job.buffer = std::move(buffer);
+  job.thread_index = thread_index;
+
+  // The peer would report reordered packets as lost. A job that is not the first stays for the thread that sends the
+  // first one, so that no thread waits for its turn.
+  if (std::exchange(is_sending_, true)) return true;
+  while (!jobs_.empty() && jobs_.front()->buffer) send_first_job(lock);
+  is_sending_ = false;
   return true;
 }
 
@@ -106,17 +110,18 @@ void SendPipeline::write_datagrams(Job& job, SendBuffer& send_buffer, MixtureBuf
   job.run_time = TimePoint::clock::now() - start;
 }
 
-void SendPipeline::send_first_job(Lock& lock, SendBuffer& send_buffer) {
+void SendPipeline::send_first_job(Lock& lock) {
   Job& job = *jobs_.front();
   SendResult result;
   pool_.run_unlocked(lock, [&] {
     const TimePoint start = TimePoint::clock::now();
-    result = job.runs.front().route.socket->send_datagrams(send_buffer);
+    result = job.runs.front().route.socket->send_datagrams(*job.buffer);
     job.run_time += TimePoint::clock::now() - start;
     job.runs.clear();
     job.packets.clear();
     job.bytes.clear();
   });
+  threads_[job.thread_index].free_buffers.push_back(std::move(job.buffer));
   cost_.add_sample(job.total_bytes, job.run_time);
   queued_bytes_ -= std::exchange(job.total_bytes, 0);
   uncounted_result_.batch_count += result.batch_count;

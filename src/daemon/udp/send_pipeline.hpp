@@ -49,9 +49,11 @@ class SendPipeline {
     Bytes bytes;
     std::size_t total_bytes = 0;
     Duration run_time{};
+    std::unique_ptr<SendBuffer> buffer;  ///< Set once it holds the job's datagrams.
+    std::size_t thread_index = 0;        ///< Of the thread that owns `buffer`.
   };
   struct alignas(64) ThreadState {
-    SendBuffer send_buffer;
+    std::vector<std::unique_ptr<SendBuffer>> free_buffers;  ///< The pool's lock guards it.
     MixtureBuffers mixture_buffers;
   };
 
@@ -59,7 +61,7 @@ class SendPipeline {
   void submit_open_job(Lock& lock);
   void run_until_sent(Lock& lock, Ticket ticket);
   static void write_datagrams(Job& job, SendBuffer& send_buffer, MixtureBuffers& mixture_buffers);
-  void send_first_job(Lock& lock, SendBuffer& send_buffer);
+  void send_first_job(Lock& lock);
 
   CooperativePool& pool_;
   std::vector<ThreadState> threads_;
@@ -70,6 +72,7 @@ class SendPipeline {
   // The pool's lock guards the rest.
   alignas(64) std::deque<std::unique_ptr<Job>> jobs_;
   std::size_t started_count_ = 0;  // The first of jobs_.
+  bool is_sending_ = false;
   std::size_t queued_bytes_ = 0;
   JobCostEstimator cost_;
   Ticket sent_ticket_ = 0;
