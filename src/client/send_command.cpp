@@ -14,6 +14,8 @@
 #include "client/send_inputs.hpp"
 #include "client/transfer_waiter.hpp"
 #include "crypto/secure_random.hpp"
+#include "crypto/sha256.hpp"
+#include "storage/naming/product_metadata.hpp"
 
 namespace crossflow {
 namespace {
@@ -99,6 +101,14 @@ class SendCommand {
                         "--replaces, --file-id and --name apply to one file, but several are selected");
     }
     for (const Error& error : inputs.errors) output_.print_error(error);
+    if (options_.product_id) {
+      if (const Result<> result = validate_file_id(*options_.product_id); !result)
+        return make_error(ErrorCode::InvalidArgument, "--product is not a valid ID: {}", result.error().message);
+      if (!inputs.errors.empty())
+        return make_error(ErrorCode::InvalidArgument, "the product is incomplete, so nothing is sent");
+      common_request_.metadata[kProductIdKey] = *options_.product_id;
+      common_request_.metadata[kProductFileCountKey] = std::to_string(inputs.files.size());
+    }
     for (const std::string& directory : inputs.empty_directories)
       print_notice(fmt::format("warning: the empty directory {} is not sent; only files are", directory));
     if (inputs.files.empty()) {
@@ -200,6 +210,9 @@ class SendCommand {
     SubmitRequest request = common_request_;
     request.file_id = options_.file_id.value_or(generate_file_id());
     request.name = options_.name.value_or(input.name);
+    // A repeated command must not add members to the product.
+    if (options_.product_id && !options_.file_id)
+      request.file_id = to_hex(compute_sha256(as_byte_view(*options_.product_id + "/" + request.name))).substr(0, 32);
     if (const std::optional<FileVersion>& version = file.reader.get_version()) request.size = version->size;
     Result<SubmitResponse> response = submit_contents(client, request, file);
     while (!response && is_persistent() && file.reader.rewind_contents() && wait_before_retry(response.error())) {

@@ -9,6 +9,7 @@ namespace crossflow {
 struct SendOptions {
   std::vector<std::string> paths;
   std::optional<std::string> file_id;
+  std::optional<std::string> product_id;
   std::optional<std::string> replaced_file_id;
   std::optional<std::string> name;
   std::string priority = "normal";

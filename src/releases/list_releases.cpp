@@ -1,27 +1,22 @@
-#include <nlohmann/json.hpp>
 #include <set>
 #include <thread>
 
 #include "base/format_units.hpp"
-#include "base/json_text.hpp"
 #include "base/posix.hpp"
 #include "base/timestamp.hpp"
+#include "releases/release_feed.hpp"
 #include "releases/release_selection.hpp"
 #include "storage/store/batch_results.hpp"
 
 namespace crossflow {
 namespace {
 
-constexpr Duration kMinPollInterval = 500ms;
 /// A follower waits this many times as long as listing the ledger takes, which bounds its load on a large store.
 constexpr int kPollIntervalFactor = 10;
 constexpr std::string_view kRowFormat = "{:<27}  {:<12}  {:<32}  {:>9}  {:<10}  {}\n";
 
 std::string format_release(const DeliveryStore& store, const LedgerRecord& record, bool is_json) {
-  if (is_json) {
-    const std::string location = dump_json(nlohmann::json(store.get_location(record)));
-    return encode_ledger_record(record).insert(1, fmt::format(R"("location":{},)", location));
-  }
+  if (is_json) return encode_located_record(record, store.get_location(record));
   const ReleaseInfo& release = *record.release;
   return fmt::format(kRowFormat, format_timestamp(release.release_time), record.key.file.tenant,
                      record.key.file.file_id, format_bytes(release.size), release.satellite, release.name);
@@ -72,11 +67,35 @@ Result<> follow_releases(DeliveryStore& store, const ReleaseOptions& options) {
       return result;
     }
     if (!named_file_ids.empty() && final_keys.size() == named_file_ids.size()) return {};
-    const std::string warning = result ? "" : result.error().message;
-    if (std::exchange(last_warning, warning) != warning && !result) {
-      fmt::print(stderr, "crossflow: warning: {}; retrying\n", warning);
+    warn_about_retry(result, last_warning);
+    std::this_thread::sleep_for(std::max(ReleaseFeed::kPollInterval, kPollIntervalFactor * list_duration));
+  }
+}
+
+/// The cursor is saved after the output that it covers, so an interruption can repeat releases but not omit them.
+Result<> print_release_log(const DeliveryStore& store, const ReleaseOptions& options) {
+  FileSystem& file_system = get_posix_file_system();
+  std::string cursor;
+  if (options.cursor_path && file_system.has_path(*options.cursor_path) != false) {
+    ASSIGN_OR_RETURN(const Bytes bytes, read_whole_file(file_system, *options.cursor_path));
+    cursor = as_string_view(bytes);
+  }
+  ASSIGN_OR_RETURN(ReleaseFeed feed, ReleaseFeed::open(options, cursor));
+  for (std::string last_warning;;) {
+    const auto releases = feed.read_releases();
+    if (!options.should_follow) RETURN_IF_ERROR(releases);
+    warn_about_retry(releases.map([&](const std::vector<LedgerRecord>& records) {
+      for (const LedgerRecord& record : records) fmt::print("{}", format_release(store, record, options.is_json));
+    }),
+                     last_warning);
+    if (std::fflush(stdout) != 0) return make_errno_error(ErrorCode::Io, "cannot write to standard output");
+    if (options.cursor_path && cursor != feed.encode_cursor()) {
+      cursor = feed.encode_cursor();
+      RETURN_IF_ERROR(replace_file(file_system, *options.cursor_path, as_byte_view(cursor)));
     }
-    std::this_thread::sleep_for(std::max(kMinPollInterval, kPollIntervalFactor * list_duration));
+    if (releases && !releases->empty()) continue;
+    if (!options.should_follow) return feed.check_completeness();
+    std::this_thread::sleep_for(ReleaseFeed::kPollInterval);
   }
 }
 
@@ -85,6 +104,7 @@ Result<> follow_releases(DeliveryStore& store, const ReleaseOptions& options) {
 Result<> list_releases(const ReleaseOptions& options) {
   ASSIGN_OR_RETURN(const auto store, open_selected_store(options));
   if (!options.is_json) fmt::print(kRowFormat, "RELEASED", "TENANT", "FILE ID", "SIZE", "SATELLITE", "NAME");
+  if (options.start_time || options.cursor_path) return print_release_log(*store, options);
   if (options.should_follow) return follow_releases(*store, options);
   ASSIGN_OR_RETURN(const auto keys, list_selected_keys(*store, options));
   std::set<FileKey> final_keys;

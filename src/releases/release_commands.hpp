@@ -1,4 +1,4 @@
-// The commands of a tenant on the ground (docs/receiving.md). They only read the delivery store.
+// The commands of a tenant on the ground (docs/receiving.md).
 #pragma once
 
 #include <optional>
@@ -15,16 +15,32 @@ struct ReleaseOptions {
   std::vector<std::string> file_ids;  ///< Empty selects every release.
   bool is_json = false;
   bool should_follow = false;
+  // As for parse_time_option().
+  std::optional<std::string> start_time;
+  std::optional<std::string> end_time;
+  std::optional<std::string> cursor_path;
   std::string ca_certificate_path;
   /// Verifies this manifest and `file_path` instead of a store.
   std::optional<std::string> manifest_path;
   std::string file_path;
   /// Also copies each verified file to TENANT/FILE_ID/NAME in this directory.
   std::optional<std::string> output_directory;
+  bool is_tree = false;  ///< Omits FILE_ID from that path.
+
+  // For deliver_releases().
+  std::optional<std::string> destination;
+  std::optional<std::string> aws_profile;
+  std::optional<std::string> webhook_url;
+  std::string webhook_secret_path;
+  bool should_repeat = false;
 };
 
 /// Both print one line for each release, continue after a release that fails, and then return an error.
 Result<> list_releases(const ReleaseOptions& options);
 Result<> verify_releases(const ReleaseOptions& options);
+/// Copies one tenant's releases to its own bucket or directory, and calls its webhook (docs/tenant-delivery.md).
+Result<> deliver_releases(const ReleaseOptions& options);
+/// Prints each tenant's totals for a period.
+Result<> report_usage(const ReleaseOptions& options);
 
 }  // namespace crossflow

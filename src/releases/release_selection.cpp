@@ -1,5 +1,8 @@
 #include "releases/release_selection.hpp"
 
+#include <nlohmann/json.hpp>
+
+#include "base/json_text.hpp"
 #include "releases/store_audit.hpp"
 
 namespace crossflow {
@@ -31,6 +34,10 @@ Result<LedgerRecord> read_published_record(DeliveryStore& store, const FileKey& 
   const bool is_cancelled = record && !record->release;
   return make_error(is_cancelled ? ErrorCode::Conflict : ErrorCode::NotFound, R"(file ID "{}" of tenant "{}" {})",
                     key.file_id, key.tenant, is_cancelled ? "was cancelled" : "has not been released");
+}
+
+std::string encode_located_record(const LedgerRecord& record, const std::string& location) {
+  return encode_ledger_record(record).insert(1, fmt::format(R"("location":{},)", dump_json(nlohmann::json(location))));
 }
 
 Result<> add_ledger_losses(Result<> result, DeliveryStore& store, const std::vector<FileKey>& keys,

@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/posix.hpp"
+#include "storage/store/release_log.hpp"
 #include "storage/store/s3_backend.hpp"
 
 namespace crossflow {
@@ -131,6 +132,10 @@ Result<> grant_directory_access(const std::string& location, const std::string& 
   for (const std::string& path : {std::string("."), state, state + "/ledger"})
     RETURN_IF_ERROR(grant.grant_directory(path, {"--x"}));
   RETURN_IF_ERROR(grant.grant_directory(ledger, {"r-x"}));
+  for (const std::string_view area : {kLogArea, kLogChainArea}) {
+    RETURN_IF_ERROR(grant.grant_directory(fmt::format("{}/{}", state, area), {"--x"}));
+    RETURN_IF_ERROR(grant.grant_directory(fmt::format("{}/{}/{}", state, area, tenant), {"r-x"}));
+  }
 
   // New records are readable by whoever can enter their directory, but those of format 1 are not.
   ASSIGN_OR_RETURN(auto paths, get_posix_file_system().list_directory(location + "/" + ledger));
@@ -163,7 +168,8 @@ Json make_s3_policy(std::string_view location, const std::string& tenant) {
   const auto make_pattern = [&](std::string_view area) {
     return fmt::format("{}{}/{}/*", prefix, area, escape_policy_text(tenant));
   };
-  const std::vector patterns{prefix + "format", make_pattern("ledger"), make_pattern("objects")};
+  const std::vector patterns{prefix + "format", make_pattern("ledger"), make_pattern(kLogArea),
+                             make_pattern(kLogChainArea), make_pattern("objects")};
   std::vector<std::string> resources;
   for (const std::string& pattern : patterns) resources.push_back(fmt::format("{}/{}", bucket, pattern));
   const auto make_statement = [](const char* action, const Json& resource) {

@@ -8,8 +8,8 @@
 #include "crypto/revocation_list.hpp"
 #include "crypto/secure_random.hpp"
 #include "crypto/x509_credentials.hpp"
+#include "releases/release_content.hpp"
 #include "releases/release_selection.hpp"
-#include "storage/file_system/file_hash.hpp"
 #include "storage/store/batch_results.hpp"
 
 namespace crossflow {
@@ -24,31 +24,31 @@ struct ReceiptVerifier {
   RevocationTimes revocations;
 };
 
-/// Also writes the content to `copy`, unless that is null.
-Result<> verify_content(File& file, const ReleaseInfo& release, File* copy) {
-  ASSIGN_OR_RETURN(const std::uint64_t size, file.get_size());
-  if (size != release.size)
-    return make_error(ErrorCode::Corrupt, "the file has {} bytes, expected {}", size, release.size);
-  const auto read_chunk = [&](std::uint64_t offset, MutableByteView chunk) -> Result<> {
-    RETURN_IF_ERROR(file.read_bytes(offset, chunk));
-    return copy == nullptr ? Result<>() : copy->write_bytes(offset, chunk);
-  };
-  ASSIGN_OR_RETURN(const Digest sha256, compute_content_sha256(size, read_chunk));
-  if (sha256 == release.sha256) return {};
-  return make_error(ErrorCode::Corrupt, "the file has SHA-256 {}, expected {}", to_hex(sha256), to_hex(release.sha256));
+/// Several file IDs can have one name, so only a copy of the same content may be replaced.
+Result<> rename_into_tree(const std::string& temporary_path, const std::string& path, const ReleaseInfo& release) {
+  Result<> result = rename_without_replacing(temporary_path, path);
+  if (result || result.error().code != ErrorCode::AlreadyExists) return result;
+  ASSIGN_OR_RETURN(const auto existing_file, get_posix_file_system().open_file(path, OpenMode::Read));
+  if (verify_content(*existing_file, release)) return get_posix_file_system().rename_path(temporary_path, path);
+  return make_error(ErrorCode::AlreadyExists, "{} holds another file; fetch this one without --tree", path);
 }
 
 /// The copy gets its name only when it is verified and durable.
-Result<> copy_content(File& file, const LedgerRecord& record, const std::string& output_directory) {
+Result<> copy_content(File& file, const LedgerRecord& record, const ReleaseOptions& options) {
+  const std::string& output_directory = *options.output_directory;
   FileSystem& file_system = get_posix_file_system();
   const FileKey& key = record.key.file;
-  const std::string path = fmt::format("{}/{}/{}/{}", output_directory, key.tenant, key.file_id, record.release->name);
+  const std::string path = fmt::format("{}/{}/{}{}", output_directory, key.tenant,
+                                       options.is_tree ? "" : key.file_id + "/", record.release->name);
   const std::string temporary_path = fmt::format("{}/.partial-{:016x}", output_directory, draw_secure_seed());
   ASSIGN_OR_RETURN(const auto copy, file_system.open_file(temporary_path, OpenMode::CreateExclusive));
-  Result<> result = verify_content(file, *record.release, copy.get());
+  Result<> result = verify_content(file, *record.release, std::bind_front(&File::write_bytes, copy.get()));
   if (result) result = copy->sync_data();
   if (result) result = create_directories(file_system, get_parent_path(path));
-  if (result) result = file_system.rename_path(temporary_path, path);
+  if (result) {
+    result = options.is_tree ? rename_into_tree(temporary_path, path, *record.release)
+                             : file_system.rename_path(temporary_path, path);
+  }
   if (result) return file_system.sync_directory(get_parent_path(path));
   std::ignore = file_system.remove_path(temporary_path);
   return result;
@@ -66,8 +66,7 @@ Result<std::string> verify_release(const LedgerRecord& record, File& file, const
     return make_error(ErrorCode::Unauthenticated, "{} signed the receipt after its revocation at {}", signer->name,
                       format_timestamp(entry->second));
   }
-  RETURN_IF_ERROR(options.output_directory ? copy_content(file, record, *options.output_directory)
-                                           : verify_content(file, release, /*copy=*/nullptr));
+  RETURN_IF_ERROR(options.output_directory ? copy_content(file, record, options) : verify_content(file, release));
   return signer->name;
 }
 

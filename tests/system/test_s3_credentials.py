@@ -110,7 +110,7 @@ def test_source_provides_the_identity(list_releases, variables, key_id):
     [
         ({}, "needs credentials"),
         ({"EC2_METADATA_DISABLED": ""}, "needs credentials"),
-        ({"PROFILE": "misspelled"}, 'AWS_PROFILE "misspelled"'),
+        ({"PROFILE": "misspelled"}, 'profile "misspelled"'),
         ({"PROFILE": "failing"}, "exited with code 1"),
         ({"PROFILE": "chained"} | CONTAINER, "role_arn is not supported"),
         ({"WEB_IDENTITY_TOKEN_FILE": "token"}, "needs AWS_ROLE_ARN"),

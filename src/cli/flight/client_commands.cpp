@@ -58,6 +58,7 @@ void add_send_command(CLI::App& app, int& exit_code) {
   command->add_option("--name", options->name, "Name of a single file on the ground");
   command->add_option("-m,--metadata", options->metadata, "KEY=VALUE for the manifest; repeatable")
       ->allow_extra_args(false);
+  command->add_option("--product", options->product_id, "ID of the product that all the files form together");
   command->add_option("--replaces", options->replaced_file_id,
                       "Deliver a lost file again; the new release records this original file ID");
   command->add_flag("-w,--wait", options->waits, "Retry refusals, and wait for the ground's receipts");

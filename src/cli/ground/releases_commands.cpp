@@ -7,23 +7,51 @@
 namespace crossflow {
 
 void add_releases_commands(CLI::App& app, int& exit_code) {
-  CLI::App* const releases = app.add_subcommand("releases", "List, verify and fetch delivered files on the ground");
+  CLI::App* const releases =
+      app.add_subcommand("releases", "List, verify, fetch and deliver released files on the ground");
   releases->require_subcommand(1);
   const auto options = std::make_shared<ReleaseOptions>();
-  const auto add_command = [&](const char* name, const char* description, Result<> (*run)(const ReleaseOptions&)) {
-    CLI::App* const command = releases->add_subcommand(name, description);
+  using Runner = Result<> (*)(const ReleaseOptions&);
+  const auto add_store_command = [&](CLI::App& parent, const char* name, const char* description, Runner run) {
+    CLI::App* const command = parent.add_subcommand(name, description);
     command
         ->add_option("--store", options->stores, "Directory or s3://BUCKET[/PREFIX]; repeat it for several, in order")
         ->envname("CROSSFLOW_STORE")
         ->allow_extra_args(false);
     command->add_option("--tenant", options->tenant, "Default: every tenant")->envname("CROSSFLOW_TENANT");
-    command->add_option("file_id", options->file_ids, "Default: every release");
     command->add_flag("--json", options->is_json, "Print one JSON object a line");
     return command->callback([options, run, &exit_code] { exit_code = report_result(run(*options)); });
+  };
+  const auto add_command = [&](const char* name, const char* description, Runner run) {
+    CLI::App* const command = add_store_command(*releases, name, description, run);
+    command->add_option("file_id", options->file_ids, "Default: every release");
+    return command;
   };
 
   CLI::App* const list = add_command("list", "List releases, oldest first", list_releases);
   list->add_flag("--follow", options->should_follow, "Keep printing new releases, or wait for the named ones");
+  list->add_option("--cursor", options->cursor_path, "File that remembers which releases have been listed")
+      ->excludes("file_id");
+
+  CLI::App* const deliver =
+      add_command("deliver", "Copy a tenant's releases to its own storage, and call its webhook", deliver_releases);
+  deliver->add_option("--to", options->destination, "The tenant's directory or s3://BUCKET[/PREFIX]");
+  deliver->add_option("--profile", options->aws_profile, "AWS profile for that bucket")->needs("--to");
+  CLI::Option* const webhook =
+      deliver->add_option("--webhook", options->webhook_url, "URL that receives signed events");
+  webhook->needs(deliver->add_option("--webhook-secret", options->webhook_secret_path, "File with the signing key")
+                     ->needs(webhook));
+  deliver->add_flag("--follow", options->should_follow, "Keep delivering and retrying")->excludes("file_id");
+  deliver->add_flag("--again", options->should_repeat, "Repeat the delivery of the named files")->needs("file_id");
+
+  CLI::App* const usage =
+      add_store_command(app, "usage", "Show each tenant's delivered bytes, latency and rate", report_usage);
+  for (CLI::App* const command : {list, deliver, usage}) {
+    CLI::Option* const since = command->add_option(
+        "--since", options->start_time, "Omit earlier releases: a date, an RFC 3339 time, or an age such as 36h");
+    if (command != usage) since->excludes("file_id");
+  }
+  usage->add_option("--until", options->end_time, "Omit releases from this time on");
 
   CLI::App* const verify = add_command("verify", "Check files against their signed receipts", verify_releases);
   CLI::Option* const manifest =
@@ -33,6 +61,7 @@ void add_releases_commands(CLI::App& app, int& exit_code) {
 
   CLI::App* const fetch = add_command("fetch", "Verify files and copy them out of the store", verify_releases);
   fetch->add_option("--output", options->output_directory, "Directory that receives TENANT/FILE_ID/NAME")->required();
+  fetch->add_flag("--tree", options->is_tree, "Write TENANT/NAME instead, which restores a directory that was sent");
   for (CLI::App* const command : {verify, fetch}) {
     command->add_option("--ca", options->ca_certificate_path, "The operator's ca.crt")->required();
   }

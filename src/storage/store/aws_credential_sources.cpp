@@ -5,13 +5,12 @@
 
 #include <algorithm>
 #include <cstdio>
-#include <cstring>
-#include <ctime>
 #include <nlohmann/json.hpp>
 #include <pugixml.hpp>
 #include <set>
 
 #include "base/posix.hpp"
+#include "base/zoned_time.hpp"
 #include "storage/file_system/file_system.hpp"
 #include "storage/store/aws_profile.hpp"
 #include "storage/store/curl_pool.hpp"
@@ -23,17 +22,6 @@ constexpr std::size_t kMaxProcessOutputBytes = 64 << 10;
 constexpr int kProcessTimeoutSeconds = 30;
 constexpr const char* kContainerHost = "169.254.170.2";
 constexpr const char* kInstanceMetadataUrl = "http://169.254.169.254";
-
-/// Accepts any RFC 3339 time, and drops its fraction of a second.
-Result<WallTime> parse_expiry_time(const std::string& text) {
-  std::tm fields{};
-  const char* rest = ::strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S", &fields);
-  if (rest == nullptr || ::strptime(rest + std::strspn(rest, ".0123456789"), "%z", &fields) == nullptr)
-    return make_error(ErrorCode::Corrupt, "Expiration is not an RFC 3339 time");
-  const std::chrono::seconds offset(fields.tm_gmtoff);
-  constexpr auto kLimit = std::chrono::floor<std::chrono::seconds>(Duration::max());
-  return WallTime(std::clamp(std::chrono::seconds(::timegm(&fields)) - offset, 0s, kLimit));
-}
 
 bool fits_header(std::string_view value) {
   return std::ranges::all_of(value, [](char character) { return character >= ' ' && character <= '~'; });
@@ -47,7 +35,8 @@ Result<AwsCredentials> make_credentials(const std::function<std::string(const ch
       !fits_header(credentials.access_key_id + credentials.session_token))
     return make_error(ErrorCode::Corrupt, "the source's reply has no valid AccessKeyId and SecretAccessKey");
   if (const std::string expiration = get_field("Expiration"); !expiration.empty()) {
-    ASSIGN_OR_RETURN(credentials.expiry_time, parse_expiry_time(expiration));
+    credentials.expiry_time = parse_zoned_time(expiration);
+    if (!credentials.expiry_time) return make_error(ErrorCode::Corrupt, "Expiration is not an RFC 3339 time");
   }
   return credentials;
 }
@@ -71,8 +60,8 @@ Result<std::string> fetch_text(const CurlRequest& request) {
                     response.status, document.document_element().child("Error").child_value("Code"));
 }
 
-Result<AwsCredentials> read_profile_credentials() {
-  ASSIGN_OR_RETURN(AwsProfile profile, read_aws_profile());
+Result<AwsCredentials> read_profile_credentials(const std::optional<std::string>& profile_name) {
+  ASSIGN_OR_RETURN(AwsProfile profile, read_aws_profile(profile_name));
   if (!profile.contains("aws_access_key_id") || !profile.contains("aws_secret_access_key"))
     return make_error(ErrorCode::NotFound, "the profile lacks aws_access_key_id or aws_secret_access_key");
   return AwsCredentials{profile["aws_access_key_id"], profile["aws_secret_access_key"], profile["aws_session_token"]};
@@ -158,8 +147,9 @@ Result<AwsCredentials> parse_sts_credentials(std::string_view text) {
   return make_credentials([&](const char* name) { return fields.child_value(name); });
 }
 
-Result<AwsCredentialSource> select_credential_source(const std::string& region) {
-  if (get_variable({"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"})) {
+Result<AwsCredentialSource> select_credential_source(const std::string& region,
+                                                     const std::optional<std::string>& profile_name) {
+  if (!profile_name && get_variable({"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"})) {
     const AwsCredentials credentials{get_variable({"AWS_ACCESS_KEY_ID"}).value_or(""),
                                      get_variable({"AWS_SECRET_ACCESS_KEY"}).value_or(""),
                                      get_variable({"AWS_SESSION_TOKEN"}).value_or("")};
@@ -167,13 +157,13 @@ Result<AwsCredentialSource> select_credential_source(const std::string& region) 
       return make_error(ErrorCode::InvalidArgument, "set both AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or neither");
     return [=] { return credentials; };
   }
-  if (const auto token_path = get_variable({"AWS_WEB_IDENTITY_TOKEN_FILE"})) {
+  if (const auto token_path = get_variable({"AWS_WEB_IDENTITY_TOKEN_FILE"}); token_path && !profile_name) {
     const auto role = get_variable({"AWS_ROLE_ARN"});
     if (!role) return make_error(ErrorCode::InvalidArgument, "AWS_WEB_IDENTITY_TOKEN_FILE needs AWS_ROLE_ARN");
     return make_web_identity_source(region, *role, *token_path, get_variable({"AWS_ROLE_SESSION_NAME"}).value_or(""));
   }
 
-  ASSIGN_OR_RETURN(AwsProfile profile, read_aws_profile());
+  ASSIGN_OR_RETURN(AwsProfile profile, read_aws_profile(profile_name));
   if (profile.contains("role_arn") && profile.contains("web_identity_token_file"))
     return make_web_identity_source(region, profile["role_arn"], profile["web_identity_token_file"],
                                     profile["role_session_name"]);
@@ -185,9 +175,11 @@ Result<AwsCredentialSource> select_credential_source(const std::string& region) 
                       "'credential_process = aws configure export-credentials --profile NAME'",
                       name);
   }
-  if (profile.contains("aws_access_key_id")) return AwsCredentialSource(read_profile_credentials);
+  if (profile.contains("aws_access_key_id")) return std::bind_front(read_profile_credentials, profile_name);
   if (profile.contains("credential_process"))
     return std::bind_front(run_credential_process, profile["credential_process"]);
+  if (profile_name)
+    return make_error(ErrorCode::InvalidArgument, "the AWS profile {:?} has no credentials", *profile_name);
 
   if (const auto path = get_variable({"AWS_CONTAINER_CREDENTIALS_RELATIVE_URI"}))
     return make_container_source(fmt::format("http://{}{}", kContainerHost, *path));

@@ -5,8 +5,10 @@
 
 namespace crossflow {
 
-/// Selects a source by the environment and the profile files, without calling it.
-Result<AwsCredentialSource> select_credential_source(const std::string& region);
+/// Selects a source by the environment and the profile files, without calling it. With `profile_name`, only that
+/// profile counts.
+Result<AwsCredentialSource> select_credential_source(const std::string& region,
+                                                     const std::optional<std::string>& profile_name);
 
 /// Parses the output of a credential_process, or the reply of a container or instance metadata service.
 Result<AwsCredentials> parse_json_credentials(std::string_view text);

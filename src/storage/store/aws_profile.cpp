@@ -58,23 +58,17 @@ AwsProfile parse_aws_profile(std::string_view text, std::string_view section_nam
   return profile;
 }
 
-Result<AwsProfile> read_aws_profile() {
-  const std::string name = get_variable({"AWS_PROFILE"}).value_or("default");
+Result<AwsProfile> read_aws_profile(const std::optional<std::string>& profile_name) {
+  const std::string name = profile_name.value_or(get_variable({"AWS_PROFILE"}).value_or("default"));
   ASSIGN_OR_RETURN(AwsProfile profile, read_section("AWS_SHARED_CREDENTIALS_FILE", "credentials", name));
   ASSIGN_OR_RETURN(AwsProfile configuration,
                    read_section("AWS_CONFIG_FILE", "config", name == "default" ? name : "profile " + name));
   profile.merge(configuration);
   if (profile.empty() && name != "default") {
     return make_error(ErrorCode::InvalidArgument,
-                      "AWS_PROFILE {:?} is not in AWS_SHARED_CREDENTIALS_FILE, AWS_CONFIG_FILE or ~/.aws", name);
+                      "the profile {:?} is not in AWS_SHARED_CREDENTIALS_FILE, AWS_CONFIG_FILE or ~/.aws", name);
   }
   return profile;
-}
-
-Result<std::string> read_aws_region() {
-  if (auto region = get_variable({"AWS_REGION", "AWS_DEFAULT_REGION"})) return std::move(*region);
-  ASSIGN_OR_RETURN(AwsProfile profile, read_aws_profile());
-  return profile.try_emplace("region", "us-east-1").first->second;
 }
 
 }  // namespace crossflow

@@ -16,10 +16,8 @@ std::optional<std::string> get_variable(std::initializer_list<const char*> names
 
 /// Returns the settings of the INI section `section_name`, without nested ones.
 AwsProfile parse_aws_profile(std::string_view text, std::string_view section_name);
-/// Merges the profile that AWS_PROFILE names from the credentials file and the configuration file. The default profile
-/// may be absent.
-Result<AwsProfile> read_aws_profile();
-/// From the environment, or else from the profile.
-Result<std::string> read_aws_region();
+/// Merges the profile `profile_name`, or else that of AWS_PROFILE, from the credentials file and the configuration
+/// file. The default profile may be absent.
+Result<AwsProfile> read_aws_profile(const std::optional<std::string>& profile_name);
 
 }  // namespace crossflow

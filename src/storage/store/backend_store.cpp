@@ -343,6 +343,8 @@ class BackendStore final : public DeliveryStore {
         backend_->complete_upload(election.upload, file, segments, release.name)
             .and_then([&](const std::unique_ptr<File>& content) -> Result<std::optional<ChangeTime>> {
               if (!content) return ChangeTime{};
+              ASSIGN_OR_RETURN(const ChangeTime current_change_time, content->get_change_time());
+              if (backend_->take_early_read_back(attempt, ranges.size())) return current_change_time;
               return read_back_.verify_segments(attempt, *content, ranges, now);
             });
     if (change_time) return CommitState{.is_complete = true, .verified_change_time = *change_time};

@@ -92,9 +92,9 @@ class DeliveryStore {
   /// the number of attempts removed. Call it at start-up and then every few minutes.
   virtual Result<std::size_t> collect_staging(WallTime now) = 0;
 
-  /// Does not block. Increases when a store is found to be wrong or incomplete, or is replaced. The records that were
+  /// Does not block. Increases when the store is found to be wrong or incomplete, or is replaced. The records that were
   /// returned until then must lead to no further receipt.
-  [[nodiscard]] virtual std::uint64_t get_closure_count() const { return 0; }
+  [[nodiscard]] virtual std::uint64_t get_closure_count(std::size_t /*store_index*/) const { return 0; }
   /// Does not block. Returns the files for which calls of this process fail, because the store cannot tell whether
   /// their tenant has had them.
   [[nodiscard]] virtual std::vector<FileKey> list_unresolved_files() { return {}; }

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "storage/store/directory_publisher.hpp"
+#include "storage/store/early_read_back.hpp"
 #include "storage/store/segment_records.hpp"
 
 namespace crossflow {
@@ -135,6 +136,8 @@ class DirectoryBackend final : public StoreBackend {
   /// The file's name is not known yet, so the attempt's ID is its provisional name.
   Result<std::string> start_upload(const Attempt& attempt, std::uint64_t size) override {
     ASSIGN_OR_RETURN(const auto file, create_staged_file(attempt, attempt.id));
+    if (&file_system_ == &get_posix_file_system())
+      early_read_back_.watch_upload(attempt, get_upload_path({attempt}), size);
     RETURN_IF_ERROR(file->set_size(size));
     RETURN_IF_ERROR(file->sync_data());
     DirectoryMemo synced;
@@ -152,9 +155,12 @@ class DirectoryBackend final : public StoreBackend {
     RETURN_IF_ERROR(check_staged_size(*output, upload.attempt, file.size));
     const ContentRange range{index * file.segment_bytes, file.get_segment_size(index),
                              compute_content_checksum(content), hash};
+    early_read_back_.set_verified(upload.attempt, index, /*is_verified=*/false);
     RETURN_IF_ERROR(output->write_vectored(range.offset, content));
     RETURN_IF_ERROR(output->sync_data());
     RETURN_IF_ERROR(create_segment_marker(*this, upload.attempt, index, range));
+    if (early_read_back_.is_watched(upload.attempt))
+      early_read_back_.set_verified(upload.attempt, index, content_handler_.verify_range(*output, range) == true);
     return {};
   }
 
@@ -166,6 +172,10 @@ class DirectoryBackend final : public StoreBackend {
   Result<std::unique_ptr<File>> complete_upload(const Upload& upload, const StagedFile& file,
                                                 const StoredSegments& /*segments*/, const std::string& name) override {
     return publisher_.classify_failure(upload.attempt, rename_upload(upload, file, name));
+  }
+
+  bool take_early_read_back(const Attempt& attempt, std::uint64_t segment_count) override {
+    return early_read_back_.finish_upload(attempt, segment_count);
   }
 
   BatchResults publish_attempts(std::span<const CommittedAttempt> attempts) override {
@@ -308,6 +318,7 @@ class DirectoryBackend final : public StoreBackend {
   RandomNames temporary_names_;
   const ContentHandler& content_handler_;
   DirectoryPublisher publisher_;
+  EarlyReadBack early_read_back_;
   std::mutex mutex_;
   std::set<std::string> permanent_directories_;
 };

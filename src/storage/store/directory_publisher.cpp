@@ -68,8 +68,9 @@ BatchResults DirectoryPublisher::publish_attempts(std::span<const CommittedAttem
   }
   apply_tenant_step([&](const Attempt& attempt) { return sync_rename(attempt); });
   results.apply_step([&](std::size_t index) {
+    // A rename between directories would take a lock of the whole volume.
     const Result<> result =
-        file_system_.rename_path(get_path(intent_keys[index]), get_path(get_proof_key(attempts[index])));
+        file_system_.link_file(get_path(intent_keys[index]), get_path(get_proof_key(attempts[index])));
     return result ? result : prove_publication(attempts[index]);
   });
   apply_tenant_step([&](const Attempt& attempt) {
@@ -78,6 +79,7 @@ BatchResults DirectoryPublisher::publish_attempts(std::span<const CommittedAttem
     lock.unlock();
     return backend_.sync_records(get_parent_path(get_proof_key(attempt)));
   });
+  results.apply_step([&](std::size_t index) { return backend_.remove_record(intent_keys[index]); });
   results.apply_step([&](std::size_t index) { return remove_tombstone(attempts[index]); });
   return results;
 }

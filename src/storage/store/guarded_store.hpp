@@ -44,7 +44,7 @@ class GuardedStore final : public DeliveryStore {
   [[nodiscard]] StoreCondition get_condition();
   /// Increases whenever one of the two results above may have changed.
   [[nodiscard]] std::uint64_t get_version() const { return version_; }
-  [[nodiscard]] std::uint64_t get_closure_count() const override { return closure_count_; }
+  [[nodiscard]] std::uint64_t get_closure_count(std::size_t /*store_index*/) const override { return closure_count_; }
   [[nodiscard]] bool is_remote(std::size_t /*store_index*/) const override { return location_.is_remote; }
   [[nodiscard]] const std::string& get_name() const { return location_.name; }
 

@@ -6,8 +6,8 @@
 #include <pugixml.hpp>
 #include <sstream>
 
-#include "base/timestamp.hpp"
 #include "crypto/sha256.hpp"
+#include "storage/store/s3_multipart.hpp"
 #include "storage/store/s3_object.hpp"
 
 namespace crossflow {
@@ -15,8 +15,6 @@ namespace {
 
 constexpr std::string_view kObjectArea = "objects";
 constexpr std::size_t kMaxDeletedKeyCount = 1000;
-/// CompleteMultipartUpload can take minutes, during which the store sends only occasional white space.
-constexpr std::chrono::seconds kCompletionTimeout = 10min;
 
 bool has_staging_entry(const Attempt& attempt) { return attempt.is_elected() || attempt.has_format_1(); }
 
@@ -127,27 +125,14 @@ class S3Backend final : public StoreBackend {
 
   Result<std::string> start_upload(const Attempt& attempt, std::uint64_t /*size*/) override {
     RETURN_IF_ERROR(replace_record(attempt.get_key(kStagingArea), ""));
-    S3Request request = make_creation_request(attempt.get_key(kObjectArea), {});
-    request.method = "POST";
-    request.query = {{"uploads", ""}};
-    request.headers.emplace_back("x-amz-checksum-algorithm: SHA256");
-    ASSIGN_OR_RETURN(const S3Response response, client_.send_request(request));
-    ASSIGN_OR_RETURN(const auto document, parse_document(response));
-    std::string upload_id = document.document_element().child_value("UploadId");
-    if (upload_id.empty()) return make_error(ErrorCode::Corrupt, "{} returned no UploadId", get_location());
-    if (response.was_repeated) RETURN_IF_ERROR(abort_uploads(attempt, /*kept_upload_id=*/upload_id));
-    return upload_id;
+    ASSIGN_OR_RETURN(const auto upload, S3MultipartUpload::create(client_, get_object_key(attempt)));
+    if (upload.may_have_duplicates) RETURN_IF_ERROR(abort_uploads(attempt, /*kept_upload_id=*/upload.id));
+    return upload.id;
   }
 
   Result<std::string> write_segment(const Upload& upload, const StagedFile& /*file*/, std::uint32_t index,
                                     const Digest& hash, ContentPieces content) override {
-    S3Request request = make_upload_request("PUT", upload);
-    request.query["partNumber"] = std::to_string(index + 1);
-    request.body = content;
-    request.body_sha256 = hash;
-    request.has_checksum_header = !upload.attempt.has_format_1();  // S3 refuses one that the upload has not declared.
-    ASSIGN_OR_RETURN(S3Response response, client_.send_request(request));
-    return std::move(response.entity_tag);
+    return get_multipart(upload).upload_part(index, hash, content);
   }
 
   Result<StoredSegments> list_segments(const Upload& upload, const StagedFile& file,
@@ -167,7 +152,7 @@ class S3Backend final : public StoreBackend {
 
   Result<std::unique_ptr<File>> complete_upload(const Upload& upload, const StagedFile& file,
                                                 const StoredSegments& segments, const std::string& /*name*/) override {
-    const Result<std::string> checksum = assemble_parts(upload, segments);
+    const Result<std::string> checksum = get_multipart(upload).assemble_parts(segments);
     if (checksum && is_composite_checksum(*checksum, segments)) return nullptr;
     // NotFound is also the answer when another node, or a try whose reply was lost, has completed the upload.
     if (!checksum && checksum.error().code != ErrorCode::NotFound) return tl::make_unexpected(checksum.error());
@@ -237,11 +222,7 @@ class S3Backend final : public StoreBackend {
     return open_s3_object(client_, key, response.content_length);
   }
 
-  [[nodiscard]] std::string get_location() const override {
-    std::string url = fmt::format("{}{}/{}", kS3Scheme, client_.get_settings().bucket, client_.get_settings().prefix);
-    url.pop_back();
-    return url;
-  }
+  [[nodiscard]] std::string get_location() const override { return client_.get_settings().get_url(); }
 
  private:
   [[nodiscard]] std::string get_full_key(const std::string& key) const {
@@ -250,26 +231,17 @@ class S3Backend final : public StoreBackend {
   [[nodiscard]] std::string get_object_key(const Attempt& attempt) const {
     return get_full_key(attempt.get_key(kObjectArea));
   }
-  [[nodiscard]] S3Request make_upload_request(std::string method, const Upload& upload) const {
-    return {
-        .method = std::move(method), .key = get_object_key(upload.attempt), .query = {{"uploadId", upload.upload_id}}};
+  S3MultipartUpload get_multipart(const Upload& upload) {
+    return {&client_, get_object_key(upload.attempt), upload.upload_id,
+            /*has_checksums=*/!upload.attempt.has_format_1()};
   }
 
   /// Returns a PUT with the settings' encryption and retention.
   [[nodiscard]] S3Request make_creation_request(const std::string& key, ContentPieces body) const {
-    const S3Settings& settings = client_.get_settings();
-    S3Request request{.method = "PUT", .key = get_full_key(key), .body = body};
-    if (settings.kms_key_id) {
-      request.headers.emplace_back("x-amz-server-side-encryption: aws:kms");
-      request.headers.push_back("x-amz-server-side-encryption-aws-kms-key-id: " + *settings.kms_key_id);
-    }
-    if (settings.object_lock && (key.starts_with(kObjectArea) || key.starts_with(kLedgerArea))) {
-      const auto end_time =
-          std::chrono::ceil<std::chrono::seconds>(WallTime::clock::now()) + settings.object_lock->duration;
-      request.headers.push_back("x-amz-object-lock-mode: " + settings.object_lock->mode);
-      request.headers.push_back("x-amz-object-lock-retain-until-date: " + format_timestamp(end_time));
-    }
-    return request;
+    return {.method = "PUT",
+            .key = get_full_key(key),
+            .headers = client_.make_protection_headers(key.starts_with(kObjectArea) || key.starts_with(kLedgerArea)),
+            .body = body};
   }
 
   BatchResults send_commands(std::span<const S3Request> requests) {
@@ -321,7 +293,7 @@ class S3Backend final : public StoreBackend {
   }
 
   Result<> visit_parts(const Upload& upload, const std::function<void(pugi::xml_node)>& visit_part) {
-    return visit_pages(make_upload_request("GET", upload), {{"part-number-marker", "NextPartNumberMarker"}},
+    return visit_pages(get_multipart(upload).make_request("GET"), {{"part-number-marker", "NextPartNumberMarker"}},
                        [&](pugi::xml_node page) {
                          for (const pugi::xml_node part : page.children("Part")) visit_part(part);
                        });
@@ -339,28 +311,6 @@ class S3Backend final : public StoreBackend {
     return reply && !reply->document_element().child("Error");
   }
 
-  /// Returns the object's checksum, if the store reports one. The parts' checksums come from the manifest, so the store
-  /// refuses any other part.
-  Result<std::string> assemble_parts(const Upload& upload, const StoredSegments& segments) {
-    pugi::xml_document document;
-    pugi::xml_node parts = document.append_child("CompleteMultipartUpload");
-    for (const auto& [index, segment] : segments) {
-      if (segment.entity_tag.empty()) return make_error(ErrorCode::NotFound, "the upload has no part {}", index + 1);
-      pugi::xml_node part = parts.append_child("Part");
-      part.append_child("PartNumber").text() = index + 1;
-      part.append_child("ETag").text() = segment.entity_tag.c_str();
-      if (!upload.attempt.has_format_1())
-        part.append_child("ChecksumSHA256").text() = encode_s3_checksum(segment.hash.value()).c_str();
-    }
-    const std::string text = encode_document(document);
-    const ByteView body[] = {as_byte_view(text)};
-    S3Request request = make_upload_request("POST", upload);
-    request.body = body;
-    request.stall_timeout = kCompletionTimeout;
-    ASSIGN_OR_RETURN(const auto reply, fetch_document(request));
-    return reply.document_element().child_value("ChecksumSHA256");
-  }
-
   /// Finds the uploads by key, because a node may have crashed before it recorded the upload ID.
   Result<> abort_uploads(const Attempt& attempt, const std::string& kept_upload_id = {}) {
     const std::string key = get_object_key(attempt);
@@ -375,7 +325,7 @@ class S3Backend final : public StoreBackend {
         }));
     for (const Upload& upload : uploads) {
       if (upload.upload_id == kept_upload_id) continue;
-      RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, send_command(make_upload_request("DELETE", upload))));
+      RETURN_IF_ERROR(get_multipart(upload).abort_upload());
     }
     return {};
   }

@@ -8,6 +8,7 @@
 #include <pugixml.hpp>
 #include <thread>
 
+#include "base/timestamp.hpp"
 #include "crypto/sha256.hpp"
 #include "storage/store/s3_signature.hpp"
 
@@ -128,6 +129,21 @@ std::vector<Result<S3Response>> S3Client::send_requests(std::span<const S3Reques
     if (!pending_indices.empty()) std::this_thread::sleep_for(delay);
   }
   return responses;
+}
+
+std::vector<std::string> S3Client::make_protection_headers(bool is_permanent) const {
+  std::vector<std::string> headers;
+  if (settings_.kms_key_id) {
+    headers.emplace_back("x-amz-server-side-encryption: aws:kms");
+    headers.push_back("x-amz-server-side-encryption-aws-kms-key-id: " + *settings_.kms_key_id);
+  }
+  if (settings_.object_lock && is_permanent) {
+    const auto end_time =
+        std::chrono::ceil<std::chrono::seconds>(WallTime::clock::now()) + settings_.object_lock->duration;
+    headers.push_back("x-amz-object-lock-mode: " + settings_.object_lock->mode);
+    headers.push_back("x-amz-object-lock-retain-until-date: " + format_timestamp(end_time));
+  }
+  return headers;
 }
 
 std::string S3Client::make_url(const S3Request& request) const {

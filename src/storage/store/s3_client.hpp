@@ -40,6 +40,8 @@ class S3Client {
   Result<S3Response> send_request(const S3Request& request);
   /// As send_request() for each, concurrently.
   std::vector<Result<S3Response>> send_requests(std::span<const S3Request> requests);
+  /// Returns the headers for the encryption of a new object, and for its retention if it `is_permanent`.
+  [[nodiscard]] std::vector<std::string> make_protection_headers(bool is_permanent) const;
   [[nodiscard]] const S3Settings& get_settings() const { return settings_; }
 
  private:

@@ -26,7 +26,7 @@ Result<ObjectLock> parse_object_lock(const std::string& text) {
 
 }  // namespace
 
-Result<S3Settings> read_s3_settings(std::string_view url) {
+Result<S3Settings> read_s3_settings(std::string_view url, const std::optional<std::string>& profile_name) {
   const std::string_view path = url.substr(kS3Scheme.size(), url.find_last_not_of('/') + 1 - kS3Scheme.size());
   S3Settings settings{.bucket = std::string(path.substr(0, path.find('/')))};
   if (!validate_file_name(path) || settings.bucket.find_first_not_of(kUnreservedCharacters) != std::string::npos) {
@@ -34,7 +34,14 @@ Result<S3Settings> read_s3_settings(std::string_view url) {
   }
   if (path.size() > settings.bucket.size())
     settings.prefix = fmt::format("{}/", path.substr(settings.bucket.size() + 1));
-  settings.endpoint_url = get_variable({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"});
+  // A missing profile matters only if the credentials come from it.
+  const AwsProfile profile = read_aws_profile(profile_name).value_or(AwsProfile());
+  const auto get_setting = [&](const char* name,
+                               std::initializer_list<const char*> variables) -> std::optional<std::string> {
+    if (auto value = get_variable(variables); value && !profile_name) return value;
+    return profile.contains(name) ? std::optional(profile.at(name)) : std::nullopt;
+  };
+  settings.endpoint_url = get_setting("endpoint_url", {"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"});
   if (const auto& endpoint = settings.endpoint_url;
       endpoint && !endpoint->starts_with("https://") && !endpoint->starts_with("http://")) {
     return make_error(ErrorCode::InvalidArgument, R"(AWS_ENDPOINT_URL "{}" must start with https:// or http://)",
@@ -45,18 +52,18 @@ Result<S3Settings> read_s3_settings(std::string_view url) {
     return make_error(ErrorCode::InvalidArgument, R"(AWS_ENDPOINT_URL "{}" must not include the bucket "{}")",
                       *settings.endpoint_url, settings.bucket);
   }
-  const std::string style = get_variable({"CROSSFLOW_S3_ADDRESSING_STYLE"}).value_or("path");
+  const std::string style = get_setting("addressing_style", {"CROSSFLOW_S3_ADDRESSING_STYLE"}).value_or("path");
   if (style != "path" && style != "virtual")
     return make_error(ErrorCode::InvalidArgument, "CROSSFLOW_S3_ADDRESSING_STYLE is {:?}, expected path or virtual",
                       style);
   settings.is_virtual_hosted = style == "virtual";
-  settings.ca_bundle_path = get_variable({"AWS_CA_BUNDLE"});
-  settings.kms_key_id = get_variable({"CROSSFLOW_S3_KMS_KEY_ID"});
-  if (const auto text = get_variable({"CROSSFLOW_S3_OBJECT_LOCK"})) {
+  settings.ca_bundle_path = get_setting("ca_bundle", {"AWS_CA_BUNDLE"});
+  settings.kms_key_id = get_setting("kms_key_id", {"CROSSFLOW_S3_KMS_KEY_ID"});
+  if (const auto text = get_setting("object_lock", {"CROSSFLOW_S3_OBJECT_LOCK"})) {
     ASSIGN_OR_RETURN(settings.object_lock, parse_object_lock(*text));
   }
-  ASSIGN_OR_RETURN(settings.region, read_aws_region());
-  ASSIGN_OR_RETURN(AwsCredentialSource source, select_credential_source(settings.region));
+  settings.region = get_setting("region", {"AWS_REGION", "AWS_DEFAULT_REGION"}).value_or(settings.region);
+  ASSIGN_OR_RETURN(AwsCredentialSource source, select_credential_source(settings.region, profile_name));
   settings.credentials = std::make_shared<AwsCredentialCache>(std::move(source));
   return settings;
 }

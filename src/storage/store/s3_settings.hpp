@@ -13,6 +13,12 @@ struct ObjectLock {
 };
 
 struct S3Settings {
+  [[nodiscard]] std::string get_url() const {
+    std::string url = fmt::format("{}{}/{}", kS3Scheme, bucket, prefix);
+    url.pop_back();
+    return url;
+  }
+
   std::string bucket;
   std::string prefix;  ///< Of every key. Empty, or ends with '/'.
   /// Such as https://minio.example:9000. nullopt selects AWS's endpoint for `region`.
@@ -28,6 +34,8 @@ struct S3Settings {
 };
 
 /// Combines s3://BUCKET[/PREFIX] with the environment variables and the AWS profile. Sends no request.
-Result<S3Settings> read_s3_settings(std::string_view url);
+/// With `profile_name`, the bucket belongs to someone else, so its settings come from that profile and not from the
+/// environment.
+Result<S3Settings> read_s3_settings(std::string_view url, const std::optional<std::string>& profile_name = {});
 
 }  // namespace crossflow

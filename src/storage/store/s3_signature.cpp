@@ -11,13 +11,6 @@
 namespace crossflow {
 namespace {
 
-Digest compute_hmac(ByteView key, std::string_view text) {
-  Digest digest;
-  CROSSFLOW_CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), as_byte_view(text).data(), text.size(),
-                       digest.data(), nullptr) != nullptr);
-  return digest;
-}
-
 /// The derivation takes four of a signature's five HMACs, and its result changes once a day.
 Digest get_signing_key(const std::string& secret_access_key, const std::string& scope) {
   thread_local std::pair<std::string, std::string> cached_input;
@@ -31,6 +24,13 @@ Digest get_signing_key(const std::string& secret_access_key, const std::string& 
 }
 
 }  // namespace
+
+Digest compute_hmac(ByteView key, std::string_view text) {
+  Digest digest;
+  CROSSFLOW_CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), as_byte_view(text).data(), text.size(),
+                       digest.data(), nullptr) != nullptr);
+  return digest;
+}
 
 void sign_s3_request(CurlRequest& request, const Digest& body_hash, const AwsCredentials& credentials,
                      const std::string& region, WallTime now) {

@@ -53,10 +53,8 @@ class ShardedStore final : public DeliveryStore {
     return total_count;
   }
 
-  [[nodiscard]] std::uint64_t get_closure_count() const override {
-    std::uint64_t count = 0;
-    for (const auto& store : stores_) count += store->get_closure_count();
-    return count;
+  [[nodiscard]] std::uint64_t get_closure_count(std::size_t store_index) const override {
+    return stores_[store_index]->get_closure_count(0);
   }
 
   [[nodiscard]] std::size_t get_store_count() const override { return stores_.size(); }

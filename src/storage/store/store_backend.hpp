@@ -137,6 +137,8 @@ class StoreBackend {
   /// matches `segments`, which all have their hash. Idempotent. Fails with NotFound if the content is lost.
   virtual Result<std::unique_ptr<File>> complete_upload(const Upload& upload, const StagedFile& file,
                                                         const StoredSegments& segments, const std::string& name) = 0;
+  /// Returns true, at most once, if this process has recently read back every segment and nothing has changed them.
+  virtual bool take_early_read_back(const Attempt& /*attempt*/, std::uint64_t /*segment_count*/) { return false; }
   /// Durably publishes attempts that this process has just verified and committed. NotFound calls for
   /// finish_publication().
   virtual BatchResults publish_attempts(std::span<const CommittedAttempt> attempts) = 0;

@@ -70,14 +70,19 @@ Result<std::vector<HistoryDirectory>> list_history_directories(StoreBackend& bac
   return directories;
 }
 
-Result<std::uint64_t> find_history_head(StoreBackend& backend, const HistoryDirectory& directory, std::uint64_t head) {
+Result<std::uint64_t> find_last_number(std::uint64_t start, const std::function<Result<bool>(std::uint64_t)>& test) {
   bool is_bounded = false;
   for (std::uint64_t step = 1; step > 0; step = is_bounded ? step / 2 : step * 2) {
-    ASSIGN_OR_RETURN(const bool exists, backend.has_entry(directory.get_entry_key(head + step)));
-    if (exists) head += step;
-    is_bounded |= !exists;
+    ASSIGN_OR_RETURN(const bool has_passed, test(start + step));
+    if (has_passed) start += step;
+    is_bounded |= !has_passed;
   }
-  return head;
+  return start;
+}
+
+Result<std::uint64_t> find_history_head(StoreBackend& backend, const HistoryDirectory& directory, std::uint64_t head) {
+  return find_last_number(head,
+                          [&](std::uint64_t number) { return backend.has_entry(directory.get_entry_key(number)); });
 }
 
 Result<std::optional<HistoryEntry>> read_history_entry(StoreBackend& backend, const HistoryDirectory& directory,

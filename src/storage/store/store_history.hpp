@@ -9,7 +9,8 @@ namespace crossflow {
 
 struct HistoryFile {
   FileKey key;
-  std::uint32_t outcome_hash = 0;  ///< Distinguishes the possible ledger records of `key`. 0 for an imported one.
+  std::uint32_t outcome_hash =
+      0;  ///< Distinguishes the possible ledger records of `key`. 0 if imported or unpublished.
 
   bool operator==(const HistoryFile&) const = default;
 };
@@ -41,6 +42,8 @@ struct HistoryDirectory {
 
 /// Returns the chains of the store's present and former identities, oldest first.
 Result<std::vector<HistoryDirectory>> list_history_directories(StoreBackend& backend);
+/// Returns the last of the numbers after `start` that pass `test`, or `start`. No number may pass after one that fails.
+Result<std::uint64_t> find_last_number(std::uint64_t start, const std::function<Result<bool>(std::uint64_t)>& test);
 /// Returns the number of an entry without a successor, or `head` if that has none, after a logarithmic number of reads.
 Result<std::uint64_t> find_history_head(StoreBackend& backend, const HistoryDirectory& directory,
                                         std::uint64_t head = 0);

@@ -169,7 +169,7 @@ Result<> StoreSession::import_ledger() {
   const BatchResults created = create_marks(keys);
   for (std::size_t index = 0; index < keys.size(); ++index)
     RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, created[index]));
-  if (!files.empty()) RETURN_IF_ERROR(writer_.append_files(files));
+  if (!files.empty()) RETURN_IF_ERROR(writer_.append_items(files));
   index_.add_files(files);
   unimported_keys_.resize(remaining_count);
   if (remaining_count > 0 || !unimported_tenants_->empty()) return {};
@@ -219,12 +219,25 @@ Result<> StoreSession::confirm_entry(std::uint64_t number, const Result<>& write
 Result<> StoreSession::append_records(std::span<const LedgerRecord* const> records) {
   if (const auto loss = get_loss()) return make_error(ErrorCode::Conflict, "{}", loss->message);
   std::vector<HistoryFile> files;
+  std::map<std::string, std::vector<LedgerRecord>> releases;  // By tenant.
   for (const LedgerRecord* record : records) {
     HistoryFile file = make_history_file(*record);
-    if (index_.find_outcome_hash(file.key) != file.outcome_hash) files.push_back(std::move(file));
+    const std::optional<std::uint32_t> listed_hash = index_.find_outcome_hash(file.key);
+    if (listed_hash == file.outcome_hash) continue;
+    ASSIGN_OR_RETURN(const bool is_published, store_->is_published(*record));
+    if (is_published) releases[file.key.tenant].push_back(*record);
+    // The receipt of a conflicting file can precede the publication, which must still reach the log.
+    if (record->release && !is_published) file.outcome_hash = 0;
+    if (listed_hash != file.outcome_hash) files.push_back(std::move(file));
+  }
+  for (const auto& [tenant, tenant_releases] : releases) {
+    std::unique_lock lock(mutex_);
+    ReleaseLogWriter& log_writer = log_writers_.try_emplace(tenant, backend_, tenant, chain_).first->second;
+    lock.unlock();
+    RETURN_IF_ERROR(log_writer.append_items(tenant_releases));
   }
   if (files.empty()) return {};
-  RETURN_IF_ERROR(writer_.append_files(files));
+  RETURN_IF_ERROR(writer_.append_items(files));
   index_.add_files(files);
   const std::lock_guard lock(mutex_);
   newest_key_ = files.back().key;

@@ -7,6 +7,7 @@
 
 #include "storage/store/history_index.hpp"
 #include "storage/store/history_writer.hpp"
+#include "storage/store/release_log.hpp"
 
 namespace crossflow {
 
@@ -33,7 +34,7 @@ class StoreSession {
   Result<> check_ledger_record(const FileKey& key);
   /// Must precede each commit. Marks the file IDs, and checks that the ledger has not lost the record of any.
   BatchResults admit_file_ids(std::span<const FileKey> keys);
-  /// Lists durable `records` in the history. Afterwards their receipts may be signed.
+  /// Lists durable `records` in the history and the release logs. Afterwards their receipts may be signed.
   Result<> append_records(std::span<const LedgerRecord* const> records);
   /// Checks the store's own records, and compares a bounded part of the history with the ledger.
   Result<> audit_store();
@@ -80,6 +81,7 @@ class StoreSession {
 
   std::mutex mutex_;  // Guards this group.
   std::optional<Loss> loss_;
+  std::map<std::string, ReleaseLogWriter> log_writers_;  // By tenant.
   HistoryHeads seen_heads_;
   HistoryHeads checked_heads_;  // Those that have been in newest_heads_.
   HistoryHeads newest_heads_;   // The last entry that this session wrote, and the heads that it has seen since.

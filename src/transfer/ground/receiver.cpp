@@ -159,11 +159,13 @@ class Receiver::Implementation final : public StoreListener {
 
   /// A receipt from a store that has since been restored or replaced would make its source delete the only copy.
   void discard_outdated_receipts() {
-    const std::uint64_t closure_count = store_.get_closure_count();
-    if (closure_count == closure_count_) return;
-    closure_count_ = closure_count;
-    finished_.expire_stored_streams();
-    outbox_.discard_receipts();
+    for (std::size_t index = 0; index < closure_counts_.size(); ++index) {
+      const std::uint64_t closure_count = store_.get_closure_count(index);
+      if (closure_count == closure_counts_[index]) continue;
+      closure_counts_[index] = closure_count;
+      finished_.expire_stored_streams();
+      outbox_.discard_receipts();
+    }
   }
 
   /// Frees a decoded segment whose store has failed, so that it does not occupy the backlog that all stores share.
@@ -254,7 +256,7 @@ class Receiver::Implementation final : public StoreListener {
   FinishedStreams finished_;
   StoreScheduler scheduler_;
   ReplyOutbox outbox_;
-  std::uint64_t closure_count_ = 0;
+  std::vector<std::uint64_t> closure_counts_ = std::vector<std::uint64_t>(store_.get_store_count());
 };
 
 Receiver::Receiver(const ReceiverSettings& settings, DeliveryStore& store, FileSystem& scratch,

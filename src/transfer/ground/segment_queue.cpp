@@ -36,8 +36,13 @@ SegmentQueue::Job SegmentQueue::start_job(TimePoint now) {
   const std::size_t batch_size = job.is_reserved ? limits_.reserved_batch_size : limits_.batch_size;
   auto& tasks = selected->tasks;
   job.tenant = tasks.begin()->second.tenant;
-  while (job.tasks.size() < batch_size && !tasks.empty() && tasks.begin()->first <= now)
+  // A reserved job is as much shorter in bytes as in files.
+  const std::uint64_t batch_bytes = limits_.batch_bytes * batch_size / limits_.batch_size;
+  for (std::uint64_t byte_count = 0;
+       job.tasks.size() < batch_size && byte_count < batch_bytes && !tasks.empty() && tasks.begin()->first <= now;) {
     job.tasks.push_back(std::move(tasks.extract(tasks.begin()).mapped()));
+    byte_count += job.tasks.back().backlog_bytes;
+  }
   selected->round_robin_index = next_round_robin_index_++;
   ++selected->job_count;
   ++(job.is_reserved ? reserved_job_count_ : regular_job_count_);

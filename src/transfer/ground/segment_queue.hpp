@@ -32,6 +32,7 @@ class SegmentQueue {
   struct Limits {
     std::size_t job_count = 0;
     std::size_t batch_size = 0;
+    std::uint64_t batch_bytes = 64 << 20;  ///< A batch ends once its backlog bytes have reached this.
     /// Further, short jobs for tenants that have none, which would otherwise wait until a whole batch has finished.
     std::size_t reserved_job_count = 0;
     std::size_t reserved_batch_size = 0;

@@ -6,6 +6,7 @@
 namespace crossflow {
 
 struct StoreJobLimits {
+  std::uint64_t max_small_file_bytes = 0;
   SegmentQueue::Limits small_files;
   SegmentQueue::Limits large_segments;
   std::size_t query_job_count = 0;
@@ -17,14 +18,16 @@ struct StoreJobLimits {
 
 /// The syncs within one job are sequential, so the number of jobs limits the release rate.
 inline constexpr StoreJobLimits kDirectoryJobLimits{
+    .max_small_file_bytes = 256 << 10,
     .small_files = {.job_count = 6, .batch_size = 64, .reserved_job_count = 2, .reserved_batch_size = 8},
     .large_segments = {.job_count = 6, .batch_size = 1},
     .query_job_count = 2,
     .query_batch_size = 32,
     .commit_job_count = 1};
 
-/// For 10 Gbit/s or 4,000 small files a second, at 30 ms a request and 90 MB/s a connection.
+/// For 10 Gbit/s or 2,700 small files a second, at 30 ms a request and 90 MB/s a connection.
 inline constexpr StoreJobLimits kRemoteJobLimits{
+    .max_small_file_bytes = 8 << 20,
     .small_files = {.job_count = 8, .batch_size = 256, .reserved_job_count = 2, .reserved_batch_size = 8},
     .large_segments = {.job_count = 64, .batch_size = 1},
     .query_job_count = 16,

@@ -6,7 +6,7 @@
 namespace crossflow {
 namespace {
 
-constexpr std::uint64_t kMaxSmallFileBytes = 256 << 10;
+constexpr std::uint64_t kMinSpaceProbeBytes = 512 << 10;
 constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 3s;
 /// More than one, so that a transient error or the end of an outage causes no retransmission.
@@ -52,8 +52,8 @@ StoreScheduler::StoreScheduler(ReleaseProtocol protocol, DeliveryStore& store, E
 void StoreScheduler::add_segment(const std::shared_ptr<const StreamAssembly>& assembly, std::string scratch_path,
                                  std::uint64_t backlog_bytes, TimePoint now) {
   const Segmentation& segmentation = assembly->get_header()->segmentation;
-  const bool is_small = segmentation.file_size <= std::min(kMaxSmallFileBytes, segmentation.segment_bytes);
   StoreQueues& queues = queues_[get_store_index(*assembly)];
+  const bool is_small = segmentation.file_size <= std::min(queues.max_small_file_bytes, segmentation.segment_bytes);
   (is_small ? queues.small_files : queues.large_segments)
       .add_task({assembly, assembly->get_header()->key.file.tenant, std::move(scratch_path), backlog_bytes}, now);
   task_backlog_bytes_ += backlog_bytes;
@@ -127,10 +127,10 @@ void StoreScheduler::start_segment_job(std::size_t store_index, SegmentQueue& qu
         run_segment_job(*job, wall_time);
         return std::move(*job);
       },
-      [this, store_index, &queue, closure_count = store_.get_closure_count()](SegmentJob finished_job,
-                                                                              TimePoint finish_time) {
+      [this, store_index, &queue, closure_count = store_.get_closure_count(store_index)](SegmentJob finished_job,
+                                                                                         TimePoint finish_time) {
         for (SegmentResult& result : finished_job.results) {
-          if (result && result->has_outcome && closure_count != store_.get_closure_count())
+          if (result && result->has_outcome && closure_count != store_.get_closure_count(store_index))
             result = tl::make_unexpected(SegmentFailure{SegmentFailure::Step::Publish, make_closure_error()});
         }
         monitor_.record_job_finish(store_index, finish_time);
@@ -149,7 +149,7 @@ void StoreScheduler::run_segment_job(SegmentJob& job, WallTime wall_time) const 
     // A nearly full store accepts a small record, so the probe that decides on a deferral is larger than the segment.
     // Powers of two let the files of a batch share probes.
     if (task.file_error_count + 1 == kMaxFileErrorCount && job.results[index].error().error.code == ErrorCode::NoSpace)
-      task.probe.byte_count = std::bit_ceil(std::max(2 * kMaxSmallFileBytes, assembly.get_layout().content.length + 1));
+      task.probe.byte_count = std::bit_ceil(std::max(kMinSpaceProbeBytes, assembly.get_layout().content.length + 1));
     if (!job.probe_results.contains(task.probe))
       job.probe_results[task.probe] = store_.probe_write_access(task.probe.store_index, task.probe.byte_count);
   }
@@ -268,9 +268,9 @@ void StoreScheduler::start_query_job(std::size_t store_index, QueryQueue& queue,
         }
         return results;
       },
-      [this, batch, store_index, may_commit, &queue, closure_count = store_.get_closure_count()](
+      [this, batch, store_index, may_commit, &queue, closure_count = store_.get_closure_count(store_index)](
           std::vector<Result<FileProgress>> results, TimePoint finish_time) {
-        if (closure_count != store_.get_closure_count())
+        if (closure_count != store_.get_closure_count(store_index))
           results.assign(results.size(), tl::make_unexpected(make_closure_error()));
         queue.finish_job();
         monitor_.record_job_finish(store_index, finish_time);

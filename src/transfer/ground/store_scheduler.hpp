@@ -57,13 +57,15 @@ class StoreScheduler {
   /// have separate queues, so that neither waits for the other.
   struct StoreQueues {
     explicit StoreQueues(const StoreJobLimits& limits)
-        : small_files(limits.small_files),
+        : max_small_file_bytes(limits.max_small_file_bytes),
+          small_files(limits.small_files),
           large_segments(limits.large_segments),
           queries(limits.query_job_count, limits.query_batch_size),
           commits(limits.commit_job_count, /*max_batch_size=*/1) {}
 
     [[nodiscard]] bool has_segments() const { return !small_files.is_idle() || !large_segments.is_idle(); }
 
+    std::uint64_t max_small_file_bytes;
     SegmentQueue small_files;
     SegmentQueue large_segments;
     QueryQueue queries;

@@ -2,6 +2,8 @@
 #include <mutex>
 
 #include "base/timestamp.hpp"
+#include "releases/release_feed.hpp"
+#include "releases/tenant_delivery.hpp"
 #include "storage/store/aws_credential_sources.hpp"
 #include "storage/store/aws_profile.hpp"
 #include "storage/store/batch_journal.hpp"
@@ -59,6 +61,14 @@ bool run_aws_credentials(std::string_view text) {
   if (credentials)
     CROSSFLOW_CHECK((credentials->access_key_id + credentials->session_token).find('\n') == std::string::npos);
   return credentials || !parse_aws_profile(text, "default").empty();
+}
+
+bool run_delivery_record(std::string_view text) {
+  const auto entry = parse_release_log_entry(text);
+  if (entry) CROSSFLOW_CHECK(parse_release_log_entry(encode_release_log_entry(*entry)).value() == *entry);
+  const auto copy = parse_copy_record(text);
+  if (copy) CROSSFLOW_CHECK(parse_copy_record(encode_copy_record(*copy)).value() == *copy);
+  return entry || copy || ReleaseFeed::open({}, /*cursor=*/text);
 }
 
 bool run_batch_journal(std::string_view text) {
@@ -197,6 +207,11 @@ void add_store_targets(FuzzTargets& targets) {
        "<Response><AssumeRoleWithWebIdentityResult><Credentials><AccessKeyId>a</AccessKeyId>"
        "<SecretAccessKey>b</SecretAccessKey></Credentials></AssumeRoleWithWebIdentityResult></Response>"},
       run_aws_credentials));
+  targets.push_back(make_text_target(
+      "store_delivery_record",
+      {encode_release_log_entry({kStartTime, {{file.key, file.release, "w1"}}}), encode_copy_record({"a", "b", "c"}),
+       fmt::format(R"({{"0/a":{:?}}})", encode_mark({{{1, 2, 3}, 4}}))},
+      run_delivery_record));
   targets.push_back(make_text_target("batch_journal", {"tenant/file/w1\n"}, run_batch_journal));
   targets.push_back(make_text_target("s3_field", {encode_s3_checksum(file.release.sha256)}, run_s3_field));
   targets.push_back(make_script_target("s3_replies", /*max_skip_count=*/31, run_s3_script));

@@ -56,7 +56,7 @@ TEST(AwsCredentialsTest, ParsesEachFormOfTheExpiryTime) {
   const auto parse = [](std::string_view field) {
     return parse_json_credentials(fmt::format(R"({{"AccessKeyId": "id", "SecretAccessKey": "secret", {}}})", field));
   };
-  for (const char* time : {"08:00:00Z", "08:00:00.123Z", "08:00:00+00:00", "09:30:00+01:30"})
+  for (const char* time : {"08:00:00Z", "08:00:00.000Z", "08:00:00+00:00", "09:30:00+01:30"})
     EXPECT_EQ(require_value(parse(fmt::format(R"("Expiration": "2027-01-15T{}")", time))).expiry_time, kStartTime)
         << time;
   EXPECT_THAT(describe_result(parse(R"("Expiration": "tomorrow")")), HasSubstr("RFC 3339"));
