@@ -9,7 +9,6 @@ import argparse
 import json
 import os
 import resource
-import shutil
 import socket
 import subprocess
 import sys
@@ -68,7 +67,8 @@ def spool_files(source: Node, file_count: int, file_bytes: int) -> None:
             while file.tell() < file_bytes:
                 file.write(content[: file_bytes - file.tell()])
     source.send_files(directory, timeout=None)
-    shutil.rmtree(directory)
+    for path in directory.iterdir():
+        path.write_bytes(b"")  # Recently deleted inodes slow down file creation on ext4 without a journal.
     wait_until(lambda: source.get_report()["hop_distance"])
 
 

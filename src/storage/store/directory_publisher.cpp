@@ -56,6 +56,9 @@ BatchResults DirectoryPublisher::publish_attempts(std::span<const CommittedAttem
   std::vector<std::string> intent_keys(attempts.size());
   results.apply_step([&](std::size_t index) {
     intent_keys[index] = fmt::format("{}/{}-{}", kIntentDirectory, attempts[index].id, intent_names_.draw_name());
+    // A link is cheaper than an inode.
+    if (index > 0 && results[0] && file_system_.link_file(get_path(intent_keys[0]), get_path(intent_keys[index])))
+      return Result<>();
     return ignore_error(ErrorCode::AlreadyExists, backend_.create_record(intent_keys[index], ""));
   });
   apply_tenant_step([&](const Attempt&) { return backend_.sync_records(std::string(kIntentDirectory)); });
