@@ -58,7 +58,10 @@ def test_tenant_reaches_only_its_own_files_in_a_directory(fleet: LocalFleet) -> 
 
     result = run_as_user(f"./{BINARY.name} releases verify --store store --ca ca.crt --tenant {TENANT}", group_id)
     assert (result.returncode, result.stdout.count("OK")) == (0, 2), result.stderr
+    list_log = f"./{BINARY.name} releases list --store store --json --since 1h --tenant"
+    assert len(run_as_user(f"{list_log} {TENANT}", group_id).stdout.splitlines()) == 2
     for command in [
+        f"{list_log} {OTHER_TENANT}",
         f"cat store/{OTHER_TENANT}/new/pass/image",
         f"cat store/{TENANT}/link/old/pass/image",
         f"cat store/.crossflow/ledger/{OTHER_TENANT}/new.json",
@@ -105,6 +108,9 @@ def test_printed_policy_confines_a_tenant_on_minio(fleet: LocalFleet, request: p
     verify = ("releases", "verify", "--store", store, "--ca", fleet.directory / "keys/ca.crt", "--tenant")
     assert "OK" in run_crossflow(*verify, TENANT, env=tenant).stdout
     assert "AccessDenied" in run_crossflow(*verify, OTHER_TENANT, env=tenant, exit_code=1).stderr
+    list_log = ("releases", "list", "--store", store, "--since", "1h", "--tenant")
+    assert "scene" in run_crossflow(*list_log, TENANT, env=tenant).stdout
+    assert "AccessDenied" in run_crossflow(*list_log, OTHER_TENANT, env=tenant, exit_code=1).stderr
     listing = run_crossflow("releases", "list", "--json", "--store", store, env=operator).stdout
     keys = {manifest["tenant"]: "site/" + manifest["path"] for manifest in map(json.loads, listing.splitlines())}
     assert get_status("GET", "") == get_status("GET", keys[OTHER_TENANT]) == "403"

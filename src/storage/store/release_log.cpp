@@ -10,6 +10,7 @@ namespace crossflow {
 namespace {
 
 constexpr std::size_t kPageReleaseCount = 1024;
+constexpr std::uint64_t kMaxProbeDistance = 1024;
 constexpr std::size_t kMaxReadAheadCount = 16;
 
 std::string get_chain_name(const HistoryChain& chain) {
@@ -117,21 +118,31 @@ Result<> ReleaseLogReader::skip_early_entries(const HistoryChain& chain, std::ui
   return {};
 }
 
+Result<bool> ReleaseLogReader::may_have_gap(const HistoryChain& chain, std::uint64_t number) {
+  if (number == 0) return true;  // A chain is named only after its first entry.
+  if (checked_ends_[chain] == number) return false;
+  // An expiry rule would have removed the last entry that was read, too.
+  ASSIGN_OR_RETURN(const bool has_last_entry, backend_.has_entry(get_log_key(tenant_, chain, number)));
+  if (!has_last_entry) return true;
+  for (std::uint64_t distance = 2; distance <= (checked_ends_[chain] == 0 ? kMaxProbeDistance : 2); distance *= 2) {
+    ASSIGN_OR_RETURN(const bool has_later_entry, backend_.has_entry(get_log_key(tenant_, chain, number + distance)));
+    if (has_later_entry) return backend_.has_entry(get_log_key(tenant_, chain, number + 1)).map(std::logical_not());
+  }
+  return false;
+}
+
 Result<std::uint64_t> ReleaseLogReader::find_gap_end(const HistoryChain& chain, std::uint64_t number) {
-  if (number > 0) {
-    if (checked_ends_[chain] == number) return number;
-    ASSIGN_OR_RETURN(const bool has_later_entry, backend_.has_entry(get_log_key(tenant_, chain, number + 2)));
-    if (!has_later_entry) return checked_ends_[chain] = number;
-    ASSIGN_OR_RETURN(const bool has_appeared, backend_.has_entry(get_log_key(tenant_, chain, number + 1)));
-    return has_appeared ? number : number + 1;
+  ASSIGN_OR_RETURN(const bool needs_listing, may_have_gap(chain, number));
+  if (needs_listing) {
+    ASSIGN_OR_RETURN(const auto names, backend_.list_entries(fmt::format("{}/{}", kLogArea, tenant_)));
+    for (std::string_view name : names) {
+      HistoryChain other;
+      std::uint64_t listed_number = 0;
+      if (take_chain(name, other) && other == chain && take_number(name, '-', listed_number) && listed_number > number)
+        return listed_number - 1;
+    }
   }
-  // A chain is named only after its first entry, which an expiry rule removes first.
-  ASSIGN_OR_RETURN(const auto names, backend_.list_entries(fmt::format("{}/{}", kLogArea, tenant_)));
-  for (std::string_view name : names) {
-    HistoryChain other;
-    if (take_chain(name, other) && other == chain && take_number(name, '-', number) && number > 0) return number - 1;
-  }
-  return 1;
+  return checked_ends_[chain] = std::max<std::uint64_t>(number, 1);
 }
 
 }  // namespace crossflow

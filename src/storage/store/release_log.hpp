@@ -62,6 +62,8 @@ class ReleaseLogReader {
   Result<> read_chain(const HistoryChain& chain, std::uint64_t& number, ReleaseLogPage& page);
   /// Advances `number` past the entries before start_time_, with a logarithmic number of reads.
   Result<> skip_early_entries(const HistoryChain& chain, std::uint64_t& number);
+  /// Decides with a few reads whether to list all entries.
+  Result<bool> may_have_gap(const HistoryChain& chain, std::uint64_t number);
   /// Returns the last of the lost entries that directly follow `number`, or `number` if the chain ends there.
   Result<std::uint64_t> find_gap_end(const HistoryChain& chain, std::uint64_t number);
 

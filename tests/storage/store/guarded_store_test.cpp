@@ -162,6 +162,33 @@ TEST_F(GuardedStoreTest, NeverRepeatsReleaseThatIsOlderThanTheHistory) {
   EXPECT_THAT(other_node.check_store(), HasSubstr("lost the record of tenant/old"));
 }
 
+TEST_F(GuardedStoreTest, QueryPublishesNothingInARestoredStore) {
+  const auto observer = disk_.mount_observer();
+  const SampleFile file({"other", "waiting"}, 1, 10);
+  ASSERT_TRUE(node_.release_file("first"));
+  require_value(observer->open_file("store/other", OpenMode::Create));
+  ASSERT_FALSE(file.deliver_file(node_.store));
+  for (const char* path : {"store/other", "store/.crossflow/history"}) remove_path(path);
+  EXPECT_FALSE(node_.store.get_status(file.key, kNow));
+  EXPECT_FALSE(has_path(disk_, "store/other/waiting"));
+}
+
+TEST_F(GuardedStoreTest, ComparesARoutineHeadBeforeTheNextRelease) {
+  ASSERT_TRUE(node_.release_file("first"));
+  known_.begin()->second[{.node = 2}] = 1;
+  node_.store.set_known_stores(known_, /*is_urgent=*/false, kNow);
+  EXPECT_FALSE(node_.release_file("second"));
+  EXPECT_FALSE(has_path(disk_, "store/tenant/second"));
+}
+
+TEST_F(GuardedStoreTest, AuditReturnsToTheOldestRecordDuringALongPass) {
+  for (int index = 0; index < 400; ++index) ASSERT_TRUE(node_.release_file(std::to_string(index)));
+  ASSERT_EQ(node_.check_store(), "");
+  remove_path("store/.crossflow/ledger/tenant/0.json");
+  for (int index = 0; index < 15; ++index) node_.check_store();
+  EXPECT_THAT(node_.check_store(), HasSubstr("lost the record of tenant/0"));
+}
+
 TEST_F(GuardedStoreTest, AuditFindsEachLostRecordWithoutTraffic) {
   for (const char* file_id : {"first", "second", "third"}) ASSERT_TRUE(node_.release_file(file_id));
   const auto& [identity, heads] = *known_.begin();

@@ -45,7 +45,7 @@ TEST_F(ReleaseLogTest, CursorAndPollStaySmallAfterManyRestarts) {
   EXPECT_FALSE(page.is_last);
   EXPECT_EQ(page.releases.size() + read_page().releases.size(), 1200U);
   EXPECT_TRUE(read_page().releases.empty());
-  EXPECT_LE(operation_count_, 7);
+  EXPECT_LE(operation_count_, 37);
   EXPECT_EQ(parse_mark(cursor_).size(), kMaxChainCountPerNode);
 }
 
@@ -62,6 +62,17 @@ TEST_F(ReleaseLogTest, ReportsExpiredEntriesAndContinues) {
   const ReleaseLogPage page = read_page();
   EXPECT_EQ(page.releases.size(), 6U);
   EXPECT_EQ(page.losses.size(), 1U);
+}
+
+TEST_F(ReleaseLogTest, ReportsEntriesThatWereRemovedAfterTheCursor) {
+  write_chain(1, 5);
+  for (const int number : {2, 3, 1}) {
+    require_value(backend_->remove_record(fmt::format("log/acme/1-1-0-{:012}", number)));
+    cursor_ = encode_mark({{{1, 1, 0}, 1}});
+    const ReleaseLogPage page = read_page();
+    EXPECT_EQ(page.releases.size(), number == 2 ? 3U : 2U);
+    EXPECT_EQ(page.losses.size(), 1U);
+  }
 }
 
 TEST_F(ReleaseLogTest, ReceiptImpliesAnEntryAfterAPowerLossAtAnyOperation) {
