@@ -59,9 +59,11 @@ def test_files_are_released_once_although_every_role_is_killed(tmp_path: Path, k
 def test_restarted_node_inherits_no_descriptors(tmp_path: Path) -> None:
     output = tmp_path / "run"
     run_emulation(write_scenario(tmp_path, "6,sat-0,imaging,1\n", "2.5,gs-0,kill,0.2\n"), output)
-    counts = [int(row["open_descriptors"]) for row in read_table(output, "resources.csv") if row["node"] == "gs-0"]
+    rows = [row for row in read_table(output, "resources.csv") if row["node"] == "gs-0"]
     assert (output / "nodes/gs-0/node.log").read_text().count("node_started") == 2
-    assert counts[-1] <= counts[0]
+    # An inherited descriptor is in every sample, unlike that of a file which the node is just writing.
+    counts_after_restart = [int(row["open_descriptors"]) for row in rows if float(row["time_s"]) > 2.7]
+    assert min(counts_after_restart) <= int(rows[0]["open_descriptors"])
 
 
 def test_overlapping_pauses_isolations_and_wipes_lose_nothing(tmp_path: Path) -> None:
