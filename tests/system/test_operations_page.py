@@ -155,6 +155,12 @@ def test_operator_follows_and_commands_an_order(fleet: LocalFleet, browser: Brow
         browser.wait_for_text("health", "No problem reported")
         browser.check_other_displays(["Spools nearest to full", "source → station", "over 85%", "Succeeded", name])
 
+        source.stop()
+        submit_command(browser, "logs")
+        browser.wait_for_text("commands", "Waiting")
+        browser.click_button("commands", "Withdraw")
+        browser.wait_for_text("commands", "Withdrawn")
+
 
 def test_large_fleet_is_summarized_in_few_elements(tmp_path: Path, browser: Browser) -> None:
     responses = make_fleet_responses(plane_count=100, plane_size=60)

@@ -35,7 +35,7 @@ struct Frame {
   std::map<std::size_t, std::string> faults;
 };
 
-std::uint64_t round_bytes(double bytes) { return static_cast<std::uint64_t>(std::clamp(bytes + 0.5, 0.0, 1e18)); }
+std::uint64_t round_bytes(double bytes) { return static_cast<std::uint64_t>(std::clamp(std::round(bytes), 0.0, 1e18)); }
 
 Json encode_frame(const Frame& frame) {
   std::vector<std::array<std::uint64_t, 4>> links;

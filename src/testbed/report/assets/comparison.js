@@ -37,9 +37,9 @@ function listMeasures(run) {
 function createChange({ getValue, format, sign }, run) {
   const [value, otherValue] = [getValue(run), getValue(run.other)];
   if (isAbsent(value) || isAbsent(otherValue)) return ABSENT;
-  if (value === otherValue) return createStatus('none', 'muted');
   const difference = Math.abs(value - otherValue);
   const change = difference / otherValue;
+  if (difference === 0 || formatPercent(change) === '0%') return createStatus('none', 'muted');
   const text =
     format === formatPercent
       ? `${+(100 * difference).toFixed(1)} points`

@@ -1,0 +1,52 @@
+# The report and the operations page
+
+## Who serves the operations page
+
+Commands need the operator's key, which a ground node must not hold.
+
+| Option | Result |
+| --- | --- |
+| A listener in the ground node that also signs | Puts the key on a host that parses the whole fleet's traffic |
+| A listener in the ground node, and signing in the browser with WebCrypto | The ground node serves the script that reads the key, so it could still steal it. It also needs a second encoder of commands |
+| A separate client of the node's socket (chosen) | Runs read-only on the ground node, or with the key on a workstation. The daemon gains no listener and no setting |
+
+Only the last was built. The token is a header from `sessionStorage`, not a cookie: a cookie for 127.0.0.1 goes to every port
+there, and needs a second defense against cross-site requests. The `Host` check also protects the live report, which has no
+token and now shows users' file names.
+
+## 6,000 satellites
+
+`/v1/fleet/nodes?details=true` has the links, but is 27.6 MB at this size, so `/v1/fleet/links` gives four
+numbers for each link. Tables create elements only for their visible rows. Telemetry has no positions, and names need not
+follow the topology, so the mesh is a forest of shortest paths with a row for each distance.
+
+With synthetic telemetry (4 links, 30 tenants and 40 listed transfers on each satellite; g++ -O2, CPU time):
+
+| Response | Size | Encoding |
+| --- | --- | --- |
+| `nodes?details=true`, not used | 27.6 MB | 84 ms |
+| `nodes` | 2.2 MB | 10 ms |
+| `links` | 0.86 MB | 7 ms |
+| `tenants` | 7 kB | 37 ms |
+| `transfers?limit=200` | 61 kB | 9 ms |
+
+On the responses of `tests/system/synthetic_fleet.py`, one refresh takes 0.19 CPU seconds of the main thread of a Chromium
+without a GPU, and 0.06 with 600 satellites. No real fleet of either size has served the page.
+
+## Wrong guesses in the report
+
+- **A station's backhaul use can be inferred from its downlinks.** In an ECMP run with a 5 Mbit/s backhaul, all four stations
+  showed "Idle" at 100 s while the fleet delivered 18 Mbit/s from their queues. The record now has `backhaul.csv`.
+- **Any record's windows can be scored again.** A record of 0.1.0, whose rule differs, showed 109.8% as the lowest share above
+  a tenant with 85.7%. A record without `reachable_demand_bytes` now shows only the window that its summary names.
+- **A link's rate and capacity in telemetry are comparable.** The page showed "16 of 14.6 Mbit/s", because only the capacity is
+  net of loss and framing. The rate is now net of loss and limited to the capacity; below that limit it still includes about 4% of framing.
+- **A CSS grid prints.** Chromium left the first page nearly empty and separated charts from their headings, so printing uses block layout.
+
+## Smaller decisions
+
+- Users' files could have become further scenario rows, which would reuse the scorer. But a paused file would then violate
+  promise 4, so they have their own tables and are only counted.
+- The live server holds each refresh for 2 s, so that a request is nearly always waiting when the run ends. With a page open,
+  `emulate` exited 0.3 s after Ctrl-C and the page had the verdict. A page closed just before the end delays the exit by up to 5 s.
+- A growing run merges its frames in pairs. The page keeps the data of a selected frame, because no index into the new frames shows the same interval.
