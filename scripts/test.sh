@@ -9,5 +9,5 @@ cmake --build --preset release --parallel "$(get_job_count)"
 has_minio=true
 scripts/install-minio.sh || has_minio=false
 ctest --test-dir build/release --parallel "$(get_job_count)" --output-on-failure --no-tests=error --progress
-"$PYTHON" -m pytest
+"$PYTHON" -m pytest --numprocesses $((($(get_job_count) + 1) / 2)) # Each test runs several nodes.
 $has_minio || echo "The S3 tests were skipped because MinIO could not be installed (see scripts/install-minio.sh)."
