@@ -71,6 +71,21 @@ std::uint64_t compute_checksum(Location location, ByteView bytes) {
   return load_object<std::uint64_t>(hash.finish());
 }
 
+/// Counts the sectors in which `content`, at `pack_offset`, has at least `min_bit_count` set bits.
+std::uint32_t count_sectors(ByteView content, std::uint64_t pack_offset, int min_bit_count) {
+  constexpr std::size_t kSectorBytes = 512;
+  std::uint32_t sector_count = 0;
+  for (std::size_t size = kSectorBytes - pack_offset % kSectorBytes; !content.empty(); size = kSectorBytes) {
+    const ByteView sector = content.first(std::min(size, content.size()));
+    int bit_count = 0;
+    for (std::size_t index = 0; index < sector.size() && bit_count < min_bit_count; ++index)
+      bit_count += std::popcount(sector[index]);
+    if (bit_count >= min_bit_count) ++sector_count;
+    content = content.subspan(sector.size());
+  }
+  return sector_count;
+}
+
 StatusSlot make_slot(const SpoolRecord& record, std::uint32_t version) {
   const SpoolStatus& status = record.status;
   StatusSlot slot{version,
@@ -178,7 +193,8 @@ std::optional<ScannedEntry> parse_entry(MutableByteView bytes, std::uint64_t pac
   const std::optional<spool_format::Record> message = parse_frame(frame, location);
   if (!message) return std::nullopt;
   ScannedEntry entry{.stored = {to_record(*message, location, frame.size())},
-                     .inline_content_checksum = message->inline_content_checksum()};
+                     .inline_content_checksum = message->inline_content_checksum(),
+                     .occupied_sector_count = message->occupied_sector_count()};
   const SpoolHandle& handle = entry.stored.record.handle;
   if (get_inline_offset(handle) > bytes.size()) return std::nullopt;
   entry.is_repaired = repair_copies(bytes.subspan(get_description_offset(handle), 2 * frame.size()), copy_index);
@@ -201,13 +217,16 @@ Bytes encode_pack_entry(NewSpoolFile& file, std::uint64_t pack, std::uint64_t en
   spool_format::Record message = to_message(file.record);
   message.set_manifest(to_field(file.manifest));
   message.set_inline_content_checksum(compute_checksum({}, file.inline_content));
-  Bytes frame;
-  append_frame(message, {pack, entry_offset}, frame);
+  message.set_occupied_sector_count(0);  // Its value depends on the size of the frame, but its own size is fixed.
   SpoolHandle& handle = file.record.handle;
   handle.pack = pack;
   handle.entry_offset = static_cast<std::uint32_t>(entry_offset);
-  handle.frame_bytes = static_cast<std::uint32_t>(frame.size());
+  handle.frame_bytes = static_cast<std::uint32_t>(sizeof(FrameHeader) + message.ByteSizeLong());
   handle.inline_bytes = static_cast<std::uint32_t>(file.inline_content.size());
+  message.set_occupied_sector_count(count_sectors(file.inline_content, get_inline_offset(handle), /*min_bit_count=*/2));
+  Bytes frame;
+  append_frame(message, {pack, entry_offset}, frame);
+  CROSSFLOW_CHECK(frame.size() == handle.frame_bytes);
   const StatusSlot slot = make_slot(file.record, /*version=*/0);
   const ByteView parts[] = {view_object(slot), view_object(slot), frame, frame, file.inline_content};
   Bytes entry(get_entry_end(handle) - entry_offset);
@@ -237,6 +256,14 @@ bool ScannedEntry::has_intact_content(ByteView pack_bytes) const {
   return get_inline_offset(handle) + handle.inline_bytes <= pack_bytes.size() &&
          compute_checksum({}, pack_bytes.subspan(get_inline_offset(handle), handle.inline_bytes)) ==
              inline_content_checksum;
+}
+
+bool ScannedEntry::is_torn(ByteView pack_bytes) const {
+  const SpoolHandle& handle = stored.record.handle;
+  const std::uint64_t offset = get_inline_offset(handle);
+  return offset + handle.inline_bytes > pack_bytes.size() ||
+         count_sectors(pack_bytes.subspan(offset, handle.inline_bytes), offset, /*min_bit_count=*/1) <
+             occupied_sector_count;
 }
 
 ScannedPack scan_pack(MutableByteView bytes, std::uint64_t pack) {

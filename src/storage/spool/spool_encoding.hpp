@@ -53,8 +53,11 @@ struct ScannedEntry {
   bool has_status = false;  ///< At least one slot is intact.
   bool is_repaired = false;
   std::uint64_t inline_content_checksum = 0;
+  std::uint32_t occupied_sector_count = 0;
 
   [[nodiscard]] bool has_intact_content(ByteView pack_bytes) const;
+  /// An interrupted append leaves a short file, or zeros in a sector that had data. A flipped bit can do neither.
+  [[nodiscard]] bool is_torn(ByteView pack_bytes) const;
 };
 
 struct ScannedPack {

@@ -31,19 +31,6 @@ EntryId make_entry_id(const SpoolRecord& record) {
           std::hash<std::string>()(record.key.file_id)};
 }
 
-/// An interrupted append leaves a short file, or sectors of zeros. Any other difference is damage to a complete entry.
-bool is_torn(const ScannedEntry& entry, ByteView pack_bytes) {
-  constexpr std::uint64_t kSectorBytes = 512;
-  if (entry.has_intact_content(pack_bytes)) return false;
-  const std::uint64_t end = get_entry_end(entry.stored.record.handle);
-  if (end > pack_bytes.size()) return true;
-  for (std::uint64_t offset = get_inline_offset(entry.stored.record.handle) / kSectorBytes * kSectorBytes; offset < end;
-       offset += kSectorBytes) {
-    if (std::ranges::max(pack_bytes.subspan(offset, std::min(kSectorBytes, end - offset))) == 0) return true;
-  }
-  return false;
-}
-
 class Recovery {
  public:
   Recovery(FileSystem& file_system, SpoolIndex& index, PackStore& packs, const std::string& probe_path)
@@ -158,7 +145,7 @@ class Recovery {
       const SpoolHandle handle = entry.stored.record.handle;
       const bool is_committed =
           handle.entry_offset < scanned.committed_bytes || candidates_.contains(make_entry_id(entry.stored.record));
-      if (!is_committed && !(handle.content_file != 0 ? has_content_file(pack) : !is_torn(entry, *bytes))) continue;
+      if (!is_committed && !(handle.content_file != 0 ? has_content_file(pack) : !entry.is_torn(*bytes))) continue;
       accepted_bytes = get_entry_end(handle);
       if (!merge_entry(std::move(entry))) continue;
       // After a kill, these bytes may be only in the page cache. A sync alone is not enough, because Linux marks pages

@@ -154,6 +154,27 @@ TEST_F(SpoolRecoveryTest, EntryWithoutItsCommitMarkerIsDiscardedOnlyIfItIsTorn) 
   EXPECT_FALSE(is_recovered(pack));
 }
 
+TEST_F(SpoolRecoveryTest, FlippedBitInASparseFileIsNoTornWrite) {
+  Bytes content(5000);
+  content[1500] = 1;
+  content[3000] = 3;
+  require_value(restart_process());
+  const SpoolRecord record = require_value(spool_file(*spool, get_key(8), content)).record;
+  require_value(restart_process());
+  remove_path(kIndexPath);
+  const std::string path = kContentPrefix + format_spool_name(record.handle.pack, kPackSuffix);
+  const auto is_recovered = [&](std::size_t offset) {
+    Bytes pack = read_file(path);
+    pack.resize(get_entry_end(record.handle));  // A power loss drops the commit marker.
+    pack[get_inline_offset(record.handle) + offset] ^= 1;
+    SpoolMachine machine = clone_machine();
+    machine.write_file(path, pack);
+    require_value(machine.restart_process());
+    return require_value(machine.spool->find_record(record.key)).has_value();
+  };
+  for (const std::size_t offset : {0, 1500, 3000, 4999}) EXPECT_TRUE(is_recovered(offset)) << offset;
+}
+
 TEST_F(SpoolRecoveryTest, UnreadableIndexOrPackDoesNotStopTheOtherFiles) {
   const auto fail_reads = [this](std::string_view operation, const std::string& path) -> Result<> {
     if (operation != "read" || (path != kIndexPath && path != get_path(0, kPackSuffix))) return {};
