@@ -11,6 +11,7 @@
 #include "api/protected_files.hpp"
 #include "base/format_units.hpp"
 #include "client/descriptor_request.hpp"
+#include "client/producer_process.hpp"
 #include "client/send_inputs.hpp"
 #include "client/transfer_waiter.hpp"
 #include "crypto/secure_random.hpp"
@@ -68,7 +69,10 @@ class CountingReader final : public ContentReader {
 struct OpenedFile {
   explicit OpenedFile(FileReader opened) : reader(std::move(opened)) {}
 
-  [[nodiscard]] ContentReader& get_contents() { return guard ? static_cast<ContentReader&>(*guard) : reader; }
+  [[nodiscard]] ContentReader& get_contents() {
+    if (producer_output) return *producer_output;
+    return guard ? static_cast<ContentReader&>(*guard) : reader;
+  }
 
   [[nodiscard]] Result<> check_unchanged() const {
     if (guard) RETURN_IF_ERROR(guard->check_finished());
@@ -84,6 +88,7 @@ struct OpenedFile {
 
   FileReader reader;
   std::optional<GuardedFile> guard;  ///< For --move.
+  std::optional<ProducerOutput> producer_output;
   bool has_writer = false;
 };
 
@@ -94,7 +99,10 @@ class SendCommand {
 
   Result<> run() {
     ASSIGN_OR_RETURN(common_request_, make_common_request(client_options_.tenant, options_));
-    SendInputs inputs = expand_send_paths(options_.paths);
+    if (!options_.runs_command && std::ranges::count(options_.paths, kStandardInputPath) > 0)
+      producers_ = ProducerProcess::find_pipe_writers(STDIN_FILENO);
+    SendInputs inputs = options_.runs_command ? SendInputs{.files = {{.path = options_.paths[0], .is_named = true}}}
+                                              : expand_send_paths(options_.paths);
     if ((options_.file_id || options_.name || options_.replaced_file_id) &&
         inputs.files.size() + inputs.errors.size() > 1) {
       return make_error(ErrorCode::InvalidArgument,
@@ -172,14 +180,25 @@ class SendCommand {
     return {};
   }
 
+  Result<FileReader> open_reader(const SendInput& input, bool is_literal) {
+    if (options_.runs_command) {
+      FileDescriptor output;
+      ASSIGN_OR_RETURN(ProducerProcess producer, ProducerProcess::spawn_command(options_.paths, output));
+      producers_.push_back(std::move(producer));
+      return FileReader::from_descriptor(std::move(output), "its output");
+    }
+    if (input.path == kStandardInputPath) return FileReader::open_standard_input();
+    return FileReader::open(input.path, is_literal ? 0 : O_NOFOLLOW | O_NONBLOCK);
+  }
+
   Result<std::unique_ptr<OpenedFile>> open_file(const SendInput& input) {
     if (std::error_code error; options_.removes_files && std::filesystem::is_symlink(input.path, error))
       return make_error(ErrorCode::InvalidArgument, "--move would remove only the symbolic link; give its target");
     const bool is_literal = input.is_named && !options_.removes_files;
-    ASSIGN_OR_RETURN(FileReader reader, input.path == kStandardInputPath
-                                            ? FileReader::open_standard_input()
-                                            : FileReader::open(input.path, is_literal ? 0 : O_NOFOLLOW | O_NONBLOCK));
+    ASSIGN_OR_RETURN(FileReader reader, open_reader(input, is_literal));
     auto file = std::make_unique<OpenedFile>(std::move(reader));
+    if (options_.runs_command || input.path == kStandardInputPath)
+      file->producer_output.emplace(file->reader, producers_);
     RETURN_IF_ERROR(is_literal ? protected_files_->check_sendable(file->reader)
                                : protected_files_->check_ordinary_file(file->reader));
     if (options_.removes_files) {
@@ -285,6 +304,7 @@ class SendCommand {
   std::uint64_t total_bytes_ = 0;
   std::optional<ProtectedFiles> protected_files_;
   std::unique_ptr<OpenedFile> repeated_file_;  // The file of --file-id, if its removal awaits the receipt.
+  std::vector<ProducerProcess> producers_;     // Of standard input or of --exec.
   std::once_flag retry_notice_;
   std::mutex mutex_;  // Guards the members below while submissions run.
   CommandOutput& output_;

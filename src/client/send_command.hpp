@@ -17,6 +17,7 @@ struct SendOptions {
   bool waits = false;
   bool retries = false;
   bool removes_files = false;
+  bool runs_command = false;      ///< `paths` is a command line, and its standard output is the file.
   bool assumes_finished = false;  ///< If the kernel does not say whether a file has a writer, it has none.
   std::optional<double> timeout_seconds;
   std::optional<double> deadline_seconds;

@@ -75,6 +75,27 @@ def test_standard_input_and_python_example(fleet: LocalFleet) -> None:
     assert (fleet.store_directory / TENANT / file_id / path.name).read_bytes() == path.read_bytes()
 
 
+def test_output_of_a_failed_producer_is_not_accepted(fleet: LocalFleet) -> None:
+    source = fleet.add_chain()
+    fleet.start_nodes()
+    options = ["--tenant", TENANT, "--file-id", "scene"]
+    for ending, expected in ("exit 3", "exited with code 3"), ("kill -9 $$", "killed by signal 9"):
+        # The output exceeds the pipe's buffer, so the producer still runs when `send` starts.
+        producer = ["sh", "-c", f"head -c 2000000 /dev/zero; {ending}"]
+        assert expected in source.run_client("send", *options, "--exec", "--", *producer, exit_code=1).stderr
+        with subprocess.Popen(producer, stdout=subprocess.PIPE) as process:
+            assert expected in source.run_client("send", *options, "-", stdin=process.stdout, exit_code=1).stderr
+    if tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) >= (6, 15):
+        with subprocess.Popen(producer, stdout=subprocess.PIPE) as process, ThreadPoolExecutor() as pool:
+            pool.submit(process.wait)  # As a shell, which collects the exit status at once.
+            source.run_client("send", *options, "-", stdin=process.stdout, exit_code=1)
+    source.run_client("send", *options, "--wait", "--exec", "false", exit_code=1)
+    source.run_client("send", *options, "--exec", fleet.directory / "absent", exit_code=2)
+    assert source.send_request("GET", "/v1/transfers").json["transfers"] == []
+    [transfer] = source.send_files("--file-id", "scene", "--wait", "--exec", "--", "echo", "-n", "$HOME", "--json")
+    assert fleet.get_release_path(transfer).read_text() == "$HOME --json"
+
+
 def test_unusual_text_stays_text(fleet: LocalFleet) -> None:
     source = fleet.add_chain()
     fleet.start_nodes()

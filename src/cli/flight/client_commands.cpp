@@ -69,6 +69,10 @@ void add_send_command(CLI::App& app, int& exit_code) {
       ->add_flag("--assume-finished", options->assumes_finished,
                  "Also move files whose writers cannot be detected, as on NFS")
       ->needs(move);
+  command
+      ->add_flag("--exec", options->runs_command,
+                 "Run the arguments after -- as a command, and send its output only if it exits with 0")
+      ->excludes(move);
   command->add_option("-j,--jobs", options->job_count, "Concurrent uploads")
       ->check(CLI::Range(1, 128))
       ->capture_default_str();
