@@ -120,6 +120,27 @@ def test_default_watch_waits_for_a_reopening_writer_but_not_for_a_renamed_file(f
         assert "appended" not in wait_for_names(source, count)
 
 
+@pytest.mark.parametrize("move", [False, True])
+def test_file_that_is_reopened_too_late_loses_no_byte_and_is_reported(fleet: LocalFleet, move: bool) -> None:
+    source, directory = add_watching_source(fleet, move=move)
+    path = directory / "log"
+    path.write_bytes(b"first,")
+    (directory / "other").touch()
+    fleet.start_nodes()
+    wait_for_names(source, 2)
+    wait_until(lambda: source.get_report()["intake"]["watch_pending_files"] == 0)
+    source.stop(signal.SIGKILL)
+    source.start()
+    with path.open("ab") as writer:
+        writer.write(b"second")
+    wait_for_entries(source, "reopened", ["log"])
+    assert "reopened log: " in source.run_client("status").stdout
+    wait_until(lambda: len(list(fleet.store_directory.glob(f"{TENANT}/*/log"))) == 2)
+    parts = sorted(part.read_bytes() for part in fleet.store_directory.glob(f"{TENANT}/*/log"))
+    assert parts == [b"first,", b"second" if move else b"first,second"]
+    wait_until(lambda: len(source.read_log_events("watch_entry_reopened")) == 1)
+
+
 def test_markers_release_files_and_products(fleet: LocalFleet) -> None:
     source, directory = add_watching_source(fleet, move=True, completion="marker")
     names = ["inner/a/1", "inner/2", "outer/1", "single", "stale"]

@@ -29,17 +29,20 @@ constexpr Duration kDeclaredSettleTime = 1s;
 constexpr int kReopenPauseFactor = 4;
 constexpr Duration kMaxReopenPause = 15min;
 constexpr Duration kRootCheckInterval = 1s;
+/// A reopened file is recognized until at least this many other names have been sent.
+constexpr std::size_t kMinPresumedNameCount = 50'000;
 
 class WatchSession final : private TreeObserver {
  public:
   /// `settings.directory` must be a canonical path.
   WatchSession(const WatchSettings& settings, const WatchEnvironment& environment, WatchStatus& status,
-               TreeMonitor monitor, FingerprintIndex index)
+               TreeMonitor monitor, FingerprintIndex index, FingerprintIndex presumed_names)
       : settings_(settings),
         environment_(environment),
         status_(status),
         monitor_(std::move(monitor)),
-        index_(std::move(index)) {}
+        index_(std::move(index)),
+        presumed_names_(std::move(presumed_names)) {}
 
   ~WatchSession() override {
     stop_source_.request_stop();
@@ -73,6 +76,7 @@ class WatchSession final : private TreeObserver {
     OptionalTime unclosed_write_time;
     OptionalTime close_time;
     bool is_published = false;        ///< It was renamed from an ignored name, and not written since.
+    bool is_renamed = false;          ///< The same, from any name.
     bool has_scanned_target = false;  ///< For a marker.
   };
   using PendingEntries = std::map<std::string, PendingEntry, std::less<>>;
@@ -121,7 +125,8 @@ class WatchSession final : private TreeObserver {
         .check_time = entry->second.check_time,
         .settle_time = get_declared_settle_time(),
         .unclosed_write_time = previous == pending_.end() ? std::nullopt : previous->second.unclosed_write_time,
-        .is_published = !previous_name.empty() && is_ignored(settings_, previous_name)};
+        .is_published = !previous_name.empty() && is_ignored(settings_, previous_name),
+        .is_renamed = true};
     const TimePoint now = TimePoint::clock::now();
     if (previous != pending_.end() && previous->second.check_time && !read_entry_status(settings_, previous_name))
       schedule_check(previous, now);
@@ -154,7 +159,7 @@ class WatchSession final : private TreeObserver {
 
   void record_write(PendingEntry& state, TimePoint now) const {
     state.unclosed_write_time = now;
-    state.is_published = false;
+    state.is_published = state.is_renamed = false;
     if (settings_.completion == CompletionMode::Marker) return;
     const Duration pause = now - std::exchange(state.close_time, std::nullopt).value_or(now);
     state.settle_time = std::max({state.settle_time, settings_.settle_time,
@@ -241,7 +246,9 @@ class WatchSession final : private TreeObserver {
       return status_.record_entry(name, EntryState::Waiting, "it is open for writing, or has just changed");
     if (outcome) {
       is_delayed_ = false;
-      if (outcome == WatchOutcome::Accepted) ++status_.accepted_count;
+      if (outcome != WatchOutcome::Skipped) ++status_.accepted_count;
+      const bool is_presumed_finished = settings_.completion == CompletionMode::Close && !entry->second.is_renamed;
+      if (outcome == WatchOutcome::Accepted && is_presumed_finished) record_presumed_name(name);
       status_.erase_entry(name);
       if (!settings_.removes_files) log_index_error(index_.add_fingerprint(fingerprint));
     }
@@ -249,6 +256,13 @@ class WatchSession final : private TreeObserver {
     entry->second.fingerprint = fingerprint;
     if (!outcome && status) status_.record_entry(name, EntryState::Rejected, outcome.error().message);
     if (!restart_if_changed(entry, status, now)) erase_entry(entry);
+  }
+
+  void record_presumed_name(const std::string& name) {
+    const Digest name_hash = compute_sha256(as_byte_view(name));
+    if (presumed_names_.mark_fingerprint(name_hash)) return status_.record_reopened_file(name);
+    log_index_error(presumed_names_.add_fingerprint(name_hash));
+    if (++presumed_name_count_ % kMinPresumedNameCount == 0) log_index_error(presumed_names_.sweep_fingerprints());
   }
 
   void delay_submissions(const std::string& name, const Error& refusal, TimePoint now) {
@@ -292,6 +306,8 @@ class WatchSession final : private TreeObserver {
   WatchStatus& status_;
   TreeMonitor monitor_;
   FingerprintIndex index_;  // Unused if files are removed, because only the spool can show that one is safe elsewhere.
+  FingerprintIndex presumed_names_;  // Hashes of the names that were sent only because their settle time had passed.
+  std::size_t presumed_name_count_ = 0;
   PendingEntries pending_;
   std::set<std::pair<TimePoint, std::string_view>> schedule_;  // The names are keys of pending_.
   std::size_t submission_count_ = 0;
@@ -313,11 +329,13 @@ Result<> run_watch_session(const WatchSettings& settings, const WatchEnvironment
   ASSIGN_OR_RETURN(TreeMonitor monitor,
                    TreeMonitor::open(resolved.directory, std::bind_front(is_ignored, std::cref(resolved))));
   const std::string index_name = to_hex(compute_sha256(as_byte_view(resolved.tenant + '/' + resolved.directory)));
-  ASSIGN_OR_RETURN(FingerprintIndex index,
-                   FingerprintIndex::open(get_posix_file_system(), environment.index_directory + '/' + index_name));
+  const std::string index_path = environment.index_directory + '/' + index_name;
+  ASSIGN_OR_RETURN(FingerprintIndex index, FingerprintIndex::open(get_posix_file_system(), index_path));
+  ASSIGN_OR_RETURN(FingerprintIndex presumed_names,
+                   FingerprintIndex::open(get_posix_file_system(), index_path + ".names"));
   std::optional<WatchSession> session;
   try {
-    session.emplace(resolved, environment, status, std::move(monitor), std::move(index));
+    session.emplace(resolved, environment, status, std::move(monitor), std::move(index), std::move(presumed_names));
   } catch (const std::system_error& error) {
     return make_error(ErrorCode::Unavailable, "cannot start a thread for {}: {}", settings.directory, error.what());
   }

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <atomic>
+#include <deque>
 #include <map>
 #include <mutex>
 
@@ -28,6 +29,8 @@ class WatchStatus {
 
   /// Logs the entry unless it already has this state and reason.
   void record_entry(const std::string& name, EntryState state, const std::string& reason);
+  /// Logs and lists a file that was written again after the watch had presumed it finished.
+  void record_reopened_file(const std::string& name);
   void erase_entry(std::string_view name);
   /// Erases each entry whose name starts with `prefix`.
   void erase_entries(const std::string& prefix);
@@ -46,7 +49,8 @@ class WatchStatus {
   const std::string directory_;
   const std::string tenant_;
   mutable std::mutex mutex_;
-  std::array<Reasons, 3> reasons_;  // By state and name.
+  std::array<Reasons, 3> reasons_;          // By state and name.
+  std::deque<std::string> reopened_names_;  // The newest. They stay listed after the removal of their files.
 };
 
 }  // namespace crossflow

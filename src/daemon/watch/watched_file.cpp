@@ -70,7 +70,7 @@ class Submission {
     ASSIGN_OR_RETURN(const SubmitResponse response,
                      contents.submit_contents(std::bind_front(environment_.submit_file, request_)));
     RETURN_IF_ERROR(check_deliverable(response.status));
-    return WatchOutcome::Accepted;
+    return response.is_duplicate ? WatchOutcome::Duplicate : WatchOutcome::Accepted;
   }
 
   [[nodiscard]] Result<TransferReport> get_transfer() const {

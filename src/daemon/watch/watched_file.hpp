@@ -33,6 +33,7 @@ struct WatchedFile {
 
 enum class WatchOutcome : std::uint8_t {
   Accepted,
+  Duplicate,  ///< The spool had accepted this version before.
   Skipped,    ///< The file is an empty marker, or was delivered before and is to be kept.
   Unfinished  ///< The file has a writer, or has changed.
 };
