@@ -55,6 +55,8 @@ Result<> LocalFile::move_file(const std::string& path) {
   Result<> result = is_exclusive() ? movable_file_->move_file(path)
                                    : make_error(ErrorCode::Io, "{} has a new link or owner", reader_.get_path());
   if (!result && result.error().code != ErrorCode::Conflict) movable_file_ = nullptr;
+  // Whoever still has the file open for reading could otherwise reopen it for writing through /proc.
+  if (result) fchmod(reader_.get_descriptor(), S_IRUSR | S_IWUSR);
   return result;
 }
 

@@ -1,5 +1,6 @@
 """Signed commands and uploads, from a ground node's socket."""
 
+import hashlib
 import os
 import random
 import shutil
@@ -150,6 +151,17 @@ def test_rotated_key_stays_on_the_satellite(fleet: LocalFleet, operator: Operato
     fleet.issue_keys("satellite", "source")
     source.start()
     assert source.get_report()["id"] == new_id + 1
+
+
+def test_upload_follows_no_link_at_its_temporary_name(fleet: LocalFleet, operator: Operator) -> None:
+    path, other_path = fleet.directory / "model.bin", fleet.directory / "other"
+    path.write_bytes(b"weights")
+    other_path.write_bytes(b"unrelated")
+    digest = hashlib.sha256(hashlib.sha256(b"weights").digest() + b"model.bin").digest()
+    link_path = fleet.directory / f"source-uploads/.crossflow-upload.{int.from_bytes(digest[:8], 'big'):016x}"
+    link_path.symlink_to(other_path)
+    assert link_path.name in operator.run_command("upload", path, "source", exit_code=1).stderr
+    assert other_path.read_bytes() == b"unrelated"
 
 
 def test_upload_resumes_after_restarts(fleet: LocalFleet, operator: Operator) -> None:

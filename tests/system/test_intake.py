@@ -55,6 +55,7 @@ def test_only_a_moved_file_without_another_name_is_renamed_into_the_spool(fleet,
     directory.mkdir()
     path = directory / ("n" * 250 if case == "long_name" else "scene")  # The private name of the first is too long.
     contents, inode = write_input(path), path.stat().st_ino
+    path.chmod(0o666)
     if case == "hard_link":
         os.link(path, fleet.directory / "link")
     if case == "watch":
@@ -64,6 +65,7 @@ def test_only_a_moved_file_without_another_name_is_renamed_into_the_spool(fleet,
         source.send_files(*([] if case == "copy" else ["--move"]), path)
     wait_until(lambda: source.get_report()["sender"]["accepted_files"] == 1)
     assert (inode in list_spooled_inodes(fleet)) == (case in ("move", "watch"))
+    assert all(entry.stat().st_mode & 0o002 == 0 for entry in (fleet.directory / "source/spool/content").iterdir())
     assert os.listdir(directory) == (["scene"] if case == "copy" else [])
     source.stop(signal.SIGKILL)
     fleet.start_nodes()

@@ -218,6 +218,7 @@ class PosixFile final : public File {
 int to_open_flags(OpenMode mode) {
   if (mode == OpenMode::Read) return O_RDONLY;
   if (mode == OpenMode::Write) return O_RDWR;
+  if (mode == OpenMode::Create) return O_RDWR | O_CREAT | O_NOFOLLOW;  // Others may write an upload directory.
   return O_RDWR | O_CREAT | (mode == OpenMode::CreateExclusive ? O_EXCL : 0);
 }
 
