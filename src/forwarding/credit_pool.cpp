@@ -87,7 +87,18 @@ bool CreditPool::remove_queued(const std::optional<CreditSource>& source, std::s
   std::size_t& charged_symbols = is_live ? accounts_[source->port].held_symbols : sessionless_symbols_;
   CROSSFLOW_CHECK(symbol_count <= charged_symbols);  // Credit returns once, and to the account that was charged.
   charged_symbols -= symbol_count;
+  if (is_live && sessionless_symbols_ > 0) withhold_credit(accounts_[source->port], symbol_count);
   return is_live;
+}
+
+void CreditPool::withhold_credit(Account& account, std::size_t symbol_count) {
+  const Account& sending = get_send_account();
+  const std::size_t port_symbols = get_committed_symbols() - sending.get_committed_symbols();
+  const std::size_t excess =
+      subtract_saturating(sessionless_symbols_ + port_symbols + sending.held_symbols + symbol_count,
+                          capacity_symbols_ + drain_reserve_symbols_);
+  for (std::size_t* limit : {&account.limit, &account.peak_limit, &account.previous_peak_limit})
+    *limit = subtract_saturating(*limit, std::min(excess, symbol_count));
 }
 
 void CreditPool::add_sent(PortIndex port, std::size_t symbol_count) {

@@ -30,7 +30,8 @@ class CreditPool {
 
   CreditSource add_received(PortIndex port, std::size_t symbol_count);
   void add_returned(std::size_t symbol_count);
-  /// Returns true if `source` is a live session, to which the caller must then release the credit.
+  /// Returns true if `source` is a live session, to which the caller must then release the credit. That port's
+  /// limit may have fallen, and must be applied together with the release.
   bool remove_queued(const std::optional<CreditSource>& source, std::size_t symbol_count);
 
   void add_sent(PortIndex port, std::size_t symbol_count);
@@ -71,6 +72,9 @@ class CreditPool {
   };
 
   void divide_port_reserves();
+  /// Symbols that leave a queue stay in the buffer until a link confirms them. If there is no room for their
+  /// replacements too, this lowers the limit, so that their release gives the peer no new credit.
+  void withhold_credit(Account& account, std::size_t symbol_count);
   void record_offered_limits(TimePoint now);
   Account& get_send_account() { return accounts_.back(); }
   [[nodiscard]] std::size_t get_committed_symbols() const;

@@ -81,6 +81,23 @@ TEST(CreditPoolTest, ReturnedSymbolsMakeNoRoomForFurtherHandoffs) {
   EXPECT_GT(pool.get_free_send_symbols(), 0) << "a full buffer must still drain";
 }
 
+TEST(CreditPoolTest, HandoffsThatKeepReturningNeverOverfillTheBuffer) {
+  CreditPool pool = run_traffic(500, 500);
+  std::size_t held_symbols = 0;
+  pool.add_received(1, pool.get_limit(1));
+  for (int round = 0; round < 10; ++round) {
+    const CreditSource source = pool.add_received(0, pool.get_limit(0) - held_symbols);  // All of the peer's credit.
+    ASSERT_LE(pool.get_queued_symbols(), kCapacity) << "round " << round;
+    const std::size_t sent_symbols = std::min(pool.get_limit(0), pool.get_free_send_symbols());
+    ASSERT_GT(sent_symbols, 0);
+    held_symbols = pool.get_limit(0) - sent_symbols;
+    pool.remove_queued(source, sent_symbols);
+    pool.add_sent(/*port=*/1, sent_symbols);
+    pool.add_returned(sent_symbols);
+    pool.set_unconfirmed(0);
+  }
+}
+
 TEST(CreditPoolTest, DataOfAnEndedSessionStaysChargedAndReleasesNothingToTheNextPeer) {
   CreditPool pool(/*port_count=*/1, kCapacity);
   pool.open_session(0);

@@ -191,7 +191,10 @@ void PortSet::send_batch(PortIndex port, SymbolBatch batch, TimePoint now) {
 }
 
 void PortSet::release_credit(const std::optional<CreditSource>& source, std::size_t symbol_count, TimePoint now) {
-  if (credit_pool_.remove_queued(source, symbol_count)) ports_[source->port].link.release_symbols(symbol_count, now);
+  if (!credit_pool_.remove_queued(source, symbol_count)) return;
+  Link& link = get_link(source->port);
+  link.set_receive_limit(credit_pool_.get_limit(source->port));
+  link.release_symbols(symbol_count, now);
 }
 
 bool PortSet::send_forwarder_message(PortIndex port, ByteView message, TimePoint now) {
@@ -258,12 +261,14 @@ void PortSet::on_link_up(PortIndex port, const NodeIdentity& peer, TimePoint now
 
 void PortSet::on_link_down(PortIndex port, TimePoint now) {
   credit_pool_.close_session(port);
+  get_link(port).set_receive_limit(0);  // The session's queued symbols may still fill the old limit.
   plan_update_time_ = now;
   observer_.on_session_change(port, nullptr, now);
 }
 
 void PortSet::on_handoffs_reset(PortIndex port, TimePoint now) {
   credit_pool_.reset_session(port);
+  get_link(port).set_receive_limit(0);
   usability_change_time_ = now;  // The returned batches need a poll.
 }
 
