@@ -15,6 +15,8 @@ constexpr Duration kOverflowDelay = 20ms;
 /// The loss estimate averages over at least this time and this many packets.
 constexpr Duration kLossTimeConstant = 5s;
 constexpr double kMinLossPackets = 500;
+/// The estimate doubles after this many reports of data without a rate sample or a queue.
+constexpr unsigned kMaxUnsampledReportCount = 16;
 
 }  // namespace
 
@@ -50,12 +52,21 @@ void CapacityEstimator::update_rate(const Feedback& feedback, Duration excess_de
     const double seconds = 1e-9 * std::max(1.0, static_cast<double>(feedback.pair_nanoseconds - pair_nanoseconds_));
     rate_samples_[sample_count_++ % rate_samples_.size()] =
         std::max(Rate::from_bytes_per_second(static_cast<double>(pair_count) * packet_bytes_ / seconds), kMinLinkRate);
+    unsampled_report_count_ = 0;
     pair_count_ = feedback.pair_count;
     pair_nanoseconds_ = feedback.pair_nanoseconds;
   }
   if (!has_rate_sample()) return;
   const Rate rate = std::ranges::max(rate_samples_);
   if (rate > bottleneck_rate_ || excess_delay > kBottleneckDelay) bottleneck_rate_ = rate;
+
+  // At a low estimate, data can leave one packet at a time, and then no pair shows that the bottleneck has gone.
+  const std::uint64_t packet_count = feedback.highest_packet_number - highest_packet_number_;
+  if (feedback.short_packet_run < packet_count) ++unsampled_report_count_;
+  if (excess_delay > kBottleneckDelay || bottleneck_rate_ >= planned_rate_) unsampled_report_count_ = 0;
+  if (unsampled_report_count_ < kMaxUnsampledReportCount) return;
+  unsampled_report_count_ = 0;
+  bottleneck_rate_ *= 2;
 }
 
 void CapacityEstimator::update_loss(const OverflowLimiter::Sample& sample, Duration elapsed) {

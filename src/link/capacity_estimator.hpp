@@ -56,6 +56,7 @@ class CapacityEstimator {
   Duration previous_excess_delay_{};
   std::array<Rate, 3> rate_samples_{};
   std::size_t sample_count_ = 0;
+  unsigned unsampled_report_count_ = 0;
   double sent_weight_ = 0;
   double lost_weight_ = 0;
   double gap_weight_ = 0;

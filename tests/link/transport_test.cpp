@@ -256,6 +256,24 @@ TEST(LinkCapacityTest, FollowsARateThatFallsAndRecovers) {
   EXPECT_EQ(pair.sender.down_count, 0);
 }
 
+TEST(LinkCapacityTest, RecoversFromABottleneckAlthoughPacketsLeaveOneAtATime) {
+  LinkPair pair({});
+  const LinkConditions normal = pair.options.conditions;
+  LinkConditions degraded = normal;
+  degraded.rate /= 11;
+  pair.forward =
+      ImpairedChannel({{kStartTime, kStartTime + 5s, 0, degraded}, {kStartTime + 5s, kEndOfTime, 0, normal}}, 1);
+  pair.measure_efficiency(2s);
+  pair.sender.backlog_symbols = 0;
+  pair.run_for(3s);
+  ASSERT_LT(pair.sender.get_status().capacity / normal.rate, 0.1);
+  for (int round = 0; round < 100; ++round) {
+    pair.sender.backlog_symbols = 1;
+    pair.run_for(100ms);
+  }
+  EXPECT_NEAR(pair.sender.get_status().capacity / normal.rate, kSymbolFraction, 0.05);
+}
+
 TEST(LinkCapacityTest, LowDemandAndLowCreditDoNotLowerTheEstimate) {
   LinkPair pair({});
   pair.receiver.link->set_receive_limit(5);
