@@ -63,6 +63,8 @@ altered the timing or replaced the code.
 | 6349 at a1277b8 | After a hidden bottleneck, a link with an MTU of 9,000 keeps an estimate of 9% of its rate for 120 s | It passes with the new forwarder. The cause was not confirmed; the estimator needs pairs of packets |
 | 4257, before a1277b8 | A satellite got no planned rate after its clone had stopped | That control plane is gone |
 
+[A later review](final-review.md) found causes for the first two.
+
 ### What it does not cover
 
 S3, a mistake inside one store job, two mistakes with spools or with stores' records in one seed, and format 1. An acknowledgement of a

@@ -91,7 +91,7 @@ std::string format_final_state(Simulation& simulation, const RunRecord& record) 
 TrialResult run_fault_trial(std::uint64_t seed) {
   Scenario scenario = make_random_scenario(seed);
   RandomSetup random_setup = make_random_setup(scenario);
-  const std::vector<MistakePlan> mistakes = draw_mistakes(scenario, random_setup.setup);
+  const std::vector<MistakeSetup> mistakes = draw_mistakes(scenario, random_setup.setup);
   TrialResult result{.log = format_random_setup(scenario, random_setup)};
   Simulation simulation(scenario, std::move(random_setup.setup));
   OperatorRecord operator_record = run_with_operator(scenario, simulation, mistakes);

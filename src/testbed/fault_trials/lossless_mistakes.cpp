@@ -20,19 +20,19 @@ class StagingMistake final : public Mistake {
   void apply_mistake() override {
     for (const std::string_view area : {"staging", "progress", "elections"}) {
       const std::string directory =
-          fmt::format("{}/{}/{}", get_simulated_store_directory(plan_.store_index), kStoreStateDirectory, area);
-      plan_.kind == MistakeKind::StagingDeleted ? delete_entries(directory) : flip_bits(directory);
+          fmt::format("{}/{}/{}", get_simulated_store_directory(setup_.store_index), kStoreStateDirectory, area);
+      setup_.kind == MistakeKind::StagingDeleted ? delete_entries(directory) : flip_bits(directory);
     }
   }
 
   void poll(TimePoint now) override {
-    if (now < plan_.end) apply_mistake();
+    if (now < setup_.end) apply_mistake();
   }
 
   /// A committed file that has vanished may have been deleted here, or taken by its tenant.
   [[nodiscard]] bool explains_alarm(const Alarm& alarm) const override {
-    return plan_.kind == MistakeKind::StagingDeleted && alarm.subject == Alarm::Subject::Publication &&
-           alarm.store_index == plan_.store_index;
+    return setup_.kind == MistakeKind::StagingDeleted && alarm.subject == Alarm::Subject::Publication &&
+           alarm.store_index == setup_.store_index;
   }
 
  private:
@@ -68,8 +68,8 @@ class StateMistake final : public Mistake {
   using Mistake::Mistake;
 
   void apply_mistake() override {
-    SimulatedHost& host = get_host(plan_.node);
-    if (plan_.restarts_nodes) host.kill_process();
+    SimulatedHost& host = get_host(setup_.node);
+    if (setup_.restarts_nodes) host.kill_process();
     const std::unique_ptr<FileSystem> file_system = host.get_disk().mount_observer();
     for (const auto& [relative_path, contents] : read_tree(*file_system, kSimulatedStateDirectory)) {
       if (relative_path.starts_with("/spool") || random_.draw_event(0.3)) continue;
@@ -88,24 +88,24 @@ class ClonedKey final : public Mistake {
  public:
   using Mistake::Mistake;
 
-  void apply_mistake() override { install_key(plan_.other_node); }
+  void apply_mistake() override { install_key(setup_.other_node); }
   [[nodiscard]] bool explains_alarm(const Alarm& alarm) const override { return alarm.subject == Alarm::Subject::Key; }
   [[nodiscard]] bool is_detectable() const override { return true; }
-  void start_recovery() override { install_key(plan_.node); }
+  void start_recovery() override { install_key(setup_.node); }
 
  private:
   void install_key(NodeIndex owner) {
-    get_host(plan_.node).kill_process();
-    get_host(plan_.node).set_identity(context_.scenario.get_identity(owner));
+    get_host(setup_.node).kill_process();
+    get_host(setup_.node).set_identity(context_.scenario.get_identity(owner));
   }
 };
 
 }  // namespace
 
-std::unique_ptr<Mistake> make_lossless_mistake(const MistakePlan& plan, const MistakeContext& context) {
-  if (plan.kind == MistakeKind::KeyCloned) return std::make_unique<ClonedKey>(plan, context);
-  if (plan.kind == MistakeKind::StateDamaged) return std::make_unique<StateMistake>(plan, context);
-  return std::make_unique<StagingMistake>(plan, context);
+std::unique_ptr<Mistake> make_lossless_mistake(const MistakeSetup& setup, const MistakeContext& context) {
+  if (setup.kind == MistakeKind::KeyCloned) return std::make_unique<ClonedKey>(setup, context);
+  if (setup.kind == MistakeKind::StateDamaged) return std::make_unique<StateMistake>(setup, context);
+  return std::make_unique<StagingMistake>(setup, context);
 }
 
 }  // namespace crossflow

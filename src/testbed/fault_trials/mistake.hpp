@@ -32,7 +32,7 @@ enum class MistakeKind : std::uint8_t {
 };
 inline constexpr std::size_t kMistakeKindCount = static_cast<std::size_t>(MistakeKind::KeyCloned) + 1;
 
-struct MistakePlan {
+struct MistakeSetup {
   MistakeKind kind = MistakeKind::SpoolEmpty;
   NodeIndex node = 0;
   NodeIndex other_node = 0;  ///< The owner of a wrong volume or a cloned key.
@@ -79,8 +79,8 @@ struct MistakeContext {
 /// The operator calls the members in the order of their declarations, between two steps of the simulation.
 class Mistake {
  public:
-  Mistake(const MistakePlan& plan, const MistakeContext& context)
-      : plan_(plan), context_(context), random_(plan.seed) {}
+  Mistake(const MistakeSetup& setup, const MistakeContext& context)
+      : setup_(setup), context_(context), random_(setup.seed) {}
   virtual ~Mistake() = default;
 
   virtual void take_backup() {}
@@ -100,14 +100,14 @@ class Mistake {
  protected:
   [[nodiscard]] SimulatedHost& get_host(NodeIndex node) const { return context_.simulation.get_hosts()[node]; }
 
-  const MistakePlan plan_;
+  const MistakeSetup setup_;
   const MistakeContext context_;
   RandomChoices random_;
 };
 
 // One for each group of kinds.
-std::unique_ptr<Mistake> make_spool_mistake(const MistakePlan& plan, const MistakeContext& context);
-std::unique_ptr<Mistake> make_store_mistake(const MistakePlan& plan, const MistakeContext& context);
-std::unique_ptr<Mistake> make_lossless_mistake(const MistakePlan& plan, const MistakeContext& context);
+std::unique_ptr<Mistake> make_spool_mistake(const MistakeSetup& setup, const MistakeContext& context);
+std::unique_ptr<Mistake> make_store_mistake(const MistakeSetup& setup, const MistakeContext& context);
+std::unique_ptr<Mistake> make_lossless_mistake(const MistakeSetup& setup, const MistakeContext& context);
 
 }  // namespace crossflow

@@ -10,19 +10,19 @@ class MistakeGenerator {
   MistakeGenerator(const Scenario& scenario, SimulationSetup& setup)
       : scenario_(scenario), setup_(setup), random_(derive_seed(scenario.seed, 2)) {}
 
-  std::vector<MistakePlan> generate_plans() && {
+  std::vector<MistakeSetup> generate_mistakes() && {
     using enum MistakeKind;
     setup_.store_count = random_.draw_element<std::size_t>({1, 1, 2, 3});
     // The refusal check does not know of the files that a backup or a repeated submission adds to a small spool.
     if (scenario_.spool_bytes < Scenario().spool_bytes || !random_.draw_event(kMistakeProbability)) return {};
-    if (random_.draw_event(0.8)) add_spool_plan(draw_kind(SpoolEmpty, StateWrong));
-    if (random_.draw_event(0.7)) add_plan(draw_kind(StoreEmpty, StoreRecordDeleted), draw_node());
+    if (random_.draw_event(0.8)) add_spool_mistake(draw_kind(SpoolEmpty, StateWrong));
+    if (random_.draw_event(0.7)) add_mistake(draw_kind(StoreEmpty, StoreRecordDeleted), draw_node());
     for (const MistakeKind kind : {StagingDeleted, StagingDamaged, StateDamaged, StateDamaged}) {
-      if (random_.draw_event(0.25)) add_plan(kind, draw_node());
+      if (random_.draw_event(0.25)) add_mistake(kind, draw_node());
     }
     if (const NodeIndex node = draw_node(); random_.draw_event(0.15) && !list_peers(node).empty())
-      add_plan(KeyCloned, node);
-    return std::move(plans_);
+      add_mistake(KeyCloned, node);
+    return std::move(mistakes_);
   }
 
  private:
@@ -41,23 +41,23 @@ class MistakeGenerator {
   }
 
   /// Prefers busy satellites, and omits those whose spool a fault replaces or damages.
-  void add_spool_plan(MistakeKind kind) {
+  void add_spool_mistake(MistakeKind kind) {
     std::vector<NodeIndex> sources;
     for (const ScenarioTransfer& transfer : scenario_.transfers) sources.push_back(transfer.node);
     for (const SimulatedFault& fault : setup_.faults) {
       if (fault.kind == FaultKind::OldDisk || fault.kind == FaultKind::SpoolBitFlip)
         std::erase(sources, fault.node_index);
     }
-    if (!sources.empty()) add_plan(kind, random_.draw_element(sources));
+    if (!sources.empty()) add_mistake(kind, random_.draw_element(sources));
   }
 
   /// Starts soon after a submission, and before the last file of each satellite.
-  void add_plan(MistakeKind kind, NodeIndex node) {
-    MistakePlan& plan = plans_.emplace_back(MistakePlan{kind, node});
+  void add_mistake(MistakeKind kind, NodeIndex node) {
+    MistakeSetup& mistake = mistakes_.emplace_back(MistakeSetup{kind, node});
     if (const std::vector<NodeIndex> peers = list_peers(node); !peers.empty())
-      plan.other_node = random_.draw_element(peers);
-    plan.store_index = random_.draw_below(setup_.store_count);
-    plan.store_count = setup_.store_count;
+      mistake.other_node = random_.draw_element(peers);
+    mistake.store_index = random_.draw_below(setup_.store_count);
+    mistake.store_count = setup_.store_count;
     std::vector<double> submission_times_s;
     for (const ScenarioTransfer& transfer : scenario_.transfers) {
       if (kind > MistakeKind::StateWrong || transfer.node == node)
@@ -65,24 +65,24 @@ class MistakeGenerator {
     }
     const double submission_s = random_.draw_element(submission_times_s);
     const double start_s = std::min(scenario_.duration_s - 0.5, submission_s + random_.draw_log_uniform(0.05, 3));
-    plan.start = to_virtual_time(start_s);
-    plan.backup_time = to_virtual_time(start_s - random_.draw_log_uniform(0.05, 1) * (start_s + 1));
-    plan.end = to_virtual_time(std::min(scenario_.duration_s, start_s + random_.draw_log_uniform(0.2, 8)));
-    plan.restarts_nodes = random_.draw_event(0.5);
-    plan.is_permanent = random_.draw_event(0.5);
-    plan.seed = random_();
+    mistake.start = to_virtual_time(start_s);
+    mistake.backup_time = to_virtual_time(start_s - random_.draw_log_uniform(0.05, 1) * (start_s + 1));
+    mistake.end = to_virtual_time(std::min(scenario_.duration_s, start_s + random_.draw_log_uniform(0.2, 8)));
+    mistake.restarts_nodes = random_.draw_event(0.5);
+    mistake.is_permanent = random_.draw_event(0.5);
+    mistake.seed = random_();
   }
 
   const Scenario& scenario_;
   SimulationSetup& setup_;
   RandomChoices random_;
-  std::vector<MistakePlan> plans_;
+  std::vector<MistakeSetup> mistakes_;
 };
 
 }  // namespace
 
-std::vector<MistakePlan> draw_mistakes(const Scenario& scenario, SimulationSetup& setup) {
-  return MistakeGenerator(scenario, setup).generate_plans();
+std::vector<MistakeSetup> draw_mistakes(const Scenario& scenario, SimulationSetup& setup) {
+  return MistakeGenerator(scenario, setup).generate_mistakes();
 }
 
 }  // namespace crossflow

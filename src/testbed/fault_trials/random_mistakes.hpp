@@ -7,6 +7,6 @@ namespace crossflow {
 
 /// Also sets `setup.store_count`. Uses its own random stream, so it does not change the seed's faults. The result has
 /// at most one mistake with a spool and one with a store's records, which keeps their evidence well defined.
-std::vector<MistakePlan> draw_mistakes(const Scenario& scenario, SimulationSetup& setup);
+std::vector<MistakeSetup> draw_mistakes(const Scenario& scenario, SimulationSetup& setup);
 
 }  // namespace crossflow

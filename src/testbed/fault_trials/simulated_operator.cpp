@@ -20,10 +20,10 @@ std::string get_count_name(MistakeKind kind) {
   return fmt::format("mistake_{}", kNames[static_cast<std::size_t>(kind)]);
 }
 
-std::unique_ptr<Mistake> make_mistake(const MistakePlan& plan, const MistakeContext& context) {
-  if (plan.kind <= MistakeKind::StateWrong) return make_spool_mistake(plan, context);
-  return plan.kind <= MistakeKind::StoreRecordDeleted ? make_store_mistake(plan, context)
-                                                      : make_lossless_mistake(plan, context);
+std::unique_ptr<Mistake> make_mistake(const MistakeSetup& setup, const MistakeContext& context) {
+  if (setup.kind <= MistakeKind::StateWrong) return make_spool_mistake(setup, context);
+  return setup.kind <= MistakeKind::StoreRecordDeleted ? make_store_mistake(setup, context)
+                                                       : make_lossless_mistake(setup, context);
 }
 
 /// A spool also has a fault while its disk fails, which is no alarm.
@@ -55,12 +55,12 @@ std::vector<Alarm> list_alarms(Simulation& simulation) {
 
 class SimulatedOperator {
  public:
-  SimulatedOperator(const MistakeContext& context, std::span<const MistakePlan> plans) : context_(context) {
-    for (const MistakePlan& plan : plans) incidents_.push_back({plan, make_mistake(plan, context)});
+  SimulatedOperator(const MistakeContext& context, std::span<const MistakeSetup> setups) : context_(context) {
+    for (const MistakeSetup& setup : setups) incidents_.push_back({setup, make_mistake(setup, context)});
     FaultCounts& counts = context.record.counts;
     for (std::size_t kind = 0; kind < kMistakeKindCount; ++kind)
       counts[get_count_name(static_cast<MistakeKind>(kind))] = 0;
-    counts["mistakes"] = plans.size();
+    counts["mistakes"] = setups.size();
   }
 
   void run_simulation() {
@@ -76,16 +76,16 @@ class SimulatedOperator {
       incident.mistake->finish_checks();
       if (incident.phase != Phase::Recovered)
         context_.report_violation(Promise::ExplicitRefusal,
-                                  "no node has reported " + get_count_name(incident.plan.kind));
+                                  "no node has reported " + get_count_name(incident.setup.kind));
     }
   }
 
  private:
-  enum class Phase : std::uint8_t { Planned, BackedUp, Applied, Recovered };
+  enum class Phase : std::uint8_t { Scheduled, BackedUp, Applied, Recovered };
   struct Incident {
-    MistakePlan plan;
+    MistakeSetup setup;
     std::unique_ptr<Mistake> mistake;
-    Phase phase = Phase::Planned;
+    Phase phase = Phase::Scheduled;
     bool is_reported = false;
   };
 
@@ -144,25 +144,25 @@ class SimulatedOperator {
   }
 
   void advance_incident(Incident& incident, TimePoint now) {
-    const MistakePlan& plan = incident.plan;
+    const MistakeSetup& setup = incident.setup;
     Mistake& mistake = *incident.mistake;
     if (incident.phase >= Phase::Applied) mistake.poll(now);
-    if (incident.phase == Phase::Applied && now >= plan.end && (incident.is_reported || !mistake.is_detectable())) {
-      context_.log_event("recovers from " + get_count_name(plan.kind));
+    if (incident.phase == Phase::Applied && now >= setup.end && (incident.is_reported || !mistake.is_detectable())) {
+      context_.log_event("recovers from " + get_count_name(setup.kind));
       mistake.start_recovery();
       incident.phase = Phase::Recovered;
     }
-    if (incident.phase == Phase::Planned && now >= plan.backup_time) {
+    if (incident.phase == Phase::Scheduled && now >= setup.backup_time) {
       mistake.take_backup();
       incident.phase = Phase::BackedUp;
     }
-    if (incident.phase == Phase::BackedUp && now >= plan.start) {
+    if (incident.phase == Phase::BackedUp && now >= setup.start) {
       const std::vector<ScenarioNode>& nodes = context_.scenario.nodes;
       context_.log_event(
           fmt::format("{}: node {}, other_node {}, store {}, backup at {:.2f} s, restarts_nodes {}, is_permanent {}",
-                      get_count_name(plan.kind), nodes[plan.node].name, nodes[plan.other_node].name, plan.store_index,
-                      to_run_seconds(plan.backup_time), plan.restarts_nodes, plan.is_permanent));
-      ++context_.record.counts[get_count_name(plan.kind)];
+                      get_count_name(setup.kind), nodes[setup.node].name, nodes[setup.other_node].name,
+                      setup.store_index, to_run_seconds(setup.backup_time), setup.restarts_nodes, setup.is_permanent));
+      ++context_.record.counts[get_count_name(setup.kind)];
       mistake.apply_mistake();
       incident.phase = Phase::Applied;
     }
@@ -178,9 +178,10 @@ class SimulatedOperator {
 
 }  // namespace
 
-OperatorRecord run_with_operator(const Scenario& scenario, Simulation& simulation, std::span<const MistakePlan> plans) {
+OperatorRecord run_with_operator(const Scenario& scenario, Simulation& simulation,
+                                 std::span<const MistakeSetup> setups) {
   OperatorRecord record;
-  SimulatedOperator({scenario, simulation, record}, plans).run_simulation();
+  SimulatedOperator({scenario, simulation, record}, setups).run_simulation();
   return record;
 }
 

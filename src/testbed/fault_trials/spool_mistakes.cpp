@@ -58,33 +58,33 @@ class SpoolMistake final : public Mistake {
   using enum MistakeKind;
 
   void take_backup() override {
-    const bool is_foreign = plan_.kind == SpoolWrong || plan_.kind == StateWrong;
-    if (!is_foreign && plan_.kind != SpoolRestored && plan_.kind != SpoolOverwritten && plan_.kind != IndexRestored)
+    const bool is_foreign = setup_.kind == SpoolWrong || setup_.kind == StateWrong;
+    if (!is_foreign && setup_.kind != SpoolRestored && setup_.kind != SpoolOverwritten && setup_.kind != IndexRestored)
       return;
-    backup_ = read_tree(*get_host(is_foreign ? plan_.other_node : plan_.node).get_disk().mount_observer(),
-                        plan_.kind == StateWrong ? kSimulatedStateDirectory : directory_);
+    backup_ = read_tree(*get_host(is_foreign ? setup_.other_node : setup_.node).get_disk().mount_observer(),
+                        setup_.kind == StateWrong ? kSimulatedStateDirectory : directory_);
   }
 
   void apply_mistake() override {
-    is_restarted_ = plan_.restarts_nodes || !(is_unmounting() || plan_.kind == SpoolPartlyDeleted);
+    is_restarted_ = setup_.restarts_nodes || !(is_unmounting() || setup_.kind == SpoolPartlyDeleted);
     if (is_restarted_) host_.kill_process();
     sync_tree(*file_system_, directory_);
     if (is_unmounting()) {
       move_volume(*file_system_, directory_, kUnmountedVolume);
       write_tree(*file_system_, directory_, backup_);
-      return auditor_.set_spool_directory(plan_.node, kUnmountedVolume);
+      return auditor_.set_spool_directory(setup_.node, kUnmountedVolume);
     }
     const FileTree original = read_tree(*file_system_, directory_);
-    if (plan_.kind == SpoolPartlyDeleted) {
+    if (setup_.kind == SpoolPartlyDeleted) {
       delete_files(original);
-    } else if (plan_.kind == SpoolOverwritten) {
+    } else if (setup_.kind == SpoolOverwritten) {
       write_tree(*file_system_, directory_, backup_);
-    } else if (plan_.kind == IndexDamaged) {
+    } else if (setup_.kind == IndexDamaged) {
       damage_index();
-    } else if (plan_.kind == IndexRestored) {
+    } else if (setup_.kind == IndexRestored) {
       write_tree(*file_system_, directory_, {{kIndexPath, backup_.at(kIndexPath)}});
     } else {
-      const std::string directory = plan_.kind == SpoolRestored ? directory_ : kSimulatedStateDirectory;
+      const std::string directory = setup_.kind == SpoolRestored ? directory_ : kSimulatedStateDirectory;
       remove_durably(*file_system_, directory);
       write_tree(*file_system_, directory, backup_);
     }
@@ -92,7 +92,7 @@ class SpoolMistake final : public Mistake {
   }
 
   [[nodiscard]] bool explains_alarm(const Alarm& alarm) const override {
-    return alarm.subject == Alarm::Subject::Spool && alarm.node == plan_.node;
+    return alarm.subject == Alarm::Subject::Spool && alarm.node == setup_.node;
   }
 
   /// The binding names the missing spool. A transfer that has lost its content is instead reported to its client.
@@ -106,8 +106,8 @@ class SpoolMistake final : public Mistake {
       return;
     }
     check_kept(backup_);
-    auditor_.set_spool_directory(plan_.node, directory_);
-    if (plan_.is_permanent) {
+    auditor_.set_spool_directory(setup_.node, directory_);
+    if (setup_.is_permanent) {
       adopt_spool();
       if (!is_restarted_) host_.kill_process();
       derive_losses(read_tree(*file_system_, kUnmountedVolume));
@@ -119,7 +119,7 @@ class SpoolMistake final : public Mistake {
 
   /// The deletion may have left no spool at all.
   void resolve_alarm(const Alarm& alarm) override {
-    if (plan_.kind == SpoolPartlyDeleted && alarm.message.find("holds no spool") != std::string::npos) adopt_spool();
+    if (setup_.kind == SpoolPartlyDeleted && alarm.message.find("holds no spool") != std::string::npos) adopt_spool();
   }
 
   /// A process that was running still knew these files, and may have finished them.
@@ -128,7 +128,7 @@ class SpoolMistake final : public Mistake {
   }
 
  private:
-  [[nodiscard]] bool is_unmounting() const { return plan_.kind == SpoolEmpty || plan_.kind == SpoolWrong; }
+  [[nodiscard]] bool is_unmounting() const { return setup_.kind == SpoolEmpty || setup_.kind == SpoolWrong; }
 
   /// As `crossflow spool adopt`.
   void adopt_spool() { remove_durably(*file_system_, get_spool_binding_path(kSimulatedStateDirectory)); }
@@ -159,9 +159,9 @@ class SpoolMistake final : public Mistake {
     SpoolEvidence before = collect_evidence(original);
     SpoolEvidence after = collect_evidence(remains);
     if (!remains.contains(kIndexPath) || remains.at(kIndexPath) != original.at(kIndexPath))
-      auditor_.allow_history_loss(plan_.node);
+      auditor_.allow_history_loss(setup_.node);
     for (RowIndex row = 0; row < context_.scenario.transfers.size(); ++row) {
-      if (context_.scenario.transfers[row].node != plan_.node) continue;
+      if (context_.scenario.transfers[row].node != setup_.node) continue;
       const FileKey key = context_.scenario.get_file_key(row);
       const auto& copies = after.intact_copies[key];
       const bool is_open = after.open_keys.contains(key);
@@ -175,10 +175,10 @@ class SpoolMistake final : public Mistake {
   void check_kept(const FileTree& files) const {
     if (const auto path = find_changed_path(*file_system_, directory_, files))
       context_.report_violation(Promise::NoLoss, fmt::format("{} has deleted or changed {} without proof",
-                                                             context_.scenario.nodes[plan_.node].name, *path));
+                                                             context_.scenario.nodes[setup_.node].name, *path));
   }
 
-  SimulatedHost& host_ = get_host(plan_.node);
+  SimulatedHost& host_ = get_host(setup_.node);
   SourceAuditor& auditor_ = context_.simulation.get_source_auditor();
   const std::unique_ptr<FileSystem> file_system_ = host_.get_disk().mount_observer();
   const std::string directory_ = get_spool_directory(kSimulatedStateDirectory);
@@ -189,8 +189,8 @@ class SpoolMistake final : public Mistake {
 
 }  // namespace
 
-std::unique_ptr<Mistake> make_spool_mistake(const MistakePlan& plan, const MistakeContext& context) {
-  return std::make_unique<SpoolMistake>(plan, context);
+std::unique_ptr<Mistake> make_spool_mistake(const MistakeSetup& setup, const MistakeContext& context) {
+  return std::make_unique<SpoolMistake>(setup, context);
 }
 
 }  // namespace crossflow

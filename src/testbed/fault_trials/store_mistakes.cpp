@@ -29,10 +29,10 @@ class StoreMistake final : public Mistake {
   using enum MistakeKind;
 
   void take_backup() override {
-    if (plan_.kind == StoreWrong)
-      backup_ = make_foreign_store(context_.scenario, {plan_.store_index, plan_.store_count}, random_());
-    if (plan_.kind == StoreRestored || plan_.kind == GroundRestored) backup_ = read_tree(*file_system_, directory_);
-    if (plan_.kind != GroundRestored) return;
+    if (setup_.kind == StoreWrong)
+      backup_ = make_foreign_store(context_.scenario, {setup_.store_index, setup_.store_count}, random_());
+    if (setup_.kind == StoreRestored || setup_.kind == GroundRestored) backup_ = read_tree(*file_system_, directory_);
+    if (setup_.kind != GroundRestored) return;
     for (const Role role : {Role::Station, Role::Ground}) {
       for (const NodeIndex node : context_.scenario.list_nodes(role))
         disk_backups_.emplace(node, get_host(node).get_disk().take_snapshot());
@@ -42,11 +42,11 @@ class StoreMistake final : public Mistake {
   void apply_mistake() override {
     for (auto& [node, disk] : disk_backups_) get_host(node).replace_disk(std::move(disk));
     for (const NodeIndex node : ground_nodes_) {
-      if (plan_.restarts_nodes) get_host(node).kill_process();
+      if (setup_.restarts_nodes) get_host(node).kill_process();
     }
     sync_tree(*file_system_, directory_);
     const FileTree ledger = read_tree(*file_system_, ledger_directory_);
-    if (plan_.kind >= LedgerPartlyDeleted) {
+    if (setup_.kind >= LedgerPartlyDeleted) {
       delete_records(ledger);
     } else {
       auditor_.change_volume([this] {
@@ -58,18 +58,18 @@ class StoreMistake final : public Mistake {
     const std::set<RowIndex>& acknowledged_rows = context_.simulation.get_source_auditor().get_acknowledged_rows();
     for (const auto& [path, row] : lost_paths_) {
       // The history lists every file with a receipt, so only the loss of another file's record leaves no evidence.
-      const bool is_in_history = plan_.kind == LedgerPartlyDeleted && acknowledged_rows.contains(row);
+      const bool is_in_history = setup_.kind == LedgerPartlyDeleted && acknowledged_rows.contains(row);
       // A lost proof costs neither a file nor a record, so it needs a report only once its file is submitted again.
       if (is_in_history && path.ends_with(".json")) provably_lost_paths_.push_back(path);
       auditor_.set_record_lost(context_.scenario.get_file_key(row), !is_in_history);
     }
     auditor_.set_release_listener(std::bind_front(&StoreMistake::check_release, this));
-    if (random_.draw_event(0.5)) context_.simulation.get_source_auditor().repeat_submissions(plan_.start);
+    if (random_.draw_event(0.5)) context_.simulation.get_source_auditor().repeat_submissions(setup_.start);
   }
 
   [[nodiscard]] bool explains_alarm(const Alarm& alarm) const override {
     return (alarm.subject == Alarm::Subject::Store || alarm.subject == Alarm::Subject::Publication) &&
-           alarm.store_index == plan_.store_index;
+           alarm.store_index == setup_.store_index;
   }
 
   /// A node that is down may have the evidence on its disk.
@@ -86,7 +86,7 @@ class StoreMistake final : public Mistake {
 
   void start_recovery() override {
     if (is_permanent()) return;
-    if (plan_.kind >= LedgerPartlyDeleted) {
+    if (setup_.kind >= LedgerPartlyDeleted) {
       // As `cp --no-clobber` for the ledger, which may have a newer record of a file without a receipt.
       for (const auto& [path, row] : lost_paths_) {
         if (*file_system_->has_path(path)) backup_.erase(path.substr(directory_.size()));
@@ -101,7 +101,7 @@ class StoreMistake final : public Mistake {
       move_volume(*file_system_, kUnmountedVolume, directory_);
     });
     set_records_lost(lost_paths_, /*is_lost=*/false);
-    if (plan_.kind == StoreEmpty) set_records_lost(find_lost_paths(covered_ledger), /*is_lost=*/true);
+    if (setup_.kind == StoreEmpty) set_records_lost(find_lost_paths(covered_ledger), /*is_lost=*/true);
   }
 
   /// After a repair, the nodes must resume by themselves, unless one without any memory has used the wrong store.
@@ -115,7 +115,7 @@ class StoreMistake final : public Mistake {
       if (is_permanent()) set_records_lost(lost_paths_, /*is_lost=*/true);
     }
     context_.log_event("adopts the store on " + context_.scenario.nodes[alarm.node].name);
-    host.get_ground_node()->get_store_supervisor().adopt_stores(plan_.store_index, /*may_create=*/true,
+    host.get_ground_node()->get_store_supervisor().adopt_stores(setup_.store_index, /*may_create=*/true,
                                                                 [](const auto& /*locations*/) {});
   }
 
@@ -125,14 +125,14 @@ class StoreMistake final : public Mistake {
   using LostPaths = std::map<std::string, RowIndex>;
 
   [[nodiscard]] bool is_permanent() const {
-    if (plan_.kind == StoreWrong) return false;
-    return plan_.is_permanent || plan_.kind == StoreRestored || plan_.kind == GroundRestored;
+    if (setup_.kind == StoreWrong) return false;
+    return setup_.is_permanent || setup_.kind == StoreRestored || setup_.kind == GroundRestored;
   }
 
   /// Keeps the deleted files in backup_.
   void delete_records(const FileTree& ledger) {
     backup_ = read_tree(*file_system_, directory_);
-    if (plan_.kind == StoreRecordDeleted) {
+    if (setup_.kind == StoreRecordDeleted) {
       remove_durably(*file_system_,
                      state_directory_ + random_.draw_element<std::string>({"/format", "/identity", "/history"}));
     } else {
@@ -168,7 +168,7 @@ class StoreMistake final : public Mistake {
   [[nodiscard]] KnownStores get_known_stores(const SimulatedHost& host) const {
     if (host.get_node() == nullptr) return {};
     KnownStores stores = host.get_node()->get_fleet_agent().get_store_witness().get_stores();
-    std::erase_if(stores, [this](const auto& entry) { return entry.first.index != plan_.store_index; });
+    std::erase_if(stores, [this](const auto& entry) { return entry.first.index != setup_.store_index; });
     return stores;
   }
 
@@ -206,7 +206,7 @@ class StoreMistake final : public Mistake {
   StoreAuditor& auditor_ = context_.simulation.get_store_auditor();
   const std::unique_ptr<FileSystem> file_system_ = context_.simulation.get_store_disk().mount_observer();
   const std::vector<NodeIndex> ground_nodes_ = context_.scenario.list_nodes(Role::Ground);
-  const std::string directory_ = get_simulated_store_directory(plan_.store_index);
+  const std::string directory_ = get_simulated_store_directory(setup_.store_index);
   const std::string state_directory_ = fmt::format("{}/{}", directory_, kStoreStateDirectory);
   const std::string ledger_directory_ = fmt::format("{}/{}", state_directory_, kLedgerArea);
   FileTree backup_;
@@ -218,8 +218,8 @@ class StoreMistake final : public Mistake {
 
 }  // namespace
 
-std::unique_ptr<Mistake> make_store_mistake(const MistakePlan& plan, const MistakeContext& context) {
-  return std::make_unique<StoreMistake>(plan, context);
+std::unique_ptr<Mistake> make_store_mistake(const MistakeSetup& setup, const MistakeContext& context) {
+  return std::make_unique<StoreMistake>(setup, context);
 }
 
 }  // namespace crossflow

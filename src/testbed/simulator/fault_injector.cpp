@@ -155,7 +155,7 @@ void FaultInjector::flip_spool_bit(NodeIndex node_index) {
   if (!names || names->empty()) return;
   const std::string path = directory + "/" + (*names)[random_.draw_below(names->size())];
   if (!disk.flip_bit(path)) return;
-  observer_.on_spool_damage(node_index);
+  observer_.on_spool_damage(node_index, path);
   add_count(FaultKind::SpoolBitFlip);
 }
 

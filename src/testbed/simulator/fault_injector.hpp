@@ -56,7 +56,7 @@ class FaultObserver {
  public:
   virtual ~FaultObserver() = default;
   virtual void on_old_disk(NodeIndex node) = 0;
-  virtual void on_spool_damage(NodeIndex node) = 0;
+  virtual void on_spool_damage(NodeIndex node, const std::string& path) = 0;
 };
 
 /// Faults may overlap.

@@ -1,5 +1,7 @@
 #include "testbed/simulator/source_auditor.hpp"
 
+#include "storage/spool/pack_store.hpp"
+
 namespace crossflow {
 
 SourceAuditor::SourceAuditor(const HostEnvironment& environment, Constellation& constellation, StoreAuditor& store,
@@ -77,11 +79,15 @@ void SourceAuditor::on_old_disk(NodeIndex node) {
   std::erase_if(required_rows_[node], [&](RowIndex row) { return !copies.contains(row); });
 }
 
-void SourceAuditor::on_spool_damage(NodeIndex node) {
+void SourceAuditor::on_spool_damage(NodeIndex node, const std::string& path) {
+  const bool is_pack = path.ends_with(kPackSuffix);
+  // A description has two copies, so the spool must survive the first flip.
+  const bool may_lose_description = is_pack && ++pack_flip_counts_[node] >= 2;
   for (const auto& [row, state] : list_copies(node, /*compares_content=*/true)) {
-    if (state == CopyState::Damaged) damaged_rows_.insert(row);
+    if (state == CopyState::Damaged || (state == CopyState::Undescribed && may_lose_description))
+      damaged_rows_.insert(row);
   }
-  exposed_rows_.merge(constellation_.get_hosts()[node].get_client().list_uploading_rows());
+  if (!is_pack) exposed_rows_.merge(constellation_.get_hosts()[node].get_client().list_uploading_rows());
 }
 
 void SourceAuditor::handle_outcome(const ClientOutcome& outcome, TimePoint now) {

@@ -42,7 +42,7 @@ class SourceAuditor final : public FaultObserver {
   void allow_history_loss(NodeIndex node) { nodes_without_history_.insert(node); }
 
   void on_old_disk(NodeIndex node) override;
-  void on_spool_damage(NodeIndex node) override;
+  void on_spool_damage(NodeIndex node, const std::string& path) override;
 
  private:
   void handle_outcome(const ClientOutcome& outcome, TimePoint now);
@@ -59,7 +59,8 @@ class SourceAuditor final : public FaultObserver {
 
   std::map<NodeIndex, std::optional<std::string>> spool_directories_;
   std::set<NodeIndex> nodes_without_history_;
-  std::set<RowIndex> exposed_rows_;  // Being uploaded when a bit of their spool flipped.
+  std::map<NodeIndex, int> pack_flip_counts_;
+  std::set<RowIndex> exposed_rows_;  // Being uploaded when a bit of a content file of their spool flipped.
   std::set<RowIndex> unfinished_rows_;
   // These hold original rows.
   std::map<NodeIndex, std::set<RowIndex>> required_rows_;  // Accepted, and not known to be durable in the store.

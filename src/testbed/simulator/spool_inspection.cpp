@@ -31,10 +31,11 @@ Result<SpooledCopies> inspect_spool(const Scenario& scenario, const SimulatedDis
       const std::optional<RowIndex> row = scenario.find_row(record.key.tenant, record.key.file_id);
       if (!row) return make_error(ErrorCode::Corrupt, "no client submitted file ID {}", record.key.file_id);
       const bool is_intact =
-          record.size == scenario.transfers[*row].size_bytes && spool->read_manifest(record.handle) &&
+          record.size == scenario.transfers[*row].size_bytes &&
           (compares_content ? verify_spooled_content(scenario, *row, *spool, record.handle).has_value()
                             : has_last_byte(*spool, record));
       copies[*row] = is_intact ? CopyState::Intact : CopyState::Damaged;
+      if (is_intact && !spool->read_manifest(record.handle)) copies[*row] = CopyState::Undescribed;
     }
   }
 }

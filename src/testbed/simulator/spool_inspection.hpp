@@ -8,7 +8,11 @@
 
 namespace crossflow {
 
-enum class CopyState : std::uint8_t { Intact, Damaged };
+enum class CopyState : std::uint8_t {
+  Intact,
+  Damaged,
+  Undescribed  ///< The content is intact, but the spool cannot read the manifest.
+};
 /// Keyed by original row.
 using SpooledCopies = std::map<RowIndex, CopyState>;
 

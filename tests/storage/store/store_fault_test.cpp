@@ -3,6 +3,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <map>
 #include <set>
 #include <thread>
 
@@ -209,6 +210,45 @@ TEST_P(StoreFaultTest, SurvivesRandomInterleavingsWithFaults) {
     for (SteppedNode* node : nodes) node->finish_task();
     ASSERT_TRUE(check_race(race)) << "seed " << seed;
   }
+}
+
+TEST(TenantRemovalTest, PowerLossAfterAnUnsyncedRemovalCanOnlyBringBackTheSameFile) {
+  const SampleFile& file = kFiles[Small];
+  const std::string directory = "/store/acme/scene";
+  const std::string path = directory + "/" + file.release.name;
+  std::map<std::string, int> outcome_counts;
+  for (std::uint64_t seed = 0; seed < 600; ++seed) {
+    SimulatedDisk disk(seed);
+    const auto tenant = disk.mount_observer();
+    const auto process = disk.mount_file_system();
+    std::uint64_t operation_count = 0;  // Since the release.
+    const auto take_release = [&] {
+      EXPECT_EQ(require_value(read_whole_file(*tenant, path)), file.content);
+      require_value(remove_tree(*tenant, directory));
+    };
+    process->set_operation_hook([&](std::string_view, const std::string&) {
+      if (operation_count == 0 && !require_value(tenant->has_path(directory))) return Result<>();
+      if (operation_count == 0) take_release();
+      if (operation_count++ == seed % 12) disk.lose_power();
+      return Result<>();
+    });
+    std::ignore = file.deliver_file(*require_value(open_directory_store(*process, "/store", {.seed = 1})));
+    ASSERT_GT(operation_count, 0U);
+    disk.lose_power();
+    const bool is_removal_undone = require_value(tenant->has_path(directory));
+
+    const auto next_process = disk.mount_file_system();
+    const auto store = require_value(open_directory_store(*next_process, "/store", {.seed = 2}));
+    for (int attempt = 0; attempt < 2; ++attempt) std::ignore = file.deliver_file(*store);
+    ASSERT_EQ(describe_result(file.deliver_file(*store)), "ok") << "seed " << seed;
+    const Result<Bytes> content = read_whole_file(*tenant, path);
+    ASSERT_EQ(content.value_or(file.content), file.content) << "seed " << seed;
+    // Only the tenant's own removal can leave an empty directory.
+    ASSERT_EQ(require_value(tenant->has_path(directory)), content || is_removal_undone) << "seed " << seed;
+    ++outcome_counts[fmt::format("is_removal_undone {}, has_file {}", is_removal_undone, content.has_value())];
+  }
+  for (const auto& [outcome, count] : outcome_counts) fmt::print("{}: {}\n", outcome, count);
+  EXPECT_EQ(outcome_counts.size(), 4U);
 }
 
 TEST(StoreFaultCheckTest, DetectsADiskThatIgnoresSync) {
