@@ -45,16 +45,6 @@ bool Forwarder::is_window_open(const EgressLink& link, Rate rate) const {
                                         kWindowHandoffs * get_handoff_symbols(rate);
 }
 
-std::vector<PortIndex> Forwarder::list_alternate_ports(PortIndex used_port) const {
-  std::vector<PortIndex> ports;
-  for (PortIndex port = 0; port < context_.settings.port_count; ++port) {
-    if (port != used_port && context_.routes.has_independent_route(port) && context_.egress.get_egress_link(port))
-      ports.push_back(port);
-  }
-  std::ranges::stable_partition(ports, [&](PortIndex port) { return context_.routes.is_closer_to_ground(port); });
-  return ports;
-}
-
 SymbolBatch Forwarder::take_relayed_batch(RelayQueue& queue, std::size_t max_symbol_count, TimePoint now) {
   RelayedBatch entry = queue.pop(max_symbol_count);
   context_.egress.release_credit(entry.credit_source, entry.batch.get_symbol_count(), now);

@@ -73,9 +73,6 @@ class Forwarder {
   std::size_t poll_handoff_size(const EgressLink& link, Rate rate, TimePoint now);
   /// Returns whether `link` has fewer symbols outstanding than it needs to carry `rate`.
   [[nodiscard]] bool is_window_open(const EgressLink& link, Rate rate) const;
-  /// Returns the usable ports, other than `used_port`, whose peers reach the ground without this node. The peers that
-  /// are closer to the ground come first.
-  [[nodiscard]] std::vector<PortIndex> list_alternate_ports(PortIndex used_port) const;
 
   /// Removes up to `max_symbol_count` symbols from the front of `queue`, and releases their credit.
   SymbolBatch take_relayed_batch(RelayQueue& queue, std::size_t max_symbol_count, TimePoint now);
