@@ -1,6 +1,7 @@
 #include "link/handoff_receiver.hpp"
 
 #include <limits>
+#include <ranges>
 #include <utility>
 
 #include "link/handoff_mixture.hpp"
@@ -156,7 +157,7 @@ void HandoffReceiver::release_symbols(std::size_t count) {
   released_symbols_ += std::min(count, delivered_symbols_ - released_symbols_);
 }
 
-void HandoffReceiver::fill_feedback(Feedback& feedback, MutableByteView report_buffer) {
+std::uint32_t HandoffReceiver::fill_feedback(Feedback& feedback, MutableByteView report_buffer) {
   check_conservation();
   advertised_limit_ = limit_;
   granted_symbols_ = std::max(granted_symbols_, released_symbols_ + limit_);
@@ -167,7 +168,8 @@ void HandoffReceiver::fill_feedback(Feedback& feedback, MutableByteView report_b
 
   HandoffReportWriter writer(report_buffer);
   std::size_t mask_count = 0;
-  for (const Handoff& handoff : handoffs_) {
+  std::uint32_t index = feedback.skipped_handoffs;
+  for (const Handoff& handoff : handoffs_ | std::views::drop(index)) {
     HandoffReport report{.is_complete = handoff.is_complete};
     if (handoff.decoder) {
       report.rank = static_cast<std::uint8_t>(handoff.decoder->get_rank());
@@ -177,8 +179,10 @@ void HandoffReceiver::fill_feedback(Feedback& feedback, MutableByteView report_b
     }
     feedback.is_truncated = !writer.append_report(report);
     if (feedback.is_truncated) break;
+    ++index;
   }
   feedback.handoff_reports = writer.get_bytes();
+  return feedback.is_truncated ? index : 0;
 }
 
 }  // namespace crossflow

@@ -19,8 +19,9 @@ class HandoffReceiver {
   bool handle_packet(const DataHeader& header, Symbol symbol, TimePoint now);
   /// Delivers the symbols that have arrived. Call it when no further packet is pending, and at the end of the session.
   void deliver_received_rows(TimePoint now);
-  /// Sets the credit and handoff fields of `feedback`, which then refers to `report_buffer`.
-  void fill_feedback(Feedback& feedback, MutableByteView report_buffer);
+  /// Sets the credit and handoff fields of `feedback`, which then refers to `report_buffer`. The reports start after
+  /// feedback.skipped_handoffs. Returns the value of that field which continues them, or 0 if they are complete.
+  std::uint32_t fill_feedback(Feedback& feedback, MutableByteView report_buffer);
 
   /// Returns true if the limit now differs so much from the advertised one that the sender needs feedback.
   bool set_limit(std::size_t symbols);

@@ -94,6 +94,7 @@ void HandoffSender::handle_feedback(const Feedback& feedback, std::uint64_t data
   HandoffReportReader reader(feedback.handoff_reports);
   std::uint64_t id = first_id_;
   for (auto handoff = handoffs_.begin(); handoff != handoffs_.end(); ++handoff, ++id) {
+    if (id >= feedback.first_handoff_id && id - feedback.first_handoff_id < feedback.skipped_handoffs) continue;
     const auto listed = id < feedback.first_handoff_id ? HandoffReport{.is_complete = true} : reader.read_report();
     if (!listed && feedback.is_truncated) break;
     if (handoff->is_confirmed) continue;

@@ -22,6 +22,8 @@ constexpr Duration kInitialWindowTime = 2ms;
 constexpr std::size_t kMinBurstPackets = 2;
 /// The size of feedback about a busy link.
 constexpr ByteCount kTypicalFeedbackBytes = 200;
+/// A fifth of the shortest feedback interval.
+constexpr Duration kMaxContinuedFeedbackTime = 1ms;
 constexpr Duration kMaxRoundTripTimeout = 3s;
 constexpr Duration kBlackHoleProbeInterval = 500ms;
 
@@ -274,8 +276,8 @@ void LinkSession::poll_transmit(TimePoint now, DatagramSink& sink) {
   send_data_packets(now, sink);
   const bool is_probe = now >= liveness_.get_probe_time();
   if (is_probe && !liveness_.has_unanswered_probe()) messages_.repeat_oldest_fragments();
-  if (is_probe || now >= feedback_scheduler_.get_send_time()) send_control_packet(is_probe, now, sink);
-  while (can_send_fragment(now)) send_control_packet(/*is_probe=*/false, now, sink);
+  if (is_probe || now >= feedback_scheduler_.get_send_time()) send_control_packets(is_probe, now, sink);
+  while (can_send_fragment(now)) send_control_packets(/*is_probe=*/false, now, sink);
   if (carries_data_) path_mtu_.record_sent(sealer_.get_last_largest_number());  // The first probe has the full size.
   update_schedule(now);
 }
@@ -293,7 +295,19 @@ void LinkSession::send_data_packets(TimePoint now, DatagramSink& sink) {
   liveness_.record_request(sealer_.get_last_number(), departure);
 }
 
-void LinkSession::send_control_packet(bool is_probe, TimePoint now, DatagramSink& sink) {
+/// One packet reports on about 1,300 handoffs, and a fast link has more that are open. Further packets continue the
+/// reports, as far as their link time is negligible.
+void LinkSession::send_control_packets(bool is_probe, TimePoint now, DatagramSink& sink) {
+  const Duration packet_time = pacer_.get_link_time(settings_.symbol_format.get_datagram_bytes());
+  std::uint32_t skipped_handoffs = send_control_packet(is_probe, 0, now, sink);
+  for (Duration link_time = 2 * packet_time; skipped_handoffs > 0 && link_time <= kMaxContinuedFeedbackTime;
+       link_time += packet_time)
+    skipped_handoffs = send_control_packet(/*is_probe=*/false, skipped_handoffs, now, sink);
+}
+
+/// Returns the `skipped_handoffs` that continues truncated reports, or 0.
+std::uint32_t LinkSession::send_control_packet(bool is_probe, std::uint32_t skipped_handoffs, TimePoint now,
+                                               DatagramSink& sink) {
   ControlPacket packet{.is_probe = is_probe, .handoff_epoch = handoff_epoch_};
   if (!liveness_.has_progress()) packet.features = settings_.features;
   const std::size_t max_plaintext_bytes = settings_.symbol_format.get_datagram_bytes() - kSealingOverheadBytes;
@@ -303,10 +317,12 @@ void LinkSession::send_control_packet(bool is_probe, TimePoint now, DatagramSink
   }
   std::size_t free_bytes = max_plaintext_bytes - kMaxControlHeaderBytes;
   std::array<std::uint8_t, kMaxMtu> report_buffer;
-  if (feedback_scheduler_.can_piggyback(now)) {
+  if (skipped_handoffs > 0 || feedback_scheduler_.can_piggyback(now)) {
     Feedback& feedback = packet.feedback.emplace();
+    feedback.skipped_handoffs = skipped_handoffs;
     arrivals_.fill_feedback(feedback, now);
-    handoff_receiver_->fill_feedback(feedback, {report_buffer.data(), free_bytes - kMaxFeedbackFieldBytes});
+    skipped_handoffs =
+        handoff_receiver_->fill_feedback(feedback, {report_buffer.data(), free_bytes - kMaxFeedbackFieldBytes});
     messages_.fill_feedback(feedback);
     free_bytes -= kMaxFeedbackFieldBytes + feedback.handoff_reports.size();
   }
@@ -327,6 +343,7 @@ void LinkSession::send_control_packet(bool is_probe, TimePoint now, DatagramSink
     feedback_scheduler_.record_feedback(pacer_.get_link_time(feedback_bytes) + 1ns, messages_.has_fragment(), now);
   if (is_probe) liveness_.record_probe(sealer_.get_last_number(), departure, now);
   if (packet.fragment_count > 0) liveness_.record_request(sealer_.get_last_number(), departure);
+  return skipped_handoffs;
 }
 
 void LinkSession::flush_batches(TimePoint now) {

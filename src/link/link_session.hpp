@@ -60,7 +60,8 @@ class LinkSession final : public Session {
   void update_schedule(TimePoint now);
 
   void send_data_packets(TimePoint now, DatagramSink& sink);
-  void send_control_packet(bool is_probe, TimePoint now, DatagramSink& sink);
+  void send_control_packets(bool is_probe, TimePoint now, DatagramSink& sink);
+  std::uint32_t send_control_packet(bool is_probe, std::uint32_t skipped_handoffs, TimePoint now, DatagramSink& sink);
 
   [[nodiscard]] ProactiveRepair get_proactive_repair() const;
   [[nodiscard]] std::size_t get_sendable_packets() const;

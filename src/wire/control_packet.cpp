@@ -15,6 +15,7 @@ constexpr unsigned kFeedbackFlag = 2;
 constexpr unsigned kTruncatedFlag = 4;
 constexpr unsigned kEpochFlag = 8;
 constexpr unsigned kFeaturesFlag = 16;
+constexpr unsigned kContinuationFlag = 32;
 constexpr std::size_t kControlFlagBytes = 1;
 /// In place of a fragment's channel, this byte or a higher one makes the rest of the packet padding.
 constexpr std::uint8_t kPaddingByte = 0x7f;
@@ -85,6 +86,7 @@ bool read_packet(ByteView plaintext, ControlPacket& packet) {
   if ((flags & kFeedbackFlag) != 0) {
     visit_feedback(packet.feedback.emplace(), reader);
     packet.feedback->is_truncated = (flags & kTruncatedFlag) != 0;
+    if ((flags & kContinuationFlag) != 0) reader.visit_fields(packet.feedback->skipped_handoffs);
   }
   while (reader.is_valid() && !reader.get_remainder().empty() && reader.get_remainder()[0] < kPaddingByte) {
     if (packet.fragment_count == kMaxFragmentsPerPacket) return false;
@@ -103,6 +105,10 @@ std::size_t encode_control_packet(const ControlPacket& packet, std::uint8_t* out
   if (packet.handoff_epoch != 0) writer.visit_fields(packet.handoff_epoch);
   if (packet.features) writer.visit_fields(*packet.features);
   if (packet.feedback) visit_feedback(*packet.feedback, writer);
+  if (packet.feedback && packet.feedback->skipped_handoffs > 0) {
+    output[0] |= kContinuationFlag;
+    writer.visit_fields(packet.feedback->skipped_handoffs);
+  }
   for (const MessageFragment& fragment : packet.get_fragments()) visit_fragment(fragment, writer);
   const std::size_t size = std::max(static_cast<std::size_t>(writer.get_position() - output), packet.padded_bytes);
   std::fill(writer.get_position(), output + size, kPaddingByte);

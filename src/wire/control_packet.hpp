@@ -41,6 +41,7 @@ struct Feedback {
   ByteView handoff_reports;            ///< From first_handoff_id on; see HandoffReportReader.
   bool is_truncated = false;           ///< If false, no packet has arrived of any handoff after the reported ones.
   std::uint64_t short_packet_run = 0;  ///< The highest packet number minus that of the last packet of full size.
+  std::uint32_t skipped_handoffs = 0;  ///< The reports start this far after first_handoff_id.
 };
 
 /// A range of one channel's byte stream.

@@ -285,6 +285,18 @@ TEST(LinkCapacityTest, LowDemandAndLowCreditDoNotLowerTheEstimate) {
   EXPECT_NEAR(to_seconds(pair.sender.get_status().round_trip), 0.020, 0.001);
 }
 
+TEST(LinkCapacityTest, LinkStaysFullWithMoreOpenHandoffsThanOneFeedbackPacketReports) {
+  LinkPairOptions options{.conditions = {5000_mbps, 25ms, 0.05}, .receiver_role = Role::Ground};
+  options.settings.poll_interval = 1ms;
+  LinkPair pair(options);
+  pair.receiver.link->set_receive_limit(60'000);
+  pair.sender.batch_row_mask = make_low_mask(8);
+  pair.measure_efficiency(1s);
+  EXPECT_GT(pair.measure_efficiency(500ms), 0.99);
+  EXPECT_LT(pair.sender.get_status().unconfirmed_symbols, 45'000);
+  EXPECT_EQ(pair.receiver.invalid_symbols, 0);
+}
+
 TEST(LinkCapacityTest, GigabitDownlinkStaysFullOverANarrowUplinkThatAlsoCarriesMessages) {
   LinkPairOptions options{.conditions = {1000_mbps, 5ms, 0.05}, .reverse_rate = 0.256_mbps};
   options.settings.poll_interval = 1ms;

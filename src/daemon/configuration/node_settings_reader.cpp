@@ -30,10 +30,10 @@ void read_contacts(ConfigurationTable& root, WallTime time_origin, NodeSettings&
   });
 }
 
-/// At a 20 ms round trip and 5% loss, a relayed symbol occupies credit for 45 ms and send memory for 45 ms, and three
-/// quarters of the buffer are usable (journal/relay-buffer-sizing.md).
+/// At a 20 ms round trip and 5% loss, a relayed symbol occupies credit for 45 ms and send memory for up to 65 ms, and
+/// three quarters of the buffer are usable (journal/relay-buffer-sizing.md).
 ByteCount get_default_relay_buffer_bytes(const NodeSettings& settings) {
-  constexpr Duration kBufferTime = 120ms;
+  constexpr Duration kBufferTime = 150ms;
   constexpr ByteCount kMaxDefaultBytes = 512 << 20;
   ByteCount byte_count = settings.relay_buffer_bytes;
   for (const PortSettings& port : settings.ports)
