@@ -89,3 +89,7 @@ first start precedes the first mount. Refusing every empty directory was rejecte
 
 **Delivered files that look lost.** Each start now asks the ground once about every `failed` transfer. Showing such a file as `queued`
 until the answer was rejected, because a satellite without a path would hide a real loss.
+
+**A start with 100,000 open files** of 1 kB took 1.3 s on a RAM disk, and the node's peak memory was 171 MiB, including two full
+`status` listings (`node_targets.py --cases queue --file-count 100000`). That does not justify a lazy start or shared records. A start from
+a cold disk was not measured; files of 32 KiB would make it read 3.3 GB.

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
+#include "base/content_reader.hpp"
 #include "tests/storage/spool/spool_machine.hpp"
 
 namespace crossflow {
@@ -184,6 +185,50 @@ TEST_F(SpoolRecoveryTest, UnreadableIndexOrPackDoesNotStopTheOtherFiles) {
   EXPECT_EQ(require_value(spool->find_record(get_key(1))), records_[1]);
   EXPECT_THAT(spool->list_faults(), ElementsAre(HasSubstr("bad sector")));
   EXPECT_EQ(check_open_files(*this), "ok");
+}
+
+class MovableFile final : public AdoptableFile {
+ public:
+  static constexpr const char* kPath = "/scene";
+
+  explicit MovableFile(FileSystem& file_system) : file_system_(file_system) {}
+  bool clone_file(const std::string& /*path*/) override { return false; }
+  std::optional<std::string> prepare_move(const std::string& /*directory*/) override { return kPath; }
+  Result<> move_file(const std::string& path) override {
+    RETURN_IF_ERROR(file_system_.rename_path(kPath, path));
+    return file_system_.sync_directory(get_parent_path(path));
+  }
+
+ private:
+  FileSystem& file_system_;
+};
+
+TEST_F(SpoolRecoveryTest, PowerLossAtAnyOperationOfARenameLeavesTheOriginalOrAnAcceptedFile) {
+  const Bytes content = generate_content(1, 1 << 20);
+  write_file(MovableFile::kPath, content);
+  bool is_accepted = false;
+  for (int failure_index = 0; !is_accepted; ++failure_index) {
+    SpoolMachine machine = clone_machine();
+    require_value(machine.restart_process());
+    machine.process->set_operation_hook([&, index = 0](std::string_view, const std::string&) mutable {
+      if (index++ == failure_index) machine.disk.lose_power();
+      return Result<>();
+    });
+    MovableFile file(*machine.process);
+    const auto move_into_spool = [&]() -> Result<SpoolCommit> {
+      ASSIGN_OR_RETURN(const auto writer, machine.spool->create_writer("acme", content.size()));
+      RETURN_IF_ERROR(writer->adopt_file(file));
+      RETURN_IF_ERROR(writer->append_bytes(content));
+      return writer->commit_file({get_key(9), "scene"}, {});
+    };
+    is_accepted = move_into_spool().has_value();
+    machine.disk.lose_power();
+    require_value(machine.restart_process());
+    const std::optional<SpoolRecord> record = require_value(machine.spool->find_record(get_key(9)));
+    ASSERT_NE(require_value(machine.process->has_path(MovableFile::kPath)), record.has_value()) << failure_index;
+    ASSERT_TRUE(record ? read_spooled_content(*machine.spool, *record) == content : !is_accepted) << failure_index;
+    ASSERT_THAT(machine.spool->list_faults(), IsEmpty());
+  }
 }
 
 TEST_F(SpoolRecoveryTest, MediumFileOfABurstSharesAPack) {
