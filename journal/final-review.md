@@ -68,7 +68,9 @@ would measure exactly, but costs half of a link that really is slow.
 | A file is excused if it is damaged during its upload | Needed, because only reading every byte back could refuse it, and the next flip has the same effect. It covered a flip in any file of the spool, and now only one in a content file. The file must still be reported and kept |
 | A file is excused if an operator destroys it before the client's answer | Sound. It needs the independent parser's finding that the record existed and is gone, and covers only submissions that began earlier |
 | A lost ledger record excuses one more release; a lost index excuses a forgotten final state | Sound. Both are limited to the affected keys or node, and the bytes must still match |
-| A refusal is excused by a waiting file of higher priority | Sound. That file's own refusal needs a cause and is at most 3 s old |
+| A refusal is excused by a waiting file of higher priority | Sound. That file's own refusal needs a cause and is at most 3 s old. Seed 399 showed a false alarm: a file that is submitted again counted as accepted already. Only a later acceptance counts now |
+| The test of inherited descriptors takes the minimum of several samples | Needed, but under load an early sample can come from the old process. It now uses the last three |
+| An interrupted `emulate` counted every accepted file for promise 2 | Wrong, because it audits no spool. With open files, it now prints "not tested" |
 | The share oracle uses the product's `MinCutSolver` | Less independent than the manual said, which is corrected. `RandomProblemsAreMaxMinFairAtAnyScale` checks that solver against every cut |
 | The recovery test kills the busiest relay instead of node 18 | Stricter, with the same limit |
 | Link tests expect a paused peer's session to survive, and a dead one to end later | As strict. They still require every row back within the old time |
@@ -85,5 +87,5 @@ No workload, fault range, timeout or seed of the fault simulation has changed.
 | A file that was renamed into the spool kept its mode. With mode 0666, a reader could reopen it through `/proc` and damage it | The mode, by a system test on the earlier build | Mode 0600 after the rename |
 | The reader of the release log took two missing entries after its cursor for the end of the chain | Reading | It looks further |
 
-Reading found no defect in attached descriptors, reflinks, discarding, the command journal, remote sending or one-way keys. None of
-this ran under a sanitizer.
+Reading found no defect in attached descriptors, reflinks, discarding, the command journal, remote sending, one-way keys or the
+operations page's authentication. None of this ran under a sanitizer.

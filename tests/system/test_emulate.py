@@ -63,7 +63,7 @@ def test_restarted_node_inherits_no_descriptors(tmp_path: Path) -> None:
     assert (output / "nodes/gs-0/node.log").read_text().count("node_started") == 2
     # An inherited descriptor is in every sample, unlike that of a file which the node is just writing.
     counts_after_restart = [int(row["open_descriptors"]) for row in rows if float(row["time_s"]) > 2.7]
-    assert min(counts_after_restart) <= int(rows[0]["open_descriptors"])
+    assert min(counts_after_restart[-3:]) <= int(rows[0]["open_descriptors"])
 
 
 def test_overlapping_pauses_isolations_and_wipes_lose_nothing(tmp_path: Path) -> None:

@@ -55,8 +55,8 @@ class Launcher {
     if (options_.keeps_running) print_send_instructions(context_);
     RETURN_IF_ERROR(loop_.run_until([this] { return has_run_ended(); }));
     const double end_s = std::min(loop_.get_time_s(), options_.keeps_running ? kMaxRunSeconds : scenario_.get_end_s());
-    const bool is_finished = !loop_.is_interrupted();
     RETURN_IF_ERROR(stop_nodes());
+    const bool is_finished = !loop_.is_interrupted();  // Otherwise audit_files() skips the spools.
     RETURN_IF_ERROR(audit_files());
     RETURN_IF_ERROR(user_files_.write_tables());
     return make_host_record(end_s, is_finished);

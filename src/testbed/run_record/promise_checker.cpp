@@ -131,7 +131,12 @@ PromiseVerdict get_verdict(const RunRecord& record, Promise promise) {
       return {"A file is acknowledged only after it is verified and stored", count, totals.acknowledged_count,
               "acknowledgements"};
     case Promise::NoLoss:
-      return {"A satellite never loses an unacknowledged file", count, totals.accepted_count, "files"};
+      // Only the end of a run audits the open files in the spools.
+      return {"A satellite never loses an unacknowledged file", count,
+              record.description.is_finished || totals.acknowledged_count >= totals.accepted_count
+                  ? totals.accepted_count
+                  : 0,
+              "files"};
     case Promise::IntactSingleRelease:
       return {"A file is released intact, and at most once", count, record.observations.releases.size(), "releases"};
     case Promise::FairShare:

@@ -125,7 +125,7 @@ using WaitingFiles =
 
 /// Returns whether a file of the same tenant with a higher priority had just been refused, and was not accepted yet.
 bool yields_to_waiting_file(const Scenario& scenario, const ObservedSubmission& refusal, WaitingFiles& waiting_files,
-                            std::span<const Delivery> deliveries) {
+                            const std::set<std::pair<RowIndex, double>>& acceptances) {
   constexpr double kRetryTimeoutSeconds = 3;
   const ScenarioTransfer& transfer = scenario.transfers[refusal.row];
   for (const Priority priority : {Priority::Urgent, Priority::Normal}) {
@@ -133,8 +133,10 @@ bool yields_to_waiting_file(const Scenario& scenario, const ObservedSubmission& 
     const auto& others = waiting_files[{transfer.node, transfer.tenant, priority}];
     for (auto other = others.lower_bound(refusal.start_s - kRetryTimeoutSeconds); other != others.end(); ++other) {
       const ObservedSubmission& waiting = *other->second;
-      if (waiting.outcome == SubmissionOutcome::Refused && waiting.start_s <= refusal.end_s &&
-          deliveries[waiting.row].accepted_s.value_or(refusal.start_s) >= refusal.start_s)
+      // A row that is submitted again has also been accepted before its refusal.
+      const auto next = acceptances.lower_bound({waiting.row, waiting.end_s});
+      const bool is_accepted = next != acceptances.end() && *next < std::pair(waiting.row, refusal.start_s);
+      if (waiting.outcome == SubmissionOutcome::Refused && waiting.start_s <= refusal.end_s && !is_accepted)
         return true;
     }
   }
@@ -150,13 +152,17 @@ std::vector<const ObservedSubmission*> find_unjustified_refusals(const Scenario&
   if (std::ranges::none_of(observations.submissions, is_refusal)) return refusals;
   LoadHistories histories = build_load_histories(scenario, observations, deliveries);
   std::set<RowIndex> reported_rows;
+  std::set<std::pair<RowIndex, double>> acceptances;
+  for (const ObservedSubmission& submission : observations.submissions) {
+    if (submission.outcome == SubmissionOutcome::Accepted) acceptances.emplace(submission.row, submission.end_s);
+  }
   WaitingFiles waiting_files;
   for (const Priority priority : {Priority::Urgent, Priority::Normal, Priority::Bulk}) {
     for (const ObservedSubmission& submission : observations.submissions) {
       const ScenarioTransfer& transfer = scenario.transfers[submission.row];
       if (transfer.priority != priority || !is_refusal(submission)) continue;
       if (has_cause(scenario, submission, histories) ||
-          yields_to_waiting_file(scenario, submission, waiting_files, deliveries)) {
+          yields_to_waiting_file(scenario, submission, waiting_files, acceptances)) {
         waiting_files[{transfer.node, transfer.tenant, priority}].emplace(submission.end_s, &submission);
       } else if (reported_rows.insert(submission.row).second) {
         refusals.push_back(&submission);

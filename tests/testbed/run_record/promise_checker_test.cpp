@@ -1,4 +1,6 @@
 // Each test starts from a run that keeps every promise, and shows that one change of the observations is caught.
+#include "testbed/run_record/promise_checker.hpp"
+
 #include <gmock/gmock.h>
 
 #include "testbed/run_record/run_directory.hpp"
@@ -134,6 +136,17 @@ TEST_F(PromiseCheckerTest, OnlyARecentlyRefusedFileOfHigherPriorityHoldsBackAnot
   EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
 }
 
+TEST_F(PromiseCheckerTest, RepeatedFileHoldsBackAnotherUntilItsNextAcceptance) {
+  scenario_.transfers[3].tenant = scenario_.transfers[1].tenant;
+  scenario_.transfers[1].priority = Priority::Urgent;
+  observations_.outcomes[0].time_s = 45;  // Row 0 fills the spool until then.
+  observations_.submissions.push_back({1, 40, 40.1, Refused});
+  observations_.submissions.push_back({3, 41, 41.1, Refused});
+  EXPECT_THAT(find_violations(), IsEmpty());
+  observations_.submissions.push_back({1, 40.5, 40.6, Accepted});
+  EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
+}
+
 TEST_F(PromiseCheckerTest, RejectionNeedsAFileLargerThanTheSpool) {
   observations_.submissions.push_back({3, 5, 5.1, Rejected});
   EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
@@ -144,8 +157,10 @@ TEST_F(PromiseCheckerTest, RejectionNeedsAFileLargerThanTheSpool) {
 TEST_F(PromiseCheckerTest, UnacknowledgedFileFailsOnlyAFinishedRunThatMustDrain) {
   observations_.outcomes.pop_back();
   EXPECT_THAT(find_violations(), ElementsAre(Drain));
+  EXPECT_GT(get_verdict(evaluate_record(), NoLoss).checked_count, 0U);
   description_.is_finished = false;
   EXPECT_THAT(find_violations(), IsEmpty());
+  EXPECT_EQ(get_verdict(evaluate_record(), NoLoss).checked_count, 0U) << "no spool was audited";
 }
 
 TEST(RunDirectoryTest, ReplacesOnlyTheFilesOfAnEarlierRun) {
