@@ -67,8 +67,6 @@ class CooperativePool {
   /// Wakes or starts threads until `count` are awake, as far as the limit allows. May release `lock` meanwhile. Only
   /// the owner calls it.
   void request_threads(Lock& lock, std::size_t count);
-  /// Excludes the owner. An awake thread looks for a job once more before it sleeps.
-  [[nodiscard]] std::size_t get_awake_count(const Lock& /*lock*/) const { return awake_count_; }
 
  private:
   static void acquire_lock(Lock& lock);

@@ -62,7 +62,9 @@ void SendPipeline::wait_for_packets(Ticket ticket) {
 void SendPipeline::flush_datagrams(NetworkCounters& counters) {
   Lock lock = pool_.acquire_lock();
   submit_open_job(lock);
-  run_until_sent(lock, pool_.get_awake_count(lock) == 0 ? open_ticket_ - 1 : 0);
+  // A thread that has started a job also takes the later ones. One that is only woken may wait long for a core.
+  while (started_count_ == 0 && run_job(lock, 0)) continue;
+  known_sent_ticket_ = sent_ticket_;
   std::exchange(uncounted_result_, {}).add_to(counters);
 }
 
