@@ -33,10 +33,15 @@ price-based allocation. One satellite that lost its path is excluded.
 `fleet_benchmarks --benchmark_filter=operate_fleet` uses a churning mesh without loss or data, in which every satellite reports
 three tenants and four transfers. It sends 300 commands.
 
-| Satellites | Link rate | Highest age | Slowest command |
-| --- | --- | --- | --- |
-| 600 | 1,000 Mbit/s | 4.0 s | 1.15 s |
-| 600 | 20 Mbit/s | 17.8 s | 1.15 s |
+| Satellites | Link rate | Highest age | Slowest command | CPU time of `fleet status` | Of `fleet transfers` |
+| --- | --- | --- | --- | --- | --- |
+| 600 | 1,000 Mbit/s | 4.0 s | 1.15 s | 11 ms | 21 ms |
+| 600 | 20 Mbit/s | 17.8 s | 1.15 s | 7 ms | 12 ms |
+| 6,000 | 1,000 Mbit/s | 4.1 s | 1.27 s | 157 ms | 48 ms |
+
+With real processes, five links of 10 ms and 5% loss, 20 runs of `fleet priority` took a median of 0.28 s and at most 0.41 s.
+An emulation of 51 nodes on a machine that was overloaded several times over took 5 to 12 s for each, so a command's latency
+does depend on the nodes' CPU time. What telemetry costs in efficiency was not measured by a comparison of two runs.
 
 At 20 Mbit/s the budget decides, and the age misses 5 s. Commands do not slow down, because an unanswered one floods a request
 for a route instead of waiting for the next report.
@@ -66,7 +71,7 @@ instance number of the restarted node, so the protocol needed no further message
 
 Each chunk of a plan bears the plan's ID, so one changed row resent everything. Content-defined chunks with a manifest would still
 resend 16 KiB and the manifest for each row, and change the stored format. An amendment instead lists its ancestors and appends
-chunks of removed and added links. Nodes fetch it with the existing protocol. One changed row costs under 2 kB on a link. The
+chunks of removed and added links. Nodes fetch it with the existing protocol. One changed row costs 1.01 kB instead of 186 kB. The
 first test still saw 83 to 167 kB after a power loss, because a neighbor's chunks were never synced. They now are, once for each plan.
 
 ## Adding ports

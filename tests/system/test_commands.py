@@ -63,6 +63,10 @@ def test_commands_change_transfers_and_wait_for_contact(fleet: LocalFleet, opera
     assert get_order(source)["priority"] == "bulk"
     assert operator.run_command("commands").stdout.splitlines()[1].endswith(f"cancel {ORDER}")
 
+    source.send_files("--file-id", "cloudy", "-", input="contents")
+    operator.run_command("discard", f"{TENANT}/cloudy", "--node", "source")
+    wait_until(lambda: source.get_report()["spool"]["used_bytes"] == 0)
+
 
 def test_only_current_operator_commands_run(fleet: LocalFleet, operator: Operator) -> None:
     source, keys = fleet.nodes["source"], fleet.directory / "keys"

@@ -110,6 +110,17 @@ def test_new_plan_keeps_live_links_and_survives_a_crash(fleet):
     assert get_state(fleet, "source")["contact_count"] == 2
 
 
+def test_changed_row_travels_as_a_difference(fleet):
+    path = fleet.directory / "links.csv"
+    outputs = []
+    for link_count in 3000, 2999:
+        rows = (f"{start},{start + 5},source,0,relay-0,0,100\n" for start in range(0, link_count * 10, 10))
+        path.write_text(LINKS_HEADER + "".join(rows))
+        outputs.append(publish_change(fleet, "plan", "publish", path, "--epoch", "2099-01-01T00:00:00Z").stdout)
+        wait_until(lambda: get_state(fleet, "source")["contact_count"] == link_count)
+    assert ["of differences" in output for output in outputs] == [False, True]
+
+
 def test_plan_with_unusable_rates_can_be_replaced(fleet):
     path = fleet.directory / "links.csv"
     for rate_mbps, link_count in ("0.000001", 1), ("100", 500):

@@ -89,6 +89,7 @@ void add_transfer_changes(const FleetCommandTable& table) {
   add_change("pause", "Stop sending a satellite's transfer");
   add_change("resume", "Continue a paused transfer");
   add_change("cancel", "Cancel a satellite's transfer");
+  add_change("discard", "Cancel a satellite's transfer, and delete its copy at once");
 }
 
 void add_node_changes(const FleetCommandTable& table) {

@@ -36,6 +36,7 @@ Result<TransferService::Change> parse_change(const commands::ChangeTransfer& req
   if (request.change() == "pause") return Change(&Sender::pause_transfer);
   if (request.change() == "resume") return Change(&Sender::resume_transfer);
   if (request.change() == "cancel") return Change(&Sender::cancel_transfer);
+  if (request.change() == "discard") return Change(&Sender::discard_transfer);
   if (request.change() != "priority")
     return make_error(ErrorCode::UnsupportedFormat, "this version has no change \"{}\"", request.change());
   ASSIGN_OR_RETURN(const Priority priority, parse_priority(request.priority()));
