@@ -24,6 +24,8 @@ struct SatelliteAllocation {
   std::vector<PortAllocation> ports;    ///< Those with a rate or a spare rate.
   std::optional<PortIndex> spare_port;  ///< The next hop for relayed data that the round did not expect.
   std::vector<Grant> grants;
+  /// The part of a route's rate that the satellite may use once it has no allocation with a path.
+  double fallback_fraction = 1;
 };
 
 struct TenantShare {

@@ -3,6 +3,7 @@
 #include <array>
 #include <cmath>
 #include <limits>
+#include <numeric>
 
 #include "allocation/min_cost_flow.hpp"
 #include "allocation/spare_routes.hpp"
@@ -24,8 +25,11 @@ constexpr std::array kTierFractions = {0.06, 0.06, 0.08, 0.1, 0.15, 0.15, 0.2, 0
 constexpr double kPreferredLoad = 0.9;
 /// A tenant's oldest file gets this part of its rate, which is over a tenth of its share after headers.
 constexpr double kOldestFileFraction = 0.125;
-/// The queue in front of a bottleneck lasts this many rounds, which covers the jitter between rounds.
-constexpr double kQueueRounds = 1;
+/// The queue in front of a bottleneck covers the jitter between rounds. That is a sum over the hops, so it grows with
+/// the square root of the period. This is the queue, in seconds, for a period of one second.
+constexpr double kQueueSeconds = 0.45;
+/// Satellites that get a path at the same time may together offer it this multiple of its rate.
+constexpr double kFallbackLoad = 2;
 /// A queue's error is corrected over this multiple of the delay of that feedback, which keeps the loop from ringing.
 constexpr double kQueueCorrectionDelays = 2;
 
@@ -54,6 +58,7 @@ class RoundSolver {
     const std::vector<BytesPerSecond> rates = solve_circulation(ground_ + 1 + tenants_.size(), arcs_);
     write_ports(rates);
     write_grants(rates);
+    write_fallback_fractions();
     return std::move(output_);
   }
 
@@ -150,7 +155,7 @@ class RoundSolver {
   void add_queue_arcs() {
     std::vector<double> target_bytes(ground_);
     for (const MeshLink& link : links_) {
-      if (is_bottleneck(link)) target_bytes[link.from] += kQueueRounds * period_ * link.capacity;
+      if (is_bottleneck(link)) target_bytes[link.from] += kQueueSeconds * std::sqrt(period_) * link.capacity;
     }
     std::vector<double> inflow(ground_);
     for (const MeshLink& link : links_) {
@@ -243,6 +248,26 @@ class RoundSolver {
           {tenant.key, Rate::from_bytes_per_second(tenant.share), may_send_express(tenant.account)});
       if (const std::optional<TenantAccount> account = close_account(tenant, input_.period))
         output_.accounts[tenant.key] = *account;
+    }
+  }
+
+  void write_fallback_fractions() {
+    std::map<TenantKey, double> flow_counts;
+    for (const SatelliteState& satellite : input_.satellites) {
+      for (const FlowState& flow : satellite.flows) ++flow_counts[flow.tenant];
+    }
+    std::vector<double> weights(ground_);
+    for (std::uint32_t index = 0; index < ground_; ++index) {
+      for (const FlowState& flow : input_.satellites[index].flows)
+        weights[index] += flow.weight / flow_counts[flow.tenant];
+    }
+    const double total_weight = std::accumulate(weights.begin(), weights.end(), 0.0);
+    const auto source_count = static_cast<double>(ground_ - std::ranges::count(weights, 0.0));
+    const double downlink_count =
+        std::max(1.0, static_cast<double>(std::ranges::count(links_, ground_, &MeshLink::to)));
+    for (std::uint32_t index = 0; index < ground_; ++index) {
+      const double fraction = weights[index] > 0 ? weights[index] / total_weight : 1 / (source_count + 1);
+      output_.satellites[index].fallback_fraction = std::min(1.0, kFallbackLoad * downlink_count * fraction);
     }
   }
 

@@ -9,6 +9,8 @@ namespace {
 
 /// Bounds the links and the flows of one satellite.
 constexpr std::size_t kMaxRecords = 4096;
+/// Every satellite makes progress without an allocation.
+constexpr double kMinFallbackFraction = 0.01;
 
 std::uint32_t encode_rate(Rate rate) { return encode_magnitude(rate.to_bytes_per_second()); }
 Rate decode_rate(std::uint32_t code) { return Rate::from_bytes_per_second(decode_magnitude(code)); }
@@ -170,6 +172,7 @@ control::Allocation encode_allocation(const SatelliteAllocation& allocation) {
   control::Allocation encoded;
   encoded.set_has_path(allocation.has_path);
   encoded.set_rate_per_weight(encode_rate(allocation.rate_per_weight));
+  encoded.set_fallback_fraction(encode_magnitude(allocation.fallback_fraction));
   if (allocation.spare_port) encoded.set_spare_port(*allocation.spare_port);
   for (const PortAllocation& port : allocation.ports) {
     control::PortRate& rate = *encoded.add_ports();
@@ -190,6 +193,7 @@ control::Allocation encode_allocation(const SatelliteAllocation& allocation) {
 SatelliteAllocation decode_allocation(const control::Allocation& allocation) {
   SatelliteAllocation decoded{.has_path = allocation.has_path(),
                               .rate_per_weight = decode_rate(allocation.rate_per_weight())};
+  decoded.fallback_fraction = std::clamp(decode_magnitude(allocation.fallback_fraction()), kMinFallbackFraction, 1.0);
   if (allocation.has_spare_port()) decoded.spare_port = allocation.spare_port();
   for (const control::PortRate& rate : allocation.ports())
     decoded.ports.push_back(

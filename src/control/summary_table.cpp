@@ -45,11 +45,12 @@ void SummaryTable::add_summary(const control::Announcement& announcement, const 
 
 RoundInput SummaryTable::build_input(std::uint64_t round, MemberId root) const {
   RoundInput input;
-  std::map<MemberId, const SatelliteState*> states;
+  std::vector<const SatelliteState*> states;
   for (const auto& [key, domain] : domains_) {
-    for (const auto& [id, satellite] : domain.satellites) states.emplace(id, &satellite);
-    // A coordinator that has died cannot say so, and neither can its neighbors in its domain.
-    if (domain.round + 1 < round) states.erase(domain.coordinator);
+    for (const auto& [id, satellite] : domain.satellites) {
+      // A coordinator that has died cannot say so, and neither can its neighbors in its domain.
+      if (id != domain.coordinator || domain.round + 1 >= round) states.push_back(&satellite);
+    }
     if (round - domain.round > kValidPeriods) continue;
     for (const auto& [tenant, account] : domain.accounts) {
       // When two groups merge, the account of the one that has been serving the tenant counts.
@@ -60,7 +61,10 @@ RoundInput SummaryTable::build_input(std::uint64_t round, MemberId root) const {
     input.period = std::max(input.period, std::min(domain.min_period, kMaxRoundPeriod));
     input.lead = std::max(input.lead, domain.min_lead);
   }
-  for (const auto& [id, satellite] : states) input.satellites.push_back(*satellite);
+  std::ranges::stable_sort(states, {}, &SatelliteState::id);
+  for (const SatelliteState* satellite : states) {
+    if (input.satellites.empty() || input.satellites.back().id != satellite->id) input.satellites.push_back(*satellite);
+  }
   input.satellites = select_connected(std::move(input.satellites), root);
   return input;
 }

@@ -88,7 +88,7 @@ void AllocationForwarder::advance_rounds(TimePoint now) {
     } else {
       round_->start = end;
       // The round is probably missing because the satellite is cut off, and its data would only strand in relays.
-      if (!get_context().routes.get_hop_distance()) round_->allocation = {};
+      if (!get_context().routes.get_hop_distance()) round_->allocation = {.fallback_fraction = fallback_fraction_};
       schedule_round(*round_, end);
     }
   }
@@ -106,6 +106,7 @@ void AllocationForwarder::set_current_round(std::optional<ScheduledAllocation> r
   for (Port& port : ports_) port.allocation = {};
   if (!round_) return grants_.clear_shares();
   period_ = round_->period;
+  fallback_fraction_ = round_->allocation.fallback_fraction;
   for (const PortAllocation& allocation : round_->allocation.ports) ports_[allocation.port].allocation = allocation;
 }
 
@@ -184,12 +185,14 @@ bool AllocationForwarder::send_spare_data(TimePoint now) {
     const PortAllocation& allocation = ports_[port].allocation;
     // All other data has had its turn, so a bottleneck that is still ready would be idle.
     const Rate spare_rate = allocation.is_bottleneck && is_unpaced(port, link) ? link.capacity : allocation.spare_rate;
-    const Rate rate = has_routes() ? spare_rate : get_context().routes.get_route_rate(port);
+    const Rate rate = has_routes() ? spare_rate : fallback_fraction_ * get_context().routes.get_route_rate(port);
     return is_peer_queue_shorter(link, rate * kPeerQueueTime) ? make_paced_offer(rate, ports_[port].spare_time, now)
                                                               : std::nullopt;
   };
-  const std::optional<Slot> slot = select_link(make_offer, now);
+  std::optional<Slot> slot = select_link(make_offer, now);
   if (!slot) return false;
+  slot->max_symbol_count =
+      std::min(slot->max_symbol_count, slot->rate * period_ / get_context().settings.symbol_bytes + 1);
   const ByteCount byte_count = send_own_data(*flow_index, FileChoice::Next, /*is_express=*/false, *slot, now);
   if (ports_[slot->port].allocation.is_bottleneck) grants_.record_overuse(*flow_index, byte_count);
   TimePoint& spare_time = ports_[slot->port].spare_time;

@@ -79,6 +79,7 @@ class AllocationForwarder final : public Forwarder {
   std::list<ScheduledAllocation> later_rounds_;
   int repeated_round_count_ = 0;
   Duration period_;
+  double fallback_fraction_ = 1;  ///< Outlasts its round.
   double max_queue_bytes_;
   std::optional<double> min_waiting_bytes_;  ///< Since the last sample.
 };
