@@ -15,6 +15,7 @@ constexpr double kQueueBufferFraction = 0.25;
 /// Queues are ordered by when each file's last byte leaves its source, so the end of a file overtakes the middle of
 /// others, by up to this time.
 constexpr Duration kMaxDeadline = 700ms;
+constexpr Duration kMaxExpressQueueTime = 200ms;
 /// Data that no round expects may form a queue of this length at the next hop.
 constexpr std::size_t kPeerQueueSymbols = 24;
 constexpr Duration kPeerQueueTime = 100ms;
@@ -50,6 +51,14 @@ SatelliteState AllocationForwarder::sample_load(TimePoint now) {
       .flows = grants_.take_flow_states(now),
       .queued_bytes = std::min(waiting_bytes, std::exchange(min_waiting_bytes_, std::nullopt).value_or(waiting_bytes)),
       .max_queue_bytes = max_queue_bytes_};
+}
+
+void AllocationForwarder::queue_batch(RelayedBatch entry) {
+  // If the fewest hops cannot carry all express data, the rest must be visible to the rounds, which can reroute it.
+  if (bool& is_express = entry.batch.header.is_express; is_express)
+    is_express = get_queue(is_express).get_symbol_count() * get_context().settings.symbol_bytes <=
+                 get_max_route_rate() * kMaxExpressQueueTime;
+  Forwarder::queue_batch(std::move(entry));
 }
 
 void AllocationForwarder::start_handoffs(TimePoint now, bool may_send_own_data) {
@@ -302,6 +311,13 @@ TimePoint AllocationForwarder::advance_paced_time(TimePoint paced_time, Duration
 
 bool AllocationForwarder::is_peer_queue_shorter(const EgressLink& link, ByteCount byte_count) const {
   return link.peer_queued_symbols < kPeerQueueSymbols + byte_count / get_context().settings.symbol_bytes;
+}
+
+Rate AllocationForwarder::get_max_route_rate() const {
+  Rate rate;
+  for (PortIndex port = 0; port < ports_.size(); ++port)
+    rate = std::max(rate, get_context().routes.get_route_rate(port));
+  return rate;
 }
 
 bool AllocationForwarder::is_unpaced(PortIndex port, const EgressLink& link) const {

@@ -41,6 +41,7 @@ class AllocationForwarder final : public Forwarder {
     bool uses_quota = false;
   };
 
+  void queue_batch(RelayedBatch entry) override;
   void start_handoffs(TimePoint now, bool may_send_own_data) override;
   void schedule_round(ScheduledAllocation round, TimePoint first_due_time);
   void advance_rounds(TimePoint now);
@@ -67,6 +68,7 @@ class AllocationForwarder final : public Forwarder {
   std::optional<Offer> make_paced_offer(Rate rate, TimePoint paced_time, TimePoint now);
   [[nodiscard]] TimePoint advance_paced_time(TimePoint paced_time, Duration link_time, TimePoint now) const;
   [[nodiscard]] bool is_peer_queue_shorter(const EgressLink& link, ByteCount byte_count) const;
+  [[nodiscard]] Rate get_max_route_rate() const;
   /// True if the link takes data beyond its quota.
   [[nodiscard]] bool is_unpaced(PortIndex port, const EgressLink& link) const;
   [[nodiscard]] Duration estimate_remaining_time(std::size_t flow_index, FileChoice file, Rate rate) const;

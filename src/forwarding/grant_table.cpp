@@ -180,10 +180,8 @@ Rate GrantTable::get_tenant_share(std::size_t flow_index) const {
 
 std::size_t GrantTable::count_express_symbols(const Flow& flow) const {
   ByteCount limit = 2 * context_.settings.express_file_bytes;
-  if (rate_per_weight_) {
-    const Rate share = Rate::from_bytes_per_second(flow.state.min_rate) + flow.state.weight * *rate_per_weight_;
-    limit = std::min(limit, share * kExpressBurstTime);
-  }
+  // The minimum rate is omitted, because the tenant's other satellites may be using it.
+  if (rate_per_weight_) limit = std::min(limit, flow.state.weight * *rate_per_weight_ * kExpressBurstTime);
   return limit > flow.express_bytes ? (limit - flow.express_bytes) / context_.settings.symbol_bytes + 1 : 0;
 }
 
