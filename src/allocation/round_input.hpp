@@ -53,10 +53,6 @@ struct FlowState {
   double unused_bytes = 0;
 
   [[nodiscard]] double get_demand_bytes() const;
-  /// Bytes that were sent without a grant compete for a share too.
-  [[nodiscard]] double get_claimed_bytes() const {
-    return get_demand_bytes() + express_bytes + std::max(0.0, -unused_bytes);
-  }
   /// Removes granted bytes from the first classes, and those for the oldest file from the last ones.
   void subtract_grant(double next_file_bytes, double oldest_file_bytes);
   [[nodiscard]] bool is_empty() const { return classes.empty() && express_bytes == 0 && unused_bytes == 0; }

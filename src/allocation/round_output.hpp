@@ -21,7 +21,6 @@ struct Grant {
 struct SatelliteAllocation {
   bool has_path = false;
   Rate rate_per_weight;  ///< What a new flow would get here beyond its minimum rate, for each unit of weight.
-  Rate max_start_rate;   ///< The limit on what a new flow sends before its first grant.
   std::vector<PortAllocation> ports;    ///< Those with a rate or a spare rate.
   std::optional<PortIndex> spare_port;  ///< The next hop for relayed data that the round did not expect.
   std::vector<Grant> grants;
@@ -33,7 +32,6 @@ struct TenantShare {
   TenantKey tenant = 0;
   Rate rate;  ///< The tenant's total in the bargaining solution.
   bool may_send_express = true;
-  bool is_backlogged = false;
 };
 
 struct RoundOutput {

@@ -28,8 +28,6 @@ constexpr double kOldestFileFraction = 0.125;
 /// The queue in front of a bottleneck covers the jitter between rounds. That is a sum over the hops, so it grows with
 /// the square root of the period. This is the queue, in seconds, for a period of one second.
 constexpr double kQueueSeconds = 0.45;
-/// Many flows can start at once, so each takes at most this part of all downlinks before its first grant.
-constexpr double kMaxStartFraction = 0.05;
 /// Satellites that get a path at the same time may together offer it this multiple of its rate.
 constexpr double kFallbackLoad = 2;
 /// A queue's error is corrected over this multiple of the delay of that feedback, which keeps the loop from ringing.
@@ -94,10 +92,9 @@ class RoundSolver {
         }
         tenant.weight = std::max(tenant.weight, flow.weight);
         tenant.demand_bytes += flow.get_demand_bytes();
-        tenant.claimed_bytes += flow.get_claimed_bytes();
         tenant.express_bytes += flow.express_bytes;
         tenant.unused_bytes += flow.unused_bytes;
-        if (flow.get_claimed_bytes() > 0) flows_.push_back({&flow, satellite});
+        if (flow.get_demand_bytes() + flow.express_bytes > 0) flows_.push_back({&flow, satellite});
       }
     }
     for (const auto& [key, tenant] : tenants) tenants_.emplace_back(tenant).key = key;
@@ -119,7 +116,7 @@ class RoundSolver {
       }
     }
     for (const Flow& flow : flows_) {
-      const BytesPerSecond demand = flow.state->get_claimed_bytes() / period_;
+      const BytesPerSecond demand = (flow.state->get_demand_bytes() + flow.state->express_bytes) / period_;
       problem.flows.push_back({flow.satellite, flow.tenant, flow.state->weight, flow.state->min_rate, demand});
     }
     for (const TenantRound& tenant : tenants_) {
@@ -131,10 +128,6 @@ class RoundSolver {
     levels_ = std::move(solution.levels);
     for (std::uint32_t index = 0; index < ground_; ++index)
       output_.satellites[index].rate_per_weight = Rate::from_bytes_per_second(std::max(0.0, levels_[index]));
-    for (std::uint32_t index = 0; index < ground_; ++index) {
-      if (std::isfinite(levels_[index]))
-        output_.satellites[index].max_start_rate = Rate::from_bytes_per_second(kMaxStartFraction * capacity);
-    }
     levels_.push_back(std::numeric_limits<double>::infinity());
     for (std::size_t index = 0; index < flows_.size(); ++index)
       tenants_[flows_[index].tenant].share += solution.flow_rates[index];
@@ -251,8 +244,8 @@ class RoundSolver {
         output_.satellites[flow.satellite].grants.push_back(grant);
     }
     for (const TenantRound& tenant : tenants_) {
-      output_.shares.push_back({tenant.key, Rate::from_bytes_per_second(tenant.share), may_send_express(tenant.account),
-                                tenant.account.is_backlogged});
+      output_.shares.push_back(
+          {tenant.key, Rate::from_bytes_per_second(tenant.share), may_send_express(tenant.account)});
       if (const std::optional<TenantAccount> account = close_account(tenant, input_.period))
         output_.accounts[tenant.key] = *account;
     }

@@ -24,7 +24,7 @@ constexpr double kExpressShareRatio = 0.2;
 double update_backlog(TenantRound& tenant, double start_delay, double period) {
   TenantAccount& account = tenant.account;
   const bool was_backlogged = account.is_backlogged;
-  account.is_backlogged = tenant.share * period < 0.999 * tenant.claimed_bytes;
+  account.is_backlogged = tenant.share * period < 0.999 * (tenant.demand_bytes + tenant.express_bytes);
   const BytesPerSecond increase = tenant.share - account.recent_share;
   account.recent_share +=
       static_cast<float>(account.is_backlogged ? increase : std::min(increase, 0.0) * period / start_delay);

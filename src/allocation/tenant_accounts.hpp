@@ -14,10 +14,9 @@ struct TenantRound {
   double weight = 0;
   double unreachable_bytes = 0;  ///< The demand of its flows without a path, which the other members exclude.
   double demand_bytes = 0;
-  double claimed_bytes = 0;
   double express_bytes = 0;
   double unused_bytes = 0;
-  BytesPerSecond share = 0;        ///< Its bargained rate, for the claimed bytes.
+  BytesPerSecond share = 0;        ///< Its bargained rate, for the demand and the express bytes together.
   BytesPerSecond target_rate = 0;  ///< What the round should grant.
   BytesPerSecond granted_rate = 0;
 };

@@ -65,8 +65,7 @@ Duration write_delivery_tree(const ControlContext& context, const RoundInput& in
     max_seconds = std::max(max_seconds, paths.distances[satellite]);
   }
   for (const TenantShare& share : output.shares) {
-    if (!share.may_send_express || share.is_backlogged || tenants.contains(share.tenant))
-      append_share(share, *delivery.mutable_shares());
+    if (!share.may_send_express || tenants.contains(share.tenant)) append_share(share, *delivery.mutable_shares());
   }
   return from_seconds(max_seconds);
 }

@@ -173,7 +173,6 @@ control::Allocation encode_allocation(const SatelliteAllocation& allocation) {
   encoded.set_has_path(allocation.has_path);
   encoded.set_rate_per_weight(encode_rate(allocation.rate_per_weight));
   encoded.set_fallback_fraction(encode_magnitude(allocation.fallback_fraction));
-  encoded.set_max_start_rate(encode_rate(allocation.max_start_rate));
   if (allocation.spare_port) encoded.set_spare_port(*allocation.spare_port);
   for (const PortAllocation& port : allocation.ports) {
     control::PortRate& rate = *encoded.add_ports();
@@ -195,7 +194,6 @@ SatelliteAllocation decode_allocation(const control::Allocation& allocation) {
   SatelliteAllocation decoded{.has_path = allocation.has_path(),
                               .rate_per_weight = decode_rate(allocation.rate_per_weight())};
   decoded.fallback_fraction = std::clamp(decode_magnitude(allocation.fallback_fraction()), kMinFallbackFraction, 1.0);
-  decoded.max_start_rate = decode_rate(allocation.max_start_rate());
   if (allocation.has_spare_port()) decoded.spare_port = allocation.spare_port();
   for (const control::PortRate& rate : allocation.ports())
     decoded.ports.push_back(
@@ -207,13 +205,13 @@ SatelliteAllocation decode_allocation(const control::Allocation& allocation) {
 
 void append_share(const TenantShare& share, control::ShareTable& table) {
   table.add_tenants(share.tenant);
-  table.add_shares(4 * encode_rate(share.rate) + (share.is_backlogged ? 2 : 0) + (share.may_send_express ? 0 : 1));
+  table.add_shares(2 * encode_rate(share.rate) + (share.may_send_express ? 0 : 1));
 }
 
 std::vector<TenantShare> decode_shares(const control::ShareTable& table) {
   std::vector<TenantShare> shares;
   for (int index = 0; const std::uint32_t code : table.shares())
-    shares.push_back({table.tenants(index++), decode_rate(code / 4), (code & 1) == 0, (code & 2) != 0});
+    shares.push_back({table.tenants(index++), decode_rate(code / 2), code % 2 == 0});
   return shares;
 }
 

@@ -175,7 +175,7 @@ bool AllocationForwarder::send_granted_data(TimePoint now) {
   slot->rate = quota.get_rate();
   const ByteCount byte_count = send_own_data(grant->flow_index, grant->file, /*is_express=*/false, *slot, now);
   quota.consume_bytes(static_cast<double>(byte_count));
-  if (grant->is_overuse) grants_.record_overuse(grant->flow_index, byte_count);
+  if (grant->is_passed_on) grants_.record_overuse(grant->flow_index, byte_count);
   return true;
 }
 

@@ -55,12 +55,6 @@ void GrantTable::update_flows(TimePoint now) {
   for (std::size_t index = 0; Flow & flow : flows_) {
     const FlowBacklog& backlog = backlogs[index++];
     has_data |= backlog.unsent_bytes > 0;
-    if (!std::exchange(flow.had_data, backlog.unsent_bytes > 0) &&
-        backlog.unsent_bytes > context_.settings.express_file_bytes && rate_per_weight_ && !flow.share.is_backlogged) {
-      flow.start_quota.add_round(now, now + grant_delay_,
-                                 std::min(max_start_rate_, flow.state.weight * *rate_per_weight_));
-    }
-    if (!flow.had_data && flow.start_quota.get_due_time()) flow.start_quota = {};
     if (backlog.is_next_express && !flow.express_start_time) flow.express_start_time = now;
     if (backlog.unsent_bytes == 0 || (backlog.is_ready && !backlog.is_next_express)) {
       flow.express_start_time.reset();
@@ -72,8 +66,6 @@ void GrantTable::update_flows(TimePoint now) {
 
 void GrantTable::add_round(const ScheduledAllocation& round, TimePoint first_due_time) {
   rate_per_weight_ = round.allocation.has_path ? std::optional(round.allocation.rate_per_weight) : std::nullopt;
-  max_start_rate_ = round.allocation.max_start_rate;
-  grant_delay_ = round.lead + round.period;
   shares_ = round.shares;
   std::ranges::sort(shares_, {}, &TenantShare::tenant);
   for (Flow& flow : flows_) {
@@ -98,7 +90,6 @@ void GrantTable::expire_grants(TimePoint time) {
   const std::span<const FlowBacklog> backlogs = context_.source.get_flows();
   for (std::size_t index = 0; Flow & flow : flows_) {
     const double byte_count = flow.quotas[0].expire_bytes(time) + flow.quotas[1].expire_bytes(time);
-    flow.start_quota.expire_bytes(time);
     // A flow that its own disk limits is owed nothing.
     if (backlogs[index++].is_ready) flow.state.unused_bytes += byte_count;
   }
@@ -108,15 +99,12 @@ std::optional<GrantTable::DueGrant> GrantTable::select_grant() {
   const std::span<const FlowBacklog> backlogs = context_.source.get_flows();
   std::optional<DueGrant> best;
   for (std::size_t index = 0; index < flows_.size(); ++index) {
-    if (Quota& quota = flows_[index].start_quota; quota.get_due_time() && backlogs[index].is_ready &&
-                                                  (!best || quota.get_due_time() < best->quota->get_due_time()))
-      best = {&quota, index, FileChoice::Next, /*is_overuse=*/true};
     for (const FileChoice file : {FileChoice::Next, FileChoice::Oldest}) {
       Quota& quota = flows_[index].quotas[static_cast<std::size_t>(file)];
       if (!quota.get_due_time() || (best && quota.get_due_time() >= best->quota->get_due_time())) continue;
       // The links of the round expect these bytes, whoever sends them.
       const std::optional<std::size_t> sender = backlogs[index].unsent_bytes == 0 ? select_any_flow() : index;
-      if (sender && backlogs[*sender].is_ready) best = {&quota, *sender, file, /*is_overuse=*/sender != index};
+      if (sender && backlogs[*sender].is_ready) best = {&quota, *sender, file, /*is_passed_on=*/sender != index};
     }
   }
   return best;
@@ -172,7 +160,6 @@ std::vector<FlowState> GrantTable::take_flow_states(TimePoint now) {
     state.classes = classify_demand(context_.source, index, context_.settings.symbol_bytes);
     state.subtract_grant(flow.quotas[0].count_bytes_due_before(TimePoint::max()),
                          flow.quotas[1].count_bytes_due_before(TimePoint::max()));
-    state.subtract_grant(flow.start_quota.count_bytes_due_before(TimePoint::max()), 0);
     if (state.is_empty()) continue;
     if (const std::optional<WallTime> time = context_.source.find_oldest_file_time(index, now))
       state.oldest_file_time =

@@ -17,7 +17,7 @@ class GrantTable {
     Quota* quota = nullptr;
     std::size_t flow_index = 0;  ///< A ready flow.
     FileChoice file = FileChoice::Next;
-    bool is_overuse = false;  ///< No round has charged this flow for the quota.
+    bool is_passed_on = false;  ///< The quota belongs to another flow, which has nothing left to send.
   };
 
   GrantTable(const ForwardingContext& context, std::string domain) : context_(context), domain_(std::move(domain)) {}
@@ -64,8 +64,6 @@ class GrantTable {
   struct Flow {
     FlowState state;              ///< The terms and the events.
     std::array<Quota, 2> quotas;  ///< By FileChoice.
-    Quota start_quota;            ///< What the flow has granted itself until the first round that knows it.
-    bool had_data = false;
     Rate granted_rate;
     TenantShare share;
     std::uint64_t last_send_number = 0;
@@ -85,8 +83,6 @@ class GrantTable {
   std::vector<Flow> flows_;
   std::vector<TenantShare> shares_;
   std::optional<Rate> rate_per_weight_;
-  Rate max_start_rate_;
-  Duration grant_delay_{};
   std::uint64_t send_count_ = 0;
 };
 
