@@ -221,6 +221,8 @@ ByteCount AllocationForwarder::send_own_data(std::size_t flow_index, FileChoice 
 ByteCount AllocationForwarder::start_handoff(const Slot& slot, SymbolBatch batch, TimePoint now) {
   const ByteCount byte_count = batch.get_byte_count(get_context().settings.symbol_bytes);
   if (slot.uses_quota) ports_[slot.port].quota.consume_bytes(static_cast<double>(byte_count));
+  // Data that later queues hold back would use up the link's credit, and so leave the bottleneck idle.
+  if (ports_[slot.port].allocation.is_bottleneck) batch.header.deadline = std::min(batch.header.deadline, now);
   // A share counts file bytes, so the flow is not charged for a stream's header. The limit of a sixth leaves the other
   // tenants their promised 80% beside a tenant whose files are empty.
   constexpr ByteCount kTypicalHeaderBytes = 256;
