@@ -119,10 +119,6 @@ std::optional<unsigned> Controller::get_neighbor_distance(PortIndex port) const 
   return state_->ground_routes.get_neighbor_distance(port);
 }
 
-bool Controller::has_independent_route(PortIndex port) const {
-  return get_neighbor_distance(port) && !state_->ground_routes.is_child(port);
-}
-
 Rate Controller::get_route_rate(PortIndex port) const {
   return Rate::from_bytes_per_second(state_->ground_routes.get_route_rate(port));
 }

@@ -33,8 +33,6 @@ class Controller {
   /// Hops to a working station: 0 at one, nullopt without a path.
   [[nodiscard]] std::optional<unsigned> get_hop_distance() const;
   [[nodiscard]] std::optional<unsigned> get_neighbor_distance(PortIndex port) const;
-  /// Returns whether the peer on `port` has a route to the ground whose next hop is not this node.
-  [[nodiscard]] bool has_independent_route(PortIndex port) const;
   /// Returns what the fewest-hops route through `port` can carry, or 0 if the peer is no closer to the ground.
   [[nodiscard]] Rate get_route_rate(PortIndex port) const;
   /// Returns the next hop toward a station that can transmit to its satellite.

@@ -59,7 +59,7 @@ void DistanceVector::select_route(TimePoint now) {
   const Duration round_trip = neighbors_.get_max_round_trip();
   for (PortIndex port = 0; port < ports_.size(); ++port) {
     std::optional<unsigned> distance = get_neighbor_distance(port);
-    if (!distance || is_child(port) || ++*distance > kMaxRouteDistance) continue;
+    if (!distance || ports_[port].received.is_via_receiver || ++*distance > kMaxRouteDistance) continue;
     if (now < hold_down_end_ && *distance > 1) continue;  // A downlink cannot be part of a loop.
     if (lost_distance_ && *distance > *lost_distance_) {
       const TimePoint accept_time = loss_time_ + (*distance - *lost_distance_) * kRoundTripsPerAddedHop * round_trip;

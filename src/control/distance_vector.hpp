@@ -25,7 +25,6 @@ class DistanceVector {
   [[nodiscard]] std::optional<unsigned> get_distance() const { return distance_; }
   [[nodiscard]] std::optional<PortIndex> get_parent_port() const { return parent_port_; }
   [[nodiscard]] std::optional<unsigned> get_neighbor_distance(PortIndex port) const;
-  [[nodiscard]] bool is_child(PortIndex port) const { return ports_[port].received.is_via_receiver; }
   /// Returns the lowest capacity along the widest of the shortest routes through `port`, or 0 if the peer is no closer.
   [[nodiscard]] BytesPerSecond get_route_rate(PortIndex port) const;
 

@@ -15,6 +15,7 @@ constexpr double kQueueBufferFraction = 0.25;
 /// Queues are ordered by when each file's last byte leaves its source, so the end of a file overtakes the middle of
 /// others, by up to this time.
 constexpr Duration kMaxDeadline = 700ms;
+/// Express data that would wait longer gains nothing over data with a grant.
 constexpr Duration kMaxExpressQueueTime = 200ms;
 /// Data that no round expects may form a queue of this length at the next hop.
 constexpr std::size_t kPeerQueueSymbols = 24;

@@ -16,8 +16,6 @@ class GroundRoutes {
   [[nodiscard]] virtual std::optional<unsigned> get_hop_distance() const { return std::nullopt; }
   /// True if the peer on `port` is fewer hops from a working station than this node.
   [[nodiscard]] virtual bool is_closer_to_ground(PortIndex port) const = 0;
-  /// True if the peer on `port` has a route to a working station whose next hop is not this node.
-  [[nodiscard]] virtual bool has_independent_route(PortIndex port) const = 0;
   /// What the fewest-hops route through `port` can carry, or 0 if the peer is no closer to the ground.
   [[nodiscard]] virtual Rate get_route_rate(PortIndex port) const = 0;
 };

@@ -98,6 +98,15 @@ TEST_F(RoundSolverTest, AnExpressBurstBlocksFurtherOnesAndCostsAtMostATenthOfAny
   EXPECT_TRUE(output.shares.at(0).may_send_express);
 }
 
+TEST_F(RoundSolverTest, SatellitesWithoutAPathDivideTheNextOneByWeight) {
+  input.satellites[0].links.erase(input.satellites[0].links.begin());
+  add_flow(1, 7).weight = 9;
+  add_flow(2, 8);
+  solve();
+  EXPECT_EQ(output.satellites[1].fallback_fraction, 1);
+  EXPECT_NEAR(output.satellites[2].fallback_fraction, 0.2, 0.001);
+}
+
 TEST(TenantKeyTest, SeparatesTenantsWhoseNamesHaveTheSameHash) {
   const FleetPolicy policy{{"plumless", {}}, {"buckeroo", {}}};
   ASSERT_EQ(hash_name("plumless"), hash_name("buckeroo"));

@@ -188,6 +188,19 @@ TEST_F(ControllerTest, ADomainWithoutLinksOfItsOwnHasOneCoordinator) {
   EXPECT_LE(count_during(&ControlCounters::coordinated_rounds, 1s), 4 * 6U);
 }
 
+TEST_F(ControllerTest, AFlowWithoutAPathLeavesItsShareToItsTenantUntilItReturns) {
+  build_torus();
+  mesh.add_flow(20, /*tenant=*/2);
+  start_competing_flows();
+  mesh.isolate_node(20);
+  mesh.run_for(8s);
+  expect_fair_allocation();
+  mesh.connect_nodes(20, 21, kCrosslinkRate);
+  mesh.run_for(2s);
+  EXPECT_TRUE(mesh.get_node(20).round.allocation.has_path);
+  EXPECT_NEAR((mesh.get_granted_rate(20) + mesh.get_granted_rate(40)) / (0.5 * kDownlinkRate), 1, 0.05);
+}
+
 TEST_F(ControllerTest, RecoversAfterRefusedMessages) {
   build_torus();
   for (const NodeId id : {0, 5, 8}) mesh.get_node(id).refuses_messages = true;

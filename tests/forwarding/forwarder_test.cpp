@@ -52,7 +52,6 @@ class ForwarderTest : public testing::Test, public Egress, public GroundRoutes, 
   }
   std::optional<unsigned> get_hop_distance() const override { return 2; }
   bool is_closer_to_ground(PortIndex port) const override { return links[port].is_closer; }
-  bool has_independent_route(PortIndex port) const override { return links[port].is_closer; }
   Rate get_route_rate(PortIndex port) const override { return scale_capacity(links[port].is_closer ? 1 : 0); }
   std::span<const FlowBacklog> get_flows() const override { return flows; }
   void visit_files(std::size_t flow_index, const FileVisitor& visit) const override {
@@ -166,6 +165,23 @@ TEST_F(ForwarderTest, ALateRoundReplacesItsRepetition) {
     run_for(forwarder, 200ms);
   }
   EXPECT_NEAR(stream_bytes[0] / (10 * kCapacity), 0.3, 0.04);
+}
+
+TEST_F(ForwarderTest, ReportsTheTermsOfANewPolicyForItsDomain) {
+  add_flow();
+  EXPECT_EQ(forwarder.sample_load(now).flows.at(0).weight, 1);
+  forwarder.set_policy(std::make_shared<FleetPolicy>(FleetPolicy{{"0", {{.weight = 2}, {{"domain", {.weight = 5}}}}}}));
+  EXPECT_EQ(forwarder.sample_load(now).flows.at(0).weight, 5);
+}
+
+TEST_F(ForwarderTest, AQueueOfExpressDataIsReportedToTheRounds) {
+  links[0] = {.is_closer = true, .allowed_symbols = 0};
+  for (int index = 0; index < 1000; ++index) {
+    RelayedBatch entry = make_relayed(1, 0s);
+    entry.batch.header.is_express = true;
+    forwarder.enqueue_batch(std::move(entry));
+  }
+  EXPECT_NEAR(forwarder.sample_load(now).queued_bytes, 800 * kSymbolBytes, 2 * kSymbolBytes);
 }
 
 TEST_F(ForwarderTest, DataWithoutAnAllocationDoesNotPoolAtAStalledNeighbor) {

@@ -158,8 +158,6 @@ bool SatelliteNode::is_closer_to_ground(PortIndex port) const {
   return neighbor_distance && neighbor_distance < get_controller().get_hop_distance();
 }
 
-bool SatelliteNode::has_independent_route(PortIndex port) const { return get_controller().has_independent_route(port); }
-
 Rate SatelliteNode::get_route_rate(PortIndex port) const { return get_controller().get_route_rate(port); }
 
 std::unique_ptr<Forwarder> SatelliteNode::make_forwarder(const NodeSettings& settings) {

@@ -64,7 +64,6 @@ class SatelliteNode final : public MeshNode, private GroundRoutes {
   void apply_allocation(ScheduledAllocation allocation, TimePoint now) override;
   [[nodiscard]] std::optional<unsigned> get_hop_distance() const override;
   [[nodiscard]] bool is_closer_to_ground(PortIndex port) const override;
-  [[nodiscard]] bool has_independent_route(PortIndex port) const override;
   [[nodiscard]] Rate get_route_rate(PortIndex port) const override;
 
   std::unique_ptr<Forwarder> make_forwarder(const NodeSettings& settings);
