@@ -1,0 +1,82 @@
+# Direct allocation instead of prices
+
+The last commit with the price control plane is c91d1a8. Pairs are efficiency / worst share ratio by the reference scorer, from
+`simulate --no-payload`. Each figure is one run, so a difference under 0.003 in efficiency or 0.03 in a share ratio is noise.
+
+## Problem
+
+Prices reached 0.95 on the scenarios that they were tuned on, but passed only 309 of 1,000 random fleets
+([random-fleets.md](random-fleets.md)). One number carried fairness, urgency and path length, 17 loops corrected it, and a tenant's
+share was split equally between its satellites, so priority could not work across them. A model showed that exact shares and one
+minimum-cost flow do better, but it solved one consistent sample of the whole fleet, 0.2 s late.
+
+## Distribution
+
+| Option | Outcome |
+| --- | --- |
+| One planner for the fleet | Built as the reference: it is the same code with one domain. `saturated`, seed 1, 70 s at scale 0.02: 0.947 / 0.897. It is a fleet master |
+| Every coordinator solves the same round from the same summaries | **Kept.** The same run gives 0.946 / 0.897. Rounds last 0.22 s and applied 0.39 s after publication, against 0.24 s with one planner |
+| Unsynchronized rounds, or source routes | Not built. Each domain's schedule would be shifted by its own delay of about 0.3 s, which is more than the queue that hides it |
+| Exact allocation inside a domain, and prices at its borders | Not built. A domain is one or two orbital planes, so up to half of its links are borders, and the prices would remain |
+
+Flooding the summaries is the election, the failure detector and the route for reports at once, so two of the three distance
+vectors went away. It costs traffic: a satellite sends about 45 kB/s on `saturated`, where prices needed 3 kB/s. That is 0.004%
+of its crosslinks at full rate, and it makes the simulator about half as fast at scale 0.02.
+
+## What the random fleets found
+
+| Failure | Cause | Change | Result |
+| --- | --- | --- | --- |
+| A tenant got nothing for 40 s (seed 45) | A satellite's own grants preceded relayed data and filled the link | Grants wait their turn until they would expire | 0.00 to 0.89, with the next row |
+| `backhaul_8_ground_nodes` | Each port of a station paced at the whole backhaul | One pacer for the station, and quotas on a throttled downlink | 0.77 / 0.10 to 0.954 / 0.947 |
+| A tenant got 10% for a minute (72, 143) | It repaid an express burst of 90 s of its share | A burst is 1 s of the share, and a debt at most 3 s | 72 to 92 of 104 small fleets, with the rows above and the exchange of usage |
+| Rounds were always incomplete on a long chain (52) | Converting times underestimated each hop by half a poll | The period also follows the measured wait | 0.78 / 0.78 to a pass |
+| One tenant got a third (78) | A late round was sent in addition to its repetition | It replaces the repetition, and the lead follows the measured delay | 0.36 to a pass |
+| Efficiency 0.72 on a chain (34) | Express data queued where no round could see it | Beyond 0.2 s it becomes ordinary data | 0.92 |
+| A returning path was flooded (152) | Every satellite sent at the path's whole rate | Rounds give each a fraction in advance | 0.40 to 0.75, with a shorter queue for long rounds |
+| A bottleneck link was a fifth idle (63) | Its data waited at the next hop and held its credit | That data is served first | 0.76 to 0.84 |
+| Goodput fell to 15% after a coordinator died | A copy of its last announcement circled the mesh and deposed each successor | Nodes remember expired coordinators | No second under 0.90 |
+
+**Wrong guesses.** That repaying a debt in full is fair: the promise is a lower bound in every window, so most of a debt must be
+forgiven and the burst prevented instead. That a clamp on a tenant's target is harmless: once all tenants behind one link reach
+it, the accounts no longer order them.
+
+## What did not help
+
+| Attempt | Result |
+| --- | --- |
+| A tenant without a backlog starts a file at its share, before any grant | `saturated` 0.874 to 0.843, and the medium median on `nominal` 1.9 to 2.5 s. `giant` went from 0.899 / 0.42 to 0.906 / 0.49. It is the commit before "Remove the start at the share again" |
+| Twice the queue at bottlenecks | `saturated` 0.943 to 0.945, within the noise; `huge_files` 0.924 to 0.917 with 1.5 times |
+| Preferring crosslink loads under 75%, not 90% | `huge_files` 0.924 to 0.923 |
+| No spare routes | Worse, so they stay: the medium median on `steady` rises from 1.14 to 1.29 s |
+| No ageing | The medium median on `saturated`, seed 1, falls from 12.3 to 10.2 s. That is what a large file's eighth costs |
+| Limiting a crosslink to what 40% of the relay buffer can keep in flight, not 75% | `degraded` with 8 MiB buffers, 20 s at scale 0.1: 0.850 to 0.867. Not taken, because it was not measured on fast links with the default buffer |
+
+## Results
+
+Single runs of seed 1, scored by `score_run`, at scale 0.02 unless stated. The rows marked * are from the first
+landed build and were not repeated after the fixes.
+
+| Run | Efficiency | Minimum share | Also |
+| --- | ---: | ---: | --- |
+| `saturated`, 70 s * | 0.946 | 0.897 | With one planner: 0.947 and 0.897 |
+| `saturated`, 150 s | 0.943 | 0.874 | 6.1 hops (the model: 6.16). Medium median 10.7 to 12.3 s: **misses 5 s** |
+| `nominal`, 70 s * | 0.944 | 0.953 | |
+| `huge_files`, 70 s * | 0.934 | 0.924 | |
+| `small_flood`, 70 s * | 0.946 | 0.957 | |
+| `narrow_mesh`, 70 s * | 0.924 | 0.839 | |
+| `degraded`, 70 s * | 0.927 | 0.726 | With 8 MiB buffers at scale 0.1: 0.85, which **misses 0.88** |
+| `steady` | | | Medium p99 2.4 to 2.9 s: **misses 1.8 s** |
+| `giant`, scale 0.01 | 0.899 | 0.42 | **Worse than the prices**, for which issue 14 gives 0.94 and 0.65. Control takes 0.37 cores |
+| `nominal` on 643 processes, scale 0.005 | 0.931 | | Small p99 0.33 s |
+
+Promise 4 is not met everywhere:
+
+- On `giant`, a file starts about 3 s late.
+- Random fleets: 421 of 450 passed before the last fixes, and 309 of 1,000 with the prices. Most of the failures are
+  rings and chains that partition every few seconds (seeds 36, 75, 152, 243, 343). Seed 370 has simultaneous bursts
+  on a slow path.
+- The case `grid_duty30` has a minimum share of 0.74 to 0.79. It expects 0.85, and the prices gave 0.81.
+
+Not measured: medians of three seeds at scale 0.1, `fast_crosslinks`, `huge_beside_small` at 600 satellites, and idle
+CPU. Control traffic is about 45 kB/s per satellite, where the prices needed 3 kB/s.
