@@ -70,7 +70,7 @@ class Site:
         return sorted((record["name"], record["receipt"]["signature"]) for record in self.run_releases("list"))
 
 
-@pytest.fixture(params=RELEASED_BINARIES, ids=lambda path: path.parent.name)
+@pytest.fixture(params=RELEASED_BINARIES, ids=[path.parent.name for path in RELEASED_BINARIES])
 def released_binary(request, monkeypatch):
     monkeypatch.setattr(local_fleet, "BINARY", request.param)
 
