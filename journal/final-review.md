@@ -89,3 +89,16 @@ No workload, fault range, timeout or seed of the fault simulation has changed.
 
 Reading found no defect in attached descriptors, reflinks, discarding, the command journal, remote sending, one-way keys or the
 operations page's authentication. None of this ran under a sanitizer.
+
+**The early read-back** still reads every byte from the device before the receipt. A mapping needs an open, which fanotify reports. An
+overflow or a read error counts as a foreign access, network file systems are excluded, and the change time is taken before the watch
+ends. It misses only a process that opens the file between its creation and the mark, and later writes through a mapping.
+
+**A hard link into a store or another node's spool** is still sent. A file with two names is copied, and a move removes only the
+link, so nothing is lost. With `fs.protected_hardlinks`, only its owner or a user who can read and write the file can create the link.
+
+## Runs
+
+Seeds 1 to 1,500 had four failures, all the false alarm of seed 399, and those pass with its fix. Seeds 1,501 to 2,500 pass. The
+new link and credit tests fail without their fixes, and 6 of 300 seeds catch the new planted defect `no-second-description`. The
+real-process audit once crashed in its own backup of a store, because Python cannot copy a tombstone that is a device node.

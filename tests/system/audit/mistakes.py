@@ -4,6 +4,7 @@ import os
 import random
 import shutil
 import signal
+import subprocess
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -236,7 +237,8 @@ class StoreOperator(Operator):
 
     def restore_store(self, store: Path) -> None:
         with self.pause_store_users():
-            backup = shutil.copytree(store, store.with_suffix(".backup"))
+            backup = store.with_suffix(".backup")
+            subprocess.run(["cp", "--archive", store, backup], check=True)  # A tombstone can be a device node.
         self.wait_for_receipt(store, list_ledger_keys(backup))
         self.record_mistake("store_restored")
         with self.pause_store_users():
