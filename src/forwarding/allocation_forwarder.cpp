@@ -121,14 +121,16 @@ void AllocationForwarder::set_current_round(std::optional<ScheduledAllocation> r
 }
 
 template <typename MakeOffer>
-std::optional<AllocationForwarder::Slot> AllocationForwarder::select_link(MakeOffer make_offer, TimePoint now) {
+std::optional<AllocationForwarder::Slot> AllocationForwarder::select_link(MakeOffer make_offer, TimePoint now,
+                                                                          bool is_express) {
   std::optional<Slot> best_slot;
   TimePoint best_order;
   for (PortIndex port = 0; port < ports_.size(); ++port) {
-    const std::optional<EgressLink> link = get_context().egress.get_egress_link(port);
+    std::optional<EgressLink> link = get_context().egress.get_egress_link(port);
     if (!link || (link->is_downlink && !get_context().routes.is_closer_to_ground(port))) continue;
     const std::optional<Offer> offer = make_offer(port, *link);
     if (!offer || (best_slot && offer->order >= best_order)) continue;
+    if (!is_express) link->allowed_symbols -= link->express_only_symbols;
     if (const std::size_t symbol_count = poll_handoff_size(*link, offer->rate, now); symbol_count > 0) {
       best_slot = {port, symbol_count, offer->rate, offer->uses_quota};
       best_order = offer->order;
@@ -243,7 +245,7 @@ std::optional<AllocationForwarder::Slot> AllocationForwarder::select_express_lin
     if (rate <= best_rate / 2) return std::nullopt;
     return is_paced ? make_paced_offer(rate, ports_[port].express_time, now) : Offer{rate, link.ready_time};
   };
-  return select_link(make_offer, now);
+  return select_link(make_offer, now, /*is_express=*/true);
 }
 
 // A bottleneck takes whatever it can, and the other links their quotas in the order of the due times.

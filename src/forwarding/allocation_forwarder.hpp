@@ -60,7 +60,7 @@ class AllocationForwarder final : public Forwarder {
 
   /// Calls `make_offer(port, link)` for each usable link, and returns the best offer whose link can start a handoff.
   template <typename MakeOffer>
-  std::optional<Slot> select_link(MakeOffer make_offer, TimePoint now);
+  std::optional<Slot> select_link(MakeOffer make_offer, TimePoint now, bool is_express = false);
   std::optional<Slot> select_express_link(bool is_paced, TimePoint now);
   std::optional<Slot> select_bulk_link(bool is_overdue, TimePoint now);
   std::optional<Slot> select_excess_link(bool is_overdue, TimePoint now);

@@ -179,7 +179,9 @@ bool CreditPool::rebalance(TimePoint now) {
     const std::size_t target = get_target(account);
     const std::size_t deficit = subtract_saturating(target, account.get_committed_symbols());
     const std::size_t increase = free_symbols >= total_deficit ? deficit : deficit * free_symbols / total_deficit;
-    account.limit = target - deficit + increase;
+    const std::size_t queued_symbols = &account == &get_send_account() ? 0 : account.held_symbols;
+    const std::size_t min_limit = std::min(account.limit, queued_symbols + get_express_credit(queued_symbols));
+    account.limit = std::max(min_limit, target - deficit + increase);
     free_symbols -= increase;
     total_deficit -= deficit;
     account.recent_symbols *= kTrafficRetention;

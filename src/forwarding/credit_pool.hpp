@@ -7,6 +7,10 @@
 
 namespace crossflow {
 
+/// Returns the credit that a receiver keeps offering, and that its sender uses only for express data, while
+/// `queued_symbols` of their link wait in the receiver. That queue would otherwise block the data that may overtake it.
+constexpr std::size_t get_express_credit(std::size_t queued_symbols) { return queued_symbols / 4; }
+
 /// Every port keeps a reserve, so a link whose direction reverses can always start. The rest follows each account's
 /// recent rate times the time for which it holds a symbol, so a source can use most of the buffer for sending, and a
 /// long link gets more than a short one. Credit that is withdrawn from one port goes to another only one

@@ -15,6 +15,7 @@ struct EgressLink {
   TimePoint ready_time;
   std::size_t peer_queued_symbols = 0;  ///< Confirmed, and not yet forwarded by the peer.
   bool is_downlink = false;
+  std::size_t express_only_symbols = 0;  ///< The part of allowed_symbols that bulk data must leave unused.
 };
 
 class Egress {

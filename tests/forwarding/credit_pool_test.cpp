@@ -53,6 +53,25 @@ TEST(CreditPoolTest, ALongLinkGetsMoreThanAShortOneOfTheSameRate) {
   EXPECT_NEAR(pool.get_required_symbols(), 2000 * 0.55 / 0.75, 20);
 }
 
+TEST(CreditPoolTest, AFallingLimitLeavesCreditForExpressDataUntilTheQueueDrains) {
+  CreditPool pool = run_traffic(500, 500);
+  const CreditSource source = pool.add_received(0, 400);
+  TimePoint now{10s};
+  const auto send_own_data = [&] {
+    for (int step = 0; step < 20; ++step, now += 1s) {
+      pool.add_sent(/*port=*/1, 500);
+      pool.set_unconfirmed(0);
+      pool.rebalance(now);
+      EXPECT_LE(pool.get_limit(0) + pool.get_limit(1) + pool.get_free_send_symbols(), kCapacity);
+    }
+  };
+  send_own_data();
+  EXPECT_EQ(pool.get_limit(0), 500);
+  pool.remove_queued(source, 400);
+  send_own_data();
+  EXPECT_LT(pool.get_limit(0), 250);
+}
+
 TEST(CreditPoolTest, ALateSessionGetsCreditWhileTheTrafficOfOtherPortsFluctuates) {
   constexpr PortIndex kLatePort = 39;
   CreditPool pool(kLatePort + 1, /*capacity_symbols=*/12'000);

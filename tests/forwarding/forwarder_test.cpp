@@ -5,6 +5,7 @@
 #include "allocation/name_hash.hpp"
 #include "forwarding/allocation_forwarder.hpp"
 #include "forwarding/fewest_hops_forwarder.hpp"
+#include "forwarding/station_forwarder.hpp"
 
 namespace crossflow {
 namespace {
@@ -27,6 +28,7 @@ class ForwarderTest : public testing::Test, public Egress, public GroundRoutes, 
     TimePoint ready_time;
     double sent_bytes = 0;
     bool is_peer_stalled = false;
+    std::size_t express_only_symbols = 0;
   };
 
   std::optional<EgressLink> get_egress_link(PortIndex port) const override {
@@ -38,7 +40,9 @@ class ForwarderTest : public testing::Test, public Egress, public GroundRoutes, 
                       queued,
                       links[port].allowed_symbols,
                       links[port].ready_time,
-                      queued};
+                      queued,
+                      /*is_downlink=*/false,
+                      links[port].express_only_symbols};
   }
   void send_batch(PortIndex port, SymbolBatch batch, TimePoint time) override {
     const auto bytes = static_cast<double>(batch.get_symbol_count() * kSymbolBytes);
@@ -121,6 +125,29 @@ TEST_F(ForwarderTest, ABacklogOfSmallFilesGetsOneSecondOfItsShareAsExpress) {
   run_rounds(50, {.rate_per_weight = scale_capacity(0.05)});
   EXPECT_TRUE(sent_headers.at(0).is_express);
   EXPECT_NEAR(stream_bytes[0], 0.05 * kCapacity, kSymbolBytes);
+}
+
+TEST_F(ForwarderTest, OnlyExpressDataUsesTheExpressCredit) {
+  links[0] = {.is_closer = true, .allowed_symbols = 100, .express_only_symbols = 100};
+  add_flow();
+  add_flow(/*is_express=*/true);
+  SatelliteAllocation allocation{.ports = {{0, scale_capacity(1)}}, .grants = {make_grant(0, 1)}};
+  allocation.rate_per_weight = scale_capacity(0.5);
+  run_rounds(1, allocation);
+  EXPECT_EQ(stream_bytes[0], 0);
+  EXPECT_GT(stream_bytes[1], 0);
+}
+
+TEST_F(ForwarderTest, StationSendsExpressDataBeforeOverdueBulkData) {
+  GroundSelector selector;
+  selector.add_ground_node(0, 641);
+  StationForwarder station(links.size(), kSymbolBytes, 1ms, *this, selector);
+  station.enqueue_batch(make_relayed(1, -30s));
+  RelayedBatch express = make_relayed(2, 100ms);
+  express.batch.header.is_express = true;
+  station.enqueue_batch(std::move(express));
+  station.poll(scale_capacity(1), now);
+  EXPECT_EQ(sent_headers.at(0).block.stream_id, 2);
 }
 
 TEST_F(ForwarderTest, AFlowWithoutAGrantUsesTheSpareRate) {

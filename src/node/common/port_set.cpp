@@ -174,13 +174,17 @@ OptionalTime PortSet::get_wake_time() const {
 std::optional<EgressLink> PortSet::get_egress_link(PortIndex port) const {
   const LinkStatus& status = get_status(port);
   if (!status.is_usable) return std::nullopt;
+  const std::size_t allowed_symbols = std::min(status.credit_symbols, credit_pool_.get_free_send_symbols());
+  const std::size_t peer_queued_symbols = subtract_saturating(status.outstanding_symbols, status.unconfirmed_symbols);
+  const std::size_t bulk_credit = subtract_saturating(status.credit_symbols, get_express_credit(peer_queued_symbols));
   return EgressLink{.capacity = status.capacity,
                     .round_trip = status.round_trip,
                     .outstanding_symbols = status.outstanding_symbols,
-                    .allowed_symbols = std::min(status.credit_symbols, credit_pool_.get_free_send_symbols()),
+                    .allowed_symbols = allowed_symbols,
                     .ready_time = ports_[port].link.get_ready_time(),
-                    .peer_queued_symbols = subtract_saturating(status.outstanding_symbols, status.unconfirmed_symbols),
-                    .is_downlink = status.peer->role == Role::Station};
+                    .peer_queued_symbols = peer_queued_symbols,
+                    .is_downlink = status.peer->role == Role::Station,
+                    .express_only_symbols = subtract_saturating(allowed_symbols, bulk_credit)};
 }
 
 void PortSet::send_batch(PortIndex port, SymbolBatch batch, TimePoint now) {
