@@ -16,8 +16,8 @@ constexpr Duration kOwnerQueryInterval = 400ms;
 constexpr Duration kKeepAliveInterval = 60s;
 /// A stream whose symbols are still arriving is draining from a queue, so its repairs wait this many timeouts.
 constexpr int kTimeoutsDespiteProgress = 3;
-/// Replaces the learned timeout in the tail of an urgent file (journal/path-redundancy.md).
-constexpr Duration kEarlyRepairTimeout = 300ms;
+/// The shortest query interval of an urgent file (journal/path-redundancy.md).
+constexpr Duration kUrgentQueryInterval = 50ms;
 
 }  // namespace
 
@@ -71,6 +71,8 @@ void OutgoingStream::record_sent(const QueuedBatch& sent, TimePoint deadline, Ti
   Generation& generation = generations_[sent.batch.header.block.generation_index];
   generation.deadline = std::max({generation.deadline, deadline, now});
   last_deadline_ = std::max(last_deadline_, generation.deadline);
+  send_time_ = now;
+  is_stalled_ = false;
   const std::size_t count = sent.batch.get_symbol_count();
   context_.repair_timeout.record_sent(count, now);
   SenderCounters& counters = context_.counters;
@@ -128,6 +130,10 @@ void OutgoingStream::handle_report(const status_format::StreamReport& report, No
   if (reporter_ && ground_node != reporter_) revocation_time_ = now;
   if (revocation_time_ == now) query_time_ = now;  // That query also starts one to the store.
   has_recent_progress_ = total_rank_ > previous_rank;
+  if (has_recent_progress_) progress_time_ = query_time;
+  // A link repairs a loss within its own round trip, which is a part of the query's.
+  is_stalled_ =
+      query_time - std::max(send_time_, progress_time_) >= std::max(2 * kUrgentQueryInterval, now - query_time);
   report_time_ = query_time;
   reporter_ = ground_node;
   if (std::exchange(is_probing_, false)) queue_originals();
@@ -170,10 +176,7 @@ void OutgoingStream::queue_repairs(TimePoint store_query_time, TimePoint now) {
 
 bool OutgoingStream::is_overdue(TimePoint deadline, bool is_loss_expected, TimePoint query_time, TimePoint now) const {
   const RepairTimeout& timeout = context_.repair_timeout;
-  if (may_repair_early(now) && queue_.get_original_count() == 0 && !has_recent_progress_ &&
-      timeout.get_lateness(deadline, query_time) >= kEarlyRepairTimeout) {
-    return true;
-  }
+  if (is_stalled_ && may_repair_early(now) && queue_.get_original_count() == 0) return true;
   const bool may_be_draining = has_recent_progress_ && deadline >= revocation_time_;
   return timeout.get_lateness(deadline, query_time) >=
          timeout.get_timeout(now) * (may_be_draining ? kTimeoutsDespiteProgress : 1) +
@@ -247,9 +250,9 @@ bool OutgoingStream::may_be_stored(TimePoint store_query_time) const {
 }
 
 Duration OutgoingStream::get_query_interval(TimePoint now) const {
+  if (may_repair_early(now)) return std::clamp((now - send_time_) / 4, kUrgentQueryInterval, kMaxQueryInterval);
   const Duration lateness = now - last_deadline_;
-  const Duration half_timeout =
-      (may_repair_early(now) ? kEarlyRepairTimeout : context_.repair_timeout.get_timeout(now)) / 2;
+  const Duration half_timeout = context_.repair_timeout.get_timeout(now) / 2;
   return std::min(kMaxQueryInterval, lateness < 0s ? half_timeout - lateness : std::max(half_timeout, lateness / 4));
 }
 

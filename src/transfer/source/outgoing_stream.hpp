@@ -81,6 +81,7 @@ class OutgoingStream {
   std::size_t queued_count_ = 0;
   std::size_t total_rank_ = 0;
   TimePoint last_deadline_;
+  TimePoint send_time_;  ///< Of the last symbol.
   bool is_urgent_ = false;
   bool is_probing_ = false;
   bool is_first_pass_sent_ = false;
@@ -92,6 +93,8 @@ class OutgoingStream {
   TimePoint report_time_;  ///< When the query of the last report was sent.
   std::optional<NodeId> reporter_;
   bool has_recent_progress_ = false;
+  TimePoint progress_time_;  ///< The report_time_ of the last report that showed progress.
+  bool is_stalled_ = false;  ///< Nothing has been sent, and nothing has arrived, for a round trip.
 };
 
 }  // namespace crossflow

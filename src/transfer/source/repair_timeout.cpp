@@ -16,6 +16,9 @@ constexpr double kRepairAllowanceSymbols = 32;
 constexpr double kRepairAllowancePerSentSymbol = 0.05;
 /// Even if all of these repairs are needless, the tenant keeps more than the promised 80% of its share.
 constexpr double kMaxEarlyRepairFraction = 0.1;
+/// A dead relay takes a larger fraction of a short file, from several streams. Repairs that start within the limit may
+/// therefore continue for this long, because repairing only a part of the loss gains nothing.
+constexpr Duration kEarlyRepairDuration = 1s;
 
 }  // namespace
 
@@ -33,7 +36,14 @@ Duration RepairTimeout::get_congestion_margin(const std::string& tenant, TimePoi
 }
 
 bool RepairTimeout::allows_early_repair(TimePoint now) const {
-  return repair_symbols_.get_value(now) < kMaxEarlyRepairFraction * sent_symbols_.get_value(now);
+  return now < early_repair_end_ ||
+         repair_symbols_.get_value(now) < kMaxEarlyRepairFraction * sent_symbols_.get_value(now);
+}
+
+void RepairTimeout::record_speculative_repair(std::size_t symbol_count, TimePoint now) {
+  if (symbol_count > 0 && now >= early_repair_end_ && allows_early_repair(now))
+    early_repair_end_ = now + kEarlyRepairDuration;
+  repair_symbols_.add_count(symbol_count, now);
 }
 
 void RepairTimeout::add_sample(Duration lateness, TimePoint now) {

@@ -25,9 +25,7 @@ class RepairTimeout {
   /// A symbol that was still missing `lateness` after its deadline has arrived without a repair.
   void add_sample(Duration lateness, TimePoint now);
   void record_sent(std::size_t symbol_count, TimePoint now) { sent_symbols_.add_count(symbol_count, now); }
-  void record_speculative_repair(std::size_t symbol_count, TimePoint now) {
-    repair_symbols_.add_count(symbol_count, now);
-  }
+  void record_speculative_repair(std::size_t symbol_count, TimePoint now);
   /// `has_backlog` is true while the tenant's flow has unsent data.
   void set_backlog(const std::string& tenant, bool has_backlog, TimePoint now);
   /// Relays hold data while there is no path, so every timeout starts again once there is one.
@@ -39,6 +37,7 @@ class RepairTimeout {
   DecayingValue repair_symbols_{20s};
   std::map<std::string, TimePoint> backlog_start_times_;  ///< By tenant.
   TimePoint restart_time_;
+  TimePoint early_repair_end_;
 };
 
 }  // namespace crossflow

@@ -67,6 +67,17 @@ TEST(RepairTest, TailOfAnUrgentFileIsRepairedBeforeTheTimeout) {
   }
 }
 
+TEST(RepairTest, LossOfHalfOfAnUrgentFileIsRepairedEarlyInEverySegment) {
+  TransferNetwork network({.intake = {.min_segment_bytes = 1 << 16}});
+  network.batch_filter = [count = 0](SymbolBatch& batch) mutable {
+    const bool is_lost = batch.header.block.repair_seed == 0 && ++count % 2 == 0;
+    return is_lost ? std::nullopt : std::optional(0s);
+  };
+  network.submit_file({.size = 4 << 16, .priority = Priority::Urgent});
+  network.run_for(750ms);
+  EXPECT_EQ(network.decoded_bytes["file"], 4 << 16);
+}
+
 TEST(RepairTest, OnlyFreshOrUrgentSmallFilesRequestProtection) {
   const auto get_last_protection = [](ByteCount size, Priority priority) {
     TransferNetwork network({.sender = {.express_file_bytes = 1'000'000}});
