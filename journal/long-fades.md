@@ -33,3 +33,32 @@ with a packet of full size, and 12 failures in a row are the verdict. Counting p
 
 The first version scheduled its recovery probe on the keepalive grid, where each keepalive postponed it. The test in virtual
 time passed, and only the test with a kernel shaper showed that an idle link never recovered.
+
+## The fading torus under direct allocation
+
+`fading_torus` has two downlinks, and 10% loss in fades of 2 s on every link. Its first seed failed promise 4 with 0.54 under
+prices, and with 0.78 under direct allocation. One seed says little, because a minute has only about six downlink fades.
+
+The roofline comes from 1,000 samples of the downlinks' Markov chains. A protocol that loses only the framing has an efficiency of 0.957
+and a mean worst window of 0.88, and is below 0.80 on 7.7% of the seeds. One downlink with 20% loss in fades of 0.5 s, over
+2,000 s, has an ideal worst window of 0.79, and the product gets 0.798 at an efficiency of 0.96 on one seed.
+
+Two things were lost. A downlink idled through the first two fades of its feedback, and through any that was three times longer
+than the last. It also kept taking data during a fade of its own direction, so the tenant whose route ended there got nothing for
+seconds while its account showed no shortfall. Feedback that arrives and reports nothing new tells the two fades apart.
+
+| Variant | Seeds | Mean efficiency | Mean share ratio | Below 0.80 |
+| --- | --- | --- | --- | --- |
+| Before: three times the longest fade, after two within a minute | 12 | 0.930 | 0.825 | 3 |
+| Never send through a fade | 12 | 0.846 | 0.733 | 10 |
+| Stop during a fade of the own direction | 12 | 0.927 | 0.834 | 3 |
+| The same, and return the link's data after 1.5 s | 12 | 0.922 | 0.826 | 4 |
+| Stop so, but crosslinks also send through fades of the feedback | 12 | 0.913 | 0.807 | 5 or 6 |
+| Before | 24 | 0.934 | 0.830 | 5 |
+| Eight times the longest fade, after two within five minutes | 24 | 0.938 | 0.835 | 4 |
+| The same after one fade | 24 | 0.944 | 0.841 | 4 |
+| That, and stop during a fade of the own direction (chosen) | 24 | 0.943 | 0.849 | 2 |
+
+These are the seeds that the choice was made on. A limit of 16 s instead of 8 s passed 12 of 12, but a station that dies after a fade would then
+take a quarter of a window from the tenants behind it. The price of the chosen rule is of that kind too: for five minutes after one outage, including
+a pause of the peer, a dead link holds its data for up to 8 s longer.

@@ -160,6 +160,7 @@ bool LinkSession::must_reset_handoffs() const {
 void LinkSession::handle_feedback(const Feedback& feedback, bool is_current_epoch, TimePoint arrival, TimePoint now) {
   if (feedback.highest_packet_number > sent_packets_.get_acknowledged().number)
     update_estimates(feedback, arrival, now);
+  liveness_.record_feedback(arrival);
   messages_.handle_feedback(feedback);
   if (!is_current_epoch) return;
   const std::uint64_t data_packet_count =
@@ -358,7 +359,12 @@ void LinkSession::flush_batches(TimePoint now) {
 
 void LinkSession::send_batch(SymbolBatch batch, TimePoint now) {
   pacer_.advance_time(now);
-  handoff_sender_->add_batch(std::move(batch), get_proactive_repair());
+  ProactiveRepair proactive = get_proactive_repair();
+  // On a slower link, the mixtures delay a file by more than the round that they save.
+  const Duration generation_time =
+      pacer_.get_link_time(kMaxGenerationSymbols * settings_.symbol_format.get_datagram_bytes());
+  proactive.is_file_tail = batch.header.deadline < now + round_time_ && 10 * generation_time < round_time_;
+  handoff_sender_->add_batch(std::move(batch), proactive);
   update_schedule(now);
 }
 

@@ -12,8 +12,10 @@ constexpr Duration kProbeInterval = 40ms;
 constexpr Duration kStalledProbeInterval = 200ms;
 /// Eight times the mean length of a laser link's fade.
 constexpr Duration kMinFadeAllowance = 160ms;
-/// A link whose fades recur within this time is allowed three times the longest recent one, up to the maximum.
-constexpr Duration kFadeHistoryDuration = 60s;
+/// For this long after a fade, a link is allowed a multiple of the longest recent one, up to the maximum. With
+/// exponential lengths, one fade in nine exceeds that multiple of a single earlier one.
+constexpr Duration kFadeHistoryDuration = 5min;
+constexpr int kFadeAllowanceMultiple = 8;
 constexpr Duration kMaxFadeAllowance = 8s;
 constexpr unsigned kOverdueProbeCount = 5;
 /// These two count from the start of silence.
@@ -49,15 +51,17 @@ LivenessMonitor::Stage LivenessMonitor::get_stage(TimePoint now) const {
       *waiting_since_ + 2 * feedback_timeout_ + std::max(kMinFadeAllowance, 4 * packet_time_);
   if (probe_count_ < kOverdueProbeCount || now < overdue_time) return Stage::Answering;
   const TimePoint silence_time = overdue_time + (*waiting_since_ < fade_history_end_ ? fade_allowance_ : 0s);
-  if (now < silence_time) return Stage::Overdue;
+  // The peer still sends at least its keepalives, and they show that nothing arrives there.
+  const bool is_send_direction_down =
+      feedback_time_ > std::max<TimePoint>(*waiting_since_ + 2 * feedback_timeout_, now - IdleIntervals(1) - 50ms);
+  if (now < silence_time) return is_send_direction_down ? Stage::Silent : Stage::Overdue;
   if (probe_count_ < kStallProbeCount || now < silence_time + kStallDelay) return Stage::Silent;
   return can_fade_ && now < silence_time + kFailureDelay ? Stage::Stalled : Stage::Failed;
 }
 
 void LivenessMonitor::record_fade(Duration duration, TimePoint now) {
-  // A single outage, such as a pause of the peer, does not predict another.
-  const bool has_recurred = *waiting_since_ < fade_history_end_;
-  fade_allowance_ = has_recurred ? std::clamp(3 * duration, fade_allowance_ * 15 / 16, kMaxFadeAllowance) : 0s;
+  const Duration earlier_allowance = *waiting_since_ < fade_history_end_ ? fade_allowance_ * 15 / 16 : 0s;
+  fade_allowance_ = std::clamp(kFadeAllowanceMultiple * duration, earlier_allowance, kMaxFadeAllowance);
   fade_history_end_ = now + kFadeHistoryDuration;
 }
 

@@ -11,8 +11,8 @@ namespace crossflow {
 /// ends. Each verdict needs unanswered probes as well as time, so a node that was itself paused asks before it judges.
 ///
 /// An outage passes through four stages, each of which implies the earlier ones: overdue, silent, stalled and failed.
-/// A link that has recovered from recent outages stays in the first for as long as another fade explains it
-/// (journal/long-fades.md).
+/// A link that has recovered from recent outages stays in the first for as long as another fade explains it, or
+/// in the second while the fade is known to be one of its own direction (journal/long-fades.md).
 class LivenessMonitor {
  public:
   /// The first probe is due at `now`. A link that cannot fade is silent once overdue, and has failed once stalled.
@@ -25,6 +25,8 @@ class LivenessMonitor {
   /// Records a packet that the peer must answer: data or a message fragment.
   void record_request(std::uint64_t number, TimePoint departure);
   void record_probe(std::uint64_t number, TimePoint departure, TimePoint now);
+  /// Records any feedback. If that reports nothing new, the fade is one of the sending direction.
+  void record_feedback(TimePoint arrival) { feedback_time_ = arrival; }
   /// Records feedback that reports `highest_number` for the first time.
   void record_progress(std::uint64_t highest_number, TimePoint arrival, TimePoint now);
   /// Makes a probe due at `time` at the latest, unless an answer is already awaited or progress is recorded first.
@@ -55,6 +57,7 @@ class LivenessMonitor {
   Duration packet_time_{};
   TimePoint progress_time_;
   TimePoint probe_time_;
+  TimePoint feedback_time_ = TimePoint::min();
   OptionalTime waiting_since_;  // Set while a request is unanswered.
   std::uint64_t last_request_number_ = 0;
   unsigned probe_count_ = 0;  // Since the last progress.

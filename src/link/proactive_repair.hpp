@@ -25,6 +25,8 @@ struct ProactiveRepair {
   /// Set if the link cannot afford a second round for every handoff. Each round then covers the expected losses plus
   /// at least this many standard deviations, which may be negative.
   std::optional<double> min_margin;
+  /// A second round would end after the batch's deadline and so delay its file. Earlier ones overlap with later data.
+  bool is_file_tail = false;
 
   /// Returns the mixtures, at most 64, to add to a round of `packet_count` packets. They save a round trip, but each
   /// one that was not needed displaces data on a full link.
@@ -35,7 +37,8 @@ struct ProactiveRepair {
         static_cast<double>(packet_count) * loss_event_rate / std::max(1 - 2 * loss_event_rate, 0.5);
     double optional_count = is_express ? expected_losses : 0;
     if (has_spare_capacity)
-      optional_count = is_express ? bound_losses(expected_losses) : expected_losses + std::sqrt(expected_losses) + 0.5;
+      optional_count = is_express || is_file_tail ? bound_losses(expected_losses)
+                                                  : expected_losses + std::sqrt(expected_losses) + 0.5;
     const double required_count = min_margin ? expected_losses + *min_margin * std::sqrt(expected_losses) + 0.5 : 0;
     return static_cast<std::size_t>(std::min(std::max(optional_count, required_count), 64.0));
   }

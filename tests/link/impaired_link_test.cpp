@@ -55,6 +55,22 @@ TEST(LongFadeTest, LinkKeepsItsSessionAndSendsThroughFadesOfTheFeedback) {
   }
 }
 
+TEST(LongFadeTest, DownlinkTakesNewDataOnlyWhileItsOwnDirectionMayBeClear) {
+  LinkPair pair({.receiver_role = Role::Station});
+  const auto is_usable_during_fade = [&](ImpairedChannel& channel) {
+    pair.measure_efficiency(3s);
+    channel.filter = [](ByteView) { return false; };
+    pair.run_for(1s);
+    channel.filter = nullptr;
+    return pair.sender.get_status().is_usable;
+  };
+  EXPECT_FALSE(is_usable_during_fade(pair.reverse));  // The first outage may be a failure.
+  EXPECT_TRUE(is_usable_during_fade(pair.reverse));
+  EXPECT_FALSE(is_usable_during_fade(pair.forward));
+  EXPECT_TRUE(pair.run_until_usable(100ms));
+  EXPECT_EQ(pair.sender.get_counters().handoff_resets, 0);
+}
+
 TEST(LongFadeTest, TerminalsThatArePairedAnewConnectAlthoughBothStillHaveASession) {
   LinkPair first({});
   LinkPair second({});

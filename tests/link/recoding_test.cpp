@@ -40,6 +40,15 @@ TEST(RecodingTest, ExpressMarginFollowsTheLossRate) {
   EXPECT_EQ(ProactiveRepair{.has_spare_capacity = true}.get_mixture_count(64, /*is_express=*/true), 0);
 }
 
+TEST(RecodingTest, TailOfABulkFileGetsTheExpressMarginOnlyFromSpareCapacity) {
+  ProactiveRepair proactive{.loss_event_rate = 0.05, .has_spare_capacity = true};
+  EXPECT_EQ(proactive.get_mixture_count(64, /*is_express=*/false), 5);
+  proactive.is_file_tail = true;
+  EXPECT_EQ(proactive.get_mixture_count(64, /*is_express=*/false), 11);
+  proactive.has_spare_capacity = false;
+  EXPECT_EQ(proactive.get_mixture_count(64, /*is_express=*/false), 0);
+}
+
 TEST(RecodingTest, LinkOmitsThePaddingAndRestoresIt) {
   for (const bool has_payload : {true, false}) {
     LinkPair pair({.settings = {.symbol_format = {.has_payload = has_payload}}, .receiver_role = Role::Ground});
