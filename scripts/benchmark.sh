@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # Usage: scripts/benchmark.sh [SUITE...]
 # Reproduces the figures of docs/performance.md. The suites are node, store, peers, emulated, recovery, simulated, targets,
-# fleets, shapes, throughput, scale, endurance and operator. Together they take about four hours on 32 cores and need
-# 70 GB of disk. The suite peers also needs cargo.
+# links, fleets, shapes, throughput, scale, endurance and operator. Together they take about four hours on 32 cores and
+# need 70 GB of disk. The suite peers also needs cargo.
 #
 # Environment variables:
 #   OUTPUT_DIRECTORY  default runs/benchmark
@@ -109,6 +109,22 @@ run_targets_suite() {
   start_simulation full-rate "${seeds[0]}" degraded_small_buffers --duration 62 --drain 0
 }
 
+run_links_suite() {
+  local scenarios=$output_directory/scenarios link_scenarios
+  for seed in "${seeds[@]}"; do
+    link_scenarios=$("$PYTHON" benchmarks/mesh/write_link_scenarios.py "$scenarios" "$seed")
+    "$PYTHON" benchmarks/mesh/write_urgent_scenarios.py "$(write_scenario "$seed" nominal)" "$scenarios/seed$seed"
+    for option in coding=recode coding=none path-count=1; do
+      start_simulation "links-$option" "$seed" nominal --duration 20 --drain 1 "--$option"
+      for name in small_files{,_killed}; do start_simulation "links-$option" "$seed" "$name" --drain 5 "--$option"; done
+    done
+    for name in large_files{,_killed}; do start_simulation links "$seed" "$name" --scale 0.02 --drain 10; done
+    for name in $link_scenarios; do start_simulation links "$seed" "$name"; done
+  done
+  is_selected relay_delay || return 0
+  build/release/link_benchmarks --benchmark_filter=relay_delay
+}
+
 run_fleets_suite() {
   build/release/crossflow simulate-fleets --count 1000 --threads "$job_count" >"$output_directory/fleets.txt" || (($? == 1))
   tail -n 30 "$output_directory/fleets.txt"
@@ -155,7 +171,8 @@ run_operator_suite() {
   build/release/storage_benchmarks
 }
 
-(($# > 0)) || set -- node store peers emulated recovery simulated targets fleets shapes throughput scale endurance operator
+(($# > 0)) ||
+  set -- node store peers emulated recovery simulated targets links fleets shapes throughput scale endurance operator
 for suite in "$@"; do
   declare -F "run_${suite}_suite" >/dev/null || { echo "Unknown suite '$suite'; see the top of $0." >&2 && exit 2; }
 done

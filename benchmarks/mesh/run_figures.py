@@ -42,6 +42,15 @@ def measure_huge_file(run_directory: Path) -> dict[str, float]:
     return {"huge_file_share_fraction": (decoded_bytes - released_bytes) / share_bytes}
 
 
+def measure_receipt_rate(run_directory: Path) -> dict[str, float]:
+    """Returns the mean rate of acknowledgements in the scenarios whose uplink limits it."""
+    if not run_directory.parent.name.startswith("receipts_"):
+        return {}
+    rows = read_rows(run_directory / "deliveries.csv")
+    times = [float(row["acknowledged_s"]) for row in rows if row["acknowledged_s"]]
+    return {"receipts_per_second": len(times) / (max(times) - min(times)) if len(set(times)) > 1 else 0}
+
+
 def measure_fault_cost(run_directory: Path) -> dict[str, float]:
     """Compares the efficiency of each of the 10 s after a fault with the mean of the 10 s before it.
 

@@ -8,18 +8,18 @@ from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
-from run_figures import measure_fault_cost, measure_huge_file
+from run_figures import measure_fault_cost, measure_huge_file, measure_receipt_rate
 from run_plots import Summaries, plot_endurance, plot_routing, plot_scaling
 
 # Each column's summary key, and the function that selects its worst value.
 COLUMNS = {
-    "goodput_mbps": min, "efficiency": min, "min_share_ratio": min, "small_p99_s": max, "medium_p50_s": max,
-    "medium_p99_s": max, "urgent_p99_s": max,
+    "goodput_mbps": min, "efficiency": min, "min_share_ratio": min, "small_p50_s": max, "small_p99_s": max,
+    "medium_p50_s": max, "medium_p99_s": max, "urgent_p99_s": max, "receipts_per_second": min,
     "non_innovative_fraction": max, "link_down_fraction": max, "control_fraction": max, "mean_hop_count": max,
     "round_cpu_p99_s": max, "max_control_core_fraction": max, "goodput_to_ecmp": min, "goodput_to_backpressure": min,
     "huge_file_share_fraction": min, "fault_goodput_loss": max, "fault_degraded_s": max,
 }
-LATENCIES = ["small_p99_s", "medium_p50_s", "medium_p99_s", "urgent_p99_s"]
+LATENCIES = ["small_p50_s", "small_p99_s", "medium_p50_s", "medium_p99_s", "urgent_p99_s"]
 
 
 def format_cell(key: str, samples: list[float | None]) -> str:
@@ -36,7 +36,7 @@ def read_run(directory: Path) -> dict[str, Any]:
         # A class that has files and no latency has an unreleased file at that percentile.
         if run.get(key.split("_")[0] + "_file_count") and run[key] is None:
             run[key] = math.inf
-    return run | measure_huge_file(directory) | measure_fault_cost(directory)
+    return run | measure_huge_file(directory) | measure_fault_cost(directory) | measure_receipt_rate(directory)
 
 
 def main() -> None:

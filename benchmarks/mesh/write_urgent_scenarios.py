@@ -1,35 +1,25 @@
-"""Derives two scenarios from a generated one, for the latency of express data without the cost of simulating bulk data.
+"""Derives scenarios from a generated one, for the latency of urgent files without the cost of simulating bulk data.
 
-`small_files` keeps only the files of up to 10 MB, and makes them urgent. `small_files_killed` also kills, just after
-every tenth file is submitted, a relay on that file's fastest path.
+`small_files` keeps only the files of up to 10 MB, and makes them urgent. `large_files` has every second of those, with
+50 to 150 MB instead. The variants that end in `_killed` also kill a relay on the fastest path of some of the files.
 """
 
 import argparse
-import csv
 import heapq
 import shutil
 from pathlib import Path
 
-MAX_FILE_BYTES = 10_000_000
-FILES_PER_KILL = 10
-KILL_DELAY_S = 0.005
+from fleet_profiles import write_csv
+from run_figures import Row, read_rows
+
+MAX_SMALL_FILE_BYTES = 10_000_000
 OUTAGE_S = 1.0
 # A file whose own satellite is down or reconnecting would measure the restart, and not the path.
 RECOVERY_S = 4.0
 
-Row = dict[str, str]
-
-
-def read_rows(path: Path) -> list[Row]:
-    with path.open(newline="") as file:
-        return list(csv.DictReader(file))
-
 
 def write_rows(path: Path, rows: list[Row]) -> None:
-    with path.open("w", newline="") as file:
-        writer = csv.DictWriter(file, list(rows[0]))
-        writer.writeheader()
-        writer.writerows(rows)
+    write_csv(path, " ".join(rows[0]), [list(row.values()) for row in rows])
 
 
 def find_fastest_relays(links: list[Row], stations: set[str], source: str, time_s: float) -> list[str]:
@@ -48,13 +38,13 @@ def find_fastest_relays(links: list[Row], stations: set[str], source: str, time_
     return []
 
 
-def select_kills(scenario: Path, transfers: list[Row]) -> list[Row]:
+def select_kills(scenario: Path, transfers: list[Row], files_per_kill: int, delay_s: float) -> list[Row]:
     links = read_rows(scenario / "links.csv")
     stations = {row["node"] for row in read_rows(scenario / "nodes.csv") if row["role"] == "station"}
     busy_nodes = [(row["node"], float(row["start_s"])) for row in transfers]
     kills: list[Row] = []
-    for transfer in transfers[::FILES_PER_KILL]:
-        time_s = float(transfer["start_s"]) + KILL_DELAY_S
+    for transfer in transfers[::files_per_kill]:
+        time_s = float(transfer["start_s"]) + delay_s
         excluded = {node for node, busy_s in busy_nodes if abs(busy_s - time_s) < RECOVERY_S}
         path = find_fastest_relays(links, stations, transfer["node"], time_s)
         relays = [node for node in path if node not in excluded]
@@ -65,18 +55,26 @@ def select_kills(scenario: Path, transfers: list[Row]) -> list[Row]:
     return kills
 
 
+def write_variants(scenario: Path, directory: Path, transfers: list[Row], files_per_kill: int, delay_s: float) -> None:
+    shutil.copytree(scenario, directory, dirs_exist_ok=True)
+    write_rows(directory / "transfers.csv", transfers)
+    killed = directory.with_name(directory.name + "_killed")
+    shutil.copytree(directory, killed, dirs_exist_ok=True)
+    write_rows(killed / "faults.csv", select_kills(scenario, transfers, files_per_kill, delay_s))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", type=Path)
     parser.add_argument("output_directory", type=Path)
     arguments = parser.parse_args()
     rows = read_rows(arguments.scenario / "transfers.csv")
-    transfers = [row | {"priority": "urgent"} for row in rows if int(row["size_bytes"]) <= MAX_FILE_BYTES]
-    for name in "small_files", "small_files_killed":
-        shutil.copytree(arguments.scenario, arguments.output_directory / name)
-        write_rows(arguments.output_directory / name / "transfers.csv", transfers)
-    kills = select_kills(arguments.scenario, transfers)
-    write_rows(arguments.output_directory / "small_files_killed/faults.csv", kills)
+    small = [row | {"priority": "urgent"} for row in rows if int(row["size_bytes"]) <= MAX_SMALL_FILE_BYTES]
+    large = [row | {"size_bytes": str(50_000_000 + 10 * int(row["size_bytes"]))} for row in small[::2]]
+    directory = arguments.output_directory
+    write_variants(arguments.scenario, directory / "small_files", small, files_per_kill=10, delay_s=0.005)
+    # At a scale of 0.02, that is about half of a file's time.
+    write_variants(arguments.scenario, directory / "large_files", large, files_per_kill=5, delay_s=0.4)
 
 
 if __name__ == "__main__":
