@@ -33,6 +33,7 @@ class AllocationForwarder final : public Forwarder {
     std::size_t max_symbol_count = 0;
     Rate rate;
     bool uses_quota = false;
+    bool is_granted = false;
   };
   /// How a port may be used for one kind of data. The lowest order wins.
   struct Offer {

@@ -44,8 +44,9 @@ void MultipathEgress::send_batch(PortIndex port, SymbolBatch batch, TimePoint no
   // Cleared, because a failed link may return the batch.
   const Protection protection = std::exchange(batch.protection, Protection::None);
   const bool is_urgent = protection == Protection::Urgent;
-  // Other data follows the allocation, which has no room for a second copy.
-  if (protection == Protection::None || !batch.header.is_express) return links_.send_batch(port, std::move(batch), now);
+  // A small file also uses spare routes. Those batches are not express, and losing one would delay the file as much.
+  if (!is_urgent && (protection == Protection::None || !batch.header.is_express))
+    return links_.send_batch(port, std::move(batch), now);
   const std::size_t symbol_count = batch.get_symbol_count();
   const std::vector<const ExitRoute*> routes = select_routes(symbol_count, now);
   const std::size_t redundant_count = routes.size() < 2 ? 0 : count_redundant_symbols(symbol_count, routes.size());

@@ -181,6 +181,14 @@ TEST_F(MultipathEgressTest, BulkDataKeepsItsPortAndGetsNoLabel) {
   EXPECT_EQ(sent_batches[1].at(0).header.path_label, 0);
 }
 
+TEST_F(MultipathEgressTest, UrgentDataOnASpareRouteIsProtectedToo) {
+  SymbolBatch batch = make_generation(64);
+  batch.protection = Protection::Urgent;
+  batch.header.is_express = false;
+  source.send_batch(1, std::move(batch), now);
+  EXPECT_EQ(sent_batches[0].size() + sent_batches[1].size(), 2);
+}
+
 TEST_F(MultipathEgressTest, BlockedRelayDropsRedundancyAndKeepsRows) {
   ASSERT_EQ(send_generations(1, 0ms), 1);
   allowed_symbols = 0;
