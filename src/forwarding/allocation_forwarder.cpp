@@ -176,7 +176,9 @@ bool AllocationForwarder::send_granted_data(TimePoint now) {
   slot->max_symbol_count = std::min({slot->max_symbol_count, get_handoff_symbols(quota.get_rate()),
                                      quota.count_round_symbols(get_context().settings.symbol_bytes)});
   slot->rate = quota.get_rate();
-  slot->is_granted = true;
+  // The allocation has no room for a second copy of a backlog. A single small file needs all of its batches protected.
+  slot->allows_redundancy =
+      get_context().source.get_flows()[grant->flow_index].unsent_bytes <= get_context().settings.express_file_bytes;
   const ByteCount byte_count = send_own_data(grant->flow_index, grant->file, /*is_express=*/false, *slot, now);
   quota.consume_bytes(static_cast<double>(byte_count));
   if (grant->is_passed_on) grants_.record_overuse(grant->flow_index, byte_count);
@@ -231,7 +233,7 @@ ByteCount AllocationForwarder::start_handoff(const Slot& slot, SymbolBatch batch
   // tenants their promised 80% beside a tenant whose files are empty.
   constexpr ByteCount kTypicalHeaderBytes = 256;
   const bool has_header = batch.header.block.generation_index == 0 && (batch.header.row_mask & 1) != 0;
-  if (slot.is_granted) batch.protection = Protection::None;  // The allocation has no room for a second copy.
+  if (!slot.allows_redundancy) batch.protection = Protection::None;
   send_batch(slot.port, std::move(batch), now);
   return byte_count - (has_header ? std::min(kTypicalHeaderBytes, byte_count / 6) : 0);
 }

@@ -33,7 +33,7 @@ class AllocationForwarder final : public Forwarder {
     std::size_t max_symbol_count = 0;
     Rate rate;
     bool uses_quota = false;
-    bool is_granted = false;
+    bool allows_redundancy = true;
   };
   /// How a port may be used for one kind of data. The lowest order wins.
   struct Offer {

@@ -44,7 +44,7 @@ void MultipathEgress::send_batch(PortIndex port, SymbolBatch batch, TimePoint no
   // Cleared, because a failed link may return the batch.
   const Protection protection = std::exchange(batch.protection, Protection::None);
   const bool is_urgent = protection == Protection::Urgent;
-  // A small file also uses spare routes. Those batches are not express, and losing one would delay the file as much.
+  // A small file also uses grants and spare routes. Those batches are not express, but the file needs them too.
   if (!is_urgent && (protection == Protection::None || !batch.header.is_express))
     return links_.send_batch(port, std::move(batch), now);
   const std::size_t symbol_count = batch.get_symbol_count();
