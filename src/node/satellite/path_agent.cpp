@@ -53,8 +53,10 @@ void PathAgent::update_routes(TimePoint now) {
 std::optional<ExitLink> PathAgent::get_exit_link(PortIndex port) const {
   const std::optional<EgressLink> link = ports_.get_egress_link(port);
   if (!link || (link->is_downlink && !ground_routes_.is_closer_to_ground(port))) return std::nullopt;
-  return ExitLink{ports_.get_status(port).peer->id, link->round_trip / 2 + poll_interval_, link->capacity,
-                  link->is_downlink};
+  // A slow backhaul or store limits a downlink, and so also its budget for redundancy.
+  const Rate rate = link->is_downlink ? std::min(link->capacity, ground_routes_.get_route_rate(port)) : link->capacity;
+  if (!rate.is_positive()) return std::nullopt;
+  return ExitLink{ports_.get_status(port).peer->id, link->round_trip / 2 + poll_interval_, rate, link->is_downlink};
 }
 
 }  // namespace crossflow
