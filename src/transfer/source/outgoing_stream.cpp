@@ -16,10 +16,9 @@ constexpr Duration kOwnerQueryInterval = 400ms;
 constexpr Duration kKeepAliveInterval = 60s;
 /// A stream whose symbols are still arriving is draining from a queue, so its repairs wait this many timeouts.
 constexpr int kTimeoutsDespiteProgress = 3;
-
-/// Returns the shortest time without progress after which an urgent file is repaired (journal/path-redundancy.md). An
-/// express file waits for its redundancy, which takes a slower path than the queries.
-constexpr Duration get_min_stall_time(bool is_express) { return is_express ? 300ms : 100ms; }
+/// The shortest query intervals of an urgent file (journal/path-redundancy.md). Most express files need no query.
+constexpr Duration kUrgentQueryInterval = 50ms;
+constexpr Duration kUrgentExpressQueryInterval = 150ms;
 
 }  // namespace
 
@@ -135,7 +134,7 @@ void OutgoingStream::handle_report(const status_format::StreamReport& report, No
   if (has_recent_progress_) progress_time_ = query_time;
   // A link repairs a loss within its own round trip, which is a part of the query's.
   is_stalled_ =
-      query_time - std::max(send_time_, progress_time_) >= std::max(get_min_stall_time(is_express_), now - query_time);
+      query_time - std::max(send_time_, progress_time_) >= std::max(2 * kUrgentQueryInterval, now - query_time);
   report_time_ = query_time;
   reporter_ = ground_node;
   if (std::exchange(is_probing_, false)) queue_originals();
@@ -253,7 +252,8 @@ bool OutgoingStream::may_be_stored(TimePoint store_query_time) const {
 
 Duration OutgoingStream::get_query_interval(TimePoint now) const {
   if (may_repair_early(now))
-    return std::clamp((now - send_time_) / 4, get_min_stall_time(is_express_) / 2, kMaxQueryInterval);
+    return std::clamp((now - send_time_) / 4, is_express_ ? kUrgentExpressQueryInterval : kUrgentQueryInterval,
+                      kMaxQueryInterval);
   const Duration lateness = now - last_deadline_;
   const Duration half_timeout = context_.repair_timeout.get_timeout(now) / 2;
   return std::min(kMaxQueryInterval, lateness < 0s ? half_timeout - lateness : std::max(half_timeout, lateness / 4));

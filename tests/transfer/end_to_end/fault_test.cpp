@@ -67,8 +67,8 @@ TEST(RepairTest, TailOfAnUrgentFileIsRepairedBeforeTheTimeout) {
   }
 }
 
-TEST(RepairTest, LossOfHalfOfAnUrgentFileIsRepairedEarlyInEverySegment) {
-  TransferNetwork network({.intake = {.min_segment_bytes = 1 << 16}});
+TEST(RepairTest, LossOfHalfOfALargeUrgentFileIsRepairedEarlyInEverySegment) {
+  TransferNetwork network({.intake = {.min_segment_bytes = 1 << 16}, .sender = {.express_file_bytes = 100'000}});
   network.batch_filter = [count = 0](SymbolBatch& batch) mutable {
     const bool is_lost = batch.header.block.repair_seed == 0 && ++count % 2 == 0;
     return is_lost ? std::nullopt : std::optional(0s);
