@@ -13,6 +13,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from operator import itemgetter
 from pathlib import Path
 
 from node_targets import (
@@ -68,7 +69,7 @@ def measure_drain(fleet: LocalFleet, options: argparse.Namespace) -> Figures:
     paths = [fleet.directory / f"{index:06}.bin" for index in range(options.file_count)]
     with ThreadPoolExecutor() as executor:
         list(executor.map(partial(write_random_file, size_bytes=options.file_bytes), paths))
-    transfers = sorted(source.send_files(*paths, timeout=None), key=lambda transfer: transfer["name"])
+    transfers = sorted(source.send_files(*paths, timeout=None), key=itemgetter("name"))
     sustained: Figures = {}
 
     def drain_spool() -> None:
