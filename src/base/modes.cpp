@@ -4,7 +4,7 @@
 
 namespace crossflow {
 namespace {
-constexpr std::string_view kRoutingNames[] = {"bargaining", "shortest-path", "ecmp", "backpressure"};
+constexpr std::string_view kRoutingNames[] = {"bargaining", "shortest-path", "ecmp", "backpressure", "prices"};
 constexpr std::string_view kCodingNames[] = {"recode", "end-to-end", "none"};
 }  // namespace
 

@@ -9,6 +9,8 @@
 
 namespace crossflow {
 
+class NeighborTable;
+
 /// Performs no I/O; `now` must not decrease. Only poll() calls `inputs`.
 class Controller {
  public:
@@ -37,6 +39,7 @@ class Controller {
   [[nodiscard]] Rate get_route_rate(PortIndex port) const;
   /// Returns the next hop toward a station that can transmit to its satellite.
   [[nodiscard]] std::optional<PortIndex> get_uplink_port() const;
+  [[nodiscard]] const NeighborTable& get_neighbor_table() const;
   [[nodiscard]] const ControlCounters& get_counters() const;
 
  private:

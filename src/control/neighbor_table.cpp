@@ -54,6 +54,7 @@ void NeighborTable::poll(ControlInputs& inputs, TimePoint now) {
         .is_one_way = link->is_one_way,
         .is_active = session.capacity * ratio > 0 && (is_station || (session.member && session.peer_capacity > 0)),
         .capacity = session.capacity * ratio,
+        .peer_capacity = session.peer_capacity,
         .delay = link->round_trip / 2,
         .planned_end = link->planned_end};
     max_round_trip_ = std::max(max_round_trip_, link->round_trip + 2 * settings_.poll_interval);

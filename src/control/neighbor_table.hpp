@@ -15,7 +15,8 @@ struct ControlNeighbor {
   bool is_one_way = false;
   bool is_active = false;       ///< Both ends use the link, apart from short fades.
   BytesPerSecond capacity = 0;  ///< Outward, and positive while active. A station's backhaul limits its downlinks.
-  Duration delay{};             ///< One way, without queueing.
+  BytesPerSecond peer_capacity = 0;
+  Duration delay{};  ///< One way, without queueing.
   OptionalTime planned_end;
 
   [[nodiscard]] bool is_active_crosslink() const { return is_active && !is_station; }

@@ -13,6 +13,7 @@
 #include "node/common/node_statistics.hpp"
 #include "node/common/port_set.hpp"
 #include "node/satellite/path_agent.hpp"
+#include "prices/price_forwarder.hpp"
 
 namespace crossflow {
 
@@ -37,7 +38,7 @@ SatelliteNode::SatelliteNode(const NodeSettings& settings, const NodeEnvironment
       source_(std::move(source)),
       sender_(&source_->get_sender()),
       path_agent_(PathAgent::create(settings, id_, get_ports(), *this)),
-      forwarder_(make_forwarder(settings)),
+      forwarder_(make_forwarder(settings, environment, now)),
       wall_clock_(environment.wall_clock),
       transmit_start_(settings.transmit_start) {}
 
@@ -66,6 +67,7 @@ NodeStatistics SatelliteNode::get_statistics() const {
     const std::size_t index = statistics.flows.size();
     statistics.flows.push_back({flow.tenant, flow.unsent_bytes, forwarder_->get_flow_totals(index).sent_bytes});
   }
+  if (price_forwarder_ != nullptr) price_forwarder_->add_statistics(statistics);
   if (allocation_forwarder_ == nullptr) return statistics;
   for (std::size_t index = 0; FlowStatistics & flow : statistics.flows) {
     flow.share = allocation_forwarder_->get_grants().get_granted_rate(index);
@@ -115,11 +117,14 @@ void SatelliteNode::poll_role(TimePoint now) {
 
 void SatelliteNode::on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) {
   MeshNode::on_session_change(port, peer, now);
+  if (price_forwarder_ != nullptr) price_forwarder_->handle_session_change(port);
   if (path_agent_) path_agent_->handle_session_change(port);
 }
 
 void SatelliteNode::on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) {
   if (channel != kForwarderChannel) return MeshNode::on_message(port, channel, message, now);
+  if (price_forwarder_ != nullptr && prices::is_price_message(message))
+    return forwarder_->handle_message(port, message);
   path_agent_ ? path_agent_->handle_message(port, message) : forwarder_->handle_message(port, message);
 }
 
@@ -160,7 +165,8 @@ bool SatelliteNode::is_closer_to_ground(PortIndex port) const {
 
 Rate SatelliteNode::get_route_rate(PortIndex port) const { return get_controller().get_route_rate(port); }
 
-std::unique_ptr<Forwarder> SatelliteNode::make_forwarder(const NodeSettings& settings) {
+std::unique_ptr<Forwarder> SatelliteNode::make_forwarder(const NodeSettings& settings,
+                                                         const NodeEnvironment& environment, TimePoint now) {
   const GroundRoutes& routes = *this;
   Egress& egress = path_agent_ ? static_cast<Egress&>(path_agent_->get_egress()) : get_ports();
   const ForwardingContext context{{settings.ports.size(), settings.symbol_format.get_symbol_bytes(),
@@ -170,6 +176,12 @@ std::unique_ptr<Forwarder> SatelliteNode::make_forwarder(const NodeSettings& set
                                   *sender_};
   if (settings.routing == RoutingMode::Backpressure)
     return std::make_unique<BackpressureForwarder>(context, settings.policy);
+  if (settings.routing == RoutingMode::Prices) {
+    auto forwarder =
+        std::make_unique<prices::PriceForwarder>(context, settings, environment, get_ports(), get_controller(), now);
+    price_forwarder_ = forwarder.get();
+    return forwarder;
+  }
   if (settings.routing == RoutingMode::Bargaining) {
     auto forwarder = std::make_unique<AllocationForwarder>(context, settings.domain, settings.round_period);
     forwarder->set_policy(settings.policy);

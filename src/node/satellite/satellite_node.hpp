@@ -10,6 +10,9 @@ namespace crossflow {
 class AllocationForwarder;
 class Forwarder;
 class PathAgent;
+namespace prices {
+class PriceForwarder;
+}
 
 /// What limits an open transfer.
 enum class WaitReason : std::uint8_t {
@@ -66,14 +69,16 @@ class SatelliteNode final : public MeshNode, private GroundRoutes {
   [[nodiscard]] bool is_closer_to_ground(PortIndex port) const override;
   [[nodiscard]] Rate get_route_rate(PortIndex port) const override;
 
-  std::unique_ptr<Forwarder> make_forwarder(const NodeSettings& settings);
+  std::unique_ptr<Forwarder> make_forwarder(const NodeSettings& settings, const NodeEnvironment& environment,
+                                            TimePoint now);
   [[nodiscard]] std::optional<PortIndex> find_port_to_ground() const;
 
   NodeId id_;
   std::unique_ptr<FileSource> source_;
   Sender* sender_;                                       ///< Owned by source_.
   std::unique_ptr<PathAgent> path_agent_;                ///< Null under a baseline.
-  AllocationForwarder* allocation_forwarder_ = nullptr;  ///< forwarder_, unless that is a baseline.
+  AllocationForwarder* allocation_forwarder_ = nullptr;  ///< forwarder_ under RoutingMode::Bargaining.
+  prices::PriceForwarder* price_forwarder_ = nullptr;    ///< forwarder_ under RoutingMode::Prices.
   std::unique_ptr<Forwarder> forwarder_;
   WallClock wall_clock_;
   std::optional<WallTime> transmit_start_;  ///< nullopt once it has passed.
