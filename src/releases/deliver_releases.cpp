@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/json_text.hpp"
+#include "base/timestamp.hpp"
 #include "crypto/secure_random.hpp"
 #include "releases/release_feed.hpp"
 #include "releases/release_selection.hpp"
@@ -176,6 +177,18 @@ Result<std::unique_ptr<Destination>> make_destination(const ReleaseOptions& opti
   return make_error(ErrorCode::InvalidArgument, "--to is {:?}, expected a directory or s3://BUCKET[/PREFIX]", location);
 }
 
+/// Returns the time of --since, or that of the tenant's first run if it is earlier. An age such as 1h would otherwise
+/// advance with each restart, and skip the releases of a longer outage.
+Result<std::string> select_start_time(const ReleaseOptions& options, StoreBackend& records) {
+  ASSIGN_OR_RETURN(const auto option_time, parse_time_option("--since", options.start_time));
+  const WallTime start_time = option_time.value_or(WallTime());
+  const std::string key = "delivery-starts/" + *options.tenant;
+  ASSIGN_OR_RETURN(const std::string text, records.elect_record(key, format_timestamp(start_time)));
+  RETURN_IF_ERROR(records.sync_records(get_parent_path(key)));
+  ASSIGN_OR_RETURN(const auto first_start_time, parse_time_option("the store's record " + key, text));
+  return format_timestamp(std::min(start_time, first_start_time.value_or(start_time)));
+}
+
 }  // namespace
 
 Result<> deliver_releases(const ReleaseOptions& options) {
@@ -188,8 +201,13 @@ Result<> deliver_releases(const ReleaseOptions& options) {
   ASSIGN_OR_RETURN(const auto store, open_selected_store(options));
   ASSIGN_OR_RETURN(const auto records, open_store_backend(options.stores[0], {.seed = draw_secure_seed()}));
   TenantDelivery delivery(*options.tenant, *store, *records, destination.get(), webhook.get());
-  DeliveryLoop loop(options, *store, *records, delivery);
-  return options.file_ids.empty() ? loop.follow_log() : loop.deliver_named_files();
+  if (!options.file_ids.empty()) return DeliveryLoop(options, *store, *records, delivery).deliver_named_files();
+  ASSIGN_OR_RETURN(const auto chain_names, records->list_entries(fmt::format("{}/{}", kLogChainArea, *options.tenant)));
+  if (chain_names.empty())
+    fmt::print(stderr, "crossflow: note: tenant {} has no release log yet; check its spelling\n", *options.tenant);
+  ReleaseOptions log_options = options;
+  ASSIGN_OR_RETURN(log_options.start_time, select_start_time(options, *records));
+  return DeliveryLoop(log_options, *store, *records, delivery).follow_log();
 }
 
 }  // namespace crossflow

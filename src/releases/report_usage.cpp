@@ -70,6 +70,8 @@ Result<> report_usage(const ReleaseOptions& options) {
           {release.accept_time, release.release_time, std::hash<std::string>()(record.key.file.file_id), release.size});
     }
   }
+  if (options.tenant && samples.empty())
+    fmt::print(stderr, "crossflow: note: tenant {} has no release in this period\n", *options.tenant);
   if (!options.is_json)
     fmt::print(kRowFormat, "TENANT", "FILES", "SIZE", "LATENCY P50", "P99", "MAX", "BACKLOGGED", "BACKLOGGED RATE");
   for (auto& [tenant, tenant_samples] : samples) print_usage(tenant, tenant_samples, options.is_json);

@@ -103,6 +103,22 @@ def test_file_reaches_one_destination_once_and_replaces_nothing(site):
     assert read_tree(site.directory / "outside") == {"a/b.tif": "second"}
 
 
+def test_restart_with_a_relative_start_time_skips_no_release(site):
+    command = "deliver", "--to", "inbox", "--since", "0s"
+    site.send_file("before-start")
+    assert site.run_releases(*command) == []
+    site.send_file("during-outage")
+    assert site.run_releases(*command) == ["during-outage"]
+
+
+def test_tenant_without_releases_gets_a_note(site):
+    site.send_file("scene")
+    for command in ["usage"], ["releases", "deliver", "--to", "inbox"]:
+        assert site.run_command(*command).stderr == ""
+        result = run_crossflow(*command, "--store", "store", "--tenant", "mistyped", cwd=site.directory)
+        assert "tenant mistyped has no release" in result.stderr
+
+
 def test_damaged_or_possibly_delivered_file_is_reported_and_not_copied(site):
     for file_id in "damaged", "kept", "taken":
         site.send_file(file_id)
