@@ -29,11 +29,11 @@ def run_crossflow(*arguments: str | Path, exit_code: int = 0, **options: Any) ->
     return result
 
 
-def wait_until(condition: Callable[[], object], timeout_s: float = TIMEOUT_S) -> None:
+def wait_until(condition: Callable[[], object], timeout_s: float = TIMEOUT_S, interval_s: float = 0.02) -> None:
     deadline = time.monotonic() + timeout_s
     while not condition():
         assert time.monotonic() < deadline, f"the condition is still false after {timeout_s} s"
-        time.sleep(0.02)
+        time.sleep(interval_s)
 
 
 def format_toml_value(value: Any) -> str:
