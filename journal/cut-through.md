@@ -66,3 +66,15 @@ median since the release is this correction, and not coding.
 
 A run without payload sent each stream's header in a status query, over one path with retransmission. A file could not be released before
 that query arrived, whatever protected its symbols. The simulator now supplies the header when symbol 0 is decoded.
+
+## The tail of a bulk file
+
+Only a file's last handoffs delay it by a second round, and a batch's deadline says when its file ends. Batches within one round of their
+deadline now get the express margin from spare capacity. A relay then adds 1.8 ms instead of 10.4 ms in `measure_relay_delay`.
+
+| `large_files`: mean / p95 s | Without | With |
+| --- | --- | --- |
+| Scale 1, 148 files | 0.458 / 0.766 | 0.444 / 0.693 |
+| Scale 0.02, 300 files, with a margin of 3.7 standard deviations | 0.555 / 0.912 | 0.573 / 0.959 |
+
+On slow links the mixtures take longer than the round that they save, so the rule applies only where a generation lasts less than a tenth of a round.

@@ -34,3 +34,13 @@ would have needed a second pair of counters in all feedback. Stations send expre
 
 The two changes were measured only together. The three slowest files of the first 5 s went from 1.17, 0.60 and 0.37 s to 0.17, 0.12 and
 at most 0.11 s.
+
+The first 20 s of seed 11, which was not used for these changes, have 126 small files, so the p99 is the second slowest.
+
+| Variant | p50 / p95 / p99 s | Efficiency | Non-innovative |
+| --- | --- | --- | --- |
+| `--coding none` | 0.103 / 0.189 / 0.271 | 0.946 | 0.01% |
+| The default | 0.076 / 0.123 / 0.180 | 0.942 | 0.17% |
+| The default, after later changes to the allocation | 0.074 / 0.122 / 0.181 | 0.941 | 0.16% |
+
+The p99 is two thirds of that without coding, and the target was half. Half is 0.135 s, and urgent files need 0.123 s in an otherwise empty fleet.

@@ -62,3 +62,7 @@ seconds while its account showed no shortfall. Feedback that arrives and reports
 These are the seeds that the choice was made on. A limit of 16 s instead of 8 s passed 12 of 12, but a station that dies after a fade would then
 take a quarter of a window from the tenants behind it. The price of the chosen rule is of that kind too: for five minutes after one outage, including
 a pause of the peer, a dead link holds its data for up to 8 s longer.
+
+On 24 other seeds, 101 to 124, the result is worse: a mean efficiency of 0.928, and 7 below 0.80, with 0.718 the lowest. The two lowest have a
+single downlink fade of 13 s and of 17 s. I did not compute the ideal for those very fades, so some of the seven may be avoidable.
+Promise 4 does not hold on this fleet.

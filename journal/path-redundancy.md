@@ -5,7 +5,7 @@
 Mixtures on a link do not cover a fade, and a dead relay costs a timeout. With a relay killed under every tenth small file, the
 p99 rose from 0.39 s to 1.45 s.
 
-The scenarios come from `benchmarks/mesh/write_small_file_scenarios.py` on `nominal` of generator seed 7: 600 satellites at scale 1, without
+The scenarios come from `benchmarks/mesh/write_urgent_scenarios.py` on `nominal` of generator seed 7: 600 satellites at scale 1, without
 payload. All runs on this page used the price-based control plane unless they say otherwise.
 
 ## Small files
@@ -84,3 +84,35 @@ The target of 0.3 s is missed for such files. I did not find out why nine of the
 
 The target of half the p99 of `--coding none` is missed. Half of 0.226 s is less than the 0.117 s that propagation, the backhaul and the link time of one
 downlink take at the 99th percentile.
+
+## Large urgent files, under direct allocation
+
+A trace explained the files that waited for the ordinary timeout. A dead relay took a third to a half of a file, from several segments. The repairs of the first
+segments used up the budget of a tenth, and the others then waited for a timeout that those repairs had lengthened.
+
+Repairs that start within the budget may now continue for 1 s. The fixed 0.3 s after the deadline became one round trip of the query without progress,
+because the deadline is often 0.3 s later than the file's real end. The two changes were measured only together, on 300 files of seed 1.
+
+| `large_files` at scale 0.02 | Non-innovative without kills | p99 s | With kills: p95 / p99 s |
+| --- | --- | --- | --- |
+| Before | 0.00% | 1.17 | 1.88 / 6.88 |
+| One round trip (chosen) | 1.4% | 1.21 | 1.63 / 1.90 |
+| Half a round trip | | | 1.54 / 1.94 |
+| The chosen rule on seed 11 | 1.3% | 1.12 | 1.54 / 1.73 |
+
+One file of seed 11 still took 6.9 s. Under backlog, on 40 s of `urgent`, non-innovative packets went from 0.31% to 0.34%.
+
+The target of 0.3 s is still missed. The source needs a round trip without progress, another for the report, and then the time to send a third of the
+file again, which is about 0.5 s here. Queries that enter the dead relay add up to 0.6 s. Only redundancy for the whole file avoids these.
+
+## Which batches are protected
+
+Direct allocation sends one small file as express data, on spare routes and on grants at the same time. Protecting only the express batches raised
+the p99 of `small_files_killed` from 0.15 s to 0.77 s. Protecting all of them cost 9% on `simulate-fleets --seed 111`, whose backhaul is a quarter of its
+downlinks. A route's rate now includes the station's limit, which took that fleet's efficiency from 0.867 to 0.935, and its share ratio from 0.84 to 0.93.
+
+## Charging redundancy to its tenant
+
+Counting redundant bytes as the tenant's express bytes keeps them from costing other tenants anything. It was built and removed, because it broke promise 4
+on `simulate-fleets` seeds 62 and 95, with 0.779 and 0.796, and both pass without it. A fifth of a share may be express data, and up to half
+of that is then redundancy which the tenant did not ask for. Shared by all, the same bytes cost each tenant 0.2% on `nominal`.
