@@ -6,7 +6,7 @@
 #
 # Environment variables:
 #   OUTPUT_DIRECTORY  default runs/benchmark
-#   SEEDS             default "11 12 13"
+#   SEEDS             default "31 32 33"
 #   SCENARIOS         a regular expression that selects scenarios by name; default all
 #   SCALE             of the emulated suite; default 0.02, and 0.01 needs half the disk and 8 cores
 #   JOB_COUNT         simulations that run at once; default one per core
@@ -15,7 +15,7 @@ source "$(dirname "$0")/common.sh"
 
 readonly output_directory=${OUTPUT_DIRECTORY:-runs/benchmark}
 readonly mesh_scenarios=(nominal saturated huge_files narrow_mesh degraded policies small_flood steady)
-read -ra seeds <<<"${SEEDS:-11 12 13}"
+read -ra seeds <<<"${SEEDS:-31 32 33}"
 job_count=${JOB_COUNT:-$(get_job_count)}
 running_count=0
 
