@@ -62,6 +62,11 @@ class S3Destination final : public Destination {
     }
     const Result<std::string> checksum = upload.assemble_parts(parts, {"If-None-Match: *"});
     if (checksum) return {};
+    // MinIO loses an upload's parts if it is killed during the completion. The upload is then unpublished and can never
+    // complete, as if its path were occupied, so the caller must stage another copy.
+    if (checksum.error().code == ErrorCode::Io &&
+        checksum.error().message.find("400 InvalidPart:") != std::string::npos)
+      return make_error(ErrorCode::AlreadyExists, "{}", checksum.error().message);
     if (checksum.error().code == ErrorCode::AlreadyExists) {
       // The existing object may be this upload, completed by an earlier try.
       ASSIGN_OR_RETURN(const bool is_staged, probe_existence(upload.make_request("GET")));

@@ -4,6 +4,7 @@ import base64
 import hmac
 import json
 import os
+import re
 import shutil
 import subprocess
 import threading
@@ -182,6 +183,13 @@ def test_bucket_receives_real_names_with_the_credentials_of_its_tenant(site, req
     arguments = "releases", "deliver", "--to", f"s3://{BUCKET}/in", "--profile", "customer"
     site.run_command(*arguments, env=environment, exit_code=1)
     minio.start_process()
+    # MinIO leaves such an upload without parts if it is killed during the completion.
+    response = minio.send_request(f"{BUCKET}/in/empty?uploads=", "--request", "POST")
+    upload_id = re.search("<UploadId>(.*)</UploadId>", response)[1]
+    record_path = site.directory / f"store/.crossflow/deliveries/{TENANT}/0.copy"
+    record_path.parent.mkdir(parents=True, exist_ok=True)
+    handle = f"{upload_id}\n{'0' * 64} {'0' * 32}\n"
+    record_path.write_text(json.dumps({"destination": f"s3://{BUCKET}/in", "path": "empty", "handle": handle}))
     records = site.read_json(*arguments, env=environment)
     assert len(records) == 5
     for record in records:
