@@ -5,6 +5,7 @@ import hashlib
 import json
 import os
 import random
+import re
 import signal
 import socket
 import subprocess
@@ -16,7 +17,7 @@ from typing import Any
 from urllib.parse import urlencode
 from xml.etree import ElementTree
 
-from local_fleet import BINARY, LocalFleet, find_free_port, link_nodes, run_crossflow, wait_until
+from local_fleet import BINARY, TIMEOUT_S, LocalFleet, find_free_port, link_nodes, run_crossflow, wait_until
 from minio_server import ACCESS_KEY_ID, BUCKET, SECRET_ACCESS_KEY, MinioServer
 
 from . import webhook_receiver
@@ -51,6 +52,7 @@ class Customer:
         self.tenant, self.fleet, self.s3_address = tenant, fleet, s3_address
         self.random = random.Random(tenant)
         self.history = DeliveryHistory(destination, self.random.randbytes(32))
+        self.repeated_ids: set[str] = set()
         self.requests_path = fleet.directory / f"{tenant}.requests"
         self.requests_path.touch()
         (fleet.directory / f"{tenant}.secret").write_bytes(base64.b64encode(self.history.secret))
@@ -120,13 +122,24 @@ class Customer:
         self.history.requests = list(map(json.loads, self.requests_path.read_text().split("\n")[:-1]))
         return all(check != "missing_event" for check, _ in check_events(self.history))
 
-    def kill_busy_deliverer(self) -> None:
-        """Kills the deliver process directly after it has written a record, because it is idle most of the time."""
+    def repeat_uncertain_deliveries(self) -> None:
+        """Uses --again as the manual prescribes, once for each file whose upload a killed MinIO has lost."""
+        log = self.deliverer.log_path.read_text()
+        file_ids = set(re.findall(r"/(\S+) yet: cannot tell whether", log)) - self.repeated_ids
+        if file_ids:
+            self.repeated_ids |= file_ids
+            self.deliverer.kill_process()
+            command = ["--again" if word == "--follow" else word for word in self.deliverer.command]
+            assert Service([*command, *file_ids], self.deliverer.log_path).process.wait(TIMEOUT_S) == 0
+            self.deliverer.start_process()
+
+    def kill_during_delivery(self, target: Service | MinioServer) -> None:
+        """Kills `target` directly after the deliver process has written a record, because both are usually idle."""
         directory = self.fleet.store_directory / ".crossflow/deliveries" / self.tenant
         wait_until(directory.exists)
         previous_time_ns = directory.stat().st_mtime_ns
         wait_until(lambda: directory.stat().st_mtime_ns != previous_time_ns, interval_s=0.001)
-        self.deliverer.kill_process()
+        target.kill_process()
 
 
 def start_minio(minio: MinioServer) -> None:
@@ -145,11 +158,11 @@ def start_minio(minio: MinioServer) -> None:
 
 def inject_faults(fleet: LocalFleet, minio: MinioServer, customers: list[Customer], seed: int) -> None:
     """Kills each process once, in a random order. Each stays down until a tenant has submitted further files."""
-    faults = [(minio.kill_process, minio.start_process)]
+    faults = [(partial(customers[0].kill_during_delivery, minio), minio.start_process)]
     for name in "ground", "ground-2":
         faults.append((partial(fleet.nodes[name].stop, signal.SIGKILL), fleet.nodes[name].start))
     for customer in customers:
-        faults.append((customer.kill_busy_deliverer, customer.deliverer.start_process))
+        faults.append((partial(customer.kill_during_delivery, customer.deliverer), customer.deliverer.start_process))
         faults.append((customer.receiver.kill_process, customer.receiver.start_process))
     random.Random(seed).shuffle(faults)
     sent_files = customers[0].history.sent_files
@@ -191,7 +204,8 @@ def run_deliveries(fleet: LocalFleet, seeds: range) -> list[DeliveryHistory]:
                 assert not imaging.has_all_events()
             finally:
                 minio.process.send_signal(signal.SIGCONT)
-            wait_until(imaging.has_all_events, interval_s=0.1)
+            with run_loops([make_loop(imaging.repeat_uncertain_deliveries, 0.5)]):
+                wait_until(imaging.has_all_events, interval_s=0.1)
 
         for customer in customers:
             customer.record_copies()
