@@ -221,3 +221,48 @@ The review found three faults at 148c976. Each was reproduced on a `TransferNetw
 
 The next commit fixes the first two. `CancellationFreesAStoreThatItsFileHasFilled` covers the first; the second has only the
 Valgrind reproduction. The third remains, and docs/storage.md states it.
+
+## Tenant delivery
+
+`releases deliver`, the release log and the webhooks had been tested only on prepared states. `tests/system/test_delivery_audit.py`
+kills real processes instead, and takes 5 to 14 s. Two tenants submit products, and files that compete for one name. One tenant has
+a MinIO bucket and the other a directory. Each round kills both ground nodes, both deliver processes, both webhook receivers and MinIO
+in a random order. A deliver process and MinIO are usually idle, so their kills directly follow the write of a delivery record.
+`run_deliveries(fleet, seeds)` runs one round for each seed.
+
+| Promise of the manual | Check | Planted defect that it caught |
+| --- | --- | --- |
+| A tenant sees only complete files, at `NAME` or `by-id/FILE_ID/NAME`, and none is replaced | `wrong_copy`, `replaced_copy` | |
+| Each file is copied once | `missing_copy`, `repeated_copy` | |
+| Each event is sent until it is accepted | `missing_event`, as a timeout | No retry queue. Also a retry that forgets its copy, and so occupies both paths |
+| An event is signed, and keeps its own ID | `wrong_signature`, `changed_event_id`, `shared_event_id` | |
+| `file.delivered` follows the publication | `wrong_file_event`: the receiver hashes the file before it answers | The event is sent first (72 violations) |
+| `product.completed` follows the last file | `wrong_product_event` | It follows the first file (2) |
+| The log has each release before its receipt, and a cursor skips none | `receipt_before_log`, `wrong_log` | |
+| `usage` counts each file once | `wrong_usage` | |
+| A broken bucket delays no other tenant and no satellite | While MinIO is stopped, all receipts and the other tenant's events must arrive | |
+
+The test also corrupts its recorded history once for each of the 13 named checks, and requires that check to fail.
+
+| Run | Code | Kills | Files | Result |
+| --- | --- | --- | --- | --- |
+| Seeds 1 to 6 | Before fix 2 | 42 | 261 | No violation |
+| Seeds 10 to 19 | Before fix 2 | 70 | 480 | No violation |
+| Seeds 20 to 29 | Before fix 2 | 70 | | **One file never arrived** (finding 2) |
+| Only MinIO, 0 to 12 ms after a record | After fix 2 | 30 | | **Files waited for `--again`** (finding 3) |
+| The same, with `--again` | After fix 2 | 30 | 774 | No violation. 8 of the bucket's 384 files needed `--again` |
+| Seeds 20 to 29 | After fix 2 | 70 | 609 | No violation, and no `--again` |
+
+In the first three runs, MinIO's kill did not yet wait for a record.
+
+1. **`--since 1h` skipped releases silently.** Each start evaluated the age again, so a longer outage lost the files in between. This
+   was found by reading, and reproduced. The store now keeps the first run's start time
+   (`test_restart_with_a_relative_start_time_skips_no_release`).
+2. **A file was retried forever.** After a kill during `CompleteMultipartUpload`, MinIO can keep the upload but answer `InvalidPart`.
+   That proves that the copy was not published, so another is now staged. The bucket test of `test_tenant_delivery.py` covers it.
+3. **The same kill can leave neither the upload nor the object.** That looks exactly like a file that the tenant has taken, so an automatic
+   retry could copy a file twice. It is not fixed: the command warns, and the manual now names the case. The audit therefore runs
+   `--again` once for each file of the bucket with that warning, and still requires exactly one copy. A versioned bucket could tell the two cases apart.
+
+The audit does not cover power loss, an operator's store on S3, files of several parts, tenants that take their files, or a change of
+destination. Its isolation check shows progress during the outage, and measures no latency.
