@@ -28,6 +28,13 @@ def test_files_avoid_a_ground_node_until_its_store_works_again(fleet: LocalFleet
     submit_until_counter_grows("released_files")
 
 
+def test_store_that_cannot_be_opened_counts_as_a_store_error(fleet: LocalFleet) -> None:
+    ground = fleet.add_node("ground", "ground", store={"locations": [fleet.directory / "unmounted"]})
+    ground.start()
+    wait_until(lambda: ground.get_report()["receiver"]["store_errors"] > 0)
+    assert "unmounted" in ground.get_report()["receiver"]["last_store_error"]
+
+
 def test_one_failed_store_of_two_delays_only_its_own_files(fleet: LocalFleet) -> None:
     volume, mount_point = fleet.directory / "volume", fleet.directory / "mount"
     volume.mkdir()

@@ -56,7 +56,7 @@ void GroundNode::set_wall_clock(WallClock wall_clock, TimePoint now) {
 NodeStatistics GroundNode::get_statistics() const {
   NodeStatistics statistics = Node::get_statistics();
   statistics.receiver = receiver_.get_counters();
-  statistics.receiver.is_store_down |= supervisor_.count_closed_stores() > 0;
+  supervisor_.add_counters(statistics.receiver);
   supervisor_.add_faults(statistics.faults);
   statistics.received_symbol_hops = received_symbol_hops_;
   statistics.redirected_symbols = relay_.get_relayed_symbols();

@@ -72,7 +72,11 @@ void StoreSupervisor::start_check(SupervisedStore& supervised, TimePoint now) {
   supervised.check_time.reset();
   supervised.check_start_time = now;
   executor_.submit_work([store = supervised.store] { return store->check_store(); },
-                        [&supervised](const Result<>& result, TimePoint finish_time) {
+                        [this, &supervised](const Result<>& result, TimePoint finish_time) {
+                          if (!result) {
+                            ++failed_check_count_;
+                            last_check_error_ = result.error().message;
+                          }
                           supervised.check_time = finish_time + (result ? kCheckInterval : kRetryInterval);
                           supervised.version.reset();
                         });
@@ -120,6 +124,14 @@ void StoreSupervisor::resolve_publication(const FileKey& key, bool was_published
 
 std::size_t StoreSupervisor::count_closed_stores() const {
   return std::ranges::count(stores_, true, &SupervisedStore::is_closed);
+}
+
+void StoreSupervisor::add_counters(ReceiverCounters& counters) const {
+  const bool has_closed_store = count_closed_stores() > 0;
+  counters.is_store_down |= has_closed_store;
+  counters.store_errors += failed_check_count_;
+  if (failed_check_count_ > 0 && (has_closed_store || counters.last_store_error.empty()))
+    counters.last_store_error = last_check_error_;
 }
 
 std::vector<StoreReport> StoreSupervisor::get_reports() const {

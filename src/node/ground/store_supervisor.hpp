@@ -4,6 +4,7 @@
 #include "base/component_fault.hpp"
 #include "fleet_documents/store_witness.hpp"
 #include "storage/store/guarded_store.hpp"
+#include "transfer/format/receiver_counters.hpp"
 
 namespace crossflow {
 
@@ -45,6 +46,8 @@ class StoreSupervisor {
   /// Counts the stores that have failed to open, or were closed because of a loss.
   [[nodiscard]] std::size_t count_closed_stores() const;
   [[nodiscard]] std::vector<StoreReport> get_reports() const;
+  /// Stations avoid a node with a closed store, so its failed checks are then its only store errors.
+  void add_counters(ReceiverCounters& counters) const;
   void add_faults(std::vector<ComponentFault>& faults) const;
 
  private:
@@ -68,6 +71,8 @@ class StoreSupervisor {
   std::optional<std::uint64_t> passed_version_;
   bool may_announce_ = false;
   TimePoint poll_time_;
+  std::uint64_t failed_check_count_ = 0;
+  std::string last_check_error_;
 };
 
 }  // namespace crossflow
