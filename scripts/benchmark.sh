@@ -85,14 +85,12 @@ run_recovery_suite() {
 
 run_simulated_suite() {
   for seed in "${seeds[@]}"; do
-    for name in "${mesh_scenarios[@]}"; do
-      for routing in bargaining backpressure ecmp; do
-        start_simulation "$routing" "$seed" "$name" --scale 0.02 --routing "$routing"
-      done
-    done
+    for name in "${mesh_scenarios[@]}"; do start_simulation bargaining "$seed" "$name" --scale 0.02; done
   done
-  for name in "${mesh_scenarios[@]}"; do
-    start_simulation shortest-path "${seeds[0]}" "$name" --scale 0.02 --routing shortest-path
+  for routing in prices backpressure ecmp; do
+    for name in "${mesh_scenarios[@]}"; do
+      start_simulation "$routing" "${seeds[0]}" "$name" --scale 0.02 --routing "$routing"
+    done
   done
   for coding in none end-to-end; do
     start_simulation "coding-$coding" "${seeds[0]}" nominal --scale 0.02 --coding "$coding"
