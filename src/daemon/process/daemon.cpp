@@ -165,7 +165,8 @@ class Daemon {
   /// Reports from the node's own thread, so that a disk that hangs does not silence the node. The task causes a poll.
   void schedule_telemetry(TimePoint now) {
     if (now < telemetry_time_) return;
-    telemetry_time_ = std::max(telemetry_time_, now - TelemetryReporter::kInterval / 2) + TelemetryReporter::kInterval;
+    // Nodes that share a clock report together, so that their snapshots share packets and acknowledgements.
+    telemetry_time_ = now - now.time_since_epoch() % TelemetryReporter::kInterval + TelemetryReporter::kInterval;
     tasks_.post_task(std::bind_front(&Daemon::send_telemetry, this));
   }
 
