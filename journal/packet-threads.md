@@ -97,4 +97,26 @@ against 0.8-1.0 with one thread. The final code was not timed on an idle Zen 5.
   cipher, which a library with 256-bit VAES would shorten.
 - **Threads do not help on an overloaded machine.** At a load average of 43-65 on 32 vCPUs, a relay chain reached 3.6, 3.6 and
   2.7 Gbit/s, and 1402ec3 4.3, 3.4 and 3.2. A preempted thread delays all later jobs, and the larger windows overflow the sockets.
-- **643 idle nodes used 1.94 cores, against 0.41 for 1402ec3,** in one run each. They start no packet thread.
+
+## From the user's command
+
+`compare_peers.py` at 673c3eb on Zen 3 and a RAM disk, alternately. The first of three runs of each system exceeded the limit of
+55 s that it was given, and has no figures. All three targets are missed.
+
+| Case | Crossflow, Gbit/s | quinn | Crossflow, CPU s/GB | quinn |
+| --- | --- | --- | --- | --- |
+| One file; one connection | 6.4, 6.1 | 5.1, 4.7 | 13.8, 14.9 | 3.8, 4.0 |
+| Eight files; four connections | 5.2, 6.7 | 4.0, 11.4 | 15.3, 14.7 | 6.7, 5.0 |
+
+Eight files were accepted in under 2 s, and yet moved at half the rate of the same files from a full spool. The cause is not known.
+
+## Idle nodes
+
+643 idle nodes start no packet thread, but used 1.94 cores, against 0.41 for 1402ec3, in one run each.
+
+**Wrong guess:** telemetry is the cause. Sending it on the keepalives' grid did cut a node's wake-ups from 15.4 to 12.0 a second
+(10.6 in 1402ec3), and its thread's CPU time by a quarter, in simultaneous fleets of 99 nodes. But 643 nodes then used 2.97 cores, on a
+contended host.
+
+The benchmark had begun to measure 5 s after the start, and the coordinators solve rounds for about 25 s. An unoptimized build on Zen 5
+used 5 cores until then, and 0.97 afterwards. The benchmark now waits 40 s. An optimized build has not been timed in that way.

@@ -246,7 +246,7 @@ def run_idle_case(fleet: LocalFleet, options: argparse.Namespace) -> Figures:
     fleet.start_nodes()
     for satellite in satellites:
         wait_until(lambda: satellite.get_report()["hop_distance"])
-    time.sleep(5)  # Link state and coordinators converge.
+    time.sleep(40)  # Coordinators solve rounds for about 25 s after the start.
     figures = measure_action(fleet, lambda: time.sleep(30))
     return {"node_count": len(fleet.nodes), "cores": figures["cores"]}
 
