@@ -15,6 +15,11 @@ constexpr double kMaxCreditSeconds = 10;
 constexpr double kReportRounds = 2;
 /// A credit is repaid over this many rounds. A large debt takes longer, because the target stays positive.
 constexpr double kRepaymentRounds = 4;
+/// A backlog of up to this many leads at the tenant's share is granted at once, which compensates for the time that
+/// each file has waited for its first grant. With a longer one the tenant would exceed its share at the others'
+/// expense.
+constexpr double kShortBacklogLeads = 6;
+constexpr double kMaxShortBacklogSeconds = 2.5;
 /// Express data bypasses the allocation, so a tenant may send only this part of its share that way, in bursts of this
 /// time at its share.
 constexpr double kExpressShareRatio = 0.2;
@@ -74,9 +79,12 @@ void open_accounts(std::span<TenantRound> tenants, BytesPerSecond capacity, cons
     update_express_debt(tenant, total_weight > 0 ? capacity / total_weight : 0, period);
     if (tenant.account.is_backlogged) backlogged_target += tenant.target_rate;
   }
+  const double short_backlog_seconds = std::min(kShortBacklogLeads * to_seconds(input.lead), kMaxShortBacklogSeconds);
   for (TenantRound& tenant : tenants) {
     if (tenant.account.is_backlogged && backlogged_target > 0)
       tenant.target_rate *= backlogged_share / backlogged_target;
+    if (tenant.demand_bytes <= short_backlog_seconds * tenant.share + std::min(tenant.account.credit_bytes, 0.0F))
+      tenant.target_rate = std::max(tenant.target_rate, tenant.demand_bytes / period);
   }
 }
 

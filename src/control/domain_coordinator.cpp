@@ -21,6 +21,10 @@ constexpr Duration kMaxLoadLimitedPeriod = 2s;
 constexpr double kAnnouncementOverheadBytes = 100;
 /// The mean latencies are multiplied by this, so that a retransmission seldom makes a message late.
 constexpr double kLatencyMargin = 1.25;
+/// Every new file waits for the lead, while a member that gets its allocation slightly late catches up. The lead
+/// therefore covers the slowest member's delay with a margin only up to this time, and a fraction of the rest.
+constexpr double kFullLeadSeconds = 0.15;
+constexpr double kLeadFraction = 0.75;
 /// The usage of other groups changes only when their flows start or end.
 constexpr int kUsagePeriods = 3;
 
@@ -181,9 +185,10 @@ void DomainCoordinator::write_timing(control::Summary& summary, TimePoint now) c
   // The last announcement must stay valid until the next one.
   summary.set_min_period_ms(
       encode_milliseconds(std::max(context_.settings.round_period, std::min(period, 2 * period_))));
-  const Duration lead =
-      from_seconds(kLatencyMargin * std::max(decision_seconds + to_seconds(delivery_time_.get_value()),
-                                             to_seconds(allocation_delay_.get_value())));
+  const double delay_seconds =
+      std::max(decision_seconds + to_seconds(delivery_time_.get_value()), to_seconds(allocation_delay_.get_value()));
+  const Duration lead = from_seconds(kLatencyMargin * std::min(delay_seconds, kFullLeadSeconds) +
+                                     kLeadFraction * std::max(0.0, delay_seconds - kFullLeadSeconds));
   summary.set_min_lead_ms(encode_milliseconds(std::min(lead, kValidPeriods * period_)));
 }
 

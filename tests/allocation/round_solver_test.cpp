@@ -53,6 +53,17 @@ TEST_F(RoundSolverTest, TheOldestFileGetsAnEighthBesideShorterOnes) {
   EXPECT_NEAR(output.satellites[2].grants.at(0).oldest_file_rate.to_bytes_per_second(), kDownlinkRate / 8, 10);
 }
 
+TEST_F(RoundSolverTest, GrantsAShortBacklogAtOnceOnlyAfterALongLead) {
+  add_flow(1, 7).weight = 19;
+  add_flow(2, 8, {kRanksPerPriority + 30, 0.1 * kDownlinkRate});  // 2 s of its share, and half of a round.
+  solve();
+  EXPECT_LT(get_granted_ratio(2), 0.1);
+  input.accounts.clear();
+  input.lead = 500ms;
+  solve();
+  EXPECT_GT(get_granted_ratio(2), 0.25);
+}
+
 TEST_F(RoundSolverTest, OffersOnlyUnallocatedCapacityAsSpare) {
   input.satellites[2].links.push_back({4, std::nullopt, kDownlinkRate});
   add_flow(0, 7, {0, 0.2 * kDownlinkRate});
