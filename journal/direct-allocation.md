@@ -67,16 +67,44 @@ landed build and were not repeated after the fixes.
 | `narrow_mesh`, 70 s * | 0.924 | 0.839 | |
 | `degraded`, 70 s * | 0.927 | 0.726 | With 8 MiB buffers at scale 0.1: 0.85, which **misses 0.88** |
 | `steady` | | | Medium p99 2.4 to 2.9 s: **misses 1.8 s** |
-| `giant`, scale 0.01 | 0.899 | 0.42 | **Worse than the prices**, for which issue 14 gives 0.94 and 0.65. Control takes 0.37 cores |
+| `giant`, scale 0.01 | 0.899 | 0.42 | **Worse than the prices**, which were reported at 0.94 and 0.65. Control takes 0.37 cores |
 | `nominal` on 643 processes, scale 0.005 | 0.931 | | Small p99 0.33 s |
 
 Promise 4 is not met everywhere:
 
 - On `giant`, a file starts about 3 s late.
-- Random fleets: 421 of 450 passed before the last fixes, and 309 of 1,000 with the prices. Most of the failures are
-  rings and chains that partition every few seconds (seeds 36, 75, 152, 243, 343). Seed 370 has simultaneous bursts
+- Random fleets: 949 of 1,000 pass, and 309 with the prices. 40 of the 51 failures have changing links, such as
+  rings and chains that partition every few seconds (seeds 36, 75, 152, 243, 343). Seed 370, with 0.07, has simultaneous bursts
   on a slow path.
 - The case `grid_duty30` has a minimum share of 0.74 to 0.79. It expects 0.85, and the prices gave 0.81.
 
 Not measured: medians of three seeds at scale 0.1, `fast_crosslinks`, `huge_beside_small` at 600 satellites, and idle
 CPU. Control traffic is about 45 kB/s per satellite, where the prices needed 3 kB/s.
+
+## Short backlogs
+
+Runs of 70 s hid a miss, because most tenants still have their initial backlog then. At full length and scale 0.01, seed 11 gave
+0.658 on `narrow_mesh` and 0.613 on `degraded`, where the prices give 0.816 and 0.717. The traces of seed 11 showed the cause, so
+it is no longer an unseen seed; constants were chosen on seeds 1 to 3 and on the random fleets. A standing backlog gets its
+share. The losers have many backlogs of 1 to 3 s, and each waits about 1.3 s for its first grant and its transit.
+
+Kept: a backlog of a few leads is granted at once, and a long lead no longer covers the slowest member fully. Full length, scale 0.02:
+
+| Run | Before | After |
+| --- | --- | --- |
+| `degraded`, seed 2 | 0.939 / 0.822 | 0.942 / 0.833 |
+| `degraded`, seeds 3 and 11 | | 0.942 / 0.824 and 0.939 / **0.669** |
+| `narrow_mesh`, seed 1 | 0.919 / 0.691 | 0.923 / **0.731** |
+| `narrow_mesh`, seed 11 | | 0.924 / **0.746** |
+| `small_flood`, seed 11 | | 0.947 / 0.914 |
+| `saturated`, seed 1 | 0.945 / 0.874 | 0.945 / 0.877 |
+
+| Not kept | Result |
+| --- | --- |
+| Granting 2 s of the share at once, whatever the lead | With over 30 tenants, the small ones exceed their shares and the largest falls to 0.65 (fleets 4, 7, 28, 283) |
+| Quotas that expire after one round, not two | About 0.005 more efficiency, but a tenant of fleet 216 gets nothing |
+| A lead of 0.9 delays on small fleets too | Two simulator tests fail |
+| Starting at the share before any grant, with a limit four times as high | The mean of the 12 worst tenants on `degraded` falls from 0.845 to 0.816 |
+| Shorter rounds, shorter queues, faster repayment, a preferred load of 70% | `narrow_mesh` stays between 0.71 and 0.78 |
+
+Still open: the small-file p99 on `narrow_mesh`, seed 11, is over 60 s, against 11 s with the prices. Its cause was not traced.
