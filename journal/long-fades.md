@@ -66,3 +66,10 @@ a pause of the peer, a dead link holds its data for up to 8 s longer.
 On 24 other seeds, 101 to 124, the result is worse: a mean efficiency of 0.928, and 7 below 0.80, with 0.718 the lowest. The two lowest have a
 single downlink fade of 13 s and of 17 s. I did not compute the ideal for those very fades, so some of the seven may be avoidable.
 Promise 4 does not hold on this fleet.
+
+## A satellite's only link
+
+The 0.798 on one downlink was first blamed on the fades, because the ideal averages 0.79. That was wrong for this seed: a sender
+that never stops reached 0.831 in the same window, and the product had used 79% of the link's time. Stopping serves to move data
+to another path, and a satellite with one session has none. Such a downlink now sends through any fade of up to 8 s. The run has an
+efficiency of 0.972, up from 0.960, and a worst window of 0.832. The torus has crosslinks, so this does not help it.

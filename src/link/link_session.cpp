@@ -71,6 +71,7 @@ void LinkSession::set_plan(const LinkPlan& plan, TimePoint now) {
   capacity_.set_planned_rate(plan.send_rate);
   receive_rate_ = plan.receive_rate;
   planned_end_.set_time(plan.end, now);
+  liveness_.set_only_path(plan.is_only_path);
   apply_estimates();
   update_schedule(now);
 }

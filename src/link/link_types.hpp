@@ -45,6 +45,8 @@ struct LinkPlan {
   /// A satellite sends open loop to the holder of this certificate, if any, unless a session gets feedback.
   Bytes peer_certificate;
   WallClock wall_clock;  ///< Dates the keys of open-loop sessions.
+  /// The link is a downlink, and its satellite has no other session. It then sends through every fade.
+  bool is_only_path = false;
 };
 
 enum class MessageChannel : std::uint8_t { Control, Ground, Fleet, Backhaul };

@@ -50,6 +50,7 @@ LivenessMonitor::Stage LivenessMonitor::get_stage(TimePoint now) const {
   const TimePoint overdue_time =
       *waiting_since_ + 2 * feedback_timeout_ + std::max(kMinFadeAllowance, 4 * packet_time_);
   if (probe_count_ < kOverdueProbeCount || now < overdue_time) return Stage::Answering;
+  if (is_only_path_ && now < overdue_time + kMaxFadeAllowance) return Stage::Overdue;
   const TimePoint silence_time = overdue_time + (*waiting_since_ < fade_history_end_ ? fade_allowance_ : 0s);
   // The peer still sends at least its keepalives, and they show that nothing arrives there.
   const bool is_send_direction_down =

@@ -22,6 +22,9 @@ class LivenessMonitor {
   /// link time of a data packet.
   void set_timing(Duration feedback_timeout, Duration packet_time);
 
+  /// An early verdict serves to move data to another path. Without one, it would only idle the link after each fade.
+  void set_only_path(bool is_only_path) { is_only_path_ = is_only_path; }
+
   /// Records a packet that the peer must answer: data or a message fragment.
   void record_request(std::uint64_t number, TimePoint departure);
   void record_probe(std::uint64_t number, TimePoint departure, TimePoint now);
@@ -63,6 +66,7 @@ class LivenessMonitor {
   unsigned probe_count_ = 0;  // Since the last progress.
   bool has_progress_ = false;
   bool can_fade_;
+  bool is_only_path_ = false;
   Stage stage_ = Stage::Answering;
   Duration fade_allowance_{};
   TimePoint fade_history_end_ = TimePoint::min();

@@ -292,15 +292,17 @@ void PortSet::on_message(PortIndex port, MessageChannel channel, Bytes message, 
 
 void PortSet::apply_contact_plan(TimePoint now) {
   plan_update_time_.reset();
+  const auto session_count =
+      std::ranges::count_if(ports_, [](const Port& port) { return port.link.get_status().peer.has_value(); });
   for (PortIndex port = 0; port < size(); ++port) {
     LinkPlan plan{ports_[port].settings.send_rate, ports_[port].settings.receive_rate};
+    const std::optional<NodeIdentity>& peer = get_status(port).peer;
     const PlannedContact* contact = schedule_.find_contact(port, wall_clock_.to_wall_time(now));
     if (contact != nullptr) {
       const TimePoint start = wall_clock_.to_time_point(contact->start);
       const TimePoint end = wall_clock_.to_time_point(contact->end);
       plan_update_time_ = get_earliest(plan_update_time_, now < start ? start : end);
       // The contact does not describe a session with another peer, or one that precedes it.
-      const std::optional<NodeIdentity>& peer = get_status(port).peer;
       if (!peer || (peer->name == contact->peer_name && now >= start)) {
         plan = {std::min(contact->send_rate, ports_[port].settings.send_rate),
                 std::min(contact->receive_rate, ports_[port].settings.receive_rate), start,
@@ -308,6 +310,8 @@ void PortSet::apply_contact_plan(TimePoint now) {
       }
     }
     apply_one_way_plan(port, contact, plan, now);
+    // A one-way downlink needs the early verdict to change to open loop.
+    plan.is_only_path = session_count == 1 && peer && peer->role == Role::Station && !plan.is_one_way;
     ports_[port].link.set_plan(plan, now);
   }
 }

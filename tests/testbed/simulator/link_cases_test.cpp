@@ -46,6 +46,18 @@ TEST(LinkCasesTest, DownlinkStaysFullOverAFourKilobitUplink) {
   EXPECT_GT(get_release_efficiency(record, link), 0.90);
 }
 
+TEST(LinkCasesTest, OnlyDownlinkOfASatelliteSendsThroughEveryFade) {
+  const LinkConditions link{20_mbps, 5ms, /*loss=*/0.2, /*mean_fade=*/500ms};
+  TestScenario scenario(1, 1, 3);
+  scenario.relay_buffer_bytes = 128 << 20;
+  scenario.add_link(0, scenario.get_station(0), link);
+  scenario.add_file(0, 80'000'000);
+  const RunRecord record = run_without_payload(scenario);
+  ASSERT_TRUE(has_kept_promises(record));
+  const ByteCount sent_bytes = list_statistics(record, 0).at(0).ports.at(0).counters.sent_bytes;
+  EXPECT_GT(to_seconds(sent_bytes / link.rate) / record.deliveries[0].released_s.value(), 0.95);
+}
+
 TEST(LinkCasesTest, StatusSaysWhileTheRelayBufferLimitsThroughput) {
   for (const ByteCount buffer_bytes : {1 << 20, 8 << 20}) {
     TestScenario scenario(1, 1, 1);
@@ -125,7 +137,7 @@ TEST(ReceiveOnlyStationTest, RestartedStationJoinsThePassAgain) {
   TestScenario scenario = make_open_loop_scenario();
   scenario.faults.push_back(
       {.at_s = 2, .node = scenario.get_station(0), .action = FaultAction::Kill, .duration_s = 0.5});
-  const RunRecord record = Simulation(scenario, make_audited_plan(scenario)).finish_run();
+  const RunRecord record = Simulation(scenario, make_audited_setup(scenario)).finish_run();
   ASSERT_TRUE(has_kept_promises(record));
   EXPECT_GT(list_statistics(record, scenario.get_station(0)).at(1).ports.at(0).counters.received_data_packets, 5000U);
 }

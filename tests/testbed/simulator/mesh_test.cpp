@@ -17,7 +17,7 @@ TEST(MeshTest, OneGenerationIsSplitOverPathsRecodedByRelaysAndDecodedOnTheGround
     scenario.add_link(relay, scenario.get_station(relay - 1), {.rate = 8_mbps, .delay = 2ms, .loss = 0.25});
   }
   scenario.add_file(0, 88'000, /*start_s=*/5);
-  SimulationSetup setup = make_audited_plan(scenario);
+  SimulationSetup setup = make_audited_setup(scenario);
   setup.hosts[0].node.express_file_bytes = 0;
   const RunRecord record = Simulation(scenario, std::move(setup)).finish_run();
 
@@ -46,7 +46,7 @@ TEST(MeshTest, RelayHoldsDataWithinItsBufferWhileItsDownlinkIsDownAndResumes) {
   scenario.links[1].end_s = 1;
   scenario.links[1].planned_end_s = scenario.links[2].start_s = 15;
   scenario.add_file(0, 20'000'000);
-  Simulation simulation(scenario, make_audited_plan(scenario));
+  Simulation simulation(scenario, make_audited_setup(scenario));
 
   simulation.run_until(14);
   const NodeStatistics relay = simulation.get_hosts()[1].get_report()->node;
@@ -65,7 +65,7 @@ TEST(MeshTest, SenderKeepsItsCopyWhileTheUplinkIsLostForHalfAnHour) {
   TestScenario scenario = make_chain_scenario();
   scenario.duration_s = 1801;
   scenario.add_file(0, 2'000'000);
-  SimulationSetup setup = make_audited_plan(scenario);
+  SimulationSetup setup = make_audited_setup(scenario);
   add_link_fault(
       setup,
       {LinkFaultKind::OneWayOutage, {scenario.get_station(0), scenario.get_ground_node(0)}, to_virtual_time(1), 30min});
@@ -120,7 +120,7 @@ TEST(MeshTest, NodesOfAForeignAuthorityGetNoSessionAndNoData) {
   scenario.add_link(1, scenario.get_station(1));
   scenario.add_link(0, scenario.get_station(0)).start_s = 20;
   scenario.add_file(0, 500'000);
-  SimulationSetup setup = make_audited_plan(scenario);
+  SimulationSetup setup = make_audited_setup(scenario);
   for (const NodeIndex node : foreign_nodes) setup.hosts[node].authority_id = 1;
   const RunRecord record = Simulation(scenario, std::move(setup)).finish_run();
 
@@ -139,7 +139,7 @@ TEST(MeshTest, AlteredAndReplayedPacketsAreRejectedAtTheNextHop) {
     SCOPED_TRACE(to_string(kind));
     TestScenario scenario = make_chain_scenario();
     scenario.add_file(0, 10'000'000);
-    SimulationSetup setup = make_audited_plan(scenario);
+    SimulationSetup setup = make_audited_setup(scenario);
     add_link_fault(setup, {kind, {1}, to_virtual_time(-kWarmUpSeconds), 1h, /*severity=*/0.3});
     const RunRecord record = Simulation(scenario, std::move(setup)).finish_run();
 

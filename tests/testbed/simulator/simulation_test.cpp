@@ -41,7 +41,7 @@ TEST(SimulationTest, EachOutageDelaysAFileUntilItEnds) {
       TestScenario scenario = make_chain_scenario();
       scenario.add_file(0, 1'000'000);
       scenario.faults = {{0.3, node, action, 5}, {2, node, action, 8}};
-      const RunRecord record = Simulation(scenario, make_audited_plan(scenario)).finish_run();
+      const RunRecord record = Simulation(scenario, make_audited_setup(scenario)).finish_run();
       ASSERT_TRUE(has_kept_promises(record));
       EXPECT_GT(record.deliveries[0].released_s, 10);
       EXPECT_EQ(list_statistics(record, node).size(), action == Pause || action == Isolate ? 1U : 2U);
@@ -54,7 +54,7 @@ TEST(SimulationTest, FullDiskCausesRefusalsUntilItEnds) {
   scenario.add_file(0, 1'000'000, /*start_s=*/0);
   scenario.add_file(0, 1'000'000, /*start_s=*/1);
   scenario.faults = {{0.1, 0, FaultAction::DiskFull, 9.9}};
-  const RunRecord record = Simulation(scenario, make_audited_plan(scenario)).finish_run();
+  const RunRecord record = Simulation(scenario, make_audited_setup(scenario)).finish_run();
   ASSERT_TRUE(has_kept_promises(record));
   EXPECT_LT(record.deliveries[0].released_s, 10);
   EXPECT_GT(record.deliveries[1].refusal_count, 0U);
@@ -66,13 +66,13 @@ TEST(SimulationTest, ClockSkewDoesNotStopAContactThatSeemsToHaveEnded) {
   scenario.links[1].end_s = 20;
   scenario.add_file(0, 5'000'000);
   scenario.faults = {{1, 1, FaultAction::ClockSkew, 100}};
-  EXPECT_TRUE(has_kept_promises(Simulation(scenario, make_audited_plan(scenario)).finish_run()));
+  EXPECT_TRUE(has_kept_promises(Simulation(scenario, make_audited_setup(scenario)).finish_run()));
 }
 
 TEST(SimulationTest, GroundReportsACloneWhoseOnlyNeighborIsItsOriginal) {
   TestScenario scenario = make_chain_scenario();
   scenario.add_file(1, 1000, /*start_s=*/3);
-  SimulationSetup setup = make_audited_plan(scenario);
+  SimulationSetup setup = make_audited_setup(scenario);
   setup.hosts[0].identity = setup.hosts[1].identity;
   const RunRecord record = Simulation(scenario, std::move(setup)).finish_run();
   EXPECT_THAT(list_statistics(record, scenario.get_ground_node(0)).back().faults,
@@ -83,7 +83,7 @@ TEST(AuditorTest, ReportsAFileLostByASpoolDiskThatIgnoresSyncs) {
   TestScenario scenario = make_chain_scenario();
   for (int index = 0; index < 10; ++index) scenario.add_file(0, 500'000, /*start_s=*/1);
   scenario.faults = {{1.1, 0, FaultAction::PowerLoss, 1}};
-  Simulation simulation(scenario, make_audited_plan(scenario));
+  Simulation simulation(scenario, make_audited_setup(scenario));
   simulation.run_until(0);
   simulation.get_hosts()[0].get_disk().set_faults({.ignores_sync = true});
   EXPECT_THAT(simulation.finish_run().violations, Contains(Field(&Violation::promise, Promise::NoLoss)));
@@ -92,7 +92,7 @@ TEST(AuditorTest, ReportsAFileLostByASpoolDiskThatIgnoresSyncs) {
 TEST(AuditorTest, ReportsAnAcknowledgementFromAStoreDiskThatIgnoresSyncs) {
   TestScenario scenario = make_chain_scenario();
   for (int index = 0; index < 10; ++index) scenario.add_file(0, 1000);
-  Simulation simulation(scenario, make_audited_plan(scenario));
+  Simulation simulation(scenario, make_audited_setup(scenario));
   simulation.get_store_disk().set_faults({.ignores_sync = true});
   EXPECT_THAT(simulation.finish_run().violations, Contains(Field(&Violation::promise, Promise::VerifiedDelivery)));
 }

@@ -55,7 +55,7 @@ TestScenario make_grid_scenario(std::uint64_t bytes_per_flow) {
   return scenario;
 }
 
-SimulationSetup make_audited_plan(const Scenario& scenario) {
+SimulationSetup make_audited_setup(const Scenario& scenario) {
   SimulationSetup setup = make_simulation_setup(scenario);
   setup.audits_every_step = true;
   setup.description.checks_fairness = false;

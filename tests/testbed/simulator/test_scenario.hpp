@@ -30,7 +30,7 @@ TestScenario make_chain_scenario(const LinkConditions& conditions = kTestLink);
 TestScenario make_grid_scenario(std::uint64_t bytes_per_flow);
 
 /// Returns a setup that audits the spools at every step, and does not check fairness.
-SimulationSetup make_audited_plan(const Scenario& scenario);
+SimulationSetup make_audited_setup(const Scenario& scenario);
 testing::AssertionResult has_kept_promises(const RunRecord& record);
 /// Returns the statistics of each process of `node`, oldest first.
 std::vector<NodeStatistics> list_statistics(const RunRecord& record, NodeIndex node);
