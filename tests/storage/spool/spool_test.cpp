@@ -61,6 +61,16 @@ TEST_F(SpoolTest, SecondFileWithOneKeyReturnsTheFirstRecord) {
   EXPECT_TRUE(require_value(spool_file(*spool, {"other", kKey.file_id}, {})).is_new);
 }
 
+TEST_F(SpoolTest, UploadThatAnotherProgramRemovesCanBeRetried) {
+  auto writer = require_value(spool->create_writer(kKey.tenant, 2 * kMegabyte));
+  require_value(writer->append_bytes(generate_content(1, 2 * kMegabyte)));
+  const std::string directory = get_spool_content_directory(settings.directory);
+  require_value(disk.mount_observer()->remove_path(directory + "/" + list_content_files().at(0)));
+  EXPECT_THAT(describe_result(writer->commit_file({kKey, "scene.tif"}, {})), StartsWith("unavailable"));
+  writer.reset();
+  EXPECT_TRUE(require_value(spool_file(*spool, kKey, generate_content(1, 2 * kMegabyte))).is_new);
+}
+
 TEST_F(SpoolTest, DeletesContentOnlyInAFinalState) {
   const SpoolRecord record = require_value(spool_file(*spool, kKey, generate_content(1, kMegabyte))).record;
   for (const SpoolState state : {SpoolState::Cancelling, SpoolState::Failed, SpoolState::Conflict}) {
