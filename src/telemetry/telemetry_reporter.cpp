@@ -153,7 +153,8 @@ void TelemetryReporter::add_time_until_full(telemetry::Summary& summary, TimePoi
   while (now - spool_samples_.front().first > kSpoolTrendPeriod) spool_samples_.pop_front();
   const auto& [first_time, first_bytes] = spool_samples_.front();
   if (used_bytes <= first_bytes || now <= first_time) return;
-  const Rate growth = Rate::from_bytes_and_duration(used_bytes - first_bytes, now - first_time);
+  // The first two reports can be only milliseconds apart, which would turn one file into an enormous rate.
+  const Rate growth = Rate::from_bytes_and_duration(used_bytes - first_bytes, std::max(now - first_time, kInterval));
   summary.set_seconds_until_full(subtract_saturating(summary.spool_capacity_bytes(), used_bytes) / growth / 1s);
 }
 
