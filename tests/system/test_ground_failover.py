@@ -32,7 +32,8 @@ def test_store_that_cannot_be_opened_counts_as_a_store_error(fleet: LocalFleet) 
     ground = fleet.add_node("ground", "ground", store={"locations": [fleet.directory / "unmounted"]})
     ground.start()
     wait_until(lambda: ground.get_report()["receiver"]["store_errors"] > 0)
-    assert "unmounted" in ground.get_report()["receiver"]["last_store_error"]
+    wait_until(lambda: ground.read_log_events("store_errors"))
+    assert "unmounted" in ground.read_log_events("store_errors")[0]["error"]
 
 
 def test_one_failed_store_of_two_delays_only_its_own_files(fleet: LocalFleet) -> None:
