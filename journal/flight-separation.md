@@ -1,0 +1,30 @@
+# Separating flight, ground and testbed code
+
+## Problem
+
+A satellite ran the one executable, which held the simulator, fake credentials, the certificate authority and an S3 client.
+`transfer`, `storage` and `daemon` each mixed both ends, so no library boundary could keep them out.
+
+## Options
+
+| Question | Chosen | Not chosen |
+| --- | --- | --- |
+| How the daemon loses its ground roles | The executable passes a factory for each role that it links | A preprocessor switch would compile the daemon twice, and the tests would cover only one result |
+| What `emulate` runs for a satellite | `crossflow node`, which calls the same flight libraries | The link impairment runs inside the node's process, so `crossflow-flight` would need testbed code or a plug-in. A third executable would have to be copied to every host |
+| How the rule is enforced | One order of all directories: flight, then ground, then testbed | A second list of forbidden pairs would repeat the first |
+| The flight package's command | A link named `crossflow`, so the unit and the manual stay the same | A second unit |
+| Byte counts | An alias of a 64-bit integer, beside a real `Rate` class | A class, which every span, offset and protobuf field would have to unwrap |
+
+Four definitions had tied the source to the ground: the delivery key, S3's limits on parts, the receiver's counters and the
+mapping of a ledger record to an outcome. Moving them was enough. The stripped flight executable has 4.5 MB.
+
+## What the move found
+
+Two classes were named `TransferEvents`. The optimized build inlined one destructor and so hid the violation of the
+one-definition rule; the first unoptimized build crashed at every shutdown. `tests/test_type_names.py` now looks for such pairs.
+
+## Testing upgrades
+
+The first idea was to store what the released commit writes as fixtures. That cannot test the watch index, whose entries hold inodes
+and change times. CI therefore builds the released commit, which costs 18 core-minutes without a compiler cache, and kills it with
+transfers in progress. Deleting the watch index between the two versions makes that test fail.
