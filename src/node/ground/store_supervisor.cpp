@@ -75,7 +75,8 @@ void StoreSupervisor::start_check(SupervisedStore& supervised, TimePoint now) {
                         [this, &supervised](const Result<>& result, TimePoint finish_time) {
                           if (!result) {
                             ++failed_check_count_;
-                            last_check_error_ = result.error().message;
+                            last_check_error_ =
+                                fmt::format("{}: {}", supervised.store->get_name(), result.error().message);
                           }
                           supervised.check_time = finish_time + (result ? kCheckInterval : kRetryInterval);
                           supervised.version.reset();
