@@ -108,3 +108,14 @@ Kept: a backlog of a few leads is granted at once, and a long lead no longer cov
 | Shorter rounds, shorter queues, faster repayment, a preferred load of 70% | `narrow_mesh` stays between 0.71 and 0.78 |
 
 Still open: the small-file p99 on `narrow_mesh`, seed 11, is over 60 s, against 11 s with the prices. Its cause was not traced.
+
+## Unseen seeds, and the choice of the default
+
+Seeds 31 to 33 at scale 0.02 ([figures](../docs/performance.md)) are worse than the tuning seeds suggested: all six runs of `degraded` and
+`narrow_mesh` violate promise 4, at 0.68 to 0.798. The prices keep it on all seven load scenarios of seed 31, with 0.855 or more.
+So the default has regressed on two of the seven scenarios.
+
+It stays the default because neither mode keeps the promise, and the prices fail more often and more severely elsewhere: on 691 of 1,000 random
+fleets, and with an efficiency of 0.19 on a backlog of small files. The next attempt should remove the wait for the first grant, which
+the prices never had: a new flow read its rate from its satellite's price. A round could publish that level for each satellite.
+The figures of the last release are in `git show 1402ec3:docs/performance.md`.

@@ -32,7 +32,7 @@ def test_every_ground_node_shows_the_satellites(fleet: LocalFleet) -> None:
         assert [(entry["tenant"], entry["spool_bytes"]) for entry in node["tenants"]] == [(TENANT, 1_000_000)]
         assert node["seconds_until_full"] > 0 and not node["is_stale"]
         assert [fault["component"] for fault in node["faults"]] == ["watch"]
-        # The node logs a fault up to a second after its first report of it.
+        # A report can precede the log line of its fault.
         wait_until(lambda: any("fault_raised" in line for line in operator.run_json("status", "source")["errors"]))
         [transfer] = operator.run_json("transfers", "--contains", "caf")["transfers"]
         assert set(transfer) == set(SCHEMAS["FleetTransfer"]["properties"])
