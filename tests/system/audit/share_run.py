@@ -57,7 +57,7 @@ def measure_share_ratios(fleet: LocalFleet) -> dict[str, float]:
     configure_fleet(fleet)
     fleet.start_nodes()
     history: History = []
-    consumer = Tenant(fleet.store_directory, history)
+    consumer = Tenant([fleet.store_directory], history)
     loops = [make_loop(consumer.take_releases, 0.05)]
     for name, tenant, size in FLOWS:
         client = Client(name, fleet.nodes[name], consumer, history)
