@@ -320,7 +320,7 @@ void OutgoingFile::advance_queue(TimePoint now) {
 
 GroundAddress OutgoingFile::make_address(std::uint32_t segment_index) const {
   const bool is_striped = record_.size > context_.settings.striped_file_bytes;
-  return {static_cast<std::uint32_t>(derive_seed(truncate_digest(file_digest_), is_striped ? segment_index : 0))};
+  return {static_cast<std::uint32_t>(derive_seed(address_seed_, is_striped ? segment_index : 0))};
 }
 
 }  // namespace crossflow

@@ -100,7 +100,7 @@ class OutgoingFile {
   SendContext& context_;
   const SpoolRecord& record_;
   Digest file_digest_;
-  std::uint64_t address_seed_;
+  const std::uint64_t address_seed_;  ///< Unlike file_digest_, it does not change at the acceptance of an upload.
   Phase phase_;
   Manifest manifest_;
   Bytes encoded_manifest_;

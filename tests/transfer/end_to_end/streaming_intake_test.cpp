@@ -65,6 +65,20 @@ TEST_F(StreamingIntakeTest, ReleasesNothingBeforeTheAcceptanceAndSendsNothingTwi
   EXPECT_EQ(network_.release_counts[file_.file_id], 1U);
 }
 
+TEST_F(StreamingIntakeTest, FileKeepsItsGroundNodeAtItsAcceptance) {
+  for (int index = 0; index < 12; ++index) {
+    file_.file_id = fmt::format("file{}", index);
+    contents_ = {file_.seed, file_.size};
+    start_upload();
+    copy_segments(4);
+    network_.run_for(2s);
+    accept_upload();
+    ASSERT_TRUE(network_.deliver_file(file_));
+    for (const TransferNetwork::Ground& ground : network_.grounds)
+      ASSERT_EQ(ground.receiver->get_counters().stored_segments % kSegmentCount, 0U);
+  }
+}
+
 TEST_F(StreamingIntakeTest, AbortedUploadLeavesItsFileIdUsableAndItsStagingIsCollected) {
   stage_segments(4);
   copy_segments(2);
