@@ -22,7 +22,8 @@ FLIGHT_LAYERS = [
     "cli/flight",
 ]
 GROUND_LAYERS = [
-    "authority contact_plan pages/common storage/store",
+    "authority contact_plan pages/common storage/s3",
+    "storage/store",
     "inventory operations publishing releases transfer/ground",
     "node/ground pages/operations",
     "cli/ground daemon/ground",

@@ -8,7 +8,7 @@
 #include "releases/release_feed.hpp"
 #include "releases/release_selection.hpp"
 #include "releases/tenant_delivery.hpp"
-#include "storage/store/s3_settings.hpp"
+#include "storage/s3/s3_settings.hpp"
 
 namespace crossflow {
 namespace {

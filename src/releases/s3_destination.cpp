@@ -4,8 +4,8 @@
 #include "base/field_parser.hpp"
 #include "crypto/sha256.hpp"
 #include "releases/destination.hpp"
-#include "storage/store/s3_multipart.hpp"
-#include "storage/store/s3_object.hpp"
+#include "storage/s3/s3_multipart.hpp"
+#include "storage/s3/s3_object.hpp"
 
 namespace crossflow {
 namespace {
@@ -55,7 +55,7 @@ class S3Destination final : public Destination {
   Result<> publish_copy(const std::string& path, const std::string& handle) override {
     std::string_view fields = handle;
     const S3MultipartUpload upload{&client_, get_key(path), std::string(take_field(fields, '\n'))};
-    StoredSegments parts;
+    S3Parts parts;
     for (std::uint32_t index = 0; !fields.empty(); ++index) {
       ASSIGN_OR_RETURN(parts[index].hash, parse_hex(take_field(fields, ' ')).and_then(to_digest));
       parts[index].entity_tag = take_field(fields, '\n');

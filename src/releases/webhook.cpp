@@ -7,9 +7,9 @@
 #include "base/timestamp.hpp"
 #include "crypto/sha256.hpp"
 #include "storage/file_system/file_system.hpp"
-#include "storage/store/aws_profile.hpp"
-#include "storage/store/s3_client.hpp"
-#include "storage/store/s3_signature.hpp"
+#include "storage/s3/aws_profile.hpp"
+#include "storage/s3/s3_client.hpp"
+#include "storage/s3/s3_signature.hpp"
 
 namespace crossflow {
 namespace {

@@ -1,7 +1,7 @@
 // Events that are signed as the Standard Webhooks specification describes, so that its libraries verify them.
 #pragma once
 
-#include "storage/store/curl_pool.hpp"
+#include "storage/s3/curl_pool.hpp"
 
 namespace crossflow {
 

@@ -1,4 +1,1 @@
-find_package(CURL 7.84 REQUIRED)
-find_package(pugixml REQUIRED)
-crossflow_add_module(storage_store crossflow_storage_file_system crossflow_storage_naming CURL::libcurl pugixml::pugixml
-                     OpenSSL::Crypto PkgConfig::isal)
+crossflow_add_module(storage_store crossflow_storage_s3 PkgConfig::isal)

@@ -7,8 +7,8 @@
 #include <sstream>
 
 #include "crypto/sha256.hpp"
-#include "storage/store/s3_multipart.hpp"
-#include "storage/store/s3_object.hpp"
+#include "storage/s3/s3_multipart.hpp"
+#include "storage/s3/s3_object.hpp"
 
 namespace crossflow {
 namespace {
@@ -152,7 +152,9 @@ class S3Backend final : public StoreBackend {
 
   Result<std::unique_ptr<File>> complete_upload(const Upload& upload, const StagedFile& file,
                                                 const StoredSegments& segments, const std::string& /*name*/) override {
-    const Result<std::string> checksum = get_multipart(upload).assemble_parts(segments);
+    S3Parts parts;
+    for (const auto& [index, segment] : segments) parts[index] = {segment.entity_tag, segment.hash};
+    const Result<std::string> checksum = get_multipart(upload).assemble_parts(parts);
     if (checksum && is_composite_checksum(*checksum, segments)) return nullptr;
     // NotFound is also the answer when another node, or a try whose reply was lost, has completed the upload.
     if (!checksum && checksum.error().code != ErrorCode::NotFound) return tl::make_unexpected(checksum.error());

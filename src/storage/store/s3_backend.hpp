@@ -1,7 +1,7 @@
 // The delivery store's primitives on S3.
 #pragma once
 
-#include "storage/store/s3_client.hpp"
+#include "storage/s3/s3_client.hpp"
 #include "storage/store/store_backend.hpp"
 
 namespace crossflow {

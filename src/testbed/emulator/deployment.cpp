@@ -6,7 +6,7 @@
 #include "authority/key_directory.hpp"
 #include "daemon/runtime/socket_address.hpp"
 #include "storage/file_system/file_system.hpp"
-#include "storage/store/s3_client.hpp"
+#include "storage/s3/s3_client.hpp"
 #include "testbed/emulator/placement.hpp"
 #include "testbed/run_record/run_directory.hpp"
 

@@ -2,8 +2,8 @@
 // of its own satellites' files after the acknowledgement, and takes the time of release from the record.
 #include <set>
 
+#include "storage/s3/s3_client.hpp"
 #include "storage/store/delivery_store.hpp"
-#include "storage/store/s3_client.hpp"
 #include "testbed/emulator/store_observer.hpp"
 
 namespace crossflow {

@@ -2,7 +2,7 @@
 
 #include <sys/types.h>
 
-#include "storage/store/s3_client.hpp"
+#include "storage/s3/s3_client.hpp"
 #include "tests/storage/test_support.hpp"
 
 namespace crossflow {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "storage/file_system/file_system.hpp"
-#include "storage/store/s3_client.hpp"
+#include "storage/s3/s3_client.hpp"
 
 namespace crossflow {
 

@@ -1,7 +1,7 @@
 // Where an S3 store is, and how its objects are protected (docs/s3.md).
 #pragma once
 
-#include "storage/store/aws_credentials.hpp"
+#include "storage/s3/aws_credentials.hpp"
 
 namespace crossflow {
 

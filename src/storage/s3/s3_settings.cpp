@@ -1,9 +1,9 @@
-#include "storage/store/s3_settings.hpp"
+#include "storage/s3/s3_settings.hpp"
 
 #include "base/field_parser.hpp"
 #include "storage/naming/names.hpp"
-#include "storage/store/aws_credential_sources.hpp"
-#include "storage/store/aws_profile.hpp"
+#include "storage/s3/aws_credential_sources.hpp"
+#include "storage/s3/aws_profile.hpp"
 
 namespace crossflow {
 namespace {

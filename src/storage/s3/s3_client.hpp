@@ -1,8 +1,8 @@
 // Signed S3 requests over libcurl, with retries.
 #pragma once
 
-#include "storage/store/curl_pool.hpp"
-#include "storage/store/s3_settings.hpp"
+#include "storage/s3/curl_pool.hpp"
+#include "storage/s3/s3_settings.hpp"
 
 namespace crossflow {
 

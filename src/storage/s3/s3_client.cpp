@@ -1,4 +1,4 @@
-#include "storage/store/s3_client.hpp"
+#include "storage/s3/s3_client.hpp"
 
 #include <curl/curl.h>
 #include <openssl/evp.h>
@@ -10,7 +10,7 @@
 
 #include "base/timestamp.hpp"
 #include "crypto/sha256.hpp"
-#include "storage/store/s3_signature.hpp"
+#include "storage/s3/s3_signature.hpp"
 
 namespace crossflow {
 namespace {

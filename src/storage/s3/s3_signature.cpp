@@ -1,4 +1,4 @@
-#include "storage/store/s3_signature.hpp"
+#include "storage/s3/s3_signature.hpp"
 
 #include <fmt/chrono.h>
 #include <openssl/hmac.h>

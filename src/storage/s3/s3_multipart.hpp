@@ -1,21 +1,26 @@
 // The requests of one multipart upload.
 #pragma once
 
-#include "storage/store/s3_client.hpp"
-#include "storage/store/store_backend.hpp"
+#include "storage/s3/s3_client.hpp"
 
 namespace crossflow {
+
+struct S3Part {
+  std::string entity_tag;
+  std::optional<Digest> hash;  ///< nullopt if the store does not list it.
+};
+using S3Parts = std::map<std::uint32_t, S3Part>;  ///< By index.
 
 struct S3MultipartUpload {
   static Result<S3MultipartUpload> create(S3Client& s3_client, const std::string& object_key);
 
   [[nodiscard]] S3Request make_request(std::string method) const;
   /// Returns the part's entity tag. `index` starts at 0.
-  [[nodiscard]] Result<std::string> upload_part(std::uint32_t index, const Digest& hash, ContentPieces content) const;
+  [[nodiscard]] Result<std::string> upload_part(std::uint32_t index, const Digest& hash,
+                                                std::span<const ByteView> content) const;
   /// Returns the object's checksum, if the store reports one. The store refuses a part with another hash than in
   /// `parts`. Fails with NotFound if the upload has ended.
-  [[nodiscard]] Result<std::string> assemble_parts(const StoredSegments& parts,
-                                                   std::vector<std::string> headers = {}) const;
+  [[nodiscard]] Result<std::string> assemble_parts(const S3Parts& parts, std::vector<std::string> headers = {}) const;
   /// Succeeds if the upload has ended.
   [[nodiscard]] Result<> abort_upload() const;
 

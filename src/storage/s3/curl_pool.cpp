@@ -1,4 +1,4 @@
-#include "storage/store/curl_pool.hpp"
+#include "storage/s3/curl_pool.hpp"
 
 #include <curl/curl.h>
 

@@ -1,4 +1,4 @@
-#include "storage/store/aws_credentials.hpp"
+#include "storage/s3/aws_credentials.hpp"
 
 #include <algorithm>
 

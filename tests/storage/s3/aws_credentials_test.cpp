@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "storage/store/aws_credential_sources.hpp"
-#include "storage/store/aws_profile.hpp"
+#include "storage/s3/aws_credential_sources.hpp"
+#include "storage/s3/aws_profile.hpp"
 #include "tests/storage/test_support.hpp"
 
 namespace crossflow {

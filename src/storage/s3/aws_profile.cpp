@@ -1,4 +1,4 @@
-#include "storage/store/aws_profile.hpp"
+#include "storage/s3/aws_profile.hpp"
 
 #include <cctype>
 #include <cstdlib>

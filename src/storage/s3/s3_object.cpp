@@ -1,4 +1,4 @@
-#include "storage/store/s3_object.hpp"
+#include "storage/s3/s3_object.hpp"
 
 #include "storage/file_system/buffer_cursor.hpp"
 

@@ -1,7 +1,7 @@
 // The places from which AWS tools take credentials (docs/s3.md).
 #pragma once
 
-#include "storage/store/aws_credentials.hpp"
+#include "storage/s3/aws_credentials.hpp"
 
 namespace crossflow {
 

@@ -1,8 +1,8 @@
 // AWS Signature Version 4. The signer of libcurl 7.88 sorts the headers of SSE-KMS wrongly (journal/s3-credentials.md).
 #pragma once
 
-#include "storage/store/aws_credentials.hpp"
-#include "storage/store/curl_pool.hpp"
+#include "storage/s3/aws_credentials.hpp"
+#include "storage/s3/curl_pool.hpp"
 
 namespace crossflow {
 

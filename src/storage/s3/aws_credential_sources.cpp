@@ -1,4 +1,4 @@
-#include "storage/store/aws_credential_sources.hpp"
+#include "storage/s3/aws_credential_sources.hpp"
 
 #include <strings.h>
 #include <sys/wait.h>
@@ -12,8 +12,8 @@
 #include "base/posix.hpp"
 #include "base/zoned_time.hpp"
 #include "storage/file_system/file_system.hpp"
-#include "storage/store/aws_profile.hpp"
-#include "storage/store/curl_pool.hpp"
+#include "storage/s3/aws_profile.hpp"
+#include "storage/s3/curl_pool.hpp"
 
 namespace crossflow {
 namespace {

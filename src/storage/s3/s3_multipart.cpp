@@ -1,7 +1,9 @@
-#include "storage/store/s3_multipart.hpp"
+#include "storage/s3/s3_multipart.hpp"
 
 #include <pugixml.hpp>
 #include <sstream>
+
+#include "storage/file_system/file_system.hpp"
 
 namespace crossflow {
 namespace {
@@ -31,7 +33,7 @@ S3Request S3MultipartUpload::make_request(std::string method) const {
 }
 
 Result<std::string> S3MultipartUpload::upload_part(std::uint32_t index, const Digest& hash,
-                                                   ContentPieces content) const {
+                                                   std::span<const ByteView> content) const {
   S3Request request = make_request("PUT");
   request.query["partNumber"] = std::to_string(index + 1);
   request.body = content;
@@ -41,8 +43,7 @@ Result<std::string> S3MultipartUpload::upload_part(std::uint32_t index, const Di
   return std::move(response.entity_tag);
 }
 
-Result<std::string> S3MultipartUpload::assemble_parts(const StoredSegments& parts,
-                                                      std::vector<std::string> headers) const {
+Result<std::string> S3MultipartUpload::assemble_parts(const S3Parts& parts, std::vector<std::string> headers) const {
   pugi::xml_document document;
   pugi::xml_node root = document.append_child("CompleteMultipartUpload");
   for (const auto& [index, segment] : parts) {

@@ -1,0 +1,1 @@
+crossflow_add_tests(storage_s3 crossflow_storage_s3 crossflow_simulated_disk)
