@@ -87,7 +87,7 @@ run_simulated_suite() {
   for seed in "${seeds[@]}"; do
     for name in "${mesh_scenarios[@]}"; do start_simulation bargaining "$seed" "$name" --scale 0.02; done
   done
-  for routing in prices backpressure ecmp; do
+  for routing in backpressure ecmp; do
     for name in "${mesh_scenarios[@]}"; do
       start_simulation "$routing" "${seeds[0]}" "$name" --scale 0.02 --routing "$routing"
     done

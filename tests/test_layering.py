@@ -12,7 +12,6 @@ FLIGHT_LAYERS = [
     "control forwarding storage/spool",
     "fleet_documents transfer/source",
     "commands node/common",
-    "prices",
     "api node/satellite",
     "client daemon/runtime telemetry",
     "daemon/http daemon/udp daemon/watch",

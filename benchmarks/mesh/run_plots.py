@@ -28,9 +28,9 @@ def plot_routing(summaries: Summaries, path: Path) -> None:
     figure, grid = create_figure(1, 2)
     names = [name for group, name in summaries if group == "ecmp" and name != "steady"]
     for axes, key, title in zip(grid, ["efficiency", "min_share_ratio"], ["Efficiency", "Worst share ratio"]):
-        for index, group in enumerate(["bargaining", "prices", "backpressure", "ecmp"]):
+        for index, group in enumerate(["bargaining", "backpressure", "ecmp"]):
             medians = [statistics.median(run[key] or 0 for run in summaries[group, name]) for name in names]
-            axes.bar(np.arange(len(names)) + 0.21 * (index - 1.5), medians, 0.21, label=group)
+            axes.bar(np.arange(len(names)) + 0.28 * (index - 1), medians, 0.28, label=group)
         axes.set_xticks(range(len(names)), names, fontsize=8)
         axes.set(title=title, ylim=(0, 1.2))
     grid[0].legend(ncols=4, frameon=False, loc="upper center", fontsize=8)

@@ -11,12 +11,7 @@ namespace crossflow {
 /// `ShortestPath` and `Ecmp` use fewer hops and less relay CPU, but lose goodput and fairness under uneven load.
 /// `Backpressure` needs no coordinator, but queues more data and takes longer paths. Select them only to measure those
 /// differences (journal/routing.md, journal/backpressure.md).
-///
-/// `Prices` (src/prices) finds shares and routes by iterating link prices. On `giant` it gains efficiency (0.94 against
-/// 0.90) and worst share ratio (0.65 against 0.42), and it needs a fifteenth of the control traffic. It is off because
-/// it passes only 309 of 1,000 random fleets and applies priorities only within one satellite. Select it for a fleet as
-/// large as `giant`, if a simulation of that fleet confirms the gain (journal/direct-allocation.md).
-enum class RoutingMode : std::uint8_t { Bargaining, ShortestPath, Ecmp, Backpressure, Prices };
+enum class RoutingMode : std::uint8_t { Bargaining, ShortestPath, Ecmp, Backpressure };
 
 /// `Recode` repairs loss on each link with mixtures. `EndToEnd` repairs only from the source: relays retain nothing,
 /// but goodput falls with every hop. `None` retransmits on each link: less CPU, more delay. Select the baselines only

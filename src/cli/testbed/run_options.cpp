@@ -28,7 +28,7 @@ CLI::Option* add_milliseconds_option(CLI::App& command, const std::string& name,
 
 void add_routing_option(CLI::App& command, RoutingMode& routing) {
   add_mode_option(command, "--routing", routing, parse_routing_mode,
-                  "bargaining (default), prices, or the baseline shortest-path, ecmp or backpressure");
+                  "bargaining (default), or the baseline shortest-path, ecmp or backpressure");
 }
 
 void add_run_options(CLI::App& command, RunOptions& options) {

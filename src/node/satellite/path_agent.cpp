@@ -14,8 +14,7 @@ constexpr Duration kUpdateInterval = 100ms;
 
 std::unique_ptr<PathAgent> PathAgent::create(const NodeSettings& settings, NodeId id, PortSet& ports,
                                              const GroundRoutes& ground_routes) {
-  const bool has_shares = settings.routing == RoutingMode::Bargaining || settings.routing == RoutingMode::Prices;
-  if (!has_shares || settings.coding != CodingMode::Recode) return nullptr;
+  if (settings.routing != RoutingMode::Bargaining || settings.coding != CodingMode::Recode) return nullptr;
   return std::make_unique<PathAgent>(settings, id, ports, ground_routes);
 }
 

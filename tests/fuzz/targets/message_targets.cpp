@@ -10,7 +10,6 @@
 #include "forwarding/exit_routes.hpp"
 #include "forwarding/queue_report.hpp"
 #include "forwarding/routed_message.hpp"
-#include "prices/message_codec.hpp"
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
 #include "tests/fuzz/targets/sample_documents.hpp"
@@ -127,38 +126,7 @@ void add_transfer_targets(FuzzTargets& targets) {
                                                                  parse_receipt_statement, encode_receipt_statement));
 }
 
-void add_price_targets(FuzzTargets& targets) {
-  using prices::proto::Message;
-  using prices::proto::ReportList;
-  ReportList reports;
-  prices::proto::Report& report = *reports.add_reports();
-  report.add_boundary_prices(1);
-  report.add_links()->set_outward_capacity(1);
-  report.mutable_links(0)->set_inward_capacity(1);
-  targets.push_back(make_codec_target<ReportList>(
-      "price_reports", {reports},
-      [](ByteView input) {
-        ReportList list;
-        return prices::parse_report_list(to_field(input), list).map([&] { return list; });
-      },
-      encode_protobuf<ReportList>));
-
-  prices::proto::Plan plan;
-  plan.add_boundary_prices(1);
-  plan.add_children()->set_node(1);
-  Message message;
-  message.set_plan(plan.SerializeAsString());
-  message.mutable_usage()->set_height(1);
-  targets.push_back(make_codec_target<Message>(
-      "price_message", {message},
-      [](ByteView input) {
-        return prices::parse_price_message(input).map([](const auto& parsed) { return parsed.message; });
-      },
-      encode_protobuf<Message>));
-}
-
 void add_control_targets(FuzzTargets& targets) {
-  add_price_targets(targets);
   control::Summary summary;
   encode_changes({}, DomainState{{1, {1, {{0, 2, 1e6}}, {{.tenant = 7, .classes = {{150, 1e7}}}}}}}, summary);
   *summary.add_accounts() = encode_account(7, {1000, 1000, 1, true});
