@@ -1,5 +1,7 @@
 #include "storage/file_system/file_system.hpp"
 
+#include "storage/file_system/atomic_file_writer.hpp"
+
 namespace crossflow {
 
 Result<> File::erase_range(std::uint64_t offset, std::uint64_t length) {
@@ -53,13 +55,9 @@ Result<Bytes> read_whole_file(FileSystem& file_system, const std::string& path) 
 }
 
 Result<> replace_file(FileSystem& file_system, const std::string& path, ByteView contents) {
-  const std::string temporary_path = path + ".tmp";
-  ASSIGN_OR_RETURN(const auto file, file_system.open_file(temporary_path, OpenMode::Create));
-  RETURN_IF_ERROR(file->write_bytes(0, contents));
-  RETURN_IF_ERROR(file->set_size(contents.size()));
-  RETURN_IF_ERROR(file->sync_data());
-  RETURN_IF_ERROR(file_system.rename_path(temporary_path, path));
-  return file_system.sync_directory(get_parent_path(path));
+  ASSIGN_OR_RETURN(auto writer, AtomicFileWriter::create(file_system, path + ".tmp", OpenMode::Create));
+  RETURN_IF_ERROR(writer.append_bytes(contents));
+  return std::move(writer).commit_file(path);
 }
 
 }  // namespace crossflow

@@ -3,6 +3,7 @@
 #include <set>
 #include <thread>
 
+#include "storage/file_system/atomic_file_writer.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 #include "tests/storage/test_support.hpp"
 
@@ -25,6 +26,22 @@ class FileSystemTest : public testing::TestWithParam<std::string> {
 
 INSTANTIATE_TEST_SUITE_P(, FileSystemTest, testing::Values("Posix", "Simulated"),
                          [](const auto& parameter) { return parameter.param; });
+
+TEST_P(FileSystemTest, AtomicWriterChangesThePathOnlyAtItsCommit) {
+  const std::string path = root + "file";
+  require_value(replace_file(file_system, path, Bytes{1}));
+  for (const bool should_commit : {false, true}) {
+    require_value(replace_file(file_system, root + "partial", Bytes(100)));
+    {
+      auto writer = require_value(AtomicFileWriter::create(file_system, root + "partial", OpenMode::Create));
+      require_value(writer.append_bytes(Bytes{2}));
+      require_value(writer.append_bytes(Bytes{3}));
+      if (should_commit) require_value(std::move(writer).commit_file(path));
+    }
+    EXPECT_EQ(require_value(read_whole_file(file_system, path)), should_commit ? Bytes({2, 3}) : Bytes{1});
+    EXPECT_THAT(require_value(file_system.list_directory(root)), ElementsAre("file"));
+  }
+}
 
 TEST_P(FileSystemTest, VectoredTransfersOfAnySizeAndAlignmentMatchAByteArray) {
   const auto file = require_value(file_system.open_file(root + "file", OpenMode::CreateExclusive));
