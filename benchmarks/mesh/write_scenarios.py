@@ -10,6 +10,7 @@ from functools import partial
 from pathlib import Path
 
 from fleet_profiles import DOMAIN_SIZE, PROFILES, write_csv, write_scenario
+from quarter_fleets import QUARTER_FLEETS, write_quarter_fleet
 from run_figures import HUGE_FILE_NODE, MIXED_TENANT, Row, read_rows
 
 
@@ -128,14 +129,26 @@ def write_variant(directory: Path, variant: Variant, seed: int) -> None:
     variant.edit_directory(directory)
 
 
+SCENARIO_NAMES = [*PROFILES, *VARIANTS, *QUARTER_FLEETS]
+
+
+def write_named_scenario(output_directory: Path, name: str, seed: int) -> Path:
+    directory = output_directory / f"seed{seed}" / name
+    if name in QUARTER_FLEETS:
+        write_quarter_fleet(directory, name, seed)
+    else:
+        write_variant(directory, VARIANTS.get(name, Variant(name)), seed)
+    return directory
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output", type=Path)
     parser.add_argument("seed", type=int)
-    parser.add_argument("names", nargs="+", choices=[*PROFILES, *VARIANTS])
+    parser.add_argument("names", nargs="+", choices=SCENARIO_NAMES)
     options = parser.parse_args()
     for name in options.names:
-        write_variant(options.output / f"seed{options.seed}" / name, VARIANTS.get(name, Variant(name)), options.seed)
+        write_named_scenario(options.output, name, options.seed)
 
 
 if __name__ == "__main__":
