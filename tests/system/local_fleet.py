@@ -17,6 +17,7 @@ from typing import Any
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("CROSSFLOW_BINARY", REPOSITORY / "build/release/crossflow"))
+PREVIOUS_BINARY = REPOSITORY / "build/released/1357db8/crossflow"  # The last release.
 TENANT = "imaging"
 TIMEOUT_S = 120.0
 
@@ -67,6 +68,7 @@ class Node:
     def __init__(self, directory: Path, name: str, settings: dict[str, Any]) -> None:
         self.settings = settings
         self.environment: dict[str, str] = {}
+        self.binary: Path | None = None  # Replaces BINARY for the node, but not for its clients.
         self.command_prefix: list[str] = []  # A program that sets up the process, and then executes the node.
         self.configuration_path = directory / f"{name}.toml"
         self.log_path = directory / f"{name}.log"
@@ -79,7 +81,8 @@ class Node:
         return self.configuration_path
 
     def start(self) -> None:
-        command = [*self.command_prefix, str(BINARY), "node", "--config", str(self.write_configuration())]
+        binary = self.binary or BINARY
+        command = [*self.command_prefix, str(binary), "node", "--config", str(self.write_configuration())]
         with self.log_path.open("ab") as log:
             self.process = subprocess.Popen(command, stderr=log, env=os.environ | self.environment)
         wait_until(self.is_ready)

@@ -1,26 +1,29 @@
-"""Upgrades a loaded fleet node by node. A node that disables a feature negotiates as a version without it does."""
+"""Upgrades a loaded fleet node by node, from the last release, and from a configuration that disables a feature."""
 
 import hashlib
 import itertools
 import random
 import threading
+from collections import ChainMap
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPException
 
+import pytest
 from fleet_operator import Operator
-from local_fleet import TENANT, LocalFleet, Node, link_nodes, wait_until
+from local_fleet import PREVIOUS_BINARY, TENANT, LocalFleet, Node, link_nodes, wait_until
 
 LINKS = "sat-0:sat-1 sat-0:sat-2 sat-1:station-0 sat-2:station-1".split() + [
     f"station-{station}:ground-{ground}" for station in range(2) for ground in range(2)
 ]
 UPGRADE_ORDER = "sat-1 ground-0 station-1 sat-0 ground-1 station-0 sat-2".split()
+SENDERS = [("sat-0", 300_000), ("sat-2", 300_000), ("sat-0", 9_000_000)]  # The last has two segments.
 
 
-def send_until_stopped(source: Node, stop: threading.Event, delivered: dict[str, str]) -> None:
+def send_until_stopped(source: Node, size_bytes: int, stop: threading.Event, delivered: dict[str, str]) -> None:
     """Keeps one file in flight, and adds the SHA-256 of each acknowledged file to `delivered`."""
     for index in itertools.takewhile(lambda _: not stop.is_set(), itertools.count()):
-        file_id = f"{source.log_path.stem}-{index}"
-        contents = random.Random(file_id).randbytes(300_000)
+        file_id = f"{source.log_path.stem}-{size_bytes}-{index}"
+        contents = random.Random(file_id).randbytes(size_bytes)
 
         def is_acknowledged() -> bool:
             try:
@@ -42,25 +45,38 @@ def has_negotiated_features(fleet: LocalFleet, upgraded_names: set[str]) -> bool
     )
 
 
-def test_files_flow_at_every_step(fleet: LocalFleet) -> None:
-    for name in UPGRADE_ORDER:
-        fleet.add_node(name, name.partition("-")[0].replace("sat", "satellite"), disabled_features=["operations"])
+@pytest.mark.parametrize(
+    "is_from_release, order",
+    [(False, UPGRADE_ORDER), (True, UPGRADE_ORDER), (True, UPGRADE_ORDER[::-1])],
+    ids=["feature", "release", "release-reversed"],
+)
+def test_files_flow_at_every_step(fleet: LocalFleet, is_from_release: bool, order: list[str]) -> None:
+    if is_from_release and not PREVIOUS_BINARY.exists():
+        pytest.skip("the last release is not built; run scripts/build-released.sh")
+    for name in order:
+        node = fleet.add_node(name, name.partition("-")[0].replace("sat", "satellite"))
+        if is_from_release:
+            node.binary = PREVIOUS_BINARY
+        else:
+            node.settings["disabled_features"] = ["operations"]
     for link in LINKS:
         first, second = link.split(":")
         link_nodes(fleet.nodes[first], fleet.nodes[second], 100 if "ground" in link else 20)
     fleet.start_nodes()
     stop = threading.Event()
-    deliveries: dict[str, dict[str, str]] = {"sat-0": {}, "sat-2": {}}
+    deliveries: dict[tuple[str, int], dict[str, str]] = {sender: {} for sender in SENDERS}
     with ThreadPoolExecutor() as executor:
         senders = [
-            executor.submit(send_until_stopped, fleet.nodes[name], stop, deliveries[name]) for name in deliveries
+            executor.submit(send_until_stopped, fleet.nodes[name], size_bytes, stop, delivered)
+            for (name, size_bytes), delivered in deliveries.items()
         ]
         try:
-            for step, name in enumerate(UPGRADE_ORDER, 1):
+            for step, name in enumerate(order, 1):
                 assert fleet.nodes[name].stop() == 0
-                del fleet.nodes[name].settings["disabled_features"]
+                fleet.nodes[name].settings.pop("disabled_features", None)
+                fleet.nodes[name].binary = None
                 fleet.nodes[name].start()
-                wait_until(lambda: has_negotiated_features(fleet, set(UPGRADE_ORDER[:step])))
+                wait_until(lambda: has_negotiated_features(fleet, set(order if is_from_release else order[:step])))
                 counts = {source: len(delivered) for source, delivered in deliveries.items()}
                 wait_until(lambda: all(len(deliveries[source]) > count for source, count in counts.items()))
         finally:
@@ -70,7 +86,7 @@ def test_files_flow_at_every_step(fleet: LocalFleet) -> None:
 
     paths = (fleet.store_directory / TENANT).glob("*/*")
     released = {path.name: hashlib.sha256(path.read_bytes()).hexdigest() for path in paths}
-    assert released == deliveries["sat-0"] | deliveries["sat-2"]
+    assert released == dict(ChainMap(*deliveries.values()))
     operator = Operator(fleet, "ground-1")
     operator.wait_for_nodes(*UPGRADE_ORDER)
     assert "node_started" in operator.run_command("logs", "sat-0", "--lines", "1000").stdout
