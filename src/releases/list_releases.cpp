@@ -1,3 +1,5 @@
+#include <unistd.h>
+
 #include <set>
 #include <thread>
 
@@ -11,8 +13,7 @@
 namespace crossflow {
 namespace {
 
-/// A follower waits this many times as long as listing the ledger takes, which bounds its load on a large store.
-constexpr int kPollIntervalFactor = 10;
+constexpr std::size_t kMaxBufferedKeyCount = 4096;
 constexpr std::string_view kRowFormat = "{:<27}  {:<12}  {:<32}  {:>9}  {:<10}  {}\n";
 
 std::string format_release(const DeliveryStore& store, const LedgerRecord& record, bool is_json) {
@@ -25,20 +26,46 @@ std::string format_release(const DeliveryStore& store, const LedgerRecord& recor
 /// Prints the releases among `keys`, oldest first, and adds their keys and those of cancelled files to `final_keys`.
 Result<> print_releases(DeliveryStore& store, const std::vector<FileKey>& keys, const ReleaseOptions& options,
                         std::set<FileKey>& final_keys) {
-  std::vector<std::pair<WallTime, std::string>> lines(keys.size());
+  struct Line {
+    WallTime release_time;
+    std::uint64_t offset;
+    std::size_t size;
+  };
+  // The lines wait for the sort in a temporary file once they exceed kMaxBufferedKeyCount.
+  const auto close_file = [](std::FILE* file) { std::fclose(file); };
+  const std::unique_ptr<std::FILE, decltype(close_file)> file(keys.size() > kMaxBufferedKeyCount ? std::tmpfile()
+                                                                                                 : nullptr);
+  std::string text;
+  std::vector<Line> lines;
+  std::mutex mutex;
   const BatchResults results = run_in_parallel(keys.size(), [&](std::size_t index) -> Result<> {
     ASSIGN_OR_RETURN(const LedgerRecord record, read_published_record(store, keys[index]));
-    lines[index] = {record.release->release_time, format_release(store, record, options.is_json)};
-    lines[index].second.shrink_to_fit();
+    const std::string line = format_release(store, record, options.is_json);
+    const std::lock_guard lock(mutex);
+    lines.push_back(
+        {record.release->release_time, lines.empty() ? 0 : lines.back().offset + lines.back().size, line.size()});
+    if (file) {
+      std::fwrite(line.data(), 1, line.size(), file.get());
+    } else {
+      text += line;
+    }
     return {};
   });
-  std::ranges::sort(lines);
-  for (const auto& [time, line] : lines) fmt::print("{}", line);
+  if (file && (std::fflush(file.get()) != 0 || std::ferror(file.get()) != 0))
+    return make_errno_error(ErrorCode::Io, "cannot write a temporary file; --since needs none");
+  std::ranges::sort(lines, {}, &Line::release_time);
+  for (const Line& line : lines) {
+    std::string output = file ? std::string(line.size, ' ') : text.substr(line.offset, line.size);
+    if (file &&
+        ::pread(fileno(file.get()), output.data(), line.size, static_cast<off_t>(line.offset)) != std::ssize(output))
+      return make_errno_error(ErrorCode::Io, "cannot read a temporary file");
+    fmt::print("{}", output);
+  }
 
   Result<> first_failure;
   for (std::size_t index = 0; index < keys.size(); ++index) {
     Result<> result = results[index];
-    if (ignore_error(ErrorCode::Conflict, result)) final_keys.insert(keys[index]);
+    if (options.should_follow && ignore_error(ErrorCode::Conflict, result)) final_keys.insert(keys[index]);
     if (options.file_ids.empty()) result = ignore_error(ErrorCode::Conflict, result);
     if (options.file_ids.empty() || options.should_follow) result = ignore_error(ErrorCode::NotFound, result);
     if (first_failure) {
@@ -50,25 +77,23 @@ Result<> print_releases(DeliveryStore& store, const std::vector<FileKey>& keys, 
   return first_failure;
 }
 
-/// Returns once every named file ID is released; without file IDs it runs until it is interrupted.
+/// Returns once every named file ID is released.
 Result<> follow_releases(DeliveryStore& store, const ReleaseOptions& options) {
   const std::set<std::string> named_file_ids(options.file_ids.begin(), options.file_ids.end());
   std::set<FileKey> final_keys;
   std::string last_warning;
   while (true) {
-    const TimePoint start_time = std::chrono::steady_clock::now();
     auto keys = list_selected_keys(store, options);
     if (keys) std::erase_if(*keys, [&](const FileKey& key) { return final_keys.contains(key); });
-    const Duration list_duration = keys ? std::chrono::steady_clock::now() - start_time : 0s;
     Result<> result =
         keys.and_then([&](const auto& new_keys) { return print_releases(store, new_keys, options, final_keys); });
     if (std::fflush(stdout) != 0) return make_errno_error(ErrorCode::Io, "cannot write to standard output");
     if (!result && (result.error().code == ErrorCode::InvalidArgument || result.error().code == ErrorCode::Conflict)) {
       return result;
     }
-    if (!named_file_ids.empty() && final_keys.size() == named_file_ids.size()) return {};
+    if (final_keys.size() == named_file_ids.size()) return {};
     warn_about_retry(result, last_warning);
-    std::this_thread::sleep_for(std::max(ReleaseFeed::kPollInterval, kPollIntervalFactor * list_duration));
+    std::this_thread::sleep_for(ReleaseFeed::kPollInterval);
   }
 }
 
@@ -80,7 +105,9 @@ Result<> print_release_log(const DeliveryStore& store, const ReleaseOptions& opt
     ASSIGN_OR_RETURN(const Bytes bytes, read_whole_file(file_system, *options.cursor_path));
     cursor = as_string_view(bytes);
   }
-  ASSIGN_OR_RETURN(ReleaseFeed feed, ReleaseFeed::open(options, cursor));
+  ASSIGN_OR_RETURN(
+      ReleaseFeed feed,
+      ReleaseFeed::open(options, options.cursor_path ? std::optional<std::string_view>(cursor) : std::nullopt));
   for (std::string last_warning;;) {
     const auto releases = feed.read_releases();
     if (!options.should_follow) RETURN_IF_ERROR(releases);
@@ -104,7 +131,8 @@ Result<> print_release_log(const DeliveryStore& store, const ReleaseOptions& opt
 Result<> list_releases(const ReleaseOptions& options) {
   ASSIGN_OR_RETURN(const auto store, open_selected_store(options));
   if (!options.is_json) fmt::print(kRowFormat, "RELEASED", "TENANT", "FILE ID", "SIZE", "SATELLITE", "NAME");
-  if (options.start_time || options.cursor_path) return print_release_log(*store, options);
+  if (options.start_time || options.cursor_path || (options.should_follow && options.file_ids.empty()))
+    return print_release_log(*store, options);
   if (options.should_follow) return follow_releases(*store, options);
   ASSIGN_OR_RETURN(const auto keys, list_selected_keys(*store, options));
   std::set<FileKey> final_keys;

@@ -3,6 +3,7 @@
 
 #include "releases/release_commands.hpp"
 #include "storage/store/release_log.hpp"
+#include "storage/store/store_check.hpp"
 
 namespace crossflow {
 
@@ -13,26 +14,38 @@ class ReleaseFeed {
  public:
   static constexpr Duration kPollInterval = 500ms;
 
-  /// `cursor` is empty, or a result of encode_cursor().
-  static Result<ReleaseFeed> open(const ReleaseOptions& options, std::string_view cursor);
+  /// `cursor` is a result of encode_cursor(), or is empty for a new one, which starts at options.start_time. A cursor
+  /// passes no later release, whatever its time. Without a cursor, options.start_time filters every release.
+  static Result<ReleaseFeed> open(const ReleaseOptions& options, std::optional<std::string_view> cursor);
+  /// Reads `backends` instead of options.stores.
+  static Result<ReleaseFeed> open(std::vector<std::unique_ptr<StoreBackend>> backends, const ReleaseOptions& options,
+                                  std::optional<std::string_view> cursor, std::size_t thread_count = 1);
 
-  /// Returns the next releases, oldest first and without repetitions among them. Reports lost entries on standard
-  /// error. An empty result means that the logs have ended. One unreadable log does not withhold the releases of the
-  /// others.
+  /// Returns the next releases: in the order of the logs, or without a cursor oldest first. Reports lost entries on
+  /// standard error. An empty result means that the logs have ended. One unreadable log does not withhold the releases
+  /// of the others.
   Result<std::vector<LedgerRecord>> read_releases();
   [[nodiscard]] std::string encode_cursor() const;
-  /// Fails with Corrupt if an entry was lost.
+  /// Fails with Corrupt if an entry was lost, and with Unavailable if a log is still being imported.
   [[nodiscard]] Result<> check_completeness() const;
 
  private:
+  Result<std::vector<std::string>> list_tenants(std::size_t store_index);
+  /// Applies start_time_ to a new cursor, and completes one of an earlier version.
+  Result<> initialize_cursor();
   Result<> read_store(std::size_t store_index, std::vector<LedgerRecord>& releases);
 
   std::optional<std::string> tenant_;
   std::optional<WallTime> start_time_;
   std::vector<std::unique_ptr<StoreBackend>> backends_;
+  std::vector<std::unique_ptr<StoreCheck>> checks_;
+  std::size_t thread_count_ = 1;
+  bool has_cursor_ = false;
+  std::optional<std::string> uninitialized_cursor_;
   // The keys are STORE_INDEX/TENANT.
   std::map<std::string, HistoryHeads> cursors_;
   std::map<std::string, ReleaseLogReader> readers_;
+  bool has_more_pages_ = false;
   std::size_t loss_count_ = 0;
 };
 

@@ -58,7 +58,7 @@ void print_usage(const std::string& tenant, std::vector<Sample>& samples, bool i
 Result<> report_usage(const ReleaseOptions& options) {
   RETURN_IF_ERROR(open_selected_store(options));
   ASSIGN_OR_RETURN(const auto end_time, parse_time_option("--until", options.end_time));
-  ASSIGN_OR_RETURN(ReleaseFeed feed, ReleaseFeed::open(options, /*cursor=*/""));
+  ASSIGN_OR_RETURN(ReleaseFeed feed, ReleaseFeed::open(options, /*cursor=*/std::nullopt));
   std::map<std::string, std::vector<Sample>> samples;  // By tenant.
   while (true) {
     ASSIGN_OR_RETURN(const auto releases, feed.read_releases());

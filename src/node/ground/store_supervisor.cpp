@@ -123,6 +123,24 @@ void StoreSupervisor::resolve_publication(const FileKey& key, bool was_published
       [callback = std::move(callback)](Result<> result, TimePoint /*now*/) { callback(std::move(result)); });
 }
 
+void StoreSupervisor::cancel_file(const FileKey& key, std::function<void(Result<LedgerRecord>)> callback) {
+  executor_.submit_work(
+      [this, key] { return combined_store_->cancel_file({key}); },
+      [callback = std::move(callback)](auto record, TimePoint /*now*/) { callback(std::move(record)); });
+}
+
+void StoreSupervisor::find_record(const FileKey& key,
+                                  std::function<void(Result<std::optional<LedgerRecord>>)> callback) {
+  executor_.submit_work(
+      [this, key]() -> Result<std::optional<LedgerRecord>> {
+        ASSIGN_OR_RETURN(auto record, combined_store_->read_record(key));
+        ASSIGN_OR_RETURN(const bool is_final,
+                         record && record->release ? combined_store_->is_published(*record) : true);
+        return is_final ? std::move(record) : std::nullopt;
+      },
+      [callback = std::move(callback)](auto record, TimePoint /*now*/) { callback(std::move(record)); });
+}
+
 std::size_t StoreSupervisor::count_closed_stores() const {
   return std::ranges::count(stores_, true, &SupervisedStore::is_closed);
 }

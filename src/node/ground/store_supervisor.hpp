@@ -40,6 +40,10 @@ class StoreSupervisor {
   void adopt_stores(std::optional<std::size_t> index, bool may_create, AdoptionCallback callback);
   /// Calls DeliveryStore::resolve_publication().
   void resolve_publication(const FileKey& key, bool was_published, std::function<void(Result<>)> callback);
+  /// Competes with the release of `key`, and returns the durable record of the winner. Idempotent.
+  void cancel_file(const FileKey& key, std::function<void(Result<LedgerRecord>)> callback);
+  /// Returns the published release or the cancellation of `key`, or nullopt if it has neither.
+  void find_record(const FileKey& key, std::function<void(Result<std::optional<LedgerRecord>>)> callback);
 
   [[nodiscard]] DeliveryStore& get_store() { return *combined_store_; }
   [[nodiscard]] std::size_t get_store_count() const { return stores_.size(); }

@@ -30,7 +30,7 @@ struct StoreIdentity {
 /// The history entries that one ground node writes between opening a store and closing it.
 struct HistoryChain {
   NodeId node = 0;
-  std::uint64_t start_time_ms = 0;  ///< Unix time, raised above the node's earlier chains.
+  std::uint64_t start_time_ms = 0;  ///< Unix time, raised above every earlier chain of the store.
   std::uint32_t nonce = 0;
 
   auto operator<=>(const HistoryChain&) const = default;

@@ -28,10 +28,11 @@ struct CommitState {
 
 class BackendStore final : public DeliveryStore {
  public:
-  BackendStore(std::unique_ptr<StoreBackend> backend, const DeliveryStoreSettings& settings)
+  BackendStore(std::unique_ptr<StoreBackend> backend, const DeliveryStoreSettings& settings,
+               std::shared_ptr<ReleaseLogWriter> log)
       : content_handler_(*settings.content_handler),
         backend_(std::move(backend)),
-        ledger_(*backend_),
+        ledger_(*backend_, std::move(log)),
         staging_(*backend_, ledger_, settings),
         batches_(*backend_, settings.seed),
         read_back_(settings) {}
@@ -68,18 +69,22 @@ class BackendStore final : public DeliveryStore {
     }
     auto records = ledger_.commit_records(std::move(proposals));
 
-    bool has_remains = false;
-    std::vector<const Attempt*> losers;
+    bool needs_cleanup = false;
+    std::vector<const Attempt*> superseded_attempts;
     for (std::size_t index = 0, record_index = 0; index < attempts.size(); ++index) {
       Result<LedgerRecord>& outcome = outcomes[new_files[index] - files.data()];
       outcome = staged[index].and_then([&] { return std::move(records[record_index++]); });
-      const bool may_win = !outcome && outcome.error().code == ErrorCode::Unavailable;
-      has_remains |= may_win;
-      if (!may_win && (!outcome || outcome->attempt_id != attempts[index].id)) losers.push_back(&attempts[index]);
+      const bool is_outcome_unknown = !outcome && outcome.error().code == ErrorCode::Unavailable;
+      needs_cleanup |= is_outcome_unknown;
+      if (!is_outcome_unknown && (!outcome || outcome->attempt_id != attempts[index].id))
+        superseded_attempts.push_back(&attempts[index]);
+      if (outcome && outcome->attempt_id == attempts[index].id)
+        std::ignore = backend_->remove_staging_entry(attempts[index]);
     }
-    const auto retire_loser = [&](std::size_t index) { return staging_.retire_attempt(*losers[index]); };
-    has_remains |= !run_in_parallel(losers.size(), retire_loser, backend_->get_max_caller_count()).get_first_failure();
-    if (backend_->is_remote() && !has_remains) batches_.release_record(*batch_key);
+    const auto retire_attempt = [&](std::size_t index) { return staging_.retire_attempt(*superseded_attempts[index]); };
+    needs_cleanup |= !run_in_parallel(superseded_attempts.size(), retire_attempt, backend_->get_max_caller_count())
+                          .get_first_failure();
+    if (backend_->is_remote() && !needs_cleanup) batches_.release_record(*batch_key);
     return outcomes;
   }
 
@@ -156,8 +161,16 @@ class BackendStore final : public DeliveryStore {
     ASSIGN_OR_RETURN(auto record, find_final_record(key));
     if (record) return std::move(*record);
     ASSIGN_OR_RETURN(record, std::move(ledger_.commit_records({{.record = {.key = key}}})[0]));
-    remove_remains(key, *record);
+    remove_staging(key, *record);
     return std::move(*record);
+  }
+
+  Result<> access_records(const std::function<Result<>(StoreBackend&)>& access) override { return access(*backend_); }
+
+  Result<> discard_upload(const DeliveryKey& upload_key) override {
+    uploads_.remove_election(upload_key);
+    ASSIGN_OR_RETURN(const auto election, staging_.find_election(upload_key));
+    return election ? staging_.abandon_election(*election) : Result<>();
   }
 
   Result<std::size_t> collect_staging(WallTime now) override { return staging_.collect_attempts(batches_, now); }
@@ -176,6 +189,7 @@ class BackendStore final : public DeliveryStore {
     const bool is_unknown = entry && entry->publication.state == PublicationState::Unknown;
     if (is_unknown && !was_published.has_value()) return {};
     if (is_unknown) RETURN_IF_ERROR(backend_->resolve_publication(entry->publication.attempt, *was_published));
+    if (is_unknown) RETURN_IF_ERROR(ledger_.finalize_entry(key));
     const std::lock_guard lock(mutex_);
     unresolved_files_.erase(key);
     if (is_unknown || !was_published.has_value()) return {};
@@ -195,6 +209,10 @@ class BackendStore final : public DeliveryStore {
 
   Result<std::unique_ptr<File>> open_release(const LedgerRecord& record) override {
     return backend_->open_release(get_release_path(record));
+  }
+
+  Result<> remove_release(const LedgerRecord& record) override {
+    return backend_->remove_release(get_released_attempt(record));
   }
 
   [[nodiscard]] std::string get_location(const LedgerRecord& record) const override {
@@ -235,14 +253,14 @@ class BackendStore final : public DeliveryStore {
       if (unresolved_files_.size() < kMaxUnresolvedFileCount) unresolved_files_.insert(key.file);
     }
     ASSIGN_OR_RETURN(auto record, entry.get_final_record(key));
-    if (record) remove_remains(key, *record);
+    if (record) remove_staging(key, *record);
     return record;
   }
 
   /// A receipt does not depend on this cleanup: collect_staging() repeats it and reports errors.
-  void remove_remains(const DeliveryKey& key, const LedgerRecord& record) {
+  void remove_staging(const DeliveryKey& key, const LedgerRecord& record) {
     uploads_.remove_election(key);
-    std::ignore = staging_.remove_remains(key, record);
+    std::ignore = staging_.remove_staging(key, record);
   }
 
   Result<WriteTarget> find_write_target(const StagedFile& file) {
@@ -314,7 +332,8 @@ class BackendStore final : public DeliveryStore {
       uploads_.remove_election(file.key);
       std::ignore = staging_.remove_released_upload(upload.election, upload.may_have_lease);
     } else {
-      remove_remains(file.key, record);
+      if (record.attempt_id == attempt.id) std::ignore = backend_->remove_staging_entry(attempt);
+      remove_staging(file.key, record);
     }
     return DeliveryStatus{.record = std::move(record)};
   }
@@ -369,8 +388,9 @@ class BackendStore final : public DeliveryStore {
 }  // namespace
 
 std::unique_ptr<DeliveryStore> make_backend_store(std::unique_ptr<StoreBackend> backend,
-                                                  const DeliveryStoreSettings& settings) {
-  return std::make_unique<BackendStore>(std::move(backend), settings);
+                                                  const DeliveryStoreSettings& settings,
+                                                  std::shared_ptr<ReleaseLogWriter> log) {
+  return std::make_unique<BackendStore>(std::move(backend), settings, std::move(log));
 }
 
 }  // namespace crossflow

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -14,6 +15,8 @@
 #include "storage/store/ledger_record.hpp"
 
 namespace crossflow {
+
+class StoreBackend;
 
 /// A file that is stored one segment at a time, by any number of ground nodes.
 struct StagedFile {
@@ -88,6 +91,8 @@ class DeliveryStore {
   virtual Result<DeliveryStatus> get_status(const DeliveryKey& key, WallTime now) = 0;
   /// Competes with release for the file ID, and returns the record of the winner.
   virtual Result<LedgerRecord> cancel_file(const DeliveryKey& key) = 0;
+  /// Removes the staging of an upload that its source has aborted. The file ID stays usable.
+  virtual Result<> discard_upload(const DeliveryKey& /*upload_key*/) { return {}; }
   /// Completes interrupted publications, and removes staging that lost its file ID or whose lease has expired. Returns
   /// the number of attempts removed. Call it at start-up and then every few minutes.
   virtual Result<std::size_t> collect_staging(WallTime now) = 0;
@@ -102,6 +107,11 @@ class DeliveryStore {
   /// updates the list.
   virtual Result<> resolve_publication(const FileKey& /*key*/, std::optional<bool> /*was_published*/) {
     return make_error(ErrorCode::InvalidArgument, "this store cannot resolve publications");
+  }
+
+  /// Runs `access` on the backend of the first store, for records that belong to no file.
+  virtual Result<> access_records(const std::function<Result<>(StoreBackend&)>& /*access*/) {
+    return make_error(ErrorCode::InvalidArgument, "this store has no backend");
   }
 
   /// File IDs can be spread over several stores, which fail independently.
@@ -121,6 +131,10 @@ class DeliveryStore {
   virtual Result<bool> is_published(const LedgerRecord& record) = 0;
   /// Opens a released file for reading. Fails with NotFound if the tenant has removed it.
   virtual Result<std::unique_ptr<File>> open_release(const LedgerRecord& record) = 0;
+  /// Removes a released file, as its tenant may. Succeeds if it is gone. Needs write access, but no writable store.
+  virtual Result<> remove_release(const LedgerRecord& record) {
+    return make_error(ErrorCode::InvalidArgument, "this store cannot remove {}", get_location(record));
+  }
   /// Returns the path or the s3:// URL of a released file.
   [[nodiscard]] virtual std::string get_location(const LedgerRecord& record) const = 0;
 };

@@ -1,5 +1,6 @@
 // The delivery store's primitives on a file system. An attempt's staging entry is the directory that becomes
 // TENANT/FILE_ID, so one rename publishes it.
+#include <filesystem>
 #include <set>
 #include <tuple>
 
@@ -193,7 +194,13 @@ class DirectoryBackend final : public StoreBackend {
   Result<bool> is_published(const Attempt& attempt) override { return publisher_.is_published(attempt); }
 
   Result<> discard_attempt(const Attempt& attempt) override {
-    return remove_tree(file_system_, get_staging_path(attempt));
+    const std::string path = get_staging_path(attempt);
+    if (&file_system_ != &get_posix_file_system()) return remove_tree(file_system_, path);
+    // A tenant may still have a removed release open. This call follows no link that it creates meanwhile.
+    std::error_code error;
+    std::filesystem::remove_all(path, error);
+    if (!error || error == std::errc::no_such_file_or_directory) return {};
+    return make_error(ErrorCode::Io, "cannot remove {}: {}", path, error.message());
   }
 
   [[nodiscard]] std::string get_release_path(const Attempt& attempt, const std::string& name) const override {
@@ -209,6 +216,18 @@ class DirectoryBackend final : public StoreBackend {
     if (file_system_.has_path(directory) != true) return file;
     return make_error(ErrorCode::Corrupt, "{} has lost its file; if the file was taken, remove this directory too",
                       directory);
+  }
+
+  /// The rename is atomic for the tenant, and a collector finishes the removal after a crash.
+  Result<> remove_release(const Attempt& attempt) override {
+    const Attempt removed{attempt.file, "removed-" + attempt.id};
+    const std::string tenant_path = root_ + "/" + attempt.file.tenant;
+    RETURN_IF_ERROR(create_parent_directories(removed.get_key(kStagingArea)));
+    const Result<> result = file_system_.rename_directory(tenant_path + "/" + attempt.file.file_id,
+                                                          get_staging_path(removed), /*leaves_tombstone=*/false);
+    if (!result) return ignore_error(ErrorCode::NotFound, result);
+    RETURN_IF_ERROR(file_system_.sync_directory(tenant_path));
+    return discard_attempt(removed);
   }
 
   [[nodiscard]] std::string get_location() const override { return root_; }

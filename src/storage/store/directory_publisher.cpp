@@ -83,7 +83,6 @@ BatchResults DirectoryPublisher::publish_attempts(std::span<const CommittedAttem
     return backend_.sync_records(get_parent_path(get_proof_key(attempt)));
   });
   results.apply_step([&](std::size_t index) { return backend_.remove_record(intent_keys[index]); });
-  results.apply_step([&](std::size_t index) { return remove_tombstone(attempts[index]); });
   return results;
 }
 
@@ -124,7 +123,8 @@ Result<Publication> DirectoryPublisher::finish_publication(const CommittedAttemp
   ASSIGN_OR_RETURN(Publication publication, read_markers(first_attempt));
   // The creator of a record or marker may have crashed before its sync. A publication must not outlive either.
   RETURN_IF_ERROR(backend_.sync_records(get_parent_path(get_proof_key(first_attempt))));
-  if (publication.state == PublicationState::Complete) std::ignore = remove_tombstone(publication.attempt);
+  if (publication.state == PublicationState::Complete)
+    publication.has_staging_entry = backend_.has_entry(publication.attempt.get_key(kStagingArea)) == true;
   if (publication.state != PublicationState::Pending) return publication;
 
   CommittedAttempt attempt{publication.attempt, first_attempt.release};
@@ -146,7 +146,7 @@ Result<Publication> DirectoryPublisher::finish_publication(const CommittedAttemp
     const Result<> result = publish_verified_attempt(attempt);
     if (result) {
       remove_obsolete_markers(attempt);
-      return Publication{PublicationState::Complete, publication.attempt};
+      return Publication{PublicationState::Complete, publication.attempt, /*has_staging_entry=*/true};
     }
     ASSIGN_OR_RETURN(kind, file_system_.get_path_kind(staging_path));
     if (kind == PathKind::Directory) return tl::make_unexpected(result.error());
@@ -214,7 +214,7 @@ Result<> DirectoryPublisher::repeat_failure(const FileKey& key) {
 Result<Publication> DirectoryPublisher::resolve_missing_attempt(const CommittedAttempt& attempt,
                                                                 const std::string& problem) {
   ASSIGN_OR_RETURN(const PublicationState state, infer_state(attempt));
-  Publication publication{state, {attempt.file, attempt.id}};
+  Publication publication{state, {attempt.file, attempt.id}, state == PublicationState::Complete};
   if (state == PublicationState::Complete) RETURN_IF_ERROR(resolve_publication(attempt, /*was_published=*/true));
   if (state != PublicationState::Lost) return publication;
   RETURN_IF_ERROR(sync_staging(attempt));
@@ -232,7 +232,7 @@ Result<> DirectoryPublisher::resolve_publication(const Attempt& attempt, bool wa
   RETURN_IF_ERROR(was_published ? prove_publication(attempt)
                                 : backend_.create_record(get_loss_key(attempt), "resolved by an operator\n"));
   remove_obsolete_markers(attempt);
-  return was_published ? remove_tombstone(attempt) : Result<>();
+  return {};
 }
 
 Result<PublicationState> DirectoryPublisher::infer_state(const CommittedAttempt& attempt) {
@@ -268,10 +268,6 @@ void DirectoryPublisher::remove_obsolete_markers(const Attempt& attempt) {
   std::ignore = backend_.remove_record(get_unpublished_key(attempt));
   for (const std::string& key : list_intent_keys(attempt).value_or(std::vector<std::string>()))
     std::ignore = backend_.remove_record(key);
-}
-
-Result<> DirectoryPublisher::remove_tombstone(const Attempt& attempt) {
-  return backend_.remove_record(attempt.get_key(kStagingArea));
 }
 
 Result<bool> DirectoryPublisher::verify_content(const CommittedAttempt& attempt, File& content) {

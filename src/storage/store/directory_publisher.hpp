@@ -43,8 +43,6 @@ class DirectoryPublisher {
   void mark_unpublished(const Attempt& attempt);
   /// Requires a durable proof or record of the loss.
   void remove_obsolete_markers(const Attempt& attempt);
-  /// Requires a durable proof.
-  Result<> remove_tombstone(const Attempt& attempt);
   /// Returns false if `content` does not have the SHA-256 of the release.
   Result<bool> verify_content(const CommittedAttempt& attempt, File& content);
   /// Returns whether the tenant's directory holds the file's bytes, and syncs them if so.

@@ -148,6 +148,10 @@ auto GuardedStore::open_session(const KnownStores& known, WallTime now) -> Resul
       if (other.node == node_) chain.start_time_ms = std::max(chain.start_time_ms, other.start_time_ms + 1);
     }
   }
+  // A hybrid logical clock: the order of chains is that of their starts, whatever the node's clock and memory say.
+  ASSIGN_OR_RETURN(const auto directories, list_history_directories(*backend));
+  if (!directories.empty())
+    chain.start_time_ms = std::max(chain.start_time_ms, directories.back().chain.start_time_ms + 1);
   return std::make_shared<StoreSession>(std::move(backend), settings, identity, chain);
 }
 
@@ -342,14 +346,24 @@ Result<LedgerRecord> GuardedStore::cancel_file(const DeliveryKey& key) {
   return std::move(*status.record);
 }
 
+Result<> GuardedStore::access_records(const std::function<Result<>(StoreBackend&)>& access) {
+  return call_session([&](StoreSession& session) -> Result<> {
+    RETURN_IF_ERROR(session.check_continuity());
+    RETURN_IF_ERROR(session.get_store().access_records(access));
+    return session.check_continuity();
+  });
+}
+
+Result<> GuardedStore::discard_upload(const DeliveryKey& upload_key) {
+  return call_session([&](StoreSession& session) { return session.get_store().discard_upload(upload_key); });
+}
+
 Result<Bytes> GuardedStore::read_manifest(const DeliveryKey& key) {
   return call_session([&](StoreSession& session) { return session.get_store().read_manifest(key); });
 }
 
 Result<std::size_t> GuardedStore::collect_staging(WallTime now) {
-  return call_session([&](StoreSession& session) {
-    return session.check_continuity().and_then([&] { return session.get_store().collect_staging(now); });
-  });
+  return call_session([&](StoreSession& session) { return session.collect_staging(now); });
 }
 
 std::vector<FileKey> GuardedStore::list_unresolved_files() {

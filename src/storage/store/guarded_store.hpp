@@ -53,6 +53,8 @@ class GuardedStore final : public DeliveryStore {
   /// Gives a store with a Conflict fault a new identity, which replaces the fleet's. A location without a store needs
   /// `may_create`. Returns false if the store has no fault.
   Result<bool> adopt_store(bool may_create);
+  /// Lets `access` use records of its own. Succeeds only if the store has passed a check before and after it.
+  Result<> access_records(const std::function<Result<>(StoreBackend&)>& access) override;
 
   std::vector<Result<LedgerRecord>> release_files(std::span<const WholeFile> files) override;
   Result<DeliveryStatus> write_segment(const StagedFile& file, std::uint32_t index, const Digest& hash,
@@ -63,6 +65,7 @@ class GuardedStore final : public DeliveryStore {
                                      const ReleaseInfo& release, WallTime now) override;
   Result<DeliveryStatus> get_status(const DeliveryKey& key, WallTime now) override;
   Result<LedgerRecord> cancel_file(const DeliveryKey& key) override;
+  Result<> discard_upload(const DeliveryKey& upload_key) override;
   Result<std::size_t> collect_staging(WallTime now) override;
   [[nodiscard]] std::vector<FileKey> list_unresolved_files() override;
   Result<> resolve_publication(const FileKey& key, std::optional<bool> was_published) override;

@@ -23,4 +23,21 @@ std::string HistoryWriter::encode_entry(std::uint64_t number, const std::vector<
   return encode_history_entry(entry);
 }
 
+Result<> HistoryWriter::append_files(std::span<const HistoryFile> files) {
+  return groups_.commit_items(files, [&](const std::vector<HistoryFile>& group) -> Result<> {
+    if (unconfirmed_text_) RETURN_IF_ERROR(write_unconfirmed_entry());
+    unconfirmed_text_ = encode_entry(head_ + 1, group);
+    return write_unconfirmed_entry();
+  });
+}
+
+Result<> HistoryWriter::write_unconfirmed_entry() {
+  Result<> result = backend_.create_record(directory_.get_entry_key(head_ + 1), *unconfirmed_text_);
+  if (!result && result.error().code == ErrorCode::AlreadyExists) result = backend_.sync_records(directory_.get_key());
+  RETURN_IF_ERROR(confirm_entry_(head_ + 1, result));
+  ++head_;
+  unconfirmed_text_.reset();
+  return {};
+}
+
 }  // namespace crossflow

@@ -1,5 +1,9 @@
 #include "storage/store/ledger.hpp"
 
+#include <array>
+#include <tuple>
+#include <utility>
+
 namespace crossflow {
 namespace {
 
@@ -49,6 +53,11 @@ Result<std::optional<LedgerEntry>> Ledger::finalize_entry(const FileKey& key) {
   ASSIGN_OR_RETURN(Publication publication,
                    backend_.finish_publication({get_released_attempt(*record), &*record->release}));
   if (publication.state == PublicationState::Cancelled) return LedgerEntry{{.key = record->key}};
+  // ReleaseLogImport covers the records without a position whose publication had ended before it.
+  if (log_ && publication.state == PublicationState::Complete &&
+      (log_->has_position(*record) || publication.has_staging_entry))
+    RETURN_IF_ERROR(log_->log_releases(std::array{&std::as_const(*record)}).get_first_failure());
+  if (publication.has_staging_entry) std::ignore = backend_.remove_staging_entry(publication.attempt);
   return LedgerEntry{std::move(*record), std::move(publication)};
 }
 
@@ -74,12 +83,23 @@ std::vector<Result<LedgerRecord>> Ledger::commit_records(std::vector<LedgerPropo
   const BatchResults created = backend_.create_records(records);
 
   std::vector<CommittedAttempt> winners;
+  std::vector<const LedgerRecord*> winning_records;
   for (std::size_t index = 0; index < proposals.size(); ++index) {
     const auto& [record, verified_change_time] = proposals[index];
-    if (created[index] && record.release)
-      winners.push_back({get_released_attempt(record), &*record.release, verified_change_time});
+    if (!created[index] || !record.release) continue;
+    winners.push_back({get_released_attempt(record), &*record.release, verified_change_time});
+    winning_records.push_back(&record);
   }
-  const BatchResults published = backend_.publish_attempts(winners);
+  BatchResults published = backend_.publish_attempts(winners);
+  if (log_) {
+    std::vector<const LedgerRecord*> releases;
+    for (std::size_t index = 0; index < winners.size(); ++index) {
+      if (published[index]) releases.push_back(winning_records[index]);
+    }
+    const BatchResults logged = log_->log_releases(releases);
+    std::size_t release_index = 0;
+    published.apply_step([&](std::size_t /*index*/) { return logged[release_index++]; });
+  }
 
   std::size_t winner_index = 0;
   const auto get_outcome = [&](std::size_t index) -> Result<LedgerRecord> {
@@ -98,7 +118,9 @@ std::vector<Result<LedgerRecord>> Ledger::commit_records(std::vector<LedgerPropo
 
 LedgerProposal Ledger::make_proposal(const DeliveryKey& key, const ReleaseInfo& release, const Attempt& attempt,
                                      ChangeTime verified_change_time) const {
-  return {{key, release, attempt.id, backend_.get_release_path(attempt, release.name)}, verified_change_time};
+  return {{key, release, attempt.id, backend_.get_release_path(attempt, release.name),
+           log_ ? std::optional(log_->get_position(key.file.tenant)) : std::nullopt},
+          verified_change_time};
 }
 
 Result<std::vector<std::string>> Ledger::list_tenants() {

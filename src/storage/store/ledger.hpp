@@ -1,7 +1,7 @@
 // The commit point of the release protocol: one exclusive, permanent record for each file ID.
 #pragma once
 
-#include "storage/store/store_backend.hpp"
+#include "storage/store/release_log_writer.hpp"
 
 namespace crossflow {
 
@@ -22,14 +22,15 @@ struct LedgerProposal {
 /// Blocking and thread-safe.
 class Ledger {
  public:
-  explicit Ledger(StoreBackend& backend) : backend_(backend) {}
+  explicit Ledger(StoreBackend& backend, std::shared_ptr<ReleaseLogWriter> log = nullptr)
+      : backend_(backend), log_(std::move(log)) {}
 
   /// The record is visible, but may not be durable or published.
   Result<std::optional<LedgerRecord>> read_record(const FileKey& key);
-  /// Syncs the record of `key`, if there is one, and advances its publication.
+  /// Syncs the record of `key`, if there is one, and advances its publication, which ends with its log entry.
   Result<std::optional<LedgerEntry>> finalize_entry(const FileKey& key);
   /// Offers each proposal, whose attempt must be ready for publication, and returns the finalized record that won its
-  /// file ID. After Unavailable a proposal may still win later.
+  /// file ID. After Unavailable a proposal may still win later. The caller removes the staging entry of a winner.
   std::vector<Result<LedgerRecord>> commit_records(std::vector<LedgerProposal> proposals);
   [[nodiscard]] LedgerProposal make_proposal(const DeliveryKey& key, const ReleaseInfo& release, const Attempt& attempt,
                                              ChangeTime verified_change_time) const;
@@ -41,6 +42,7 @@ class Ledger {
   Result<LedgerRecord> finalize_winner(const LedgerRecord& proposal);
 
   StoreBackend& backend_;
+  const std::shared_ptr<ReleaseLogWriter> log_;
 };
 
 inline Attempt get_released_attempt(const LedgerRecord& record) { return {record.key.file, record.attempt_id}; }

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/field_parser.hpp"
 #include "base/json_text.hpp"
 #include "base/timestamp.hpp"
 
@@ -62,10 +63,26 @@ Result<LedgerRecord> parse_fields(const Json& json) {
   json.at("attempt").get_to(record.attempt_id);
   if (!validate_file_id(record.attempt_id)) return make_error(ErrorCode::Corrupt, "attempt is not an attempt ID");
   json.at("path").get_to(record.path);
+  if (!json.contains("log")) return record;
+  std::string_view fields = json.at("log").get_ref<const std::string&>();
+  LogPosition& position = record.log_position.emplace();
+  if (!take_number(fields, '-', position.store_id) || !take_chain_name(fields, position.chain) ||
+      !take_number(fields, '-', position.entry_count)) {
+    return make_error(ErrorCode::Corrupt, "log is not a position in a release log");
+  }
   return record;
 }
 
 }  // namespace
+
+std::string get_chain_name(const HistoryChain& chain) {
+  return fmt::format("{}-{}-{}", chain.node, chain.start_time_ms, chain.nonce);
+}
+
+bool take_chain_name(std::string_view& text, HistoryChain& chain) {
+  return take_number(text, '-', chain.node) && take_number(text, '-', chain.start_time_ms) &&
+         take_number(text, '-', chain.nonce);
+}
 
 Bytes encode_release_statement(const DeliveryKey& key, const ReleaseInfo& release) {
   return to_bytes(as_byte_view(dump_json(make_statement_json(key, release))));
@@ -76,6 +93,8 @@ std::string encode_ledger_record(const LedgerRecord& record) {
   if (record.release) {
     json["attempt"] = record.attempt_id;
     json["path"] = record.path;
+    if (const auto& position = record.log_position)
+      json["log"] = fmt::format("{}-{}-{}", position->store_id, get_chain_name(position->chain), position->entry_count);
     json["receipt"] = {{"signature", to_hex(record.release->signature)},
                        {"certificate", to_hex(record.release->certificate)}};
   } else {

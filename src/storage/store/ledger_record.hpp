@@ -9,6 +9,7 @@
 #include "base/bytes.hpp"
 #include "base/time.hpp"
 #include "storage/naming/delivery_key.hpp"
+#include "storage/naming/known_stores.hpp"
 
 namespace crossflow {
 
@@ -28,11 +29,25 @@ struct ReleaseInfo {
   bool operator==(const ReleaseInfo&) const = default;
 };
 
+/// The one chain of its tenant's release log that may list a release.
+struct LogPosition {
+  std::uint64_t store_id = 0;  ///< The position is void after an adoption.
+  HistoryChain chain;
+  std::uint64_t entry_count = 0;  ///< Of the chain before the commit, so only later entries can list the release.
+
+  bool operator==(const LogPosition&) const = default;
+};
+
+std::string get_chain_name(const HistoryChain& chain);
+/// Removes a result of get_chain_name(), and a '-' after it, from the start of `text`.
+bool take_chain_name(std::string_view& text, HistoryChain& chain);
+
 struct LedgerRecord {
   DeliveryKey key;
-  std::optional<ReleaseInfo> release;  ///< nullopt if the file ID was cancelled.
-  std::string attempt_id;              ///< The attempt that was released.
-  std::string path;                    ///< Of the released file or object, relative to the store.
+  std::optional<ReleaseInfo> release;       ///< nullopt if the file ID was cancelled.
+  std::string attempt_id;                   ///< The attempt that was released.
+  std::string path;                         ///< Of the released file or object, relative to the store.
+  std::optional<LogPosition> log_position;  ///< nullopt in the records of earlier versions.
 
   bool operator==(const LedgerRecord&) const = default;
 };

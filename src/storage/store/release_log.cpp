@@ -1,7 +1,5 @@
 #include "storage/store/release_log.hpp"
 
-#include <set>
-
 #include "base/field_parser.hpp"
 #include "base/timestamp.hpp"
 #include "storage/store/file_id_marks.hpp"
@@ -13,25 +11,22 @@ constexpr std::size_t kPageReleaseCount = 1024;
 constexpr std::uint64_t kMaxProbeDistance = 1024;
 constexpr std::size_t kMaxReadAheadCount = 16;
 
-std::string get_chain_name(const HistoryChain& chain) {
-  return fmt::format("{}-{}-{}", chain.node, chain.start_time_ms, chain.nonce);
-}
+}  // namespace
 
 std::string get_log_key(const std::string& tenant, const HistoryChain& chain, std::uint64_t number) {
   return fmt::format("{}/{}/{}-{:012}", kLogArea, tenant, get_chain_name(chain), number);
 }
 
-bool take_chain(std::string_view& name, HistoryChain& chain) {
-  return take_number(name, '-', chain.node) && take_number(name, '-', chain.start_time_ms) &&
-         take_number(name, '-', chain.nonce);
+std::string get_log_chain_key(const std::string& tenant, const HistoryChain& chain) {
+  return fmt::format("{}/{}/{}", kLogChainArea, tenant, get_chain_name(chain));
 }
 
-}  // namespace
+std::string get_log_end_key(const std::string& tenant, const HistoryChain& chain, std::uint64_t number) {
+  return fmt::format("{}-{}", get_log_chain_key(tenant, chain), number);
+}
 
-std::string encode_release_log_entry(const ReleaseLogEntry& entry) {
-  std::string text = fmt::format("{} {}\n", format_timestamp(entry.latest_release_time), entry.releases.size());
-  for (const LedgerRecord& record : entry.releases) text += encode_ledger_record(record);
-  return text;
+std::string encode_release_log_entry(WallTime latest_release_time, const std::string& lines) {
+  return fmt::format("{} {}\n{}", format_timestamp(latest_release_time), std::ranges::count(lines, '\n'), lines);
 }
 
 Result<ReleaseLogEntry> parse_release_log_entry(std::string_view text) {
@@ -47,34 +42,42 @@ Result<ReleaseLogEntry> parse_release_log_entry(std::string_view text) {
                     expected_count);
 }
 
-std::string ReleaseLogWriter::get_entry_key(std::uint64_t number) const { return get_log_key(tenant_, chain_, number); }
-
-std::string ReleaseLogWriter::encode_entry(std::uint64_t /*number*/, const std::vector<LedgerRecord>& items) {
-  for (const LedgerRecord& record : items)
-    latest_release_time_ = std::max(latest_release_time_, record.release->release_time);
-  return encode_release_log_entry({latest_release_time_, items});
+Result<std::vector<LogChain>> list_log_chains(StoreBackend& backend, const std::string& tenant) {
+  ASSIGN_OR_RETURN(const auto names, backend.list_entries(fmt::format("{}/{}", kLogChainArea, tenant)));
+  std::map<HistoryChain, std::optional<std::uint64_t>> end_numbers;
+  for (std::string_view name : names) {
+    HistoryChain chain;
+    if (!take_chain_name(name, chain)) continue;
+    std::optional<std::uint64_t>& end_number = end_numbers[chain];
+    if (std::uint64_t number = 0; take_number(name, '-', number) && number > end_number) end_number = number;
+  }
+  std::vector<LogChain> chains;
+  for (const auto& [chain, end_number] : end_numbers) chains.push_back({chain, end_number});
+  std::ranges::stable_sort(chains, {}, [](const LogChain& entry) { return entry.chain.start_time_ms; });
+  return chains;
 }
 
-Result<> ReleaseLogWriter::confirm_entry(std::uint64_t number, const Result<>& write_result) {
-  if (!write_result || number > 1) return write_result;
-  return get_backend().replace_record(fmt::format("{}/{}/{}", kLogChainArea, tenant_, get_chain_name(chain_)), "\n");
+Result<std::vector<std::string>> list_log_tenants(StoreBackend& backend) {
+  ASSIGN_OR_RETURN(auto tenants, backend.list_entries(std::string(kLogChainArea)));
+  std::erase_if(tenants, [](const std::string& name) { return !validate_tenant_name(name); });
+  return tenants;
+}
+
+Result<std::uint64_t> find_log_head(StoreBackend& backend, const std::string& tenant, const HistoryChain& chain,
+                                    std::uint64_t head) {
+  return find_last_number(head,
+                          [&](std::uint64_t number) { return backend.has_entry(get_log_key(tenant, chain, number)); });
 }
 
 Result<> ReleaseLogReader::extend_page(ReleaseLogPage& page) {
-  ASSIGN_OR_RETURN(const auto names, backend_.list_entries(fmt::format("{}/{}", kLogChainArea, tenant_)));
-  std::set<HistoryChain> chains;
-  for (std::string_view name : names) {
-    if (HistoryChain chain; take_chain(name, chain)) chains.insert(chain);
-  }
-  // A chain enters the cursor only after its node's earlier ones have been read, so the oldest can leave it.
-  for (const HistoryChain& chain : chains) {
-    if (page.is_last && count_earlier_entries(cursor_, chain)) RETURN_IF_ERROR(read_chain(chain, cursor_[chain], page));
+  ASSIGN_OR_RETURN(const auto chains, list_log_chains(backend_, tenant_));
+  for (const auto& [chain, end_number] : chains) {
+    if (page.is_last && cursor_[chain] != end_number) RETURN_IF_ERROR(read_chain(chain, cursor_[chain], page));
   }
   return {};
 }
 
 Result<> ReleaseLogReader::read_chain(const HistoryChain& chain, std::uint64_t& number, ReleaseLogPage& page) {
-  if (start_time_ && number == 0) RETURN_IF_ERROR(skip_early_entries(chain, number));
   for (std::size_t read_count = 1; page.releases.size() < kPageReleaseCount;
        read_count = std::min(2 * read_count, kMaxReadAheadCount)) {
     std::vector<std::optional<Result<ReleaseLogEntry>>> entries(read_count);
@@ -99,8 +102,8 @@ Result<> ReleaseLogReader::read_chain(const HistoryChain& chain, std::uint64_t& 
         continue;
       }
       for (LedgerRecord& record : (*entry)->releases) {
-        if (record.key.file.tenant == tenant_ && record.release->release_time >= start_time_)
-          page.releases.push_back(std::move(record));
+        const bool is_early = number <= filtered_heads_[chain] && record.release->release_time < start_time_;
+        if (record.key.file.tenant == tenant_ && !is_early) page.releases.push_back(std::move(record));
       }
     }
   }
@@ -108,13 +111,32 @@ Result<> ReleaseLogReader::read_chain(const HistoryChain& chain, std::uint64_t& 
   return {};
 }
 
-Result<> ReleaseLogReader::skip_early_entries(const HistoryChain& chain, std::uint64_t& number) {
-  const auto is_early = [&](std::uint64_t candidate) -> Result<bool> {
-    ASSIGN_OR_RETURN(const auto text, backend_.read_record(get_log_key(tenant_, chain, candidate)));
-    if (!text) return false;
-    return parse_timestamp(text->substr(0, text->find(' '))).value_or(WallTime::max()) < start_time_;
-  };
-  ASSIGN_OR_RETURN(number, find_last_number(number, is_early));
+Result<> ReleaseLogReader::skip_early_releases(WallTime start_time) {
+  start_time_ = start_time;
+  ASSIGN_OR_RETURN(const auto chains, list_log_chains(backend_, tenant_));
+  for (const LogChain& entry : chains) {
+    const auto is_early = [&](std::uint64_t number) -> Result<bool> {
+      ASSIGN_OR_RETURN(const auto text, backend_.read_record(get_log_key(tenant_, entry.chain, number)));
+      return text && parse_timestamp(text->substr(0, text->find(' '))).value_or(WallTime::max()) < start_time;
+    };
+    ASSIGN_OR_RETURN(const bool has_ended_early, entry.end_number ? is_early(*entry.end_number) : false);
+    if (has_ended_early) {
+      cursor_[entry.chain] = *entry.end_number;
+      continue;
+    }
+    ASSIGN_OR_RETURN(cursor_[entry.chain], find_last_number(0, is_early));
+    ASSIGN_OR_RETURN(filtered_heads_[entry.chain], find_log_head(backend_, tenant_, entry.chain, cursor_[entry.chain]));
+  }
+  return {};
+}
+
+Result<> ReleaseLogReader::skip_superseded_chains() {
+  ASSIGN_OR_RETURN(const auto chains, list_log_chains(backend_, tenant_));
+  const HistoryHeads old_cursor = cursor_;
+  for (const auto& [chain, end_number] : chains) {
+    if (count_earlier_entries(old_cursor, chain)) continue;
+    ASSIGN_OR_RETURN(cursor_[chain], find_log_head(backend_, tenant_, chain));
+  }
   return {};
 }
 
@@ -138,7 +160,8 @@ Result<std::uint64_t> ReleaseLogReader::find_gap_end(const HistoryChain& chain, 
     for (std::string_view name : names) {
       HistoryChain other;
       std::uint64_t listed_number = 0;
-      if (take_chain(name, other) && other == chain && take_number(name, '-', listed_number) && listed_number > number)
+      if (take_chain_name(name, other) && other == chain && take_number(name, '-', listed_number) &&
+          listed_number > number)
         return listed_number - 1;
     }
   }

@@ -1,9 +1,9 @@
-// Each tenant's log of releases. Every session of a ground node appends one chain of entries, and an entry is durable
-// before the receipts of its files. A release that several nodes confirm can appear several times.
+// Each tenant's log of releases: its format and its reader. The log is an index of the ledger. It consists of chains of
+// numbered entries, one for each session of a ground node, and lists each published release once.
 #pragma once
 
 #include "storage/naming/known_stores.hpp"
-#include "storage/store/chain_writer.hpp"
+#include "storage/store/store_backend.hpp"
 
 namespace crossflow {
 
@@ -18,23 +18,28 @@ struct ReleaseLogEntry {
   bool operator==(const ReleaseLogEntry&) const = default;
 };
 
-std::string encode_release_log_entry(const ReleaseLogEntry& entry);
+/// `lines` are results of encode_ledger_record().
+std::string encode_release_log_entry(WallTime latest_release_time, const std::string& lines);
 Result<ReleaseLogEntry> parse_release_log_entry(std::string_view text);
 
-class ReleaseLogWriter final : public ChainWriter<LedgerRecord> {
- public:
-  ReleaseLogWriter(StoreBackend& backend, std::string tenant, const HistoryChain& chain)
-      : ChainWriter(backend), tenant_(std::move(tenant)), chain_(chain) {}
+std::string get_log_key(const std::string& tenant, const HistoryChain& chain, std::uint64_t number);
+/// Returns the key of the record that names `chain` once its first entry exists.
+std::string get_log_chain_key(const std::string& tenant, const HistoryChain& chain);
+/// A chain is closed by an entry without releases. That entry and each later one have a record with this key, so that
+/// readers need not poll the chain.
+std::string get_log_end_key(const std::string& tenant, const HistoryChain& chain, std::uint64_t number);
 
- private:
-  [[nodiscard]] std::string get_entry_key(std::uint64_t number) const override;
-  std::string encode_entry(std::uint64_t number, const std::vector<LedgerRecord>& items) override;
-  Result<> confirm_entry(std::uint64_t number, const Result<>& write_result) override;
-
-  const std::string tenant_;
-  const HistoryChain chain_;
-  WallTime latest_release_time_;
+struct LogChain {
+  HistoryChain chain;
+  std::optional<std::uint64_t> end_number;  ///< Set if the chain is closed.
 };
+
+/// Returns the chains in the order of their sessions' starts.
+Result<std::vector<LogChain>> list_log_chains(StoreBackend& backend, const std::string& tenant);
+Result<std::vector<std::string>> list_log_tenants(StoreBackend& backend);
+/// Returns the number of an entry without a successor, or `head` if that has none, after a logarithmic number of reads.
+Result<std::uint64_t> find_log_head(StoreBackend& backend, const std::string& tenant, const HistoryChain& chain,
+                                    std::uint64_t head = 0);
 
 struct ReleaseLogPage {
   std::vector<LedgerRecord> releases;
@@ -45,23 +50,20 @@ struct ReleaseLogPage {
 /// Blocking. Needs only a tenant's access.
 class ReleaseLogReader {
  public:
-  /// Starts after `cursor`, and omits releases before `start_time`.
-  ReleaseLogReader(StoreBackend& backend, std::string tenant, HistoryHeads cursor, std::optional<WallTime> start_time,
-                   std::size_t thread_count = 8)
-      : backend_(backend),
-        tenant_(std::move(tenant)),
-        cursor_(std::move(cursor)),
-        start_time_(start_time),
-        thread_count_(thread_count) {}
+  /// Starts after `cursor`, which has the number of the last entry that was read of each chain.
+  ReleaseLogReader(StoreBackend& backend, std::string tenant, HistoryHeads cursor, std::size_t thread_count = 8)
+      : backend_(backend), tenant_(std::move(tenant)), cursor_(std::move(cursor)), thread_count_(thread_count) {}
 
+  /// Omits the releases before `start_time` that the log has now, but none that it gets later.
+  Result<> skip_early_releases(WallTime start_time);
+  /// Completes a cursor of an earlier version, which omits all but the last chains of each node.
+  Result<> skip_superseded_chains();
   /// Adds a bounded number of releases to `page`. The cursor covers what was added, also after an error.
   Result<> extend_page(ReleaseLogPage& page);
   [[nodiscard]] const HistoryHeads& get_cursor() const { return cursor_; }
 
  private:
   Result<> read_chain(const HistoryChain& chain, std::uint64_t& number, ReleaseLogPage& page);
-  /// Advances `number` past the entries before start_time_, with a logarithmic number of reads.
-  Result<> skip_early_entries(const HistoryChain& chain, std::uint64_t& number);
   /// Decides with a few reads whether to list all entries.
   Result<bool> may_have_gap(const HistoryChain& chain, std::uint64_t number);
   /// Returns the last of the lost entries that directly follow `number`, or `number` if the chain ends there.
@@ -70,7 +72,8 @@ class ReleaseLogReader {
   StoreBackend& backend_;
   const std::string tenant_;
   HistoryHeads cursor_;
-  const std::optional<WallTime> start_time_;
+  WallTime start_time_;
+  HistoryHeads filtered_heads_;  // The last entries to which start_time_ applies.
   const std::size_t thread_count_;
   HistoryHeads checked_ends_;  // Where find_gap_end() has found no gap.
 };

@@ -176,8 +176,7 @@ class S3Backend final : public StoreBackend {
     // In a versioned bucket, each DELETE of an absent key would add a delete marker.
     ASSIGN_OR_RETURN(const bool is_staged,
                      has_staging_entry(attempt) ? has_entry(attempt.get_key(kStagingArea)) : false);
-    if (is_staged) RETURN_IF_ERROR(remove_staging_entry(attempt));
-    return Publication{PublicationState::Complete, {attempt.file, attempt.id}};
+    return Publication{PublicationState::Complete, {attempt.file, attempt.id}, is_staged};
   }
 
   Result<> replace_attempt(const Attempt& lost_attempt, const std::optional<std::string>& /*attempt_id*/) override {
@@ -223,6 +222,8 @@ class S3Backend final : public StoreBackend {
     ASSIGN_OR_RETURN(const auto response, client_.send_request({.method = "HEAD", .key = key}));
     return open_s3_object(client_, key, response.content_length);
   }
+
+  Result<> remove_release(const Attempt& attempt) override { return remove_record(attempt.get_key(kObjectArea)); }
 
   [[nodiscard]] std::string get_location() const override { return client_.get_settings().get_url(); }
 
@@ -290,7 +291,7 @@ class S3Backend final : public StoreBackend {
     }
   }
 
-  Result<> remove_staging_entry(const Attempt& attempt) {
+  Result<> remove_staging_entry(const Attempt& attempt) override {
     return has_staging_entry(attempt) ? remove_record(attempt.get_key(kStagingArea)) : Result<>();
   }
 

@@ -43,6 +43,10 @@ class ShardedStore final : public DeliveryStore {
     return select_store(key.file).get_status(key, now);
   }
   Result<LedgerRecord> cancel_file(const DeliveryKey& key) override { return select_store(key.file).cancel_file(key); }
+  Result<> access_records(const std::function<Result<>(StoreBackend&)>& access) override {
+    return stores_[0]->access_records(access);
+  }
+  Result<> discard_upload(const DeliveryKey& key) override { return select_store(key.file).discard_upload(key); }
 
   Result<std::size_t> collect_staging(WallTime now) override {
     Result<std::size_t> total_count = 0;
@@ -83,6 +87,9 @@ class ShardedStore final : public DeliveryStore {
   }
   Result<std::unique_ptr<File>> open_release(const LedgerRecord& record) override {
     return select_store(record.key.file).open_release(record);
+  }
+  Result<> remove_release(const LedgerRecord& record) override {
+    return select_store(record.key.file).remove_release(record);
   }
   [[nodiscard]] std::string get_location(const LedgerRecord& record) const override {
     return select_store(record.key.file).get_location(record);

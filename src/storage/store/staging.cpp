@@ -175,7 +175,7 @@ Result<> Staging::end_election(const Election& election) {
   return backend_.remove_record(get_election_key(election.file.key));
 }
 
-Result<> Staging::remove_remains(const DeliveryKey& key, const LedgerRecord& record) {
+Result<> Staging::remove_staging(const DeliveryKey& key, const LedgerRecord& record) {
   ASSIGN_OR_RETURN(const auto election, find_election(key));
   if (!election) return {};
   const Attempt& attempt = election->upload.attempt;

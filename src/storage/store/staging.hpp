@@ -46,7 +46,7 @@ class Staging {
   /// Ends the election, so that the file starts again. The attempt is removed unless a node may be committing it.
   Result<> abandon_election(const Election& election);
   /// Removes what remains of `key` once `record` is finalized.
-  Result<> remove_remains(const DeliveryKey& key, const LedgerRecord& record);
+  Result<> remove_staging(const DeliveryKey& key, const LedgerRecord& record);
   /// Removes the records of a remote store's `election` in one request, once the ledger names its attempt.
   Result<> remove_released_upload(const Election& election, bool may_have_lease);
   /// Requires that no future ledger record can name `attempt`. Publishes it if the present one does, else discards it.

@@ -28,7 +28,8 @@ struct Attempt {
 };
 
 /// A backend has an entry with the key attempt.get_key(kStagingArea) from before it stores any content of the attempt
-/// until the attempt is published or discarded. For the whole files of a remote store, a BatchJournal replaces it.
+/// until the attempt is discarded, or is published and in the release log. For the whole files of a remote store, a
+/// BatchJournal replaces it.
 inline constexpr std::string_view kStagingArea = "staging";
 inline constexpr std::string_view kLedgerArea = "ledger";
 inline constexpr std::string_view kProgressArea = "progress";
@@ -55,7 +56,8 @@ enum class PublicationState : std::uint8_t {
 
 struct Publication {
   PublicationState state = PublicationState::Complete;
-  Attempt attempt;  ///< The ledger record's attempt, or its latest replacement.
+  Attempt attempt;                 ///< The ledger record's attempt, or its latest replacement.
+  bool has_staging_entry = false;  ///< Of a Complete publication, until remove_staging_entry().
 };
 
 struct StoredSegment {
@@ -145,6 +147,8 @@ class StoreBackend {
   /// Syncs the ledger record that names `attempt`, and verifies and publishes content that is still staged. The call
   /// that detects a loss fails with Corrupt, and later ones return the state Lost.
   virtual Result<Publication> finish_publication(const CommittedAttempt& attempt) = 0;
+  /// Requires that the release log lists the published `attempt`, because no collector can find it afterwards.
+  virtual Result<> remove_staging_entry(const Attempt& attempt) { return remove_record(attempt.get_key(kStagingArea)); }
   /// Makes a publication whose state is Unknown Complete or Lost.
   virtual Result<> resolve_publication(const Attempt& /*attempt*/, bool /*was_published*/) { return {}; }
   /// Proposes the successor of a lost attempt: one that is ready for publication, or nullopt for a cancellation.
@@ -157,6 +161,7 @@ class StoreBackend {
   /// Returns where a published attempt is, relative to the store.
   [[nodiscard]] virtual std::string get_release_path(const Attempt& attempt, const std::string& name) const = 0;
   virtual Result<std::unique_ptr<File>> open_release(const std::string& release_path) = 0;
+  virtual Result<> remove_release(const Attempt& attempt) = 0;
   /// Returns the store's directory or URL.
   [[nodiscard]] virtual std::string get_location() const = 0;
 
@@ -184,9 +189,12 @@ Result<std::unique_ptr<StoreBackend>> open_directory_backend(FileSystem& file_sy
 Result<std::unique_ptr<StoreBackend>> open_store_backend(const std::string& location,
                                                          const DeliveryStoreSettings& settings);
 
-/// Runs the release protocol on `backend`.
+class ReleaseLogWriter;
+
+/// Runs the release protocol on `backend`. Without `log`, the releases are in no release log.
 std::unique_ptr<DeliveryStore> make_backend_store(std::unique_ptr<StoreBackend> backend,
-                                                  const DeliveryStoreSettings& settings);
+                                                  const DeliveryStoreSettings& settings,
+                                                  std::shared_ptr<ReleaseLogWriter> log = nullptr);
 /// Calls open_store_format(), then make_backend_store().
 Result<std::unique_ptr<DeliveryStore>> open_backend_store(std::unique_ptr<StoreBackend> backend,
                                                           const DeliveryStoreSettings& settings,

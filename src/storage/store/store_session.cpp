@@ -1,16 +1,16 @@
 #include "storage/store/store_session.hpp"
 
 #include <tuple>
+#include <utility>
 
 #include "storage/store/file_id_marks.hpp"
+#include "storage/store/store_check.hpp"
 #include "storage/store/store_identity.hpp"
 
 namespace crossflow {
 namespace {
 
 // These bound the reads of one call.
-constexpr int kLoadReadCount = 64;
-constexpr int kHeadSearchReadCount = 4;  // The share of kLoadReadCount that a search counts for.
 constexpr int kFirstAuditReadCount = 256;
 constexpr int kAuditReadCount = 16;
 constexpr std::size_t kImportFileCount = 4096;
@@ -22,7 +22,9 @@ constexpr std::uint64_t kAuditCountPerPass = 15;
 StoreSession::StoreSession(std::unique_ptr<StoreBackend> backend, const DeliveryStoreSettings& settings,
                            const StoreIdentity& identity, const HistoryChain& chain)
     : backend_(*backend),
-      store_(make_backend_store(std::move(backend), settings)),
+      log_(std::make_shared<ReleaseLogWriter>(backend_, identity.id, chain)),
+      store_(make_backend_store(std::move(backend), settings, log_)),
+      log_import_(backend_, *store_, *log_),
       identity_(identity),
       chain_(chain),
       writer_(backend_, {identity.id, chain}, std::bind_front(&StoreSession::confirm_entry, this)),
@@ -45,19 +47,15 @@ HistoryHeads StoreSession::get_own_head() const {
 }
 
 Result<> StoreSession::check_identity() {
-  const auto identity = read_store_identity(backend_);
-  if (!identity && identity.error().code != ErrorCode::Conflict) return tl::make_unexpected(identity.error());
-  if (identity && *identity == identity_) return {};
-  return record_loss({"its identity record has changed or disappeared"});
+  ASSIGN_OR_RETURN(const auto change, find_identity_change(backend_, identity_));
+  return change ? record_loss({*change}) : Result<>();
 }
 
 Result<> StoreSession::check_entry(const HistoryChain& chain, std::uint64_t number) {
-  const std::string key = HistoryDirectory{identity_.id, chain}.get_entry_key(number);
-  ASSIGN_OR_RETURN(const bool exists, backend_.has_entry(key));
-  if (exists) return {};
+  ASSIGN_OR_RETURN(const auto rollback, find_rollback(backend_, {identity_.id, chain}, number));
+  if (!rollback) return {};
   RETURN_IF_ERROR(check_identity());
-  return record_loss({fmt::format("it is older than the fleet's receipts: it has no {}/{}", kStoreStateDirectory, key),
-                      [=](StoreSession& session) { return session.check_entry(chain, number); }});
+  return record_loss({*rollback, [=](StoreSession& session) { return session.check_entry(chain, number); }});
 }
 
 Result<HistoryEntry> StoreSession::read_entry(const HistoryChain& chain, std::uint64_t number) {
@@ -169,7 +167,7 @@ Result<> StoreSession::import_ledger() {
   const BatchResults created = create_marks(keys);
   for (std::size_t index = 0; index < keys.size(); ++index)
     RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, created[index]));
-  if (!files.empty()) RETURN_IF_ERROR(writer_.append_items(files));
+  if (!files.empty()) RETURN_IF_ERROR(writer_.append_files(files));
   index_.add_files(files);
   unimported_keys_.resize(remaining_count);
   if (remaining_count > 0 || !unimported_tenants_->empty()) return {};
@@ -219,74 +217,70 @@ Result<> StoreSession::confirm_entry(std::uint64_t number, const Result<>& write
 Result<> StoreSession::append_records(std::span<const LedgerRecord* const> records) {
   if (const auto loss = get_loss()) return make_error(ErrorCode::Conflict, "{}", loss->message);
   std::vector<HistoryFile> files;
-  std::map<std::string, std::vector<LedgerRecord>> releases;  // By tenant.
   for (const LedgerRecord* record : records) {
     HistoryFile file = make_history_file(*record);
-    const std::optional<std::uint32_t> listed_hash = index_.find_outcome_hash(file.key);
-    if (listed_hash == file.outcome_hash) continue;
-    ASSIGN_OR_RETURN(const bool is_published, store_->is_published(*record));
-    if (is_published) releases[file.key.tenant].push_back(*record);
-    // The receipt of a conflicting file can precede the publication, which must still reach the log.
-    if (record->release && !is_published) file.outcome_hash = 0;
-    if (listed_hash != file.outcome_hash) files.push_back(std::move(file));
-  }
-  for (const auto& [tenant, tenant_releases] : releases) {
-    std::unique_lock lock(mutex_);
-    ReleaseLogWriter& log_writer = log_writers_.try_emplace(tenant, backend_, tenant, chain_).first->second;
-    lock.unlock();
-    RETURN_IF_ERROR(log_writer.append_items(tenant_releases));
+    if (index_.find_outcome_hash(file.key) == file.outcome_hash) continue;
+    files.push_back(std::move(file));
+    // A node of an earlier version that crashes before its log entry leaves nothing that a collector could find.
+    ASSIGN_OR_RETURN(const bool may_be_unlogged, record->log_position ? false : store_->is_published(*record));
+    if (may_be_unlogged) RETURN_IF_ERROR(log_->log_releases({&record, 1}).get_first_failure());
   }
   if (files.empty()) return {};
-  RETURN_IF_ERROR(writer_.append_items(files));
+  RETURN_IF_ERROR(writer_.append_files(files));
   index_.add_files(files);
   const std::lock_guard lock(mutex_);
   newest_key_ = files.back().key;
   return {};
 }
 
-Result<> StoreSession::open_history() {
-  ASSIGN_OR_RETURN(const auto directories, list_history_directories(backend_));
-  for (const HistoryDirectory& directory : directories) {
-    if (directory.store_id == identity_.id) unloaded_ranges_.push_back({directory.chain});
-  }
-  return load_entries();
+Result<std::size_t> StoreSession::collect_staging(WallTime now) {
+  RETURN_IF_ERROR(check_continuity());
+  ASSIGN_OR_RETURN(const std::size_t collected_count, store_->collect_staging(now));
+  RETURN_IF_ERROR(log_->close_earlier_chains());
+  return collected_count;
 }
 
-void StoreSession::schedule_new_entries() {
-  loaded_file_count_ = 0;
-  const std::lock_guard lock(mutex_);
-  for (const auto& [chain, head] : seen_heads_) {
-    std::uint64_t& scheduled_head = scheduled_heads_[chain];
-    if (chain != chain_ && head > scheduled_head)
-      unloaded_ranges_.push_back({chain, std::exchange(scheduled_head, head), head});
-  }
+Result<> StoreSession::open_history() {
+  ASSIGN_OR_RETURN(auto directories, list_history_directories(backend_));
+  std::erase_if(directories, [&](const HistoryDirectory& directory) { return directory.store_id != identity_.id; });
+  const auto find_head = [&](std::size_t index) -> Result<> {
+    const HistoryDirectory& directory = directories[index];
+    ASSIGN_OR_RETURN(const std::uint64_t head, find_history_head(backend_, directory));
+    // Its writer may have crashed before the sync, and only the absence of a durable entry is a loss.
+    RETURN_IF_ERROR(backend_.sync_records(directory.get_key()));
+    const std::lock_guard lock(mutex_);
+    seen_heads_[directory.chain] = std::max(seen_heads_[directory.chain], head);
+    return {};
+  };
+  RETURN_IF_ERROR(run_in_parallel(directories.size(), find_head, backend_.get_max_caller_count()).get_first_failure());
+  RETURN_IF_ERROR(load_entries());
+  const auto is_own = [&](const HistoryDirectory& directory) { return directory.chain.node == chain_.node; };
+  return log_import_.start_import(identity_.id, chain_.node, std::ranges::any_of(directories, is_own));
 }
 
 Result<> StoreSession::load_entries() {
-  for (int read_count = 0; read_count < kLoadReadCount && !unloaded_ranges_.empty();) {
-    EntryRange& range = unloaded_ranges_.back();
-    if (!range.end) {
-      const HistoryDirectory directory{identity_.id, range.chain};
-      ASSIGN_OR_RETURN(const std::uint64_t head, find_history_head(backend_, directory));
-      // Its writer may have crashed before the sync, and only the absence of a durable entry is a loss.
-      RETURN_IF_ERROR(backend_.sync_records(directory.get_key()));
-      range.end = scheduled_heads_[range.chain] = head;
-      read_count += kHeadSearchReadCount;
-      const std::lock_guard lock(mutex_);
-      seen_heads_[range.chain] = std::max(seen_heads_[range.chain], head);
-    } else if (*range.end <= range.start || loaded_file_count_ >= HistoryIndex::kMinCapacity) {
-      unloaded_ranges_.pop_back();
-    } else {
-      ASSIGN_OR_RETURN(const HistoryEntry entry, read_entry(range.chain, *range.end));
+  std::vector<EntryRange> ranges;
+  std::unique_lock lock(mutex_);
+  for (const auto& [chain, head] : seen_heads_) {
+    if (chain != chain_ && head > loaded_heads_[chain]) ranges.push_back({chain, loaded_heads_[chain], head});
+  }
+  lock.unlock();
+  std::ranges::stable_sort(ranges, std::greater(), [](const EntryRange& range) { return range.chain.start_time_ms; });
+  std::atomic<std::size_t> file_count = 0;
+  const auto load_range = [&](std::size_t index) -> Result<> {
+    const EntryRange& range = ranges[index];
+    for (std::uint64_t number = range.end; number > range.start && file_count < HistoryIndex::kMinCapacity;) {
+      ASSIGN_OR_RETURN(const HistoryEntry entry, read_entry(range.chain, number));
       index_.add_files(entry.files);
-      loaded_file_count_ += entry.files.size();
-      *range.end -= entry.span;
-      ++read_count;
-      const std::lock_guard lock(mutex_);
+      file_count += entry.files.size();
+      number -= entry.span;
+      const std::lock_guard key_lock(mutex_);
       if (!newest_key_) newest_key_ = entry.files.back().key;
     }
-  }
-  return {};
+    loaded_heads_.at(range.chain) = range.end;
+    return {};
+  };
+  return run_in_parallel(ranges.size(), load_range, backend_.get_max_caller_count()).get_first_failure();
 }
 
 /// Starts with the oldest entries, which an expiry rule removes first.
@@ -324,9 +318,9 @@ Result<> StoreSession::audit_store() {
   if (newest_key) RETURN_IF_ERROR(check_ledger_record(*newest_key));
   // A pass over a large ledger takes months, and an expiry rule removes the oldest record first.
   if (oldest_key_ && audit_count_ % kAuditCountPerPass == 0) RETURN_IF_ERROR(check_ledger_record(*oldest_key_));
-  if (unloaded_ranges_.empty()) schedule_new_entries();
   RETURN_IF_ERROR(load_entries());
   RETURN_IF_ERROR(import_ledger());
+  RETURN_IF_ERROR(log_import_.advance_import());
   // An operator may have resolved these through another node.
   const std::vector<FileKey> unresolved_keys = store_->list_unresolved_files();
   for (std::size_t index = 0; index < std::min<std::size_t>(unresolved_keys.size(), kAuditReadCount); ++index) {

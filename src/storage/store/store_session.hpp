@@ -7,7 +7,7 @@
 
 #include "storage/store/history_index.hpp"
 #include "storage/store/history_writer.hpp"
-#include "storage/store/release_log.hpp"
+#include "storage/store/release_log_import.hpp"
 
 namespace crossflow {
 
@@ -24,7 +24,7 @@ class StoreSession {
   StoreSession(std::unique_ptr<StoreBackend> backend, const DeliveryStoreSettings& settings,
                const StoreIdentity& identity, const HistoryChain& chain);
 
-  /// Loads the newest entries into the index. audit_store() loads the others.
+  /// Fills the index from the history. No other call may precede it, except check_heads().
   Result<> open_history();
   /// Checks that the store has the entry of each head.
   Result<> check_heads(const HistoryHeads& heads);
@@ -34,8 +34,10 @@ class StoreSession {
   Result<> check_ledger_record(const FileKey& key);
   /// Must precede each commit. Marks the file IDs, and checks that the ledger has not lost the record of any.
   BatchResults admit_file_ids(std::span<const FileKey> keys);
-  /// Lists durable `records` in the history and the release logs. Afterwards their receipts may be signed.
+  /// Lists durable `records` in the history. Afterwards their receipts may be signed.
   Result<> append_records(std::span<const LedgerRecord* const> records);
+  /// As DeliveryStore::collect_staging().
+  Result<std::size_t> collect_staging(WallTime now);
   /// Checks the store's own records, and compares a bounded part of the history with the ledger.
   Result<> audit_store();
 
@@ -49,11 +51,11 @@ class StoreSession {
   [[nodiscard]] std::optional<Loss> get_loss();
 
  private:
-  /// The entries after `start`, up to `end`. Without `end`, the chain's head has yet to be found.
+  /// The entries after `start`, up to `end`.
   struct EntryRange {
     HistoryChain chain;
     std::uint64_t start = 0;
-    std::optional<std::uint64_t> end;
+    std::uint64_t end = 0;
   };
 
   tl::unexpected<Error> record_loss(Loss loss);
@@ -67,12 +69,14 @@ class StoreSession {
   Result<> search_history(const std::set<FileKey>& keys, const std::set<HistoryHeads>& marks);
   /// Marks and lists some of the ledger records that are older than the store's identity.
   Result<> import_ledger();
-  void schedule_new_entries();
+  /// Adds the entries up to seen_heads_ to the index, as far as it has room.
   Result<> load_entries();
   Result<> audit_ledger(int read_count);
 
   StoreBackend& backend_;
+  const std::shared_ptr<ReleaseLogWriter> log_;
   const std::unique_ptr<DeliveryStore> store_;  // Owns backend_.
+  ReleaseLogImport log_import_;
   const StoreIdentity identity_;
   const HistoryChain chain_;
   HistoryWriter writer_;
@@ -81,16 +85,13 @@ class StoreSession {
 
   std::mutex mutex_;  // Guards this group.
   std::optional<Loss> loss_;
-  std::map<std::string, ReleaseLogWriter> log_writers_;  // By tenant.
   HistoryHeads seen_heads_;
   HistoryHeads checked_heads_;  // Those that have been in newest_heads_.
   HistoryHeads newest_heads_;   // The last entry that this session wrote, and the heads that it has seen since.
   std::optional<FileKey> newest_key_;
 
   // For open_history() and audit_store().
-  HistoryHeads scheduled_heads_;
-  std::vector<EntryRange> unloaded_ranges_;  // The last is loaded first.
-  std::size_t loaded_file_count_ = 0;        // Since unloaded_ranges_ was empty.
+  HistoryHeads loaded_heads_;
   std::deque<EntryRange> unaudited_ranges_;
   std::vector<HistoryFile> unaudited_files_;
   std::optional<FileKey> oldest_key_;

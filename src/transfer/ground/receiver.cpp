@@ -99,6 +99,8 @@ class Receiver::Implementation final : public StoreListener {
 
   void on_segment_finished(const StreamAssembly& assembly, const SegmentResult& result, TimePoint now) override {
     const StreamHeader& header = *assembly.get_header();
+    // The write may have created the staging again.
+    if (aborted_uploads_.contains(header.key)) scheduler_.add_query({.key = header.key, .is_aborted = true});
     if (result) {
       ++counters_.stored_segments;
       counters_.stored_bytes += assembly.get_layout().content.length;
@@ -153,6 +155,7 @@ class Receiver::Implementation final : public StoreListener {
     if (!change(*entry->assembly)) return reject_stream(stream_id);
     assemblies_.update_entry(*entry);
     if (!entry->assembly->is_decoded()) return;
+    if (aborted_uploads_.contains(entry->assembly->get_header()->key)) return finish_stream(stream_id, {});
     if (scheduler_.is_store_failed(entry->assembly->get_header()->key.file)) return drop_segment(*entry->assembly);
     scheduler_.add_segment(entry->assembly, assemblies_.get_scratch_path(*entry), entry->counted_bytes, now);
   }
@@ -188,14 +191,24 @@ class Receiver::Implementation final : public StoreListener {
         outbox_.add_deferral(source, query.query_id());
         if (!query.file().is_cancellation()) return {};  // A cancellation can free a full store.
       }
-      scheduler_.add_query({source,
-                            query.query_id(),
-                            {std::move(key), manifest_hash},
-                            query.file().is_cancellation(),
-                            /*needs_report=*/true,
-                            query.file().upload_id()});
+      StoreQuery store_query{source,
+                             query.query_id(),
+                             {std::move(key), manifest_hash},
+                             query.file().is_cancellation(),
+                             /*needs_report=*/true,
+                             query.file().upload_id()};
+      store_query.is_aborted = query.file().is_aborted() && is_upload_key(store_query.key);
+      if (store_query.is_aborted) abort_upload(store_query.key);
+      scheduler_.add_query(std::move(store_query));
     }
     return {};
+  }
+
+  void abort_upload(const DeliveryKey& upload_key) {
+    constexpr std::size_t kMaxAbortedUploadCount = 4096;
+    if (aborted_uploads_.size() == kMaxAbortedUploadCount) aborted_uploads_.clear();
+    aborted_uploads_.insert(upload_key);
+    for (const std::uint64_t stream_id : list_streams(upload_key, /*upload_id=*/0)) finish_stream(stream_id, {});
   }
 
   void answer_stream_query(NodeId source, std::uint32_t query_id, const status_format::StreamQuery& query,
@@ -254,6 +267,7 @@ class Receiver::Implementation final : public StoreListener {
   ReceiverCounters counters_;
   AssemblyTable assemblies_;
   FinishedStreams finished_;
+  std::set<DeliveryKey> aborted_uploads_;  ///< Their late segments are not stored.
   StoreScheduler scheduler_;
   ReplyOutbox outbox_;
   std::vector<std::uint64_t> closure_counts_ = std::vector<std::uint64_t>(store_.get_store_count());

@@ -65,7 +65,12 @@ bool run_aws_credentials(std::string_view text) {
 
 bool run_delivery_record(std::string_view text) {
   const auto entry = parse_release_log_entry(text);
-  if (entry) CROSSFLOW_CHECK(parse_release_log_entry(encode_release_log_entry(*entry)).value() == *entry);
+  if (entry) {
+    std::string lines;
+    for (const LedgerRecord& record : entry->releases) lines += encode_ledger_record(record);
+    CROSSFLOW_CHECK(parse_release_log_entry(encode_release_log_entry(entry->latest_release_time, lines)).value() ==
+                    *entry);
+  }
   const auto copy = parse_copy_record(text);
   if (copy) CROSSFLOW_CHECK(parse_copy_record(encode_copy_record(*copy)).value() == *copy);
   return entry || copy || ReleaseFeed::open({}, /*cursor=*/text);
@@ -209,8 +214,8 @@ void add_store_targets(FuzzTargets& targets) {
       run_aws_credentials));
   targets.push_back(make_text_target(
       "store_delivery_record",
-      {encode_release_log_entry({kStartTime, {{file.key, file.release, "w1"}}}), encode_copy_record({"a", "b", "c"}),
-       fmt::format(R"({{"0/a":{:?}}})", encode_mark({{{1, 2, 3}, 4}}))},
+      {encode_release_log_entry(kStartTime, encode_ledger_record({file.key, file.release, "w1"})),
+       encode_copy_record({"a", "b", "c"}), fmt::format(R"({{"0/a":{:?}}})", encode_mark({{{1, 2, 3}, 4}}))},
       run_delivery_record));
   targets.push_back(make_text_target("batch_journal", {"tenant/file/w1\n"}, run_batch_journal));
   targets.push_back(make_text_target("s3_field", {encode_s3_checksum(file.release.sha256)}, run_s3_field));

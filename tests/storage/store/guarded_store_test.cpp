@@ -162,6 +162,17 @@ TEST_F(GuardedStoreTest, NeverRepeatsReleaseThatIsOlderThanTheHistory) {
   EXPECT_THAT(other_node.check_store(), HasSubstr("lost the record of tenant/old"));
 }
 
+TEST_F(GuardedStoreTest, LoadsTheHistoryOfEverySessionBeforeItsFirstRelease) {
+  ASSERT_TRUE(node_.release_file("scene"));
+  for (int index = 0; index < 60; ++index)
+    ASSERT_TRUE(TestNode(disk_, known_, 2 + index).release_file(std::to_string(index)));
+  for (const char* path :
+       {"store/tenant/scene", "store/.crossflow/ledger/tenant/scene.json", "store/.crossflow/marks/tenant/scene"})
+    remove_path(path);
+  EXPECT_FALSE(TestNode(disk_, known_, 100).release_file("scene"));
+  EXPECT_FALSE(has_path(disk_, "store/tenant/scene"));
+}
+
 TEST_F(GuardedStoreTest, QueryPublishesNothingInARestoredStore) {
   const auto observer = disk_.mount_observer();
   const SampleFile file({"other", "waiting"}, 1, 10);

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "storage/store/file_id_marks.hpp"
 #include "storage/store/guarded_store.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 #include "tests/storage/test_support.hpp"
@@ -14,20 +13,31 @@ class ReleaseLogTest : public testing::Test {
  protected:
   /// Entry `index` has one release at kStartTime + `index` seconds.
   void write_chain(std::uint64_t start_time_ms, int entry_count) {
-    ReleaseLogWriter writer(*backend_, "acme", {.node = 1, .start_time_ms = start_time_ms});
-    LedgerRecord record{file_.key, file_.release, "w1"};
-    for (int index = 0; index < entry_count; ++index, record.release->release_time += 1s)
-      require_value(writer.append_items({&record, 1}));
+    ReleaseLogWriter writer(*backend_, /*store_id=*/1, {.node = 1, .start_time_ms = start_time_ms});
+    require_value(writer.close_earlier_chains());
+    for (int index = 0; index < entry_count; ++index) log_release(writer, make_release(writer, index * 1s));
+  }
+
+  LedgerRecord make_release(ReleaseLogWriter& writer, Duration time_offset = {}) {
+    LedgerRecord record{file_.key, file_.release, fmt::format("w{}", ++release_count_), "",
+                        writer.get_position("acme")};
+    record.release->release_time += time_offset;
+    return record;
+  }
+
+  static void log_release(ReleaseLogWriter& writer, const LedgerRecord& record) {
+    require_value(writer.log_releases(std::array{&record}).get_first_failure());
   }
 
   ReleaseLogPage read_page(std::optional<WallTime> start_time = {}) {
     operation_count_ = 0;
     file_system_->set_operation_hook(
         [&](std::string_view, const std::string&) { return ++operation_count_, Result<>(); });
-    ReleaseLogReader reader(*backend_, "acme", parse_mark(cursor_), start_time, /*thread_count=*/1);
+    ReleaseLogReader reader(*backend_, "acme", cursor_, /*thread_count=*/1);
+    if (start_time) require_value(reader.skip_early_releases(*start_time));
     ReleaseLogPage page;
     require_value(reader.extend_page(page));
-    cursor_ = encode_mark(reader.get_cursor());
+    cursor_ = reader.get_cursor();
     return page;
   }
 
@@ -35,18 +45,54 @@ class ReleaseLogTest : public testing::Test {
   std::unique_ptr<SimulatedFileSystem> file_system_ = disk_.mount_file_system();
   std::unique_ptr<StoreBackend> backend_ = require_value(open_directory_backend(*file_system_, "store", {}));
   SampleFile file_{{"acme", "scene"}, 1, 10};
-  std::string cursor_;
+  HistoryHeads cursor_;
+  int release_count_ = 0;
   int operation_count_ = 0;
 };
 
-TEST_F(ReleaseLogTest, CursorAndPollStaySmallAfterManyRestarts) {
+TEST_F(ReleaseLogTest, PollStaysCheapAfterManyRestarts) {
   for (int index = 0; index < 30; ++index) write_chain(index, 40);
   const ReleaseLogPage page = read_page();
   EXPECT_FALSE(page.is_last);
   EXPECT_EQ(page.releases.size() + read_page().releases.size(), 1200U);
   EXPECT_TRUE(read_page().releases.empty());
   EXPECT_LE(operation_count_, 37);
-  EXPECT_EQ(parse_mark(cursor_).size(), kMaxChainCountPerNode);
+}
+
+TEST_F(ReleaseLogTest, CursorSkipsNoChainWithAnEarlierStartTime) {
+  for (const int start_time_ms : {10, 11, 12, 13, 1}) {
+    write_chain(start_time_ms, 1);
+    EXPECT_EQ(read_page().releases.size(), 1U) << start_time_ms;
+  }
+}
+
+TEST_F(ReleaseLogTest, StartTimeOmitsNoReleaseThatIsLoggedLater) {
+  ReleaseLogWriter writer(*backend_, 1, {.node = 1});
+  log_release(writer, make_release(writer));
+  ReleaseLogReader reader(*backend_, "acme", {}, /*thread_count=*/1);
+  require_value(reader.skip_early_releases(kStartTime + 1s));
+  const LedgerRecord record = make_release(writer, -10min);
+  log_release(writer, record);
+  ReleaseLogPage page;
+  require_value(reader.extend_page(page));
+  EXPECT_EQ(page.releases, std::vector{record});
+}
+
+TEST_F(ReleaseLogTest, ListsEachReleaseOnceWhicheverSessionsLogItAndCloseItsChain) {
+  Random random(1);
+  std::deque<ReleaseLogWriter> sessions;
+  std::vector<LedgerRecord> records;
+  std::set<std::string> logged_ids;
+  for (std::uint64_t step = 0; step < 1500; ++step) {
+    if (step % 500 == 0)
+      require_value(sessions.emplace_back(*backend_, 1, HistoryChain{1, step + 1}).close_earlier_chains());
+    records.push_back(make_release(sessions[random.draw_below(sessions.size())]));
+    const LedgerRecord& record = records[random.draw_below(records.size())];
+    log_release(sessions[random.draw_below(sessions.size())], record);
+    const ReleaseLogPage page = read_page();
+    ASSERT_EQ(page.releases, std::vector(logged_ids.insert(record.attempt_id).second ? 1 : 0, record)) << step;
+    ASSERT_TRUE(page.losses.empty()) << step;
+  }
 }
 
 TEST_F(ReleaseLogTest, StartTimeTakesALogarithmicNumberOfReads) {
@@ -68,7 +114,7 @@ TEST_F(ReleaseLogTest, ReportsEntriesThatWereRemovedAfterTheCursor) {
   write_chain(1, 5);
   for (const int number : {2, 3, 1}) {
     require_value(backend_->remove_record(fmt::format("log/acme/1-1-0-{:012}", number)));
-    cursor_ = encode_mark({{{1, 1, 0}, 1}});
+    cursor_ = {{{1, 1, 0}, 1}};
     const ReleaseLogPage page = read_page();
     EXPECT_EQ(page.releases.size(), number == 2 ? 3U : 2U);
     EXPECT_EQ(page.losses.size(), 1U);
@@ -93,7 +139,7 @@ TEST_F(ReleaseLogTest, ReceiptImpliesAnEntryAfterAPowerLossAtAnyOperation) {
     file_system_ = disk.mount_file_system();
     backend_ = require_value(open_directory_backend(*file_system_, "store", {}));
     cursor_.clear();
-    ASSERT_FALSE(read_page().releases.empty()) << operation_index;
+    ASSERT_EQ(read_page().releases.size(), 1U) << operation_index;
   }
 }
 

@@ -7,6 +7,7 @@
 #include <set>
 #include <thread>
 
+#include "storage/store/release_log.hpp"
 #include "tests/storage/store/mock_s3_server.hpp"
 #include "tests/storage/store/store_site.hpp"
 #include "tests/storage/test_support.hpp"
@@ -109,6 +110,12 @@ class Race {
       if (node.receipt && node.receipt->release && !has_release_before_recovery) return "a receipt has no release";
     }
 
+    // The log must not depend on the return of the source.
+    if (has_release_before_recovery) {
+      std::ignore = store->collect_staging(kStartTime);
+      if (count_logged_releases() != 1) return "after a collection, the log does not list the release once";
+    }
+
     // The source sends the file again. Its first try may find that progress was revoked.
     std::ignore = kFiles[0].deliver_file(*store);
     run_tenant();
@@ -119,11 +126,18 @@ class Race {
     std::vector<Bytes> expected_releases;
     if (record->release) expected_releases.push_back(std::ranges::find(kFiles, record->key, &SampleFile::key)->content);
     if (releases_ != expected_releases) return fmt::format("the tenant's {} releases are wrong", releases_.size());
+    if (count_logged_releases() != expected_releases.size()) return "the log contradicts the ledger";
     if (const auto remains = site_->list_remains(kKey.tenant); !remains.empty()) return remains[0] + " remains";
     return record->release ? "released" : "cancelled";
   }
 
  private:
+  std::size_t count_logged_releases() {
+    ReleaseLogPage page;
+    require_value(ReleaseLogReader(*site_->open_reader(), kKey.tenant, {}, /*thread_count=*/1).extend_page(page));
+    return page.releases.size();
+  }
+
   std::unique_ptr<StoreSite> site_;
   std::deque<SteppedNode> nodes_;
   std::vector<Bytes> releases_;

@@ -2,11 +2,22 @@
 
 #include <deque>
 
+#include "storage/store/release_log_writer.hpp"
+#include "storage/store/s3_backend.hpp"
+#include "storage/store/store_identity.hpp"
 #include "tests/storage/store/mock_s3_server.hpp"
 #include "tests/storage/test_support.hpp"
 
 namespace crossflow {
 namespace {
+
+Result<std::unique_ptr<DeliveryStore>> open_logging_store(Result<std::unique_ptr<StoreBackend>> backend,
+                                                          std::uint64_t seed) {
+  RETURN_IF_ERROR(backend);
+  RETURN_IF_ERROR(open_store_format(**backend, {}, /*is_read_only=*/false));
+  auto log = std::make_shared<ReleaseLogWriter>(**backend, /*store_id=*/1, HistoryChain{1, seed});
+  return make_backend_store(std::move(*backend), {.seed = seed}, std::move(log));
+}
 
 class DirectorySite final : public StoreSite {
  public:
@@ -18,7 +29,12 @@ class DirectorySite final : public StoreSite {
       if (gate()) return {};
       return make_error(ErrorCode::Io, "injected");
     });
-    return open_directory_store(process, "/site/store", {.seed = processes_.size()});
+    return open_logging_store(open_directory_backend(process, "/site/store", {.seed = processes_.size()}),
+                              processes_.size());
+  }
+
+  std::unique_ptr<StoreBackend> open_reader() override {
+    return require_value(open_directory_backend(*observer_, "/site/store", {.is_read_only = true}));
   }
 
   void lose_power() override { disk_.lose_power(); }
@@ -72,7 +88,13 @@ class S3Site final : public StoreSite {
     lock.unlock();
     S3Settings settings = server_.get_settings();
     settings.credentials = make_fixed_credentials({std::to_string(index), "test-password"});
-    return open_s3_store(settings, index);
+    return open_logging_store(open_s3_backend(settings, {.seed = index}), index);
+  }
+
+  std::unique_ptr<StoreBackend> open_reader() override {
+    S3Settings settings = server_.get_settings();
+    settings.credentials = make_fixed_credentials({"0", "test-password"});
+    return require_value(open_s3_backend(settings, {.is_read_only = true}));
   }
 
   void lose_power() override {}  // Every reply of S3 is durable.
@@ -88,8 +110,9 @@ class S3Site final : public StoreSite {
 
   std::vector<std::string> list_remains(const std::string& /*tenant*/) override {
     std::vector<std::string> keys = server_.list_keys();
-    std::erase_if(keys,
-                  [](const auto& key) { return key == ".crossflow/format" || key.starts_with(".crossflow/ledger/"); });
+    std::erase_if(keys, [](const auto& key) {
+      return key == ".crossflow/format" || key.starts_with(".crossflow/ledger/") || key.starts_with(".crossflow/log");
+    });
     keys.resize(keys.size() + server_.get_upload_count(), "a multipart upload");
     return keys;
   }

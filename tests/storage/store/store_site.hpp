@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "storage/store/delivery_store.hpp"
+#include "storage/store/store_backend.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 
 namespace crossflow {
@@ -19,10 +19,11 @@ class StoreSite {
 
   /// Starts a ground node's process. The store must not outlive the site.
   virtual Result<std::unique_ptr<DeliveryStore>> open_store(OperationGate gate) = 0;
+  virtual std::unique_ptr<StoreBackend> open_reader() = 0;
   virtual void lose_power() = 0;
   /// As a tenant: reads and durably removes the released file, if one is visible.
   virtual std::optional<Bytes> take_release(const FileKey& key, const std::string& name) = 0;
-  /// Returns everything that is stored for `tenant` besides its ledger.
+  /// Returns everything that is stored for `tenant` besides its ledger and its log.
   virtual std::vector<std::string> list_remains(const std::string& tenant) = 0;
 };
 
