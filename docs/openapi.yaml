@@ -46,6 +46,7 @@ paths:
       parameters:
         - { name: tenant, in: query, schema: { type: string } }
         - { name: state, in: query, schema: { $ref: "#/components/schemas/State" } }
+        - { name: product, in: query, description: Lists only the files of this product., schema: { type: string } }
         - name: after
           in: query
           description: TENANT/FILE_ID of the last transfer of the previous page.
@@ -576,3 +577,5 @@ components:
         deadline: { type: [string, "null"], format: date-time }
         finished_time: { type: [string, "null"], format: date-time }
         failure_reason: { type: [string, "null"] }
+        product: { type: [string, "null"] }
+        product_file_count: { type: integer, description: 0 for a file of no product. }

@@ -59,6 +59,8 @@ Json make_transfer_json(const TransferStatus& status, const std::string& wait_re
           {"accepted_time", format_timestamp(status.accepted_time)},
           {"deadline", status.deadline ? Json(format_timestamp(*status.deadline)) : Json()},
           {"finished_time", status.finished_time ? Json(format_timestamp(*status.finished_time)) : Json()},
+          {"product", to_text_or_null(status.product.id)},
+          {"product_file_count", status.product.file_count},
           {"failure_reason", to_text_or_null(status.failure_reason)}};
 }
 
@@ -78,6 +80,8 @@ TransferReport get_transfer_report(const Json& json) {
     status.finished_time = parse_timestamp(time).value();
   if (const Json time = json.value("deadline", Json()); !time.is_null())
     status.deadline = parse_timestamp(time).value();
+  status.product = {get_text_or_empty(json.value("product", Json())),
+                    json.value("product_file_count", std::uint64_t{0})};
   return {std::move(status), get_text_or_empty(json.at("wait_reason"))};
 }
 

@@ -4,6 +4,8 @@
 #include <linux/fs.h>
 #include <sys/ioctl.h>
 
+#include "api/file_identity.hpp"
+
 namespace crossflow {
 namespace {
 
@@ -43,6 +45,11 @@ bool LocalFile::clone_file(const std::string& path) {
   return clone_.has_value();
 }
 
+bool LocalFile::is_removed_from_volume(const std::string& directory) const {
+  return movable_file_ != nullptr &&
+         find_file_identity(directory).value_or(FileIdentity{}).device == reader_.read_status().st_dev;
+}
+
 std::optional<std::string> LocalFile::prepare_move(const std::string& directory) {
   const auto volume = find_volume(reader_.get_descriptor(), "");
   is_moving_ = movable_file_ != nullptr && is_exclusive() && volume &&
@@ -54,7 +61,8 @@ std::optional<std::string> LocalFile::prepare_move(const std::string& directory)
 Result<> LocalFile::move_file(const std::string& path) {
   Result<> result = is_exclusive() ? movable_file_->move_file(path)
                                    : make_error(ErrorCode::Io, "{} has a new link or owner", reader_.get_path());
-  if (!result && result.error().code != ErrorCode::Conflict) movable_file_ = nullptr;
+  if (!result && result.error().code != ErrorCode::Conflict && result.error().code != ErrorCode::NoSpace)
+    movable_file_ = nullptr;
   // Whoever still has the file open for reading could otherwise reopen it for writing through /proc.
   if (result) fchmod(reader_.get_descriptor(), S_IRUSR | S_IWUSR);
   return result;

@@ -6,7 +6,7 @@
 
 namespace crossflow {
 
-class LocalFile final : public ContentReader, private AdoptableFile {
+class LocalFile final : public ContentReader, private ImportableFile {
  public:
   /// Runs after each read, with the number of bytes read so far. An error refuses the file.
   using ProgressCheck = std::function<Result<>(std::uint64_t offset)>;
@@ -19,10 +19,11 @@ class LocalFile final : public ContentReader, private AdoptableFile {
   Result<SubmitResponse> submit_contents(const std::function<Result<SubmitResponse>(ContentReader&)>& submit);
 
   Result<std::size_t> read_bytes(MutableByteView buffer) override;
-  AdoptableFile* get_adoptable_file() override { return this; }
+  ImportableFile* get_importable_file() override { return this; }
 
  private:
   bool clone_file(const std::string& path) override;
+  [[nodiscard]] bool is_removed_from_volume(const std::string& directory) const override;
   std::optional<std::string> prepare_move(const std::string& directory) override;
   Result<> move_file(const std::string& path) override;
   /// Another name or another owner could change the file after its acceptance.

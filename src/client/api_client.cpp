@@ -66,6 +66,7 @@ Result<std::vector<TransferReport>> ApiClient::list_transfers(const TransferFilt
   add_parameter(target, "limit", std::to_string(page.max_count));
   if (filter.tenant) add_parameter(target, "tenant", *filter.tenant);
   if (filter.state) add_parameter(target, "state", to_string(*filter.state));
+  if (filter.product_id) add_parameter(target, "product", *filter.product_id);
   if (page.after) add_parameter(target, "after", page.after->tenant + '/' + page.after->file_id);
   return http_->send_get(target).and_then(decode_transfer_reports);
 }

@@ -90,7 +90,7 @@ void HttpServer::accept_connections(const std::stop_token& stop_token) {
 Result<> HttpServer::check_capacity(uid_t user_id) const {
   const auto thread_count = static_cast<std::size_t>(std::ranges::count(connections_, user_id, &Connection::user_id));
   if (thread_count >= kMinUserConnections && !has_spare_address_space())
-    return make_error(ErrorCode::Unavailable, "the node is near its limit on address space (RLIMIT_AS)");
+    return make_error(ErrorCode::Unavailable, "the node is near its limit on address space (RLIMIT_AS or RLIMIT_DATA)");
   if (thread_count < limits_.max_connections) return {};
   const auto open_count = static_cast<std::size_t>(std::ranges::count_if(connections_, [&](const Connection& other) {
     return other.user_id == user_id && !has_peer_closed(other.descriptor.get());

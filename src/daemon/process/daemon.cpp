@@ -279,9 +279,15 @@ class Daemon {
   WorkerPool workers_;
   WorkerPool round_worker_{1, tasks_};
   JobRoundExecutor round_executor_{round_worker_};
-  const NodeEnvironment environment_{
-      credentials_,       workers_,          get_posix_file_system(),   state_directory_.get_access_path(),
-      draw_secure_seed(), read_wall_clock(), /*control_timer=*/nullptr, &round_executor_};
+  const NodeEnvironment environment_{credentials_,
+                                     workers_,
+                                     get_posix_file_system(),
+                                     state_directory_.get_access_path(),
+                                     draw_secure_seed(),
+                                     read_wall_clock(),
+                                     /*control_timer=*/nullptr,
+                                     &round_executor_,
+                                     read_memory_limit_bytes()};
   std::unique_ptr<Network> network_;
   UdpNetwork* udp_network_ = nullptr;  // Null if the network is emulated.
   std::list<PortConnector> port_connectors_;

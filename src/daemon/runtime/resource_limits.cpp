@@ -5,8 +5,11 @@
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
-#include <cstddef>
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
 
 namespace crossflow {
 namespace {
@@ -15,10 +18,17 @@ constexpr std::size_t kLimitedStackBytes = 1 << 20;
 /// The smallest default of relay_buffer_bytes.
 constexpr std::size_t kSpareAddressBytes = 128 << 20;
 
-bool has_address_space_limit() {
-  rlimit limit{};
-  return getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY;
+/// Both limits count the untouched pages of a thread's stack.
+std::uint64_t read_mapping_limit_bytes() {
+  std::uint64_t limit_bytes = UINT64_MAX;
+  for (const auto resource : {RLIMIT_AS, RLIMIT_DATA}) {
+    if (rlimit limit{}; getrlimit(resource, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY)
+      limit_bytes = std::min<std::uint64_t>(limit_bytes, limit.rlim_cur);
+  }
+  return limit_bytes;
 }
+
+bool has_address_space_limit() { return read_mapping_limit_bytes() != UINT64_MAX; }
 
 }  // namespace
 
@@ -39,6 +49,23 @@ void adapt_to_resource_limits() {
   pthread_attr_destroy(&attributes);
 }
 
+std::uint64_t read_memory_limit_bytes() {
+  const auto physical_bytes = static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+  std::uint64_t limit_bytes = std::min(physical_bytes, read_mapping_limit_bytes());
+  std::ifstream groups("/proc/self/cgroup");
+  for (std::string line; std::getline(groups, line);) {
+    const bool is_version_2 = line.starts_with("0::/");
+    if (!is_version_2 && line.find(":memory:/") == std::string::npos) continue;
+    const std::filesystem::path root = is_version_2 ? "/sys/fs/cgroup" : "/sys/fs/cgroup/memory";
+    for (std::filesystem::path group = line.substr(line.find('/') + 1);; group = group.parent_path()) {
+      std::ifstream file(root / group / (is_version_2 ? "memory.max" : "memory.limit_in_bytes"));
+      if (std::uint64_t group_bytes = 0; file >> group_bytes) limit_bytes = std::min(limit_bytes, group_bytes);
+      if (group.empty()) break;
+    }
+  }
+  return limit_bytes;
+}
+
 std::size_t count_usable_cores() {
   cpu_set_t cores;
   // The call fails only if the machine has more cores than a cpu_set_t.
@@ -47,7 +74,7 @@ std::size_t count_usable_cores() {
 
 bool has_spare_address_space() {
   if (!has_address_space_limit()) return true;
-  void* mapping = mmap(nullptr, kSpareAddressBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  void* mapping = mmap(nullptr, kSpareAddressBytes, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   return mapping != MAP_FAILED && munmap(mapping, kSpareAddressBytes) == 0;
 }
 

@@ -54,7 +54,7 @@ Result<std::vector<TransferReport>> list_visible_transfers(TransferService& serv
     if (next.empty()) break;
     const std::string& tenant = next.front().status.key.tenant;
     if (caller.authorize_tenant(tenant)) {
-      ASSIGN_OR_RETURN(auto added, service.list_transfers({.tenant = tenant, .state = filter.state}, page));
+      ASSIGN_OR_RETURN(auto added, service.list_transfers({tenant, filter.state, filter.product_id}, page));
       page.max_count -= added.size();
       std::ranges::move(added, std::back_inserter(reports));
     }
@@ -64,7 +64,7 @@ Result<std::vector<TransferReport>> list_visible_transfers(TransferService& serv
 }
 
 Result<HttpResponse> list_transfers(TransferService& service, const HttpRequest& request) {
-  TransferFilter filter{.tenant = request.find_parameter("tenant")};
+  TransferFilter filter{.tenant = request.find_parameter("tenant"), .product_id = request.find_parameter("product")};
   if (const std::optional<std::string> state = request.find_parameter("state")) {
     ASSIGN_OR_RETURN(filter.state, parse_transfer_state(*state));
   }
@@ -154,7 +154,7 @@ void add_transfer_routes(HttpRouter& router, TransferService* service, const std
       "POST", "/v1/transfers",
       {"tenant", "file_id", "name", "priority", "deadline_s", "descriptor", std::string(kMetadataParameterPrefix)},
       make_submit_handler(on_refusal));
-  add_route("GET", "/v1/transfers", {"tenant", "state", "after", "limit"}, list_transfers);
+  add_route("GET", "/v1/transfers", {"tenant", "state", "product", "after", "limit"}, list_transfers);
   add_route("GET", "/v1/transfers/{tenant}/{file_id}", {"timeout_s"}, get_transfer);
   add_route("GET", "/v1/transfers/{tenant}/{file_id}/content", {"offset", "length"}, read_content);
   add_route("POST", "/v1/transfers/{tenant}/{file_id}/cancel", {}, make_change_handler(&Sender::cancel_transfer));

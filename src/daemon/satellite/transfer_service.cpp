@@ -1,9 +1,11 @@
 #include "daemon/satellite/transfer_service.hpp"
 
+#include "api/file_reader.hpp"
 #include "crypto/secure_random.hpp"
 #include "daemon/runtime/log.hpp"
 #include "node/satellite/satellite_node.hpp"
 #include "transfer/source/file_upload.hpp"
+#include "transfer/source/record_status.hpp"
 
 namespace crossflow {
 namespace {
@@ -22,6 +24,29 @@ void log_final_state(const TransferStatus& status) {
 tl::unexpected<Error> make_not_found_error(const TransferKey& key) {
   return make_error(ErrorCode::NotFound, R"(tenant "{}" has no transfer "{}" on this node)", key.tenant, key.file_id);
 }
+
+/// Withholds the last bytes unless all have the record's SHA-256.
+class SpooledContentReader final : public ContentReader {
+ public:
+  SpooledContentReader(Spool& spool, const SpoolRecord& record) : spool_(spool), record_(record) {}
+
+  Result<std::size_t> read_bytes(MutableByteView buffer) override {
+    buffer = buffer.first(std::min<std::uint64_t>(buffer.size(), record_.size - offset_));
+    if (buffer.empty()) return 0;
+    RETURN_IF_ERROR(spool_.read_content(record_.handle, offset_, {&buffer, 1}));
+    hash_.update(buffer);
+    offset_ += buffer.size();
+    if (offset_ == record_.size && hash_.finish() != record_.sha256)
+      return make_error(ErrorCode::Corrupt, "the spooled copy no longer has the SHA-256 {}", to_hex(record_.sha256));
+    return buffer.size();
+  }
+
+ private:
+  Spool& spool_;
+  const SpoolRecord& record_;
+  std::uint64_t offset_ = 0;
+  Sha256 hash_;
+};
 
 }  // namespace
 
@@ -62,7 +87,9 @@ Result<SubmitResponse> TransferService::submit_file(const SubmitRequest& request
   log_event(LogLevel::Debug, "transfer_accepted",
             {{"tenant", request.tenant}, {"file_id", file->status.key.file_id}, {"bytes", file->status.size}});
   if (response.is_duplicate) {
-    if (Result<TransferReport> current = get_transfer(response.status.key))
+    // For a moment, the sender can still have the record that this submission has replaced.
+    if (Result<TransferReport> current = get_transfer(response.status.key);
+        current && current->status.accepted_time == response.status.accepted_time)
       response.status = std::move(current->status);
   }
   return response;
@@ -112,17 +139,50 @@ Result<TransferReport> TransferService::change_transfer(const TransferKey& key, 
   });
 }
 
-Result<std::string> TransferService::read_content(const TransferKey& key, std::uint64_t offset, std::size_t length) {
+Result<SpoolRecord> TransferService::find_undeliverable_record(const TransferKey& key) {
   ASSIGN_OR_RETURN(const std::optional<SpoolRecord> record, node_.get_spool().find_record(key));
   if (!record) return make_not_found_error(key);
   if (record->status.state != SpoolState::Conflict && record->status.state != SpoolState::Failed) {
-    return make_error(ErrorCode::Conflict, "transfer {}/{} can be exported only in the state conflict or failed",
-                      key.tenant, key.file_id);
+    return make_error(ErrorCode::Conflict,
+                      "transfer {}/{} can be exported or resent only in the state conflict or failed", key.tenant,
+                      key.file_id);
   }
-  if (offset >= record->size) return std::string();
-  Bytes content(std::min<std::uint64_t>(length, record->size - offset));
-  RETURN_IF_ERROR(node_.get_spool().read_content(record->handle, offset, std::array{MutableByteView(content)}));
+  return *record;
+}
+
+Result<std::string> TransferService::read_content(const TransferKey& key, std::uint64_t offset, std::size_t length) {
+  ASSIGN_OR_RETURN(const SpoolRecord record, find_undeliverable_record(key));
+  if (offset >= record.size) return std::string();
+  Bytes content(std::min<std::uint64_t>(length, record.size - offset));
+  RETURN_IF_ERROR(node_.get_spool().read_content(record.handle, offset, std::array{MutableByteView(content)}));
   return std::string(as_string_view(content));
+}
+
+Result<SubmitResponse> TransferService::resend_transfer(const TransferKey& key, const std::string& new_file_id) {
+  ASSIGN_OR_RETURN(const SpoolRecord record, find_undeliverable_record(key));
+  SubmitRequest request{key.tenant, new_file_id, record.name, get_priority(record), record.size};
+  Result<Manifest> manifest = node_.get_spool().read_manifest(record.handle).and_then([&](const Bytes& encoded) {
+    return parse_manifest(encoded, record.manifest_hash);
+  });
+  if (manifest) {
+    request.metadata = std::move(manifest->metadata);
+  } else if (record.status.state != SpoolState::Failed) {  // A failed transfer may have lost its metadata for good.
+    return tl::make_unexpected(manifest.error());
+  }
+  SpooledContentReader contents(node_.get_spool(), record);
+  return submit_file(request, contents);
+}
+
+Result<SubmitResponse> TransferService::send_unidentified_file(const std::string& name, SubmitRequest request) {
+  ASSIGN_OR_RETURN(const std::string path, node_.get_spool().find_unidentified_path(name));
+  ASSIGN_OR_RETURN(FileReader contents, FileReader::open(path));
+  request.size = contents.get_version().value_or(FileVersion{}).size;
+  return submit_file(request, contents);
+}
+
+Result<> TransferService::remove_unidentified_file(const std::string& name) {
+  ASSIGN_OR_RETURN(const std::string path, node_.get_spool().find_unidentified_path(name));
+  return ignore_error(ErrorCode::NotFound, get_posix_file_system().remove_path(path));
 }
 
 TransferReport TransferService::make_report(TransferStatus status, TimePoint now) const {

@@ -26,6 +26,12 @@ class TransferService {
   /// Returns up to `length` bytes of the spooled copy. Fails with Conflict unless the state is Conflict or Failed, so
   /// that the API's clients cannot read one another's ordinary files.
   Result<std::string> read_content(const TransferKey& key, std::uint64_t offset, std::size_t length);
+  /// Submits the spooled copy of a Conflict or Failed transfer under `new_file_id`. Fails with Corrupt unless the copy
+  /// has its SHA-256. The transfer itself stays until it is cancelled.
+  Result<SubmitResponse> resend_transfer(const TransferKey& key, const std::string& new_file_id);
+  /// These apply to the content `name` that no record describes, as the spool's fault lists it.
+  Result<SubmitResponse> send_unidentified_file(const std::string& name, SubmitRequest request);
+  Result<> remove_unidentified_file(const std::string& name);
 
   [[nodiscard]] TransferEvents& get_events() { return events_; }
   /// Only for the node's thread.
@@ -36,6 +42,7 @@ class TransferService {
   /// Passes segments to the sender while it copies the rest.
   Result<AcceptedFile> stream_upload(FileUpload& upload);
   Result<TransferReport> get_transfer(const TransferKey& key);
+  Result<SpoolRecord> find_undeliverable_record(const TransferKey& key);
 
   SatelliteNode& node_;
   TaskQueue& tasks_;

@@ -31,6 +31,7 @@ struct NodeEnvironment {
   WallClock wall_clock;
   ControlTimer* control_timer = nullptr;    ///< Optional.
   RoundExecutor* round_executor = nullptr;  ///< If null, rounds are solved on the node's thread.
+  std::uint64_t memory_limit_bytes = UINT64_MAX;
 };
 
 /// Performs no I/O, and runs on one thread; `now` must not decrease. A driver delivers all pending datagrams, job

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kOpenRetryInterval = 1s;
 constexpr Duration kFaultCheckInterval = 10s;
+constexpr std::uint64_t kReserveFileBytes = 512 << 10;
 
 }  // namespace
 
@@ -18,11 +19,13 @@ std::string get_spool_binding_path(const std::string& state_directory) { return 
 FileSource::FileSource(const NodeSettings& settings, const NodeEnvironment& environment, const PayloadHandler& payload,
                        TimePoint now)
     : executor_(environment.executor),
-      spool_(Spool::create(environment.file_system,
-                           {.directory = get_spool_directory(environment.state_directory),
-                            .capacity_bytes = settings.spool_bytes,
-                            .seed = derive_seed(environment, SeedLabel::Spool),
-                            .binding_path = get_spool_binding_path(environment.state_directory)})),
+      spool_(
+          Spool::create(environment.file_system, {.directory = get_spool_directory(environment.state_directory),
+                                                  .capacity_bytes = settings.spool_bytes,
+                                                  .seed = derive_seed(environment, SeedLabel::Spool),
+                                                  .binding_path = get_spool_binding_path(environment.state_directory),
+                                                  .memory_limit_bytes = environment.memory_limit_bytes,
+                                                  .reserve_file_bytes = kReserveFileBytes})),
       intake_({settings.domain, &payload, settings.min_segment_bytes}, *spool_, settings.policy,
               derive_seed(environment, SeedLabel::Intake)) {
   const SenderSettings sender_settings{.symbol_format = settings.symbol_format,

@@ -186,7 +186,17 @@ Result<> PackStore::read_entry(const SpoolHandle& handle, std::uint64_t pack_off
 
 Result<Bytes> PackStore::read_manifest(const SpoolHandle& handle) {
   Bytes frames(std::size_t{2} * handle.frame_bytes);
-  RETURN_IF_ERROR(read_entry(handle, get_description_offset(handle), std::array{MutableByteView(frames)}));
+  // The descriptions are read separately, because a bad sector fails a whole read.
+  Result<> read_result;
+  for (const std::size_t offset : {0U, handle.frame_bytes}) {
+    const MutableByteView frame = MutableByteView(frames).subspan(offset, handle.frame_bytes);
+    if (Result<> result = read_entry(handle, get_description_offset(handle) + offset, {&frame, 1}); !result) {
+      read_result = std::move(result);
+    } else if (Result<Bytes> manifest = parse_entry_manifest(frames, handle)) {
+      return manifest;
+    }
+  }
+  RETURN_IF_ERROR(read_result);
   return parse_entry_manifest(frames, handle);
 }
 

@@ -59,7 +59,7 @@ class PackStore {
   Result<Bytes> read_manifest(const SpoolHandle& handle);
   Result<> read_content(const SpoolHandle& handle, std::uint64_t offset, std::span<const MutableByteView> buffers);
 
-  /// Durably overwrites the status slots, which needs no free space.
+  /// Durably overwrites the status slots.
   Result<> write_statuses(std::span<const StoredRecord> records);
   void erase_inline_content(const SpoolHandle& handle);
   /// Frees the blocks around each entry, or removes its pack if no other remains. Recovery repeats what fails here.

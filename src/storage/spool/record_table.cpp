@@ -17,14 +17,17 @@ void RecordTable::put_record(StoredRecord stored) {
   update_totals(added, 1);
   if (!is_final(added.record.status.state)) return;
   history_.push_back(sequence);
-  erase_oldest_final_records(max_final_record_count_);
+  erase_oldest_final_records(history_limit_.record_count);
 }
 
 void RecordTable::update_totals(const StoredRecord& stored, int sign) {
   const SpoolRecord& record = stored.record;
   const auto factor = static_cast<std::uint64_t>(sign);  // The products wrap around.
   totals_.record_count += factor;
-  if (is_final(record.status.state)) return;
+  if (is_final(record.status.state)) {
+    history_memory_bytes_ += factor * record.estimate_memory_bytes();
+    return;
+  }
   totals_.open_record_count += factor;
   totals_.lost_record_count += stored.is_lost ? factor : 0;
   totals_.inline_bytes += factor * record.handle.inline_bytes;
@@ -51,7 +54,8 @@ void RecordTable::erase_record(std::int64_t sequence) {
 }
 
 void RecordTable::erase_oldest_final_records(std::uint64_t max_count) {
-  for (; history_.size() > max_count; history_.pop_front()) erase_record(history_.front());
+  for (; history_.size() > max_count || history_memory_bytes_ > history_limit_.memory_bytes; history_.pop_front())
+    erase_record(history_.front());
 }
 
 void RecordTable::prune_history(std::uint64_t max_count) {

@@ -13,7 +13,7 @@ namespace crossflow {
 /// Thread-safe, and performs no I/O.
 class RecordTable {
  public:
-  explicit RecordTable(std::uint64_t max_final_record_count) : max_final_record_count_(max_final_record_count) {}
+  explicit RecordTable(HistoryLimit history_limit) : history_limit_(history_limit) {}
 
   /// Adds `stored`, or replaces the record with its key. Beyond the limit, the oldest final record is forgotten.
   void put_record(StoredRecord stored);
@@ -48,13 +48,14 @@ class RecordTable {
   void erase_record(std::int64_t sequence);
   void erase_oldest_final_records(std::uint64_t max_count);
 
-  const std::uint64_t max_final_record_count_;
+  const HistoryLimit history_limit_;
   mutable std::mutex mutex_;
   std::condition_variable key_unlocked_;
   std::set<FileKey> locked_keys_;
   std::map<std::int64_t, StoredRecord> records_;  ///< By sequence.
   std::map<std::reference_wrapper<const FileKey>, StoredRecord*, std::less<FileKey>> records_by_key_;
   std::deque<std::int64_t> history_;  ///< Sequences, in the order of becoming final. Some have been replaced since.
+  std::uint64_t history_memory_bytes_ = 0;
   std::int64_t last_sequence_ = 0;
   Totals totals_;
   std::map<std::string, std::int64_t> active_counts_;  ///< By tenant, without zeros.

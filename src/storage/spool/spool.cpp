@@ -13,8 +13,6 @@
 namespace crossflow {
 namespace {
 
-/// Free space that admission leaves on the volume, for the entries, the index and the node's other state.
-constexpr std::uint64_t kVolumeReserveBytes = 16 << 20;
 /// The index is compacted once it has this many frames more than two for each record.
 constexpr std::uint64_t kMaxSurplusFrameCount = 1024;
 /// The history that remains when it competes with a file for the volume.
@@ -26,13 +24,15 @@ constexpr std::uint64_t kBurstInlineFactor = 8;
 constexpr std::uint64_t kMaxBurstPackedBytes = 256 << 20;
 
 /// The content of a lost or discarded file is gone, so it must not keep other files out.
-std::uint64_t get_charged_bytes(const StoredRecord& stored) {
-  return stored.is_lost || stored.record.status.is_discarded ? 0 : stored.record.size;
+SpoolSpace::Amount get_charge(const StoredRecord& stored) {
+  return {.bytes = stored.is_lost || stored.record.status.is_discarded ? 0 : stored.record.size,
+          .file_count = 1,
+          .memory_bytes = stored.record.estimate_memory_bytes()};
 }
 
 struct FreedFile {
   SpoolHandle handle;
-  std::uint64_t charged_bytes = 0;
+  SpoolSpace::Amount charge;
   bool is_final = false;  ///< Otherwise it is discarded, and keeps its entry.
 };
 
@@ -43,8 +43,9 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
         settings_(std::move(settings)),
         packs_(file_system, get_spool_content_directory(settings_.directory)),
         index_(file_system, settings_.directory + "/index"),
-        table_(settings_.max_final_record_count),
-        space_(settings_.capacity_bytes, settings_.max_file_count),
+        table_(settings_.get_history_limit()),
+        space_({settings_.capacity_bytes, settings_.max_file_count, settings_.get_admission_memory_bytes()}),
+        volume_(file_system, packs_.get_directory(), settings_.reserve_file_bytes),
         health_(packs_.get_directory()) {}
 
   Result<> recover_state() override {
@@ -59,14 +60,11 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     return result;
   }
 
-  Result<std::unique_ptr<SpoolWriter>> create_writer(const std::string& tenant,
-                                                     std::optional<std::uint64_t> size) override {
+  Result<std::unique_ptr<SpoolWriter>> create_writer(const std::string& tenant, std::optional<std::uint64_t> size,
+                                                     ImportableFile* file) override {
     RETURN_IF_ERROR(validate_tenant_name(tenant));
     RETURN_IF_ERROR(health_.check_available());
-    RETURN_IF_ERROR(space_.reserve_file(tenant, size.value_or(0)));
-    auto writer = make_upload_writer({file_system_, packs_, *this}, tenant, size);
-    RETURN_IF_ERROR(explain_error(ensure_volume_space(size.value_or(0))));
-    return writer;
+    return create_upload_writer({file_system_, packs_, space_, volume_, *this}, tenant, size, file);
   }
 
   Result<std::optional<SpoolRecord>> find_record(const FileKey& key) override {
@@ -94,21 +92,24 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     for (const SpoolUpdate& update : updates) {
       std::optional<StoredRecord> stored = table_.start_update(update.key);
       if (!stored || (freed_files.contains(update.key) && freed_files[update.key].is_final)) continue;
+      if (update.sequence && *update.sequence != stored->record.handle.sequence) continue;
       const bool becomes_final = is_final(update.status.state);
       CROSSFLOW_CHECK(becomes_final || (update.status.is_discarded ? update.status.state == SpoolState::Cancelling
                                                                    : !stored->record.status.is_discarded));
       if (becomes_final || update.status.is_discarded)
-        freed_files[update.key] = {stored->record.handle, get_charged_bytes(*stored), becomes_final};
+        freed_files[update.key] = {stored->record.handle, get_charge(*stored), becomes_final};
       stored->record.status = update.status;
       changed_records.push_back(*stored);
       if (!becomes_final) open_records.push_back(std::move(*stored));
     }
     if (changed_records.empty()) return {};
-    RETURN_IF_ERROR(packs_.write_statuses(open_records));
-    RETURN_IF_ERROR(index_.commit_records(changed_records));
+    RETURN_IF_ERROR(volume_.run_with_reserve([&] {
+      return packs_.write_statuses(open_records).and_then([&] { return index_.commit_records(changed_records); });
+    }));
     for (StoredRecord& stored : changed_records) table_.put_record(std::move(stored));
     free_contents(freed_files);
     if (index_.get_frame_count() > 2 * table_.get_totals().record_count + kMaxSurplusFrameCount) compact_index();
+    volume_.refill_reserve();
     std::ignore = reserve_index_space(0);
     return {};
   }
@@ -121,8 +122,22 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     files.clear();
   }
 
+  Result<> run_with_reserve(const std::function<Result<>()>& write) override {
+    if (!is_open_ || !check_identity()) return write();
+    Result<> result = volume_.run_with_reserve(write);
+    volume_.refill_reserve();
+    return result;
+  }
+
+  [[nodiscard]] Result<std::string> find_unidentified_path(const std::string& name) const override {
+    RETURN_IF_ERROR(health_.check_available());
+    if (health_.is_unidentified(name)) return packs_.get_directory() + "/" + name;
+    return make_error(ErrorCode::NotFound, "the spool has no content \"{}\" that lacks a record", name);
+  }
+
   void set_quotas(TenantQuotas quotas) override { space_.set_quotas(std::move(quotas)); }
   [[nodiscard]] SpoolUsage get_usage() const override { return space_.get_usage(); }
+  [[nodiscard]] HistoryLimit get_history_limit() const override { return settings_.get_history_limit(); }
   [[nodiscard]] bool has_active_files(const std::string& tenant) const override {
     return table_.has_active_files(tenant);
   }
@@ -136,10 +151,10 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     ASSIGN_OR_RETURN(RecoveredSpool recovered,
                      recover_spool(file_system_, index_, packs_, claim.identity_path, settings_.seed));
     for (StoredRecord& stored : recovered.records) {
-      if (!is_final(stored.record.status.state))
-        space_.restore_file(stored.record.key.tenant, get_charged_bytes(stored));
+      if (!is_final(stored.record.status.state)) space_.restore_amount(stored.record.key.tenant, get_charge(stored));
       table_.put_record(std::move(stored));
     }
+    volume_.refill_reserve();
     std::ignore = reserve_index_space(0);
     health_.edit_state([&](SpoolHealth::State& state) {
       state.unidentified_names = std::move(recovered.unidentified_names);
@@ -189,11 +204,6 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     return {};
   }
 
-  Result<> extend_reservation(const std::string& tenant, std::uint64_t old_size, std::uint64_t added_bytes) override {
-    RETURN_IF_ERROR(ensure_volume_space(added_bytes));
-    return space_.extend_file(tenant, old_size, added_bytes);
-  }
-
   [[nodiscard]] bool should_inline(std::uint64_t size) const override {
     if (size <= settings_.max_inline_bytes) return true;
     const RecordTable::Totals totals = table_.get_totals();
@@ -201,20 +211,32 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
            space_.get_usage().file_count >= totals.open_record_count + kMinBurstUploadCount;
   }
 
-  void release_reservation(const std::string& tenant, std::uint64_t size) override {
-    space_.release_file(tenant, size);
-  }
-
   Result<SpoolCommit> commit_upload(NewSpoolFile file, std::optional<std::int64_t> replaced_sequence) override {
     RETURN_IF_ERROR(require_volume());
     const FileKey& key = file.record.key;
     table_.lock_key(key);
+    std::unique_lock update_lock(update_mutex_, std::defer_lock);
+    if (replaced_sequence) update_lock.lock();
     std::optional<SpoolRecord> known = table_.find_record(key);
-    const bool is_new = !known || (is_final(known->status.state) && known->handle.sequence == replaced_sequence);
-    const Result<> result = is_new ? store_files({&file, 1}) : Result<>();
+    const bool is_failed = known && known->status.state == SpoolState::Failed;
+    if (update_lock && !is_failed) update_lock.unlock();  // Any other replaced record can no longer change.
+    const bool is_new =
+        !known || ((is_failed || is_final(known->status.state)) && known->handle.sequence == replaced_sequence);
+    const Result<> result = is_new ? store_upload(file) : Result<>();
     table_.unlock_key(key);
     RETURN_IF_ERROR(explain_error(result));
     return SpoolCommit{std::move(is_new ? file.record : *known), is_new};
+  }
+
+  /// Once `file` is durable, deletes the damaged copy that it replaces, if any.
+  Result<> store_upload(NewSpoolFile& file) {
+    const FileKey& key = file.record.key;
+    const std::optional<StoredRecord> damaged = table_.start_update(key);
+    RETURN_IF_ERROR(volume_.run_with_reserve([&] { return store_files({&file, 1}); }));
+    space_.restore_amount(key.tenant, {.memory_bytes = file.record.estimate_memory_bytes()});
+    if (damaged) free_contents({{key, {damaged->record.handle, get_charge(*damaged), /*is_final=*/true}}});
+    volume_.refill_reserve();
+    return {};
   }
 
   /// `files` are small files, or one file with a content file.
@@ -255,17 +277,16 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
       // An unlinked file keeps its blocks until it is closed.
       const std::string path = packs_.get_path(handle.content_file);
       std::unique_ptr<File> file;
-      if (freed.charged_bytes >= kMinDeferredReclaimBytes)
+      if (freed.charge.bytes >= kMinDeferredReclaimBytes)
         file = file_system_.open_file(path, OpenMode::Read).value_or(nullptr);
       std::ignore = file_system_.remove_path(path);
       const std::lock_guard lock(mutex_);
       if (file) unlinked_files_.push_back(std::move(file));
     }
     packs_.erase_entries(handles);
-    for (const auto& [key, freed] : files) {
-      if (!freed.is_final) space_.restore_file(key.tenant, 0);
-      space_.release_file(key.tenant, freed.charged_bytes);
-    }
+    for (const auto& [key, freed] : files)
+      space_.release_amount(key.tenant,
+                            freed.is_final ? freed.charge : SpoolSpace::Amount{.bytes = freed.charge.bytes});
   }
 
   [[nodiscard]] std::optional<SpoolRecord> find_imported_record(const FileKey& key) const override {
@@ -275,7 +296,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
   Result<> import_open_files(std::span<NewSpoolFile> files) override {
     RETURN_IF_ERROR(store_files(files));
     for (const NewSpoolFile& file : files) {
-      space_.restore_file(file.record.key.tenant, file.record.size);
+      space_.restore_amount(file.record.key.tenant, get_charge({file.record}));
       identify_content_file(file.record.handle.content_file);
     }
     return {};
@@ -317,26 +338,20 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     return {};
   }
 
-  Result<> check_volume_space(std::uint64_t size) {
-    ASSIGN_OR_RETURN(const std::uint64_t available_bytes, file_system_.get_available_bytes(packs_.get_directory()));
-    if (available_bytes >= kVolumeReserveBytes && available_bytes - kVolumeReserveBytes >= size) return {};
-    return make_error(ErrorCode::NoSpace,
-                      "the spool's volume is full: {} bytes are free, {} must stay free, and the file needs {}",
-                      available_bytes, kVolumeReserveBytes, size);
-  }
-
-  Result<> ensure_volume_space(std::uint64_t size) {
-    Result<> result = check_volume_space(size);
+  Result<> reserve_volume_space(std::uint64_t byte_count, std::uint64_t margin_bytes) override {
+    const auto reserve_bytes = [&] { return explain_error(volume_.reserve_bytes(byte_count, margin_bytes)); };
+    Result<> result = reserve_bytes();
     if (result || result.error().code != ErrorCode::NoSpace) return result;
     reclaim_space();
     // Nothing will drain from an empty spool, so its history yields to the file.
     if (const RecordTable::Totals totals = table_.get_totals();
-        totals.pending_index_bytes == 0 && totals.record_count > kMinFinalRecordCount && !check_volume_space(size)) {
+        totals.pending_index_bytes == 0 && totals.record_count > kMinFinalRecordCount) {
+      if (reserve_bytes()) return {};
       const std::lock_guard lock(update_mutex_);
       table_.prune_history(kMinFinalRecordCount);
       compact_index();
     }
-    return check_volume_space(size);
+    return reserve_bytes();
   }
 
   FileSystem& file_system_;
@@ -347,6 +362,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
   SpoolIndex index_;
   RecordTable table_;
   SpoolSpace space_;
+  VolumeSpace volume_;
   SpoolHealth health_;
 
   std::mutex update_mutex_;   // Serializes recovery, changes of records, and compactions.

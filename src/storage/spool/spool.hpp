@@ -13,10 +13,11 @@
 #include "base/time.hpp"
 #include "storage/file_system/file_system.hpp"
 #include "storage/naming/names.hpp"
+#include "storage/naming/product_metadata.hpp"
 
 namespace crossflow {
 
-class AdoptableFile;
+class ImportableFile;
 
 inline constexpr std::uint64_t kMinDeferredReclaimBytes = 64 << 20;
 
@@ -69,7 +70,13 @@ struct SpoolRecord {
   std::uint64_t size = 0;       ///< Set by SpoolWriter::commit_file().
   SpoolHandle handle;           ///< Set by SpoolWriter::commit_file().
   std::uint64_t upload_id = 0;  ///< See make_staging_key().
+  ProductMembership product;
 
+  [[nodiscard]] std::uint64_t count_text_bytes() const {
+    return key.tenant.size() + key.file_id.size() + name.size() + product.id.size();
+  }
+  /// Covers the copies in the spool and the sender, and the peak of a start (journal/five-years-untouched.md).
+  [[nodiscard]] std::uint64_t estimate_memory_bytes() const { return 1400 + 3 * count_text_bytes(); }
   bool operator==(const SpoolRecord&) const = default;
 };
 
@@ -85,8 +92,6 @@ class SpoolWriter {
  public:
   virtual ~SpoolWriter() = default;
 
-  /// Takes the content from `file` by reflink or rename, if it can. All bytes must still be appended afterwards.
-  virtual Result<> adopt_file(AdoptableFile& file) = 0;
   /// Returns a handle with which Spool::read_content() reads the bytes appended so far, also after the commit.
   virtual Result<SpoolHandle> share_content() = 0;
   /// Buffers internally, so `bytes` may have any size. Fails with InvalidArgument beyond the declared size, and with
@@ -94,7 +99,7 @@ class SpoolWriter {
   virtual Result<> append_bytes(ByteView bytes) = 0;
   /// Appends bytes that count against the quota but are not stored, for `simulate --no-payload`.
   virtual Result<> append_zeros(std::uint64_t count) = 0;
-  /// Lets commit_file() replace the key's record if it is final and has `sequence`.
+  /// Lets commit_file() replace the key's record if it is final or Failed, and has `sequence`.
   virtual void allow_replacement(std::int64_t sequence) = 0;
   /// Returns when the content, `record` and the opaque `manifest` (segment hashes and metadata) are durable. Fails with
   /// InvalidArgument if less than the declared size was appended. Concurrent small files share one sync.
@@ -104,6 +109,7 @@ class SpoolWriter {
 struct SpoolUpdate {
   FileKey key;
   SpoolStatus status;
+  std::optional<std::int64_t> sequence;  ///< If set, the update does not apply to another record of the key.
 };
 
 struct SpoolQuery {
@@ -123,11 +129,17 @@ struct SpoolUsage {
 
 using TenantQuotas = std::map<std::string, std::uint64_t, std::less<>>;
 
+/// Bounds the final records that a table keeps.
+struct HistoryLimit {
+  std::uint64_t record_count = 0;
+  std::uint64_t memory_bytes = UINT64_MAX;
+};
+
 struct SpoolSettings {
   std::string directory;  ///< Created if absent.
   std::uint64_t capacity_bytes = 512'000'000'000;
   std::uint64_t seed = 0;  ///< For the names of content files.
-  /// Files that are not final. This bounds the sender's memory.
+  /// Files that are not final.
   std::uint64_t max_file_count = 200'000;
   /// The newest final records are kept, so that `status` finds them.
   std::uint64_t max_final_record_count = 100'000;
@@ -135,6 +147,14 @@ struct SpoolSettings {
   std::uint64_t max_inline_bytes = 32 << 10;
   /// A file outside `directory` that remembers the spool's ID. Removing it adopts the spool that is there now.
   std::optional<std::string> binding_path;
+  /// The memory of the whole process, of which the spool admits its shares.
+  std::uint64_t memory_limit_bytes = UINT64_MAX;
+  /// See Spool::run_with_reserve().
+  std::uint64_t reserve_file_bytes = 0;
+
+  /// For the records that are not final, and for the buffers of uploads.
+  [[nodiscard]] std::uint64_t get_admission_memory_bytes() const { return memory_limit_bytes / 3; }
+  [[nodiscard]] HistoryLimit get_history_limit() const { return {max_final_record_count, memory_limit_bytes / 8}; }
 };
 
 /// Blocking (except where stated) and thread-safe. Everything that a call returns is durable. A change that fails is
@@ -152,9 +172,11 @@ class Spool {
   virtual Result<> recover_state() = 0;
 
   /// Reserves `size` bytes, or refuses with NoSpace and the reason. A `size` above the capacity of the empty spool is
-  /// InvalidArgument. With an unknown size, the reservation grows as bytes arrive.
+  /// InvalidArgument. With an unknown size, the reservation grows as bytes arrive. If it can, the writer takes the
+  /// content from `file` by reflink or rename; all bytes must still be appended.
   virtual Result<std::unique_ptr<SpoolWriter>> create_writer(const std::string& tenant,
-                                                             std::optional<std::uint64_t> size) = 0;
+                                                             std::optional<std::uint64_t> size,
+                                                             ImportableFile* file = nullptr) = 0;
 
   /// Does not block.
   virtual Result<std::optional<SpoolRecord>> find_record(const FileKey& key) = 0;
@@ -170,14 +192,20 @@ class Spool {
   /// final, and the content of each discarded one. Skips an update whose record is absent or final.
   virtual Result<> update_records(std::span<const SpoolUpdate> updates) = 0;
   /// Frees the blocks of deleted files of at least kMinDeferredReclaimBytes. That can take seconds, so update_records()
-  /// only unlinks such a file. Call this after it has made one final.
+  /// only unlinks such a file. Call this after it has deleted one.
   virtual void reclaim_space() = 0;
+  /// Runs `write`. After NoSpace, frees the blocks of a reserve file and runs it again. On a copy-on-write volume, even
+  /// an overwrite needs that. `write` must not call the spool.
+  virtual Result<> run_with_reserve(const std::function<Result<>()>& write) = 0;
+  /// Does not block. Fails with NotFound unless `name` is content that no record describes.
+  [[nodiscard]] virtual Result<std::string> find_unidentified_path(const std::string& name) const = 0;
 
   /// Does not block. Replaces all quotas; files already accepted stay. A tenant without a quota may use 90% of the
   /// bytes that the other tenants leave, and may always store one file that fits.
   virtual void set_quotas(TenantQuotas quotas) = 0;
   /// This and the following members do not block.
   [[nodiscard]] virtual SpoolUsage get_usage() const = 0;
+  [[nodiscard]] virtual HistoryLimit get_history_limit() const = 0;
   /// Returns whether `tenant` has a file that will leave the spool without an operator.
   [[nodiscard]] virtual bool has_active_files(const std::string& tenant) const = 0;
   /// Cheap enough for each poll of a node.

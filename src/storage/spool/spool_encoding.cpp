@@ -17,6 +17,7 @@ constexpr std::string_view kFrameMagic = "\xffSP2";
 /// Starts like a frame, so that one search finds both. As a body size, its next bytes exceed the limit.
 constexpr std::string_view kCommitMarker = "\xffSP2 entries above are committed";
 constexpr std::uint32_t kMaxBodyBytes = 1 << 20;
+constexpr std::size_t kDiskBlockBytes = 4096;
 constexpr std::uint8_t kPausedFlag = 1;
 constexpr std::uint8_t kDiscardedFlag = 2;
 constexpr std::uint8_t kDeadlineFlag = 4;
@@ -154,6 +155,8 @@ spool_format::Record to_message(const SpoolRecord& record) {
   message.set_sha256(to_field(record.sha256));
   message.set_accept_time_ns(to_nanoseconds(record.accept_time));
   message.set_upload_id(record.upload_id);
+  message.set_product_id(record.product.id);
+  message.set_product_file_count(record.product.file_count);
   message.set_has_content_file(record.handle.content_file != 0);
   return message;
 }
@@ -171,7 +174,8 @@ SpoolRecord to_record(const spool_format::Record& message, Location location, st
                      .entry_offset = static_cast<std::uint32_t>(location.entry_offset),
                      .frame_bytes = static_cast<std::uint32_t>(frame_bytes),
                      .inline_bytes = static_cast<std::uint32_t>(message.has_content_file() ? 0 : message.size())},
-          .upload_id = message.upload_id()};
+          .upload_id = message.upload_id(),
+          .product = {message.product_id(), message.product_file_count()}};
 }
 
 /// Makes both halves of `copies` equal to that with `intact_index`. Returns whether they differed.
@@ -218,6 +222,12 @@ Bytes encode_pack_entry(NewSpoolFile& file, std::uint64_t pack, std::uint64_t en
   message.set_manifest(to_field(file.manifest));
   message.set_inline_content_checksum(compute_checksum({}, file.inline_content));
   message.set_occupied_sector_count(0);  // Its value depends on the size of the frame, but its own size is fixed.
+  if (file.record.handle.content_file != 0) {
+    std::string& padding = *message.mutable_padding();
+    padding.resize(128);  // From this size on, the field's length has two bytes.
+    const std::size_t end = entry_offset + 2 * sizeof(StatusSlot) + sizeof(FrameHeader) + message.ByteSizeLong();
+    padding.append(kDiskBlockBytes - end % kDiskBlockBytes, '\0');
+  }
   SpoolHandle& handle = file.record.handle;
   handle.pack = pack;
   handle.entry_offset = static_cast<std::uint32_t>(entry_offset);
@@ -280,7 +290,7 @@ ScannedPack scan_pack(MutableByteView bytes, std::uint64_t pack) {
   return scanned;
 }
 
-bool has_entry_remains(ByteView gap) {
+bool has_partial_entry(ByteView gap) {
   std::size_t unit_count = 0;
   for (std::size_t offset = 0; offset < gap.size() && unit_count < 2; offset += kPackUnitBytes) {
     const std::string_view unit = as_string_view(gap).substr(offset, kPackUnitBytes);
@@ -302,7 +312,8 @@ void append_index_frame(const StoredRecord& stored, Bytes& output) {
 
 std::uint64_t estimate_index_frame_bytes(const SpoolRecord& record) {
   constexpr std::uint64_t kMaxFixedBytes = 192;
-  return kMaxFixedBytes + record.key.tenant.size() + record.key.file_id.size() + record.name.size();
+  constexpr std::uint64_t kMaxFixedProductBytes = 16;
+  return kMaxFixedBytes + (record.product.id.empty() ? 0 : kMaxFixedProductBytes) + record.count_text_bytes();
 }
 
 std::uint64_t scan_index(ByteView bytes, const std::function<void(StoredRecord)>& visit_record) {

@@ -68,7 +68,7 @@ struct ScannedPack {
 /// Finds every entry that has an intact description. In `bytes`, replaces each damaged slot or frame by its copy.
 ScannedPack scan_pack(MutableByteView bytes, std::uint64_t pack);
 /// Returns whether `gap`, which starts at a unit of a pack, has more than zeros, commit markers and one damaged unit.
-bool has_entry_remains(ByteView gap);
+bool has_partial_entry(ByteView gap);
 
 void append_index_frame(const StoredRecord& stored, Bytes& output);
 /// Returns an upper bound for the frame of `record` without a failure_reason.

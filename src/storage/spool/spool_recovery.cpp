@@ -193,22 +193,22 @@ class Recovery {
   /// Reserves the range of each known entry, and keeps what else `committed` holds.
   void classify_ranges(std::uint64_t pack, ByteView committed) {
     std::uint64_t offset = 0;
-    const auto has_remains = [&](std::uint64_t end) {
+    const auto has_entry_bytes = [&](std::uint64_t end) {
       return offset < std::min<std::uint64_t>(end, committed.size()) &&
-             has_entry_remains(committed.first(std::min<std::uint64_t>(end, committed.size())).subspan(offset));
+             has_partial_entry(committed.first(std::min<std::uint64_t>(end, committed.size())).subspan(offset));
     };
     for (Candidate* candidate : list_candidates(pack)) {
       const SpoolHandle& handle = candidate->get_handle();
-      if (has_remains(handle.entry_offset))
+      if (has_entry_bytes(handle.entry_offset))
         keep_range(pack, offset, std::min<std::uint64_t>(handle.entry_offset, committed.size()));
       offset = handle.entry_offset;
       // A power loss can interrupt an erasure.
-      if (candidate->has_final_state() && has_remains(get_entry_end(handle))) candidate->has_entry = true;
+      if (candidate->has_final_state() && has_entry_bytes(get_entry_end(handle))) candidate->has_entry = true;
       offset = get_entry_end(handle);
       if (candidate->has_entry || !candidate->has_final_state())
         layouts_[pack].live_ranges[handle.entry_offset] = offset;
     }
-    if (has_remains(committed.size())) keep_range(pack, offset, committed.size());
+    if (has_entry_bytes(committed.size())) keep_range(pack, offset, committed.size());
     if (layouts_[pack].live_ranges.empty()) erased_handles_.push_back({.pack = pack});
   }
 
@@ -293,6 +293,9 @@ class Recovery {
     if (earlier.has_final_state() || earlier.stored.is_lost) return false;
     // Sequences start again after the loss of an index, so a restored final record can be older than it seems.
     if (later.has_final_state()) return earlier.stored.record.accept_time > later.stored.record.accept_time;
+    if (earlier.stored.record.status.state == SpoolState::Failed &&
+        earlier.stored.record.manifest_hash == later.stored.record.manifest_hash)
+      return later.stored.is_lost;  // The later copy replaces the damaged one.
     // Only the record that clients have seen can have a changed status or a frame in the index.
     return later.stored.is_lost || std::pair(earlier.stored.status_version, earlier.index_position != 0) >
                                        std::pair(later.stored.status_version, later.index_position != 0);

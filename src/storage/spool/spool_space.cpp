@@ -14,15 +14,7 @@ std::uint64_t get_default_limit(std::uint64_t capacity, std::uint64_t usage_of_o
 
 }  // namespace
 
-Result<> SpoolSpace::reserve_file(const std::string& tenant, std::uint64_t size) {
-  return reserve_amount(tenant, 0, {.bytes = size, .file_count = 1});
-}
-
-Result<> SpoolSpace::extend_file(const std::string& tenant, std::uint64_t old_size, std::uint64_t added_bytes) {
-  return reserve_amount(tenant, old_size, {.bytes = added_bytes, .file_count = 0});
-}
-
-Result<> SpoolSpace::reserve_amount(const std::string& tenant, std::uint64_t old_size, Amount amount) {
+Result<> SpoolSpace::reserve_amount(const std::string& tenant, Amount amount, std::uint64_t old_size) {
   if (amount.bytes > capacity_.bytes - old_size) {
     return make_error(ErrorCode::InvalidArgument, "a file of {} bytes exceeds the spool's capacity of {} bytes",
                       old_size + amount.bytes, capacity_.bytes);
@@ -46,6 +38,14 @@ Result<> SpoolSpace::check_limits(const std::string& tenant, Amount amount) cons
     return make_error(ErrorCode::NoSpace, R"(tenant "{}" has reached its limit of {} files in the spool)", tenant,
                       max_file_count);
   }
+  const std::uint64_t max_memory_bytes =
+      get_default_limit(capacity_.memory_bytes, total_.memory_bytes - usage.memory_bytes);
+  if (amount.memory_bytes > 0 && usage.memory_bytes + amount.memory_bytes > max_memory_bytes) {
+    return make_error(
+        ErrorCode::NoSpace,
+        R"(the {} files and uploads of tenant "{}" have reached its limit of {} bytes of the node's memory)",
+        usage.file_count, tenant, max_memory_bytes);
+  }
   const auto quota = quotas_.find(tenant);
   const bool has_quota = quota != quotas_.end();
   const std::uint64_t max_bytes =
@@ -62,26 +62,29 @@ void SpoolSpace::add_amount(const std::string& tenant, Amount amount) {
   for (Amount* usage : {&total_, &tenants_[tenant]}) {
     usage->bytes += amount.bytes;
     usage->file_count += amount.file_count;
+    usage->memory_bytes += amount.memory_bytes;
   }
 }
 
-void SpoolSpace::restore_file(const std::string& tenant, std::uint64_t size) {
+void SpoolSpace::restore_amount(const std::string& tenant, Amount amount) {
   const std::lock_guard lock(mutex_);
-  add_amount(tenant, {.bytes = size, .file_count = 1});
+  add_amount(tenant, amount);
 }
 
-void SpoolSpace::release_file(const std::string& tenant, std::uint64_t size) {
+void SpoolSpace::release_amount(const std::string& tenant, Amount amount) {
   const std::lock_guard lock(mutex_);
   const auto entry = tenants_.find(tenant);
   CROSSFLOW_CHECK(entry != tenants_.end());
   for (Amount* usage : {&total_, &entry->second}) {
-    CROSSFLOW_CHECK(usage->bytes >= size && usage->file_count > 0);
-    usage->bytes -= size;
-    --usage->file_count;
+    CROSSFLOW_CHECK(usage->bytes >= amount.bytes && usage->file_count >= amount.file_count &&
+                    usage->memory_bytes >= amount.memory_bytes);
+    usage->bytes -= amount.bytes;
+    usage->file_count -= amount.file_count;
+    usage->memory_bytes -= amount.memory_bytes;
     CROSSFLOW_CHECK(usage->file_count > 0 || usage->bytes == 0);
   }
-  if (entry->second.file_count == 0) tenants_.erase(entry);
-  CROSSFLOW_CHECK(tenants_.empty() == (total_.file_count == 0));
+  if (entry->second == Amount{}) tenants_.erase(entry);
+  CROSSFLOW_CHECK(tenants_.empty() == (total_ == Amount{}));
 }
 
 void SpoolSpace::set_quotas(TenantQuotas quotas) {

@@ -1,4 +1,4 @@
-// The spool's admission control: capacity, quotas and file counts.
+// The spool's admission control: capacity, quotas, file counts and memory.
 #pragma once
 
 #include <mutex>
@@ -10,26 +10,26 @@ namespace crossflow {
 /// Thread-safe, and never waits for I/O.
 class SpoolSpace {
  public:
-  SpoolSpace(std::uint64_t capacity_bytes, std::uint64_t max_file_count)
-      : capacity_{.bytes = capacity_bytes, .file_count = max_file_count} {}
+  struct Amount {
+    std::uint64_t bytes = 0;
+    std::uint64_t file_count = 0;
+    std::uint64_t memory_bytes = 0;
 
-  /// These refuse with NoSpace and the reason.
-  Result<> reserve_file(const std::string& tenant, std::uint64_t size);
-  Result<> extend_file(const std::string& tenant, std::uint64_t old_size, std::uint64_t added_bytes);
-  /// Counts a file that was accepted before a restart, whatever the limits are now.
-  void restore_file(const std::string& tenant, std::uint64_t size);
-  void release_file(const std::string& tenant, std::uint64_t size);
+    bool operator==(const Amount&) const = default;
+  };
+
+  explicit SpoolSpace(Amount capacity) : capacity_(capacity) {}
+
+  /// Refuses with NoSpace and the reason. `old_size` is what the same file has reserved before.
+  Result<> reserve_amount(const std::string& tenant, Amount amount, std::uint64_t old_size = 0);
+  /// Counts what is already accepted, whatever the limits are now.
+  void restore_amount(const std::string& tenant, Amount amount);
+  void release_amount(const std::string& tenant, Amount amount);
 
   void set_quotas(TenantQuotas quotas);
   [[nodiscard]] SpoolUsage get_usage() const;
 
  private:
-  struct Amount {
-    std::uint64_t bytes = 0;
-    std::uint64_t file_count = 0;
-  };
-
-  Result<> reserve_amount(const std::string& tenant, std::uint64_t old_size, Amount amount);
   [[nodiscard]] Result<> check_limits(const std::string& tenant, Amount amount) const;
   void add_amount(const std::string& tenant, Amount amount);
 

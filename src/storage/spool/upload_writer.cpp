@@ -8,6 +8,13 @@ namespace crossflow {
 namespace {
 
 constexpr std::size_t kWriteChunkBytes = 1 << 20;
+/// Free space that admission leaves on the volume, for the entries, the index and the node's other state.
+constexpr std::uint64_t kVolumeMarginBytes = 16 << 20;
+
+/// Covers the buffers of the connection, the reader and the writer, and the record that follows them.
+std::uint64_t estimate_upload_memory_bytes(std::optional<std::uint64_t> size) {
+  return (128 << 10) + 2 * std::min<std::uint64_t>(size.value_or(kWriteChunkBytes), kWriteChunkBytes);
+}
 
 class UploadWriter final : public SpoolWriter {
  public:
@@ -15,29 +22,36 @@ class UploadWriter final : public SpoolWriter {
       : spool_(environment),
         tenant_(std::move(tenant)),
         reserved_bytes_(declared_size.value_or(0)),
-        is_size_known_(declared_size.has_value()) {}
+        is_size_known_(declared_size.has_value()),
+        memory_bytes_(estimate_upload_memory_bytes(declared_size)) {}
   ~UploadWriter() override {
     if (content_file_ != 0) spool_.packs.set_upload_file(content_file_, nullptr);
+    spool_.volume.release_bytes(unwritten_bytes_);
+    spool_.space.release_amount(tenant_, {.memory_bytes = memory_bytes_});
     if (is_committed_) return;
     // If this fails, the next start removes the file.
     if (content_file_ != 0) std::ignore = spool_.file_system.remove_path(get_partial_path());
-    spool_.target.release_reservation(tenant_, reserved_bytes_);
+    spool_.space.release_amount(tenant_, {.bytes = reserved_bytes_, .file_count = 1});
   }
 
   void allow_replacement(std::int64_t sequence) override { replaced_sequence_ = sequence; }
 
-  Result<> adopt_file(AdoptableFile& file) override {
-    CROSSFLOW_CHECK(!file_ && buffer_.empty());
-    if (reserved_bytes_ < kWriteChunkBytes) return {};  // The copy costs less than a further sync.
-    if (const std::optional<std::string> path = file.prepare_move(spool_.packs.get_directory()))
-      file_ = spool_.file_system.open_file(*path, OpenMode::Read).value_or(nullptr);
-    if (file_) {
-      moved_file_ = &file;
-      content_file_ = spool_.packs.draw_number();
+  /// Selects a rename, a reflink or a copy, and reserves the blocks that this needs. `file` may be null.
+  Result<> prepare_content(ImportableFile* file) {
+    if (file == nullptr) return reserve_volume_space(reserved_bytes_, kVolumeMarginBytes);
+    // The copy of a small file costs less than a further sync.
+    if (reserved_bytes_ >= kWriteChunkBytes) {
+      if (prepare_move(*file)) return {};
+      RETURN_IF_ERROR(flush_buffer());
+      is_imported_ = file->clone_file(get_partial_path());
     }
-    RETURN_IF_ERROR(flush_buffer());
-    is_adopted_ = moved_file_ != nullptr || file.clone_file(get_partial_path());
-    return {};
+    const std::uint64_t copied_bytes = is_imported_ ? 0 : reserved_bytes_;
+    Result<> result = reserve_volume_space(copied_bytes, kVolumeMarginBytes);
+    if (result || result.error().code != ErrorCode::NoSpace ||
+        !file->is_removed_from_volume(spool_.packs.get_directory()))
+      return result;
+    // Only the delivery of such files frees a volume that their producer has filled.
+    return !file_ && prepare_move(*file) ? Result<>() : reserve_volume_space(copied_bytes, /*margin_bytes=*/0);
   }
 
   Result<SpoolHandle> share_content() override {
@@ -57,6 +71,7 @@ class UploadWriter final : public SpoolWriter {
     if (state_) state_ = reserve_bytes(count);
     if (state_) state_ = flush_buffer();
     if (state_) state_ = file_->set_size(written_bytes_ += count);
+    release_written_space();
     return state_;
   }
 
@@ -89,6 +104,27 @@ class UploadWriter final : public SpoolWriter {
   [[nodiscard]] std::uint64_t get_size() const { return written_bytes_ + buffer_.size(); }
   [[nodiscard]] std::string get_partial_path() const { return spool_.packs.get_path(content_file_, kPartialSuffix); }
 
+  bool prepare_move(ImportableFile& file) {
+    if (const std::optional<std::string> path = file.prepare_move(spool_.packs.get_directory()))
+      file_ = spool_.file_system.open_file(*path, OpenMode::Read).value_or(nullptr);
+    if (!file_) return false;
+    moved_file_ = &file;
+    content_file_ = spool_.packs.draw_number();
+    is_imported_ = true;
+    return true;
+  }
+
+  Result<> reserve_volume_space(std::uint64_t byte_count, std::uint64_t margin_bytes) {
+    RETURN_IF_ERROR(spool_.target.reserve_volume_space(byte_count, margin_bytes));
+    unwritten_bytes_ += byte_count;
+    return {};
+  }
+
+  void release_written_space() {
+    const std::uint64_t remaining_bytes = std::min(unwritten_bytes_, reserved_bytes_ - written_bytes_);
+    spool_.volume.release_bytes(std::exchange(unwritten_bytes_, remaining_bytes) - remaining_bytes);
+  }
+
   Result<> move_content() {
     const std::string path = spool_.packs.get_path(content_file_);
     // The rename of a partial file needs no sync, because recovery repeats it for a file that has a description.
@@ -101,14 +137,15 @@ class UploadWriter final : public SpoolWriter {
     if (is_size_known_) {
       return make_error(ErrorCode::InvalidArgument, "the content exceeds the declared {} bytes", reserved_bytes_);
     }
-    RETURN_IF_ERROR(spool_.target.extend_reservation(tenant_, reserved_bytes_, count));
+    RETURN_IF_ERROR(reserve_volume_space(count, kVolumeMarginBytes));
+    RETURN_IF_ERROR(spool_.space.reserve_amount(tenant_, {.bytes = count}, reserved_bytes_));
     reserved_bytes_ += count;
     return {};
   }
 
   /// Writes whole chunks, which are aligned and large enough to bypass the page cache, and keeps the rest.
   Result<> buffer_bytes(ByteView bytes) {
-    if (is_adopted_) {
+    if (is_imported_) {
       written_bytes_ += bytes.size();
       return {};
     }
@@ -128,6 +165,7 @@ class UploadWriter final : public SpoolWriter {
     if (!pieces.empty()) RETURN_IF_ERROR(file_->write_vectored(written_bytes_, pieces));
     written_bytes_ += buffer_.size() + suffix.size();
     buffer_.clear();
+    release_written_space();
     return {};
   }
 
@@ -147,20 +185,30 @@ class UploadWriter final : public SpoolWriter {
   std::uint64_t content_file_ = 0;
   std::optional<std::int64_t> replaced_sequence_;
   const bool is_size_known_;
+  const std::uint64_t memory_bytes_;
+  std::uint64_t unwritten_bytes_ = 0;  ///< Reserved on the volume.
   bool is_committed_ = false;
   Result<> state_;
   std::shared_ptr<File> file_;
-  bool is_adopted_ = false;  ///< file_ has had all bytes from the start.
-  AdoptableFile* moved_file_ = nullptr;
+  bool is_imported_ = false;  ///< file_ has had all bytes from the start.
+  ImportableFile* moved_file_ = nullptr;
   std::uint64_t written_bytes_ = 0;
   Bytes buffer_;
 };
 
 }  // namespace
 
-std::unique_ptr<SpoolWriter> make_upload_writer(const UploadEnvironment& environment, std::string tenant,
-                                                std::optional<std::uint64_t> declared_size) {
-  return std::make_unique<UploadWriter>(environment, std::move(tenant), declared_size);
+Result<std::unique_ptr<SpoolWriter>> create_upload_writer(const UploadEnvironment& environment,
+                                                          const std::string& tenant,
+                                                          std::optional<std::uint64_t> declared_size,
+                                                          ImportableFile* file) {
+  RETURN_IF_ERROR(
+      environment.space.reserve_amount(tenant, {.bytes = declared_size.value_or(0),
+                                                .file_count = 1,
+                                                .memory_bytes = estimate_upload_memory_bytes(declared_size)}));
+  auto writer = std::make_unique<UploadWriter>(environment, tenant, declared_size);
+  RETURN_IF_ERROR(writer->prepare_content(file));
+  return writer;
 }
 
 }  // namespace crossflow

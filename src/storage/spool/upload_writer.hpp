@@ -2,6 +2,8 @@
 #pragma once
 
 #include "storage/spool/pack_store.hpp"
+#include "storage/spool/spool_space.hpp"
+#include "storage/spool/volume_space.hpp"
 
 namespace crossflow {
 
@@ -9,24 +11,28 @@ class UploadTarget {
  public:
   virtual ~UploadTarget() = default;
 
-  virtual Result<> extend_reservation(const std::string& tenant, std::uint64_t old_size, std::uint64_t added_bytes) = 0;
+  /// As VolumeSpace::reserve_bytes(), but frees what it can before it refuses.
+  virtual Result<> reserve_volume_space(std::uint64_t byte_count, std::uint64_t margin_bytes) = 0;
   /// Fails with Unavailable if the volume has disappeared.
   virtual Result<> require_volume() = 0;
   /// Returns whether a file of `size` bytes that is committed now belongs into a shared pack.
   [[nodiscard]] virtual bool should_inline(std::uint64_t size) const = 0;
-  virtual void release_reservation(const std::string& tenant, std::uint64_t size) = 0;
-  /// A content file is synced, and still has kPartialSuffix. A new record takes over the reservation.
+  /// A content file is synced, and still has kPartialSuffix. A new record takes over the reserved file and bytes.
   virtual Result<SpoolCommit> commit_upload(NewSpoolFile file, std::optional<std::int64_t> replaced_sequence) = 0;
 };
 
 struct UploadEnvironment {
   FileSystem& file_system;
   PackStore& packs;
+  SpoolSpace& space;
+  VolumeSpace& volume;
   UploadTarget& target;
 };
 
-/// Takes over a reservation of one file of `declared_size` bytes.
-std::unique_ptr<SpoolWriter> make_upload_writer(const UploadEnvironment& environment, std::string tenant,
-                                                std::optional<std::uint64_t> declared_size);
+/// See Spool::create_writer().
+Result<std::unique_ptr<SpoolWriter>> create_upload_writer(const UploadEnvironment& environment,
+                                                          const std::string& tenant,
+                                                          std::optional<std::uint64_t> declared_size,
+                                                          ImportableFile* file);
 
 }  // namespace crossflow

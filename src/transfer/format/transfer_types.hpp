@@ -11,6 +11,7 @@
 #include "base/error.hpp"
 #include "base/time.hpp"
 #include "storage/naming/names.hpp"
+#include "storage/naming/product_metadata.hpp"
 
 namespace crossflow {
 
@@ -71,11 +72,13 @@ struct TransferStatus {
   std::optional<WallTime> finished_time;  ///< When the state became final.
   std::string failure_reason;             ///< Set in the states Conflict and Failed, and while reads fail.
   std::optional<WallTime> deadline;
+  ProductMembership product;
 };
 
 struct TransferFilter {
   std::optional<std::string> tenant;
   std::optional<TransferState> state;
+  std::optional<std::string> product_id;
 };
 
 /// Selects up to `max_count` transfers in key order. Pass the last key of one page as `after` for the next.

@@ -9,7 +9,8 @@ constexpr std::size_t kMaxWaitingFilesPerTenant = 256;
 
 }  // namespace
 
-Result<std::unique_ptr<SpoolWriter>> AdmissionQueue::admit_file(const SubmitRequest& request, WallTime now) {
+Result<std::unique_ptr<SpoolWriter>> AdmissionQueue::admit_file(const SubmitRequest& request, ImportableFile* source,
+                                                                WallTime now) {
   std::unique_lock lock(mutex_);
   auto& waiting_files = refusal_times_[request.tenant];
   std::erase_if(waiting_files, [&](const auto& entry) { return std::chrono::abs(now - entry.second) > kRetryTimeout; });
@@ -22,7 +23,7 @@ Result<std::unique_ptr<SpoolWriter>> AdmissionQueue::admit_file(const SubmitRequ
           ? make_error(ErrorCode::NoSpace,
                        R"(the spool is full, and a file of tenant "{}" with priority {} is waiting)", request.tenant,
                        to_string(waiting_priority))
-          : spool_.create_writer(request.tenant, request.size);
+          : spool_.create_writer(request.tenant, request.size, source);
 
   const WaitingFile file{request.priority, request.name};
   lock.lock();

@@ -14,7 +14,7 @@ class AdmissionQueue {
   explicit AdmissionQueue(Spool& spool) : spool_(spool) {}
 
   /// As Spool::create_writer(), but also fails with NoSpace while a file of higher priority waits.
-  Result<std::unique_ptr<SpoolWriter>> admit_file(const SubmitRequest& request, WallTime now);
+  Result<std::unique_ptr<SpoolWriter>> admit_file(const SubmitRequest& request, ImportableFile* source, WallTime now);
 
  private:
   using WaitingFile = std::pair<Priority, std::string>;  ///< With the file's name.

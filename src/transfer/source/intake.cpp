@@ -1,8 +1,22 @@
 #include "transfer/source/intake.hpp"
 
+#include <charconv>
+
 #include "transfer/source/file_upload.hpp"
 
 namespace crossflow {
+namespace {
+
+ProductMembership parse_product(const FileMetadata& metadata) {
+  const auto id = metadata.find(kProductIdKey);
+  const auto count = metadata.find(kProductFileCountKey);
+  if (id == metadata.end() || count == metadata.end() || !validate_file_id(id->second)) return {};
+  ProductMembership product{id->second};
+  std::from_chars(count->second.data(), count->second.data() + count->second.size(), product.file_count);
+  return product;
+}
+
+}  // namespace
 
 Intake::Intake(IntakeSettings settings, Spool& spool, std::shared_ptr<const FleetPolicy> policy, std::uint64_t seed)
     : settings_(std::move(settings)), spool_(spool), random_(seed) {
@@ -33,22 +47,23 @@ Result<FileUpload> Intake::start_upload(const SubmitRequest& request, ContentRea
   upload.record_ = {.key = key,
                     .name = request.name.empty() ? key.file_id : request.name,
                     .status = {.priority = static_cast<std::uint8_t>(request.priority), .deadline = request.deadline},
-                    .size = request.size.value_or(0)};
+                    .size = request.size.value_or(0),
+                    .product = parse_product(request.metadata)};
   upload.metadata_ = request.metadata;
   ASSIGN_OR_RETURN(upload.known_record_, spool_.find_record(key));
   const std::optional<SpoolRecord>& known = upload.known_record_;
+  // A repeated file is probably not needed, so its bytes wait for the ground's answer, and its original stays.
+  ImportableFile* source = known ? nullptr : contents.get_importable_file();
   // An old receipt does not prove that the store still has the file, so such a file is spooled again, and the ground
-  // decides. Any other retry needs no space, so a full spool must not refuse it.
-  if (!known || known->status.state == SpoolState::Acknowledged) {
-    ASSIGN_OR_RETURN(upload.writer_, admission_.admit_file(request, now));
+  // decides. A damaged copy is replaced. Any other retry needs no space, so a full spool must not refuse it.
+  if (!known || known->status.state == SpoolState::Acknowledged || known->status.state == SpoolState::Failed) {
+    ASSIGN_OR_RETURN(upload.writer_, admission_.admit_file(request, source, now));
     if (known) upload.writer_->allow_replacement(known->handle.sequence);
   }
   const std::uint64_t segment_bytes = select_segment_bytes(request.size.value_or(0), settings_.min_segment_bytes);
-  // A repeated file is probably not needed, so its bytes wait for the ground's answer, and its original stays.
-  if (!known) {
-    if (AdoptableFile* file = contents.get_adoptable_file()) RETURN_IF_ERROR(upload.writer_->adopt_file(*file));
+  if (!known && request.size > 2 * segment_bytes) {
     const std::scoped_lock lock(mutex_);
-    if (request.size > 2 * segment_bytes) upload.streaming_id_ = random_() | 1;
+    upload.streaming_id_ = random_() | 1;
   }
   upload.copier_ =
       settings_.payload->make_copier({contents, request.size, segment_bytes, upload.writer_.get(), may_use_threads});

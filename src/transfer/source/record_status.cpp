@@ -39,7 +39,8 @@ TransferStatus to_transfer_status(const SpoolRecord& record) {
           .accepted_time = record.accept_time,
           .finished_time = is_final(state) ? std::optional(record.status.update_time) : std::nullopt,
           .failure_reason = record.status.failure_reason,
-          .deadline = record.status.deadline};
+          .deadline = record.status.deadline,
+          .product = record.product};
 }
 
 }  // namespace crossflow

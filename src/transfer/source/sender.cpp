@@ -25,6 +25,7 @@ constexpr std::size_t kMinQueryingFilesPerFlow = 32;
 constexpr std::uint64_t kMinResumedFileBytes = 4096;
 /// An upload has no sequence in the spool yet, and is newer than every file that has.
 constexpr std::int64_t kFirstUploadSequence = std::int64_t{1} << 62;
+constexpr const char* kReplacedReason = "an intact copy has replaced it";
 
 constexpr bool is_in_progress(SpoolState state) {
   return state == SpoolState::Active || state == SpoolState::Cancelling;
@@ -38,6 +39,11 @@ Result<> require_active(const SpoolStatus& status) {
 Result<> request_cancellation(SpoolStatus& status) {
   if (status.state == SpoolState::Acknowledged) return require_active(status);
   status.state = SpoolState::Cancelling;
+  return {};
+}
+
+Result<> mark_replaced(SpoolStatus& status) {
+  status = {.state = SpoolState::Cancelled, .failure_reason = kReplacedReason};
   return {};
 }
 
@@ -68,6 +74,7 @@ class SpoolSender final : public Sender, private TransferListener {
   SpoolSender(const SenderSettings& settings, Spool& spool, Credentials& credentials, Executor& executor,
               std::uint64_t seed, TimePoint now)
       : context_{settings, credentials.get_identity(), Random(seed)},
+        table_(spool.get_history_limit()),
         reader_(context_, spool, executor, *this),
         updater_(context_, spool, executor, table_, *this, now),
         exchange_(context_, credentials, *this) {}
@@ -84,6 +91,9 @@ class SpoolSender final : public Sender, private TransferListener {
     if (const Transfer* known = table_.find_transfer(record.key);
         known != nullptr && !is_final(known->record.status.state) &&
         known->record.handle.sequence < record.handle.sequence) {
+      // The spool has replaced a damaged copy, and skips this change. It only retires the transfer after earlier
+      // changes.
+      if (known->record.status.state != SpoolState::Active) updater_.add_change(record.key, mark_replaced, nullptr);
       return successors_.try_emplace(record.key, record).second;
     }
     Transfer* transfer = table_.add_transfer(std::move(record), now);
@@ -365,16 +375,17 @@ class SpoolSender final : public Sender, private TransferListener {
     if (state == SpoolState::Cancelling && transfer.phase == Committing) set_phase(transfer, Sending);
     on_changed(transfer, now);
     if (state == previous_state) return;
-    count_state_change(transfer.record, previous_state);
+    const bool is_replaced = transfer.record.status.failure_reason == kReplacedReason;
+    if (is_in_progress(previous_state)) --context_.counters.open_transfers;
+    if (!is_replaced) count_state_change(transfer.record);
     if (is_final(state)) table_.retire_transfer(transfer);
-    if (!is_in_progress(state) && state_listener_) state_listener_(transfer.get_status(), now);
+    if (!is_in_progress(state) && !is_replaced && state_listener_) state_listener_(transfer.get_status(), now);
     if (auto successor = successors_.extract(transfer.record.key))
       add_record(std::move(successor.mapped()), /*may_be_sent=*/true, now);
   }
 
-  void count_state_change(const SpoolRecord& record, SpoolState previous_state) {
+  void count_state_change(const SpoolRecord& record) {
     SenderCounters& counters = context_.counters;
-    if (is_in_progress(previous_state)) --counters.open_transfers;
     switch (record.status.state) {
       case SpoolState::Active:
       case SpoolState::Cancelling:

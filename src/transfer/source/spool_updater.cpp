@@ -39,7 +39,8 @@ void SpoolUpdater::poll(TimePoint now) {
   }
 
   std::vector<SpoolUpdate> updates;
-  for (const auto& [key, status] : transaction.statuses) updates.push_back({key, status});
+  for (const auto& [key, status] : transaction.statuses)
+    updates.push_back({key, status, table_.find_transfer(key)->record.handle.sequence});
   executor_.submit_work(
       [this, updates = std::move(updates)] { return spool_.update_records(updates); },
       [this, transaction = std::move(transaction)](const Result<>& result, TimePoint finish_time) mutable {
@@ -82,7 +83,8 @@ void SpoolUpdater::finish_transaction(Transaction transaction, const Result<>& r
   if (result) {
     for (auto& [key, status] : transaction.statuses) {
       Transfer& transfer = *table_.find_transfer(key);  // The table evicts only final transfers.
-      needs_reclaim_ |= is_final(status.state) && transfer.record.size >= kMinDeferredReclaimBytes;
+      needs_reclaim_ |=
+          (is_final(status.state) || status.is_discarded) && transfer.record.size >= kMinDeferredReclaimBytes;
       events_.on_committed(transfer, std::exchange(transfer.record.status, std::move(status)).state, now);
     }
     start_reclaim();

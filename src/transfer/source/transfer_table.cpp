@@ -5,9 +5,6 @@
 #include "transfer/source/record_status.hpp"
 
 namespace crossflow {
-namespace {
-constexpr std::size_t kMaxRetiredTransfers = 100'000;
-}  // namespace
 
 TransferStatus Transfer::get_status() const {
   TransferStatus status = to_transfer_status(record);
@@ -22,8 +19,7 @@ TransferStatus Transfer::get_status() const {
 Transfer* TransferTable::add_transfer(SpoolRecord record, TimePoint now) {
   if (const Transfer* known = find_transfer(record.key); known != nullptr && is_final(known->record.status.state) &&
                                                          known->record.handle.sequence < record.handle.sequence) {
-    retired_transfers_[known->retirement_index - forgotten_count_] = nullptr;
-    transfers_.erase(record.key);
+    erase_retired_transfer(*known);
   }
   return insert_transfer(std::make_unique<Transfer>(Transfer{.record = std::move(record), .load_time = now}));
 }
@@ -49,6 +45,7 @@ std::vector<TransferStatus> TransferTable::list_transfers(const TransferFilter& 
        ++position) {
     const Transfer& transfer = *position->second;
     if (filter.tenant && transfer.record.key.tenant != *filter.tenant) break;
+    if (filter.product_id && transfer.record.product.id != *filter.product_id) continue;
     TransferStatus status = transfer.get_status();
     if (!filter.state || status.state == *filter.state) statuses.push_back(std::move(status));
   }
@@ -69,10 +66,19 @@ void TransferTable::retire_transfer(Transfer& transfer) {
   unretired_transfers_.erase(transfer.record.handle.sequence);
   transfer.retirement_index = forgotten_count_ + retired_transfers_.size();
   retired_transfers_.push_back(&transfer);
-  if (retired_transfers_.size() <= kMaxRetiredTransfers) return;
-  if (const Transfer* oldest = retired_transfers_.front()) transfers_.erase(transfers_.find(oldest->record.key));
-  ++forgotten_count_;
-  retired_transfers_.pop_front();
+  history_memory_bytes_ += transfer.record.estimate_memory_bytes();
+  while (retired_transfers_.size() > history_limit_.record_count ||
+         history_memory_bytes_ > history_limit_.memory_bytes) {
+    if (const Transfer* oldest = retired_transfers_.front()) erase_retired_transfer(*oldest);
+    ++forgotten_count_;
+    retired_transfers_.pop_front();
+  }
+}
+
+void TransferTable::erase_retired_transfer(const Transfer& transfer) {
+  history_memory_bytes_ -= transfer.record.estimate_memory_bytes();
+  retired_transfers_[transfer.retirement_index - forgotten_count_] = nullptr;
+  transfers_.erase(transfers_.find(transfer.record.key));
 }
 
 }  // namespace crossflow

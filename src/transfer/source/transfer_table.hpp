@@ -59,6 +59,8 @@ class TransferListener {
 /// A Transfer keeps its address until it is forgotten.
 class TransferTable {
  public:
+  explicit TransferTable(HistoryLimit history_limit) : history_limit_(history_limit) {}
+
   /// Replaces a final transfer that is older than `record`. Otherwise returns null if the key is already present.
   Transfer* add_transfer(SpoolRecord record, TimePoint now);
   /// Returns null if the key is already present.
@@ -72,6 +74,10 @@ class TransferTable {
   void retire_transfer(Transfer& transfer);
 
  private:
+  void erase_retired_transfer(const Transfer& transfer);
+
+  HistoryLimit history_limit_;
+  std::uint64_t history_memory_bytes_ = 0;
   std::map<std::reference_wrapper<const TransferKey>, std::unique_ptr<Transfer>, std::less<TransferKey>> transfers_;
   std::map<std::int64_t, const Transfer*> unretired_transfers_;  ///< By sequence.
   /// Oldest first. A transfer that has been replaced leaves a null pointer.

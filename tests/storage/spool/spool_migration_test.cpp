@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "storage/spool/sqlite_vfs.hpp"
-#include "tests/storage/spool/spool_machine.hpp"
+#include "tests/storage/spool/spool_fixture.hpp"
 
 namespace crossflow {
 namespace {
@@ -13,7 +13,7 @@ using testing::HasSubstr;
 const std::string kDatabasePath = "/state/spool/spool.db";
 
 /// Has small and large files, of which 3 and 4 are paused and 5 and 6 acknowledged. All are only in the database's log.
-class SpoolMigrationTest : public testing::Test, protected SpoolMachine {
+class SpoolMigrationTest : public testing::Test, protected SpoolFixture {
  protected:
   static constexpr int kFileCount = 6;
 
@@ -50,7 +50,7 @@ class SpoolMigrationTest : public testing::Test, protected SpoolMachine {
   static Bytes get_content(int index) { return generate_content(index, index % 2 == 0 ? 40'000 : 1000); }
   static std::string get_content_path(int index) { return "/state/spool/content/" + format_spool_name(index); }
 
-  static std::string check_migrated_spool(SpoolMachine& machine) {
+  static std::string check_migrated_spool(SpoolFixture& machine) {
     if (const Result<> result = machine.restart_process(); !result) return describe_result(result);
     for (int index = 1; index <= kFileCount; ++index) {
       const auto record = require_value(machine.spool->find_record({"acme", std::to_string(index)}));
@@ -76,7 +76,7 @@ TEST_F(SpoolMigrationTest, SurvivesAFaultAtEveryOperation) {
   for (int variant = 0; variant < 4; ++variant) {
     bool has_failed = true;
     for (int fault_index = 0; has_failed; ++fault_index) {
-      SpoolMachine machine = clone_machine();
+      SpoolFixture machine = clone_fixture();
       int operation_count = 0;
       std::ignore = machine.restart_process([&](std::string_view, const std::string&) -> Result<> {
         if (operation_count++ != fault_index) return {};
@@ -113,7 +113,7 @@ TEST_F(SpoolMigrationTest, ServesImportedFilesWhileTheRestLacksSpace) {
 TEST_F(SpoolMigrationTest, KeepsAndReportsADamagedLogAndAllContent) {
   const std::string log_path = kDatabasePath + "-wal";
   for (std::size_t offset = 0, size = read_file(log_path).size(); offset < size; offset += offset < 64 ? 3 : 997) {
-    SpoolMachine machine = clone_machine();
+    SpoolFixture machine = clone_fixture();
     machine.flip_bit(log_path, offset);
     const Bytes log = machine.read_file(log_path);
     require_value(machine.restart_process());

@@ -3,7 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/content_reader.hpp"
-#include "tests/storage/spool/spool_machine.hpp"
+#include "tests/storage/spool/spool_fixture.hpp"
 
 namespace crossflow {
 namespace {
@@ -18,7 +18,7 @@ const std::string kIndexPath = "/state/spool/index";
 const std::string kContentPrefix = "/state/spool/content/";
 
 /// Has a small and a large file in each of the states active, paused, cancelling and acknowledged.
-class SpoolRecoveryTest : public testing::Test, protected SpoolMachine {
+class SpoolRecoveryTest : public testing::Test, protected SpoolFixture {
  protected:
   static constexpr int kOpenFileCount = 6;
 
@@ -49,7 +49,7 @@ class SpoolRecoveryTest : public testing::Test, protected SpoolMachine {
   }
 
   /// Restarts `machine`, and returns "ok" if every open file has its record and its manifest.
-  std::string check_open_files(SpoolMachine& machine, int max_damaged_count = 0) {
+  std::string check_open_files(SpoolFixture& machine, int max_damaged_count = 0) {
     if (const Result<> result = machine.restart_process(); !result) return describe_result(result);
     for (int index = 0; index < kOpenFileCount; ++index) {
       const SpoolRecord& expected = records_[index];
@@ -81,7 +81,7 @@ TEST_F(SpoolRecoveryTest, ContentDirectoryAloneRestoresEveryFileAndStatus) {
 
 TEST_F(SpoolRecoveryTest, OlderIndexChangesNoOpenFile) {
   for (const Bytes& old_index : old_indexes_) {
-    SpoolMachine machine = clone_machine();
+    SpoolFixture machine = clone_fixture();
     machine.write_file(kIndexPath, old_index);
     EXPECT_EQ(check_open_files(machine), "ok");
   }
@@ -99,7 +99,7 @@ TEST_F(SpoolRecoveryTest, BackupFromAnyMomentCopiedOverTheSpoolLosesNoNewerFile)
   });
   for (int index = 8; index < 13; ++index) require_value(spool_file(*spool, get_key(index), get_content(index)));
   for (const auto& backup : backups) {
-    SpoolMachine machine = clone_machine();
+    SpoolFixture machine = clone_fixture();
     for (const auto& [path, bytes] : backup) machine.write_file(path, bytes);
     ASSERT_EQ(check_open_files(machine), "ok");
     for (int index = 8; index < 13; ++index) {
@@ -113,7 +113,7 @@ TEST_F(SpoolRecoveryTest, BackupFromAnyMomentCopiedOverTheSpoolLosesNoNewerFile)
 TEST_F(SpoolRecoveryTest, FlippedBitInAnyByteOfTheIndexChangesNoOpenFile) {
   const std::size_t end = as_string_view(read_file(kIndexPath)).find_last_not_of('\0') + 10;
   for (std::size_t offset = 0; offset < end; ++offset) {
-    SpoolMachine machine = clone_machine();
+    SpoolFixture machine = clone_fixture();
     machine.flip_bit(kIndexPath, offset);
     ASSERT_EQ(check_open_files(machine), "ok") << "offset " << offset;
   }
@@ -124,7 +124,7 @@ TEST_F(SpoolRecoveryTest, FlippedBitInAnyByteOfAPackHarmsAtMostThatContentEvenWi
   for (const int index : {0, 3}) {
     const std::string path = get_path(index, kPackSuffix);
     for (std::size_t offset = read_file(path).size(); offset-- > 0;) {
-      SpoolMachine machine = clone_machine();
+      SpoolFixture machine = clone_fixture();
       machine.flip_bit(path, offset);
       ASSERT_EQ(check_open_files(machine, index == 0 ? 1 : 0), "ok") << path << ", offset " << offset;
       ASSERT_THAT(machine.spool->list_faults(), IsEmpty());
@@ -139,7 +139,7 @@ TEST_F(SpoolRecoveryTest, EntryWithoutItsCommitMarkerIsDiscardedOnlyIfItIsTorn) 
   remove_path(kIndexPath);
   const std::string path = kContentPrefix + format_spool_name(record.handle.pack, kPackSuffix);
   const auto is_recovered = [&](const Bytes& pack) {
-    SpoolMachine machine = clone_machine();
+    SpoolFixture machine = clone_fixture();
     machine.write_file(path, pack);
     require_value(machine.restart_process());
     if (!require_value(machine.spool->find_record(record.key))) return false;
@@ -168,7 +168,7 @@ TEST_F(SpoolRecoveryTest, FlippedBitInASparseFileIsNoTornWrite) {
     Bytes pack = read_file(path);
     pack.resize(get_entry_end(record.handle));  // A power loss drops the commit marker.
     pack[get_inline_offset(record.handle) + offset] ^= 1;
-    SpoolMachine machine = clone_machine();
+    SpoolFixture machine = clone_fixture();
     machine.write_file(path, pack);
     require_value(machine.restart_process());
     return require_value(machine.spool->find_record(record.key)).has_value();
@@ -187,12 +187,13 @@ TEST_F(SpoolRecoveryTest, UnreadableIndexOrPackDoesNotStopTheOtherFiles) {
   EXPECT_EQ(check_open_files(*this), "ok");
 }
 
-class MovableFile final : public AdoptableFile {
+class MovableFile final : public ImportableFile {
  public:
   static constexpr const char* kPath = "/scene";
 
   explicit MovableFile(FileSystem& file_system) : file_system_(file_system) {}
   bool clone_file(const std::string& /*path*/) override { return false; }
+  [[nodiscard]] bool is_removed_from_volume(const std::string&) const override { return true; }
   std::optional<std::string> prepare_move(const std::string& /*directory*/) override { return kPath; }
   Result<> move_file(const std::string& path) override {
     RETURN_IF_ERROR(file_system_.rename_path(kPath, path));
@@ -208,7 +209,7 @@ TEST_F(SpoolRecoveryTest, PowerLossAtAnyOperationOfARenameLeavesTheOriginalOrAnA
   write_file(MovableFile::kPath, content);
   bool is_accepted = false;
   for (int failure_index = 0; !is_accepted; ++failure_index) {
-    SpoolMachine machine = clone_machine();
+    SpoolFixture machine = clone_fixture();
     require_value(machine.restart_process());
     machine.process->set_operation_hook([&, index = 0](std::string_view, const std::string&) mutable {
       if (index++ == failure_index) machine.disk.lose_power();
@@ -216,8 +217,7 @@ TEST_F(SpoolRecoveryTest, PowerLossAtAnyOperationOfARenameLeavesTheOriginalOrAnA
     });
     MovableFile file(*machine.process);
     const auto move_into_spool = [&]() -> Result<SpoolCommit> {
-      ASSIGN_OR_RETURN(const auto writer, machine.spool->create_writer("acme", content.size()));
-      RETURN_IF_ERROR(writer->adopt_file(file));
+      ASSIGN_OR_RETURN(const auto writer, machine.spool->create_writer("acme", content.size(), &file));
       RETURN_IF_ERROR(writer->append_bytes(content));
       return writer->commit_file({get_key(9), "scene"}, {});
     };
@@ -228,6 +228,51 @@ TEST_F(SpoolRecoveryTest, PowerLossAtAnyOperationOfARenameLeavesTheOriginalOrAnA
     ASSERT_NE(require_value(machine.process->has_path(MovableFile::kPath)), record.has_value()) << failure_index;
     ASSERT_TRUE(record ? read_spooled_content(*machine.spool, *record) == content : !is_accepted) << failure_index;
     ASSERT_THAT(machine.spool->list_faults(), IsEmpty());
+  }
+}
+
+TEST_F(SpoolRecoveryTest, LargeFileSurvivesTheLossOfAnyBlockOfItsPack) {
+  constexpr std::size_t kBlockBytes = 4096;
+  const Bytes intact_pack = read_file(get_path(1, kPackSuffix));
+  for (std::size_t offset = 0; offset < intact_pack.size(); offset += kBlockBytes) {
+    SpoolFixture machine = clone_fixture();
+    Bytes pack = intact_pack;
+    std::fill_n(&pack[offset], std::min(kBlockBytes, pack.size() - offset), 0);
+    machine.write_file(get_path(1, kPackSuffix), pack);
+    EXPECT_EQ(check_open_files(machine), "ok") << offset;
+  }
+}
+
+TEST_F(SpoolRecoveryTest, ReplacementOfADamagedCopySurvivesAPowerLossAtEveryStep) {
+  for (const int file_index : {0, 1}) {
+    const FileKey key = get_key(file_index);
+    const Bytes content = get_content(file_index);
+    for (int failure_index = 0, operation_count = 0; operation_count >= failure_index; ++failure_index) {
+      SpoolFixture machine = clone_fixture();
+      require_value(machine.restart_process());
+      const std::uint64_t used_bytes = machine.spool->get_usage().used_bytes;
+      require_value(set_spool_state(*machine.spool, key, SpoolState::Failed));
+      operation_count = 0;
+      machine.process->set_operation_hook([&](std::string_view, const std::string&) {
+        if (operation_count++ == failure_index) machine.disk.lose_power();
+        return Result<>();
+      });
+      const auto replace_copy = [&]() -> Result<SpoolCommit> {
+        ASSIGN_OR_RETURN(const auto writer, machine.spool->create_writer("acme", content.size()));
+        writer->allow_replacement(records_[file_index].handle.sequence);
+        RETURN_IF_ERROR(writer->append_bytes(content));
+        return writer->commit_file({key, "scene"}, {});
+      };
+      const bool is_accepted = replace_copy().has_value();
+      machine.disk.lose_power();
+      require_value(machine.restart_process());
+      const SpoolRecord record = require_value(machine.spool->find_record(key)).value();
+      ASSERT_TRUE(record.status.state == SpoolState::Active ? read_spooled_content(*machine.spool, record) == content
+                                                            : !is_accepted)
+          << failure_index;
+      ASSERT_EQ(machine.spool->get_usage().used_bytes, used_bytes);
+      ASSERT_THAT(machine.list_content_files(), SizeIs(kOpenFileCount / 2));
+    }
   }
 }
 
@@ -332,7 +377,7 @@ TEST_F(SpoolRecoveryTest, CompactionBoundsTheIndexAndSurvivesAFaultAtEveryOperat
   require_value(spool->update_records(std::vector(1000, SpoolUpdate{get_key(0)})));
   bool has_failed = true;
   for (int run_index = 0; has_failed; ++run_index) {
-    SpoolMachine machine = clone_machine();
+    SpoolFixture machine = clone_fixture();
     require_value(machine.restart_process());
     int operation_count = 0;
     machine.process->set_operation_hook([&](std::string_view, const std::string&) -> Result<> {

@@ -5,7 +5,7 @@
 #include <set>
 #include <thread>
 
-#include "tests/storage/spool/spool_machine.hpp"
+#include "tests/storage/spool/spool_fixture.hpp"
 
 namespace crossflow {
 namespace {
@@ -17,7 +17,7 @@ using testing::StartsWith;
 
 const FileKey kKey{"acme", "scene-1"};
 
-class SpoolTest : public testing::Test, protected SpoolMachine {
+class SpoolTest : public testing::Test, protected SpoolFixture {
  protected:
   SpoolTest() { require_value(restart_process()); }
 
@@ -155,6 +155,48 @@ TEST_F(SpoolTest, RefusesBeforeTheBodyWhenTheVolumeIsFull) {
   EXPECT_THAT(describe_result(spool->create_writer("acme", 1)), StartsWith("no_space: the spool's volume is full"));
 }
 
+TEST_F(SpoolTest, UnwrittenBytesOfAnUploadAreReservedOnTheVolume) {
+  settings.capacity_bytes = UINT64_MAX;
+  require_value(restart_process());
+  const std::uint64_t size = require_value(process->get_available_bytes(settings.directory)) / 2;
+  auto writer = require_value(spool->create_writer("acme", size));
+  EXPECT_THAT(describe_result(spool->create_writer("other", size)), HasSubstr("volume is full"));
+  writer.reset();
+  EXPECT_EQ(describe_result(spool->create_writer("other", size)), "ok");
+}
+
+TEST_F(SpoolTest, OverwriteOnAFullCopyOnWriteVolumeUsesTheReserve) {
+  settings.reserve_file_bytes = 128 << 10;
+  require_value(restart_process());
+  require_value(spool_file(*spool, kKey, generate_content(1, kMegabyte)));
+  process->set_operation_hook(
+      [is_full = true](std::string_view operation, const std::string& path) mutable -> Result<> {
+        if (path.ends_with("/reserve")) is_full = false;
+        if (is_full && operation == "write") return make_error(ErrorCode::NoSpace, "no block is free");
+        return {};
+      });
+  EXPECT_EQ(describe_result(set_spool_state(*spool, kKey, SpoolState::Cancelling)), "ok");
+  EXPECT_THAT(read_file(settings.directory + "/reserve"), SizeIs(settings.reserve_file_bytes));
+}
+
+TEST_F(SpoolTest, MemoryLimitBoundsUploadsRecordsAndTheHistory) {
+  settings.memory_limit_bytes = 9 << 20;
+  require_value(restart_process());
+  auto writer = require_value(spool->create_writer("acme", 2 * kMegabyte));
+  EXPECT_THAT(describe_result(spool->create_writer("acme", 2 * kMegabyte)), HasSubstr("memory"));
+  writer.reset();
+  int file_count = 0;
+  while (file_count < 3000 && submit_file("acme", file_count, 0) == "ok") ++file_count;
+  EXPECT_GT(file_count, 1500);
+  require_value(restart_process());
+  EXPECT_THAT(submit_file("acme", file_count, 0), HasSubstr("memory"));
+  EXPECT_EQ(submit_file("other", 0, 0), "ok");
+  for (int index = 0; index < file_count; ++index)
+    require_value(set_spool_state(*spool, {"acme", std::to_string(index)}, SpoolState::Acknowledged));
+  EXPECT_LT(require_value(spool->list_records({.limit = 3000})).size(), file_count / 2);
+  EXPECT_EQ(submit_file("acme", file_count, 0), "ok");
+}
+
 TEST_F(SpoolTest, BoundsTheFileCountAndTheHistory) {
   settings.max_file_count = 10;
   settings.max_final_record_count = 3;
@@ -225,10 +267,10 @@ TEST(SpoolThreadTest, ConcurrentCommitsOfOneKeyHaveOneWinner) {
 enum class SpoolFault : std::uint8_t { Error, Kill, PowerLoss };
 
 /// Accepts and acknowledges files under faults, and compares the spool with what its caller was told.
-class SpoolFaultRun : public SpoolMachine {
+class SpoolFaultRun : public SpoolFixture {
  public:
   /// Every second file is stored inline.
-  explicit SpoolFaultRun(std::uint64_t seed, std::uint64_t inline_bytes = 5'000) : SpoolMachine(seed) {
+  explicit SpoolFaultRun(std::uint64_t seed, std::uint64_t inline_bytes = 5'000) : SpoolFixture(seed) {
     settings.max_inline_bytes = inline_bytes;
   }
 

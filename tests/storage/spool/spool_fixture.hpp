@@ -17,8 +17,8 @@ inline Bytes read_spooled_content(Spool& spool, const SpoolRecord& record) {
   return content;
 }
 
-struct SpoolMachine {
-  explicit SpoolMachine(std::uint64_t seed = 1) : disk(seed) {}
+struct SpoolFixture {
+  explicit SpoolFixture(std::uint64_t seed = 1) : disk(seed) {}
 
   /// Kills the running process, if any, and starts another.
   Result<> restart_process(SimulatedFileSystem::OperationHook hook = {}) {
@@ -58,8 +58,8 @@ struct SpoolMachine {
   }
 
   /// Returns a stopped machine with a copy of the disk.
-  [[nodiscard]] SpoolMachine clone_machine() const {
-    SpoolMachine clone;
+  [[nodiscard]] SpoolFixture clone_fixture() const {
+    SpoolFixture clone;
     clone.disk = disk.take_snapshot();
     clone.settings = settings;
     return clone;

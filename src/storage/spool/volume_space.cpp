@@ -1,0 +1,55 @@
+#include "storage/spool/volume_space.hpp"
+
+#include <tuple>
+
+#include "base/arithmetic.hpp"
+
+namespace crossflow {
+namespace {
+constexpr std::uint64_t kRefillStepBytes = 64 << 10;
+}  // namespace
+
+Result<> VolumeSpace::reserve_bytes(std::uint64_t byte_count, std::uint64_t margin_bytes) {
+  const std::lock_guard lock(mutex_);
+  ASSIGN_OR_RETURN(const std::uint64_t available_bytes, file_system_.get_available_bytes(directory_));
+  const std::uint64_t free_bytes = subtract_saturating(available_bytes, unwritten_bytes_);
+  if (free_bytes < margin_bytes || free_bytes - margin_bytes < byte_count) {
+    return make_error(ErrorCode::NoSpace,
+                      "the spool's volume is full: {} bytes are free, {} must stay free, and the file needs {}",
+                      free_bytes, margin_bytes, byte_count);
+  }
+  unwritten_bytes_ += byte_count;
+  return {};
+}
+
+void VolumeSpace::release_bytes(std::uint64_t byte_count) {
+  if (byte_count == 0) return;
+  const std::lock_guard lock(mutex_);
+  CROSSFLOW_CHECK(byte_count <= unwritten_bytes_);
+  unwritten_bytes_ -= byte_count;
+}
+
+Result<> VolumeSpace::run_with_reserve(const std::function<Result<>()>& write) {
+  Result<> result = write();
+  if (result || result.error().code != ErrorCode::NoSpace || reserve_file_bytes_ == 0) return result;
+  const std::lock_guard lock(reserve_mutex_);
+  const auto file = open_reserve(OpenMode::Write);
+  if (!file || !(*file)->set_size(0)) return result;
+  allocated_bytes_ = 0;
+  std::ignore = (*file)->sync_data();
+  return write();
+}
+
+void VolumeSpace::refill_reserve() {
+  const std::unique_lock lock(reserve_mutex_, std::try_to_lock);
+  if (!lock || allocated_bytes_ >= reserve_file_bytes_) return;
+  const auto file = open_reserve(OpenMode::Create);
+  while (file && allocated_bytes_ < reserve_file_bytes_ && (*file)->allocate_range(allocated_bytes_, kRefillStepBytes))
+    allocated_bytes_ += kRefillStepBytes;
+}
+
+Result<std::unique_ptr<File>> VolumeSpace::open_reserve(OpenMode mode) {
+  return file_system_.open_file(get_parent_path(directory_) + "/reserve", mode);
+}
+
+}  // namespace crossflow
