@@ -520,6 +520,8 @@ components:
         share_bytes_per_second: { type: integer }
         sent_bytes_per_second: { type: integer }
         satellite_count: { type: integer, description: This and the following are only in the fleet's totals. }
+        entitled_bytes: { type: integer, description: The integral of the tenant's share since this ground node started. }
+        sent_bytes: { type: integer, description: What all satellites have sent in that time. }
         oldest_open_time: { type: [string, "null"], description: When the oldest listed file that is still on board was accepted. }
         median_latency_s: { type: [number, "null"], description: From acceptance to acknowledgement of the last minute's listed files. }
         max_latency_s: { type: [number, "null"] }

@@ -19,6 +19,8 @@ constexpr Duration kSearchTimeout = 1500ms;
 /// After the first answer, in case that another satellite has the same file ID.
 constexpr Duration kFurtherAnswerTimeout = 100ms;
 constexpr std::size_t kMaxSearchCount = 16;
+constexpr Duration kMaxShareAge = 5s;
+constexpr std::size_t kMaxCountedTenantCount = 10'000;
 
 std::uint32_t to_unix_seconds(const WallClock& clock, TimePoint time) {
   return time == TimePoint::min() ? 0 : static_cast<std::uint32_t>(clock.to_wall_time(time).time_since_epoch() / 1s);
@@ -86,9 +88,50 @@ void FleetTable::update_summary(const std::string& name, const std::string& payl
   const Duration interval = is_new ? Duration() : creation_time - node.summary_time;
   node.stale_time =
       now + std::max(kMinStaleTimeout, 3 * std::min(interval, std::exchange(entry->last_interval, interval)));
+  count_sent_bytes(*entry, *summary, is_new);
   node.summary = std::move(summary);
   node.summary_time = creation_time;
   if (!node.summary->has_details()) update_details(name, "", creation_time);
+}
+
+std::map<std::string, double> FleetTable::sample_entitlements(TimePoint now) {
+  const Duration interval = std::min(kMaxShareAge, now - std::exchange(sample_time_, now).value_or(now));
+  // Each satellite with a tenant's data reports its share in the whole fleet, so the newest report counts.
+  std::map<std::string, std::pair<TimePoint, std::uint64_t>> shares;
+  for (const NodeTelemetry& node : get_snapshot(now).nodes) {
+    for (const telemetry::Summary::Tenant& tenant : node.summary->tenants()) {
+      if (tenant.tenant_share() == 0 || now - node.summary_time > kMaxShareAge) continue;
+      const std::pair share(node.summary_time, tenant.tenant_share());
+      auto& newest_share = shares.try_emplace(tenant.name(), share).first->second;
+      newest_share = std::max(newest_share, share);
+    }
+  }
+  std::map<std::string, double> bytes;
+  for (const auto& [name, share] : shares) {
+    TenantCounters* const counters = find_or_add_counters(name);
+    if (counters == nullptr) continue;
+    bytes[name] = static_cast<double>(share.second) * to_seconds(interval);
+    counters->entitled_bytes += bytes[name];
+  }
+  return bytes;
+}
+
+TenantCounters* FleetTable::find_or_add_counters(const std::string& tenant) {
+  if (!tenant_counters_.contains(tenant) &&
+      (tenant_counters_.size() >= kMaxCountedTenantCount || !validate_tenant_name(tenant)))
+    return nullptr;
+  return &tenant_counters_[tenant];
+}
+
+void FleetTable::count_sent_bytes(Entry& entry, const telemetry::Summary& summary, bool is_first_report) {
+  for (const telemetry::Summary::Tenant& tenant : summary.tenants()) {
+    TenantCounters* const counters = tenant.sent_bytes() > 0 ? find_or_add_counters(tenant.name()) : nullptr;
+    if (counters == nullptr) continue;
+    const std::uint64_t previous_bytes = std::exchange(entry.sent_bytes[tenant.name()], tenant.sent_bytes());
+    // A satellite's counter starts at 0 after a restart.
+    if (!is_first_report)
+      counters->sent_bytes += tenant.sent_bytes() - (tenant.sent_bytes() < previous_bytes ? 0 : previous_bytes);
+  }
 }
 
 void FleetTable::update_details(const std::string& name, const std::string& payload, TimePoint creation_time) {
@@ -100,7 +143,7 @@ void FleetTable::update_details(const std::string& name, const std::string& payl
 }
 
 FleetSnapshot FleetTable::get_snapshot(TimePoint now) const {
-  FleetSnapshot snapshot{.time = now};
+  FleetSnapshot snapshot{.time = now, .tenant_counters = tenant_counters_};
   snapshot.nodes.reserve(entries_.size());
   for (const auto& [name, entry] : entries_) {
     const NodeTelemetry& node = entry.telemetry;

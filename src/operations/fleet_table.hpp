@@ -21,9 +21,16 @@ struct NodeTelemetry {
   TimePoint stale_time = TimePoint::min();
 };
 
+/// Since the start of this ground node.
+struct TenantCounters {
+  double entitled_bytes = 0;
+  std::uint64_t sent_bytes = 0;
+};
+
 struct FleetSnapshot {
   std::vector<NodeTelemetry> nodes;  ///< Ordered by name.
   TimePoint time;
+  std::map<std::string, TenantCounters> tenant_counters;
 };
 
 /// Runs on the node's thread. The table is stored from time to time, so that a satellite that is cut off stays visible,
@@ -40,6 +47,8 @@ class FleetTable final : public OperationsEndpoint {
   void poll(TimePoint now) override;
   [[nodiscard]] OptionalTime get_wake_time() const override;
 
+  /// Returns the bytes to which its share has entitled each tenant since the previous call. Call it periodically.
+  std::map<std::string, double> sample_entitlements(TimePoint now);
   /// Omits the nodes whose key is revoked.
   [[nodiscard]] FleetSnapshot get_snapshot(TimePoint now) const;
   /// Asks all satellites unless recent telemetry lists the file. An empty tenant selects all tenants.
@@ -49,6 +58,7 @@ class FleetTable final : public OperationsEndpoint {
   struct Entry {
     NodeTelemetry telemetry;
     Duration last_interval{};
+    std::map<std::string, std::uint64_t> sent_bytes;  // The latest reported value, by tenant.
   };
   struct Search {
     std::map<std::string, NodeTelemetry> matches;
@@ -59,6 +69,8 @@ class FleetTable final : public OperationsEndpoint {
   /// Returns null if the table is full.
   Entry* find_or_add_entry(const std::string& name);
   void update_summary(const std::string& name, const std::string& payload, TimePoint creation_time, TimePoint now);
+  TenantCounters* find_or_add_counters(const std::string& tenant);
+  void count_sent_bytes(Entry& entry, const telemetry::Summary& summary, bool is_first_report);
   void update_details(const std::string& name, const std::string& payload, TimePoint creation_time);
   void handle_search_answer(const OperationsMessage& message, TimePoint now);
   void store_table(TimePoint now);
@@ -68,6 +80,8 @@ class FleetTable final : public OperationsEndpoint {
   Random random_;
   std::map<std::string, Entry> entries_;
   std::map<std::uint64_t, Search> searches_;
+  std::map<std::string, TenantCounters> tenant_counters_;
+  OptionalTime sample_time_;
   OptionalTime store_time_;
   bool is_storing_ = false;
 };

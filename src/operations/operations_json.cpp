@@ -97,7 +97,7 @@ void add_node_summary(JsonWriter& json, const NodeTelemetry& node, TimePoint now
   json.add_bool("is_store_down", summary.is_store_down());
   json.add_number("port_count", summary.links_size());
   json.add_number("session_count", std::count_if(summary.links().begin(), summary.links().end(),
-                                                 std::mem_fn(&telemetry::Summary::Link::has_peer_id)));
+                                                 std::mem_fn(&telemetry::Summary::Link::is_usable)));
   json.add_number("policy_version", summary.policy_version());
   json.add_number("plan_version", summary.plan_version());
   json.add_number("revocation_count", summary.revocations());
@@ -264,6 +264,11 @@ std::string encode_fleet_tenants(const FleetSnapshot& snapshot) {
     json.add_objects("tenants", sum_tenant_telemetry(snapshot), [&](const auto& entry) {
       const TenantTotals& totals = entry.second;
       add_tenant(json, totals.sums);
+      const auto& all_counters = snapshot.tenant_counters;
+      const auto counters =
+          all_counters.contains(totals.sums.name()) ? all_counters.at(totals.sums.name()) : TenantCounters();
+      json.add_number("entitled_bytes", static_cast<std::uint64_t>(counters.entitled_bytes));
+      json.add_number("sent_bytes", counters.sent_bytes);
       json.add_number("satellite_count", totals.satellite_count);
       json.add_text_or_null("oldest_open_time",
                             totals.oldest_open_time_s ? format_unix_time(1000 * *totals.oldest_open_time_s) : "");

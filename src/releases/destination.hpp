@@ -6,13 +6,19 @@
 
 namespace crossflow {
 
+enum class CopyOutcome : std::uint8_t {
+  Published,
+  Refused,  ///< The copy is still staged, but its path is occupied or it can never be published.
+  Absent    ///< The copy is no longer staged: an earlier call has published it, or it was lost.
+};
+
 /// Blocking and thread-safe. A `path` is relative to the destination.
 class Destination {
  public:
   virtual ~Destination() = default;
 
   [[nodiscard]] virtual std::string get_location() const = 0;
-  /// Returns whether `path` is occupied.
+  /// Returns whether `path` is unusable: it exists, lies below a file, has files below it, or is too long.
   virtual Result<bool> has_path(const std::string& path) = 0;
   /// Returns whether `path` is a file with the content of `release`.
   Result<bool> has_content(const std::string& path, const ReleaseInfo& release) {
@@ -21,10 +27,15 @@ class Destination {
     return result.has_value();
   }
   virtual Result<std::unique_ptr<File>> open_file(const std::string& path) = 0;
-  /// Durably stores a verified copy of `content`. Returns a handle that any process can use.
-  virtual Result<std::string> stage_copy(const std::string& path, File& content, const ReleaseInfo& release) = 0;
-  /// Fails with NotFound if the copy is no longer staged, and with AlreadyExists if it is and `path` is occupied.
-  virtual Result<> publish_copy(const std::string& path, const std::string& handle) = 0;
+  /// Returns the handle of a new, empty copy. Any process can use a handle.
+  virtual Result<std::string> start_copy(const std::string& path) = 0;
+  /// Returns whether stage_copy() can continue a copy that an earlier call has left incomplete.
+  [[nodiscard]] virtual bool can_resume() const { return false; }
+  /// Durably stores and verifies `content`. Returns the handle for publish_copy(), which starts with `handle`.
+  virtual Result<std::string> stage_copy(const std::string& path, const std::string& handle, File& content,
+                                         const ReleaseInfo& release) = 0;
+  virtual Result<CopyOutcome> publish_copy(const std::string& path, const std::string& handle) = 0;
+  /// Succeeds if the copy is not staged.
   virtual Result<> discard_copy(const std::string& path, const std::string& handle) = 0;
 };
 

@@ -33,6 +33,10 @@ struct ReleaseOptions {
   std::optional<std::string> webhook_url;
   std::string webhook_secret_path;
   bool should_repeat = false;
+  std::optional<std::string> content_retention;
+  std::string product_timeout = "24h";
+
+  bool is_prometheus = false;  ///< For report_backlog().
 };
 
 /// Both print one line for each release, continue after a release that fails, and then return an error.
@@ -40,6 +44,8 @@ Result<> list_releases(const ReleaseOptions& options);
 Result<> verify_releases(const ReleaseOptions& options);
 /// Copies one tenant's releases to its own bucket or directory, and calls its webhook (docs/tenant-delivery.md).
 Result<> deliver_releases(const ReleaseOptions& options);
+/// Prints what deliver_releases() has yet to deliver to each tenant.
+Result<> report_backlog(const ReleaseOptions& options);
 /// Prints each tenant's totals for a period.
 Result<> report_usage(const ReleaseOptions& options);
 

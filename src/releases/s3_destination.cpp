@@ -1,6 +1,4 @@
 // A staged copy is an incomplete multipart upload. Its handle has the upload ID, and a line for each part.
-#include <tuple>
-
 #include "base/field_parser.hpp"
 #include "crypto/sha256.hpp"
 #include "releases/destination.hpp"
@@ -11,6 +9,9 @@ namespace crossflow {
 namespace {
 
 constexpr std::uint64_t kMinPartBytes = 16 << 20;
+constexpr std::size_t kMaxKeyBytes = 1024;
+/// The delays between the tries of a request add up to 1.55 s.
+constexpr int kMaxTryCount = 6;
 
 class S3Destination final : public Destination {
  public:
@@ -19,7 +20,14 @@ class S3Destination final : public Destination {
   [[nodiscard]] std::string get_location() const override { return client_.get_settings().get_url(); }
 
   Result<bool> has_path(const std::string& path) override {
-    return probe_existence({.method = "HEAD", .key = get_key(path)});
+    if (get_key(path).size() >= kMaxKeyBytes) return true;
+    // MinIO accepts a key below an object, and then omits it from lists.
+    for (std::string ancestor = path; ancestor != "."; ancestor = get_parent_path(ancestor)) {
+      ASSIGN_OR_RETURN(const bool exists, probe_existence({.method = "HEAD", .key = get_key(ancestor)}));
+      if (exists) return true;
+    }
+    return probe_existence(
+        {.method = "GET", .query = {{"list-type", "2"}, {"max-keys", "1"}, {"prefix", get_key(path) + "/"}}}, "<Key>");
   }
 
   Result<std::unique_ptr<File>> open_file(const std::string& path) override {
@@ -27,17 +35,28 @@ class S3Destination final : public Destination {
     return open_s3_object(client_, get_key(path), response.content_length);
   }
 
-  Result<std::string> stage_copy(const std::string& path, File& content, const ReleaseInfo& release) override {
+  Result<std::string> start_copy(const std::string& path) override {
     ASSIGN_OR_RETURN(const auto upload, S3MultipartUpload::create(client_, get_key(path)));
+    return upload.id + "\n";
+  }
+
+  [[nodiscard]] bool can_resume() const override { return true; }
+
+  Result<std::string> stage_copy(const std::string& path, const std::string& handle, File& content,
+                                 const ReleaseInfo& release) override {
+    const S3MultipartUpload upload = get_upload(path, handle);
+    ASSIGN_OR_RETURN(S3Parts parts, release.size > kMinPartBytes ? upload.list_parts() : S3Parts());
     const std::uint64_t part_bytes = std::max(kMinPartBytes, release.size / kMaxStoredSegmentCount + 1);
-    std::string handle = upload.id + "\n";
+    std::string staged_handle = handle;
     Bytes part;
     std::uint32_t part_count = 0;
     const auto upload_part = [&]() -> Result<> {
       const Digest hash = compute_sha256(part);
       const ByteView pieces[] = {part};
-      ASSIGN_OR_RETURN(const std::string entity_tag, upload.upload_part(part_count++, hash, pieces));
-      handle += fmt::format("{} {}\n", to_hex(hash), entity_tag);
+      if (parts[part_count].hash != hash) {
+        ASSIGN_OR_RETURN(parts[part_count].entity_tag, upload.upload_part(part_count, hash, pieces));
+      }
+      staged_handle += fmt::format("{} {}\n", to_hex(hash), parts[part_count++].entity_tag);
       part.clear();
       return {};
     };
@@ -46,46 +65,51 @@ class S3Destination final : public Destination {
       part.insert(part.end(), chunk.begin(), chunk.end());
       return {};
     };
-    const Result<> result = verify_content(content, release, write_chunk).and_then(upload_part);
-    if (result) return handle;
-    std::ignore = upload.abort_upload();
-    return tl::make_unexpected(result.error());
+    RETURN_IF_ERROR(verify_content(content, release, write_chunk).and_then(upload_part));
+    return staged_handle;
   }
 
-  Result<> publish_copy(const std::string& path, const std::string& handle) override {
-    std::string_view fields = handle;
-    const S3MultipartUpload upload{&client_, get_key(path), std::string(take_field(fields, '\n'))};
+  Result<CopyOutcome> publish_copy(const std::string& path, const std::string& handle) override {
+    const S3MultipartUpload upload = get_upload(path, handle);
+    std::string_view fields = std::string_view(handle).substr(handle.find('\n') + 1);
     S3Parts parts;
     for (std::uint32_t index = 0; !fields.empty(); ++index) {
       ASSIGN_OR_RETURN(parts[index].hash, parse_hex(take_field(fields, ' ')).and_then(to_digest));
       parts[index].entity_tag = take_field(fields, '\n');
     }
-    const Result<std::string> checksum = upload.assemble_parts(parts, {"If-None-Match: *"});
-    if (checksum) return {};
-    // MinIO loses an upload's parts if it is killed during the completion. The upload is then unpublished and can never
-    // complete, as if its path were occupied, so the caller must stage another copy.
-    if (checksum.error().code == ErrorCode::Io &&
-        checksum.error().message.find("400 InvalidPart:") != std::string::npos)
-      return make_error(ErrorCode::AlreadyExists, "{}", checksum.error().message);
-    if (checksum.error().code == ErrorCode::AlreadyExists) {
-      // The existing object may be this upload, completed by an earlier try.
-      ASSIGN_OR_RETURN(const bool is_staged, probe_existence(upload.make_request("GET")));
-      if (!is_staged) return make_error(ErrorCode::NotFound, "the upload of {} has ended", upload.key);
+    // Some servers ignore If-None-Match, and it does not cover the keys above and below `path`.
+    ASSIGN_OR_RETURN(const bool is_occupied, has_path(path));
+    if (!is_occupied) {
+      const Result<std::string> checksum = upload.assemble_parts(parts, {"If-None-Match: *"});
+      if (checksum) return CopyOutcome::Published;
+      const auto& [code, message] = checksum.error();
+      // MinIO loses an upload's parts if it is killed during the completion.
+      if (code == ErrorCode::Conflict ||
+          (code == ErrorCode::Io && message.find("400 InvalidPart:") != std::string::npos))
+        return CopyOutcome::Refused;
+      if (code == ErrorCode::NotFound) return CopyOutcome::Absent;
+      if (code != ErrorCode::AlreadyExists) return tl::make_unexpected(checksum.error());
     }
-    return tl::make_unexpected(checksum.error());
+    // The existing object may be this upload, completed by an earlier try.
+    ASSIGN_OR_RETURN(const bool is_staged, probe_existence(upload.make_request("GET")));
+    return is_staged ? CopyOutcome::Refused : CopyOutcome::Absent;
   }
 
   Result<> discard_copy(const std::string& path, const std::string& handle) override {
-    return S3MultipartUpload{&client_, get_key(path), handle.substr(0, handle.find('\n'))}.abort_upload();
+    return get_upload(path, handle).abort_upload();
   }
 
  private:
   [[nodiscard]] std::string get_key(const std::string& path) const { return client_.get_settings().prefix + path; }
 
-  Result<bool> probe_existence(const S3Request& request) {
+  S3MultipartUpload get_upload(const std::string& path, const std::string& handle) {
+    return {&client_, get_key(path), handle.substr(0, handle.find('\n'))};
+  }
+
+  Result<bool> probe_existence(const S3Request& request, std::string_view expected_text = {}) {
     const Result<S3Response> response = client_.send_request(request);
     if (!response && response.error().code != ErrorCode::NotFound) return tl::make_unexpected(response.error());
-    return response.has_value();
+    return response && response->body.find(expected_text) != std::string::npos;
   }
 
   S3Client client_;
@@ -96,6 +120,7 @@ class S3Destination final : public Destination {
 Result<std::unique_ptr<Destination>> make_s3_destination(const std::string& url,
                                                          const std::optional<std::string>& aws_profile) {
   ASSIGN_OR_RETURN(S3Settings settings, read_s3_settings(url, aws_profile));
+  settings.max_try_count = kMaxTryCount;
   return std::make_unique<S3Destination>(std::move(settings));
 }
 

@@ -5,8 +5,8 @@
 
 #include "base/field_parser.hpp"
 #include "base/json_text.hpp"
+#include "releases/product_events.hpp"
 #include "releases/release_selection.hpp"
-#include "storage/naming/product_metadata.hpp"
 
 namespace crossflow {
 
@@ -27,101 +27,154 @@ Result<CopyRecord> parse_copy_record(std::string_view text) {
   }
 }
 
-std::optional<Product> find_product(const ReleaseInfo& release) {
-  if (!release.metadata.contains(kProductIdKey) || !release.metadata.contains(kProductFileCountKey))
-    return std::nullopt;
-  Product product{release.metadata.at(kProductIdKey)};
-  std::string_view count = release.metadata.at(kProductFileCountKey);
-  return validate_file_id(product.id) && take_number(count, ' ', product.file_count) ? std::optional(product)
-                                                                                     : std::nullopt;
-}
-
-std::string TenantDelivery::get_key(const std::string& id, std::string_view kind) const {
-  return fmt::format("deliveries/{}/{}.{}", tenant_, id, kind);
-}
-
 Result<std::optional<std::string>> TenantDelivery::deliver_release(const LedgerRecord& record) {
   const std::string& file_id = record.key.file.file_id;
-  ASSIGN_OR_RETURN(const bool is_finished, records_.has_entry(get_key(file_id, "finished")));
+  ASSIGN_OR_RETURN(const bool is_finished, records_.has_entry(context_.get_key(file_id, "finished")));
   if (is_finished) return std::nullopt;
-  ASSIGN_OR_RETURN(std::string location, destination_ != nullptr ? copy_release(record) : store_.get_location(record));
-  if (webhook_ != nullptr) {
-    RETURN_IF_ERROR(webhook_->send_event("file.delivered", tenant_ + "/" + file_id, record.release->release_time,
-                                         encode_located_record(record, location)));
+  // Releases of format 1 enter the log long after their tenant may have taken them.
+  if (Attempt{.id = record.attempt_id}.has_format_1()) {
+    const auto content = context_.store.open_release(record);
+    if (!content && content.error().code == ErrorCode::NotFound) return std::nullopt;
+  }
+  Result<std::string> location = destination_ != nullptr ? copy_release(record) : context_.store.get_location(record);
+  if (!location && location.error().code == ErrorCode::AlreadyExists) location = copy_release(record);
+  RETURN_IF_ERROR(location);
+  if (context_.send_event) {
+    ASSIGN_OR_RETURN(const auto repetitions, records_.read_record(context_.get_key(file_id, "repetitions")));
+    RETURN_IF_ERROR(context_.send_event("file.delivered", context_.tenant + "/" + file_id + repetitions.value_or(""),
+                                        record.release->release_time, encode_located_record(record, *location)));
   }
   if (const auto product = find_product(*record.release)) {
-    RETURN_IF_ERROR(records_.replace_record(get_key(product->id, "members/" + file_id), "\n"));
+    RETURN_IF_ERROR(records_.replace_record(context_.get_key(product->id, "members/" + file_id), "\n"));
+    RETURN_IF_ERROR(records_.sync_records(get_parent_path(context_.get_key(product->id, "members"))));
   }
-  RETURN_IF_ERROR(records_.replace_record(get_key(file_id, "finished"), location));
-  return location;
+  RETURN_IF_ERROR(records_.replace_record(context_.get_key(file_id, "finished"), *location));
+  return *location;
 }
 
 Result<std::string> TenantDelivery::copy_release(const LedgerRecord& record) {
   const std::string& file_id = record.key.file.file_id;
-  ASSIGN_OR_RETURN(auto published_location, records_.read_record(get_key(file_id, "published")));
+  ASSIGN_OR_RETURN(auto published_location, records_.read_record(context_.get_key(file_id, "published")));
   if (published_location) return std::move(*published_location);
-  ASSIGN_OR_RETURN(const CopyRecord copy, elect_copy(record));
+  const std::string key = context_.get_key(file_id, "copy");
+  ASSIGN_OR_RETURN(auto text, records_.read_record(key));
+  PathReservation path;
+  if (!text) {
+    ASSIGN_OR_RETURN(path, select_path(record));
+    ASSIGN_OR_RETURN(text, stage_copy(record, *path));
+    ASSIGN_OR_RETURN(text, records_.elect_record(key, *text));
+  }
+  RETURN_IF_ERROR(records_.sync_records(get_parent_path(key)));  // Its creator may have crashed first.
+  RETURN_IF_ERROR(context_.check_store());
+  ASSIGN_OR_RETURN(const CopyRecord copy, parse_copy_record(*text));
+  RETURN_IF_ERROR(discard_copies(file_id, "staging", copy.handle));
+
   std::string location = copy.destination + "/" + copy.path;
   const auto make_unknown_error = [&] {
     return make_error(ErrorCode::Conflict, "cannot tell whether the tenant has had {}; copy it again with --again",
                       location);
   };
   if (copy.destination != destination_->get_location()) return make_unknown_error();
-  if (const Result<> result = destination_->publish_copy(copy.path, copy.handle); !result) {
-    if (result.error().code == ErrorCode::AlreadyExists) {  // The retry selects another path.
-      RETURN_IF_ERROR(records_.remove_record(get_key(file_id, "copy")));
-      std::ignore = destination_->discard_copy(copy.path, copy.handle);
-    }
-    RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, result));
+  ASSIGN_OR_RETURN(const CopyOutcome outcome, destination_->publish_copy(copy.path, copy.handle));
+  if (outcome != CopyOutcome::Published) {
     ASSIGN_OR_RETURN(const bool is_visible, destination_->has_content(copy.path, *record.release));
-    if (!is_visible) return make_unknown_error();
+    if (!is_visible && outcome == CopyOutcome::Absent) return make_unknown_error();
+    if (!is_visible) {
+      RETURN_IF_ERROR(records_.remove_record(key));
+      RETURN_IF_ERROR(records_.sync_records(get_parent_path(key)));
+    }
+    std::ignore = destination_->discard_copy(copy.path, copy.handle);
+    if (!is_visible) return make_error(ErrorCode::AlreadyExists, "another writer has interfered with {}", location);
   }
-  RETURN_IF_ERROR(records_.replace_record(get_key(file_id, "published"), location));
+  RETURN_IF_ERROR(records_.replace_record(context_.get_key(file_id, "published"), location));
   return location;
 }
 
-Result<CopyRecord> TenantDelivery::elect_copy(const LedgerRecord& record) {
-  const std::string key = get_key(record.key.file.file_id, "copy");
-  ASSIGN_OR_RETURN(auto text, records_.read_record(key));
-  if (!text) {
-    CopyRecord copy{.destination = destination_->get_location()};
-    ASSIGN_OR_RETURN(copy.path, select_path(record));
-    ASSIGN_OR_RETURN(const auto content, store_.open_release(record));
-    ASSIGN_OR_RETURN(copy.handle, destination_->stage_copy(copy.path, *content, *record.release));
-    ASSIGN_OR_RETURN(text, records_.elect_record(key, encode_copy_record(copy)));
-    if (text != encode_copy_record(copy)) std::ignore = destination_->discard_copy(copy.path, copy.handle);
+Result<std::string> TenantDelivery::stage_copy(const LedgerRecord& record, const std::string& path) {
+  const std::string& file_id = record.key.file.file_id;
+  ASSIGN_OR_RETURN(const auto content, context_.store.open_release(record));
+  ASSIGN_OR_RETURN(std::vector<CopyRecord> copies, read_copies(file_id, "staging"));
+  if (copies.empty() || copies.back().path != path || !destination_->can_resume()) {
+    ASSIGN_OR_RETURN(const std::string handle, destination_->start_copy(path));
+    copies.push_back({destination_->get_location(), path, handle});
+    std::string text;
+    for (const CopyRecord& copy : copies) text += encode_copy_record(copy);
+    const Result<> result = records_.replace_record(context_.get_key(file_id, "staging"), text);
+    if (!result) std::ignore = destination_->discard_copy(path, handle);
+    RETURN_IF_ERROR(result);
   }
-  RETURN_IF_ERROR(records_.sync_records(get_parent_path(key)));  // Its creator may have crashed first.
-  return parse_copy_record(*text);
+  Result<std::string> handle = destination_->stage_copy(path, copies.back().handle, *content, *record.release);
+  if (handle) return encode_copy_record({destination_->get_location(), path, *handle});
+  const ErrorCode code = handle.error().code;
+  const bool is_resumable =
+      destination_->can_resume() && (code == ErrorCode::Unavailable || code == ErrorCode::Unauthenticated);
+  // Another process may have selected one of the copies.
+  if (!is_resumable && records_.has_entry(context_.get_key(file_id, "copy")) == false)
+    std::ignore = discard_copies(file_id, "staging");
+  return handle;
 }
 
-Result<std::string> TenantDelivery::select_path(const LedgerRecord& record) {
+Result<std::vector<CopyRecord>> TenantDelivery::read_copies(const std::string& file_id, std::string_view kind) {
+  ASSIGN_OR_RETURN(const auto text, records_.read_record(context_.get_key(file_id, kind)));
+  std::vector<CopyRecord> copies;
+  for (std::string_view lines = text ? *text : std::string_view(); !lines.empty();) {
+    ASSIGN_OR_RETURN(CopyRecord copy, parse_copy_record(take_field(lines, '\n')));
+    if (destination_ != nullptr && copy.destination == destination_->get_location()) copies.push_back(std::move(copy));
+  }
+  return copies;
+}
+
+Result<> TenantDelivery::discard_copies(const std::string& file_id, std::string_view kind,
+                                        const std::string& kept_handle) {
+  ASSIGN_OR_RETURN(const auto copies, read_copies(file_id, kind));
+  for (const CopyRecord& copy : copies) {
+    if (!kept_handle.starts_with(copy.handle)) RETURN_IF_ERROR(destination_->discard_copy(copy.path, copy.handle));
+  }
+  return records_.remove_record(context_.get_key(file_id, kind));
+}
+
+TenantDelivery::PathReservation TenantDelivery::reserve_path(const std::string& path) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(reservations_, [](const auto& reservation) { return reservation.expired(); });
+  for (const auto& reservation : reservations_) {
+    const PathReservation other = reservation.lock();
+    if (other && ((*other + "/").starts_with(path + "/") || path.starts_with(*other + "/"))) return nullptr;
+  }
+  auto reservation = std::make_shared<const std::string>(path);
+  reservations_.push_back(reservation);
+  return reservation;
+}
+
+Result<TenantDelivery::PathReservation> TenantDelivery::select_path(const LedgerRecord& record) {
+  const std::string& file_id = record.key.file.file_id;
   std::string path = record.release->name;
   if (const auto product = find_product(*record.release)) path.insert(0, product->id + "/");
-  for (const std::string& candidate : {path, fmt::format("by-id/{}/{}", record.key.file.file_id, path)}) {
-    ASSIGN_OR_RETURN(const bool is_occupied, destination_->has_path(candidate));
-    if (!is_occupied) return candidate;
+  // The last candidate is short, needs no directory, and belongs to no other release.
+  const std::string last_path = fmt::format("{}.{}", file_id, to_hex(record.key.manifest_hash));
+  for (const std::string& candidate : {path, fmt::format("by-id/{}/{}", file_id, path), last_path}) {
+    PathReservation reservation = reserve_path(candidate);
+    ASSIGN_OR_RETURN(const bool is_occupied, reservation ? destination_->has_path(candidate) : true);
+    if (!is_occupied) return reservation;
   }
-  return make_error(ErrorCode::Conflict, "{0}/{1} and {0}/by-id/{2}/{1} both exist", destination_->get_location(), path,
-                    record.key.file.file_id);
+  return make_error(ErrorCode::Conflict, "{0}/{1} and {0}/{2} both exist", destination_->get_location(), path,
+                    last_path);
 }
 
-Result<bool> TenantDelivery::complete_product(const Product& product) {
-  ASSIGN_OR_RETURN(const bool is_announced, records_.has_entry(get_key(product.id, "completed")));
-  if (is_announced) return false;
-  ASSIGN_OR_RETURN(const auto file_ids, records_.list_entries(get_key(product.id, "members")));
-  if (file_ids.size() < product.file_count) return false;
-  Json data{{"tenant", tenant_}, {"product", product.id}, {"file_ids", file_ids}};
-  if (destination_ != nullptr) data["location"] = destination_->get_location() + "/" + product.id;
-  if (webhook_ != nullptr)
-    RETURN_IF_ERROR(
-        webhook_->send_event("product.completed", tenant_ + "/" + product.id, WallTime::clock::now(), dump_json(data)));
-  RETURN_IF_ERROR(records_.replace_record(get_key(product.id, "completed"), "\n"));
-  return true;
+Result<> TenantDelivery::prepare_repetition(const std::string& file_id) {
+  const std::string key = context_.get_key(file_id, "repetitions");
+  ASSIGN_OR_RETURN(const auto repetitions, records_.read_record(key));
+  RETURN_IF_ERROR(records_.replace_record(key, repetitions.value_or("") + "/again"));
+  RETURN_IF_ERROR(discard_copies(file_id, "copy"));
+  const std::string keys[] = {context_.get_key(file_id, "published"), context_.get_key(file_id, "finished")};
+  return records_.remove_records(keys);
 }
 
-Result<> TenantDelivery::forget_delivery(const std::string& file_id) {
-  const std::string keys[] = {get_key(file_id, "copy"), get_key(file_id, "published"), get_key(file_id, "finished")};
+Result<> TenantDelivery::expire_records(const LedgerRecord& record) {
+  std::vector<std::string> keys;
+  for (const char* kind : {"staging", "copy", "published", "repetitions", "finished"})
+    keys.push_back(context_.get_key(record.key.file.file_id, kind));
+  const auto content = context_.store.open_release(record);
+  if (content || content.error().code != ErrorCode::NotFound) keys.resize(3);
   return records_.remove_records(keys);
 }
 

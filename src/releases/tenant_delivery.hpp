@@ -1,8 +1,8 @@
-// Delivers single releases to a tenant's destination and webhook. docs/tenant-delivery.md has the order of writes.
+// Delivers single releases to a tenant's destination and webhook. Each step leaves a record in the operator's store:
+// FILE_ID.staging, .copy, .published and .finished, in that order.
 #pragma once
 
 #include "releases/destination.hpp"
-#include "releases/webhook.hpp"
 #include "storage/store/store_backend.hpp"
 
 namespace crossflow {
@@ -19,42 +19,57 @@ struct CopyRecord {
 std::string encode_copy_record(const CopyRecord& record);
 Result<CopyRecord> parse_copy_record(std::string_view text);
 
-struct Product {
-  std::string id;
-  std::size_t file_count = 0;
+/// What one tenant's delivery reads and writes.
+struct DeliveryContext {
+  [[nodiscard]] std::string get_key(const std::string& id, std::string_view kind) const {
+    return fmt::format("deliveries/{}/{}.{}", tenant, id, kind);
+  }
 
-  auto operator<=>(const Product&) const = default;
+  std::string tenant;
+  DeliveryStore& store;
+  StoreBackend& records;
+  /// Fails if `records` is another store than before. Until it has passed, an absent record proves nothing.
+  std::function<Result<>()> check_store;
+  Destination* destination = nullptr;
+  /// As Webhook::send_event(). May be empty.
+  std::function<Result<>(std::string_view type, std::string_view subject, WallTime time, std::string_view data)>
+      send_event;
 };
 
-std::optional<Product> find_product(const ReleaseInfo& release);
-
-/// Blocking and thread-safe. Each call is idempotent, also across processes, because all state is in `records`.
+/// Blocking and thread-safe. Each call is idempotent, also across processes.
 class TenantDelivery {
  public:
-  /// `destination` and `webhook` may be null.
-  TenantDelivery(std::string tenant, DeliveryStore& store, StoreBackend& records, Destination* destination,
-                 Webhook* webhook)
-      : tenant_(std::move(tenant)), store_(store), records_(records), destination_(destination), webhook_(webhook) {}
+  explicit TenantDelivery(const DeliveryContext& context)
+      : context_(context), records_(context.records), destination_(context.destination) {}
 
   /// Returns the file's location if this call has finished the delivery.
   Result<std::optional<std::string>> deliver_release(const LedgerRecord& record);
-  /// Sends the product's event if all of its files are delivered. Returns whether this call has done so.
-  Result<bool> complete_product(const Product& product);
-  /// Lets deliver_release() copy and announce the file again.
-  Result<> forget_delivery(const std::string& file_id);
+  /// Lets deliver_release() copy the file again, and announce it under a new event ID.
+  Result<> prepare_repetition(const std::string& file_id);
+  /// Removes the records of a finished delivery. One stays while the store has the content, which it could copy again.
+  Result<> expire_records(const LedgerRecord& record);
 
  private:
-  /// Returns the location of the copy.
-  Result<std::string> copy_release(const LedgerRecord& record);
-  Result<CopyRecord> elect_copy(const LedgerRecord& record);
-  Result<std::string> select_path(const LedgerRecord& record);
-  [[nodiscard]] std::string get_key(const std::string& id, std::string_view kind) const;
+  /// Keeps concurrent files from a path, and from the paths above and below it.
+  using PathReservation = std::shared_ptr<const std::string>;
 
-  const std::string tenant_;
-  DeliveryStore& store_;
+  /// Returns the location of the copy. Fails with AlreadyExists if another call should stage a new copy.
+  Result<std::string> copy_release(const LedgerRecord& record);
+  /// Returns the text of the copy record.
+  Result<std::string> stage_copy(const LedgerRecord& record, const std::string& path);
+  /// Returns the copies in the destination that the record `kind` lists.
+  Result<std::vector<CopyRecord>> read_copies(const std::string& file_id, std::string_view kind);
+  /// Discards those copies but for `kept_handle`, and then the record.
+  Result<> discard_copies(const std::string& file_id, std::string_view kind, const std::string& kept_handle = {});
+  Result<PathReservation> select_path(const LedgerRecord& record);
+  /// Returns null if `path` conflicts with a reservation.
+  PathReservation reserve_path(const std::string& path);
+
+  const DeliveryContext& context_;
   StoreBackend& records_;
   Destination* const destination_;
-  Webhook* const webhook_;
+  std::mutex mutex_;
+  std::vector<std::weak_ptr<const std::string>> reservations_;
 };
 
 }  // namespace crossflow

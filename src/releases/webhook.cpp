@@ -3,6 +3,7 @@
 #include <openssl/evp.h>
 
 #include <algorithm>
+#include <sstream>
 
 #include "base/timestamp.hpp"
 #include "crypto/sha256.hpp"
@@ -19,31 +20,51 @@ constexpr int kMaxSecretBytes = 64;
 constexpr std::chrono::seconds kTimeout = 15s;
 /// An outage lasts this many times as long as the request that found it.
 constexpr int kOutageFactor = 4;
+constexpr std::chrono::seconds kMaxPause = 1h;
+
+Result<std::vector<Bytes>> read_secrets(const std::string& path) {
+  ASSIGN_OR_RETURN(const Bytes bytes, read_whole_file(get_posix_file_system(), path));
+  const std::string_view text = as_string_view(bytes);
+  std::istringstream lines(std::string(text.substr(text.starts_with("\xEF\xBB\xBF") ? 3 : 0)));
+  std::vector<std::string> encodings;
+  for (std::string line; lines >> line;) {
+    // Encoders wrap a long secret. Its last line is then shorter than any secret.
+    if (encodings.empty() || std::ssize(line) >= kMinSecretBytes * 4 / 3) encodings.emplace_back();
+    encodings.back() += line.substr(line.starts_with("whsec_") ? 6 : 0);
+  }
+  if (encodings.empty()) encodings.emplace_back();
+  std::vector<Bytes> secrets;
+  for (const std::string& encoding : encodings) {
+    Bytes& secret = secrets.emplace_back(encoding.size());
+    const auto size = EVP_DecodeBlock(secret.data(), as_byte_view(encoding).data(), static_cast<int>(encoding.size())) -
+                      std::ranges::count(encoding, '=');
+    if (size < kMinSecretBytes || size > kMaxSecretBytes || encoding.find('=') < encoding.find_last_not_of('=')) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "{} must hold {} to {} bytes in Base64 on each line, as 'openssl rand -base64 32' prints", path,
+                        kMinSecretBytes, kMaxSecretBytes);
+    }
+    secret.resize(size);
+  }
+  return secrets;
+}
+
+/// Returns how long the receiver asks for no further request.
+std::chrono::seconds get_requested_pause(const CurlResponse& response) {
+  if (response.status == 410) return kMaxPause;
+  const bool is_overloaded = response.status == 429 || response.status == 502 || response.status == 504;
+  return std::clamp(response.retry_after, is_overloaded ? 5s : 0s, kMaxPause);
+}
 
 }  // namespace
 
-Webhook::Webhook(std::string url, Bytes secret)
-    : url_(std::move(url)), secret_(std::move(secret)), pool_(get_variable({"SSL_CERT_FILE"})) {}
+Webhook::Webhook(std::string url, std::vector<Bytes> secrets)
+    : url_(std::move(url)), secrets_(std::move(secrets)), pool_(get_variable({"SSL_CERT_FILE"})) {}
 
 Result<std::unique_ptr<Webhook>> Webhook::open(const std::string& url, const std::string& secret_path) {
   if (get_url_host(url).empty())
-    return make_error(ErrorCode::InvalidArgument, "--webhook is {:?}, expected an https:// or http:// URL", url);
-  ASSIGN_OR_RETURN(const Bytes bytes, read_whole_file(get_posix_file_system(), secret_path));
-  std::string text(as_string_view(bytes));
-  std::erase_if(text, [](unsigned char character) { return character <= ' '; });
-  for (const std::string_view prefix : {"\xEF\xBB\xBF", "whsec_"}) {
-    if (text.starts_with(prefix)) text.erase(0, prefix.size());
-  }
-  Bytes secret(text.size());
-  const auto size = EVP_DecodeBlock(secret.data(), as_byte_view(text).data(), static_cast<int>(text.size())) -
-                    std::ranges::count(text, '=');
-  if (size < kMinSecretBytes || size > kMaxSecretBytes) {
-    return make_error(ErrorCode::InvalidArgument,
-                      "{} must hold {} to {} bytes in Base64, as 'openssl rand -base64 32' prints", secret_path,
-                      kMinSecretBytes, kMaxSecretBytes);
-  }
-  secret.resize(size);
-  return std::make_unique<Webhook>(url, std::move(secret));
+    return make_error(ErrorCode::InvalidArgument, "--webhook is not valid, expected an https:// or http:// URL");
+  ASSIGN_OR_RETURN(auto secrets, read_secrets(secret_path));
+  return std::make_unique<Webhook>(url, std::move(secrets));
 }
 
 Result<> Webhook::send_event(std::string_view type, std::string_view subject, WallTime time, std::string_view data) {
@@ -53,22 +74,29 @@ Result<> Webhook::send_event(std::string_view type, std::string_view subject, Wa
   const std::time_t seconds = WallTime::clock::to_time_t(WallTime::clock::now());
   const std::string text =
       fmt::format(R"({{"type":"{}","timestamp":"{}","data":{}}})", type, format_timestamp(time), data);
-  const Digest signature = compute_hmac(secret_, fmt::format("{}.{}.{}", id, seconds, text));
+  std::string signatures;
+  for (const Bytes& secret : secrets_)
+    signatures += " v1," + encode_s3_checksum(compute_hmac(secret, fmt::format("{}.{}.{}", id, seconds, text)));
   const ByteView body[] = {as_byte_view(text)};
   const CurlRequest request{
       .method = "POST",
       .url = url_,
       .headers = {"Content-Type: application/json", "webhook-id: " + id, fmt::format("webhook-timestamp: {}", seconds),
-                  "webhook-signature: v1," + encode_s3_checksum(signature)},
+                  "webhook-signature:" + signatures},
       .body = body,
-      .stall_timeout = kTimeout};
+      .stall_timeout = kTimeout,
+      .needs_response_body = false,
+      .is_path_secret = true};
   const Result<CurlResponse> response = pool_.perform_requests({&request, 1})[0];
   if (response && response->status / 100 == 2) return {};
-  if (response) return make_error(ErrorCode::Unavailable, "the webhook answered HTTP {}", response->status);
+  const TimePoint now = TimePoint::clock::now();
+  const Duration pause =
+      response ? get_requested_pause(*response) : kOutageFactor * std::min<Duration>(now - start_time, kTimeout);
   const std::lock_guard lock(mutex_);
-  outage_end_time_ =
-      start_time + (1 + kOutageFactor) * std::min<Duration>(TimePoint::clock::now() - start_time, kTimeout);
-  outage_error_ = response.error();
+  outage_end_time_ = std::max(outage_end_time_, pause > 0s ? now + pause : TimePoint());
+  outage_error_ = response
+                      ? Error{ErrorCode::Unavailable, fmt::format("the webhook answered HTTP {}", response->status)}
+                      : response.error();
   return tl::make_unexpected(outage_error_);
 }
 

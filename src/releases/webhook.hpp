@@ -8,19 +8,19 @@ namespace crossflow {
 /// Blocking and thread-safe.
 class Webhook {
  public:
-  /// The file holds 24 to 64 bytes in Base64, optionally after "whsec_".
+  /// Each line of the file is a secret of 24 to 64 bytes in Base64, optionally after "whsec_". Each secret signs.
   static Result<std::unique_ptr<Webhook>> open(const std::string& url, const std::string& secret_path);
-  Webhook(std::string url, Bytes secret);
+  Webhook(std::string url, std::vector<Bytes> secrets);
 
   /// Makes one try. `data` is JSON. The event's ID depends only on `type` and `subject`, so a repetition has the same.
   Result<> send_event(std::string_view type, std::string_view subject, WallTime time, std::string_view data);
 
  private:
   const std::string url_;
-  const Bytes secret_;
+  const std::vector<Bytes> secrets_;
   CurlPool pool_;
   std::mutex mutex_;
-  /// Until this time calls fail at once, so that a receiver that hangs does not slow the copies.
+  /// Until this time calls fail at once, which spares an overloaded receiver, and the copies a wait for one that hangs.
   TimePoint outage_end_time_;
   Error outage_error_{};
 };

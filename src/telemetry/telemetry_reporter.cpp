@@ -136,6 +136,8 @@ void TelemetryReporter::add_tenants(const NodeReport& report, telemetry::Summary
     telemetry::Summary::Tenant& entry = tenants[flow.tenant];
     entry.set_unsent_bytes(flow.unsent_bytes);
     entry.set_share(to_integer(flow.share));
+    entry.set_tenant_share(to_integer(flow.tenant_share));
+    entry.set_sent_bytes(flow.sent_bytes);
     entry.set_send_rate(update_rate(tenant_bytes_[flow.tenant], flow.sent_bytes, now));
   }
   std::size_t size = 0;

@@ -68,12 +68,22 @@ def list_releases(tmp_path):
         "[profile failing]\ncredential_process = false\n"
         "[profile web]\nrole_arn = arn:role\nweb_identity_token_file = token\n"
         "[profile chained]\nrole_arn = arn:role\nsource_profile = file\n"
+        "[profile 'two words']\naws_access_key_id = a\naws_secret_access_key = b\n"
+        "credential_process: cat process\\ output\n"
+        "[profile file]\naws_access_key_id = a\naws_secret_access_key = b\n"
+        "[profile sts]\nrole_arn = arn:role\nweb_identity_token_file = token\n"
+        f"endpoint_url = {url}\nservices = mock\n"
+        f"[services mock]\nsts =\n  endpoint_url = {url}/sts\n"
+        "[profile unserved]\nservices = absent\n"
+        "[profile later]\ncredential_process = echo '{\"Version\": 2}'\n"
     )
+
+    (tmp_path / "default").write_text('[profile default]\ncredential_process = cat "process output"\n')
 
     def run_command(variables):
         environment = {"PATH": os.environ["PATH"], "HOME": str(tmp_path), "AWS_EC2_METADATA_DISABLED": "true"}
         environment |= {"AWS_ENDPOINT_URL": url, "AWS_EC2_METADATA_SERVICE_ENDPOINT": url}
-        environment |= {"AWS_ENDPOINT_URL_STS": f"{url}/sts"}
+        environment |= {"AWS_ENDPOINT_URL_STS": f"{url}/sts", "https_proxy": url}
         environment |= {f"AWS_{name}": value.format(url=url) for name, value in variables.items()}
         command = [BINARY, "releases", "list", "--store", "s3://bucket"]
         result = subprocess.run(command, env=environment, cwd=tmp_path, capture_output=True, text=True)
@@ -94,6 +104,9 @@ CONTAINER = {"CONTAINER_CREDENTIALS_FULL_URI": "{url}/container"}
         ({"PROFILE": "file"} | CONTAINER, "file"),
         ({"PROFILE": "process"}, "process"),
         ({"PROFILE": "web"}, "web"),
+        ({"DEFAULT_PROFILE": "two words"}, "process"),
+        ({"CONFIG_FILE": "~/default"} | CONTAINER, "process"),
+        ({"PROFILE": "sts", "ENDPOINT_URL": "", "ENDPOINT_URL_STS": ""}, "web"),
         ({"WEB_IDENTITY_TOKEN_FILE": "token", "ROLE_ARN": "arn:role"}, "web"),
         ({"CONTAINER_AUTHORIZATION_TOKEN_FILE": "token"} | CONTAINER, "container"),
         ({"CONTAINER_AUTHORIZATION_TOKEN": "a+token"} | CONTAINER, "container"),
@@ -114,6 +127,8 @@ def test_source_provides_the_identity(list_releases, variables, key_id):
         ({"PROFILE": "failing"}, "exited with code 1"),
         ({"PROFILE": "chained"} | CONTAINER, "role_arn is not supported"),
         ({"WEB_IDENTITY_TOKEN_FILE": "token"}, "needs AWS_ROLE_ARN"),
+        ({"PROFILE": "unserved"}, "needs [services absent]"),
+        ({"PROFILE": "later"}, "Version"),
         (CONTAINER, "HTTP 403"),
     ],
 )

@@ -8,13 +8,17 @@ import re
 import shutil
 import subprocess
 import threading
+import time
+from contextlib import closing, suppress
+from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
-from local_fleet import BINARY, TENANT, run_crossflow, wait_until
+from local_fleet import BINARY, PREVIOUS_BINARY, TENANT, run_crossflow, wait_until
 from minio_server import ACCESS_KEY_ID, BUCKET, MINIO_PROGRAM, SECRET_ACCESS_KEY, MinioServer
 
 SECRET = bytes(range(32))
+ThreadingHTTPServer.request_queue_size = 128
 
 
 class Site:
@@ -54,17 +58,22 @@ class WebhookHandler(BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers["Content-Length"]))
         message = f"{self.headers['webhook-id']}.{self.headers['webhook-timestamp']}.".encode() + body
         signature = "v1," + base64.b64encode(hmac.digest(SECRET, message, "sha256")).decode()
-        status = self.server.status if self.headers["webhook-signature"] == signature else 401
+        status = self.server.status if signature in self.headers["webhook-signature"].split() else 401
+        self.server.user_agent = self.headers["User-Agent"]
         self.server.events.append(json.loads(body) | {"id": self.headers["webhook-id"], "status": status})
         self.send_response_only(status)
         self.end_headers()
+        with suppress(ConnectionError):
+            while self.server.streams_body:
+                self.wfile.write(b"ping")
+                time.sleep(0.1)
 
 
 @pytest.fixture
 def webhook(site):
     (site.directory / "secret").write_bytes(b"whsec_" + base64.b64encode(SECRET) + b"\r\n")
     with ThreadingHTTPServer(("127.0.0.1", 0), WebhookHandler) as server:
-        server.status, server.events = 204, []
+        server.status, server.events, server.streams_body = 204, [], False
         server.options = "--webhook", f"http://127.0.0.1:{server.server_port}", "--webhook-secret", "secret"
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
         yield server
@@ -197,3 +206,209 @@ def test_bucket_receives_real_names_with_the_credentials_of_its_tenant(site, req
         is_intact = response.partition("\n\n")[2] == contents.get(record["name"], record["file_id"])
         assert is_intact and record["location"].endswith("/" + record["name"])
     assert site.read_json(*arguments, env=environment) == []
+
+
+def test_every_valid_name_gets_a_path_and_the_mode_of_the_umask(site):
+    for index, name in enumerate(["by-id", "scene", "scene", ".partial-1"]):
+        site.send_file(str(index), name)
+        assert site.run_releases("deliver", "--to", "inbox", umask=0o022) == [str(index)]
+    assert sorted(read_tree(site.inbox).values()) == list("0123")
+    assert {(path.name[0] == ".", path.stat().st_mode & 0o777) for path in site.inbox.iterdir()} == {(False, 0o644)}
+
+
+def test_retention_removes_only_copied_files_and_the_backlog_shows_the_rest(site, webhook):
+    def read_backlog():
+        [backlog] = site.read_json("releases", "backlog")
+        return backlog["file_count"], backlog["size_bytes"], backlog["failed_count"]
+
+    site.send_file("skipped")
+    site.run_releases("deliver", "--to", "inbox", "--since", "0s")
+    site.send_file("announced")
+    site.run_releases("deliver", *webhook.options, env=os.environ | {"no_proxy": "*"})
+    for file_id in "copied", "damaged":
+        site.send_file(file_id)
+    stored = site.directory / "store" / TENANT
+    (stored / "damaged/damaged").write_text("DAMAGED")
+    assert read_backlog() == (2, 13, 0)
+    for age, kept_ids in ("1h", {"copied"}), ("0s", set()):
+        site.run_releases("deliver", "--to", "inbox", "--remove-after", age, exit_code=1)
+        assert set(os.listdir(stored)) == {"skipped", "announced", "damaged"} | kept_ids
+    assert read_backlog() == (1, 7, 1)
+    metrics = site.run_command("releases", "backlog", "--prometheus").stdout
+    assert f'crossflow_delivery_backlog_bytes{{tenant="{TENANT}"}} 7\n' in metrics
+    (stored / "damaged/damaged").write_text("damaged")
+    assert site.run_releases("deliver", "--to", "inbox", "--remove-after", "0s") == ["damaged"]
+    assert set(os.listdir(stored)) == {"skipped", "announced"} and read_backlog() == (0, 0, 0)
+    site.run_command("releases", "deliver", "--to", "inbox", "--remove-after", "2027-01-01", exit_code=2)
+
+
+def test_events_have_stable_times_and_a_repetition_has_a_new_id(site, webhook, monkeypatch):
+    def send_member(file_id, file_count):
+        query = f"tenant={TENANT}&file_id={file_id}&name={file_id}&metadata.crossflow.product=order"
+        query += f"&metadata.crossflow.product_file_count={file_count}"
+        site.source.send_request("POST", f"/v1/transfers?{query}", b"x")
+        site.run_releases("list", "--follow", file_id)
+        wait_until(lambda: file_id in site.run_releases("list", "--since", "1h"))
+
+    monkeypatch.setenv("no_proxy", "*")
+    (site.directory / "secret").write_bytes(base64.encodebytes(bytes(64)) + base64.b64encode(SECRET))
+    webhook.status, webhook.streams_body = 200, True
+    site.send_file("single")
+    send_member("a", 3)
+    send_member("b", 2)
+    site.run_releases("deliver", *webhook.options)
+    assert len(webhook.events) == 3
+    for _ in range(2):
+        site.run_releases("deliver", *webhook.options, "--product-timeout", "0s")
+    [event] = webhook.events[3:]
+    assert event["type"] == "product.incomplete"
+    assert (event["data"]["file_ids"], event["data"]["file_count"]) == (["a", "b"], 3)
+    send_member("c", 2)
+    site.run_releases("deliver", *webhook.options)
+    file_event, product_event = webhook.events[4:]
+    assert (product_event["type"], product_event["timestamp"]) == ("product.completed", file_event["timestamp"])
+    site.run_releases("deliver", *webhook.options, "--again", "c")
+    assert len({event["id"] for event in webhook.events}) == 7
+
+
+def test_webhook_is_throttled_and_its_url_stays_secret(site, webhook, monkeypatch):
+    monkeypatch.setenv("no_proxy", "*")
+    for index in range(60):
+        (site.inbox / str(index)).write_text("content")
+    site.source.send_files("--wait", site.inbox)
+    webhook.status = 410
+    site.run_releases("deliver", *webhook.options, exit_code=1)
+    assert 0 < len(webhook.events) <= 32 and webhook.user_agent == "crossflow"
+    url = f"https://user:private@127.0.0.1:{webhook.server_port}/private?code=private"
+    result = site.run_command("releases", "deliver", "--webhook", url, "--webhook-secret", "secret", exit_code=1)
+    assert "POST https://127.0.0.1" in result.stderr and "private" not in result.stderr
+
+
+def test_usage_index_follows_the_log_and_survives_damage(site):
+    for index in range(3):
+        site.send_file(str(index))
+        assert site.read_json("usage")[0]["file_count"] == index + 1
+    paths = sorted(site.directory.glob("store/.crossflow/usage/*/*"))
+    assert len(paths) == 3
+    paths[1].write_bytes(paths[1].read_bytes()[:-1] + b"?")
+    assert site.read_json("usage")[0]["file_count"] == 3
+
+
+def test_usage_and_metrics_give_the_entitled_bytes(site):
+    def is_recorded():
+        site.send_file(f"large-{time.monotonic_ns()}", content="x" * 50_000_000)
+        return site.read_json("usage")[0]["entitled_bytes"]
+
+    wait_until(is_recorded)
+    entitled_bytes = site.read_json("usage")[0]["entitled_bytes"]
+    metrics = site.ground.send_request("GET", "/metrics/fleet").text
+    assert 0 < entitled_bytes <= float(re.search(r"tenant_entitled_bytes_total\{.*\} (.*)", metrics)[1])
+    assert site.read_json("usage", "--until", "1h") == []
+
+
+@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="the last release is not built; run scripts/build-released.sh")
+def test_deliveries_of_the_last_release_finish(fleet, request, monkeypatch):
+    monkeypatch.setenv("no_proxy", "*")
+    start_nodes = fleet.start_nodes
+
+    def start_previous_nodes():
+        fleet.nodes["ground"].binary = PREVIOUS_BINARY
+        start_nodes()
+
+    monkeypatch.setattr(fleet, "start_nodes", start_previous_nodes)
+    site, webhook = map(request.getfixturevalue, ["site", "webhook"])
+    arguments = "deliver", "--to", "inbox", *webhook.options
+    previous_command = PREVIOUS_BINARY, "releases", *arguments, "--store", "store", "--tenant", TENANT
+    site.send_file("finished")
+    subprocess.run(previous_command, cwd=site.directory, check=True)
+    for file_id in "published", "staged":
+        site.send_file(file_id)
+    webhook.status = 500
+    assert subprocess.run(previous_command, cwd=site.directory).returncode == 1
+    # This is the state after a crash that directly precedes the publication.
+    records = site.directory / "store/.crossflow/deliveries" / TENANT
+    (records / "staged.published").unlink()
+    handle = json.loads((records / "staged.copy").read_text())["handle"]
+    (site.inbox / "staged").rename(site.inbox / f".partial-{handle}")
+    site.send_file("logged")
+    site.ground.stop()
+    site.ground.binary = BINARY
+    site.ground.start()
+    site.send_file("new")
+
+    webhook.status = 204
+    assert sorted(site.run_releases(*arguments, "--remove-after", "0s")) == ["logged", "new", "published", "staged"]
+    assert read_tree(site.inbox) == {name: name for name in ["finished", "published", "staged", "logged", "new"]}
+    assert len({event["id"] for event in webhook.events}) == 5
+    assert os.listdir(site.directory / "store" / TENANT) == []
+
+
+class ProxyHandler(BaseHTTPRequestHandler):
+    """Forwards to MinIO, unless server.select_error() returns a status and an error code."""
+
+    protocol_version = "HTTP/1.1"
+
+    def do_GET(self):
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        if error := self.server.select_error(self):
+            status, reply = error[0], f"<Error><Code>{error[1]}</Code></Error>".encode()
+            headers = {"Content-Length": len(reply)}
+        else:
+            with closing(HTTPConnection(self.server.minio.address)) as connection:
+                connection.request(self.command, self.path, body, self.headers)
+                response = connection.getresponse()
+                status, reply, headers = response.status, response.read(), response.headers
+        self.send_response_only(status)
+        self.send_header("Content-Length", headers["Content-Length"] or len(reply))
+        self.send_header("ETag", headers.get("ETag", ""))
+        self.end_headers()
+        self.wfile.write(b"" if self.command == "HEAD" else reply)
+
+    do_HEAD = do_PUT = do_POST = do_DELETE = do_GET
+
+
+@pytest.fixture
+def proxy(site, request, monkeypatch):
+    if not MINIO_PROGRAM.exists():
+        pytest.skip("MinIO is not installed; run scripts/install-minio.sh")
+    with ThreadingHTTPServer(("127.0.0.1", 0), ProxyHandler) as server:
+        server.minio, server.select_error = MinioServer(site.directory), lambda request: None
+        request.addfinalizer(server.minio.kill_process)
+        server.minio.start_process()
+        for name, value in server.minio.client_environment.items():
+            monkeypatch.setenv(name, value)
+        monkeypatch.setenv("AWS_ENDPOINT_URL_S3", f"http://127.0.0.1:{server.server_port}")
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        yield server
+        server.shutdown()
+
+
+def test_bucket_copy_keeps_its_parts_and_recovers_from_a_conflict(site, proxy):
+    def throttle_second_part(request):
+        return "partNumber=2" in request.path and (503, "SlowDown")
+
+    def refuse_first_part(request):
+        return "partNumber=1" in request.path and (400, "RepeatedPart")
+
+    def refuse_first_upload(request):
+        if request.command == "POST" and "uploadId" in request.path:
+            completion_paths.append(request.path)
+            return request.path == completion_paths[0] and (409, "ConditionalRequestConflict")
+
+    arguments = "deliver", "--to", f"s3://{BUCKET}"
+    site.send_file("large", content="x" * 18_000_000)
+    proxy.select_error = throttle_second_part
+    site.run_releases(*arguments, exit_code=1)
+    proxy.select_error = refuse_first_part
+    assert site.run_releases(*arguments) == ["large"]
+    site.send_file("small")
+    proxy.select_error, completion_paths = refuse_first_upload, []
+    assert site.run_releases(*arguments) == ["small"] and len(set(completion_paths)) == 2
+
+
+def test_no_object_hides_another(site, proxy):
+    for names in ["a/b", "a", "c", "c/d", "e/f", "g"], ["e", "g/h", "/".join(["n" * 204] * 5)]:
+        for name in names:
+            site.send_file(name[:3].replace("/", "-"), name)
+        site.run_releases("deliver", "--to", f"s3://{BUCKET}/in")
+    assert proxy.minio.send_request(f"{BUCKET}?list-type=2").count("<Key>") == 9

@@ -43,6 +43,17 @@ void add_releases_commands(CLI::App& app, int& exit_code) {
                      ->needs(webhook));
   deliver->add_flag("--follow", options->should_follow, "Keep delivering and retrying")->excludes("file_id");
   deliver->add_flag("--again", options->should_repeat, "Repeat the delivery of the named files")->needs("file_id");
+  deliver
+      ->add_option("--remove-after", options->content_retention,
+                   "Remove each delivered file from the store at this age, such as 0s or 7d")
+      ->needs("--to");
+  deliver
+      ->add_option("--product-timeout", options->product_timeout,
+                   "Report a product as incomplete after this long without a further file")
+      ->capture_default_str();
+  add_store_command(*releases, "backlog", "Show the releases that wait for their delivery", report_backlog)
+      ->add_flag("--prometheus", options->is_prometheus, "Print metrics in the Prometheus text format")
+      ->excludes("--json");
 
   CLI::App* const usage =
       add_store_command(app, "usage", "Show each tenant's delivered bytes, latency and rate", report_usage);

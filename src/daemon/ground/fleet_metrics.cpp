@@ -54,6 +54,8 @@ void add_satellite_samples(const SampleWriter& writer, const Summary& summary) {
     tenant_writer.add_sample("spool_tenant_bytes", Gauge, tenant.spool_bytes());
     tenant_writer.add_sample("flow_unsent_bytes", Gauge, tenant.unsent_bytes());
     tenant_writer.add_sample("flow_share_bytes_per_second", Gauge, tenant.share());
+    tenant_writer.add_sample("flow_tenant_share_bytes_per_second", Gauge, tenant.tenant_share());
+    tenant_writer.add_sample("flow_sent_bytes", Counter, tenant.sent_bytes());
   }
 }
 
@@ -93,6 +95,12 @@ std::string format_fleet_metrics(const FleetSnapshot& snapshot) {
   MetricCollector collector;
   for (const NodeTelemetry& node : snapshot.nodes)
     add_node_samples({collector, {{"instance", node.name}}}, node, snapshot.time);
+  for (const auto& [tenant, counters] : snapshot.tenant_counters) {
+    const SampleWriter writer{collector, {{"tenant", tenant}}};
+    writer.add_sample("tenant_entitled_bytes", Counter, counters.entitled_bytes, "The integral of the tenant's share.");
+    writer.add_sample("tenant_sent_bytes", Counter, counters.sent_bytes,
+                      "What all satellites have sent for the tenant.");
+  }
   return collector.format_text();
 }
 

@@ -163,6 +163,10 @@ void GroundOperations::add_metrics_routes(HttpRouter& router) {
   router.add_route({"GET", "/metrics/fleet", {}, std::bind_front(&State::get_metrics, state_.get())});
 }
 
+std::map<std::string, double> GroundOperations::sample_entitlements(TimePoint now) {
+  return state_->table.sample_entitlements(now);
+}
+
 void GroundOperations::update_wall_clock() { state_->wall_clock = read_wall_clock(); }
 
 }  // namespace crossflow

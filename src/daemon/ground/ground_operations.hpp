@@ -1,6 +1,8 @@
 // A ground node's view of the fleet, its queue of commands, and their API (docs/operations.md).
 #pragma once
 
+#include <map>
+
 #include "daemon/process/role_service.hpp"
 
 namespace crossflow {
@@ -15,6 +17,8 @@ class GroundOperations {
   void add_metrics_routes(HttpRouter& router);
   /// Follows a step of the wall clock.
   void update_wall_clock();
+  /// As FleetTable::sample_entitlements().
+  std::map<std::string, double> sample_entitlements(TimePoint now);
 
  private:
   struct State;

@@ -6,6 +6,7 @@
 #include "daemon/satellite/transfer_routes.hpp"
 #include "node/ground/ground_node.hpp"
 #include "node/ground/station_node.hpp"
+#include "releases/entitlements.hpp"
 
 namespace crossflow {
 namespace {
@@ -22,8 +23,10 @@ struct GroundService final : RoleService {
   void add_metrics_routes(HttpRouter& router) override {
     if (operations) operations->add_metrics_routes(router);
   }
-  void prepare_telemetry(TelemetryInput& /*input*/, TimePoint /*now*/) override {
-    if (operations) operations->update_wall_clock();
+  void prepare_telemetry(TelemetryInput& /*input*/, TimePoint now) override {
+    if (!operations || !entitlements) return;
+    operations->update_wall_clock();
+    entitlements->add_sample(operations->sample_entitlements(now), WallTime::clock::now(), now);
   }
 
   TaskQueue& tasks;
@@ -32,7 +35,9 @@ struct GroundService final : RoleService {
   std::unique_ptr<ReceiverObserver> observer;
 
   std::unique_ptr<Node> node;
-  std::optional<GroundOperations> operations;  // nullopt on a station.
+  // Both are nullopt on a station.
+  std::optional<GroundOperations> operations;
+  std::optional<EntitlementRecorder> entitlements;
 };
 
 }  // namespace
@@ -54,6 +59,7 @@ Result<std::unique_ptr<RoleService>> open_ground_service(const RoleEnvironment& 
   service->supervisor = &node->get_store_supervisor();
   service->node = std::move(node);
   service->operations.emplace(*service->node, environment);
+  service->entitlements.emplace(environment.configuration.store.locations.at(0));
   return service;
 }
 

@@ -1,5 +1,6 @@
 #include "storage/s3/aws_credential_sources.hpp"
 
+#include <arpa/inet.h>
 #include <strings.h>
 #include <sys/wait.h>
 
@@ -12,7 +13,6 @@
 #include "base/posix.hpp"
 #include "base/zoned_time.hpp"
 #include "storage/file_system/file_system.hpp"
-#include "storage/s3/aws_profile.hpp"
 #include "storage/s3/curl_pool.hpp"
 
 namespace crossflow {
@@ -34,8 +34,12 @@ Result<AwsCredentials> make_credentials(const std::function<std::string(const ch
   if (credentials.access_key_id.empty() || credentials.secret_access_key.empty() ||
       !fits_header(credentials.access_key_id + credentials.session_token))
     return make_error(ErrorCode::Corrupt, "the source's reply has no valid AccessKeyId and SecretAccessKey");
-  if (const std::string expiration = get_field("Expiration"); !expiration.empty()) {
+  if (std::string expiration = get_field("Expiration"); !expiration.empty()) {
+    // The AWS tools also accept a space before the time, the zone UTC, and no zone.
+    if (const std::size_t offset = expiration.find(' '); offset < expiration.find(':')) expiration[offset] = 'T';
     credentials.expiry_time = parse_zoned_time(expiration);
+    if (!credentials.expiry_time)
+      credentials.expiry_time = parse_zoned_time(expiration.substr(0, expiration.find("UTC")) + "Z");
     if (!credentials.expiry_time) return make_error(ErrorCode::Corrupt, "Expiration is not an RFC 3339 time");
   }
   return credentials;
@@ -48,16 +52,17 @@ Result<std::string> read_token_file(const std::string& path) {
   return std::string(text.substr(0, text.find_last_not_of("\r\n") + 1));
 }
 
-Result<std::string> fetch_text(const CurlRequest& request) {
+Result<std::string> fetch_text(const CurlRequest& request, const AwsSettings& settings = {}) {
   if (!std::ranges::all_of(request.headers, fits_header))
-    return make_error(ErrorCode::InvalidArgument, "the token for {} has a control character", request.url);
-  ASSIGN_OR_RETURN(CurlResponse response,
-                   Result<CurlResponse>(CurlPool(get_variable({"AWS_CA_BUNDLE"})).perform_requests({&request, 1})[0]));
+    return make_error(ErrorCode::InvalidArgument, "the token for {} has a control character",
+                      describe_request(request));
+  CurlPool pool(settings.find_setting("ca_bundle", {"AWS_CA_BUNDLE"}));
+  ASSIGN_OR_RETURN(CurlResponse response, Result<CurlResponse>(pool.perform_requests({&request, 1})[0]));
   if (response.status == 200) return std::move(response.body);
   pugi::xml_document document;
   document.load_buffer(response.body.data(), response.body.size());
-  return make_error(ErrorCode::Unavailable, "{} {} failed with HTTP {} {}", request.method, request.url,
-                    response.status, document.document_element().child("Error").child_value("Code"));
+  return make_error(ErrorCode::Unavailable, "{} failed with HTTP {} {}", describe_request(request), response.status,
+                    document.document_element().child("Error").child_value("Code"));
 }
 
 Result<AwsCredentials> read_profile_credentials(const std::optional<std::string>& profile_name) {
@@ -68,37 +73,47 @@ Result<AwsCredentials> read_profile_credentials(const std::optional<std::string>
 }
 
 Result<AwsCredentials> run_credential_process(const std::string& command) {
-  // NOLINTNEXTLINE(cert-env33-c): the setting is a command line.
-  FILE* const pipe =
-      ::popen(fmt::format("exec </dev/null timeout -s KILL {} {}", kProcessTimeoutSeconds, command).c_str(), "re");
+  std::string quoted_command = fmt::format("exec </dev/null timeout -s KILL {}", kProcessTimeoutSeconds);
+  for (const std::string& word : split_quoted_words(command)) {
+    quoted_command += " '";
+    for (const char character : word) quoted_command += character == '\'' ? R"('\'')" : std::string(1, character);
+    quoted_command += "'";
+  }
+  FILE* const pipe = ::popen(quoted_command.c_str(), "re");  // NOLINT(cert-env33-c): every word is quoted.
   if (pipe == nullptr) return make_errno_error(ErrorCode::Io, "cannot start credential_process");
   std::string output(kMaxProcessOutputBytes, '\0');
   output.resize(std::fread(output.data(), 1, output.size(), pipe));
   const int status = ::pclose(pipe);
+  if (const auto json = nlohmann::json::parse(output, nullptr, /*allow_exceptions=*/false);
+      json.contains("Version") && json["Version"] != 1)
+    return make_error(ErrorCode::UnsupportedFormat, "credential_process printed a Version other than 1");
   if (status == 0) return parse_json_credentials(output);
   if (WIFEXITED(status))
     return make_error(ErrorCode::Io, "credential_process exited with code {}", WEXITSTATUS(status));
   return make_error(ErrorCode::Io, "credential_process was killed; its timeout is {} s", kProcessTimeoutSeconds);
 }
 
-AwsCredentialSource make_web_identity_source(const std::string& region, const std::string& role,
-                                             const std::string& token_path, const std::string& session_name) {
-  const std::string url = get_variable({"AWS_ENDPOINT_URL_STS", "AWS_ENDPOINT_URL"})
-                              .value_or(fmt::format("https://sts.{}.amazonaws.com", region));
+AwsCredentialSource make_web_identity_source(const AwsSettings& settings, const std::string& region,
+                                             const std::string& role, const std::string& token_path,
+                                             const std::string& session_name) {
+  const std::string url =
+      settings.find_endpoint("sts", "AWS_ENDPOINT_URL_STS").value_or(get_default_endpoint("sts", region));
   return [=]() -> Result<AwsCredentials> {
     ASSIGN_OR_RETURN(const std::string token, read_token_file(token_path));
     const std::string form = fmt::format(
         "Action=AssumeRoleWithWebIdentity&Version=2011-06-15&RoleArn={}&RoleSessionName={}&WebIdentityToken={}",
         percent_encode(role), percent_encode(session_name.empty() ? "crossflow" : session_name), percent_encode(token));
     const ByteView body[] = {as_byte_view(form)};
-    return fetch_text({.method = "POST", .url = url, .body = body}).and_then(parse_sts_credentials);
+    return fetch_text({.method = "POST", .url = url, .body = body}, settings).and_then(parse_sts_credentials);
   };
 }
 
 Result<AwsCredentialSource> make_container_source(const std::string& url) {
-  const std::set<std::string> local_hosts{"localhost",    "127.0.0.1",      "[::1]",
-                                          kContainerHost, "169.254.170.23", "[fd00:ec2::23]"};
-  const bool is_local = local_hosts.contains(get_url_host(url));
+  const std::set<std::string> local_hosts{"localhost", "[::1]", kContainerHost, "169.254.170.23", "[fd00:ec2::23]"};
+  const std::string host = get_url_host(url);
+  in_addr address{};
+  const bool is_local =
+      local_hosts.contains(host) || (host.starts_with("127.") && ::inet_pton(AF_INET, host.c_str(), &address) == 1);
   if (!is_local && !url.starts_with("https://")) {
     return make_error(
         ErrorCode::InvalidArgument,
@@ -127,7 +142,10 @@ Result<AwsCredentials> fetch_instance_credentials(const std::string& endpoint_ur
                       .may_use_proxy = false};
   ASSIGN_OR_RETURN(const std::string roles, fetch_text(request));
   request.url += roles.substr(0, roles.find_first_of("\r\n"));
-  return fetch_text(request).and_then(parse_json_credentials);
+  ASSIGN_OR_RETURN(AwsCredentials credentials, fetch_text(request).and_then(parse_json_credentials));
+  // While the service cannot renew credentials, it returns expired ones, which AWS still accepts.
+  if (credentials.expiry_time <= WallTime::clock::now()) credentials.expiry_time.reset();
+  return credentials;
 }
 
 }  // namespace
@@ -147,7 +165,7 @@ Result<AwsCredentials> parse_sts_credentials(std::string_view text) {
   return make_credentials([&](const char* name) { return fields.child_value(name); });
 }
 
-Result<AwsCredentialSource> select_credential_source(const std::string& region,
+Result<AwsCredentialSource> select_credential_source(const AwsSettings& settings, const std::string& region,
                                                      const std::optional<std::string>& profile_name) {
   if (!profile_name && get_variable({"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"})) {
     const AwsCredentials credentials{get_variable({"AWS_ACCESS_KEY_ID"}).value_or(""),
@@ -160,12 +178,13 @@ Result<AwsCredentialSource> select_credential_source(const std::string& region,
   if (const auto token_path = get_variable({"AWS_WEB_IDENTITY_TOKEN_FILE"}); token_path && !profile_name) {
     const auto role = get_variable({"AWS_ROLE_ARN"});
     if (!role) return make_error(ErrorCode::InvalidArgument, "AWS_WEB_IDENTITY_TOKEN_FILE needs AWS_ROLE_ARN");
-    return make_web_identity_source(region, *role, *token_path, get_variable({"AWS_ROLE_SESSION_NAME"}).value_or(""));
+    return make_web_identity_source(settings, region, *role, *token_path,
+                                    get_variable({"AWS_ROLE_SESSION_NAME"}).value_or(""));
   }
 
   ASSIGN_OR_RETURN(AwsProfile profile, read_aws_profile(profile_name));
   if (profile.contains("role_arn") && profile.contains("web_identity_token_file"))
-    return make_web_identity_source(region, profile["role_arn"], profile["web_identity_token_file"],
+    return make_web_identity_source(settings, region, profile["role_arn"], profile["web_identity_token_file"],
                                     profile["role_session_name"]);
   // A later source would act under another identity than the profile's.
   for (const char* name : {"role_arn", "sso_session", "sso_start_url"}) {

@@ -12,19 +12,7 @@ namespace {
 constexpr long kConnectTimeoutSeconds = 5;
 constexpr int kMaxPollMilliseconds = 1000;
 constexpr std::size_t kMaxResponseBytes = 64 << 20;
-
-std::size_t read_body(char* output, std::size_t size, std::size_t count, void* context) {
-  auto& cursor = *static_cast<BufferCursor<ByteView>*>(context);
-  const std::size_t byte_count = std::min(size * count, cursor.get_remaining_bytes());
-  cursor.gather_bytes({reinterpret_cast<std::uint8_t*>(output), byte_count});
-  return byte_count;
-}
-
-std::size_t append_response(char* input, std::size_t size, std::size_t count, void* context) {
-  auto& body = *static_cast<std::string*>(context);
-  body.append(input, size * count);
-  return body.size() <= kMaxResponseBytes ? size * count : 0;
-}
+constexpr curl_off_t kMinBytesPerSecond = 1024;
 
 int count_try(void* context, char* /*remote_address*/, char* /*local_address*/, int /*remote_port*/,
               int /*local_port*/) {
@@ -46,7 +34,9 @@ class CurlTransfer {
       curl_easy_setopt(handle_, CURLOPT_POST, 1L);
       curl_easy_setopt(handle_, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body_.get_remaining_bytes()));
       curl_easy_setopt(handle_, CURLOPT_READFUNCTION, read_body);
-      curl_easy_setopt(handle_, CURLOPT_READDATA, &body_);
+      curl_easy_setopt(handle_, CURLOPT_READDATA, this);
+      curl_easy_setopt(handle_, CURLOPT_SEEKFUNCTION, rewind_body);
+      curl_easy_setopt(handle_, CURLOPT_SEEKDATA, this);
     }
     curl_easy_setopt(handle_, CURLOPT_CUSTOMREQUEST, request.method.c_str());
     curl_easy_setopt(handle_, CURLOPT_HTTPHEADER, headers_);
@@ -59,7 +49,11 @@ class CurlTransfer {
     curl_easy_setopt(handle_, CURLOPT_LOW_SPEED_LIMIT, 1L);
     curl_easy_setopt(handle_, CURLOPT_LOW_SPEED_TIME, static_cast<long>(request.stall_timeout.count()));
     curl_easy_setopt(handle_, CURLOPT_WRITEFUNCTION, append_response);
-    curl_easy_setopt(handle_, CURLOPT_WRITEDATA, &response_.body);
+    curl_easy_setopt(handle_, CURLOPT_WRITEDATA, this);
+    curl_easy_setopt(handle_, CURLOPT_NOPROGRESS, 0L);
+    curl_easy_setopt(handle_, CURLOPT_XFERINFOFUNCTION, check_deadline);
+    curl_easy_setopt(handle_, CURLOPT_XFERINFODATA, this);
+    curl_easy_setopt(handle_, CURLOPT_USERAGENT, "crossflow");
     curl_easy_setopt(handle_, CURLOPT_PREREQFUNCTION, count_try);
     curl_easy_setopt(handle_, CURLOPT_PREREQDATA, &try_count_);
     CROSSFLOW_CHECK(curl_multi_add_handle(multi_, handle_) == CURLM_OK);
@@ -75,11 +69,13 @@ class CurlTransfer {
   [[nodiscard]] CURL* get_handle() const { return handle_; }
 
   Result<CurlResponse> take_response(CURLcode code) {
-    if (code != CURLE_OK)
-      return make_error(ErrorCode::Unavailable, "{} {} failed: {}", request_.method, request_.url,
-                        curl_easy_strerror(code));
-    curl_off_t content_length = 0;
     curl_easy_getinfo(handle_, CURLINFO_RESPONSE_CODE, &response_.status);
+    if (code != CURLE_OK && (request_.needs_response_body || response_.status < 200))
+      return make_error(ErrorCode::Unavailable, "{} failed: {}", describe_request(request_), curl_easy_strerror(code));
+    curl_off_t content_length = 0;
+    curl_off_t retry_after_s = 0;
+    curl_easy_getinfo(handle_, CURLINFO_RETRY_AFTER, &retry_after_s);
+    response_.retry_after = std::chrono::seconds(retry_after_s);
     curl_easy_getinfo(handle_, CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &content_length);
     response_.content_length = std::max<curl_off_t>(content_length, 0);
     response_.sha256_header = get_header("x-amz-checksum-sha256");
@@ -89,6 +85,32 @@ class CurlTransfer {
   }
 
  private:
+  static std::size_t read_body(char* output, std::size_t size, std::size_t count, void* context) {
+    auto& cursor = static_cast<CurlTransfer*>(context)->body_;
+    const std::size_t byte_count = std::min(size * count, cursor.get_remaining_bytes());
+    cursor.gather_bytes({reinterpret_cast<std::uint8_t*>(output), byte_count});
+    return byte_count;
+  }
+
+  static int rewind_body(void* context, curl_off_t offset, int origin) {
+    auto& transfer = *static_cast<CurlTransfer*>(context);
+    transfer.body_ = BufferCursor(transfer.request_.body);
+    return offset == 0 && origin == SEEK_SET ? CURL_SEEKFUNC_OK : CURL_SEEKFUNC_FAIL;
+  }
+
+  static std::size_t append_response(char* input, std::size_t size, std::size_t count, void* context) {
+    auto& transfer = *static_cast<CurlTransfer*>(context);
+    const std::string& body = transfer.response_.body.append(input, size * count);
+    return transfer.request_.needs_response_body && body.size() <= kMaxResponseBytes ? size * count : 0;
+  }
+
+  static int check_deadline(void* context, curl_off_t /*response_bytes*/, curl_off_t received_bytes,
+                            curl_off_t /*request_bytes*/, curl_off_t sent_bytes) {
+    const auto& transfer = *static_cast<CurlTransfer*>(context);
+    const std::chrono::seconds extension((received_bytes + sent_bytes) / kMinBytesPerSecond);
+    return TimePoint::clock::now() > transfer.start_time_ + transfer.request_.stall_timeout + extension ? 1 : 0;
+  }
+
   std::string get_header(const char* name) {
     curl_header* header = nullptr;
     return curl_easy_header(handle_, name, 0, CURLH_HEADER, -1, &header) == CURLHE_OK ? header->value : "";
@@ -97,6 +119,7 @@ class CurlTransfer {
   CURLM* const multi_;
   CURL* const handle_ = curl_easy_init();
   const CurlRequest& request_;
+  const TimePoint start_time_ = TimePoint::clock::now();
   BufferCursor<ByteView> body_;
   curl_slist* headers_ = nullptr;
   int try_count_ = 0;
@@ -114,6 +137,16 @@ std::string get_url_host(const std::string& url) {
     return {};
   }
   return std::unique_ptr<char, void (*)(void*)>(host, curl_free).get();
+}
+
+std::string describe_request(const CurlRequest& request) {
+  std::string url = request.url.substr(0, request.url.find_first_of("?#"));
+  const std::size_t host_offset = std::min(url.find("://") + 3, url.size());
+  const std::size_t path_offset = std::min(url.find('/', host_offset), url.size());
+  if (request.is_path_secret) url.resize(path_offset);
+  if (const std::size_t offset = url.rfind('@', path_offset); offset != std::string::npos)
+    url.erase(host_offset, offset + 1 - host_offset);
+  return request.method + " " + url;
 }
 
 std::string percent_encode(std::string_view text) {
@@ -145,11 +178,11 @@ std::vector<Result<CurlResponse>> CurlPool::perform_requests(std::span<const Cur
     while (const CURLMsg* message = curl_multi_info_read(multi.get(), &count)) {
       const auto position = std::ranges::find(transfers, message->easy_handle,
                                               [](const auto& entry) { return entry.second.get_handle(); });
-      const Result<CurlResponse>& response = responses[position->first] =
-          position->second.take_response(message->data.result);
+      const CURLcode code =
+          message->data.result == CURLE_ABORTED_BY_CALLBACK ? CURLE_OPERATION_TIMEDOUT : message->data.result;
+      const Result<CurlResponse>& response = responses[position->first] = position->second.take_response(code);
       // The requests that have not started would each wait for the same timeout.
-      while (message->data.result == CURLE_OPERATION_TIMEDOUT && next_index < requests.size())
-        responses[next_index++] = response;
+      while (code == CURLE_OPERATION_TIMEDOUT && next_index < requests.size()) responses[next_index++] = response;
       transfers.erase(position);
     }
   }

@@ -18,9 +18,11 @@ struct CurlRequest {
   std::string url;
   std::vector<std::string> headers;
   std::span<const ByteView> body;
-  /// The request fails once no data has moved for this long.
+  /// The request fails once no data has moved for this long. Its deadline is this long plus 1 s for each KiB moved.
   std::chrono::seconds stall_timeout = 5s;
   bool may_use_proxy = true;
+  bool needs_response_body = true;  ///< Otherwise the request ends with the response's status and headers.
+  bool is_path_secret = false;      ///< An error omits the URL's path. It always omits the user and the query.
 };
 
 struct CurlResponse {
@@ -29,11 +31,14 @@ struct CurlResponse {
   std::uint64_t content_length = 0;
   std::string sha256_header;  ///< The value of x-amz-checksum-sha256, if any.
   std::string entity_tag;
+  std::chrono::seconds retry_after{};
   bool was_repeated = false;  ///< An earlier try may have taken effect too.
 };
 
 /// Returns the host name of an HTTP or HTTPS URL, or an empty string.
 std::string get_url_host(const std::string& url);
+/// Returns the method and the URL without its secrets, for an error message.
+std::string describe_request(const CurlRequest& request);
 std::string percent_encode(std::string_view text);
 
 /// Blocking and thread-safe. Keeps connections open.

@@ -8,14 +8,15 @@
 #include <pugixml.hpp>
 #include <thread>
 
+#include "base/backoff.hpp"
 #include "base/timestamp.hpp"
 #include "crypto/sha256.hpp"
+#include "storage/s3/aws_profile.hpp"
 #include "storage/s3/s3_signature.hpp"
 
 namespace crossflow {
 namespace {
 
-constexpr int kMaxTryCount = 4;
 constexpr std::size_t kChecksumCharacterCount = 44;
 
 std::string encode_key(std::string_view key) {
@@ -43,7 +44,10 @@ ErrorCode classify_failure(const S3Request& request, long status, std::string_vi
     return ErrorCode::NotFound;
   }
   if (status == 412) return ErrorCode::AlreadyExists;
-  if (status == 401 || status == 403 || s3_code == "ExpiredToken" || s3_code == "InvalidToken")
+  if (status == 409 && request.method == "POST" && s3_code == "ConditionalRequestConflict") return ErrorCode::Conflict;
+  // An expired token has status 400, and the response to HEAD has no body that could name it.
+  if (status == 401 || status == 403 || s3_code == "ExpiredToken" || s3_code == "InvalidToken" ||
+      s3_code == "TokenRefreshRequired" || (status == 400 && request.method == "HEAD"))
     return ErrorCode::Unauthenticated;
   const bool is_transient = status == 200 || status == 408 || status == 409 || status == 429 ||
                             (status >= 500 && status != 501) || s3_code == "RequestTimeout";
@@ -52,12 +56,12 @@ ErrorCode classify_failure(const S3Request& request, long status, std::string_vi
 
 Result<S3Response> check_response(const S3Request& request, const std::string& bucket, S3Response response) {
   const bool has_success_status = response.status / 100 == 2;
-  // CompleteMultipartUpload sends its 200 before it knows the outcome.
-  if (has_success_status && request.method != "POST") return response;
+  // CompleteMultipartUpload and lists can send their 200 before they know the outcome.
+  if (has_success_status && request.query.empty()) return response;
   pugi::xml_document document;
   const bool is_xml = document.load_buffer(response.body.data(), response.body.size());
   const pugi::xml_node error = document.child("Error");
-  if (has_success_status && is_xml && !error) return response;
+  if (has_success_status && (is_xml || request.method != "POST") && !error) return response;
   return make_error(classify_failure(request, response.status, error.child_value("Code")),
                     "{} {}{}/{} failed with HTTP {} {}: {}", request.method, kS3Scheme, bucket, request.key,
                     response.status, error.child_value("Code"), error.child_value("Message"));
@@ -102,15 +106,17 @@ std::vector<Result<S3Response>> S3Client::send_requests(std::span<const S3Reques
   std::vector<Result<S3Response>> responses(requests.size());
   std::vector<std::size_t> pending_indices(requests.size());
   std::iota(pending_indices.begin(), pending_indices.end(), 0);
-  Duration delay = settings_.retry_delay;
-  for (int try_count = 1; !pending_indices.empty(); ++try_count, delay *= 2) {
+  Backoff backoff(settings_.retry_delay, /*max_delay=*/1s);
+  for (int try_count = 1; !pending_indices.empty(); ++try_count) {
+    const Duration delay = backoff.take_delay();
+    const std::string access_key_id = credentials->access_key_id;
     std::vector<CurlRequest> signed_requests;
     for (const std::size_t index : pending_indices)
       signed_requests.push_back(make_signed_request(requests[index], *credentials));
     std::vector<Result<CurlResponse>> replies = pool_.perform_requests(signed_requests);
     for (std::size_t reply_index = 0; const std::size_t index : std::exchange(pending_indices, {})) {
       Result<CurlResponse>& reply = replies[reply_index++];
-      if (!reply && try_count == kMaxTryCount) {
+      if (!reply && try_count == settings_.max_try_count) {
         const std::lock_guard lock(mutex_);
         outage_end_time_ = TimePoint::clock::now() + delay;
         outage_error_ = reply.error();
@@ -121,9 +127,14 @@ std::vector<Result<S3Response>> S3Client::send_requests(std::span<const S3Reques
       });
       if (responses[index]) continue;
       ErrorCode& code = responses[index].error().code;
-      if (code == ErrorCode::NotFound || code == ErrorCode::AlreadyExists) continue;
-      if (code == ErrorCode::Unauthenticated) settings_.credentials->request_renewal();
-      if (code == ErrorCode::Unavailable && try_count < kMaxTryCount) pending_indices.push_back(index);
+      if (code == ErrorCode::NotFound || code == ErrorCode::AlreadyExists || code == ErrorCode::Conflict) continue;
+      if (code == ErrorCode::Unauthenticated) {
+        settings_.credentials->request_renewal();
+        credentials = settings_.credentials->get_credentials(WallTime::clock::now()).value_or(*credentials);
+      }
+      const bool is_renewed = code == ErrorCode::Unauthenticated && credentials->access_key_id != access_key_id;
+      if ((code == ErrorCode::Unavailable || is_renewed) && try_count < settings_.max_try_count)
+        pending_indices.push_back(index);
       if (try_count > 1) code = ErrorCode::Unavailable;  // An earlier try may still take effect.
     }
     if (!pending_indices.empty()) std::this_thread::sleep_for(delay);
@@ -147,7 +158,7 @@ std::vector<std::string> S3Client::make_protection_headers(bool is_permanent) co
 }
 
 std::string S3Client::make_url(const S3Request& request) const {
-  std::string url = settings_.endpoint_url.value_or(fmt::format("https://s3.{}.amazonaws.com", settings_.region));
+  std::string url = settings_.endpoint_url.value_or(get_default_endpoint("s3", settings_.region));
   url.resize(url.find_last_not_of('/') + 1);
   if (settings_.is_virtual_hosted) {
     url.insert(url.find("://") + 3, settings_.bucket + ".");

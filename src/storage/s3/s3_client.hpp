@@ -35,8 +35,8 @@ class S3Client {
   explicit S3Client(S3Settings settings) : settings_(std::move(settings)), pool_(settings_.ca_bundle_path) {}
 
   /// Retries a lost connection, throttling, 409, 5xx and an error inside a 200 a few times, so `request` must be
-  /// idempotent. Fails with NotFound if the key or the upload is absent, AlreadyExists on 412, and Unavailable if the
-  /// request may have taken effect or may still do so.
+  /// idempotent. Fails with NotFound if the key or the upload is absent, AlreadyExists on 412, Conflict if an upload
+  /// can never complete, and Unavailable if the request may have taken effect or may still do so.
   Result<S3Response> send_request(const S3Request& request);
   /// As send_request() for each, concurrently.
   std::vector<Result<S3Response>> send_requests(std::span<const S3Request> requests);

@@ -43,6 +43,23 @@ Result<std::string> S3MultipartUpload::upload_part(std::uint32_t index, const Di
   return std::move(response.entity_tag);
 }
 
+Result<S3Parts> S3MultipartUpload::list_parts() const {
+  S3Parts parts;
+  for (S3Request request = make_request("GET");;) {
+    ASSIGN_OR_RETURN(const S3Response response, client->send_request(request));
+    pugi::xml_document document;
+    document.load_buffer(response.body.data(), response.body.size());
+    const pugi::xml_node root = document.document_element();
+    const std::size_t previous_count = parts.size();
+    for (const pugi::xml_node part : root.children("Part")) {
+      parts[part.child("PartNumber").text().as_uint() - 1] = {part.child_value("ETag"),
+                                                              parse_s3_checksum(part.child_value("ChecksumSHA256"))};
+    }
+    if (!root.child("IsTruncated").text().as_bool() || parts.size() == previous_count) return parts;
+    request.query["part-number-marker"] = root.child_value("NextPartNumberMarker");
+  }
+}
+
 Result<std::string> S3MultipartUpload::assemble_parts(const S3Parts& parts, std::vector<std::string> headers) const {
   pugi::xml_document document;
   pugi::xml_node root = document.append_child("CompleteMultipartUpload");

@@ -18,6 +18,8 @@ struct S3MultipartUpload {
   /// Returns the part's entity tag. `index` starts at 0.
   [[nodiscard]] Result<std::string> upload_part(std::uint32_t index, const Digest& hash,
                                                 std::span<const ByteView> content) const;
+  /// Fails with NotFound if the upload has ended.
+  [[nodiscard]] Result<S3Parts> list_parts() const;
   /// Returns the object's checksum, if the store reports one. The store refuses a part with another hash than in
   /// `parts`. Fails with NotFound if the upload has ended.
   [[nodiscard]] Result<std::string> assemble_parts(const S3Parts& parts, std::vector<std::string> headers = {}) const;

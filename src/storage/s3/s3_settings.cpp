@@ -35,13 +35,11 @@ Result<S3Settings> read_s3_settings(std::string_view url, const std::optional<st
   if (path.size() > settings.bucket.size())
     settings.prefix = fmt::format("{}/", path.substr(settings.bucket.size() + 1));
   // A missing profile matters only if the credentials come from it.
-  const AwsProfile profile = read_aws_profile(profile_name).value_or(AwsProfile());
-  const auto get_setting = [&](const char* name,
-                               std::initializer_list<const char*> variables) -> std::optional<std::string> {
-    if (auto value = get_variable(variables); value && !profile_name) return value;
-    return profile.contains(name) ? std::optional(profile.at(name)) : std::nullopt;
-  };
-  settings.endpoint_url = get_setting("endpoint_url", {"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"});
+  const Result<AwsProfile> profile = read_aws_profile(profile_name);
+  if (!profile && profile.error().code == ErrorCode::NotFound)
+    return make_error(ErrorCode::InvalidArgument, "{}", profile.error().message);
+  const AwsSettings aws{profile.value_or(AwsProfile()), /*uses_environment=*/!profile_name};
+  settings.endpoint_url = aws.find_endpoint("s3", "AWS_ENDPOINT_URL_S3");
   if (const auto& endpoint = settings.endpoint_url;
       endpoint && !endpoint->starts_with("https://") && !endpoint->starts_with("http://")) {
     return make_error(ErrorCode::InvalidArgument, R"(AWS_ENDPOINT_URL "{}" must start with https:// or http://)",
@@ -52,18 +50,19 @@ Result<S3Settings> read_s3_settings(std::string_view url, const std::optional<st
     return make_error(ErrorCode::InvalidArgument, R"(AWS_ENDPOINT_URL "{}" must not include the bucket "{}")",
                       *settings.endpoint_url, settings.bucket);
   }
-  const std::string style = get_setting("addressing_style", {"CROSSFLOW_S3_ADDRESSING_STYLE"}).value_or("path");
-  if (style != "path" && style != "virtual")
+  const std::string style = aws.find_setting("addressing_style", {"CROSSFLOW_S3_ADDRESSING_STYLE"})
+                                .value_or(aws.find_setting("s3.addressing_style", {}).value_or("auto"));
+  if (style != "auto" && style != "path" && style != "virtual")
     return make_error(ErrorCode::InvalidArgument, "CROSSFLOW_S3_ADDRESSING_STYLE is {:?}, expected path or virtual",
                       style);
   settings.is_virtual_hosted = style == "virtual";
-  settings.ca_bundle_path = get_setting("ca_bundle", {"AWS_CA_BUNDLE"});
-  settings.kms_key_id = get_setting("kms_key_id", {"CROSSFLOW_S3_KMS_KEY_ID"});
-  if (const auto text = get_setting("object_lock", {"CROSSFLOW_S3_OBJECT_LOCK"})) {
+  settings.ca_bundle_path = aws.find_setting("ca_bundle", {"AWS_CA_BUNDLE"});
+  settings.kms_key_id = aws.find_setting("kms_key_id", {"CROSSFLOW_S3_KMS_KEY_ID"});
+  if (const auto text = aws.find_setting("object_lock", {"CROSSFLOW_S3_OBJECT_LOCK"})) {
     ASSIGN_OR_RETURN(settings.object_lock, parse_object_lock(*text));
   }
-  settings.region = get_setting("region", {"AWS_REGION", "AWS_DEFAULT_REGION"}).value_or(settings.region);
-  ASSIGN_OR_RETURN(AwsCredentialSource source, select_credential_source(settings.region, profile_name));
+  settings.region = aws.find_setting("region", {"AWS_REGION", "AWS_DEFAULT_REGION"}).value_or(settings.region);
+  ASSIGN_OR_RETURN(AwsCredentialSource source, select_credential_source(aws, settings.region, profile_name));
   settings.credentials = std::make_shared<AwsCredentialCache>(std::move(source));
   return settings;
 }

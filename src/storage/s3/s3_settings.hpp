@@ -31,6 +31,7 @@ struct S3Settings {
   std::optional<ObjectLock> object_lock;
   /// The delay before the first retry of a request; it doubles for each further one.
   Duration retry_delay = 50ms;
+  int max_try_count = 4;
 };
 
 /// Combines s3://BUCKET[/PREFIX] with the environment variables and the AWS profile. Sends no request.

@@ -157,7 +157,9 @@ class S3Backend final : public StoreBackend {
     const Result<std::string> checksum = get_multipart(upload).assemble_parts(parts);
     if (checksum && is_composite_checksum(*checksum, segments)) return nullptr;
     // NotFound is also the answer when another node, or a try whose reply was lost, has completed the upload.
-    if (!checksum && checksum.error().code != ErrorCode::NotFound) return tl::make_unexpected(checksum.error());
+    // Conflict also ends an upload.
+    if (!checksum && checksum.error().code != ErrorCode::NotFound && checksum.error().code != ErrorCode::Conflict)
+      return tl::make_unexpected(checksum.error());
     const std::string key = get_object_key(upload.attempt);
     ASSIGN_OR_RETURN(const auto response,
                      client_.send_request({.method = "HEAD", .key = key, .headers = {"x-amz-checksum-mode: ENABLED"}}));

@@ -56,7 +56,8 @@ TEST(AwsCredentialsTest, ParsesEachFormOfTheExpiryTime) {
   const auto parse = [](std::string_view field) {
     return parse_json_credentials(fmt::format(R"({{"AccessKeyId": "id", "SecretAccessKey": "secret", {}}})", field));
   };
-  for (const char* time : {"08:00:00Z", "08:00:00.000Z", "08:00:00+00:00", "09:30:00+01:30"})
+  for (const char* time :
+       {"08:00:00Z", "08:00:00", "08:00:00 UTC", "08:00:00.000Z", "08:00:00+00:00", "09:30:00+01:30"})
     EXPECT_EQ(require_value(parse(fmt::format(R"("Expiration": "2027-01-15T{}")", time))).expiry_time, kStartTime)
         << time;
   EXPECT_THAT(describe_result(parse(R"("Expiration": "tomorrow")")), HasSubstr("RFC 3339"));
@@ -67,7 +68,16 @@ TEST(AwsProfileTest, ParsesFilesAsEditorsSaveThem) {
   const std::string text =
       "\xEF\xBB\xBF[ site ] # comment\r\n; a = b\r\nRegion=x\r\ns3 =\r\n  region = nested\r\n\r\nkey = a=b "
       "\r\n[other]\r\nkey = c";
-  EXPECT_EQ(parse_aws_profile(text, "site"), (AwsProfile{{"region", "x"}, {"key", "a=b"}}));
+  EXPECT_EQ(parse_aws_profile(text, "site"), (AwsProfile{{"region", "x"}, {"s3.region", "nested"}, {"key", "a=b"}}));
+}
+
+TEST(AwsProfileTest, SplitsWordsWithoutExpansion) {
+  EXPECT_THAT(split_quoted_words(R"( a\ b "c \"d\" \e" '$f;'"" '')"),
+              testing::ElementsAre("a b", R"(c "d" \e)", "$f;", ""));
+}
+
+TEST(AwsProfileTest, ChinaRegionsHaveTheirOwnDomain) {
+  EXPECT_EQ(get_default_endpoint("sts", "cn-north-1"), "https://sts.cn-north-1.amazonaws.com.cn");
 }
 
 }  // namespace

@@ -1,0 +1,44 @@
+// Tells a tenant that all files of a product are delivered, or that the others are overdue.
+#pragma once
+
+#include "releases/tenant_delivery.hpp"
+
+namespace crossflow {
+
+struct Product {
+  std::string id;
+  std::size_t file_count = 0;
+
+  auto operator<=>(const Product&) const = default;
+};
+
+std::optional<Product> find_product(const ReleaseInfo& release);
+
+/// Blocking. Each call is idempotent, and returns whether it has announced the product.
+class ProductEvents {
+ public:
+  explicit ProductEvents(const DeliveryContext& context) : context_(context) {}
+
+  /// Sends product.completed once the largest file count that a member states is reached.
+  Result<bool> complete_product(const Product& product);
+  /// Sends product.incomplete unless the product is complete or has a release after `time`.
+  Result<bool> report_incomplete_product(const Product& product, WallTime time);
+  /// Removes the records of a complete product.
+  [[nodiscard]] Result<> expire_records(const Product& product) const;
+
+ private:
+  struct Members {
+    Product product;
+    std::vector<std::string> file_ids;
+    WallTime last_release_time;
+  };
+
+  /// Updates members_, which has no file if the product is complete or has fewer than `min_file_count`.
+  Result<> read_members(const std::string& product_id, std::size_t min_file_count);
+  Result<bool> announce_members(const std::string& state);
+
+  const DeliveryContext& context_;
+  Members members_;
+};
+
+}  // namespace crossflow
