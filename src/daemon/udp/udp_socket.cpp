@@ -197,16 +197,14 @@ std::size_t UdpSocket::send_batches(std::span<SendBuffer::Batch> batches, std::u
   return failed_count;
 }
 
-std::size_t UdpSocket::handle_send_error(const SendBuffer::Batch& batch, const std::uint8_t* bytes, int error_number) {
+std::size_t UdpSocket::handle_send_error(const SendBuffer::Batch& batch, std::uint8_t* bytes, int error_number) {
   std::size_t failed_count = batch.datagram_count;
   // Segmentation fails on a device without checksum offload (EIO), and if a datagram exceeds the path MTU.
   if (batch.datagram_count > 1 && (error_number == EIO || error_number == EINVAL || error_number == EMSGSIZE)) {
     for (std::size_t offset = 0; offset < batch.total_bytes; offset += batch.datagram_bytes) {
       const std::size_t size = std::min(batch.datagram_bytes, batch.total_bytes - offset);
-      if (sendto(descriptor_.get(), bytes + batch.offset + offset, size, 0, batch.destination.data(),
-                 batch.destination.size()) > 0) {
-        --failed_count;
-      }
+      SendBuffer::Batch datagram{batch.destination, batch.source, batch.offset + offset, size, size, 1};
+      failed_count -= 1 - send_batches({&datagram, 1}, bytes);
     }
     if (failed_count == 0) *has_segmentation_ = false;
   }

@@ -116,7 +116,7 @@ class UdpSocket {
   UdpSocket(FileDescriptor descriptor, bool supports_segmentation, NetworkCounters& counters);
   /// These two return the number of failed datagrams.
   std::size_t send_batches(std::span<SendBuffer::Batch> batches, std::uint8_t* bytes);
-  std::size_t handle_send_error(const SendBuffer::Batch& batch, const std::uint8_t* bytes, int error_number);
+  std::size_t handle_send_error(const SendBuffer::Batch& batch, std::uint8_t* bytes, int error_number);
 
   FileDescriptor descriptor_;
   std::unique_ptr<std::atomic<bool>> has_segmentation_;  // A pointer, so that the socket is movable.
