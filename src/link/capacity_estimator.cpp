@@ -22,28 +22,30 @@ constexpr unsigned kMaxUnsampledReportCount = 16;
 
 void CapacityEstimator::set_planned_rate(Rate rate) { planned_rate_ = std::clamp(rate, kMinLinkRate, kMaxRate); }
 
-void CapacityEstimator::add_feedback(const Feedback& feedback, Duration excess_delay, bool follows_outage,
-                                     TimePoint send_time, TimePoint now) {
+bool CapacityEstimator::has_standing_queue() const { return standing_delay_ > kBottleneckDelay; }
+
+LossSample CapacityEstimator::add_feedback(const Feedback& feedback, Duration excess_delay, bool follows_outage,
+                                           TimePoint now) {
   update_rate(feedback, excess_delay);
 
-  const Duration standing_delay = std::min(excess_delay, previous_excess_delay_);
+  standing_delay_ = std::min(excess_delay, previous_excess_delay_);
   previous_excess_delay_ = excess_delay;
-  pacing_gain_ = std::clamp(1 - to_seconds(standing_delay - kDelayTolerance) / to_seconds(kDrainTimeConstant),
+  pacing_gain_ = std::clamp(1 - to_seconds(standing_delay_ - kDelayTolerance) / to_seconds(kDrainTimeConstant),
                             kMinPacingGain, 1.0);
 
   // The reported count decreases when a reordered packet arrives; later losses then make up the difference.
   const std::uint64_t missing_count = std::max(feedback.missing_packet_count, missing_packet_count_);
-  if (!follows_outage && excess_delay < kOverflowDelay && feedback_time_) {
-    const OverflowLimiter::Sample sample{feedback.highest_packet_number - highest_packet_number_,
-                                         missing_count - missing_packet_count_, feedback.gap_count - gap_count_};
-    update_loss(sample, now - *feedback_time_);
-    if (overflow_limiter_.add_sample(sample, send_time, get_unlimited_rate(), now))
-      sent_weight_ = lost_weight_ = gap_weight_ = 0;
+  LossSample sample;
+  if (!follows_outage && feedback_time_) {
+    sample = {feedback.highest_packet_number - highest_packet_number_, missing_count - missing_packet_count_,
+              feedback.gap_count - gap_count_};
+    if (excess_delay < kOverflowDelay) update_loss(sample, now - *feedback_time_);
   }
   highest_packet_number_ = feedback.highest_packet_number;
   missing_packet_count_ = missing_count;
   gap_count_ = feedback.gap_count;
   feedback_time_ = now;
+  return sample;
 }
 
 void CapacityEstimator::update_rate(const Feedback& feedback, Duration excess_delay) {
@@ -69,7 +71,7 @@ void CapacityEstimator::update_rate(const Feedback& feedback, Duration excess_de
   bottleneck_rate_ *= 2;
 }
 
-void CapacityEstimator::update_loss(const OverflowLimiter::Sample& sample, Duration elapsed) {
+void CapacityEstimator::update_loss(const LossSample& sample, Duration elapsed) {
   const auto sent_count = static_cast<double>(sample.sent_count);
   const double decay = std::min(to_seconds(elapsed) / to_seconds(kLossTimeConstant), sent_count / kMinLossPackets);
   sent_weight_ = (sent_weight_ + sent_count) / (1 + decay);

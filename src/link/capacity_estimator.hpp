@@ -6,7 +6,7 @@
 #include "base/time.hpp"
 #include "base/units.hpp"
 #include "link/link_types.hpp"
-#include "link/overflow_limiter.hpp"
+#include "link/loss_sample.hpp"
 #include "wire/control_packet.hpp"
 
 namespace crossflow {
@@ -22,16 +22,14 @@ class CapacityEstimator {
   void set_planned_rate(Rate rate);
 
   /// `feedback` must report a higher packet than the previous one. `excess_delay` is DelayEstimator's value.
-  /// `follows_outage` excludes the reported packets from the loss estimate. `send_time` is that of the highest one.
-  void add_feedback(const Feedback& feedback, Duration excess_delay, bool follows_outage, TimePoint send_time,
-                    TimePoint now);
+  /// `follows_outage` excludes the reported packets from the loss estimate. Returns the packets that it has not
+  /// excluded.
+  LossSample add_feedback(const Feedback& feedback, Duration excess_delay, bool follows_outage, TimePoint now);
 
   [[nodiscard]] bool has_rate_sample() const { return sample_count_ > 0; }
-  [[nodiscard]] bool has_shallow_queue() const { return overflow_limiter_.get_limit().has_value(); }
+  [[nodiscard]] bool has_standing_queue() const;
   /// In UDP payload bytes, lost packets included. Always positive.
-  [[nodiscard]] Rate get_link_rate() const {
-    return std::min(get_unlimited_rate(), overflow_limiter_.get_limit().value_or(kMaxRate));
-  }
+  [[nodiscard]] Rate get_link_rate() const { return std::min(planned_rate_, bottleneck_rate_); }
   /// The link rate, reduced while an unintended queue drains.
   [[nodiscard]] Rate get_pacing_rate() const { return pacing_gain_ * get_link_rate(); }
   [[nodiscard]] double get_loss() const { return std::min(lost_weight_ / std::max(sent_weight_, 32.0), 0.99); }
@@ -45,13 +43,12 @@ class CapacityEstimator {
   static constexpr Rate kMaxRate = Rate::from_bytes_per_second(1e12);
 
   void update_rate(const Feedback& feedback, Duration excess_delay);
-  void update_loss(const OverflowLimiter::Sample& sample, Duration elapsed);
-  [[nodiscard]] Rate get_unlimited_rate() const { return std::min(planned_rate_, bottleneck_rate_); }
+  void update_loss(const LossSample& sample, Duration elapsed);
 
   double packet_bytes_;
   Rate planned_rate_ = kMinLinkRate;
   Rate bottleneck_rate_ = kMaxRate;
-  OverflowLimiter overflow_limiter_;
+  Duration standing_delay_{};
   double pacing_gain_ = 1;
   Duration previous_excess_delay_{};
   std::array<Rate, 3> rate_samples_{};

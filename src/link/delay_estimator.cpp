@@ -26,7 +26,8 @@ void DelayEstimator::WindowedMinimum::add_sample(Duration sample, Duration perio
 void DelayEstimator::add_sample(const SentPacket& packet, const Feedback& feedback, TimePoint arrival, TimePoint now) {
   const Duration modelled_queueing = packet.departure - packet.send_time;
   const Duration peer_delay = feedback.delay_microseconds * 1us;
-  min_round_trip_.add_sample(std::max(arrival - packet.send_time - peer_delay, 0ns), kRoundTripPeriod, now);
+  latest_round_trip_ = std::max(arrival - packet.send_time - peer_delay, 0ns);
+  min_round_trip_.add_sample(latest_round_trip_, kRoundTripPeriod, now);
 
   // An increase is followed faster than a decrease, because timeouts are derived from this value.
   const Duration error =

@@ -17,6 +17,8 @@ class DelayEstimator {
   [[nodiscard]] Duration get_min_round_trip() const { return min_round_trip_.get_minimum(); }
   /// From a packet's modelled departure to the processing of its feedback, without the peer's deliberate delay.
   [[nodiscard]] Duration get_smoothed_round_trip() const { return smoothed_round_trip_; }
+  /// The latest round trip minus the minimum.
+  [[nodiscard]] Duration get_queueing_delay() const { return latest_round_trip_ - get_min_round_trip(); }
   /// The queueing delay in the sending direction that the pacer's model does not explain.
   [[nodiscard]] Duration get_excess_delay() const { return excess_delay_; }
 
@@ -36,6 +38,7 @@ class DelayEstimator {
   std::optional<std::uint32_t> clock_offset_microseconds_;  // Includes the one-way delay of the first sample.
   WindowedMinimum min_one_way_delay_;
   WindowedMinimum min_round_trip_;
+  Duration latest_round_trip_{};
   Duration smoothed_round_trip_{};
   Duration excess_delay_{};
 };

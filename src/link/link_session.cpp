@@ -24,6 +24,8 @@ constexpr std::size_t kMinBurstPackets = 2;
 constexpr ByteCount kTypicalFeedbackBytes = 200;
 /// A fifth of the shortest feedback interval.
 constexpr Duration kMaxContinuedFeedbackTime = 1ms;
+/// The queueing delay that a backhaul may have beyond the pacer's target.
+constexpr Duration kMaxBackhaulQueue = 10ms;
 constexpr Duration kMaxRoundTripTimeout = 3s;
 constexpr Duration kBlackHoleProbeInterval = 500ms;
 
@@ -62,6 +64,11 @@ LinkSession::LinkSession(const LinkSettings& settings, Role role, SessionKeys ke
       handoff_sender_(std::in_place, settings, sealer_, counters),
       liveness_(/*can_fade=*/!is_backhaul_, now),
       capacity_(settings.symbol_format.get_datagram_bytes()),
+      congestion_(keys.peer.role == Role::Ground && settings.backhaul_controller
+                      ? settings.backhaul_controller
+                      : std::make_shared<CongestionController>(settings.symbol_format.get_datagram_bytes(),
+                                                               settings.poll_interval, is_backhaul_ ? 0 : kMaxLaserLoss,
+                                                               now)),
       messages_(settings.port, observer, counters) {
   status_.peer = std::move(keys.peer);
   set_plan(plan, now);
@@ -172,11 +179,21 @@ void LinkSession::handle_feedback(const Feedback& feedback, bool is_current_epoc
 void LinkSession::update_estimates(const Feedback& feedback, TimePoint arrival, TimePoint now) {
   if (liveness_.is_overdue()) outage_packet_number_ = sealer_.get_last_number();
   const bool follows_outage = sent_packets_.get_acknowledged().number < outage_packet_number_;
+  const TimePoint previous_send_time = sent_packets_.get_acknowledged().send_time;
   const SentPacket& packet = sent_packets_.acknowledge_packet(feedback.highest_packet_number);
   delay_.add_sample(packet, feedback, arrival, now);
   const std::uint64_t previous_lost_count = capacity_.get_lost_packet_count();
-  capacity_.add_feedback(feedback, delay_.get_excess_delay(), follows_outage || path_mtu_.is_black_hole(),
-                         packet.send_time, now);
+  const Rate previous_link_rate = capacity_.get_link_rate();
+  const LossSample sample =
+      capacity_.add_feedback(feedback, delay_.get_excess_delay(), follows_outage || path_mtu_.is_black_hole(), now);
+  // The packets in flight were sent faster than the link has turned out to be, which explains their loss.
+  if (capacity_.get_link_rate() < previous_link_rate / 2) outage_packet_number_ = sealer_.get_last_number();
+  const bool has_long_queue = is_backhaul_ && capacity_.has_standing_queue() &&
+                              delay_.get_queueing_delay() > pacer_.get_queue_target() + kMaxBackhaulQueue;
+  congestion_->add_report(
+      {sample, previous_send_time, delay_.get_min_round_trip() + feedback_scheduler_.get_current_interval(),
+       delay_.get_queueing_delay(), capacity_.has_standing_queue(), has_long_queue, capacity_.get_link_rate()},
+      now);
   counters_.lost_packets += capacity_.get_lost_packet_count() - previous_lost_count;
   if (carries_data_) update_path_mtu(feedback);
   apply_estimates();
@@ -219,7 +236,11 @@ void LinkSession::apply_estimates() {
                          kMessagePayloadFraction * (1 - capacity_.get_loss());
   const SymbolFormat& format = settings_.symbol_format;
   status_.loss = capacity_.get_loss();
-  status_.capacity = capacity_.get_link_rate() * (1 - status_.loss) * static_cast<double>(format.get_symbol_bytes()) /
+  const std::optional<Rate> path_capacity = congestion_->get_capacity();
+  const double channel_loss = std::min(status_.loss, path_capacity ? congestion_->get_max_channel_loss() : 1);
+  const Rate link_capacity = capacity_.get_link_rate() * (1 - channel_loss);
+  is_congested_ = path_capacity && *path_capacity < link_capacity;
+  status_.capacity = (is_congested_ ? *path_capacity : link_capacity) * static_cast<double>(format.get_symbol_bytes()) /
                      static_cast<double>(format.get_datagram_bytes());
   status_.round_trip = delay_.get_min_round_trip();
 }
@@ -261,9 +282,14 @@ void LinkSession::update_schedule(TimePoint now) {
   const std::size_t queued_packets = handoff_sender_->get_queued_packets();
   const std::size_t sendable_packets = get_sendable_packets();
   // Waiting for a fifth of the queue to drain makes the bursts large on a fast link.
-  const Duration burst_time = capacity_.has_shallow_queue() ? 0s : pacer_.get_queue_target() / 5;
-  if (sendable_packets > 0) wake_time_ = std::min(wake_time_, pacer_.get_send_time() + burst_time);
+  TimePoint send_time = pacer_.get_send_time() + pacer_.get_queue_target() / 5;
   ready_time_ = pacer_.get_send_time() + static_cast<Duration::rep>(queued_packets) * packet_time;
+  if (const Pacer* pacer = congestion_->get_pacer()) {
+    const ByteCount queued_bytes = queued_packets * settings_.symbol_format.get_datagram_bytes();
+    send_time = std::max(send_time, pacer->get_send_time());
+    ready_time_ = std::max(ready_time_, pacer->get_send_time() + pacer->get_link_time(queued_bytes));
+  }
+  if (sendable_packets > 0) wake_time_ = std::min(wake_time_, send_time);
   if (sendable_packets < queued_packets) ready_time_ = std::max(ready_time_, now + liveness_.get_feedback_timeout());
 }
 
@@ -287,10 +313,16 @@ void LinkSession::poll_transmit(TimePoint now, DatagramSink& sink) {
 void LinkSession::send_data_packets(TimePoint now, DatagramSink& sink) {
   const std::size_t sendable_packets = get_sendable_packets();
   if (sendable_packets == 0 || now < pacer_.get_send_time()) return;
+  ByteCount allowed_bytes = pacer_.get_allowed_bytes(now);
+  if (const Pacer* pacer = congestion_->get_pacer()) {
+    if (now < pacer->get_send_time()) return;
+    allowed_bytes = std::min(allowed_bytes, pacer->get_allowed_bytes(now));
+  }
   const std::size_t packet_bytes = settings_.symbol_format.get_datagram_bytes();
   const std::size_t packet_count =
-      std::min(sendable_packets, std::max(pacer_.get_allowed_bytes(now) / packet_bytes + 1, kMinBurstPackets));
+      std::min(sendable_packets, std::max(allowed_bytes / packet_bytes + 1, kMinBurstPackets));
   const ByteCount sent_bytes = handoff_sender_->send_packets(packet_count, now, sink);
+  congestion_->record_send(sent_bytes, now);
   const TimePoint departure = pacer_.record_send(sent_bytes, now);
   sent_packets_.record_data_burst(sealer_.get_last_number(), packet_count,
                                   pacer_.get_link_time(sent_bytes / packet_count), departure, now);
@@ -398,7 +430,8 @@ ProactiveRepair LinkSession::get_proactive_repair() const {
   const std::size_t window = std::min(send_limit_, status_.outstanding_symbols + status_.credit_symbols);
   const Duration window_time = window * settings_.symbol_format.get_symbol_bytes() / status_.capacity;
   // A backhaul loses packets only when it is overloaded, and then extra packets do harm.
-  return {is_backhaul_ ? 0 : capacity_.get_loss_event_rate(), pacer_.get_utilization() < kSpareUtilization,
+  return {is_backhaul_ ? 0 : capacity_.get_loss_event_rate(),
+          !is_congested_ && pacer_.get_utilization() < kSpareUtilization,
           get_min_proactive_margin(to_seconds(window_time) / to_seconds(round_time_ + 1ns))};
 }
 

@@ -6,6 +6,7 @@
 #include "crypto/handshake.hpp"
 #include "link/arrival_recorder.hpp"
 #include "link/capacity_estimator.hpp"
+#include "link/congestion_controller.hpp"
 #include "link/delay_estimator.hpp"
 #include "link/feedback_scheduler.hpp"
 #include "link/handoff_receiver.hpp"
@@ -90,6 +91,8 @@ class LinkSession final : public Session {
   PlannedEnd planned_end_;
   DelayEstimator delay_;
   CapacityEstimator capacity_;
+  std::shared_ptr<CongestionController> congestion_;
+  bool is_congested_ = false;  // congestion_ allows less than capacity_.
   PathMtuMonitor path_mtu_;
   TimePoint padded_probe_time_;
   Rate receive_rate_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 
 #include "base/bytes.hpp"
@@ -19,6 +20,8 @@ using FeatureSet = std::uint64_t;
 inline constexpr FeatureSet kOperationsFeature = 1;  ///< Telemetry, commands and uploads.
 inline constexpr FeatureSet kSupportedFeatures = kOperationsFeature;
 
+class CongestionController;
+
 struct LinkSettings {
   PortIndex port = 0;
   SymbolFormat symbol_format;
@@ -27,6 +30,8 @@ struct LinkSettings {
   Duration poll_interval = 1ms;
   FeatureSet features = kSupportedFeatures;
   double open_loop_loss = 0;  ///< The loss that an open-loop session must expect.
+  /// If set, the links to ground nodes share this controller. Every other session has its own.
+  std::shared_ptr<CongestionController> backhaul_controller;
 };
 
 /// A slower direction cannot carry the handshake and the keepalives of a session.

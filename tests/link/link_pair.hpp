@@ -25,6 +25,9 @@ class ImpairedChannel final : public DatagramSink {
 
   /// Sees every datagram before the impairments; false drops it.
   std::function<bool(ByteView)> filter;
+  /// A further hop after the impairments. Takes a datagram's size, and returns its earliest arrival, or nullopt to drop
+  /// it.
+  std::function<OptionalTime(ByteCount, TimePoint)> next_hop;
   std::size_t overflow_count = 0;
   std::size_t link_down_bytes = 0;
 
@@ -43,13 +46,16 @@ class ImpairedChannel final : public DatagramSink {
       const PacketDelivery delivery = model_.send_packet(datagram.size + datagram.omitted_bytes, now);
       if (delivery.outcome == PacketOutcome::QueueFull) ++overflow_count;
       if (delivery.outcome == PacketOutcome::LinkDown) link_down_bytes += datagram.size + datagram.omitted_bytes;
-      if (delivery.outcome != PacketOutcome::Delivered) {
+      OptionalTime arrival;
+      if (delivery.outcome == PacketOutcome::Delivered)
+        arrival = next_hop ? next_hop(datagram.size + datagram.omitted_bytes, now) : now;
+      if (!arrival) {
         free_buffers_.push_back(std::move(datagram.buffer));
         continue;
       }
       if (delivery.is_corrupt) model_.corrupt_packet(datagram.get_bytes());
       if (delivery.duplicate_arrival) schedule_arrival(datagram, *delivery.duplicate_arrival);
-      schedule_arrival(std::move(datagram), delivery.arrival);
+      schedule_arrival(std::move(datagram), std::max(delivery.arrival, *arrival));
     }
     appended_.clear();
   }

@@ -5,6 +5,7 @@
 #include "base/arithmetic.hpp"
 #include "base/random.hpp"
 #include "crypto/credentials.hpp"
+#include "link/congestion_controller.hpp"
 #include "wire/packet.hpp"
 
 namespace crossflow {
@@ -48,7 +49,9 @@ PortSet::PortSet(const NodeSettings& settings, Credentials& credentials, PortObs
                      settings.coding,
                      settings.poll_interval,
                      kSupportedFeatures & ~settings.disabled_features,
-                     settings.open_loop_loss},
+                     settings.open_loop_loss,
+                     std::make_shared<CongestionController>(settings.symbol_format.get_datagram_bytes(),
+                                                            settings.poll_interval, /*max_channel_loss=*/0, now)},
       seed_(seed) {
   ports_.reserve(settings.ports.size());
   for (const PortSettings& port : settings.ports) open_link(port, now);

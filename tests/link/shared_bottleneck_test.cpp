@@ -1,0 +1,207 @@
+// Links that cross one drop-tail queue, alone and beside TCP.
+#include <gtest/gtest.h>
+
+#include "link/congestion_controller.hpp"
+#include "tests/link/link_pair.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr ByteCount kPacketBytes = 1472;
+constexpr ByteCount kSymbolBytes = 1408;
+constexpr Duration kBackhaulDelay = 2ms;
+
+struct DropTailQueue {
+  Rate rate;
+  ByteCount limit_bytes = 0;
+  TimePoint busy_until = kStartTime;
+
+  [[nodiscard]] bool is_full(TimePoint now) const { return busy_until > now + limit_bytes / rate; }
+  /// Returns the packet's delay.
+  Duration add_packet(ByteCount byte_count, TimePoint now) {
+    busy_until = std::max(busy_until, now) + byte_count / rate;
+    return busy_until - now;
+  }
+};
+
+/// TCP Reno with selective acknowledgements.
+class RenoFlow {
+ public:
+  ByteCount delivered_bytes = 0;
+
+  void run_step(DropTailQueue& queue, TimePoint now) {
+    for (; !in_flight_.empty() && in_flight_.front().report_time <= now; in_flight_.pop_front()) {
+      if (!in_flight_.front().is_lost) {
+        delivered_bytes += kPacketBytes;
+        window_ += decrease_time_ ? 1 / window_ : 1;
+      } else if (in_flight_.front().send_time > decrease_time_) {
+        window_ = std::max(2.0, window_ / 2);
+        decrease_time_ = now;
+      }
+    }
+    while (static_cast<double>(in_flight_.size()) < window_) {
+      const bool is_lost = queue.is_full(now);
+      in_flight_.push_back(
+          {now, now + 2 * kBackhaulDelay + queue.add_packet(is_lost ? 0 : kPacketBytes, now), is_lost});
+    }
+  }
+
+ private:
+  struct Packet {
+    TimePoint send_time;
+    TimePoint report_time;
+    bool is_lost;
+  };
+
+  std::deque<Packet> in_flight_;
+  double window_ = 10;
+  OptionalTime decrease_time_;
+};
+
+/// Each value but `overflow` is a fraction of the bottleneck's rate.
+struct Measurement {
+  double goodput = 0;
+  double min_link_goodput = 1;
+  double tcp_goodput = 0;
+  double mean_capacity = 0;  ///< Of the links' estimates.
+  double overflow = 0;       ///< Of the links' packets.
+};
+
+class SharedBottleneck {
+ public:
+  explicit SharedBottleneck(const DropTailQueue& initial_queue) : queue(initial_queue) {}
+
+  DropTailQueue queue;
+  std::optional<RenoFlow> tcp;
+
+  /// The queue accepts or drops up to `packed_count` packets of one step together.
+  void add_link(LinkPairOptions options, int packed_count = 1) {
+    options.settings.poll_interval = 1ms;
+    options.seed = pairs_.size() + 1;
+    LinkPair& pair = *pairs_.emplace_back(std::make_unique<LinkPair>(options));
+    pair.sender.backlog_symbols = std::numeric_limits<std::size_t>::max();
+    pair.forward.next_hop = [this, packed_count, delay = options.conditions.delay, index = 0, step = TimePoint(),
+                             is_dropped = false](ByteCount byte_count, TimePoint now) mutable {
+      if (std::exchange(step, now) != now) index = 0;
+      if (index++ % packed_count == 0) is_dropped = queue.is_full(now);
+      ++packet_count_;
+      dropped_count_ += is_dropped ? 1 : 0;
+      return is_dropped ? std::nullopt : std::optional(now + delay + queue.add_packet(byte_count, now));
+    };
+  }
+
+  void add_backhaul_links(double loss = 0) {
+    LinkPairOptions options{.conditions = {1000_mbps, kBackhaulDelay, loss}, .receiver_role = Role::Ground};
+    options.settings.backhaul_controller = std::make_shared<CongestionController>(kPacketBytes, 1ms, 0, kStartTime);
+    for (int index = 0; index < 4; ++index) add_link(options);
+  }
+
+  Measurement run_for(Duration duration) {
+    Measurement result;
+    packet_count_ = dropped_count_ = 0;
+    for (const auto& pair : pairs_) pair->receiver.received_symbols = 0;
+    const auto step_count = static_cast<std::size_t>(duration / 1ms);
+    for (std::size_t step = 0; step < step_count; ++step) {
+      // The senders of one step reach the queue in a random order.
+      for (std::size_t index = 1; index < pairs_.size(); ++index)
+        std::swap(pairs_[index], pairs_[random_.draw_below(index + 1)]);
+      const TimePoint now = pairs_.front()->now + 1ms;
+      const bool is_tcp_first = random_.draw_below(2) == 0;
+      if (tcp && is_tcp_first) tcp->run_step(queue, now);
+      for (const auto& pair : pairs_) {
+        pair->run_step();
+        result.mean_capacity += pair->sender.get_status().capacity / queue.rate;
+      }
+      if (tcp && !is_tcp_first) tcp->run_step(queue, now);
+    }
+    const auto to_fraction = [&](ByteCount bytes) {
+      return Rate::from_bytes_and_duration(bytes, duration) / queue.rate;
+    };
+    for (const auto& pair : pairs_) {
+      const double goodput = to_fraction(pair->receiver.received_symbols * kSymbolBytes);
+      result.goodput += goodput;
+      result.min_link_goodput = std::min(result.min_link_goodput, goodput);
+    }
+    if (tcp) result.tcp_goodput = to_fraction(std::exchange(tcp->delivered_bytes, 0));
+    result.mean_capacity /= static_cast<double>(step_count * pairs_.size());
+    result.overflow = dropped_count_ / packet_count_;
+    return result;
+  }
+
+ private:
+  std::vector<std::unique_ptr<LinkPair>> pairs_;
+  Random random_{1};
+  double packet_count_ = 0;
+  double dropped_count_ = 0;
+};
+
+TEST(SharedBottleneckTest, BackhaulLinksFillTheBottleneckAndLeaveRoomForTcp) {
+  for (const ByteCount queue_bytes : {64'000, 500'000, 4'000'000}) {
+    SCOPED_TRACE(queue_bytes);
+    SharedBottleneck network({200_mbps, queue_bytes});
+    network.add_backhaul_links();
+    network.run_for(3s);
+    const Measurement alone = network.run_for(10s);
+    EXPECT_GT(alone.goodput, 0.9);
+    EXPECT_LT(alone.overflow, 0.01);
+    EXPECT_NEAR(alone.mean_capacity, alone.goodput, 0.1);
+
+    network.tcp.emplace();
+    const Measurement shared = network.run_for(30s);
+    EXPECT_GT(shared.tcp_goodput, 0.1);
+    EXPECT_GT(shared.goodput, 0.25);
+    EXPECT_LT(shared.overflow, 0.03);
+    EXPECT_NEAR(shared.mean_capacity, shared.goodput, 0.1);
+  }
+}
+
+TEST(SharedBottleneckTest, BackhaulTellsOverflowFromRandomLoss) {
+  for (const double loss : {0.001, 0.01, 0.1}) {
+    SCOPED_TRACE(loss);
+    SharedBottleneck network({200_mbps, 64'000});
+    network.add_backhaul_links(loss);
+    network.run_for(3s);
+    const Measurement result = network.run_for(10s);
+    EXPECT_GT(result.goodput, 0.85);
+    EXPECT_LT(result.overflow, 0.05);
+  }
+}
+
+TEST(SharedBottleneckTest, FadesAreNotOverflow) {
+  for (const double loss : {0.01, 0.1, 0.3}) {
+    for (const Duration mean_fade : {0ms, 2ms, 20ms, 200ms}) {
+      SCOPED_TRACE(testing::Message() << loss << " loss, " << mean_fade / 1ms << " ms");
+      LinkPair pair({.conditions = {100_mbps, 10ms, loss, mean_fade}});
+      pair.measure_efficiency(loss > kMaxLaserLoss ? 40s : 1s);
+      int slowed_count = 0;
+      for (int step = 0; step < 400; ++step) {
+        pair.run_for(100ms);
+        const LinkStatus& status = pair.sender.get_status();
+        if (status.capacity < 0.95 * 100_mbps * (1 - status.loss)) ++slowed_count;
+      }
+      EXPECT_EQ(slowed_count, 0);
+    }
+  }
+}
+
+TEST(SharedBottleneckTest, LaserLinksOfSeveralNodesShareAnUplinkThatDropsPackedDatagrams) {
+  constexpr int kLinkCount = 9;
+  SharedBottleneck network({1000_mbps, 250'000});
+  for (int index = 0; index < kLinkCount; ++index) {
+    const Duration mean_fade = std::array{0ms, 2ms, 20ms}[index % 3];
+    network.add_link({.conditions = {400_mbps, 4ms + index * 2ms, 0.1 - 0.01 * index, mean_fade}}, /*packed_count=*/39);
+  }
+  network.run_for(5s);
+  const Measurement result = network.run_for(20s);
+  EXPECT_GT(result.goodput, 0.88);
+  EXPECT_GT(result.min_link_goodput, 0.1 / kLinkCount);
+  EXPECT_LT(result.overflow, 0.08);
+  EXPECT_NEAR(result.mean_capacity * kLinkCount, result.goodput, 0.15);
+
+  network.queue = {kLinkCount * 400_mbps, 4'000'000};
+  network.run_for(12s);
+  EXPECT_GT(network.run_for(2s).goodput, 0.87);
+}
+
+}  // namespace
+}  // namespace crossflow
