@@ -57,3 +57,5 @@ Accepting a lower pair rate without excess delay would not cover a policer, whic
 now tests whether sending less removes the loss (`OverflowLimiter`). In `ShallowQueueTest`, the first version still dropped
 15% and reached 0.85 of the bottleneck, because the pacer waited to make its bursts large. Without that wait it drops under 8%
 and reaches over 0.95. At 35% random loss, the failed trials cost under 3%.
+
+That limiter failed on shared bottlenecks, and [congestion control](congestion-control.md) has replaced it.

@@ -38,7 +38,7 @@ The rewritten link layer had not lost single-thread speed beyond the noise: see 
 | A fixed thread for each stage | Every byte changes cores twice more. An earlier sending thread cost 7-17% ([node-speed.md](node-speed.md)) |
 | **Jobs of one socket call, which any thread runs, the node's included** | The serial stages overlap. With no other thread awake, it is the old single thread |
 
-Only the last was built ([threads.md](../docs/threads.md)). Each batch expands its own key schedule, so threads share no cipher.
+Only the last was built ([threads.md](../docs/link-protocol.md)). Each batch expands its own key schedule, so threads share no cipher.
 A ground node solves generations on the worker that verifies them. That was 15% of its CPU time on Zen 3; the gain alone was not measured.
 
 ## Following the bottleneck

@@ -1,4 +1,4 @@
-// Mixtures that relays make and mix again, and their coefficients (docs/coding.md).
+// Mixtures that relays make and mix again, and their coefficients (docs/link-protocol.md).
 #pragma once
 
 #include "coding/field_kernel.hpp"

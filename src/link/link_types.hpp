@@ -15,7 +15,7 @@
 namespace crossflow {
 
 /// One bit for each optional part of the wire format. A node uses such a part only if LinkStatus::features has its bit,
-/// so a fleet can be upgraded node by node (docs/wire-format.md).
+/// so a fleet can be upgraded node by node (docs/link-protocol.md).
 using FeatureSet = std::uint64_t;
 inline constexpr FeatureSet kOperationsFeature = 1;  ///< Telemetry, commands and uploads.
 inline constexpr FeatureSet kSupportedFeatures = kOperationsFeature;

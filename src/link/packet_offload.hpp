@@ -1,5 +1,5 @@
 // The work on a data packet's payload, which needs no state of its session and can therefore run on any thread
-// (docs/threads.md).
+// (docs/link-protocol.md).
 #pragma once
 
 #include <array>

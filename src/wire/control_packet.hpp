@@ -1,4 +1,4 @@
-// The plaintext of a control packet: feedback and message fragments (docs/wire-format.md).
+// The plaintext of a control packet: feedback and message fragments (docs/link-protocol.md).
 #pragma once
 
 #include <array>

@@ -1,4 +1,4 @@
-// The run-length encoded list in which feedback gives the state of consecutive handoffs (docs/wire-format.md).
+// The run-length encoded list in which feedback gives the state of consecutive handoffs (docs/link-protocol.md).
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// The prefix of every datagram, and the formats of discovery, handshake and data packets (docs/wire-format.md).
+// The prefix of every datagram, and the formats of discovery, handshake and data packets (docs/link-protocol.md).
 #pragma once
 
 #include <array>

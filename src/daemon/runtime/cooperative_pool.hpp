@@ -1,4 +1,4 @@
-// Threads that share the short jobs of an owner thread, which also runs those jobs itself (docs/threads.md).
+// Threads that share the short jobs of an owner thread, which also runs those jobs itself (docs/link-protocol.md).
 #pragma once
 
 #include <atomic>

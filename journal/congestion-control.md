@@ -1,0 +1,61 @@
+# Congestion control on shared bottlenecks
+
+## Problem
+
+Four backhaul links through one 200 Mbit/s shaper overflowed 40-51% of their packets, and left TCP 5% of a deep queue. A fleet
+on 64 machines lost 22% at its hosts' uplinks. Packet pairs give each link the whole bottleneck. `OverflowLimiter`
+([capacity-estimation.md](capacity-estimation.md)) tested whether one link's slowdown halves its loss, which fails when others share the queue.
+
+## Options
+
+| Option | Assessment |
+| --- | --- |
+| Delay as the only signal | Not built. A shallow queue adds almost none, and an emulated link's arrival times omit the real queue |
+| All nodes slow down in the same wall-clock slots, and compare their loss | Not built. It is the only direct test for a shared queue, but by estimate costs 3-6% and needs a minute with 20 ms fades |
+| Report whether a gap ends within a burst | Not built. It changes the feedback, and fades of a mostly idle link also end between bursts |
+| **A confidence bound on the channel's loss, and a cubic window** | Chosen. All senders see the same overflow, so they slow down together without messages |
+
+The bound counts gaps, not packets. With exponential gaps and clear runs, `g` gaps at `r` times the expected odds have the
+log-likelihood ratio `g ln((1 + r)^2 / 4r)`. One formula thus covers random loss, fades and packed datagrams.
+
+## Backhaul
+
+TCP CUBIC's share of the kernel shaper, in one run each. Crossflow alone had a utilization of 1.00 and at most 0.1% overflow in
+every variant, and at most 3.3% overflow beside TCP.
+
+| Variant | 64 kB queue | 500 kB | 4,000 kB |
+| --- | --- | --- | --- |
+| Loss only | 0.51 | 0.29 | 0.06 |
+| A long queue also shrinks an unused window | 0.42 | 0.31 | 0.095 |
+| Instead, a long queue is an overflow for a sender that has over half of the link rate | 0.48 | 0.57 | 0.87 |
+| That, and below half the rate no longer falls with the delay (chosen) | 0.46 | 0.54 | 0.57 |
+
+**Wrong guess:** any random loss halves the rate, and so corrects the bound. At 0.1% the window settled just above half of its
+first value, with a goodput of 0.25. Ignoring up to 1% of loss while no queue exists gave 0.93.
+
+**Wrong guess:** the window should restart from the delivered rate plus the whole bound. It then never fell below a policer's rate
+for long enough to learn a lower bound, and the policer kept dropping over 8%. It adds half of the bound.
+
+## Laser links behind one uplink
+
+`SharedBottleneckTest` has nine links of 400 Mbit/s with 2-10% loss behind 1 Gbit/s, which drops 39 packets at a time. Goodput
+was 0.93-0.95 of the uplink in every variant. The hard part is a link that has halved its rate and still loses packets in bursts: either
+its channel is worse than 10%, or other links have taken what it gave up.
+
+The first column has up to three seeds. The others are the time that a single 100 Mbit/s link uses in its first minute.
+
+| Response to such a link | Overflow | 20% loss, 2 ms fades | 30%, 2 ms | 30%, 20 ms |
+| --- | --- | --- | --- | --- |
+| After 3 s, raise the bound with a margin and restore the window | 0.24: each raise causes the next | not run | not run | not run |
+| Raise the bound by a quarter at each overflow, and let it decay | 0.03 | 0.24 | 0.08 | 0.22 |
+| After 3 s, raise it to the measured loss | 0.11-0.14 | 0.86 | 0.84 | 0.71 |
+| The same below a quarter of the rate | 0.06-0.10 | 0.70 | 0.81 | 0.22 |
+| **After 6 s, raise it to the measured loss** | 0.06 | 0.82 | 0.79 | 0.68 |
+
+At 1% and 10% loss, with fades of 0 to 200 ms, a link is never slowed and uses 0.995 of its time.
+
+## Limits
+
+- Links with over 10% loss in short fades are slower than before, as the table shows.
+- The slowest of the nine links gets 0.12-0.26 of an equal share, because a link with little channel loss tolerates more overflow.
+- Those runs last 25 s. Bounds may rise further under a longer overload. Nothing has run on many machines.
