@@ -87,8 +87,7 @@ Result<> GuardedFile::remove_file() {
 
 Result<> GuardedFile::move_file(const std::string& new_path) {
   const std::string& path = reader_.get_path();
-  const std::string private_path =
-      fmt::format("{}/{}{}", get_parent_path(path), kRemovalPrefix, std::filesystem::path(path).filename().string());
+  const std::string private_path = get_private_path();
   RETURN_IF_ERROR(check_entry(AT_FDCWD, path));
   RETURN_IF_ERROR(rename_without_replacing(path, private_path));
   change_time_.reset();
@@ -99,6 +98,17 @@ Result<> GuardedFile::move_file(const std::string& new_path) {
   if (!result && !rename_without_replacing(current_path, path))
     return make_error(ErrorCode::Conflict, "{}; it is kept as {}", result.error().message, current_path);
   return result;
+}
+
+void GuardedFile::restore_name() {
+  if (find_file_identity(get_private_path()) == FileIdentity::from_status(reader_.read_status()) &&
+      rename_without_replacing(get_private_path(), reader_.get_path()))
+    change_time_.reset();
+}
+
+std::string GuardedFile::get_private_path() const {
+  const std::string& path = reader_.get_path();
+  return fmt::format("{}/{}{}", get_parent_path(path), kRemovalPrefix, std::filesystem::path(path).filename().string());
 }
 
 Result<> GuardedFile::check_entry(int directory, const std::string& name) const {

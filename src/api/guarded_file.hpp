@@ -29,8 +29,11 @@ class GuardedFile final : public ContentReader {
   [[nodiscard]] Result<> remove_file();
   /// As remove_file(), but durably renames the file to `new_path`, and fails with NotFound if its name is gone.
   [[nodiscard]] Result<> move_file(const std::string& new_path);
+  /// Takes kRemovalPrefix off the name, if another process has left it there.
+  void restore_name();
 
  private:
+  [[nodiscard]] std::string get_private_path() const;
   [[nodiscard]] Result<> check_entry(int directory, const std::string& name) const;
   [[nodiscard]] Result<> unlink_entry(int directory, const std::string& name) const;
 

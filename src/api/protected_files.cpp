@@ -1,7 +1,11 @@
 #include "api/protected_files.hpp"
 
+#include <fcntl.h>
+
 #include <fstream>
 #include <sstream>
+
+#include "storage/spool/spool_identity.hpp"
 
 namespace crossflow {
 namespace {
@@ -41,6 +45,17 @@ bool is_configuration(const std::string& text, const fs::path& directory) {
          (find_file_identity(directory / "ca.crt") || find_file_identity(directory.parent_path() / "ca.key"));
 }
 
+bool has_state_lock(const fs::path& directory) {
+  if (std::error_code error; !fs::is_regular_file(directory / kStateLockName, error)) return false;
+  const Result<FileReader> lock = FileReader::open(directory / kStateLockName, O_NONBLOCK);
+  return lock && read_small_text(*lock) == kStateLockSignature;
+}
+
+bool has_spool_identity(const fs::path& directory) {
+  return find_file_identity(directory / "spool.db") ||
+         !list_spool_ids(get_posix_file_system(), directory).value_or(std::vector<std::uint64_t>()).empty();
+}
+
 }  // namespace
 
 Result<> check_ordinary_directory(const fs::path& directory) {
@@ -48,9 +63,8 @@ Result<> check_ordinary_directory(const fs::path& directory) {
   const auto refuse = [&](const char* kind) {
     return make_error(ErrorCode::InvalidArgument, "it belongs to the {} {}", kind, directory.string());
   };
-  if (has_entry("node.lock")) return refuse("state directory");
-  if (has_entry("content") && has_entry("lock") && (has_entry("index") || has_entry("spool.db")))
-    return refuse("spool");
+  if (has_state_lock(directory)) return refuse("state directory");
+  if (has_entry("content") && has_entry("lock") && has_spool_identity(directory)) return refuse("spool");
   if (has_entry(".crossflow/format") || has_entry(".crossflow/ledger")) return refuse("delivery store");
   return {};
 }

@@ -10,6 +10,10 @@
 
 namespace crossflow {
 
+inline constexpr const char* kStateLockName = "node.lock";
+/// The contents of that file, because another program can use the same name.
+inline constexpr std::string_view kStateLockSignature = "crossflow-state-directory";
+
 /// Fails if the entries of `directory` show that it is any node's state directory, a spool or a delivery store.
 Result<> check_ordinary_directory(const std::filesystem::path& directory);
 

@@ -12,11 +12,14 @@
 namespace crossflow {
 namespace {
 
-constexpr std::uint32_t kLustreMagic = 0x0BD00BD0;
-/// A lease on these file systems does not show the writers of other machines, or is refused although there is none.
-constexpr std::uint32_t kSharedFileSystems[] = {NFS_SUPER_MAGIC,  CIFS_SUPER_MAGIC,  SMB2_SUPER_MAGIC,
-                                                CEPH_SUPER_MAGIC, FUSE_SUPER_MAGIC,  V9FS_MAGIC,
-                                                AFS_FS_MAGIC,     OCFS2_SUPER_MAGIC, kLustreMagic};
+constexpr std::uint32_t kZfsMagic = 0x2FC12FC1;
+constexpr std::uint32_t kUbifsMagic = 0x24051905;
+constexpr std::uint32_t kExfatMagic = 0x2011BAB0;
+/// Only here does every writer hold the inode that has the lease. A network file system hides the writers of other
+/// machines, and a stacked one such as overlayfs hides shared mappings.
+constexpr std::uint32_t kLocalFileSystems[] = {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
+                                               TMPFS_MAGIC,      RAMFS_MAGIC,     JFFS2_SUPER_MAGIC, MSDOS_SUPER_MAGIC,
+                                               kZfsMagic,        kUbifsMagic,     kExfatMagic};
 
 /// The writer's open(2) blocks until the lease ends, so the handler ends it even while the reading thread waits.
 void release_lease(int /*signal_number*/, siginfo_t* details, void* /*context*/) {
@@ -40,7 +43,7 @@ WriterState acquire_read_lease(int descriptor) {
   std::call_once(installation, install_signal_handler);
   struct statfs volume{};
   if (fstatfs(descriptor, &volume) != 0 ||
-      std::ranges::count(kSharedFileSystems, static_cast<std::uint32_t>(volume.f_type)) > 0 ||
+      std::ranges::count(kLocalFileSystems, static_cast<std::uint32_t>(volume.f_type)) == 0 ||
       fcntl(descriptor, F_SETSIG, SIGRTMIN) != 0)
     return WriterState::Unknown;
   if (fcntl(descriptor, F_SETLEASE, F_RDLCK) == 0) return WriterState::Absent;

@@ -1,25 +1,34 @@
 #include "api/url_encoding.hpp"
 
-#include <curl/curl.h>
+#include <fmt/format.h>
 
-#include <memory>
+#include "base/bytes.hpp"
 
 namespace crossflow {
 
-using CurlString = std::unique_ptr<char, decltype(&curl_free)>;
-
-// libcurl takes a length of 0 to mean a null-terminated string.
-
 std::string encode_url_component(std::string_view text) {
-  if (text.empty()) return {};
-  return CurlString(curl_easy_escape(nullptr, text.data(), static_cast<int>(text.size())), curl_free).get();
+  constexpr std::string_view kUnreservedCharacters =  // RFC 3986, section 2.3.
+      "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-._~";
+  std::string encoded;
+  for (const char character : text) {
+    encoded += kUnreservedCharacters.find(character) == std::string_view::npos
+                   ? fmt::format("%{:02X}", static_cast<unsigned char>(character))
+                   : std::string(1, character);
+  }
+  return encoded;
 }
 
 std::string decode_url_component(std::string_view text) {
-  if (text.empty()) return {};
-  int size = 0;
-  const CurlString decoded(curl_easy_unescape(nullptr, text.data(), static_cast<int>(text.size()), &size), curl_free);
-  return {decoded.get(), static_cast<std::size_t>(size)};
+  std::string decoded;
+  for (std::size_t index = 0; index < text.size(); ++index) {
+    decoded += text[index];
+    if (text[index] != '%' || index + 2 >= text.size()) continue;
+    if (const Result<Bytes> value = parse_hex(text.substr(index + 1, 2))) {
+      decoded.back() = static_cast<char>(value->front());
+      index += 2;
+    }
+  }
+  return decoded;
 }
 
 }  // namespace crossflow

@@ -1,26 +1,40 @@
 #include "client/http_client.hpp"
 
-#include <curl/curl.h>
+#include <poll.h>
+#include <sys/un.h>
 
-#include <system_error>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/read.hpp>
+#include <boost/beast/http/string_body.hpp>
 
 #include "api/api_json.hpp"
-#include "client/descriptor_request.hpp"
+#include "api/socket_stream.hpp"
 
 namespace crossflow {
 namespace {
 
+namespace http = boost::beast::http;
+using Response = http::response<http::string_body>;
+
 /// A body up to this size goes with its header. A larger one waits until the node has reserved space for it.
 constexpr std::uint64_t kMaxImmediateBodyBytes = 64 << 10;
-constexpr long kUploadBufferBytes = 128 << 10;
+constexpr std::size_t kUploadBufferBytes = 128 << 10;
+constexpr std::size_t kResponseBufferBytes = 64 << 10;
 /// After the deadline, a request continues only while it makes progress at least this often.
 constexpr Duration kOverdueStallTimeout = 2s;
+constexpr Duration kProgressInterval = 100ms;
+
+/// Returns true if the peer has sent something, or has closed the connection.
+bool has_input(int descriptor) {
+  pollfd entry{descriptor, POLLIN, 0};
+  return poll(&entry, 1, 0) > 0;
+}
 
 struct Upload {
   ContentReader& reader;
   std::optional<std::uint64_t> size;
   std::uint64_t offset = 0;
-  std::optional<Error> error;
 
   Result<std::size_t> read_bytes(MutableByteView buffer) {
     if (size) buffer = buffer.first(std::min<std::uint64_t>(buffer.size(), *size - offset));
@@ -33,57 +47,127 @@ struct Upload {
   }
 };
 
-std::size_t read_upload(char* buffer, std::size_t /*item_size*/, std::size_t size, void* context) {
-  Upload& upload = *static_cast<Upload*>(context);
-  const Result<std::size_t> count = upload.read_bytes({reinterpret_cast<std::uint8_t*>(buffer), size});
-  if (!count) upload.error = count.error();
-  return count.value_or(CURL_READFUNC_ABORT);
-}
-
-std::size_t append_response(char* bytes, std::size_t /*item_size*/, std::size_t size, void* context) {
-  static_cast<std::string*>(context)->append(bytes, size);
-  return size;
-}
-
-struct StallDetector {
-  Duration timeout;
-  TimePoint deadline;
-  TimePoint progress_time = TimePoint::clock::now();
-  curl_off_t total_bytes = 0;
-  bool is_overdue = false;
-};
-
-int detect_stall(void* context, curl_off_t /*download_size*/, curl_off_t downloaded, curl_off_t /*upload_size*/,
-                 curl_off_t uploaded) {
-  StallDetector& detector = *static_cast<StallDetector*>(context);
-  const TimePoint now = TimePoint::clock::now();
-  if (std::exchange(detector.total_bytes, downloaded + uploaded) != downloaded + uploaded) detector.progress_time = now;
-  detector.is_overdue = now - kOverdueStallTimeout > std::max(detector.deadline, detector.progress_time);
-  return detector.is_overdue || now - detector.progress_time > detector.timeout ? 1 : 0;
-}
-
 }  // namespace
 
+/// One request and its response. The client gets its connection back only if both are complete.
+class HttpClient::Exchange {
+ public:
+  explicit Exchange(HttpClient& client, Duration wait_time = 0s, const AttachedFile* file = nullptr)
+      : client_(client),
+        timeout_(client.timeout_ + wait_time),
+        file_(file),
+        connection_(std::move(client.connection_)) {}
+
+  /// `remainder` has further header fields, the end of the header and any immediate body. `write_body` runs after the
+  /// status 100.
+  Result<std::string> run_request(std::string_view method, const std::string& target, std::string_view remainder,
+                                  const std::function<Result<>()>& write_body = nullptr) {
+    if (client_.has_stalled_after_deadline_) return make_no_response_error("timeout");
+    if (!connection_ || has_input(connection_.get())) RETURN_IF_ERROR(open_connection());
+    RETURN_IF_ERROR(write_text(fmt::format("{} {} HTTP/1.1\r\nHost: localhost\r\n{}", method, target, remainder),
+                               file_ != nullptr ? file_->descriptor : -1));
+    ASSIGN_OR_RETURN(Response response, read_response());
+    if (write_body && response.result() == http::status::continue_) {
+      RETURN_IF_ERROR(write_body());
+      ASSIGN_OR_RETURN(response, read_response());
+    }
+    if (response.keep_alive()) client_.connection_ = std::move(connection_);
+    if (response.result_int() / 100 != 2) return tl::make_unexpected(decode_error(response.body()));
+    return std::move(response.body());
+  }
+
+  /// Stops early if the node has already answered.
+  Result<> write_upload(Upload& upload) {
+    for (Bytes buffer(kUploadBufferBytes); !has_input(connection_.get());) {
+      ASSIGN_OR_RETURN(const std::size_t count, upload.read_bytes(buffer));
+      const std::string_view chunk = as_string_view(buffer).substr(0, count);
+      RETURN_IF_ERROR(upload.size ? write_text(chunk) : write_text(fmt::format("{:x}\r\n{}\r\n", count, chunk)));
+      if (count == 0) break;
+    }
+    return {};
+  }
+
+  /// A closed connection is no error here, because the node may have sent its reason.
+  Result<> write_text(std::string_view text, int attached_descriptor = -1) {
+    for (progress_time_ = TimePoint::clock::now(); !text.empty();) {
+      if (SocketStream(connection_.get()).write_prefix(text, attached_descriptor)) {
+        attached_descriptor = -1;
+        progress_time_ = TimePoint::clock::now();
+      } else if (errno == EAGAIN) {
+        RETURN_IF_ERROR(check_progress());
+      } else {
+        shutdown(connection_.get(), SHUT_WR);
+        break;
+      }
+    }
+    return {};
+  }
+
+ private:
+  Result<> open_connection() {
+    const std::string& path = client_.socket_path_;
+    sockaddr_un address{.sun_family = AF_UNIX};
+    if (path.copy(address.sun_path, sizeof(address.sun_path) - 1) < path.size())
+      return make_error(ErrorCode::InvalidArgument, "the socket path {} is too long", path);
+    connection_ = FileDescriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    SocketStream(connection_.get()).set_timeout(kProgressInterval);
+    while (connect(connection_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
+      if (errno != EAGAIN && errno != EINTR)
+        return make_errno_error(ErrorCode::Unavailable, "cannot connect to a node at {}", path);
+      RETURN_IF_ERROR(check_progress());
+    }
+    return {};
+  }
+
+  Result<Response> read_response() {
+    SocketStream stream(connection_.get());
+    http::response_parser<http::string_body> parser;
+    parser.body_limit(UINT64_MAX);
+    buffer_.reserve(kResponseBufferBytes);  // Beast reads no more than the capacity at a time.
+    while (!parser.is_done()) {
+      boost::system::error_code error;
+      if (http::read_some(stream, buffer_, parser, error) > 0) progress_time_ = TimePoint::clock::now();
+      if (error && error != boost::system::errc::timed_out) return make_no_response_error(error.message());
+      RETURN_IF_ERROR(check_progress());
+    }
+    return parser.release();
+  }
+
+  Result<> check_progress() {
+    const TimePoint now = TimePoint::clock::now();
+    // The node moves the offset of the attached file as it reads.
+    if (const off_t offset = file_ != nullptr ? lseek(file_->descriptor, 0, SEEK_CUR) : 0; offset != file_offset_) {
+      file_->on_read(std::max<off_t>(offset - std::exchange(file_offset_, offset), 0));
+      progress_time_ = now;
+    }
+    client_.has_stalled_after_deadline_ = now - kOverdueStallTimeout > std::max(client_.deadline_, progress_time_);
+    if (client_.has_stalled_after_deadline_ || now - progress_time_ > timeout_)
+      return make_no_response_error("timeout");
+    return {};
+  }
+
+  [[nodiscard]] tl::unexpected<Error> make_no_response_error(std::string_view reason) const {
+    return make_error(ErrorCode::Unavailable, "the node at {} did not answer: {}", client_.socket_path_, reason);
+  }
+
+  HttpClient& client_;
+  const Duration timeout_;
+  const AttachedFile* file_;
+  FileDescriptor connection_;
+  boost::beast::flat_buffer buffer_;
+  TimePoint progress_time_ = TimePoint::clock::now();
+  off_t file_offset_ = 0;
+};
+
 HttpClient::HttpClient(std::string socket_path, Duration timeout, OptionalTime deadline)
-    : socket_path_(std::move(socket_path)),
-      timeout_(timeout),
-      deadline_(deadline.value_or(TimePoint::max())),
-      handle_(nullptr, curl_easy_cleanup) {
-  static const CURLcode kInitializationCode = curl_global_init(CURL_GLOBAL_DEFAULT);
-  handle_.reset(curl_easy_init());
-  CROSSFLOW_CHECK(kInitializationCode == CURLE_OK && handle_);
-}
+    : socket_path_(std::move(socket_path)), timeout_(timeout), deadline_(deadline.value_or(TimePoint::max())) {}
 
 Result<std::string> HttpClient::send_get(const std::string& target, Duration wait_time) {
-  curl_easy_reset(handle_.get());
-  return perform_request(target, wait_time, "Expect:");
+  return Exchange(*this, wait_time).run_request("GET", target, "\r\n");
 }
 
 Result<std::string> HttpClient::send_post(const std::string& target, std::string_view body) {
-  curl_easy_reset(handle_.get());
-  curl_easy_setopt(handle_.get(), CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body.size()));
-  curl_easy_setopt(handle_.get(), CURLOPT_POSTFIELDS, body.empty() ? "" : body.data());
-  return perform_request(target, 0s, "Expect:");
+  return Exchange(*this).run_request("POST", target, fmt::format("Content-Length: {}\r\n\r\n{}", body.size(), body));
 }
 
 Result<std::string> HttpClient::stream_post(const std::string& target, ContentReader& body,
@@ -94,71 +178,18 @@ Result<std::string> HttpClient::stream_post(const std::string& target, ContentRe
     while (upload.offset < *size) RETURN_IF_ERROR(upload.read_bytes(std::span(bytes).subspan(upload.offset)));
     return send_post(target, as_string_view(bytes));
   }
-  CURL* handle = handle_.get();
-  curl_easy_reset(handle);
-  curl_easy_setopt(handle, CURLOPT_UPLOAD, 1L);
-  curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, "POST");
-  curl_easy_setopt(handle, CURLOPT_INFILESIZE_LARGE, size ? static_cast<curl_off_t>(*size) : curl_off_t{-1});
-  curl_easy_setopt(handle, CURLOPT_READFUNCTION, read_upload);
-  curl_easy_setopt(handle, CURLOPT_READDATA, &upload);
-  curl_easy_setopt(handle, CURLOPT_UPLOAD_BUFFERSIZE, kUploadBufferBytes);
-  curl_easy_setopt(handle, CURLOPT_EXPECT_100_TIMEOUT_MS, static_cast<long>(2 * timeout_ / 1ms));
-  Result<std::string> response = perform_request(target, 0s, "Expect: 100-continue");
-  if (upload.error) return tl::make_unexpected(*upload.error);
-  return response;
+  const std::string framing = size ? fmt::format("Content-Length: {}", *size) : "Transfer-Encoding: chunked";
+  Exchange exchange(*this);
+  return exchange.run_request("POST", target, framing + "\r\nExpect: 100-continue\r\n\r\n",
+                              [&] { return exchange.write_upload(upload); });
 }
 
 Result<std::string> HttpClient::post_file(const std::string& target, const AttachedFile& file) {
-  if (has_stalled_after_deadline_)
-    return make_error(ErrorCode::Unavailable, "the node at {} did not answer: timeout", socket_path_);
-  StallDetector detector{timeout_, deadline_};
-  Result<std::string> response = post_descriptor(socket_path_, target, file, [&](std::uint64_t offset) {
-    return detect_stall(&detector, 0, 0, 0, static_cast<curl_off_t>(offset)) != 0;
+  lseek(file.descriptor, 0, SEEK_SET);
+  Exchange exchange(*this, 0s, &file);
+  return exchange.run_request("POST", target, "Content-Length: 1\r\nExpect: 100-continue\r\n\r\n", [&] {
+    return file.check_unchanged().and_then([&] { return exchange.write_text("\n"); });
   });
-  has_stalled_after_deadline_ = detector.is_overdue;
-  return response;
-}
-
-Result<std::string> HttpClient::perform_request(const std::string& target, Duration wait_time,
-                                                const char* expect_header) {
-  CURL* handle = handle_.get();
-  std::string response;
-  StallDetector detector{timeout_ + wait_time, deadline_};
-  const std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(
-      curl_slist_append(curl_slist_append(nullptr, expect_header), "Content-Type: application/octet-stream"),
-      curl_slist_free_all);
-  curl_easy_setopt(handle, CURLOPT_UNIX_SOCKET_PATH, socket_path_.c_str());
-  curl_easy_setopt(handle, CURLOPT_URL, ("http://localhost" + target).c_str());
-  curl_easy_setopt(handle, CURLOPT_PATH_AS_IS, 1L);
-  curl_easy_setopt(handle, CURLOPT_PROXY, "");
-  curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
-  curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers.get());
-  curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_response);
-  curl_easy_setopt(handle, CURLOPT_WRITEDATA, &response);
-  curl_easy_setopt(handle, CURLOPT_NOPROGRESS, 0L);
-  curl_easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, detect_stall);
-  curl_easy_setopt(handle, CURLOPT_XFERINFODATA, &detector);
-
-  const CURLcode code = has_stalled_after_deadline_ ? CURLE_ABORTED_BY_CALLBACK : curl_easy_perform(handle);
-  // A failed read of the upload aborts with the same code.
-  has_stalled_after_deadline_ |= detector.is_overdue;
-  if (code == CURLE_COULDNT_CONNECT) {
-    long error_number = 0;
-    curl_easy_getinfo(handle, CURLINFO_OS_ERRNO, &error_number);
-    return make_error(ErrorCode::Unavailable, "cannot connect to a node at {}: {}", socket_path_,
-                      std::generic_category().message(static_cast<int>(error_number)));
-  }
-  if (code == CURLE_COULDNT_RESOLVE_HOST) {
-    return make_error(ErrorCode::InvalidArgument, "the socket path {} is too long", socket_path_);
-  }
-  if (code != CURLE_OK) {
-    return make_error(ErrorCode::Unavailable, "the node at {} did not answer: {}", socket_path_,
-                      code == CURLE_ABORTED_BY_CALLBACK ? "timeout" : curl_easy_strerror(code));
-  }
-  long status = 0;
-  curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);
-  if (status / 100 != 2) return tl::make_unexpected(decode_error(response));
-  return response;
 }
 
 }  // namespace crossflow

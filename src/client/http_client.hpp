@@ -4,11 +4,18 @@
 #include <memory>
 #include <string>
 
+#include "base/posix.hpp"
 #include "transfer/source/intake.hpp"
 
 namespace crossflow {
 
-struct AttachedFile;
+/// A file that the node reads itself, through a descriptor that the request carries.
+struct AttachedFile {
+  int descriptor = -1;
+  std::function<void(std::size_t byte_count)> on_read;  ///< The node has read that many more bytes.
+  /// Runs once the node has read the whole file. After an error, the node does not accept it.
+  std::function<Result<>()> check_unchanged;
+};
 
 /// Each request returns the body of a successful response, or else the error that the node sent. See ApiClient.
 class HttpClient {
@@ -23,13 +30,13 @@ class HttpClient {
   Result<std::string> post_file(const std::string& target, const AttachedFile& file);
 
  private:
-  Result<std::string> perform_request(const std::string& target, Duration wait_time, const char* expect_header);
+  class Exchange;
 
   std::string socket_path_;
   Duration timeout_;
   TimePoint deadline_;
   bool has_stalled_after_deadline_ = false;
-  std::unique_ptr<void, void (*)(void*)> handle_;
+  FileDescriptor connection_;  ///< Kept between requests.
 };
 
 }  // namespace crossflow

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <atomic>
+#include <future>
 #include <set>
 #include <thread>
 
@@ -10,7 +11,7 @@
 #include "api/guarded_file.hpp"
 #include "api/protected_files.hpp"
 #include "base/format_units.hpp"
-#include "client/descriptor_request.hpp"
+#include "client/http_client.hpp"
 #include "client/producer_process.hpp"
 #include "client/send_inputs.hpp"
 #include "client/transfer_waiter.hpp"
@@ -20,6 +21,8 @@
 
 namespace crossflow {
 namespace {
+
+constexpr Duration kEventPollInterval = 250ms;
 
 /// The client chooses the ID, so that a retry after a lost response cannot add the file twice.
 std::string generate_file_id() {
@@ -99,8 +102,6 @@ class SendCommand {
 
   Result<> run() {
     ASSIGN_OR_RETURN(common_request_, make_common_request(client_options_.tenant, options_));
-    if (!options_.runs_command && std::ranges::count(options_.paths, kStandardInputPath) > 0)
-      producers_ = ProducerProcess::find_pipe_writers(STDIN_FILENO);
     SendInputs inputs = options_.runs_command ? SendInputs{.files = {{.path = options_.paths[0], .is_named = true}}}
                                               : expand_send_paths(options_.paths);
     if ((options_.file_id || options_.name || options_.replaced_file_id) &&
@@ -114,8 +115,6 @@ class SendCommand {
         return make_error(ErrorCode::InvalidArgument, "--product is not a valid ID: {}", result.error().message);
       if (!inputs.errors.empty())
         return make_error(ErrorCode::InvalidArgument, "the product is incomplete, so nothing is sent");
-      common_request_.metadata[kProductIdKey] = *options_.product_id;
-      common_request_.metadata[kProductFileCountKey] = std::to_string(inputs.files.size());
     }
     for (const std::string& directory : inputs.empty_directories)
       print_notice(fmt::format("warning: the empty directory {} is not sent; only files are", directory));
@@ -130,8 +129,12 @@ class SendCommand {
     ASSIGN_OR_RETURN(std::vector<std::string> node_paths,
                      retry_request(is_persistent(), [&] { return client.list_protected_paths(); }));
     protected_files_.emplace(std::move(node_paths));
-    submit_files(inputs.files);
-    return wait_for_transfers(client, start.cursor, accepted_, deadline_, output_.get_progress(),
+    if (options_.product_id) RETURN_IF_ERROR(describe_product(client, *options_.product_id, inputs.files));
+    if (options_.waits) tracker_.emplace(start.cursor);
+    submit_files(client, inputs.files);
+    if (!tracker_) return {};
+    for (TransferStatus& status : accepted_) status = tracker_->get_latest_status(status);
+    return wait_for_transfers(client, tracker_->get_cursor(), accepted_, deadline_, output_.get_progress(),
                               std::bind_front(&SendCommand::print_result, this));
   }
 
@@ -149,12 +152,45 @@ class SendCommand {
     return result;
   }
 
-  void submit_files(const std::vector<SendInput>& files) {
+  /// A repeated `--move` finds only the files that were refused, so the count of the first command stays in effect.
+  Result<> describe_product(ApiClient& client, const std::string& product_id, const std::vector<SendInput>& files) {
+    std::set<std::string> names;
+    for (const SendInput& file : files)
+      names.insert(options_.name.value_or(file.name.empty() ? select_file_id("") : file.name));
+    if (names.size() < files.size())
+      return make_error(ErrorCode::InvalidArgument, "two files of the product have the same name");
+    std::optional<std::uint64_t> file_count;
+    const TransferFilter filter{.tenant = client_options_.tenant, .product_id = product_id};
+    for (TransferPage page;;) {
+      ASSIGN_OR_RETURN(const auto members,
+                       retry_request(is_persistent(), [&] { return client.list_transfers(filter, page); }));
+      if (members.empty()) break;
+      for (const TransferReport& member : members) names.insert(member.status.name);
+      file_count = members.back().status.product.file_count;
+      page.after = members.back().status.key;
+    }
+    if (file_count && names.size() > *file_count) {
+      return make_error(ErrorCode::Conflict, "product {} was declared with {} files, and these would make it {}",
+                        product_id, *file_count, names.size());
+    }
+    common_request_.metadata[kProductIdKey] = product_id;
+    common_request_.metadata[kProductFileCountKey] = std::to_string(file_count.value_or(files.size()));
+    return {};
+  }
+
+  [[nodiscard]] std::string select_file_id(const std::string& name) const {
+    if (options_.file_id) return *options_.file_id;
+    if (!options_.product_id) return generate_file_id();
+    // A repeated command must not add members to the product.
+    return to_hex(compute_sha256(as_byte_view(*options_.product_id + "/" + name))).substr(0, 32);
+  }
+
+  void submit_files(ApiClient& event_client, const std::vector<SendInput>& files) {
     for (const SendInput& file : files) total_bytes_ += file.size;
     std::atomic<std::size_t> next_index = 0;
-    std::vector<std::jthread> threads(std::min(options_.job_count, files.size()));
-    for (std::jthread& thread : threads) {
-      thread = std::jthread([&] {
+    std::vector<std::future<void>> jobs(std::min(options_.job_count, files.size()));
+    for (std::future<void>& job : jobs) {
+      job = std::async(std::launch::async, [&] {
         ApiClient client = make_client();
         for (std::size_t index = next_index++; index < files.size(); index = next_index++) {
           if (const Result<> result = submit_file(client, files[index]); !result) {
@@ -163,6 +199,11 @@ class SendCommand {
           }
         }
       });
+    }
+    for (const std::future<void>& job : jobs) {
+      while (job.wait_for(kEventPollInterval) != std::future_status::ready) {
+        if (tracker_) std::ignore = tracker_->read_events(event_client);  // The final wait reports a lasting error.
+      }
     }
   }
 
@@ -183,8 +224,7 @@ class SendCommand {
   Result<FileReader> open_reader(const SendInput& input, bool is_literal) {
     if (options_.runs_command) {
       FileDescriptor output;
-      ASSIGN_OR_RETURN(ProducerProcess producer, ProducerProcess::spawn_command(options_.paths, output));
-      producers_.push_back(std::move(producer));
+      ASSIGN_OR_RETURN(producer_id_, spawn_producer(options_.paths, output));
       return FileReader::from_descriptor(std::move(output), "its output");
     }
     if (input.path == kStandardInputPath) return FileReader::open_standard_input();
@@ -197,8 +237,14 @@ class SendCommand {
     const bool is_literal = input.is_named && !options_.removes_files;
     ASSIGN_OR_RETURN(FileReader reader, open_reader(input, is_literal));
     auto file = std::make_unique<OpenedFile>(std::move(reader));
-    if (options_.runs_command || input.path == kStandardInputPath)
-      file->producer_output.emplace(file->reader, producers_);
+    if (options_.runs_command) {
+      file->producer_output.emplace(file->reader, producer_id_);
+    } else if (const mode_t mode = file->reader.read_status().st_mode;
+               (S_ISFIFO(mode) || S_ISSOCK(mode)) && !options_.assumes_finished) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "the end of a pipe does not show whether its producer has succeeded; use `send --exec -- "
+                        "PRODUCER`, or add --assume-finished");
+    }
     RETURN_IF_ERROR(is_literal ? protected_files_->check_sendable(file->reader)
                                : protected_files_->check_ordinary_file(file->reader));
     if (options_.removes_files) {
@@ -227,18 +273,25 @@ class SendCommand {
 
   Result<SubmitResponse> upload_file(ApiClient& client, const SendInput& input, OpenedFile& file) {
     SubmitRequest request = common_request_;
-    request.file_id = options_.file_id.value_or(generate_file_id());
     request.name = options_.name.value_or(input.name);
-    // A repeated command must not add members to the product.
-    if (options_.product_id && !options_.file_id)
-      request.file_id = to_hex(compute_sha256(as_byte_view(*options_.product_id + "/" + request.name))).substr(0, 32);
+    request.file_id = select_file_id(request.name);
+    const TransferKey key{request.tenant, *request.file_id};
+    if (tracker_) tracker_->expect_transfer(key);
     if (const std::optional<FileVersion>& version = file.reader.get_version()) request.size = version->size;
     Result<SubmitResponse> response = submit_contents(client, request, file);
     while (!response && is_persistent() && file.reader.rewind_contents() && wait_before_retry(response.error())) {
+      if (file.guard) file.guard->restore_name();
       RETURN_IF_ERROR(file.check_unchanged());  // An empty file is never read, so no read would notice its change.
       response = submit_contents(client, request, file);
     }
-    return response;
+    if (response || response.error().code != ErrorCode::Unavailable || !file.guard) return response;
+    // A node that stops while it renames the file leaves it under its private name, or accepted in the spool.
+    file.guard->restore_name();
+    if (find_file_identity(input.path)) return response;
+    print_notice(fmt::format("the node has taken {}; waiting for its confirmation", input.path));
+    ASSIGN_OR_RETURN(TransferReport report,
+                     retry_request(/*may_retry=*/true, [&] { return client.get_transfer(key); }));
+    return SubmitResponse{std::move(report.status)};
   }
 
   Result<SubmitResponse> submit_contents(ApiClient& client, const SubmitRequest& request, OpenedFile& file) {
@@ -304,7 +357,8 @@ class SendCommand {
   std::uint64_t total_bytes_ = 0;
   std::optional<ProtectedFiles> protected_files_;
   std::unique_ptr<OpenedFile> repeated_file_;  // The file of --file-id, if its removal awaits the receipt.
-  std::vector<ProducerProcess> producers_;     // Of standard input or of --exec.
+  pid_t producer_id_ = 0;                      // Of --exec.
+  std::optional<SubmissionTracker> tracker_;   // For --wait.
   std::once_flag retry_notice_;
   std::mutex mutex_;  // Guards the members below while submissions run.
   CommandOutput& output_;

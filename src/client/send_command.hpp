@@ -18,7 +18,7 @@ struct SendOptions {
   bool retries = false;
   bool removes_files = false;
   bool runs_command = false;      ///< `paths` is a command line, and its standard output is the file.
-  bool assumes_finished = false;  ///< If the kernel does not say whether a file has a writer, it has none.
+  bool assumes_finished = false;  ///< Applies to a pipe, and to a file whose writers the kernel does not reveal.
   std::optional<double> timeout_seconds;
   std::optional<double> deadline_seconds;
   std::size_t job_count = 16;

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <set>
 
+#include "api/guarded_file.hpp"
 #include "api/protected_files.hpp"
 
 namespace crossflow {
@@ -15,7 +16,10 @@ void add_error(SendInputs& inputs, const fs::path& path, std::string_view reason
   inputs.errors.push_back({ErrorCode::InvalidArgument, fmt::format("cannot send {}: {}", path.string(), reason)});
 }
 
-void add_file(SendInputs& inputs, const fs::path& path, const fs::path& name) {
+void add_file(SendInputs& inputs, const fs::path& path, fs::path name) {
+  // An interrupted `--move` leaves this prefix, and may not have submitted the file.
+  if (const std::string last = name.filename(); last.starts_with(kRemovalPrefix))
+    name.replace_filename(last.substr(kRemovalPrefix.size()));
   std::error_code error;
   const std::uint64_t size = fs::file_size(path, error);
   inputs.files.push_back({path, name, error ? 0 : size});

@@ -13,6 +13,17 @@ namespace {
 constexpr std::size_t kMaxSampledTransfers = 32;
 constexpr Duration kLongPollTimeout = 30s;
 
+/// Visits the next page of events, calls `query_transfers` if events are missing, and then advances `cursor`.
+Result<> read_event_page(ApiClient& client, std::string& cursor, Duration timeout,
+                         const std::function<void(const TransferStatus&)>& visit_status,
+                         const std::function<Result<>()>& query_transfers) {
+  ASSIGN_OR_RETURN(EventPage page, client.poll_events(cursor, timeout));
+  for (const TransferStatus& status : page.events) visit_status(status);
+  if (page.has_gap) RETURN_IF_ERROR(query_transfers());
+  cursor = std::move(page.cursor);
+  return {};
+}
+
 class TransferWaiter {
  public:
   TransferWaiter(ApiClient& client, std::string cursor, const std::vector<TransferStatus>& transfers,
@@ -27,16 +38,14 @@ class TransferWaiter {
   [[nodiscard]] std::size_t get_open_count() const { return open_transfers_.size(); }
 
   Result<> poll_events(Duration timeout) {
-    ASSIGN_OR_RETURN(EventPage page, client_.poll_events(cursor_, timeout));
-    for (const TransferStatus& status : page.events) handle_status(status);
-    if (page.has_gap) {
-      for (const auto& [size, key] : OpenTransfers(open_transfers_)) {
-        ASSIGN_OR_RETURN(const TransferReport report, client_.get_transfer(key));
-        handle_status(report.status);
-      }
-    }
-    cursor_ = std::move(page.cursor);
-    return {};
+    return read_event_page(client_, cursor_, timeout, std::bind_front(&TransferWaiter::handle_status, this),
+                           [this]() -> Result<> {
+                             for (const auto& [size, key] : OpenTransfers(open_transfers_)) {
+                               ASSIGN_OR_RETURN(const TransferReport report, client_.get_transfer(key));
+                               handle_status(report.status);
+                             }
+                             return {};
+                           });
   }
 
   void draw_progress(ProgressLine& progress) {
@@ -73,6 +82,48 @@ class TransferWaiter {
 };
 
 }  // namespace
+
+void SubmissionTracker::expect_transfer(const TransferKey& key) {
+  const std::scoped_lock lock(mutex_);
+  final_statuses_.try_emplace(key);
+}
+
+Result<> SubmissionTracker::read_events(ApiClient& client) {
+  const auto query_transfers = [&]() -> Result<> {
+    for (const TransferKey& key : list_open_keys()) {
+      // The submission may have been refused, or may still run.
+      RETURN_IF_ERROR(ignore_error(
+          ErrorCode::NotFound,
+          client.get_transfer(key).map([this](const TransferReport& report) { record_if_final(report.status); })));
+    }
+    return {};
+  };
+  for (std::string previous_cursor; std::exchange(previous_cursor, cursor_) != cursor_;)
+    RETURN_IF_ERROR(read_event_page(client, cursor_, 0s, std::bind_front(&SubmissionTracker::record_if_final, this),
+                                    query_transfers));
+  return {};
+}
+
+TransferStatus SubmissionTracker::get_latest_status(const TransferStatus& accepted) const {
+  const std::optional<TransferStatus>& status = final_statuses_.at(accepted.key);
+  // An earlier submission of the file ID has another time.
+  return status && status->accepted_time == accepted.accepted_time ? *status : accepted;
+}
+
+void SubmissionTracker::record_if_final(const TransferStatus& status) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto entry = final_statuses_.find(status.key); entry != final_statuses_.end() && is_final(status.state))
+    entry->second = status;
+}
+
+std::vector<TransferKey> SubmissionTracker::list_open_keys() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<TransferKey> keys;
+  for (const auto& [key, status] : final_statuses_) {
+    if (!status) keys.push_back(key);
+  }
+  return keys;
+}
 
 Result<> wait_for_transfers(ApiClient& client, std::string cursor, const std::vector<TransferStatus>& transfers,
                             OptionalTime deadline, ProgressLine& progress,

@@ -25,6 +25,8 @@ TIMEOUT_S = 120.0
 def run_crossflow(*arguments: str | Path, exit_code: int = 0, **options: Any) -> subprocess.CompletedProcess[str]:
     """Asserts the exit code. `options` go to subprocess.run()."""
     options.setdefault("timeout", TIMEOUT_S)
+    if "input" in options:  # The test itself is the producer of this pipe.
+        options["env"] = options.get("env", os.environ) | {"CROSSFLOW_ASSUME_FINISHED": "1"}
     result = subprocess.run([BINARY, *arguments], capture_output=True, text=True, errors="replace", **options)
     assert result.returncode == exit_code, f"exit code {result.returncode}: {result.stderr[-2000:]}"
     return result

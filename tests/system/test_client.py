@@ -80,20 +80,51 @@ def test_output_of_a_failed_producer_is_not_accepted(fleet: LocalFleet) -> None:
     fleet.start_nodes()
     options = ["--tenant", TENANT, "--file-id", "scene"]
     for ending, expected in ("exit 3", "exited with code 3"), ("kill -9 $$", "killed by signal 9"):
-        # The output exceeds the pipe's buffer, so the producer still runs when `send` starts.
         producer = ["sh", "-c", f"head -c 2000000 /dev/zero; {ending}"]
         assert expected in source.run_client("send", *options, "--exec", "--", *producer, exit_code=1).stderr
-        with subprocess.Popen(producer, stdout=subprocess.PIPE) as process:
-            assert expected in source.run_client("send", *options, "-", stdin=process.stdout, exit_code=1).stderr
-    if tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) >= (6, 15):
-        with subprocess.Popen(producer, stdout=subprocess.PIPE) as process, ThreadPoolExecutor() as pool:
-            pool.submit(process.wait)  # As a shell, which collects the exit status at once.
-            source.run_client("send", *options, "-", stdin=process.stdout, exit_code=1)
+    for script in 'false | "$@" -', 'false | gzip | "$@" /dev/stdin', '"$@" <(echo first half; false)':
+        command = ["bash", "-c", script, "bash", str(BINARY), "send", "-s", str(source.socket_path), *options]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+        assert result.returncode == 2 and "--exec" in result.stderr
     source.run_client("send", *options, "--wait", "--exec", "false", exit_code=1)
     source.run_client("send", *options, "--exec", fleet.directory / "absent", exit_code=2)
     assert source.send_request("GET", "/v1/transfers").json["transfers"] == []
     [transfer] = source.send_files("--file-id", "scene", "--wait", "--exec", "--", "echo", "-n", "$HOME", "--json")
     assert fleet.get_release_path(transfer).read_text() == "$HOME --json"
+
+
+def test_repeated_move_keeps_the_file_count_of_its_product(fleet: LocalFleet) -> None:
+    source = fleet.add_chain()
+    source.settings["spool_bytes"] = 250_000
+    source.start()
+    for index in range(3):
+        write_file(fleet.directory / f"scene/{index}", 100_000)
+    arguments = "--move", "--product", "order", fleet.directory / "scene"
+    source.send_files(*arguments, exit_code=3)
+    fleet.start_nodes()
+    wait_until(lambda: source.get_report()["sender"]["acknowledged_files"] == 2)
+    source.stop(signal.SIGKILL)
+    source.start()
+    assert [transfer["product_file_count"] for transfer in source.send_files(*arguments)] == [3]
+    write_file(fleet.directory / "scene/surplus", 1)
+    source.send_files(*arguments, exit_code=6)
+
+
+def test_wait_reports_a_receipt_that_the_node_has_forgotten(fleet: LocalFleet) -> None:
+    source = fleet.add_chain()
+    source.settings["tenants"][0]["spool_quota_bytes"] = 1000
+    fleet.start_nodes()
+    paths = [write_file(fleet.directory / str(size), size) for size in (1, 2000)]
+    with ThreadPoolExecutor() as executor:
+        sending = executor.submit(source.send_files, "--wait", *paths)
+        wait_until(lambda: source.get_report()["sender"]["acknowledged_files"] == 1)
+        refusal_count = source.get_report()["intake"]["refused_files"]
+        wait_until(lambda: source.get_report()["intake"]["refused_files"] > refusal_count + 2)
+        source.stop()
+        (fleet.directory / "source/spool/index").unlink()
+        del source.settings["tenants"][0]["spool_quota_bytes"]
+        source.start()
+        assert [transfer["state"] for transfer in sending.result()] == ["acknowledged"] * 2
 
 
 def test_unusual_text_stays_text(fleet: LocalFleet) -> None:

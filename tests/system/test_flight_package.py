@@ -39,3 +39,8 @@ def test_flight_executable_refuses_ground_roles_and_emulation(fleet, flight_bina
 def test_only_the_full_executable_has_ground_and_testbed_code(flight_binary, class_name):
     symbol_prefix = f"9crossflow{len(class_name)}{class_name}".encode()
     assert [symbol_prefix in path.read_bytes() for path in (BINARY, flight_binary)] == [True, False]
+
+
+def test_only_the_full_executable_links_libcurl(flight_binary):
+    assert ["libcurl" in subprocess.check_output(["ldd", path], text=True) for path in (BINARY, flight_binary)] == [
+        True, False]

@@ -72,7 +72,7 @@ def test_granted_user_reaches_only_its_tenant(fleet: LocalFleet, host: Host) -> 
     assert "acts for no tenant" in host.run_as_analyst("status", exit_code=1)
     for _ in range(2):
         host.run(BINARY, "tenant", "grant", OWN_TENANT, "analyst")
-    host.run_as_analyst("send", "--tenant", OWN_TENANT, "--file-id", "forecast", "-")
+    host.run_as_analyst("send", "--tenant", OWN_TENANT, "--file-id", "forecast", "--assume-finished", "-")
     host.run_as_analyst("priority", "urgent", "forecast")
     host.run_as_analyst("cancel", "secret", exit_code=5)
     host.run_as_analyst("status", "secret", exit_code=5)

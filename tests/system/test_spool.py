@@ -64,6 +64,17 @@ def test_operator_adopts_a_new_spool_while_the_node_runs(fleet):
     assert list_spool_faults(source) == []
 
 
+def test_adoption_applies_only_to_the_volume_that_was_mounted(fleet):
+    source = fleet.add_chain()
+    source.start()
+    source.stop()
+    run_crossflow("spool", "adopt", "--config", source.configuration_path)
+    (fleet.directory / "source/spool").rename(fleet.directory / "volume")
+    (fleet.directory / "source/spool").mkdir()
+    source.start()
+    assert "holds no spool" in list_spool_faults(source)[0]
+
+
 def test_ground_tells_delivered_from_lost_files_after_an_old_index_is_restored(fleet):
     source = fleet.add_chain()
     source.start()

@@ -12,7 +12,7 @@ from typing import BinaryIO
 import pytest
 
 from local_fleet import BINARY, TENANT, TIMEOUT_S, LocalFleet, Node, wait_until
-from unix_users import PRODUCER_ID, SERVICE_ID, get_user_prefix, needs_other_users, use_service_account
+from unix_users import PRODUCER_ID, SERVICE_ID, get_user_prefix, needs_mounts, needs_other_users, use_service_account
 from watching import add_watching_source, list_transfers, wait_for_entries, wait_for_names
 
 
@@ -120,25 +120,31 @@ def test_default_watch_waits_for_a_reopening_writer_but_not_for_a_renamed_file(f
         assert "appended" not in wait_for_names(source, count)
 
 
-@pytest.mark.parametrize("move", [False, True])
-def test_file_that_is_reopened_too_late_loses_no_byte_and_is_reported(fleet: LocalFleet, move: bool) -> None:
-    source, directory = add_watching_source(fleet, move=move)
-    path = directory / "log"
-    path.write_bytes(b"first,")
-    (directory / "other").touch()
-    fleet.start_nodes()
-    wait_for_names(source, 2)
-    wait_until(lambda: source.get_report()["intake"]["watch_pending_files"] == 0)
-    source.stop(signal.SIGKILL)
+def test_default_watch_reports_a_closed_file_until_it_is_renamed_or_marked(fleet: LocalFleet) -> None:
+    source, directory = add_watching_source(fleet, move=True)
+    del source.settings["watch"][0]["settle_s"]
+    (directory / "marked").write_bytes(b"contents")
     source.start()
-    with path.open("ab") as writer:
-        writer.write(b"second")
-    wait_for_entries(source, "reopened", ["log"])
-    assert "reopened log: " in source.run_client("status").stdout
-    wait_until(lambda: len(list(fleet.store_directory.glob(f"{TENANT}/*/log"))) == 2)
-    parts = sorted(part.read_bytes() for part in fleet.store_directory.glob(f"{TENANT}/*/log"))
-    assert parts == [b"first,", b"second" if move else b"first,second"]
-    wait_until(lambda: len(source.read_log_events("watch_entry_reopened")) == 1)
+    (directory / "closed").write_bytes(b"contents")
+    assert "neither a rename nor a marker" in wait_for_entries(source, "waiting", ["closed", "marked"])["closed"]
+    assert list_transfers(source) == [] and source.get_report()["intake"]["watch_blocked_entries"] == 2
+    (directory / "closed").rename(directory / "renamed")
+    (directory / "marked.done").touch()
+    assert wait_for_names(source, 2) == ["marked", "renamed"]
+    wait_until(lambda: not os.listdir(directory))
+
+
+@needs_mounts
+def test_lease_of_a_stacked_file_system_is_no_proof(fleet: LocalFleet) -> None:
+    fleet.add_node("source", "satellite").start()
+    script = f"""mkdir lower upper work merged
+        mount -t overlay overlay -o lowerdir=lower,upperdir=upper,workdir=work merged || exit 77
+        touch merged/scene; "$0" send --move -s source/api.sock -t {TENANT} merged/scene"""
+    command = ["unshare", "--mount", "sh", "-ec", script, str(BINARY)]
+    result = subprocess.run(command, cwd=fleet.directory, capture_output=True, text=True, timeout=TIMEOUT_S)
+    if result.returncode == 77:
+        pytest.skip("cannot mount overlayfs")
+    assert result.returncode == 6 and "cannot tell" in result.stderr
 
 
 def test_markers_release_files_and_products(fleet: LocalFleet) -> None:

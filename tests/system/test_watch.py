@@ -3,10 +3,12 @@
 import hashlib
 import os
 import signal
+from pathlib import Path
 
 import pytest
 
 from local_fleet import TENANT, LocalFleet, wait_until
+from unix_users import needs_mounts
 from watching import add_watching_source, wait_for_entries, wait_for_names
 
 
@@ -119,3 +121,49 @@ def test_change_of_mode_sends_nothing(fleet: LocalFleet, version_count: int) -> 
     assert wait_for_names(source, version_count + 1) == ["last"] + ["tile"] * version_count
     wait_until(lambda: source.get_report()["intake"]["watch_pending_files"] == 0)
     assert source.get_report()["intake"]["watch_accepted_files"] == version_count + 1
+
+
+def test_names_of_a_node_do_not_make_a_directory_protected(fleet: LocalFleet) -> None:
+    source, directory = add_watching_source(fleet)
+    names = ["content", "index", "lock", "node.lock"]
+    for name in names:
+        (directory / name).touch()
+    source.start()
+    assert wait_for_names(source, len(names)) == names
+
+
+def test_original_replaces_its_damaged_copy(fleet: LocalFleet) -> None:
+    source, directory = add_watching_source(fleet, rescan_s=1)
+    contents = os.urandom(500_000)
+    (directory / "scene").write_bytes(contents)
+    source.start()
+    wait_for_names(source, 1)
+    source.stop()
+    next((fleet.directory / "source/spool/content").glob("?" * 16)).write_bytes(bytes(len(contents)))
+    fleet.start_nodes()
+    wait_until(lambda: source.get_report()["sender"]["acknowledged_files"] == 1)
+    assert [path.read_bytes() for path in fleet.store_directory.glob(f"{TENANT}/*/scene")] == [contents]
+    counters = source.get_report()["sender"]
+    assert [counters[name] for name in ("failed_files", "cancelled_files", "open_transfers")] == [1, 0, 0]
+    assert os.listdir(fleet.directory / "source/spool/content") == []
+
+
+@needs_mounts
+@pytest.mark.parametrize("size", [300_000, 3_000_000])
+def test_volume_that_the_producer_has_filled_drains(fleet: LocalFleet, size: int) -> None:
+    source, volume = add_watching_source(fleet, move=True)
+    source.socket_path = fleet.directory / "api.sock"
+    source.settings |= {"state_directory": volume / "state", "api": {"socket": source.socket_path}}
+    source.settings["watch"][0]["directory"] = volume / "watched"
+    script = 'mount -t tmpfs -o size=8m volume "$0"; exec "$@"'
+    source.command_prefix = ["unshare", "--mount", "sh", "-ec", script, str(volume)]
+    fleet.start_nodes()
+    assert source.process
+    staging = Path(f"/proc/{source.process.pid}/root{volume}/staging")
+    staging.mkdir()
+    with pytest.raises(OSError):
+        for index in range(100):
+            (staging / str(index)).write_bytes(os.urandom(size))
+    file_count = len(os.listdir(staging))
+    staging.rename(staging.with_name("watched"))
+    wait_until(lambda: source.get_report()["sender"]["acknowledged_files"] == file_count)

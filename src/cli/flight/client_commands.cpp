@@ -67,8 +67,8 @@ void add_send_command(CLI::App& app, int& exit_code) {
       command->add_flag("--move", options->removes_files, "Remove each finished file once the spool holds it durably");
   command
       ->add_flag("--assume-finished", options->assumes_finished,
-                 "Also move files whose writers cannot be detected, as on NFS")
-      ->needs(move);
+                 "State that the input is complete: a pipe, or a moved file whose writers cannot be detected")
+      ->envname("CROSSFLOW_ASSUME_FINISHED");
   command
       ->add_flag("--exec", options->runs_command,
                  "Run the arguments after -- as a command, and send its output only if it exits with 0")

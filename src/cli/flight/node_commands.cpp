@@ -5,7 +5,7 @@
 #include "daemon/configuration/configuration.hpp"
 #include "daemon/process/daemon.hpp"
 #include "daemon/process/state_binding.hpp"
-#include "node/satellite/file_source.hpp"
+#include "storage/spool/spool.hpp"
 
 namespace crossflow {
 namespace {
@@ -26,11 +26,8 @@ Result<> adopt_spool(const NodeOptions& options, const DaemonComponents& compone
   ASSIGN_OR_RETURN(const NodeConfiguration configuration,
                    load_node_configuration(options.configuration_path, components.emulation));
   const std::string& directory = configuration.state_directory;
-  FileSystem& file_system = get_posix_file_system();
-  RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, file_system.remove_path(get_spool_binding_path(directory))));
-  RETURN_IF_ERROR(request_state_adoption(directory));
-  fmt::print("The node will use the spool in {}, or create one there. Restart it if it has opened another.\n",
-             get_spool_directory(directory));
+  RETURN_IF_ERROR(request_spool_adoption(directory));
+  fmt::print("The node will use the spool in {}, or create one there.\n", get_spool_directory(directory));
   return {};
 }
 

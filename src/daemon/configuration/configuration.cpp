@@ -118,6 +118,7 @@ void read_watch(ConfigurationTable& table, NodeConfiguration& configuration) {
   const auto parse_completion = [](std::string_view text) {
     return parse_enum<CompletionMode>("completion", kCompletionModeNames, text);
   };
+  if (table.has_key("settle_s")) watch.completion = CompletionMode::Close;
   if (table.has_key("marker")) watch.completion = CompletionMode::Marker;
   watch.completion = table.get_parsed("completion", parse_completion).value_or(watch.completion);
   watch.marker = table.get_string("marker").value_or(watch.marker);

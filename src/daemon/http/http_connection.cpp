@@ -1,4 +1,3 @@
-// The only file that includes Boost.Beast, which compiles slowly.
 #include "daemon/http/http_connection.hpp"
 
 #include <poll.h>
@@ -9,9 +8,8 @@
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/status.hpp>
-#include <cstring>
 
-#include "base/posix.hpp"
+#include "api/socket_stream.hpp"
 
 namespace crossflow {
 namespace {
@@ -25,69 +23,15 @@ constexpr std::size_t kReadBufferBytes = 64 << 10;
 constexpr std::uint64_t kMaxDiscardedBodyBytes = 1 << 20;
 constexpr Duration kLingerTimeout = 2s;
 
-/// Satisfies Beast's SyncReadStream. Unlike an Asio socket, it honors SO_RCVTIMEO and needs no reactor.
-class SocketStream {
- public:
-  explicit SocketStream(int descriptor) : descriptor_(descriptor) {}
-
-  void set_timeout(Duration timeout) {
-    const timeval value{.tv_sec = timeout / 1s, .tv_usec = timeout % 1s / 1us};
-    for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO})
-      setsockopt(descriptor_, SOL_SOCKET, option, &value, sizeof(value));
-  }
-
-  std::size_t read_some(boost::asio::mutable_buffer buffer, beast::error_code& error) {
-    iovec bytes{buffer.data(), buffer.size()};
-    alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))];
-    // The kernel closes the descriptors that do not fit this length, which has no room for a second one.
-    msghdr message{.msg_iov = &bytes, .msg_iovlen = 1, .msg_control = control, .msg_controllen = CMSG_LEN(sizeof(int))};
-    const ssize_t count = TEMP_FAILURE_RETRY(recvmsg(descriptor_, &message, MSG_CMSG_CLOEXEC));
-    if (const cmsghdr* header = count > 0 ? CMSG_FIRSTHDR(&message) : nullptr;
-        header != nullptr && header->cmsg_level == SOL_SOCKET && header->cmsg_type == SCM_RIGHTS) {
-      int received = -1;
-      std::memcpy(&received, CMSG_DATA(header), sizeof(received));
-      attached_descriptor_ = FileDescriptor(received);
-    }
-    error = {};
-    if (count > 0) return static_cast<std::size_t>(count);
-    if (count == 0) {
-      error = boost::asio::error::eof;
-    } else {
-      error.assign(errno == EAGAIN ? ETIMEDOUT : errno, boost::system::system_category());
-    }
-    return 0;
-  }
-  // SyncReadStream requires these declarations, but Beast calls only the function above.
-  template <typename Buffers>
-  std::size_t read_some(const Buffers&, beast::error_code&);
-  template <typename Buffers>
-  std::size_t read_some(const Buffers&);
-
-  FileDescriptor take_attached_descriptor() { return std::move(attached_descriptor_); }
-
-  bool write_text(std::string_view text) {
-    while (!text.empty()) {
-      const ssize_t count = TEMP_FAILURE_RETRY(send(descriptor_, text.data(), text.size(), MSG_NOSIGNAL));
-      if (count <= 0) return false;
-      text.remove_prefix(static_cast<std::size_t>(count));
-    }
-    return true;
-  }
-
-  /// Discards input for a while, because many clients read the response only after they have sent the whole body.
-  void linger_before_close() {
-    shutdown(descriptor_, SHUT_WR);
-    set_timeout(kLingerTimeout);
-    const TimePoint deadline = TimePoint::clock::now() + kLingerTimeout;
-    Bytes discarded(kReadBufferBytes);
-    beast::error_code error;
-    while (!error && TimePoint::clock::now() < deadline) read_some({discarded.data(), discarded.size()}, error);
-  }
-
- private:
-  int descriptor_;
-  FileDescriptor attached_descriptor_;
-};
+/// Discards input for a while, because many clients read the response only after they have sent the whole body.
+void linger_before_close(SocketStream& stream) {
+  shutdown(stream.get_descriptor(), SHUT_WR);
+  stream.set_timeout(kLingerTimeout);
+  const TimePoint deadline = TimePoint::clock::now() + kLingerTimeout;
+  Bytes discarded(kReadBufferBytes);
+  beast::error_code error;
+  while (!error && TimePoint::clock::now() < deadline) stream.read_some({discarded.data(), discarded.size()}, error);
+}
 
 /// Parses one request.
 class RequestReader final : public ContentReader {
@@ -179,7 +123,7 @@ void serve_http_connection(int descriptor, const HttpRouter& router, const Resul
   stream.set_timeout(timeout);
   if (!caller) {
     stream.write_text(format_response(make_error_response(caller.error()), /*keep_alive=*/false, /*has_body=*/true));
-    return stream.linger_before_close();
+    return linger_before_close(stream);
   }
   beast::flat_buffer buffer(kReadBufferBytes);
   buffer.reserve(kReadBufferBytes);  // Beast reads no more than the capacity at a time.
@@ -199,7 +143,7 @@ void serve_http_connection(int descriptor, const HttpRouter& router, const Resul
     keep_alive = reader.finish_request();
     if (!stream.write_text(format_response(response, keep_alive, request.method != "HEAD"))) return;
   }
-  stream.linger_before_close();
+  linger_before_close(stream);
 }
 
 bool has_peer_closed(int descriptor) {

@@ -80,6 +80,7 @@ class Daemon {
     ASSIGN_OR_RETURN(role_, open_role({configuration_, environment_, tasks_, trials_}));
     node_ = &role_->get_node();
     loop_.emplace(*node_, *network_, tasks_, configuration_.node.poll_interval, environment_.wall_clock);
+    state_directory_.refresh_binding();
     RETURN_IF_ERROR(start_servers());
     faults_.record_result("state_directory", state_directory_.get_fault());
     faults_.record_result("settings", trials_.get_status());

@@ -2,15 +2,27 @@
 
 #include <fstream>
 
-#include "crypto/secure_random.hpp"
+#include "api/protected_files.hpp"
 #include "daemon/process/state_directory.hpp"
 #include "daemon/runtime/log.hpp"
+#include "storage/spool/spool_identity.hpp"
 
 namespace crossflow {
 namespace {
 
-constexpr const char* kIdFileName = "/state.id";
-constexpr const char* kAdoptionFileName = "/adoption-request";
+/// Earlier versions recorded the contents of this file instead of the spool's ID.
+constexpr const char* kLegacyIdFileName = "/state.id";
+
+std::string get_adoption_request_path(const std::string& state_directory) {
+  return get_spool_directory(state_directory) + "/adoption-request";
+}
+
+Result<> remove_durably(const std::string& path) {
+  FileSystem& file_system = get_posix_file_system();
+  if (!find_file_identity(path)) return {};
+  RETURN_IF_ERROR(file_system.remove_path(path));
+  return file_system.sync_directory(get_parent_path(path));
+}
 
 std::string find_mount_point(const std::string& directory) {
   std::filesystem::path path = resolve_links(std::filesystem::absolute(directory));
@@ -26,18 +38,40 @@ std::string get_state_binding_path(const std::filesystem::path& configuration_pa
          fmt::format(".{}.binding", configuration_path.filename().string());
 }
 
-Result<> request_state_adoption(const std::string& state_directory) {
-  RETURN_IF_ERROR(create_directories(get_posix_file_system(), state_directory));
-  return replace_file(get_posix_file_system(), state_directory + kAdoptionFileName, {});
+Result<> request_spool_adoption(const std::string& state_directory) {
+  const std::string directory = get_spool_directory(state_directory);
+  const bool is_new = !find_file_identity(directory);
+  RETURN_IF_ERROR(create_directories(get_posix_file_system(), directory));
+  // An operator runs this as root, but the node has its own user.
+  if (struct stat owner{};
+      is_new && (stat(state_directory.c_str(), &owner) != 0 || chmod(directory.c_str(), S_IRWXU) != 0 ||
+                 (geteuid() == 0 && lchown(directory.c_str(), owner.st_uid, owner.st_gid) != 0)))
+    return make_errno_error(ErrorCode::Io, "cannot set the owner and mode of {}", directory);
+  return replace_file(get_posix_file_system(), get_adoption_request_path(state_directory), {});
+}
+
+bool StateBinding::has_adoption_request() const {
+  return find_file_identity(get_adoption_request_path(state_directory_)).has_value();
+}
+
+Result<bool> StateBinding::adopt_spool() const {
+  FileSystem& file_system = get_posix_file_system();
+  const std::string spool_binding_path = get_spool_binding_path(state_directory_);
+  ASSIGN_OR_RETURN(const auto ids, list_spool_ids(file_system, get_spool_directory(state_directory_)));
+  const auto bound_id = read_spool_binding(file_system, spool_binding_path);
+  const bool is_other_spool = !bound_id || (*bound_id && std::ranges::count(ids, **bound_id) == 0);
+  if (is_other_spool) RETURN_IF_ERROR(remove_durably(spool_binding_path));
+  RETURN_IF_ERROR(remove_durably(path_));
+  RETURN_IF_ERROR(remove_durably(get_adoption_request_path(state_directory_)));
+  return is_other_spool;
 }
 
 Result<> StateBinding::check_volume() const {
   const std::optional<Record> record = read_record();
-  if (!record || record->directory != state_directory_) return {};
-  if (std::string id; std::ifstream(state_directory_ + kIdFileName) >> id && id == record->id) return {};
+  if (!record || record->directory != state_directory_ || has_spool_of(*record)) return {};
   // A bind mount of the same volume has no device of its own, so only the directory that it leaves behind reveals it.
   const bool is_unmounted = record->mount_point.empty()
-                                ? has_entry("") && !has_entry(kIdFileName) && !has_entry("/spool")
+                                ? has_entry("") && !has_entry(kStateLockName) && !has_entry("spool")
                                 : !has_mounted_volume(record->mount_point);
   if (!is_unmounted) return {};
   return make_error(ErrorCode::Unavailable,
@@ -47,40 +81,41 @@ Result<> StateBinding::check_volume() const {
 }
 
 Result<> StateBinding::bind_directory() const {
-  FileSystem& file_system = get_posix_file_system();
   const std::optional<Record> previous = read_record();
-  Record current{.directory = state_directory_, .mount_point = find_mount_point(state_directory_)};
+  Record current{read_spool_id(), state_directory_, find_mount_point(state_directory_)};
   if (current.mount_point == find_mount_point(get_parent_path(path_))) current.mount_point.clear();
-  Result<> result;
-  if (!(std::ifstream(state_directory_ + kIdFileName) >> current.id)) {
-    current.id = fmt::format("{:016x}", draw_secure_seed());
-    result = replace_file(file_system, state_directory_ + kIdFileName, as_byte_view(current.id));
-  }
-  if (previous && previous->id != current.id) {
+  if (previous && !has_spool_of(*previous)) {
     return make_error(ErrorCode::Conflict,
                       "this node had other state in {}, whose undelivered files are not sent; restore or uncover "
                       "that directory, or run `crossflow spool adopt` to continue without it",
                       previous->directory);
   }
-  const std::string text = fmt::format("{}\n{}\n{}\n", current.id, current.directory, current.mount_point);
-  if (result && previous != current) result = replace_file(file_system, path_, as_byte_view(text));
-  if (result) result = ignore_error(ErrorCode::NotFound, file_system.remove_path(state_directory_ + kAdoptionFileName));
-  if (!result) {
-    log_event(LogLevel::Warning, "state_binding_failed",
-              {{"error", result.error().message}, {"fix", "set CROSSFLOW_BINDING_DIRECTORY or state_mount_point"}});
-  }
-  return {};
+  if (current.spool_id.empty() || previous == current) return {};
+  const std::string text = fmt::format("{}\n{}\n{}\n", current.spool_id, current.directory, current.mount_point);
+  return replace_file(get_posix_file_system(), path_, as_byte_view(text));
+}
+
+std::string StateBinding::read_spool_id() const {
+  const auto id =
+      read_spool_binding(get_posix_file_system(), get_spool_binding_path(state_directory_)).value_or(std::nullopt);
+  return id ? fmt::format("{:016x}", *id) : "";
+}
+
+bool StateBinding::has_spool_of(const Record& record) const {
+  std::string legacy_id;
+  return read_spool_id() == record.spool_id ||
+         (std::ifstream(state_directory_ + kLegacyIdFileName) >> legacy_id && legacy_id == record.spool_id);
 }
 
 std::optional<StateBinding::Record> StateBinding::read_record() const {
   Record record;
   std::ifstream file(path_);
-  for (std::string* field : {&record.id, &record.directory, &record.mount_point}) std::getline(file, *field);
-  return file.good() && !has_entry(kAdoptionFileName) ? std::optional(record) : std::nullopt;
+  for (std::string* field : {&record.spool_id, &record.directory, &record.mount_point}) std::getline(file, *field);
+  return file.good() && !has_adoption_request() ? std::optional(record) : std::nullopt;
 }
 
 bool StateBinding::has_entry(std::string_view name) const {
-  return find_file_identity(state_directory_ + std::string(name)).has_value();
+  return find_file_identity(state_directory_ + '/' + std::string(name)).has_value();
 }
 
 }  // namespace crossflow

@@ -1,5 +1,5 @@
-// Remembers a satellite's state directory in a file outside of it, so that an empty mount point is not taken for a
-// first start (docs/spool.md).
+// Remembers the ID of a satellite's spool outside of its state directory, so that an empty mount point is not taken for
+// a first start (docs/spool.md).
 #pragma once
 
 #include <filesystem>
@@ -11,8 +11,9 @@ namespace crossflow {
 
 /// Returns a hidden file in $CROSSFLOW_BINDING_DIRECTORY, or else beside the configuration.
 std::string get_state_binding_path(const std::filesystem::path& configuration_path);
-/// Makes the node accept `state_directory` as it is, and forget any earlier one.
-Result<> request_state_adoption(const std::string& state_directory);
+/// Makes the node accept the volume that is now at the spool's path, and forget any earlier one. The request is stored
+/// on that volume, so it never applies to another. A running node handles it within a second.
+Result<> request_spool_adoption(const std::string& state_directory);
 
 class StateBinding {
  public:
@@ -21,12 +22,16 @@ class StateBinding {
 
   /// Fails if files that the node accepted now could be hidden by a later mount. Changes nothing.
   [[nodiscard]] Result<> check_volume() const;
-  /// Records the locked directory. Fails, and keeps the old record, if the node has had other state before.
+  /// Records the spool of the locked directory. Fails, and keeps the old record, if the node has had another before.
   [[nodiscard]] Result<> bind_directory() const;
+  [[nodiscard]] bool has_adoption_request() const;
+  /// Handles and removes the request. Returns true if the node was bound to another spool, and must load its state
+  /// again.
+  [[nodiscard]] Result<bool> adopt_spool() const;
 
  private:
   struct Record {
-    std::string id;
+    std::string spool_id;
     std::string directory;
     std::string mount_point;  ///< Of the directory's volume; empty if that also holds the record.
 
@@ -35,6 +40,9 @@ class StateBinding {
 
   /// Returns nullopt if the record is absent or damaged, or if an adoption overrules it.
   [[nodiscard]] std::optional<Record> read_record() const;
+  /// Returns "" until the spool has been opened for the first time.
+  [[nodiscard]] std::string read_spool_id() const;
+  [[nodiscard]] bool has_spool_of(const Record& record) const;
   [[nodiscard]] bool has_entry(std::string_view name) const;
 
   std::string path_;

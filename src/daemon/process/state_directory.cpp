@@ -4,15 +4,11 @@
 #include <mntent.h>
 #include <sys/vfs.h>
 
+#include "api/protected_files.hpp"
 #include "base/posix.hpp"
 #include "daemon/runtime/log.hpp"
 
 namespace crossflow {
-namespace {
-
-constexpr const char* kLockFileName = "/node.lock";
-
-}  // namespace
 
 bool has_mounted_volume(const std::string& mount_point) {
   const std::optional<FileIdentity> root = find_file_identity(mount_point);
@@ -43,14 +39,32 @@ StateDirectory::StateDirectory(std::string path, std::vector<std::string> mount_
 
 bool StateDirectory::refresh_lock() {
   if (lock_ && find_file_identity(path_) == locked_identity_) {
-    if (binding_ && !binding_status_) binding_status_ = binding_->bind_directory();
-    return false;
+    const bool has_adopted = handle_adoption_request();
+    refresh_binding();
+    return has_adopted;
   }
   const bool had_lock = std::exchange(lock_, nullptr) != nullptr;
   const Result<> volume_status = check_volume();
   status_ = volume_status ? acquire_lock() : volume_status;
   const bool is_accessible = volume_status && (status_ || status_.error().code != ErrorCode::Conflict);
   return std::exchange(is_accessible_, is_accessible) != is_accessible || had_lock || lock_;
+}
+
+bool StateDirectory::handle_adoption_request() {
+  if (!binding_ || !binding_->has_adoption_request()) return false;
+  const Result<bool> is_other_spool = binding_->adopt_spool();
+  if (!is_other_spool) log_event(LogLevel::Error, "spool_adoption_failed", {{"error", is_other_spool.error().message}});
+  return is_other_spool.value_or(false);
+}
+
+void StateDirectory::refresh_binding() {
+  if (!binding_ || !lock_) return;
+  binding_status_ = binding_->bind_directory();
+  if (binding_status_ || binding_status_.error().code == ErrorCode::Conflict) return;
+  const Error error = std::exchange(binding_status_, {}).error();
+  if (std::exchange(has_logged_binding_failure_, true)) return;
+  log_event(LogLevel::Warning, "state_binding_failed",
+            {{"error", error.message}, {"fix", "set CROSSFLOW_BINDING_DIRECTORY or state_mount_point"}});
 }
 
 std::string StateDirectory::get_access_path() const {
@@ -65,7 +79,8 @@ Result<> StateDirectory::check_volume() const {
                         mount_point, path_);
     }
   }
-  if (locked_identity_ && !find_file_identity(path_ + kLockFileName)) {
+  if (binding_ && binding_->has_adoption_request()) return {};
+  if (locked_identity_ && !find_file_identity(path_ + '/' + kStateLockName)) {
     return make_error(ErrorCode::Unavailable,
                       "{} was removed or unmounted; restore it, or restart the node to begin with empty state", path_);
   }
@@ -78,13 +93,14 @@ Result<> StateDirectory::acquire_lock() {
     RETURN_IF_ERROR(create_directories(file_system, path_));
     if (chmod(path_.c_str(), S_IRWXU) != 0) return make_errno_error(ErrorCode::Io, "cannot set the mode of {}", path_);
   }
-  const bool is_new = !find_file_identity(path_ + kLockFileName);
-  Result<std::unique_ptr<File>> lock = file_system.open_file(path_ + kLockFileName, OpenMode::Lock);
+  const bool is_new = !find_file_identity(path_ + '/' + kStateLockName);
+  Result<std::unique_ptr<File>> lock = file_system.open_file(path_ + '/' + kStateLockName, OpenMode::Lock);
   if (!lock && lock.error().code == ErrorCode::Conflict)
     return make_error(ErrorCode::Conflict, "another node is running with state_directory {}", path_);
   ASSIGN_OR_RETURN(lock_, std::move(lock));
   locked_identity_ = find_file_identity(path_);
-  if (binding_) binding_status_ = binding_->bind_directory();
+  std::ignore = lock_->write_bytes(0, as_byte_view(kStateLockSignature));  // A full volume must not stop the node.
+  handle_adoption_request();
   if (is_new) {
     log_event(LogLevel::Warning, "state_directory_created",
               {{"directory", path_}, {"fix", "if this node has run before, mount its volume before files are sent"}});

@@ -20,6 +20,8 @@ class StateDirectory {
 
   /// Checks the lock, and tries to acquire a missing one. Returns true if the node must load its state again.
   bool refresh_lock();
+  /// Records the spool's ID. Call it once the spool has been opened, before a file is accepted.
+  void refresh_binding();
   /// Succeeds while the lock is held. Conflict means that another node holds it.
   [[nodiscard]] const Result<>& get_status() const { return status_; }
   /// Fails also while the node works with another directory than before.
@@ -30,6 +32,8 @@ class StateDirectory {
  private:
   Result<> check_volume() const;
   Result<> acquire_lock();
+  /// Returns true if the node must load its state again.
+  bool handle_adoption_request();
 
   std::string path_;
   std::vector<std::string> mount_points_;
@@ -39,6 +43,7 @@ class StateDirectory {
   Result<> status_;
   Result<> binding_status_;
   bool is_accessible_ = false;
+  bool has_logged_binding_failure_ = false;
 };
 
 }  // namespace crossflow

@@ -30,6 +30,14 @@ std::vector<std::string> list_node_paths(const NodeConfiguration& configuration)
           keys.private_key};
 }
 
+std::set<std::string> list_failed_names(Spool& spool, const std::string& tenant) {
+  std::set<std::string> names;
+  if (const auto records = spool.list_records({.tenant = tenant, .states = {SpoolState::Failed}})) {
+    for (const SpoolRecord& record : *records) names.insert(record.name);
+  }
+  return names;
+}
+
 class SatelliteService final : public RoleService {
  public:
   SatelliteService(std::unique_ptr<SatelliteNode> node, const RoleEnvironment& environment)
@@ -37,9 +45,11 @@ class SatelliteService final : public RoleService {
         transfers_(*node_, environment.tasks),
         node_paths_(list_node_paths(environment.configuration)),
         watch_environment_{environment.node.credentials.get_identity().name,
-                           environment.node.state_directory + "/watch", protected_files_,
+                           environment.node.state_directory + "/watch",
+                           protected_files_,
                            [this](const TransferKey& key) { return transfers_.wait_for_transfer(key, TimePoint()); },
-                           std::bind_front(&TransferService::submit_file, &transfers_)},
+                           std::bind_front(&TransferService::submit_file, &transfers_),
+                           std::bind_front(list_failed_names, std::ref(node_->get_spool()))},
         operations_(*node_, transfers_, protected_files_, environment) {
     for (const WatchSettings& settings : environment.configuration.watches)
       watchers_.emplace_back(settings, watch_environment_);

@@ -35,7 +35,7 @@ std::optional<std::string> find_name_before_removal(std::string_view name) {
 }
 
 std::optional<std::string> find_marker_target(const WatchSettings& settings, std::string_view name) {
-  if (settings.completion != CompletionMode::Marker || !name.ends_with(settings.marker)) return std::nullopt;
+  if (!settings.accepts_markers() || !name.ends_with(settings.marker)) return std::nullopt;
   name.remove_suffix(settings.marker.size());
   if (name.ends_with('/')) name.remove_suffix(1);
   return std::string(name);

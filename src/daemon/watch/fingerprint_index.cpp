@@ -28,7 +28,7 @@ bool FingerprintIndex::mark_fingerprint(const Digest& fingerprint) {
 }
 
 Result<> FingerprintIndex::add_fingerprint(const Digest& fingerprint) {
-  marks_[fingerprint] = true;
+  if (!marks_.insert_or_assign(fingerprint, true).second) return {};
   ASSIGN_OR_RETURN(const std::unique_ptr<File> file, file_system_->open_file(path_, OpenMode::Create));
   ASSIGN_OR_RETURN(const std::uint64_t size, file->get_size());
   return file->write_bytes(size / kEntryBytes * kEntryBytes, fingerprint);  // Overwrites a torn last entry.

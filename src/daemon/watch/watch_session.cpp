@@ -25,24 +25,21 @@ constexpr Duration kRefusalSpacing = 5ms;
 constexpr Duration kPresumedWriterTimeout = 1h;
 /// Limits settle_time for a file that its producer has renamed or marked.
 constexpr Duration kDeclaredSettleTime = 1s;
-/// A producer that reopens a file after a pause must then leave it unchanged for this many times that pause.
-constexpr int kReopenPauseFactor = 4;
-constexpr Duration kMaxReopenPause = 15min;
 constexpr Duration kRootCheckInterval = 1s;
-/// A reopened file is recognized until at least this many other names have been sent.
-constexpr std::size_t kMinPresumedNameCount = 50'000;
+constexpr const char* kUndeclaredReason =
+    "the node has seen neither a rename nor a marker since its last write; rename it, create NAME.done, or set the "
+    "watch's key completion";
 
 class WatchSession final : private TreeObserver {
  public:
   /// `settings.directory` must be a canonical path.
   WatchSession(const WatchSettings& settings, const WatchEnvironment& environment, WatchStatus& status,
-               TreeMonitor monitor, FingerprintIndex index, FingerprintIndex presumed_names)
+               TreeMonitor monitor, FingerprintIndex index)
       : settings_(settings),
         environment_(environment),
         status_(status),
         monitor_(std::move(monitor)),
-        index_(std::move(index)),
-        presumed_names_(std::move(presumed_names)) {}
+        index_(std::move(index)) {}
 
   ~WatchSession() override {
     stop_source_.request_stop();
@@ -74,9 +71,7 @@ class WatchSession final : private TreeObserver {
     Duration settle_time;     ///< How long the entry must keep its fingerprint.
     std::optional<Digest> fingerprint;
     OptionalTime unclosed_write_time;
-    OptionalTime close_time;
-    bool is_published = false;        ///< It was renamed from an ignored name, and not written since.
-    bool is_renamed = false;          ///< The same, from any name.
+    bool is_renamed = false;          ///< It was renamed, and not written since.
     bool has_scanned_target = false;  ///< For a marker.
   };
   using PendingEntries = std::map<std::string, PendingEntry, std::less<>>;
@@ -84,6 +79,7 @@ class WatchSession final : private TreeObserver {
 
   void scan_tree() {
     has_skipped_files_ = false;
+    if (!settings_.removes_files) damaged_names_ = environment_.list_failed_names(settings_.tenant);
     if (monitor_.scan_entry("", *this) && !settings_.removes_files) log_index_error(index_.sweep_fingerprints());
     for (const std::string& name : status_.list_names()) {
       if (!read_entry_status(settings_, name)) status_.erase_entry(name);
@@ -107,7 +103,6 @@ class WatchSession final : private TreeObserver {
     if (change == Change::Written) return record_write(state, now);
     if (change == Change::Closed) {
       state.unclosed_write_time.reset();
-      state.close_time = now;
       state.fingerprint.reset();
     }
     restart_if_changed(entry, read_entry_status(settings_, name), now);
@@ -125,7 +120,6 @@ class WatchSession final : private TreeObserver {
         .check_time = entry->second.check_time,
         .settle_time = get_declared_settle_time(),
         .unclosed_write_time = previous == pending_.end() ? std::nullopt : previous->second.unclosed_write_time,
-        .is_published = !previous_name.empty() && is_ignored(settings_, previous_name),
         .is_renamed = true};
     const TimePoint now = TimePoint::clock::now();
     if (previous != pending_.end() && previous->second.check_time && !read_entry_status(settings_, previous_name))
@@ -150,8 +144,7 @@ class WatchSession final : private TreeObserver {
       has_skipped_files_ = true;
       return pending_.end();
     }
-    const Duration settle_time =
-        settings_.completion == CompletionMode::Close ? settings_.settle_time : get_declared_settle_time();
+    const Duration settle_time = get_settle_time();
     const auto entry = pending_.emplace(name, PendingEntry{.settle_time = settle_time}).first;
     schedule_check(entry, TimePoint::clock::now() + settle_time);
     return entry;
@@ -159,11 +152,8 @@ class WatchSession final : private TreeObserver {
 
   void record_write(PendingEntry& state, TimePoint now) const {
     state.unclosed_write_time = now;
-    state.is_published = state.is_renamed = false;
-    if (settings_.completion == CompletionMode::Marker) return;
-    const Duration pause = now - std::exchange(state.close_time, std::nullopt).value_or(now);
-    state.settle_time = std::max({state.settle_time, settings_.settle_time,
-                                  kReopenPauseFactor * std::min({pause, state.settle_time, kMaxReopenPause})});
+    state.is_renamed = false;
+    state.settle_time = get_settle_time();
   }
 
   /// Starts the settle time again, and returns true, if the entry has a new fingerprint.
@@ -176,22 +166,30 @@ class WatchSession final : private TreeObserver {
     return true;
   }
 
-  /// Returns false if the entry is absent, ignored, already sent or without its marker, and records the reason.
+  /// Returns false if the entry is absent, ignored, already sent or not declared finished, and records the reason.
   bool needs_processing(const std::string& name, const std::optional<struct stat>& status) {
-    if (!status || (!settings_.removes_files && index_.mark_fingerprint(compute_fingerprint(name, *status))))
-      return false;
+    if (!status) return false;
+    if (!settings_.removes_files && index_.mark_fingerprint(compute_fingerprint(name, *status)))
+      return damaged_names_.contains(name);
     if (is_ignored(settings_, name)) {
       status_.record_entry(name, EntryState::Ignored, "its name matches a pattern of the key ignore");
       return false;
     }
-    if (settings_.completion == CompletionMode::Marker && S_ISREG(status->st_mode) &&
-        !find_marker_target(settings_, name) && !find_name_before_removal(name) &&
-        !has_current_marker(settings_, name, *status)) {
+    if (!settings_.accepts_markers() || !S_ISREG(status->st_mode) || find_marker_target(settings_, name) ||
+        find_name_before_removal(name) || has_observed_rename(name) || has_current_marker(settings_, name, *status))
+      return true;
+    if (settings_.completion == CompletionMode::Observed) {
+      status_.record_entry(name, EntryState::Undeclared, kUndeclaredReason);
+    } else {
       status_.record_entry(name, EntryState::Waiting,
                            fmt::format("no marker {} has been created since its last write", settings_.marker));
-      return false;
     }
-    return true;
+    return false;
+  }
+
+  [[nodiscard]] bool has_observed_rename(const std::string& name) const {
+    const auto entry = pending_.find(name);
+    return settings_.completion == CompletionMode::Observed && entry != pending_.end() && entry->second.is_renamed;
   }
 
   /// Runs once the entry's settle time has passed.
@@ -211,6 +209,7 @@ class WatchSession final : private TreeObserver {
     if (const std::optional<std::string> original = find_name_before_removal(name)) {
       const Result<> result =
           rename_without_replacing(settings_.directory + '/' + name, settings_.directory + '/' + *original);
+      if (result) on_renamed_entry(*original, "");  // Only a finished file gets such a name.
       return result ? erase_entry(entry)
                     : reject_entry(entry, "its removal was interrupted: " + result.error().message);
     }
@@ -227,7 +226,7 @@ class WatchSession final : private TreeObserver {
   void start_submission(Entry entry, const Digest& fingerprint, TimePoint now) {
     const PendingEntry& state = entry->second;
     WatchedFile file{entry->first, fingerprint, find_marker_target(settings_, entry->first).has_value()};
-    if (state.is_published || settings_.completion != CompletionMode::Close) file.presumed_writer = WriterState::Absent;
+    if (state.is_renamed || settings_.completion != CompletionMode::Close) file.presumed_writer = WriterState::Absent;
     if (state.unclosed_write_time && now - *state.unclosed_write_time < kPresumedWriterTimeout)
       file.presumed_writer = WriterState::Present;
     schedule_check(entry, std::nullopt);
@@ -247,22 +246,17 @@ class WatchSession final : private TreeObserver {
     if (outcome) {
       is_delayed_ = false;
       if (outcome != WatchOutcome::Skipped) ++status_.accepted_count;
-      const bool is_presumed_finished = settings_.completion == CompletionMode::Close && !entry->second.is_renamed;
-      if (outcome == WatchOutcome::Accepted && is_presumed_finished) record_presumed_name(name);
+      damaged_names_.erase(name);
       status_.erase_entry(name);
       if (!settings_.removes_files) log_index_error(index_.add_fingerprint(fingerprint));
     }
     const std::optional<struct stat> status = read_entry_status(settings_, name);
     entry->second.fingerprint = fingerprint;
     if (!outcome && status) status_.record_entry(name, EntryState::Rejected, outcome.error().message);
-    if (!restart_if_changed(entry, status, now)) erase_entry(entry);
-  }
-
-  void record_presumed_name(const std::string& name) {
-    const Digest name_hash = compute_sha256(as_byte_view(name));
-    if (presumed_names_.mark_fingerprint(name_hash)) return status_.record_reopened_file(name);
-    log_index_error(presumed_names_.add_fingerprint(name_hash));
-    if (++presumed_name_count_ % kMinPresumedNameCount == 0) log_index_error(presumed_names_.sweep_fingerprints());
+    if (restart_if_changed(entry, status, now)) return;
+    // A scan would not know of the rename.
+    if (!outcome && status && has_observed_rename(name)) return schedule_check(entry, now + settings_.rescan_interval);
+    erase_entry(entry);
   }
 
   void delay_submissions(const std::string& name, const Error& refusal, TimePoint now) {
@@ -293,6 +287,10 @@ class WatchSession final : private TreeObserver {
     return std::max(schedule_.begin()->first, resume_time_);
   }
 
+  [[nodiscard]] Duration get_settle_time() const {
+    return settings_.completion == CompletionMode::Close ? settings_.settle_time : get_declared_settle_time();
+  }
+
   [[nodiscard]] Duration get_declared_settle_time() const {
     return std::min(settings_.settle_time, kDeclaredSettleTime);
   }
@@ -306,8 +304,7 @@ class WatchSession final : private TreeObserver {
   WatchStatus& status_;
   TreeMonitor monitor_;
   FingerprintIndex index_;  // Unused if files are removed, because only the spool can show that one is safe elsewhere.
-  FingerprintIndex presumed_names_;  // Hashes of the names that were sent only because their settle time had passed.
-  std::size_t presumed_name_count_ = 0;
+  std::set<std::string> damaged_names_;  // Of the transfers whose spooled copy an original could replace.
   PendingEntries pending_;
   std::set<std::pair<TimePoint, std::string_view>> schedule_;  // The names are keys of pending_.
   std::size_t submission_count_ = 0;
@@ -331,11 +328,10 @@ Result<> run_watch_session(const WatchSettings& settings, const WatchEnvironment
   const std::string index_name = to_hex(compute_sha256(as_byte_view(resolved.tenant + '/' + resolved.directory)));
   const std::string index_path = environment.index_directory + '/' + index_name;
   ASSIGN_OR_RETURN(FingerprintIndex index, FingerprintIndex::open(get_posix_file_system(), index_path));
-  ASSIGN_OR_RETURN(FingerprintIndex presumed_names,
-                   FingerprintIndex::open(get_posix_file_system(), index_path + ".names"));
+  std::ignore = get_posix_file_system().remove_path(index_path + ".names");  // Earlier versions wrote it.
   std::optional<WatchSession> session;
   try {
-    session.emplace(resolved, environment, status, std::move(monitor), std::move(index), std::move(presumed_names));
+    session.emplace(resolved, environment, status, std::move(monitor), std::move(index));
   } catch (const std::system_error& error) {
     return make_error(ErrorCode::Unavailable, "cannot start a thread for {}: {}", settings.directory, error.what());
   }

@@ -10,25 +10,30 @@ namespace crossflow {
 
 /// How a producer shows that a file is finished. A file with a known writer is unfinished in every mode.
 enum class CompletionMode : std::uint8_t {
-  Close,   ///< It closes the file and leaves it unchanged, or renames it from an ignored name.
-  Rename,  ///< It gives a file a name that is not ignored only once the file is finished.
-  Marker   ///< It creates a marker afterwards (daemon/watch/entry_rules.hpp).
+  Observed,  ///< The running node sees it rename the file, or it creates a marker.
+  Close,     ///< It closes the file and leaves it unchanged for settle_time, or renames it.
+  Rename,    ///< It gives a file a name that is not ignored only once the file is finished.
+  Marker     ///< It creates a marker afterwards (daemon/watch/entry_rules.hpp).
 };
 
-inline constexpr std::string_view kCompletionModeNames[] = {"close", "rename", "marker"};
+inline constexpr std::string_view kCompletionModeNames[] = {"observed", "close", "rename", "marker"};
 
 struct WatchSettings {
   std::string directory;
   std::string tenant;
   Priority priority = Priority::Normal;
   bool removes_files = false;
-  CompletionMode completion = CompletionMode::Close;
+  CompletionMode completion = CompletionMode::Observed;
   std::string marker = ".done";
   Duration settle_time = 30s;
   Duration rescan_interval = 5min;
   /// The last pattern that matches decides, and a leading '!' makes an exception. Those here are Zarr's metadata.
   std::vector<std::string> ignore_patterns = {".*",       "*.tmp",    "*.part",   "*.partial",  "*~",
                                               "!.zarray", "!.zattrs", "!.zgroup", "!.zmetadata"};
+
+  [[nodiscard]] bool accepts_markers() const {
+    return completion == CompletionMode::Observed || completion == CompletionMode::Marker;
+  }
 };
 
 }  // namespace crossflow

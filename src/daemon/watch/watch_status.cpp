@@ -8,12 +8,8 @@
 namespace crossflow {
 namespace {
 
-constexpr const char* kStateNames[] = {"rejected", "waiting", "ignored"};
-constexpr LogLevel kStateLevels[] = {LogLevel::Error, LogLevel::Info, LogLevel::Info};
-
-constexpr const char* kReopenedReason =
-    "it was written again after it had been sent, so each release of this name may hold only a part; if its producer "
-    "reopens files, set completion to \"marker\"";
+constexpr const char* kStateNames[] = {"rejected", "waiting", "waiting", "ignored"};
+constexpr LogLevel kStateLevels[] = {LogLevel::Error, LogLevel::Info, LogLevel::Warning, LogLevel::Info};
 
 std::size_t to_index(EntryState state) { return static_cast<std::size_t>(state); }
 
@@ -28,15 +24,6 @@ void WatchStatus::record_entry(const std::string& name, EntryState state, const 
   if (state == EntryState::Rejected) ++rejection_count;
   log_event(kStateLevels[to_index(state)], fmt::format("watch_entry_{}", kStateNames[to_index(state)]),
             {{"path", directory_ + '/' + name}, {"reason", reason}});
-}
-
-void WatchStatus::record_reopened_file(const std::string& name) {
-  log_event(LogLevel::Warning, "watch_entry_reopened",
-            {{"path", directory_ + '/' + name}, {"reason", kReopenedReason}});
-  const std::scoped_lock lock(mutex_);
-  std::erase(reopened_names_, name);
-  reopened_names_.push_back(name);
-  if (reopened_names_.size() > kMaxListedEntries) reopened_names_.pop_front();
 }
 
 void WatchStatus::erase_entry(std::string_view name) {
@@ -70,13 +57,14 @@ std::vector<std::string> WatchStatus::list_names() const {
 
 WatchReport WatchStatus::get_report() const {
   const std::scoped_lock lock(mutex_);
-  WatchReport report{directory_, tenant_, pending_count, reasons_[to_index(EntryState::Rejected)].size(),
-                     reasons_[to_index(EntryState::Ignored)].size()};
+  WatchReport report{
+      directory_, tenant_, pending_count,
+      reasons_[to_index(EntryState::Rejected)].size() + reasons_[to_index(EntryState::Undeclared)].size(),
+      reasons_[to_index(EntryState::Ignored)].size()};
   for (std::size_t index = 0; index < reasons_.size(); ++index) {
     for (const auto& [name, reason] : reasons_[index] | std::views::take(kMaxListedEntries))
       report.entries.push_back({name, kStateNames[index], reason});
   }
-  for (const std::string& name : reopened_names_) report.entries.push_back({name, "reopened", kReopenedReason});
   return report;
 }
 

@@ -3,7 +3,6 @@
 
 #include <array>
 #include <atomic>
-#include <deque>
 #include <map>
 #include <mutex>
 
@@ -12,9 +11,10 @@
 namespace crossflow {
 
 enum class EntryState : std::uint8_t {
-  Rejected,  ///< It needs an operator. Each scan tries it again.
-  Waiting,   ///< Its producer has not finished it.
-  Ignored    ///< It matches an ignore pattern, or is an empty directory.
+  Rejected,    ///< It needs an operator. Each scan tries it again.
+  Waiting,     ///< Its producer has not finished it.
+  Undeclared,  ///< As Waiting, but it needs an operator if its producer neither renames nor marks it.
+  Ignored      ///< It matches an ignore pattern, or is an empty directory.
 };
 
 /// Thread-safe.
@@ -29,8 +29,6 @@ class WatchStatus {
 
   /// Logs the entry unless it already has this state and reason.
   void record_entry(const std::string& name, EntryState state, const std::string& reason);
-  /// Logs and lists a file that was written again after the watch had presumed it finished.
-  void record_reopened_file(const std::string& name);
   void erase_entry(std::string_view name);
   /// Erases each entry whose name starts with `prefix`.
   void erase_entries(const std::string& prefix);
@@ -49,8 +47,7 @@ class WatchStatus {
   const std::string directory_;
   const std::string tenant_;
   mutable std::mutex mutex_;
-  std::array<Reasons, 3> reasons_;          // By state and name.
-  std::deque<std::string> reopened_names_;  // The newest. They stay listed after the removal of their files.
+  std::array<Reasons, 4> reasons_;  // By state and name.
 };
 
 }  // namespace crossflow

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <functional>
+#include <set>
 #include <stop_token>
 
 #include "api/api_types.hpp"
@@ -18,9 +19,10 @@ struct WatchEnvironment {
   std::string node_name;
   std::string index_directory;
   ProtectedFiles& protected_files;
-  // Both are blocking and thread-safe.
+  // All are blocking and thread-safe.
   std::function<Result<TransferReport>(const TransferKey&)> get_transfer;
   std::function<Result<SubmitResponse>(const SubmitRequest&, ContentReader&)> submit_file;
+  std::function<std::set<std::string>(const std::string& tenant)> list_failed_names;
 };
 
 struct WatchedFile {

@@ -12,10 +12,6 @@ constexpr std::uint64_t kReserveFileBytes = 512 << 10;
 
 }  // namespace
 
-std::string get_spool_directory(const std::string& state_directory) { return state_directory + "/spool"; }
-
-std::string get_spool_binding_path(const std::string& state_directory) { return state_directory + "/spool.id"; }
-
 FileSource::FileSource(const NodeSettings& settings, const NodeEnvironment& environment, const PayloadHandler& payload,
                        TimePoint now)
     : executor_(environment.executor),

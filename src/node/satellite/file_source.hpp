@@ -6,12 +6,6 @@
 
 namespace crossflow {
 
-/// Returns the directory of the spool of a satellite with this state directory.
-std::string get_spool_directory(const std::string& state_directory);
-
-/// Returns the file that names the spool of a satellite with this state directory.
-std::string get_spool_binding_path(const std::string& state_directory);
-
 /// Without a working spool it has no transfers and refuses files, while the rest of the node runs.
 class FileSource {
  public:

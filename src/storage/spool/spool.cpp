@@ -383,6 +383,10 @@ Result<std::unique_ptr<Spool>> Spool::open(FileSystem& file_system, SpoolSetting
   return spool;
 }
 
+std::string get_spool_directory(const std::string& state_directory) { return state_directory + "/spool"; }
+
+std::string get_spool_binding_path(const std::string& state_directory) { return state_directory + "/spool.id"; }
+
 std::string get_spool_content_directory(const std::string& spool_directory) { return spool_directory + "/content"; }
 
 }  // namespace crossflow

@@ -216,6 +216,10 @@ class Spool {
   virtual std::vector<std::string> take_warnings() = 0;
 };
 
+/// Returns the directory of the spool of a satellite with this state directory.
+std::string get_spool_directory(const std::string& state_directory);
+/// Returns the file that names the spool of a satellite with this state directory.
+std::string get_spool_binding_path(const std::string& state_directory);
 /// Returns the directory that holds the content files of the spool in `spool_directory`.
 std::string get_spool_content_directory(const std::string& spool_directory);
 

@@ -14,37 +14,17 @@ constexpr std::string_view kIdentityPrefix = "format-2.id-";
 /// The ID is repeated, so that a damaged binding is not taken for that of another spool.
 std::string format_binding(std::uint64_t id) { return fmt::format("{0}\n{0}\n", format_spool_name(id)); }
 
-/// Returns nullopt if the file is absent or damaged.
-Result<std::optional<std::uint64_t>> read_binding(FileSystem& file_system, const std::optional<std::string>& path) {
-  const Result<Bytes> contents = path ? read_whole_file(file_system, *path) : Bytes();
-  if (!contents && contents.error().code == ErrorCode::NotFound) return std::nullopt;
-  RETURN_IF_ERROR(contents);
-  const std::string_view text = as_string_view(*contents);
-  const std::optional<std::uint64_t> id = parse_spool_name(text.substr(0, text.find('\n')));
-  return id && text == format_binding(*id) ? id : std::nullopt;
-}
-
 /// Returns the ID that the spool has or must get.
 Result<std::uint64_t> select_spool_id(FileSystem& file_system, const SpoolSettings& settings,
                                       std::optional<std::uint64_t> bound_id) {
-  Result<std::vector<std::string>> names = file_system.list_directory(settings.directory);
-  if (!names && names.error().code == ErrorCode::NotFound) names.emplace();
-  RETURN_IF_ERROR(names);
-  std::vector<std::uint64_t> ids;  // There are several if one spool was copied over another.
-  for (const std::string_view name : *names) {
-    if (name.starts_with(kIdentityPrefix)) {
-      if (const auto id = parse_spool_name(name.substr(kIdentityPrefix.size()))) ids.push_back(*id);
-    } else if (name.starts_with(kFormatPrefix)) {
-      return make_error(ErrorCode::UnsupportedFormat, "{} has spool format version {}, expected 2", settings.directory,
-                        name.substr(0, name.find('.')).substr(kFormatPrefix.size()));
-    }
-  }
+  ASSIGN_OR_RETURN(const std::vector<std::uint64_t> ids, list_spool_ids(file_system, settings.directory));
+  ASSIGN_OR_RETURN(const bool has_content, file_system.has_path(get_spool_content_directory(settings.directory)));
   // A spool of format 1 has no ID, and neither has one whose identity file was removed.
-  const bool is_unnamed_spool = ids.empty() && std::ranges::count(*names, "content") > 0;
+  const bool is_unnamed_spool = ids.empty() && has_content;
   if (bound_id && !is_unnamed_spool && std::ranges::count(ids, *bound_id) == 0) {
     return make_error(ErrorCode::Unavailable,
-                      "{} holds {}, but {} names spool {}; mount its volume, or run `crossflow spool adopt` to "
-                      "continue without its files",
+                      "{} holds {}, but {} names spool {}; mount its volume, or run `crossflow spool adopt` or "
+                      "`crossflow fleet adopt` to continue without its files",
                       settings.directory, ids.empty() ? "no spool" : "spool " + format_spool_name(ids.front()),
                       *settings.binding_path, format_spool_name(*bound_id));
   }
@@ -53,8 +33,34 @@ Result<std::uint64_t> select_spool_id(FileSystem& file_system, const SpoolSettin
 
 }  // namespace
 
+Result<std::vector<std::uint64_t>> list_spool_ids(FileSystem& file_system, const std::string& directory) {
+  Result<std::vector<std::string>> names = file_system.list_directory(directory);
+  if (!names && names.error().code == ErrorCode::NotFound) names.emplace();
+  RETURN_IF_ERROR(names);
+  std::vector<std::uint64_t> ids;
+  for (const std::string_view name : *names) {
+    if (name.starts_with(kIdentityPrefix)) {
+      if (const auto id = parse_spool_name(name.substr(kIdentityPrefix.size()))) ids.push_back(*id);
+    } else if (name.starts_with(kFormatPrefix)) {
+      return make_error(ErrorCode::UnsupportedFormat, "{} has spool format version {}, expected 2", directory,
+                        name.substr(0, name.find('.')).substr(kFormatPrefix.size()));
+    }
+  }
+  return ids;
+}
+
+Result<std::optional<std::uint64_t>> read_spool_binding(FileSystem& file_system,
+                                                        const std::optional<std::string>& path) {
+  const Result<Bytes> contents = path ? read_whole_file(file_system, *path) : Bytes();
+  if (!contents && contents.error().code == ErrorCode::NotFound) return std::nullopt;
+  RETURN_IF_ERROR(contents);
+  const std::string_view text = as_string_view(*contents);
+  const std::optional<std::uint64_t> id = parse_spool_name(text.substr(0, text.find('\n')));
+  return id && text == format_binding(*id) ? id : std::nullopt;
+}
+
 Result<SpoolClaim> claim_spool(FileSystem& file_system, const SpoolSettings& settings) {
-  ASSIGN_OR_RETURN(const auto bound_id, read_binding(file_system, settings.binding_path));
+  ASSIGN_OR_RETURN(const auto bound_id, read_spool_binding(file_system, settings.binding_path));
   ASSIGN_OR_RETURN(const std::uint64_t id, select_spool_id(file_system, settings, bound_id));
   RETURN_IF_ERROR(create_directories(file_system, get_spool_content_directory(settings.directory)));
   SpoolClaim claim{.identity_path = fmt::format("{}/{}{}", settings.directory, kIdentityPrefix, format_spool_name(id))};

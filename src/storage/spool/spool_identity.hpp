@@ -11,6 +11,13 @@ struct SpoolClaim {
   std::string identity_path;
 };
 
+/// Returns the IDs of the spool in `directory`: none if it is empty or absent, and several if one spool was copied over
+/// another.
+Result<std::vector<std::uint64_t>> list_spool_ids(FileSystem& file_system, const std::string& directory);
+/// Returns the ID in the file of SpoolSettings::binding_path, or nullopt if the file is absent or damaged.
+Result<std::optional<std::uint64_t>> read_spool_binding(FileSystem& file_system,
+                                                        const std::optional<std::string>& path);
+
 /// Locks the spool, and creates it if the node has never had one. Changes nothing and fails with Unavailable if
 /// settings.binding_path names another spool than the directory holds.
 Result<SpoolClaim> claim_spool(FileSystem& file_system, const SpoolSettings& settings);
