@@ -264,7 +264,7 @@ paths:
       summary: Get the node's tenant policy, revocations and contact plan version.
       responses:
         "200":
-          description: The fields are listed in fleet-policy.md.
+          description: The fields are listed in tenants.md.
           content: { application/json: { schema: { type: object } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/fleet/policy-documents:

@@ -1,4 +1,4 @@
-// The operator's commands that sign fleet documents and publish them through a node (docs/fleet-policy.md).
+// The operator's commands that sign fleet documents and publish them through a node (docs/tenants.md).
 #pragma once
 
 #include <vector>
