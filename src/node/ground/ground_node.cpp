@@ -33,12 +33,14 @@ GroundNode::GroundNode(const NodeSettings& settings, const NodeEnvironment& envi
                 supervisor_.get_store(), environment.file_system, environment.credentials, environment.executor,
                 observer, derive_seed(environment, SeedLabel::Receiver), now),
       announced_states_(settings.ports.size(), StoreState::Working),
-      wall_clock_(environment.wall_clock) {}
+      wall_clock_(environment.wall_clock) {
+  supervisor_.set_monitor(receiver_.get_store_monitor());
+}
 
 OptionalTime GroundNode::get_wake_time() const {
   return get_earliest(
       get_earliest(Node::get_wake_time(), get_earliest(supervisor_.get_wake_time(), relay_.get_wake_time())),
-      get_earliest(receiver_.get_wake_time(), stall_detector_.get_wake_time()));
+      receiver_.get_wake_time());
 }
 
 void GroundNode::add_port(const PortSettings& port, TimePoint now) {
@@ -56,7 +58,6 @@ void GroundNode::set_wall_clock(WallClock wall_clock, TimePoint now) {
 NodeStatistics GroundNode::get_statistics() const {
   NodeStatistics statistics = Node::get_statistics();
   statistics.receiver = receiver_.get_counters();
-  supervisor_.add_counters(statistics.receiver);
   supervisor_.add_faults(statistics.faults);
   statistics.received_symbol_hops = received_symbol_hops_;
   statistics.redirected_symbols = relay_.get_relayed_symbols();
@@ -93,10 +94,7 @@ void GroundNode::admit_early_inputs(TimePoint now) {
 }
 
 void GroundNode::announce_store_state(TimePoint now) {
-  stall_detector_.update_state(receiver_.get_counters(), now);
-  StoreState state = stall_detector_.get_state();
-  if (const std::size_t closed_count = supervisor_.count_closed_stores())
-    state = closed_count == supervisor_.get_store_count() ? StoreState::Closed : StoreState::Stalled;
+  const StoreState state = receiver_.get_store_monitor().get_node_state(now);
   for (PortIndex port = 0; port < announced_states_.size(); ++port) {
     if (announced_states_[port] != state &&
         get_ports().get_link(port).send_message(MessageChannel::Control, {static_cast<std::uint8_t>(state)}, now)) {

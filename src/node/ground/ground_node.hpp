@@ -6,7 +6,6 @@
 #include "forwarding/routed_message.hpp"
 #include "node/common/node.hpp"
 #include "node/ground/ground_relay.hpp"
-#include "node/ground/stall_detector.hpp"
 #include "node/ground/store_supervisor.hpp"
 #include "transfer/ground/receiver.hpp"
 
@@ -56,7 +55,6 @@ class GroundNode final : public Node {
   StoreSupervisor supervisor_;
   std::map<PortIndex, EarlyInput> early_inputs_;
   Receiver receiver_;
-  StallDetector stall_detector_;
   std::vector<StoreState> announced_states_;  ///< By port.
   std::vector<WithheldCredit> withheld_credits_;
   UsageBoard usage_board_;

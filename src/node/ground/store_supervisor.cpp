@@ -5,9 +5,6 @@
 namespace crossflow {
 namespace {
 
-/// A check that takes longer is reported as a fault.
-constexpr Duration kCheckTimeout = 60s;
-
 /// The heads of other running ground nodes advance all the time, so deliveries do not wait for their check.
 bool is_routine_progress(const KnownStores& previous, const KnownStores& current, NodeId node) {
   for (const auto& [identity, heads] : subtract_known_stores(current, previous)) {
@@ -28,7 +25,7 @@ StoreSupervisor::StoreSupervisor(GroundStores stores, NodeId node, StoreWitness&
   for (StoreLocation& location : stores.locations) {
     auto store = std::make_unique<GuardedStore>(
         std::move(location), StorePosition{stores_.size(), stores.locations.size()}, stores.settings, node);
-    stores_.push_back({store.get(), now, now});
+    stores_.push_back({store.get(), now});
     owned_stores.push_back(std::move(store));
   }
   combined_store_ = combine_stores(std::move(owned_stores));
@@ -52,15 +49,16 @@ void StoreSupervisor::pass_known_stores(WallTime wall_time) {
 void StoreSupervisor::poll(TimePoint now, WallTime wall_time) {
   poll_time_ = now;
   pass_known_stores(wall_time);
-  for (SupervisedStore& supervised : stores_) {
+  for (std::size_t index = 0; index < stores_.size(); ++index) {
+    SupervisedStore& supervised = stores_[index];
     if (supervised.check_time && *supervised.check_time <= now) {
       supervised.store->set_known_stores(passed_stores_, /*is_urgent=*/false, wall_time);
-      start_check(supervised, now);
+      start_check(index, now);
     }
     const std::uint64_t version = supervised.store->get_version();
     if (std::exchange(supervised.version, version) == version) continue;
     const StoreCondition condition = supervised.store->get_condition();
-    supervised.is_closed = condition.fault && !condition.identity;
+    monitor_->set_closed(index, condition.fault && !condition.identity);
     if (!may_announce_) continue;
     const KnownStores announcement = supervised.store->get_announcement();
     if (merge_known_stores(passed_stores_, announcement)) witness_.merge_stores(announcement);
@@ -68,19 +66,19 @@ void StoreSupervisor::poll(TimePoint now, WallTime wall_time) {
   pass_known_stores(wall_time);
 }
 
-void StoreSupervisor::start_check(SupervisedStore& supervised, TimePoint now) {
+void StoreSupervisor::start_check(std::size_t index, TimePoint now) {
+  SupervisedStore& supervised = stores_[index];
   supervised.check_time.reset();
-  supervised.check_start_time = now;
-  executor_.submit_work([store = supervised.store] { return store->check_store(); },
-                        [this, &supervised](const Result<>& result, TimePoint finish_time) {
-                          if (!result) {
-                            ++failed_check_count_;
-                            last_check_error_ =
-                                fmt::format("{}: {}", supervised.store->get_name(), result.error().message);
-                          }
-                          supervised.check_time = finish_time + (result ? kCheckInterval : kRetryInterval);
-                          supervised.version.reset();
-                        });
+  monitor_->submit_call(
+      index, now, [store = supervised.store] { return store->check_store(); },
+      [this, &supervised](const Result<>& result, TimePoint finish_time) {
+        if (!result) {
+          monitor_->record_error(
+              {result.error().code, fmt::format("{}: {}", supervised.store->get_name(), result.error().message)});
+        }
+        supervised.check_time = finish_time + (result ? kCheckInterval : kRetryInterval);
+        supervised.version.reset();
+      });
 }
 
 OptionalTime StoreSupervisor::get_wake_time() const {
@@ -141,24 +139,11 @@ void StoreSupervisor::find_record(const FileKey& key,
       [callback = std::move(callback)](auto record, TimePoint /*now*/) { callback(std::move(record)); });
 }
 
-std::size_t StoreSupervisor::count_closed_stores() const {
-  return std::ranges::count(stores_, true, &SupervisedStore::is_closed);
-}
-
-void StoreSupervisor::add_counters(ReceiverCounters& counters) const {
-  const bool has_closed_store = count_closed_stores() > 0;
-  counters.is_store_down |= has_closed_store;
-  counters.store_errors += failed_check_count_;
-  if (failed_check_count_ > 0 && (has_closed_store || counters.last_store_error.empty()))
-    counters.last_store_error = last_check_error_;
-}
-
 std::vector<StoreReport> StoreSupervisor::get_reports() const {
   std::vector<StoreReport> reports;
   for (const SupervisedStore& supervised : stores_) {
     StoreCondition condition = supervised.store->get_condition();
-    if (!condition.fault && !supervised.check_time && poll_time_ > supervised.check_start_time + kCheckTimeout)
-      condition.fault = {ErrorCode::Unavailable, "its check has timed out"};
+    if (!condition.fault) condition.fault = monitor_->find_hang(reports.size(), poll_time_);
     reports.push_back({supervised.store->get_name(), std::move(condition), supervised.store->list_unresolved_files()});
   }
   return reports;

@@ -4,7 +4,7 @@
 #include "base/component_fault.hpp"
 #include "fleet_documents/store_witness.hpp"
 #include "storage/store/guarded_store.hpp"
-#include "transfer/format/receiver_counters.hpp"
+#include "transfer/ground/store_monitor.hpp"
 
 namespace crossflow {
 
@@ -31,6 +31,8 @@ class StoreSupervisor {
   /// The referenced objects must outlive the supervisor.
   StoreSupervisor(GroundStores stores, NodeId node, StoreWitness& witness, Executor& executor, TimePoint now);
 
+  /// Must precede the first poll. `monitor` gets the results of the checks.
+  void set_monitor(StoreMonitor& monitor) { monitor_ = &monitor; }
   /// Call it after each input or job completion, before starting a store job or sending a receipt.
   void poll(TimePoint now, WallTime wall_time);
   [[nodiscard]] OptionalTime get_wake_time() const;
@@ -46,25 +48,18 @@ class StoreSupervisor {
   void find_record(const FileKey& key, std::function<void(Result<std::optional<LedgerRecord>>)> callback);
 
   [[nodiscard]] DeliveryStore& get_store() { return *combined_store_; }
-  [[nodiscard]] std::size_t get_store_count() const { return stores_.size(); }
-  /// Counts the stores that have failed to open, or were closed because of a loss.
-  [[nodiscard]] std::size_t count_closed_stores() const;
   [[nodiscard]] std::vector<StoreReport> get_reports() const;
-  /// Stations avoid a node with a closed store, so its failed checks are then its only store errors.
-  void add_counters(ReceiverCounters& counters) const;
   void add_faults(std::vector<ComponentFault>& faults) const;
 
  private:
   struct SupervisedStore {
     GuardedStore* store;
     OptionalTime check_time;  // nullopt during a check.
-    TimePoint check_start_time;
     std::optional<std::uint64_t> version;
-    bool is_closed = false;
   };
 
   void pass_known_stores(WallTime wall_time);
-  void start_check(SupervisedStore& supervised, TimePoint now);
+  void start_check(std::size_t index, TimePoint now);
 
   const NodeId node_;
   StoreWitness& witness_;
@@ -75,8 +70,7 @@ class StoreSupervisor {
   std::optional<std::uint64_t> passed_version_;
   bool may_announce_ = false;
   TimePoint poll_time_;
-  std::uint64_t failed_check_count_ = 0;
-  std::string last_check_error_;
+  StoreMonitor* monitor_ = nullptr;
 };
 
 }  // namespace crossflow

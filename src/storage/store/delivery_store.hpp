@@ -116,6 +116,7 @@ class DeliveryStore {
 
   /// File IDs can be spread over several stores, which fail independently.
   [[nodiscard]] virtual std::size_t get_store_count() const { return 1; }
+  [[nodiscard]] virtual DeliveryStore& get_store(std::size_t /*store_index*/) { return *this; }
   [[nodiscard]] virtual std::size_t get_store_index(const FileKey& /*key*/) const { return 0; }
   /// True if each operation of the store waits for a network request, so that many calls must overlap.
   [[nodiscard]] virtual bool is_remote(std::size_t /*store_index*/) const { return false; }

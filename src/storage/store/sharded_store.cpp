@@ -62,6 +62,7 @@ class ShardedStore final : public DeliveryStore {
   }
 
   [[nodiscard]] std::size_t get_store_count() const override { return stores_.size(); }
+  [[nodiscard]] DeliveryStore& get_store(std::size_t store_index) override { return *stores_[store_index]; }
   /// The hash is part of the store format.
   [[nodiscard]] std::size_t get_store_index(const FileKey& key) const override {
     std::uint64_t hash = 0;

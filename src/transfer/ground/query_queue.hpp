@@ -32,7 +32,6 @@ class QueryQueue {
   /// Removes and returns the queries of the next job.
   std::vector<StoreQuery> start_job();
   void finish_job();
-  [[nodiscard]] std::size_t get_job_count() const { return job_count_; }
 
  private:
   using Queries = std::map<std::pair<std::optional<NodeId>, DeliveryKey>, StoreQuery>;

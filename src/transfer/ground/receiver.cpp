@@ -309,7 +309,7 @@ void Receiver::poll(TimePoint now) {
   for (const DeliveryKey& key : implementation_->assemblies_.poll(now)) {
     implementation_->scheduler_.add_query({.key = key});
   }
-  implementation_->scheduler_.poll(now, implementation_->settings_.wall_clock.to_wall_time(now));
+  implementation_->scheduler_.poll(now, implementation_->settings_.wall_clock.to_wall_time(now), is_backlogged());
 }
 
 std::optional<GroundReply> Receiver::poll_reply() {
@@ -327,6 +327,8 @@ bool Receiver::is_backlogged() const {
   return implementation_->counters_.store_backlog_bytes >
          implementation_->settings_.max_store_backlog_bytes + implementation_->scheduler_.get_exempt_backlog_bytes();
 }
+
+StoreMonitor& Receiver::get_store_monitor() { return implementation_->scheduler_.get_monitor(); }
 
 const ReceiverCounters& Receiver::get_counters() const { return implementation_->counters_; }
 

@@ -18,6 +18,7 @@ namespace crossflow {
 class Credentials;
 class DeliveryStore;
 class FileSystem;
+class StoreMonitor;
 
 struct ReceiverSettings {
   SymbolFormat symbol_format;
@@ -84,6 +85,7 @@ class Receiver {
   /// True while a store is too slow or all are down. The node then withholds credit from the stations.
   [[nodiscard]] bool is_backlogged() const;
   [[nodiscard]] const ReceiverCounters& get_counters() const;
+  [[nodiscard]] StoreMonitor& get_store_monitor();
 
  private:
   class Implementation;

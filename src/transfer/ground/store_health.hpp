@@ -1,18 +1,26 @@
-// The state machine of one delivery store's health. docs/transfer-protocol.md has its diagram.
+// The state machine of one delivery store's health. docs/durability.md has its diagram.
 #pragma once
 
 #include <cstdint>
 
 namespace crossflow {
 
-/// In the order of severity. Only one of several stores reaches the last three, because only those are probed.
+/// In the order of severity. Only one of several stores reaches the last two.
 enum class StoreHealth : std::uint8_t {
   Working,
   CallFailing,   ///< Its last call has failed.
   WriteFailing,  ///< Its last write of a segment has failed. A successful read does not end this state.
-  Suspected,     ///< Its last probe has failed or timed out.
+  Suspected,     ///< Its last probe has failed, or it has accepted no write for too long.
   Confirming,    ///< Since then, a probe of another store has succeeded.
   Failed         ///< Its probe has failed again, so the outage is not one of all stores. Its files are deferred.
+};
+
+/// What the states of all stores mean for the stations. A ground node sends them this byte on the control channel at
+/// each change, and they prefer lower values. A session starts as Working.
+enum class StoreState : std::uint8_t {
+  Working = 0,
+  Stalled = 1,  ///< A store makes no progress, or some of several are not open.
+  Closed = 2    ///< No store is open.
 };
 
 enum class StoreEvent : std::uint8_t {

@@ -1,7 +1,9 @@
-// Owns the health of each delivery store: applies the results of its calls and probes, and maintains the gauges.
+// The only judge of each delivery store's health. The gauges, the faults, the deferral of files and the stations'
+// choice of a ground node all derive from its state.
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "base/executor.hpp"
 #include "storage/store/delivery_store.hpp"
@@ -17,54 +19,99 @@ struct StoreProbe {
   auto operator<=>(const StoreProbe&) const = default;
 };
 
-/// A store is failed once its probe has failed or timed out both before and after a successful probe of another store,
-/// so neither the start nor the end of a full outage counts. It recovers when a probe of that size succeeds.
-/// A single store is never probed, because no other store's files wait behind it.
+/// Latency is no evidence of a failure: a store is alive while any write or probe succeeds, however long the others
+/// take. It is failed once its probe has failed both before and after a successful probe of another store, so neither
+/// the start nor the end of a full outage counts.
 class StoreMonitor {
  public:
+  /// A store with running calls is down after this long without a successful write or probe.
+  static constexpr Duration kSilenceTimeout = 30s;
+  /// A call that takes longer fails, and its result is discarded.
+  static constexpr Duration kCallTimeout = 5min;
+
   /// Called after each change of is_failed().
   using ChangeListener = std::function<void(std::size_t store_index, TimePoint now)>;
+  using TimeoutHandler = std::function<void(const Error& error, TimePoint now)>;
 
   StoreMonitor(DeliveryStore& store, Executor& executor, ReceiverCounters& counters, ChangeListener on_changed);
+
+  /// As Executor::submit_work(). After kCallTimeout, `on_timeout` runs instead of `completion`, if it is set.
+  template <typename Work, typename Completion>
+  void submit_call(std::size_t store_index, TimePoint now, Work work, Completion completion,
+                   TimeoutHandler on_timeout = {}) {
+    State& state = states_[store_index];
+    const std::uint64_t call_id = next_call_id_++;
+    state.calls[call_id] = {now, std::move(on_timeout)};
+    executor_.submit_work(std::move(work),
+                          [&state, call_id, completion = std::move(completion)](auto result, TimePoint finish_time) {
+                            if (state.calls.erase(call_id) == 1) return completion(std::move(result), finish_time);
+                            --state.abandoned_call_count;
+                          });
+  }
 
   /// The only function that changes a store's health.
   void apply_event(std::size_t store_index, StoreEvent event, TimePoint now);
   void record_error(const Error& error);
-  /// A store is probed while it has running jobs of which none finishes.
-  void record_job_start(std::size_t store_index, TimePoint now);
-  void record_job_finish(std::size_t store_index, TimePoint now);
-  void record_probe(StoreProbe probe, const Result<>& result, TimePoint now);
+  void record_write_success(std::size_t store_index, TimePoint now);
+  void record_probe(StoreProbe probe, const Result<>& result, TimePoint start_time, TimePoint now);
   void request_probe(StoreProbe probe, TimePoint now);
+  /// A store is closed while it has failed to open, or is not the fleet's.
+  void set_closed(std::size_t store_index, bool is_closed);
 
-  void poll(TimePoint now);
+  /// `is_blocking` means that the store holds a part of a full backlog, so that other stores wait for it.
+  void poll_store(std::size_t store_index, bool is_blocking, TimePoint now);
+  /// Call it after poll_store(), which can request probes of any store.
+  void start_probes(TimePoint now);
   [[nodiscard]] OptionalTime get_wake_time() const;
-  [[nodiscard]] bool is_failed(std::size_t store_index) const {
-    return states_[store_index].health == StoreHealth::Failed;
-  }
-  [[nodiscard]] std::size_t get_job_count(std::size_t store_index) const { return states_[store_index].job_count; }
+
+  [[nodiscard]] StoreHealth get_health(std::size_t store_index) const { return states_[store_index].health; }
+  [[nodiscard]] bool is_failed(std::size_t store_index) const { return get_health(store_index) == StoreHealth::Failed; }
+  /// Returns the fault of a store whose calls hang.
+  [[nodiscard]] std::optional<Error> find_hang(std::size_t store_index, TimePoint now) const;
+  [[nodiscard]] StoreState get_node_state(TimePoint now) const;
 
  private:
-  static constexpr Duration kMinProbeTimeout = 2s;
-
-  struct State {
-    StoreHealth health = StoreHealth::Working;
-    std::uint64_t probe_bytes = 1;
-    bool is_probing = false;
-    OptionalTime probe_time;  ///< The start of the next probe, or the timeout of the running one.
-    Duration probe_timeout = kMinProbeTimeout;
-    std::size_t job_count = 0;
-    OptionalTime stall_time;  ///< When a probe is requested unless a job finishes.
+  struct Call {
+    TimePoint start_time;
+    TimeoutHandler on_timeout;
   };
 
+  struct State {
+    /// Returns since when a call or probe has been running without a successful write.
+    [[nodiscard]] OptionalTime get_silence_start_time() const;
+    [[nodiscard]] OptionalTime get_silence_check_time() const;
+
+    StoreHealth health = StoreHealth::Working;
+    bool is_down = false;  ///< The evidence has outlasted what load explains. Requires a health other than Working.
+    bool is_closed = false;
+    TimePoint failure_time;                           ///< When the health left Working.
+    TimePoint write_time = TimePoint::min();          ///< Of the last successful write or probe.
+    TimePoint silence_check_time = TimePoint::min();  ///< Of the last check.
+    std::map<std::uint64_t, Call> calls;              ///< Oldest first.
+    std::size_t abandoned_call_count = 0;             ///< They have timed out, and still occupy a thread.
+
+    Duration probe_interval{};  ///< While the store is silent.
+    std::uint64_t probe_bytes = 1;
+    OptionalTime probe_time;  ///< Of the next probe.
+    std::size_t running_probe_count = 0;
+    int unanswered_probe_count = 0;   ///< Those that have started since the last answer.
+    TimePoint unanswered_probe_time;  ///< The start of the first of them.
+  };
+
+  [[nodiscard]] Duration get_min_probe_interval(std::size_t store_index) const;
+  void expire_calls(std::size_t store_index, TimePoint now);
   void start_probe(std::size_t store_index, TimePoint now);
   void record_success(StoreProbe probe, TimePoint now);
-  void record_failure(StoreProbe probe, const Error& error, TimePoint now);
+  void record_failure(StoreProbe probe, const Error& error, bool is_down, TimePoint now);
+  void update_gauges();
 
   DeliveryStore& store_;
   Executor& executor_;
   ReceiverCounters& counters_;
   ChangeListener on_changed_;
   std::vector<State> states_;  ///< By store index.
+  std::uint64_t next_call_id_ = 0;
+  TimePoint segment_time_ = TimePoint::min();  ///< Of the last segment that any store has accepted.
 };
 
 }  // namespace crossflow

@@ -39,12 +39,11 @@ StoreScheduler::StoreScheduler(ReleaseProtocol protocol, DeliveryStore& store, E
       listener_(listener),
       counters_(counters),
       random_(seed),
-      monitor_(store, executor, counters, std::bind_front(&StoreScheduler::handle_store_change, this)),
-      collection_time_(now) {
+      monitor_(store, executor, counters, std::bind_front(&StoreScheduler::handle_store_change, this)) {
   queues_.reserve(store.get_store_count());
   for (std::size_t index = 0; index < store.get_store_count(); ++index) {
     const StoreJobLimits& limits = store.is_remote(index) ? kRemoteJobLimits : kDirectoryJobLimits;
-    queues_.emplace_back(limits);
+    queues_.emplace_back(limits).collection_time = now;
     exempt_backlog_bytes_ = std::max(exempt_backlog_bytes_, limits.exempt_backlog_bytes);
   }
 }
@@ -64,11 +63,12 @@ void StoreScheduler::add_query(StoreQuery query) {
   queue.add_query(std::move(query));
 }
 
-void StoreScheduler::poll(TimePoint now, WallTime wall_time) {
-  monitor_.poll(now);
+void StoreScheduler::poll(TimePoint now, WallTime wall_time, bool is_backlogged) {
   for (std::size_t index = 0; index < queues_.size(); ++index) {
     StoreQueues& queues = queues_[index];
+    monitor_.poll_store(index, is_backlogged && queues.has_segments(), now);
     while (queues.queries.can_start_job()) start_query_job(index, queues.queries, now, wall_time);
+    if (queues.collection_time.value_or(TimePoint::max()) <= now) start_collection_job(index, now, wall_time);
     if (monitor_.is_failed(index)) continue;
     for (SegmentQueue* queue : {&queues.small_files, &queues.large_segments}) {
       while (queue->get_start_time().value_or(TimePoint::max()) <= now)
@@ -76,7 +76,7 @@ void StoreScheduler::poll(TimePoint now, WallTime wall_time) {
     }
     while (queues.commits.can_start_job()) start_query_job(index, queues.commits, now, wall_time);
   }
-  if (collection_time_ && *collection_time_ <= now) start_collection_job(wall_time);
+  monitor_.start_probes(now);
   check_conservation();
 }
 
@@ -85,17 +85,12 @@ void StoreScheduler::check_conservation() const {
   CROSSFLOW_CHECK(counters_.store_backlog_bytes <= task_backlog_bytes_);
   CROSSFLOW_CHECK(throttled_bytes_ <= task_backlog_bytes_);
   CROSSFLOW_CHECK(task_backlog_bytes_ == 0 || std::ranges::any_of(queues_, &StoreQueues::has_segments));
-  for (std::size_t index = 0; index < queues_.size(); ++index) {
-    const StoreQueues& queues = queues_[index];
-    CROSSFLOW_CHECK(monitor_.get_job_count(index) ==
-                    queues.small_files.get_job_count() + queues.large_segments.get_job_count() +
-                        queues.queries.get_job_count() + queues.commits.get_job_count());
-  }
 }
 
 OptionalTime StoreScheduler::get_wake_time() const {
-  OptionalTime wake_time = get_earliest(collection_time_, monitor_.get_wake_time());
+  OptionalTime wake_time = monitor_.get_wake_time();
   for (std::size_t index = 0; index < queues_.size(); ++index) {
+    wake_time = get_earliest(wake_time, queues_[index].collection_time);
     if (monitor_.is_failed(index)) continue;
     for (const SegmentQueue* queue : {&queues_[index].small_files, &queues_[index].large_segments})
       wake_time = get_earliest(wake_time, queue->get_start_time());
@@ -121,11 +116,12 @@ void StoreScheduler::start_segment_job(std::size_t store_index, SegmentQueue& qu
     }
   }
   if (job->tasks.empty()) return queue.finish_job(*job);
-  monitor_.record_job_start(store_index, now);
-  executor_.submit_work(
-      [this, job, wall_time] {
-        run_segment_job(*job, wall_time);
-        return std::move(*job);
+  job->start_time = now;
+  monitor_.submit_call(
+      store_index, now,
+      [this, running_job = *job, wall_time]() mutable {
+        run_segment_job(running_job, wall_time);
+        return std::move(running_job);
       },
       [this, store_index, &queue, closure_count = store_.get_closure_count(store_index)](SegmentJob finished_job,
                                                                                          TimePoint finish_time) {
@@ -133,8 +129,12 @@ void StoreScheduler::start_segment_job(std::size_t store_index, SegmentQueue& qu
           if (result && result->has_outcome && closure_count != store_.get_closure_count(store_index))
             result = tl::make_unexpected(SegmentFailure{SegmentFailure::Step::Publish, make_closure_error()});
         }
-        monitor_.record_job_finish(store_index, finish_time);
         finish_segment_job(queue, std::move(finished_job), finish_time);
+      },
+      [this, store_index, &queue, job](const Error& error, TimePoint timeout_time) {
+        job->results.assign(job->tasks.size(), tl::make_unexpected(SegmentFailure{SegmentFailure::Step::Store, error}));
+        for (SegmentTask& task : job->tasks) task.probe = {store_index};
+        finish_segment_job(queue, std::move(*job), timeout_time);
       });
 }
 
@@ -157,14 +157,14 @@ void StoreScheduler::run_segment_job(SegmentJob& job, WallTime wall_time) const 
 
 void StoreScheduler::finish_segment_job(SegmentQueue& queue, SegmentJob job, TimePoint now) {
   queue.finish_job(job);
-  for (const auto& [probe, result] : job.probe_results) monitor_.record_probe(probe, result, now);
+  for (const auto& [probe, result] : job.probe_results) monitor_.record_probe(probe, result, job.start_time, now);
   for (std::size_t index = 0; index < job.results.size(); ++index) {
     const SegmentResult& result = job.results[index];
     const StreamAssembly& assembly = *job.streams[index].assembly;
     SegmentTask& task = job.tasks[index];
     const std::size_t store_index = get_store_index(assembly);
     if (result) {
-      monitor_.apply_event(store_index, StoreEvent::WriteSucceeded, now);
+      monitor_.record_write_success(store_index, now);
       first_failure_times_.erase({store_index, task.tenant});
       if (const StreamHeader& header = *assembly.get_header(); result->needs_commit)
         queues_[store_index].commits.add_query(
@@ -172,14 +172,14 @@ void StoreScheduler::finish_segment_job(SegmentQueue& queue, SegmentJob job, Tim
     } else if (is_store_failure(result) || result.error().step == SegmentFailure::Step::Publish) {
       monitor_.apply_event(store_index, is_store_failure(result) ? StoreEvent::WriteFailed : StoreEvent::CallFailed,
                            now);
-      record_error(result.error().error, now);
+      record_error(store_index, result.error().error, now);
     }
     if (task.retention_end_time) {
       finish_retained_segment(queue, std::move(task), assembly, result, now);
       continue;
     }
     if (is_store_failure(result) &&
-        !record_write_failure(task, result.error().error, job.probe_results.at(task.probe).has_value(), now)) {
+        !record_write_failure(task, result.error().error, job.probe_results[task.probe].has_value(), now)) {
       task.retry_delay = std::clamp(2 * task.retry_delay, kMinRetryDelay, kMaxRetryDelay);
       const TimePoint retry_time = now + task.retry_delay;
       queue.add_task(std::move(task), retry_time);
@@ -252,8 +252,17 @@ std::size_t StoreScheduler::get_store_index(const StreamAssembly& assembly) cons
 void StoreScheduler::start_query_job(std::size_t store_index, QueryQueue& queue, TimePoint now, WallTime wall_time) {
   const auto batch = std::make_shared<std::vector<StoreQuery>>(queue.start_job());
   const bool may_commit = &queue == &queues_[store_index].commits;
-  monitor_.record_job_start(store_index, now);
-  executor_.submit_work(
+  const auto finish_job = [this, batch, store_index, may_commit, &queue,
+                           closure_count = store_.get_closure_count(store_index)](
+                              std::vector<Result<FileProgress>> results, TimePoint finish_time) {
+    if (closure_count != store_.get_closure_count(store_index))
+      results.assign(results.size(), tl::make_unexpected(make_closure_error()));
+    queue.finish_job();
+    for (std::size_t index = 0; index < batch->size(); ++index)
+      finish_query((*batch)[index], results[index], may_commit, finish_time);
+  };
+  monitor_.submit_call(
+      store_index, now,
       [this, batch, may_commit, wall_time] {
         std::vector<Result<FileProgress>> results;
         // After Unavailable the store is not called, because every call would wait for the same timeout.
@@ -269,14 +278,9 @@ void StoreScheduler::start_query_job(std::size_t store_index, QueryQueue& queue,
         }
         return results;
       },
-      [this, batch, store_index, may_commit, &queue, closure_count = store_.get_closure_count(store_index)](
-          std::vector<Result<FileProgress>> results, TimePoint finish_time) {
-        if (closure_count != store_.get_closure_count(store_index))
-          results.assign(results.size(), tl::make_unexpected(make_closure_error()));
-        queue.finish_job();
-        monitor_.record_job_finish(store_index, finish_time);
-        for (std::size_t index = 0; index < batch->size(); ++index)
-          finish_query((*batch)[index], results[index], may_commit, finish_time);
+      finish_job,
+      [batch, finish_job](const Error& error, TimePoint timeout_time) {
+        finish_job({batch->size(), Result<FileProgress>(tl::make_unexpected(error))}, timeout_time);
       });
 }
 
@@ -293,24 +297,28 @@ void StoreScheduler::finish_query(const StoreQuery& query, const Result<FileProg
   } else {
     if (result.error().code != ErrorCode::Conflict) monitor_.request_probe({store_index}, now);
     monitor_.apply_event(store_index, StoreEvent::CallFailed, now);
-    record_error(result.error(), now);
+    record_error(store_index, result.error(), now);
   }
   listener_.on_query_finished(query, result, now);
 }
 
-void StoreScheduler::start_collection_job(WallTime wall_time) {
-  collection_time_.reset();
-  executor_.submit_work([this, wall_time] { return store_.collect_staging(wall_time); },
-                        std::bind_front(&StoreScheduler::finish_collection_job, this));
+void StoreScheduler::start_collection_job(std::size_t store_index, TimePoint now, WallTime wall_time) {
+  queues_[store_index].collection_time.reset();
+  monitor_.submit_call(
+      store_index, now,
+      [this, store_index, wall_time] { return store_.get_store(store_index).collect_staging(wall_time); },
+      std::bind_front(&StoreScheduler::finish_collection_job, this, store_index));
 }
 
-void StoreScheduler::finish_collection_job(const Result<std::size_t>& collected_count, TimePoint now) {
+void StoreScheduler::finish_collection_job(std::size_t store_index, const Result<std::size_t>& collected_count,
+                                           TimePoint now) {
   counters_.collected_attempts += collected_count.value_or(0);
   if (!collected_count) monitor_.record_error(collected_count.error());
-  for (std::size_t index = 0; index < queues_.size(); ++index)
-    collected_count ? record_call_success(index, now) : monitor_.apply_event(index, StoreEvent::CallFailed, now);
+  collected_count ? record_call_success(store_index, now)
+                  : monitor_.apply_event(store_index, StoreEvent::CallFailed, now);
   const Duration interval = from_seconds(kMeanCollectionIntervalSeconds * (0.5 + random_.draw_fraction()));
-  collection_time_ = now + (counters_.is_store_down ? kRecoveryCheckDelay : interval);
+  queues_[store_index].collection_time =
+      now + (monitor_.get_health(store_index) == StoreHealth::Working ? interval : kRecoveryCheckDelay);
 }
 
 void StoreScheduler::record_call_success(std::size_t store_index, TimePoint now) {
@@ -321,9 +329,10 @@ void StoreScheduler::record_call_success(std::size_t store_index, TimePoint now)
   monitor_.apply_event(store_index, StoreEvent::CallSucceeded, now);
 }
 
-void StoreScheduler::record_error(const Error& error, TimePoint now) {
+void StoreScheduler::record_error(std::size_t store_index, const Error& error, TimePoint now) {
   monitor_.record_error(error);
-  if (collection_time_) collection_time_ = std::min(*collection_time_, now + kRecoveryCheckDelay);
+  OptionalTime& collection_time = queues_[store_index].collection_time;
+  if (collection_time) collection_time = std::min(*collection_time, now + kRecoveryCheckDelay);
 }
 
 }  // namespace crossflow

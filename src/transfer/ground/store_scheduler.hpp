@@ -42,7 +42,9 @@ class StoreScheduler {
   /// for the latency of a remote store.
   [[nodiscard]] std::uint64_t get_exempt_backlog_bytes() const;
 
-  void poll(TimePoint now, WallTime wall_time);
+  [[nodiscard]] StoreMonitor& get_monitor() { return monitor_; }
+
+  void poll(TimePoint now, WallTime wall_time, bool is_backlogged);
   [[nodiscard]] OptionalTime get_wake_time() const;
 
  private:
@@ -51,6 +53,7 @@ class StoreScheduler {
     std::vector<DecodedStream> streams;  ///< One for each task.
     std::vector<SegmentResult> results;  ///< One for each task.
     std::map<StoreProbe, Result<>> probe_results;
+    TimePoint start_time;
   };
 
   /// Each store has its own job limits, so one that hangs delays no job of another. Small files and large segments
@@ -72,6 +75,7 @@ class StoreScheduler {
     /// Queries that have found a complete file. Its commit can read it back, which must not delay the other
     /// queries. After each step of a read-back, its query returns to the end of this queue.
     QueryQueue commits;
+    OptionalTime collection_time;  ///< nullopt while a collection runs.
   };
 
   void handle_store_change(std::size_t store_index, TimePoint now);
@@ -91,10 +95,10 @@ class StoreScheduler {
   [[nodiscard]] std::size_t get_store_index(const StreamAssembly& assembly) const;
   void start_query_job(std::size_t store_index, QueryQueue& queue, TimePoint now, WallTime wall_time);
   void finish_query(const StoreQuery& query, const Result<FileProgress>& result, bool may_commit, TimePoint now);
-  void start_collection_job(WallTime wall_time);
-  void finish_collection_job(const Result<std::size_t>& collected_count, TimePoint now);
+  void start_collection_job(std::size_t store_index, TimePoint now, WallTime wall_time);
+  void finish_collection_job(std::size_t store_index, const Result<std::size_t>& collected_count, TimePoint now);
   void record_call_success(std::size_t store_index, TimePoint now);
-  void record_error(const Error& error, TimePoint now);
+  void record_error(std::size_t store_index, const Error& error, TimePoint now);
 
   const ReleaseProtocol protocol_;
   DeliveryStore& store_;
@@ -112,7 +116,6 @@ class StoreScheduler {
   std::uint64_t task_backlog_bytes_ = 0;  ///< Of the tasks that wait or run.
   std::uint64_t throttled_bytes_ = 0;     ///< Of those that are throttled.
   std::uint64_t exempt_backlog_bytes_ = 0;
-  OptionalTime collection_time_;  ///< nullopt while a collection runs.
 };
 
 }  // namespace crossflow

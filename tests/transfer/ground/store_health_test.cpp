@@ -1,6 +1,7 @@
 #include "transfer/ground/store_health.hpp"
 
 #include "tests/transfer/transfer_network.hpp"
+#include "transfer/ground/store_monitor.hpp"
 
 namespace crossflow {
 namespace {
@@ -38,6 +39,51 @@ TEST(StoreHealthTest, StatusQueriesDoNotClearTheGaugeWhileWritesAreDenied) {
   network.grounds[0].store_file_system->set_operation_hook(nullptr);
   EXPECT_TRUE(network.deliver_file(file));
   EXPECT_FALSE(counters.is_store_down);
+}
+
+TEST(StoreHealthTest, HangOfTheOnlyStoreStallsTheNodeAndIsReported) {
+  TransferNetwork network({.ground_count = 1});
+  TransferNetwork::Ground& ground = network.grounds[0];
+  const StoreMonitor& monitor = ground.receiver->get_store_monitor();
+  ground.store_file_system->set_operation_hook([&](std::string_view operation, const std::string&) {
+    if (operation == "write") ground.blocking_executor->block_running_job(1h);
+    return Result<>();
+  });
+  const TestFile file = network.submit_file({"small", 1000});
+  network.run_for(14s);
+  EXPECT_EQ(monitor.get_node_state(network.now), StoreState::Working);
+  network.run_for(2s);
+  EXPECT_EQ(monitor.get_node_state(network.now), StoreState::Stalled);
+  EXPECT_FALSE(monitor.find_hang(0, network.now));
+  network.run_for(16s);
+  EXPECT_TRUE(monitor.find_hang(0, network.now));
+  EXPECT_TRUE(ground.receiver->get_counters().is_store_down);
+  ground.store_file_system->set_operation_hook(nullptr);
+  ground.blocking_executor->complete_jobs(TimePoint::max(), network.now);
+  EXPECT_TRUE(network.deliver_file(file));
+  EXPECT_FALSE(ground.receiver->get_counters().is_store_down);
+  EXPECT_EQ(monitor.get_node_state(network.now), StoreState::Working);
+}
+
+TEST(StoreHealthTest, StallExpiresOrEndsWithProgressUnlessAProbeConfirmsIt) {
+  TransferNetwork network({.ground_count = 1, .store_directories = {"store-a", "store-b"}});
+  StoreMonitor& monitor = network.grounds[0].receiver->get_store_monitor();
+  TimePoint now = network.now;
+  const auto is_stalled_after = [&](Duration duration) {
+    return monitor.get_node_state(now += duration) == StoreState::Stalled;
+  };
+  monitor.apply_event(0, StoreEvent::CallFailed, now);
+  EXPECT_FALSE(is_stalled_after(14s));
+  EXPECT_TRUE(is_stalled_after(1s));
+  EXPECT_FALSE(is_stalled_after(5min));
+  EXPECT_TRUE(is_stalled_after(15s));
+  monitor.record_write_success(1, now);
+  EXPECT_FALSE(is_stalled_after(0s));
+  monitor.apply_event(0, StoreEvent::ProbeFailed, now);
+  EXPECT_TRUE(is_stalled_after(15s));
+  EXPECT_TRUE(is_stalled_after(5min));
+  monitor.apply_event(0, StoreEvent::ProbeSucceeded, now);
+  EXPECT_FALSE(is_stalled_after(0s));
 }
 
 TEST(StoreHealthTest, GaugeClearsWhenTheRefusedFileIsCancelled) {

@@ -1,4 +1,6 @@
 // Stores that fail in part: one of several, a nearly full one, or one that refuses a tenant.
+#include <utility>
+
 #include "tests/transfer/transfer_network.hpp"
 
 namespace crossflow {
@@ -183,6 +185,42 @@ TEST_F(StoreIsolationTest, SlowStoreCountsAsFailedOnlyUntilItsFirstProbeReturns)
   network_.run_for(15s);
   EXPECT_FALSE(network_.run_until([&] { return ground_.receiver->get_counters().failed_stores > 0; }, 3min));
   expect_delivery_to_store(1, files);
+}
+
+TEST_F(StoreIsolationTest, SlowStoreThatBlocksNoOtherIsNotDown) {
+  set_job_duration("store-b", 20s);
+  const TestFile file = submit_files_to_store(network_, 1, 1, 600'000).front();
+  EXPECT_FALSE(network_.run_until([&] { return ground_.receiver->get_counters().is_store_down; }, 25s));
+  EXPECT_TRUE(network_.deliver_file(file, 0s));
+  EXPECT_EQ(ground_.receiver->get_counters().deferred_segments, 0);
+}
+
+TEST_F(StoreIsolationTest, OneHungProbeDelaysNoFile) {
+  bool has_hung = false;
+  ground_.store_file_system->set_operation_hook([&](std::string_view, const std::string& path) {
+    const bool is_probe = path.find("/probe_") != std::string::npos;
+    if (path.starts_with("store-b") && is_probe && !std::exchange(has_hung, true))
+      ground_.blocking_executor->block_running_job(45s);
+    if (path.starts_with("store-b/.crossflow/staging") && !has_hung) ground_.blocking_executor->block_running_job(8s);
+    return Result<>();
+  });
+  const TimePoint start_time = network_.now;
+  EXPECT_TRUE(network_.deliver_file(submit_files_to_store(network_, 1, 1, 3'000'000).front(), 2min));
+  EXPECT_LT(to_seconds(network_.now - start_time), 12);
+  EXPECT_TRUE(has_hung);
+  EXPECT_EQ(ground_.receiver->get_counters().deferred_segments, 0);
+}
+
+TEST_F(StoreIsolationTest, CallThatHangsInAWorkingStoreIsRepeated) {
+  bool has_hung = false;
+  ground_.store_file_system->set_operation_hook([&](std::string_view operation, const std::string& path) -> Result<> {
+    if (operation != "write" || std::exchange(has_hung, true)) return {};
+    ground_.blocking_executor->block_running_job(1h);
+    return make_error(ErrorCode::Unavailable, "timeout on {}", path);
+  });
+  const TestFile file = submit_files_to_store(network_, 1, 1, 5000).front();
+  EXPECT_FALSE(network_.run_until([&] { return network_.is_visible(file); }, 4min));
+  EXPECT_TRUE(network_.deliver_file(file, 70s));
 }
 
 TEST_F(StoreIsolationTest, FilesOfAFailedStoreDoNotExhaustTheLimitOnOpenFiles) {

@@ -1,1 +1,0 @@
-crossflow_add_tests(node_ground crossflow_node_ground)
