@@ -6,6 +6,7 @@
 #include "daemon/process/daemon.hpp"
 #include "daemon/satellite/satellite_service.hpp"
 #include "releases/store_access.hpp"
+#include "testbed/baselines/baseline_routing.hpp"
 #include "testbed/emulated_network/link_emulation.hpp"
 
 int main(int argument_count, char** arguments) {
@@ -17,7 +18,8 @@ int main(int argument_count, char** arguments) {
   const DaemonComponents components{.role_factories = {{Role::Satellite, open_satellite_service},
                                                        {Role::Station, open_station_service},
                                                        {Role::Ground, open_observed_ground_service}},
-                                    .emulation = emulation.get()};
+                                    .emulation = emulation.get(),
+                                    .make_baseline_forwarder = make_baseline_forwarder};
 
   return run_command_line("crossflow", argument_count, arguments, [&](CLI::App& app, int& exit_code) {
     add_node_commands(app, exit_code, components);

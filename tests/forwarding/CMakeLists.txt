@@ -1,1 +1,1 @@
-crossflow_add_tests(forwarding crossflow_forwarding crossflow_transfer_ground)
+crossflow_add_tests(forwarding crossflow_baselines crossflow_forwarding crossflow_transfer_ground)

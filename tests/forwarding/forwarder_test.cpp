@@ -4,8 +4,8 @@
 
 #include "allocation/name_hash.hpp"
 #include "forwarding/allocation_forwarder.hpp"
-#include "forwarding/fewest_hops_forwarder.hpp"
 #include "forwarding/station_forwarder.hpp"
+#include "testbed/baselines/fewest_hops_forwarder.hpp"
 
 namespace crossflow {
 namespace {

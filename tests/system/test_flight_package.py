@@ -30,8 +30,9 @@ def test_flight_executable_refuses_ground_roles_and_emulation(fleet, flight_bina
     station = fleet.add_node("station", "station")
     emulated = fleet.add_node("first", "satellite")
     link_nodes(emulated, fleet.add_node("second", "satellite"), rate_mbps=10, loss=0.1)
+    baseline = fleet.add_node("baseline", "satellite", routing="ecmp")
     monkeypatch.setattr(local_fleet, "BINARY", flight_binary)
-    for node, expected in (station, "role station"), (emulated, "emulation: unknown key"):
+    for node, expected in (station, "role station"), (baseline, "no baselines"), (emulated, "emulation: unknown key"):
         assert expected in run_crossflow("node", "--check", "--config", node.write_configuration(), exit_code=2).stderr
 
 

@@ -288,7 +288,8 @@ class Daemon {
                                      read_wall_clock(),
                                      /*control_timer=*/nullptr,
                                      &round_executor_,
-                                     read_memory_limit_bytes()};
+                                     read_memory_limit_bytes(),
+                                     components_.make_baseline_forwarder};
   std::unique_ptr<Network> network_;
   UdpNetwork* udp_network_ = nullptr;  // Null if the network is emulated.
   std::list<PortConnector> port_connectors_;
@@ -331,6 +332,12 @@ Result<std::unique_ptr<Credentials>> load_supported_credentials(const NodeConfig
     return make_error(ErrorCode::InvalidArgument,
                       "{}: keys: this executable cannot run the certificate's role {}; run the node with crossflow",
                       configuration.path.string(), to_string(role));
+  }
+  if (components.make_baseline_forwarder == nullptr &&
+      (configuration.node.routing != RoutingMode::Bargaining || configuration.node.coding != CodingMode::Recode)) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "{}: this executable runs no baselines; remove the keys routing and coding",
+                      configuration.path.string());
   }
   return credentials;
 }

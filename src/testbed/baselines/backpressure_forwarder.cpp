@@ -1,4 +1,4 @@
-#include "forwarding/backpressure_forwarder.hpp"
+#include "testbed/baselines/backpressure_forwarder.hpp"
 
 namespace crossflow {
 namespace {

@@ -1,6 +1,6 @@
-#include "forwarding/queue_report.hpp"
+#include "testbed/baselines/queue_report.hpp"
 
-#include "forwarding/queue_report.pb.h"
+#include "testbed/baselines/queue_report.pb.h"
 
 namespace crossflow {
 

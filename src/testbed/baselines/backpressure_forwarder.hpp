@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "forwarding/forwarder.hpp"
-#include "forwarding/queue_report.hpp"
+#include "testbed/baselines/queue_report.hpp"
 
 namespace crossflow {
 

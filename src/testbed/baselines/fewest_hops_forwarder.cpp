@@ -1,4 +1,4 @@
-#include "forwarding/fewest_hops_forwarder.hpp"
+#include "testbed/baselines/fewest_hops_forwarder.hpp"
 
 namespace crossflow {
 

@@ -1,0 +1,1 @@
+crossflow_add_module(baselines crossflow_forwarding crossflow_node_common)
