@@ -40,3 +40,12 @@ size, and S3 refuses to complete an upload with parts under 5 MiB. The loopback 
 file was lost or acknowledged wrongly. Segments now stay unscaled with S3, and a node refuses the setting.
 
 Scale 0.12 was not repeated after the fix. The question remains open at the real byte rate.
+
+# The real rate, with packed datagrams
+
+The conclusion above was wrong: with 59,000-byte datagrams, 1357db8 decoded 13.3 Gbit/s on 64 machines of 8 cores, with 22% real
+loss, once its nodes were placed by traffic. 16 machines gave 2.2 Gbit/s, with the placement by links.
+
+**Question, written before the runs.** Does the fleet release 17 Gbit/s for 150 s with a backlog of 2,000 files, and keep the five
+promises while one machine loses power and another is cut off? One 32-core machine runs out of memory at half that rate.
+At 0.21 Gbit/s a machine, the prediction is that 82 machines suffice, so the run uses 96.

@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from itertools import cycle, islice
 from pathlib import Path
 
 from fleet_profiles import DOMAIN_SIZE, PROFILES, write_csv, write_scenario
@@ -88,6 +89,13 @@ def add_competing_files(directory: Path) -> None:
             transfers.write(f"{index / 10},sat-{index % 10 * 60:04},{MIXED_TENANT},{50 * 10**6}\n")
 
 
+def add_backlog(directory: Path) -> None:
+    """Adds 2,000 onboard files of 40 MB, on the satellites and for the tenants of the other files."""
+    rows = read_rows(directory / "transfers.csv")
+    with (directory / "transfers.csv").open("a") as transfers:
+        transfers.writelines(f"0,{row['node']},{row['tenant']},{40 * 10**6}\n" for row in islice(cycle(rows), 2000))
+
+
 def kill_coordinators(directory: Path) -> None:
     """Kills the satellite with the lowest ID, which is the coordinator, in the three domains with the most data."""
     domain_bytes = Counter[int]()
@@ -116,6 +124,7 @@ VARIANTS = {
     "fast_crosslinks": Variant("saturated", replace_row=partial(set_crosslink_rate, 10_000)),
     "huge_beside_small": Variant("saturated", edit_directory=add_competing_files),
     "coordinator_loss": Variant("saturated", edit_directory=kill_coordinators),
+    "steady_backlog": Variant("steady", edit_directory=add_backlog),
     "tenfold_bytes": Variant("saturated", "transfers.csv", partial(multiply_size, 10)),
 }
 

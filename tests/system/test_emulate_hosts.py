@@ -69,6 +69,25 @@ def test_merge_checks_the_parts_of_three_hosts(tmp_path: Path) -> None:
     assert "is damaged" in get_merge_error(*parts)
 
 
+def test_placement_table_selects_each_host(tmp_path: Path) -> None:
+    scenario = write_scenario(tmp_path, TRANSFERS, settings=SETTINGS)
+    run_crossflow("simulate", scenario, "--output", tmp_path / "simulated")
+    nodes = read_table(tmp_path / "simulated", "nodes.csv")
+    hosts = {row["node"]: ["ground", "station", "satellite"].index(row["role"]) for row in nodes}
+    rows = [f"{name},{host}" for name, host in hosts.items()]
+    table = tmp_path / "placement.csv"
+    table.write_text("\n".join(["node,host", *rows]))
+    parts = run_launchers(tmp_path, scenario, "--placement", str(table))
+    assert {path.parent.name: host for host in range(3) for path in parts[host].glob("nodes/*/node.log")} == hosts
+    run_crossflow("merge", scenario, *parts, "--output", tmp_path / "run")
+
+    command = ["emulate", scenario, "--output", tmp_path / "refused", "--placement", table, "--keys", tmp_path / "keys"]
+    command += ["--hosts", "127.0.0.1,127.0.0.1,127.0.0.1", "--host-index", "0", "--start-time", str(time.time() + 60)]
+    for bad_rows, cause in (rows[1:], "no row for node"), (rows + rows[:1], "repeated"), (["ground-0,1"], "on host 0"):
+        table.write_text("\n".join(["node,host", *bad_rows]))
+        assert cause in run_crossflow(*command, exit_code=2).stderr
+
+
 def test_resumed_host_still_has_the_files_that_it_accepted(tmp_path: Path) -> None:
     transfers = "".join(f"{start_s},sat-{index},imaging,4000000\n" for start_s in (0, 3) for index in range(3))
     scenario = write_scenario(tmp_path, transfers, "0.5,gs-0,pause,0", "duration_s = 5\ndrain_s = 20")

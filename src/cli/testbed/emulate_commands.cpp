@@ -37,6 +37,8 @@ CLI::Option* add_host_options(CLI::App& command, HostOptions& options) {
   command.add_option("--pack-bytes", options.pack_bytes, "Join packets for another host into datagrams of this size")
       ->check(CLI::Range(0, 65'507))
       ->needs(hosts);
+  command.add_option("--placement", options.placement_path, "A CSV table with the host index of each node")
+      ->needs(hosts);
   command.add_flag("--resume", options.is_resumed, "Rejoin the run after this host has lost power")->needs(hosts);
   return hosts;
 }

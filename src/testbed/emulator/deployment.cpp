@@ -56,8 +56,12 @@ Result<> assign_host_addresses(Deployment& deployment, const HostOptions& option
     ASSIGN_OR_RETURN(first_addresses.emplace_back(),
                      SocketAddress::parse_for_family(fmt::format("{}:{}", host, options.first_port), AF_INET));
   }
-  const std::vector<std::size_t> hosts =
-      assign_hosts(deployment.scenario, first_addresses.size(), deployment.has_s3_store);
+  const std::size_t host_count = first_addresses.size();
+  ASSIGN_OR_RETURN(
+      const std::vector<std::size_t> hosts,
+      options.placement_path.empty()
+          ? assign_hosts(deployment.scenario, host_count, deployment.has_s3_store)
+          : read_placement(options.placement_path, deployment.scenario, host_count, deployment.has_s3_store));
   std::map<SocketAddress, std::size_t> node_counts;  // Several launchers may have one address.
   for (NodeIndex node = 0; node < hosts.size(); ++node) {
     SocketAddress address = first_addresses[hosts[node]];

@@ -9,8 +9,9 @@ namespace crossflow {
 struct HostOptions {
   std::vector<std::string> addresses;  ///< Empty for a run on this host alone.
   std::size_t index = 0;
-  double start_time_s = 0;    ///< The Unix time of second 0.
-  std::string key_directory;  ///< Holds a copy of the CA that all hosts use.
+  double start_time_s = 0;     ///< The Unix time of second 0.
+  std::string key_directory;   ///< Holds a copy of the CA that all hosts use.
+  std::string placement_path;  ///< Empty selects assign_hosts().
   /// The nodes of one address listen on consecutive UDP ports from this one.
   std::uint16_t first_port = 10'000;
   /// If not 0, packets to another host share datagrams of up to this size, which saves the real network's cost for each

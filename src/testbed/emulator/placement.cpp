@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "text/csv_reader.hpp"
+
 namespace crossflow {
 namespace {
 
@@ -64,6 +66,24 @@ std::vector<std::size_t> assign_hosts(const Scenario& scenario, std::size_t host
   std::ranges::sort(slots);
   for (std::size_t index = 0; index < slots.size(); ++index) hosts[mesh_nodes[index]] = slots[index];
   return hosts;
+}
+
+Result<std::vector<std::size_t>> read_placement(const std::filesystem::path& path, const Scenario& scenario,
+                                                std::size_t host_count, bool has_shared_store) {
+  std::map<std::string_view, NodeIndex> unplaced_nodes;
+  for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) unplaced_nodes[scenario.nodes[node].name] = node;
+  std::vector<std::size_t> hosts(scenario.nodes.size());
+  RETURN_IF_ERROR(read_csv_file(path, {{"node", "host"}}, [&](CsvRow& row) {
+    const auto entry = unplaced_nodes.extract(row.get_text("node"));
+    if (!entry) return row.reject_cell("node", "the node is repeated, or is not in the scenario");
+    const NodeIndex node = entry.mapped();
+    hosts[node] = row.get_integer("host", 0, host_count - 1).value_or(0);
+    if (!has_shared_store && scenario.nodes[node].role == Role::Ground && hosts[node] != 0)
+      row.reject_cell("host", "a ground node with a directory store must be on host 0");
+  }));
+  if (unplaced_nodes.empty()) return hosts;
+  return make_error(ErrorCode::InvalidArgument, "{} has no row for node {}", path.string(),
+                    unplaced_nodes.begin()->first);
 }
 
 }  // namespace crossflow

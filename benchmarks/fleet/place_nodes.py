@@ -1,0 +1,82 @@
+"""Prints a table for `crossflow emulate --placement` that evens out the hosts' network loads.
+
+Usage: place_nodes.py RUN_DIRECTORY HOST_COUNT. RUN_DIRECTORY is any run of the scenario, also a simulated one at a
+small scale. Ground nodes take the first hosts in turn.
+"""
+
+import csv
+import sys
+from pathlib import Path
+
+import numpy as np
+
+STEP_COUNT = 300_000
+# A host carries about three times what one pair of hosts does.
+PAIR_WEIGHT = 3.0
+EXPONENT = 3
+
+
+def read_rows(path: Path) -> list[dict[str, str]]:
+    with path.open() as table:
+        return list(csv.DictReader(table))
+
+
+def assign_hosts(traffic: np.ndarray, backhaul: np.ndarray, host_count: int) -> np.ndarray:
+    """Simulated annealing on the sum of cubed host and pair loads. `traffic` is symmetric."""
+    random = np.random.default_rng(1)
+    node_count = len(traffic)
+    hosts = np.arange(node_count) * host_count // node_count
+    membership = np.eye(host_count)[hosts]
+    pair_loads, backhaul_loads = membership.T @ traffic @ membership, backhaul @ membership
+    is_remote = 1 - np.eye(host_count)
+
+    def compute_cost() -> float:
+        remote = pair_loads * is_remote
+        host_loads = remote.sum(axis=0) + backhaul_loads
+        return float((host_loads**EXPONENT).sum() + ((PAIR_WEIGHT * remote) ** EXPONENT).sum() / 2)
+
+    def move_node(node: int, host: int) -> None:
+        loads = np.bincount(hosts, traffic[node], host_count)
+        for index, sign in ((hosts[node], -1), (host, 1)):
+            pair_loads[index] += sign * loads
+            pair_loads[:, index] += sign * loads
+            backhaul_loads[index] += sign * backhaul[node]
+        hosts[node] = host
+
+    cost = compute_cost()
+    for step in range(STEP_COUNT):
+        node = random.integers(node_count)
+        peers = np.flatnonzero(traffic[node])
+        host = hosts[random.choice(peers)] if len(peers) and random.random() < 0.6 else random.integers(host_count)
+        previous_host = hosts[node]
+        if host == previous_host or np.count_nonzero(hosts == host) >= 2.5 * node_count / host_count:
+            continue
+        move_node(node, host)
+        new_cost = compute_cost()
+        if new_cost < cost * (1 + random.exponential(0.1 / host_count * (1 - step / STEP_COUNT) ** 3 + 1e-9)):
+            cost = new_cost
+        else:
+            move_node(node, previous_host)
+    loads = (pair_loads * is_remote).sum(axis=0) + backhaul_loads
+    print(f"highest host load {loads.max():.3g} bytes, mean {loads.mean():.3g}", file=sys.stderr)
+    return hosts
+
+
+def main(run_directory: Path, host_count: int) -> None:
+    nodes = read_rows(run_directory / "nodes.csv")
+    indices = {name: index for index, name in enumerate(row["node"] for row in nodes if row["role"] != "ground")}
+    traffic, backhaul = np.zeros((len(indices), len(indices))), np.zeros(len(indices))
+    for row in read_rows(run_directory / "link_traffic.csv"):
+        traffic[indices[row["node"]], indices[row["peer"]]] += float(row["sent_bytes"])
+    for row in read_rows(run_directory / "backhaul.csv"):
+        backhaul[indices[row["node"]]] += float(row["sent_bytes"])
+    hosts = assign_hosts(traffic + traffic.T, backhaul, host_count)
+    print("node,host")
+    for name, index in indices.items():
+        print(f"{name},{hosts[index]}")
+    for index, name in enumerate(row["node"] for row in nodes if row["role"] == "ground"):
+        print(f"{name},{index % host_count}")
+
+
+if __name__ == "__main__":
+    main(Path(sys.argv[1]), int(sys.argv[2]))
