@@ -10,7 +10,8 @@ readonly host_index=$2 store_count=$3 store_directory=$4
 store_options=()
 for ((index = 0; index < store_count; ++index)); do
   name=shard$index.s3.test
-  grep -q " $name\$" /etc/hosts || getent ahostsv4 "${hosts[index]}" | awk -v name="$name" 'NR == 1 {print $1, name}' >>/etc/hosts
+  address=$("$PYTHON" -S -c 'import socket, sys; print(socket.gethostbyname(sys.argv[1]))' "${hosts[index]}")
+  grep -qxF "$address $name" /etc/hosts || echo "$address $name" >>/etc/hosts
   store_options+=(--store "s3://shard$index/fleet")
 done
 if ((host_index < store_count)); then
