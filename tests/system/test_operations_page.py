@@ -13,6 +13,8 @@ from typing import Any
 from browser import MARKUP, Browser, get_http_status
 from fleet_operator import Operator
 from local_fleet import BINARY, TENANT, TIMEOUT_S, LocalFleet, wait_until
+from selenium.webdriver import ActionChains
+from selenium.webdriver.common.by import By
 from synthetic_fleet import make_fleet_responses
 
 
@@ -32,11 +34,9 @@ def serve_page(socket_path: Path, *arguments: str | Path) -> Iterator[str]:
 
 @contextmanager
 def serve_ground_api(socket_path: Path, responses: dict[str, Any]) -> Iterator[None]:
-    bodies = {path: json.dumps(response).encode() for path, response in responses.items()}
-
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
-            body = bodies[self.path.partition("?")[0]]
+            body = json.dumps(responses[self.path.partition("?")[0]]).encode()
             self.wfile.write(b"HTTP/1.0 200 OK\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
 
     with ThreadingUnixStreamServer(str(socket_path), Handler) as server:
@@ -160,6 +160,53 @@ def test_operator_follows_and_commands_an_order(fleet: LocalFleet, browser: Brow
         browser.wait_for_text("commands", "Waiting")
         browser.click_button("commands", "Withdraw")
         browser.wait_for_text("commands", "Withdrawn")
+
+
+def test_page_acts_once_and_only_on_the_chosen_row(fleet: LocalFleet, browser: Browser) -> None:
+    source = fleet.add_chain()
+    source.settings["transmit_start"] = 4e9
+    fleet.start_nodes()
+    operator = Operator(fleet)
+    source.send_files("--file-id", "order", "--name", "Rotterdam/scene.tif", source.configuration_path)
+    with serve_page(operator.ground.socket_path, "--allow-commands", "--keys", fleet.directory / "keys") as url:
+        browser.load_page(url)
+        for text in "rotterdam/SCENE", f"{TENANT}/order":
+            browser.fill_field("#search-text", "no such name\n")
+            browser.wait_for_text("transfers", "No file matches")
+            browser.fill_field("#search-text", text + "\n")
+            browser.wait_for_text("transfers", "Rotterdam/scene.tif")
+
+        source.stop()
+        submit_command(browser, "pause", node="source", tenant=TENANT, file_id="order")
+        browser.wait_for_text("commands", "Withdraw")
+        browser.run_script("document.querySelector('[data-action=withdrawCommand]').focus()")
+        get_focused_parameters = "return document.activeElement.dataset.parameters"
+        chosen_parameters = browser.run_script(get_focused_parameters)
+        browser.run_script("postCommand('commands/logs', {node: 'source'})")
+        wait_until(lambda: len(browser.read_table("commands")) == 2)
+        assert browser.run_script(get_focused_parameters) in (chosen_parameters, None)
+
+        button = browser.driver.find_element(By.ID, "command-submit")
+        ActionChains(browser.driver).click(button).pause(0.2).click().perform()
+        wait_until(lambda: len(browser.read_table("commands")) > 2)
+        assert len(operator.run_json("commands")["commands"]) == 3
+
+
+def test_unlisted_file_is_refreshed_and_late_nodes_are_named(tmp_path: Path, browser: Browser) -> None:
+    responses = make_fleet_responses(plane_count=10, plane_size=10)
+    transfer = {"node": "sat-0001", "tenant": TENANT, "file_id": "unlisted", "name": "unlisted", "state": "paused"}
+    responses["/v1/fleet/transfers"] = {"transfers": [], "match_count": 0, "unlisted_count": 1}
+    responses["/v1/fleet/transfers/unlisted"] = {"transfers": [transfer]}
+    transfer["accepted_time"] = "2027-01-01T00:00:00Z"
+    for node in responses["/v1/fleet/nodes"]["nodes"]:
+        node["policy_version"] = 1 if node["name"] == "sat-0002" else 2
+    with serve_ground_api(tmp_path / "s", responses), serve_page(tmp_path / "s") as url:
+        browser.load_page(url)
+        assert [row["Node"] for row in browser.read_table("problems") if row["Problem"] == "Old policy"] == ["sat-0002"]
+        browser.fill_field("#search-text", "unlisted\n")
+        browser.wait_for_text("transfers", "Paused")
+        transfer["state"] = "acknowledged"
+        browser.wait_for_text("transfers", "Acknowledged")
 
 
 def test_large_fleet_is_summarized_in_few_elements(tmp_path: Path, browser: Browser) -> None:

@@ -233,7 +233,6 @@ class TenantReader {
                       .size_bytes = get_number(row, "size_bytes"),
                       .start_s = start_s,
                       .latency_s = std::max(0.0, end_s - start_s)});
-    change_backlog(row, start_s, files_.back().size_bytes);
     return files_.back();
   }
 
@@ -250,7 +249,7 @@ class TenantReader {
 
   Result<> read_deliveries(const Path& path) {
     const CsvColumns columns{{"file_id", "node", "tenant", "size_bytes", "start_s"},
-                             {"accepted_s", "released_s", "duplicate_of", "priority"}};
+                             {"accepted_s", "released_s", "duplicate_of", "priority", "refusal_count"}};
     return read_csv_file(path, columns, [&](CsvRow& row) {
       const bool is_accepted = !row.get_text("accepted_s").empty();
       const bool is_submitted =
@@ -259,6 +258,10 @@ class TenantReader {
       FileRow& file = add_file(row, "file_id", "released_s");
       file.is_released = !row.get_text("released_s").empty();
       file.state = file.is_released ? "released" : is_accepted ? "waiting" : "not_accepted";
+      // As in the scores, a refused file counts from its acceptance.
+      const bool was_refused = get_number(row, "refusal_count") > 0;
+      if (is_accepted || !was_refused)
+        change_backlog(row, was_refused ? get_number(row, "accepted_s") : file.start_s, file.size_bytes);
       add_latency(row, file);
     });
   }
@@ -271,6 +274,7 @@ class TenantReader {
       file.state = row.get_text("state");
       file.is_released = file.state == to_string(TransferState::Acknowledged);
       user_files_.push_back(&file);
+      change_backlog(row, file.start_s, file.size_bytes);
       const bool is_finished = !row.get_text("finished_s").empty();
       // The rest of a cancelled or failed file is no backlog, and such a file has no latency.
       if (is_finished)

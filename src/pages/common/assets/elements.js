@@ -19,15 +19,21 @@ function setAttributes(element, attributes) {
   return element;
 }
 
+// A button is never reused for another action or row, because the focus or a click in progress would move with it.
+const isReusable = (current, next) =>
+  current instanceof Element &&
+  current.nodeName === next.nodeName &&
+  !next.hasAttribute('style') &&
+  current.dataset.action === next.dataset.action &&
+  current.dataset.parameters === next.dataset.parameters;
+
 // Changes only what differs, so that a refresh keeps the focus, the selected text and a click in progress.
 function updateChildren(parent, children) {
   children.forEach((child, index) => {
     const [current, next] = [parent.childNodes[index], child instanceof Node ? child : new Text(child)];
     if (!current) return parent.append(next);
     if (current.isEqualNode(next)) return undefined;
-    if (!(current instanceof Element) || current.nodeName !== next.nodeName || next.hasAttribute('style')) {
-      return current.replaceWith(next);
-    }
+    if (!isReusable(current, next)) return current.replaceWith(next);
     for (const name of current.getAttributeNames()) if (!next.hasAttribute(name)) current.removeAttribute(name);
     for (const { name, value } of next.attributes) current.setAttribute(name, value);
     return updateChildren(current, [...next.childNodes]);

@@ -91,6 +91,9 @@ async function postCommand(path, parameters, body) {
   refreshNow();
 }
 
+// The second click of a double click can come after the first command has been recorded.
+getElement('command-submit').addEventListener('click', (event) => event.detail > 1 && event.preventDefault());
+
 onSubmit('command-form', () => {
   const action = getElement('command-action').value;
   const fields = Object.fromEntries(

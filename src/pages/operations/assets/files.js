@@ -1,6 +1,7 @@
 // The search for a file.
 const MAX_LISTED_TRANSFERS = 200;
 const MAX_CURRENT_AGE_SECONDS = 15;
+const SEARCH_INTERVAL_MS = 5000;
 const WAIT_REASONS = new Map([
   ['transmit_start', 'before its transmit window'],
   ['no_feedback', 'its peer does not answer'],
@@ -13,11 +14,22 @@ const WAIT_REASONS = new Map([
 // `answer` is the satellites' answer to this search, once they have been asked.
 let fileSearch = { text: '', tenant: '', node: '' };
 
-// Telemetry lists only some transfers. If none has the exact ID, all satellites are asked, but only once for each search.
+// Telemetry lists only some transfers. If none has the exact ID, all satellites are asked, at most every SEARCH_INTERVAL_MS.
 async function findTransfers(search) {
-  const { text, tenant, node } = search;
-  const listing = await callApi('v1/fleet/transfers', { contains: text, tenant, node, limit: MAX_LISTED_TRANSFERS });
+  const { node } = search;
+  let { text, tenant } = search;
+  const listTransfers = () =>
+    callApi('v1/fleet/transfers', { contains: text, tenant, node, limit: MAX_LISTED_TRANSFERS });
+  let listing = await listTransfers();
+  // A text with a slash is a part of a name or, if no name has it, TENANT/FILE_ID.
+  const key = text.match(/^([^/]+)\/([^/]+)$/);
+  if (key && listing.match_count === 0 && [key[1], ''].includes(tenant)) {
+    [, tenant, text] = key;
+    listing = await listTransfers();
+  }
   if (!text || listing.transfers.some((transfer) => transfer.file_id === text)) return listing;
+  if (!search.answer || performance.now() >= search.requestTime + SEARCH_INTERVAL_MS)
+    Object.assign(search, { answer: null, requestTime: performance.now() });
   search.answer ??= callApi(`v1/fleet/transfers/${encodeURIComponent(text)}`, { tenant }).then(
     ({ transfers }) => ({
       transfers,
@@ -43,7 +55,7 @@ function createTransferState(state, { wait_reason: waitReason, failure_reason: f
   const tone = state === 'acknowledged' ? 'good' : failureReason ? 'bad' : '';
   return createAnnotated(
     createStatus(formatIdentifier(state), tone),
-    failureReason ?? WAIT_REASONS.get(waitReason) ?? waitReason,
+    failureReason ?? WAIT_REASONS.get(waitReason) ?? waitReason?.replaceAll('_', ' '),
   );
 }
 
@@ -92,8 +104,7 @@ function drawTransfers(listing, allowsCommands) {
 
 function startSearch() {
   const [text, tenant, node] = ['text', 'tenant', 'node'].map((name) => getElement(`search-${name}`).value.trim());
-  const [, prefix, fileId] = text.match(/^([^/]+)\/(.+)$/) ?? [];
-  fileSearch = { text: fileId ?? text, tenant: prefix ?? tenant, node };
+  fileSearch = { text, tenant, node };
   setContent('search-note', 'Searching…');
   refreshNow();
 }

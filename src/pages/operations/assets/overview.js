@@ -3,6 +3,8 @@ const NEARLY_FULL_FRACTION = 0.9;
 const NEARLY_FULL_SECONDS = 3600;
 
 const createNodeLink = (name) => createLink(name, 'selectNode', name);
+const createDatedNodeLink = (name, node) =>
+  createAnnotated(createNodeLink(name), node.is_stale && `as of ${formatDuration(node.age_s)} ago`);
 const getSpoolFraction = (node) => computeRatio(node.spool_used_bytes, node.spool_capacity_bytes);
 // A satellite that is cut off continues to fill its spool.
 const getSecondsUntilFull = (node) =>
@@ -11,6 +13,7 @@ const getSecondsUntilFull = (node) =>
 // Returns [{ name, tone, problem, detail }], the most severe first.
 function listProblems(fleet) {
   const problems = [];
+  const policyVersion = fleet.nodes.reduce((version, node) => Math.max(version, node.policy_version), 0);
   for (const node of fleet.nodes) {
     const addProblem = (tone, problem, detail) => problems.push({ name: node.name, tone, problem, detail });
     for (const { component, message } of node.faults) addProblem('bad', `Fault: ${component}`, message);
@@ -21,6 +24,8 @@ function listProblems(fleet) {
         `${formatBytes(node.spool_used_bytes)} of ${formatBytes(node.spool_capacity_bytes)}`,
       );
     }
+    if (node.policy_version < policyVersion)
+      addProblem('warning', 'Old policy', `It reports version ${node.policy_version} instead of ${policyVersion}`);
     if (node.is_stale) addProblem('warning', 'No telemetry', `The last report is ${formatDuration(node.age_s)} old`);
   }
   return problems.sort((first, second) => (second.tone === 'bad') - (first.tone === 'bad'));
@@ -55,6 +60,7 @@ function drawFleetFigures(fleet, tenants) {
   );
   const fullestFraction = fullest && getSpoolFraction(fullest);
   const reportingCount = satellites.filter((node) => !node.is_stale).length;
+  const staleNote = reportingCount < satellites.length ? ', partly from old reports' : '';
   drawFigures('figures', [
     {
       label: 'Satellites reporting',
@@ -75,12 +81,12 @@ function drawFleetFigures(fleet, tenants) {
     {
       label: 'Backlog',
       value: formatBytes(sumValues(tenants, (tenant) => tenant.unsent_bytes)),
-      detail: 'not yet sent',
+      detail: `not yet sent${staleNote}`,
     },
     {
       label: 'Open files',
       value: formatCount(sumValues(satellites, (node) => node.open_transfers)),
-      detail: 'not yet acknowledged',
+      detail: `not yet acknowledged${staleNote}`,
     },
     {
       label: 'Fullest spool',
@@ -99,7 +105,7 @@ function drawSpools({ satellites }) {
       : Math.min(NEARLY_FULL_SECONDS, getSecondsUntilFull(node) ?? Infinity);
   drawTable('spools', {
     columns: [
-      makeTextColumn('Satellite', (node) => node.name, createNodeLink),
+      makeTextColumn('Satellite', (node) => node.name, createDatedNodeLink),
       makeMeterColumn('Used', getSpoolFraction, (fraction) => (fraction >= NEARLY_FULL_FRACTION ? 'bad' : '')),
       makeNumberColumn('Free', (node) => Math.max(0, node.spool_capacity_bytes - node.spool_used_bytes), formatBytes),
       makeNumberColumn('Full in', getSecondsUntilFull, formatDuration),
