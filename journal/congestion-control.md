@@ -36,6 +36,10 @@ first value, with a goodput of 0.25. Ignoring up to 1% of loss while no queue ex
 **Wrong guess:** the window should restart from the delivered rate plus the whole bound. It then never fell below a policer's rate
 for long enough to learn a lower bound, and the policer kept dropping over 8%. It adds half of the bound.
 
+**Wrong guess:** a bound that random loss corrects should include its confidence margin. Beside TCP at 64 kB, one later run then
+overflowed 8.7%. With 64 gaps and no margin, ten runs had 1.0-1.9%, but TCP took 0.63-0.81. With a margin of a quarter (chosen),
+four runs had 1.5-2.0% and 0.62-0.76.
+
 ## Laser links behind one uplink
 
 `SharedBottleneckTest` has nine links of 400 Mbit/s with 2-10% loss behind 1 Gbit/s, which drops 39 packets at a time. Goodput
@@ -58,4 +62,7 @@ At 1% and 10% loss, with fades of 0 to 200 ms, a link is never slowed and uses 0
 
 - Links with over 10% loss in short fades are slower than before, as the table shows.
 - The slowest of the nine links gets 0.12-0.26 of an equal share, because a link with little channel loss tolerates more overflow.
-- Those runs last 25 s. Bounds may rise further under a longer overload. Nothing has run on many machines.
+- A full socket buffer is an overflow too, and a lossy backhaul starts slowly until its bound is corrected. On a contended machine, `chain_rates.py --cases relay`
+  with 1.6 GB sustained 0.9, 1.7 and 2.9 Gbit/s without the margin, against 1.5, 2.7 and 7.0 for 1357db8 in alternate runs.
+  Two runs with the margin had 6.0 and 5.5. In those, correcting the bound took 0.2-0.4 s.
+- The runs of nine links last 25 s. Bounds may rise further under a longer overload. Nothing has run on many machines.

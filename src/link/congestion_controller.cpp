@@ -27,6 +27,9 @@ constexpr Duration kReactionTime = 6s;
 /// A decrease of the odds by this factor shows that the reductions take effect.
 constexpr double kFallenOddsRatio = 2;
 
+/// True if the losses are independent, and enough to give their odds within an eighth.
+bool is_random_loss(const LossSample& sample) { return sample.gap_count >= 64 && sample.has_independent_losses(); }
+
 }  // namespace
 
 CongestionController::CongestionController(ByteCount packet_bytes, Duration poll_interval, double max_channel_loss,
@@ -104,12 +107,11 @@ void CongestionController::handle_overflow(const Report& report, Rate delivery_r
   } else if (!measurement_ || sample.get_odds() * kFallenOddsRatio < measurement_->sample.get_odds()) {
     measurement_ = {now, sample};
   } else if (const LossSample measured = measurement_->sample;
-             measured.has_independent_losses() && measured.exceeds_odds(max_channel_odds_)) {
-    channel_sample_ = measured;
-    max_channel_odds_ = measured.get_max_odds();
-    return window_.reset();
-  } else if (now > measurement_->start + kReactionTime) {
-    max_channel_odds_ = std::max(max_channel_odds_, measured.get_odds());
+             is_random_loss(measured) || now > measurement_->start + kReactionTime) {
+    if (is_random_loss(measured) && measured.exceeds_odds(max_channel_odds_)) window_.reset();
+    // The confidence margin of so few gaps would allow too much overflow beside TCP.
+    max_channel_odds_ =
+        std::max(max_channel_odds_, measured.get_odds() * (is_random_loss(measured) ? kToleratedOddsRatio : 1));
     return measurement_.reset();
   } else if (window_->round_count < kRecoveryRounds / 4) {
     return;
