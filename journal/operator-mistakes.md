@@ -1,7 +1,7 @@
 # Testing operator mistakes
 
 **Problem.** The new spool, store and identity code had only its authors' directed tests. Nothing combined a mistake with crashes,
-power losses and outages, and nothing checked that those alone raise no alarm. [The manual](../docs/fault-testing.md#operator-mistakes)
+power losses and outages, and nothing checked that those alone raise no alarm. [The manual](../docs/testbed.md)
 describes the result.
 
 ## Method

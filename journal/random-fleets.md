@@ -3,7 +3,7 @@
 ## Problem
 
 The price control held promise 4 on the scenarios that it was tuned on, and failed on a dozen hand-made neighbours of
-them. A replacement could fail in the same way, so the test came first. docs/fleet-testing.md describes it.
+them. A replacement could fail in the same way, so the test came first. docs/testbed.md describes it.
 
 ## The score
 

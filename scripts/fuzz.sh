@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs each fuzz target, or the named ones, for SECONDS under ASan and UBSan (docs/fault-testing.md).
+# Runs each fuzz target, or the named ones, for SECONDS under ASan and UBSan (docs/testbed.md).
 # The corpus in build/fuzz/corpus persists between runs. JOBS limits the parallel compilers and targets.
 source "$(dirname "$0")/common.sh"
 

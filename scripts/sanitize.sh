@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the crossflow binary under the sanitizers (docs/fault-testing.md). Usage: scripts/sanitize.sh [thread|address]
+# Runs the crossflow binary under the sanitizers (docs/testbed.md). Usage: scripts/sanitize.sh [thread|address]
 # JOBS limits the parallel compilers and simulations.
 source "$(dirname "$0")/common.sh"
 

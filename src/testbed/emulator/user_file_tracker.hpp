@@ -22,7 +22,7 @@ class UserFileTracker {
   [[nodiscard]] bool is_idle() const { return pending_count_ == 0; }
   /// Ignores the scenario's files.
   void record_decode(const DecodedRange& range, double time_s);
-  /// Writes the tables of docs/run-record.md if there is a file. Thread-safe.
+  /// Writes the tables of docs/testbed.md if there is a file. Thread-safe.
   [[nodiscard]] Result<> write_tables() const;
 
  private:

@@ -1,4 +1,4 @@
-// One randomized fault simulation (docs/fault-testing.md).
+// One randomized fault simulation (docs/testbed.md).
 #pragma once
 
 #include "testbed/simulator/fault_injector.hpp"

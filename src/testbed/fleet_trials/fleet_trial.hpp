@@ -1,4 +1,4 @@
-// Simulates one random fleet and checks it (docs/fleet-testing.md).
+// Simulates one random fleet and checks it (docs/testbed.md).
 #pragma once
 
 #include "testbed/fleet_trials/fleet_properties.hpp"

@@ -1,4 +1,4 @@
-// Generates a whole fleet and its workload from a seed (docs/fleet-testing.md).
+// Generates a whole fleet and its workload from a seed (docs/testbed.md).
 #pragma once
 
 #include "testbed/fleet_trials/fleet_parameters.hpp"

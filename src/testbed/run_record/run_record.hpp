@@ -1,4 +1,4 @@
-// Judges, scores and writes a run (docs/run-record.md).
+// Judges, scores and writes a run (docs/testbed.md).
 #pragma once
 
 #include <variant>

@@ -1,4 +1,4 @@
-// Efficiency, fairness and latency, as docs/run-record.md defines them.
+// Efficiency, fairness and latency, as docs/testbed.md defines them.
 #pragma once
 
 #include <array>

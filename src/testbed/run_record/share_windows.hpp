@@ -1,4 +1,4 @@
-// The windows in which promise 4 is scored (docs/run-record.md).
+// The windows in which promise 4 is scored (docs/testbed.md).
 #pragma once
 
 #include <optional>

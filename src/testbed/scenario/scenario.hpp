@@ -1,4 +1,4 @@
-// One run's nodes, links, tenants, files and faults (docs/scenario-format.md). Times are seconds from the start of the
+// One run's nodes, links, tenants, files and faults (docs/testbed.md). Times are seconds from the start of the
 // run. Rates and sizes are already scaled.
 #pragma once
 

@@ -1,4 +1,4 @@
-// Reads, validates and scales a scenario directory (docs/scenario-format.md).
+// Reads, validates and scales a scenario directory (docs/testbed.md).
 #pragma once
 
 #include "testbed/scenario/scenario.hpp"

@@ -1,4 +1,4 @@
-// Writes a generated scenario as a directory (docs/scenario-format.md).
+// Writes a generated scenario as a directory (docs/testbed.md).
 #pragma once
 
 #include "testbed/scenario/scenario.hpp"

@@ -1,4 +1,4 @@
-// Runs a scenario on the product's nodes in virtual time, and observes it from outside (docs/fault-testing.md).
+// Runs a scenario on the product's nodes in virtual time, and observes it from outside (docs/testbed.md).
 #pragma once
 
 #include "testbed/run_record/run_record.hpp"

@@ -1,4 +1,4 @@
-// The members of summary.json that only a simulation has (docs/simulator.md).
+// The members of summary.json that only a simulation has (docs/testbed.md).
 #pragma once
 
 #include "testbed/simulator/simulation.hpp"

@@ -1,4 +1,4 @@
-// The fuzz targets (docs/fault-testing.md). libFuzzer and a seeded regression test run the same ones.
+// The fuzz targets (docs/testbed.md). libFuzzer and a seeded regression test run the same ones.
 #pragma once
 
 #include <functional>
