@@ -38,3 +38,7 @@ Neither defect is fixed. Both tests are disabled, with their limits and seeds un
 
 Run `git rm -r src/prices tests/prices`. Then remove `RoutingMode::Prices` and its uses in `node/satellite`,
 `Controller::get_neighbor_table()`, `ControlNeighbor::peer_capacity`, the two fuzz targets, the layer and `libeigen3-dev`.
+
+## Removal
+
+The prices were deleted after the changes in [splits-and-merges.md](splits-and-merges.md). Their last release is commit 1357db8.
