@@ -11,9 +11,6 @@
 
 namespace crossflow {
 
-/// Limit on the payload bytes of one request, and of one reply.
-inline constexpr std::size_t kMaxGroundMessageBytes = 16 << 10;
-
 /// Tells a station which ground node to select.
 struct GroundAddress {
   /// A rendezvous hashing key, or a NodeId if `is_node_id`. A NodeId that the station cannot reach is used as a key.

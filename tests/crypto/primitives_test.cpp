@@ -22,6 +22,38 @@ Bytes seal_packet(PacketCipher& cipher, std::uint64_t packet_number, ByteView as
   return sealed;
 }
 
+TEST(Sha256Test, PairAndResumedHashesMatchSingleHashes) {
+  Random random(1);
+  Bytes bytes(5000);
+  std::ranges::generate(bytes, [&] { return static_cast<std::uint8_t>(random()); });
+  for (int trial = 0; trial < 2000; ++trial) {
+    const ByteView input = ByteView(bytes).first(200 + random() % 4800);
+    const std::size_t offset = trial % 2 == 0 ? 128 : random() % 200;
+    Sha256 whole;
+    Sha256 suffix;
+    whole.update(input.first(offset));
+    ASSERT_EQ(whole.get_chaining_value().has_value(), offset % Sha256::kBlockBytes == 0);
+    if (const auto value = whole.get_chaining_value()) whole = Sha256(*value, offset);
+    for (ByteView rest = input.subspan(offset); !rest.empty();) {
+      const std::size_t size = std::min<std::size_t>(rest.size(), random() % 700);
+      Sha256::update_pair(whole, suffix, rest.first(size));
+      rest = rest.subspan(size);
+    }
+    ASSERT_EQ(whole.finish(), compute_sha256(input));
+    ASSERT_EQ(suffix.finish(), compute_sha256(input.subspan(offset)));
+  }
+}
+
+TEST(Sha256Test, PairCarriesItsBitCountBeyond32Bits) {
+  const Bytes bytes(1000, 7);
+  Sha256 expected(Digest{1}, (1 << 29) - 128);
+  Sha256 first = expected;
+  Sha256 second;
+  expected.update(bytes);
+  Sha256::update_pair(first, second, bytes);
+  EXPECT_EQ(first.finish(), expected.finish());
+}
+
 TEST(Sha256Test, MatchesFipsVectors) {
   EXPECT_EQ(to_hex(compute_sha256({})), "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855");
   EXPECT_EQ(to_hex(compute_sha256(as_byte_view("abc"))),

@@ -104,7 +104,14 @@ struct SampleFile {
   Result<DeliveryStatus> write_segment(DeliveryStore& store, std::uint32_t index) const {
     const ByteView segment = ByteView(content).subspan(index * layout.segment_bytes, layout.get_segment_size(index));
     const ByteView pieces[] = {segment.first(segment.size() / 3), segment.subspan(segment.size() / 3)};
-    return store.write_segment(layout, index, segment_hashes[index], pieces, kStartTime);
+    StagedFile file = layout;
+    Sha256 hash;
+    hash.update(ByteView(content).first(index * layout.segment_bytes));
+    const std::optional<Digest> input = hash.get_chaining_value();
+    hash.update(segment);
+    const std::optional<Digest> output = index + 1 == segment_hashes.size() ? hash.finish() : hash.get_chaining_value();
+    if (input && output) file.hash_step = {*input, *output};
+    return store.write_segment(file, index, segment_hashes[index], pieces, kStartTime);
   }
 
   Result<DeliveryStatus> commit_file(DeliveryStore& store) const {

@@ -1,6 +1,7 @@
 #include "tests/transfer/transfer_network.hpp"
 
 #include "forwarding/ground_selector.hpp"
+#include "link/link_types.hpp"
 #include "testbed/simulator/omitted_payload.hpp"
 
 namespace crossflow {
@@ -274,7 +275,7 @@ void TransferNetwork::poll_ground(Ground& ground) {
   ground.blocking_executor->complete_jobs(now, now);
   ground.receiver->poll(now);
   while (std::optional<GroundReply> reply = ground.receiver->poll_reply()) {
-    EXPECT_LE(reply->payload.size(), kMaxGroundMessageBytes);
+    EXPECT_LE(reply->payload.size(), kMaxLinkMessageBytes / 4);
     if (reply_filter && !reply_filter(reply->payload)) continue;
     arrivals_.emplace(now + settings.delay, [this, reply] {
       sources[reply->route.source - kFirstSourceId].sender->handle_reply(reply->payload, now);

@@ -99,6 +99,7 @@ class BackendStore final : public DeliveryStore {
     ASSIGN_OR_RETURN(WriteTarget target, find_write_target(file));
     if (target.record) return DeliveryStatus{.record = std::move(target.record)};
     const Election& election = target.election;
+    hash_steps_.add_step(election.upload.attempt, file, index, hash);
     const Result<std::string> entity_tag = uploads_.start_write(election, index, hash).and_then([&] {
       return backend_->write_segment(election.upload, file, index, hash, content);
     });
@@ -331,6 +332,7 @@ class BackendStore final : public DeliveryStore {
     if (backend_->is_remote() && record.attempt_id == attempt.id) {
       uploads_.remove_election(file.key);
       std::ignore = staging_.remove_released_upload(upload.election, upload.may_have_lease);
+      if (hash_steps_.has_records(file)) std::ignore = backend_->remove_directory(attempt.get_key(kProgressArea));
     } else {
       if (record.attempt_id == attempt.id) std::ignore = backend_->remove_staging_entry(attempt);
       remove_staging(file.key, record);
@@ -360,11 +362,17 @@ class BackendStore final : public DeliveryStore {
     // A collector removes its decision after the content, so only this step shows that the content still exists.
     const auto change_time =
         backend_->complete_upload(election.upload, file, segments, release.name)
-            .and_then([&](const std::unique_ptr<File>& content) -> Result<std::optional<ChangeTime>> {
-              if (!content) return ChangeTime{};
+            .and_then([&](std::unique_ptr<File> content) -> Result<std::optional<ChangeTime>> {
+              FileHashCheck check{.sha256 = release.sha256, .are_segments_verified = !content};
+              ASSIGN_OR_RETURN(check.steps, hash_steps_.load_steps(attempt, file, ranges));
+              const bool is_hashed = !content_handler_.has_payload() || ReadBack::has_known_hash(ranges, check);
+              if (!content && is_hashed) return ChangeTime{};
+              if (!content) {
+                ASSIGN_OR_RETURN(content, backend_->open_release(backend_->get_release_path(attempt, release.name)));
+              }
               ASSIGN_OR_RETURN(const ChangeTime current_change_time, content->get_change_time());
-              if (backend_->take_early_read_back(attempt, ranges.size())) return current_change_time;
-              return read_back_.verify_segments(attempt, *content, ranges, now);
+              if (backend_->take_early_read_back(attempt, ranges.size()) && is_hashed) return current_change_time;
+              return read_back_.verify_segments(attempt, *content, ranges, now, is_hashed ? nullptr : &check);
             });
     if (change_time) return CommitState{.is_complete = true, .verified_change_time = *change_time};
     if (change_time.error().code == ErrorCode::NotFound) return abandon();
@@ -379,6 +387,7 @@ class BackendStore final : public DeliveryStore {
   Staging staging_;
   BatchJournal batches_;
   ReadBack read_back_;
+  HashStepTable hash_steps_{*backend_};
   UploadCache uploads_;  ///< Empty unless the backend is remote.
   FileLocks file_locks_;
   std::mutex mutex_;

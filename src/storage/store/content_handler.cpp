@@ -18,14 +18,14 @@ class DefaultContentHandler final : public ContentHandler {
     return make_error(ErrorCode::InvalidArgument, "the content has {} bytes, expected {}", actual_size, size);
   }
 
-  [[nodiscard]] bool has_sha256(ContentPieces content, const Digest& sha256) const override {
+  [[nodiscard]] bool has_sha256(ContentPieces content, const Digest& sha256, Sha256* file_hash) const override {
     constexpr std::size_t kMaxPrefetchBytes = 512;
     Sha256 hash;
     for (std::size_t index = 0; index < content.size(); ++index) {
       // Symbols are scattered and no longer in cache, so the hardware prefetcher would start late at each one.
       if (index + 1 < content.size())
         prefetch_bytes(content[index + 1].data(), std::min(content[index + 1].size(), kMaxPrefetchBytes));
-      hash.update(content[index]);
+      file_hash == nullptr ? hash.update(content[index]) : Sha256::update_pair(hash, *file_hash, content[index]);
     }
     return hash.finish() == sha256;
   }

@@ -9,6 +9,7 @@
 namespace crossflow {
 
 class File;
+class Sha256;
 
 /// The bytes of a file or a segment in order, in pieces of any size.
 using ContentPieces = std::span<const ByteView>;
@@ -21,14 +22,23 @@ struct ContentRange {
   Digest sha256{};                        ///< Used if there is no checksum.
 };
 
+/// What one segment does to the SHA-256 of its file, as computed by a ground node.
+struct HashStep {
+  Digest input{};   ///< A chaining value.
+  Digest output{};  ///< The next chaining value, or the file's digest after the last segment.
+};
+
 /// Thread-safe.
 class ContentHandler {
  public:
   virtual ~ContentHandler() = default;
 
+  /// False if files have only a size, so that there is nothing to hash.
+  [[nodiscard]] virtual bool has_payload() const { return true; }
   /// Fails with InvalidArgument unless `content` has `size` bytes.
   [[nodiscard]] virtual Result<> validate_size(ContentPieces content, std::uint64_t size) const = 0;
-  [[nodiscard]] virtual bool has_sha256(ContentPieces content, const Digest& sha256) const = 0;
+  /// Also adds `content` to `file_hash`, unless that is null.
+  [[nodiscard]] virtual bool has_sha256(ContentPieces content, const Digest& sha256, Sha256* file_hash) const = 0;
   /// Writes `content`, which has `size` bytes, to the empty `file`.
   [[nodiscard]] virtual Result<> write_file(File& file, ContentPieces content, std::uint64_t size) const = 0;
   /// Reads `range`, and returns whether it is intact.

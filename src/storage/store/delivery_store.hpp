@@ -25,6 +25,8 @@ struct StagedFile {
   std::uint64_t segment_bytes = 0;  ///< File bytes in every segment but the last. A multiple of 4,096 is cheapest.
   /// For the commit of a file with an upload key. It is not part of the staging's identity.
   std::optional<Digest> manifest_hash;
+  /// For the write of one segment. Without it, the commit reads the segment to compute the file's SHA-256.
+  std::optional<HashStep> hash_step;
 
   [[nodiscard]] DeliveryKey get_ledger_key() const { return {key.file, manifest_hash.value_or(key.manifest_hash)}; }
   [[nodiscard]] bool has_valid_layout() const {
@@ -82,6 +84,7 @@ class DeliveryStore {
   virtual Result<Bytes> read_manifest(const DeliveryKey& key) = 0;
   /// Commits and publishes the file if every segment is stored with its entry of `segment_hashes` (the manifest's).
   /// Otherwise the status has no record and lists what is stored; a differing hash discards the file's progress.
+  /// Fails with Corrupt, and discards the progress, unless the segments together have release.sha256.
   /// A read-back can need several calls, which list every segment and set is_reading_back.
   virtual Result<DeliveryStatus> commit_file(const StagedFile& file, std::span<const Digest> segment_hashes,
                                              const ReleaseInfo& release, WallTime now) = 0;

@@ -100,8 +100,10 @@ class S3Backend final : public StoreBackend {
   }
 
   Result<> remove_records(std::span<const std::string> keys) override {
+    for (; keys.size() > kMaxDeletedKeyCount; keys = keys.subspan(kMaxDeletedKeyCount))
+      RETURN_IF_ERROR(remove_records(keys.first(kMaxDeletedKeyCount)));
     // Some stores lack DeleteObjects, and XML cannot hold every key.
-    if (keys.size() > 1 && keys.size() <= kMaxDeletedKeyCount && try_delete_objects(keys)) return {};
+    if (keys.size() > 1 && try_delete_objects(keys)) return {};
     return StoreBackend::remove_records(keys);
   }
 

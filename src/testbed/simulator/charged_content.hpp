@@ -12,12 +12,13 @@ class ChargedContentHandler final : public ContentHandler {
   ChargedContentHandler(const ContentHandler& handler, VirtualExecutor& executor)
       : handler_(handler), executor_(executor) {}
 
+  [[nodiscard]] bool has_payload() const override { return handler_.has_payload(); }
   [[nodiscard]] Result<> validate_size(ContentPieces content, std::uint64_t size) const override {
     executor_.charge_bytes(size);
     return handler_.validate_size(content, size);
   }
-  [[nodiscard]] bool has_sha256(ContentPieces content, const Digest& sha256) const override {
-    return handler_.has_sha256(content, sha256);
+  [[nodiscard]] bool has_sha256(ContentPieces content, const Digest& sha256, Sha256* file_hash) const override {
+    return handler_.has_sha256(content, sha256, file_hash);
   }
   [[nodiscard]] Result<> write_file(File& file, ContentPieces content, std::uint64_t size) const override {
     return handler_.write_file(file, content, size);

@@ -9,8 +9,12 @@ namespace crossflow {
 /// Content has no pieces, matches every hash, and is stored as a hole.
 class OmittedContentHandler final : public ContentHandler {
  public:
+  [[nodiscard]] bool has_payload() const override { return false; }
   [[nodiscard]] Result<> validate_size(ContentPieces /*content*/, std::uint64_t /*size*/) const override { return {}; }
-  [[nodiscard]] bool has_sha256(ContentPieces /*content*/, const Digest& /*sha256*/) const override { return true; }
+  [[nodiscard]] bool has_sha256(ContentPieces /*content*/, const Digest& /*sha256*/,
+                                Sha256* /*file_hash*/) const override {
+    return true;
+  }
   [[nodiscard]] Result<> write_file(File& file, ContentPieces /*content*/, std::uint64_t size) const override {
     return file.set_size(size);
   }

@@ -68,4 +68,24 @@ Result<Manifest> parse_manifest(ByteView encoded, const Digest& expected_hash) {
   return manifest;
 }
 
+Bytes encode_spooled_manifest(const Manifest& manifest) {
+  stream_format::ManifestSuffix suffix;
+  for (const Digest& value : manifest.chaining_values) suffix.add_chaining_values(to_field(value));
+  Bytes spooled = encode_manifest(manifest);
+  std::ranges::copy(encode_protobuf(suffix), std::back_inserter(spooled));
+  return spooled;
+}
+
+Result<Manifest> parse_spooled_manifest(Bytes& spooled, const Digest& expected_hash) {
+  ASSIGN_OR_RETURN(auto suffix, parse_protobuf<stream_format::ManifestSuffix>(spooled));
+  stream_format::ManifestSuffix known_fields;
+  known_fields.mutable_chaining_values()->Swap(suffix.mutable_chaining_values());
+  spooled.resize(spooled.size() - known_fields.ByteSizeLong());
+  ASSIGN_OR_RETURN(Manifest manifest, parse_manifest(spooled, expected_hash));
+  for (const std::string& value : known_fields.chaining_values()) {
+    ASSIGN_OR_RETURN(manifest.chaining_values.emplace_back(), to_digest(as_byte_view(value)));
+  }
+  return manifest;
+}
+
 }  // namespace crossflow

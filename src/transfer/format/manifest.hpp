@@ -44,9 +44,16 @@ struct Manifest {
   /// Empty if each equals `content_hash`, as for a file of one segment or without payload.
   std::vector<Digest> segment_hashes;
   FileMetadata metadata;
+  /// The state of the file's SHA-256 after each segment but the last. Not a part of the encoding. Empty if
+  /// segment_bytes is no multiple of the hash's block size, or if an earlier version has spooled the file.
+  std::vector<Digest> chaining_values;
 
   [[nodiscard]] const Digest& get_segment_hash(std::uint32_t index) const {
     return segment_hashes.empty() ? content_hash : segment_hashes[index];
+  }
+  /// Returns the state of the file's SHA-256 before segment `index`.
+  [[nodiscard]] std::optional<Digest> find_chaining_value(std::uint32_t index) const {
+    return index == 0 || index > chaining_values.size() ? std::nullopt : std::optional(chaining_values[index - 1]);
   }
   bool operator==(const Manifest&) const = default;
 };
@@ -54,5 +61,10 @@ struct Manifest {
 Bytes encode_manifest(const Manifest& manifest);
 /// Fails with Corrupt unless the SHA-256 of `encoded` is `expected_hash`.
 Result<Manifest> parse_manifest(ByteView encoded, const Digest& expected_hash);
+
+/// Returns what a spool keeps: the encoding of `manifest`, followed by its chaining values.
+Bytes encode_spooled_manifest(const Manifest& manifest);
+/// As parse_manifest(), and reduces `spooled` to the manifest's encoding.
+Result<Manifest> parse_spooled_manifest(Bytes& spooled, const Digest& expected_hash);
 
 }  // namespace crossflow

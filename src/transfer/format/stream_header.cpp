@@ -30,6 +30,7 @@ Bytes encode_stream_header(const StreamHeader& header) {
   message.set_manifest_bytes(header.manifest_bytes);
   message.set_epoch(header.epoch);
   message.set_upload_id(header.upload_id);
+  if (header.chaining_value) message.set_chaining_value(to_field(*header.chaining_value));
   Bytes encoded(kLengthFieldBytes + message.ByteSizeLong());
   boost::endian::store_big_u16(encoded.data(), static_cast<std::uint16_t>(encoded.size() - kLengthFieldBytes));
   message.SerializeWithCachedSizesToArray(encoded.data() + kLengthFieldBytes);
@@ -61,6 +62,9 @@ Result<ParsedStreamHeader> parse_stream_header(ByteView stream_start) {
   RETURN_IF_ERROR(validate_file_key(header.key.file));
   ASSIGN_OR_RETURN(header.key.manifest_hash, to_digest(as_byte_view(message.manifest_hash())));
   ASSIGN_OR_RETURN(header.segment_hash, to_digest(as_byte_view(message.segment_hash())));
+  if (!message.chaining_value().empty()) {
+    ASSIGN_OR_RETURN(header.chaining_value, to_digest(as_byte_view(message.chaining_value())));
+  }
   if (!header.segmentation.is_valid() || header.segment_index >= header.segmentation.get_segment_count() ||
       header.generation_size == 0 || header.generation_size > kMaxGenerationSymbols ||
       header.manifest_bytes > kMaxManifestBytes || (header.manifest_bytes > 0) != (header.segment_index == 0)) {

@@ -24,6 +24,8 @@ struct StreamHeader {
   /// 0 at first, so that a restarted source continues the same stream. Random after the ground has discarded the data.
   std::uint64_t epoch = 0;
   std::uint64_t upload_id = 0;
+  /// The state of the file's SHA-256 before this segment. It is a hint: the commit checks it.
+  std::optional<Digest> chaining_value;
 
   [[nodiscard]] DeliveryKey get_staging_key() const { return make_staging_key(key, upload_id); }
   bool operator==(const StreamHeader&) const = default;

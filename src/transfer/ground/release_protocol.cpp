@@ -2,6 +2,8 @@
 
 #include <tuple>
 
+#include "crypto/sha256.hpp"
+
 namespace crossflow {
 namespace {
 
@@ -52,6 +54,16 @@ tl::unexpected<SegmentFailure> make_failure(SegmentFailure::Step step, Error err
   return tl::make_unexpected(SegmentFailure{step, std::move(error)});
 }
 
+/// Returns the SHA-256 of a file of several segments up to the segment of `header`, as its source states it.
+std::optional<Sha256> resume_file_hash(const StreamHeader& header) {
+  const Segmentation& segmentation = header.segmentation;
+  if (segmentation.get_segment_count() == 1 || segmentation.segment_bytes % Sha256::kBlockBytes != 0)
+    return std::nullopt;
+  if (header.segment_index == 0) return Sha256();
+  if (!header.chaining_value) return std::nullopt;
+  return Sha256(*header.chaining_value, segmentation.get_segment_offset(header.segment_index));
+}
+
 Result<Bytes> read_scratch(FileSystem& scratch, const DecodedStream& stream) {
   Bytes bytes(stream.assembly->get_spilled_bytes());
   if (bytes.empty()) return bytes;
@@ -67,6 +79,7 @@ struct ReleaseProtocol::VerifiedSegment {
   std::vector<ByteView> content;  ///< Views of `scratch` and of the assembly.
   Bytes prefix;                   ///< Segment 0 only.
   Manifest manifest;              ///< Segment 0 only.
+  std::optional<HashStep> hash_step;
 };
 
 std::vector<SegmentResult> ReleaseProtocol::store_segments(std::span<const DecodedStream> streams, WallTime now) const {
@@ -124,8 +137,14 @@ auto ReleaseProtocol::verify_segment(const DecodedStream& stream) const
 
   VerifiedSegment segment{.scratch = std::move(*scratch)};
   segment.content = assembly.get_pieces(content_range, segment.scratch);
-  if (!content_handler_.has_sha256(segment.content, header.segment_hash)) {
+  std::optional<Sha256> file_hash = content_handler_.has_payload() ? resume_file_hash(header) : std::nullopt;
+  const Digest chaining_value = file_hash ? file_hash->get_chaining_value().value() : Digest();
+  if (!content_handler_.has_sha256(segment.content, header.segment_hash, file_hash ? &*file_hash : nullptr)) {
     return make_failure(SegmentFailure::Step::Verify, {ErrorCode::Corrupt, "the segment does not match segment_hash"});
+  }
+  if (file_hash) {
+    const bool is_last = header.segment_index + 1 == header.segmentation.get_segment_count();
+    segment.hash_step = {chaining_value, is_last ? file_hash->finish() : file_hash->get_chaining_value().value()};
   }
   if (header.segment_index == 0) {
     for (const ByteView piece : assembly.get_pieces({0, content_range.offset}, segment.scratch)) {
@@ -154,7 +173,8 @@ SegmentResult ReleaseProtocol::classify_result(const DeliveryKey& key, Result<Fi
 
 Result<FileProgress> ReleaseProtocol::stage_segment(const StreamHeader& header, const VerifiedSegment& segment,
                                                     WallTime now) const {
-  const StagedFile file{header.get_staging_key(), header.segmentation.file_size, header.segmentation.segment_bytes};
+  const StagedFile file{header.get_staging_key(), header.segmentation.file_size, header.segmentation.segment_bytes,
+                        std::nullopt, segment.hash_step};
   if (header.segment_index == 0) RETURN_IF_ERROR(store_.write_manifest(file, segment.prefix, now));
   ASSIGN_OR_RETURN(DeliveryStatus status,
                    store_.write_segment(file, header.segment_index, header.segment_hash, segment.content, now));

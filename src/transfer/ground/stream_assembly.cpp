@@ -5,7 +5,7 @@
 
 namespace crossflow {
 namespace {
-/// Keeps a report within kMaxGroundMessageBytes. The source repairs the other generations after a later report.
+/// Keeps a report well within one link message. The source repairs the other generations after a later report.
 constexpr int kMaxReportedMasks = 256;
 static_assert(kMaxStreamGenerations <= kMaxGenerationCount);
 }  // namespace

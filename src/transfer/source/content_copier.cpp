@@ -41,7 +41,11 @@ class HashingCopier final : public ContentCopier {
     } while (!next_chunk_.empty() && size % segment_bytes != 0);
     const bool has_more = !next_chunk_.empty();
     if (has_more || size > segment_bytes) manifest_.segment_hashes.push_back(segment_hash_.finish());
-    if (has_more) return true;
+    if (has_more) {
+      if (segment_bytes % Sha256::kBlockBytes == 0)
+        manifest_.chaining_values.push_back(content_hash_.get_chaining_value().value());
+      return true;
+    }
     if (request_.size && size != *request_.size) {
       return make_error(ErrorCode::InvalidArgument, "the contents have {} bytes, but the declared size is {}", size,
                         *request_.size);
@@ -63,12 +67,20 @@ class HashingCopier final : public ContentCopier {
     Result<> written;
     Result<> read;
     threads_.run_tasks(kStageCount, [&](std::size_t stage, std::size_t /*worker_index*/) {
-      if (stage == ContentHash) content_hash_.update(chunk);
-      if (stage == SegmentHash && max_size_ > request_.segment_bytes) segment_hash_.update(chunk);
+      if (stage == ContentHash) is_pipelined_ ? content_hash_.update(chunk) : hash_chunk(chunk);
+      if (stage == SegmentHash && is_pipelined_) segment_hash_.update(chunk);
       if (stage == Write && request_.writer != nullptr) written = request_.writer->append_bytes(chunk);
       if (stage == Read) read = read_next_chunk();
     });
     return written ? read : written;
+  }
+
+  /// Takes less CPU time than two stages, but longer than one of them.
+  void hash_chunk(ByteView chunk) {
+    const auto [size, segment_bytes] = manifest_.segmentation;
+    if (size > segment_bytes) return Sha256::update_pair(content_hash_, segment_hash_, chunk);
+    content_hash_.update(chunk);
+    segment_hash_ = content_hash_;
   }
 
   /// A chunk ends at or before the end of its segment, and is empty only at the end of the contents.

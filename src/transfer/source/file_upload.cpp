@@ -32,7 +32,8 @@ Result<bool> FileUpload::copy_segment(std::vector<UploadSegment>& segments) {
   // Segment 0 carries the manifest. It leaves after the acceptance, so the ground cannot release the file earlier.
   if (streaming_id_ == 0 || index == 0) return has_more_segments_;
   record_.upload_id = streaming_id_;
-  UploadSegment segment{record_, manifest.segmentation.segment_bytes, index, manifest.get_segment_hash(index)};
+  UploadSegment segment{record_, manifest.segmentation.segment_bytes, index, manifest.get_segment_hash(index),
+                        manifest.find_chaining_value(index)};
   ASSIGN_OR_RETURN(segment.record.handle, writer_->share_content());
   segments.push_back(std::move(segment));
   return has_more_segments_;
@@ -45,8 +46,7 @@ Result<AcceptedFile> FileUpload::accept_file(const std::function<WallTime()>& re
   Manifest manifest = copier_->get_manifest();
   manifest.name = record_.name;
   manifest.metadata = metadata_;
-  const Bytes encoded_manifest = encode_manifest(manifest);
-  record_.manifest_hash = compute_sha256(encoded_manifest);
+  record_.manifest_hash = compute_sha256(encode_manifest(manifest));
   record_.sha256 = manifest.content_hash;
   record_.size = manifest.segmentation.file_size;
   // The time is part of a stream's ID, so it must have the same precision after a restart.
@@ -55,7 +55,7 @@ Result<AcceptedFile> FileUpload::accept_file(const std::function<WallTime()>& re
     RETURN_IF_ERROR(check_same_file(*known_record_, record_));
     if (!writer_) return accept_duplicate(*known_record_);
   }
-  ASSIGN_OR_RETURN(SpoolCommit commit, writer_->commit_file(record_, encoded_manifest));
+  ASSIGN_OR_RETURN(SpoolCommit commit, writer_->commit_file(record_, encode_spooled_manifest(manifest)));
   RETURN_IF_ERROR(check_same_file(commit.record, record_));
   return to_accepted_file(std::move(commit.record), /*is_duplicate=*/known_record_ || !commit.is_new);
 }

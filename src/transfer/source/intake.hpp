@@ -35,6 +35,7 @@ struct UploadSegment {
   std::uint64_t segment_bytes = 0;
   std::uint32_t index = 0;
   Digest hash{};
+  std::optional<Digest> chaining_value;
 };
 
 class FileUpload;

@@ -21,12 +21,19 @@ constexpr Duration kMaxProtectedAge = 300ms;
 
 }  // namespace
 
+std::uint64_t compute_address_seed(const DeliveryKey& staging_key) {
+  return truncate_digest(compute_file_digest(staging_key));
+}
+
+GroundAddress make_ground_address(std::uint64_t address_seed, std::uint32_t stripe_index) {
+  return {static_cast<std::uint32_t>(derive_seed(address_seed, stripe_index))};
+}
+
 OutgoingFile::OutgoingFile(SendContext& context, const SpoolRecord& record, bool must_resume)
     : context_(context),
       record_(record),
       file_digest_(compute_file_digest({record.key, record.manifest_hash})),
-      address_seed_(
-          truncate_digest(compute_file_digest(make_staging_key({record.key, record.manifest_hash}, record.upload_id)))),
+      address_seed_(compute_address_seed(make_staging_key({record.key, record.manifest_hash}, record.upload_id))),
       phase_(must_resume ? Phase::QueryingStore : Phase::Sending),
       unsent_segment_bytes_(record.size),
       queue_(context.buffered_symbols),
@@ -39,6 +46,7 @@ void OutgoingFile::add_upload_segment(const UploadSegment& segment, TimePoint no
   manifest_.segment_hashes.resize(segments_.size());
   CROSSFLOW_CHECK(segment.index > 0 && segments_.at(segment.index).state == SegmentState::Withheld);
   manifest_.segment_hashes[segment.index] = segment.hash;
+  if (segment.chaining_value) manifest_.chaining_values.push_back(*segment.chaining_value);
   set_segment_state(segment.index, SegmentState::Unsent);
   advance_queue(now);
 }
@@ -105,6 +113,10 @@ std::optional<SpoolRead> OutgoingFile::start_read(std::size_t target_symbols, st
     open_next_stream().queue_originals();
   }
   return queue_.start_read(read_symbols);
+}
+
+bool OutgoingFile::take_verification_request() {
+  return has_lost_progress_ && !encoded_manifest_.empty() && !std::exchange(has_requested_verification_, true);
 }
 
 bool OutgoingFile::is_ready() const {
@@ -204,6 +216,7 @@ void OutgoingFile::handle_file_report(const status_format::FileReport& report, T
     if (is_stored[index] && segments_[index].state != SegmentState::Withheld) {
       mark_stored(index, now);
     } else if (segments_[index].state == SegmentState::Stored && segments_[index].stored_time <= query_time) {
+      has_lost_progress_ = true;
       start_new_epoch(index);
     }
   }
@@ -287,7 +300,8 @@ OutgoingStream& OutgoingFile::open_next_stream() {
                       .segment_index = index,
                       .segment_hash = manifest_.get_segment_hash(index),
                       .epoch = segments_[index].needs_new_epoch ? context_.random() : 0,
-                      .upload_id = record_.upload_id};
+                      .upload_id = record_.upload_id,
+                      .chaining_value = manifest_.find_chaining_value(index)};
   if (index > 0 && header.upload_id != 0) {
     // The stream ID must be the same before and after the acceptance.
     header.key = header.get_staging_key();
@@ -320,7 +334,7 @@ void OutgoingFile::advance_queue(TimePoint now) {
 
 GroundAddress OutgoingFile::make_address(std::uint32_t segment_index) const {
   const bool is_striped = record_.size > context_.settings.striped_file_bytes;
-  return {static_cast<std::uint32_t>(derive_seed(address_seed_, is_striped ? segment_index : 0))};
+  return make_ground_address(address_seed_, is_striped ? segment_index : 0);
 }
 
 }  // namespace crossflow

@@ -23,6 +23,9 @@ struct QueryTarget {
   std::optional<StreamReference> stream;  ///< nullopt for a query about the whole file.
 };
 
+std::uint64_t compute_address_seed(const DeliveryKey& staging_key);
+GroundAddress make_ground_address(std::uint64_t address_seed, std::uint32_t stripe_index);
+
 class OutgoingFile {
  public:
   /// `record` must outlive the file. If `must_resume`, it sends nothing before the ground has reported its progress.
@@ -55,6 +58,8 @@ class OutgoingFile {
   std::optional<SpoolRead> start_read(std::size_t target_symbols, std::size_t read_symbols);
   void finish_read(SpoolRead spool_read) { queue_.finish_read(std::move(spool_read)); }
   void discard_buffers() { queue_.discard_buffers(); }
+  /// Returns true once after the ground has discarded stored segments, as it does if the file's SHA-256 is wrong.
+  bool take_verification_request();
 
   [[nodiscard]] bool is_ready() const;
   /// These two require is_ready().
@@ -85,8 +90,8 @@ class OutgoingFile {
     TimePoint stored_time;  ///< When the source learned that the segment is stored.
   };
 
-  /// Removes the segment's stream unless `state` is Open.
   [[nodiscard]] Protection select_protection(TimePoint now) const;
+  /// Removes the segment's stream unless `state` is Open.
   void set_segment_state(std::uint32_t index, SegmentState state);
   void mark_stored(std::uint32_t index, TimePoint now);
   void start_new_epoch(std::uint32_t index);
@@ -118,6 +123,8 @@ class OutgoingFile {
   OptionalTime file_query_time_;
   Duration file_query_interval_;
   bool has_sent_file_query_ = false;
+  bool has_lost_progress_ = false;
+  bool has_requested_verification_ = false;
   TimePoint store_query_time_;  ///< When the last answered file query was sent.
 };
 

@@ -37,6 +37,8 @@ OutgoingStream::OutgoingStream(SendContext& context, BatchQueue& queue, StreamHe
       std::clamp<std::uint64_t>(context.settings.generation_size,
                                 divide_rounding_up(max_symbol_count, kMaxStreamGenerations), kMaxGenerationSymbols));
   header.manifest_bytes = static_cast<std::uint32_t>(manifest.size());
+  // The longest names leave no room for the hint at the smallest MTU.
+  if (header.chaining_value && encode_stream_header(header).size() > symbol_bytes) header.chaining_value.reset();
   StreamSource source{.segment_index = header.segment_index, .prefix = encode_stream_header(header)};
   source.stream_id = compute_stream_id(source.prefix);
   source.layout = make_stream_layout(header, source.prefix.size(), symbol_bytes);

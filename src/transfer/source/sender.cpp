@@ -81,12 +81,13 @@ class SpoolSender final : public Sender, private TransferListener {
 
   /// Returns false if the transfer is already known.
   bool add_record(SpoolRecord record, bool may_be_sent, TimePoint now) {
+    unaccepted_keys_.erase(record.upload_id);
     if (uploads_.contains(record.upload_id) && record.status.state == SpoolState::Active &&
         table_.find_transfer(record.key) == nullptr) {
       accept_upload(std::move(record), now);
       return true;
     }
-    end_upload(record.upload_id, now);
+    close_upload(record.upload_id, now);
     may_be_sent |= record.upload_id != 0;
     if (const Transfer* known = table_.find_transfer(record.key);
         known != nullptr && !is_final(known->record.status.state) &&
@@ -125,8 +126,10 @@ class SpoolSender final : public Sender, private TransferListener {
   void add_upload_segment(const UploadSegment& segment, TimePoint now) override {
     const std::uint64_t upload_id = segment.record.upload_id;
     if (segment.index == 1) {
+      unaccepted_keys_[upload_id] = segment.record.key;
       Transfer& transfer = *(uploads_[upload_id] = std::make_unique<Transfer>(Transfer{segment.record, nullptr, now}));
       transfer.record.handle.sequence = next_upload_sequence_++;
+      transfer.record.accept_time = context_.settings.wall_clock.to_wall_time(now);
       transfer.record.manifest_hash = make_staging_key({}, upload_id).manifest_hash;
       set_phase(transfer, Queued);
       set_phase(transfer, Sending);
@@ -137,8 +140,13 @@ class SpoolSender final : public Sender, private TransferListener {
     on_changed(*upload->second, now);
   }
 
-  /// An upload that meets any obstacle also ends here. Once it is accepted, it resumes as after a restart.
   void end_upload(std::uint64_t upload_id, TimePoint now) override {
+    close_upload(upload_id, now);
+    if (const auto key = unaccepted_keys_.extract(upload_id)) exchange_.abort_upload(key.mapped(), upload_id, now);
+  }
+
+  /// An upload that meets any obstacle also ends here. Once it is accepted, it resumes as after a restart.
+  void close_upload(std::uint64_t upload_id, TimePoint now) {
     const auto upload = uploads_.extract(upload_id);
     if (!upload) return;
     set_phase(*upload.mapped(), Idle);
@@ -346,7 +354,7 @@ class SpoolSender final : public Sender, private TransferListener {
   }
 
   void on_deferred(Transfer& transfer, TimePoint now) override {
-    if (transfer.is_upload()) return end_upload(transfer.record.upload_id, now);
+    if (transfer.is_upload()) return close_upload(transfer.record.upload_id, now);
     set_phase(transfer, Deferred);
     deferrals_.add_transfer(transfer, now);
     on_changed(transfer, now);
@@ -414,7 +422,7 @@ class SpoolSender final : public Sender, private TransferListener {
   }
 
   void finish_transfer(Transfer& transfer, TimePoint now, SpoolUpdater::StatusEdit edit) {
-    if (transfer.is_upload()) return end_upload(transfer.record.upload_id, now);
+    if (transfer.is_upload()) return close_upload(transfer.record.upload_id, now);
     set_phase(transfer, Committing);
     updater_.add_change(transfer.record.key, std::move(edit), nullptr);
     on_changed(transfer, now);
@@ -496,6 +504,7 @@ class SpoolSender final : public Sender, private TransferListener {
   std::uint64_t taken_symbol_count_ = 0;
   DeferralQueue deferrals_;
   std::map<std::uint64_t, std::unique_ptr<Transfer>> uploads_;  ///< By upload ID.
+  std::map<std::uint64_t, TransferKey> unaccepted_keys_;        ///< By upload ID, including closed uploads.
   std::int64_t next_upload_sequence_ = kFirstUploadSequence;
   /// Records that replace a transfer whose final state the spool has committed, but has not reported yet.
   std::map<TransferKey, SpoolRecord> successors_;

@@ -105,7 +105,7 @@ void SpoolReader::load_manifest(Transfer& transfer) {
   const auto run = [this, loaded, handle = record.handle, hash = record.manifest_hash,
                     size = record.size]() -> Result<> {
     ASSIGN_OR_RETURN(loaded->second, spool_.read_manifest(handle));
-    ASSIGN_OR_RETURN(loaded->first, parse_manifest(loaded->second, hash));
+    ASSIGN_OR_RETURN(loaded->first, parse_spooled_manifest(loaded->second, hash));
     if (loaded->first.segmentation.file_size == size) return {};
     return make_error(ErrorCode::Corrupt, "the manifest has size {}, expected {}", loaded->first.segmentation.file_size,
                       size);
@@ -116,6 +116,7 @@ void SpoolReader::load_manifest(Transfer& transfer) {
 }
 
 void SpoolReader::read_ahead(Transfer& transfer, std::size_t target_symbols) {
+  if (transfer.file->take_verification_request()) verify_file(transfer);
   const std::size_t read_symbols =
       std::clamp(target_symbols / kReadsPerTarget, kMaxGenerationSymbols, kMaxReadBytes / context_.get_symbol_bytes());
   while (std::optional<SpoolRead> spool_read = transfer.file->start_read(target_symbols, read_symbols)) {
@@ -135,6 +136,13 @@ void SpoolReader::verify_segment(Transfer& transfer, std::uint32_t segment_index
   };
   submit_task({&transfer, transfer.file, run,
                [segment_index](OutgoingFile& file, TimePoint now) { file.restart_segment(segment_index, now); }});
+}
+
+void SpoolReader::verify_file(Transfer& transfer) {
+  const auto run = [this, record = transfer.record] {
+    return context_.settings.payload->verify_range(spool_, record.handle, 0, record.size, record.sha256);
+  };
+  submit_task({&transfer, transfer.file, run, [](OutgoingFile&, TimePoint) {}});
 }
 
 void SpoolReader::poll(TimePoint now) {

@@ -28,6 +28,8 @@ class SpoolReader {
     std::function<void(OutgoingFile&, TimePoint now)> finish;
   };
 
+  /// Reports the file as damaged unless the spooled copy has its SHA-256. Sending continues meanwhile.
+  void verify_file(Transfer& transfer);
   void submit_task(Task task);
   void finish_task(Task task, const Result<>& result, TimePoint now);
 

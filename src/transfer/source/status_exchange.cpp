@@ -19,6 +19,10 @@ constexpr std::size_t kMaxMissingCertificates = 1024;
 constexpr Duration kQueryLifetime = 30s;
 constexpr Duration kSilenceTimeout = 8s;
 constexpr Duration kStoreDownLifetime = 10s;
+/// An abort is repeated whether or not it is answered, because segments that are still in flight recreate the staging.
+constexpr Duration kAbortDelays[] = {1s, 4s, 16s, 64s};
+/// The staging of further uploads remains until its lease expires.
+constexpr std::size_t kMaxAbortCount = 4096;
 
 }  // namespace
 
@@ -41,6 +45,11 @@ void StatusExchange::remove_transfer(Transfer& transfer) {
 
 void StatusExchange::refresh_route(GroundAddress destination) {
   if (stale_routes_.size() < kMaxStaleRoutes) stale_routes_.insert(destination);
+}
+
+void StatusExchange::abort_upload(const FileKey& key, std::uint64_t upload_id, TimePoint now) {
+  if (aborts_.size() >= kMaxAbortCount) return;
+  for (const Duration delay : kAbortDelays) aborts_.emplace(now + delay, AbortedUpload{key, upload_id});
 }
 
 void StatusExchange::set_path_available(bool is_available, TimePoint now) {
@@ -73,6 +82,9 @@ std::optional<GroundRequest> StatusExchange::poll_request(TimePoint now) {
     first_unanswered_time_ = first_unanswered_time_.value_or(now);
     condition_.is_silent = now - *first_unanswered_time_ >= kSilenceTimeout;
   }
+  for (; byte_count < kTargetRequestBytes && !aborts_.empty() && aborts_.begin()->first <= now;
+       aborts_.erase(aborts_.begin()))
+    byte_count += request.emplace_back(encode_abort(aborts_.begin()->second)).payload.size();
   for (const GroundAddress destination : std::exchange(stale_routes_, {})) {
     status_format::Query query;
     byte_count += request.emplace_back(encode_query(query, destination)).payload.size();
@@ -94,9 +106,23 @@ void StatusExchange::handle_reply(ByteView payload, TimePoint now) {
 }
 
 OptionalTime StatusExchange::get_wake_time() const {
-  if (!is_path_available_ || (stale_routes_.empty() && schedule_.empty())) return std::nullopt;
-  return stale_routes_.empty() ? std::max(earliest_request_time_, schedule_.begin()->first.first)
-                               : earliest_request_time_;
+  OptionalTime time = schedule_.empty() ? OptionalTime() : schedule_.begin()->first.first;
+  if (!aborts_.empty()) time = get_earliest(time, aborts_.begin()->first);
+  if (!stale_routes_.empty()) time = earliest_request_time_;
+  return is_path_available_ && time ? std::max(earliest_request_time_, *time) : OptionalTime();
+}
+
+GroundQuery StatusExchange::encode_abort(const AbortedUpload& upload) const {
+  const DeliveryKey key = make_staging_key({upload.key}, upload.upload_id);
+  status_format::Query query;
+  query.set_query_id(first_query_id_ - 1);  // The reply matches no query.
+  status_format::FileQuery& file_query = *query.mutable_file();
+  file_query.set_tenant(key.file.tenant);
+  file_query.set_file_id(key.file.file_id);
+  file_query.set_manifest_hash(to_field(key.manifest_hash));
+  file_query.set_upload_id(upload.upload_id);
+  file_query.set_is_aborted(true);
+  return encode_query(query, make_ground_address(compute_address_seed(key), 0));
 }
 
 void StatusExchange::set_query_time(Transfer& transfer, OptionalTime time) {

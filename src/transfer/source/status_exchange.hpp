@@ -25,6 +25,8 @@ class StatusExchange {
 
   /// Gives the ground node a current route, on which it can push a receipt without being asked.
   void refresh_route(GroundAddress destination);
+  /// Asks the ground to discard the segments of an upload that will never be accepted.
+  void abort_upload(const FileKey& key, std::uint64_t upload_id, TimePoint now);
   void set_path_available(bool is_available, TimePoint now);
 
   std::optional<GroundRequest> poll_request(TimePoint now);
@@ -40,6 +42,12 @@ class StatusExchange {
     bool is_answered = false;
   };
 
+  struct AbortedUpload {
+    FileKey key;
+    std::uint64_t upload_id = 0;
+  };
+
+  GroundQuery encode_abort(const AbortedUpload& upload) const;
   void set_query_time(Transfer& transfer, OptionalTime time);
   GroundQuery encode_query(status_format::Query& query, GroundAddress destination) const;
   /// Returns the query and its transfer. The latter is null if the query is unknown, answered or obsolete.
@@ -54,6 +62,7 @@ class StatusExchange {
   TransferListener& events_;
   std::map<Digest, Transfer*> transfers_;
   std::map<std::pair<TimePoint, std::int64_t>, Transfer*> schedule_;  ///< By query time and spool sequence.
+  std::multimap<TimePoint, AbortedUpload> aborts_;                    ///< By query time.
   std::set<GroundAddress> stale_routes_;
   bool is_path_available_ = false;
   TimePoint last_request_time_;

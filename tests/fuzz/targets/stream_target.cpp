@@ -1,5 +1,6 @@
 // A faulty source sends a file to a receiver. Hashes and stream IDs are computed after the mutation of what they cover.
 #include "crypto/sha256.hpp"
+#include "link/link_types.hpp"
 #include "tests/fuzz/targets/fuzz_host.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
 #include "transfer/format/status_format.pb.h"
@@ -75,7 +76,8 @@ class FaultySource {
       receiver_.poll(now_);
       host_.run_jobs(now_);
     }
-    while (const auto reply = receiver_.poll_reply()) CROSSFLOW_CHECK(reply->payload.size() <= kMaxGroundMessageBytes);
+    while (const auto reply = receiver_.poll_reply())
+      CROSSFLOW_CHECK(reply->payload.size() <= kMaxLinkMessageBytes / 4);
   }
 
  private:

@@ -84,6 +84,7 @@ TEST_F(S3StoreTest, SegmentTakesLittleMoreThanOneRequest) {
 }
 
 TEST_F(S3StoreTest, UploadOfOneNodeTakesTenRequestsBesidesItsParts) {
+  file = SampleFile(file.key.file, 1, 1280, 128);  // Only whole blocks of SHA-256 have hash steps.
   const int request_count = count_requests([&] {
     require_value(store->write_manifest(file.layout, file.key.manifest_hash, kStartTime));
     for (std::uint32_t index = 0; index < 10; ++index) require_value(file.write_segment(*store, index));
@@ -123,7 +124,7 @@ TEST_F(S3StoreTest, EveryPutHasAChecksumSoNothingIsReadBack) {
     EXPECT_EQ(request.range, "");
     return execute();
   });
-  require_value(file.deliver_file(*store));
+  require_value(SampleFile({"acme", "large"}, 1, 1000, 128).deliver_file(*store));
   require_value(SampleFile({"acme", "small"}, 1, 10).deliver_file(*store));
 }
 

@@ -2,7 +2,9 @@
 #include <gmock/gmock.h>
 
 #include "tests/transfer/transfer_network.hpp"
+#include "transfer/format/status_format.pb.h"
 #include "transfer/source/file_upload.hpp"
+#include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
 namespace {
@@ -88,6 +90,33 @@ TEST_F(StreamingIntakeTest, AbortedUploadLeavesItsFileIdUsableAndItsStagingIsCol
   network_.restart_all_grounds();
   network_.run_for(1s);
   EXPECT_EQ(measure_tree_bytes(network_.store_disk, "store/.crossflow/staging"), 0U);
+}
+
+TEST_F(StreamingIntakeTest, AbortIsSentFourTimesAndIsNoCancellation) {
+  stage_segments(4);
+  int abort_count = 0;
+  network_.request_filter = [&](const GroundRequest& request) {
+    const auto query = parse_protobuf<status_format::Query>(request.at(0).payload).value();
+    abort_count += query.file().is_aborted() && !query.file().is_cancellation();
+    return false;
+  };
+  end_upload();
+  network_.run_for(3min);
+  EXPECT_EQ(abort_count, 4);
+}
+
+TEST_F(StreamingIntakeTest, WrongOrMissingChainingValuesDoNotPreventTheRelease) {
+  start_upload();
+  std::vector<UploadSegment> segments;
+  while (upload_.value().copy_segment(segments).value()) {
+  }
+  segments.at(2).chaining_value.value()[0] ^= 1;
+  segments.back().chaining_value.reset();
+  for (const UploadSegment& segment : segments) network_.get_sender().add_upload_segment(segment, network_.now);
+  network_.run_for(10s);
+  accept_upload();
+  EXPECT_TRUE(network_.deliver_file(file_));
+  EXPECT_EQ(network_.decoded_bytes[file_.file_id], file_.size);
 }
 
 TEST_F(StreamingIntakeTest, PowerLossDuringTheUploadLeavesItsFileIdUsable) {
