@@ -1,4 +1,4 @@
-// Converts an ION or HDTN contact plan to a links.csv (docs/contact-plans.md).
+// Converts an ION or HDTN contact plan to a links.csv (docs/contacts.md).
 #pragma once
 
 #include <filesystem>

@@ -1,4 +1,4 @@
-// Reads a links.csv as a plan to publish (docs/contact-plans.md).
+// Reads a links.csv as a plan to publish (docs/contacts.md).
 #pragma once
 
 #include <filesystem>

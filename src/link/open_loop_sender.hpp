@@ -1,4 +1,4 @@
-// A satellite's session on a receive-only downlink while feedback has no path (docs/receive-only-stations.md).
+// A satellite's session on a receive-only downlink while feedback has no path (docs/contacts.md).
 #pragma once
 
 #include <deque>

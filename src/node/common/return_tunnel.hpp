@@ -1,4 +1,4 @@
-// Carries a receive-only station's datagrams to its satellite over any other path (docs/receive-only-stations.md).
+// Carries a receive-only station's datagrams to its satellite over any other path (docs/contacts.md).
 #pragma once
 
 #include <optional>
