@@ -3,6 +3,16 @@
 #include "releases/release_selection.hpp"
 
 namespace crossflow {
+namespace {
+
+/// An entry of the retry queue has a line for each delayed task that has skipped it, and this one once it is delivered.
+constexpr const char* kFinishedLine = "/finished/";
+
+bool has_line(const std::optional<std::string>& entry, const std::string& line) {
+  return entry && entry->find(line + "\n") != std::string::npos;
+}
+
+}  // namespace
 
 DeliveryLoop::DeliveryLoop(DeliveryContext context, DeliveryLoopSettings settings)
     : context_(std::move(context)), settings_(std::move(settings)) {
@@ -23,7 +33,11 @@ Result<> DeliveryLoop::deliver_named_files(std::span<const std::string> file_ids
       RETURN_IF_ERROR(context_.store.open_release(record));
   }
   for (const std::string& file_id : file_ids) {
-    if (should_repeat) RETURN_IF_ERROR(delivery_.prepare_repetition(file_id));
+    if (!should_repeat) break;
+    const std::string queue_key = queue_directory_ + "/" + file_id;
+    ASSIGN_OR_RETURN(const auto entry, context_.records.read_record(queue_key));
+    if (has_line(entry, kFinishedLine)) RETURN_IF_ERROR(context_.records.remove_record(queue_key));
+    RETURN_IF_ERROR(delivery_.prepare_repetition(file_id));
   }
   return retry_files(file_ids);
 }
@@ -50,6 +64,9 @@ Result<std::vector<LedgerRecord>> DeliveryLoop::read_page(Cursor& cursor) {
   if (!cursor.feed) {
     RETURN_IF_ERROR(context_.check_store());
     ASSIGN_OR_RETURN(cursor.saved_text, context_.records.read_record(cursor.key));
+    // An earlier process may have crashed before its sync.
+    for (const std::string& directory : {get_parent_path(cursor.key), queue_directory_})
+      RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, context_.records.sync_records(directory)));
     ASSIGN_OR_RETURN(cursor.feed, settings_.open_feed(cursor.saved_text.value_or(""), &cursor != &cursor_));
     RETURN_IF_ERROR(context_.check_store());
   }
@@ -66,10 +83,17 @@ Result<> DeliveryLoop::save_cursor(Cursor& cursor) const {
 }
 
 Result<bool> DeliveryLoop::advance_deliveries(TimePoint now) {
+  finished_keys_.clear();
   RETURN_IF_ERROR(advance_retries(now));
   ASSIGN_OR_RETURN(const auto releases, read_page(cursor_));
   RETURN_IF_ERROR(deliver_batch(releases, /*are_queued=*/false));
   RETURN_IF_ERROR(save_cursor(cursor_));
+  // Until the cursor has passed a release, its entry may be its only record.
+  if (!finished_keys_.empty()) {
+    RETURN_IF_ERROR(context_.commit_records());
+    RETURN_IF_ERROR(context_.records.remove_records(finished_keys_));
+    RETURN_IF_ERROR(context_.records.sync_records(queue_directory_));
+  }
   for (DelayedTask& task : tasks_) task.is_page_passed |= releases.empty();
   return !releases.empty() || (!retried_ids_.empty() && retry_time_ == TimePoint::min());
 }
@@ -110,6 +134,9 @@ Result<> DeliveryLoop::retry_files(std::span<const std::string> file_ids) {
 Result<> DeliveryLoop::deliver_batch(const std::vector<LedgerRecord>& releases, bool are_queued) {
   if (releases.empty()) return {};
   const auto deliver_file = [&](std::size_t index) -> Result<> {
+    const std::string key = queue_directory_ + "/" + releases[index].key.file.file_id;
+    ASSIGN_OR_RETURN(const auto entry, context_.records.read_record(key));
+    if (has_line(entry, kFinishedLine)) return {};
     ASSIGN_OR_RETURN(const auto location, delivery_.deliver_release(releases[index]));
     if (location) settings_.report_delivery(releases[index], *location);
     return {};
@@ -125,38 +152,42 @@ Result<> DeliveryLoop::deliver_batch(const std::vector<LedgerRecord>& releases, 
     }
     return product ? product_results[*product] : Result<>();
   });
-  RETURN_IF_ERROR(context_.check_store());
+  RETURN_IF_ERROR(context_.commit_records());
   return update_queue(releases, results, are_queued);
 }
 
 Result<> DeliveryLoop::update_queue(const std::vector<LedgerRecord>& releases, const BatchResults& results,
                                     bool are_queued) {
   std::vector<StoreRecord> failed_entries;
-  std::vector<std::string> finished_keys;
   for (std::size_t index = 0; index < releases.size(); ++index) {
     const std::string& file_id = releases[index].key.file.file_id;
     const std::string key = queue_directory_ + "/" + file_id;
-    if (results[index] && are_queued) finished_keys.push_back(key);
+    if (results[index] && are_queued) RETURN_IF_ERROR(run_skipped_tasks(releases[index], key));
     if (results[index]) continue;
     settings_.report_failure(file_id, results[index].error());
     failed_entries.push_back({key, ""});
   }
-  if (failed_entries.empty() && finished_keys.empty()) return {};
+  if (failed_entries.empty()) return {};
   failure_count_ += failed_entries.size();
   const BatchResults created = context_.records.create_records(failed_entries);
   for (std::size_t index = 0; index < failed_entries.size(); ++index)
     RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, created[index]));
-  RETURN_IF_ERROR(context_.records.remove_records(finished_keys));
-  const Result<> synced = context_.records.sync_records(queue_directory_);
-  RETURN_IF_ERROR(failed_entries.empty() ? ignore_error(ErrorCode::NotFound, synced) : synced);
-  // The tasks skip the releases that are queued when they are due.
-  for (std::size_t index = 0; are_queued && index < releases.size(); ++index) {
-    for (const DelayedTask& task : tasks_) {
-      if (results[index] && has_age(releases[index], task.delay))
-        RETURN_IF_ERROR((this->*task.action)(releases[index]));
-    }
+  return context_.records.sync_records(queue_directory_);
+}
+
+Result<> DeliveryLoop::run_skipped_tasks(const LedgerRecord& record, const std::string& queue_key) {
+  ASSIGN_OR_RETURN(const auto entry, context_.records.read_record(queue_key));
+  if (entry && !entry->empty()) RETURN_IF_ERROR(add_queue_line(queue_key, *entry, kFinishedLine));
+  for (const DelayedTask& task : tasks_) {
+    if (has_line(entry, task.cursor.key)) RETURN_IF_ERROR((this->*task.action)(record));
   }
+  finished_keys_.push_back(queue_key);
   return {};
+}
+
+Result<> DeliveryLoop::add_queue_line(const std::string& queue_key, const std::string& entry,
+                                      const std::string& line) const {
+  return context_.records.replace_record(queue_key, has_line(entry, line) ? entry : entry + line + "\n");
 }
 
 Result<bool> DeliveryLoop::advance_task(DelayedTask& task) {
@@ -169,15 +200,18 @@ Result<bool> DeliveryLoop::advance_task(DelayedTask& task) {
   for (const LedgerRecord& record : task.page) {
     if (has_age(record, task.delay)) {
       const std::string& file_id = record.key.file.file_id;
-      ASSIGN_OR_RETURN(const bool is_queued, context_.records.has_entry(queue_directory_ + "/" + file_id));
+      const std::string queue_key = queue_directory_ + "/" + file_id;
+      ASSIGN_OR_RETURN(const auto entry, context_.records.read_record(queue_key));
+      const bool is_queued = entry.has_value();
+      if (entry) RETURN_IF_ERROR(add_queue_line(queue_key, *entry, task.cursor.key));
       ASSIGN_OR_RETURN(const bool is_finished, context_.records.has_entry(context_.get_key(file_id, "finished")));
-      if (is_finished && !is_queued) RETURN_IF_ERROR((this->*task.action)(record));
+      if ((is_finished || task.is_page_passed) && !is_queued) RETURN_IF_ERROR((this->*task.action)(record));
       if (is_finished || is_queued || task.is_page_passed) continue;
     }
     remaining_releases.push_back(record);
   }
   if (remaining_releases.size() == task.page.size()) return false;
-  RETURN_IF_ERROR(context_.check_store());
+  RETURN_IF_ERROR(context_.commit_records());
   task.page = std::move(remaining_releases);
   if (task.page.empty()) RETURN_IF_ERROR(save_cursor(task.cursor));
   return task.page.empty();

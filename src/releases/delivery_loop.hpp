@@ -62,6 +62,9 @@ class DeliveryLoop {
   /// On success, each release is delivered or is in the retry queue.
   Result<> deliver_batch(const std::vector<LedgerRecord>& releases, bool are_queued);
   Result<> update_queue(const std::vector<LedgerRecord>& releases, const BatchResults& results, bool are_queued);
+  Result<> run_skipped_tasks(const LedgerRecord& record, const std::string& queue_key);
+  [[nodiscard]] Result<> add_queue_line(const std::string& queue_key, const std::string& entry,
+                                        const std::string& line) const;
   [[nodiscard]] bool has_age(const LedgerRecord& record, Duration age) const {
     return wall_time_ - record.release->release_time >= age;
   }
@@ -77,7 +80,8 @@ class DeliveryLoop {
   Cursor cursor_{get_delivery_cursor_key(context_.tenant)};
   std::vector<DelayedTask> tasks_;
   WallTime wall_time_;
-  std::vector<std::string> retried_ids_;  // What remains of one pass over the queue.
+  std::vector<std::string> retried_ids_;    // What remains of one pass over the queue.
+  std::vector<std::string> finished_keys_;  // Of the queue entries that this step has finished.
   TimePoint retry_time_ = TimePoint::min();
   Backoff retry_backoff_{1s, 1min};
   std::size_t failure_count_ = 0;

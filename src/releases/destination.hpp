@@ -21,23 +21,25 @@ class Destination {
   /// Returns whether `path` is unusable: it exists, lies below a file, has files below it, or is too long.
   virtual Result<bool> has_path(const std::string& path) = 0;
   /// Returns whether `path` is a file with the content of `release`.
-  Result<bool> has_content(const std::string& path, const ReleaseInfo& release) {
-    const Result<> result = open_file(path).and_then([&](const auto& file) { return verify_content(*file, release); });
-    RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, ignore_error(ErrorCode::Corrupt, result)));
-    return result.has_value();
-  }
-  virtual Result<std::unique_ptr<File>> open_file(const std::string& path) = 0;
+  virtual Result<bool> has_content(const std::string& path, const ReleaseInfo& release) = 0;
   /// Returns the handle of a new, empty copy. Any process can use a handle.
   virtual Result<std::string> start_copy(const std::string& path) = 0;
   /// Returns whether stage_copy() can continue a copy that an earlier call has left incomplete.
   [[nodiscard]] virtual bool can_resume() const { return false; }
-  /// Durably stores and verifies `content`. Returns the handle for publish_copy(), which starts with `handle`.
+  /// Durably stores and verifies `content`. Returns the handle for publish_copy(), with the same first line.
   virtual Result<std::string> stage_copy(const std::string& path, const std::string& handle, File& content,
                                          const ReleaseInfo& release) = 0;
   virtual Result<CopyOutcome> publish_copy(const std::string& path, const std::string& handle) = 0;
   /// Succeeds if the copy is not staged.
   virtual Result<> discard_copy(const std::string& path, const std::string& handle) = 0;
 };
+
+/// Returns whether `file` exists and has the content of `release`.
+inline Result<bool> matches_release(const Result<std::unique_ptr<File>>& file, const ReleaseInfo& release) {
+  const Result<> result = file.and_then([&](const auto& content) { return verify_content(*content, release); });
+  RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, ignore_error(ErrorCode::Corrupt, result)));
+  return result.has_value();
+}
 
 /// Neither performs I/O on the destination.
 std::unique_ptr<Destination> make_directory_destination(const std::string& directory);

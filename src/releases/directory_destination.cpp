@@ -56,8 +56,8 @@ class DirectoryDestination final : public Destination {
     return true;
   }
 
-  Result<std::unique_ptr<File>> open_file(const std::string& path) override {
-    return get_posix_file_system().open_untrusted_file(root_, path);
+  Result<bool> has_content(const std::string& path, const ReleaseInfo& release) override {
+    return matches_release(get_posix_file_system().open_untrusted_file(root_, path), release);
   }
 
   Result<std::string> start_copy(const std::string& /*path*/) override {

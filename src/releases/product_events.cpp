@@ -65,11 +65,13 @@ Result<bool> ProductEvents::report_incomplete_product(const Product& product, Wa
 }
 
 Result<> ProductEvents::expire_records(const Product& product) const {
-  const std::string keys[] = {context_.get_key(product.id, "incomplete"), context_.get_key(product.id, "completed")};
-  ASSIGN_OR_RETURN(const bool is_complete, context_.records.has_entry(keys[1]));
+  const std::string key = context_.get_key(product.id, "completed");
+  ASSIGN_OR_RETURN(const bool is_complete, context_.records.has_entry(key));
   if (!is_complete) return {};
   RETURN_IF_ERROR(context_.records.remove_directory(context_.get_key(product.id, "members")));
-  return context_.records.remove_records(keys);
+  RETURN_IF_ERROR(context_.records.remove_record(context_.get_key(product.id, "incomplete")));
+  RETURN_IF_ERROR(context_.commit_records());
+  return context_.records.remove_record(key);
 }
 
 }  // namespace crossflow

@@ -30,9 +30,11 @@ class S3Destination final : public Destination {
         {.method = "GET", .query = {{"list-type", "2"}, {"max-keys", "1"}, {"prefix", get_key(path) + "/"}}}, "<Key>");
   }
 
-  Result<std::unique_ptr<File>> open_file(const std::string& path) override {
-    ASSIGN_OR_RETURN(const S3Response response, client_.send_request({.method = "HEAD", .key = get_key(path)}));
-    return open_s3_object(client_, get_key(path), response.content_length);
+  Result<bool> has_content(const std::string& path, const ReleaseInfo& release) override {
+    const auto open_object = [&](const S3Response& response) {
+      return open_s3_object(client_, get_key(path), response.content_length);
+    };
+    return matches_release(client_.send_request({.method = "HEAD", .key = get_key(path)}).map(open_object), release);
   }
 
   Result<std::string> start_copy(const std::string& path) override {
@@ -47,7 +49,7 @@ class S3Destination final : public Destination {
     const S3MultipartUpload upload = get_upload(path, handle);
     ASSIGN_OR_RETURN(S3Parts parts, release.size > kMinPartBytes ? upload.list_parts() : S3Parts());
     const std::uint64_t part_bytes = std::max(kMinPartBytes, release.size / kMaxStoredSegmentCount + 1);
-    std::string staged_handle = handle;
+    std::string staged_handle = upload.id + "\n";
     Bytes part;
     std::uint32_t part_count = 0;
     const auto upload_part = [&]() -> Result<> {

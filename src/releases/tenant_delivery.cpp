@@ -41,6 +41,7 @@ Result<std::optional<std::string>> TenantDelivery::deliver_release(const LedgerR
   RETURN_IF_ERROR(location);
   if (context_.send_event) {
     ASSIGN_OR_RETURN(const auto repetitions, records_.read_record(context_.get_key(file_id, "repetitions")));
+    RETURN_IF_ERROR(context_.commit_records());  // The event lets the tenant take the file.
     RETURN_IF_ERROR(context_.send_event("file.delivered", context_.tenant + "/" + file_id + repetitions.value_or(""),
                                         record.release->release_time, encode_located_record(record, *location)));
   }
@@ -55,8 +56,8 @@ Result<std::optional<std::string>> TenantDelivery::deliver_release(const LedgerR
 Result<std::string> TenantDelivery::copy_release(const LedgerRecord& record) {
   const std::string& file_id = record.key.file.file_id;
   ASSIGN_OR_RETURN(auto published_location, records_.read_record(context_.get_key(file_id, "published")));
-  if (published_location) return std::move(*published_location);
   const std::string key = context_.get_key(file_id, "copy");
+  if (published_location) return std::move(*published_location);
   ASSIGN_OR_RETURN(auto text, records_.read_record(key));
   PathReservation path;
   if (!text) {
@@ -64,8 +65,7 @@ Result<std::string> TenantDelivery::copy_release(const LedgerRecord& record) {
     ASSIGN_OR_RETURN(text, stage_copy(record, *path));
     ASSIGN_OR_RETURN(text, records_.elect_record(key, *text));
   }
-  RETURN_IF_ERROR(records_.sync_records(get_parent_path(key)));  // Its creator may have crashed first.
-  RETURN_IF_ERROR(context_.check_store());
+  RETURN_IF_ERROR(context_.commit_records());
   ASSIGN_OR_RETURN(const CopyRecord copy, parse_copy_record(*text));
   RETURN_IF_ERROR(discard_copies(file_id, "staging", copy.handle));
 
@@ -80,11 +80,13 @@ Result<std::string> TenantDelivery::copy_release(const LedgerRecord& record) {
     ASSIGN_OR_RETURN(const bool is_visible, destination_->has_content(copy.path, *record.release));
     if (!is_visible && outcome == CopyOutcome::Absent) return make_unknown_error();
     if (!is_visible) {
+      RETURN_IF_ERROR(records_.replace_record(context_.get_key(file_id, "staging"), *text));
       RETURN_IF_ERROR(records_.remove_record(key));
-      RETURN_IF_ERROR(records_.sync_records(get_parent_path(key)));
+      RETURN_IF_ERROR(context_.commit_records());
+      RETURN_IF_ERROR(discard_copies(file_id, "staging"));
+      return make_error(ErrorCode::AlreadyExists, "another writer has interfered with {}", location);
     }
-    std::ignore = destination_->discard_copy(copy.path, copy.handle);
-    if (!is_visible) return make_error(ErrorCode::AlreadyExists, "another writer has interfered with {}", location);
+    RETURN_IF_ERROR(destination_->discard_copy(copy.path, copy.handle));
   }
   RETURN_IF_ERROR(records_.replace_record(context_.get_key(file_id, "published"), location));
   return location;
@@ -99,7 +101,8 @@ Result<std::string> TenantDelivery::stage_copy(const LedgerRecord& record, const
     copies.push_back({destination_->get_location(), path, handle});
     std::string text;
     for (const CopyRecord& copy : copies) text += encode_copy_record(copy);
-    const Result<> result = records_.replace_record(context_.get_key(file_id, "staging"), text);
+    const Result<> result =
+        records_.replace_record(context_.get_key(file_id, "staging"), text).and_then(context_.check_store);
     if (!result) std::ignore = destination_->discard_copy(path, handle);
     RETURN_IF_ERROR(result);
   }
@@ -128,7 +131,8 @@ Result<> TenantDelivery::discard_copies(const std::string& file_id, std::string_
                                         const std::string& kept_handle) {
   ASSIGN_OR_RETURN(const auto copies, read_copies(file_id, kind));
   for (const CopyRecord& copy : copies) {
-    if (!kept_handle.starts_with(copy.handle)) RETURN_IF_ERROR(destination_->discard_copy(copy.path, copy.handle));
+    if (kept_handle.substr(0, kept_handle.find('\n')) != copy.handle.substr(0, copy.handle.find('\n')))
+      RETURN_IF_ERROR(destination_->discard_copy(copy.path, copy.handle));
   }
   return records_.remove_record(context_.get_key(file_id, kind));
 }
@@ -170,11 +174,16 @@ Result<> TenantDelivery::prepare_repetition(const std::string& file_id) {
 }
 
 Result<> TenantDelivery::expire_records(const LedgerRecord& record) {
+  RETURN_IF_ERROR(discard_copies(record.key.file.file_id, "staging"));
   std::vector<std::string> keys;
-  for (const char* kind : {"staging", "copy", "published", "repetitions", "finished"})
+  for (const char* kind : {"copy", "published", "repetitions", "finished"})
     keys.push_back(context_.get_key(record.key.file.file_id, kind));
   const auto content = context_.store.open_release(record);
-  if (content || content.error().code != ErrorCode::NotFound) keys.resize(3);
+  if (content || content.error().code == ErrorCode::Corrupt) {
+    keys.resize(2);
+  } else if (content.error().code != ErrorCode::NotFound) {
+    return tl::make_unexpected(content.error());
+  }
   return records_.remove_records(keys);
 }
 

@@ -24,6 +24,10 @@ struct DeliveryContext {
   [[nodiscard]] std::string get_key(const std::string& id, std::string_view kind) const {
     return fmt::format("deliveries/{}/{}.{}", tenant, id, kind);
   }
+  /// Makes the visible records durable, even if their writer has crashed, and then checks the store.
+  [[nodiscard]] Result<> commit_records() const {
+    return ignore_error(ErrorCode::NotFound, records.sync_records("deliveries/" + tenant)).and_then(check_store);
+  }
 
   std::string tenant;
   DeliveryStore& store;

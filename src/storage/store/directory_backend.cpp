@@ -83,8 +83,10 @@ class DirectoryBackend final : public StoreBackend {
   Result<> replace_record(const std::string& key, const std::string& text) override {
     const std::string temporary_key = fmt::format("{}/{}", kTemporaryArea, temporary_names_.draw_name());
     RETURN_IF_ERROR(create_record(temporary_key, text));
-    RETURN_IF_ERROR(create_parent_directories(key));
-    RETURN_IF_ERROR(file_system_.rename_path(get_path(temporary_key), get_path(key)));
+    const Result<> result = create_parent_directories(key).and_then(
+        [&] { return file_system_.rename_path(get_path(temporary_key), get_path(key)); });
+    forget_missing_directories(result);
+    RETURN_IF_ERROR(result);
     return file_system_.sync_directory(get_parent_path(get_path(key)));
   }
 

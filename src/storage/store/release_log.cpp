@@ -87,6 +87,11 @@ Result<> ReleaseLogReader::read_chain(const HistoryChain& chain, std::uint64_t& 
       });
     };
     RETURN_IF_ERROR(run_in_parallel(read_count, read_entry, thread_count_).get_first_failure());
+    // A power loss must not remove an entry that a cursor has passed.
+    if (entries[0]) {
+      RETURN_IF_ERROR(
+          ignore_error(ErrorCode::Unavailable, backend_.sync_records(fmt::format("{}/{}", kLogArea, tenant_))));
+    }
     for (auto& entry : entries) {
       const std::string key = get_log_key(tenant_, chain, number + 1);
       if (!entry) {

@@ -1,9 +1,21 @@
 #include "storage/store/store_check.hpp"
 
+#include <system_error>
+
 #include "storage/store/release_log_import.hpp"
 #include "storage/store/store_identity.hpp"
 
 namespace crossflow {
+namespace {
+
+/// A tenant's lack of access is not transient.
+bool is_transient(const Error& error) {
+  return error.code == ErrorCode::Unavailable ||
+         (error.code == ErrorCode::Io &&
+          error.message.find(std::generic_category().message(EACCES)) == std::string::npos);
+}
+
+}  // namespace
 
 Result<std::optional<std::string>> find_identity_change(StoreBackend& backend, const StoreIdentity& identity) {
   const auto stored_identity = read_store_identity(backend);
@@ -42,7 +54,7 @@ Result<std::optional<std::string>> StoreCheck::find_difference() {
   ASSIGN_OR_RETURN(auto difference, identity_ ? find_identity_change(backend_, *identity_) : std::nullopt);
   if (!identity_ || difference) {
     const auto identity = read_store_identity(backend_);
-    if (!identity && identity.error().code == ErrorCode::Unavailable) return tl::make_unexpected(identity.error());
+    if (!identity && is_transient(identity.error())) return tl::make_unexpected(identity.error());
     if (!identity || !*identity) return difference;
     if (identity_ &&
         ((*identity)->lineage_id != identity_->lineage_id || (*identity)->generation <= identity_->generation))

@@ -53,6 +53,7 @@ class Customer:
         self.random = random.Random(tenant)
         self.history = DeliveryHistory(destination, self.random.randbytes(32))
         self.repeated_ids: set[str] = set()
+        self.interrupted_ids: set[str] = set()
         self.requests_path = fleet.directory / f"{tenant}.requests"
         self.requests_path.touch()
         (fleet.directory / f"{tenant}.secret").write_bytes(base64.b64encode(self.history.secret))
@@ -126,6 +127,7 @@ class Customer:
         """Uses --again as the manual prescribes, once for each file whose upload a killed MinIO has lost."""
         log = self.deliverer.log_path.read_text()
         file_ids = set(re.findall(r"/(\S+) yet: cannot tell whether", log)) - self.repeated_ids
+        assert file_ids <= self.interrupted_ids, f"no kill of MinIO explains {file_ids - self.interrupted_ids}"
         if file_ids:
             self.repeated_ids |= file_ids
             self.deliverer.kill_process()
@@ -140,6 +142,9 @@ class Customer:
         previous_time_ns = directory.stat().st_mtime_ns
         wait_until(lambda: directory.stat().st_mtime_ns != previous_time_ns, interval_s=0.001)
         target.kill_process()
+        if isinstance(target, MinioServer):  # Only a publication that is in progress can lose its upload.
+            paths = directory.glob("*.copy")
+            self.interrupted_ids |= {path.stem for path in paths if not path.with_suffix(".published").exists()}
 
 
 def start_minio(minio: MinioServer) -> None:

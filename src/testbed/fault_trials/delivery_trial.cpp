@@ -1,0 +1,254 @@
+#include "testbed/fault_trials/delivery_trial.hpp"
+
+#include "crypto/sha256.hpp"
+#include "releases/delivery_loop.hpp"
+#include "storage/naming/product_metadata.hpp"
+#include "storage/store/guarded_store.hpp"
+#include "testbed/fault_trials/file_tree.hpp"
+#include "testbed/fault_trials/simulated_tenant.hpp"
+#include "testbed/random_trials/random_choices.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr const char* kTenant = "imaging";
+constexpr const char* kStore = "store";
+constexpr int kFileCount = 9;
+constexpr int kProductFileCount = 3;
+constexpr int kFaultyStepCount = 50;
+constexpr int kRecoveryStepCount = 12;
+
+struct GroundProcess {
+  std::unique_ptr<SimulatedFileSystem> file_system;
+  std::unique_ptr<GuardedStore> store;
+};
+
+struct ReaderProcess {
+  std::unique_ptr<SimulatedFileSystem> file_system;
+  std::optional<ReleaseFeed> feed;
+};
+
+struct DeliveryProcess {
+  std::unique_ptr<SimulatedFileSystem> file_system;
+  std::unique_ptr<DeliveryStore> store;
+  std::unique_ptr<StoreBackend> records;
+  std::unique_ptr<StoreCheck> check;
+  std::unique_ptr<DeliveryLoop> loop;
+};
+
+class DeliveryTrial {
+ public:
+  DeliveryTrial(std::uint64_t seed, TrialResult& result)
+      : result_(result), random_(derive_seed(seed, 3)), disk_(seed) {}
+
+  void run_trial() {
+    for (const char* directory : {"other", kStore}) {
+      GuardedStore store(make_directory_location(*observer_, directory), {}, {.seed = random_()}, /*node=*/0);
+      store.set_known_stores({}, /*is_urgent=*/true, wall_time_);
+      CROSSFLOW_CHECK(store.check_store());
+    }
+    for (int index = 0; index < kFileCount; ++index) add_file(index);
+    for (; step_ < kFaultyStepCount; ++step_) run_faulty_step();
+    fault_probability_ = 0;
+    if (is_store_swapped_) swap_stores();
+    for (; step_ < kFaultyStepCount + kRecoveryStepCount; ++step_) {
+      wall_time_ += std::chrono::days(100);
+      release_files(/*node=*/0, unacknowledged_files_.size());
+      log_result("the reader", read_log());
+      log_result("the delivery", deliver_files());
+    }
+    finish_checks();
+  }
+
+ private:
+  void add_file(int index) {
+    const std::string file_id = fmt::format("file-{}", index);
+    const std::string product_id = index < kProductFileCount ? "product" : "";
+    ReleaseInfo& release = unacknowledged_files_[file_id];
+    release = {random_.draw_element<std::string>({file_id, "a", "a/b", "by-id"}), file_id.size(),
+               compute_sha256(as_byte_view(file_id))};
+    if (!product_id.empty())
+      release.metadata = {{kProductIdKey, product_id}, {kProductFileCountKey, std::to_string(kProductFileCount)}};
+    tenant_.expect_file(file_id, product_id);
+    log_counts_[file_id] = 0;
+  }
+
+  bool draw_fault(const char* name, double probability) {
+    const bool is_drawn = random_.draw_event(probability);
+    result_.counts[fmt::format("delivery_{}", name)] += is_drawn;
+    if (is_drawn) result_.log += fmt::format("delivery step {}: {}\n", step_, name);
+    return is_drawn;
+  }
+
+  void log_result(std::string_view process, const auto& result) {
+    if (!result) result_.log += fmt::format("delivery step {}: {} fails: {}\n", step_, process, result.error().message);
+  }
+
+  void run_faulty_step() {
+    wall_time_ += 1s;
+    if (draw_fault("clock_step", 0.1)) wall_time_ += random_.draw_element<Duration>({-200h, -1h, -5s, 1h, 200h});
+    const NodeId node = random_.draw_below(std::size(grounds_));
+    if (draw_fault("ground_replaced", 0.1)) {
+      grounds_[node].reset();
+      known_stores_[node] = {};
+    }
+    if (is_store_swapped_ && random_.draw_event(0.5)) swap_stores();
+    if (!is_store_swapped_ && random_.draw_event(0.3)) release_files(node, random_.draw_integer(1, 3));
+    if (random_.draw_event(0.3)) log_result("the reader", read_log());
+    if (random_.draw_event(0.5)) log_result("the delivery", deliver_files());
+  }
+
+  /// Mounts another fleet's store at kStore, or the original again.
+  void swap_stores() {
+    move_volume(*observer_, kStore, is_store_swapped_ ? "other" : "original");
+    move_volume(*observer_, is_store_swapped_ ? "original" : "other", kStore);
+    is_store_swapped_ = !is_store_swapped_;
+  }
+
+  Result<> inject_fault(SimulatedFileSystem& file_system) {
+    if (!file_system.is_killed() && random_.draw_event(fault_probability_)) {
+      if (may_swap_stores_ && !is_store_swapped_ && draw_fault("store_swapped", 0.2)) {
+        swap_stores();
+        return {};
+      }
+      if (draw_fault("kill", 0.4)) file_system.kill_process();
+      if (draw_fault("power_loss", 0.2)) disk_.lose_power();
+      return make_error(ErrorCode::Io, "injected error");
+    }
+    return file_system.is_killed() ? make_error(ErrorCode::Io, "the process is killed") : Result<>();
+  }
+
+  std::unique_ptr<SimulatedFileSystem> mount_disk() {
+    auto file_system = disk_.mount_file_system();
+    file_system->set_operation_hook(
+        [this, &mounted = *file_system](auto /*operation*/, const auto& /*path*/) { return inject_fault(mounted); });
+    return file_system;
+  }
+
+  void release_files(NodeId node, std::size_t count) {
+    std::optional<GroundProcess>& ground = grounds_[node];
+    if (!ground || ground->file_system->is_killed()) {
+      FileSystem& file_system = *ground.emplace(GroundProcess{mount_disk()}).file_system;
+      ground->store = std::make_unique<GuardedStore>(make_directory_location(file_system, kStore), StorePosition(),
+                                                     DeliveryStoreSettings{.seed = random_()}, node);
+    }
+    ground->store->set_known_stores(known_stores_[node], /*is_urgent=*/true, wall_time_);
+    log_result("a ground node", ground->store->check_store());
+    std::vector<std::string> file_ids;
+    for (const auto& [file_id, release] : unacknowledged_files_)
+      file_ids.insert(file_ids.begin() + static_cast<int>(random_.draw_below(file_ids.size() + 1)), file_id);
+    file_ids.resize(std::min(count, file_ids.size()));
+    std::deque<ByteView> contents;
+    std::vector<WholeFile> files;
+    for (const std::string& file_id : file_ids) {
+      ReleaseInfo& release = unacknowledged_files_.at(file_id);
+      release.release_time = wall_time_;
+      files.push_back(
+          {{{kTenant, file_id}, release.sha256}, release, {&contents.emplace_back(as_byte_view(file_id)), 1}});
+    }
+    for (const auto& record : ground->store->release_files(files)) {
+      log_result("a ground node", record);
+      if (record && !draw_fault("receipt_lost", fault_probability_ > 0 ? 0.3 : 0))
+        unacknowledged_files_.erase(record->key.file.file_id);
+    }
+    known_stores_[node] = ground->store->get_announcement();
+  }
+
+  static Result<ReleaseFeed> open_feed(FileSystem& file_system, std::string_view cursor) {
+    std::vector<std::unique_ptr<StoreBackend>> backends;
+    ASSIGN_OR_RETURN(backends.emplace_back(), open_directory_backend(file_system, kStore, {.is_read_only = true}));
+    return ReleaseFeed::open(std::move(backends), {.tenant = kTenant}, cursor);
+  }
+
+  /// A command knows its store only from its start, so the store is swapped only under one that is running.
+  auto allow_store_swap(const auto& call) {
+    may_swap_stores_ = true;
+    auto result = call();
+    may_swap_stores_ = false;
+    return result;
+  }
+
+  Result<> read_log() {
+    if (!reader_.feed || reader_.file_system->is_killed()) {
+      if (is_store_swapped_) return {};
+      reader_.feed.reset();
+      reader_.file_system = mount_disk();
+      ASSIGN_OR_RETURN(reader_.feed, open_feed(*reader_.file_system, cursor_));
+    }
+    ASSIGN_OR_RETURN(const auto releases, allow_store_swap([&] { return reader_.feed->read_releases(); }));
+    for (const LedgerRecord& record : releases) ++log_counts_[record.key.file.file_id];
+    cursor_ = reader_.feed->encode_cursor();
+    return {};
+  }
+
+  Result<> start_delivery() {
+    DeliveryProcess& process = delivery_.emplace(DeliveryProcess{mount_disk()});
+    ASSIGN_OR_RETURN(process.store, open_directory_store(*process.file_system, kStore, {.is_read_only = true}));
+    ASSIGN_OR_RETURN(process.records, open_directory_backend(*process.file_system, kStore, {.seed = random_()}));
+    ASSIGN_OR_RETURN(process.check, StoreCheck::open(*process.records));
+    process.loop = std::make_unique<DeliveryLoop>(
+        DeliveryContext{kTenant, *process.store, *process.records, [&] { return process.check->check_store(); },
+                        &tenant_, std::bind_front(&SimulatedTenant::receive_event, &tenant_)},
+        DeliveryLoopSettings{
+            .open_feed = [&](std::string_view cursor, bool) { return open_feed(*process.file_system, cursor); },
+            .report_delivery = [this](const auto&, const auto&) { ++result_.counts["files_delivered"]; },
+            .report_product = [this](const auto&, auto state) { ++result_.counts[fmt::format("products_{}", state)]; },
+            .report_failure = [this](const auto& file_id,
+                                     const Error& error) { log_result(file_id, Result<>(tl::unexpect, error)); },
+            .thread_count = 1,
+            .content_retention = content_retention_});
+    return {};
+  }
+
+  Result<> deliver_files() {
+    if (!delivery_ || !delivery_->loop || delivery_->file_system->is_killed()) {
+      if (is_store_swapped_) return {};
+      RETURN_IF_ERROR(start_delivery());
+    }
+    for (bool has_more = true; has_more;) {
+      ASSIGN_OR_RETURN(
+          has_more, allow_store_swap([&] { return delivery_->loop->run_step(TimePoint(step_ * 1min), wall_time_); }));
+    }
+    return {};
+  }
+
+  void finish_checks() {
+    for (const auto& [file_id, count] : log_counts_) {
+      if (count != 1)
+        result_.violations.push_back(
+            {Promise::IntactSingleRelease, fmt::format("the release log lists {} {} times", file_id, count)});
+    }
+    tenant_.finish_checks();
+    for (const char* directory : {"", ".crossflow/deliveries/", ".crossflow/delivery-retries/"}) {
+      for (const auto& [path, content] : read_tree(*observer_, fmt::format("{}/{}{}", kStore, directory, kTenant)))
+        result_.violations.push_back(
+            {Promise::Drain, fmt::format("{}{}{} outlasts its retention", directory, kTenant, path)});
+    }
+  }
+
+  TrialResult& result_;
+  RandomChoices random_;
+  SimulatedDisk disk_;
+  const std::unique_ptr<FileSystem> observer_ = disk_.mount_observer();
+  double fault_probability_ = random_.draw_log_uniform(0.001, 0.03);  // For each operation.
+  const Duration content_retention_ = random_.draw_element<Duration>({0s, 1h, 1000h});
+  int step_ = 0;
+  WallTime wall_time_ = kSimulatedWallClock.to_wall_time(to_virtual_time(0));
+  bool may_swap_stores_ = false;
+  bool is_store_swapped_ = false;
+
+  std::map<std::string, ReleaseInfo> unacknowledged_files_;  // By file ID.
+  std::optional<GroundProcess> grounds_[2];
+  KnownStores known_stores_[2];
+  ReaderProcess reader_;
+  std::string cursor_;
+  std::map<std::string, int> log_counts_;  // By file ID.
+  SimulatedTenant tenant_{result_, [this] { return inject_fault(*delivery_.value().file_system); }};
+  std::optional<DeliveryProcess> delivery_;
+};
+
+}  // namespace
+
+void run_delivery_trial(std::uint64_t seed, TrialResult& result) { DeliveryTrial(seed, result).run_trial(); }
+
+}  // namespace crossflow

@@ -1,0 +1,11 @@
+// The part of a fault trial that follows files from their release through the log to their tenant.
+#pragma once
+
+#include "testbed/fault_trials/fault_trial.hpp"
+
+namespace crossflow {
+
+/// Runs the stores of two ground nodes, a log reader and a delivery process on one simulated disk. Adds to `result`.
+void run_delivery_trial(std::uint64_t seed, TrialResult& result);
+
+}  // namespace crossflow

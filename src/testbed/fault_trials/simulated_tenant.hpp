@@ -1,0 +1,46 @@
+// A tenant's bucket and webhook, which check what they receive.
+#pragma once
+
+#include <set>
+
+#include "releases/destination.hpp"
+#include "testbed/fault_trials/fault_trial.hpp"
+
+namespace crossflow {
+
+/// A file's content is its ID. The tenant takes a file once it has accepted its event.
+class SimulatedTenant final : public Destination {
+ public:
+  /// `inject_fault` runs before and after the effect of each call. Its error is the call's result.
+  SimulatedTenant(TrialResult& result, std::function<Result<>()> inject_fault)
+      : result_(result), inject_fault_(std::move(inject_fault)) {}
+
+  [[nodiscard]] std::string get_location() const override { return "bucket"; }
+  Result<bool> has_path(const std::string& path) override;
+  Result<bool> has_content(const std::string& path, const ReleaseInfo& release) override;
+  Result<std::string> start_copy(const std::string& path) override;
+  Result<std::string> stage_copy(const std::string& path, const std::string& handle, File& content,
+                                 const ReleaseInfo& release) override;
+  Result<CopyOutcome> publish_copy(const std::string& path, const std::string& handle) override;
+  Result<> discard_copy(const std::string& path, const std::string& handle) override;
+  Result<> receive_event(std::string_view type, std::string_view subject, WallTime time, std::string_view data);
+
+  /// `product_id` may be empty.
+  void expect_file(const std::string& file_id, const std::string& product_id) { products_[file_id] = product_id; }
+  /// Reports what is missing, and what is still staged.
+  void finish_checks();
+
+ private:
+  [[nodiscard]] bool is_occupied(const std::string& path) const;
+
+  TrialResult& result_;
+  const std::function<Result<>()> inject_fault_;
+  std::map<std::string, std::string> products_;  // By file ID.
+  std::size_t handle_count_ = 0;
+  std::map<std::string, std::string> staged_contents_;   // By handle.
+  std::map<std::string, std::string> visible_contents_;  // By path.
+  std::set<std::string> copied_ids_;
+  std::map<std::string, std::string> events_;  // By type and file or product ID.
+};
+
+}  // namespace crossflow
