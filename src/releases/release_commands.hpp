@@ -42,7 +42,7 @@ struct ReleaseOptions {
 /// Both print one line for each release, continue after a release that fails, and then return an error.
 Result<> list_releases(const ReleaseOptions& options);
 Result<> verify_releases(const ReleaseOptions& options);
-/// Copies one tenant's releases to its own bucket or directory, and calls its webhook (docs/tenant-delivery.md).
+/// Copies one tenant's releases to its own bucket or directory, and calls its webhook (docs/receiving.md).
 Result<> deliver_releases(const ReleaseOptions& options);
 /// Prints what deliver_releases() has yet to deliver to each tenant.
 Result<> report_backlog(const ReleaseOptions& options);

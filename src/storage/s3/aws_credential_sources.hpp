@@ -1,4 +1,4 @@
-// The places from which AWS tools take credentials (docs/s3.md).
+// The places from which AWS tools take credentials (docs/security.md).
 #pragma once
 
 #include "storage/s3/aws_credentials.hpp"

@@ -1,4 +1,4 @@
-// Where an S3 store is, and how its objects are protected (docs/s3.md).
+// Where an S3 store is, and how its objects are protected (docs/security.md).
 #pragma once
 
 #include "storage/s3/aws_credentials.hpp"

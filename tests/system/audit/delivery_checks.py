@@ -1,4 +1,4 @@
-"""Checks what one tenant sent and received against docs/tenant-delivery.md and docs/receiving.md."""
+"""Checks what one tenant sent and received against docs/receiving.md."""
 
 import base64
 import hmac
