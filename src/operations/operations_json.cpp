@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <nlohmann/json.hpp>
 #include <unordered_map>
 
@@ -186,7 +187,7 @@ void add_transfer(JsonWriter& json, const NodeTelemetry& node, const telemetry::
 }
 
 bool matches_filter(const telemetry::TransferEntry& entry, const FleetTransferFilter& filter) {
-  const auto has_text = [&](const std::string& field) { return field.find(filter.text) != std::string::npos; };
+  const auto has_text = [&](const std::string& field) { return boost::algorithm::icontains(field, filter.text); };
   return (!filter.tenant || entry.tenant() == *filter.tenant) && (!filter.state || entry.state() == *filter.state) &&
          (has_text(entry.file_id()) || has_text(entry.name()));
 }
