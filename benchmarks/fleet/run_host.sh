@@ -18,7 +18,7 @@ if ((host_index < store_count)); then
   mkdir -p "$store_directory/shard$host_index"
   MINIO_DOMAIN=s3.test MINIO_ROOT_USER=$AWS_ACCESS_KEY_ID MINIO_ROOT_PASSWORD=$AWS_SECRET_ACCESS_KEY MINIO_UPDATE=off \
     MINIO_BROWSER=off "${MINIO_BINARY:-build/minio/bin/minio}" server --quiet --address :9000 "$store_directory" &
-  trap "sleep 5; kill $!" EXIT # Other hosts may still check their last files.
+  echo "MinIO is process $!. Stop it only after all hosts have finished, because their checks read from it."
 fi
 sleep 5 # Until the servers of all hosts listen.
 AWS_ENDPOINT_URL_S3=http://s3.test:9000 CROSSFLOW_S3_ADDRESSING_STYLE=virtual AWS_EC2_METADATA_DISABLED=true no_proxy=s3.test \
