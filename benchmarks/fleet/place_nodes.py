@@ -9,6 +9,7 @@ import sys
 from pathlib import Path
 
 import numpy as np
+from numpy.typing import NDArray
 
 STEP_COUNT = 300_000
 # A host carries about three times what one pair of hosts does.
@@ -21,7 +22,7 @@ def read_rows(path: Path) -> list[dict[str, str]]:
         return list(csv.DictReader(table))
 
 
-def assign_hosts(traffic: np.ndarray, backhaul: np.ndarray, host_count: int) -> np.ndarray:
+def assign_hosts(traffic: NDArray[np.float64], backhaul: NDArray[np.float64], host_count: int) -> NDArray[np.int64]:
     """Simulated annealing on the sum of cubed host and pair loads. `traffic` is symmetric."""
     random = np.random.default_rng(1)
     node_count = len(traffic)
