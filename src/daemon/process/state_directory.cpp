@@ -39,9 +39,9 @@ StateDirectory::StateDirectory(std::string path, std::vector<std::string> mount_
 
 bool StateDirectory::refresh_lock() {
   if (lock_ && find_file_identity(path_) == locked_identity_) {
-    const bool has_adopted = handle_adoption_request();
+    handle_adoption_request();  // A refused spool opens again by itself, so the node keeps relaying.
     refresh_binding();
-    return has_adopted;
+    return false;
   }
   const bool had_lock = std::exchange(lock_, nullptr) != nullptr;
   const Result<> volume_status = check_volume();
