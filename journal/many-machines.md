@@ -49,3 +49,14 @@ loss, once its nodes were placed by traffic. 16 machines gave 2.2 Gbit/s, with t
 **Question, written before the runs.** Does the fleet release 17 Gbit/s for 150 s with a backlog of 2,000 files, and keep the five
 promises while one machine loses power and another is cut off? One 32-core machine runs out of memory at half that rate.
 At 0.21 Gbit/s a machine, the prediction is that 82 machines suffice, so the run uses 96.
+
+## Result
+
+The prediction was wrong: docs/performance.md has the figures. Real loss was 6% instead of 22%, but more machines and congestion control
+changed together. The busiest host still carries 2.1 times the mean after placement. 133 of 3,908 files were open after a drain of 40 s.
+A first run gave no score, because eight hosts' records were missing when the machines were released.
+
+**The checker reported five violations of promise 1,** rows 115, 1050, 1075, 1106 and 1567. All have 3.2 to 4.6 GB, were acknowledged between
+154 and 165 s, and have no observed release. The likely cause is `run_host.sh`, which stopped each MinIO 5 s after its own launcher, while
+other hosts still downloaded those files. That also fits promise 2 being "not tested". It is not confirmed: the stores and those hosts' output were not
+kept. The script now leaves MinIO running. Repeat the run before relying on promise 1 for striped files on S3.
