@@ -54,7 +54,7 @@ bool StateBinding::has_adoption_request() const {
   return find_file_identity(get_adoption_request_path(state_directory_)).has_value();
 }
 
-Result<bool> StateBinding::adopt_spool() const {
+Result<> StateBinding::adopt_spool() const {
   FileSystem& file_system = get_posix_file_system();
   const std::string spool_binding_path = get_spool_binding_path(state_directory_);
   ASSIGN_OR_RETURN(const auto ids, list_spool_ids(file_system, get_spool_directory(state_directory_)));
@@ -62,8 +62,7 @@ Result<bool> StateBinding::adopt_spool() const {
   const bool is_other_spool = !bound_id || (*bound_id && std::ranges::count(ids, **bound_id) == 0);
   if (is_other_spool) RETURN_IF_ERROR(remove_durably(spool_binding_path));
   RETURN_IF_ERROR(remove_durably(path_));
-  RETURN_IF_ERROR(remove_durably(get_adoption_request_path(state_directory_)));
-  return is_other_spool;
+  return remove_durably(get_adoption_request_path(state_directory_));
 }
 
 Result<> StateBinding::check_volume() const {

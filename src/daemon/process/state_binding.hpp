@@ -25,9 +25,8 @@ class StateBinding {
   /// Records the spool of the locked directory. Fails, and keeps the old record, if the node has had another before.
   [[nodiscard]] Result<> bind_directory() const;
   [[nodiscard]] bool has_adoption_request() const;
-  /// Handles and removes the request. Returns true if the node was bound to another spool, and must load its state
-  /// again.
-  [[nodiscard]] Result<bool> adopt_spool() const;
+  /// Handles and removes the request.
+  [[nodiscard]] Result<> adopt_spool() const;
 
  private:
   struct Record {

@@ -50,11 +50,10 @@ bool StateDirectory::refresh_lock() {
   return std::exchange(is_accessible_, is_accessible) != is_accessible || had_lock || lock_;
 }
 
-bool StateDirectory::handle_adoption_request() {
-  if (!binding_ || !binding_->has_adoption_request()) return false;
-  const Result<bool> is_other_spool = binding_->adopt_spool();
-  if (!is_other_spool) log_event(LogLevel::Error, "spool_adoption_failed", {{"error", is_other_spool.error().message}});
-  return is_other_spool.value_or(false);
+void StateDirectory::handle_adoption_request() {
+  if (!binding_ || !binding_->has_adoption_request()) return;
+  const Result<> result = binding_->adopt_spool();
+  if (!result) log_event(LogLevel::Error, "spool_adoption_failed", {{"error", result.error().message}});
 }
 
 void StateDirectory::refresh_binding() {

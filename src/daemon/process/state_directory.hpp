@@ -32,8 +32,7 @@ class StateDirectory {
  private:
   Result<> check_volume() const;
   Result<> acquire_lock();
-  /// Returns true if the node must load its state again.
-  bool handle_adoption_request();
+  void handle_adoption_request();
 
   std::string path_;
   std::vector<std::string> mount_points_;
