@@ -13,7 +13,6 @@ from local_fleet import REPOSITORY, TENANT, create_fleet, run_crossflow, wait_un
 from minio_server import BUCKET, MINIO_PROGRAM, MinioServer
 
 RELEASED_BINARIES = sorted(REPOSITORY.glob("build/released/*/crossflow"))
-FORMAT_1_BINARIES = [path for path in RELEASED_BINARIES if path.parent.name == "1402ec3"]
 # No content, content in the index, one segment, and two segments.
 FILE_SIZES = [0, 1000, 100_000, 9_000_000]
 PLAN = "start_s,end_s,node_a,terminal_a,node_b,terminal_b,rate_mbps\n0,3600,source,0,station,0,100\n"
@@ -170,8 +169,6 @@ def test_files_that_a_released_version_committed_but_did_not_publish_finish(rele
             assert (tenant_path / name / name).read_bytes() == content, name
 
 
-# Only format 1 lacks the marker that tells whether a missing file was published.
-@pytest.mark.parametrize("released_binary", FORMAT_1_BINARIES, indirect=True)
 def test_operator_resolves_missing_files_that_a_released_version_committed(released_binary, monkeypatch):
     with create_fleet() as fleet:
         site = Site(fleet, minio=None)
@@ -184,6 +181,8 @@ def test_operator_resolves_missing_files_that_a_released_version_committed(relea
         for node in fleet.nodes.values():
             node.stop(signal.SIGKILL)
         shutil.rmtree(fleet.store_directory / ".crossflow/staging")
+        for path in fleet.store_directory.glob(".crossflow/**/*.unpublished"):
+            path.unlink()  # In format 2, these would tell that the files were never published.
         tenant_path.unlink()
 
         monkeypatch.undo()
