@@ -29,7 +29,7 @@ GROUND_LAYERS = [
 ]
 TESTBED_LAYERS = [
     "testbed/link_model testbed/random_trials testbed/simulated_credentials testbed/simulated_disk",
-    "testbed/baselines testbed/emulated_network testbed/scenario",
+    "testbed/baselines testbed/emulated_network testbed/scenario testbed/virtual_fleet",
     "testbed/run_record",
     "testbed/report",
     "testbed/emulator testbed/simulator",

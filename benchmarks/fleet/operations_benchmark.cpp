@@ -6,7 +6,7 @@
 
 #include "operations/fleet_text.hpp"
 #include "operations/operations_json.hpp"
-#include "tests/operations/operated_fleet.hpp"
+#include "testbed/virtual_fleet/operated_fleet.hpp"
 
 namespace crossflow {
 namespace {

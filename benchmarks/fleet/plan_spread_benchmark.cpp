@@ -1,7 +1,7 @@
 // The virtual time in which a contact plan reaches 600 satellites through 40 uplinks of 0.25 Mbit/s, without loss.
 #include <benchmark/benchmark.h>
 
-#include "tests/fleet_documents/test_fleet.hpp"
+#include "testbed/virtual_fleet/test_fleet.hpp"
 
 namespace crossflow {
 namespace {

@@ -104,6 +104,18 @@ Result<std::vector<CertificateSubject>> list_issued_subjects(const path& directo
   return subjects;
 }
 
+Result<std::vector<IssuedKey>> list_issued_keys(const path& directory) {
+  ASSIGN_OR_RETURN(const auto subjects, list_issued_subjects(directory));
+  ASSIGN_OR_RETURN(
+      const RevocationTimes revocations,
+      read_certificate_file(get_credential_files(directory, kAuthorityName).certificate).and_then(parse_revocations));
+  std::vector<IssuedKey> keys;
+  keys.reserve(subjects.size());
+  for (const CertificateSubject& subject : subjects)
+    keys.push_back({subject, revocations.contains(subject.identity.id)});
+  return keys;
+}
+
 KeyDirectory::KeyDirectory(path directory, CertificateAuthority authority, Durability durability)
     : directory_(std::move(directory)),
       authority_(std::move(authority)),

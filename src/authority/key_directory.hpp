@@ -17,6 +17,12 @@ CredentialFiles get_credential_files(const std::filesystem::path& directory, std
 /// Returns every subject that the CA in `directory` has issued, ordered by ID. Does not need the CA's private key.
 Result<std::vector<CertificateSubject>> list_issued_subjects(const std::filesystem::path& directory);
 
+struct IssuedKey {
+  CertificateSubject subject;
+  bool is_revoked = false;  ///< According to ca.crt.
+};
+Result<std::vector<IssuedKey>> list_issued_keys(const std::filesystem::path& directory);
+
 /// Holds ca.crt, ca.key, NAME.crt and NAME.key for each subject, and issued/ID.crt, whose exclusive creation keeps IDs
 /// unique even between concurrent commands. Keys have mode 0600. No file is ever overwritten.
 class KeyDirectory {

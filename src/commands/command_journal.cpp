@@ -32,10 +32,11 @@ void trim_journal(commands::Journal& journal) {
   auto& entries = *journal.mutable_entries();
   while (entries.size() > kMaxEntryCount) {
     const auto oldest = std::min_element(entries.begin(), entries.end(), [](const auto& left, const auto& right) {
-      return std::pair(!left.has_outcome(), left.issue_time_ms()) <
-             std::pair(!right.has_outcome(), right.issue_time_ms());
+      return std::tuple(!left.has_outcome(), left.sequence(), left.issue_time_ms()) <
+             std::tuple(!right.has_outcome(), right.sequence(), right.issue_time_ms());
     });
     journal.set_forgotten_time_ms(std::max(journal.forgotten_time_ms(), oldest->issue_time_ms()));
+    journal.set_forgotten_sequence(std::max(journal.forgotten_sequence(), oldest->sequence()));
     entries.erase(oldest);
   }
   std::size_t size = journal.ByteSizeLong();

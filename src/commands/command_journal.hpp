@@ -10,7 +10,7 @@ namespace crossflow {
 void trim_journal(commands::Journal& journal);
 
 /// Blocking; calls must not overlap. The file has two copies of the journal, which are overwritten in turn. A torn
-/// write thus leaves the previous version, and a full disk, on which commands matter most, refuses no write.
+/// write thus leaves the previous version, and a full disk refuses no write unless it copies on write.
 class JournalFile {
  public:
   JournalFile(FileSystem& file_system, std::string directory)

@@ -11,20 +11,47 @@ constexpr Duration kDiskRetryInterval = 5s;
 /// The ground repeats the commands beyond this number.
 constexpr std::size_t kMaxActiveCount = 64;
 constexpr TimePoint kImmediately = TimePoint::min();
+/// The interval grows by this with each probe, up to kMaxProbeCount times.
+constexpr Duration kProbeInterval = 2s;
+/// After this many, which take 15 minutes of contact, a ground node that has a command has sent it again.
+constexpr unsigned kMaxProbeCount = 30;
+
+/// A release without sequence numbers did not record which entries are uploads.
+bool may_be_unrecorded_upload(const commands::Journal::Entry& entry) {
+  return !entry.has_outcome() && entry.sequence() == 0 && entry.resource() == 0;
+}
 
 }  // namespace
 
-CommandRunner::CommandRunner(OperationsEnvironment environment, CommandHandler handler)
+CommandRunner::CommandRunner(OperationsEnvironment environment, std::optional<std::string> upload_directory,
+                             CommandHandler handler)
     : environment_(std::move(environment)),
       handler_(std::move(handler)),
       new_journal_id_(mix_bits(environment_.seed) | 1),
+      uploads_(environment_, std::move(upload_directory)),
       file_(environment_.file_system, environment_.state_directory),
-      journal_(file_.open_journal(new_journal_id_).value_or(commands::Journal())) {
+      journal_(open_journal().value_or(commands::Journal())) {
   if (journal_.id() == 0) disk_job_time_ = kImmediately;
   environment_.router.add_endpoint(*this);
 }
 
-void CommandRunner::handle_message(const OperationsMessage& message, TimePoint /*now*/) {
+Result<commands::Journal> CommandRunner::open_journal() {
+  return file_.open_journal(new_journal_id_).map(std::bind_front(&UploadReceiver::recover_journal, &uploads_));
+}
+
+std::uint64_t CommandRunner::find_latest_sequence() const {
+  std::uint64_t sequence = journal_.forgotten_sequence();
+  for (const commands::Journal::Entry& entry : journal_.entries()) sequence = std::max(sequence, entry.sequence());
+  return sequence;
+}
+
+void CommandRunner::handle_message(const OperationsMessage& message, TimePoint now) {
+  if (commands::Chunk chunk; message.topic == OperationsTopic::Chunk && chunk.ParseFromString(message.payload)) {
+    if (active_ids_.contains(chunk.command_id())) return uploads_.handle_chunk(std::move(chunk), now);
+    const commands::Journal::Entry* entry = find_entry(chunk.command_id());
+    if (chunk.contents().empty() && entry != nullptr && !entry->has_outcome())
+      finish_attempt(chunk.command_id(), tl::unexpected(make_abandonment_error()));
+  }
   if (message.topic != OperationsTopic::Command) return;
   Result<VerifiedCommand> command = verify_command(environment_.credentials, as_byte_view(message.payload));
   if (!command) return environment_.on_error({command.error().code, "ignored a command: " + command.error().message});
@@ -41,23 +68,42 @@ void CommandRunner::admit_attempt(CommandAttempt attempt) {
     return;
   }
   if (body.has_fetch_logs()) return start_attempt(attempt);
-  const commands::Journal::Entry* entry = find_entry(id);
+  commands::Journal::Entry* entry = find_entry(id);
   if (entry != nullptr && entry->has_outcome()) {
+    if (is_cancellation(body)) return replies_.push_back(sign_outcome(environment_.credentials, id, entry->outcome()));
     finished_ids_.insert(id);
     return;
   }
+  if (is_cancellation(body) && journal_.id() == 0) return start_attempt(attempt);
   if (journal_.id() == 0 || active_ids_.size() >= kMaxActiveCount) return;
   attempt.is_resumed = entry != nullptr;
   if (!attempt.is_resumed) {
     if (const Result<> valid = check_new_command(body); !valid)
       return replies_.push_back(sign_outcome(environment_.credentials, id, to_outcome(tl::unexpected(valid.error()))));
-    commands::Journal::Entry& added = *journal_.add_entries();
-    added.set_command_id(id);
-    added.set_issue_time_ms(body.issue_time_ms());
-    disk_job_time_ = kImmediately;
+    entry = journal_.add_entries();
+    entry->set_command_id(id);
+    entry->set_sequence(body.sequence());
+    if (body.sequence() == 0) entry->set_issue_time_ms(body.issue_time_ms());
   }
+  if (const Result<> ordered = check_order(body); !ordered) return finish_attempt(id, tl::unexpected(ordered.error()));
+  entry->set_resource(get_resource(body));
+  if (body.has_upload_file()) entry->set_partial_id(get_partial_id(body.upload_file()));
+  // A cancellation needs no record of its start, because its repetition has no effect.
+  if (is_cancellation(body)) return start_attempt(attempt);
   active_ids_.insert(id);
-  admitted_attempts_.push_back(std::move(attempt));
+  store_journal([this, attempt] { start_attempt(attempt); });
+}
+
+Result<> CommandRunner::check_order(const commands::Command& command) const {
+  const CommandResource resource = get_resource(command);
+  const bool has_successor = std::ranges::any_of(journal_.entries(), [&](const commands::Journal::Entry& entry) {
+    return entry.sequence() > command.sequence() && have_common_state(entry.resource(), resource);
+  });
+  if (resource == 0 || (!has_successor && command.sequence() >= journal_.forgotten_sequence())) return {};
+  return make_error(ErrorCode::Conflict, "{}; issue it again if it is still needed",
+                    command.sequence() > 0
+                        ? "a newer command has superseded this one"
+                        : "an earlier release signed the command, so it counts as older than the current release's");
 }
 
 Result<> CommandRunner::check_new_command(const commands::Command& command) const {
@@ -66,10 +112,12 @@ Result<> CommandRunner::check_new_command(const commands::Command& command) cons
                       "the satellite has lost or replaced its state directory since the command was signed; issue the "
                       "command again if it is still needed");
   }
-  if (command.issue_time_ms() > journal_.forgotten_time_ms()) return {};
+  if (command.sequence() > 0 ? command.sequence() > journal_.forgotten_sequence()
+                             : command.issue_time_ms() > journal_.forgotten_time_ms())
+    return {};
   return make_error(ErrorCode::Conflict,
-                    "the command is older than those that the satellite remembers, so it may have run before; check "
-                    "the operator's clock, and issue it again if it is still needed");
+                    "the command is older than those that the satellite remembers, so it may have run before; "
+                    "issue it again if it is still needed");
 }
 
 commands::Journal::Entry* CommandRunner::find_entry(std::uint64_t command_id) {
@@ -82,48 +130,104 @@ commands::Journal::Entry* CommandRunner::find_entry(std::uint64_t command_id) {
 void CommandRunner::start_attempt(const CommandAttempt& attempt) {
   active_ids_.insert(attempt.command.id);
   if (is_long_running(attempt.command.body)) replies_.emplace_back().set_command_id(attempt.command.id);
-  handler_(attempt, std::bind_front(&CommandRunner::finish_attempt, this, attempt.command.id));
+  const CommandCallback finish = std::bind_front(&CommandRunner::finish_attempt, this, attempt.command.id);
+  if (!attempt.command.body.has_upload_file()) return handler_(attempt, finish);
+  const auto commit = [this, id = attempt.command.id](const std::string& path, std::function<void()> publish) {
+    if (commands::Journal::Entry* entry = find_entry(id)) entry->set_committed_path(path);
+    store_journal(std::move(publish));
+  };
+  uploads_.start_upload(attempt.command, commit, finish);
 }
 
 void CommandRunner::finish_attempt(std::uint64_t command_id, const std::optional<Result<std::string>>& result) {
   active_ids_.erase(command_id);
-  if (!result) return;
+  if (!result) {
+    probe_count_ = 0;
+    probe_time_ = kImmediately;
+    return;
+  }
   commands::Journal::Entry* entry = find_entry(command_id);
   if (entry == nullptr)
     return replies_.push_back(sign_outcome(environment_.credentials, command_id, to_outcome(*result)));
+  needs_collection_ |= entry->partial_id() != 0 || may_be_unrecorded_upload(*entry);
   *entry->mutable_outcome() = to_outcome(*result);
+  entry->clear_partial_id();
+  entry->clear_committed_path();
   disk_job_time_ = kImmediately;
   finished_ids_.insert(command_id);
 }
 
+void CommandRunner::store_journal(std::function<void()> continuation) {
+  disk_job_time_ = kImmediately;
+  continuations_.push_back(std::move(continuation));
+}
+
+void CommandRunner::probe_uploads(TimePoint now) {
+  OptionalTime next_time;
+  for (const commands::Journal::Entry& entry : journal_.entries()) {
+    if (entry.has_outcome() || active_ids_.contains(entry.command_id())) continue;
+    if (entry.partial_id() == 0 && !may_be_unrecorded_upload(entry)) continue;
+    commands::ChunkRequest request;
+    request.set_command_id(entry.command_id());
+    request.set_is_probe(true);
+    request.set_ends_if_unknown(probe_count_ == kMaxProbeCount);
+    environment_.router.send_to_ground(OperationsTopic::ChunkRequest, request.SerializeAsString(), now);
+    next_time = now + (probe_count_ + 1) * kProbeInterval;
+  }
+  probe_count_ = std::min(probe_count_ + 1, kMaxProbeCount);
+  probe_time_ = next_time;
+}
+
+void CommandRunner::collect_partial_files() {
+  std::vector<std::uint64_t> partial_ids;
+  for (const commands::Journal::Entry& entry : journal_.entries()) {
+    if (may_be_unrecorded_upload(entry)) return;
+    if (!entry.has_outcome() && entry.partial_id() != 0) partial_ids.push_back(entry.partial_id());
+  }
+  uploads_.keep_partial_files(std::move(partial_ids));
+}
+
 void CommandRunner::poll(TimePoint now) {
+  // The ground does not repeat a withdrawn command, so an outage or a restart could otherwise hide that it has run.
+  const bool has_path = !journal_.entries().empty() && environment_.router.has_path_to_ground();
+  if (!std::exchange(had_path_, has_path) && has_path && journal_.entries().rbegin()->has_outcome())
+    finished_ids_.insert(journal_.entries().rbegin()->command_id());
   if (!has_disk_job_ && !disk_job_time_) {
     for (const std::uint64_t id : std::exchange(finished_ids_, {})) {
       if (const commands::Journal::Entry* entry = find_entry(id))
         replies_.push_back(sign_outcome(environment_.credentials, id, entry->outcome()));
     }
-    for (const CommandAttempt& attempt : std::exchange(admitted_attempts_, {})) start_attempt(attempt);
+    if (std::exchange(needs_collection_, false)) collect_partial_files();
+    for (const std::function<void()>& continuation : std::exchange(continuations_, {})) continuation();
   }
+  uploads_.poll(now);
+  if (probe_time_ && now >= *probe_time_ && environment_.router.has_path_to_ground()) probe_uploads(now);
   if (!has_disk_job_ && disk_job_time_ && now >= *disk_job_time_) start_disk_job();
   for (const commands::Reply& reply : std::exchange(replies_, {}))
     environment_.router.send_to_ground(OperationsTopic::CommandReply, reply.SerializeAsString(), now);
 }
 
-OptionalTime CommandRunner::get_wake_time() const { return has_disk_job_ ? std::nullopt : disk_job_time_; }
+OptionalTime CommandRunner::get_wake_time() const {
+  return get_earliest(get_earliest(has_disk_job_ ? std::nullopt : disk_job_time_, uploads_.get_wake_time()),
+                      probe_time_ && environment_.router.has_path_to_ground() ? probe_time_ : std::nullopt);
+}
 
 void CommandRunner::start_disk_job() {
   has_disk_job_ = true;
   disk_job_time_.reset();
   if (journal_.id() == 0) {
     return environment_.executor.submit_work(
-        [this] { return file_.open_journal(new_journal_id_); },
+        [this] { return open_journal(); },
         [this](const Result<commands::Journal>& opened, TimePoint now) {
           record_disk_result(opened.map([this](const commands::Journal& journal) { journal_ = journal; }), now);
         });
   }
   trim_journal(journal_);
-  environment_.executor.submit_work([this, journal = journal_] { return file_.store_journal(journal); },
-                                    std::bind_front(&CommandRunner::record_disk_result, this));
+  environment_.executor.submit_work(
+      [this, journal = journal_] {
+        return environment_.run_with_reserve([&] { return file_.store_journal(journal); });
+      },
+      std::bind_front(&CommandRunner::record_disk_result, this));
 }
 
 void CommandRunner::record_disk_result(const Result<>& result, TimePoint now) {

@@ -4,23 +4,9 @@
 #include <set>
 
 #include "commands/command_journal.hpp"
-#include "commands/signed_command.hpp"
-#include "fleet_documents/operations_router.hpp"
+#include "commands/upload_receiver.hpp"
 
 namespace crossflow {
-
-class Executor;
-
-/// The referenced objects must outlive the endpoint that receives them.
-struct OperationsEnvironment {
-  OperationsRouter& router;
-  const Credentials& credentials;
-  FileSystem& file_system;
-  Executor& executor;
-  std::string state_directory;
-  std::uint64_t seed = 0;  ///< Must differ at each start.
-  ErrorListener on_error;
-};
 
 struct CommandAttempt {
   VerifiedCommand command;
@@ -30,16 +16,15 @@ struct CommandAttempt {
   bool has_round_trip = false;
 };
 
-/// Call it once, on the node's thread. With nullopt, the command is resumed when the ground sends it again.
-using CommandCallback = std::function<void(std::optional<Result<std::string>>)>;
 using CommandHandler = std::function<void(const CommandAttempt&, CommandCallback)>;
 
-/// A command is durable in the journal before it starts, and its outcome before the ground hears of it. Fetching logs
-/// changes nothing, so it bypasses the journal, and works on a node whose disk has failed.
+/// A command is durable in the journal before it starts, and its outcome before the ground hears of it. A command is
+/// refused if one with a higher sequence number has changed the same state. Fetching logs changes nothing, so it
+/// bypasses the journal. A cancellation is idempotent and frees space, so it never waits for the journal.
 class CommandRunner final : public OperationsEndpoint {
  public:
-  /// Blocks while it opens the journal.
-  CommandRunner(OperationsEnvironment environment, CommandHandler handler);
+  /// Blocks while it opens the journal. `handler` runs all commands but uploads.
+  CommandRunner(OperationsEnvironment environment, std::optional<std::string> upload_directory, CommandHandler handler);
 
   void handle_message(const OperationsMessage& message, TimePoint now) override;
   void poll(TimePoint now) override;
@@ -47,27 +32,41 @@ class CommandRunner final : public OperationsEndpoint {
 
   /// Returns 0 while the journal cannot be opened.
   [[nodiscard]] std::uint64_t get_journal_id() const { return journal_.id(); }
+  /// Returns the highest sequence number of a recorded command.
+  [[nodiscard]] std::uint64_t find_latest_sequence() const;
 
  private:
+  Result<commands::Journal> open_journal();
   [[nodiscard]] commands::Journal::Entry* find_entry(std::uint64_t command_id);
   [[nodiscard]] Result<> check_new_command(const commands::Command& command) const;
+  [[nodiscard]] Result<> check_order(const commands::Command& command) const;
   void admit_attempt(CommandAttempt attempt);
   void start_attempt(const CommandAttempt& attempt);
   void finish_attempt(std::uint64_t command_id, const std::optional<Result<std::string>>& result);
+  /// Calls `continuation` from poll() once the journal is durable.
+  void store_journal(std::function<void()> continuation);
+  /// Asks the ground whether the interrupted uploads have ended there.
+  void probe_uploads(TimePoint now);
+  void collect_partial_files();
   void start_disk_job();
   void record_disk_result(const Result<>& result, TimePoint now);
 
   OperationsEnvironment environment_;
   CommandHandler handler_;
   const std::uint64_t new_journal_id_;
+  UploadReceiver uploads_;
   JournalFile file_;
   commands::Journal journal_;
   OptionalTime disk_job_time_;  // Set while the journal is not open, or has changes that no job is storing.
   bool has_disk_job_ = false;
   bool has_disk_failed_ = false;
   std::set<std::uint64_t> active_ids_;
-  // These two wait until the journal is durable.
-  std::vector<CommandAttempt> admitted_attempts_;
+  OptionalTime probe_time_ = TimePoint::min();
+  bool had_path_ = false;
+  unsigned probe_count_ = 0;  // Since an attempt was last interrupted.
+  // These three wait until the journal is durable.
+  std::vector<std::function<void()>> continuations_;
+  bool needs_collection_ = true;
   std::set<std::uint64_t> finished_ids_;
   std::vector<commands::Reply> replies_;
 };

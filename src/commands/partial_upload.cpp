@@ -1,18 +1,54 @@
 #include "commands/partial_upload.hpp"
 
 #include "base/arithmetic.hpp"
+#include "commands/signed_command.hpp"
 #include "fleet_documents/signed_document.hpp"
 #include "storage/file_system/file_hash.hpp"
 
 namespace crossflow {
+namespace {
+
+constexpr std::string_view kPartialPrefix = ".crossflow-upload.";
+
+std::string get_partial_name(std::uint64_t partial_id) { return fmt::format("{}{:016x}", kPartialPrefix, partial_id); }
+
+}  // namespace
+
+std::uint64_t get_partial_id(const commands::UploadFile& upload) {
+  return compute_short_hash(as_byte_view(upload.sha256() + upload.name()));
+}
+
+void recover_uploads(FileSystem& file_system, const std::string& directory, commands::Journal& journal) {
+  for (commands::Journal::Entry& entry : *journal.mutable_entries()) {
+    if (entry.committed_path().empty()) continue;
+    const Result<bool> has_partial_file = file_system.sync_directory(directory).and_then(
+        [&] { return file_system.has_path(directory + '/' + get_partial_name(entry.partial_id())); });
+    if (!has_partial_file) {
+      *entry.mutable_outcome() = to_outcome(
+          make_error(ErrorCode::Io, "the upload may have been published: {}", has_partial_file.error().message));
+    } else if (!*has_partial_file) {
+      *entry.mutable_outcome() = to_outcome(entry.committed_path());
+    }
+    entry.clear_committed_path();
+  }
+}
+
+Result<> remove_partial_files(FileSystem& file_system, const std::string& directory,
+                              std::span<const std::uint64_t> kept_ids) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.list_directory(directory));
+  for (const std::string& name : names) {
+    if (name.starts_with(kPartialPrefix) && std::ranges::count(kept_ids, name, get_partial_name) == 0)
+      RETURN_IF_ERROR(file_system.remove_path(directory + '/' + name));
+  }
+  return {};
+}
 
 PartialUpload::PartialUpload(FileSystem& file_system, std::string directory, commands::UploadFile upload)
     : file_system_(file_system),
       directory_(std::move(directory)),
       upload_(std::move(upload)),
       path_(directory_ + '/' + upload_.name()),
-      partial_path_(fmt::format("{}/.crossflow-upload.{:016x}", directory_,
-                                compute_short_hash(as_byte_view(upload_.sha256() + upload_.name())))) {}
+      partial_path_(directory_ + '/' + get_partial_name(get_partial_id(upload_))) {}
 
 Result<std::uint64_t> PartialUpload::open_file() {
   ASSIGN_OR_RETURN(const bool is_present, check_destination());
@@ -38,21 +74,22 @@ Result<> PartialUpload::append_bytes(std::uint64_t offset, ByteView contents) {
   return offset % kMaxAppendBytes + contents.size() >= kMaxAppendBytes ? file_->sync_data() : Result<>();
 }
 
-Result<std::string> PartialUpload::publish_file() {
-  if (file_) {
-    RETURN_IF_ERROR(file_->allow_all_readers());
-    RETURN_IF_ERROR(file_->sync_data());
-    ASSIGN_OR_RETURN(const bool is_valid, has_signed_contents(*file_));
-    if (!is_valid) return make_error(ErrorCode::Corrupt, "the received contents do not have the signed SHA-256");
-    RETURN_IF_ERROR(check_destination());
-    RETURN_IF_ERROR(file_system_.rename_path(partial_path_, path_));
-  }
-  RETURN_IF_ERROR(file_system_.sync_directory(directory_));
-  return path_;
+Result<> PartialUpload::verify_file() {
+  if (!file_) return {};
+  RETURN_IF_ERROR(file_->allow_all_readers());
+  RETURN_IF_ERROR(file_->sync_data());
+  ASSIGN_OR_RETURN(const bool is_valid, has_signed_contents(*file_));
+  if (is_valid) return {};
+  return make_error(ErrorCode::Corrupt, "the received contents do not have the signed SHA-256");
 }
 
-Result<> PartialUpload::remove_file() {
-  return ignore_error(ErrorCode::NotFound, file_system_.remove_path(partial_path_));
+Result<bool> PartialUpload::publish_file() {
+  if (file_) {
+    RETURN_IF_ERROR(upload_.may_replace() ? file_system_.rename_path(partial_path_, path_)
+                                          : file_system_.rename_exclusively(partial_path_, path_));
+    file_.reset();
+  }
+  return ignore_error(ErrorCode::Unavailable, file_system_.sync_directory(directory_)).has_value();
 }
 
 Result<bool> PartialUpload::has_signed_contents(File& file) const {

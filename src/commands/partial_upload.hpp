@@ -6,6 +6,14 @@
 
 namespace crossflow {
 
+/// Returns the hash in the name of the upload's partial file.
+std::uint64_t get_partial_id(const commands::UploadFile& upload);
+/// Blocks. Gives an outcome to each upload of `journal` that was published just before the last process ended.
+void recover_uploads(FileSystem& file_system, const std::string& directory, commands::Journal& journal);
+/// Blocks. Removes the partial files of `directory`, except those of `kept_ids`.
+Result<> remove_partial_files(FileSystem& file_system, const std::string& directory,
+                              std::span<const std::uint64_t> kept_ids);
+
 /// Blocking; calls must not overlap. The contents have a hidden name until they are complete, verified and durable.
 class PartialUpload {
  public:
@@ -17,9 +25,12 @@ class PartialUpload {
   /// Returns the offset from which contents are needed.
   Result<std::uint64_t> open_file();
   Result<> append_bytes(std::uint64_t offset, ByteView contents);
-  /// Verifies the contents and gives them their name. Returns the path.
-  Result<std::string> publish_file();
-  Result<> remove_file();
+  /// Makes the contents durable, and compares them with the signed hash.
+  Result<> verify_file();
+  /// Gives the verified contents their name. Returns false if that is not yet durable, so that the call must be
+  /// repeated.
+  Result<bool> publish_file();
+  [[nodiscard]] const std::string& get_path() const { return path_; }
 
  private:
   Result<bool> has_signed_contents(File& file) const;

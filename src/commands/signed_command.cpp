@@ -7,6 +7,21 @@
 #include "storage/naming/names.hpp"
 
 namespace crossflow {
+namespace {
+
+/// The high bits of a CommandResource name a scope. These name one item of it, or all items if they are 0.
+constexpr CommandResource kItemMask = (CommandResource{1} << 40) - 1;
+
+CommandResource make_resource(const std::string& scope, const std::string& item = "") {
+  return ((compute_short_hash(as_byte_view(scope)) | (kItemMask + 1)) & ~kItemMask) |
+         (item.empty() ? 0 : compute_short_hash(as_byte_view(item)) & kItemMask);
+}
+
+const commands::ChangeTransfer& get_change(const commands::Command& command) {
+  return command.has_change_product() ? command.change_product() : command.change_transfer();
+}
+
+}  // namespace
 
 Bytes sign_command(const Credentials& signer, const commands::Command& command) {
   fleet::DocumentBody body;
@@ -26,21 +41,53 @@ Result<VerifiedCommand> verify_command(const SignatureVerifier& verifier, ByteVi
   RETURN_IF_ERROR(check_subject_name(command.node_name()));
   if (std::max(command.issue_time_ms(), command.expiry_time_ms()) > kMaxPlanTimeMs)
     return make_error(ErrorCode::InvalidArgument, "the command's times must be before the year 2200");
+  if (command.sequence() > kMaxDocumentVersion || command.idempotency_key().size() > kMaxIdempotencyKeyBytes) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "the command's sequence is {} and its idempotency_key has {} bytes, expected at most {} and {}",
+                      command.sequence(), command.idempotency_key().size(), kMaxDocumentVersion,
+                      kMaxIdempotencyKeyBytes);
+  }
   return VerifiedCommand{origin.document_id, std::move(origin.signer), std::move(command)};
 }
 
-bool is_long_running(const commands::Command& command) { return command.has_send_file() || command.has_upload_file(); }
+bool is_long_running(const commands::Command& command) {
+  return command.has_send_file() || command.has_upload_file() || !command.recover_spool().tenant().empty();
+}
+
+bool is_cancellation(const commands::Command& command) {
+  return get_change(command).change() == "cancel" || get_change(command).change() == "discard";
+}
+
+CommandResource get_resource(const commands::Command& command) {
+  if (is_cancellation(command)) return 0;
+  if (command.has_change_transfer() || command.has_change_product())
+    return make_resource("transfers/" + get_change(command).tenant(), command.change_transfer().file_id());
+  if (command.has_upload_file()) return make_resource("uploads", command.upload_file().name());
+  if (command.has_create_key() || command.has_install_certificate()) return make_resource("key");
+  return command.has_change_settings() ? make_resource("settings") : 0;
+}
+
+bool have_common_state(CommandResource first, CommandResource second) {
+  const bool has_all_items = (first & kItemMask) == 0 || (second & kItemMask) == 0;
+  return first != 0 && (has_all_items ? (first ^ second) <= kItemMask : first == second);
+}
 
 std::string describe_command(const commands::Command& command) {
   using commands::Command;
   switch (command.action_case()) {
-    case Command::kChangeTransfer: {
-      const commands::ChangeTransfer& change = command.change_transfer();
-      return fmt::format("{} {}/{}{}{}", change.change(), change.tenant(), change.file_id(),
-                         change.priority().empty() ? "" : " ", change.priority());
+    case Command::kChangeTransfer:
+    case Command::kChangeProduct: {
+      const commands::ChangeTransfer& change = get_change(command);
+      return fmt::format("{} {}{}/{}{}{}", change.change(), command.has_change_product() ? "product " : "",
+                         change.tenant(), change.file_id(), change.priority().empty() ? "" : " ", change.priority());
     }
     case Command::kSendFile:
       return fmt::format("send {} for {}", command.send_file().path(), command.send_file().tenant());
+    case Command::kRecoverSpool: {
+      const commands::RecoverSpool& recovery = command.recover_spool();
+      return recovery.step() + (recovery.name().empty() ? "" : ' ' + recovery.name()) +
+             (recovery.tenant().empty() ? "" : " for " + recovery.tenant());
+    }
     case Command::kFetchLogs:
       return "logs";
     case Command::kChangeSettings: {

@@ -9,6 +9,7 @@
 namespace crossflow {
 
 inline constexpr std::size_t kMaxCommandBytes = 16 << 10;
+inline constexpr std::size_t kMaxIdempotencyKeyBytes = 128;
 inline constexpr std::size_t kMaxOutcomeTextBytes = 32 << 10;
 inline constexpr std::size_t kUploadChunkBytes = 8 << 10;
 inline constexpr std::uint64_t kMaxUploadBytes = std::uint64_t{4} << 30;
@@ -27,6 +28,14 @@ Bytes sign_command(const Credentials& signer, const commands::Command& command);
 Result<VerifiedCommand> verify_command(const SignatureVerifier& verifier, ByteView document);
 /// Returns true if later commands need only wait for the start of `command`, not for its end.
 bool is_long_running(const commands::Command& command);
+/// Returns true if `command` cancels or discards a transfer or a product.
+bool is_cancellation(const commands::Command& command);
+
+/// A hash of the state that a command overwrites. It is 0 if the command's effect does not depend on its order.
+using CommandResource = std::uint64_t;
+CommandResource get_resource(const commands::Command& command);
+bool have_common_state(CommandResource first, CommandResource second);
+
 /// Returns one line for people.
 std::string describe_command(const commands::Command& command);
 /// An upload's name is one path component that does not start with a dot.

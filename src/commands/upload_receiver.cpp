@@ -16,12 +16,23 @@ constexpr int kMaxTimeoutCount = 3;
 
 }  // namespace
 
-UploadReceiver::UploadReceiver(OperationsEnvironment environment, std::optional<std::string> upload_directory)
-    : environment_(std::move(environment)), upload_directory_(std::move(upload_directory)) {
-  environment_.router.add_endpoint(*this);
+commands::Journal UploadReceiver::recover_journal(commands::Journal journal) const {
+  if (upload_directory_) recover_uploads(environment_.file_system, *upload_directory_, journal);
+  return journal;
 }
 
-void UploadReceiver::start_upload(const VerifiedCommand& command, CommandCallback callback) {
+void UploadReceiver::keep_partial_files(std::vector<std::uint64_t> partial_ids) {
+  if (!upload_directory_) return;
+  executor_.submit_work(
+      [this, ids = std::move(partial_ids)] {
+        return remove_partial_files(environment_.file_system, *upload_directory_, ids);
+      },
+      [this](const Result<>& result, TimePoint /*now*/) {
+        if (!ignore_error(ErrorCode::NotFound, result)) environment_.on_error(result.error());
+      });
+}
+
+void UploadReceiver::start_upload(const VerifiedCommand& command, CommitFunction commit, CommandCallback callback) {
   const commands::UploadFile& request = command.body.upload_file();
   if (!upload_directory_) {
     return callback(make_error(ErrorCode::InvalidArgument,
@@ -29,31 +40,30 @@ void UploadReceiver::start_upload(const VerifiedCommand& command, CommandCallbac
   }
   if (const Result<> valid = validate_upload(request); !valid) return callback(tl::make_unexpected(valid.error()));
   const auto has_name = [&](const auto& entry) { return entry.second.name == request.name(); };
-  if (std::ranges::any_of(uploads_, has_name))
-    return callback(make_error(ErrorCode::Conflict, "another upload of {} is in progress", request.name()));
-  if (uploads_.size() == kMaxUploadCount) return callback(std::nullopt);
+  if (uploads_.size() == kMaxUploadCount || std::ranges::any_of(uploads_, has_name)) return callback(std::nullopt);
 
-  Upload added{
-      request.name(), request.size(), {environment_.file_system, *upload_directory_, request}, std::move(callback)};
+  Upload added{request.name(),
+               request.size(),
+               {environment_.file_system, *upload_directory_, request},
+               std::move(commit),
+               std::move(callback)};
   Upload& upload = uploads_.emplace(command.id, std::move(added)).first->second;
-  environment_.executor.submit_work([&upload] { return upload.file.open_file(); },
-                                    [&upload](const Result<std::uint64_t>& offset, TimePoint now) {
-                                      upload.has_disk_job = false;
-                                      upload.progress_time = now;
-                                      upload.stored_bytes = offset.value_or(0);
-                                      upload.chunks.clear();
-                                      if (!offset) upload.error = offset.error();
-                                    });
+  executor_.submit_work([&upload] { return upload.file.open_file(); },
+                        [&upload](const Result<std::uint64_t>& offset, TimePoint now) {
+                          upload.has_disk_job = false;
+                          upload.progress_time = now;
+                          upload.stored_bytes = offset.value_or(0);
+                          upload.chunks.clear();
+                          if (!offset) upload.error = offset.error();
+                        });
 }
 
-void UploadReceiver::handle_message(const OperationsMessage& message, TimePoint now) {
-  commands::Chunk chunk;
-  if (message.topic != OperationsTopic::Chunk || !chunk.ParseFromString(message.payload)) return;
+void UploadReceiver::handle_chunk(commands::Chunk chunk, TimePoint now) {
   const auto entry = uploads_.find(chunk.command_id());
-  if (entry == uploads_.end()) return;
+  if (entry == uploads_.end() || entry->second.is_committed) return;
   Upload& upload = entry->second;
   if (chunk.contents().empty()) {
-    upload.error = {ErrorCode::Conflict, "the ground has abandoned the upload"};
+    upload.error = make_abandonment_error();
     return;
   }
   const std::uint64_t offset = chunk.offset();
@@ -62,6 +72,7 @@ void UploadReceiver::handle_message(const OperationsMessage& message, TimePoint 
       chunk.contents().size() != std::min<std::uint64_t>(kUploadChunkBytes, upload.size - offset) ||
       !upload.chunks.try_emplace(offset, std::move(*chunk.mutable_contents())).second)
     return;
+  if (upload.server_id == 0) upload.server_id = chunk.server_id();
   update_window(upload, offset, now);
   const Duration gap = now - std::exchange(upload.progress_time, now);
   upload.timeout = std::clamp(std::max(3 * gap, upload.timeout * 7 / 8), kMinTimeout, kMaxTimeout);
@@ -87,8 +98,12 @@ void UploadReceiver::poll(TimePoint now) {
     const auto entry = next++;
     auto& [id, upload] = *entry;
     if (upload.has_disk_job) continue;
-    if (upload.error || upload.stored_bytes == upload.size) {
-      finish_upload(id, upload);
+    if (const std::optional<Error> error = upload.error) {
+      uploads_.extract(entry).mapped().callback(tl::make_unexpected(*error));
+    } else if (upload.is_committed) {
+      if (now >= upload.progress_time + upload.timeout) publish_upload(id, upload);
+    } else if (upload.stored_bytes == upload.size) {
+      commit_upload(upload);
     } else if (upload.timeout_count >= kMaxTimeoutCount && upload.timeout == kMaxTimeout) {
       uploads_.extract(entry).mapped().callback(std::nullopt);
     } else {
@@ -112,6 +127,7 @@ void UploadReceiver::request_chunks(std::uint64_t id, Upload& upload, TimePoint 
     upload.window_chunks = std::max(1.0, upload.window_chunks / 2);
     upload.timeout = std::min(2 * upload.timeout, kMaxTimeout);
     upload.progress_time = now;
+    upload.server_id = 0;
     ++upload.timeout_count;
   }
   const std::uint64_t window_bytes = static_cast<std::uint64_t>(upload.window_chunks) * kUploadChunkBytes;
@@ -121,6 +137,7 @@ void UploadReceiver::request_chunks(std::uint64_t id, Upload& upload, TimePoint 
     commands::ChunkRequest request;
     request.set_command_id(id);
     request.set_offset(offset);
+    request.set_server_id(upload.server_id);
     // An outage is not congestion, so its time does not count toward a timeout.
     if (!upload.has_path) upload.progress_time = now;
     upload.has_path =
@@ -137,7 +154,7 @@ void UploadReceiver::store_chunks(Upload& upload) {
   if (contents.empty()) return;
   upload.stored_bytes += contents.size();
   upload.has_disk_job = true;
-  environment_.executor.submit_work(
+  executor_.submit_work(
       [&upload, offset, bytes = std::move(contents)] { return upload.file.append_bytes(offset, as_byte_view(bytes)); },
       [&upload](const Result<>& result, TimePoint /*now*/) {
         upload.has_disk_job = false;
@@ -145,17 +162,28 @@ void UploadReceiver::store_chunks(Upload& upload) {
       });
 }
 
-void UploadReceiver::finish_upload(std::uint64_t id, Upload& upload) {
+void UploadReceiver::commit_upload(Upload& upload) {
   upload.has_disk_job = true;
-  environment_.executor.submit_work(
-      [&upload, error = upload.error] {
-        Result<std::string> path = error ? tl::make_unexpected(*error) : upload.file.publish_file();
-        if (!path) std::ignore = upload.file.remove_file();
-        return path;
-      },
-      [this, id](Result<std::string> path, TimePoint /*now*/) {
-        uploads_.extract(id).mapped().callback(std::move(path));
-      });
+  executor_.submit_work([&upload] { return upload.file.verify_file(); },
+                        [&upload](const Result<>& result, TimePoint /*now*/) {
+                          if (!result) upload.error = result.error();
+                          upload.is_committed = upload.has_disk_job = !upload.error;
+                          upload.progress_time = TimePoint::min();
+                          if (upload.is_committed)
+                            upload.commit(upload.file.get_path(), [&upload] { upload.has_disk_job = false; });
+                        });
+}
+
+void UploadReceiver::publish_upload(std::uint64_t id, Upload& upload) {
+  upload.has_disk_job = true;
+  executor_.submit_work([&upload] { return upload.file.publish_file(); },
+                        [this, id, &upload](const Result<bool>& is_durable, TimePoint now) {
+                          upload.has_disk_job = false;
+                          upload.progress_time = now;
+                          if (is_durable == false) return;
+                          const auto path = is_durable.map([&](bool) { return upload.file.get_path(); });
+                          uploads_.extract(id).mapped().callback(path);
+                        });
 }
 
 }  // namespace crossflow

@@ -82,6 +82,7 @@ class OperationsRouter {
   /// For a ground node: floods all satellites. Returns false without a station.
   bool send_to_all(OperationsTopic topic, std::string payload, TimePoint now);
 
+  [[nodiscard]] bool has_path_to_ground() const { return !get_ports_to_ground().empty(); }
   /// Returns what periodic messages may use on the next hop.
   [[nodiscard]] Rate get_periodic_rate() const;
   [[nodiscard]] std::uint32_t get_instance() const { return instance_; }

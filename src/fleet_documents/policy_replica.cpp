@@ -101,10 +101,9 @@ Result<bool> PolicyReplica::merge_setting(const fleet::DocumentBody& body, const
         to_string(setting.key.field), setting.key.tenant);
   }
   if (std::ranges::any_of(existing, is_newer)) return false;
-  if (documents_.size() >= (must_replace_all ? 1 : 2) * kMaxPolicyDocumentCount &&
+  if (documents_.size() - revocations_.size() >= (must_replace_all ? 1 : 2) * kMaxPolicyDocumentCount &&
       std::ranges::none_of(existing, is_replaced)) {
-    return make_error(ErrorCode::InvalidArgument,
-                      "the fleet has reached its limit of {} published settings and revocations",
+    return make_error(ErrorCode::InvalidArgument, "the fleet has reached its limit of {} published settings",
                       kMaxPolicyDocumentCount);
   }
 

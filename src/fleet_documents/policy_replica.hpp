@@ -9,7 +9,8 @@
 
 namespace crossflow {
 
-/// A publication may not exceed this. Replicas accept twice as many, so that they can merge after a partition.
+/// Limits the published settings; revocations do not count. Replicas accept twice as many, so that they can merge after
+/// a partition.
 inline constexpr std::size_t kMaxPolicyDocumentCount = 8000;
 inline constexpr std::size_t kMaxPolicyDocumentBytes = 4096;
 

@@ -31,21 +31,25 @@ CommandClient::CommandClient(std::string socket_path, std::unique_ptr<Credential
 
 Result<std::vector<Json>> CommandClient::submit_commands(std::span<const std::string> node_names,
                                                          commands::Command command) {
-  ASSIGN_OR_RETURN(const auto journal_ids, fetch_journal_ids());
+  ASSIGN_OR_RETURN(const Targets targets, fetch_targets());
+  if (!targets.log_error.empty() && get_resource(command) != 0)
+    return make_error(ErrorCode::Io, "the command was not issued, because it cannot be ordered: {}", targets.log_error);
   const WallTime now = WallTime::clock::now();
   command.set_issue_time_ms(now.time_since_epoch() / 1ms);
   command.set_expiry_time_ms((now + lifetime_).time_since_epoch() / 1ms);
   command.set_nonce(draw_secure_seed());
   std::vector<Bytes> documents;
   for (const std::string& name : std::set(node_names.begin(), node_names.end())) {
-    if (!journal_ids.contains(name))
+    if (!targets.satellites.contains(name))
       return make_error(ErrorCode::NotFound, "the ground node has not heard from a satellite \"{}\"", name);
-    if (journal_ids.at(name) == 0 && !command.has_fetch_logs()) {
+    const Json& target = targets.satellites.at(name);
+    command.set_journal_id(parse_id(target.at("journal_id")));
+    if (command.journal_id() == 0 && !command.has_fetch_logs() && !is_cancellation(command)) {
       return make_error(ErrorCode::Unavailable,
                         "{0} cannot record commands on its disk; 'crossflow fleet logs {0}' shows why", name);
     }
     command.set_node_name(name);
-    command.set_journal_id(journal_ids.at(name));
+    command.set_sequence(target.value("next_sequence", std::uint64_t{0}));
     documents.push_back(sign_command(*signer_, command));
   }
   ASSIGN_OR_RETURN(const Json response,
@@ -53,7 +57,7 @@ Result<std::vector<Json>> CommandClient::submit_commands(std::span<const std::st
                        .and_then(parse_json_object));
   auto statuses = response.at("commands").get<std::vector<Json>>();
   // verify_output() relies on these IDs, so they must not be the ground node's choice.
-  for (std::size_t index = 0; index < documents.size(); ++index) {
+  for (std::size_t index = 0; index < documents.size() && command.idempotency_key().empty(); ++index) {
     if (index >= statuses.size() || read_document_id(documents[index]) != parse_id(statuses[index].at("id")))
       return make_error(ErrorCode::Corrupt, "the ground node has confirmed other commands than those submitted");
   }
@@ -98,30 +102,38 @@ Result<commands::UploadFile> CommandClient::stage_upload(const std::filesystem::
 }
 
 Result<std::vector<std::string>> CommandClient::list_satellites() {
-  ASSIGN_OR_RETURN(const auto journal_ids, fetch_journal_ids());
+  ASSIGN_OR_RETURN(const Targets targets, fetch_targets());
   std::vector<std::string> names;
-  names.reserve(journal_ids.size());
-  for (const auto& [name, journal_id] : journal_ids) names.push_back(name);
+  names.reserve(targets.satellites.size());
+  for (const auto& [name, target] : targets.satellites) names.push_back(name);
   return names;
 }
 
-Result<std::map<std::string, std::uint64_t>> CommandClient::fetch_journal_ids() {
-  ASSIGN_OR_RETURN(const Json response, http_.send_get("/v1/fleet/nodes").and_then(parse_json_object));
-  std::map<std::string, std::uint64_t> journal_ids;
+Result<CommandClient::Targets> CommandClient::fetch_targets() {
+  Result<std::string> body = http_.send_get("/v1/fleet/command-targets");
+  // During an upgrade, the ground node may not have a command log yet.
+  if (!body && body.error().code == ErrorCode::NotFound) body = http_.send_get("/v1/fleet/nodes");
+  ASSIGN_OR_RETURN(const Json response, body.and_then(parse_json_object));
+  Targets targets{.log_error = response.value("log_error", "")};
   for (const Json& node : response.at("nodes")) {
-    if (node.value("role", "") == to_string(Role::Satellite))
-      journal_ids.emplace(node.value("name", ""), parse_id(node.at("journal_id")));
+    if (node.value("role", "satellite") == "satellite") targets.satellites.emplace(node.value("name", ""), node);
   }
-  return journal_ids;
+  return targets;
 }
 
 Result<> check_command_success(const Json& status) {
   const std::string state = status.at("state");
   if (state == "succeeded") return {};
   const std::string subject = fmt::format("command {} for {}", status.value("id", ""), status.value("node", ""));
+  if (is_pending(status) && !status.value("is_confirmed", true)) {
+    return make_error(
+        ErrorCode::Unavailable,
+        "{} is not confirmed, because the delivery store is unavailable; this ground node sends it while it runs",
+        subject);
+  }
   if (is_pending(status)) {
     return make_error(ErrorCode::Unavailable,
-                      "{} is still {}, and the ground node continues it; follow it with 'crossflow fleet result {}'",
+                      "{} is still {}, and the ground continues it; follow it with 'crossflow fleet result {}'",
                       subject, state, status.value("id", ""));
   }
   if (state != "failed") return make_error(ErrorCode::Io, "{} is {}", subject, state);

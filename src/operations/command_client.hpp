@@ -17,7 +17,8 @@ class CommandClient {
   /// A command that has not finished within `lifetime` expires.
   CommandClient(std::string socket_path, std::unique_ptr<Credentials> signer, Duration lifetime);
 
-  /// Submits the action of `command` for each satellite, all or none. Returns once the commands are durable.
+  /// Submits the action of `command` for each satellite, all or none. Returns once the commands are confirmed or the
+  /// store has failed.
   Result<std::vector<CommandStatus>> submit_commands(std::span<const std::string> node_names,
                                                      commands::Command command);
   /// Returns the status once the command is final or `deadline` has passed. Waits through a restart of the ground node.
@@ -27,13 +28,16 @@ class CommandClient {
   /// Gives the file to the ground node, and returns the action that uploads it.
   Result<commands::UploadFile> stage_upload(const std::filesystem::path& path, const std::string& name);
 
-  /// Returns the names of the satellites that the ground node has heard from.
+  /// Returns the names of the satellites that any ground node has heard from.
   Result<std::vector<std::string>> list_satellites();
   [[nodiscard]] HttpClient& get_http_client() { return http_; }
 
  private:
-  /// Returns the journal ID of each satellite, which is 0 if it has none.
-  Result<std::map<std::string, std::uint64_t>> fetch_journal_ids();
+  struct Targets {
+    std::map<std::string, nlohmann::ordered_json> satellites;
+    std::string log_error;  // Unless it is empty, the sequence numbers may be outdated.
+  };
+  Result<Targets> fetch_targets();
 
   HttpClient http_;
   std::unique_ptr<Credentials> signer_;

@@ -1,5 +1,6 @@
 #include "operations/command_queue.hpp"
 
+#include "fleet_documents/signed_document.hpp"
 #include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
@@ -11,164 +12,170 @@ constexpr Duration kMaxTimeout = 5s;
 /// A satellite that answers none of these is cut off, and announces its return by itself.
 constexpr int kMaxRouteRequestCount = 3;
 constexpr std::size_t kMaxRouteRequestBytes = 4 << 10;
-/// A later issue time would make the satellite refuse other operators' commands once it has forgotten this one.
-constexpr Duration kMaxClockLead = 1h;
 constexpr std::size_t kMaxPendingCount = 50'000;
 constexpr std::size_t kMaxPendingCountPerNode = 256;
-constexpr std::size_t kMaxFinishedBytes = 16 << 20;
-constexpr std::size_t kRecordOverheadBytes = 512;
 constexpr std::size_t kMaxChunkReadCount = 256;
 
 WallTime to_wall_time(std::uint64_t unix_time_ms) { return WallTime(std::chrono::milliseconds(unix_time_ms)); }
 
-}  // namespace
-
-Result<std::vector<CommandRecord>> verify_commands(const SignatureVerifier& verifier,
-                                                   std::span<const Bytes> documents) {
-  std::vector<CommandRecord> records;
-  for (const Bytes& document : documents) {
-    ASSIGN_OR_RETURN(VerifiedCommand command, verify_command(verifier, document));
-    if (command.body.has_upload_file()) RETURN_IF_ERROR(validate_upload(command.body.upload_file()));
-    records.push_back({std::move(command), to_field(document)});
-  }
-  return records;
+/// A cancellation is final once the ledger has it, and fetching logs changes nothing.
+bool needs_log_check(const CommandRecord& record) {
+  return record.logged_rank && !is_cancellation(record.command.body) && !record.command.body.has_fetch_logs();
 }
 
-CommandQueue::CommandQueue(OperationsEnvironment environment, const WallClock& wall_clock)
+}  // namespace
+
+CommandQueue::CommandQueue(OperationsEnvironment environment, StoreAccess access_store, const WallClock& wall_clock)
     : environment_(std::move(environment)),
       wall_clock_(wall_clock),
-      store_(environment_.file_system, environment_.state_directory),
-      store_executor_(environment_.executor) {
-  for (CommandRecord& record : store_.load_records(environment_.credentials, environment_.on_error)) {
-    next_sequence_ = record.sequence + 1;
-    add_record(std::move(record));
-  }
-  store_.remove_other_contents(upload_hashes_);
+      table_(environment_, std::move(access_store), std::bind_front(&CommandQueue::handle_record_change, this)) {
   environment_.router.add_endpoint(*this);
 }
 
-void CommandQueue::submit_commands(std::span<const CommandRecord> records, SubmitCallback callback, TimePoint now) {
-  std::vector<CommandRecord> accepted;
-  const auto added = std::make_shared<std::vector<CommandRecord>>();
+void CommandQueue::submit_commands(std::vector<CommandRecord> records, SubmitCallback callback, TimePoint now) {
+  if (table_.get_log_status()) return publish_records(std::move(records), std::move(callback), now);
+  // A node that has just started must learn the earlier commands first.
+  table_.synchronize_log([this, submitted = std::move(records), finish = std::move(callback), now](const Result<>&) {
+    publish_records(submitted, finish, now);
+  });
+}
+
+void CommandQueue::publish_records(std::vector<CommandRecord> records, SubmitCallback callback, TimePoint now) {
+  if (std::ranges::none_of(records, [](const CommandRecord& record) { return record.command.body.has_upload_file(); }))
+    return add_records(std::move(records), std::move(callback), now);
+  table_.submit_upload_work([this, records] { return table_.get_uploads().publish_contents(records); },
+                            [this, records, finish = std::move(callback)](const Result<>& result, TimePoint time) {
+                              result ? add_records(records, finish, time) : finish(tl::make_unexpected(result.error()));
+                            });
+}
+
+void CommandQueue::add_records(std::vector<CommandRecord> records, SubmitCallback callback, TimePoint now) {
   std::map<std::string, std::size_t> added_counts;
-  for (const CommandRecord& record : records) {
-    accepted.push_back(get_command(record.command.id).value_or(record));
-    if (records_.contains(record.command.id)) continue;
-    if (const Result<> valid = check_new_record(record, added_counts[record.command.body.node_name()]++, now); !valid)
+  for (CommandRecord& record : records) {
+    if (const CommandRecord* known = find_repeated_record(record.command)) {
+      record = *known;
+    } else if (const Result<> valid = check_new_record(record, added_counts[record.command.body.node_name()]++, now);
+               !valid) {
       return callback(tl::make_unexpected(valid.error()));
-    added->emplace_back(record).sequence = next_sequence_++;
+    }
   }
-  // Until the records are added, these references keep the end of another upload from removing shared contents.
-  for (const CommandRecord& record : *added) {
-    if (record.command.body.has_upload_file()) upload_hashes_.insert(record.command.body.upload_file().sha256());
+  for (const CommandRecord& record : records) table_.merge_record(record);
+  table_.synchronize_log([this, accepted = std::move(records), finish = std::move(callback)](const Result<>&) mutable {
+    for (CommandRecord& record : accepted) record = get_command(record.command.id).value_or(record);
+    finish(std::move(accepted));
+  });
+}
+
+const CommandRecord* CommandQueue::find_repeated_record(const VerifiedCommand& command) const {
+  if (const auto entry = table_.get_records().find(command.id); entry != table_.get_records().end())
+    return &entry->second;
+  if (command.body.idempotency_key().empty()) return nullptr;
+  const auto get_key = [](const VerifiedCommand& keyed) {
+    return std::tie(keyed.body.idempotency_key(), keyed.body.node_name(), keyed.signer.name);
+  };
+  for (const auto& [id, record] : table_.get_records()) {
+    if (get_key(record.command) == get_key(command) &&
+        describe_command(record.command.body) == describe_command(command.body) &&
+        record.command.body.upload_file().sha256() == command.body.upload_file().sha256())
+      return &record;
   }
-  submit_store_work([this, added] { return store_.add_records(*added); },
-                    [this, added, accepted, finish = std::move(callback)](const Result<>& result) {
-                      for (const CommandRecord& record : *added) {
-                        if (result) add_record(record);
-                        release_contents(record);
-                      }
-                      finish(result.map([&] { return accepted; }));
-                    });
+  return nullptr;
 }
 
 Result<> CommandQueue::check_new_record(const CommandRecord& record, std::size_t earlier_count, TimePoint now) const {
   const commands::Command& body = record.command.body;
-  const WallTime wall_time = wall_clock_.to_wall_time(now);
-  if (to_wall_time(body.issue_time_ms()) > wall_time + kMaxClockLead ||
-      to_wall_time(body.expiry_time_ms()) <= wall_time) {
-    return make_error(ErrorCode::InvalidArgument,
-                      "the command has expired or is dated in the future; compare your clock with the ground node's");
-  }
+  if (to_wall_time(body.expiry_time_ms()) <= wall_clock_.to_wall_time(now))
+    return make_error(ErrorCode::InvalidArgument, "the command has expired; compare your clock with the ground node's");
   const auto destination = destinations_.find(body.node_name());
-  const std::size_t queued_count = destination == destinations_.end() ? 0 : destination->second.deliveries.size();
-  if (queued_count + earlier_count < kMaxPendingCountPerNode && records_.size() - finished_.size() < kMaxPendingCount)
+  const std::size_t queued_count = destination == destinations_.end() ? 0 : destination->second.transmissions.size();
+  if (queued_count + earlier_count < kMaxPendingCountPerNode && table_.count_pending_records() < kMaxPendingCount)
     return {};
   return make_error(ErrorCode::NoSpace, "at most {} commands can wait for {}, and {} for all satellites",
                     kMaxPendingCountPerNode, body.node_name(), kMaxPendingCount);
 }
 
-void CommandQueue::add_record(CommandRecord record) {
-  const std::uint64_t id = record.command.id;
-  const auto [entry, is_new] = records_.try_emplace(id, std::move(record));
-  if (!is_new) return;
-  if (is_final(entry->second.state)) return retire_record(entry->second);
-  const commands::Command& body = entry->second.command.body;
-  if (body.has_upload_file()) upload_hashes_.insert(body.upload_file().sha256());
+void CommandQueue::handle_record_change(const CommandRecord& record) {
+  const commands::Command& body = record.command.body;
   Destination& destination = destinations_[body.node_name()];
-  destination.deliveries.push_back({id});
-  destination.route_request_count = 0;
+  const std::pair key(body.sequence(), record.arrival_index);
+  if (is_final(record.state)) {
+    destination.transmissions.erase(key);
+  } else {
+    destination.transmissions[key] = {record.command.id};
+    destination.route_request_count = 0;
+  }
   set_wake_time(body.node_name(), TimePoint::min());
 }
 
-void CommandQueue::withdraw_command(std::uint64_t id, StoreCallback callback, TimePoint now) {
+void CommandQueue::withdraw_command(std::uint64_t id, CommandTable::Callback callback, TimePoint now) {
   const Result<CommandRecord> record = get_command(id);
   if (!record) return callback(tl::make_unexpected(record.error()));
   if (is_final(record->state) && record->state != CommandState::Withdrawn)
     return callback(make_error(ErrorCode::Conflict, "command {:016x} has the state {}", id, to_string(record->state)));
-  finish_command(records_.at(id), CommandState::Withdrawn, now, std::move(callback));
+  if (is_cancellation(record->command.body))
+    return callback(
+        make_error(ErrorCode::Conflict, "a cancellation is recorded in the ledger, and cannot be withdrawn"));
+  finish_command(*record, CommandState::Withdrawn, now);
+  table_.synchronize_log(std::move(callback));
 }
 
-void CommandQueue::finish_command(CommandRecord& record, CommandState state, TimePoint now, StoreCallback callback) {
-  const bool was_final = is_final(std::exchange(record.state, state));
+void CommandQueue::finish_command(CommandRecord record, CommandState state, TimePoint now) {
+  record.state = state;
   record.finished_time = wall_clock_.to_wall_time(now);
   record.document = std::string();
-  submit_store_work([this, record] { return store_.store_record(record); }, std::move(callback));
-  if (was_final) return;
-  const std::string& node_name = record.command.body.node_name();
-  std::erase_if(destinations_.at(node_name).deliveries,
-                [&](const Delivery& delivery) { return delivery.id == record.command.id; });
-  set_wake_time(node_name, now);
-  release_contents(record);
-  retire_record(record);
+  table_.merge_record(std::move(record));
 }
 
-void CommandQueue::retire_record(const CommandRecord& record) {
-  const std::size_t size = kRecordOverheadBytes + record.command.body.ByteSizeLong() + 2 * record.reply.size();
-  finished_.emplace_back(record.command.id, size);
-  for (finished_bytes_ += size; finished_bytes_ > kMaxFinishedBytes; finished_.pop_front()) {
-    const std::uint64_t id = finished_.front().first;
-    finished_bytes_ -= finished_.front().second;
-    records_.erase(id);
-    submit_store_work([this, id] { return store_.remove_record(id); });
-  }
-}
-
-void CommandQueue::release_contents(const CommandRecord& record) {
-  if (!record.command.body.has_upload_file()) return;
-  const std::string& sha256 = record.command.body.upload_file().sha256();
-  upload_hashes_.erase(upload_hashes_.find(sha256));
-  if (!upload_hashes_.contains(sha256)) submit_store_work([this, sha256] { return store_.remove_contents(sha256); });
-}
-
-void CommandQueue::submit_store_work(std::function<Result<>()> work, StoreCallback callback) {
-  store_executor_.submit_work(std::move(work),
-                              [this, finish = std::move(callback)](const Result<>& result, TimePoint /*now*/) {
-                                if (!result) environment_.on_error(result.error());
-                                if (finish) finish(result);
-                              });
+void CommandQueue::fail_command(CommandRecord record, const Error& error, TimePoint now) {
+  record.outcome = to_outcome(tl::make_unexpected(error));
+  finish_command(std::move(record), CommandState::Failed, now);
 }
 
 Result<CommandRecord> CommandQueue::get_command(std::uint64_t id) const {
-  if (const auto entry = records_.find(id); entry != records_.end()) return entry->second;
-  return make_error(ErrorCode::NotFound, "this ground node has no command {:016x}", id);
+  if (const auto entry = table_.get_records().find(id); entry != table_.get_records().end()) return entry->second;
+  RETURN_IF_ERROR(table_.get_log_status());
+  return make_error(ErrorCode::NotFound, "the ground has no command {:016x}", id);
 }
 
 std::vector<CommandRecord> CommandQueue::list_commands(const std::optional<std::string>& node_name,
                                                        std::size_t max_count) const {
   std::vector<const CommandRecord*> matches;
-  for (const auto& [id, record] : records_) {
+  for (const auto& [id, record] : table_.get_records()) {
     if (!node_name || record.command.body.node_name() == *node_name) matches.push_back(&record);
   }
-  std::ranges::sort(matches, std::greater(), &CommandRecord::sequence);
+  std::ranges::sort(matches, std::greater(), [](const CommandRecord* record) {
+    return std::pair(!is_final(record->state), record->arrival_index);
+  });
   matches.resize(std::min(matches.size(), max_count));
+  std::ranges::sort(matches, std::greater(), &CommandRecord::arrival_index);
   std::vector<CommandRecord> records;
   records.reserve(matches.size());
   for (const CommandRecord* record : matches) {
-    records.push_back({record->command, "", record->sequence, record->state, record->outcome, "", record->finished_time,
-                       record->uploaded_bytes});
+    records.push_back({record->command, "", record->state, record->outcome, "", record->finished_time,
+                       record->arrival_index, record->uploaded_bytes, record->logged_rank});
   }
   return records;
+}
+
+void CommandQueue::update_targets(const FleetSnapshot& snapshot) {
+  for (const NodeTelemetry& node : snapshot.nodes) {
+    if (node.summary->role() != static_cast<std::uint32_t>(Role::Satellite)) continue;
+    operations::CommandTarget target;
+    target.set_name(node.name);
+    target.set_node_id(node.summary->id());
+    target.set_journal_id(node.summary->journal_id());
+    // This keeps the numbers rising if the store is restored. A faulty report must not exhaust them.
+    target.set_sequence(std::min(node.summary->command_sequence(), kMaxDocumentVersion / 2));
+    table_.merge_target(target, /*is_current=*/snapshot.time < node.stale_time);
+  }
+}
+
+std::vector<operations::CommandTarget> CommandQueue::list_targets() const {
+  std::vector<operations::CommandTarget> targets;
+  for (const auto& [name, target] : table_.get_targets()) {
+    if (target.has_node_id() && !environment_.credentials.is_revoked(target.node_id())) targets.push_back(target);
+  }
+  return targets;
 }
 
 void CommandQueue::handle_message(const OperationsMessage& message, TimePoint now) {
@@ -183,18 +190,18 @@ void CommandQueue::update_route(const OperationsMessage& message, TimePoint now)
   if (message.creation_time < destination.route_time) return;
   if (destination.route.instance != message.route.instance) {
     // A restarted satellite resumes a command only when it receives it again.
-    for (Delivery& delivery : destination.deliveries) delivery = {delivery.id};
+    for (auto& [key, transmission] : destination.transmissions) transmission = {transmission.id};
   }
   destination.route = message.route;
   destination.route_time = message.creation_time;
   destination.route_request_count = 0;
-  if (!destination.deliveries.empty()) set_wake_time(message.route.node_name, now);
+  if (!destination.transmissions.empty()) set_wake_time(message.route.node_name, now);
 }
 
 void CommandQueue::handle_reply(const OperationsMessage& message, TimePoint now) {
   commands::Reply reply;
-  if (!reply.ParseFromString(message.payload) || !records_.contains(reply.command_id())) return;
-  CommandRecord& record = records_.at(reply.command_id());
+  if (!reply.ParseFromString(message.payload) || table_.find_record(reply.command_id()) == nullptr) return;
+  CommandRecord& record = *table_.find_record(reply.command_id());
   if (reply.outcome().empty()) {
     if (record.state == CommandState::Waiting && is_long_running(record.command.body))
       record.state = CommandState::Running;
@@ -206,38 +213,79 @@ void CommandQueue::handle_reply(const OperationsMessage& message, TimePoint now)
   if (!outcome) return environment_.on_error(outcome.error());
   // A failure confirms a withdrawal or an expiry, and only a success contradicts it.
   const CommandState failed_state = is_final(record.state) ? record.state : CommandState::Failed;
-  record.outcome = *outcome;
-  record.reply = message.payload;
-  finish_command(record, outcome->has_error_code() ? failed_state : CommandState::Succeeded, now);
+  CommandRecord answered = record;
+  answered.outcome = *outcome;
+  answered.reply = message.payload;
+  finish_command(std::move(answered), outcome->has_error_code() ? failed_state : CommandState::Succeeded, now);
 }
 
 void CommandQueue::handle_chunk_request(const OperationsMessage& message, TimePoint now) {
   commands::ChunkRequest request;
-  if (!request.ParseFromString(message.payload) || !records_.contains(request.command_id())) return;
-  CommandRecord& record = records_.at(request.command_id());
-  const commands::UploadFile& upload = record.command.body.upload_file();
-  if (request.offset() >= upload.size() || record.command.body.node_name() != message.route.node_name) return;
-  const auto send_chunk = [this, request, route = message.route](ByteView contents, TimePoint time) {
+  if (!request.ParseFromString(message.payload)) return;
+  const NodeId own_id = environment_.credentials.get_identity().id;
+  const auto send_chunk = [this, request, own_id, route = message.route](ByteView contents, TimePoint time) {
     commands::Chunk chunk;
     chunk.set_command_id(request.command_id());
     chunk.set_offset(request.offset());
+    chunk.set_server_id(own_id);
     chunk.set_contents(to_field(contents));
     environment_.router.send_to_node(OperationsTopic::Chunk, chunk.SerializeAsString(), route, time);
   };
-  if (is_final(record.state)) return send_chunk({}, now);
+  CommandRecord* const record = table_.find_record(request.command_id());
+  if (record == nullptr) {
+    if (request.ends_if_unknown() && table_.get_log_status()) send_chunk({}, now);
+    return;
+  }
+  const commands::Command& body = record->command.body;
+  if (body.node_name() != message.route.node_name) return;
+  if (is_final(record->state)) return send_chunk({}, now);
+  if (request.is_probe() || request.offset() >= body.upload_file().size()) return;
   // The request shows that the upload is running, so its command need not be repeated.
-  record.state = CommandState::Running;
-  std::vector<Delivery>& deliveries = destinations_.at(message.route.node_name).deliveries;
-  *std::ranges::find(deliveries, record.command.id, &Delivery::id) = {record.command.id, now, kMaxTimeout};
-  if (chunk_read_count_ == kMaxChunkReadCount) return;
+  record->state = CommandState::Running;
+  record->uploaded_bytes = request.offset();
+  *find_transmission(*record) = {record->command.id, now, kMaxTimeout};
+  if (chunk_read_count_ == kMaxChunkReadCount || (request.server_id() != 0 && request.server_id() != own_id)) return;
   ++chunk_read_count_;
-  record.uploaded_bytes = request.offset();
-  environment_.executor.submit_work([this, upload, request] { return store_.read_chunk(upload, request.offset()); },
-                                    [this, send_chunk](const Result<Bytes>& contents, TimePoint completion_time) {
-                                      --chunk_read_count_;
-                                      if (!contents) return environment_.on_error(contents.error());
-                                      send_chunk(*contents, completion_time);
-                                    });
+  environment_.executor.submit_work(
+      [this, upload = body.upload_file(), request] {
+        return table_.get_uploads().read_contents(upload, request.offset(), kUploadChunkBytes);
+      },
+      [this, send_chunk, id = request.command_id()](const Result<Bytes>& contents, TimePoint completion_time) {
+        --chunk_read_count_;
+        contents ? send_chunk(*contents, completion_time) : fetch_contents(id);
+      });
+}
+
+void CommandQueue::fetch_contents(std::uint64_t id) {
+  const Result<CommandRecord> record = get_command(id);
+  if (!record || is_final(record->state) || std::exchange(is_fetching_contents_, true)) return;
+  table_.submit_upload_work(
+      [this, record, nonce = random_()] { return table_.get_uploads().fetch_contents(record->command.body, nonce); },
+      [this, record](const Result<>& result, TimePoint now) {
+        is_fetching_contents_ = false;
+        if (!result && result.error().code == ErrorCode::Corrupt) fail_command(*record, result.error(), now);
+      });
+}
+
+CommandQueue::Transmission* CommandQueue::find_transmission(const CommandRecord& record) {
+  auto& transmissions = destinations_.at(record.command.body.node_name()).transmissions;
+  const auto entry = transmissions.find({record.command.body.sequence(), record.arrival_index});
+  return entry == transmissions.end() ? nullptr : &entry->second;
+}
+
+bool CommandQueue::check_log(Transmission& transmission, const CommandRecord& record) {
+  if (transmission.log_check == Transmission::LogCheck::Done || (record.logged_rank && !needs_log_check(record)))
+    return true;
+  if (std::exchange(transmission.log_check, Transmission::LogCheck::Running) == Transmission::LogCheck::Running)
+    return false;
+  table_.synchronize_log([this, id = record.command.id](const Result<>& result) {
+    const CommandRecord* checked = table_.find_record(id);
+    if (checked == nullptr || is_final(checked->state)) return;
+    const bool may_send = result || !needs_log_check(*checked);
+    find_transmission(*checked)->log_check = may_send ? Transmission::LogCheck::Done : Transmission::LogCheck::Needed;
+    set_wake_time(checked->command.body.node_name(), TimePoint::min());
+  });
+  return false;
 }
 
 void CommandQueue::poll(TimePoint now) {
@@ -247,10 +295,11 @@ void CommandQueue::poll(TimePoint now) {
     if (serve_destination(node_name, now)) names += ' ' + node_name;
   }
   if (!names.empty()) environment_.router.send_to_all(OperationsTopic::RouteRequest, names + ' ', now);
+  table_.poll(now, wall_clock_.to_wall_time(now));
 }
 
 OptionalTime CommandQueue::get_wake_time() const {
-  return wake_times_.empty() ? std::nullopt : OptionalTime(wake_times_.begin()->first);
+  return std::min(table_.get_wake_time(), wake_times_.empty() ? TimePoint::max() : wake_times_.begin()->first);
 }
 
 void CommandQueue::set_wake_time(const std::string& node_name, OptionalTime time) {
@@ -261,13 +310,13 @@ void CommandQueue::set_wake_time(const std::string& node_name, OptionalTime time
 
 OptionalTime CommandQueue::expire_commands(const Destination& destination, TimePoint now) {
   OptionalTime next_expiry_time;
-  for (const Delivery& delivery : std::vector(destination.deliveries)) {
-    CommandRecord& record = records_.at(delivery.id);
+  for (const auto& [key, transmission] : std::map(destination.transmissions)) {
+    const CommandRecord& record = *table_.find_record(transmission.id);
     const TimePoint expiry_time = wall_clock_.to_time_point(to_wall_time(record.command.body.expiry_time_ms()));
     if (environment_.credentials.is_revoked(record.command.signer.id)) {
-      record.outcome = to_outcome(
-          make_error(ErrorCode::Unauthenticated, "the key of {} has been revoked", record.command.signer.name));
-      finish_command(record, CommandState::Failed, now);
+      fail_command(
+          record,
+          {ErrorCode::Unauthenticated, fmt::format("the key of {} has been revoked", record.command.signer.name)}, now);
     } else if (now >= expiry_time) {
       finish_command(record, CommandState::Expired, now);
     } else {
@@ -282,20 +331,30 @@ bool CommandQueue::serve_destination(const std::string& node_name, TimePoint now
   OptionalTime wake_time = expire_commands(destination, now);
   bool needs_route = false;
   bool has_waiting_command = false;
-  for (Delivery& delivery : destination.deliveries) {
-    const CommandRecord& record = records_.at(delivery.id);
-    // Logs change nothing, and may explain why an earlier command waits.
-    if (!record.command.body.has_fetch_logs()) {
-      if (has_waiting_command) continue;
-      has_waiting_command = record.state == CommandState::Waiting;
+  std::vector<CommandResource> running_resources;
+  for (auto& [key, transmission] : destination.transmissions) {
+    const CommandRecord& record = *table_.find_record(transmission.id);
+    const CommandResource resource = get_resource(record.command.body);
+    // Logs change nothing, and may explain why an earlier command waits. A discard must not wait for the store.
+    const bool is_independent = record.command.body.has_fetch_logs() || (resource == 0 && !table_.get_log_status());
+    const bool is_blocked =
+        has_waiting_command || std::ranges::any_of(running_resources, std::bind_front(have_common_state, resource));
+    if (is_blocked && !is_independent) continue;
+    if (record.state == CommandState::Running) running_resources.push_back(resource);
+    has_waiting_command |= !is_independent && record.state == CommandState::Waiting;
+    if (needs_log_check(record) && !table_.get_log_status()) {
+      wake_time = get_earliest(wake_time, now + kInitialTimeout);
+      continue;
     }
     // A route that has lost one copy of the command is not used for another.
-    if (now >= delivery.send_time + delivery.timeout && destination.route_time > delivery.send_time) {
+    if (now >= transmission.send_time + transmission.timeout && destination.route_time > transmission.send_time) {
+      if (!check_log(transmission, record)) continue;
+      transmission.log_check = Transmission::LogCheck::Needed;
       environment_.router.send_to_node(OperationsTopic::Command, record.document, destination.route, now);
-      delivery.send_time = now;
-      delivery.timeout = std::clamp(2 * delivery.timeout, kInitialTimeout, kMaxTimeout);
+      transmission.send_time = now;
+      transmission.timeout = std::clamp(2 * transmission.timeout, kInitialTimeout, kMaxTimeout);
     }
-    const TimePoint retry_time = delivery.send_time + delivery.timeout;
+    const TimePoint retry_time = transmission.send_time + transmission.timeout;
     needs_route |= now >= retry_time;
     if (now < retry_time) wake_time = get_earliest(wake_time, retry_time);
   }

@@ -176,6 +176,7 @@ void add_transfer(JsonWriter& json, const NodeTelemetry& node, const telemetry::
   json.add_text("tenant", entry.tenant());
   json.add_text("file_id", entry.file_id());
   json.add_text("name", entry.name().empty() ? entry.file_id() : entry.name());
+  json.add_text_or_null("product", entry.product());
   json.add_text("priority", entry.priority());
   json.add_text("state", entry.state());
   json.add_text_or_null("wait_reason", entry.wait_reason());
@@ -187,9 +188,9 @@ void add_transfer(JsonWriter& json, const NodeTelemetry& node, const telemetry::
 }
 
 bool matches_filter(const telemetry::TransferEntry& entry, const FleetTransferFilter& filter) {
-  const auto has_text = [&](const std::string& field) { return boost::algorithm::icontains(field, filter.text); };
+  const auto has_text = [&](const std::string& field) { return boost::icontains(field, filter.text); };
   return (!filter.tenant || entry.tenant() == *filter.tenant) && (!filter.state || entry.state() == *filter.state) &&
-         (has_text(entry.file_id()) || has_text(entry.name()));
+         (has_text(entry.file_id()) || has_text(entry.name()) || has_text(entry.product()));
 }
 
 void add_command(JsonWriter& json, const CommandRecord& record) {
@@ -201,6 +202,7 @@ void add_command(JsonWriter& json, const CommandRecord& record) {
   json.add_text("description", describe_command(body));
   json.add_text("signer", record.command.signer.name);
   json.add_text("state", to_string(record.state));
+  json.add_bool("is_confirmed", record.logged_rank.has_value());
   json.add_text("issue_time", format_unix_time(body.issue_time_ms()));
   json.add_text("expiry_time", format_unix_time(body.expiry_time_ms()));
   json.add_text_or_null("finished_time", is_final(record.state) ? format_timestamp(record.finished_time) : "");

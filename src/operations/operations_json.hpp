@@ -1,7 +1,7 @@
 // The JSON bodies of a ground node's fleet API (docs/openapi.yaml). Each encoding is one line with its newline.
 #pragma once
 
-#include "operations/command_store.hpp"
+#include "operations/command_record.hpp"
 #include "operations/fleet_table.hpp"
 
 namespace crossflow {

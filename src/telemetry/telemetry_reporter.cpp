@@ -29,6 +29,7 @@ void add_transfers(std::span<const TransferReport> reports, std::size_t max_byte
     telemetry::TransferEntry& entry = *details.add_transfers();
     entry.set_tenant(status.key.tenant);
     entry.set_file_id(status.key.file_id);
+    entry.set_product(status.product.id);
     if (status.name != status.key.file_id) entry.set_name(status.name);
     entry.set_priority(std::string(to_string(status.priority)));
     entry.set_state(std::string(to_string(status.state)));
@@ -68,6 +69,7 @@ telemetry::Summary make_summary(const NodeReport& report, const TelemetryInput& 
   summary.set_version(input.version);
   summary.set_domain(input.domain.substr(0, kMaxTextBytes));
   summary.set_journal_id(input.journal_id);
+  summary.set_command_sequence(input.command_sequence);
   summary.set_uptime_s(report.process.uptime / 1s);
   if (node.hop_distance) summary.set_hop_distance(*node.hop_distance);
   summary.set_spool_capacity_bytes(node.spool.capacity_bytes);

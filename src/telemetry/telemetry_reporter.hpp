@@ -20,6 +20,7 @@ struct TelemetryInput {
   std::string version;
   std::string domain;
   std::uint64_t journal_id = 0;
+  std::uint64_t command_sequence = 0;
   std::vector<TransferReport> open_transfers;  ///< Each list is cut at its end if it does not fit.
   std::vector<TransferReport> finished_transfers;
   std::vector<std::string> errors;

@@ -4,7 +4,7 @@
 #include "fleet_documents/fleet.pb.h"
 #include "fleet_documents/node_roster.hpp"
 #include "fleet_documents/store_witness.hpp"
-#include "tests/fleet_documents/test_fleet.hpp"
+#include "testbed/virtual_fleet/test_fleet.hpp"
 
 namespace crossflow {
 namespace {

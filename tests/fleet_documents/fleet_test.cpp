@@ -6,7 +6,7 @@
 #include "crypto/certificate_subject.hpp"
 #include "fleet_documents/plan_amendment.hpp"
 #include "fleet_documents/policy_replica.hpp"
-#include "tests/fleet_documents/test_fleet.hpp"
+#include "testbed/virtual_fleet/test_fleet.hpp"
 
 namespace crossflow {
 namespace {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "tests/operations/operated_fleet.hpp"
+#include "testbed/virtual_fleet/operated_fleet.hpp"
 
 namespace crossflow {
 namespace {

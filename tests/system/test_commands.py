@@ -138,6 +138,9 @@ def test_rotated_key_stays_on_the_satellite(fleet: LocalFleet, operator: Operato
     wait_until(lambda: fleet.nodes["relay-0"].get_report()["fleet"]["revocations"] == 1)
     source.stop(signal.SIGKILL)
     del source.settings["transmit_start"]
+    (fleet.directory / "keys/source.key.rotated").unlink()
+    listing = run_crossflow("keys", "list", "--keys", fleet.directory / "keys").stdout.splitlines()
+    assert [int(row.split()[0]) for row in listing if "revoked" in row] == [old_id]
     source.start()
     wait_until(lambda: get_order(source).get("state") == "acknowledged")
     new_id = source.get_report()["id"]
@@ -188,3 +191,43 @@ def test_upload_resumes_after_restarts(fleet: LocalFleet, operator: Operator) ->
     for directory in fleet.directory.glob("*-uploads"):
         assert {entry.name: entry.read_bytes() for entry in directory.iterdir()} == {"model.bin": b""}
     wait_until(lambda: not any((fleet.directory / "ground/uploads.1").iterdir()))
+
+
+def test_directory_is_sent_and_changed_as_one_product(fleet: LocalFleet, operator: Operator) -> None:
+    for band in "red", "green":
+        (fleet.directory / "archive" / band).write_text(band)
+    operator.run_command("send", "source", fleet.directory / "archive", "-t", TENANT, "--file-id", "order")
+    wait_until(lambda: len(operator.run_json("transfers", "--contains", "order")["transfers"]) == 2)
+    assert "2 paused" in operator.run_command("pause", "--product", ORDER).stdout
+    operator.run_command("discard", "--product", ORDER)
+    wait_until(lambda: fleet.nodes["source"].get_report()["spool"]["used_bytes"] == 0)
+
+
+def test_cancellation_is_in_the_ledger_before_the_contact(fleet: LocalFleet, operator: Operator) -> None:
+    source = fleet.nodes["source"]
+    source.send_files("--file-id", "order", "-", input="contents")
+    source.stop()
+    command_id = operator.run_json("cancel", ORDER, "--node", "source", "--no-wait")["id"]
+    operator.run_command("withdraw", command_id, exit_code=6)
+    wait_until(lambda: "cancelled" in operator.ground.run_client("status", ORDER).stdout)
+    del source.settings["transmit_start"]
+    source.start()
+    wait_until(lambda: get_order(source).get("state") == "cancelled")
+    assert not (fleet.store_directory / ORDER).exists()
+
+
+def test_spool_recovers_without_a_shell(fleet: LocalFleet, operator: Operator) -> None:
+    source = fleet.nodes["source"]
+    source.stop()
+    shutil.rmtree(fleet.directory / "source/spool")
+    del source.settings["transmit_start"]
+    source.start()
+    wait_until(lambda: "spool" in source.get_faults())
+    operator.run_command("adopt-spool", "source")
+    wait_until(lambda: not source.get_faults())
+
+    fleet.nodes["relay-0"].send_files("--wait", "--file-id", "order", "-", input="first")
+    source.send_files("--wait", "--file-id", "order", "--name", "scene", "-", input="second", exit_code=6)
+    operator.run_command("resend", ORDER, "--node", "source", "--file-id", "copy")
+    wait_until((fleet.store_directory / TENANT / "copy/scene").exists)
+    assert (fleet.store_directory / TENANT / "copy/scene").read_text() == "second"

@@ -66,7 +66,8 @@ Result<Json> wait_with_notice(CommandClient& client, const std::string& id, Time
 }
 
 Result<> print_result(const FleetActionOptions& options, const Json& status) {
-  const bool is_accepted = options.skips_wait && status.at("finished_time").is_null();
+  const bool is_accepted =
+      options.skips_wait && status.at("finished_time").is_null() && status.value("is_confirmed", true);
   Result<> result = is_accepted ? Result<>() : check_command_success(status);
   if (options.fleet.prints_json) fmt::print("{}\n", status.dump());
   if (!options.fleet.prints_json && result) fmt::print("{}", format_command_result(status));
@@ -80,7 +81,9 @@ Result<> run_commands(CommandClient& client, const FleetActionOptions& options, 
   const TimePoint deadline = get_wait_deadline(options);
   Result<> last_result;
   for (const Json& status : statuses) {
-    Result<> result = wait_with_notice(client, status.at("id"), deadline).and_then([&](const Json& current) {
+    Result<> result = wait_with_notice(client, status.at("id"), deadline).and_then([&](Json current) {
+      // Only the answer to the submission covers the ledger's record of a cancellation.
+      if (!status.value("is_confirmed", true)) current["is_confirmed"] = false;
       return print_result(options, current);
     });
     if (result) continue;
@@ -100,7 +103,31 @@ Result<std::string> run_verified_command(CommandClient& client, const std::strin
                                          const commands::Command& command, TimePoint deadline) {
   ASSIGN_OR_RETURN(const std::vector<Json> statuses, client.submit_commands({&node, 1}, command));
   ASSIGN_OR_RETURN(const Json status, wait_with_notice(client, statuses.front().at("id"), deadline));
-  return client.verify_output(status, node);
+  if (!status.at("finished_time").is_null()) return client.verify_output(status, node);
+  return make_error(ErrorCode::Unavailable,
+                    "{0} has not answered, so its old key is still valid; run 'crossflow fleet rotate-key {0}' again",
+                    node);
+}
+
+Result<FileKey> parse_transfer(const std::string& text) {
+  const std::size_t separator = text.find('/');
+  if (separator != std::string::npos) return FileKey{text.substr(0, separator), text.substr(separator + 1)};
+  return make_error(ErrorCode::InvalidArgument, "the transfer is \"{}\"; expected TENANT/FILE_ID", text);
+}
+
+Result<std::string> find_product_node(const FleetActionOptions& options, const FileKey& product) {
+  if (!options.node.empty()) return options.node;
+  const std::string target =
+      make_target("/v1/fleet/transfers", {{"tenant", product.tenant}, {"contains", product.file_id}});
+  ASSIGN_OR_RETURN(const Json response,
+                   HttpClient(options.fleet.socket_path, kQueryTimeout).send_get(target).and_then(parse_json_object));
+  std::set<std::string> nodes;
+  for (const Json& transfer : response.at("transfers")) {
+    if (transfer.value("product", Json()) == product.file_id) nodes.insert(transfer.value("node", ""));
+  }
+  if (nodes.size() == 1) return *nodes.begin();
+  return make_error(ErrorCode::NotFound, "{} satellites list the product {}; add --node", nodes.size(),
+                    options.transfer);
 }
 
 Result<std::string> find_transfer_node(const FleetActionOptions& options) {
@@ -112,6 +139,16 @@ Result<std::string> find_transfer_node(const FleetActionOptions& options) {
   RETURN_IF_ERROR(matches);
   if (matches->size() == 1) return matches->front().value("node", "");
   return make_error(ErrorCode::InvalidArgument, "{} satellites have {}; add --node", matches->size(), options.transfer);
+}
+
+/// An operator's key directory need not hold the issued certificates.
+void warn_about_omitted_satellites(const FleetActionOptions& options, std::span<const std::string> nodes) {
+  for (const IssuedKey& key : list_issued_keys(options.fleet.key_directory).value_or(std::vector<IssuedKey>())) {
+    const NodeIdentity& identity = key.subject.identity;
+    if (identity.role == Role::Satellite && !key.is_revoked && std::ranges::count(nodes, identity.name) == 0)
+      fmt::print(stderr, "crossflow: warning: --all omits {}, which has never reported to a ground node\n",
+                 identity.name);
+  }
 }
 
 }  // namespace
@@ -155,11 +192,23 @@ Result<> withdraw_command(const FleetActionOptions& options) {
 }
 
 Result<> change_remote_transfer(const std::string& change, const FleetActionOptions& options) {
-  const std::size_t separator = options.transfer.find('/');
-  if (separator == std::string::npos)
-    return make_error(ErrorCode::InvalidArgument, "the transfer is \"{}\"; expected TENANT/FILE_ID", options.transfer);
-  const FileKey key{options.transfer.substr(0, separator), options.transfer.substr(separator + 1)};
-  ASSIGN_OR_RETURN(const commands::Command command, make_transfer_command(change, key, options.priority));
+  ASSIGN_OR_RETURN(const FileKey key, parse_transfer(options.transfer));
+  ASSIGN_OR_RETURN(commands::Command command, make_transfer_command(change, key, options.priority));
+  if (options.selects_product) command.set_allocated_change_product(command.release_change_transfer());
+  ASSIGN_OR_RETURN(const std::string node,
+                   options.selects_product ? find_product_node(options, key) : find_transfer_node(options));
+  return run_command(options, node, command);
+}
+
+Result<> recover_remote_spool(const std::string& step, const FleetActionOptions& options) {
+  ASSIGN_OR_RETURN(const FileKey key,
+                   step == "resend" ? parse_transfer(options.transfer) : FileKey{options.tenant, options.name});
+  commands::Command command;
+  commands::RecoverSpool& request = *command.mutable_recover_spool();
+  request.set_step(step);
+  request.set_tenant(key.tenant);
+  request.set_name(key.file_id);
+  request.set_new_file_id(options.file_id);
   ASSIGN_OR_RETURN(const std::string node, find_transfer_node(options));
   return run_command(options, node, command);
 }
@@ -186,6 +235,7 @@ Result<> upload_file(const FleetActionOptions& options) {
   ASSIGN_OR_RETURN(CommandClient client, open_client(options));
   ASSIGN_OR_RETURN(const std::vector<std::string> nodes,
                    options.selects_all ? client.list_satellites() : options.nodes);
+  if (options.selects_all) warn_about_omitted_satellites(options, nodes);
   if (nodes.empty()) return make_error(ErrorCode::NotFound, "the ground node has not heard from any satellite");
   commands::Command command;
   ASSIGN_OR_RETURN(*command.mutable_upload_file(), client.stage_upload(options.path, options.name));

@@ -13,6 +13,7 @@ struct FleetActionOptions {
   bool selects_all = false;
   std::string tenant;
   std::string transfer;  ///< TENANT/FILE_ID.
+  bool selects_product = false;
   std::string priority = "normal";
 
   std::string state;
@@ -43,6 +44,8 @@ Result<> withdraw_command(const FleetActionOptions& options);
 
 /// `change` is that of commands.ChangeTransfer.
 Result<> change_remote_transfer(const std::string& change, const FleetActionOptions& options);
+/// `step` is that of commands.RecoverSpool.
+Result<> recover_remote_spool(const std::string& step, const FleetActionOptions& options);
 Result<> send_remote_file(const FleetActionOptions& options);
 Result<> fetch_remote_logs(const FleetActionOptions& options);
 Result<> change_remote_settings(const FleetActionOptions& options);

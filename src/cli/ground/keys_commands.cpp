@@ -38,10 +38,11 @@ Result<> issue_keys(const KeysOptions& options) {
 }
 
 Result<> list_keys(const KeysOptions& options) {
-  ASSIGN_OR_RETURN(const auto subjects, list_issued_subjects(options.fleet.key_directory));
+  ASSIGN_OR_RETURN(const auto keys, list_issued_keys(options.fleet.key_directory));
   fmt::print("{:<10}  {:<9}  {}\n", "ID", "ROLE", "NAME");
-  for (const CertificateSubject& subject : subjects) {
-    fmt::print("{:<10}  {:<9}  {}\n", subject.identity.id, get_role_name(subject), subject.identity.name);
+  for (const auto& [subject, is_revoked] : keys) {
+    fmt::print("{:<10}  {:<9}  {}{}\n", subject.identity.id, get_role_name(subject), subject.identity.name,
+               is_revoked ? "  (revoked)" : "");
   }
   return {};
 }

@@ -62,8 +62,10 @@ void add_queries(const FleetCommandTable& table) {
   CLI::App& transfers = table.add_query("transfers", "List the satellites' current transfers", show_fleet_transfers);
   transfers.add_option("-t,--tenant", options.tenant, "Only this tenant");
   transfers.add_option("--state", options.state, "Only this state");
-  transfers.add_option("--contains", options.contained_text, "Only file IDs and names that contain this text");
-  CLI::App& commands = table.add_query("commands", "List this ground node's commands, newest first", show_commands);
+  transfers.add_option("--contains", options.contained_text,
+                       "Only file IDs, names and product IDs that contain this text");
+  CLI::App& commands =
+      table.add_query("commands", "List the commands of all ground nodes, newest first", show_commands);
   for (CLI::App* list : {&transfers, &commands}) {
     list->add_option("--node", options.node, "Only this satellite");
     list->add_option("--limit", options.limit, "The most rows to print")->capture_default_str();
@@ -81,6 +83,7 @@ void add_transfer_changes(const FleetCommandTable& table) {
     CLI::App& command = table.add_signed_command(change, description, std::bind_front(change_remote_transfer, change));
     command.add_option("transfer", options.transfer, "TENANT/FILE_ID")->required();
     command.add_option("--node", options.node, "The satellite that has the transfer, if the ground cannot find it");
+    command.add_flag("--product", options.selects_product, "The ID is a product's: change all of its files");
     return &command;
   };
   add_change("priority", "Change the priority of a satellite's transfer")
@@ -94,7 +97,8 @@ void add_transfer_changes(const FleetCommandTable& table) {
 
 void add_node_changes(const FleetCommandTable& table) {
   FleetActionOptions& options = *table.options;
-  CLI::App& send = table.add_signed_command("send", "Make a satellite send one of its files", send_remote_file);
+  CLI::App& send =
+      table.add_signed_command("send", "Make a satellite send a file, or a directory as one product", send_remote_file);
   table.add_node_argument(send);
   send.add_option("path", options.path, "An absolute path in one of the satellite's send_directories")->required();
   send.add_option("-t,--tenant", options.tenant, "The tenant that receives the file")->required();
@@ -114,7 +118,7 @@ void add_node_changes(const FleetCommandTable& table) {
   CLI::App& upload = table.add_signed_command("upload", "Copy a file to satellites' upload directories", upload_file);
   upload.add_option("file", options.path, "The local file")->required();
   upload.add_option("node", options.nodes, "The satellites' names");
-  upload.add_flag("--all", options.selects_all, "Select every satellite that the ground node has heard from");
+  upload.add_flag("--all", options.selects_all, "Select every satellite that has ever reported");
   upload.add_option("--name", options.name, "The file's name on the satellites");
   upload.add_flag("--replace", options.may_replace, "Replace a file that has this name and other contents");
 
@@ -124,6 +128,26 @@ void add_node_changes(const FleetCommandTable& table) {
   table.add_node_argument(rotate);
   table.add_timeout_option(rotate);
   table.add_rollback_option(rotate);
+}
+
+void add_recovery_steps(const FleetCommandTable& table) {
+  FleetActionOptions& options = *table.options;
+  const auto add_step = [&](const std::string& step, const char* description) {
+    return &table.add_signed_command(step, description, std::bind_front(recover_remote_spool, step));
+  };
+  table.add_node_argument(*add_step("adopt-spool", "Make a satellite continue with the volumes that it has now"));
+  CLI::App* const resend = add_step("resend", "Send the copy of a conflicting or failed transfer under a new file ID");
+  resend->add_option("transfer", options.transfer, "TENANT/FILE_ID")->required();
+  resend->add_option("--node", options.node, "The satellite that has the transfer, if the ground cannot find it");
+  CLI::App* const send = add_step("send-unidentified", "Send spool content that no intact record describes");
+  for (CLI::App* command :
+       {send, add_step("remove-unidentified", "Delete spool content that no intact record describes")}) {
+    table.add_node_argument(*command);
+    command->add_option("name", options.name, "The name in the spool's fault")->required();
+  }
+  send->add_option("-t,--tenant", options.tenant, "The tenant that receives the file")->required();
+  for (CLI::App* command : {resend, send})
+    command->add_option("--file-id", options.file_id, "The default is the command's ID");
 }
 
 void add_page_command(const FleetCommandTable& table) {
@@ -146,6 +170,7 @@ void add_fleet_commands(CLI::App& app, int& exit_code) {
   add_queries(table);
   add_transfer_changes(table);
   add_node_changes(table);
+  add_recovery_steps(table);
   add_page_command(table);
 }
 

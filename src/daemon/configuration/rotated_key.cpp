@@ -16,15 +16,45 @@ std::string format_replacement_line(const Credentials& configured) {
   return fmt::format("# replaces {}\n", to_hex(compute_sha256(configured.get_certificate())));
 }
 
+std::array<std::string, 2> get_copy_paths(const NodeConfiguration& configuration) {
+  const std::filesystem::path path = configuration.operations.rotated_key_file;
+  return {path, configuration.state_directory / path.filename()};
+}
+
+/// Returns the newest intact copy, or else the configured credentials without file contents.
+Result<RotatedKey> load_newest_key(const NodeConfiguration& configuration) {
+  RotatedKey newest;
+  ASSIGN_OR_RETURN(newest.credentials, load_credentials(configuration.credential_files));
+  const std::string replacement_line = format_replacement_line(*newest.credentials);
+  Result<> failure;
+  for (const std::string& path : get_copy_paths(configuration)) {
+    if (!get_posix_file_system().has_path(path).value_or(false)) continue;
+    const Result<> loaded = read_private_key_file(path).and_then([&](const std::string& text) -> Result<> {
+      if (text.find(replacement_line) == std::string::npos) return {};
+      ASSIGN_OR_RETURN(auto rotated, load_credentials({configuration.credential_files.ca_certificate, path, path}));
+      if (newest.file_contents.empty() || rotated->get_identity().id > newest.credentials->get_identity().id)
+        newest = {std::move(rotated), text};
+      return {};
+    });
+    if (!loaded) failure = loaded;
+  }
+  if (newest.file_contents.empty()) RETURN_IF_ERROR(failure);
+  return newest;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Credentials>> load_current_credentials(const NodeConfiguration& configuration) {
-  ASSIGN_OR_RETURN(std::unique_ptr<Credentials> configured, load_credentials(configuration.credential_files));
-  const std::string& path = configuration.operations.rotated_key_file;
-  if (!get_posix_file_system().has_path(path).value_or(false)) return configured;
-  ASSIGN_OR_RETURN(const std::string text, read_private_key_file(path));
-  if (text.find(format_replacement_line(*configured)) == std::string::npos) return configured;
-  return load_credentials({configuration.credential_files.ca_certificate, path, path});
+  return load_newest_key(configuration).map([](RotatedKey key) { return std::move(key.credentials); });
+}
+
+Result<> replicate_rotated_key(const NodeConfiguration& configuration) {
+  ASSIGN_OR_RETURN(const RotatedKey key, load_newest_key(configuration));
+  for (const std::string& path : get_copy_paths(configuration)) {
+    if (!key.file_contents.empty() && read_private_key_file(path) != key.file_contents)
+      RETURN_IF_ERROR(replace_file(get_posix_file_system(), path, as_byte_view(key.file_contents)));
+  }
+  return {};
 }
 
 Result<std::string> create_pending_key(const NodeConfiguration& configuration) {

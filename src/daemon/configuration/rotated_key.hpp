@@ -9,6 +9,9 @@ namespace crossflow {
 /// certificate that is installed by hand thus overrules every earlier rotation.
 Result<std::unique_ptr<Credentials>> load_current_credentials(const NodeConfiguration& configuration);
 
+/// Keeps the rotated key both in operations.rotated_key_file and in the state directory, so that either may be lost.
+Result<> replicate_rotated_key(const NodeConfiguration& configuration);
+
 /// Stores a new private key beside operations.rotated_key_file, and returns its public key in PEM.
 Result<std::string> create_pending_key(const NodeConfiguration& configuration);
 

@@ -1,7 +1,9 @@
 #include "daemon/ground/ground_operations.hpp"
 
+#include <nlohmann/json.hpp>
 #include <thread>
 
+#include "base/json_text.hpp"
 #include "crypto/secure_random.hpp"
 #include "daemon/ground/fleet_metrics.hpp"
 #include "daemon/http/request_parameters.hpp"
@@ -10,13 +12,17 @@
 #include "daemon/process/operations_environment.hpp"
 #include "daemon/runtime/clock.hpp"
 #include "daemon/runtime/task_queue.hpp"
+#include "fleet_documents/signed_document.hpp"
+#include "node/ground/store_supervisor.hpp"
 #include "operations/command_queue.hpp"
 #include "operations/operations_json.hpp"
+#include "storage/store/store_identity.hpp"
 
 namespace crossflow {
 namespace {
 
 constexpr std::size_t kMaxListSize = 100'000;
+constexpr Duration kMaxStatusAge = 5s;
 constexpr Duration kCommandCheckInterval = 20ms;
 
 HttpResponse make_json_response(std::string body) { return {.body = std::move(body)}; }
@@ -29,15 +35,47 @@ Result<std::uint64_t> parse_command_id(const HttpRequest& request) {
   return make_error(ErrorCode::InvalidArgument, "the command ID is \"{}\"; expected 16 hexadecimal digits", text);
 }
 
+/// The store's periodic check comes too late for a volume that has just been unmounted, and so seems to be empty.
+Result<> access_present_store(DeliveryStore& store, const std::function<Result<>(StoreBackend&)>& access) {
+  return store.access_records([&](StoreBackend& backend) -> Result<> {
+    RETURN_IF_ERROR(access(backend));
+    ASSIGN_OR_RETURN(const bool is_present, has_store_format(backend));
+    return is_present ? Result<>() : make_error(ErrorCode::Unavailable, "{} holds no store", backend.get_location());
+  });
+}
+
+/// Describes a decided file as its satellite will once it has the receipt.
+NodeTelemetry to_telemetry(const LedgerRecord& record, TimePoint now) {
+  const ReleaseInfo release = record.release.value_or(ReleaseInfo());
+  const auto details = std::make_shared<telemetry::Details>();
+  telemetry::TransferEntry& entry = *details->add_transfers();
+  entry.set_tenant(record.key.file.tenant);
+  entry.set_file_id(record.key.file.file_id);
+  entry.set_name(release.name);
+  entry.set_state(std::string(to_string(record.release ? TransferState::Acknowledged : TransferState::Cancelled)));
+  entry.set_size_bytes(release.size);
+  entry.set_sent_bytes(release.size);
+  entry.set_confirmed_bytes(release.size);
+  entry.set_accepted_time_s(static_cast<std::uint32_t>(release.accept_time.time_since_epoch() / 1s));
+  return {.name = release.satellite, .details = details, .details_time = now};
+}
+
 }  // namespace
 
 /// The handlers run on the connections' threads. They format copies, so that a large response does not stall the node.
 struct GroundOperations::State {
   const OperationsEnvironment environment;
   TaskQueue& tasks;
+  StoreSupervisor& stores;
   WallClock wall_clock = read_wall_clock();
   FleetTable table{environment, wall_clock, TimePoint::clock::now()};
-  CommandQueue queue{environment, wall_clock};
+  CommandQueue queue{environment, std::bind_front(access_present_store, std::ref(stores.get_store())), wall_clock};
+
+  /// Catches up with the other ground nodes.
+  Result<> synchronize_log() {
+    return tasks.await_callback<void>(
+        [&](auto finish, TimePoint /*now*/) { queue.get_table().synchronize_log(finish); });
+  }
 
   Result<FleetSnapshot> get_snapshot() {
     return tasks.await_result<FleetSnapshot>([this](TimePoint now) { return table.get_snapshot(now); });
@@ -89,23 +127,75 @@ struct GroundOperations::State {
   Result<HttpResponse> find_transfers(const HttpRequest& request) {
     const FileKey key{request.find_parameter("tenant").value_or(""), request.path_arguments[0]};
     RETURN_IF_ERROR(key.tenant.empty() ? validate_file_id(key.file_id) : validate_file_key(key));
-    ASSIGN_OR_RETURN(const FleetSnapshot matches, tasks.await_callback<FleetSnapshot>([&](auto finish, TimePoint now) {
+    ASSIGN_OR_RETURN(FleetSnapshot matches, tasks.await_callback<FleetSnapshot>([&](auto finish, TimePoint now) {
       table.find_transfers(key, finish, now);
     }));
+    // A satellite in contact knows more, such as a conflict with the ledger's file, and has the receipt at once.
+    const auto is_current = [&](const NodeTelemetry& node) {
+      return matches.time - node.details_time <= kMaxStatusAge;
+    };
+    if (std::ranges::any_of(matches.nodes, is_current)) return make_json_response(encode_fleet_transfers(matches, {}));
+    const Result<std::vector<NodeTelemetry>> decided = find_decided_files(key, matches.time);
+    if (matches.nodes.empty()) RETURN_IF_ERROR(decided);
+    if (decided && !decided->empty()) matches.nodes = *decided;
     return make_json_response(encode_fleet_transfers(matches, {}));
+  }
+
+  Result<std::vector<NodeTelemetry>> find_decided_files(const FileKey& key, TimePoint now) {
+    RETURN_IF_ERROR(synchronize_log());  // It has a deadline, so a store that hangs fails here.
+    ASSIGN_OR_RETURN(const auto tenants,
+                     key.tenant.empty() ? stores.get_store().list_tenants() : std::vector{key.tenant});
+    std::vector<NodeTelemetry> decided;
+    for (const std::string& tenant : tenants) {
+      ASSIGN_OR_RETURN(const auto record,
+                       tasks.await_callback<std::optional<LedgerRecord>>(
+                           [&](auto finish, TimePoint) { stores.find_record({tenant, key.file_id}, finish); }));
+      if (record) decided.push_back(to_telemetry(*record, now));
+    }
+    return decided;
+  }
+
+  Result<HttpResponse> list_targets(const HttpRequest& /*request*/) {
+    const Result<> is_current = synchronize_log();
+    ASSIGN_OR_RETURN(const auto targets, tasks.await_result<std::vector<operations::CommandTarget>>([&](TimePoint now) {
+      queue.update_targets(table.get_snapshot(now));
+      return queue.list_targets();
+    }));
+    nlohmann::json response{{"nodes", nlohmann::json::array()}};
+    if (!is_current) response["log_error"] = is_current.error().message;
+    for (const operations::CommandTarget& target : targets) {
+      response["nodes"].push_back({{"name", target.name()},
+                                   {"journal_id", format_short_hash(target.journal_id())},
+                                   {"next_sequence", target.sequence() + 1}});
+    }
+    return make_json_response(dump_json(response) + '\n');
+  }
+
+  /// The ledger decides between a cancellation and the file's release, however late the satellite hears of it.
+  Result<> record_cancellation(const commands::Command& command) {
+    if (!command.has_change_transfer() || !is_cancellation(command)) return {};
+    const FileKey key{command.change_transfer().tenant(), command.change_transfer().file_id()};
+    RETURN_IF_ERROR(validate_file_key(key));
+    RETURN_IF_ERROR(
+        tasks.await_callback<LedgerRecord>([&](auto finish, TimePoint) { stores.cancel_file(key, finish); }));
+    return {};
   }
 
   Result<HttpResponse> submit_commands(const HttpRequest& request) {
     ASSIGN_OR_RETURN(const std::vector<Bytes> documents, read_documents(request.body));
     ASSIGN_OR_RETURN(const std::vector<CommandRecord> records, verify_commands(environment.credentials, documents));
-    ASSIGN_OR_RETURN(const auto accepted,
-                     tasks.await_callback<std::vector<CommandRecord>>(
-                         [&](auto finish, TimePoint now) { queue.submit_commands(records, finish, now); }));
+    ASSIGN_OR_RETURN(auto accepted, tasks.await_callback<std::vector<CommandRecord>>([&](auto finish, TimePoint now) {
+      queue.submit_commands(records, finish, now);
+    }));
+    for (CommandRecord& record : accepted) {
+      if (record.logged_rank && !record_cancellation(record.command.body)) record.logged_rank.reset();
+    }
     return make_json_response(encode_commands(accepted));
   }
 
   Result<HttpResponse> list_commands(const HttpRequest& request) {
     ASSIGN_OR_RETURN(const std::size_t limit, get_number_parameter(request, "limit", kMaxPageSize, kMaxListSize));
+    std::ignore = synchronize_log();
     ASSIGN_OR_RETURN(const auto records, tasks.await_result<std::vector<CommandRecord>>([&](TimePoint /*now*/) {
       return queue.list_commands(request.find_parameter("node"), limit);
     }));
@@ -114,6 +204,7 @@ struct GroundOperations::State {
 
   Result<HttpResponse> get_command(const HttpRequest& request) {
     ASSIGN_OR_RETURN(const std::uint64_t id, parse_command_id(request));
+    if (!get_record(id)) std::ignore = synchronize_log();
     ASSIGN_OR_RETURN(CommandRecord record, get_record(id));
     RETURN_IF_ERROR(run_long_poll(request, [&](TimePoint deadline) -> Result<bool> {
       if (is_final(record.state) || TimePoint::clock::now() >= deadline) return true;
@@ -126,19 +217,21 @@ struct GroundOperations::State {
 
   Result<HttpResponse> withdraw_command(const HttpRequest& request) {
     ASSIGN_OR_RETURN(const std::uint64_t id, parse_command_id(request));
+    std::ignore = synchronize_log();
     RETURN_IF_ERROR(
         tasks.await_callback<void>([&](auto finish, TimePoint now) { queue.withdraw_command(id, finish, now); }));
     return get_record(id).map(encode_command).map(make_json_response);
   }
 
-  [[nodiscard]] Result<HttpResponse> add_upload_contents(const HttpRequest& request) const {
-    ASSIGN_OR_RETURN(const Digest digest, queue.get_store().add_contents(request.body, draw_secure_seed()));
+  Result<HttpResponse> add_upload_contents(const HttpRequest& request) {
+    ASSIGN_OR_RETURN(const Digest digest,
+                     queue.get_table().get_uploads().add_contents(request.body, draw_secure_seed()));
     return make_json_response(fmt::format("{{\"sha256\":\"{}\"}}\n", to_hex(digest)));
   }
 };
 
-GroundOperations::GroundOperations(Node& node, const RoleEnvironment& environment)
-    : state_(new State{make_operations_environment(node, environment.node), environment.tasks}) {}
+GroundOperations::GroundOperations(Node& node, StoreSupervisor& stores, const RoleEnvironment& environment)
+    : state_(new State{make_operations_environment(node, environment.node), environment.tasks, stores}) {}
 
 GroundOperations::~GroundOperations() = default;
 
@@ -152,6 +245,7 @@ void GroundOperations::add_routes(HttpRouter& router) {
   add_route("GET", "/v1/fleet/tenants", {}, &State::list_tenants);
   add_route("GET", "/v1/fleet/transfers", {"node", "tenant", "state", "contains", "limit"}, &State::list_transfers);
   add_route("GET", "/v1/fleet/transfers/{file_id}", {"tenant"}, &State::find_transfers);
+  add_route("GET", "/v1/fleet/command-targets", {}, &State::list_targets);
   add_route("POST", "/v1/fleet/commands", {}, &State::submit_commands);
   add_route("GET", "/v1/fleet/commands", {"node", "limit"}, &State::list_commands);
   add_route("GET", "/v1/fleet/commands/{id}", {"timeout_s"}, &State::get_command);
@@ -167,6 +261,9 @@ std::map<std::string, double> GroundOperations::sample_entitlements(TimePoint no
   return state_->table.sample_entitlements(now);
 }
 
-void GroundOperations::update_wall_clock() { state_->wall_clock = read_wall_clock(); }
+void GroundOperations::refresh_state() {
+  state_->wall_clock = read_wall_clock();
+  state_->queue.update_targets(state_->table.get_snapshot(TimePoint::clock::now()));
+}
 
 }  // namespace crossflow

@@ -7,16 +7,18 @@
 
 namespace crossflow {
 
-/// Runs on the node's thread. `node` and the objects of `environment` must outlive it.
+class StoreSupervisor;
+
+/// Runs on the node's thread. The referenced objects must outlive it.
 class GroundOperations {
  public:
-  GroundOperations(Node& node, const RoleEnvironment& environment);
+  GroundOperations(Node& node, StoreSupervisor& stores, const RoleEnvironment& environment);
   ~GroundOperations();
 
   void add_routes(HttpRouter& router);
   void add_metrics_routes(HttpRouter& router);
-  /// Follows a step of the wall clock.
-  void update_wall_clock();
+  /// Follows a step of the wall clock, and passes new satellites to the command log. Call it every few seconds.
+  void refresh_state();
   /// As FleetTable::sample_entitlements().
   std::map<std::string, double> sample_entitlements(TimePoint now);
 

@@ -25,7 +25,7 @@ struct GroundService final : RoleService {
   }
   void prepare_telemetry(TelemetryInput& /*input*/, TimePoint now) override {
     if (!operations || !entitlements) return;
-    operations->update_wall_clock();
+    operations->refresh_state();
     entitlements->add_sample(operations->sample_entitlements(now), WallTime::clock::now(), now);
   }
 
@@ -58,7 +58,7 @@ Result<std::unique_ptr<RoleService>> open_ground_service(const RoleEnvironment& 
                                                service->observer.get(), TimePoint::clock::now()));
   service->supervisor = &node->get_store_supervisor();
   service->node = std::move(node);
-  service->operations.emplace(*service->node, environment);
+  service->operations.emplace(*service->node, *service->supervisor, environment);
   service->entitlements.emplace(environment.configuration.store.locations.at(0));
   return service;
 }

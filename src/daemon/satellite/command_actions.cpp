@@ -5,11 +5,15 @@
 #include "api/guarded_file.hpp"
 #include "api/protected_files.hpp"
 #include "daemon/configuration/rotated_key.hpp"
+#include "daemon/process/state_binding.hpp"
 #include "daemon/process/trial_supervisor.hpp"
 #include "daemon/satellite/transfer_service.hpp"
+#include "fleet_documents/signed_document.hpp"
 
 namespace crossflow {
 namespace {
+
+constexpr std::size_t kMaxDirectoryFileCount = 10'000;
 
 /// Ends a long read when the node stops.
 class InterruptibleReader final : public ContentReader {
@@ -52,6 +56,29 @@ Result<std::string> change_transfer(TransferService& transfers, const commands::
   return describe_transfer(report.status);
 }
 
+/// Changes every file of the product that is still open.
+Result<std::string> change_product(TransferService& transfers, const commands::ChangeTransfer& request) {
+  ASSIGN_OR_RETURN(const TransferService::Change change, parse_change(request));
+  std::map<std::string_view, std::size_t> state_counts;
+  for (TransferPage page;;) {
+    ASSIGN_OR_RETURN(const auto reports,
+                     transfers.list_transfers({.tenant = request.tenant(), .product_id = request.file_id()}, page));
+    if (reports.empty()) break;
+    page.after = reports.back().status.key;
+    for (const TransferReport& report : reports) {
+      Result<TransferReport> changed = transfers.change_transfer(report.status.key, change);
+      if (!changed && changed.error().code == ErrorCode::Conflict)
+        changed = transfers.wait_for_transfer(report.status.key, TimePoint());
+      RETURN_IF_ERROR(changed);
+      ++state_counts[to_string(changed->status.state)];
+    }
+  }
+  std::string text = fmt::format("product {}/{}", request.tenant(), request.file_id());
+  if (state_counts.empty()) return make_error(ErrorCode::NotFound, "the satellite has no file of {}", text);
+  for (const auto& [state, count] : state_counts) text += fmt::format(", {} {}", count, state);
+  return text;
+}
+
 /// Returns `path` relative to the allowed directory that contains it.
 Result<std::string> find_allowed_name(const NodeConfiguration& configuration, const std::filesystem::path& path) {
   for (const std::string& directory : configuration.operations.send_directories) {
@@ -61,25 +88,73 @@ Result<std::string> find_allowed_name(const NodeConfiguration& configuration, co
   return make_error(ErrorCode::InvalidArgument, "the path does not lead into any of operations.send_directories");
 }
 
-Result<std::string> send_file(const CommandResources& resources, const VerifiedCommand& command) {
-  const commands::SendFile& request = command.body.send_file();
-  if (!request.path().starts_with('/')) return make_error(ErrorCode::InvalidArgument, "the path must be absolute");
-  RETURN_IF_ERROR(find_allowed_name(resources.configuration, resolve_links(request.path())));
-  ASSIGN_OR_RETURN(FileReader file, FileReader::open(request.path(), O_NONBLOCK));
-  if (!file.get_version()) return make_error(ErrorCode::InvalidArgument, "{} is not a regular file", request.path());
-  SubmitRequest submission{
-      .tenant = request.tenant(),
-      .file_id = request.file_id().empty() ? fmt::format("{:016x}", command.id) : request.file_id(),
-      .size = file.get_version()->size};
+Result<std::string> send_file(const CommandResources& resources, const std::string& path, SubmitRequest submission) {
+  RETURN_IF_ERROR(find_allowed_name(resources.configuration, resolve_links(path)));
+  ASSIGN_OR_RETURN(FileReader file, FileReader::open(path, O_NONBLOCK));
+  if (!file.get_version()) return make_error(ErrorCode::InvalidArgument, "{} is not a regular file", path);
+  submission.size = file.get_version()->size;
   // The open file decides, because a link may have been replaced since the first check.
   ASSIGN_OR_RETURN(submission.name, find_allowed_name(resources.configuration, file.resolve_path()));
-  ASSIGN_OR_RETURN(submission.priority, parse_priority(request.priority()));
   RETURN_IF_ERROR(resources.protected_files.check_sendable(file));
   GuardedFile guarded_file(file, [] { return WriterState::Unknown; });
   RETURN_IF_ERROR(guarded_file.check_finished());
   InterruptibleReader contents(guarded_file, resources.tasks);
   ASSIGN_OR_RETURN(const SubmitResponse response, resources.transfers.submit_file(submission, contents));
   return describe_transfer(response.status);
+}
+
+/// Returns everything below `directory` that is no directory.
+Result<std::set<std::string>> list_product_files(const std::string& directory) {
+  std::set<std::string> paths;
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator entry(directory, error), end;
+       !error && entry != end && paths.size() <= kMaxDirectoryFileCount; entry.increment(error)) {
+    if (std::error_code ignored; !std::filesystem::is_directory(entry->symlink_status(ignored)))
+      paths.insert(entry->path());
+  }
+  if (error) return make_error(ErrorCode::Io, "cannot list {}: {}", directory, error.message());
+  if (!paths.empty() && paths.size() <= kMaxDirectoryFileCount) return paths;
+  return make_error(ErrorCode::InvalidArgument, "{} must contain 1 to {} files", directory, kMaxDirectoryFileCount);
+}
+
+/// A directory becomes one product. Its file IDs depend only on the paths, so a resumed command sends no file twice.
+Result<std::string> send_path(const CommandResources& resources, const VerifiedCommand& command) {
+  const commands::SendFile& request = command.body.send_file();
+  if (!request.path().starts_with('/')) return make_error(ErrorCode::InvalidArgument, "the path must be absolute");
+  const std::string id = request.file_id().empty() ? format_short_hash(command.id) : request.file_id();
+  SubmitRequest submission{.tenant = request.tenant(), .file_id = id};
+  ASSIGN_OR_RETURN(submission.priority, parse_priority(request.priority()));
+  if (std::error_code error; !std::filesystem::is_directory(request.path(), error))
+    return send_file(resources, request.path(), submission);
+  RETURN_IF_ERROR(find_allowed_name(resources.configuration, resolve_links(request.path())));
+  ASSIGN_OR_RETURN(const std::set<std::string> paths, list_product_files(request.path()));
+  submission.metadata = {{kProductIdKey, id}, {kProductFileCountKey, std::to_string(paths.size())}};
+  for (const std::string& path : paths) {
+    submission.file_id = format_short_hash(compute_short_hash(as_byte_view(id))) +
+                         format_short_hash(compute_short_hash(as_byte_view(path)));
+    RETURN_IF_ERROR(send_file(resources, path, submission));
+  }
+  return fmt::format("product {}/{} has {} files", request.tenant(), id, paths.size());
+}
+
+Result<std::string> recover_spool(const CommandResources& resources, const VerifiedCommand& command) {
+  const commands::RecoverSpool& request = command.body.recover_spool();
+  const std::string file_id = request.new_file_id().empty() ? format_short_hash(command.id) : request.new_file_id();
+  const auto describe_response = [](const SubmitResponse& response) { return describe_transfer(response.status); };
+  TransferService& transfers = resources.transfers;
+  if (request.step() == "resend")
+    return transfers.resend_transfer({request.tenant(), request.name()}, file_id).map(describe_response);
+  if (request.step() == "send-unidentified")
+    return transfers
+        .send_unidentified_file(request.name(),
+                                {.tenant = request.tenant(), .file_id = file_id, .name = request.name()})
+        .map(describe_response);
+  if (request.step() == "remove-unidentified")
+    return transfers.remove_unidentified_file(request.name()).map([&] { return "removed " + request.name(); });
+  if (request.step() != "adopt-spool")
+    return make_error(ErrorCode::UnsupportedFormat, "this version has no recovery step \"{}\"", request.step());
+  RETURN_IF_ERROR(request_spool_adoption(resources.configuration.state_directory));
+  return "the satellite adopts the volumes that it has now";
 }
 
 Result<std::string> fetch_logs(const commands::FetchLogs& request) {
@@ -127,13 +202,21 @@ std::optional<Result<std::string>> run_command_action(const CommandResources& re
     case Command::kChangeTransfer:
       return defer_if_unavailable(change_transfer(resources.transfers, body.change_transfer()));
     case Command::kSendFile:
-      return defer_if_unavailable(send_file(resources, attempt.command));
+      return defer_if_unavailable(send_path(resources, attempt.command));
+    case Command::kChangeProduct:
+      return defer_if_unavailable(change_product(resources.transfers, body.change_product()));
+    case Command::kRecoverSpool:
+      return defer_if_unavailable(recover_spool(resources, attempt.command));
     case Command::kFetchLogs:
       return fetch_logs(body.fetch_logs());
     case Command::kCreateKey:
       return create_pending_key(resources.configuration);
+    case Command::kInstallCertificate: {
+      // The old key is revoked after a success, so that must wait for the second copy of the new one.
+      auto result = advance_trial(resources.trials, attempt);
+      return result && *result && !replicate_rotated_key(resources.configuration) ? std::nullopt : result;
+    }
     case Command::kChangeSettings:
-    case Command::kInstallCertificate:
       return advance_trial(resources.trials, attempt);
     default:
       return make_error(ErrorCode::UnsupportedFormat, "the satellite's version does not have this command");

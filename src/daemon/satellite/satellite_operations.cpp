@@ -1,7 +1,6 @@
 #include "daemon/satellite/satellite_operations.hpp"
 
-#include "commands/upload_receiver.hpp"
-#include "daemon/configuration/configuration.hpp"
+#include "daemon/configuration/rotated_key.hpp"
 #include "daemon/process/operations_environment.hpp"
 #include "daemon/runtime/worker_pool.hpp"
 #include "daemon/satellite/command_actions.hpp"
@@ -15,6 +14,12 @@ namespace {
 /// Telemetry lists an acknowledged or cancelled transfer for this long.
 constexpr Duration kFinishedListingPeriod = 60s;
 
+OperationsEnvironment make_satellite_environment(SatelliteNode& node, const NodeEnvironment& node_environment) {
+  OperationsEnvironment environment = make_operations_environment(node, node_environment);
+  environment.run_with_reserve = [&node](const auto& write) { return node.get_spool().run_with_reserve(write); };
+  return environment;
+}
+
 }  // namespace
 
 class SatelliteOperations::State {
@@ -23,12 +28,17 @@ class SatelliteOperations::State {
       : node_(node),
         resources_(resources),
         search_responder_(environment.router, std::bind_front(&State::find_transfers, this)),
-        uploads_(environment, resources.configuration.operations.upload_directory),
-        runner_(environment, std::bind_front(&State::start_command, this)) {}
+        runner_(environment, resources.configuration.operations.upload_directory,
+                std::bind_front(&State::start_command, this)) {
+    if (runner_.get_journal_id() == 0) return;  // The state directory is unusable.
+    if (const Result<> copied = replicate_rotated_key(resources.configuration); !copied)
+      environment.on_error(copied.error());
+  }
 
   void add_telemetry(TelemetryInput& input, TimePoint now) {
     input.domain = resources_.configuration.node.domain;
     input.journal_id = runner_.get_journal_id();
+    input.command_sequence = runner_.find_latest_sequence();
     const WallTime min_finished_time = WallTime::clock::now() - kFinishedListingPeriod;
     for (TransferStatus& status : node_.get_sender().list_current_transfers(TelemetryReporter::kMaxTransferCount)) {
       if (status.state != TransferState::Acknowledged && status.state != TransferState::Cancelled) {
@@ -63,7 +73,6 @@ class SatelliteOperations::State {
                  {"signer", attempt.command.signer.name},
                  {"action", describe_command(body)}});
     }
-    if (body.has_upload_file()) return uploads_.start_upload(attempt.command, std::move(callback));
     std::optional<WorkerPool>& worker = is_long_running(body) ? file_worker_ : command_worker_;
     try {
       if (!worker) worker.emplace(1, resources_.tasks);
@@ -77,7 +86,6 @@ class SatelliteOperations::State {
   SatelliteNode& node_;
   const CommandResources resources_;
   SearchResponder search_responder_;
-  UploadReceiver uploads_;
   CommandRunner runner_;
   // The actions wait for the node's own workers, so they must not occupy those.
   std::optional<WorkerPool> command_worker_;
@@ -89,7 +97,7 @@ SatelliteOperations::SatelliteOperations(SatelliteNode& node, TransferService& t
     : state_(std::make_unique<State>(node,
                                      CommandResources{environment.configuration, environment.tasks, environment.trials,
                                                       transfers, protected_files},
-                                     make_operations_environment(node, environment.node))) {}
+                                     make_satellite_environment(node, environment.node))) {}
 
 SatelliteOperations::~SatelliteOperations() = default;
 

@@ -71,6 +71,11 @@ class FileSystem {
   virtual Result<> link_file(const std::string& path, const std::string& new_path) = 0;
   /// Atomic. Replaces a file or an empty directory at `new_path`, but never a directory that has entries.
   virtual Result<> rename_path(const std::string& path, const std::string& new_path) = 0;
+  /// As rename_path(), but fails with AlreadyExists if `new_path` exists. The default is for a single writer.
+  virtual Result<> rename_exclusively(const std::string& path, const std::string& new_path) {
+    ASSIGN_OR_RETURN(const bool exists, has_path(new_path));
+    return exists ? make_error(ErrorCode::AlreadyExists, "{} exists", new_path) : rename_path(path, new_path);
+  }
   /// As rename_path(), but fails with NotFound unless `path` is a directory. A tombstone is an entry of PathKind::Other
   /// at `path`. It appears atomically with the rename where the volume supports that, and otherwise after it.
   virtual Result<> rename_directory(const std::string& path, const std::string& new_path, bool leaves_tombstone) = 0;

@@ -253,6 +253,10 @@ class PosixFileSystem final : public FileSystem {
     return {};
   }
 
+  Result<> rename_exclusively(const std::string& path, const std::string& new_path) override {
+    return rename_without_replacing(path, new_path);
+  }
+
   Result<> rename_path(const std::string& path, const std::string& new_path) override {
     if (std::rename(path.c_str(), new_path.c_str()) != 0) return make_system_error("rename to", new_path);
     return {};

@@ -1,6 +1,7 @@
 #include "testbed/fault_trials/fault_trial.hpp"
 
 #include "node/satellite/satellite_node.hpp"
+#include "testbed/fault_trials/command_trial.hpp"
 #include "testbed/fault_trials/delivery_trial.hpp"
 #include "testbed/fault_trials/random_mistakes.hpp"
 #include "testbed/fault_trials/random_scenario.hpp"
@@ -113,6 +114,7 @@ TrialResult run_fault_trial(std::uint64_t seed) {
   result.recovery_s = simulation.get_time_s() - scenario.duration_s;
   result.log += format_final_state(simulation, record);
   run_delivery_trial(seed, result);
+  run_command_trial(seed, result);
   return result;
 }
 

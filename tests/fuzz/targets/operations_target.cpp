@@ -3,8 +3,8 @@
 
 #include "daemon/configuration/setting_overrides.hpp"
 #include "operations/operations_json.hpp"
+#include "testbed/virtual_fleet/operated_fleet.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
-#include "tests/operations/operated_fleet.hpp"
 
 namespace crossflow {
 namespace {

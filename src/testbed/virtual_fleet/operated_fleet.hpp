@@ -2,12 +2,13 @@
 #pragma once
 
 #include "api/node_report.hpp"
-#include "commands/upload_receiver.hpp"
+#include "commands/command_runner.hpp"
 #include "fleet_documents/node_roster.hpp"
 #include "operations/command_queue.hpp"
 #include "operations/fleet_table.hpp"
+#include "storage/store/store_backend.hpp"
 #include "telemetry/telemetry_reporter.hpp"
-#include "tests/fleet_documents/test_fleet.hpp"
+#include "testbed/virtual_fleet/test_fleet.hpp"
 #include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
@@ -23,24 +24,42 @@ struct OperatedProcess final : OperationsEndpoint {
 
   OperationsRouter& router;
   TelemetryReporter reporter;
-  std::optional<UploadReceiver> uploads;
+  std::unique_ptr<SimulatedFileSystem> store_file_system;
+  std::unique_ptr<StoreBackend> store;
   std::optional<CommandRunner> runner;
   std::optional<FleetTable> table;
   std::optional<CommandQueue> queue;
   std::map<std::string, NodeRoute> routes;
+  WallClock wall_clock;
+  bool reaches_store = true;
 };
 
-/// The satellites have the lowest IDs, and the only ground node has the highest.
+/// The satellites have the lowest IDs, and the ground nodes the highest, from `ground_id` on.
 struct OperatedFleet {
   static constexpr WallClock kWallClock{1'800'000'000s};
 
-  OperatedFleet(NodeId satellites, NodeId stations)
-      : satellite_count(satellites), ground_id(satellites + stations), mesh(ground_id + 1), processes(ground_id + 1) {
-    for (NodeId id = 0; id <= ground_id; ++id) {
-      mesh.nodes[id].role = id == ground_id ? Role::Ground : id < satellite_count ? Role::Satellite : Role::Station;
+  OperatedFleet(NodeId satellites, NodeId stations, NodeId ground_count = 1)
+      : satellite_count(satellites),
+        ground_id(satellites + stations),
+        mesh(ground_id + ground_count),
+        processes(ground_id + ground_count) {
+    for (NodeId id = 0; id < processes.size(); ++id) {
+      mesh.nodes[id].role = id >= ground_id ? Role::Ground : id < satellite_count ? Role::Satellite : Role::Station;
       restart_node(id);
+      for (NodeId station = satellite_count; id >= ground_id && station < ground_id; ++station)
+        mesh.connect_nodes(station, id, /*rate_mbps=*/10'000);
     }
-    for (NodeId id = satellite_count; id < ground_id; ++id) mesh.connect_nodes(id, ground_id, /*rate_mbps=*/10'000);
+  }
+
+  /// Mounts the store again after it has lost power.
+  Result<> access_store(OperatedProcess& process, const std::function<Result<>(StoreBackend&)>& access) {
+    if (!process.reaches_store) return make_error(ErrorCode::Unavailable, "the store is unreachable");
+    if (!process.store || process.store_file_system->is_killed()) {
+      process.store.reset();
+      process.store_file_system = store_disk.mount_file_system();
+      ASSIGN_OR_RETURN(process.store, open_directory_backend(*process.store_file_system, "store", {.seed = random()}));
+    }
+    return access(*process.store);
   }
 
   /// Cuts the node's power, calls `change_disk`, and starts the node with the same neighbors.
@@ -58,14 +77,13 @@ struct OperatedFleet {
           errors.push_back(error.message);
         }};
     if (node.role == Role::Ground) {
-      process.table.emplace(environment, kWallClock, mesh.now);
-      process.queue.emplace(environment, kWallClock);
+      process.wall_clock = kWallClock;
+      process.table.emplace(environment, process.wall_clock, mesh.now);
+      process.queue.emplace(environment, std::bind_front(&OperatedFleet::access_store, this, std::ref(process)),
+                            process.wall_clock);
     } else if (node.role == Role::Satellite) {
-      process.uploads.emplace(environment, "state/uploads");
-      process.runner.emplace(environment,
-                             [this, &process](const CommandAttempt& attempt, const CommandCallback& finish) {
-                               if (attempt.command.body.has_upload_file())
-                                 return process.uploads->start_upload(attempt.command, finish);
+      process.runner.emplace(environment, "state/uploads",
+                             [this](const CommandAttempt& attempt, const CommandCallback& finish) {
                                attempts.push_back(attempt);
                                finish("done");
                              });
@@ -98,6 +116,7 @@ struct OperatedFleet {
          id += kStepsPerReport) {
       report.identity = mesh.nodes[id].credentials->get_identity();
       input.journal_id = processes[id]->runner->get_journal_id();
+      input.command_sequence = processes[id]->runner->find_latest_sequence();
       processes[id]->reporter.send_report(report, input, mesh.now);
       mesh.nodes[id].has_input = true;
     }
@@ -116,8 +135,11 @@ struct OperatedFleet {
     return get_state(id);
   }
 
-  OperatedProcess& get_ground() { return *processes[ground_id]; }
-  CommandState get_state(std::uint64_t id) { return get_ground().queue->get_command(id).value().state; }
+  OperatedProcess& get_ground() { return *processes[selected_ground_id]; }
+  CommandState get_state(std::uint64_t id) {
+    if (!get_ground().queue->get_command(id)) std::ignore = synchronize_log();  // As the API does.
+    return get_ground().queue->get_command(id).value().state;
+  }
   FleetSnapshot get_snapshot() { return get_ground().table->get_snapshot(mesh.now); }
   /// Returns Duration::max() while a satellite is missing.
   Duration get_max_age() {
@@ -174,21 +196,47 @@ struct OperatedFleet {
     commands::UploadFile& upload = *command.mutable_upload_file();
     upload.set_name("file");
     upload.set_size(contents.size());
-    upload.set_sha256(to_field(get_ground().queue->get_store().add_contents(reader, random()).value()));
+    upload.set_sha256(to_field(get_ground().queue->get_table().get_uploads().add_contents(reader, random()).value()));
     return command;
   }
 
-  /// Returns the command's ID once it is durable.
+  /// Runs until `start` has called back, as a request to the selected ground node does.
+  Result<> await_request(const std::function<void(CommandQueue&, CommandTable::Callback)>& start) {
+    std::optional<Result<>> result;
+    start(*get_ground().queue, [&](Result<> answer) { result = std::move(answer); });
+    mesh.nodes[selected_ground_id].has_input = true;
+    while (!result) run_step();
+    return *result;
+  }
+  Result<> synchronize_log() {
+    return await_request([](CommandQueue& queue, const auto& finish) { queue.get_table().synchronize_log(finish); });
+  }
+
+  /// Takes the sequence number from the ground node, as CommandClient does.
+  Result<std::uint64_t> submit_ordered_command(commands::Command command) {
+    RETURN_IF_ERROR(synchronize_log());
+    get_ground().queue->update_targets(get_snapshot());
+    for (const operations::CommandTarget& target : get_ground().queue->list_targets()) {
+      command.set_sequence(target.sequence() + 1);
+      if (target.name() == command.node_name()) return submit_command(command);
+    }
+    return make_error(ErrorCode::NotFound, "the ground does not know {}", command.node_name());
+  }
+
+  /// Returns the command's ID once the ground node has answered.
   Result<std::uint64_t> submit_command(const commands::Command& command) {
     ASSIGN_OR_RETURN(const auto records, verify_commands(*signer, std::array{sign_command(*signer, command)}));
     std::optional<Result<std::vector<CommandRecord>>> result;
     get_ground().queue->submit_commands(records, [&](auto accepted) { result = std::move(accepted); }, mesh.now);
+    mesh.nodes[selected_ground_id].has_input = true;
     while (!result) run_step();
     return result->map([](const auto& accepted) { return accepted.front().command.id; });
   }
 
   const NodeId satellite_count;
   const NodeId ground_id;
+  NodeId selected_ground_id = ground_id;  // The one that the operator uses.
+  SimulatedDisk store_disk{0};
   const std::unique_ptr<Credentials> signer =
       make_simulated_credentials({900'001, Role::Ground, "operator"}, {.is_operator = true});
   Random random{1};

@@ -1,0 +1,30 @@
+// What the endpoints of telemetry and commands use.
+#pragma once
+
+#include "commands/signed_command.hpp"
+#include "fleet_documents/operations_router.hpp"
+#include "storage/file_system/file_system.hpp"
+
+namespace crossflow {
+
+class Executor;
+
+/// The referenced objects must outlive the endpoint that receives them.
+struct OperationsEnvironment {
+  OperationsRouter& router;
+  const Credentials& credentials;
+  FileSystem& file_system;
+  Executor& executor;
+  std::string state_directory;
+  std::uint64_t seed = 0;  ///< Must differ at each start.
+  ErrorListener on_error;
+  /// Runs a small write that must succeed on a full volume. See Spool::run_with_reserve().
+  std::function<Result<>(const std::function<Result<>()>&)> run_with_reserve = [](const auto& write) {
+    return write();
+  };
+};
+
+/// Call it once, on the node's thread. With nullopt, the command is resumed when the ground sends it again.
+using CommandCallback = std::function<void(std::optional<Result<std::string>>)>;
+
+}  // namespace crossflow

@@ -1,0 +1,63 @@
+#include "operations/command_record.hpp"
+
+#include "wire/protobuf_bytes.hpp"
+
+namespace crossflow {
+
+std::string_view to_string(CommandState state) {
+  static constexpr std::string_view kNames[] = {"waiting", "running", "succeeded", "failed", "expired", "withdrawn"};
+  return kNames[static_cast<std::size_t>(state)];
+}
+
+int CommandRecord::get_rank() const {
+  constexpr int kStateCount = static_cast<int>(CommandState::Withdrawn) + 1;
+  if (state == CommandState::Succeeded) return 2 * kStateCount;
+  return is_final(state) ? static_cast<int>(state) + (reply.empty() ? 0 : kStateCount) : 0;
+}
+
+Result<std::vector<CommandRecord>> verify_commands(const SignatureVerifier& verifier,
+                                                   std::span<const Bytes> documents) {
+  std::vector<CommandRecord> records;
+  for (const Bytes& document : documents) {
+    ASSIGN_OR_RETURN(VerifiedCommand command, verify_command(verifier, document));
+    if (command.body.has_upload_file()) RETURN_IF_ERROR(validate_upload(command.body.upload_file()));
+    records.push_back({std::move(command), to_field(document)});
+  }
+  return records;
+}
+
+operations::StoredCommand encode_record(const CommandRecord& record) {
+  operations::StoredCommand stored;
+  stored.set_document(record.document);
+  stored.set_command(record.command.body.SerializeAsString());
+  stored.set_signer_name(record.command.signer.name);
+  stored.set_id(record.command.id);
+  if (is_final(record.state)) stored.set_state(static_cast<std::uint32_t>(record.state));
+  stored.set_outcome(record.outcome.SerializeAsString());
+  stored.set_reply(record.reply);
+  stored.set_finished_time_s(static_cast<std::uint32_t>(record.finished_time.time_since_epoch() / 1s));
+  return stored;
+}
+
+Result<CommandRecord> decode_record(const SignatureVerifier& verifier, const operations::StoredCommand& stored) {
+  if (stored.id() == 0 || stored.state() > static_cast<std::uint32_t>(CommandState::Withdrawn))
+    return make_error(ErrorCode::Corrupt, "the record has no ID or an unknown state");
+  CommandRecord record{.command = {.id = stored.id(), .signer = {.name = stored.signer_name()}},
+                       .document = stored.document(),
+                       .state = static_cast<CommandState>(stored.state()),
+                       .reply = stored.reply(),
+                       .finished_time = WallTime(std::chrono::seconds(stored.finished_time_s())),
+                       .arrival_index = stored.arrival_index()};
+  ASSIGN_OR_RETURN(record.command.body, parse_protobuf<commands::Command>(as_byte_view(stored.command())));
+  ASSIGN_OR_RETURN(record.outcome, parse_protobuf<commands::Outcome>(as_byte_view(stored.outcome())));
+  if (is_final(record.state)) return record;
+  if (Result<VerifiedCommand> command = verify_command(verifier, as_byte_view(record.document))) {
+    record.command = std::move(*command);
+  } else {
+    record.state = CommandState::Failed;
+    record.outcome = to_outcome(tl::make_unexpected(command.error()));
+  }
+  return record;
+}
+
+}  // namespace crossflow

@@ -1,0 +1,42 @@
+// The contents of uploads. They are durable in the delivery store, and each ground node serves them from a local copy.
+#pragma once
+
+#include <set>
+
+#include "base/content_reader.hpp"
+#include "operations/command_log.hpp"
+#include "storage/file_system/file_system.hpp"
+
+namespace crossflow {
+
+/// The local copy is named by the hash. The one in the store also depends on the nonce, which the commands of one
+/// submission share, so the end of one upload never removes what another ground node is submitting.
+std::array<std::string, 2> get_contents_names(const commands::Command& upload);
+
+/// Blocking and thread-safe.
+class UploadStore {
+ public:
+  UploadStore(FileSystem& file_system, const std::string& state_directory, StoreAccess access_store);
+
+  /// Makes a local copy of `contents`, whose name is known only at their end. `nonce` must differ between concurrent
+  /// calls.
+  Result<Digest> add_contents(ContentReader& contents, std::uint64_t nonce) const;
+  /// Copies the contents of each unfinished upload to the store. Fails with NotFound without a local copy.
+  Result<> publish_contents(std::span<const CommandRecord> records) const;
+  /// Makes a local copy from the store. Fails with Corrupt if the store has lost or damaged the contents.
+  Result<> fetch_contents(const commands::Command& upload, std::uint64_t nonce) const;
+  /// Fails with NotFound without a local copy.
+  [[nodiscard]] Result<Bytes> read_contents(const commands::UploadFile& upload, std::uint64_t offset,
+                                            std::size_t max_size) const;
+
+  /// Returns the names of all copies.
+  [[nodiscard]] std::set<std::string> list_contents() const;
+  Result<> remove_contents(const std::string& name) const;
+
+ private:
+  FileSystem& file_system_;
+  std::string local_directory_;
+  StoreAccess access_store_;
+};
+
+}  // namespace crossflow

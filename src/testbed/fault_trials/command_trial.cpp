@@ -1,0 +1,146 @@
+#include "testbed/fault_trials/command_trial.hpp"
+
+#include "testbed/virtual_fleet/operated_fleet.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr NodeId kSatellite = 0;
+constexpr NodeId kStation = 1;
+constexpr NodeId kGroundCount = 2;
+constexpr int kActionCount = 60;
+constexpr const char* kUploadDirectory = "state/uploads";
+
+/// Each command uploads the next version of one file, and a consumer on the satellite takes each version that appears.
+/// The checks use only what that consumer and the operator see.
+class CommandTrial {
+ public:
+  CommandTrial(std::uint64_t seed, TrialResult& result) : random_(seed), result_(result) {
+    fleet_.random = Random(random_());
+    fleet_.store_disk = SimulatedDisk(random_());
+    fleet_.restart_node(kSatellite, [&](SimulatedDisk& disk) { disk = SimulatedDisk(random_()); });
+    set_contact(true);
+    fleet_.run_for(3s);
+  }
+
+  void run_trial() {
+    for (int index = 0; index < kActionCount; ++index) {
+      fleet_.selected_ground_id = fleet_.ground_id + static_cast<NodeId>(random_.draw_below(kGroundCount));
+      index % 3 == 0 ? submit_version() : inject_fault();
+      run_consumer(10ms * random_.draw_below(60), /*may_crash=*/true);
+    }
+    for (NodeId id = fleet_.ground_id; id < fleet_.processes.size(); ++id) fleet_.processes[id]->reaches_store = true;
+    set_contact(true);
+    run_consumer(60s, /*may_crash=*/false);
+    for (NodeId id = fleet_.ground_id; id < fleet_.processes.size(); ++id) check_states(*fleet_.processes[id]->queue);
+    if (!get_satellite_files().list_directory(kUploadDirectory).value().empty())
+      add_violation("a partial file remains");
+  }
+
+ private:
+  struct Version {
+    std::optional<std::uint64_t> confirmed_id;
+    bool may_be_withdrawn = false;
+    bool is_taken = false;
+  };
+
+  FileSystem& get_satellite_files() { return *fleet_.mesh.nodes[kSatellite].file_system; }
+  void add_violation(const std::string& message) {
+    result_.violations.push_back({.promise = Promise::Drain, .message = "commands: " + message});
+  }
+
+  void set_contact(bool has_contact) {
+    fleet_.mesh.disconnect_nodes(kSatellite, kStation);
+    if (has_contact) fleet_.mesh.connect_nodes(kSatellite, kStation, /*rate_mbps=*/100);
+    fleet_.update_routes();
+  }
+
+  void submit_version() {
+    commands::Command command =
+        fleet_.make_upload(kSatellite, Bytes(20'000, static_cast<std::uint8_t>(versions_.size())));
+    command.mutable_upload_file()->set_may_replace(true);
+    command.set_issue_time_ms(command.issue_time_ms() - random_.draw_below(48h / 1ms));  // The operator's clock steps.
+    command.set_expiry_time_ms(command.issue_time_ms() + 168h / 1ms);
+    const Result<std::uint64_t> id = fleet_.submit_ordered_command(command);
+    Version& version = versions_.emplace_back();
+    if (id && fleet_.get_ground().queue->get_command(*id).value().logged_rank) version.confirmed_id = *id;
+    result_.counts["confirmed_command"] += version.confirmed_id.has_value();
+  }
+
+  void inject_fault() {
+    switch (random_.draw_below(8)) {
+      case 0:
+        ++result_.counts["replaced_command_node"];
+        return fleet_.restart_node(fleet_.selected_ground_id,
+                                   [&](SimulatedDisk& disk) { disk = SimulatedDisk(random_()); });
+      case 1:
+        return fleet_.restart_node(static_cast<NodeId>(random_.draw_below(fleet_.processes.size())));
+      case 2:
+        return fleet_.store_disk.lose_power();
+      case 3:
+        fleet_.get_ground().reaches_store = random_.draw_below(2) == 0;
+        return;
+      case 4:
+        fleet_.get_ground().wall_clock =
+            WallClock{1'800'000'000s + 1h * (static_cast<int>(random_.draw_below(48)) - 24)};
+        return;
+      case 5:
+        return withdraw_version(versions_.back());
+      default:
+        return set_contact(random_.draw_below(3) > 0);
+    }
+  }
+
+  void withdraw_version(Version& version) {
+    if (!version.confirmed_id || !fleet_.synchronize_log()) return;
+    version.may_be_withdrawn = true;
+    const Result<> result =
+        fleet_.await_request([&, id = *version.confirmed_id](CommandQueue& queue, const auto& finish) {
+          queue.withdraw_command(id, finish, fleet_.mesh.now);
+        });
+    result_.counts["withdrawn_command"] += result.has_value();
+    if (!ignore_error(ErrorCode::Conflict, result)) add_violation("a withdrawal failed: " + result.error().message);
+  }
+
+  /// A crash directly after a publication comes before the record of its outcome.
+  void run_consumer(Duration duration, bool may_crash) {
+    const std::string path = std::string(kUploadDirectory) + "/file";
+    for (const TimePoint end = fleet_.mesh.now + duration; fleet_.mesh.now < end; fleet_.run_step()) {
+      if (get_satellite_files().has_path(path) != true) continue;
+      const std::size_t index = read_whole_file(get_satellite_files(), path).value().at(0);
+      CROSSFLOW_CHECK(get_satellite_files().remove_path(path) &&
+                      get_satellite_files().sync_directory(kUploadDirectory));
+      if (std::exchange(versions_.at(index).is_taken, true))
+        add_violation(fmt::format("version {} took effect twice", index));
+      if (index < newest_index_ && versions_[index].confirmed_id)
+        add_violation(fmt::format("version {} replaced version {}", index, newest_index_));
+      newest_index_ = std::max(newest_index_, index);
+      if (!may_crash || random_.draw_below(2) == 0) continue;
+      ++result_.counts["crash_after_upload"];
+      fleet_.restart_node(kSatellite);
+    }
+  }
+
+  void check_states(const CommandQueue& queue) {
+    for (const Version& version : versions_) {
+      if (!version.confirmed_id) continue;
+      const Result<CommandRecord> record = queue.get_command(*version.confirmed_id);
+      const CommandState expected = version.is_taken ? CommandState::Succeeded : CommandState::Withdrawn;
+      if (record && record->state == expected && (version.is_taken || version.may_be_withdrawn)) continue;
+      add_violation(fmt::format("confirmed command {:016x} is {}, and has {}taken effect", *version.confirmed_id,
+                                record ? to_string(record->state) : "lost", version.is_taken ? "" : "not "));
+    }
+  }
+
+  Random random_;
+  TrialResult& result_;
+  OperatedFleet fleet_{1, 1, kGroundCount};
+  std::vector<Version> versions_;
+  std::size_t newest_index_ = 0;
+};
+
+}  // namespace
+
+void run_command_trial(std::uint64_t seed, TrialResult& result) { CommandTrial(seed, result).run_trial(); }
+
+}  // namespace crossflow
