@@ -13,6 +13,6 @@ overwrite state are refused. A withdrawal cannot recall a copy that has left; no
 An upload's journal entry records its commit before the rename, so a missing partial file proves the publication.
 
 The first version did not sync the directory of an upload's blocks, and let a restarted ground node queue a new command ahead of
-the log's. The seeded trial and the power-loss test exposed these.
+the log's. The seeded trial and the power-loss test exposed these. In 4 of 300 seeds, a withdrawn command had run and its reply was lost; the ground now asks for such outcomes.
 
 The mergers of the routers, the replicated stores and the blob fetches were not attempted.

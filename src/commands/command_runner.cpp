@@ -49,6 +49,7 @@ void CommandRunner::handle_message(const OperationsMessage& message, TimePoint n
   if (commands::Chunk chunk; message.topic == OperationsTopic::Chunk && chunk.ParseFromString(message.payload)) {
     if (active_ids_.contains(chunk.command_id())) return uploads_.handle_chunk(std::move(chunk), now);
     const commands::Journal::Entry* entry = find_entry(chunk.command_id());
+    if (chunk.contents().empty() && entry != nullptr && entry->has_outcome()) finished_ids_.insert(chunk.command_id());
     if (chunk.contents().empty() && entry != nullptr && !entry->has_outcome())
       finish_attempt(chunk.command_id(), tl::unexpected(make_abandonment_error()));
   }
@@ -188,10 +189,6 @@ void CommandRunner::collect_partial_files() {
 }
 
 void CommandRunner::poll(TimePoint now) {
-  // The ground does not repeat a withdrawn command, so an outage or a restart could otherwise hide that it has run.
-  const bool has_path = !journal_.entries().empty() && environment_.router.has_path_to_ground();
-  if (!std::exchange(had_path_, has_path) && has_path && journal_.entries().rbegin()->has_outcome())
-    finished_ids_.insert(journal_.entries().rbegin()->command_id());
   if (!has_disk_job_ && !disk_job_time_) {
     for (const std::uint64_t id : std::exchange(finished_ids_, {})) {
       if (const commands::Journal::Entry* entry = find_entry(id))

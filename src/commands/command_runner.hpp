@@ -62,7 +62,6 @@ class CommandRunner final : public OperationsEndpoint {
   bool has_disk_failed_ = false;
   std::set<std::uint64_t> active_ids_;
   OptionalTime probe_time_ = TimePoint::min();
-  bool had_path_ = false;
   unsigned probe_count_ = 0;  // Since an attempt was last interrupted.
   // These three wait until the journal is durable.
   std::vector<std::function<void()>> continuations_;

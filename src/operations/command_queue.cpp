@@ -11,6 +11,7 @@ constexpr Duration kInitialTimeout = 400ms;
 constexpr Duration kMaxTimeout = 5s;
 /// A satellite that answers none of these is cut off, and announces its return by itself.
 constexpr int kMaxRouteRequestCount = 3;
+constexpr int kMaxInquiryCount = 8;
 constexpr std::size_t kMaxRouteRequestBytes = 4 << 10;
 constexpr std::size_t kMaxPendingCount = 50'000;
 constexpr std::size_t kMaxPendingCountPerNode = 256;
@@ -100,6 +101,8 @@ void CommandQueue::handle_record_change(const CommandRecord& record) {
   const std::pair key(body.sequence(), record.arrival_index);
   if (is_final(record.state)) {
     destination.transmissions.erase(key);
+    if (record.reply.empty() && destination.inquiry_counts.size() < kMaxPendingCountPerNode)
+      destination.inquiry_counts[record.command.id] = kMaxInquiryCount;
   } else {
     destination.transmissions[key] = {record.command.id};
     destination.route_request_count = 0;
@@ -181,6 +184,7 @@ std::vector<operations::CommandTarget> CommandQueue::list_targets() const {
 void CommandQueue::handle_message(const OperationsMessage& message, TimePoint now) {
   if (message.route.arrival_ports.empty()) return;
   update_route(message, now);
+  if (message.topic == OperationsTopic::Summary) send_inquiries(message.route, now);
   if (message.topic == OperationsTopic::CommandReply) handle_reply(message, now);
   if (message.topic == OperationsTopic::ChunkRequest) handle_chunk_request(message, now);
 }
@@ -196,6 +200,20 @@ void CommandQueue::update_route(const OperationsMessage& message, TimePoint now)
   destination.route_time = message.creation_time;
   destination.route_request_count = 0;
   if (!destination.transmissions.empty()) set_wake_time(message.route.node_name, now);
+}
+
+void CommandQueue::send_inquiries(const NodeRoute& route, TimePoint now) {
+  auto& counts = destinations_.at(route.node_name).inquiry_counts;
+  std::erase_if(counts, [&](const auto& entry) {
+    const CommandRecord* record = table_.find_record(entry.first);
+    return entry.second == 0 || record == nullptr || !record->reply.empty();
+  });
+  for (auto& [id, count] : counts) {
+    commands::Chunk empty_chunk;
+    empty_chunk.set_command_id(id);
+    environment_.router.send_to_node(OperationsTopic::Chunk, empty_chunk.SerializeAsString(), route, now);
+    --count;
+  }
 }
 
 void CommandQueue::handle_reply(const OperationsMessage& message, TimePoint now) {

@@ -47,6 +47,8 @@ class CommandQueue final : public OperationsEndpoint {
   struct Destination {
     // The commands that are not final, by sequence number and arrival index.
     std::map<std::pair<std::uint64_t, std::uint64_t>, Transmission> transmissions;
+    // For each command that has ended without a reply, how many more times the satellite is asked whether it has run.
+    std::map<std::uint64_t, int> inquiry_counts;
     NodeRoute route;
     TimePoint route_time = TimePoint::min();
     int route_request_count = 0;  // Since `route_time`.
@@ -63,6 +65,7 @@ class CommandQueue final : public OperationsEndpoint {
   void fail_command(CommandRecord record, const Error& error, TimePoint now);
 
   void update_route(const OperationsMessage& message, TimePoint now);
+  void send_inquiries(const NodeRoute& route, TimePoint now);
   void handle_reply(const OperationsMessage& message, TimePoint now);
   void handle_chunk_request(const OperationsMessage& message, TimePoint now);
   [[nodiscard]] Transmission* find_transmission(const CommandRecord& record);

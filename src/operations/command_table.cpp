@@ -73,7 +73,7 @@ void CommandTable::merge_record(CommandRecord record) {
   target.set_name(kept.command.body.node_name());
   target.set_sequence(std::max(target.sequence(), kept.command.body.sequence()));
   if (was_final) return;
-  if (is_new != is_final(kept.state)) listener_(kept);
+  if (is_new || is_final(kept.state)) listener_(kept);
   if (is_final(kept.state)) retire_record(kept);
 }
 
