@@ -374,6 +374,12 @@ paths:
       parameters:
         - { name: tenant, in: query, schema: { type: string } }
       responses: *fleet_transfer_responses
+  /v1/fleet/command-targets:
+    get:
+      summary: List what signing a command needs
+      responses:
+        "200":
+          description: "`nodes` has each satellite's `name`, `journal_id` and `next_sequence`. `log_error` is set if they may be outdated."
   /v1/fleet/commands:
     get:
       operationId: listCommands
@@ -529,6 +535,7 @@ components:
       type: object
       description: The fields after the first two are those of Transfer.
       properties:
+        product: { type: [string, "null"] }
         node: { type: string }
         age_s: { type: number }
         tenant: { type: string }
@@ -545,6 +552,7 @@ components:
     Command:
       type: object
       properties:
+        is_confirmed: { type: boolean, description: The command is durable in the delivery store. }
         id: { type: string }
         node: { type: string }
         description: { type: string }

@@ -268,19 +268,20 @@ void CommandQueue::handle_chunk_request(const OperationsMessage& message, TimePo
       [this, upload = body.upload_file(), request] {
         return table_.get_uploads().read_contents(upload, request.offset(), kUploadChunkBytes);
       },
-      [this, send_chunk, id = request.command_id()](const Result<Bytes>& contents, TimePoint completion_time) {
+      [this, send_chunk, message, id = request.command_id()](const Result<Bytes>& contents, TimePoint completion_time) {
         --chunk_read_count_;
-        contents ? send_chunk(*contents, completion_time) : fetch_contents(id);
+        contents ? send_chunk(*contents, completion_time) : fetch_contents(id, message);
       });
 }
 
-void CommandQueue::fetch_contents(std::uint64_t id) {
+void CommandQueue::fetch_contents(std::uint64_t id, const OperationsMessage& request) {
   const Result<CommandRecord> record = get_command(id);
   if (!record || is_final(record->state) || std::exchange(is_fetching_contents_, true)) return;
   table_.submit_upload_work(
       [this, record, nonce = random_()] { return table_.get_uploads().fetch_contents(record->command.body, nonce); },
-      [this, record](const Result<>& result, TimePoint now) {
+      [this, record, request](const Result<>& result, TimePoint now) {
         is_fetching_contents_ = false;
+        if (result) handle_chunk_request(request, now);
         if (!result && result.error().code == ErrorCode::Corrupt) fail_command(*record, result.error(), now);
       });
 }

@@ -69,7 +69,7 @@ class CommandQueue final : public OperationsEndpoint {
   void handle_reply(const OperationsMessage& message, TimePoint now);
   void handle_chunk_request(const OperationsMessage& message, TimePoint now);
   [[nodiscard]] Transmission* find_transmission(const CommandRecord& record);
-  void fetch_contents(std::uint64_t id);
+  void fetch_contents(std::uint64_t id, const OperationsMessage& request);
   void set_wake_time(const std::string& node_name, OptionalTime time);
   /// Ends the commands that must no longer be sent. Returns the next expiry time.
   OptionalTime expire_commands(const Destination& destination, TimePoint now);

@@ -65,7 +65,10 @@ void CommandTable::merge_record(CommandRecord record) {
   const bool was_final = is_final(kept.state);
   record.arrival_index = is_new ? next_arrival_index_++ : kept.arrival_index;
   record.logged_rank = kept.logged_rank = std::max(kept.logged_rank, record.logged_rank);
+  const CommandState highest_state = std::max(kept.state, record.state);
   if (is_new || record.get_rank() > kept.get_rank()) kept = std::move(record);
+  // Another ground node may have received the failure before it learned of the withdrawal or expiry that caused it.
+  if (kept.state == CommandState::Failed) kept.state = highest_state;
   unlogged_ids_.erase(id);
   if (kept.logged_rank != kept.get_rank()) unlogged_ids_.insert(id);
 

@@ -104,7 +104,8 @@ Result<> UploadStore::fetch_contents(const commands::Command& upload, std::uint6
     BlockReader reader(backend, upload);
     return add_contents(reader, nonce).map([&](const Digest& computed) { digest = computed; });
   }));
-  if (as_string_view(digest) == upload.upload_file().sha256()) return {};
+  const commands::UploadFile& file = upload.upload_file();
+  if (as_string_view(digest) == file.sha256()) return read_contents(file, file.size() - 1, 1).map([](const Bytes&) {});
   return make_error(ErrorCode::Corrupt, "the delivery store has lost or damaged the upload's contents");
 }
 
