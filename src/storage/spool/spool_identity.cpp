@@ -24,7 +24,7 @@ Result<std::uint64_t> select_spool_id(FileSystem& file_system, const SpoolSettin
   if (bound_id && !is_unnamed_spool && std::ranges::count(ids, *bound_id) == 0) {
     return make_error(ErrorCode::Unavailable,
                       "{} holds {}, but {} names spool {}; mount its volume, or run `crossflow spool adopt` or "
-                      "`crossflow fleet adopt` to continue without its files",
+                      "`crossflow fleet adopt-spool` to continue without its files",
                       settings.directory, ids.empty() ? "no spool" : "spool " + format_spool_name(ids.front()),
                       *settings.binding_path, format_spool_name(*bound_id));
   }
