@@ -25,7 +25,8 @@ struct ReleaseOptions {
   std::string file_path;
   /// Also copies each verified file to TENANT/FILE_ID/NAME in this directory.
   std::optional<std::string> output_directory;
-  bool is_tree = false;  ///< Omits FILE_ID from that path.
+  bool skips_removed = false;  ///< A release whose file is gone is no failure.
+  bool is_tree = false;        ///< Omits FILE_ID from that path.
 
   // For deliver_releases().
   std::optional<std::string> destination;

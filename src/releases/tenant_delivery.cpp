@@ -32,7 +32,7 @@ Result<std::optional<std::string>> TenantDelivery::deliver_release(const LedgerR
   ASSIGN_OR_RETURN(const bool is_finished, records_.has_entry(context_.get_key(file_id, "finished")));
   if (is_finished) return std::nullopt;
   // Releases of format 1 enter the log long after their tenant may have taken them.
-  if (Attempt{.id = record.attempt_id}.has_format_1()) {
+  if (store_format_1::has_started_attempt(record.attempt_id)) {
     const auto content = context_.store.open_release(record);
     if (!content && content.error().code == ErrorCode::NotFound) return std::nullopt;
   }

@@ -10,6 +10,7 @@
 #include "crypto/x509_credentials.hpp"
 #include "releases/release_content.hpp"
 #include "releases/release_selection.hpp"
+#include "storage/file_system/atomic_file_writer.hpp"
 #include "storage/store/batch_results.hpp"
 
 namespace crossflow {
@@ -41,14 +42,12 @@ Result<> copy_content(File& file, const LedgerRecord& record, const ReleaseOptio
   const std::string path = fmt::format("{}/{}/{}{}", output_directory, key.tenant,
                                        options.is_tree ? "" : key.file_id + "/", record.release->name);
   const std::string temporary_path = fmt::format("{}/.partial-{:016x}", output_directory, draw_secure_seed());
-  ASSIGN_OR_RETURN(const auto copy, file_system.open_file(temporary_path, OpenMode::CreateExclusive));
-  Result<> result = verify_content(file, *record.release, std::bind_front(&File::write_bytes, copy.get()));
-  if (result) result = copy->sync_data();
-  if (result) result = create_directories(file_system, get_parent_path(path));
-  if (result) {
-    result = options.is_tree ? rename_into_tree(temporary_path, path, *record.release)
-                             : file_system.rename_path(temporary_path, path);
-  }
+  ASSIGN_OR_RETURN(auto copy, AtomicFileWriter::create(file_system, temporary_path, OpenMode::CreateExclusive));
+  RETURN_IF_ERROR(verify_content(file, *record.release, std::bind_front(&File::write_bytes, &copy.get_file())));
+  RETURN_IF_ERROR(create_directories(file_system, get_parent_path(path)));
+  if (!options.is_tree) return std::move(copy).commit_file(path);
+  RETURN_IF_ERROR(std::move(copy).release_file());
+  Result<> result = rename_into_tree(temporary_path, path, *record.release);
   if (result) return file_system.sync_directory(get_parent_path(path));
   std::ignore = file_system.remove_path(temporary_path);
   return result;
@@ -129,7 +128,12 @@ Result<> verify_store(const ReceiptVerifier& verifier, const ReleaseOptions& opt
     const BatchResults results = run_in_parallel(signers.size(), [&](std::size_t index) -> Result<> {
       ASSIGN_OR_RETURN(const LedgerRecord record, read_published_record(*store, keys[offset + index]));
       const auto file = store->open_release(record);
-      if (!file && file.error().code == ErrorCode::NotFound) ++removed_count;
+      if (!file && file.error().code == ErrorCode::NotFound) {
+        // The store cannot tell a loss from a removal by the tenant, so only the caller can accept one.
+        if (options.file_ids.empty() && !options.skips_removed && !options.output_directory)
+          return make_error(ErrorCode::Corrupt, "the file is gone; if it was taken or pruned, add --skip-removed");
+        ++removed_count;
+      }
       RETURN_IF_ERROR(file);
       ASSIGN_OR_RETURN(signers[index], verify_release(record, **file, verifier, options));
       return {};

@@ -43,7 +43,8 @@ def test_list_prints_manifests_oldest_first_even_after_removal(chain: LocalFleet
     assert 'día "1".tif' in run_releases(chain, "list")
     assert run_releases(chain, "list", "--json", "--tenant", "other") == ""
     assert "has not been released" in run_releases(chain, "list", "--tenant", TENANT, "unknown", exit_code=5)
-    assert run_releases(chain, "verify").count("OK, signed by ground") == 2
+    assert f"{transfers[0]['file_id']}: FAILED: the file is gone" in run_releases(chain, "verify", exit_code=1)
+    assert run_releases(chain, "verify", "--skip-removed").count("OK, signed by ground") == 2
     run_releases(chain, "verify", "--tenant", TENANT, transfers[0]["file_id"], exit_code=5)
 
 
@@ -96,7 +97,7 @@ def test_verify_reports_files_that_are_lost_replaced_or_taken(chain: LocalFleet)
     paths["link"].symlink_to(chain.directory / "link")
     os.mkfifo(paths["fifo"])
     paths.pop("taken").parent.rmdir()
-    output = run_releases(chain, "verify", exit_code=1)
+    output = run_releases(chain, "verify", "--skip-removed", exit_code=1)
     assert [name for name, path in paths.items() if f"{path.parent.name}: FAILED" not in output] == []
     assert "1 releases that were taken" in output
 

@@ -68,6 +68,7 @@ void add_releases_commands(CLI::App& app, int& exit_code) {
   CLI::Option* const manifest =
       verify->add_option("--manifest", options->manifest_path, "Check this manifest and --file, without a store");
   CLI::Option* const file = verify->add_option("--file", options->file_path, "The file that --manifest describes");
+  verify->add_flag("--skip-removed", options->skips_removed, "Accept that files were taken or pruned");
   manifest->needs(file->needs(manifest));
 
   CLI::App* const fetch = add_command("fetch", "Verify files and copy them out of the store", verify_releases);

@@ -4,7 +4,6 @@
 
 #include "storage/store/file_locks.hpp"
 #include "storage/store/read_back.hpp"
-#include "storage/store/segment_records.hpp"
 #include "storage/store/upload_cache.hpp"
 
 namespace crossflow {
@@ -54,7 +53,8 @@ class BackendStore final : public DeliveryStore {
     }
 
     if (attempts.empty()) return outcomes;
-    const Result<std::string> batch_key = backend_->is_remote() ? batches_.record_batch(attempts) : std::string();
+    const bool needs_journal = !backend_->has_staging_entry(attempts[0]);
+    const Result<std::string> batch_key = needs_journal ? batches_.record_batch(attempts) : std::string();
     if (!batch_key) {
       for (const WholeFile* file : new_files) outcomes[file - files.data()] = tl::make_unexpected(batch_key.error());
       return outcomes;
@@ -84,7 +84,7 @@ class BackendStore final : public DeliveryStore {
     const auto retire_attempt = [&](std::size_t index) { return staging_.retire_attempt(*superseded_attempts[index]); };
     needs_cleanup |= !run_in_parallel(superseded_attempts.size(), retire_attempt, backend_->get_max_caller_count())
                           .get_first_failure();
-    if (backend_->is_remote() && !needs_cleanup) batches_.release_record(*batch_key);
+    if (needs_journal && !needs_cleanup) batches_.release_record(*batch_key);
     return outcomes;
   }
 
@@ -100,11 +100,12 @@ class BackendStore final : public DeliveryStore {
     if (target.record) return DeliveryStatus{.record = std::move(target.record)};
     const Election& election = target.election;
     hash_steps_.add_step(election.upload.attempt, file, index, hash);
-    const Result<std::string> entity_tag = uploads_.start_write(election, index, hash).and_then([&] {
-      return backend_->write_segment(election.upload, file, index, hash, content);
-    });
-    if (!entity_tag) RETURN_IF_ERROR(handle_write_failure(election, index, entity_tag.error(), now));
-    ASSIGN_OR_RETURN(DeliveryStatus status, get_status_after_write(election, index, entity_tag.value_or(""), now));
+    const Result<SegmentWrite> write = uploads_.start_write(election, index, hash)
+                                           ? backend_->write_segment(election.upload, file, index, hash, content)
+                                           : SegmentWrite{WriteOutcome::HashConflict};
+    if (!write || write->outcome != WriteOutcome::Stored)
+      RETURN_IF_ERROR(handle_write_failure(election, index, write, now));
+    ASSIGN_OR_RETURN(DeliveryStatus status, get_status_after_write(election, index, write->entity_tag, now));
     // The write may have recreated progress records after a concurrent release or cancel removed them.
     if (status.record) std::ignore = staging_.retire_attempt(election.upload.attempt);
     return status;
@@ -175,7 +176,6 @@ class BackendStore final : public DeliveryStore {
   }
 
   Result<std::size_t> collect_staging(WallTime now) override { return staging_.collect_attempts(batches_, now); }
-  [[nodiscard]] bool is_remote(std::size_t /*store_index*/) const override { return backend_->is_remote(); }
   Result<> probe_write_access(std::size_t /*store_index*/, std::uint64_t byte_count) override {
     return staging_.probe_write_access(byte_count);
   }
@@ -238,7 +238,7 @@ class BackendStore final : public DeliveryStore {
     RETURN_IF_ERROR(validate_file_key(file.key.file));
     RETURN_IF_ERROR(content_handler_.validate_size(file.content, file.release.size));
     // A repeated file ID is rare and the commit detects it, so it does not justify a request for every file.
-    if (backend_->is_remote()) return std::nullopt;
+    if (!backend_->has_free_reads()) return std::nullopt;
     return find_final_record(file.key);
   }
 
@@ -271,17 +271,17 @@ class BackendStore final : public DeliveryStore {
       ASSIGN_OR_RETURN(target.record, find_final_record(file.key));
       if (target.record) return target;
       ASSIGN_OR_RETURN(target.election, staging_.elect_attempt(file));
-      if (backend_->is_remote()) uploads_.add_election(target.election);
+      if (!backend_->has_free_reads()) uploads_.add_election(target.election);
       return target;
     });
   }
 
-  /// Returns `error` if the caller should repeat the write.
-  Result<> handle_write_failure(const Election& election, std::uint32_t index, const Error& error, WallTime now) {
+  /// Fails if the caller should repeat the write.
+  Result<> handle_write_failure(const Election& election, std::uint32_t index, const Result<SegmentWrite>& write,
+                                WallTime now) {
     uploads_.remove_election(election.file.key);
-    if (error.code == ErrorCode::Conflict) return staging_.abandon_election(election);
-    if (error.code != ErrorCode::NotFound) return tl::make_unexpected(error);
-    // The upload has ended: another node has completed it, or its content is lost.
+    RETURN_IF_ERROR(write);
+    if (write->outcome == WriteOutcome::HashConflict) return staging_.abandon_election(election);
     ASSIGN_OR_RETURN(const AttemptProgress progress, staging_.refresh_progress(election, now));
     return progress.segments.contains(index) ? Result<>() : staging_.abandon_election(election);
   }
@@ -290,12 +290,12 @@ class BackendStore final : public DeliveryStore {
   Result<DeliveryStatus> get_status_after_write(const Election& election, std::uint32_t index, std::string entity_tag,
                                                 WallTime now) {
     const StagedFile& file = election.file;
-    if (backend_->is_remote()) {
+    if (!backend_->has_free_reads()) {
       auto status = uploads_.finish_write(election, index, std::move(entity_tag));
       return status ? std::move(*status) : get_status(file.key, now);
     }
     ASSIGN_OR_RETURN(const bool has_last_claim,
-                     has_segment_claim(*backend_, election.upload.attempt, file.get_segment_count() - 1));
+                     backend_->may_have_segment(election.upload.attempt, file.get_segment_count() - 1));
     if (has_last_claim) return get_status(file.key, now);
     ASSIGN_OR_RETURN(auto record, find_final_record(file.key));
     return DeliveryStatus{.record = std::move(record)};
@@ -329,7 +329,7 @@ class BackendStore final : public DeliveryStore {
     const LedgerProposal proposal =
         ledger_.make_proposal(file.get_ledger_key(), release, attempt, *state.verified_change_time);
     ASSIGN_OR_RETURN(LedgerRecord record, std::move(ledger_.commit_records({proposal})[0]));
-    if (backend_->is_remote() && record.attempt_id == attempt.id) {
+    if (!backend_->has_free_reads() && record.attempt_id == attempt.id) {
       uploads_.remove_election(file.key);
       std::ignore = staging_.remove_released_upload(upload.election, upload.may_have_lease);
       if (hash_steps_.has_records(file)) std::ignore = backend_->remove_directory(attempt.get_key(kProgressArea));
@@ -388,7 +388,7 @@ class BackendStore final : public DeliveryStore {
   BatchJournal batches_;
   ReadBack read_back_;
   HashStepTable hash_steps_{*backend_};
-  UploadCache uploads_;  ///< Empty unless the backend is remote.
+  UploadCache uploads_;  ///< Empty if the backend has free reads.
   FileLocks file_locks_;
   std::mutex mutex_;
   std::set<FileKey> unresolved_files_;

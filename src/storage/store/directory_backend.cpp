@@ -117,7 +117,7 @@ class DirectoryBackend final : public StoreBackend {
     return remove_tree(file_system_, get_path(directory));
   }
 
-  [[nodiscard]] bool is_remote() const override { return false; }
+  [[nodiscard]] bool has_free_reads() const override { return true; }
 
   BatchResults stage_files(std::span<const Attempt> attempts, std::span<const WholeFile* const> files,
                            std::span<ChangeTime> verified_change_times) override {
@@ -148,23 +148,14 @@ class DirectoryBackend final : public StoreBackend {
     return attempt.id;
   }
 
-  Result<std::string> write_segment(const Upload& upload, const StagedFile& file, std::uint32_t index,
-                                    const Digest& hash, ContentPieces content) override {
-    RETURN_IF_ERROR(claim_segment(*this, upload.attempt, index, hash));
-    ASSIGN_OR_RETURN(
-        const auto output,
-        publisher_.classify_failure(upload.attempt, file_system_.open_file(get_upload_path(upload), OpenMode::Write)));
-    // The read-back would find a truncation too, but only after the rest of the file had been sent.
-    RETURN_IF_ERROR(check_staged_size(*output, upload.attempt, file.size));
-    const ContentRange range{index * file.segment_bytes, file.get_segment_size(index),
-                             compute_content_checksum(content), hash};
-    early_read_back_.set_verified(upload.attempt, index, /*is_verified=*/false);
-    RETURN_IF_ERROR(output->write_vectored(range.offset, content));
-    RETURN_IF_ERROR(output->sync_data());
-    RETURN_IF_ERROR(create_segment_marker(*this, upload.attempt, index, range));
-    if (early_read_back_.is_watched(upload.attempt))
-      early_read_back_.set_verified(upload.attempt, index, content_handler_.verify_range(*output, range) == true);
-    return {};
+  Result<SegmentWrite> write_segment(const Upload& upload, const StagedFile& file, std::uint32_t index,
+                                     const Digest& hash, ContentPieces content) override {
+    Result<SegmentWrite> write = write_staged_range(upload, file, index, hash, content);
+    return !write && write.error().code == ErrorCode::NotFound ? SegmentWrite{WriteOutcome::UploadEnded} : write;
+  }
+
+  Result<bool> may_have_segment(const Attempt& attempt, std::uint64_t index) override {
+    return has_segment_claim(*this, attempt, index);
   }
 
   Result<StoredSegments> list_segments(const Upload& /*upload*/, const StagedFile& /*file*/,
@@ -181,8 +172,15 @@ class DirectoryBackend final : public StoreBackend {
     return early_read_back_.finish_upload(attempt, segment_count);
   }
 
-  BatchResults publish_attempts(std::span<const CommittedAttempt> attempts) override {
-    return publisher_.publish_attempts(attempts);
+  std::vector<Result<PublicationState>> publish_attempts(std::span<const CommittedAttempt> attempts) override {
+    const BatchResults results = publisher_.publish_attempts(attempts);
+    std::vector<Result<PublicationState>> states;
+    for (std::size_t index = 0; index < attempts.size(); ++index) {
+      states.push_back(ignore_error(ErrorCode::NotFound, results[index]).map([&] {
+        return results[index] ? PublicationState::Complete : PublicationState::Pending;
+      }));
+    }
+    return states;
   }
   Result<Publication> finish_publication(const CommittedAttempt& attempt) override {
     return publisher_.finish_publication(attempt);
@@ -244,6 +242,26 @@ class DirectoryBackend final : public StoreBackend {
   }
   [[nodiscard]] std::string get_upload_path(const Upload& upload) const {
     return get_staging_path(upload.attempt) + "/" + upload.attempt.id;
+  }
+
+  Result<SegmentWrite> write_staged_range(const Upload& upload, const StagedFile& file, std::uint32_t index,
+                                          const Digest& hash, ContentPieces content) {
+    ASSIGN_OR_RETURN(const bool is_claimed, claim_segment(*this, upload.attempt, index, hash));
+    if (!is_claimed) return SegmentWrite{WriteOutcome::HashConflict};
+    ASSIGN_OR_RETURN(
+        const auto output,
+        publisher_.classify_failure(upload.attempt, file_system_.open_file(get_upload_path(upload), OpenMode::Write)));
+    // The read-back would find a truncation too, but only after the rest of the file had been sent.
+    RETURN_IF_ERROR(check_staged_size(*output, upload.attempt, file.size));
+    const ContentRange range{index * file.segment_bytes, file.get_segment_size(index),
+                             compute_content_checksum(content), hash};
+    early_read_back_.set_verified(upload.attempt, index, /*is_verified=*/false);
+    RETURN_IF_ERROR(output->write_vectored(range.offset, content));
+    RETURN_IF_ERROR(output->sync_data());
+    RETURN_IF_ERROR(create_segment_marker(*this, upload.attempt, index, range));
+    if (early_read_back_.is_watched(upload.attempt))
+      early_read_back_.set_verified(upload.attempt, index, content_handler_.verify_range(*output, range) == true);
+    return {};
   }
 
   Result<std::unique_ptr<File>> rename_upload(const Upload& upload, const StagedFile& file, const std::string& name) {
@@ -356,12 +374,6 @@ Result<std::unique_ptr<StoreBackend>> open_directory_backend(FileSystem& file_sy
   RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, file_system.create_private_directory(backend->get_path(""))));
   RETURN_IF_ERROR(create_directories(file_system, backend->get_path(kTemporaryArea)));
   return backend;
-}
-
-Result<std::unique_ptr<DeliveryStore>> open_directory_store(FileSystem& file_system, const std::string& directory,
-                                                            const DeliveryStoreSettings& settings) {
-  ASSIGN_OR_RETURN(auto backend, open_directory_backend(file_system, directory, settings));
-  return open_backend_store(std::move(backend), settings);
 }
 
 }  // namespace crossflow

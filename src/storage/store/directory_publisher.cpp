@@ -314,7 +314,7 @@ Result<bool> DirectoryPublisher::is_published(const Attempt& first_attempt) {
   if (file_system_.get_path_kind(get_staging_path(attempt)) == PathKind::Directory) return false;
   // Lists must keep the files that tenants took before the upgrade, and this function leads to no receipt.
   ASSIGN_OR_RETURN(const bool was_unpublished, backend_.has_entry(get_unpublished_key(attempt)));
-  if (attempt.has_format_1() && !was_unpublished) return true;
+  if (store_format_1::has_started_attempt(attempt.id) && !was_unpublished) return true;
   return file_system_.has_path(get_published_path(attempt));  // The proof follows the rename by one sync.
 }
 

@@ -92,7 +92,7 @@ GuardedStore::GuardedStore(StoreLocation location, StorePosition position, const
 void GuardedStore::set_known_stores(const KnownStores& known, bool is_urgent, WallTime now) {
   const std::lock_guard lock(mutex_);
   // In a directory, a comparison costs so little that it need not wait.
-  if (is_urgent || (session_ && !session_->is_remote() && known != known_)) ++urgent_count_;
+  if (is_urgent || (session_ && session_->has_free_reads() && known != known_)) ++urgent_count_;
   known_ = known;
   wall_time_ = now;
 }
@@ -285,7 +285,7 @@ template <typename Call>
 Result<DeliveryStatus> GuardedStore::call_for_status(const FileKey& key, const Call& call) {
   return call_session([&](StoreSession& session) -> Result<DeliveryStatus> {
     // In a directory, every call can publish a file that was committed earlier.
-    if (!session.is_remote()) RETURN_IF_ERROR(session.check_continuity());
+    if (session.has_free_reads()) RETURN_IF_ERROR(session.check_continuity());
     ASSIGN_OR_RETURN(DeliveryStatus status, call(session));
     if (status.record) {
       RETURN_IF_ERROR(session.append_records(std::array{&std::as_const(*status.record)}));

@@ -29,7 +29,7 @@ std::optional<Digest> FileHashSteps::find_output(const Sha256& hash, const Conte
 }
 
 bool HashStepTable::has_records(const StagedFile& file) const {
-  return !backend_.is_remote() || file.get_segment_count() >= kMinRecordedSegmentCount;
+  return backend_.has_free_reads() || file.get_segment_count() >= kMinRecordedSegmentCount;
 }
 
 void HashStepTable::add_step(const Attempt& attempt, const StagedFile& file, std::uint32_t index,

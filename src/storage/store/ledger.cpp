@@ -90,15 +90,16 @@ std::vector<Result<LedgerRecord>> Ledger::commit_records(std::vector<LedgerPropo
     winners.push_back({get_released_attempt(record), &*record.release, verified_change_time});
     winning_records.push_back(&record);
   }
-  BatchResults published = backend_.publish_attempts(winners);
+  std::vector<Result<PublicationState>> states = backend_.publish_attempts(winners);
   if (log_) {
     std::vector<const LedgerRecord*> releases;
     for (std::size_t index = 0; index < winners.size(); ++index) {
-      if (published[index]) releases.push_back(winning_records[index]);
+      if (states[index] == PublicationState::Complete) releases.push_back(winning_records[index]);
     }
     const BatchResults logged = log_->log_releases(releases);
-    std::size_t release_index = 0;
-    published.apply_step([&](std::size_t /*index*/) { return logged[release_index++]; });
+    for (std::size_t index = 0; Result<PublicationState> & state : states) {
+      if (state == PublicationState::Complete) state = logged[index++].map([] { return PublicationState::Complete; });
+    }
   }
 
   std::size_t winner_index = 0;
@@ -106,9 +107,8 @@ std::vector<Result<LedgerRecord>> Ledger::commit_records(std::vector<LedgerPropo
     RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, created[index]));
     LedgerRecord& proposal = proposals[index].record;
     if (!created[index]) return finalize_winner(proposal);
-    const Result<> publication = proposal.release ? published[winner_index++] : Result<>();
-    RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, publication));
-    if (!publication) return finalize_winner(proposal);
+    ASSIGN_OR_RETURN(const auto state, proposal.release ? states[winner_index++] : PublicationState::Complete);
+    if (state == PublicationState::Pending) return finalize_winner(proposal);
     return std::move(proposal);
   };
   std::vector<Result<LedgerRecord>> outcomes;

@@ -21,6 +21,10 @@ std::string get_log_chain_key(const std::string& tenant, const HistoryChain& cha
   return fmt::format("{}/{}/{}", kLogChainArea, tenant, get_chain_name(chain));
 }
 
+std::string get_log_import_key(std::uint64_t store_id) {
+  return fmt::format("{}/.imported-{:016x}", kLogChainArea, store_id);
+}
+
 std::string get_log_end_key(const std::string& tenant, const HistoryChain& chain, std::uint64_t number) {
   return fmt::format("{}-{}", get_log_chain_key(tenant, chain), number);
 }

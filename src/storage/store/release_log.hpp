@@ -29,6 +29,9 @@ std::string get_log_chain_key(const std::string& tenant, const HistoryChain& cha
 /// readers need not poll the chain.
 std::string get_log_end_key(const std::string& tenant, const HistoryChain& chain, std::uint64_t number);
 
+/// Returns the key of the record that exists once a node has completed an import into the store with `store_id`.
+std::string get_log_import_key(std::uint64_t store_id);
+
 struct LogChain {
   HistoryChain chain;
   std::optional<std::uint64_t> end_number;  ///< Set if the chain is closed.

@@ -8,10 +8,6 @@ constexpr std::size_t kStepFileCount = 4096;
 
 }  // namespace
 
-std::string get_log_import_key(std::uint64_t store_id) {
-  return fmt::format("{}/.imported-{:016x}", kLogChainArea, store_id);
-}
-
 Result<> ReleaseLogImport::start_import(std::uint64_t store_id, NodeId node, bool has_earlier_session) {
   const std::string store_key = get_log_import_key(store_id);
   const std::string node_key = fmt::format("{}-{}", store_key, node);

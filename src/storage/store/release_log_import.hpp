@@ -8,9 +8,6 @@
 
 namespace crossflow {
 
-/// Returns the key of the record that exists once a node has completed an import into the store with `store_id`.
-std::string get_log_import_key(std::uint64_t store_id);
-
 /// Blocking. It runs once for each identity of a store, and once for each node that used it with an earlier version.
 class ReleaseLogImport {
  public:

@@ -16,8 +16,6 @@ namespace {
 constexpr std::string_view kObjectArea = "objects";
 constexpr std::size_t kMaxDeletedKeyCount = 1000;
 
-bool has_staging_entry(const Attempt& attempt) { return attempt.is_elected() || attempt.has_format_1(); }
-
 /// Lists are requested with encoding-type=url, because XML cannot hold every character of a key.
 std::string get_listed_key(pugi::xml_node page, const char* text) {
   return std::string_view(page.child_value("EncodingType")) == "url" ? decode_listed_key(text) : text;
@@ -113,7 +111,10 @@ class S3Backend final : public StoreBackend {
     return remove_records(keys);
   }
 
-  [[nodiscard]] bool is_remote() const override { return true; }
+  [[nodiscard]] bool has_free_reads() const override { return false; }
+  [[nodiscard]] bool has_staging_entry(const Attempt& attempt) const override {
+    return attempt.is_elected() || store_format_1::has_started_attempt(attempt.id);
+  }
 
   BatchResults stage_files(std::span<const Attempt> attempts, std::span<const WholeFile* const> files,
                            std::span<ChangeTime> /*verified_change_times*/) override {
@@ -132,9 +133,12 @@ class S3Backend final : public StoreBackend {
     return upload.id;
   }
 
-  Result<std::string> write_segment(const Upload& upload, const StagedFile& /*file*/, std::uint32_t index,
-                                    const Digest& hash, ContentPieces content) override {
-    return get_multipart(upload).upload_part(index, hash, content);
+  Result<SegmentWrite> write_segment(const Upload& upload, const StagedFile& /*file*/, std::uint32_t index,
+                                     const Digest& hash, ContentPieces content) override {
+    const Result<std::string> entity_tag = get_multipart(upload).upload_part(index, hash, content);
+    if (!entity_tag && entity_tag.error().code == ErrorCode::NotFound) return SegmentWrite{WriteOutcome::UploadEnded};
+    RETURN_IF_ERROR(entity_tag);
+    return SegmentWrite{.entity_tag = *entity_tag};
   }
 
   Result<StoredSegments> list_segments(const Upload& upload, const StagedFile& file,
@@ -171,8 +175,8 @@ class S3Backend final : public StoreBackend {
     return object;
   }
 
-  BatchResults publish_attempts(std::span<const CommittedAttempt> attempts) override {
-    return BatchResults(attempts.size());
+  std::vector<Result<PublicationState>> publish_attempts(std::span<const CommittedAttempt> attempts) override {
+    return {attempts.size(), Result<PublicationState>(PublicationState::Complete)};
   }
 
   /// The ledger record is the publication and its proof, and follows the verification at once.
@@ -240,7 +244,7 @@ class S3Backend final : public StoreBackend {
   }
   S3MultipartUpload get_multipart(const Upload& upload) {
     return {&client_, get_object_key(upload.attempt), upload.upload_id,
-            /*has_checksums=*/!upload.attempt.has_format_1()};
+            /*has_checksums=*/!store_format_1::has_started_attempt(upload.attempt.id)};
   }
 
   /// Returns a PUT with the settings' encryption and retention.

@@ -11,11 +11,10 @@ std::string get_claim_key(const Attempt& attempt, std::uint64_t index) {
 
 }  // namespace
 
-Result<> claim_segment(StoreBackend& backend, const Attempt& attempt, std::uint32_t index, const Digest& hash) {
+Result<bool> claim_segment(StoreBackend& backend, const Attempt& attempt, std::uint32_t index, const Digest& hash) {
   const std::string hash_hex = to_hex(hash);
   ASSIGN_OR_RETURN(const std::string claimed_hash_hex, backend.elect_record(get_claim_key(attempt, index), hash_hex));
-  if (claimed_hash_hex == hash_hex) return {};
-  return make_error(ErrorCode::Conflict, "segment {} has hash {}, expected {}", index, hash_hex, claimed_hash_hex);
+  return claimed_hash_hex == hash_hex;
 }
 
 Result<bool> has_segment_claim(StoreBackend& backend, const Attempt& attempt, std::uint64_t index) {

@@ -5,9 +5,9 @@
 
 namespace crossflow {
 
-/// Makes all writers of a segment write the same bytes, however late one of them wakes. Fails with Conflict if `index`
+/// Makes all writers of a segment write the same bytes, however late one of them wakes. Returns false if `index`
 /// has been claimed for another hash.
-Result<> claim_segment(StoreBackend& backend, const Attempt& attempt, std::uint32_t index, const Digest& hash);
+Result<bool> claim_segment(StoreBackend& backend, const Attempt& attempt, std::uint32_t index, const Digest& hash);
 /// False shows that the segment is not stored.
 Result<bool> has_segment_claim(StoreBackend& backend, const Attempt& attempt, std::uint64_t index);
 

@@ -1,7 +1,7 @@
 // Spreads file IDs over one or more stores. All state of a file ID is in one store, so release stays at most once.
 #include <set>
 
-#include "storage/store/s3_backend.hpp"
+#include "storage/store/store_backend.hpp"
 
 namespace crossflow {
 namespace {
@@ -114,35 +114,9 @@ class ShardedStore final : public DeliveryStore {
 
 }  // namespace
 
-Result<std::unique_ptr<StoreBackend>> open_store_backend(const std::string& location,
-                                                         const DeliveryStoreSettings& settings) {
-  if (location.starts_with(kS3Scheme)) {
-    ASSIGN_OR_RETURN(S3Settings s3_settings, read_s3_settings(location));
-    return open_s3_backend(std::move(s3_settings), settings);
-  }
-  if (location.find("://") != std::string::npos) {
-    return make_error(ErrorCode::InvalidArgument,
-                      R"(store "{}" must be a directory or s3://BUCKET[/PREFIX]; AWS_ENDPOINT_URL selects the server)",
-                      location);
-  }
-  return open_directory_backend(get_posix_file_system(), location, settings);
-}
-
 std::unique_ptr<DeliveryStore> combine_stores(std::vector<std::unique_ptr<DeliveryStore>> stores) {
   if (stores.size() == 1) return std::move(stores[0]);
   return std::make_unique<ShardedStore>(std::move(stores));
-}
-
-Result<std::unique_ptr<DeliveryStore>> open_delivery_store(const std::vector<std::string>& locations,
-                                                           const DeliveryStoreSettings& settings) {
-  if (locations.empty()) return make_error(ErrorCode::InvalidArgument, "the list of delivery stores is empty");
-  std::vector<std::unique_ptr<DeliveryStore>> stores;
-  for (const std::string& location : locations) {
-    ASSIGN_OR_RETURN(auto backend, open_store_backend(location, settings));
-    ASSIGN_OR_RETURN(auto store, open_backend_store(std::move(backend), settings, {stores.size(), locations.size()}));
-    stores.push_back(std::move(store));
-  }
-  return combine_stores(std::move(stores));
 }
 
 }  // namespace crossflow

@@ -115,12 +115,12 @@ Result<Election> Staging::elect_attempt(const StagedFile& file) {
 Result<> Staging::write_manifest(const Attempt& attempt, ByteView manifest) {
   const std::string text(as_string_view(manifest));
   return backend_.replace_record(get_progress_key(attempt, kManifestName),
-                                 attempt.has_format_1() ? text : append_checksum(text));
+                                 store_format_1::has_started_attempt(attempt.id) ? text : append_checksum(text));
 }
 
 Result<std::optional<std::string>> Staging::read_manifest(const Attempt& attempt) {
   ASSIGN_OR_RETURN(auto text, backend_.read_record(get_progress_key(attempt, kManifestName)));
-  if (!text || attempt.has_format_1()) return text;
+  if (!text || store_format_1::has_started_attempt(attempt.id)) return text;
   const std::string manifest = text->substr(0, text->rfind('\n'));
   return append_checksum(manifest) == *text ? manifest : "";
 }

@@ -7,20 +7,22 @@
 #include "base/random.hpp"
 #include "storage/store/batch_results.hpp"
 #include "storage/store/delivery_store.hpp"
+#include "storage/store/store_format_1.hpp"
 
 namespace crossflow {
 
 /// One try at staging a file. Its random ID is never used again, so a late writer cannot touch a newer attempt.
 struct Attempt {
-  /// The first character of an ID. In format 1 they were 'p' and 'e'.
+  /// The first character of an ID.
   static constexpr char kWholeFilePrefix = 'w';
   static constexpr char kElectedPrefix = 'u';
 
   FileKey file;
   std::string id;
 
-  [[nodiscard]] bool is_elected() const { return id.starts_with(kElectedPrefix) || id.starts_with('e'); }
-  [[nodiscard]] bool has_format_1() const { return id.starts_with('p') || id.starts_with('e'); }
+  [[nodiscard]] bool is_elected() const {
+    return id.starts_with(kElectedPrefix) || store_format_1::is_shared_attempt(id);
+  }
   /// Returns `area`/TENANT/FILE_ID.ATTEMPT_ID.
   [[nodiscard]] std::string get_key(std::string_view area) const {
     return fmt::format("{}/{}/{}.{}", area, file.tenant, file.file_id, id);
@@ -74,6 +76,17 @@ struct Upload {
   std::string upload_id;  ///< The backend's own handle.
 };
 
+enum class WriteOutcome : std::uint8_t {
+  Stored,
+  UploadEnded,  ///< Another node has completed the upload, or its content is lost.
+  HashConflict  ///< The segment's index has another hash.
+};
+
+struct SegmentWrite {
+  WriteOutcome outcome = WriteOutcome::Stored;
+  std::string entity_tag;
+};
+
 struct StoreRecord {
   std::string key;
   std::string text;
@@ -116,10 +129,12 @@ class StoreBackend {
   virtual Result<> remove_records(std::span<const std::string> keys);
   virtual Result<> remove_directory(const std::string& directory) = 0;
 
-  /// True if each call is a request that costs a round trip and a fee.
-  [[nodiscard]] virtual bool is_remote() const = 0;
+  /// False if each read costs a round trip and a fee. Callers then omit or cache the reads that no invariant needs.
+  [[nodiscard]] virtual bool has_free_reads() const = 0;
   /// The number of threads over which one job should spread independent calls.
-  [[nodiscard]] std::size_t get_max_caller_count() const { return is_remote() ? 16 : 1; }
+  [[nodiscard]] std::size_t get_max_caller_count() const { return has_free_reads() ? 1 : 16; }
+  /// False if only a BatchJournal lets a collector find `attempt`.
+  [[nodiscard]] virtual bool has_staging_entry(const Attempt& /*attempt*/) const { return true; }
 
   /// Durably stores and verifies files[i] under the new attempts[i], ready for publication. Sets
   /// verified_change_times[i].
@@ -127,10 +142,11 @@ class StoreBackend {
                                    std::span<ChangeTime> verified_change_times) = 0;
   /// Creates the staging of a new attempt, and returns its upload ID.
   virtual Result<std::string> start_upload(const Attempt& attempt, std::uint64_t size) = 0;
-  /// Durably stores a segment, and returns its entity tag. Creates no staging: fails with NotFound if the upload has
-  /// ended or is lost. May fail with Conflict if `index` has another hash.
-  virtual Result<std::string> write_segment(const Upload& upload, const StagedFile& file, std::uint32_t index,
-                                            const Digest& hash, ContentPieces content) = 0;
+  /// Durably stores a segment. Creates no staging.
+  virtual Result<SegmentWrite> write_segment(const Upload& upload, const StagedFile& file, std::uint32_t index,
+                                             const Digest& hash, ContentPieces content) = 0;
+  /// False shows that the segment is not stored.
+  virtual Result<bool> may_have_segment(const Attempt& /*attempt*/, std::uint64_t /*index*/) { return true; }
   /// `progress_names` are the entries of the attempt's progress directory. May fail with NotFound if the upload is
   /// lost.
   virtual Result<StoredSegments> list_segments(const Upload& upload, const StagedFile& file,
@@ -141,9 +157,9 @@ class StoreBackend {
                                                         const StoredSegments& segments, const std::string& name) = 0;
   /// Returns true, at most once, if this process has recently read back every segment and nothing has changed them.
   virtual bool take_early_read_back(const Attempt& /*attempt*/, std::uint64_t /*segment_count*/) { return false; }
-  /// Durably publishes attempts that this process has just verified and committed. NotFound calls for
-  /// finish_publication().
-  virtual BatchResults publish_attempts(std::span<const CommittedAttempt> attempts) = 0;
+  /// Durably publishes attempts that this process has just verified and committed. Each state is Complete, or Pending,
+  /// which calls for finish_publication().
+  virtual std::vector<Result<PublicationState>> publish_attempts(std::span<const CommittedAttempt> attempts) = 0;
   /// Syncs the ledger record that names `attempt`, and verifies and publishes content that is still staged. The call
   /// that detects a loss fails with Corrupt, and later ones return the state Lost.
   virtual Result<Publication> finish_publication(const CommittedAttempt& attempt) = 0;

@@ -2,7 +2,7 @@
 
 #include <system_error>
 
-#include "storage/store/release_log_import.hpp"
+#include "storage/store/release_log.hpp"
 #include "storage/store/store_identity.hpp"
 
 namespace crossflow {

@@ -7,8 +7,6 @@ namespace {
 
 constexpr const char* kFormatKey = "format";
 constexpr std::string_view kFormatLine = "crossflow delivery store, format 2\n";
-/// Differs from format 2 only in what it lacks. The upgrade excludes ground nodes that would write no history.
-constexpr std::string_view kPreviousFormatLine = "crossflow delivery store, format 1\n";
 constexpr const char* kIdentityArea = "identity";
 constexpr const char* kIdentityKey = "identity/current";
 
@@ -34,7 +32,7 @@ Result<> open_store_format(StoreBackend& backend, StorePosition position, bool i
   if (!format) {
     ASSIGN_OR_RETURN(format, backend.elect_record(kFormatKey, expected_format));
   }
-  if (!format->starts_with(kFormatLine) && !format->starts_with(kPreviousFormatLine)) {
+  if (!format->starts_with(kFormatLine) && !format->starts_with(store_format_1::kFormatLine)) {
     return make_error(ErrorCode::UnsupportedFormat, R"({} is a "{}", expected a "{}")", backend.get_location(),
                       get_first_line(*format), get_first_line(kFormatLine));
   }
@@ -44,13 +42,6 @@ Result<> open_store_format(StoreBackend& backend, StorePosition position, bool i
                       backend.get_location(), get_first_line(stored_position), get_first_line(position_line));
   }
   return is_read_only || format == expected_format ? Result<>() : backend.replace_record(kFormatKey, expected_format);
-}
-
-Result<std::unique_ptr<DeliveryStore>> open_backend_store(std::unique_ptr<StoreBackend> backend,
-                                                          const DeliveryStoreSettings& settings,
-                                                          StorePosition position) {
-  RETURN_IF_ERROR(open_store_format(*backend, position, settings.is_read_only));
-  return make_backend_store(std::move(backend), settings);
 }
 
 std::string encode_store_identity(const StoreIdentity& identity) {

@@ -200,7 +200,7 @@ Result<> StoreSession::check_newest_heads() {
 
 Result<> StoreSession::check_continuity() {
   // Under load, confirm_entry() makes this check continuously, which saves a remote store a request.
-  return is_remote() && writer_.is_writing() ? Result<>() : check_newest_heads();
+  return !has_free_reads() && writer_.is_writing() ? Result<>() : check_newest_heads();
 }
 
 /// The check follows the write, so it also covers the ledger records that were written before.

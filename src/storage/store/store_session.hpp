@@ -42,7 +42,7 @@ class StoreSession {
   Result<> audit_store();
 
   [[nodiscard]] bool is_in_history(const FileKey& key) { return index_.find_outcome_hash(key).has_value(); }
-  [[nodiscard]] bool is_remote() const { return backend_.is_remote(); }
+  [[nodiscard]] bool has_free_reads() const { return backend_.has_free_reads(); }
   [[nodiscard]] DeliveryStore& get_store() { return *store_; }
   [[nodiscard]] const StoreIdentity& get_identity() const { return identity_; }
   /// Returns the head of this session's chain, if it has one.

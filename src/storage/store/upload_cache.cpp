@@ -38,14 +38,12 @@ void UploadCache::remove_election(const DeliveryKey& key) {
   entries_.erase(key);
 }
 
-Result<> UploadCache::start_write(const Election& election, std::uint32_t index, const Digest& hash) {
+bool UploadCache::start_write(const Election& election, std::uint32_t index, const Digest& hash) {
   const std::lock_guard lock(mutex_);
   Entry* entry = find_entry(election);
-  if (entry == nullptr) return {};
+  if (entry == nullptr) return true;
   const Digest known_hash = entry->segments.try_emplace(index, Segment{hash}).first->second.hash.value_or(hash);
-  if (known_hash == hash) return {};
-  return make_error(ErrorCode::Conflict, "segment {} has hash {}, expected {}", index, to_hex(hash),
-                    to_hex(known_hash));
+  return known_hash == hash;
 }
 
 std::optional<DeliveryStatus> UploadCache::finish_write(const Election& election, std::uint32_t index,

@@ -20,8 +20,8 @@ class UploadCache {
   void add_election(const Election& election);
   void remove_election(const DeliveryKey& key);
 
-  /// Fails with Conflict if the segment at `index` is known to have another hash.
-  Result<> start_write(const Election& election, std::uint32_t index, const Digest& hash);
+  /// Returns false if the segment at `index` is known to have another hash.
+  bool start_write(const Election& election, std::uint32_t index, const Digest& hash);
   /// Returns what is known to be stored, or nullopt if the caller should ask the store, because other processes may
   /// have stored the rest.
   std::optional<DeliveryStatus> finish_write(const Election& election, std::uint32_t index, std::string entity_tag);

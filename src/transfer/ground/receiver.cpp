@@ -1,5 +1,6 @@
 #include "transfer/ground/receiver.hpp"
 
+#include "base/backoff.hpp"
 #include "transfer/ground/assembly_table.hpp"
 #include "transfer/ground/reply_outbox.hpp"
 #include "transfer/ground/store_scheduler.hpp"
@@ -15,7 +16,7 @@ class FinishedStreams {
     status_format::StreamState state = status_format::STORED;
     std::optional<ReceiptEntry> receipt_entry;
     TimePoint expiry_time = TimePoint::max();
-    Duration deferral{};
+    Backoff deferral{2s, 15min, /*factor=*/4};
     std::size_t store_index = 0;  ///< Of a deferred stream.
     bool is_store_failed = false;
     bool has_outcome = false;
@@ -28,10 +29,10 @@ class FinishedStreams {
   /// Reports a dropped stream as decoded for an exponentially growing time, which delays its retransmission.
   void defer_stream(std::uint64_t stream_id, std::size_t store_index, TimePoint now) {
     const auto position = records_.find(stream_id);
-    const Duration previous_deferral = position == records_.end() ? Duration() : position->second.deferral;
-    const Duration deferral = std::clamp(4 * previous_deferral, kMinDeferral, kMaxDeferral);
+    Backoff deferral = position == records_.end() ? Record().deferral : position->second.deferral;
+    const TimePoint expiry_time = now + deferral.take_delay();
     add_record(stream_id, {.state = status_format::DECODED,
-                           .expiry_time = now + deferral,
+                           .expiry_time = expiry_time,
                            .deferral = deferral,
                            .store_index = store_index});
   }
@@ -58,8 +59,6 @@ class FinishedStreams {
 
  private:
   static constexpr std::size_t kMaxRecordCount = 100'000;
-  static constexpr Duration kMinDeferral = 2s;
-  static constexpr Duration kMaxDeferral = 15min;
 
   std::unordered_map<std::uint64_t, Record> records_;
   std::deque<std::uint64_t> stream_ids_;  ///< Oldest first.

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "base/time.hpp"
+#include "base/backoff.hpp"
 #include "transfer/ground/store_monitor.hpp"
 
 namespace crossflow {
@@ -19,7 +19,7 @@ struct SegmentTask {
   std::string scratch_path;
   std::uint64_t backlog_bytes = 0;  ///< What the segment adds to ReceiverCounters::store_backlog_bytes.
   bool is_throttled = false;  ///< Its latest write has failed with Unavailable, and the store has passed its probe.
-  Duration retry_delay{};
+  Backoff retry_backoff{100ms, 3s};
   OptionalTime first_failure_time;
   int file_error_count = 0;         ///< Consecutive failures after which the store passed its probe.
   OptionalTime retention_end_time;  ///< Set for a refused segment that is retried outside the backlog.

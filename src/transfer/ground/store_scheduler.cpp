@@ -7,8 +7,6 @@ namespace crossflow {
 namespace {
 
 constexpr std::uint64_t kMinSpaceProbeBytes = 512 << 10;
-constexpr Duration kMinRetryDelay = 100ms;
-constexpr Duration kMaxRetryDelay = 3s;
 /// More than one, so that a transient error or the end of an outage causes no retransmission.
 constexpr int kMaxFileErrorCount = 3;
 /// Throttling, such as S3's SlowDown on one prefix, counts as a refusal only after this long. Until then its segments
@@ -180,8 +178,7 @@ void StoreScheduler::finish_segment_job(SegmentQueue& queue, SegmentJob job, Tim
     }
     if (is_store_failure(result) &&
         !record_write_failure(task, result.error().error, job.probe_results[task.probe].has_value(), now)) {
-      task.retry_delay = std::clamp(2 * task.retry_delay, kMinRetryDelay, kMaxRetryDelay);
-      const TimePoint retry_time = now + task.retry_delay;
+      const TimePoint retry_time = now + task.retry_backoff.take_delay();
       queue.add_task(std::move(task), retry_time);
       continue;
     }
