@@ -1,1 +1,1 @@
-crossflow_add_module(authority crossflow_crypto)
+crossflow_add_module(authority crossflow_storage_file_system)

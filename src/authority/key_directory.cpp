@@ -10,6 +10,7 @@
 #include "crypto/pem_file.hpp"
 #include "crypto/revocation_list.hpp"
 #include "crypto/x509_verifier.hpp"
+#include "storage/file_system/file_system.hpp"
 
 namespace crossflow {
 namespace {
@@ -46,10 +47,7 @@ Result<> write_new_file(const path& file, std::string_view text, mode_t mode, Du
 }
 
 Result<> sync_directory(const path& directory, Durability durability) {
-  if (durability == Durability::Unsynced) return {};
-  const FileDescriptor descriptor(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!descriptor || ::fsync(descriptor.get()) != 0) return make_file_error("sync", directory, errno);
-  return {};
+  return durability == Durability::Unsynced ? Result<>() : get_posix_file_system().sync_directory(directory);
 }
 
 Result<> create_private_directory(const path& directory) {

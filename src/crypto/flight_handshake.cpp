@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/arithmetic.hpp"
+#include "base/backoff.hpp"
 #include "crypto/sha256.hpp"
 
 namespace crossflow {
@@ -17,9 +17,9 @@ constexpr std::size_t kMinDatagramBytes = 256;
 /// starts just above a low-orbit round trip, and grows only after more failures than random loss explains.
 Duration get_retransmission_timeout(unsigned retransmission_count) {
   constexpr unsigned kConstantTimeoutCount = 4;
-  constexpr std::size_t kMaxDoublingCount = 3;
-  const std::size_t excess_count = subtract_saturating(retransmission_count, kConstantTimeoutCount);
-  return 100ms * (1 << std::min(excess_count, kMaxDoublingCount));
+  Backoff backoff(100ms, 800ms);
+  for (unsigned count = kConstantTimeoutCount; count < retransmission_count; ++count) backoff.take_delay();
+  return backoff.get_delay();
 }
 
 bool has_valid_checksum(ByteView datagram) {

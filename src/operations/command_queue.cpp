@@ -6,9 +6,6 @@
 namespace crossflow {
 namespace {
 
-/// Above the round trip and the two syncs of a usual command. A needless repetition costs only its bytes.
-constexpr Duration kInitialTimeout = 400ms;
-constexpr Duration kMaxTimeout = 5s;
 /// A satellite that answers none of these is cut off, and announces its return by itself.
 constexpr int kMaxRouteRequestCount = 3;
 constexpr int kMaxInquiryCount = 8;
@@ -261,7 +258,7 @@ void CommandQueue::handle_chunk_request(const OperationsMessage& message, TimePo
   // The request shows that the upload is running, so its command need not be repeated.
   record->state = CommandState::Running;
   record->uploaded_bytes = request.offset();
-  *find_transmission(*record) = {record->command.id, now, kMaxTimeout};
+  *find_transmission(*record) = {record->command.id, now, now + kMaxTimeout, {kMaxTimeout, kMaxTimeout}};
   if (chunk_read_count_ == kMaxChunkReadCount || (request.server_id() != 0 && request.server_id() != own_id)) return;
   ++chunk_read_count_;
   environment_.executor.submit_work(
@@ -366,16 +363,15 @@ bool CommandQueue::serve_destination(const std::string& node_name, TimePoint now
       continue;
     }
     // A route that has lost one copy of the command is not used for another.
-    if (now >= transmission.send_time + transmission.timeout && destination.route_time > transmission.send_time) {
+    if (now >= transmission.retry_time && destination.route_time > transmission.send_time) {
       if (!check_log(transmission, record)) continue;
       transmission.log_check = Transmission::LogCheck::Needed;
       environment_.router.send_to_node(OperationsTopic::Command, record.document, destination.route, now);
       transmission.send_time = now;
-      transmission.timeout = std::clamp(2 * transmission.timeout, kInitialTimeout, kMaxTimeout);
+      transmission.retry_time = now + transmission.backoff.take_delay();
     }
-    const TimePoint retry_time = transmission.send_time + transmission.timeout;
-    needs_route |= now >= retry_time;
-    if (now < retry_time) wake_time = get_earliest(wake_time, retry_time);
+    needs_route |= now >= transmission.retry_time;
+    if (now < transmission.retry_time) wake_time = get_earliest(wake_time, transmission.retry_time);
   }
   needs_route &= destination.route_request_count < kMaxRouteRequestCount;
   const bool is_request_due = needs_route && now >= destination.next_route_request_time;

@@ -1,6 +1,7 @@
 // Accepts an operator's commands on a ground node, and sends them until their satellites answer.
 #pragma once
 
+#include "base/backoff.hpp"
 #include "operations/command_table.hpp"
 #include "operations/fleet_table.hpp"
 
@@ -37,10 +38,15 @@ class CommandQueue final : public OperationsEndpoint {
   [[nodiscard]] OptionalTime get_wake_time() const override;
 
  private:
+  /// Above the round trip and the two syncs of a usual command. A needless repetition costs only its bytes.
+  static constexpr Duration kInitialTimeout = 400ms;
+  static constexpr Duration kMaxTimeout = 5s;
+
   struct Transmission {
     std::uint64_t id = 0;
     TimePoint send_time = TimePoint::min();
-    Duration timeout{};
+    TimePoint retry_time = TimePoint::min();
+    Backoff backoff{kInitialTimeout, kMaxTimeout};
     /// Each copy of a command that can be withdrawn needs a read of the log that began after the copy became due.
     enum class LogCheck : std::uint8_t { Needed, Running, Done } log_check = LogCheck::Needed;
   };

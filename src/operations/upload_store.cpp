@@ -1,6 +1,7 @@
 #include "operations/upload_store.hpp"
 
 #include "crypto/sha256.hpp"
+#include "storage/file_system/atomic_file_writer.hpp"
 #include "storage/store/store_backend.hpp"
 
 namespace crossflow {
@@ -32,19 +33,6 @@ class BlockReader final : public ContentReader {
   std::uint64_t offset_ = 0;
 };
 
-Result<Digest> write_contents(ContentReader& contents, File& file) {
-  Sha256 hash;
-  const auto buffer = std::make_unique_for_overwrite<std::array<std::uint8_t, kBlockBytes>>();
-  for (std::uint64_t offset = 0; offset <= kMaxUploadBytes;) {
-    ASSIGN_OR_RETURN(const std::size_t size, contents.read_bytes(*buffer));
-    if (size == 0) return file.sync_data().map([&] { return hash.finish(); });
-    hash.update(ByteView(*buffer).first(size));
-    RETURN_IF_ERROR(file.write_bytes(offset, ByteView(*buffer).first(size)));
-    offset += size;
-  }
-  return make_error(ErrorCode::InvalidArgument, "an upload has at most {} bytes", kMaxUploadBytes);
-}
-
 }  // namespace
 
 std::array<std::string, 2> get_contents_names(const commands::Command& upload) {
@@ -60,14 +48,20 @@ UploadStore::UploadStore(FileSystem& file_system, const std::string& state_direc
 Result<Digest> UploadStore::add_contents(ContentReader& contents, std::uint64_t nonce) const {
   RETURN_IF_ERROR(create_durable_directory(file_system_, local_directory_));
   const std::string path = fmt::format("{}/{:016x}.tmp", local_directory_, nonce);
-  ASSIGN_OR_RETURN(const std::unique_ptr<File> file, file_system_.open_file(path, OpenMode::CreateExclusive));
-  Result<Digest> digest = write_contents(contents, *file);
-  if (!digest) {
-    std::ignore = file_system_.remove_path(path);
-    return digest;
+  ASSIGN_OR_RETURN(auto writer, AtomicFileWriter::create(file_system_, path, OpenMode::CreateExclusive));
+  Sha256 hash;
+  const auto buffer = std::make_unique_for_overwrite<std::array<std::uint8_t, kBlockBytes>>();
+  for (std::uint64_t offset = 0; offset <= kMaxUploadBytes;) {
+    ASSIGN_OR_RETURN(const std::size_t size, contents.read_bytes(*buffer));
+    if (size == 0) {
+      const Digest digest = hash.finish();
+      return std::move(writer).commit_file(local_directory_ + '/' + to_hex(digest)).map([&] { return digest; });
+    }
+    hash.update(ByteView(*buffer).first(size));
+    RETURN_IF_ERROR(writer.append_bytes(ByteView(*buffer).first(size)));
+    offset += size;
   }
-  RETURN_IF_ERROR(file_system_.rename_path(path, local_directory_ + '/' + to_hex(*digest)));
-  return digest;
+  return make_error(ErrorCode::InvalidArgument, "an upload has at most {} bytes", kMaxUploadBytes);
 }
 
 Result<> UploadStore::publish_contents(std::span<const CommandRecord> records) const {

@@ -13,8 +13,6 @@ namespace {
 constexpr std::size_t kMaxOpenStreams = 4096;
 /// How many unstored segments a resumed file asks about. Later ones are sent from their start.
 constexpr std::size_t kMaxProbedStreams = 16;
-constexpr Duration kMinFileQueryInterval = 500ms;
-constexpr Duration kMaxFileQueryInterval = 3s;
 constexpr Duration kLeaseRenewalInterval = 10min;
 /// A file that has waited longer is part of a backlog. Redundancy would lengthen that by more than a fade costs.
 constexpr Duration kMaxProtectedAge = 300ms;
@@ -37,8 +35,7 @@ OutgoingFile::OutgoingFile(SendContext& context, const SpoolRecord& record, bool
       phase_(must_resume ? Phase::QueryingStore : Phase::Sending),
       unsent_segment_bytes_(record.size),
       queue_(context.buffered_symbols),
-      file_query_address_(make_address(0)),
-      file_query_interval_(kMinFileQueryInterval) {}
+      file_query_address_(make_address(0)) {}
 
 void OutgoingFile::add_upload_segment(const UploadSegment& segment, TimePoint now) {
   manifest_.segmentation = {record_.size, segment.segment_bytes};
@@ -76,7 +73,7 @@ void OutgoingFile::start_cancellation(TimePoint now) {
   streams_.clear();
   advance_queue(now);
   file_query_time_ = now;
-  file_query_interval_ = kMinFileQueryInterval;
+  file_query_backoff_.reset_delay();
 }
 
 bool OutgoingFile::has_unsent_data() const {
@@ -167,8 +164,7 @@ QueryTarget OutgoingFile::write_query(status_format::Query& query, TimePoint now
   file_query.set_upload_id(record_.upload_id);
   file_query.set_is_cancellation(phase_ == Phase::Cancelling);
   if (phase_ == Phase::QueryingStore || phase_ == Phase::Cancelling || stored_segment_count_ == segments_.size()) {
-    file_query_time_ = context_.align_query_time(now, file_query_interval_);
-    file_query_interval_ = std::min(kMaxFileQueryInterval, 2 * file_query_interval_);
+    file_query_time_ = context_.align_query_time(now, file_query_backoff_.take_delay());
   } else {
     file_query_time_ = now + kLeaseRenewalInterval;
   }

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/backoff.hpp"
 #include "transfer/source/outgoing_stream.hpp"
 
 namespace crossflow {
@@ -121,7 +122,8 @@ class OutgoingFile {
 
   GroundAddress file_query_address_;
   OptionalTime file_query_time_;
-  Duration file_query_interval_;
+  static constexpr Duration kMinFileQueryInterval = 500ms;
+  Backoff file_query_backoff_{kMinFileQueryInterval, 3s};
   bool has_sent_file_query_ = false;
   bool has_lost_progress_ = false;
   bool has_requested_verification_ = false;
