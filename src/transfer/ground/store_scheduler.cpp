@@ -27,6 +27,10 @@ bool is_store_failure(const SegmentResult& result) {
   return !result && result.error().step == SegmentFailure::Step::Store;
 }
 
+/// A conflict is an answer of the store: one file's publication is pending or unresolved, or the store is closed, which
+/// StoreMonitor::set_closed() reports.
+bool is_health_evidence(const Error& error) { return error.code != ErrorCode::Conflict; }
+
 }  // namespace
 
 StoreScheduler::StoreScheduler(ReleaseProtocol protocol, DeliveryStore& store, Executor& executor,
@@ -167,10 +171,11 @@ void StoreScheduler::finish_segment_job(SegmentQueue& queue, SegmentJob job, Tim
       if (const StreamHeader& header = *assembly.get_header(); result->needs_commit)
         queues_[store_index].commits.add_query(
             {.source = header.source_id, .key = header.key, .needs_report = false, .upload_id = header.upload_id});
-    } else if (is_store_failure(result) || result.error().step == SegmentFailure::Step::Publish) {
-      monitor_.apply_event(store_index, is_store_failure(result) ? StoreEvent::WriteFailed : StoreEvent::CallFailed,
-                           now);
+    } else if (is_store_failure(result)) {
+      monitor_.apply_event(store_index, StoreEvent::WriteFailed, now);
       record_error(store_index, result.error().error, now);
+    } else if (result.error().step == SegmentFailure::Step::Publish) {
+      record_call_failure(store_index, result.error().error, now);
     }
     if (task.retention_end_time) {
       finish_retained_segment(queue, std::move(task), assembly, result, now);
@@ -292,9 +297,8 @@ void StoreScheduler::finish_query(const StoreQuery& query, const Result<FileProg
   if (result) {
     record_call_success(store_index, now);
   } else {
-    if (result.error().code != ErrorCode::Conflict) monitor_.request_probe({store_index}, now);
-    monitor_.apply_event(store_index, StoreEvent::CallFailed, now);
-    record_error(store_index, result.error(), now);
+    if (is_health_evidence(result.error())) monitor_.request_probe({store_index}, now);
+    record_call_failure(store_index, result.error(), now);
   }
   listener_.on_query_finished(query, result, now);
 }
@@ -310,12 +314,12 @@ void StoreScheduler::start_collection_job(std::size_t store_index, TimePoint now
 void StoreScheduler::finish_collection_job(std::size_t store_index, const Result<std::size_t>& collected_count,
                                            TimePoint now) {
   counters_.collected_attempts += collected_count.value_or(0);
-  if (!collected_count) monitor_.record_error(collected_count.error());
   collected_count ? record_call_success(store_index, now)
-                  : monitor_.apply_event(store_index, StoreEvent::CallFailed, now);
+                  : record_call_failure(store_index, collected_count.error(), now);
   const Duration interval = from_seconds(kMeanCollectionIntervalSeconds * (0.5 + random_.draw_fraction()));
   queues_[store_index].collection_time =
-      now + (monitor_.get_health(store_index) == StoreHealth::Working ? interval : kRecoveryCheckDelay);
+      now +
+      (collected_count && monitor_.get_health(store_index) == StoreHealth::Working ? interval : kRecoveryCheckDelay);
 }
 
 void StoreScheduler::record_call_success(std::size_t store_index, TimePoint now) {
@@ -324,6 +328,11 @@ void StoreScheduler::record_call_success(std::size_t store_index, TimePoint now)
     std::erase_if(first_failure_times_, [&](const auto& entry) { return entry.first.first == store_index; });
   }
   monitor_.apply_event(store_index, StoreEvent::CallSucceeded, now);
+}
+
+void StoreScheduler::record_call_failure(std::size_t store_index, const Error& error, TimePoint now) {
+  if (is_health_evidence(error)) monitor_.apply_event(store_index, StoreEvent::CallFailed, now);
+  record_error(store_index, error, now);
 }
 
 void StoreScheduler::record_error(std::size_t store_index, const Error& error, TimePoint now) {

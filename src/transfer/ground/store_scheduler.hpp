@@ -98,6 +98,7 @@ class StoreScheduler {
   void start_collection_job(std::size_t store_index, TimePoint now, WallTime wall_time);
   void finish_collection_job(std::size_t store_index, const Result<std::size_t>& collected_count, TimePoint now);
   void record_call_success(std::size_t store_index, TimePoint now);
+  void record_call_failure(std::size_t store_index, const Error& error, TimePoint now);
   void record_error(std::size_t store_index, const Error& error, TimePoint now);
 
   const ReleaseProtocol protocol_;

@@ -95,6 +95,30 @@ TEST(StoreHealthTest, GaugeClearsWhenTheRefusedFileIsCancelled) {
   EXPECT_TRUE(network.run_until([&] { return !network.grounds[0].receiver->get_counters().is_store_down; }, 30s));
 }
 
+TEST(StoreHealthTest, UnresolvedPublicationIsNoFailureOfTheStore) {
+  TransferNetwork network({.ground_count = 1});
+  TransferNetwork::Ground& ground = network.grounds[0];
+  ground.store_file_system->set_operation_hook([&](std::string_view, const std::string& path) {
+    if (path.ends_with(".published")) ground.store_file_system->kill_process();
+    return Result<>();
+  });
+  const TestFile file = network.submit_file({"small", 1000});
+  ASSERT_TRUE(network.run_until([&] { return network.is_visible(file); }));
+  network.stop_ground(0);
+  network.remove_release(file);
+  ASSERT_TRUE(remove_tree(*network.store_disk.mount_observer(), "store/.crossflow/staging"));
+  network.restart_ground(0);
+
+  const auto is_store_blamed = [&] {
+    return network.get_sender().get_ground_condition().is_store_down ||
+           ground.receiver->get_store_monitor().get_node_state(network.now) != StoreState::Working;
+  };
+  EXPECT_FALSE(network.run_until(is_store_blamed, 6min));
+  ASSERT_EQ(ground.store->list_unresolved_files(), std::vector{file.get_key()});
+  ASSERT_TRUE(ground.store->resolve_publication(file.get_key(), /*was_published=*/false));
+  EXPECT_TRUE(network.deliver_file(file));
+}
+
 TEST(StoreHealthTest, ThrottlingOfOnePrefixCausesNoRetransmission) {
   TransferNetwork network({.ground_count = 1});
   fail_content_writes(network, ErrorCode::Unavailable);
