@@ -271,7 +271,8 @@ bool ScannedEntry::has_intact_content(ByteView pack_bytes) const {
 bool ScannedEntry::is_torn(ByteView pack_bytes) const {
   const SpoolHandle& handle = stored.record.handle;
   const std::uint64_t offset = get_inline_offset(handle);
-  return offset + handle.inline_bytes > pack_bytes.size() ||
+  const ByteView slot_bytes = pack_bytes.subspan(handle.entry_offset, 2 * sizeof(StatusSlot));
+  return offset + handle.inline_bytes > pack_bytes.size() || std::ranges::max(slot_bytes) == 0 ||
          count_sectors(pack_bytes.subspan(offset, handle.inline_bytes), offset, /*min_bit_count=*/1) <
              occupied_sector_count;
 }

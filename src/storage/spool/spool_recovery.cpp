@@ -139,14 +139,17 @@ class Recovery {
     RETURN_IF_ERROR(bytes);
     ScannedPack scanned = scan_pack(*bytes, pack);
     layouts_[pack].committed_bytes = scanned.committed_bytes;
-    std::uint64_t accepted_bytes = 0;
+    std::uint64_t accepted_bytes = scanned.committed_bytes;
+    bool has_torn_entry = false;
     std::unique_ptr<File> file;
     for (ScannedEntry& entry : scanned.entries) {
       const SpoolHandle handle = entry.stored.record.handle;
       const bool is_committed =
           handle.entry_offset < scanned.committed_bytes || candidates_.contains(make_entry_id(entry.stored.record));
-      if (!is_committed && !(handle.content_file != 0 ? has_content_file(pack) : !entry.is_torn(*bytes))) continue;
-      accepted_bytes = get_entry_end(handle);
+      if (!is_committed && is_interrupted(entry, *bytes)) continue;
+      if (handle.entry_offset > accepted_bytes)
+        has_torn_entry |= has_partial_entry(ByteView(*bytes).first(handle.entry_offset).subspan(accepted_bytes));
+      accepted_bytes = std::max(accepted_bytes, get_entry_end(handle));
       if (!merge_entry(std::move(entry))) continue;
       // After a kill, these bytes may be only in the page cache. A sync alone is not enough, because Linux marks pages
       // clean when their writeback fails.
@@ -157,12 +160,21 @@ class Recovery {
       RETURN_IF_ERROR(file->write_bytes(handle.entry_offset, prefix.subspan(handle.entry_offset)));
     }
     if (file) RETURN_IF_ERROR(file->sync_data());
-    if (accepted_bytes > scanned.committed_bytes) {  // A crash has lost the marker.
+    // A crash has lost the marker. After a torn entry, a new one would make the next start take that for damage.
+    if (accepted_bytes > scanned.committed_bytes && !has_torn_entry) {
       if (!file) file = file_system_.open_file(path, OpenMode::Write).value_or(nullptr);
       if (file) std::ignore = file->write_bytes(accepted_bytes, get_commit_marker());
     }
     classify_ranges(pack, ByteView(*bytes).first(scanned.committed_bytes));
     return {};
+  }
+
+  /// For an entry after the last commit marker. A content file gets its final name only after its entry is synced.
+  [[nodiscard]] bool is_interrupted(const ScannedEntry& entry, ByteView pack_bytes) const {
+    const std::uint64_t content_file = entry.stored.record.handle.content_file;
+    if (content_file == 0) return entry.is_torn(pack_bytes);
+    if (std::ranges::binary_search(names_, format_spool_name(content_file))) return false;
+    return !has_content_file(content_file) || entry.is_torn(pack_bytes);
   }
 
   /// Returns whether the entry must be written again. The index names only what a pack has synced.

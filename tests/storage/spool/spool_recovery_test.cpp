@@ -155,6 +155,51 @@ TEST_F(SpoolRecoveryTest, EntryWithoutItsCommitMarkerIsDiscardedOnlyIfItIsTorn) 
   EXPECT_FALSE(is_recovered(pack));
 }
 
+TEST_F(SpoolRecoveryTest, InterruptedAppendThatLostAnySectorGivesIntactFilesOrNone) {
+  constexpr std::size_t kSectorBytes = 512;
+  // The sizes put the second entry's status at every position in a sector. The last file has a content file.
+  for (std::size_t size = 600; size < 600 + kSectorBytes; size += kPackUnitBytes) {
+    SpoolFixture origin;
+    require_value(origin.restart_process());
+    std::vector<SpoolRecord> records;
+    for (const std::size_t file_size : {size, size, size, std::size_t{40'000}}) {
+      const int index = static_cast<int>(records.size());
+      records.push_back(
+          require_value(spool_file(*origin.spool, get_key(index), generate_content(0, file_size))).record);
+    }
+    require_value(origin.restart_process());
+    const auto files = origin.disk.mount_observer();
+    const std::string content_path = kContentPrefix + format_spool_name(records.back().handle.pack);
+    require_value(files->remove_path(kIndexPath));
+    require_value(files->rename_path(content_path, content_path + std::string(kPartialSuffix)));
+
+    for (const std::uint64_t pack : {records.front().handle.pack, records.back().handle.pack}) {
+      const std::string path = kContentPrefix + format_spool_name(pack, kPackSuffix);
+      Bytes bytes = origin.read_file(path);
+      for (const SpoolRecord& record : records) {
+        if (record.handle.pack == pack) std::fill_n(&bytes.at(get_entry_end(record.handle)), kPackUnitBytes, 0);
+      }
+      for (std::size_t offset = 0; offset < bytes.size(); offset += kSectorBytes) {
+        SCOPED_TRACE(fmt::format("size {}, {}, offset {}", size, path, offset));
+        Bytes torn_bytes = bytes;
+        std::fill_n(&torn_bytes[offset], std::min(kSectorBytes, bytes.size() - offset), 0);
+        SpoolFixture machine = origin.clone_fixture();
+        machine.write_file(path, torn_bytes);
+        for (int start_count = 0; start_count < 2; ++start_count) {
+          require_value(machine.restart_process());
+          ASSERT_THAT(machine.spool->list_faults(), IsEmpty());
+          for (const SpoolRecord& expected : records) {
+            const std::optional<SpoolRecord> record = require_value(machine.spool->find_record(expected.key));
+            if (!record) continue;
+            ASSERT_EQ(record->status, expected.status);
+            ASSERT_EQ(read_spooled_content(*machine.spool, *record), generate_content(0, record->size));
+          }
+        }
+      }
+    }
+  }
+}
+
 TEST_F(SpoolRecoveryTest, FlippedBitInASparseFileIsNoTornWrite) {
   Bytes content(5000);
   content[1500] = 1;
