@@ -1,5 +1,5 @@
 # Prometheus alerting rules for Crossflow. Adjust each "for" to the length of your gaps between contacts.
-# They work on the nodes' own /metrics and on a ground node's /metrics/fleet (docs/monitoring.md).
+# They work on the nodes' own /metrics and on a ground node's /metrics/fleet (docs/operations.md).
 groups:
   - name: crossflow
     rules:

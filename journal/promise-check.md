@@ -220,7 +220,7 @@ The review found three faults at 148c976. Each was reproduced on a `TransferNetw
 | **A recovered store waits for the files of a failed one**, because all stores share one deferral queue | With 10,000 files deferred for one store, a 2 s outage of another delays an urgent file by a further 99 s |
 
 The next commit fixes the first two. `CancellationFreesAStoreThatItsFileHasFilled` covers the first; the second has only the
-Valgrind reproduction. The third remains, and docs/storage.md states it.
+Valgrind reproduction. The third remains, and docs/durability.md states it.
 
 ## Tenant delivery
 

@@ -1,7 +1,7 @@
 # The release protocol
 
 **Problem.** Stateless ground nodes, any of which may crash or pause at any point, must release each file at most once, on a
-directory and on S3, and never sign a receipt for a file that no tenant can get. `docs/storage.md` has the result.
+directory and on S3, and never sign a receipt for a file that no tenant can get. `docs/durability.md` has the result.
 
 ## Decisions
 

@@ -1,4 +1,4 @@
-# Installation rules, and one Debian package for each component (docs/install.md).
+# Installation rules, and one Debian package for each component (docs/deploy.md).
 
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME full)
 install(TARGETS crossflow DESTINATION bin)
@@ -8,7 +8,7 @@ install(DIRECTORY ../tools/scenario_generator DESTINATION share/crossflow/tools 
 install(DIRECTORY ../docs ../examples ../scenarios DESTINATION share/doc/crossflow
         PATTERN __pycache__ EXCLUDE PATTERN *.py EXCLUDE)
 install(PROGRAMS ../examples/send_file.py DESTINATION share/doc/crossflow/examples)
-install(FILES ../README.md DESTINATION share/doc/crossflow)
+install(FILES ../README.md ../CHANGELOG.md DESTINATION share/doc/crossflow)
 install(FILES ../LICENSE DESTINATION share/doc/crossflow RENAME copyright)
 
 # The link lets a satellite use the same unit and the same commands as any other node.

@@ -1,4 +1,4 @@
-// The values that a node's HTTP API exchanges (docs/api.md).
+// The values that a node's HTTP API exchanges (docs/cli.md).
 #pragma once
 
 #include <string>

@@ -1,4 +1,4 @@
-// A regular file that the node reads itself, and that its spool may take without a copy (docs/spool.md).
+// A regular file that the node reads itself, and that its spool may take without a copy (docs/durability.md).
 #pragma once
 
 #include "api/api_types.hpp"

@@ -1,4 +1,4 @@
-// A part of a node that does not work at present. The rest of the node keeps running (docs/monitoring.md).
+// A part of a node that does not work at present. The rest of the node keeps running (docs/operations.md).
 #pragma once
 
 #include <string>

@@ -1,4 +1,4 @@
-// A client of a node's HTTP API (docs/api.md).
+// A client of a node's HTTP API (docs/cli.md).
 #pragma once
 
 #include <memory>

@@ -13,7 +13,7 @@ namespace crossflow {
 namespace {
 
 constexpr std::size_t kMaxPlanFileBytes = std::size_t{4} << 30;
-/// Half of the longest round trip that a link supports (docs/limits.md).
+/// Half of the longest round trip that a link supports (docs/configuration.md).
 constexpr double kMaxDelayMs = 1000;
 
 using NodeNames = std::unordered_map<DtnNodeNumber, std::string>;

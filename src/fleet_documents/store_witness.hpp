@@ -1,5 +1,5 @@
 // Every node remembers the fleet's delivery stores and how far their histories reach, and tells its neighbors. Ground
-// nodes therefore notice a wrong or restored store even if their own state is lost (docs/store-identity.md).
+// nodes therefore notice a wrong or restored store even if their own state is lost (docs/durability.md).
 #pragma once
 
 #include "base/executor.hpp"

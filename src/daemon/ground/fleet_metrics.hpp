@@ -1,4 +1,4 @@
-// The fleet's telemetry in the Prometheus text format (docs/monitoring.md).
+// The fleet's telemetry in the Prometheus text format (docs/operations.md).
 #pragma once
 
 #include <string>

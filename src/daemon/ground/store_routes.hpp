@@ -1,4 +1,4 @@
-// The API of a ground node's stores (docs/api.md).
+// The API of a ground node's stores (docs/cli.md).
 #pragma once
 
 namespace crossflow {

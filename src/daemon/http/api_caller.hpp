@@ -1,4 +1,4 @@
-// Who sent a request, according to the kernel's credentials of the Unix socket's peer (docs/api.md).
+// Who sent a request, according to the kernel's credentials of the Unix socket's peer (docs/cli.md).
 #pragma once
 
 #include <sys/types.h>

@@ -1,4 +1,4 @@
-// A node's statistics in the Prometheus text format (docs/monitoring.md).
+// A node's statistics in the Prometheus text format (docs/operations.md).
 #pragma once
 
 #include <string>

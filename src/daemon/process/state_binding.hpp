@@ -1,5 +1,5 @@
 // Remembers the ID of a satellite's spool outside of its state directory, so that an empty mount point is not taken for
-// a first start (docs/spool.md).
+// a first start (docs/durability.md).
 #pragma once
 
 #include <filesystem>

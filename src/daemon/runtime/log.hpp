@@ -1,4 +1,4 @@
-// The process's structured log on standard error (docs/monitoring.md).
+// The process's structured log on standard error (docs/operations.md).
 #pragma once
 
 #include <concepts>

@@ -1,4 +1,4 @@
-// Submissions whose contents the node reads from the client's file descriptor (docs/api.md).
+// Submissions whose contents the node reads from the client's file descriptor (docs/cli.md).
 #pragma once
 
 #include "api/api_types.hpp"

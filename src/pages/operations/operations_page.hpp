@@ -1,4 +1,4 @@
-// `crossflow fleet page`: serves the operations page as a client of a ground node's socket (docs/operations-page.md).
+// `crossflow fleet page`: serves the operations page as a client of a ground node's socket (docs/operations.md).
 #pragma once
 
 #include "publishing/fleet_commands.hpp"

@@ -1,4 +1,4 @@
-// What nodes remember about the fleet's delivery stores, outside those stores (docs/store-identity.md).
+// What nodes remember about the fleet's delivery stores, outside those stores (docs/durability.md).
 #pragma once
 
 #include <compare>

@@ -1,4 +1,4 @@
-// A satellite's durable copy of every file that the ground has not acknowledged (docs/storage.md).
+// A satellite's durable copy of every file that the ground has not acknowledged (docs/durability.md).
 #pragma once
 
 #include <cstdint>

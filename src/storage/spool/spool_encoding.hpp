@@ -1,4 +1,4 @@
-// The bytes of a spool's packs and index (docs/spool.md). Performs no I/O.
+// The bytes of a spool's packs and index (docs/durability.md). Performs no I/O.
 //
 //   pack:   entry... commit marker, entry... commit marker, ...     Erased entries read as zeros.
 //   entry:  status slot, its copy, description frame, its copy, inline content, padding

@@ -1,4 +1,4 @@
-// Ties a node to one spool, so that an unmounted or wrong volume is never taken for it (docs/spool.md).
+// Ties a node to one spool, so that an unmounted or wrong volume is never taken for it (docs/durability.md).
 #pragma once
 
 #include "storage/spool/spool.hpp"

@@ -1,4 +1,4 @@
-// Reconciles a spool's packs, content files and index at a start (docs/spool.md).
+// Reconciles a spool's packs, content files and index at a start (docs/durability.md).
 #pragma once
 
 #include <set>

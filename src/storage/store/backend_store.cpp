@@ -1,4 +1,4 @@
-// The release protocol, which is the same for every backend. docs/storage.md derives its order of writes.
+// The release protocol, which is the same for every backend. docs/durability.md derives its order of writes.
 #include <set>
 #include <tuple>
 

@@ -1,4 +1,4 @@
-// Where ground nodes stage, commit and publish files. It is the only state that they share (docs/storage.md).
+// Where ground nodes stage, commit and publish files. It is the only state that they share (docs/durability.md).
 #pragma once
 
 #include <algorithm>

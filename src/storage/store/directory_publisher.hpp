@@ -1,4 +1,4 @@
-// Moves committed attempts of a directory store to their tenants, and proves it. docs/storage.md has the invariants.
+// Moves committed attempts of a directory store to their tenants, and proves it. docs/durability.md has the invariants.
 #pragma once
 
 #include "storage/store/read_back.hpp"

@@ -1,5 +1,5 @@
 // A delivery store that returns a ledger record only while it is the fleet's store and has lost nothing that the fleet
-// remembers (docs/store-identity.md). It opens on demand, and opens again after a fault.
+// remembers (docs/durability.md). It opens on demand, and opens again after a fault.
 #pragma once
 
 #include <functional>

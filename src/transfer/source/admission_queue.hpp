@@ -1,4 +1,4 @@
-// Gives the space of a full spool to a tenant's refused files in the order of their priority (docs/spool.md).
+// Gives the space of a full spool to a tenant's refused files in the order of their priority (docs/durability.md).
 #pragma once
 
 #include <mutex>
