@@ -264,7 +264,15 @@ paths:
       summary: Get the node's tenant policy, revocations and contact plan version.
       responses:
         "200":
-          description: The fields are listed in tenants.md.
+          description: |
+            - node, node_id, neighbor_count: the node, and the number of its sessions.
+            - policy_hash: covers the published settings and revocations.
+            - tenants: the terms in effect, with tenant, domain, weight, min_rate_mbps and spool_quota_bytes.
+            - settings: tenant, domain, field, value (null if withdrawn), version, signer and is_overridden.
+            - revoked: id and name.
+            - nodes: id, name, port_count and domain of this node and, on a ground node, of each announced node.
+            - active_plan, contact_count: the plan in use (version, hash, chunk_count) or null, and this node's contacts.
+            - newest_plan, stored_chunk_count: the newest known plan, and how much of it has arrived.
           content: { application/json: { schema: { type: object } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/fleet/policy-documents:
