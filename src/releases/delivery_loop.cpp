@@ -1,5 +1,7 @@
 #include "releases/delivery_loop.hpp"
 
+#include <tuple>
+
 #include "releases/release_selection.hpp"
 
 namespace crossflow {
@@ -20,8 +22,15 @@ DeliveryLoop::DeliveryLoop(DeliveryContext context, DeliveryLoopSettings setting
     tasks_.push_back({{fmt::format("delivery-{}-cursors/{}", name, context_.tenant)}, delay, action});
   };
   add_task("product", settings_.product_timeout, &DeliveryLoop::check_product);
-  if (settings_.content_retention) add_task("removal", *settings_.content_retention, &DeliveryLoop::remove_content);
-  add_task("expiry", settings_.record_retention, &DeliveryLoop::expire_records);
+  const std::optional<Duration> content_retention = settings_.content_retention;
+  if (content_retention && *content_retention < settings_.record_retention) {
+    add_task("removal", *content_retention, &DeliveryLoop::remove_content);
+  } else {
+    add_task("expiry", settings_.record_retention, &DeliveryLoop::expire_records);
+  }
+  // Failures and clock steps can reorder the tasks, so the later one repeats the action of the earlier one.
+  if (content_retention)
+    add_task("purge", std::max(*content_retention, settings_.record_retention), &DeliveryLoop::purge_release);
 }
 
 Result<> DeliveryLoop::deliver_named_files(std::span<const std::string> file_ids, bool should_repeat) {
@@ -133,12 +142,15 @@ Result<> DeliveryLoop::retry_files(std::span<const std::string> file_ids) {
 
 Result<> DeliveryLoop::deliver_batch(const std::vector<LedgerRecord>& releases, bool are_queued) {
   if (releases.empty()) return {};
+  std::vector<std::string> delivered_ids(releases.size());
   const auto deliver_file = [&](std::size_t index) -> Result<> {
     const std::string key = queue_directory_ + "/" + releases[index].key.file.file_id;
     ASSIGN_OR_RETURN(const auto entry, context_.records.read_record(key));
     if (has_line(entry, kFinishedLine)) return {};
     ASSIGN_OR_RETURN(const auto location, delivery_.deliver_release(releases[index]));
-    if (location) settings_.report_delivery(releases[index], *location);
+    if (!location) return {};
+    settings_.report_delivery(releases[index], *location);
+    delivered_ids[index] = releases[index].key.file.file_id;
     return {};
   };
   BatchResults results = run_in_parallel(releases.size(), deliver_file, settings_.thread_count);
@@ -153,6 +165,8 @@ Result<> DeliveryLoop::deliver_batch(const std::vector<LedgerRecord>& releases, 
     return product ? product_results[*product] : Result<>();
   });
   RETURN_IF_ERROR(context_.commit_records());
+  std::erase(delivered_ids, "");
+  std::ignore = delivery_.remove_step_records(delivered_ids);  // The expiry repeats it.
   return update_queue(releases, results, are_queued);
 }
 
@@ -230,9 +244,13 @@ Result<> DeliveryLoop::remove_content(const LedgerRecord& record) {
   // A delivery without a destination has only announced the store's own file.
   ASSIGN_OR_RETURN(const auto location,
                    context_.records.read_record(context_.get_key(record.key.file.file_id, "finished")));
-  if (location && location != context_.store.get_location(record))
-    RETURN_IF_ERROR(context_.store.remove_release(record));
-  return has_age(record, settings_.record_retention) ? expire_records(record) : Result<>();
+  if (!location || location == context_.store.get_location(record)) return {};
+  return context_.store.remove_release(record);
+}
+
+Result<> DeliveryLoop::purge_release(const LedgerRecord& record) {
+  RETURN_IF_ERROR(remove_content(record));
+  return expire_records(record);
 }
 
 Result<> DeliveryLoop::expire_records(const LedgerRecord& record) {

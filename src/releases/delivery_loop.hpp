@@ -71,6 +71,7 @@ class DeliveryLoop {
   Result<> check_product(const LedgerRecord& record);
   Result<> remove_content(const LedgerRecord& record);
   Result<> expire_records(const LedgerRecord& record);
+  Result<> purge_release(const LedgerRecord& record);
 
   const DeliveryContext context_;
   const DeliveryLoopSettings settings_;

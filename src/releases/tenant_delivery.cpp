@@ -65,7 +65,13 @@ Result<std::string> TenantDelivery::copy_release(const LedgerRecord& record) {
     ASSIGN_OR_RETURN(text, stage_copy(record, *path));
     ASSIGN_OR_RETURN(text, records_.elect_record(key, *text));
   }
+  // Another process may have finished the delivery, and removed its copy record, since the caller's check.
+  ASSIGN_OR_RETURN(auto finished_location, records_.read_record(context_.get_key(file_id, "finished")));
   RETURN_IF_ERROR(context_.commit_records());
+  if (finished_location) {
+    RETURN_IF_ERROR(discard_copies(file_id, "staging"));
+    return std::move(*finished_location);
+  }
   ASSIGN_OR_RETURN(const CopyRecord copy, parse_copy_record(*text));
   RETURN_IF_ERROR(discard_copies(file_id, "staging", copy.handle));
 
@@ -171,6 +177,14 @@ Result<> TenantDelivery::prepare_repetition(const std::string& file_id) {
   RETURN_IF_ERROR(discard_copies(file_id, "copy"));
   const std::string keys[] = {context_.get_key(file_id, "published"), context_.get_key(file_id, "finished")};
   return records_.remove_records(keys);
+}
+
+Result<> TenantDelivery::remove_step_records(std::span<const std::string> file_ids) {
+  std::vector<std::string> keys;
+  for (const std::string& file_id : file_ids) {
+    for (const char* kind : {"copy", "published"}) keys.push_back(context_.get_key(file_id, kind));
+  }
+  return destination_ != nullptr ? records_.remove_records(keys) : Result<>();
 }
 
 Result<> TenantDelivery::expire_records(const LedgerRecord& record) {

@@ -1,5 +1,5 @@
 // Delivers single releases to a tenant's destination and webhook. Each step leaves a record in the operator's store:
-// FILE_ID.staging, .copy, .published and .finished, in that order.
+// FILE_ID.staging, .copy, .published and .finished, in that order. Only the last one outlasts the delivery.
 #pragma once
 
 #include "releases/destination.hpp"
@@ -50,6 +50,8 @@ class TenantDelivery {
   Result<std::optional<std::string>> deliver_release(const LedgerRecord& record);
   /// Lets deliver_release() copy the file again, and announce it under a new event ID.
   Result<> prepare_repetition(const std::string& file_id);
+  /// Requires that deliver_release() has finished these files, and that commit_records() has succeeded since.
+  Result<> remove_step_records(std::span<const std::string> file_ids);
   /// Removes the records of a finished delivery. One stays while the store has the content, which it could copy again.
   Result<> expire_records(const LedgerRecord& record);
 

@@ -135,9 +135,12 @@ def test_damaged_or_possibly_delivered_file_is_reported_and_not_copied(site):
     (site.directory / f"store/{TENANT}/damaged/damaged").write_text("DAMAGED")
     site.run_releases("deliver", "--to", "inbox", exit_code=1)
     # This is the state after a crash that directly follows each publication.
-    for path in site.directory.glob("store/.crossflow/deliveries/*/*"):
-        if path.suffix != ".copy":
-            path.unlink()
+    records = sorted(site.directory.glob("store/.crossflow/deliveries/*/*"))
+    assert [path.name for path in records] == ["kept.finished", "taken.finished"]
+    for path in records:
+        destination, _, name = path.read_text().rpartition("/")
+        path.with_suffix(".copy").write_text(json.dumps({"destination": destination, "path": name, "handle": 16 * "0"}))
+        path.unlink()
     (site.inbox / "taken").unlink()
     result = site.run_command("releases", "deliver", "--to", "inbox", "kept", "taken", exit_code=1)
     assert "delivered kept" in result.stdout and "--again" in result.stderr

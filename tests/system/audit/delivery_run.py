@@ -143,7 +143,7 @@ class Customer:
         wait_until(lambda: directory.stat().st_mtime_ns != previous_time_ns, interval_s=0.001)
         target.kill_process()
         if isinstance(target, MinioServer):  # Only a publication that is in progress can lose its upload.
-            paths = directory.glob("*.copy")
+            paths = [path for path in directory.glob("*.copy") if not path.with_suffix(".finished").exists()]
             self.interrupted_ids |= {path.stem for path in paths if not path.with_suffix(".published").exists()}
 
 
