@@ -22,7 +22,10 @@ from typing import Any
 from quarter_fleets import QUARTER_FLEETS
 from write_scenarios import SCENARIO_NAMES, write_named_scenario
 
-FIGURES = ["efficiency", "min_share_ratio", "small_p99_s", "medium_p50_s", "medium_p99_s", "mean_hop_count"]
+FIGURES = [
+    "efficiency", "min_share_ratio", "ideal_min_share_ratio", "small_p99_s", "medium_p50_s", "medium_p99_s",
+    "mean_hop_count",
+]
 
 
 @dataclass(frozen=True)

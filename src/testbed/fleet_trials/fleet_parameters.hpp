@@ -6,6 +6,7 @@
 
 #include "base/units.hpp"
 #include "testbed/random_trials/random_choices.hpp"
+#include "testbed/run_record/ideal_protocol.hpp"
 
 namespace crossflow {
 
@@ -61,9 +62,8 @@ struct FleetParameters : FleetShape {
   [[nodiscard]] std::uint32_t get_antenna_count() const { return station_count * antennas_per_station; }
   /// Returns the time that one packet needs from the farthest satellite to a ground node, without queues.
   [[nodiscard]] double get_path_delay_s() const;
-  /// Returns the time from the start of a path to its first data at the ground: one path delay each for the link's
-  /// handshake, the news of the path, and the data.
-  [[nodiscard]] double get_setup_time_s() const { return 3 * get_path_delay_s(); }
+  /// Returns the time from the start of a path to its first data at the ground.
+  [[nodiscard]] double get_setup_time_s() const { return kSetupPathDelays * get_path_delay_s(); }
 };
 
 FleetShape draw_fleet_shape(RandomChoices& random);

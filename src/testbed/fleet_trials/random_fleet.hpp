@@ -2,8 +2,8 @@
 #pragma once
 
 #include "testbed/fleet_trials/fleet_parameters.hpp"
-#include "testbed/fleet_trials/ideal_protocol.hpp"
 #include "testbed/fleet_trials/random_workload.hpp"
+#include "testbed/run_record/ideal_protocol.hpp"
 
 namespace crossflow {
 

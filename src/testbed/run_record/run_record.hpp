@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "testbed/run_record/delivery_table.hpp"
+#include "testbed/run_record/ideal_protocol.hpp"
 #include "testbed/run_record/run_scores.hpp"
 #include "testbed/scenario/fleet_layout.hpp"
 
@@ -34,6 +35,7 @@ struct RunRecord {
   std::vector<Delivery> deliveries;
   RunScores scores;
   std::vector<Violation> violations;
+  std::optional<IdealScores> ideal_scores;  ///< Only `simulate` computes them. They affect no verdict.
 
   [[nodiscard]] bool has_passed() const { return violations.empty(); }
 };

@@ -134,6 +134,10 @@ std::string encode_run_summary(const RunRecord& record) {
   summary["format_version"] = kRunSummaryVersion;
   add_description(record, summary);
   add_scores(record.scores, summary);
+  if (record.ideal_scores) {
+    summary["ideal_efficiency"] = encode_optional(record.ideal_scores->efficiency);
+    summary["ideal_min_share_ratio"] = encode_optional(record.ideal_scores->min_share_ratio);
+  }
   add_figures(record, summary);
   add_verdicts(record, summary);
   summary["counters"] = sum_counters(record.observations.reports);

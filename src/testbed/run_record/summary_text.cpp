@@ -112,6 +112,12 @@ std::string format_run_results(const RunRecord& record) {
       window ? fmt::format("every tenant got at least {:.3f} of its share (lowest: {}, from {} s)", window->ratio,
                            scores.tenants[window->tenant_index], window->start_s)
              : fmt::format("not scored: no tenant had a lasting backlog in any {} s window", kShareWindowSeconds));
+  if (const std::optional<IdealScores>& ideal = record.ideal_scores; ideal && ideal->efficiency) {
+    const std::string ratio =
+        ideal->min_share_ratio ? fmt::format(" and {:.3f} of every share", *ideal->min_share_ratio) : "";
+    text += format_line(
+        "Ideal", fmt::format("a protocol that knows every share gets efficiency {:.3f}{}", *ideal->efficiency, ratio));
+  }
   std::string_view label = "Latency";
   for (const LatencyScore& latency : scores.latencies) {
     if (latency.file_count > 0) text += format_line(std::exchange(label, ""), format_latency(latency));

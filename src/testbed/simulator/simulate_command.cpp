@@ -61,6 +61,9 @@ Result<bool> simulate_scenario(const SimulateOptions& options) {
   RunRecord record = simulation.finish_run();
   record.description.cpu_seconds = cpu_seconds;
   add_simulation_figures(simulation, record);
+  const double path_delay_s = compute_path_delay_s(scenario);
+  record.ideal_scores = score_ideal_protocol(scenario, path_delay_s, kSetupPathDelays * path_delay_s);
+  record.description.figures.emplace_back("ideal_path_delay_s", path_delay_s);
   record.description.figures.emplace_back("wall_seconds", to_seconds(std::chrono::steady_clock::now() - start));
 
   RETURN_IF_ERROR(

@@ -10,28 +10,6 @@
 namespace crossflow {
 namespace {
 
-IdealScores score_sample(const SampleScenario& sample, double setup_time_s = 0) {
-  return score_ideal_protocol(load_scenario(sample), /*path_delay_s=*/0, setup_time_s);
-}
-
-TEST(IdealProtocolTest, LosesOnlyHeadersOnAStandingBacklog) {
-  const IdealScores scores = score_sample({.transfers = "0,far,a,1e9\n0,near,b,1e9"});
-  EXPECT_NEAR(scores.efficiency.value(), 1408.0 / 1472, 0.003);
-  EXPECT_NEAR(scores.min_share_ratio.value(), 1408.0 / 1472, 0.006);
-  EXPECT_NEAR(scores.saturated_fraction, 1, 1e-9);
-}
-
-TEST(IdealProtocolTest, FilesThatFitInASecondAreNoStandingBacklog) {
-  EXPECT_EQ(score_sample({.transfers = "0,far,a,1e5\n7,near,b,9e5"}).saturated_fraction, 0);
-}
-
-TEST(IdealProtocolTest, FailsOnAShareOfFewPacketsAndOnAContactNearItsSetupTime) {
-  EXPECT_LT(score_sample({.tenants = "a,1\nb,400", .transfers = "0,far,a,1e9\n0,near,b,1e9"}).min_share_ratio.value(),
-            0.6);
-  const SampleScenario contact{.links = "10,14,near,4,gs,0,8,1,5,0", .transfers = "0,near,a,1e9"};
-  EXPECT_NEAR(score_sample(contact, /*setup_time_s=*/1).min_share_ratio.value(), 0.75 * 1408 / 1472, 0.003);
-}
-
 TEST(WalkerShellTest, DelaysAndVisibilityFollowTheGeometry) {
   const WalkerShell shell{.plane_count = 1, .plane_size = 30, .altitude_km = 550};
   EXPECT_NEAR(shell.find_crosslink_delay_ms(0, 1, 100).value(), 4.826, 0.001);

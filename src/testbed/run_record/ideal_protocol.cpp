@@ -1,8 +1,9 @@
-#include "testbed/fleet_trials/ideal_protocol.hpp"
+#include "testbed/run_record/ideal_protocol.hpp"
 
 #include <cmath>
 #include <map>
 
+#include "allocation/mesh_graph.hpp"
 #include "testbed/run_record/share_oracle.hpp"
 #include "testbed/run_record/share_windows.hpp"
 #include "wire/symbol.hpp"
@@ -50,7 +51,7 @@ class IdealProtocol {
 
   void add_arrivals(std::size_t second) {
     for (const ScenarioTransfer& transfer : scenario_.transfers) {
-      if (std::ceil(std::max(0.0, transfer.start_s)) != second) continue;
+      if (transfer.duplicate_of || std::ceil(std::max(0.0, transfer.start_s)) != second) continue;
       const auto tenant = scenario_.policy.find(transfer.tenant);
       const std::size_t tenant_index = std::distance(scenario_.policy.begin(), tenant);
       const TenantTerms& terms = tenant->second.get_terms(scenario_.nodes[transfer.node].domain);
@@ -112,7 +113,34 @@ class IdealProtocol {
   double saturated_bytes_ = 0;
 };
 
+/// Returns nullopt if no satellite has a path at `time_s`.
+std::optional<double> find_max_path_delay_s(const Scenario& scenario, double time_s) {
+  const auto ground = static_cast<std::uint32_t>(scenario.nodes.size());
+  std::vector<PathArc> reversed_arcs;
+  for (const ScenarioLink& link : scenario.links) {
+    if (time_s < link.start_s || time_s >= link.end_s || !link.conditions.rate.is_positive()) continue;
+    const double delay_s = to_seconds(link.conditions.delay + scenario.mtu / link.conditions.rate);
+    if (scenario.nodes[link.b.node].role == Role::Station) {
+      reversed_arcs.push_back({ground, link.a.node, delay_s + to_seconds(scenario.backhaul_delay)});
+    } else {
+      reversed_arcs.insert(reversed_arcs.end(),
+                           {{link.a.node, link.b.node, delay_s}, {link.b.node, link.a.node, delay_s}});
+    }
+  }
+  const PathTree paths = find_shortest_paths(ground + 1, reversed_arcs, ground);
+  return paths.vertices.size() > 1 ? std::optional(paths.distances[paths.vertices.back()]) : std::nullopt;
+}
+
 }  // namespace
+
+double compute_path_delay_s(const Scenario& scenario) {
+  std::vector<double> delays_s;
+  for (std::size_t second = 0; second < scenario.duration_s; ++second) {
+    if (const std::optional<double> delay_s = find_max_path_delay_s(scenario, second)) delays_s.push_back(*delay_s);
+  }
+  std::ranges::sort(delays_s);
+  return delays_s.empty() ? 0 : delays_s[delays_s.size() / 2];
+}
 
 IdealScores score_ideal_protocol(const Scenario& scenario, double path_delay_s, double setup_time_s) {
   return IdealProtocol(scenario, path_delay_s, setup_time_s).compute_scores();
