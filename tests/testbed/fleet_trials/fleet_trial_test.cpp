@@ -79,10 +79,8 @@ TEST_P(FleetSampleTest, PassesEveryCheck) {
 
 // Selected by cost and coverage, never by outcome: cheap seeds that together have every trait and every property.
 INSTANTIATE_TEST_SUITE_P(Seeds, FleetSampleTest,
-                         testing::Values(2, 12, 14, 19, 20, 43, 67, 88, 108, 111, 115, 117, 362, 795),
+                         testing::Values(2, 12, 14, 19, 20, 43, 67, 75, 88, 108, 111, 115, 117, 362, 795),
                          testing::PrintToStringParamName());
-// A known miss of the sample: a lossy chain that splits every few seconds (journal/direct-allocation.md).
-INSTANTIATE_TEST_SUITE_P(DISABLED_KnownMisses, FleetSampleTest, testing::Values(75), testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace crossflow
