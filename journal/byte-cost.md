@@ -50,5 +50,3 @@ read-ahead across files were not tried.
 
 It was not reproduced. Reading found two things that changed at the acceptance, and both are fixed. The file moved to another ground node.
 And an upload reported an acceptance time of 1970, so it ranked as its tenant's oldest file until it was accepted.
-
-The speed changes above (tmpfs locks, bounce copies, one pipelined upload) are not in the product: they were measured, but not tested.

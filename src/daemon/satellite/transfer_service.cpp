@@ -69,8 +69,8 @@ Result<AcceptedFile> TransferService::stream_upload(FileUpload& upload) {
 }
 
 Result<SubmitResponse> TransferService::submit_file(const SubmitRequest& request, ContentReader& contents) {
-  // With more uploads than this, the cores are busy without further threads and their buffers.
-  static const unsigned kMaxPipelinedUploadCount = std::thread::hardware_concurrency() / 2;
+  // Further uploads run beside this one, each on its own thread, which takes less CPU time than a pipeline.
+  constexpr unsigned kMaxPipelinedUploadCount = 1;
   const bool may_use_threads = ++upload_count_ <= kMaxPipelinedUploadCount;
   Result<FileUpload> upload =
       node_.get_intake().start_upload(request, contents, WallTime::clock::now(), may_use_threads);

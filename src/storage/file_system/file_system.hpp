@@ -15,6 +15,24 @@ namespace crossflow {
 
 using ChangeTime = std::uint64_t;
 
+/// Uninitialized memory that a direct transfer can use without a copy.
+class AlignedBuffer {
+ public:
+  static constexpr std::size_t kAlignment = 4096;
+
+  explicit AlignedBuffer(std::size_t size)
+      : blocks_(std::make_unique_for_overwrite<Block[]>((size + kAlignment - 1) / kAlignment)), size_(size) {}
+  [[nodiscard]] MutableByteView get_bytes() const { return {reinterpret_cast<std::uint8_t*>(blocks_.get()), size_}; }
+
+ private:
+  struct alignas(kAlignment) Block {
+    std::uint8_t bytes[kAlignment];
+  };
+
+  std::unique_ptr<Block[]> blocks_;
+  std::size_t size_;
+};
+
 /// An open file. Calls block; several threads may access disjoint ranges concurrently.
 class File {
  public:

@@ -1,9 +1,11 @@
 #include <dirent.h>
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -22,8 +24,10 @@ namespace {
 
 /// Direct reads have no read-ahead, so only concurrent ones keep a device busy.
 constexpr std::size_t kMaxReaderCount = 8;
-constexpr std::size_t kBlockBytes = 4096;
+constexpr std::size_t kBlockBytes = AlignedBuffer::kAlignment;
 constexpr std::size_t kTransferBufferBytes = 2 << 20;
+/// Without a device to keep busy, a buffer that stays in the L2 cache is cheaper.
+constexpr std::size_t kCachedTransferBytes = 256 << 10;
 /// Smaller transfers use the page cache, so that they do not wait for the device (journal/storage-io.md).
 constexpr std::size_t kMinDirectBytes = 512 << 10;
 /// The kernel pins each page of a direct transfer, which is cheaper for one huge page (journal/node-speed.md). Only a
@@ -61,7 +65,7 @@ MutableByteView get_transfer_buffer(bool is_direct) {
     return huge_page_buffer->bytes;
   }
   thread_local const auto buffer = std::make_unique_for_overwrite<TransferBuffer<kBlockBytes>>();
-  return buffer->bytes;
+  return MutableByteView(buffer->bytes).first(is_direct ? kTransferBufferBytes : kCachedTransferBytes);
 }
 
 /// Returns whether a direct transfer can use the caller's buffer.
@@ -92,6 +96,8 @@ class PosixFile final : public File {
     BufferCursor cursor(buffers);
     const bool is_direct = should_bypass_cache(cursor.get_remaining_bytes());
     if (!is_direct && buffers.size() == 1) return read_range(descriptor_.get(), offset, buffers[0], buffers[0].size());
+    if (buffers.size() == 1 && is_block_aligned(offset, buffers[0]))
+      return read_range(direct_descriptor_.get(), offset, buffers[0], buffers[0].size());
     const MutableByteView buffer = get_transfer_buffer(is_direct);
     const std::size_t alignment = is_direct ? kBlockBytes : 1;
     while (cursor.get_remaining_bytes() > 0) {
@@ -109,11 +115,15 @@ class PosixFile final : public File {
   Result<> write_vectored(std::uint64_t offset, std::span<const ByteView> buffers) override {
     BufferCursor cursor(buffers);
     const bool is_direct = should_bypass_cache(cursor.get_remaining_bytes());
+    std::unique_lock<std::mutex> lock;
+    if (cursor.get_remaining_bytes() >= kMinDirectBytes && write_mutex_ != nullptr)
+      lock = std::unique_lock(*write_mutex_);
     if (!is_direct && buffers.size() == 1) return write_range(descriptor_.get(), offset, buffers[0]);
     if (buffers.size() == 1 && is_block_aligned(offset, buffers[0]))
       return write_range(direct_descriptor_.get(), offset, buffers[0]);
     while (cursor.get_remaining_bytes() > 0) {
-      std::size_t size = std::min(cursor.get_remaining_bytes(), kTransferBufferBytes);
+      std::size_t size =
+          std::min(cursor.get_remaining_bytes(), is_direct ? kTransferBufferBytes : kCachedTransferBytes);
       int descriptor = descriptor_.get();  // A partial block at either end goes through the page cache.
       if (is_direct && offset % kBlockBytes != 0) {
         size = kBlockBytes - offset % kBlockBytes;
@@ -174,6 +184,12 @@ class PosixFile final : public File {
   bool should_bypass_cache(std::size_t size) {
     if (size < kMinDirectBytes) return false;
     std::call_once(direct_open_flag_, [this] {
+      if (struct statfs volume{}; ::fstatfs(descriptor_.get(), &volume) == 0 && volume.f_type == TMPFS_MAGIC) {
+        static std::array<std::mutex, 251> write_mutexes;
+        if (const auto status = read_status(STATX_INO))
+          write_mutex_ = &write_mutexes[status->stx_ino % write_mutexes.size()];
+        return;
+      }
       // Reopens by descriptor, because path_ may name another file by now.
       const int access_mode = ::fcntl(descriptor_.get(), F_GETFL) & O_ACCMODE;
       direct_descriptor_ = FileDescriptor(
@@ -213,6 +229,8 @@ class PosixFile final : public File {
   const std::string path_;
   std::once_flag direct_open_flag_;
   FileDescriptor direct_descriptor_;
+  /// Set on tmpfs, which admits one writer to a file at a time. The others would spin in the kernel.
+  std::mutex* write_mutex_ = nullptr;
 };
 
 int to_open_flags(OpenMode mode) {

@@ -40,10 +40,10 @@ class DefaultContentHandler final : public ContentHandler {
       return sha256 == range.sha256;
     }
     constexpr std::uint64_t kChunkBytes = 1 << 20;
-    Bytes chunk;
+    const AlignedBuffer buffer(std::min(kChunkBytes, range.size));
     std::uint64_t checksum = 0;
-    for (std::uint64_t offset = 0; offset < range.size; offset += chunk.size()) {
-      chunk.resize(std::min(kChunkBytes, range.size - offset));
+    for (std::uint64_t offset = 0; offset < range.size; offset += kChunkBytes) {
+      const MutableByteView chunk = buffer.get_bytes().first(std::min(kChunkBytes, range.size - offset));
       RETURN_IF_ERROR(file.read_bytes(range.offset + offset, chunk));
       checksum = crc64_ecma_refl(checksum, chunk.data(), chunk.size());
     }

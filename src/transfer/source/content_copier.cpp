@@ -7,15 +7,10 @@
 namespace crossflow {
 namespace {
 
-/// The spool writes a buffer of this size and alignment directly, without another copy.
+/// The spool writes an aligned buffer of this size directly, without another copy.
 constexpr std::uint64_t kChunkBytes = 1 << 20;
-constexpr std::size_t kBufferAlignment = 4096;
 /// Takes about 2 ms to hash, so that waking the threads costs little.
 constexpr std::uint64_t kPipelinedChunkBytes = 4 << 20;
-
-struct alignas(kBufferAlignment) BufferBlock {
-  std::uint8_t bytes[kBufferAlignment];
-};
 
 /// Each round hashes and writes one chunk, and reads the next. With threads, these stages overlap.
 class HashingCopier final : public ContentCopier {
@@ -25,11 +20,10 @@ class HashingCopier final : public ContentCopier {
         max_size_(request.size.value_or(request.segment_bytes * kMaxStoredSegmentCount)),
         is_pipelined_(request.may_use_threads && request.size > 2 * kPipelinedChunkBytes),
         threads_(is_pipelined_ ? kStageCount : 1),
-        manifest_{.segmentation = {0, request.segment_bytes}} {
-    const std::size_t chunk_bytes = std::min(is_pipelined_ ? kPipelinedChunkBytes : kChunkBytes, max_size_ + 1);
-    const std::size_t total_bytes = (is_pipelined_ ? 2 : 1) * chunk_bytes;
-    memory_ = std::make_unique_for_overwrite<BufferBlock[]>(divide_rounding_up(total_bytes, kBufferAlignment));
-    const MutableByteView bytes(reinterpret_cast<std::uint8_t*>(memory_.get()), total_bytes);
+        manifest_{.segmentation = {0, request.segment_bytes}},
+        memory_(is_pipelined_ ? 2 * kPipelinedChunkBytes : std::min(kChunkBytes, max_size_ + 1)) {
+    const MutableByteView bytes = memory_.get_bytes();
+    const std::size_t chunk_bytes = is_pipelined_ ? kPipelinedChunkBytes : bytes.size();
     buffers_ = {bytes.first(chunk_bytes), bytes.last(chunk_bytes)};
   }
 
@@ -108,7 +102,7 @@ class HashingCopier final : public ContentCopier {
   Manifest manifest_;
   Sha256 content_hash_;
   Sha256 segment_hash_;
-  std::unique_ptr<BufferBlock[]> memory_;
+  AlignedBuffer memory_;
   std::array<MutableByteView, 2> buffers_;
   ByteView next_chunk_;
   bool is_at_end_ = false;
