@@ -208,6 +208,12 @@ class SpoolSender final : public Sender, private TransferListener {
     return flows_[index->second].queue.is_behind_others(*transfer, now) ? std::nullopt : std::optional(index->second);
   }
 
+  [[nodiscard]] bool is_awaiting_progress(const TransferKey& key) const override {
+    const Transfer* transfer = table_.find_transfer(key);
+    return transfer != nullptr &&
+           (transfer->phase == TransferPhase::AwaitingQuery || transfer->phase == TransferPhase::Querying);
+  }
+
   void visit_files(std::size_t flow_index, const FileVisitor& visit) const override {
     flows_[flow_index].queue.visit_files(visit);
   }

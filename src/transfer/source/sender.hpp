@@ -106,6 +106,8 @@ class Sender : public FlowSource {
 
   /// Returns the index of the transfer's flow, or nullopt if that flow sends other files first.
   [[nodiscard]] virtual std::optional<std::size_t> find_selecting_flow(const TransferKey& key, TimePoint now) const = 0;
+  /// True if the transfer sends nothing until the ground has said what it has of the file.
+  [[nodiscard]] virtual bool is_awaiting_progress(const TransferKey& key) const = 0;
   [[nodiscard]] virtual GroundCondition get_ground_condition() const = 0;
   [[nodiscard]] virtual const SenderCounters& get_counters() const = 0;
 };
