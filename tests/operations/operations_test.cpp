@@ -107,6 +107,22 @@ TEST_F(OperationsTest, CommandsStartOnceAndInOrderWhileNodesLosePower) {
   EXPECT_TRUE(std::ranges::any_of(attempts, &CommandAttempt::is_resumed));
 }
 
+TEST_F(OperationsTest, IdempotencyKeyYieldsTheFirstCommandEvenOnAReplacedGroundNode) {
+  const auto submit_with_key = [&](const std::string& key) {
+    commands::Command command = make_command(0);
+    command.set_idempotency_key(key);
+    return submit_ordered_command(command).value();
+  };
+  const std::uint64_t id = submit_with_key("first");
+  EXPECT_EQ(submit_with_key("first"), id);
+  ASSERT_EQ(wait_for_command(id, 60s), Succeeded);
+  restart_node(ground_id, [](SimulatedDisk& disk) { disk = SimulatedDisk(2); });
+  run_for(5s);
+  EXPECT_EQ(submit_with_key("first"), id);
+  ASSERT_EQ(wait_for_command(submit_with_key("second"), 60s), Succeeded);
+  EXPECT_EQ(attempts.size(), 2);
+}
+
 TEST_F(OperationsTest, ReplayedCommandDoesNothing) {
   const Bytes document = sign_command(*signer, make_command(0));
   deliver_document(document);

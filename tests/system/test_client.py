@@ -42,6 +42,14 @@ def test_large_file_frees_its_disk_space_after_the_acknowledgement(fleet: LocalF
     wait_until(lambda: not subprocess.run(command, capture_output=True).stdout)
 
 
+def test_send_takes_a_file_that_an_interrupted_move_has_left(fleet: LocalFleet) -> None:
+    source = fleet.add_node("source", "satellite")
+    source.start()
+    path = write_file(fleet.directory / "outgoing/.crossflow-removing.scene", 100)
+    assert [transfer["name"] for transfer in source.send_files("--move", path.parent)] == ["outgoing/scene"]
+    assert not path.exists()
+
+
 def test_move_refuses_a_file_that_is_open_for_writing(fleet: LocalFleet) -> None:
     source = fleet.add_node("source", "satellite")
     source.start()

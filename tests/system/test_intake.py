@@ -2,14 +2,17 @@
 
 import hashlib
 import os
+import select
 import shutil
 import signal
 import socket
+import socketserver
 import subprocess
+import threading
 from pathlib import Path
 
 import pytest
-from local_fleet import TENANT, wait_until
+from local_fleet import TENANT, LocalFleet, run_crossflow, wait_until
 from unix_users import can_run
 
 SEGMENT_BYTES = 8 << 20
@@ -71,6 +74,33 @@ def test_only_a_moved_file_without_another_name_is_renamed_into_the_spool(fleet,
     fleet.start_nodes()
     wait_until(lambda: source.get_report()["spool"]["files"] == 0)
     assert [path.read_bytes() for path in fleet.store_directory.glob(f"{TENANT}/*/*")] == [contents]
+
+
+def test_move_reports_a_renamed_file_although_the_response_is_lost(fleet: LocalFleet) -> None:
+    source = fleet.add_node("source", "satellite")
+    source.start()
+
+    class ProxyHandler(socketserver.BaseRequestHandler):
+        """Forwards bytes and descriptors, and closes the connection instead of forwarding an acceptance."""
+
+        def handle(self) -> None:
+            with source.connect() as upstream:
+                while True:
+                    sender = select.select([self.request, upstream], [], [])[0][0]
+                    data, descriptors, _, _ = socket.recv_fds(sender, 1 << 16, 1)
+                    if not data or data.startswith(b"HTTP/1.1 201"):
+                        return
+                    socket.send_fds(upstream if sender is self.request else self.request, [data], descriptors)
+
+    path, proxy_path = fleet.directory / "scene", fleet.directory / "proxy.sock"
+    write_input(path)
+    inode = path.stat().st_ino
+    with socketserver.ThreadingUnixStreamServer(str(proxy_path), ProxyHandler) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        result = run_crossflow("send", "--socket", proxy_path, "--tenant", TENANT, "--move", path)
+        proxy.shutdown()
+    assert "waiting for its confirmation" in result.stderr and result.stdout.startswith("accepted")
+    assert inode in list_spooled_inodes(fleet) and not path.exists()
 
 
 def test_attached_file_is_neither_accepted_nor_moved_without_the_confirmation(fleet):

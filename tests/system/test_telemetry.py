@@ -73,3 +73,17 @@ def test_status_finds_a_file_that_telemetry_has_no_room_for(fleet: LocalFleet) -
     source.reload()
     result = operator.ground.run_client("status", "--wait", "--json", f"{TENANT}/{file_ids[0]}")
     assert json.loads(result.stdout)["state"] == "acknowledged"
+
+
+def test_status_answers_from_the_ledger_without_the_satellite(fleet: LocalFleet) -> None:
+    source = fleet.add_chain()
+    fleet.start_nodes()
+    source.send_files("--wait", "--file-id", "order", "-", input="contents")
+    for node in fleet.nodes.values():
+        node.stop()
+    replacement = fleet.add_node("replacement", "ground")
+    link_nodes(fleet.nodes["station"], replacement, 200)
+    fleet.nodes["station"].start()
+    replacement.start()
+    wait_until(lambda: replacement.send_request("GET", "/v1/fleet/transfers/order").status == 200)
+    assert json.loads(replacement.run_client("status", "--json", "order").stdout)["state"] == "acknowledged"

@@ -5,11 +5,12 @@ import os
 import random
 import shutil
 import signal
+import subprocess
 from contextlib import ExitStack
 
 import local_fleet
 import pytest
-from local_fleet import REPOSITORY, TENANT, create_fleet, run_crossflow, wait_until
+from local_fleet import PREVIOUS_BINARY, REPOSITORY, TENANT, create_fleet, run_crossflow, wait_until
 from minio_server import BUCKET, MINIO_PROGRAM, MinioServer
 
 RELEASED_BINARIES = sorted(REPOSITORY.glob("build/released/*/crossflow"))
@@ -191,8 +192,47 @@ def test_operator_resolves_missing_files_that_a_released_version_committed(relea
         wait_until(lambda: run_crossflow("store", "show", *socket_option).stdout.count("unresolved: ") == 2)
         assert f"{TENANT}/lost" in site.ground.get_faults()["publication"]
         assert "acknowledged" not in {transfer["state"] for transfer in site.get_transfers().values()}
+        wait_until(lambda: {transfer["wait_reason"] for transfer in site.get_transfers().values()} == {"receipt"})
         for name in site.contents:
             run_crossflow("store", "resolve", *socket_option, "--as", name, f"{TENANT}/{name}")
         site.wait_for_receipts()
         assert [path.read_bytes() for path in tenant_path.glob("*/*")] == [site.contents["lost"]]
         assert "publication" not in site.ground.get_faults()
+
+
+def test_log_usage_and_delivery_include_the_releases_of_every_version(site, monkeypatch):
+    """Version 0.1.0 wrote no log. A cursor of 0.2.0 names only the last three chains of a ground node."""
+    cursor_option = "--cursor", site.fleet.directory / "cursor"
+
+    def release_file(name):
+        for node in site.fleet.nodes.values():
+            node.stop(signal.SIGKILL)
+        site.fleet.start_nodes()
+        site.send_file(name, 1000, "--wait")
+
+    def list_names(*arguments):
+        return sorted(record["name"] for record in site.run_releases("list", *arguments))
+
+    site.fleet.start_nodes()
+    site.send_file("first", 1000, "--wait")
+    monkeypatch.setattr(local_fleet, "BINARY", PREVIOUS_BINARY)
+    for index in range(5):
+        release_file(f"listed-{index}")
+    listed_names = list_names(*cursor_option)
+    assert "listed-4" in listed_names
+    release_file("unlisted")
+
+    monkeypatch.undo()
+    release_file("new")
+    names = sorted(site.contents)
+    options = {"env": os.environ | site.ground.environment}
+    usage_command = local_fleet.BINARY, "usage", "--json", "--store", site.store
+    wait_until(lambda: subprocess.run(usage_command, capture_output=True, **options).returncode == 0)
+    assert json.loads(run_crossflow(*usage_command[1:], **options).stdout)["file_count"] == len(names)
+    assert sorted(listed_names + list_names(*cursor_option)) == names
+    assert list_names(*cursor_option) == []
+    assert list_names("--cursor", site.fleet.directory / "new-cursor") == names
+    inbox = site.fleet.directory / "inbox"
+    inbox.mkdir()
+    run_crossflow("releases", "deliver", "--store", site.store, "--tenant", TENANT, "--to", inbox, **options)
+    assert {path.name: path.read_bytes() for path in inbox.iterdir()} == site.contents
