@@ -87,6 +87,8 @@ Result<> DeliveryLoop::save_cursor(Cursor& cursor) const {
   if (text == cursor.saved_text) return {};
   RETURN_IF_ERROR(context_.check_store());
   RETURN_IF_ERROR(context_.records.replace_record(cursor.key, text));
+  // Records expire once the cursor has passed them, so a write to another store must not count.
+  RETURN_IF_ERROR(context_.check_store());
   cursor.saved_text = std::move(text);
   return {};
 }

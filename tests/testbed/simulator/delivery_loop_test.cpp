@@ -29,7 +29,7 @@ class DeliveryLoopTest : public testing::Test {
       backends.push_back(require_value(open_directory_backend(*file_system_, "store", {.is_read_only = true})));
       return ReleaseFeed::open(std::move(backends), {.tenant = "imaging"}, cursor);
     };
-    return {{"imaging", *store_, *records_, [] { return Result<>(); }, &destination},
+    return {{"imaging", *store_, *records_, [this] { return check_result_; }, &destination},
             {.open_feed = open_feed,
              .report_delivery = [](const auto&, const auto&) {},
              .report_failure = [](const auto&, const Error& error) { ADD_FAILURE() << error.message; },
@@ -49,6 +49,7 @@ class DeliveryLoopTest : public testing::Test {
   const std::unique_ptr<StoreBackend> records_ =
       require_value(open_directory_backend(*file_system_, "store", {.seed = 2}));
   std::unique_ptr<DeliveryStore> store_;
+  Result<> check_result_;
   TrialResult result_;
   SimulatedTenant tenant_{result_, [] { return Result<>(); }};
 };
@@ -78,6 +79,21 @@ TEST_F(DeliveryLoopTest, RecordExpiresIfTheContentRetentionIsSetLater) {
   DeliveryLoop second_loop = make_loop(tenant_, /*content_retention=*/1h);
   run_loop(second_loop, 0min, 200h);
   EXPECT_THAT(list_records(), IsEmpty());
+}
+
+TEST_F(DeliveryLoopTest, CursorThatReachesAnotherStoreIsSavedAgain) {
+  DeliveryLoop loop = make_loop(tenant_);
+  file_system_->set_operation_hook([&](std::string_view /*operation*/, const std::string& path) {
+    if (path.ends_with("delivery-cursors/imaging") && !list_records().empty())
+      check_result_ = make_error(ErrorCode::Conflict, "another store");
+    return Result<>();
+  });
+  EXPECT_FALSE(loop.run_step(TimePoint(), kStartTime));
+  file_system_->set_operation_hook({});
+  require_value(records_->remove_record("delivery-cursors/imaging"));
+  check_result_ = {};
+  run_loop(loop, 2min, 0h);
+  EXPECT_EQ(records_->has_entry("delivery-cursors/imaging"), true);
 }
 
 TEST_F(DeliveryLoopTest, PausedProcessDoesNotRepeatADeliveryThatAnotherHasFinished) {
