@@ -24,6 +24,9 @@ TransferStatus get_status(const Json& transfer) {
 
 std::string format_details(const Json& transfer) {
   const TransferStatus status = get_status(transfer);
+  const std::string heading = mask_control_characters(status.key.tenant + '/' + status.key.file_id) + '\n';
+  // The ledger's record of a cancellation has no other field.
+  if (transfer.value("node", "").empty()) return heading + fmt::format("  state  {}\n", to_string(status.state));
   TextRows rows;
   rows.push_back({"satellite", fmt::format("{}, as of {:.1f} s ago", transfer.value("node", ""),
                                            transfer.at("age_s").get<double>())});
@@ -33,12 +36,12 @@ std::string format_details(const Json& transfer) {
   } else if (transfer.at("wait_reason").is_string()) {
     rows.push_back({"reason", std::string(describe_wait_reason(transfer.value("wait_reason", "")))});
   }
-  rows.push_back({"priority", transfer.value("priority", "")});
+  if (!transfer.value("priority", "").empty()) rows.push_back({"priority", transfer.value("priority", "")});
   rows.push_back(
       {"size", fmt::format("{} ({} sent, {} confirmed)", format_bytes(transfer.at("size_bytes")),
                            format_bytes(transfer.at("sent_bytes")), format_bytes(transfer.at("confirmed_bytes")))});
   rows.push_back({"accepted", transfer.value("accepted_time", "")});
-  return mask_control_characters(status.key.tenant + '/' + status.key.file_id) + '\n' + format_text_table(rows, "  ");
+  return heading + format_text_table(rows, "  ");
 }
 
 Result<> print_transfer(HttpClient& client, const ClientOptions& client_options, const std::string& text,

@@ -15,7 +15,6 @@ constexpr Duration kUrgentStoreInterval = 1s;
 constexpr Duration kMinStaleTimeout = 15s;
 /// An older list of transfers does not replace a search.
 constexpr Duration kMaxListAge = 5s;
-constexpr Duration kSearchTimeout = 1500ms;
 /// After the first answer, in case that another satellite has the same file ID.
 constexpr Duration kFurtherAnswerTimeout = 100ms;
 constexpr std::size_t kMaxSearchCount = 16;
@@ -153,8 +152,8 @@ FleetSnapshot FleetTable::get_snapshot(TimePoint now) const {
   return snapshot;
 }
 
-void FleetTable::find_transfers(const FileKey& key, SearchCallback callback, TimePoint now) {
-  Search search{.end_time = now + kSearchTimeout, .callback = std::move(callback)};
+void FleetTable::find_transfers(const FileKey& key, Duration timeout, SearchCallback callback, TimePoint now) {
+  Search search{.end_time = now + timeout, .callback = std::move(callback)};
   for (const auto& [name, entry] : entries_) {
     telemetry::Details matching;
     for (const telemetry::TransferEntry& transfer : entry.telemetry.details->transfers()) {

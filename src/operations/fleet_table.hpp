@@ -52,7 +52,7 @@ class FleetTable final : public OperationsEndpoint {
   /// Omits the nodes whose key is revoked.
   [[nodiscard]] FleetSnapshot get_snapshot(TimePoint now) const;
   /// Asks all satellites unless recent telemetry lists the file. An empty tenant selects all tenants.
-  void find_transfers(const FileKey& key, SearchCallback callback, TimePoint now);
+  void find_transfers(const FileKey& key, Duration timeout, SearchCallback callback, TimePoint now);
 
  private:
   struct Entry {

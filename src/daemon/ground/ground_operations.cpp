@@ -23,6 +23,9 @@ namespace {
 
 constexpr std::size_t kMaxListSize = 100'000;
 constexpr Duration kMaxStatusAge = 5s;
+/// A satellite that lacks a file does not answer a search, so the ledger is read after a short one.
+constexpr Duration kFirstSearchTimeout = 100ms;
+constexpr Duration kSearchTimeout = 1500ms;
 constexpr Duration kCommandCheckInterval = 20ms;
 
 HttpResponse make_json_response(std::string body) { return {.body = std::move(body)}; }
@@ -45,19 +48,28 @@ Result<> access_present_store(DeliveryStore& store, const std::function<Result<>
 }
 
 /// Describes a decided file as its satellite will once it has the receipt.
-NodeTelemetry to_telemetry(const LedgerRecord& record, TimePoint now) {
-  const ReleaseInfo release = record.release.value_or(ReleaseInfo());
+NodeTelemetry to_telemetry(const LedgerRecord& record, const FleetSnapshot& matches) {
+  ReleaseInfo release = record.release.value_or(ReleaseInfo());
   const auto details = std::make_shared<telemetry::Details>();
   telemetry::TransferEntry& entry = *details->add_transfers();
-  entry.set_tenant(record.key.file.tenant);
-  entry.set_file_id(record.key.file.file_id);
   entry.set_name(release.name);
-  entry.set_state(std::string(to_string(record.release ? TransferState::Acknowledged : TransferState::Cancelled)));
   entry.set_size_bytes(release.size);
   entry.set_sent_bytes(release.size);
   entry.set_confirmed_bytes(release.size);
   entry.set_accepted_time_s(static_cast<std::uint32_t>(release.accept_time.time_since_epoch() / 1s));
-  return {.name = release.satellite, .details = details, .details_time = now};
+  // Only the satellite's last report describes a cancelled file.
+  for (const NodeTelemetry& node : matches.nodes) {
+    for (const telemetry::TransferEntry& reported : node.details->transfers()) {
+      if (record.release || reported.tenant() != record.key.file.tenant) continue;
+      entry = reported;
+      entry.clear_wait_reason();
+      release.satellite = node.name;
+    }
+  }
+  entry.set_tenant(record.key.file.tenant);
+  entry.set_file_id(record.key.file.file_id);
+  entry.set_state(std::string(to_string(record.release ? TransferState::Acknowledged : TransferState::Cancelled)));
+  return {.name = release.satellite, .details = details, .details_time = matches.time};
 }
 
 }  // namespace
@@ -127,21 +139,27 @@ struct GroundOperations::State {
   Result<HttpResponse> find_transfers(const HttpRequest& request) {
     const FileKey key{request.find_parameter("tenant").value_or(""), request.path_arguments[0]};
     RETURN_IF_ERROR(key.tenant.empty() ? validate_file_id(key.file_id) : validate_file_key(key));
-    ASSIGN_OR_RETURN(FleetSnapshot matches, tasks.await_callback<FleetSnapshot>([&](auto finish, TimePoint now) {
-      table.find_transfers(key, finish, now);
-    }));
-    // A satellite in contact knows more, such as a conflict with the ledger's file, and has the receipt at once.
-    const auto is_current = [&](const NodeTelemetry& node) {
-      return matches.time - node.details_time <= kMaxStatusAge;
-    };
-    if (std::ranges::any_of(matches.nodes, is_current)) return make_json_response(encode_fleet_transfers(matches, {}));
-    const Result<std::vector<NodeTelemetry>> decided = find_decided_files(key, matches.time);
+    FleetSnapshot matches;
+    Result<std::vector<NodeTelemetry>> decided;
+    for (const Duration timeout : {kFirstSearchTimeout, kSearchTimeout}) {
+      ASSIGN_OR_RETURN(matches, tasks.await_callback<FleetSnapshot>([&](auto finish, TimePoint now) {
+        table.find_transfers(key, timeout, finish, now);
+      }));
+      // A satellite in contact knows more, such as a conflict with the ledger's file, and has the receipt at once.
+      const auto is_current = [&](const NodeTelemetry& node) {
+        return matches.time - node.details_time <= kMaxStatusAge;
+      };
+      if (std::ranges::any_of(matches.nodes, is_current)) break;
+      // A store that has failed the first read must not delay the answer twice.
+      if (decided) decided = find_decided_files(key, matches);
+      if (decided && !decided->empty()) matches.nodes = *decided;
+      if (decided && !decided->empty()) break;
+    }
     if (matches.nodes.empty()) RETURN_IF_ERROR(decided);
-    if (decided && !decided->empty()) matches.nodes = *decided;
     return make_json_response(encode_fleet_transfers(matches, {}));
   }
 
-  Result<std::vector<NodeTelemetry>> find_decided_files(const FileKey& key, TimePoint now) {
+  Result<std::vector<NodeTelemetry>> find_decided_files(const FileKey& key, const FleetSnapshot& matches) {
     RETURN_IF_ERROR(synchronize_log());  // It has a deadline, so a store that hangs fails here.
     ASSIGN_OR_RETURN(const auto tenants,
                      key.tenant.empty() ? stores.get_store().list_tenants() : std::vector{key.tenant});
@@ -150,7 +168,7 @@ struct GroundOperations::State {
       ASSIGN_OR_RETURN(const auto record,
                        tasks.await_callback<std::optional<LedgerRecord>>(
                            [&](auto finish, TimePoint) { stores.find_record({tenant, key.file_id}, finish); }));
-      if (record) decided.push_back(to_telemetry(*record, now));
+      if (record) decided.push_back(to_telemetry(*record, matches));
     }
     return decided;
   }
