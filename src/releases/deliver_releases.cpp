@@ -32,13 +32,6 @@ struct SharedStoreCheck {
   Result<> result;
 };
 
-Result<Duration> parse_age_option(std::string_view option, const std::string& text) {
-  const auto time = parse_time_option(option, text);
-  if (time && text.find('-') == std::string::npos)
-    return std::chrono::round<std::chrono::seconds>(WallTime::clock::now() - **time);
-  return make_error(ErrorCode::InvalidArgument, "{} is {:?}, expected an age such as 0s, 90m, 36h or 7d", option, text);
-}
-
 Result<DeliveryLoopSettings> make_settings(const ReleaseOptions& options, std::size_t& failure_count) {
   DeliveryLoopSettings settings{.repeats_retries = options.should_follow};
   ASSIGN_OR_RETURN(settings.product_timeout, parse_age_option("--product-timeout", options.product_timeout));

@@ -28,18 +28,18 @@ using DaySlots = std::map<std::pair<std::string, std::uint32_t>, Slot>;
 std::string format_date(WallTime time) { return format_timestamp(time).substr(0, std::size("YYYY-MM-DD") - 1); }
 
 /// Each line is "FIRST_S LAST_S BYTE_COUNT TENANT".
-Result<DaySlots> read_slots(StoreBackend& records, const std::string& date) {
+Result<> visit_slots(StoreBackend& records, const std::string& date,
+                     const std::function<void(const std::string& tenant, const Slot&)>& visit) {
   ASSIGN_OR_RETURN(const auto text, records.read_record(fmt::format("{}/{}", kEntitlementArea, date)));
-  DaySlots slots;
   for (std::string_view lines = text ? *text : std::string_view(); !lines.empty();) {
     std::string_view line = take_field(lines, '\n');
     Slot slot;
     if (!take_number(line, ' ', slot.first_s) || !take_number(line, ' ', slot.last_s) ||
         !take_number(line, ' ', slot.byte_count) || slot.first_s > slot.last_s)
       return make_error(ErrorCode::Corrupt, "the store's record {}/{} is damaged", kEntitlementArea, date);
-    slots[{std::string(line), slot.first_s / kSlotSeconds}] = slot;
+    visit(std::string(line), slot);
   }
-  return slots;
+  return {};
 }
 
 }  // namespace
@@ -47,16 +47,15 @@ Result<DaySlots> read_slots(StoreBackend& records, const std::string& date) {
 Result<TenantBytes> read_entitlements(StoreBackend& records, WallTime start_time, WallTime end_time) {
   ASSIGN_OR_RETURN(const auto dates, records.list_entries(kEntitlementArea));
   TenantBytes bytes;
+  const auto add_slot = [&](const std::string& tenant, const Slot& slot) {
+    const WallTime slot_start(slot.first_s * 1s);
+    const WallTime slot_end(slot.last_s * 1s + 1s);
+    if (const Duration overlap = std::min(slot_end, end_time) - std::max(slot_start, start_time); overlap > 0s)
+      bytes[tenant] += static_cast<double>(slot.byte_count) * to_seconds(overlap) / to_seconds(slot_end - slot_start);
+  };
   for (const std::string& date : dates) {
-    if (date < format_date(start_time) || date > format_date(end_time)) continue;
-    ASSIGN_OR_RETURN(const DaySlots slots, read_slots(records, date));
-    for (const auto& [key, slot] : slots) {
-      const WallTime slot_start(slot.first_s * 1s);
-      const WallTime slot_end(slot.last_s * 1s + 1s);
-      if (const Duration overlap = std::min(slot_end, end_time) - std::max(slot_start, start_time); overlap > 0s)
-        bytes[key.first] +=
-            static_cast<double>(slot.byte_count) * to_seconds(overlap) / to_seconds(slot_end - slot_start);
-    }
+    if (date >= format_date(start_time) && date <= format_date(end_time))
+      RETURN_IF_ERROR(visit_slots(records, date, add_slot));
   }
   return bytes;
 }
@@ -71,8 +70,11 @@ struct EntitlementRecorder::State {
     if (!writer) {
       ASSIGN_OR_RETURN(writer, open_store_backend(location, {.seed = draw_secure_seed()}));
     }
-    ASSIGN_OR_RETURN(DaySlots slots, read_slots(*writer, date));
-    for (const auto& [key, slot] : new_slots) slots[key] = std::max(slots[key], slot);
+    DaySlots slots = new_slots;
+    RETURN_IF_ERROR(visit_slots(*writer, date, [&](const std::string& tenant, const Slot& stored_slot) {
+      Slot& slot = slots[{tenant, stored_slot.first_s / kSlotSeconds}];
+      slot = std::max(slot, stored_slot);
+    }));
     std::string text;
     for (const auto& [key, slot] : slots)
       text += fmt::format("{} {} {} {}\n", slot.first_s, slot.last_s, slot.byte_count, key.first);

@@ -1,11 +1,10 @@
-#include <unistd.h>
-
 #include <set>
 #include <thread>
 
 #include "base/format_units.hpp"
 #include "base/posix.hpp"
 #include "base/timestamp.hpp"
+#include "releases/line_sorter.hpp"
 #include "releases/release_feed.hpp"
 #include "releases/release_selection.hpp"
 #include "storage/store/batch_results.hpp"
@@ -13,7 +12,6 @@
 namespace crossflow {
 namespace {
 
-constexpr std::size_t kMaxBufferedKeyCount = 4096;
 constexpr std::string_view kRowFormat = "{:<27}  {:<12}  {:<32}  {:>9}  {:<10}  {}\n";
 
 std::string format_release(const DeliveryStore& store, const LedgerRecord& record, bool is_json) {
@@ -23,57 +21,36 @@ std::string format_release(const DeliveryStore& store, const LedgerRecord& recor
                      record.key.file.file_id, format_bytes(release.size), release.satellite, release.name);
 }
 
-/// Prints the releases among `keys`, oldest first, and adds their keys and those of cancelled files to `final_keys`.
-Result<> print_releases(DeliveryStore& store, const std::vector<FileKey>& keys, const ReleaseOptions& options,
-                        std::set<FileKey>& final_keys) {
-  struct Line {
-    WallTime release_time;
-    std::uint64_t offset;
-    std::size_t size;
-  };
-  // The lines wait for the sort in a temporary file once they exceed kMaxBufferedKeyCount.
-  const auto close_file = [](std::FILE* file) { std::fclose(file); };
-  const std::unique_ptr<std::FILE, decltype(close_file)> file(keys.size() > kMaxBufferedKeyCount ? std::tmpfile()
-                                                                                                 : nullptr);
-  std::string text;
-  std::vector<Line> lines;
-  std::mutex mutex;
-  const BatchResults results = run_in_parallel(keys.size(), [&](std::size_t index) -> Result<> {
-    ASSIGN_OR_RETURN(const LedgerRecord record, read_published_record(store, keys[index]));
-    const std::string line = format_release(store, record, options.is_json);
-    const std::lock_guard lock(mutex);
-    lines.push_back(
-        {record.release->release_time, lines.empty() ? 0 : lines.back().offset + lines.back().size, line.size()});
-    if (file) {
-      std::fwrite(line.data(), 1, line.size(), file.get());
-    } else {
-      text += line;
+/// Prints the selected releases, oldest first. With --follow, it adds their keys and those of cancelled files to
+/// `final_keys`, and skips the keys that are there.
+Result<> print_releases(DeliveryStore& store, const ReleaseOptions& options, std::set<FileKey>& final_keys) {
+  LineSorter sorter;
+  Result<> first_failure;
+  const auto add_batch = [&](std::span<const FileKey> selected_keys) -> Result<> {
+    std::vector<FileKey> keys(selected_keys.begin(), selected_keys.end());
+    std::erase_if(keys, [&](const FileKey& key) { return final_keys.contains(key); });
+    std::vector<TimedLine> lines(keys.size());
+    const BatchResults results = run_in_parallel(keys.size(), [&](std::size_t index) {
+      return read_published_record(store, keys[index]).map([&](const LedgerRecord& record) {
+        lines[index] = {record.release->release_time, format_release(store, record, options.is_json)};
+      });
+    });
+    for (std::size_t index = 0; index < keys.size(); ++index) {
+      Result<> result = results[index];
+      if (result) RETURN_IF_ERROR(sorter.add_line(std::move(lines[index])));
+      if (options.should_follow && ignore_error(ErrorCode::Conflict, result)) final_keys.insert(keys[index]);
+      if (options.file_ids.empty()) result = ignore_error(ErrorCode::Conflict, result);
+      if (options.file_ids.empty() || options.should_follow) result = ignore_error(ErrorCode::NotFound, result);
+      if (first_failure) {
+        first_failure = result;
+      } else if (!result && !options.should_follow) {
+        fmt::print(stderr, "crossflow: {}\n", result.error().message);
+      }
     }
     return {};
-  });
-  if (file && (std::fflush(file.get()) != 0 || std::ferror(file.get()) != 0))
-    return make_errno_error(ErrorCode::Io, "cannot write a temporary file; --since needs none");
-  std::ranges::sort(lines, {}, &Line::release_time);
-  for (const Line& line : lines) {
-    std::string output = file ? std::string(line.size, ' ') : text.substr(line.offset, line.size);
-    if (file &&
-        ::pread(fileno(file.get()), output.data(), line.size, static_cast<off_t>(line.offset)) != std::ssize(output))
-      return make_errno_error(ErrorCode::Io, "cannot read a temporary file");
-    fmt::print("{}", output);
-  }
-
-  Result<> first_failure;
-  for (std::size_t index = 0; index < keys.size(); ++index) {
-    Result<> result = results[index];
-    if (options.should_follow && ignore_error(ErrorCode::Conflict, result)) final_keys.insert(keys[index]);
-    if (options.file_ids.empty()) result = ignore_error(ErrorCode::Conflict, result);
-    if (options.file_ids.empty() || options.should_follow) result = ignore_error(ErrorCode::NotFound, result);
-    if (first_failure) {
-      first_failure = result;
-    } else if (!result && !options.should_follow) {
-      fmt::print(stderr, "crossflow: {}\n", result.error().message);
-    }
-  }
+  };
+  RETURN_IF_ERROR(visit_selected_keys(options, add_batch));
+  RETURN_IF_ERROR(sorter.drain_lines([](const TimedLine& line) { fmt::print("{}", line.text); }));
   return first_failure;
 }
 
@@ -83,10 +60,7 @@ Result<> follow_releases(DeliveryStore& store, const ReleaseOptions& options) {
   std::set<FileKey> final_keys;
   std::string last_warning;
   while (true) {
-    auto keys = list_selected_keys(store, options);
-    if (keys) std::erase_if(*keys, [&](const FileKey& key) { return final_keys.contains(key); });
-    Result<> result =
-        keys.and_then([&](const auto& new_keys) { return print_releases(store, new_keys, options, final_keys); });
+    Result<> result = print_releases(store, options, final_keys);
     if (std::fflush(stdout) != 0) return make_errno_error(ErrorCode::Io, "cannot write to standard output");
     if (!result && (result.error().code == ErrorCode::InvalidArgument || result.error().code == ErrorCode::Conflict)) {
       return result;
@@ -134,9 +108,8 @@ Result<> list_releases(const ReleaseOptions& options) {
   if (options.start_time || options.cursor_path || (options.should_follow && options.file_ids.empty()))
     return print_release_log(*store, options);
   if (options.should_follow) return follow_releases(*store, options);
-  ASSIGN_OR_RETURN(const auto keys, list_selected_keys(*store, options));
   std::set<FileKey> final_keys;
-  return add_ledger_losses(print_releases(*store, keys, options, final_keys), *store, keys, options);
+  return add_ledger_losses(print_releases(*store, options, final_keys), options);
 }
 
 }  // namespace crossflow

@@ -38,6 +38,7 @@ struct ReleaseOptions {
   std::string product_timeout = "24h";
 
   bool is_prometheus = false;  ///< For report_backlog().
+  std::string compaction_age = "7d";
 };
 
 /// Both print one line for each release, continue after a release that fails, and then return an error.
@@ -47,6 +48,8 @@ Result<> verify_releases(const ReleaseOptions& options);
 Result<> deliver_releases(const ReleaseOptions& options);
 /// Prints what deliver_releases() has yet to deliver to each tenant.
 Result<> report_backlog(const ReleaseOptions& options);
+/// Packs the records of old releases in each directory store.
+Result<> compact_releases(const ReleaseOptions& options);
 /// Prints each tenant's totals for a period.
 Result<> report_usage(const ReleaseOptions& options);
 

@@ -51,6 +51,13 @@ Result<std::optional<WallTime>> parse_time_option(std::string_view option, const
                     "{} is {:?}, expected a value such as 2027-03-01, 2027-03-01T12:00:00Z or 36h", option, *text);
 }
 
+Result<Duration> parse_age_option(std::string_view option, const std::string& text) {
+  const auto time = parse_time_option(option, text);
+  if (time && text.find('-') == std::string::npos)
+    return std::chrono::round<std::chrono::seconds>(WallTime::clock::now() - **time);
+  return make_error(ErrorCode::InvalidArgument, "{} is {:?}, expected an age such as 0s, 90m, 36h or 7d", option, text);
+}
+
 Result<ReleaseFeed> ReleaseFeed::open(const ReleaseOptions& options, std::optional<std::string_view> cursor) {
   std::vector<std::unique_ptr<StoreBackend>> backends;
   for (const std::string& location : options.stores) {

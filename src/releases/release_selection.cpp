@@ -1,9 +1,11 @@
 #include "releases/release_selection.hpp"
 
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "base/json_text.hpp"
 #include "releases/store_audit.hpp"
+#include "storage/store/ledger.hpp"
 
 namespace crossflow {
 
@@ -14,17 +16,31 @@ Result<std::unique_ptr<DeliveryStore>> open_selected_store(const ReleaseOptions&
   return open_delivery_store(options.stores, {.is_read_only = true});
 }
 
-Result<std::vector<FileKey>> list_selected_keys(DeliveryStore& store, const ReleaseOptions& options) {
-  if (!options.file_ids.empty() && !options.tenant) {
-    return make_error(ErrorCode::InvalidArgument, "a file ID needs --tenant");
-  }
-  ASSIGN_OR_RETURN(const auto tenants, options.tenant ? std::vector{*options.tenant} : store.list_tenants());
+Result<> visit_selected_keys(const ReleaseOptions& options,
+                             const std::function<Result<>(std::span<const FileKey>)>& visit) {
+  constexpr std::size_t kBatchKeyCount = 256;
   std::vector<FileKey> keys;
-  for (const std::string& tenant : tenants) {
-    ASSIGN_OR_RETURN(auto file_ids, options.file_ids.empty() ? store.list_file_ids(tenant) : options.file_ids);
-    for (std::string& file_id : file_ids) keys.push_back({tenant, std::move(file_id)});
+  if (!options.file_ids.empty()) {
+    if (!options.tenant) return make_error(ErrorCode::InvalidArgument, "a file ID needs --tenant");
+    for (const std::string& file_id : options.file_ids) keys.push_back({*options.tenant, file_id});
+    return visit(keys);
   }
-  return keys;
+  const auto visit_batch = [&] {
+    std::ranges::sort(keys);
+    return visit(std::exchange(keys, {}));
+  };
+  for (const std::string& location : options.stores) {
+    ASSIGN_OR_RETURN(const auto backend, open_store_backend(location, {.is_read_only = true}));
+    Ledger ledger(*backend);
+    ASSIGN_OR_RETURN(const auto tenants, options.tenant ? std::vector{*options.tenant} : ledger.list_tenants());
+    for (const std::string& tenant : tenants) {
+      RETURN_IF_ERROR(ledger.visit_file_ids(tenant, [&](std::string_view file_id) {
+        keys.push_back({tenant, std::string(file_id)});
+        return keys.size() < kBatchKeyCount ? Result<>() : visit_batch();
+      }));
+    }
+  }
+  return visit_batch();
 }
 
 Result<LedgerRecord> read_published_record(DeliveryStore& store, const FileKey& key) {
@@ -40,13 +56,8 @@ std::string encode_located_record(const LedgerRecord& record, const std::string&
   return encode_ledger_record(record).insert(1, fmt::format(R"("location":{},)", dump_json(nlohmann::json(location))));
 }
 
-Result<> add_ledger_losses(Result<> result, DeliveryStore& store, const std::vector<FileKey>& keys,
-                           const ReleaseOptions& options) {
-  if (options.file_ids.empty()) {
-    RETURN_IF_ERROR(report_ledger_losses(store, keys, options));
-  } else if (!result) {
-    RETURN_IF_ERROR(report_ledger_losses(store, {}, options));
-  }
+Result<> add_ledger_losses(Result<> result, const ReleaseOptions& options) {
+  if (options.file_ids.empty() || !result) RETURN_IF_ERROR(report_ledger_losses(options));
   return result;
 }
 

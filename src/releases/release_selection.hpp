@@ -7,13 +7,14 @@
 namespace crossflow {
 
 Result<std::unique_ptr<DeliveryStore>> open_selected_store(const ReleaseOptions& options);
-Result<std::vector<FileKey>> list_selected_keys(DeliveryStore& store, const ReleaseOptions& options);
+/// Passes the selected keys to `visit` in batches of bounded size, so its memory does not depend on the ledger's size.
+Result<> visit_selected_keys(const ReleaseOptions& options,
+                             const std::function<Result<>(std::span<const FileKey>)>& visit);
 /// Fails with NotFound if the file ID is unknown or not published yet, and with Conflict if it was cancelled.
 Result<LedgerRecord> read_published_record(DeliveryStore& store, const FileKey& key);
 /// Returns the manifest with its `location`, as one line of JSON.
 std::string encode_located_record(const LedgerRecord& record, const std::string& location);
-/// Returns the error of report_ledger_losses(), or else `result`, the outcome of a command for the selected `keys`.
-Result<> add_ledger_losses(Result<> result, DeliveryStore& store, const std::vector<FileKey>& keys,
-                           const ReleaseOptions& options);
+/// Returns the error of report_ledger_losses(), or else `result`, the outcome of a command for the selected keys.
+Result<> add_ledger_losses(Result<> result, const ReleaseOptions& options);
 
 }  // namespace crossflow

@@ -13,16 +13,12 @@ namespace {
 
 constexpr std::string_view kRowFormat = "{:<12}  {:>9}  {:>9}  {:>11}  {:>11}  {:>11}  {:>11}  {:>15}  {:>9}\n";
 
-void print_usage(const std::string& tenant, std::span<const usage::Totals> periods,
-                 std::optional<std::uint64_t> entitled_bytes, bool is_json) {
-  std::uint64_t file_count = 0;
-  std::uint64_t byte_count = 0;
-  for (const usage::Totals& totals : periods) {
-    file_count += totals.file_count();
-    byte_count += totals.size_bytes();
-  }
-  const auto get_latency = std::bind_front(get_latency_seconds, periods);
-  const double backlogged_seconds = get_backlogged_seconds(periods);
+void print_usage(const std::string& tenant, const usage::Totals& totals, std::optional<std::uint64_t> entitled_bytes,
+                 bool is_json) {
+  const std::uint64_t file_count = totals.file_count();
+  const std::uint64_t byte_count = totals.size_bytes();
+  const auto get_latency = std::bind_front(get_latency_seconds, std::cref(totals));
+  const double backlogged_seconds = get_backlogged_seconds(totals);
   const double rate_mbps = backlogged_seconds > 0 ? 8e-6 * static_cast<double>(byte_count) / backlogged_seconds : 0;
   if (is_json) {
     using Json = nlohmann::ordered_json;
@@ -69,9 +65,9 @@ Result<> report_usage(const ReleaseOptions& options) {
   Result<> completeness;
   for (ReleaseOptions tenant_options = options; const auto& [tenant, entitled_bytes] : tenants) {
     tenant_options.tenant = tenant;
-    ASSIGN_OR_RETURN(const auto periods, read_usage(tenant_options, records.get(), start_time, end_time, completeness));
-    if (!periods.empty() || entitled_bytes) print_usage(tenant, periods, entitled_bytes, options.is_json);
-    if (periods.empty() && options.tenant)
+    ASSIGN_OR_RETURN(const auto totals, read_usage(tenant_options, records.get(), start_time, end_time, completeness));
+    if (totals.file_count() > 0 || entitled_bytes) print_usage(tenant, totals, entitled_bytes, options.is_json);
+    if (totals.file_count() == 0 && options.tenant)
       fmt::print(stderr, "crossflow: note: tenant {} has no release in this period\n", tenant);
   }
   return completeness;

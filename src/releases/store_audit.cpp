@@ -1,22 +1,44 @@
 #include "releases/store_audit.hpp"
 
+#include <bitset>
 #include <charconv>
 #include <set>
 
 #include "base/timestamp.hpp"
+#include "storage/store/ledger.hpp"
 #include "storage/store/store_history.hpp"
 #include "storage/store/store_identity.hpp"
 
 namespace crossflow {
 namespace {
 
+/// Needs about one bit for each number of a dense range.
+class NumberSet {
+ public:
+  void add_number(std::uint64_t number) { blocks_[number / kBlockSize].set(number % kBlockSize); }
+
+  /// Returns 0 if the set has no smaller number.
+  [[nodiscard]] std::uint64_t find_previous_number(std::uint64_t number) const {
+    for (auto block = std::reverse_iterator(blocks_.upper_bound(number / kBlockSize)); block != blocks_.rend();
+         ++block) {
+      const std::uint64_t first_number = block->first * kBlockSize;
+      for (std::uint64_t offset = std::min(kBlockSize, number - first_number); offset-- > 0;) {
+        if (block->second[offset]) return first_number + offset;
+      }
+    }
+    return 0;
+  }
+
+ private:
+  static constexpr std::uint64_t kBlockSize = 4096;
+
+  std::map<std::uint64_t, std::bitset<kBlockSize>> blocks_;
+};
+
 class LedgerAudit {
  public:
-  LedgerAudit(DeliveryStore& store, const std::vector<FileKey>& listed_keys, const ReleaseOptions& options)
-      : store_(store),
-        listed_keys_(listed_keys),
-        tenant_(options.tenant),
-        file_ids_(options.file_ids.begin(), options.file_ids.end()) {}
+  explicit LedgerAudit(const ReleaseOptions& options)
+      : tenant_(options.tenant), file_ids_(options.file_ids.begin(), options.file_ids.end()) {}
 
   Result<> audit_location(const std::string& location) {
     ASSIGN_OR_RETURN(const auto backend, open_store_backend(location, {.is_read_only = true}));
@@ -42,39 +64,47 @@ class LedgerAudit {
 
  private:
   Result<> audit_chain(StoreBackend& backend, const HistoryDirectory& directory) {
-    ASSIGN_OR_RETURN(const auto names, backend.list_entries(directory.get_key()));
-    std::vector<std::uint64_t> numbers;
-    for (const std::string& name : names) {
+    NumberSet numbers;
+    RETURN_IF_ERROR(backend.visit_entries(directory.get_key(), [&](std::string_view name) {
       std::uint64_t number = 0;
       std::from_chars(name.data(), name.data() + name.size(), number);
-      if (number == 0 || !directory.get_entry_key(number).ends_with('/' + name)) continue;
-      // A listing can omit an entry that was created during it.
-      const std::uint64_t expected_number = numbers.empty() ? 1 : numbers.back() + 1;
-      if (number > expected_number && backend.has_entry(directory.get_entry_key(expected_number)) != true)
-        report_loss(fmt::format("entries {} to {} of {}", expected_number, number - 1, directory.get_key()));
-      numbers.push_back(number);
-    }
-    for (std::uint64_t unread_number = UINT64_MAX; !numbers.empty(); numbers.pop_back()) {
-      if (numbers.back() > unread_number) continue;
-      ASSIGN_OR_RETURN(const auto entry, read_history_entry(backend, directory, numbers.back()));
-      if (!entry) {
-        report_loss(directory.get_entry_key(numbers.back()));
-        continue;
+      if (directory.get_entry_key(number).ends_with(fmt::format("/{}", name))) numbers.add_number(number);
+      return Result<>();
+    }));
+    std::uint64_t unread_number = UINT64_MAX;
+    for (std::uint64_t number = numbers.find_previous_number(UINT64_MAX); number > 0;) {
+      if (number <= unread_number) {
+        ASSIGN_OR_RETURN(auto entry, read_history_entry(backend, directory, number));
+        if (!entry) report_loss(directory.get_entry_key(number));
+        if (entry) unread_number = number - entry->span;
+        if (entry) RETURN_IF_ERROR(audit_files(backend, std::move(entry->files)));
       }
-      unread_number = numbers.back() - entry->span;
-      for (const HistoryFile& file : entry->files) RETURN_IF_ERROR(audit_file(file.key));
+      // A listing can omit an entry that was created during it.
+      const std::uint64_t first_absent_number = numbers.find_previous_number(number) + 1;
+      if (first_absent_number < number && backend.has_entry(directory.get_entry_key(first_absent_number)) != true)
+        report_loss(fmt::format("entries {} to {} of {}", first_absent_number, number - 1, directory.get_key()));
+      number = first_absent_number - 1;
     }
     return {};
   }
 
-  Result<> audit_file(const FileKey& key) {
-    if (tenant_.value_or(key.tenant) != key.tenant || (!file_ids_.empty() && !file_ids_.contains(key.file_id)) ||
-        std::ranges::binary_search(listed_keys_, key)) {
-      return {};
+  Result<> audit_files(StoreBackend& backend, std::vector<HistoryFile> files) {
+    std::erase_if(files, [&](const HistoryFile& file) {
+      return tenant_.value_or(file.key.tenant) != file.key.tenant ||
+             (!file_ids_.empty() && !file_ids_.contains(file.key.file_id));
+    });
+    std::vector<Result<bool>> have_records(files.size());
+    const auto find_record = [&](std::size_t index) {
+      have_records[index] = backend.has_entry(get_ledger_record_key(files[index].key));
+      return Result<>();
+    };
+    run_in_parallel(files.size(), find_record, backend.get_max_caller_count());
+    for (std::size_t index = 0; index < files.size(); ++index) {
+      const FileKey& key = files[index].key;
+      ASSIGN_OR_RETURN(const bool has_record, have_records[index]);
+      if (!has_record && lost_keys_.emplace(key, is_accepted_).second)
+        report_loss(fmt::format("the ledger record of {}/{}", key.tenant, key.file_id));
     }
-    ASSIGN_OR_RETURN(const auto record, store_.read_record(key));
-    if (!record && lost_keys_.emplace(key, is_accepted_).second)
-      report_loss(fmt::format("the ledger record of {}/{}", key.tenant, key.file_id));
     return {};
   }
 
@@ -83,8 +113,6 @@ class LedgerAudit {
     if (!is_accepted_) ++loss_count_;
   }
 
-  DeliveryStore& store_;
-  const std::vector<FileKey>& listed_keys_;
   const std::optional<std::string> tenant_;
   const std::set<std::string> file_ids_;
   bool is_accepted_ = false;  // The current chain precedes an adoption.
@@ -94,9 +122,8 @@ class LedgerAudit {
 
 }  // namespace
 
-Result<> report_ledger_losses(DeliveryStore& store, const std::vector<FileKey>& listed_keys,
-                              const ReleaseOptions& options) {
-  LedgerAudit audit(store, listed_keys, options);
+Result<> report_ledger_losses(const ReleaseOptions& options) {
+  LedgerAudit audit(options);
   for (const std::string& location : options.stores) RETURN_IF_ERROR(audit.audit_location(location));
   if (audit.get_loss_count() == 0) return {};
   return make_error(ErrorCode::Corrupt, "the store has lost {} of its records", audit.get_loss_count());

@@ -1,5 +1,5 @@
-// One record holds the cursor, and names an immutable version of each day. Concurrent queries therefore cannot mix
-// their updates.
+// One record holds the cursor, and names an immutable version of each day, which names one of each hour. Concurrent
+// queries therefore cannot mix their updates.
 #include "releases/usage_index.hpp"
 
 #include <set>
@@ -10,13 +10,22 @@
 namespace crossflow {
 namespace {
 
+constexpr std::int64_t kHourMicroseconds = 1h / 1us;
 constexpr std::int64_t kDayMicroseconds = 24h / 1us;
 /// For one record, and for the samples that wait in memory.
-constexpr std::size_t kMaxSampleCount = 1 << 20;
+constexpr std::size_t kMaxSampleCount = 1 << 18;
+
+using HourSamples = std::map<std::int64_t, std::vector<UsageSample>>;  ///< By Unix hour.
 
 std::uint64_t compute_checksum(std::string_view text) {
   const ByteView pieces[] = {as_byte_view(text)};
   return compute_content_checksum(pieces);
+}
+
+/// A record is a checksum in 16 hexadecimal digits, and a message.
+std::string encode_message(const google::protobuf::MessageLite& message) {
+  const std::string payload = message.SerializeAsString();
+  return fmt::format("{:016x}", compute_checksum(payload)) + payload;
 }
 
 class UsageIndex {
@@ -34,7 +43,7 @@ class UsageIndex {
       for (const LedgerRecord& record : releases) {
         const std::int64_t time = std::max(record.release->release_time, WallTime()).time_since_epoch() / 1us;
         // The two times come from different clocks.
-        new_samples_[time / kDayMicroseconds].push_back(
+        new_samples_[time / kDayMicroseconds][time / kHourMicroseconds].push_back(
             {std::clamp<std::int64_t>(record.release->accept_time.time_since_epoch() / 1us, 0, time), time,
              static_cast<std::int64_t>(compute_checksum(record.key.file.file_id)),
              static_cast<std::int64_t>(record.release->size)});
@@ -51,34 +60,38 @@ class UsageIndex {
     }
   }
 
-  Result<std::vector<usage::Totals>> read_totals(std::int64_t start_time, std::int64_t end_time) {
-    std::set<std::int64_t> days;
-    for (const auto& [day, version] : index_.day_versions()) days.insert(day);
-    for (const auto& [day, samples] : new_samples_) days.insert(day);
-    std::vector<usage::Totals> periods;
-    for (const std::int64_t day : days) {
-      const std::int64_t day_start = day * kDayMicroseconds;
-      if (day_start + kDayMicroseconds <= start_time || day_start >= end_time) continue;
-      if (day_start >= start_time && day_start + kDayMicroseconds <= end_time && !new_samples_.contains(day)) {
-        RETURN_IF_ERROR(read_message(get_key(day, "totals"), periods.emplace_back()));
-        continue;
-      }
-      ASSIGN_OR_RETURN(auto samples, take_samples(day));
-      std::erase_if(samples, [&](const UsageSample& sample) {
-        return sample.release_time < start_time || sample.release_time >= end_time;
-      });
-      if (!samples.empty()) periods.push_back(compute_totals(samples));
-    }
-    return periods;
+  Result<usage::Totals> read_totals(std::int64_t start_time, std::int64_t end_time) {
+    std::set<std::int64_t> day_set;
+    for (const auto& [day, version] : index_.day_versions()) day_set.insert(day);
+    for (const auto& [day, samples] : new_samples_) day_set.insert(day);
+    const std::vector days(day_set.lower_bound(start_time / kDayMicroseconds), day_set.end());
+    std::vector<usage::Totals> periods(days.size());
+    const auto read_day = [&](std::size_t index) -> Result<> {
+      const std::int64_t day_start = days[index] * kDayMicroseconds;
+      if (day_start >= end_time) return {};
+      if (day_start >= start_time && day_start + kDayMicroseconds <= end_time && !new_samples_.contains(days[index]))
+        return read_message(get_day_key(days[index], "totals"), periods[index]);
+      ASSIGN_OR_RETURN(periods[index], sum_hours(days[index], start_time, end_time));
+      return {};
+    };
+    const std::size_t thread_count = records_ != nullptr ? records_->get_max_caller_count() : 1;
+    RETURN_IF_ERROR(run_in_parallel(days.size(), read_day, thread_count).get_first_failure());
+    return combine_totals(periods);
   }
 
  private:
-  [[nodiscard]] std::string get_key(std::int64_t day, const auto& suffix) const {
-    return fmt::format("{}{}.{:016x}.{}", directory_, day, index_.day_versions().at(day), suffix);
+  [[nodiscard]] std::string get_day_key(std::int64_t day, std::string_view kind) const {
+    return fmt::format("{}{}.{:016x}.{}", directory_, day, index_.day_versions().at(day), kind);
   }
 
-  /// A record is a checksum in 16 hexadecimal digits, and a message.
-  Result<> read_message(const std::string& key, google::protobuf::MessageLite& message) {
+  [[nodiscard]] std::vector<std::string> get_sample_keys(std::int64_t hour, const usage::Hour& entry) const {
+    std::vector<std::string> keys;
+    for (std::size_t offset = 0; offset < entry.totals().file_count(); offset += kMaxSampleCount)
+      keys.push_back(fmt::format("{}{}.{:016x}.{}", directory_, hour, entry.version(), offset));
+    return keys;
+  }
+
+  Result<> read_message(const std::string& key, google::protobuf::MessageLite& message) const {
     ASSIGN_OR_RETURN(const auto text, records_->read_record(key));
     const std::string payload = text && text->size() >= 16 ? text->substr(16) : "";
     if (text && text->starts_with(fmt::format("{:016x}", compute_checksum(payload))) &&
@@ -87,47 +100,88 @@ class UsageIndex {
     return make_error(ErrorCode::Corrupt, "the store's record {} is absent or damaged", key);
   }
 
-  Result<> write_message(const std::string& key, const google::protobuf::MessageLite& message) {
-    const std::string payload = message.SerializeAsString();
-    return records_->replace_record(key, fmt::format("{:016x}", compute_checksum(payload)) + payload);
+  Result<std::map<std::int64_t, usage::Hour>> read_hours(std::int64_t day) const {
+    usage::Day message;
+    if (index_.day_versions().contains(day)) RETURN_IF_ERROR(read_message(get_day_key(day, "hours"), message));
+    std::map<std::int64_t, usage::Hour> hours;
+    for (const auto& [hour, entry] : message.hours()) hours[hour] = entry;
+    return hours;
   }
 
-  /// Returns the stored and the new samples of `day`. Appends the keys of its records to read_keys_.
-  Result<std::vector<UsageSample>> take_samples(std::int64_t day) {
-    std::vector<UsageSample> samples;
-    usage::Totals totals;
-    if (index_.day_versions().contains(day))
-      RETURN_IF_ERROR(read_message(read_keys_.emplace_back(get_key(day, "totals")), totals));
-    samples.reserve(totals.file_count() + new_samples_[day].size());
-    for (std::size_t offset = 0; offset < totals.file_count(); offset += kMaxSampleCount) {
+  Result<> append_stored_samples(std::int64_t hour, const usage::Hour& entry, std::vector<UsageSample>& samples) const {
+    for (const std::string& key : get_sample_keys(hour, entry)) {
       usage::Samples part;
-      RETURN_IF_ERROR(read_message(read_keys_.emplace_back(get_key(day, offset)), part));
+      RETURN_IF_ERROR(read_message(key, part));
       for (int index = 0; index + 3 < part.values_size(); index += 4)
         samples.push_back({part.values(index), part.values(index + 1), part.values(index + 2), part.values(index + 3)});
     }
-    std::ranges::copy(new_samples_.extract(day).mapped(), std::back_inserter(samples));
-    return samples;
+    return {};
   }
 
-  Result<> save_index(const std::string& cursor) {
-    while (!new_samples_.empty()) {
-      const std::int64_t day = new_samples_.begin()->first;
-      ASSIGN_OR_RETURN(auto samples, take_samples(day));
-      (*index_.mutable_day_versions())[day] = draw_secure_seed();
-      RETURN_IF_ERROR(write_message(get_key(day, "totals"), compute_totals(samples)));
-      for (std::size_t offset = 0; offset < samples.size(); offset += kMaxSampleCount) {
+  /// Reads the samples only of the hours that have new ones, or that contain `start_time` or `end_time`.
+  Result<usage::Totals> sum_hours(std::int64_t day, std::int64_t start_time, std::int64_t end_time) const {
+    ASSIGN_OR_RETURN(auto hours, read_hours(day));
+    HourSamples new_samples = new_samples_.contains(day) ? new_samples_.at(day) : HourSamples();
+    for (const auto& [hour, samples] : new_samples) hours[hour];
+    std::vector<usage::Totals> periods;
+    for (const auto& [hour, entry] : hours) {
+      const std::int64_t hour_start = hour * kHourMicroseconds;
+      if (hour_start + kHourMicroseconds <= start_time || hour_start >= end_time) continue;
+      std::vector<UsageSample>& samples = new_samples[hour];
+      if (hour_start >= start_time && hour_start + kHourMicroseconds <= end_time && samples.empty()) {
+        periods.push_back(entry.totals());
+        continue;
+      }
+      RETURN_IF_ERROR(append_stored_samples(hour, entry, samples));
+      std::erase_if(samples, [&](const UsageSample& sample) {
+        return sample.release_time < start_time || sample.release_time >= end_time;
+      });
+      periods.push_back(compute_totals(samples));
+    }
+    return combine_totals(periods);
+  }
+
+  /// Writes a new version of `day`, and appends the keys of the records that it replaces to `replaced_keys`.
+  Result<> write_day(std::int64_t day, HourSamples new_samples, std::vector<std::string>& replaced_keys) {
+    ASSIGN_OR_RETURN(auto hours, read_hours(day));
+    std::vector<StoreRecord> records;
+    for (auto& [hour, samples] : new_samples) {
+      usage::Hour& entry = hours[hour];
+      RETURN_IF_ERROR(append_stored_samples(hour, entry, samples));
+      std::ranges::move(get_sample_keys(hour, entry), std::back_inserter(replaced_keys));
+      entry.set_version(draw_secure_seed());
+      *entry.mutable_totals() = compute_totals(samples);
+      for (std::size_t index = 0; std::string & key : get_sample_keys(hour, entry)) {
         usage::Samples part;
-        for (const UsageSample& sample :
-             std::span(samples).subspan(offset, std::min(kMaxSampleCount, samples.size() - offset))) {
+        for (const std::size_t end = std::min(samples.size(), index + kMaxSampleCount); index < end; ++index) {
+          const UsageSample& sample = samples[index];
           for (const auto value : {sample.accept_time, sample.release_time, sample.file_id_hash, sample.size})
             part.add_values(value);
         }
-        RETURN_IF_ERROR(write_message(get_key(day, offset), part));
+        records.push_back({std::move(key), encode_message(part)});
       }
     }
+    usage::Day message;
+    std::vector<usage::Totals> periods;
+    for (const auto& [hour, entry] : hours) {
+      (*message.mutable_hours())[hour] = entry;
+      periods.push_back(entry.totals());
+    }
+    if (index_.day_versions().contains(day))
+      replaced_keys.insert(replaced_keys.end(), {get_day_key(day, "hours"), get_day_key(day, "totals")});
+    (*index_.mutable_day_versions())[day] = draw_secure_seed();
+    records.push_back({get_day_key(day, "hours"), encode_message(message)});
+    records.push_back({get_day_key(day, "totals"), encode_message(combine_totals(periods))});
+    return records_->create_records(records).get_first_failure();
+  }
+
+  Result<> save_index(const std::string& cursor) {
+    std::vector<std::string> replaced_keys;
+    for (auto& [day, samples] : std::exchange(new_samples_, {}))
+      RETURN_IF_ERROR(write_day(day, std::move(samples), replaced_keys));
     index_.set_cursor(cursor);
-    RETURN_IF_ERROR(write_message(directory_ + "index", index_));
-    std::ignore = records_->remove_records(std::exchange(read_keys_, {}));
+    RETURN_IF_ERROR(records_->replace_record(directory_ + "index", encode_message(index_)));
+    std::ignore = records_->remove_records(replaced_keys);
     return {};
   }
 
@@ -135,25 +189,25 @@ class UsageIndex {
   StoreBackend* const records_;
   const std::string directory_ = "usage/" + *options_.tenant + "/";
   usage::Index index_;
-  std::map<std::int64_t, std::vector<UsageSample>> new_samples_;  // By day. The index lacks them.
-  std::vector<std::string> read_keys_;
+  std::map<std::int64_t, HourSamples> new_samples_;  // By day. The index lacks them.
 };
 
 }  // namespace
 
-Result<std::vector<usage::Totals>> read_usage(const ReleaseOptions& options, StoreBackend* records, WallTime start_time,
-                                              WallTime end_time, Result<>& completeness) {
-  const auto run_query = [&](StoreBackend* index_records, bool should_load) -> Result<std::vector<usage::Totals>> {
+Result<usage::Totals> read_usage(const ReleaseOptions& options, StoreBackend* records, WallTime start_time,
+                                 WallTime end_time, Result<>& completeness) {
+  const auto run_query = [&](StoreBackend* index_records, bool should_load) -> Result<usage::Totals> {
     UsageIndex index(options, index_records);
     if (should_load) RETURN_IF_ERROR(index.load_index());
     RETURN_IF_ERROR(index.read_log(completeness));
     return index.read_totals(start_time.time_since_epoch() / 1us, end_time.time_since_epoch() / 1us);
   };
-  for (const bool should_load : {true, false}) {
+  // A concurrent query removes the records that it replaces, which is no reason to rebuild the index.
+  for (const bool should_load : {true, true, true, true, false}) {
     if (records == nullptr) break;
-    auto periods = run_query(records, should_load);
-    if (periods) return periods;
-    if (periods.error().code != ErrorCode::Corrupt) break;  // The caller may lack access to the index.
+    auto totals = run_query(records, should_load);
+    if (totals) return totals;
+    if (totals.error().code != ErrorCode::Corrupt) break;  // The caller may lack access to the index.
   }
   return run_query(nullptr, /*should_load=*/false);
 }

@@ -1,5 +1,5 @@
-// Caches each tenant's totals by day in the first store, so that a query reads only the releases since the previous
-// one.
+// Caches each tenant's totals by day and by hour in the first store, so that a query reads only the releases since the
+// previous one.
 #pragma once
 
 #include "releases/release_feed.hpp"
@@ -7,10 +7,10 @@
 
 namespace crossflow {
 
-/// Returns the totals of options.tenant for each day with a release from `start_time` until `end_time`. Updates the
+/// Returns the totals of options.tenant for the releases from `start_time` until `end_time`. Updates the
 /// index in `records`, and rebuilds a damaged one. Without `records`, it reads the log from `start_time`. Sets
 /// `completeness` to the result of ReleaseFeed::check_completeness() if that fails.
-Result<std::vector<usage::Totals>> read_usage(const ReleaseOptions& options, StoreBackend* records, WallTime start_time,
-                                              WallTime end_time, Result<>& completeness);
+Result<usage::Totals> read_usage(const ReleaseOptions& options, StoreBackend* records, WallTime start_time,
+                                 WallTime end_time, Result<>& completeness);
 
 }  // namespace crossflow

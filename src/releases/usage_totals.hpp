@@ -20,9 +20,10 @@ struct UsageSample {
 
 /// Sorts `samples`, and removes the repetitions that a log can have.
 usage::Totals compute_totals(std::vector<UsageSample>& samples);
-/// The result is at most 1% too high. `periods` has at least one file.
-double get_latency_seconds(std::span<const usage::Totals> periods, std::uint64_t percentile);
 /// `periods` ascends by release time.
-double get_backlogged_seconds(std::span<const usage::Totals> periods);
+usage::Totals combine_totals(std::span<const usage::Totals> periods);
+/// The result is at most 1% too high.
+double get_latency_seconds(const usage::Totals& totals, std::uint64_t percentile);
+double get_backlogged_seconds(const usage::Totals& totals);
 
 }  // namespace crossflow

@@ -17,8 +17,6 @@ namespace crossflow {
 namespace {
 
 constexpr std::uint64_t kMaxManifestBytes = 1 << 20;
-/// Results are printed after this many releases.
-constexpr std::size_t kBatchSize = 256;
 
 struct ReceiptVerifier {
   std::unique_ptr<SignatureVerifier> signatures;
@@ -119,14 +117,13 @@ Result<> verify_manifest_file(const ReceiptVerifier& verifier, const ReleaseOpti
 
 Result<> verify_store(const ReceiptVerifier& verifier, const ReleaseOptions& options, VerificationReport& report) {
   ASSIGN_OR_RETURN(const auto store, open_selected_store(options));
-  ASSIGN_OR_RETURN(const auto keys, list_selected_keys(*store, options));
   if (options.output_directory) RETURN_IF_ERROR(create_directories(get_posix_file_system(), *options.output_directory));
   std::atomic<std::size_t> removed_count = 0;
   std::size_t absent_count = 0;
-  for (std::size_t offset = 0; offset < keys.size(); offset += kBatchSize) {
-    std::vector<std::string> signers(std::min(kBatchSize, keys.size() - offset));
+  const auto verify_batch = [&](std::span<const FileKey> keys) {
+    std::vector<std::string> signers(keys.size());
     const BatchResults results = run_in_parallel(signers.size(), [&](std::size_t index) -> Result<> {
-      ASSIGN_OR_RETURN(const LedgerRecord record, read_published_record(*store, keys[offset + index]));
+      ASSIGN_OR_RETURN(const LedgerRecord record, read_published_record(*store, keys[index]));
       const auto file = store->open_release(record);
       if (!file && file.error().code == ErrorCode::NotFound) {
         // The store cannot tell a loss from a removal by the tenant, so only the caller can accept one.
@@ -145,16 +142,18 @@ Result<> verify_store(const ReceiptVerifier& verifier, const ReleaseOptions& opt
         if (code == ErrorCode::NotFound) ++absent_count;
         if (code == ErrorCode::Conflict || code == ErrorCode::NotFound) continue;
       }
-      report.print_result(keys[offset + index], results[index].map([&] { return signers[index]; }));
+      report.print_result(keys[index], results[index].map([&] { return signers[index]; }));
     }
-  }
+    return Result<>();
+  };
+  RETURN_IF_ERROR(visit_selected_keys(options, verify_batch));
   if (absent_count > 0) {
     fmt::print(
         stderr,
         "crossflow: note: not checked: {} releases that were taken or removed, and {} that are not published yet\n",
         removed_count.load(), absent_count - removed_count);
   }
-  return add_ledger_losses(report.get_outcome(), *store, keys, options);
+  return add_ledger_losses(report.get_outcome(), options);
 }
 
 }  // namespace

@@ -292,9 +292,38 @@ def test_usage_index_follows_the_log_and_survives_damage(site):
         site.send_file(str(index))
         assert site.read_json("usage")[0]["file_count"] == index + 1
     paths = sorted(site.directory.glob("store/.crossflow/usage/*/*"))
-    assert len(paths) == 3
-    paths[1].write_bytes(paths[1].read_bytes()[:-1] + b"?")
-    assert site.read_json("usage")[0]["file_count"] == 3
+    assert sorted(path.suffix for path in paths) == ["", ".0", ".hours", ".totals"]
+    for pattern in "index", "*.0", "*.hours", "*.totals":
+        for path in site.directory.glob(f"store/.crossflow/usage/*/{pattern}"):
+            path.write_bytes(path.read_bytes()[:-1] + b"?")
+        for options in [], ["--until", "0s"]:
+            assert site.read_json("usage", *options)[0]["file_count"] == 3
+
+
+def test_compaction_frees_inodes_and_changes_no_answer(site):
+    def query_store():
+        commands = ["releases", "list"], ["releases", "list", "--since", "1h"], ["usage"]
+        outputs = [site.read_json(*command) for command in commands]
+        outputs[-1][0].pop("entitled_bytes")
+        return [*outputs, site.read_json("releases", "verify", "--ca", "keys/ca.crt")]
+
+    def compact_store(*options):
+        run_crossflow("releases", "compact", "--store", "store", *options, cwd=site.directory)
+        paths = [path for area in ("ledger", "marks", "history", "log")
+                 for path in site.directory.glob(f"store/.crossflow/{area}/*/*")]
+        return len({path.stat().st_ino for path in paths})
+
+    for index in range(10):
+        site.send_file(str(index))
+    expected_outputs = query_store()
+    assert compact_store() >= 40
+    assert compact_store("--older-than", "0s") == 4
+    shutil.rmtree(site.directory / "store/.crossflow/usage")
+    assert query_store() == expected_outputs
+    site.ground.stop()
+    site.ground.start()
+    site.send_file("later")
+    assert sorted(site.run_releases("deliver", "--to", "inbox")) == [*"0123456789", "later"]
 
 
 def test_usage_and_metrics_give_the_entitled_bytes(site):

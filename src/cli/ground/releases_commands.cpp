@@ -12,15 +12,19 @@ void add_releases_commands(CLI::App& app, int& exit_code) {
   releases->require_subcommand(1);
   const auto options = std::make_shared<ReleaseOptions>();
   using Runner = Result<> (*)(const ReleaseOptions&);
-  const auto add_store_command = [&](CLI::App& parent, const char* name, const char* description, Runner run) {
+  const auto add_whole_store_command = [&](CLI::App& parent, const char* name, const char* description, Runner run) {
     CLI::App* const command = parent.add_subcommand(name, description);
     command
         ->add_option("--store", options->stores, "Directory or s3://BUCKET[/PREFIX]; repeat it for several, in order")
         ->envname("CROSSFLOW_STORE")
         ->allow_extra_args(false);
+    return command->callback([options, run, &exit_code] { exit_code = report_result(run(*options)); });
+  };
+  const auto add_store_command = [&](CLI::App& parent, const char* name, const char* description, Runner run) {
+    CLI::App* const command = add_whole_store_command(parent, name, description, run);
     command->add_option("--tenant", options->tenant, "Default: every tenant")->envname("CROSSFLOW_TENANT");
     command->add_flag("--json", options->is_json, "Print one JSON object a line");
-    return command->callback([options, run, &exit_code] { exit_code = report_result(run(*options)); });
+    return command;
   };
   const auto add_command = [&](const char* name, const char* description, Runner run) {
     CLI::App* const command = add_store_command(*releases, name, description, run);
@@ -54,6 +58,10 @@ void add_releases_commands(CLI::App& app, int& exit_code) {
   add_store_command(*releases, "backlog", "Show the releases that wait for their delivery", report_backlog)
       ->add_flag("--prometheus", options->is_prometheus, "Print metrics in the Prometheus text format")
       ->excludes("--json");
+  add_whole_store_command(*releases, "compact", "Pack the records of old releases in a directory store",
+                          compact_releases)
+      ->add_option("--older-than", options->compaction_age, "Leave the records of younger releases as they are")
+      ->capture_default_str();
 
   CLI::App* const usage =
       add_store_command(app, "usage", "Show each tenant's delivered bytes, latency and rate", report_usage);

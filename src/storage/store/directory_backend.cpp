@@ -6,6 +6,7 @@
 
 #include "storage/store/directory_publisher.hpp"
 #include "storage/store/early_read_back.hpp"
+#include "storage/store/record_pack.hpp"
 #include "storage/store/segment_records.hpp"
 
 namespace crossflow {
@@ -94,7 +95,9 @@ class DirectoryBackend final : public StoreBackend {
     const auto bytes = read_whole_file(file_system_, get_path(key));
     if (!bytes && bytes.error().code == ErrorCode::NotFound) return std::nullopt;
     RETURN_IF_ERROR(bytes);
-    return std::string(as_string_view(*bytes));
+    // A damaged pack reads as a damaged record.
+    auto packed_text = find_packed_record(as_string_view(*bytes), key);
+    return packed_text ? std::move(*packed_text) : std::string(as_string_view(*bytes));
   }
 
   Result<> sync_records(const std::string& directory) override {
@@ -107,6 +110,34 @@ class DirectoryBackend final : public StoreBackend {
     auto names = file_system_.list_directory(get_path(directory));
     if (!names && names.error().code == ErrorCode::NotFound) return {};
     return names;
+  }
+
+  Result<> visit_entries(const std::string& directory, const EntryVisitor& visit) override {
+    if (&file_system_ != &get_posix_file_system()) {
+      ASSIGN_OR_RETURN(const auto names, list_entries(directory));
+      for (const std::string& name : names) RETURN_IF_ERROR(visit(name));
+      return {};
+    }
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(get_path(directory), error), end; entry != end;
+         entry.increment(error))
+      RETURN_IF_ERROR(visit(entry->path().filename().native()));
+    if (!error || error == std::errc::no_such_file_or_directory) return {};
+    return make_error(ErrorCode::Io, "cannot list {}: {}", get_path(directory), error.message());
+  }
+
+  /// Each rename is atomic and changes no text, so a crash at any point leaves every record readable.
+  Result<> write_pack(std::span<const StoreRecord> records) override {
+    ASSIGN_OR_RETURN(std::string pack, encode_record_pack(records));
+    const std::string pack_key = fmt::format("{}/{}", kTemporaryArea, temporary_names_.draw_name());
+    RETURN_IF_ERROR(create_record(pack_key, std::move(pack)));
+    const std::string link_path = get_path(pack_key) + "-link";
+    for (const StoreRecord& record : records) {
+      RETURN_IF_ERROR(file_system_.link_file(get_path(pack_key), link_path));
+      RETURN_IF_ERROR(file_system_.rename_path(link_path, get_path(record.key)));
+    }
+    RETURN_IF_ERROR(remove_record(pack_key));
+    return sync_records(get_parent_path(records[0].key));
   }
 
   Result<> remove_record(const std::string& key) override {

@@ -20,7 +20,6 @@ std::string get_marker_key(const Attempt& attempt, std::string_view kind) {
   return fmt::format("{}/{}/.{}.{}.{}", kLedgerArea, attempt.file.tenant, attempt.file.file_id, attempt.id, kind);
 }
 
-std::string get_proof_key(const Attempt& attempt) { return get_marker_key(attempt, "published"); }
 std::string get_loss_key(const Attempt& attempt) { return get_marker_key(attempt, "lost"); }
 std::string get_replacement_key(const Attempt& attempt) { return get_marker_key(attempt, "replacement"); }
 /// A missing proof shows nothing, because format 1 wrote none and a copy of the ledger may omit hidden files. So a node
@@ -30,6 +29,8 @@ std::string get_unpublished_key(const Attempt& attempt) { return get_marker_key(
 bool is_damage(const Error& error) { return error.code == ErrorCode::Corrupt || error.code == ErrorCode::NotFound; }
 
 }  // namespace
+
+std::string get_proof_key(const Attempt& attempt) { return get_marker_key(attempt, "published"); }
 
 DirectoryPublisher::DirectoryPublisher(StoreBackend& backend, FileSystem& file_system, std::string root,
                                        const DeliveryStoreSettings& settings)

@@ -9,6 +9,9 @@ namespace crossflow {
 /// of the ledger, so it outlasts a removal of the staging area.
 inline constexpr std::string_view kIntentDirectory = "ledger/.intents";
 
+/// Returns the key of the empty record that proves the publication of `attempt`.
+std::string get_proof_key(const Attempt& attempt);
+
 /// Blocking and thread-safe. StoreBackend describes the public functions.
 class DirectoryPublisher {
  public:

@@ -11,11 +11,11 @@ constexpr std::string_view kRecordSuffix = ".json";
 
 std::string get_tenant_directory(const std::string& tenant) { return fmt::format("{}/{}", kLedgerArea, tenant); }
 
-std::string get_record_key(const FileKey& key) {
+}  // namespace
+
+std::string get_ledger_record_key(const FileKey& key) {
   return fmt::format("{}/{}{}", get_tenant_directory(key.tenant), key.file_id, kRecordSuffix);
 }
-
-}  // namespace
 
 Result<std::optional<LedgerRecord>> LedgerEntry::get_final_record(const DeliveryKey& key) const {
   if (publication.state == PublicationState::Pending) {
@@ -32,13 +32,14 @@ Result<std::optional<LedgerRecord>> LedgerEntry::get_final_record(const Delivery
 
 Result<std::optional<LedgerRecord>> Ledger::read_record(const FileKey& key) {
   RETURN_IF_ERROR(validate_file_key(key));
-  const std::string record_key = get_record_key(key);
+  const std::string record_key = get_ledger_record_key(key);
   ASSIGN_OR_RETURN(const auto text, backend_.read_record(record_key));
   if (!text) return std::nullopt;
   auto record = parse_ledger_record(*text);
   if (!record) return make_error(record.error().code, "{}: {}", record_key, record.error().message);
   if (record->key.file != key) {
-    return make_error(ErrorCode::Corrupt, "{} holds the record {}", record_key, get_record_key(record->key.file));
+    return make_error(ErrorCode::Corrupt, "{} holds the record {}", record_key,
+                      get_ledger_record_key(record->key.file));
   }
   return std::move(*record);
 }
@@ -65,20 +66,22 @@ Result<LedgerRecord> Ledger::finalize_winner(const LedgerRecord& proposal) {
   const FileKey& key = proposal.key.file;
   for (const bool may_replace : {true, false}) {
     ASSIGN_OR_RETURN(const auto entry, finalize_entry(key));
-    if (!entry) return make_error(ErrorCode::Unavailable, "{} exists, but is not readable yet", get_record_key(key));
+    if (!entry)
+      return make_error(ErrorCode::Unavailable, "{} exists, but is not readable yet", get_ledger_record_key(key));
     ASSIGN_OR_RETURN(auto record, entry->get_final_record(proposal.key));
     if (record) return std::move(*record);
     if (!may_replace) break;
     RETURN_IF_ERROR(backend_.replace_attempt(entry->publication.attempt,
                                              proposal.release ? std::optional(proposal.attempt_id) : std::nullopt));
   }
-  return make_error(ErrorCode::Corrupt, "the content of {} was lost before its publication", get_record_key(key));
+  return make_error(ErrorCode::Corrupt, "the content of {} was lost before its publication",
+                    get_ledger_record_key(key));
 }
 
 std::vector<Result<LedgerRecord>> Ledger::commit_records(std::vector<LedgerProposal> proposals) {
   std::vector<StoreRecord> records;
   for (const LedgerProposal& proposal : proposals) {
-    records.push_back({get_record_key(proposal.record.key.file), encode_ledger_record(proposal.record)});
+    records.push_back({get_ledger_record_key(proposal.record.key.file), encode_ledger_record(proposal.record)});
   }
   const BatchResults created = backend_.create_records(records);
 
@@ -129,13 +132,22 @@ Result<std::vector<std::string>> Ledger::list_tenants() {
   return tenants;
 }
 
-Result<std::vector<std::string>> Ledger::list_file_ids(const std::string& tenant) {
+Result<> Ledger::visit_file_ids(const std::string& tenant, const EntryVisitor& visit) {
   RETURN_IF_ERROR(validate_tenant_name(tenant));
-  ASSIGN_OR_RETURN(auto names, backend_.list_entries(get_tenant_directory(tenant)));
-  std::erase_if(names, [](const std::string& name) { return name.starts_with('.') || !name.ends_with(kRecordSuffix); });
-  for (std::string& name : names) name.resize(name.size() - kRecordSuffix.size());
-  std::ranges::sort(names);
-  return names;
+  return backend_.visit_entries(get_tenant_directory(tenant), [&](std::string_view name) {
+    if (name.starts_with('.') || !name.ends_with(kRecordSuffix)) return Result<>();
+    return visit(name.substr(0, name.size() - kRecordSuffix.size()));
+  });
+}
+
+Result<std::vector<std::string>> Ledger::list_file_ids(const std::string& tenant) {
+  std::vector<std::string> file_ids;
+  RETURN_IF_ERROR(visit_file_ids(tenant, [&](std::string_view file_id) {
+    file_ids.emplace_back(file_id);
+    return Result<>();
+  }));
+  std::ranges::sort(file_ids);
+  return file_ids;
 }
 
 }  // namespace crossflow

@@ -5,6 +5,8 @@
 
 namespace crossflow {
 
+std::string get_ledger_record_key(const FileKey& key);
+
 struct LedgerEntry {
   /// Returns the record for which a receipt for `key` may be signed, or nullopt if that file must be stored again.
   /// Fails with Conflict while a read-back needs further calls, or an operator must resolve the publication.
@@ -37,6 +39,8 @@ class Ledger {
 
   Result<std::vector<std::string>> list_tenants();
   Result<std::vector<std::string>> list_file_ids(const std::string& tenant);
+  /// As StoreBackend::visit_entries().
+  Result<> visit_file_ids(const std::string& tenant, const EntryVisitor& visit);
 
  private:
   Result<LedgerRecord> finalize_winner(const LedgerRecord& proposal);

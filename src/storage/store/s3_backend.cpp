@@ -70,24 +70,31 @@ class S3Backend final : public StoreBackend {
     return text.has_value();
   }
 
-  Result<std::vector<std::string>> list_entries(const std::string& directory) override {
+  Result<> visit_entries(const std::string& directory, const EntryVisitor& visit) override {
     const std::string prefix = get_full_key(directory) + "/";
-    std::vector<std::string> names;
-    const auto add_name = [&](std::string_view key) {
-      if (!key.starts_with(prefix) || key.size() == prefix.size()) return;
+    const auto visit_key = [&](std::string_view key) -> Result<> {
+      if (!key.starts_with(prefix) || key.size() == prefix.size()) return {};
       key.remove_prefix(prefix.size());
-      names.emplace_back(key.substr(0, key.find('/')));
+      return visit(key.substr(0, key.find('/')));
     };
-    RETURN_IF_ERROR(
-        visit_pages({.method = "GET",
-                     .query = {{"list-type", "2"}, {"prefix", prefix}, {"delimiter", "/"}, {"encoding-type", "url"}}},
-                    {{"continuation-token", "NextContinuationToken"}}, [&](pugi::xml_node page) {
-                      for (const auto item : page.children("Contents"))
-                        add_name(get_listed_key(page, item.child_value("Key")));
-                      for (const auto item : page.children("CommonPrefixes")) {
-                        add_name(get_listed_key(page, item.child_value("Prefix")));
-                      }
-                    }));
+    return visit_pages(
+        {.method = "GET",
+         .query = {{"list-type", "2"}, {"prefix", prefix}, {"delimiter", "/"}, {"encoding-type", "url"}}},
+        {{"continuation-token", "NextContinuationToken"}}, [&](pugi::xml_node page) -> Result<> {
+          for (const auto item : page.children("Contents"))
+            RETURN_IF_ERROR(visit_key(get_listed_key(page, item.child_value("Key"))));
+          for (const auto item : page.children("CommonPrefixes"))
+            RETURN_IF_ERROR(visit_key(get_listed_key(page, item.child_value("Prefix"))));
+          return {};
+        });
+  }
+
+  Result<std::vector<std::string>> list_entries(const std::string& directory) override {
+    std::vector<std::string> names;
+    RETURN_IF_ERROR(visit_entries(directory, [&](std::string_view name) {
+      names.emplace_back(name);
+      return Result<>();
+    }));
     std::ranges::sort(names);
     names.erase(std::unique(names.begin(), names.end()), names.end());
     return names;
@@ -282,11 +289,11 @@ class S3Backend final : public StoreBackend {
 
   /// `markers` maps each query parameter that selects the next page to the element that holds its value.
   Result<> visit_pages(S3Request request, const std::map<std::string, const char*>& markers,
-                       const std::function<void(pugi::xml_node)>& visit_page) {
+                       const std::function<Result<>(pugi::xml_node)>& visit_page) {
     while (true) {
       ASSIGN_OR_RETURN(const auto document, fetch_document(request));
       const pugi::xml_node page = document.document_element();
-      visit_page(page);
+      RETURN_IF_ERROR(visit_page(page));
       if (!page.child("IsTruncated").text().as_bool()) return {};
       const auto previous_query = request.query;
       for (const auto& [parameter, element] : markers) {
@@ -307,6 +314,7 @@ class S3Backend final : public StoreBackend {
     return visit_pages(get_multipart(upload).make_request("GET"), {{"part-number-marker", "NextPartNumberMarker"}},
                        [&](pugi::xml_node page) {
                          for (const pugi::xml_node part : page.children("Part")) visit_part(part);
+                         return Result<>();
                        });
   }
 
@@ -333,6 +341,7 @@ class S3Backend final : public StoreBackend {
             if (get_listed_key(page, item.child_value("Key")) != key) continue;
             uploads.push_back({attempt, item.child_value("UploadId")});
           }
+          return Result<>();
         }));
     for (const Upload& upload : uploads) {
       if (upload.upload_id == kept_upload_id) continue;

@@ -92,6 +92,8 @@ struct StoreRecord {
   std::string text;
 };
 
+using EntryVisitor = std::function<Result<>(std::string_view name)>;
+
 /// Draws 128-bit hexadecimal names. Thread-safe.
 class RandomNames {
  public:
@@ -124,6 +126,10 @@ class StoreBackend {
   virtual Result<bool> has_entry(const std::string& key) = 0;
   /// Returns the sorted names of the direct children; none if `directory` is absent.
   virtual Result<std::vector<std::string>> list_entries(const std::string& directory) = 0;
+  /// As list_entries(), but in constant memory and in any order. Stops at the first error of `visit`.
+  virtual Result<> visit_entries(const std::string& directory, const EntryVisitor& visit) = 0;
+  /// Makes existing records of one directory, whose texts never change, share one file (record_pack.hpp).
+  virtual Result<> write_pack(std::span<const StoreRecord> /*records*/) { return {}; }
   /// These succeed if there is nothing to remove, and need not be durable.
   virtual Result<> remove_record(const std::string& key) = 0;
   virtual Result<> remove_records(std::span<const std::string> keys);

@@ -10,8 +10,6 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr std::string_view kHistoryArea = "history";
-
 }  // namespace
 
 HistoryFile make_history_file(const LedgerRecord& record) {

@@ -7,6 +7,8 @@
 
 namespace crossflow {
 
+inline constexpr std::string_view kHistoryArea = "history";
+
 struct HistoryFile {
   FileKey key;
   std::uint32_t outcome_hash =

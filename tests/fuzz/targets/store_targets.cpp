@@ -9,6 +9,7 @@
 #include "storage/store/batch_journal.hpp"
 #include "storage/store/file_id_marks.hpp"
 #include "storage/store/guarded_store.hpp"
+#include "storage/store/record_pack.hpp"
 #include "storage/store/segment_records.hpp"
 #include "storage/store/store_history.hpp"
 #include "storage/store/store_identity.hpp"
@@ -43,6 +44,8 @@ bool run_file_id_mark(std::string_view text) {
   for (const auto& [chain, number] : heads) CROSSFLOW_CHECK(count_earlier_entries(heads, chain) == number);
   return !heads.empty();
 }
+
+bool run_record_pack(std::string_view text) { return find_packed_record(text, "log/tenant/second").has_value(); }
 
 bool run_segment_marker(std::string_view text) {
   return !parse_segment_markers(std::vector{std::string(text)}).empty();
@@ -217,6 +220,9 @@ void add_store_targets(FuzzTargets& targets) {
       {encode_release_log_entry(kStartTime, encode_ledger_record({file.key, file.release, "w1"})),
        encode_copy_record({"a", "b", "c"}), fmt::format(R"({{"0/a":{:?}}})", encode_mark({{{1, 2, 3}, 4}}))},
       run_delivery_record));
+  const StoreRecord packed_records[] = {{"log/tenant/first", "text\n"}, {"log/tenant/second", ""}};
+  targets.push_back(
+      make_text_target("record_pack", {require_value(encode_record_pack(packed_records))}, run_record_pack));
   targets.push_back(make_text_target("batch_journal", {"tenant/file/w1\n"}, run_batch_journal));
   targets.push_back(make_text_target("s3_field", {encode_s3_checksum(file.release.sha256)}, run_s3_field));
   targets.push_back(make_script_target("s3_replies", /*max_skip_count=*/31, run_s3_script));

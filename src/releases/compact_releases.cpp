@@ -1,0 +1,29 @@
+// The command `releases compact`.
+#include "crypto/secure_random.hpp"
+#include "releases/record_compaction.hpp"
+#include "releases/release_feed.hpp"
+#include "releases/release_selection.hpp"
+#include "storage/s3/s3_settings.hpp"
+
+namespace crossflow {
+
+Result<> compact_releases(const ReleaseOptions& options) {
+  ASSIGN_OR_RETURN(const Duration age, parse_age_option("--older-than", options.compaction_age));
+  RETURN_IF_ERROR(open_selected_store(options));
+  // A time far in the future comes from a wrong clock, and must not stop its chain for good.
+  const auto is_recent = [age, now = WallTime::clock::now()](WallTime time) {
+    return time > now - age && time < now + age;
+  };
+  for (const std::string& location : options.stores) {
+    if (location.starts_with(kS3Scheme)) {
+      fmt::print("{}: a bucket needs no compaction\n", location);
+      continue;
+    }
+    ASSIGN_OR_RETURN(const auto backend, open_store_backend(location, {.seed = draw_secure_seed()}));
+    ASSIGN_OR_RETURN(const std::uint64_t record_count, compact_records(*backend, is_recent));
+    fmt::print("{}: packed {} records\n", location, record_count);
+  }
+  return {};
+}
+
+}  // namespace crossflow

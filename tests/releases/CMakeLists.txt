@@ -1,0 +1,1 @@
+crossflow_add_tests(releases crossflow_releases crossflow_simulated_disk)

@@ -1,0 +1,53 @@
+#include "releases/usage_index.hpp"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "storage/store/guarded_store.hpp"
+#include "tests/storage/test_support.hpp"
+
+namespace crossflow {
+namespace {
+
+/// Releases arrive in any order of time, as after clock steps, and last 10 minutes to 3 hours.
+TEST(UsageIndexTest, AgreesWithTheReleasesForAnyPeriodWhileItGrows) {
+  const TemporaryDirectory directory;
+  const ReleaseOptions options{.stores = {directory.get_path()}, .tenant = "imaging"};
+  GuardedStore ground(make_directory_location(get_posix_file_system(), directory.get_path()), {}, {.seed = 1}, 1);
+  const auto records = require_value(open_store_backend(directory.get_path(), {.seed = 2}));
+  Random random(1);
+  const auto draw_time = [&] { return kStartTime + static_cast<int>(random.draw_below(4 * 24 * 3)) * 20min; };
+  std::vector<ReleaseInfo> releases;
+  for (int index = 0; index < 40; ++index) {
+    SampleFile file({"imaging", std::to_string(index)}, index, 1 + index);
+    file.release.release_time = draw_time();
+    file.release.accept_time = file.release.release_time - static_cast<int>(1 + random.draw_below(18)) * 10min;
+    require_value(file.deliver_file(ground));
+    releases.push_back(file.release);
+
+    for (StoreBackend* index_records : {records.get(), records.get(), static_cast<StoreBackend*>(nullptr)}) {
+      const WallTime start_time = draw_time() - 1h;
+      const WallTime end_time = start_time + (draw_time() - kStartTime);
+      std::uint64_t expected_bytes = 0;
+      Duration expected_latency{};
+      std::set<WallTime> backlogged_slots;
+      for (const ReleaseInfo& release : releases) {
+        if (release.release_time < start_time || release.release_time >= end_time) continue;
+        expected_bytes += release.size;
+        expected_latency = std::max<Duration>(expected_latency, release.release_time - release.accept_time);
+        for (WallTime time = release.accept_time; time < release.release_time; time += 10min)
+          backlogged_slots.insert(time);
+      }
+      Result<> completeness;
+      const usage::Totals totals =
+          require_value(read_usage(options, index_records, start_time, end_time, completeness));
+      EXPECT_EQ(totals.size_bytes(), expected_bytes);
+      EXPECT_EQ(get_latency_seconds(totals, 100), to_seconds(expected_latency));
+      EXPECT_NEAR(get_backlogged_seconds(totals), 600.0 * static_cast<double>(backlogged_slots.size()), 1e-3);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace crossflow
