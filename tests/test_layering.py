@@ -10,7 +10,7 @@ FLIGHT_LAYERS = [
     "bargaining coding crypto storage/naming text wire",
     "allocation link storage/file_system tenant_access transfer/format",
     "control forwarding storage/spool",
-    "fleet_documents transfer/source",
+    "fleet_documents storage/spool_format_1 transfer/source",
     "commands node/common",
     "api node/satellite",
     "client daemon/runtime telemetry",

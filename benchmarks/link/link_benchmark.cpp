@@ -3,6 +3,7 @@
 
 #include <ctime>
 
+#include "testbed/baselines/baselines.hpp"
 #include "tests/link/relay_chain.hpp"
 
 namespace crossflow {
@@ -21,10 +22,11 @@ double divide_counts(std::uint64_t numerator, std::uint64_t denominator) {
 /// A relay between two full 10 Gbit/s links with 5% loss and a 20 ms round trip. Only the relay's work is timed:
 /// decrypting, solving, recoding, encrypting and feedback, without system calls. The sink verifies every byte.
 void measure_relay(benchmark::State& state) {
-  LinkPairOptions options{.settings = {.symbol_format = {.mtu = static_cast<std::size_t>(state.range(0))},
-                                       .coding = static_cast<CodingMode>(state.range(2)),
-                                       .poll_interval = 250us},
-                          .conditions = {10'000_mbps, 10ms, 0.05}};
+  LinkPairOptions options{
+      .settings = {.symbol_format = {.mtu = static_cast<std::size_t>(state.range(0))},
+                   .baseline_repair = kBaselines.get_repair_scheme(static_cast<CodingMode>(state.range(2))),
+                   .poll_interval = 250us},
+      .conditions = {10'000_mbps, 10ms, 0.05}};
   LinkPair first_hop(options);
   ++options.seed;
   LinkPair second_hop(options);
@@ -94,7 +96,7 @@ void measure_saturated_link(benchmark::State& state) {
       .conditions = {Rate::from_megabits_per_second(static_cast<double>(state.range(0))), 10ms, 0.05},
       .reverse_rate = Rate::from_megabits_per_second(static_cast<double>(state.range(1))) / 1000};
   options.settings.poll_interval = state.range(0) < 100 ? 10ms : 1ms;
-  options.settings.coding = static_cast<CodingMode>(state.range(3));
+  options.settings.baseline_repair = kBaselines.get_repair_scheme(static_cast<CodingMode>(state.range(3)));
   LinkPair pair(options);
   pair.sender.batch_row_mask = make_low_mask(static_cast<std::size_t>(state.range(2)));
   pair.measure_efficiency(3s);
@@ -125,7 +127,7 @@ void measure_burst_delay(benchmark::State& state, CodingMode coding, Role receiv
   constexpr std::size_t kBurstSymbols = 711;
   LinkPairOptions options{.conditions = {1000_mbps, 10ms, 0.05, state.range(0) * 1ms}, .receiver_role = receiver_role};
   options.settings.poll_interval = 1ms;
-  options.settings.coding = coding;
+  options.settings.baseline_repair = kBaselines.get_repair_scheme(coding);
   LinkPair pair(options);
   pair.sender.is_express = is_express;
   pair.run_until_usable();
@@ -166,7 +168,7 @@ void measure_relay_delay(benchmark::State& state) {
   constexpr std::size_t kRelayCount = 5;
   LinkPairOptions options{.conditions = {2500_mbps, 9500us, 0.05}};
   options.settings.poll_interval = 1ms;
-  options.settings.coding = static_cast<CodingMode>(state.range(0));
+  options.settings.baseline_repair = kBaselines.get_repair_scheme(static_cast<CodingMode>(state.range(0)));
   const auto measure_mean_delay = [&](std::size_t hop_count) {
     constexpr int kBurstCount = 300;
     RelayChain chain(options, hop_count);

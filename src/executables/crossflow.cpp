@@ -6,7 +6,7 @@
 #include "daemon/process/daemon.hpp"
 #include "daemon/satellite/satellite_service.hpp"
 #include "releases/store_access.hpp"
-#include "testbed/baselines/baseline_routing.hpp"
+#include "testbed/baselines/baselines.hpp"
 #include "testbed/emulated_network/link_emulation.hpp"
 
 int main(int argument_count, char** arguments) {
@@ -19,7 +19,7 @@ int main(int argument_count, char** arguments) {
                                                        {Role::Station, open_station_service},
                                                        {Role::Ground, open_observed_ground_service}},
                                     .emulation = emulation.get(),
-                                    .make_baseline_forwarder = make_baseline_forwarder};
+                                    .baselines = &kBaselines};
 
   return run_command_line("crossflow", argument_count, arguments, [&](CLI::App& app, int& exit_code) {
     add_node_commands(app, exit_code, components);

@@ -31,7 +31,7 @@ MixtureName make_mixture_name(const SymbolBatch& batch, const DataHeader& header
 HandoffSender::HandoffSender(const LinkSettings& settings, PacketSealer& sealer, LinkCounters& counters)
     : sealer_(sealer),
       counters_(counters),
-      scheme_(get_repair_scheme(settings.coding)),
+      scheme_(settings.baseline_repair != nullptr ? *settings.baseline_repair : get_recoding_scheme()),
       report_request_(scheme_.get_report_request()),
       symbol_bytes_(settings.symbol_format.get_symbol_bytes()),
       stored_bytes_(settings.symbol_format.get_stored_bytes()) {}

@@ -7,7 +7,6 @@
 
 #include "base/bytes.hpp"
 #include "base/identity.hpp"
-#include "base/modes.hpp"
 #include "base/time.hpp"
 #include "base/units.hpp"
 #include "wire/symbol_batch.hpp"
@@ -21,11 +20,12 @@ inline constexpr FeatureSet kOperationsFeature = 1;  ///< Telemetry, commands an
 inline constexpr FeatureSet kSupportedFeatures = kOperationsFeature;
 
 class CongestionController;
+class RepairScheme;
 
 struct LinkSettings {
   PortIndex port = 0;
   SymbolFormat symbol_format;
-  CodingMode coding = CodingMode::Recode;
+  const RepairScheme* baseline_repair = nullptr;  ///< If set, it replaces recoding.
   /// The driver may delay any wake time or received datagram until the next multiple of this interval.
   Duration poll_interval = 1ms;
   FeatureSet features = kSupportedFeatures;

@@ -23,28 +23,11 @@ class Recoding final : public RepairScheme {
   }
 };
 
-/// The baselines. Without reports, there is no round after the first.
-class Retransmission final : public RepairScheme {
- public:
-  explicit Retransmission(ReportRequest request) : request_(request) {}
-
-  [[nodiscard]] ReportRequest get_report_request() const override { return request_; }
-  [[nodiscard]] Round select_round(const HandoffDeficit& deficit, const ProactiveRepair& /*proactive*/) const override {
-    return {.unmixed_mask = deficit.unconfirmed_mask};
-  }
-
- private:
-  ReportRequest request_;
-};
-
 }  // namespace
 
-const RepairScheme& get_repair_scheme(CodingMode mode) {
+const RepairScheme& get_recoding_scheme() {
   static const Recoding recoding;
-  static const Retransmission retransmission(ReportRequest::Mask);
-  static const Retransmission no_repair(ReportRequest::None);
-  if (mode == CodingMode::Recode) return recoding;
-  return mode == CodingMode::None ? retransmission : no_repair;
+  return recoding;
 }
 
 }  // namespace crossflow

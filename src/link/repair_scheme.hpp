@@ -3,7 +3,6 @@
 
 #include <cstdint>
 
-#include "base/modes.hpp"
 #include "link/proactive_repair.hpp"
 #include "wire/packet.hpp"
 
@@ -33,6 +32,6 @@ class RepairScheme {
   [[nodiscard]] virtual Round select_round(const HandoffDeficit& deficit, const ProactiveRepair& proactive) const = 0;
 };
 
-const RepairScheme& get_repair_scheme(CodingMode mode);
+const RepairScheme& get_recoding_scheme();
 
 }  // namespace crossflow

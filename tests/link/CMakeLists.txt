@@ -1,1 +1,1 @@
-crossflow_add_tests(link crossflow_link crossflow_link_model crossflow_simulated_credentials)
+crossflow_add_tests(link crossflow_baselines crossflow_link crossflow_link_model crossflow_simulated_credentials)

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "link/link_session.hpp"
+#include "testbed/baselines/baselines.hpp"
 #include "tests/link/link_pair.hpp"
 #include "wire/packet.hpp"
 
@@ -183,7 +184,7 @@ TEST(LinkSessionTest, FaultyAuthenticatedPeerCannotExceedItsCredit) {
     const auto draw_value = [&](std::uint32_t bound) {
       return static_cast<std::uint32_t>(random.draw_below(200) == 0 ? random() : random.draw_below(bound));
     };
-    LinkPair pair({.settings = {.coding = static_cast<CodingMode>(seed % 3)}});
+    LinkPair pair({.settings = {.baseline_repair = kBaselines.get_repair_scheme(static_cast<CodingMode>(seed % 3))}});
     pair.forward.filter = drop_datagram;
     LinkStatus status;
     LinkCounters counters;

@@ -1,6 +1,7 @@
 // Handoffs, credit, messages and capacity estimation within one session.
 #include <gtest/gtest.h>
 
+#include "testbed/baselines/baselines.hpp"
 #include "tests/link/link_pair.hpp"
 #include "wire/packet.hpp"
 
@@ -30,7 +31,8 @@ TEST(LinkHandoffTest, DeliversEveryRowOnceUnderAllImpairments) {
   for (std::uint64_t seed = 0; seed < 24; ++seed) {
     SCOPED_TRACE(seed);
     LinkPairOptions options = make_impaired_options(seed);
-    options.settings.coding = seed % 4 < 2 ? CodingMode::Recode : CodingMode::None;
+    options.settings.baseline_repair =
+        kBaselines.get_repair_scheme(seed % 4 < 2 ? CodingMode::Recode : CodingMode::None);
     options.settings.symbol_format.mtu = std::array<std::size_t, 3>{kMinMtu, 1500, kMaxMtu}[seed % 3];
     LinkPair pair(options);
     pair.sender.batch_row_mask = Random(seed)();
@@ -60,7 +62,8 @@ TEST(LinkHandoffTest, EndpointDetectsWrongContents) {
 
 TEST(LinkHandoffTest, RepairsExactlyTheDeficit) {
   for (const CodingMode coding : {CodingMode::Recode, CodingMode::None}) {
-    LinkPair pair({.settings = {.coding = coding}, .receiver_role = Role::Ground});
+    LinkPair pair(
+        {.settings = {.baseline_repair = kBaselines.get_repair_scheme(coding)}, .receiver_role = Role::Ground});
     pair.forward.filter = make_data_filter([](int index) { return index == 20 || index == 21 || index == 63; });
     pair.sender.backlog_symbols = 64;
     pair.run_for(1s);
@@ -116,7 +119,7 @@ TEST(LinkHandoffTest, CompletesWhenReportsExceedOnePacket) {
 
 TEST(LinkHandoffTest, EndToEndModePassesOnWhatArrivesAndLeaksNoCredit) {
   LinkPairOptions options = make_impaired_options(2);
-  options.settings.coding = CodingMode::EndToEnd;
+  options.settings.baseline_repair = kBaselines.get_repair_scheme(CodingMode::EndToEnd);
   LinkPair pair(options);
   pair.receiver.link->set_receive_limit(200);
   pair.sender.backlog_symbols = 5000;

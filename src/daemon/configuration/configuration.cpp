@@ -28,15 +28,14 @@ std::optional<std::string> read_address_text(ConfigurationTable& table, std::str
   });
 }
 
-void read_ports(ConfigurationTable& root, NodeConfiguration& configuration) {
+void read_ports(ConfigurationTable& root, bool has_endpoints, NodeConfiguration& configuration) {
   const std::optional<std::string> shared_listen = read_address_text(root, "listen");
-  if (configuration.is_emulated) configuration.listen = root.get_parsed("listen", SocketAddress::parse);
   std::set<std::pair<std::string, std::string>> used_addresses;
   root.read_tables("ports", [&](ConfigurationTable& table) {
     table.require_keys({"rate_mbps"});
     const Rate rate = table.get_rate("rate_mbps", /*min_mbps=*/0).value_or(Rate());
     configuration.node.ports.push_back({rate, table.get_rate("receive_rate_mbps", /*min_mbps=*/0).value_or(rate)});
-    if (configuration.is_emulated) return;
+    if (!has_endpoints) return;
 
     table.require_keys({"peer"});
     std::optional<std::string> listen = read_address_text(table, "listen");
@@ -159,12 +158,11 @@ void read_root(ConfigurationTable& root, NodeConfiguration& configuration, Emula
     log.format = table.get_parsed("format", parse_log_format).value_or(log.format);
   });
 
-  configuration.is_emulated = root.has_key("emulation");
-  if (configuration.is_emulated) root.require_keys({"listen"});
-  read_ports(root, configuration);
+  const bool has_udp_ports = !root.has_key("emulation");
+  read_ports(root, has_udp_ports, configuration);
   read_node_settings(root, configuration.time_origin, configuration.node);
   // A satellite cannot know the type of the ground's store. Only scaled-down emulations need smaller segments.
-  if (!configuration.is_emulated && configuration.node.min_segment_bytes < kMinS3SegmentBytes) {
+  if (has_udp_ports && configuration.node.min_segment_bytes < kMinS3SegmentBytes) {
     root.reject_key("min_segment_bytes", fmt::format("expected at least {}, the smallest part that an S3 store accepts",
                                                      kMinS3SegmentBytes));
   }
@@ -172,8 +170,7 @@ void read_root(ConfigurationTable& root, NodeConfiguration& configuration, Emula
   root.read_table("store", [&](ConfigurationTable& table) { read_store(table, configuration.store); });
   root.read_tables("watch", [&](ConfigurationTable& table) { read_watch(table, configuration); });
   root.read_table("operations", [&](ConfigurationTable& table) { read_operations(table, configuration); });
-  if (emulation != nullptr)
-    root.read_table("emulation", [&](ConfigurationTable& table) { emulation->read_settings(table, configuration); });
+  if (emulation != nullptr && !has_udp_ports) emulation->read_settings(root, configuration);
 }
 
 tl::unexpected<Error> make_key_error(const NodeConfiguration& configuration, std::string_view key,
@@ -182,12 +179,6 @@ tl::unexpected<Error> make_key_error(const NodeConfiguration& configuration, std
 }
 
 }  // namespace
-
-std::optional<SocketAddress> read_peer_address(ConfigurationTable& table, const std::optional<SocketAddress>& listen) {
-  return table.get_parsed("peer", [&](std::string_view text) {
-    return SocketAddress::parse_for_family(text, listen ? listen->get_family() : AF_UNSPEC);
-  });
-}
 
 Result<NodeConfiguration> load_node_configuration(const fs::path& path, Emulation* emulation,
                                                   std::string_view overrides) {
@@ -232,7 +223,7 @@ std::vector<std::string> list_restart_keys(const NodeConfiguration& running, con
 }
 
 bool has_only_appended_ports(const NodeConfiguration& running, const NodeConfiguration& changed) {
-  if (running.is_emulated || changed.port_endpoints.size() <= running.port_endpoints.size()) return false;
+  if (running.emulation != nullptr || changed.port_endpoints.size() <= running.port_endpoints.size()) return false;
   const auto get_port = [](const NodeConfiguration& configuration, std::size_t port) {
     return std::tie(configuration.port_endpoints[port].listen, configuration.port_endpoints[port].peer,
                     configuration.node.ports[port].send_rate, configuration.node.ports[port].receive_rate);

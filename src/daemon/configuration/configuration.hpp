@@ -23,6 +23,7 @@ struct ApiSettings {
 struct StoreSettings {
   std::vector<std::string> locations;
   std::optional<Duration> lease_duration;
+  bool may_create_directories = false;  ///< Otherwise a missing directory counts as a volume that is not mounted.
 };
 
 /// What commands from the ground may touch on a satellite.
@@ -40,9 +41,8 @@ struct NodeConfiguration {
   CredentialFiles credential_files;
   NodeSettings node;
   WallTime time_origin;
-  std::optional<SocketAddress> listen;        ///< Set only if `is_emulated`.
-  std::vector<PortEndpoints> port_endpoints;  ///< Empty if `is_emulated`.
-  bool is_emulated = false;
+  std::vector<PortEndpoints> port_endpoints;
+  Emulation* emulation = nullptr;  ///< If set, it provides the network, and `port_endpoints` is empty.
   UdpSettings udp;
   std::optional<std::size_t> worker_thread_count;
   StoreSettings store;
@@ -67,9 +67,6 @@ std::vector<std::string> list_restart_keys(const NodeConfiguration& running, con
 
 /// Returns true if `changed` has more ports than `running`, and those of `running` are unchanged.
 bool has_only_appended_ports(const NodeConfiguration& running, const NodeConfiguration& changed);
-
-/// Reads the key "peer" as an address of the family of `listen`.
-std::optional<SocketAddress> read_peer_address(ConfigurationTable& table, const std::optional<SocketAddress>& listen);
 
 /// Fails if the configuration has a section that `role` cannot use, or lacks one that it needs.
 Result<> check_configured_role(const NodeConfiguration& configuration, Role role);

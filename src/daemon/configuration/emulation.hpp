@@ -16,8 +16,8 @@ class Emulation {
  public:
   virtual ~Emulation() = default;
 
-  /// Runs at the start and at each reload. It does not change an open network.
-  virtual void read_settings(ConfigurationTable& section, const NodeConfiguration& configuration) = 0;
+  /// Runs at the start and at each reload. Sets `configuration.emulation`, and does not change an open network.
+  virtual void read_settings(ConfigurationTable& root, NodeConfiguration& configuration) = 0;
   /// Uses the settings that were read last. The previous network, if any, has been destroyed.
   virtual Result<std::unique_ptr<Network>> open_network(const NodeConfiguration& configuration) = 0;
   /// Gives the settings that were read last to the open network. Runs on the node's thread.

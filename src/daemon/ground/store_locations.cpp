@@ -9,7 +9,7 @@ namespace {
 
 Result<> authorize_creation(const NodeConfiguration& configuration, const std::string& location, bool is_adoption) {
   FileSystem& file_system = get_posix_file_system();
-  if (!configuration.is_emulated && !location.starts_with(kS3Scheme)) {
+  if (!configuration.store.may_create_directories && !location.starts_with(kS3Scheme)) {
     ASSIGN_OR_RETURN(const bool exists, file_system.has_path(location));
     if (!exists)
       return make_error(ErrorCode::NotFound,

@@ -116,8 +116,8 @@ class Daemon {
   }
 
   Result<> open_network() {
-    if (configuration_.is_emulated) {
-      ASSIGN_OR_RETURN(network_, components_.emulation->open_network(configuration_));
+    if (configuration_.emulation != nullptr) {
+      ASSIGN_OR_RETURN(network_, configuration_.emulation->open_network(configuration_));
       return {};
     }
     std::unique_ptr<UdpNetwork> network = make_udp_network(configuration_.port_endpoints, configuration_.udp);
@@ -248,7 +248,7 @@ class Daemon {
     if (credentials_.get_identity().role != Role::Satellite && has_only_appended_ports(configuration_, changed))
       RETURN_IF_ERROR(tasks_.await_result<void>([&](TimePoint now) { return append_ports(changed, now); }));
     if (changed.node.ports.size() != configuration_.node.ports.size() ||
-        changed.is_emulated != configuration_.is_emulated) {
+        changed.emulation != configuration_.emulation) {
       return make_error(ErrorCode::InvalidArgument, "{}: the ports have changed; restart the node",
                         changed.path.string());
     }
@@ -257,7 +257,7 @@ class Daemon {
       configuration_.node.transmit_start = changed.node.transmit_start;
       node_->set_configured_contacts(changed.node.contacts, now);
       role_->apply_configuration(changed);
-      if (changed.is_emulated) components_.emulation->apply_settings();
+      if (changed.emulation != nullptr) changed.emulation->apply_settings();
       return Result<>();
     }));
     const std::vector<std::string> keys = list_restart_keys(configuration_, changed);
@@ -289,7 +289,7 @@ class Daemon {
                                      /*control_timer=*/nullptr,
                                      &round_executor_,
                                      read_memory_limit_bytes(),
-                                     components_.make_baseline_forwarder};
+                                     components_.baselines};
   std::unique_ptr<Network> network_;
   UdpNetwork* udp_network_ = nullptr;  // Null if the network is emulated.
   std::list<PortConnector> port_connectors_;
@@ -333,7 +333,7 @@ Result<std::unique_ptr<Credentials>> load_supported_credentials(const NodeConfig
                       "{}: keys: this executable cannot run the certificate's role {}; run the node with crossflow",
                       configuration.path.string(), to_string(role));
   }
-  if (components.make_baseline_forwarder == nullptr &&
+  if (components.baselines == nullptr &&
       (configuration.node.routing != RoutingMode::Bargaining || configuration.node.coding != CodingMode::Recode)) {
     return make_error(ErrorCode::InvalidArgument,
                       "{}: this executable runs no baselines; remove the keys routing and coding",

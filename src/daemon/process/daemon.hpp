@@ -7,15 +7,15 @@
 #include "base/identity.hpp"
 #include "daemon/configuration/emulation.hpp"
 #include "daemon/process/role_service.hpp"
-#include "node/common/forwarder_factory.hpp"
+#include "node/common/baselines.hpp"
 
 namespace crossflow {
 
 /// What an executable has linked.
 struct DaemonComponents {
   std::map<Role, RoleFactory> role_factories;
-  Emulation* emulation = nullptr;                      ///< Optional.
-  ForwarderFactory make_baseline_forwarder = nullptr;  ///< If null, every baseline is refused.
+  Emulation* emulation = nullptr;        ///< Optional.
+  const Baselines* baselines = nullptr;  ///< If null, every baseline is refused.
 };
 
 /// Runs until SIGTERM or SIGINT. Call it before the process has other threads, because it sets the signal mask.

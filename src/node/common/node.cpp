@@ -11,7 +11,7 @@ namespace crossflow {
 
 Node::Node(const NodeSettings& settings, const NodeEnvironment& environment, TimePoint now)
     : ports_(std::make_unique<PortSet>(settings, environment.credentials, static_cast<PortObserver&>(*this),
-                                       derive_seed(environment, SeedLabel::Ports), now)),
+                                       environment.baselines, derive_seed(environment, SeedLabel::Ports), now)),
       fleet_agent_(std::make_unique<FleetAgent>(
           FleetAgentSettings{environment.state_directory + "/fleet", settings.policy,
                              derive_seed(environment, SeedLabel::Fleet), settings.ports.size(), settings.domain},

@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "node/common/forwarder_factory.hpp"
+#include "node/common/baselines.hpp"
 #include "node/common/node_settings.hpp"
 #include "node/common/port_observer.hpp"
 #include "wire/datagram_sink.hpp"
@@ -33,7 +33,7 @@ struct NodeEnvironment {
   ControlTimer* control_timer = nullptr;    ///< Optional.
   RoundExecutor* round_executor = nullptr;  ///< If null, rounds are solved on the node's thread.
   std::uint64_t memory_limit_bytes = UINT64_MAX;
-  ForwarderFactory make_baseline_forwarder = nullptr;  ///< Required if the settings select a baseline routing.
+  const Baselines* baselines = nullptr;  ///< Required if the settings select a baseline.
 };
 
 /// Performs no I/O, and runs on one thread; `now` must not decrease. A driver delivers all pending datagrams, job

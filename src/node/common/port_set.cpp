@@ -33,8 +33,8 @@ ContactSchedule make_schedule(std::vector<PlannedContact> contacts) {
 
 }  // namespace
 
-PortSet::PortSet(const NodeSettings& settings, Credentials& credentials, PortObserver& observer, std::uint64_t seed,
-                 TimePoint now)
+PortSet::PortSet(const NodeSettings& settings, Credentials& credentials, PortObserver& observer,
+                 const Baselines* baselines, std::uint64_t seed, TimePoint now)
     : observer_(observer),
       credentials_(credentials),
       role_(credentials.get_identity().role),
@@ -46,7 +46,7 @@ PortSet::PortSet(const NodeSettings& settings, Credentials& credentials, PortObs
       key_offer_acceptor_(credentials, now),
       link_settings_{/*port=*/0,
                      settings.symbol_format,
-                     settings.coding,
+                     baselines != nullptr ? baselines->get_repair_scheme(settings.coding) : nullptr,
                      settings.poll_interval,
                      kSupportedFeatures & ~settings.disabled_features,
                      settings.open_loop_loss,

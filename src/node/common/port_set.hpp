@@ -9,6 +9,7 @@
 #include "forwarding/egress.hpp"
 #include "link/key_offer.hpp"
 #include "link/link.hpp"
+#include "node/common/baselines.hpp"
 #include "node/common/contact_schedule.hpp"
 #include "node/common/node_settings.hpp"
 #include "node/common/port_observer.hpp"
@@ -19,8 +20,8 @@ namespace crossflow {
 class PortSet final : public Egress, public FleetTransport, private LinkObserver {
  public:
   /// Does not call `observer`. Call set_wall_clock() next.
-  PortSet(const NodeSettings& settings, Credentials& credentials, PortObserver& observer, std::uint64_t seed,
-          TimePoint now);
+  PortSet(const NodeSettings& settings, Credentials& credentials, PortObserver& observer, const Baselines* baselines,
+          std::uint64_t seed, TimePoint now);
 
   void add_port(const PortSettings& port, TimePoint now);
   void set_wall_clock(WallClock wall_clock, TimePoint now);

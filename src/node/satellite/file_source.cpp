@@ -2,6 +2,7 @@
 
 #include "node/common/node_seeds.hpp"
 #include "node/common/node_statistics.hpp"
+#include "storage/spool_format_1/spool_migration.hpp"
 
 namespace crossflow {
 namespace {
@@ -21,17 +22,20 @@ FileSource::FileSource(const NodeSettings& settings, const NodeEnvironment& envi
                                                   .seed = derive_seed(environment, SeedLabel::Spool),
                                                   .binding_path = get_spool_binding_path(environment.state_directory),
                                                   .memory_limit_bytes = environment.memory_limit_bytes,
-                                                  .reserve_file_bytes = kReserveFileBytes})),
+                                                  .reserve_file_bytes = kReserveFileBytes,
+                                                  .migrate_spool = migrate_spool})),
       intake_({settings.domain, &payload, settings.min_segment_bytes}, *spool_, settings.policy,
               derive_seed(environment, SeedLabel::Intake)) {
-  const SenderSettings sender_settings{.symbol_format = settings.symbol_format,
-                                       .generation_size = settings.generation_size,
-                                       .coding = settings.coding,
-                                       .express_file_bytes = settings.express_file_bytes,
-                                       .striped_file_bytes = settings.striped_file_bytes,
-                                       .poll_interval = settings.poll_interval,
-                                       .wall_clock = environment.wall_clock,
-                                       .payload = &payload};
+  const SenderSettings sender_settings{
+      .symbol_format = settings.symbol_format,
+      .generation_size = settings.generation_size,
+      .make_baseline_coding =
+          environment.baselines != nullptr ? environment.baselines->get_source_coding(settings.coding) : nullptr,
+      .express_file_bytes = settings.express_file_bytes,
+      .striped_file_bytes = settings.striped_file_bytes,
+      .poll_interval = settings.poll_interval,
+      .wall_clock = environment.wall_clock,
+      .payload = &payload};
   sender_ = Sender::create(sender_settings, *spool_, environment.credentials, executor_,
                            derive_seed(environment, SeedLabel::Sender), now);
   finish_check(spool_->recover_state(), now);

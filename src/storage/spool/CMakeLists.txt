@@ -1,2 +1,1 @@
-find_package(SQLite3 REQUIRED)
-crossflow_add_module(storage_spool crossflow_storage_file_system crossflow_storage_naming crossflow_wire SQLite::SQLite3)
+crossflow_add_module(storage_spool crossflow_storage_file_system crossflow_storage_naming crossflow_wire)

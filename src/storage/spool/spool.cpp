@@ -2,10 +2,10 @@
 
 #include <tuple>
 
+#include "storage/spool/migration_target.hpp"
 #include "storage/spool/record_table.hpp"
 #include "storage/spool/spool_health.hpp"
 #include "storage/spool/spool_identity.hpp"
-#include "storage/spool/spool_migration.hpp"
 #include "storage/spool/spool_recovery.hpp"
 #include "storage/spool/spool_space.hpp"
 #include "storage/spool/upload_writer.hpp"
@@ -51,7 +51,8 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
   Result<> recover_state() override {
     const std::lock_guard lock(update_mutex_);
     Result<> result = is_open_ ? check_identity() : open_volume();
-    if (result) result = migrate_spool(file_system_, settings_.directory, *this);
+    if (result && settings_.migrate_spool != nullptr)
+      result = settings_.migrate_spool(file_system_, settings_.directory, *this);
     if (result) result = forget_removed_names();
     health_.edit_state([&](SpoolHealth::State& state) {
       state.error = result ? std::nullopt : std::optional(result.error());

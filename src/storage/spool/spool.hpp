@@ -18,6 +18,7 @@
 namespace crossflow {
 
 class ImportableFile;
+class MigrationTarget;
 
 inline constexpr std::uint64_t kMinDeferredReclaimBytes = 64 << 20;
 
@@ -151,6 +152,8 @@ struct SpoolSettings {
   std::uint64_t memory_limit_bytes = UINT64_MAX;
   /// See Spool::run_with_reserve().
   std::uint64_t reserve_file_bytes = 0;
+  /// Imports the files of an earlier format after each recovery. Null only if `directory` cannot hold any.
+  Result<> (*migrate_spool)(FileSystem&, const std::string& directory, MigrationTarget&) = nullptr;
 
   /// For the records that are not final, and for the buffers of uploads.
   [[nodiscard]] std::uint64_t get_admission_memory_bytes() const { return memory_limit_bytes / 3; }

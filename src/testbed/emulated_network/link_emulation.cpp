@@ -24,12 +24,15 @@ LinkConditions read_conditions(ConfigurationTable& table) {
           .corruption = table.get_number("corrupt", 0, 1).value_or(0)};
 }
 
-void read_link(ConfigurationTable& table, const NodeConfiguration& configuration, PortIntervals& intervals,
-               EmulatedLinks& links) {
+void read_link(ConfigurationTable& table, const NodeConfiguration& configuration,
+               const std::optional<SocketAddress>& listen, PortIntervals& intervals, EmulatedLinks& links) {
   table.require_keys({"peer", "peer_port"});
   const std::optional<PortIndex> port = read_port_index(table, "port", links.ports.size());
   const std::uint64_t destination = links.destinations.size();
-  links.destinations.push_back({read_peer_address(table, configuration.listen).value_or(SocketAddress()),
+  const auto parse_peer = [&](std::string_view text) {
+    return SocketAddress::parse_for_family(text, listen ? listen->get_family() : AF_UNSPEC);
+  };
+  links.destinations.push_back({table.get_parsed("peer", parse_peer).value_or(SocketAddress()),
                                 static_cast<PortIndex>(table.get_integer("peer_port", 0, UINT32_MAX).value_or(0)),
                                 table.get_integer("pack_bytes", 0, kMaxBatchBytes).value_or(0)});
   if (table.has_key("via_port")) {
@@ -46,21 +49,17 @@ void read_link(ConfigurationTable& table, const NodeConfiguration& configuration
 
 class ConfiguredEmulation final : public LinkEmulation {
  public:
-  void read_settings(ConfigurationTable& section, const NodeConfiguration& configuration) override {
-    decode_log_path_ = section.get_path("decode_log");
-    links_ = {section.get_integer("seed", 0).value_or(0), std::vector<EmulatedPort>(configuration.node.ports.size())};
-    PortIntervals intervals;
-    section.read_tables("links",
-                        [&](ConfigurationTable& table) { read_link(table, configuration, intervals, links_); });
-    section.read_tables("isolations", [&](ConfigurationTable& table) {
-      const auto [start, end] = read_interval(table, configuration.time_origin);
-      links_.isolations.emplace_back(to_model_time(start), to_model_time(end));
-    });
+  void read_settings(ConfigurationTable& root, NodeConfiguration& configuration) override {
+    configuration.emulation = this;
+    configuration.store.may_create_directories = true;
+    root.require_keys({"listen"});
+    listen_ = root.get_parsed("listen", SocketAddress::parse);
+    root.read_table("emulation", [&](ConfigurationTable& section) { read_section(section, configuration); });
   }
 
   Result<std::unique_ptr<Network>> open_network(const NodeConfiguration& configuration) override {
     ASSIGN_OR_RETURN(std::unique_ptr<EmulatedNetwork> network,
-                     EmulatedNetwork::open(*configuration.listen, configuration.udp, links_));
+                     EmulatedNetwork::open(*listen_, configuration.udp, links_));
     network_ = network.get();
     return network;
   }
@@ -73,6 +72,19 @@ class ConfiguredEmulation final : public LinkEmulation {
   void apply_settings() override { network_->set_links(links_); }
 
  private:
+  void read_section(ConfigurationTable& section, const NodeConfiguration& configuration) {
+    decode_log_path_ = section.get_path("decode_log");
+    links_ = {section.get_integer("seed", 0).value_or(0), std::vector<EmulatedPort>(configuration.node.ports.size())};
+    PortIntervals intervals;
+    section.read_tables(
+        "links", [&](ConfigurationTable& table) { read_link(table, configuration, listen_, intervals, links_); });
+    section.read_tables("isolations", [&](ConfigurationTable& table) {
+      const auto [start, end] = read_interval(table, configuration.time_origin);
+      links_.isolations.emplace_back(to_model_time(start), to_model_time(end));
+    });
+  }
+
+  std::optional<SocketAddress> listen_;
   std::optional<std::string> decode_log_path_;
   EmulatedLinks links_;
   EmulatedNetwork* network_ = nullptr;

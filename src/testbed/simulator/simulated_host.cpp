@@ -3,7 +3,7 @@
 #include "node/ground/ground_node.hpp"
 #include "node/ground/station_node.hpp"
 #include "node/satellite/satellite_node.hpp"
-#include "testbed/baselines/baseline_routing.hpp"
+#include "testbed/baselines/baselines.hpp"
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
 #include "testbed/simulator/charged_content.hpp"
 #include "testbed/simulator/omitted_content.hpp"
@@ -104,10 +104,9 @@ Result<> SimulatedHost::start_process(TimePoint now) {
   process.executor = std::make_unique<VirtualExecutor>(
       random_(), process_time, settings_.identity.role == Role::Ground ? scenario.store_speed : scenario.spool_speed);
   process.executor->set_max_delay(settings_.max_job_delay + conditions_.extra_job_delay);
-  const NodeEnvironment environment{*process.credentials,     *process.executor, *process.file_system,
-                                    kSimulatedStateDirectory, random_(),         get_wall_clock(process),
-                                    &control_profile_,        &control_profile_, /*memory_limit_bytes=*/UINT64_MAX,
-                                    make_baseline_forwarder};
+  const NodeEnvironment environment{
+      *process.credentials,    *process.executor, *process.file_system, kSimulatedStateDirectory,          random_(),
+      get_wall_clock(process), &control_profile_, &control_profile_,    /*memory_limit_bytes=*/UINT64_MAX, &kBaselines};
 
   if (settings_.identity.role == Role::Satellite) {
     ASSIGN_OR_RETURN(process.node,

@@ -5,7 +5,6 @@
 
 #include "transfer/source/repair_timeout.hpp"
 #include "transfer/source/sender.hpp"
-#include "transfer/source/source_coding.hpp"
 
 namespace crossflow {
 
@@ -15,7 +14,8 @@ struct SendContext {
   Random random;
   Duration query_phase{static_cast<std::int64_t>(random() >> 24)};
   RepairTimeout repair_timeout;
-  std::unique_ptr<SourceCoding> coding = make_source_coding(settings.coding);
+  std::unique_ptr<SourceCoding> coding =
+      settings.make_baseline_coding != nullptr ? settings.make_baseline_coding() : std::make_unique<SourceCoding>();
   SenderCounters counters;
   std::size_t buffered_symbols = 0;  ///< Read or being read, and not yet taken.
 

@@ -6,10 +6,10 @@
 #include <vector>
 
 #include "base/executor.hpp"
-#include "base/modes.hpp"
 #include "forwarding/flow_source.hpp"
 #include "transfer/format/transfer_types.hpp"
 #include "transfer/source/intake.hpp"
+#include "transfer/source/source_coding.hpp"
 #include "wire/ground_message.hpp"
 
 namespace crossflow {
@@ -20,7 +20,7 @@ class Credentials;
 struct SenderSettings {
   SymbolFormat symbol_format;
   std::size_t generation_size = kMaxGenerationSymbols;
-  CodingMode coding = CodingMode::Recode;
+  SourceCodingFactory make_baseline_coding = nullptr;  ///< If set, it replaces SourceCoding.
   std::uint64_t express_file_bytes = 10'000'000;
   std::uint64_t striped_file_bytes = 1'000'000'000;
   Duration poll_interval = 1ms;

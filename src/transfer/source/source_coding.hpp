@@ -1,10 +1,8 @@
-// What a source sends to complete a generation. CodingMode::Recode is the product, and the other modes are baselines.
+// What a source sends to complete a generation. The testbed derives the baselines from SourceCoding.
 #pragma once
 
 #include <cstdint>
 #include <memory>
-
-#include "base/modes.hpp"
 
 namespace crossflow {
 
@@ -27,7 +25,10 @@ class SourceCoding {
   virtual ~SourceCoding() = default;
 
   /// Returns what to send, besides the originals of a whole generation.
-  [[nodiscard]] virtual DeficitRows select_rows(const GenerationDeficit& deficit) const = 0;
+  [[nodiscard]] virtual DeficitRows select_rows(const GenerationDeficit& deficit) const {
+    // The extra mixture lowers the probability of a second repair from 1/255 to 1/65,000.
+    return {.mixture_count = deficit.is_whole ? 0 : deficit.missing_count + 1};
+  }
   /// Returns whether reports must name the originals that have arrived.
   [[nodiscard]] virtual bool needs_original_masks() const { return false; }
   /// Returns whether a partly received generation is evidence of loss rather than of queueing.
@@ -36,6 +37,6 @@ class SourceCoding {
   virtual void record_first_pass(std::size_t /*size*/, std::size_t /*rank*/, std::size_t /*sent_count*/) {}
 };
 
-std::unique_ptr<SourceCoding> make_source_coding(CodingMode mode);
+using SourceCodingFactory = std::unique_ptr<SourceCoding> (*)();
 
 }  // namespace crossflow

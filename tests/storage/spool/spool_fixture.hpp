@@ -2,6 +2,7 @@
 #pragma once
 
 #include "storage/spool/pack_store.hpp"
+#include "storage/spool_format_1/spool_migration.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 #include "tests/storage/test_support.hpp"
 
@@ -66,8 +67,10 @@ struct SpoolFixture {
   }
 
   SimulatedDisk disk;
-  SpoolSettings settings{
-      .directory = "/state/spool", .capacity_bytes = 10 * kMegabyte, .binding_path = "/state/spool.id"};
+  SpoolSettings settings{.directory = "/state/spool",
+                         .capacity_bytes = 10 * kMegabyte,
+                         .binding_path = "/state/spool.id",
+                         .migrate_spool = migrate_spool};
   std::unique_ptr<SimulatedFileSystem> process;
   std::unique_ptr<Spool> spool;
 };

@@ -1,7 +1,7 @@
 // Spools of format 1 under faults. tests/system/test_upgrade.py uses those of the released executable.
 #include <gmock/gmock.h>
 
-#include "storage/spool/sqlite_vfs.hpp"
+#include "storage/spool_format_1/sqlite_vfs.hpp"
 #include "tests/storage/spool/spool_fixture.hpp"
 
 namespace crossflow {

@@ -1,6 +1,7 @@
 // Loss, delay, corruption, crashes and disk faults between a source and the ground.
 #include <utility>
 
+#include "testbed/baselines/baselines.hpp"
 #include "tests/transfer/transfer_network.hpp"
 
 namespace crossflow {
@@ -99,8 +100,9 @@ class CodingModeTest : public testing::TestWithParam<std::tuple<CodingMode, bool
 
 TEST_P(CodingModeTest, DeliversUnderSymbolLossWithLittleWaste) {
   const auto [coding, has_payload] = GetParam();
-  TransferNetwork network(
-      {.sender = {.symbol_format = {.has_payload = has_payload}, .coding = coding, .express_file_bytes = 0}});
+  TransferNetwork network({.sender = {.symbol_format = {.has_payload = has_payload},
+                                      .make_baseline_coding = kBaselines.get_source_coding(coding),
+                                      .express_file_bytes = 0}});
   set_symbol_loss(network, 0.2);
   const TestFile file = network.submit_file({.size = 20'000'000});
   ASSERT_TRUE(network.deliver_file(file));

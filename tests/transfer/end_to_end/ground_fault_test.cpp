@@ -1,6 +1,7 @@
 // Faults of ground nodes and their store, and the ledger's decisions.
 #include <utility>
 
+#include "testbed/baselines/baselines.hpp"
 #include "tests/transfer/transfer_network.hpp"
 
 namespace crossflow {
@@ -207,12 +208,14 @@ void inject_random_faults(TransferNetwork& network) {
 TEST(RandomFaultTest, DeliversEveryFileOnceAfterFaultsStop) {
   for (std::uint64_t seed = 0; seed < 90; ++seed) {
     SCOPED_TRACE(seed);
-    TransferNetwork network({.ground_count = 1 + seed / 3 % 3,
-                             .sender = {.coding = static_cast<CodingMode>(seed % 3), .striped_file_bytes = 600'000},
-                             .receiver = {.max_assembly_bytes = 300'000},
-                             .max_job_delay = 50ms,
-                             .symbols_per_step = 5,
-                             .seed = seed});
+    TransferNetwork network(
+        {.ground_count = 1 + seed / 3 % 3,
+         .sender = {.make_baseline_coding = kBaselines.get_source_coding(static_cast<CodingMode>(seed % 3)),
+                    .striped_file_bytes = 600'000},
+         .receiver = {.max_assembly_bytes = 300'000},
+         .max_job_delay = 50ms,
+         .symbols_per_step = 5,
+         .seed = seed});
     std::vector<TestFile> files;
     for (std::uint64_t index = 0; index < 12; ++index) {
       files.push_back(network.submit_file({std::to_string(index), network.random.draw_below(1000 << index), index}));

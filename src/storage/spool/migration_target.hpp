@@ -1,5 +1,4 @@
-// Converts a spool of format 1. The database stays the authority until every file has an entry, so a migration can be
-// interrupted and repeated at any point.
+// What a spool offers to SpoolSettings::migrate_spool.
 #pragma once
 
 #include "storage/spool/spool_encoding.hpp"
@@ -18,8 +17,5 @@ class MigrationTarget {
   /// Moves the file at `path` into the content directory, and reports it.
   virtual Result<> keep_damaged_file(const std::string& path, const Error& cause) = 0;
 };
-
-/// Does nothing if `directory` has no database. Removes the database only if it is intact and every file is imported.
-Result<> migrate_spool(FileSystem& file_system, const std::string& directory, MigrationTarget& target);
 
 }  // namespace crossflow

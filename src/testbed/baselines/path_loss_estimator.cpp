@@ -1,4 +1,4 @@
-#include "transfer/source/path_loss_estimator.hpp"
+#include "testbed/baselines/path_loss_estimator.hpp"
 
 #include <algorithm>
 #include <cmath>

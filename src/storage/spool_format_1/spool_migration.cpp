@@ -1,8 +1,8 @@
-#include "storage/spool/spool_migration.hpp"
+#include "storage/spool_format_1/spool_migration.hpp"
 
 #include <algorithm>
 
-#include "storage/spool/legacy_database.hpp"
+#include "storage/spool_format_1/legacy_database.hpp"
 
 namespace crossflow {
 namespace {

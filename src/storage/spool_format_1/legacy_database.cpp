@@ -1,8 +1,8 @@
-#include "storage/spool/legacy_database.hpp"
+#include "storage/spool_format_1/legacy_database.hpp"
 
 #include <algorithm>
 
-#include "storage/spool/sqlite_vfs.hpp"
+#include "storage/spool_format_1/sqlite_vfs.hpp"
 
 namespace crossflow {
 namespace {

@@ -1,4 +1,4 @@
-#include "storage/spool/sqlite_vfs.hpp"
+#include "storage/spool_format_1/sqlite_vfs.hpp"
 
 #include <algorithm>
 
