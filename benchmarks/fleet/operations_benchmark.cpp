@@ -58,7 +58,7 @@ void operate_fleet(benchmark::State& state) {
     for (NodeId id = satellite_count; id < fleet.ground_id; ++id)
       fleet.mesh.connect_nodes(id, fleet.random.draw_below(satellite_count), rate_mbps);
     fleet.update_routes();
-    CROSSFLOW_CHECK(fleet.run_until(60s, [&] { return fleet.get_max_age() != Duration::max(); }));
+    CROSSFLOW_CHECK(fleet.run_until([&] { return fleet.get_max_age() != Duration::max(); }, 60s));
 
     Crosslinks broken;
     Duration max_age{};
@@ -80,7 +80,7 @@ void operate_fleet(benchmark::State& state) {
         const commands::Command command = fleet.make_command(fleet.random.draw_below(satellite_count));
         submit_times.emplace(fleet.submit_command(command).value(), submit_time);
       }
-      fleet.run_until(start_time + kChurnInterval - fleet.mesh.now, collect_latencies);
+      fleet.run_until(collect_latencies, start_time + kChurnInterval - fleet.mesh.now);
       max_age = std::max(max_age, fleet.get_max_age());
     }
     std::ranges::sort(latencies);

@@ -56,18 +56,17 @@ void ControlMesh::add_flow(NodeId id, TenantKey tenant, double weight) {
   nodes_[id].controller->handle_input_change(now_);
 }
 
-void ControlMesh::run_for(Duration duration) {
-  for (const TimePoint end = now_ + duration; now_ < end; now_ += kPollInterval) {
-    for (Node& node : nodes_) {
-      if (node.is_paused) continue;
-      for (PortIndex port = 0; port < kPortCount; ++port) {
-        for (auto& inbox = node.ports[port].inbox; !inbox.empty() && inbox.front().first <= now_; inbox.pop_front()) {
-          node.controller->handle_message(port, inbox.front().second, now_);
-        }
+void ControlMesh::run_step() {
+  for (Node& node : nodes_) {
+    if (node.is_paused) continue;
+    for (PortIndex port = 0; port < kPortCount; ++port) {
+      for (auto& inbox = node.ports[port].inbox; !inbox.empty() && inbox.front().first <= now_; inbox.pop_front()) {
+        node.controller->handle_message(port, inbox.front().second, now_);
       }
-      node.controller->poll(now_);
     }
+    node.controller->poll(now_);
   }
+  now_ += kPollInterval;
 }
 
 PortIndex ControlMesh::find_port(NodeId id, std::optional<NodeId> peer) {

@@ -7,10 +7,11 @@
 #include "allocation/round_solver.hpp"
 #include "base/random.hpp"
 #include "control/controller.hpp"
+#include "testbed/virtual_fleet/virtual_time_driver.hpp"
 
 namespace crossflow {
 
-class ControlMesh {
+class ControlMesh : public VirtualTimeDriver {
  public:
   static constexpr Duration kPollInterval = 10ms;
   static constexpr PortIndex kPortCount = 5;
@@ -59,7 +60,7 @@ class ControlMesh {
   ControlSettings& get_default_settings() { return default_settings_; }
   /// The flow has an endless backlog.
   void add_flow(NodeId id, TenantKey tenant, double weight = 1);
-  void run_for(Duration duration);
+  void run_step() override;
 
   Node& get_node(NodeId id) { return nodes_[id]; }
   Controller& get_controller(NodeId id) { return *nodes_[id].controller; }
@@ -68,7 +69,7 @@ class ControlMesh {
   BytesPerSecond get_granted_rate(NodeId id);
   BytesPerSecond get_planned_rate(NodeId from, NodeId to);
   std::uint64_t sum_counter(std::uint64_t ControlCounters::* counter);
-  [[nodiscard]] TimePoint get_time() const { return now_; }
+  [[nodiscard]] TimePoint get_time() const override { return now_; }
 
  private:
   SatelliteAllocation get_recent_allocation(NodeId id);

@@ -12,6 +12,7 @@
 #include "link/link.hpp"
 #include "testbed/link_model/link_model.hpp"
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
+#include "testbed/virtual_fleet/virtual_time_driver.hpp"
 
 namespace crossflow {
 
@@ -258,7 +259,7 @@ struct LinkPairOptions {
   std::uint64_t seed = 1;
 };
 
-struct LinkPair {
+struct LinkPair : VirtualTimeDriver {
   explicit LinkPair(const LinkPairOptions& pair_options)
       : options(pair_options),
         forward({{options.start, options.end, 0, options.conditions}}, options.seed),
@@ -267,19 +268,11 @@ struct LinkPair {
         receiver(options.settings, {get_reverse_conditions().rate, get_planned_rate()},
                  {2, options.receiver_role, "receiver"}) {}
 
-  void run_step() {
+  [[nodiscard]] TimePoint get_time() const override { return now; }
+  void run_step() override {
     now += options.settings.poll_interval;
     sender.poll_link(reverse, forward, now);
     receiver.poll_link(forward, reverse, now);
-  }
-  /// Returns false if `timeout` passes first.
-  bool run_until(const std::function<bool()>& condition, Duration timeout) {
-    const TimePoint end = now + timeout;
-    while (!condition() && now < end) run_step();
-    return condition();
-  }
-  void run_for(Duration duration) {
-    run_until([] { return false; }, duration);
   }
   bool run_until_usable(Duration timeout = 5s) {
     return run_until([&] { return sender.get_status().is_usable && receiver.get_status().is_usable; }, timeout);

@@ -51,13 +51,15 @@ TEST_F(OperationsTest, ThinDownlinkSlowsTelemetryOfAllSatellitesEqually) {
     run_for(60s);
     std::size_t envelope_bytes = 0;
     Duration highest_age{};
-    run_until(300s, [&] {
-      for (const auto& [arrival_time, message] : mesh.nodes[kGateway].channels.at(kStation).messages) {
-        if (arrival_time <= mesh.now + 10ms) envelope_bytes += message.size();
-      }
-      highest_age = std::max(highest_age, get_max_age());
-      return false;
-    });
+    run_until(
+        [&] {
+          for (const auto& [arrival_time, message] : mesh.nodes[kGateway].channels.at(kStation).messages) {
+            if (arrival_time <= mesh.now + 10ms) envelope_bytes += message.size();
+          }
+          highest_age = std::max(highest_age, get_max_age());
+          return false;
+        },
+        300s);
     EXPECT_LT(envelope_bytes, Rate::from_megabits_per_second(rate_mbps) * 300s / 1000);
     EXPECT_LT(highest_age, max_age);
     for (const NodeTelemetry& node : get_snapshot().nodes) {

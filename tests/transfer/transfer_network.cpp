@@ -146,15 +146,6 @@ void TransferNetwork::run_step() {
   }
 }
 
-void TransferNetwork::run_for(Duration duration) {
-  for (const TimePoint end = now + duration; now < end;) run_step();
-}
-
-bool TransferNetwork::run_until(const std::function<bool()>& condition, Duration timeout) {
-  for (const TimePoint end = now + timeout; now < end && !condition();) run_step();
-  return condition();
-}
-
 bool TransferNetwork::run_until_sent(const TestFile& file, double fraction) {
   return run_until(
       [&] { return static_cast<double>(get_status(file).sent_bytes) >= fraction * static_cast<double>(file.size); });

@@ -14,6 +14,7 @@
 #include "testbed/simulator/omitted_content.hpp"
 #include "testbed/simulator/omitted_payload.hpp"
 #include "testbed/simulator/virtual_executor.hpp"
+#include "testbed/virtual_fleet/virtual_time_driver.hpp"
 #include "transfer/ground/receiver.hpp"
 #include "transfer/source/sender.hpp"
 
@@ -78,7 +79,7 @@ struct TransferNetworkSettings {
   std::uint64_t seed = 1;
 };
 
-class TransferNetwork : private ReceiverObserver {
+class TransferNetwork : public VirtualTimeDriver, private ReceiverObserver {
  public:
   struct Source {
     SimulatedDisk disk;
@@ -114,9 +115,8 @@ class TransferNetwork : private ReceiverObserver {
   Result<TransferStatus> apply_change(const std::function<void(Sender::ChangeCallback)>& start);
   Result<TransferStatus> cancel_file(const TestFile& file);
 
-  void run_step();
-  void run_for(Duration duration);
-  [[nodiscard]] bool run_until(const std::function<bool()>& condition, Duration timeout = 60s);
+  [[nodiscard]] TimePoint get_time() const override { return now; }
+  void run_step() override;
   [[nodiscard]] bool run_until_sent(const TestFile& file, double fraction);
   /// Returns the state at the timeout if it does not become final.
   TransferState run_until_final(const TestFile& file, Duration timeout = 60s);

@@ -35,7 +35,7 @@ struct OperatedProcess final : OperationsEndpoint {
 };
 
 /// The satellites have the lowest IDs, and the ground nodes the highest, from `ground_id` on.
-struct OperatedFleet {
+struct OperatedFleet : VirtualTimeDriver {
   static constexpr WallClock kWallClock{1'800'000'000s};
 
   OperatedFleet(NodeId satellites, NodeId stations, NodeId ground_count = 1)
@@ -110,7 +110,8 @@ struct OperatedFleet {
     }
   }
 
-  void run_step() {
+  [[nodiscard]] TimePoint get_time() const override { return mesh.now; }
+  void run_step() override {
     constexpr NodeId kStepsPerReport = TelemetryReporter::kInterval / 10ms;
     for (NodeId id = mesh.now.time_since_epoch() / 10ms % kStepsPerReport; id < satellite_count;
          id += kStepsPerReport) {
@@ -123,15 +124,8 @@ struct OperatedFleet {
     mesh.run_step();
   }
 
-  bool run_until(Duration timeout, const std::function<bool()>& is_done) {
-    for (const TimePoint end = mesh.now + timeout; mesh.now < end && !is_done();) run_step();
-    return is_done();
-  }
-  void run_for(Duration duration) {
-    run_until(duration, [] { return false; });
-  }
   CommandState wait_for_command(std::uint64_t id, Duration timeout) {
-    run_until(timeout, [&] { return is_final(get_state(id)); });
+    run_until([&] { return is_final(get_state(id)); }, timeout);
     return get_state(id);
   }
 

@@ -9,6 +9,7 @@
 #include "fleet_documents/fleet_agent.hpp"
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
+#include "testbed/virtual_fleet/virtual_time_driver.hpp"
 
 namespace crossflow {
 
@@ -87,7 +88,7 @@ struct TestFleetNode final : FleetTransport, Executor {
   bool has_input = true;
 };
 
-struct TestFleet {
+struct TestFleet : VirtualTimeDriver {
   explicit TestFleet(NodeId node_count) {
     for (NodeId id = 0; id < node_count; ++id) nodes.emplace_back(id);
   }
@@ -116,7 +117,8 @@ struct TestFleet {
     nodes[id].poll(now);
   }
 
-  void run_step() {
+  [[nodiscard]] TimePoint get_time() const override { return now; }
+  void run_step() override {
     now += 10ms;
     for (TestFleetNode& node : nodes) {
       for (auto& [port, channel] : node.channels) {
@@ -130,15 +132,10 @@ struct TestFleet {
     for (TestFleetNode& node : nodes) node.poll(now);
   }
 
-  void run_for(Duration duration) {
-    for (const TimePoint end = now + duration; now < end;) run_step();
-  }
-
   /// Returns false if `predicate` does not hold for every node within `timeout`.
   template <typename Predicate>
   bool run_until_all(Duration timeout, Predicate predicate) {
-    for (const TimePoint end = now + timeout; now < end && !std::ranges::all_of(nodes, predicate);) run_step();
-    return std::ranges::all_of(nodes, predicate);
+    return run_until([&] { return std::ranges::all_of(nodes, predicate); }, timeout);
   }
 
   /// `publish` is a publishing member function of FleetAgent.
