@@ -280,7 +280,7 @@ paths:
       operationId: getPolicyDocuments
       summary: Get the signed settings and revocations.
       responses:
-        "200": { description: A DocumentList (src/fleet_documents/fleet.proto)., content: { application/x-protobuf: {} } }
+        "200": { description: A DocumentList (src/fleet_channel/fleet.proto)., content: { application/x-protobuf: {} } }
         default: { $ref: "#/components/responses/Error" }
     post:
       operationId: publishPolicyDocuments

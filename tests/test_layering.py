@@ -8,10 +8,11 @@ import pytest
 FLIGHT_LAYERS = [
     "base",
     "bargaining coding crypto storage/naming text wire",
-    "allocation link storage/file_system tenant_access transfer/format",
+    "allocation fleet_channel link storage/file_system tenant_access transfer/format",
     "control forwarding storage/spool",
     "fleet_documents storage/spool_format_1 transfer/source",
-    "commands node/common",
+    "commands fleet_agent",
+    "node/common",
     "api node/satellite",
     "client daemon/runtime telemetry",
     "daemon/http daemon/udp daemon/watch",

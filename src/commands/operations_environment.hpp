@@ -2,7 +2,7 @@
 #pragma once
 
 #include "commands/signed_command.hpp"
-#include "fleet_documents/operations_router.hpp"
+#include "fleet_channel/operations_router.hpp"
 #include "storage/file_system/file_system.hpp"
 
 namespace crossflow {

@@ -1,7 +1,7 @@
 #include "commands/signed_command.hpp"
 
 #include "crypto/certificate_subject.hpp"
-#include "fleet_documents/fleet_messages.hpp"
+#include "fleet_channel/fleet_messages.hpp"
 #include "fleet_documents/fleet_plan.hpp"
 #include "fleet_documents/signed_document.hpp"
 #include "storage/naming/names.hpp"

@@ -3,9 +3,9 @@
 
 #include <map>
 
+#include "base/serial_executor.hpp"
 #include "commands/operations_environment.hpp"
 #include "commands/partial_upload.hpp"
-#include "fleet_documents/serial_executor.hpp"
 
 namespace crossflow {
 

@@ -1,6 +1,6 @@
 #include "fleet_documents/fleet_plan.hpp"
 
-#include "fleet_documents/fleet_messages.hpp"
+#include "fleet_channel/fleet_messages.hpp"
 #include "fleet_documents/link_block.hpp"
 #include "fleet_documents/signed_document.hpp"
 

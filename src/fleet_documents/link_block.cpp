@@ -8,7 +8,7 @@
 
 #include "crypto/certificate_subject.hpp"
 #include "crypto/sha256.hpp"
-#include "fleet_documents/fleet_messages.hpp"
+#include "fleet_channel/fleet_messages.hpp"
 #include "fleet_documents/signed_document.hpp"
 
 namespace crossflow {

@@ -3,7 +3,7 @@
 #include <map>
 #include <tuple>
 
-#include "fleet_documents/fleet_messages.hpp"
+#include "fleet_channel/fleet_messages.hpp"
 #include "fleet_documents/link_block.hpp"
 #include "fleet_documents/signed_document.hpp"
 

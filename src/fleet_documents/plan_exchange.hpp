@@ -4,10 +4,10 @@
 #include <map>
 
 #include "base/random.hpp"
+#include "base/serial_executor.hpp"
+#include "fleet_channel/fleet_transport.hpp"
 #include "fleet_documents/fleet_status.hpp"
-#include "fleet_documents/fleet_transport.hpp"
 #include "fleet_documents/plan_store.hpp"
-#include "fleet_documents/serial_executor.hpp"
 
 namespace crossflow {
 

@@ -1,6 +1,6 @@
 #include "fleet_documents/policy_exchange.hpp"
 
-#include "fleet_documents/fleet_messages.hpp"
+#include "fleet_channel/fleet_messages.hpp"
 
 namespace crossflow {
 namespace {

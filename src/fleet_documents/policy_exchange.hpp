@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "fleet_documents/fleet_transport.hpp"
+#include "fleet_channel/fleet_transport.hpp"
 #include "fleet_documents/policy_replica.hpp"
 
 namespace crossflow {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "crypto/certificate_subject.hpp"
-#include "fleet_documents/fleet_messages.hpp"
+#include "fleet_channel/fleet_messages.hpp"
 
 namespace crossflow {
 namespace {

@@ -3,7 +3,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "crypto/sha256.hpp"
-#include "fleet_documents/fleet_messages.hpp"
+#include "fleet_channel/fleet_messages.hpp"
 
 namespace crossflow {
 namespace {

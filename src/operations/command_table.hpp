@@ -4,8 +4,8 @@
 #include <map>
 
 #include "base/random.hpp"
+#include "base/serial_executor.hpp"
 #include "commands/operations_environment.hpp"
-#include "fleet_documents/serial_executor.hpp"
 #include "operations/upload_store.hpp"
 
 namespace crossflow {

@@ -6,7 +6,7 @@
 #include <map>
 
 #include "api/api_types.hpp"
-#include "fleet_documents/operations_router.hpp"
+#include "fleet_channel/operations_router.hpp"
 
 namespace crossflow {
 

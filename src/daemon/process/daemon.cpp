@@ -22,7 +22,7 @@
 #include "daemon/runtime/signals.hpp"
 #include "daemon/runtime/worker_pool.hpp"
 #include "daemon/udp/port_connector.hpp"
-#include "fleet_documents/fleet_agent.hpp"
+#include "fleet_agent/fleet_agent.hpp"
 #include "node/common/node.hpp"
 #include "node/common/round_executor.hpp"
 #include "telemetry/telemetry_reporter.hpp"

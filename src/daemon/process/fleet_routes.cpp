@@ -4,8 +4,8 @@
 
 #include "daemon/http/request_parameters.hpp"
 #include "daemon/runtime/task_queue.hpp"
-#include "fleet_documents/fleet_agent.hpp"
-#include "fleet_documents/node_roster.hpp"
+#include "fleet_agent/fleet_agent.hpp"
+#include "fleet_agent/node_roster.hpp"
 #include "fleet_documents/policy_replica.hpp"
 
 namespace crossflow {

@@ -3,7 +3,7 @@
 
 #include "commands/command_runner.hpp"
 #include "daemon/runtime/log.hpp"
-#include "fleet_documents/fleet_agent.hpp"
+#include "fleet_agent/fleet_agent.hpp"
 #include "node/common/node.hpp"
 
 namespace crossflow {

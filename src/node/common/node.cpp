@@ -1,7 +1,7 @@
 #include "node/common/node.hpp"
 
-#include "fleet_documents/fleet_agent.hpp"
-#include "fleet_documents/node_roster.hpp"
+#include "fleet_agent/fleet_agent.hpp"
+#include "fleet_agent/node_roster.hpp"
 #include "forwarding/routed_message.hpp"
 #include "node/common/node_seeds.hpp"
 #include "node/common/node_statistics.hpp"

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/component_fault.hpp"
-#include "fleet_documents/fleet_transport.hpp"
+#include "fleet_channel/fleet_transport.hpp"
 #include "forwarding/credit_pool.hpp"
 #include "forwarding/egress.hpp"
 #include "link/key_offer.hpp"

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/component_fault.hpp"
-#include "fleet_documents/store_witness.hpp"
+#include "fleet_agent/store_witness.hpp"
 #include "storage/store/guarded_store.hpp"
 #include "transfer/ground/store_monitor.hpp"
 

@@ -1,6 +1,6 @@
 // Mistakes with a store's permanent records. The evidence of one is a history entry that a node remembers and the store
 // lacks, or a receipt whose ledger record is gone.
-#include "fleet_documents/fleet_agent.hpp"
+#include "fleet_agent/fleet_agent.hpp"
 #include "node/ground/ground_node.hpp"
 #include "storage/store/store_history.hpp"
 #include "testbed/fault_trials/file_tree.hpp"

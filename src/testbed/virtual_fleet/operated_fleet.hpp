@@ -3,7 +3,7 @@
 
 #include "api/node_report.hpp"
 #include "commands/command_runner.hpp"
-#include "fleet_documents/node_roster.hpp"
+#include "fleet_channel/operations_router.hpp"
 #include "operations/command_queue.hpp"
 #include "operations/fleet_table.hpp"
 #include "storage/store/store_backend.hpp"
@@ -105,7 +105,7 @@ struct OperatedFleet : VirtualTimeDriver {
       }
     }
     for (NodeId id = 0; id < satellite_count; ++id) {
-      mesh.nodes[id].agent->get_roster().set_port_to_ground(next_hops[id]);
+      mesh.nodes[id].agent->get_operations_router().set_port_to_ground(next_hops[id]);
       mesh.nodes[id].has_input = true;
     }
   }

@@ -6,7 +6,7 @@
 
 #include "base/executor.hpp"
 #include "base/random.hpp"
-#include "fleet_documents/fleet_agent.hpp"
+#include "fleet_agent/fleet_agent.hpp"
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 #include "testbed/virtual_fleet/virtual_time_driver.hpp"

@@ -4,7 +4,7 @@
 #include "control/message_codec.hpp"
 #include "control/state_codec.hpp"
 #include "crypto/sha256.hpp"
-#include "fleet_documents/fleet.pb.h"
+#include "fleet_channel/fleet.pb.h"
 #include "fleet_documents/fleet_plan.hpp"
 #include "fleet_documents/policy_replica.hpp"
 #include "forwarding/exit_routes.hpp"

@@ -2,7 +2,7 @@
 // input alters one layer of their traffic behind the cipher, as an authenticated but faulty peer would.
 #include <deque>
 
-#include "fleet_documents/fleet_agent.hpp"
+#include "fleet_agent/fleet_agent.hpp"
 #include "node/ground/ground_node.hpp"
 #include "node/ground/station_node.hpp"
 #include "node/satellite/satellite_node.hpp"

@@ -1,9 +1,9 @@
-#include "fleet_documents/node_roster.hpp"
+#include "fleet_agent/node_roster.hpp"
 
 #include <utility>
 
 #include "crypto/certificate_subject.hpp"
-#include "fleet_documents/fleet_messages.hpp"
+#include "fleet_channel/fleet_messages.hpp"
 #include "fleet_documents/fleet_plan.hpp"
 #include "storage/naming/names.hpp"
 
@@ -12,8 +12,6 @@ namespace {
 
 /// The interval equals the uptime between these limits, because mistakes are made at a start.
 constexpr Duration kMinInterval = 4s;
-/// Ends routing loops.
-constexpr std::uint32_t kMaxHopCount = 200;
 /// A restart looks like an overlap only if every announcement of the old process was delayed by more than this.
 constexpr Duration kMinOverlap = 3s;
 constexpr Duration kProcessLifetime = 3 * NodeRoster::kMaxInterval;
@@ -26,13 +24,9 @@ bool NodeRoster::Process::may_precede(const Process& other) const {
   return get_end_time() - other.start_time <= (is_confirmed ? kMinOverlap : kMaxInterval);
 }
 
-void NodeRoster::handle_session_change(PortIndex port, std::optional<Role> peer_role) {
-  if (identity_.role == Role::Satellite) return;
-  std::erase(output_ports_, port);
-  if (peer_role != (identity_.role == Role::Ground ? Role::Station : Role::Ground)) return;
-  output_ports_.push_back(port);
+void NodeRoster::handle_session_change(std::optional<Role> peer_role) {
   // A ground node needs only one station to reach the others.
-  if (identity_.role == Role::Station) send_time_.reset();
+  if (identity_.role == Role::Station && peer_role == Role::Ground) send_time_.reset();
 }
 
 void NodeRoster::set_neighbor_id(PortIndex port, std::optional<NodeId> peer_id) {
@@ -46,14 +40,9 @@ RosterEntry NodeRoster::make_own_entry() const {
           !cloned_neighbor_ports_.empty()};
 }
 
-void NodeRoster::set_port_to_ground(std::optional<PortIndex> port) {
-  output_ports_.clear();
-  if (port) output_ports_.push_back(*port);
-}
-
 Result<> NodeRoster::handle_announcement(PortIndex port, const fleet::NodeAnnouncement& announcement) {
   RETURN_IF_ERROR(check_subject_name(announcement.name()));
-  if (announcement.hop_count() >= kMaxHopCount) return {};
+  if (announcement.hop_count() >= OperationsRouter::kMaxHopCount) return {};
   // A setting can name only a domain that follows the rules for tenant names.
   const std::string domain = validate_tenant_name(announcement.domain()) ? announcement.domain() : "";
   received_.push_back({.entry = {announcement.id(), announcement.name(), announcement.port_count(), domain,
@@ -70,15 +59,15 @@ void NodeRoster::poll(TimePoint now) {
   if (!start_time_) start_time_ = now;
   for (const Announcement& announcement : std::exchange(received_, {}))
     identity_.role == Role::Ground ? record_announcement(announcement, now) : send_announcement(announcement, now);
-  if (output_ports_.empty() || send_time_ > now) return;
-  const Announcement announcement{make_own_entry(), instance_, now - *start_time_};
+  if (!router_.has_next_hop() || send_time_ > now) return;
+  const Announcement announcement{make_own_entry(), router_.get_instance(), now - *start_time_};
   send_time_ = now + std::clamp(announcement.uptime, kMinInterval, kMaxInterval);
   record_announcement(announcement, now);
   send_announcement(announcement, now);
 }
 
 OptionalTime NodeRoster::get_wake_time() const {
-  return output_ports_.empty() ? std::nullopt : OptionalTime(send_time_.value_or(poll_time_));
+  return router_.has_next_hop() ? OptionalTime(send_time_.value_or(poll_time_)) : std::nullopt;
 }
 
 void NodeRoster::send_announcement(const Announcement& announcement, TimePoint now) {
@@ -92,9 +81,7 @@ void NodeRoster::send_announcement(const Announcement& announcement, TimePoint n
   encoded.set_instance(announcement.instance);
   encoded.set_uptime_ms(announcement.uptime / 1ms);
   encoded.set_hop_count(announcement.hop_count);
-  for (const PortIndex port : output_ports_) {
-    if (port != announcement.arrival_port) transport_.send_fleet_message(port, encode_protobuf(message), now);
-  }
+  router_.forward_to_ground(message, announcement.arrival_port, now);
 }
 
 void NodeRoster::record_announcement(const Announcement& announcement, TimePoint now) {

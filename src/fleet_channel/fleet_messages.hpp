@@ -1,7 +1,7 @@
-// Converts the messages of fleet.proto to and from bytes. Internal to this module.
+// Converts the messages of fleet.proto to and from bytes.
 #pragma once
 
-#include "fleet_documents/fleet.pb.h"
+#include "fleet_channel/fleet.pb.h"
 #include "wire/protobuf_bytes.hpp"
 
 namespace crossflow::fleet {

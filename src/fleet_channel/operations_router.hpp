@@ -1,4 +1,4 @@
-// Carries telemetry and commands between the ground nodes and every other node (docs/operations.md).
+// Carries announcements, telemetry and commands between the ground nodes and every other node (docs/operations.md).
 #pragma once
 
 #include <deque>
@@ -7,14 +7,14 @@
 #include <vector>
 
 #include "base/random.hpp"
-#include "fleet_documents/fleet_transport.hpp"
+#include "fleet_channel/fleet_transport.hpp"
 
 namespace crossflow {
 
-class NodeRoster;
 namespace fleet {
+class Message;
 class OperationsEnvelope;
-}
+}  // namespace fleet
 
 /// The values are part of the wire format. A relay forwards topics that it does not know.
 enum class OperationsTopic : std::uint8_t {
@@ -60,12 +60,17 @@ class OperationsRouter {
   /// Limit on the part of any link's capacity that periodic messages use, with their framing.
   static constexpr double kPeriodicFraction = 0.0009;
 
-  /// `roster` supplies the next hop toward the ground. The referenced objects must outlive the router.
-  OperationsRouter(NodeIdentity identity, const NodeRoster& roster, FleetTransport& transport, std::uint64_t seed);
+  /// Ends routing loops.
+  static constexpr int kMaxHopCount = 200;
+
+  /// `transport` must outlive the router.
+  OperationsRouter(NodeIdentity identity, FleetTransport& transport, std::uint64_t seed);
 
   /// `endpoint` must exist during every later poll().
   void add_endpoint(OperationsEndpoint& endpoint) { endpoints_.push_back(&endpoint); }
 
+  /// For a satellite: its next hop, or nullopt without a path.
+  void set_port_to_ground(std::optional<PortIndex> port);
   /// These two do not call the transport. `peer_role` is nullopt at the end of a session.
   void handle_session_change(PortIndex port, std::optional<Role> peer_role);
   void handle_envelope(PortIndex port, const fleet::OperationsEnvelope& encoded);
@@ -77,11 +82,15 @@ class OperationsRouter {
   void send_periodic(OperationsTopic topic, std::string payload, TimePoint now);
   /// Sends to all ground nodes at once. Returns false without a path.
   bool send_to_ground(OperationsTopic topic, std::string payload, TimePoint now);
+  /// Sends a message that has no envelope one hop toward the ground nodes, also over links without OperationsLink.
+  void forward_to_ground(const fleet::Message& message, std::optional<PortIndex> arrival_port, TimePoint now);
   /// For a ground node. A Chunk is dropped at a busy link, so that uploads do not delay other messages.
   void send_to_node(OperationsTopic topic, std::string payload, NodeRoute route, TimePoint now);
   /// For a ground node: floods all satellites. Returns false without a station.
   bool send_to_all(OperationsTopic topic, std::string payload, TimePoint now);
 
+  [[nodiscard]] bool has_next_hop() const { return !next_hops_.empty(); }
+  /// As has_next_hop(), but for envelopes.
   [[nodiscard]] bool has_path_to_ground() const { return !get_ports_to_ground().empty(); }
   /// Returns what periodic messages may use on the next hop.
   [[nodiscard]] Rate get_periodic_rate() const;
@@ -115,12 +124,12 @@ class OperationsRouter {
   void send_snapshots(TimePoint now);
 
   const NodeIdentity identity_;
-  const NodeRoster& roster_;
   FleetTransport& transport_;
   Random random_;
   const std::uint32_t instance_;
   std::vector<OperationsEndpoint*> endpoints_;
   std::map<PortIndex, Role> peer_roles_;
+  std::vector<PortIndex> next_hops_;  // A satellite's one, a station's ground nodes, or a ground node's stations.
   std::vector<std::pair<Envelope, Duration>> received_;  // Since the last poll, each with its age.
   std::deque<std::uint32_t> recent_floods_;
   bool is_route_due_ = true;

@@ -1,12 +1,13 @@
-// Receives, stores and forwards the operator's signed documents: tenant settings, revocations and contact plans.
+// A node's end of the fleet channel. It stores and forwards the operator's signed documents, and passes every other
+// message to the router, the roster or the store witness.
 #pragma once
 
 #include <memory>
 
 #include "base/component_fault.hpp"
 #include "base/policy.hpp"
+#include "fleet_channel/fleet_transport.hpp"
 #include "fleet_documents/fleet_status.hpp"
-#include "fleet_documents/fleet_transport.hpp"
 
 namespace crossflow {
 

@@ -1,9 +1,9 @@
 // What the fleet remembers about its stores and its nodes.
 #include <gtest/gtest.h>
 
-#include "fleet_documents/fleet.pb.h"
-#include "fleet_documents/node_roster.hpp"
-#include "fleet_documents/store_witness.hpp"
+#include "fleet_agent/node_roster.hpp"
+#include "fleet_agent/store_witness.hpp"
+#include "fleet_channel/fleet.pb.h"
 #include "testbed/virtual_fleet/test_fleet.hpp"
 
 namespace crossflow {
@@ -65,7 +65,9 @@ class NodeRosterTest : public testing::Test {
   }
 
   TestFleetNode transport_{9};
-  NodeRoster roster_{{9, Role::Ground, "ground"}, 1, "", 1, transport_};
+  const NodeIdentity identity_{9, Role::Ground, "ground"};
+  OperationsRouter router_{identity_, transport_, /*seed=*/1};
+  NodeRoster roster_{identity_, 1, "", router_};
 };
 
 TEST_F(NodeRosterTest, ReportsOverlappingProcessesUntilOneHasEnded) {

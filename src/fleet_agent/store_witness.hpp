@@ -3,8 +3,8 @@
 #pragma once
 
 #include "base/executor.hpp"
+#include "fleet_channel/fleet_transport.hpp"
 #include "fleet_documents/fleet_status.hpp"
-#include "fleet_documents/fleet_transport.hpp"
 #include "storage/naming/known_stores.hpp"
 
 namespace crossflow {

@@ -1,8 +1,8 @@
-#include "fleet_documents/store_witness.hpp"
+#include "fleet_agent/store_witness.hpp"
 
 #include <utility>
 
-#include "fleet_documents/fleet_messages.hpp"
+#include "fleet_channel/fleet_messages.hpp"
 #include "fleet_documents/signed_document.hpp"
 #include "storage/file_system/file_system.hpp"
 

@@ -6,7 +6,7 @@
 #include <set>
 #include <vector>
 
-#include "fleet_documents/fleet_transport.hpp"
+#include "fleet_channel/operations_router.hpp"
 
 namespace crossflow {
 
@@ -29,28 +29,19 @@ class NodeRoster {
  public:
   static constexpr Duration kMaxInterval = 60s;
 
-  /// `instance` must differ at each start. `transport` must outlive the roster.
-  NodeRoster(NodeIdentity identity, std::size_t port_count, std::string domain, std::uint32_t instance,
-             FleetTransport& transport)
-      : identity_(std::move(identity)),
-        port_count_(port_count),
-        domain_(std::move(domain)),
-        instance_(instance),
-        transport_(transport) {}
+  /// `router` must outlive this object.
+  NodeRoster(NodeIdentity identity, std::size_t port_count, std::string domain, OperationsRouter& router)
+      : identity_(std::move(identity)), port_count_(port_count), domain_(std::move(domain)), router_(router) {}
 
   void add_port() { ++port_count_; }
   /// `peer_role` is nullopt at the end of a session.
-  void handle_session_change(PortIndex port, std::optional<Role> peer_role);
+  void handle_session_change(std::optional<Role> peer_role);
   /// A clone has no route through its original, so the original reports it. `peer_id` is nullopt without a session.
   void set_neighbor_id(PortIndex port, std::optional<NodeId> peer_id);
-  /// For a satellite: its next hop, or nullopt without a path.
-  void set_port_to_ground(std::optional<PortIndex> port);
   Result<> handle_announcement(PortIndex port, const fleet::NodeAnnouncement& announcement);
   void poll(TimePoint now);
   [[nodiscard]] OptionalTime get_wake_time() const;
 
-  /// Returns a satellite's next hop, a station's ground nodes, or a ground node's stations.
-  [[nodiscard]] std::span<const PortIndex> get_output_ports() const { return output_ports_; }
   /// Ordered by ID. Only a ground node lists other nodes than itself.
   [[nodiscard]] std::vector<RosterEntry> get_entries() const;
 
@@ -84,16 +75,14 @@ class NodeRoster {
   const NodeIdentity identity_;
   std::size_t port_count_;
   const std::string domain_;
-  const std::uint32_t instance_;
-  FleetTransport& transport_;
+  OperationsRouter& router_;
 
   std::set<PortIndex> cloned_neighbor_ports_;
-  std::vector<PortIndex> output_ports_;
   std::vector<Announcement> received_;  // Since the last poll.
   std::map<NodeId, Member> members_;
   OptionalTime start_time_;
   TimePoint poll_time_;
-  OptionalTime send_time_;  // nullopt if an announcement is due as soon as there is an output port.
+  OptionalTime send_time_;  // nullopt if an announcement is due as soon as there is a next hop.
 };
 
 }  // namespace crossflow

@@ -1,16 +1,13 @@
-#include "fleet_documents/operations_router.hpp"
+#include "fleet_channel/operations_router.hpp"
 
 #include <utility>
 
 #include "crypto/certificate_subject.hpp"
-#include "fleet_documents/fleet_messages.hpp"
-#include "fleet_documents/node_roster.hpp"
+#include "fleet_channel/fleet_messages.hpp"
 
 namespace crossflow {
 namespace {
 
-/// Ends routing loops.
-constexpr int kMaxHopCount = 200;
 /// The envelope without its name and route, and the control packet that carries it.
 constexpr std::size_t kFramingBytes = 64;
 constexpr std::size_t kMaxSnapshotQueueBytes = 8 << 20;
@@ -26,10 +23,8 @@ std::size_t get_max_bytes_before_chunk(Rate capacity) {
 
 }  // namespace
 
-OperationsRouter::OperationsRouter(NodeIdentity identity, const NodeRoster& roster, FleetTransport& transport,
-                                   std::uint64_t seed)
+OperationsRouter::OperationsRouter(NodeIdentity identity, FleetTransport& transport, std::uint64_t seed)
     : identity_(std::move(identity)),
-      roster_(roster),
       transport_(transport),
       random_(seed),
       instance_(static_cast<std::uint32_t>(random_())) {}
@@ -37,6 +32,14 @@ OperationsRouter::OperationsRouter(NodeIdentity identity, const NodeRoster& rost
 void OperationsRouter::handle_session_change(PortIndex port, std::optional<Role> peer_role) {
   peer_roles_.erase(port);
   if (peer_role) peer_roles_.emplace(port, *peer_role);
+  if (identity_.role == Role::Satellite) return;
+  std::erase(next_hops_, port);
+  if (peer_role == (identity_.role == Role::Ground ? Role::Station : Role::Ground)) next_hops_.push_back(port);
+}
+
+void OperationsRouter::set_port_to_ground(std::optional<PortIndex> port) {
+  next_hops_.clear();
+  if (port) next_hops_.push_back(*port);
 }
 
 void OperationsRouter::handle_envelope(PortIndex port, const fleet::OperationsEnvelope& encoded) {
@@ -59,7 +62,7 @@ void OperationsRouter::poll(TimePoint now) {
   }
   if (identity_.role == Role::Satellite && !endpoints_.empty()) {
     // Commands wait for a satellite that is cut off, so it announces the end of each outage.
-    is_route_due_ |= roster_.get_output_ports().empty();
+    is_route_due_ |= next_hops_.empty();
     if (is_route_due_) is_route_due_ = !send_to_ground(OperationsTopic::Route, "", now);
   }
   for (OperationsEndpoint* endpoint : endpoints_) endpoint->poll(now);
@@ -81,6 +84,13 @@ void OperationsRouter::send_periodic(OperationsTopic topic, std::string payload,
 bool OperationsRouter::send_to_ground(OperationsTopic topic, std::string payload, TimePoint now) {
   const Envelope envelope = make_envelope(Delivery::ToGround, topic, std::move(payload), now);
   return send_envelope(envelope, get_ports_to_ground(), now) > 0;
+}
+
+void OperationsRouter::forward_to_ground(const fleet::Message& message, std::optional<PortIndex> arrival_port,
+                                         TimePoint now) {
+  for (const PortIndex port : next_hops_) {
+    if (port != arrival_port) transport_.send_fleet_message(port, encode_protobuf(message), now);
+  }
 }
 
 void OperationsRouter::send_to_node(OperationsTopic topic, std::string payload, NodeRoute route, TimePoint now) {
@@ -107,7 +117,7 @@ OperationsRouter::Envelope OperationsRouter::make_envelope(Delivery delivery, Op
 
 std::vector<PortIndex> OperationsRouter::get_ports_to_ground() const {
   std::vector<PortIndex> ports;
-  for (const PortIndex port : roster_.get_output_ports()) {
+  for (const PortIndex port : next_hops_) {
     if (!transport_.get_operations_link(port)) continue;
     ports.push_back(port);
     if (identity_.role == Role::Ground) break;  // One station reaches the other ground nodes.

@@ -1,11 +1,11 @@
-#include "fleet_documents/fleet_agent.hpp"
+#include "fleet_agent/fleet_agent.hpp"
 
-#include "fleet_documents/fleet_messages.hpp"
-#include "fleet_documents/node_roster.hpp"
-#include "fleet_documents/operations_router.hpp"
+#include "fleet_agent/node_roster.hpp"
+#include "fleet_agent/store_witness.hpp"
+#include "fleet_channel/fleet_messages.hpp"
+#include "fleet_channel/operations_router.hpp"
 #include "fleet_documents/plan_exchange.hpp"
 #include "fleet_documents/policy_exchange.hpp"
-#include "fleet_documents/store_witness.hpp"
 
 namespace crossflow {
 namespace {
@@ -28,9 +28,8 @@ struct FleetAgent::State {
   std::optional<PlanExchange> plan_exchange;  // Constructed after the revocations are loaded.
   StoreWitness store_witness{
       credentials.get_identity().role, settings.directory, file_system, executor, transport, errors};
-  NodeRoster roster{credentials.get_identity(), settings.port_count, settings.domain,
-                    static_cast<std::uint32_t>(mix_bits(settings.seed)), transport};
-  OperationsRouter operations_router{credentials.get_identity(), roster, transport, derive_seed(settings.seed, 1)};
+  OperationsRouter operations_router{credentials.get_identity(), transport, derive_seed(settings.seed, 1)};
+  NodeRoster roster{credentials.get_identity(), settings.port_count, settings.domain, operations_router};
   std::set<PortIndex> session_ports;
 
   std::shared_ptr<const FleetPolicy> effective_policy = settings.configured_policy;
@@ -74,7 +73,7 @@ void FleetAgent::add_port() {
 void FleetAgent::handle_session_change(PortIndex port, std::optional<Role> peer_role) {
   const bool is_up = peer_role.has_value();
   state_->store_witness.handle_session_change(port, peer_role);
-  state_->roster.handle_session_change(port, peer_role);
+  state_->roster.handle_session_change(peer_role);
   state_->operations_router.handle_session_change(port, peer_role);
   state_->session_ports.erase(port);
   if (is_up) state_->session_ports.insert(port);

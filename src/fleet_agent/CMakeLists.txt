@@ -1,0 +1,1 @@
+crossflow_add_module(fleet_agent crossflow_fleet_documents)

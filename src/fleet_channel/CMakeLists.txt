@@ -1,0 +1,1 @@
+crossflow_add_module(fleet_channel crossflow_crypto crossflow_wire)

@@ -1,1 +1,0 @@
-crossflow_add_tests(fleet_documents crossflow_fleet_documents crossflow_simulated_credentials crossflow_simulated_disk)
