@@ -44,6 +44,7 @@ void UploadReceiver::start_upload(const VerifiedCommand& command, CommitFunction
 
   Upload added{request.name(),
                request.size(),
+               get_partial_id(request) ^ command.body.nonce(),
                {environment_.file_system, *upload_directory_, request},
                std::move(commit),
                std::move(callback)};
@@ -137,6 +138,7 @@ void UploadReceiver::request_chunks(std::uint64_t id, Upload& upload, TimePoint 
     commands::ChunkRequest request;
     request.set_command_id(id);
     request.set_offset(offset);
+    request.set_content_id(upload.content_id);
     request.set_server_id(upload.server_id);
     // An outage is not congestion, so its time does not count toward a timeout.
     if (!upload.has_path) upload.progress_time = now;

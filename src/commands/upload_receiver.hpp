@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/serial_executor.hpp"
+#include "commands/chunk_cache.hpp"
 #include "commands/operations_environment.hpp"
 #include "commands/partial_upload.hpp"
 
@@ -36,6 +37,7 @@ class UploadReceiver {
   struct Upload {
     std::string name;
     std::uint64_t size = 0;
+    std::uint64_t content_id = 0;
     PartialUpload file;
     CommitFunction commit;
     CommandCallback callback;
@@ -63,6 +65,7 @@ class UploadReceiver {
 
   OperationsEnvironment environment_;
   std::optional<std::string> upload_directory_;
+  ChunkCache cache_{environment_.router};
   SerialExecutor executor_{environment_.executor};
   std::map<std::uint64_t, Upload> uploads_;  // By command ID.
 };

@@ -82,7 +82,9 @@ void OperationsRouter::send_periodic(OperationsTopic topic, std::string payload,
 }
 
 bool OperationsRouter::send_to_ground(OperationsTopic topic, std::string payload, TimePoint now) {
-  const Envelope envelope = make_envelope(Delivery::ToGround, topic, std::move(payload), now);
+  if (!has_path_to_ground()) return false;
+  Envelope envelope = make_envelope(Delivery::ToGround, topic, std::move(payload), now);
+  report_transit(envelope.message, now);
   return send_envelope(envelope, get_ports_to_ground(), now) > 0;
 }
 
@@ -127,7 +129,10 @@ std::vector<PortIndex> OperationsRouter::get_ports_to_ground() const {
 
 void OperationsRouter::route_envelope(Envelope envelope, TimePoint now) {
   OperationsMessage& message = envelope.message;
-  if (envelope.delivery == Delivery::ToNode) return forward_to_node(std::move(envelope), now);
+  if (envelope.delivery == Delivery::ToNode) {
+    report_transit(message, now);
+    return forward_to_node(std::move(envelope), now);
+  }
   if (envelope.delivery == Delivery::ToAll) {
     if (identity_.role == Role::Ground || std::ranges::count(recent_floods_, message.route.instance) > 0) return;
     if (recent_floods_.size() == kMaxRecentFloodCount) recent_floods_.pop_front();
@@ -140,7 +145,12 @@ void OperationsRouter::route_envelope(Envelope envelope, TimePoint now) {
   // A route that has changed may lead back through the arrival port.
   if (identity_.role == Role::Satellite) envelope.arrival_port.reset();
   if (envelope.delivery == Delivery::Periodic) return enqueue_snapshot(std::move(envelope));
+  report_transit(message, now);
   send_envelope(envelope, get_ports_to_ground(), now);
+}
+
+void OperationsRouter::report_transit(OperationsMessage& message, TimePoint now) {
+  for (OperationsEndpoint* endpoint : endpoints_) endpoint->handle_transit(message, now);
 }
 
 void OperationsRouter::deliver_message(const OperationsMessage& message, TimePoint now) {

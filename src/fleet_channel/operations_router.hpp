@@ -50,6 +50,9 @@ class OperationsEndpoint {
  public:
   virtual ~OperationsEndpoint() = default;
   virtual void handle_message(const OperationsMessage& message, TimePoint now) = 0;
+  /// Sees each message of send_to_ground() that this node sends or relays, and each one of send_to_node() that
+  /// arrives. It may change the payload, and must not call the router.
+  virtual void handle_transit(OperationsMessage& /*message*/, TimePoint /*now*/) {}
   virtual void poll(TimePoint /*now*/) {}
   [[nodiscard]] virtual OptionalTime get_wake_time() const { return std::nullopt; }
 };
@@ -84,7 +87,7 @@ class OperationsRouter {
   bool send_to_ground(OperationsTopic topic, std::string payload, TimePoint now);
   /// Sends a message that has no envelope one hop toward the ground nodes, also over links without OperationsLink.
   void forward_to_ground(const fleet::Message& message, std::optional<PortIndex> arrival_port, TimePoint now);
-  /// For a ground node. A Chunk is dropped at a busy link, so that uploads do not delay other messages.
+  /// Retraces `route`. A Chunk is dropped at a busy link, so that uploads do not delay other messages.
   void send_to_node(OperationsTopic topic, std::string payload, NodeRoute route, TimePoint now);
   /// For a ground node: floods all satellites. Returns false without a station.
   bool send_to_all(OperationsTopic topic, std::string payload, TimePoint now);
@@ -115,6 +118,7 @@ class OperationsRouter {
   [[nodiscard]] std::vector<PortIndex> get_ports_to_ground() const;
   [[nodiscard]] OptionalTime get_snapshot_time() const;
   void route_envelope(Envelope envelope, TimePoint now);
+  void report_transit(OperationsMessage& message, TimePoint now);
   void deliver_message(const OperationsMessage& message, TimePoint now);
   void forward_to_node(Envelope envelope, TimePoint now);
   bool flood_envelope(const Envelope& envelope, TimePoint now);

@@ -246,5 +246,66 @@ TEST_F(OperationsTest, DamagedOrWithdrawnUploadLeavesNoFile) {
   EXPECT_TRUE(list_uploads().empty());
 }
 
+/// A grid of 6 by 6 satellites, two of which have an uplink of 2 Mbit/s.
+class FleetUploadTest : public testing::Test, protected OperatedFleet {
+ protected:
+  static constexpr NodeId kSide = 6;
+  static constexpr NodeId kStation = kSide * kSide;
+  static constexpr std::size_t kSize = 2'000'001;  // 8 s on one uplink.
+
+  FleetUploadTest() : OperatedFleet(kSide * kSide, 1) {
+    for (NodeId id = 0; id < satellite_count; ++id) {
+      if (id % kSide > 0) mesh.connect_nodes(id, id - 1, 1000);
+      if (id >= kSide) mesh.connect_nodes(id, id - kSide, 1000);
+    }
+    for (const NodeId gateway : {NodeId{0}, satellite_count - 1}) mesh.connect_nodes(gateway, kStation, 2);
+    update_routes();
+    run_for(3s);
+    std::ranges::generate(contents, [&] { return static_cast<std::uint8_t>(random()); });
+    const commands::Command upload = make_upload(0, contents);
+    for (NodeId id = 0; id < satellite_count; ++id) {
+      commands::Command command = make_command(id);
+      command.set_nonce(upload.nonce());
+      *command.mutable_upload_file() = upload.upload_file();
+      ids.push_back(submit_command(command).value());
+    }
+  }
+
+  /// Returns the bytes that the station has sent, in copies of the file.
+  double finish_uploads(NodeId first_id, Duration timeout) {
+    const TimePoint start = mesh.now;
+    for (NodeId id = first_id; id < satellite_count; ++id) {
+      EXPECT_EQ(wait_for_command(ids[id], start + timeout - mesh.now), Succeeded) << id;
+      EXPECT_TRUE(read_whole_file(*mesh.nodes[id].file_system, "state/uploads/file") == contents) << id;
+    }
+    const double copy_count = static_cast<double>(mesh.nodes[kStation].sent_bytes) / kSize;
+    RecordProperty("result", fmt::format("{:.2f} copies in {:.1f} s", copy_count, to_seconds(mesh.now - start)));
+    return copy_count;
+  }
+
+  Bytes contents = Bytes(kSize);
+  std::vector<std::uint64_t> ids;
+};
+
+TEST_F(FleetUploadTest, CrossesEachUplinkOnce) { EXPECT_LT(finish_uploads(0, 20s), 3); }
+
+TEST_F(FleetUploadTest, ContinuesAfterRelayRestartsAndUplinkEnds) {
+  run_for(2s);
+  restart_node(1);
+  run_for(2s);
+  mesh.disconnect_nodes(0, kStation);
+  update_routes();
+  EXPECT_LT(finish_uploads(0, 40s), 3.5);
+}
+
+TEST_F(FleetUploadTest, WithdrawalEndsOnlyItsOwnUpload) {
+  run_for(2s);
+  ASSERT_TRUE(await_request(
+      [&](CommandQueue& queue, const auto& finish) { queue.withdraw_command(ids[0], finish, mesh.now); }));
+  EXPECT_LT(finish_uploads(1, 20s), 3);
+  EXPECT_EQ(get_state(ids[0]), Withdrawn);
+  EXPECT_TRUE(mesh.nodes[0].file_system->list_directory("state/uploads").value().empty());
+}
+
 }  // namespace
 }  // namespace crossflow
