@@ -10,14 +10,19 @@ from typing import Any
 import pytest
 
 from fleet_operator import Operator
-from local_fleet import TENANT, LocalFleet, Node, run_crossflow, wait_until
+from local_fleet import PREVIOUS_BINARY, TENANT, LocalFleet, Node, run_crossflow, wait_until
 
 ORDER = f"{TENANT}/order"
 
 
 @pytest.fixture
-def operator(fleet: LocalFleet) -> Operator:
+def operator(fleet: LocalFleet, request: pytest.FixtureRequest) -> Operator:
+    """The optional parameter names a node that runs the previous release."""
     source = fleet.add_chain(relay_count=1)
+    if name := getattr(request, "param", None):
+        if not PREVIOUS_BINARY.exists():
+            pytest.skip("run scripts/build-released.sh")
+        fleet.nodes[name].binary = PREVIOUS_BINARY
     for name in "archive", "source-uploads", "relay-uploads":
         (fleet.directory / name).mkdir()
     source.settings["transmit_start"] = 4e9
@@ -191,6 +196,16 @@ def test_upload_resumes_after_restarts(fleet: LocalFleet, operator: Operator) ->
     for directory in fleet.directory.glob("*-uploads"):
         assert {entry.name: entry.read_bytes() for entry in directory.iterdir()} == {"model.bin": b""}
     wait_until(lambda: not any((fleet.directory / "ground/uploads.1").iterdir()))
+
+
+@pytest.mark.parametrize("operator, max_copies", [(None, 1.3), ("station", 1.3), ("relay-0", 2.4), ("source", 2.4)],
+                         indirect=["operator"])
+def test_upload_to_all_crosses_the_uplink_once(fleet: LocalFleet, operator: Operator, max_copies: float) -> None:
+    path = fleet.directory / "model.bin"
+    path.write_bytes(random.Random(1).randbytes(2_000_001))
+    operator.run_command("upload", path, "--all")
+    assert [copy.read_bytes() for copy in fleet.directory.glob("*-uploads/model.bin")] == [path.read_bytes()] * 2
+    assert fleet.nodes["relay-0"].get_report()["network"]["received_bytes"] < max_copies * path.stat().st_size
 
 
 def test_directory_is_sent_and_changed_as_one_product(fleet: LocalFleet, operator: Operator) -> None:
