@@ -24,6 +24,9 @@ FLIGHT_LAYERS = [
 GROUND_LAYERS = [
     "authority contact_plan pages/common storage/s3",
     "storage/store",
+    "storage/release_protocol",
+    "storage/store_backends",
+    "storage/rollback_detection",
     "inventory operations publishing releases transfer/ground",
     "node/ground pages/operations",
     "cli/ground daemon/ground",
@@ -66,7 +69,7 @@ def test_includes_point_to_lower_layers() -> None:
         ("link", "node/common/node.hpp", "link/sample.cpp includes node/common/node.hpp"),
         ("coding", "wire/symbol.hpp", "coding/sample.cpp includes wire/symbol.hpp"),
         ("link", "../node/common/node.hpp", "link/sample.cpp includes ../node/common/node.hpp"),
-        ("cli/flight", "storage/store/ledger.hpp", "cli/flight/sample.cpp includes storage/store/ledger.hpp"),
+        ("cli/flight", "storage/s3/s3_client.hpp", "cli/flight/sample.cpp includes storage/s3/s3_client.hpp"),
         ("cli/ground", "testbed/link_model/model.hpp", "cli/ground/sample.cpp includes testbed/link_model/model.hpp"),
         ("unlisted", "base/time.hpp", "unlisted is not in LAYERS"),
     ],

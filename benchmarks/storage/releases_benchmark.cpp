@@ -7,6 +7,7 @@
 #include "crypto/sha256.hpp"
 #include "releases/release_commands.hpp"
 #include "storage/store/batch_results.hpp"
+#include "storage/store_backends/open_store.hpp"
 #include "tests/storage/test_support.hpp"
 
 namespace crossflow {

@@ -1,1 +1,1 @@
-crossflow_add_module(releases crossflow_storage_store crossflow_crypto nlohmann_json::nlohmann_json acl)
+crossflow_add_module(releases crossflow_storage_rollback_detection crossflow_crypto nlohmann_json::nlohmann_json acl)

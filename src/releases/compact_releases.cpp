@@ -4,6 +4,7 @@
 #include "releases/release_feed.hpp"
 #include "releases/release_selection.hpp"
 #include "storage/s3/s3_settings.hpp"
+#include "storage/store_backends/open_store.hpp"
 
 namespace crossflow {
 

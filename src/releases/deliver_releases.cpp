@@ -10,6 +10,7 @@
 #include "releases/release_selection.hpp"
 #include "releases/webhook.hpp"
 #include "storage/s3/s3_settings.hpp"
+#include "storage/store_backends/open_store.hpp"
 
 namespace crossflow {
 namespace {

@@ -5,7 +5,8 @@
 #include "base/field_parser.hpp"
 #include "base/timestamp.hpp"
 #include "crypto/secure_random.hpp"
-#include "storage/store/store_check.hpp"
+#include "storage/rollback_detection/store_check.hpp"
+#include "storage/store_backends/open_store.hpp"
 
 namespace crossflow {
 namespace {

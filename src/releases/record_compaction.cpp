@@ -4,12 +4,12 @@
 
 #include "base/field_parser.hpp"
 #include "base/timestamp.hpp"
-#include "storage/store/directory_publisher.hpp"
-#include "storage/store/file_id_marks.hpp"
-#include "storage/store/ledger.hpp"
-#include "storage/store/record_pack.hpp"
-#include "storage/store/release_log.hpp"
-#include "storage/store/store_check.hpp"
+#include "storage/release_protocol/ledger.hpp"
+#include "storage/release_protocol/release_log.hpp"
+#include "storage/rollback_detection/file_id_marks.hpp"
+#include "storage/rollback_detection/store_check.hpp"
+#include "storage/store_backends/directory_publisher.hpp"
+#include "storage/store_backends/record_pack.hpp"
 
 namespace crossflow {
 namespace {

@@ -6,7 +6,8 @@
 
 #include "base/field_parser.hpp"
 #include "base/zoned_time.hpp"
-#include "storage/store/file_id_marks.hpp"
+#include "storage/rollback_detection/file_id_marks.hpp"
+#include "storage/store_backends/open_store.hpp"
 
 namespace crossflow {
 namespace {

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "releases/release_commands.hpp"
-#include "storage/store/release_log.hpp"
-#include "storage/store/store_check.hpp"
+#include "storage/release_protocol/release_log.hpp"
+#include "storage/rollback_detection/store_check.hpp"
 
 namespace crossflow {
 

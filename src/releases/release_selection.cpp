@@ -5,7 +5,8 @@
 
 #include "base/json_text.hpp"
 #include "releases/store_audit.hpp"
-#include "storage/store/ledger.hpp"
+#include "storage/release_protocol/ledger.hpp"
+#include "storage/store_backends/open_store.hpp"
 
 namespace crossflow {
 

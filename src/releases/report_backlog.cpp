@@ -5,6 +5,7 @@
 #include "base/json_text.hpp"
 #include "releases/delivery_loop.hpp"
 #include "releases/release_selection.hpp"
+#include "storage/store_backends/open_store.hpp"
 
 namespace crossflow {
 namespace {

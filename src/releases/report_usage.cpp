@@ -7,6 +7,7 @@
 #include "releases/entitlements.hpp"
 #include "releases/release_selection.hpp"
 #include "releases/usage_index.hpp"
+#include "storage/store_backends/open_store.hpp"
 
 namespace crossflow {
 namespace {

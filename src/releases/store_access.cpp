@@ -9,8 +9,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/posix.hpp"
-#include "storage/store/release_log.hpp"
-#include "storage/store/s3_backend.hpp"
+#include "storage/release_protocol/release_log.hpp"
+#include "storage/store_backends/s3_backend.hpp"
 
 namespace crossflow {
 namespace {

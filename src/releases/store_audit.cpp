@@ -5,9 +5,10 @@
 #include <set>
 
 #include "base/timestamp.hpp"
-#include "storage/store/ledger.hpp"
-#include "storage/store/store_history.hpp"
+#include "storage/release_protocol/ledger.hpp"
+#include "storage/rollback_detection/store_history.hpp"
 #include "storage/store/store_identity.hpp"
+#include "storage/store_backends/open_store.hpp"
 
 namespace crossflow {
 namespace {

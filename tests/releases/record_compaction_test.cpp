@@ -2,8 +2,9 @@
 
 #include <gmock/gmock.h>
 
-#include "storage/store/guarded_store.hpp"
-#include "storage/store/record_pack.hpp"
+#include "storage/rollback_detection/guarded_store.hpp"
+#include "storage/store_backends/open_store.hpp"
+#include "storage/store_backends/record_pack.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 #include "tests/storage/test_support.hpp"
 

@@ -4,7 +4,8 @@
 
 #include <set>
 
-#include "storage/store/guarded_store.hpp"
+#include "storage/rollback_detection/guarded_store.hpp"
+#include "storage/store_backends/open_store.hpp"
 #include "tests/storage/test_support.hpp"
 
 namespace crossflow {

@@ -2,6 +2,7 @@
 
 #include "forwarding/ground_selector.hpp"
 #include "link/link_types.hpp"
+#include "storage/store_backends/open_store.hpp"
 #include "testbed/simulator/omitted_payload.hpp"
 
 namespace crossflow {

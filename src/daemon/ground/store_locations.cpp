@@ -2,7 +2,8 @@
 
 #include "crypto/secure_random.hpp"
 #include "daemon/runtime/log.hpp"
-#include "storage/store/s3_backend.hpp"
+#include "storage/store_backends/open_store.hpp"
+#include "storage/store_backends/s3_backend.hpp"
 
 namespace crossflow {
 namespace {

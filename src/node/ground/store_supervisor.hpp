@@ -3,7 +3,7 @@
 
 #include "base/component_fault.hpp"
 #include "fleet_agent/store_witness.hpp"
-#include "storage/store/guarded_store.hpp"
+#include "storage/rollback_detection/guarded_store.hpp"
 #include "transfer/ground/store_monitor.hpp"
 
 namespace crossflow {

@@ -1,1 +1,1 @@
-crossflow_add_module(storage_store crossflow_storage_s3 PkgConfig::isal)
+crossflow_add_module(storage_store crossflow_crypto crossflow_storage_file_system crossflow_storage_naming nlohmann_json::nlohmann_json PkgConfig::isal)

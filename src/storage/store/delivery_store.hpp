@@ -158,18 +158,7 @@ struct DeliveryStoreSettings {
 /// The store keeps its own state under this entry of its root. Every other entry is a tenant's directory.
 inline constexpr std::string_view kStoreStateDirectory = ".crossflow";
 
-/// Creates the store if absent. A release appears atomically as the directory `directory`/TENANT/FILE_ID, which holds
-/// the file under its name.
-Result<std::unique_ptr<DeliveryStore>> open_directory_store(FileSystem& file_system, const std::string& directory,
-                                                            const DeliveryStoreSettings& settings);
-
 /// Spreads file IDs over `stores`, of which there is at least one.
 std::unique_ptr<DeliveryStore> combine_stores(std::vector<std::unique_ptr<DeliveryStore>> stores);
-
-/// Each location is a directory, or s3://BUCKET[/PREFIX] with the AWS_* environment variables. File IDs are spread over
-/// several locations by hash; each store remembers its position in the list, and refuses to open in another.
-/// Unavailable means that the store did not answer and that a retry can succeed.
-Result<std::unique_ptr<DeliveryStore>> open_delivery_store(const std::vector<std::string>& locations,
-                                                           const DeliveryStoreSettings& settings);
 
 }  // namespace crossflow

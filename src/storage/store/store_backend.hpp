@@ -34,6 +34,9 @@ struct Attempt {
 /// BatchJournal replaces it.
 inline constexpr std::string_view kStagingArea = "staging";
 inline constexpr std::string_view kLedgerArea = "ledger";
+inline constexpr std::string_view kMarkArea = "marks";
+inline constexpr std::string_view kHistoryArea = "history";
+inline constexpr std::string_view kLogArea = "log";
 inline constexpr std::string_view kProgressArea = "progress";
 /// Holds short-lived records of a backend. Removing one at any time can only make a call fail.
 inline constexpr std::string_view kTemporaryArea = "temporary";
@@ -203,23 +206,5 @@ struct StorePosition {
   std::size_t index = 0;
   std::size_t count = 1;
 };
-
-Result<std::unique_ptr<StoreBackend>> open_directory_backend(FileSystem& file_system, const std::string& directory,
-                                                             const DeliveryStoreSettings& settings);
-
-/// `location` is as for open_delivery_store(). With settings.is_read_only, this performs no I/O.
-Result<std::unique_ptr<StoreBackend>> open_store_backend(const std::string& location,
-                                                         const DeliveryStoreSettings& settings);
-
-class ReleaseLogWriter;
-
-/// Runs the release protocol on `backend`. Without `log`, the releases are in no release log.
-std::unique_ptr<DeliveryStore> make_backend_store(std::unique_ptr<StoreBackend> backend,
-                                                  const DeliveryStoreSettings& settings,
-                                                  std::shared_ptr<ReleaseLogWriter> log = nullptr);
-/// Calls open_store_format(), then make_backend_store().
-Result<std::unique_ptr<DeliveryStore>> open_backend_store(std::unique_ptr<StoreBackend> backend,
-                                                          const DeliveryStoreSettings& settings,
-                                                          StorePosition position = {});
 
 }  // namespace crossflow

@@ -4,6 +4,7 @@
 
 #include "storage/s3/s3_client.hpp"
 #include "storage/store/delivery_store.hpp"
+#include "storage/store_backends/open_store.hpp"
 #include "testbed/emulator/store_observer.hpp"
 
 namespace crossflow {

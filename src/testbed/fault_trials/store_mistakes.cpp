@@ -2,7 +2,7 @@
 // lacks, or a receipt whose ledger record is gone.
 #include "fleet_agent/fleet_agent.hpp"
 #include "node/ground/ground_node.hpp"
-#include "storage/store/store_history.hpp"
+#include "storage/rollback_detection/store_history.hpp"
 #include "testbed/fault_trials/file_tree.hpp"
 #include "testbed/fault_trials/mistake.hpp"
 

@@ -7,6 +7,7 @@
 #include "operations/command_queue.hpp"
 #include "operations/fleet_table.hpp"
 #include "storage/store/store_backend.hpp"
+#include "storage/store_backends/open_store.hpp"
 #include "telemetry/telemetry_reporter.hpp"
 #include "testbed/virtual_fleet/test_fleet.hpp"
 #include "wire/protobuf_bytes.hpp"

@@ -6,6 +6,7 @@
 #include "node/ground/ground_node.hpp"
 #include "node/ground/station_node.hpp"
 #include "node/satellite/satellite_node.hpp"
+#include "storage/store_backends/open_store.hpp"
 #include "tests/fuzz/targets/fuzz_host.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
 #include "wire/control_packet.hpp"

@@ -1,6 +1,7 @@
 // A faulty source sends a file to a receiver. Hashes and stream IDs are computed after the mutation of what they cover.
 #include "crypto/sha256.hpp"
 #include "link/link_types.hpp"
+#include "storage/store_backends/open_store.hpp"
 #include "tests/fuzz/targets/fuzz_host.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
 #include "transfer/format/status_format.pb.h"

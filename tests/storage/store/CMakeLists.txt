@@ -1,3 +1,3 @@
-crossflow_add_tests(storage_store crossflow_storage_store crossflow_simulated_disk)
+crossflow_add_tests(storage_store crossflow_storage_rollback_detection crossflow_simulated_disk)
 set_source_files_properties(minio_server.cpp PROPERTIES
                             COMPILE_DEFINITIONS MINIO_PROGRAM="${PROJECT_SOURCE_DIR}/build/minio/bin/minio")

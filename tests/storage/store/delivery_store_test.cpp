@@ -3,6 +3,7 @@
 
 #include <future>
 
+#include "storage/store_backends/open_store.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 #include "testbed/simulator/omitted_content.hpp"
 #include "tests/storage/store/minio_server.hpp"

@@ -1,10 +1,11 @@
-#include "storage/store/early_read_back.hpp"
+#include "storage/store_backends/early_read_back.hpp"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 
+#include "storage/store_backends/open_store.hpp"
 #include "tests/storage/test_support.hpp"
 
 namespace crossflow {

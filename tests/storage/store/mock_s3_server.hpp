@@ -2,7 +2,8 @@
 
 #include <functional>
 
-#include "storage/store/s3_backend.hpp"
+#include "storage/release_protocol/backend_store.hpp"
+#include "storage/store_backends/s3_backend.hpp"
 
 namespace crossflow {
 

@@ -1,8 +1,9 @@
-#include "storage/store/release_log.hpp"
+#include "storage/release_protocol/release_log.hpp"
 
 #include <gtest/gtest.h>
 
-#include "storage/store/guarded_store.hpp"
+#include "storage/rollback_detection/guarded_store.hpp"
+#include "storage/store_backends/open_store.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 #include "tests/storage/test_support.hpp"
 

@@ -1,6 +1,7 @@
 // Damage to, and removal of, the staged files of a directory store, before and after their commit.
 #include <gmock/gmock.h>
 
+#include "storage/store_backends/open_store.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 #include "tests/storage/test_support.hpp"
 

@@ -7,7 +7,8 @@
 #include <set>
 #include <thread>
 
-#include "storage/store/release_log.hpp"
+#include "storage/release_protocol/release_log.hpp"
+#include "storage/store_backends/open_store.hpp"
 #include "tests/storage/store/mock_s3_server.hpp"
 #include "tests/storage/store/store_site.hpp"
 #include "tests/storage/test_support.hpp"

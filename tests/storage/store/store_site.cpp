@@ -2,9 +2,11 @@
 
 #include <deque>
 
-#include "storage/store/release_log_writer.hpp"
-#include "storage/store/s3_backend.hpp"
+#include "storage/release_protocol/backend_store.hpp"
+#include "storage/release_protocol/release_log_writer.hpp"
 #include "storage/store/store_identity.hpp"
+#include "storage/store_backends/open_store.hpp"
+#include "storage/store_backends/s3_backend.hpp"
 #include "tests/storage/store/mock_s3_server.hpp"
 #include "tests/storage/test_support.hpp"
 

@@ -2,7 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "storage/store/guarded_store.hpp"
+#include "storage/rollback_detection/guarded_store.hpp"
+#include "storage/store_backends/open_store.hpp"
 #include "testbed/fault_trials/simulated_tenant.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 #include "tests/storage/test_support.hpp"

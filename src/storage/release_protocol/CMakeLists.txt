@@ -1,0 +1,1 @@
+crossflow_add_module(storage_release_protocol crossflow_storage_store)

@@ -1,0 +1,180 @@
+#include "storage/release_protocol/release_log.hpp"
+
+#include "base/field_parser.hpp"
+#include "base/timestamp.hpp"
+#include "storage/store/entry_chains.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr std::size_t kPageReleaseCount = 1024;
+constexpr std::uint64_t kMaxProbeDistance = 1024;
+constexpr std::size_t kMaxReadAheadCount = 16;
+
+}  // namespace
+
+std::string get_log_key(const std::string& tenant, const HistoryChain& chain, std::uint64_t number) {
+  return fmt::format("{}/{}/{}-{:012}", kLogArea, tenant, get_chain_name(chain), number);
+}
+
+std::string get_log_chain_key(const std::string& tenant, const HistoryChain& chain) {
+  return fmt::format("{}/{}/{}", kLogChainArea, tenant, get_chain_name(chain));
+}
+
+std::string get_log_import_key(std::uint64_t store_id) {
+  return fmt::format("{}/.imported-{:016x}", kLogChainArea, store_id);
+}
+
+std::string get_log_end_key(const std::string& tenant, const HistoryChain& chain, std::uint64_t number) {
+  return fmt::format("{}-{}", get_log_chain_key(tenant, chain), number);
+}
+
+std::string encode_release_log_entry(WallTime latest_release_time, const std::string& lines) {
+  return fmt::format("{} {}\n{}", format_timestamp(latest_release_time), std::ranges::count(lines, '\n'), lines);
+}
+
+Result<ReleaseLogEntry> parse_release_log_entry(std::string_view text) {
+  ReleaseLogEntry entry;
+  ASSIGN_OR_RETURN(entry.latest_release_time, parse_timestamp(std::string(take_field(text, ' '))));
+  const std::string_view expected_count = take_field(text, '\n');
+  while (!text.empty()) {
+    ASSIGN_OR_RETURN(LedgerRecord record, parse_ledger_record(take_field(text, '\n')));
+    if (record.release) entry.releases.push_back(std::move(record));
+  }
+  if (std::to_string(entry.releases.size()) == expected_count) return entry;
+  return make_error(ErrorCode::Corrupt, "the entry has {} releases, expected {:?}", entry.releases.size(),
+                    expected_count);
+}
+
+Result<std::vector<LogChain>> list_log_chains(StoreBackend& backend, const std::string& tenant) {
+  ASSIGN_OR_RETURN(const auto names, backend.list_entries(fmt::format("{}/{}", kLogChainArea, tenant)));
+  std::map<HistoryChain, std::optional<std::uint64_t>> end_numbers;
+  for (std::string_view name : names) {
+    HistoryChain chain;
+    if (!take_chain_name(name, chain)) continue;
+    std::optional<std::uint64_t>& end_number = end_numbers[chain];
+    if (std::uint64_t number = 0; take_number(name, '-', number) && number > end_number) end_number = number;
+  }
+  std::vector<LogChain> chains;
+  for (const auto& [chain, end_number] : end_numbers) chains.push_back({chain, end_number});
+  std::ranges::stable_sort(chains, {}, [](const LogChain& entry) { return entry.chain.start_time_ms; });
+  return chains;
+}
+
+Result<std::vector<std::string>> list_log_tenants(StoreBackend& backend) {
+  ASSIGN_OR_RETURN(auto tenants, backend.list_entries(std::string(kLogChainArea)));
+  std::erase_if(tenants, [](const std::string& name) { return !validate_tenant_name(name); });
+  return tenants;
+}
+
+Result<std::uint64_t> find_log_head(StoreBackend& backend, const std::string& tenant, const HistoryChain& chain,
+                                    std::uint64_t head) {
+  return find_last_number(head,
+                          [&](std::uint64_t number) { return backend.has_entry(get_log_key(tenant, chain, number)); });
+}
+
+Result<> ReleaseLogReader::extend_page(ReleaseLogPage& page) {
+  ASSIGN_OR_RETURN(const auto chains, list_log_chains(backend_, tenant_));
+  for (const auto& [chain, end_number] : chains) {
+    if (page.is_last && cursor_[chain] != end_number) RETURN_IF_ERROR(read_chain(chain, cursor_[chain], page));
+  }
+  return {};
+}
+
+Result<> ReleaseLogReader::read_chain(const HistoryChain& chain, std::uint64_t& number, ReleaseLogPage& page) {
+  for (std::size_t read_count = 1; page.releases.size() < kPageReleaseCount;
+       read_count = std::min(2 * read_count, kMaxReadAheadCount)) {
+    std::vector<std::optional<Result<ReleaseLogEntry>>> entries(read_count);
+    const auto read_entry = [&](std::size_t index) {
+      return backend_.read_record(get_log_key(tenant_, chain, number + 1 + index)).map([&](const auto& text) {
+        if (text) entries[index] = parse_release_log_entry(*text);
+      });
+    };
+    RETURN_IF_ERROR(run_in_parallel(read_count, read_entry, thread_count_).get_first_failure());
+    // A power loss must not remove an entry that a cursor has passed.
+    if (entries[0]) {
+      RETURN_IF_ERROR(
+          ignore_error(ErrorCode::Unavailable, backend_.sync_records(fmt::format("{}/{}", kLogArea, tenant_))));
+    }
+    for (auto& entry : entries) {
+      const std::string key = get_log_key(tenant_, chain, number + 1);
+      if (!entry) {
+        ASSIGN_OR_RETURN(const std::uint64_t gap_end, find_gap_end(chain, number));
+        if (gap_end == number) return {};
+        page.losses.push_back(fmt::format("{} log entries from {}", gap_end - number, key));
+        number = gap_end;
+        break;
+      }
+      ++number;
+      if (!*entry) {
+        page.losses.push_back(fmt::format("{}: {}", key, entry->error().message));
+        continue;
+      }
+      for (LedgerRecord& record : (*entry)->releases) {
+        const bool is_early = number <= filtered_heads_[chain] && record.release->release_time < start_time_;
+        if (record.key.file.tenant == tenant_ && !is_early) page.releases.push_back(std::move(record));
+      }
+    }
+  }
+  page.is_last = false;
+  return {};
+}
+
+Result<> ReleaseLogReader::skip_early_releases(WallTime start_time) {
+  start_time_ = start_time;
+  ASSIGN_OR_RETURN(const auto chains, list_log_chains(backend_, tenant_));
+  for (const LogChain& entry : chains) {
+    const auto is_early = [&](std::uint64_t number) -> Result<bool> {
+      ASSIGN_OR_RETURN(const auto text, backend_.read_record(get_log_key(tenant_, entry.chain, number)));
+      return text && parse_timestamp(text->substr(0, text->find(' '))).value_or(WallTime::max()) < start_time;
+    };
+    ASSIGN_OR_RETURN(const bool has_ended_early, entry.end_number ? is_early(*entry.end_number) : false);
+    if (has_ended_early) {
+      cursor_[entry.chain] = *entry.end_number;
+      continue;
+    }
+    ASSIGN_OR_RETURN(cursor_[entry.chain], find_last_number(0, is_early));
+    ASSIGN_OR_RETURN(filtered_heads_[entry.chain], find_log_head(backend_, tenant_, entry.chain, cursor_[entry.chain]));
+  }
+  return {};
+}
+
+Result<> ReleaseLogReader::skip_superseded_chains() {
+  ASSIGN_OR_RETURN(const auto chains, list_log_chains(backend_, tenant_));
+  const HistoryHeads old_cursor = cursor_;
+  for (const auto& [chain, end_number] : chains) {
+    if (count_earlier_entries(old_cursor, chain)) continue;
+    ASSIGN_OR_RETURN(cursor_[chain], find_log_head(backend_, tenant_, chain));
+  }
+  return {};
+}
+
+Result<bool> ReleaseLogReader::may_have_gap(const HistoryChain& chain, std::uint64_t number) {
+  if (number == 0) return true;  // A chain is named only after its first entry.
+  if (checked_ends_[chain] == number) return false;
+  // An expiry rule would have removed the last entry that was read, too.
+  ASSIGN_OR_RETURN(const bool has_last_entry, backend_.has_entry(get_log_key(tenant_, chain, number)));
+  if (!has_last_entry) return true;
+  for (std::uint64_t distance = 2; distance <= (checked_ends_[chain] == 0 ? kMaxProbeDistance : 2); distance *= 2) {
+    ASSIGN_OR_RETURN(const bool has_later_entry, backend_.has_entry(get_log_key(tenant_, chain, number + distance)));
+    if (has_later_entry) return backend_.has_entry(get_log_key(tenant_, chain, number + 1)).map(std::logical_not());
+  }
+  return false;
+}
+
+Result<std::uint64_t> ReleaseLogReader::find_gap_end(const HistoryChain& chain, std::uint64_t number) {
+  ASSIGN_OR_RETURN(const bool needs_listing, may_have_gap(chain, number));
+  if (needs_listing) {
+    ASSIGN_OR_RETURN(const auto names, backend_.list_entries(fmt::format("{}/{}", kLogArea, tenant_)));
+    for (std::string_view name : names) {
+      HistoryChain other;
+      std::uint64_t listed_number = 0;
+      if (take_chain_name(name, other) && other == chain && take_number(name, '-', listed_number) &&
+          listed_number > number)
+        return listed_number - 1;
+    }
+  }
+  return checked_ends_[chain] = std::max<std::uint64_t>(number, 1);
+}
+
+}  // namespace crossflow

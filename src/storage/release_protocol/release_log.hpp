@@ -1,0 +1,83 @@
+// Each tenant's log of releases: its format and its reader. The log is an index of the ledger. It consists of chains of
+// numbered entries, one for each session of a ground node, and lists each published release once.
+#pragma once
+
+#include "storage/naming/known_stores.hpp"
+#include "storage/store/store_backend.hpp"
+
+namespace crossflow {
+
+/// Names the chains, so that a reader need not list the entries.
+inline constexpr std::string_view kLogChainArea = "log-chains";
+
+struct ReleaseLogEntry {
+  WallTime latest_release_time;  ///< In this entry and its predecessors, so it never decreases.
+  std::vector<LedgerRecord> releases;
+
+  bool operator==(const ReleaseLogEntry&) const = default;
+};
+
+/// `lines` are results of encode_ledger_record().
+std::string encode_release_log_entry(WallTime latest_release_time, const std::string& lines);
+Result<ReleaseLogEntry> parse_release_log_entry(std::string_view text);
+
+std::string get_log_key(const std::string& tenant, const HistoryChain& chain, std::uint64_t number);
+/// Returns the key of the record that names `chain` once its first entry exists.
+std::string get_log_chain_key(const std::string& tenant, const HistoryChain& chain);
+/// A chain is closed by an entry without releases. That entry and each later one have a record with this key, so that
+/// readers need not poll the chain.
+std::string get_log_end_key(const std::string& tenant, const HistoryChain& chain, std::uint64_t number);
+
+/// Returns the key of the record that exists once a node has completed an import into the store with `store_id`.
+std::string get_log_import_key(std::uint64_t store_id);
+
+struct LogChain {
+  HistoryChain chain;
+  std::optional<std::uint64_t> end_number;  ///< Set if the chain is closed.
+};
+
+/// Returns the chains in the order of their sessions' starts.
+Result<std::vector<LogChain>> list_log_chains(StoreBackend& backend, const std::string& tenant);
+Result<std::vector<std::string>> list_log_tenants(StoreBackend& backend);
+/// Returns the number of an entry without a successor, or `head` if that has none, after a logarithmic number of reads.
+Result<std::uint64_t> find_log_head(StoreBackend& backend, const std::string& tenant, const HistoryChain& chain,
+                                    std::uint64_t head = 0);
+
+struct ReleaseLogPage {
+  std::vector<LedgerRecord> releases;
+  std::vector<std::string> losses;  ///< Describes entries that are missing or damaged.
+  bool is_last = true;
+};
+
+/// Blocking. Needs only a tenant's access.
+class ReleaseLogReader {
+ public:
+  /// Starts after `cursor`, which has the number of the last entry that was read of each chain.
+  ReleaseLogReader(StoreBackend& backend, std::string tenant, HistoryHeads cursor, std::size_t thread_count = 8)
+      : backend_(backend), tenant_(std::move(tenant)), cursor_(std::move(cursor)), thread_count_(thread_count) {}
+
+  /// Omits the releases before `start_time` that the log has now, but none that it gets later.
+  Result<> skip_early_releases(WallTime start_time);
+  /// Completes a cursor of an earlier version, which omits all but the last chains of each node.
+  Result<> skip_superseded_chains();
+  /// Adds a bounded number of releases to `page`. The cursor covers what was added, also after an error.
+  Result<> extend_page(ReleaseLogPage& page);
+  [[nodiscard]] const HistoryHeads& get_cursor() const { return cursor_; }
+
+ private:
+  Result<> read_chain(const HistoryChain& chain, std::uint64_t& number, ReleaseLogPage& page);
+  /// Decides with a few reads whether to list all entries.
+  Result<bool> may_have_gap(const HistoryChain& chain, std::uint64_t number);
+  /// Returns the last of the lost entries that directly follow `number`, or `number` if the chain ends there.
+  Result<std::uint64_t> find_gap_end(const HistoryChain& chain, std::uint64_t number);
+
+  StoreBackend& backend_;
+  const std::string tenant_;
+  HistoryHeads cursor_;
+  WallTime start_time_;
+  HistoryHeads filtered_heads_;  // The last entries to which start_time_ applies.
+  const std::size_t thread_count_;
+  HistoryHeads checked_ends_;  // Where find_gap_end() has found no gap.
+};
+
+}  // namespace crossflow

@@ -1,0 +1,75 @@
+#include "storage/release_protocol/release_log_import.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr int kStepPageCount = 64;
+constexpr std::size_t kStepFileCount = 4096;
+
+}  // namespace
+
+Result<> ReleaseLogImport::start_import(std::uint64_t store_id, NodeId node, bool has_earlier_session) {
+  const std::string store_key = get_log_import_key(store_id);
+  const std::string node_key = fmt::format("{}-{}", store_key, node);
+  ASSIGN_OR_RETURN(const bool has_node_imported, backend_.has_entry(node_key));
+  if (has_node_imported) return {};
+  completion_keys_ = {node_key, store_key};
+  ASSIGN_OR_RETURN(const bool is_store_imported, backend_.has_entry(store_key));
+  if (!is_store_imported || has_earlier_session) {
+    ASSIGN_OR_RETURN(remaining_tenants_, store_.list_tenants());
+  }
+  return {};
+}
+
+Result<> ReleaseLogImport::advance_import() {
+  for (; !remaining_tenants_.empty(); remaining_tenants_.pop_back()) {
+    ASSIGN_OR_RETURN(const bool is_complete, advance_tenant(remaining_tenants_.back()));
+    if (!is_complete) return {};
+    reader_.reset();
+  }
+  for (; !completion_keys_.empty(); completion_keys_.pop_back())
+    RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, backend_.create_record(completion_keys_.back(), "\n")));
+  return {};
+}
+
+Result<bool> ReleaseLogImport::advance_tenant(const std::string& tenant) {
+  if (!reader_) {
+    ASSIGN_OR_RETURN(const auto file_ids, store_.list_file_ids(tenant));
+    RETURN_IF_ERROR(backend_.sync_records(fmt::format("{}/{}", kLedgerArea, tenant)));
+    unlogged_ids_ = {file_ids.begin(), file_ids.end()};
+    reader_.emplace(backend_, tenant, HistoryHeads(), backend_.get_max_caller_count());
+  }
+  for (int page_count = 1;; ++page_count) {
+    ReleaseLogPage page;
+    const Result<> result = reader_->extend_page(page);
+    for (const LedgerRecord& record : page.releases) unlogged_ids_.erase(record.key.file.file_id);
+    RETURN_IF_ERROR(result);
+    if (page.is_last) break;
+    if (page_count == kStepPageCount) return false;
+  }
+
+  const auto end = std::next(unlogged_ids_.begin(), static_cast<int>(std::min(unlogged_ids_.size(), kStepFileCount)));
+  const std::vector<std::string> file_ids(unlogged_ids_.begin(), end);
+  std::vector<std::optional<LedgerRecord>> records(file_ids.size());
+  const auto read_release = [&](std::size_t index) -> Result<> {
+    auto record = store_.read_record({tenant, file_ids[index]});
+    // `releases verify` reports a damaged record. It must not stop the others.
+    if (!record && (record.error().code == ErrorCode::Unavailable || record.error().code == ErrorCode::Io))
+      return tl::make_unexpected(record.error());
+    if (!record || !*record || log_.has_position(**record)) return {};
+    ASSIGN_OR_RETURN(const bool is_published, store_.is_published(**record));
+    if (is_published) records[index] = std::move(*record);
+    return {};
+  };
+  RETURN_IF_ERROR(run_in_parallel(file_ids.size(), read_release, backend_.get_max_caller_count()).get_first_failure());
+  std::vector<const LedgerRecord*> releases;
+  for (const auto& record : records) {
+    if (record) releases.push_back(&*record);
+  }
+  HistoryHeads cursor = reader_->get_cursor();
+  RETURN_IF_ERROR(log_.log_releases(releases, cursor[log_.get_import_chain()]).get_first_failure());
+  unlogged_ids_.erase(unlogged_ids_.begin(), end);
+  return unlogged_ids_.empty();
+}
+
+}  // namespace crossflow

@@ -1,0 +1,34 @@
+// Adds the releases without a log position that the log lacks: those of earlier versions, and those of an adopted
+// store.
+#pragma once
+
+#include <set>
+
+#include "storage/release_protocol/release_log_writer.hpp"
+
+namespace crossflow {
+
+/// Blocking. It runs once for each identity of a store, and once for each node that used it with an earlier version.
+class ReleaseLogImport {
+ public:
+  ReleaseLogImport(StoreBackend& backend, DeliveryStore& store, ReleaseLogWriter& log)
+      : backend_(backend), store_(store), log_(log) {}
+
+  Result<> start_import(std::uint64_t store_id, NodeId node, bool has_earlier_session);
+  /// Makes a bounded number of reads.
+  Result<> advance_import();
+
+ private:
+  /// Returns whether the tenant is complete.
+  Result<bool> advance_tenant(const std::string& tenant);
+
+  StoreBackend& backend_;
+  DeliveryStore& store_;
+  ReleaseLogWriter& log_;
+  std::vector<std::string> completion_keys_;
+  std::vector<std::string> remaining_tenants_;  // The last one is in progress.
+  std::optional<ReleaseLogReader> reader_;
+  std::set<std::string> unlogged_ids_;
+};
+
+}  // namespace crossflow

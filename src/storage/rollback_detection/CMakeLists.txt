@@ -1,0 +1,1 @@
+crossflow_add_module(storage_rollback_detection crossflow_storage_store_backends)

@@ -1,0 +1,1 @@
+crossflow_add_module(storage_store_backends crossflow_storage_release_protocol crossflow_storage_s3)
