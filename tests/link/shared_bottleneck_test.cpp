@@ -149,8 +149,9 @@ TEST(SharedBottleneckTest, BackhaulLinksFillTheBottleneckAndLeaveRoomForTcp) {
     network.tcp.emplace();
     const Measurement shared = network.run_for(30s);
     EXPECT_GT(shared.tcp_goodput, 0.1);
+    EXPECT_LT(shared.tcp_goodput, 0.8);
     EXPECT_GT(shared.goodput, 0.25);
-    EXPECT_LT(shared.overflow, 0.03);
+    EXPECT_LT(shared.overflow, 0.01);
     EXPECT_NEAR(shared.mean_capacity, shared.goodput, 0.1);
   }
 }
@@ -163,7 +164,7 @@ TEST(SharedBottleneckTest, BackhaulTellsOverflowFromRandomLoss) {
     network.run_for(3s);
     const Measurement result = network.run_for(10s);
     EXPECT_GT(result.goodput, 0.85);
-    EXPECT_LT(result.overflow, 0.05);
+    EXPECT_LT(result.overflow, 0.02);
   }
 }
 
@@ -193,9 +194,9 @@ TEST(SharedBottleneckTest, LaserLinksOfSeveralNodesShareAnUplinkThatDropsPackedD
   }
   network.run_for(5s);
   const Measurement result = network.run_for(20s);
-  EXPECT_GT(result.goodput, 0.88);
+  EXPECT_GT(result.goodput, 0.92);
   EXPECT_GT(result.min_link_goodput, 0.1 / kLinkCount);
-  EXPECT_LT(result.overflow, 0.08);
+  EXPECT_LT(result.overflow, 0.065);
   EXPECT_NEAR(result.mean_capacity * kLinkCount, result.goodput, 0.15);
 
   network.queue = {kLinkCount * 400_mbps, 4'000'000};

@@ -120,6 +120,24 @@ def test_default_watch_waits_for_a_reopening_writer_but_not_for_a_renamed_file(f
         assert "appended" not in wait_for_names(source, count)
 
 
+@pytest.mark.parametrize("move", [False, True])
+def test_file_that_is_reopened_after_settle_s_loses_no_byte(fleet: LocalFleet, move: bool) -> None:
+    source, directory = add_watching_source(fleet, move=move)
+    path = directory / "log"
+    path.write_bytes(b"first,")
+    (directory / "other").touch()
+    fleet.start_nodes()
+    wait_for_names(source, 2)
+    wait_until(lambda: source.get_report()["intake"]["watch_pending_files"] == 0)
+    source.stop(signal.SIGKILL)
+    source.start()
+    with path.open("ab") as writer:
+        writer.write(b"second")
+    wait_until(lambda: len(list(fleet.store_directory.glob(f"{TENANT}/*/log"))) == 2)
+    parts = sorted(part.read_bytes() for part in fleet.store_directory.glob(f"{TENANT}/*/log"))
+    assert parts == [b"first,", b"second" if move else b"first,second"]
+
+
 def test_default_watch_reports_a_closed_file_until_it_is_renamed_or_marked(fleet: LocalFleet) -> None:
     source, directory = add_watching_source(fleet, move=True)
     del source.settings["watch"][0]["settle_s"]

@@ -200,6 +200,29 @@ def test_operator_resolves_missing_files_that_a_released_version_committed(relea
         assert "publication" not in site.ground.get_faults()
 
 
+def test_missing_file_that_format_2_saw_unpublished_is_sent_again(monkeypatch):
+    if not PREVIOUS_BINARY.exists():
+        pytest.skip("the last release is not built; run scripts/build-released.sh")
+    monkeypatch.setattr(local_fleet, "BINARY", PREVIOUS_BINARY)
+    with create_fleet() as fleet:
+        site = Site(fleet, minio=None)
+        fleet.start_nodes()
+        tenant_path = fleet.store_directory / TENANT
+        tenant_path.touch()  # Makes each publication fail.
+        site.send_file("lost", 100_000)
+        wait_until(lambda: list(fleet.store_directory.glob(".crossflow/**/*.unpublished")))
+        for node in fleet.nodes.values():
+            node.stop(signal.SIGKILL)
+        shutil.rmtree(fleet.store_directory / ".crossflow/staging")
+        tenant_path.unlink()
+
+        monkeypatch.undo()
+        fleet.start_nodes()
+        wait_until(lambda: site.source.send_request("GET", "/v1/transfers").status == 200)
+        site.wait_for_receipts()
+        assert [path.read_bytes() for path in tenant_path.glob("*/*")] == [site.contents["lost"]]
+
+
 def test_log_usage_and_delivery_include_the_releases_of_every_version(site, monkeypatch):
     """Version 0.1.0 wrote no log. A cursor of 0.2.0 names only the last three chains of a ground node."""
     cursor_option = "--cursor", site.fleet.directory / "cursor"

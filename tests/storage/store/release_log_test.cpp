@@ -58,6 +58,7 @@ TEST_F(ReleaseLogTest, PollStaysCheapAfterManyRestarts) {
   EXPECT_EQ(page.releases.size() + read_page().releases.size(), 1200U);
   EXPECT_TRUE(read_page().releases.empty());
   EXPECT_LE(operation_count_, 37);
+  EXPECT_EQ(cursor_.size(), 30U);  // One position for each chain.
 }
 
 TEST_F(ReleaseLogTest, CursorSkipsNoChainWithAnEarlierStartTime) {

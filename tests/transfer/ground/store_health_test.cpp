@@ -65,6 +65,24 @@ TEST(StoreHealthTest, HangOfTheOnlyStoreStallsTheNodeAndIsReported) {
   EXPECT_EQ(monitor.get_node_state(network.now), StoreState::Working);
 }
 
+TEST(StoreHealthTest, BacklogThatMakesSlowProgressIsNoStall) {
+  TransferNetwork network({.ground_count = 1});
+  TransferNetwork::Ground& ground = network.grounds[0];
+  ground.store_file_system->set_operation_hook([&](std::string_view operation, const std::string& path) {
+    if (operation == "write" && path.find("/staging/") != std::string::npos)
+      ground.blocking_executor->block_running_job(14s);
+    return Result<>();
+  });
+  const auto is_stalled = [&] {
+    return ground.receiver->get_store_monitor().get_node_state(network.now) != StoreState::Working;
+  };
+  for (int index = 0; index < 5; ++index) {
+    network.submit_file({fmt::format("file-{}", index), 1000});
+    EXPECT_FALSE(network.run_until(is_stalled, 13s)) << index;
+    EXPECT_GT(ground.receiver->get_counters().store_backlog_bytes, 0) << index;
+  }
+}
+
 TEST(StoreHealthTest, StallExpiresOrEndsWithProgressUnlessAProbeConfirmsIt) {
   TransferNetwork network({.ground_count = 1, .store_directories = {"store-a", "store-b"}});
   StoreMonitor& monitor = network.grounds[0].receiver->get_store_monitor();
@@ -81,6 +99,8 @@ TEST(StoreHealthTest, StallExpiresOrEndsWithProgressUnlessAProbeConfirmsIt) {
   EXPECT_FALSE(is_stalled_after(0s));
   monitor.apply_event(0, StoreEvent::ProbeFailed, now);
   EXPECT_TRUE(is_stalled_after(15s));
+  monitor.record_write_success(1, now);
+  EXPECT_TRUE(is_stalled_after(0s));
   EXPECT_TRUE(is_stalled_after(5min));
   monitor.apply_event(0, StoreEvent::ProbeSucceeded, now);
   EXPECT_FALSE(is_stalled_after(0s));
