@@ -34,7 +34,8 @@ std::vector<std::string> SpoolHealth::list_faults() const {
   if (const std::set<std::string>& names = state_.unidentified_names; !names.empty() && !state_.error) {
     const auto listed_end = std::next(names.begin(), std::min(std::ssize(names), kMaxListedNames));
     faults.push_back(fmt::format(
-        "{} has content that no intact record describes, which is kept until you move it elsewhere: {}{}",
+        "{} has content that no intact record describes, which is kept for 'crossflow fleet send-unidentified' "
+        "and 'crossflow fleet remove-unidentified': {}{}",
         content_directory_, fmt::join(names.begin(), listed_end, ", "), listed_end == names.end() ? "" : " and more"));
   }
   if (!state_.read_errors.empty()) {
