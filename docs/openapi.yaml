@@ -560,7 +560,8 @@ components:
     Command:
       type: object
       properties:
-        is_confirmed: { type: boolean, description: The command is durable in the delivery store. }
+        is_confirmed: { type: boolean, description: "The command is durable in the delivery store, and for a file's cancellation so is the ledger's decision." }
+        ledger_outcome: { description: "That decision, once this ground node has asked for it.", enum: [cancelled, released, null] }
         id: { type: string }
         node: { type: string }
         description: { type: string }

@@ -1,6 +1,7 @@
 #include "operations/command_queue.hpp"
 
 #include "fleet_documents/signed_document.hpp"
+#include "storage/naming/names.hpp"
 #include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
@@ -23,8 +24,10 @@ bool needs_log_check(const CommandRecord& record) {
 
 }  // namespace
 
-CommandQueue::CommandQueue(OperationsEnvironment environment, StoreAccess access_store, const WallClock& wall_clock)
+CommandQueue::CommandQueue(OperationsEnvironment environment, StoreAccess access_store, CancelFunction cancel_file,
+                           const WallClock& wall_clock)
     : environment_(std::move(environment)),
+      cancel_file_(std::move(cancel_file)),
       wall_clock_(wall_clock),
       table_(environment_, std::move(access_store), std::bind_front(&CommandQueue::handle_record_change, this)) {
   environment_.router.add_endpoint(*this);
@@ -103,8 +106,36 @@ void CommandQueue::handle_record_change(const CommandRecord& record) {
   } else {
     destination.transmissions[key] = {record.command.id};
     destination.route_request_count = 0;
+    if (record.needs_ledger_record()) unrecorded_ids_.push_back(record.command.id);
   }
   set_wake_time(body.node_name(), TimePoint::min());
+}
+
+void CommandQueue::record_cancellation(std::uint64_t id, CommandTable::Callback callback) {
+  const CommandRecord* record = table_.find_record(id);
+  if (record == nullptr || !record->needs_ledger_record()) return callback({});
+  const commands::ChangeTransfer& change = record->command.body.change_transfer();
+  const FileKey key{change.tenant(), change.file_id()};
+  if (const Result<> valid = validate_file_key(key); !valid) return callback(valid);
+  cancel_file_(key, [this, id, finish = std::move(callback)](const Result<LedgerOutcome>& outcome) {
+    finish(outcome.map([&](LedgerOutcome decided) {
+      if (CommandRecord* recorded = table_.find_record(id)) recorded->ledger_outcome = decided;
+    }));
+  });
+}
+
+void CommandQueue::record_next_cancellation(TimePoint now) {
+  while (!unrecorded_ids_.empty() && !is_recording_ && now >= ledger_retry_time_ && table_.get_log_status()) {
+    const std::uint64_t id = unrecorded_ids_.front();
+    unrecorded_ids_.pop_front();
+    is_recording_ = true;
+    record_cancellation(id, [this, id, now](const Result<>& result) {
+      is_recording_ = false;
+      if (result) return;
+      unrecorded_ids_.push_back(id);
+      ledger_retry_time_ = now + kInitialTimeout;
+    });
+  }
 }
 
 void CommandQueue::withdraw_command(std::uint64_t id, CommandTable::Callback callback, TimePoint now) {
@@ -113,8 +144,7 @@ void CommandQueue::withdraw_command(std::uint64_t id, CommandTable::Callback cal
   if (is_final(record->state) && record->state != CommandState::Withdrawn)
     return callback(make_error(ErrorCode::Conflict, "command {:016x} has the state {}", id, to_string(record->state)));
   if (is_cancellation(record->command.body))
-    return callback(
-        make_error(ErrorCode::Conflict, "a cancellation is recorded in the ledger, and cannot be withdrawn"));
+    return callback(make_error(ErrorCode::Conflict, "a cancellation cannot be withdrawn"));
   finish_command(*record, CommandState::Withdrawn, now);
   table_.synchronize_log(std::move(callback));
 }
@@ -152,7 +182,7 @@ std::vector<CommandRecord> CommandQueue::list_commands(const std::optional<std::
   records.reserve(matches.size());
   for (const CommandRecord* record : matches) {
     records.push_back({record->command, "", record->state, record->outcome, "", record->finished_time,
-                       record->arrival_index, record->uploaded_bytes, record->logged_rank});
+                       record->arrival_index, record->uploaded_bytes, record->logged_rank, record->ledger_outcome});
   }
   return records;
 }
@@ -312,6 +342,7 @@ void CommandQueue::poll(TimePoint now) {
   }
   if (!names.empty()) environment_.router.send_to_all(OperationsTopic::RouteRequest, names + ' ', now);
   table_.poll(now, wall_clock_.to_wall_time(now));
+  record_next_cancellation(now);  // The table's wake time bounds the delay of a retry.
 }
 
 OptionalTime CommandQueue::get_wake_time() const {

@@ -231,6 +231,26 @@ def test_cancellation_is_in_the_ledger_before_the_contact(fleet: LocalFleet, ope
     assert not (fleet.store_directory / ORDER).exists()
 
 
+def test_cancellation_is_unconfirmed_until_the_ledger_has_it(fleet: LocalFleet, operator: Operator) -> None:
+    fleet.nodes["source"].stop()
+    ledger_path = fleet.store_directory / ".crossflow/ledger" / TENANT
+    ledger_path.parent.mkdir(exist_ok=True)
+    ledger_path.touch()  # Makes each write to the tenant's ledger fail, but none to the command log.
+    status = operator.run_json("cancel", ORDER, "--node", "source", "--no-wait", exit_code=4)
+    assert not status["is_confirmed"] and not operator.get_command(status["id"])["is_confirmed"]
+    operator.ground.stop(signal.SIGKILL)
+    ledger_path.unlink()
+    operator.ground.start()
+    wait_until(lambda: operator.get_command(status["id"]).get("is_confirmed"))
+    assert "cancelled" in operator.ground.run_client("status", ORDER).stdout
+
+
+def test_cancellation_of_a_released_file_says_so(fleet: LocalFleet, operator: Operator) -> None:
+    fleet.nodes["relay-0"].send_files("--wait", "--file-id", "order", "-", input="contents")
+    fleet.nodes["relay-0"].stop()
+    assert "already been released" in operator.run_command("cancel", ORDER, "--node", "relay-0", "--no-wait").stderr
+
+
 def test_spool_recovers_without_a_shell(fleet: LocalFleet, operator: Operator) -> None:
     source = fleet.nodes["source"]
     source.stop()

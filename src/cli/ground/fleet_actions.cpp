@@ -68,6 +68,10 @@ Result<Json> wait_with_notice(CommandClient& client, const std::string& id, Time
 Result<> print_result(const FleetActionOptions& options, const Json& status) {
   const bool is_accepted =
       options.skips_wait && status.at("finished_time").is_null() && status.value("is_confirmed", true);
+  if (status.value("ledger_outcome", Json()) == "released") {
+    fmt::print(stderr, "crossflow: note: the file ID has already been released, so command {} cannot prevent that\n",
+               status.value("id", ""));
+  }
   Result<> result = is_accepted ? Result<>() : check_command_success(status);
   if (options.fleet.prints_json) fmt::print("{}\n", status.dump());
   if (!options.fleet.prints_json && result) fmt::print("{}", format_command_result(status));
@@ -81,11 +85,8 @@ Result<> run_commands(CommandClient& client, const FleetActionOptions& options, 
   const TimePoint deadline = get_wait_deadline(options);
   Result<> last_result;
   for (const Json& status : statuses) {
-    Result<> result = wait_with_notice(client, status.at("id"), deadline).and_then([&](Json current) {
-      // Only the answer to the submission covers the ledger's record of a cancellation.
-      if (!status.value("is_confirmed", true)) current["is_confirmed"] = false;
-      return print_result(options, current);
-    });
+    Result<> result =
+        wait_with_notice(client, status.at("id"), deadline).and_then(std::bind_front(print_result, std::cref(options)));
     if (result) continue;
     report_result(last_result);
     last_result = std::move(result);

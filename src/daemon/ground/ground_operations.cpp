@@ -47,6 +47,15 @@ Result<> access_present_store(DeliveryStore& store, const std::function<Result<>
   });
 }
 
+void cancel_in_ledger(StoreSupervisor& stores, const FileKey& key,
+                      std::function<void(Result<LedgerOutcome>)> callback) {
+  stores.cancel_file(key, [finish = std::move(callback)](const Result<LedgerRecord>& record) {
+    finish(record.map([](const LedgerRecord& decided) {
+      return decided.release ? LedgerOutcome::Released : LedgerOutcome::Cancelled;
+    }));
+  });
+}
+
 /// Describes a decided file as its satellite will once it has the receipt.
 NodeTelemetry to_telemetry(const LedgerRecord& record, const FleetSnapshot& matches) {
   ReleaseInfo release = record.release.value_or(ReleaseInfo());
@@ -81,7 +90,8 @@ struct GroundOperations::State {
   StoreSupervisor& stores;
   WallClock wall_clock = read_wall_clock();
   FleetTable table{environment, wall_clock, TimePoint::clock::now()};
-  CommandQueue queue{environment, std::bind_front(access_present_store, std::ref(stores.get_store())), wall_clock};
+  CommandQueue queue{environment, std::bind_front(access_present_store, std::ref(stores.get_store())),
+                     std::bind_front(cancel_in_ledger, std::ref(stores)), wall_clock};
 
   /// Catches up with the other ground nodes.
   Result<> synchronize_log() {
@@ -189,16 +199,6 @@ struct GroundOperations::State {
     return make_json_response(dump_json(response) + '\n');
   }
 
-  /// The ledger decides between a cancellation and the file's release, however late the satellite hears of it.
-  Result<> record_cancellation(const commands::Command& command) {
-    if (!command.has_change_transfer() || !is_cancellation(command)) return {};
-    const FileKey key{command.change_transfer().tenant(), command.change_transfer().file_id()};
-    RETURN_IF_ERROR(validate_file_key(key));
-    RETURN_IF_ERROR(
-        tasks.await_callback<LedgerRecord>([&](auto finish, TimePoint) { stores.cancel_file(key, finish); }));
-    return {};
-  }
-
   Result<HttpResponse> submit_commands(const HttpRequest& request) {
     ASSIGN_OR_RETURN(const std::vector<Bytes> documents, read_documents(request.body));
     ASSIGN_OR_RETURN(const std::vector<CommandRecord> records, verify_commands(environment.credentials, documents));
@@ -206,7 +206,10 @@ struct GroundOperations::State {
       queue.submit_commands(records, finish, now);
     }));
     for (CommandRecord& record : accepted) {
-      if (record.logged_rank && !record_cancellation(record.command.body)) record.logged_rank.reset();
+      if (!record.logged_rank || !record.needs_ledger_record()) continue;
+      const std::uint64_t id = record.command.id;
+      if (tasks.await_callback<void>([&](auto finish, TimePoint) { queue.record_cancellation(id, finish); }))
+        record = get_record(id).value_or(record);
     }
     return make_json_response(encode_commands(accepted));
   }

@@ -63,7 +63,7 @@ class CommandTrial {
     command.set_expiry_time_ms(command.issue_time_ms() + 168h / 1ms);
     const Result<std::uint64_t> id = fleet_.submit_ordered_command(command);
     Version& version = versions_.emplace_back();
-    if (id && fleet_.get_ground().queue->get_command(*id).value().logged_rank) version.confirmed_id = *id;
+    if (id && fleet_.get_ground().queue->get_command(*id).value().is_confirmed()) version.confirmed_id = *id;
     result_.counts["confirmed_command"] += version.confirmed_id.has_value();
   }
 

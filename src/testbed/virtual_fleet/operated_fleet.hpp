@@ -80,8 +80,9 @@ struct OperatedFleet : VirtualTimeDriver {
     if (node.role == Role::Ground) {
       process.wall_clock = kWallClock;
       process.table.emplace(environment, process.wall_clock, mesh.now);
-      process.queue.emplace(environment, std::bind_front(&OperatedFleet::access_store, this, std::ref(process)),
-                            process.wall_clock);
+      process.queue.emplace(
+          environment, std::bind_front(&OperatedFleet::access_store, this, std::ref(process)),
+          [](const FileKey&, const auto& finish) { finish(LedgerOutcome::Cancelled); }, process.wall_clock);
     } else if (node.role == Role::Satellite) {
       process.runner.emplace(environment, "state/uploads",
                              [this](const CommandAttempt& attempt, const CommandCallback& finish) {
