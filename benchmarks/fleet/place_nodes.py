@@ -1,7 +1,7 @@
 """Prints a table for `crossflow emulate --placement` that evens out the hosts' network loads.
 
 Usage: place_nodes.py RUN_DIRECTORY HOST_COUNT. RUN_DIRECTORY is any run of the scenario, also a simulated one at a
-small scale. Ground nodes take the first hosts in turn.
+small scale. Each ground node takes one of the first hosts alone, because its store and checker also load the network.
 """
 
 import csv
@@ -71,12 +71,15 @@ def main(run_directory: Path, host_count: int) -> None:
         traffic[indices[row["node"]], indices[row["peer"]]] += float(row["sent_bytes"])
     for row in read_rows(run_directory / "backhaul.csv"):
         backhaul[indices[row["node"]]] += float(row["sent_bytes"])
-    hosts = assign_hosts(traffic + traffic.T, backhaul, host_count)
+    ground_names = [row["node"] for row in nodes if row["role"] == "ground"]
+    if host_count <= len(ground_names):
+        sys.exit(f"HOST_COUNT is {host_count}, but must exceed the {len(ground_names)} ground nodes")
+    hosts = len(ground_names) + assign_hosts(traffic + traffic.T, backhaul, host_count - len(ground_names))
     print("node,host")
     for name, index in indices.items():
         print(f"{name},{hosts[index]}")
-    for index, name in enumerate(row["node"] for row in nodes if row["role"] == "ground"):
-        print(f"{name},{index % host_count}")
+    for index, name in enumerate(ground_names):
+        print(f"{name},{index}")
 
 
 if __name__ == "__main__":
