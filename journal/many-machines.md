@@ -52,7 +52,7 @@ At 0.21 Gbit/s a machine, the prediction is that 82 machines suffice, so the run
 
 ## Result
 
-The prediction was wrong: docs/performance.md has the figures. Real loss was 6% instead of 22%, but more machines and congestion control
+The prediction was wrong: 696f21d decoded 14.5 Gbit/s and released 11.9, with a share ratio of 0.32. Real loss was 6% instead of 22%, but more machines and congestion control
 changed together. The busiest host still carries 2.1 times the mean after placement. 133 of 3,908 files were open after a drain of 40 s.
 A first run gave no score, because eight hosts' records were missing when the machines were released.
 
@@ -60,3 +60,38 @@ A first run gave no score, because eight hosts' records were missing when the ma
 154 and 165 s, and have no observed release. The likely cause is `run_host.sh`, which stopped each MinIO 5 s after its own launcher, while
 other hosts still downloaded those files. That also fits promise 2 being "not tested". It is not confirmed: the stores and those hosts' output were not
 kept. The script now leaves MinIO running. Repeat the run before relying on promise 1 for striped files on S3.
+
+# Ground nodes on machines of their own
+
+**Questions.** Do promises 1 and 2 hold when every store stays up for the check? Does the fleet reach 17 Gbit/s when the
+48 ground nodes, with their stores and checkers, no longer share machines with the satellites? That takes 48 + 96 machines.
+
+`steady_backlog`, seed 44, commit 70699b6, with a power loss at 30 s and a partition at 50 s.
+
+| Run | Decoded in 150 s, Gbit/s | Released | Share ratio | Promises 1, 2, 3, 5 |
+| --- | --- | --- | --- | --- |
+| 1: my script lost the records; summed from the launchers' output | 16.5 | unknown | unknown | not checked |
+| 2 | 16.4 | 14.9 | 0.32 | kept, on 3,871 acknowledgements |
+
+The five reports of the earlier run did not recur, which fits their explanation.
+
+## The machines' network is the limit
+
+The links that sent over 100 Mbit/s in a 5 s interval, from second 10 to 150:
+
+| Link | Intervals | Estimated over emulated capacity: 10th percentile, median |
+| --- | --- | --- |
+| Crosslink within a machine | 4,958 | 0.95, 0.96 |
+| Crosslink between machines | 4,641 | 0.12, 0.53 |
+| Downlink within a machine | 860 | 0.95, 0.96 |
+
+The same code on the same machines finds the whole capacity until a packet crosses the tunnel. The median machine used 46% of its cores, and the busiest 72%.
+So every second loaded crosslink is a hidden bottleneck of half its rate or less, and the score's bound of 37 Gbit/s does not exist.
+I did not score against measured capacities: the nodes' own estimates are not an independent measurement.
+
+## What is left
+
+- **The backhaul lost 20% of its packets,** and the crosslinks 4%. A station sends each segment to one of 48 ground nodes, so a backhaul link is idle
+  most of the time and then carries a burst at the downlink's rate. My guess is that a burst ends before the congestion controller has reacted. Not traced.
+- 34 files of 165 MB to 4.8 GB were open after a drain of 60 s.
+- Three `store_down` events, against 75 with 1357db8. All came in the last 10 s. One followed PUTs that timed out, and in two the probe's conditional PUT got HTTP 412.

@@ -6,7 +6,7 @@
 #
 # Environment variables:
 #   OUTPUT_DIRECTORY  default runs/benchmark
-#   SEEDS             default "31 32 33"
+#   SEEDS             default "45 46 47"
 #   SCENARIOS         a regular expression that selects scenarios by name; default all
 #   SCALE             of the emulated suite; default 0.02, and 0.01 needs half the disk and 8 cores
 #   JOB_COUNT         simulations that run at once; default one per core
@@ -15,7 +15,9 @@ source "$(dirname "$0")/common.sh"
 
 readonly output_directory=${OUTPUT_DIRECTORY:-runs/benchmark}
 readonly mesh_scenarios=(nominal saturated huge_files narrow_mesh degraded policies small_flood steady)
-read -ra seeds <<<"${SEEDS:-31 32 33}"
+readonly variant_scenarios=(cut_off_region long_fades urgent degraded_small_buffers fast_crosslinks huge_beside_small coordinator_loss)
+readonly quarter_scenarios=(quarter_{steady,nominal,saturated,narrow_mesh,degraded,long_fades,cut_off_region,throttled_region,separate_planes})
+read -ra seeds <<<"${SEEDS:-45 46 47}"
 job_count=${JOB_COUNT:-$(get_job_count)}
 running_count=0
 
@@ -85,7 +87,9 @@ run_recovery_suite() {
 
 run_simulated_suite() {
   for seed in "${seeds[@]}"; do
-    for name in "${mesh_scenarios[@]}"; do start_simulation bargaining "$seed" "$name" --scale 0.02; done
+    for name in "${mesh_scenarios[@]}" "${variant_scenarios[@]}" "${quarter_scenarios[@]}"; do
+      start_simulation bargaining "$seed" "$name" --scale 0.02
+    done
   done
   for routing in backpressure ecmp; do
     for name in "${mesh_scenarios[@]}"; do
@@ -99,8 +103,7 @@ run_simulated_suite() {
 
 run_targets_suite() {
   for seed in "${seeds[@]}"; do
-    for name in "${mesh_scenarios[@]}" cut_off_region urgent degraded_small_buffers fast_crosslinks huge_beside_small \
-      coordinator_loss tenfold_bytes; do
+    for name in "${mesh_scenarios[@]}" "${variant_scenarios[@]}" tenfold_bytes; do
       start_simulation targets "$seed" "$name" --scale 0.1
     done
   done
@@ -131,11 +134,11 @@ run_fleets_suite() {
 run_shapes_suite() {
   start_simulation full-rate "${seeds[0]}" saturated --duration 20 --drain 0
   for name in small narrow_uplinks small_buffers; do start_simulation shapes "${seeds[0]}" "$name"; done
-  for name in domains_of_15 domains_of_200 four_antennas long_fades; do
+  for name in domains_of_15 domains_of_200 four_antennas; do
     start_simulation shapes "${seeds[0]}" "$name" --scale 0.02
   done
   for seed in "${seeds[@]}"; do
-    for name in four_stations cut_off_region isolated_domain; do
+    for name in four_stations isolated_domain; do
       start_simulation shapes "$seed" "$name" --scale 0.02
     done
   done
