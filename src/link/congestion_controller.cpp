@@ -20,6 +20,8 @@ constexpr Duration kMinQueueingDelay = 1ms;
 constexpr double kUnqueuedOdds = 0.01;
 /// Odds up to this multiple of the bound restart the test, so that a long normal period does not hide an overflow.
 constexpr double kToleratedOddsRatio = 1.25;
+/// CoDel's interval (RFC 8289). A queue that drains sooner comes from a burst, or from a pause of a host.
+constexpr Duration kMinLongQueueDuration = 100ms;
 constexpr Duration kMinDeliveryInterval = 50ms;
 /// The senders of other nodes need this long to detect a shared overflow, and to reduce their rates too.
 constexpr Duration kReactionTime = 6s;
@@ -27,16 +29,20 @@ constexpr Duration kReactionTime = 6s;
 /// A decrease of the odds by this factor shows that the reductions take effect.
 constexpr double kFallenOddsRatio = 2;
 
-/// True if the losses are independent, and enough to give their odds within an eighth.
-bool is_random_loss(const LossSample& sample) { return sample.gap_count >= 64 && sample.has_independent_losses(); }
+/// Enough to give the odds within an eighth.
+constexpr std::uint64_t kMinMeasuredGaps = 64;
+
+bool is_random_loss(const LossSample& sample) {
+  return sample.gap_count >= kMinMeasuredGaps && sample.has_independent_losses();
+}
 
 }  // namespace
 
-CongestionController::CongestionController(ByteCount packet_bytes, Duration poll_interval, double max_channel_loss,
+CongestionController::CongestionController(ByteCount packet_bytes, Duration poll_interval, bool is_backhaul,
                                            TimePoint now)
     : packet_bytes_(packet_bytes),
       pacer_(poll_interval * 3 / 2, now),
-      max_channel_odds_(max_channel_loss / (1 - max_channel_loss)),
+      is_bound_provisional_(is_backhaul),
       delivery_intervals_{{{now}, {now}}},
       report_time_(now) {}
 
@@ -57,16 +63,21 @@ void CongestionController::add_report(const Report& report, TimePoint now) {
 
   // The sender that has most of the bottleneck keeps a deep queue short. One with less yields only to loss.
   const Rate delivery_rate = measure_delivery_rate(report.sample, now);
-  const bool causes_long_queue = report.has_long_queue && delivery_rate > report.link_rate / 2;
+  const bool causes_long_queue = report.long_queue_start && delivery_rate > report.link_rate / 2;
   const Rate previous_packet_rate = to_rate(1);
   queueing_delay_ += (report.queueing_delay - queueing_delay_) / 8;
-  if (window_ && report.has_long_queue && !causes_long_queue)
+  if (window_ && report.long_queue_start && !causes_long_queue)
     window_->overflow_packets *= previous_packet_rate / to_rate(1);
 
+  const bool has_lasting_queue = causes_long_queue && now >= *report.long_queue_start + kMinLongQueueDuration;
   if (report.previous_send_time > overflow_time_ && delivery_rate > to_rate(kMinWindowPackets / 2) &&
-      (detect_overflow(report.sample) || causes_long_queue)) {
+      (detect_overflow(report.sample) || has_lasting_queue)) {
+    if (std::exchange(is_bound_provisional_, false)) max_channel_odds_ = 0;
     handle_overflow(report, delivery_rate, now);
     overflow_time_ = now;
+  } else if (is_bound_provisional_ && channel_sample_.gap_count >= kMinMeasuredGaps) {
+    is_bound_provisional_ = false;
+    if (!is_random_loss(channel_sample_) || report.has_standing_queue) max_channel_odds_ = 0;
   }
   if (window_) pacer_.set_rate(to_rate(window_->get_packets()));
 }

@@ -9,7 +9,7 @@
 
 namespace crossflow {
 
-/// The highest loss of a working laser link. A backhaul is expected to lose nothing.
+/// The highest loss of a working laser link, and the initial bound of every link.
 inline constexpr double kMaxLaserLoss = 0.1;
 
 /// Keeps an upper bound on the channel's own loss. Loss that significantly exceeds the bound is overflow, and reduces a
@@ -24,12 +24,13 @@ class CongestionController {
     Duration base_round_time{};    ///< The minimum round trip plus the feedback interval; positive.
     Duration queueing_delay{};     ///< The latest round trip minus the minimum.
     bool has_standing_queue = false;
-    bool has_long_queue = false;  ///< On a path that TCP may share.
-    Rate link_rate;               ///< Without this controller.
+    OptionalTime long_queue_start;  ///< On a path that TCP may share.
+    Rate link_rate;                 ///< Without this controller.
   };
 
-  /// `packet_bytes` is the size of a data packet, and `max_channel_loss` the initial bound.
-  CongestionController(ByteCount packet_bytes, Duration poll_interval, double max_channel_loss, TimePoint now);
+  /// `packet_bytes` is the size of a data packet. A backhaul is expected to lose nothing, so it keeps the
+  /// initial bound only if its first losses are random and occur without a queue. Otherwise its bound becomes 0.
+  CongestionController(ByteCount packet_bytes, Duration poll_interval, bool is_backhaul, TimePoint now);
 
   void add_report(const Report& report, TimePoint now);
   void record_send(ByteCount byte_count, TimePoint now) {
@@ -68,7 +69,8 @@ class CongestionController {
 
   ByteCount packet_bytes_;
   Pacer pacer_;
-  double max_channel_odds_;
+  double max_channel_odds_ = kMaxLaserLoss / (1 - kMaxLaserLoss);
+  bool is_bound_provisional_;
   std::optional<Window> window_;
   TimePoint window_start_;
   Rate initial_delivery_rate_;

@@ -67,8 +67,7 @@ LinkSession::LinkSession(const LinkSettings& settings, Role role, SessionKeys ke
       congestion_(keys.peer.role == Role::Ground && settings.backhaul_controller
                       ? settings.backhaul_controller
                       : std::make_shared<CongestionController>(settings.symbol_format.get_datagram_bytes(),
-                                                               settings.poll_interval, is_backhaul_ ? 0 : kMaxLaserLoss,
-                                                               now)),
+                                                               settings.poll_interval, is_backhaul_, now)),
       messages_(settings.port, observer, counters) {
   status_.peer = std::move(keys.peer);
   set_plan(plan, now);
@@ -190,9 +189,10 @@ void LinkSession::update_estimates(const Feedback& feedback, TimePoint arrival, 
   if (capacity_.get_link_rate() < previous_link_rate / 2) outage_packet_number_ = sealer_.get_last_number();
   const bool has_long_queue = is_backhaul_ && capacity_.has_standing_queue() &&
                               delay_.get_queueing_delay() > pacer_.get_queue_target() + kMaxBackhaulQueue;
+  long_queue_start_ = has_long_queue ? get_earliest(long_queue_start_, arrival) : std::nullopt;
   congestion_->add_report(
       {sample, previous_send_time, delay_.get_min_round_trip() + feedback_scheduler_.get_current_interval(),
-       delay_.get_queueing_delay(), capacity_.has_standing_queue(), has_long_queue, capacity_.get_link_rate()},
+       delay_.get_queueing_delay(), capacity_.has_standing_queue(), long_queue_start_, capacity_.get_link_rate()},
       now);
   counters_.lost_packets += capacity_.get_lost_packet_count() - previous_lost_count;
   if (carries_data_) update_path_mtu(feedback);

@@ -92,6 +92,7 @@ class LinkSession final : public Session {
   DelayEstimator delay_;
   CapacityEstimator capacity_;
   std::shared_ptr<CongestionController> congestion_;
+  OptionalTime long_queue_start_;
   bool is_congested_ = false;  // congestion_ allows less than capacity_.
   PathMtuMonitor path_mtu_;
   TimePoint padded_probe_time_;

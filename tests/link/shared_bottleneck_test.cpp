@@ -92,7 +92,8 @@ class SharedBottleneck {
 
   void add_backhaul_links(double loss = 0) {
     LinkPairOptions options{.conditions = {1000_mbps, kBackhaulDelay, loss}, .receiver_role = Role::Ground};
-    options.settings.backhaul_controller = std::make_shared<CongestionController>(kPacketBytes, 1ms, 0, kStartTime);
+    options.settings.backhaul_controller =
+        std::make_shared<CongestionController>(kPacketBytes, 1ms, /*is_backhaul=*/true, kStartTime);
     for (int index = 0; index < 4; ++index) add_link(options);
   }
 
@@ -165,6 +166,35 @@ TEST(SharedBottleneckTest, BackhaulTellsOverflowFromRandomLoss) {
     const Measurement result = network.run_for(10s);
     EXPECT_GT(result.goodput, 0.85);
     EXPECT_LT(result.overflow, 0.02);
+  }
+}
+
+TEST(SharedBottleneckTest, BackhaulWithRandomLossStartsAtItsFullRate) {
+  for (const std::uint64_t seed : {1, 2, 3}) {
+    SCOPED_TRACE(seed);
+    LinkPairOptions options{.conditions = {1000_mbps, 10ms, 0.05}, .receiver_role = Role::Ground};
+    options.seed = seed;
+    LinkPair pair(options);
+    pair.sender.backlog_symbols = std::numeric_limits<std::size_t>::max();
+    for (int step = 0; step < 100; ++step) {
+      pair.run_for(10ms);
+      if (pair.receiver.received_symbols == 0) continue;
+      ASSERT_GT(pair.sender.get_status().capacity / 1000_mbps, 0.8) << step;
+    }
+    EXPECT_GT(pair.receiver.received_symbols * kSymbolBytes, 1000_mbps * 600ms);
+  }
+}
+
+TEST(SharedBottleneckTest, ShortPauseOfBackhaulIsNotOverflow) {
+  SharedBottleneck network({1500_mbps, 80'000'000});
+  network.add_link({.conditions = {1000_mbps, 20ms}, .receiver_role = Role::Ground});
+  network.run_for(1s);
+  const double initial_goodput = network.run_for(300ms).goodput;
+  for (const Duration pause : {20ms, 30ms, 40ms}) {
+    SCOPED_TRACE(pause / 1ms);
+    network.queue.busy_until += pause;
+    network.run_for(200ms);
+    EXPECT_GT(network.run_for(300ms).goodput, 0.98 * initial_goodput);
   }
 }
 

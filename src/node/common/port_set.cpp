@@ -51,7 +51,7 @@ PortSet::PortSet(const NodeSettings& settings, Credentials& credentials, PortObs
                      kSupportedFeatures & ~settings.disabled_features,
                      settings.open_loop_loss,
                      std::make_shared<CongestionController>(settings.symbol_format.get_datagram_bytes(),
-                                                            settings.poll_interval, /*max_channel_loss=*/0, now)},
+                                                            settings.poll_interval, /*is_backhaul=*/true, now)},
       seed_(seed) {
   ports_.reserve(settings.ports.size());
   for (const PortSettings& port : settings.ports) open_link(port, now);
