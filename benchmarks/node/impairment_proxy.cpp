@@ -138,7 +138,7 @@ Result<> run_proxy(std::span<char*> arguments) {
   Direction to_server(LinkModel({interval}, 1));
   Direction to_client(LinkModel({interval}, 2));
   NetworkCounters counters;
-  ASSIGN_OR_RETURN(UdpSocket socket, UdpSocket::open(listen, {}, counters));
+  ASSIGN_OR_RETURN(UdpSocket socket, UdpSocket::open(listen, {.buffer_bytes = 64 << 20}, counters));
   // With the kernel's timestamps, the time that a datagram waits for this process counts towards the link's delay.
   socket.enable_timestamps();
   std::array<FileDescriptor, kSendingThreadCount> sending_sockets;

@@ -133,6 +133,16 @@ void read_watch(ConfigurationTable& table, NodeConfiguration& configuration) {
   configuration.watches.push_back(std::move(watch));
 }
 
+/// The sender takes an overflow for congestion, so the buffer outlasts a pause of this node (journal/byte-cost.md).
+ByteCount get_default_socket_buffer_bytes(const NodeSettings& settings) {
+  constexpr Duration kBufferTime = 20ms;
+  constexpr ByteCount kMaxDefaultBytes = 64 << 20;
+  ByteCount byte_count = UdpSettings().buffer_bytes;
+  for (const PortSettings& port : settings.ports)
+    byte_count = std::max<ByteCount>(byte_count, port.receive_rate * kBufferTime);
+  return std::min(byte_count, kMaxDefaultBytes);
+}
+
 void read_root(ConfigurationTable& root, NodeConfiguration& configuration, Emulation* emulation) {
   root.require_keys({"state_directory", "keys"});
   configuration.state_directory = root.get_path("state_directory").value_or("");
@@ -141,8 +151,6 @@ void read_root(ConfigurationTable& root, NodeConfiguration& configuration, Emula
   configuration.time_origin = root.get_time("time_origin", WallTime()).value_or(WallTime());
   configuration.worker_thread_count = root.get_integer("worker_threads", 1, 256);
   UdpSettings& udp = configuration.udp;
-  udp.buffer_bytes =
-      static_cast<int>(root.get_integer("socket_buffer_bytes", 64 << 10, 512 << 20).value_or(udp.buffer_bytes));
   udp.thread_count = root.get_integer("packet_threads", 1, 16);
   udp.use_offload = root.get_bool("udp_offload").value_or(udp.use_offload);
   root.read_table("keys", [&](ConfigurationTable& table) {
@@ -161,6 +169,8 @@ void read_root(ConfigurationTable& root, NodeConfiguration& configuration, Emula
   const bool has_udp_ports = !root.has_key("emulation");
   read_ports(root, has_udp_ports, configuration);
   read_node_settings(root, configuration.time_origin, configuration.node);
+  udp.buffer_bytes = static_cast<int>(root.get_integer("socket_buffer_bytes", 64 << 10, 512 << 20)
+                                          .value_or(get_default_socket_buffer_bytes(configuration.node)));
   // A satellite cannot know the type of the ground's store. Only scaled-down emulations need smaller segments.
   if (has_udp_ports && configuration.node.min_segment_bytes < kMinS3SegmentBytes) {
     root.reject_key("min_segment_bytes", fmt::format("expected at least {}, the smallest part that an S3 store accepts",
