@@ -52,7 +52,7 @@ class HashingCopier final : public ContentCopier {
 
  private:
   /// The read is last, because without threads it reuses the chunk's buffer.
-  enum Stage : std::uint8_t { ContentHash, SegmentHash, Write, Read };
+  enum Stage : std::uint8_t { Hash, Write, Read };
   static constexpr std::size_t kStageCount = Read + 1;
 
   Result<> run_round() {
@@ -61,15 +61,14 @@ class HashingCopier final : public ContentCopier {
     Result<> written;
     Result<> read;
     threads_.run_tasks(kStageCount, [&](std::size_t stage, std::size_t /*worker_index*/) {
-      if (stage == ContentHash) is_pipelined_ ? content_hash_.update(chunk) : hash_chunk(chunk);
-      if (stage == SegmentHash && is_pipelined_) segment_hash_.update(chunk);
+      if (stage == Hash) hash_chunk(chunk);
       if (stage == Write && request_.writer != nullptr) written = request_.writer->append_bytes(chunk);
       if (stage == Read) read = read_next_chunk();
     });
     return written ? read : written;
   }
 
-  /// Takes less CPU time than two stages, but longer than one of them.
+  /// In the first segment, both hashes are equal.
   void hash_chunk(ByteView chunk) {
     const auto [size, segment_bytes] = manifest_.segmentation;
     if (size > segment_bytes) return Sha256::update_pair(content_hash_, segment_hash_, chunk);
