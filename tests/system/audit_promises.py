@@ -16,6 +16,8 @@ from dataclasses import asdict
 from pathlib import Path
 
 from audit.checks import find_violations
+from audit.command_checks import find_command_violations
+from audit.command_run import record_command_run
 from audit.fault_run import record_fault_run, record_mistake_run
 from audit.history import History
 from audit.share_run import MIN_SHARE_RATIO, measure_share_ratios
@@ -29,13 +31,15 @@ def save_evidence(fleet: LocalFleet, history: History) -> None:
     print(f"The history, logs and disks are in {output_directory}")
 
 
-def audit_run(record_history: Callable[[LocalFleet], History]) -> bool:
+def audit_run(record_history: Callable[[LocalFleet], History],
+              check_history: Callable[[History], dict[str, History]] = find_violations) -> bool:
     with create_fleet() as fleet:
         history = record_history(fleet)
-        for kind in "fault", "mistake", "submit", "watch", "cancel", "pause", "final", "release":
+        for kind in "fault", "mistake", "submit", "watch", "cancel", "pause", "final", "release", "upload", "command":
             counts = Counter(event.outcome for event in history if event.kind == kind)
-            print(f"{kind}: " + ", ".join(f"{count} {outcome}" for outcome, count in counts.most_common()))
-        violations = find_violations(history)
+            if counts:
+                print(f"{kind}: " + ", ".join(f"{count} {outcome}" for outcome, count in counts.most_common()))
+        violations = check_history(history)
         for check, events in violations.items():
             print(f"VIOLATED: {check}, by {len(events)} events", *events[:3], sep="\n  ")
         if violations:
@@ -63,6 +67,8 @@ def main() -> int:
     if not arguments.only_shares:
         has_passed &= audit_run(lambda fleet: record_fault_run(fleet, seed, arguments.duration, interval_s))
         has_passed &= audit_run(lambda fleet: record_mistake_run(fleet, seed, interval_s))
+        has_passed &= audit_run(lambda fleet: record_command_run(fleet, seed, arguments.duration / 2, interval_s),
+                                find_command_violations)
     has_passed &= arguments.skip_shares or audit_shares()
     print("PASSED" if has_passed else "FAILED")
     return 0 if has_passed else 1

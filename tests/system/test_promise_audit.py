@@ -5,6 +5,8 @@ from dataclasses import replace
 import pytest
 
 from audit.checks import FILE_CHECKS, find_violations
+from audit.command_checks import find_command_violations
+from audit.command_run import record_command_run
 from audit.fault_run import record_fault_run, record_mistake_run
 from audit.history import Event, History, select_events
 from audit.share_run import MIN_SHARE_RATIO, compute_share_ratios
@@ -65,6 +67,29 @@ def test_every_check_has_a_violation() -> None:
     assert set(FILE_CHECKS) <= {check for check, _ in VIOLATIONS}
 
 
+UPLOAD = Event("upload", "confirmed", key="first", size=1)
+EFFECT = Event("effect", size=1)
+SUCCEEDED = Event("command", "succeeded", "ground", "first")
+LOGGED = [Event("release", key="imaging/id"), Event("logged", key="imaging/id")]
+
+
+@pytest.mark.parametrize("expected_check, events", [
+    ("wrong_command_state", [UPLOAD, SUCCEEDED]),
+    ("wrong_command_state", [UPLOAD, replace(SUCCEEDED, outcome="withdrawn")]),
+    ("wrong_command_state", [UPLOAD, Event("withdraw", key="first"), EFFECT, replace(SUCCEEDED, outcome="withdrawn")]),
+    ("wrong_command_state", [UPLOAD, EFFECT, SUCCEEDED, Event("command", "succeeded", "ground-1", "other")]),
+    ("repeated_command", [UPLOAD, EFFECT, EFFECT, SUCCEEDED]),
+    ("reordered_command", [UPLOAD, Event("effect", size=2), EFFECT, SUCCEEDED]),
+    ("wrong_ledger_outcome", [make_event("cancel", "cancelled"), *LOGGED]),
+    ("wrong_ledger_outcome", [make_event("cancel", "released")]),
+    ("lost_file", [ACCEPTED]),
+    ("wrong_log", LOGGED[:1]),
+    ("wrong_log", LOGGED + LOGGED[1:]),
+])
+def test_command_violation_fails_only_its_check(expected_check: str, events: History) -> None:
+    assert list(find_command_violations(events)) == [expected_check]
+
+
 def test_equal_rates_violate_unequal_shares() -> None:
     ratios = compute_share_ratios(dict.fromkeys(["large", "small", "reserved"], 36_000_000))
     assert ratios["small"] < MIN_SHARE_RATIO < ratios["large"]
@@ -81,3 +106,9 @@ def test_promises_hold_after_mistakes(fleet: LocalFleet) -> None:
     history = record_mistake_run(fleet, seed=1, fault_interval_s=5)
     assert find_violations(history) == {}
     assert len(select_events(history, "release")) >= 20
+
+
+def test_commands_and_the_release_log_hold_under_faults(fleet: LocalFleet) -> None:
+    history = record_command_run(fleet, seed=1, duration_s=10, fault_interval_s=5)
+    assert find_command_violations(history) == {}
+    assert select_events(history, "effect") and select_events(history, "release")
