@@ -251,6 +251,13 @@ def test_cancellation_of_a_released_file_says_so(fleet: LocalFleet, operator: Op
     assert "already been released" in operator.run_command("cancel", ORDER, "--node", "relay-0", "--no-wait").stderr
 
 
+def test_cancellation_that_the_satellite_refuses_names_its_effect(fleet: LocalFleet, operator: Operator) -> None:
+    fleet.nodes["source"].stop()
+    command_id = operator.run_json("cancel", ORDER, "--node", "source", "--no-wait")["id"]
+    fleet.start_nodes()
+    assert "the ledger has cancelled the file ID" in operator.run_command("result", command_id, exit_code=5).stderr
+
+
 def test_spool_recovers_without_a_shell(fleet: LocalFleet, operator: Operator) -> None:
     source = fleet.nodes["source"]
     source.stop()

@@ -68,11 +68,13 @@ Result<Json> wait_with_notice(CommandClient& client, const std::string& id, Time
 Result<> print_result(const FleetActionOptions& options, const Json& status) {
   const bool is_accepted =
       options.skips_wait && status.at("finished_time").is_null() && status.value("is_confirmed", true);
-  if (status.value("ledger_outcome", Json()) == "released") {
-    fmt::print(stderr, "crossflow: note: the file ID has already been released, so command {} cannot prevent that\n",
-               status.value("id", ""));
-  }
   Result<> result = is_accepted ? Result<>() : check_command_success(status);
+  const Json ledger_outcome = status.value("ledger_outcome", Json());
+  if (result && ledger_outcome == "released")
+    fmt::print(stderr, "crossflow: note: the file ID has already been released, which a cancellation cannot undo\n");
+  if (!result && ledger_outcome == "cancelled")
+    fmt::print(stderr,
+               "crossflow: note: the ledger has cancelled the file ID all the same, so no satellite can deliver it\n");
   if (options.fleet.prints_json) fmt::print("{}\n", status.dump());
   if (!options.fleet.prints_json && result) fmt::print("{}", format_command_result(status));
   return result;
