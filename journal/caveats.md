@@ -33,7 +33,7 @@ no fix. Each was checked against the code, and has one of these verdicts:
 | The log, `usage` and `deliver` omit releases of 0.1.0 | Fixed | Ground nodes import them, and readers fail until that has ended | `test_log_usage_and_delivery_include_the_releases_of_every_version` |
 | Concurrent policy changes override each other | Unavoidable | Nodes that are cut off must accept changes, and one field has one value. Other fields merge, one node refuses a stale change, and the overridden value stays visible | `FleetPolicyTest.ConcurrentPublishersConvergeAndTheOverriddenValueStaysVisible` |
 | A revoked operator's plan stays in use | Remains | The plan no longer spreads, and any valid plan replaces it whatever its version. A node keeps its own contacts until then, because without contacts no new plan could reach it. Keeping the previous valid plan would help only while that plan has not ended | `RevocationTest.RevokedOperatorLosesItsSettingsAndPlanInAnyOrderOfArrival` |
-| The page computes latency from a sample | Remains | Telemetry is limited to 0.1% of a link. `usage` gives the latency of every file | `test_log_resumes_at_a_cursor_or_a_time_and_gives_the_usage` |
+| The page computes latency from a sample | Remains | Telemetry is limited to 0.1% of a link, and the panel says that it covers the reported files. `usage` gives the latency of every file | `test_log_resumes_at_a_cursor_or_a_time_and_gives_the_usage` |
 | `usage` relies on the satellites' clocks | Unavoidable | A file can wait through a power loss without a contact, and only that clock spans it. Counts and bytes do not depend on it | `test_log_resumes_at_a_cursor_or_a_time_and_gives_the_usage` |
 
 ## Losses
