@@ -262,7 +262,8 @@ Result<> Staging::collect_election(const FileKey& file, const std::string& manif
 
 Result<> Staging::probe_write_access(std::uint64_t byte_count) {
   const std::string key = fmt::format("{}/probe_{}", kTemporaryArea, attempt_ids_.draw_name());
-  RETURN_IF_ERROR(backend_.create_record(key, std::string(byte_count, 'p')));
+  // The key is random, so an existing record is that of an earlier try whose reply was lost.
+  RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, backend_.create_record(key, std::string(byte_count, 'p'))));
   return backend_.remove_record(key);
 }
 
