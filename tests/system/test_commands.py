@@ -258,6 +258,16 @@ def test_cancellation_that_the_satellite_refuses_names_its_effect(fleet: LocalFl
     assert "the ledger has cancelled the file ID" in operator.run_command("result", command_id, exit_code=5).stderr
 
 
+def test_status_of_a_cancelled_file_keeps_the_last_report(fleet: LocalFleet, operator: Operator) -> None:
+    fleet.nodes["source"].send_files("--file-id", "order", "--name", "scene.tif", "-", input="contents")
+    wait_until(lambda: operator.run_json("transfers")["transfers"])
+    fleet.nodes["source"].stop()
+    operator.run_json("cancel", ORDER, "--no-wait")
+    wait_until(lambda: "cancelled" in operator.ground.run_client("status", ORDER).stdout)
+    output = operator.ground.run_client("status", ORDER).stdout
+    assert "source" in output and "scene.tif" in output
+
+
 def test_spool_recovers_without_a_shell(fleet: LocalFleet, operator: Operator) -> None:
     source = fleet.nodes["source"]
     source.stop()
