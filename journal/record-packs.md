@@ -29,3 +29,28 @@ the limit, but 0.2.0 creates its records at the flat path, and two paths for one
 Seed 1737 kept `.finished` for good: the removal failed, the expiry saw the content and kept the record, and the clock stepped back before the removal's
 retry, which therefore took the expiry for still due. No task now infers from the clock that another will run: the later one repeats the earlier
 one's action. Running 20,000 seeds then found seed 13727, where the store was swapped between its check and the write of a cursor.
+
+## Queries
+
+All times are from 8 cores at a load average of about 20.
+
+With 198,000 releases in bursts, the records shrank from 1.09 inodes and 6.2 kB a release to 0.046 and 0.99 kB. The compaction took 584 s, of which
+nine tenths were renames on a volume mounted with `discard`. `releases list --json` needed 80 MiB before its external sort, and 28 MiB with it. It took 17 to 19 s,
+and 60 s after the compaction, because the ledger's order makes it inflate one pack for each record.
+
+`status FILE` waited 1.5 s for the satellites before it read the ledger, because a satellite without the file does not answer. It now waits 0.1 s,
+reads the ledger, and only then makes the long search. `usage` rewrote or sorted a whole day's samples, and now only an hour's.
+
+`measure_queries.py`, with ten million releases of one tenant, three times each:
+
+| Query | Time | CPU time |
+| --- | --- | --- |
+| `status FILE`, from the ledger | 0.14 s | 0.02 s |
+| `releases list --cursor`, nothing new | 0.03 s | 0.02 s |
+| `releases list --since`, 1,000 lines | 0.16 to 0.21 s | 0.08 to 0.10 s |
+| `releases list --cursor`, 3,500 lines | 0.43 to 0.58 s | 0.20 to 0.23 s |
+| `usage`, nothing new, also for a period between the middles of two hours | 0.05 to 0.09 s | 0.02 to 0.04 s |
+| `usage`, 3,500 new releases | 0.36 to 0.43 s | 0.14 to 0.15 s |
+| `usage` without an index, once | 591 s | 290 s |
+
+What remains is the parsing of manifests, about 30 µs each, with a flat profile. `--since` also makes one read for each earlier session of a ground node.
