@@ -1,10 +1,12 @@
 """The report page that `crossflow emulate` serves, in headless Chromium."""
 
+import os
 import signal
 from pathlib import Path
 
 from browser import MARKUP, Browser, get_http_status
-from emulation import read_until, start_emulation, wait_for_exit, write_scenario
+from emulation import find_node_processes, read_summary, read_table, read_until, start_emulation
+from emulation import wait_for_exit, write_scenario
 from local_fleet import run_crossflow, wait_until
 
 SELECT_FIRST_FRAME = """const slider = document.getElementById('frame');
@@ -69,6 +71,59 @@ def test_page_shows_the_final_verdict_of_a_failed_run(tmp_path: Path, browser: B
         process.send_signal(signal.SIGINT)
         wait_for_exit(process, exit_code=1)
     browser.wait_for_text("verdict", "Failed: 1 violation")
+
+
+def test_end_is_announced_after_an_earlier_violation(tmp_path: Path, browser: Browser) -> None:
+    scenario = write_scenario(tmp_path, "0,sat-0,imaging,1000,\n", "0,sat-0,isolate,999\n")
+    with start_emulation(scenario, tmp_path / "run", "--warm-up", "0") as process:
+        browser.load_page(read_until(process, "Live report: ").split()[-1])
+        (tmp_path / "run/store/weather/unknown").mkdir()
+        browser.wait_for_text("verdict", "Running: 1 violation so far")
+        assert "has ended" not in browser.get_text("warnings")
+        process.send_signal(signal.SIGINT)
+        assert "FAILED: 1 violation" in wait_for_exit(process, exit_code=1)
+    browser.wait_for_text("verdict", "Failed: 1 violation")
+    browser.check_other_displays(["The run has ended at"])
+
+
+def test_crash_is_announced_at_once(tmp_path: Path, browser: Browser) -> None:
+    output = tmp_path / "run"
+    with start_emulation(write_scenario(tmp_path, ""), output, "--keep-running", "--warm-up", "0") as process:
+        browser.load_page(read_until(process, "Live report: ").split()[-1])
+        wait_for_run_time(browser, 1)
+        os.kill(find_node_processes(output)["sat-1"], signal.SIGKILL)
+        assert "signal 9" in read_until(process, "Warning: node sat-1 exited")
+        browser.wait_for_text("warnings", "node sat-1 exited by itself")
+        browser.wait_for_text("verdict", "Running: no violation so far · 1 crash")
+        assert [(row["Node"], row["Action"]) for row in browser.read_table("faults")] == [("sat-1", "Crash")]
+        [crash] = read_table(output, "crashes.csv")
+        start_s, end_s = float(crash["at_s"]), float(crash["at_s"]) + float(crash["duration_s"])
+        wait_for_run_time(browser, end_s + 3)
+        process.send_signal(signal.SIGINT)
+        wait_for_exit(process)
+    rows = [row for row in read_table(output, "link_traffic.csv") if row["node"] == "sat-1"]
+    assert rows and all(float(row["end_s"]) < start_s + 0.01 or float(row["start_s"]) > end_s - 0.01 for row in rows)
+    browser.wait_for_text("verdict", "Stopped at")
+    browser.check_other_displays(["1 crash", "node sat-1 exited by itself"])
+
+
+def test_user_file_causes_no_violation_in_a_scored_run(tmp_path: Path, browser: Browser) -> None:
+    """The user's file takes a third of the downlinks, and the spool space of the scenario's second file."""
+    transfers, output = "0,sat-1,imaging,400000000,\n30,sat-0,imaging,400000000,\n", tmp_path / "run"
+    scenario = write_scenario(tmp_path, transfers, settings="duration_s = 62\nspool_bytes = 500000000")
+    with (tmp_path / "scene").open("wb") as file:
+        file.truncate(14_000_000)
+    with start_emulation(scenario, output, "--keep-running", "--scale", "0.1") as process:
+        browser.load_page(read_until(process, "Live report: ").split()[-1])
+        run_crossflow("send", "--socket", output / "nodes/sat-0/api.sock", "--tenant", "weather", tmp_path / "scene")
+        wait_for_run_time(browser, 63)
+        assert browser.get_text("verdict") == "Running: no violation so far"
+        process.send_signal(signal.SIGINT)
+        assert "refusals for lack of space are not checked" in wait_for_exit(process)
+    summary = read_summary(output)
+    assert summary["passed"] and summary["promises"][3]["checked_count"] > 0
+    browser.wait_for_text("verdict", "Stopped at")
+    browser.check_other_displays(["Your files", "Full spool"])
 
 
 def test_choices_survive_merged_frames_and_an_aborted_run(tmp_path: Path, browser: Browser) -> None:

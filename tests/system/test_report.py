@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from browser import MARKUP, Browser
-from emulation import read_summary, write_scenario
+from emulation import NODES, read_summary, read_table, write_scenario
 from local_fleet import run_crossflow
 
 TRANSFERS = "0,sat-0,imaging,20000000,\n1,sat-1,weather,300000,\n"
@@ -109,14 +109,67 @@ def test_unfair_baseline_is_explained_and_compared_at_full_scale(tmp_path: Path,
     browser.check_other_displays(["Other run", "Delivery for weather", "Large (none released)"])
 
 
-def test_violations_are_counted_beyond_those_listed(tmp_path: Path, browser: Browser) -> None:
+def test_violations_are_shown_beyond_those_of_the_summary(tmp_path: Path, browser: Browser) -> None:
     transfers, settings = "0,sat-0,imaging,1000,\n" * 120, "duration_s = 5\ndrain_s = 0"
     load_report(browser, simulate(write_scenario(tmp_path, transfers, "0,sat-0,isolate,999\n", settings), exit_code=1))
     assert browser.get_text("verdict") == "Failed: 120 violations"
     assert "(must_drain)\nViolated 120 times" in browser.get_text("promises")
-    browser.click_button("violations", "Show 90 more")
-    assert len(browser.read_table("violations")) == 100
-    assert "100 of 120 violations shown" in browser.get_text("violations")
+    assert len(read_summary(tmp_path / "run")["violations"]) == 100
+    assert "10 of 120 violations shown" in browser.get_text("violations")
+    browser.click_button("violations", "Show all")
+    assert len({row["Violation"] for row in browser.read_table("violations")}) == 120
+
+
+def test_tables_can_show_all_rows(tmp_path: Path, browser: Browser) -> None:
+    names = [f"far-{index}" for index in range(30)]
+    transfers = "".join(f"0,{name},imaging,1000,\n" for name in names * 15)
+    faults = "".join(f"{index / 200},gs-1,isolate,0.001\n" for index in range(600))
+    scenario = write_scenario(tmp_path, transfers, faults, "duration_s = 5\ndrain_s = 0\nmust_drain = false")
+    (scenario / "nodes.csv").write_text(NODES + "".join(f"{name},satellite,a\n" for name in names))
+    load_report(browser, simulate(scenario))
+    browser.click_button("slowest-files", "Show 200 more")
+    assert len(browser.read_table("slowest-files")) == 210
+    for table_id, row_count in ("slowest-files", 450), ("satellites", 30), ("delays", 30), ("faults", 600):
+        browser.click_button(table_id, "Show all")
+        assert len(browser.read_table(table_id)) == row_count
+
+
+@pytest.mark.parametrize(
+    "faults, setting, expected_delays",
+    [
+        ("", "", []),
+        ("", "spool_bytes = 100000000", [("sat-0", "Full spool")]),
+        ("5,sat-0,isolate,10\n", "", [("sat-0", "No path")]),
+        ("", "store_rate_mbps = 4", [("ground-0", "Slow store"), ("ground-1", "Slow store")]),
+    ],
+)
+def test_cause_of_delay_is_named(
+    tmp_path: Path, browser: Browser, faults: str, setting: str, expected_delays: list[tuple[str, str]]
+) -> None:
+    settings = f"duration_s = 16\ndrain_s = 0\nmust_drain = false\n{setting}"
+    transfers = "0,sat-0,imaging,80000000,\n" * 3 if "spool" in setting else "0,sat-0,imaging,2000000,\n" * 100
+    load_report(browser, simulate(write_scenario(tmp_path, transfers, faults, settings)))
+    rows = browser.read_table("delays")
+    assert sorted((row["Node"], row["Cause"].split("\n")[0]) for row in rows) == expected_delays
+    if faults:
+        assert 8 <= float(rows[0]["Total time"].removesuffix(" s")) <= 12
+    if "spool" in setting:
+        assert "It refused 2 files" in rows[0]["Cause"] and "spool is full" in rows[0]["Cause"]
+        assert browser.get_text("backlog-note").endswith("MB, 1 unreleased file, and 2 refused files")
+        assert float(browser.read_table("satellites")[0]["Backlog"].removesuffix(" MB")) < 80
+    browser.check_other_displays([cause for _, cause in expected_delays])
+
+
+def test_dead_satellite_sends_nothing(tmp_path: Path, browser: Browser) -> None:
+    settings = "duration_s = 30\ndrain_s = 0\nmust_drain = false"
+    output = simulate(write_scenario(tmp_path, OVERLOAD, "9.5,sat-1,kill,11\n", settings))
+    rows = [row for row in read_table(output, "link_traffic.csv") if "sat-1" in (row["node"], row["peer"])]
+    assert [row for row in rows if float(row["end_s"]) > 9.5 and float(row["start_s"]) < 20.5] == []
+    load_report(browser, output)
+    for frame_index, is_alive in (1, True), (2, False), (3, False), (4, True):
+        browser.run_script("selectFrame(arguments[0])", frame_index)
+        assert ("sat-1" in browser.get_text("links")) == is_alive
+        assert ("gs-0\tNo contact" in browser.get_text("stations")) != is_alive
 
 
 @pytest.mark.parametrize(

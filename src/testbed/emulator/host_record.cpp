@@ -16,7 +16,8 @@ void append_elements(std::vector<Element>& target, std::vector<Element>& source)
 }
 
 void append_observations(RunObservations& target, RunObservations& source) {
-  auto& [submissions, decodes, releases, outcomes, violations, resources, traffic, staging, reports] = source;
+  auto& [submissions, decodes, releases, outcomes, violations, resources, traffic, staging, reports, user_progress,
+         crashes] = source;
   append_elements(target.submissions, submissions);
   append_elements(target.decodes, decodes);
   append_elements(target.releases, releases);
@@ -26,6 +27,8 @@ void append_observations(RunObservations& target, RunObservations& source) {
   append_elements(target.traffic, traffic);
   append_elements(target.staging, staging);
   append_elements(target.reports, reports);
+  append_elements(target.user_progress, user_progress);
+  append_elements(target.crashes, crashes);
 }
 
 /// Restores the order submission, release, acknowledgement where clock differences alone can have reversed it.
@@ -91,6 +94,7 @@ RunRecord evaluate_host_records(const Scenario& scenario, std::vector<HostRecord
   for (HostRecord& host : hosts) {
     description.end_s = std::min(description.end_s, host.end_s);
     description.is_finished &= host.is_finished;
+    description.has_other_clients |= host.has_other_clients;
     description.process_count += host.process_count;
     accumulate_host_record(total, std::move(host));
   }

@@ -43,7 +43,7 @@ struct nlohmann::adl_serializer<crossflow::NodeReport> {
 namespace crossflow {
 namespace {
 
-constexpr int kFormatVersion = 1;
+constexpr int kFormatVersion = 2;
 
 nlohmann::json encode_members(const auto&... members) {
   nlohmann::json output;
@@ -66,16 +66,18 @@ CROSSFLOW_DEFINE_JSON_ARRAY(ObservedRelease, key, time_s, name, size_bytes, sha2
 CROSSFLOW_DEFINE_JSON_ARRAY(ObservedOutcome, row, time_s, is_acknowledged, problem)
 CROSSFLOW_DEFINE_JSON_ARRAY(ObservedDecode, row, second, offset, length)
 CROSSFLOW_DEFINE_JSON_ARRAY(ResourceSample, node, time_s, cpu_seconds, rss_bytes, open_descriptors, relay_buffer_bytes,
-                            spool_bytes)
+                            spool_bytes, wait_cause)
+CROSSFLOW_DEFINE_JSON_ARRAY(UserProgress, second, node, tenant, decoded_bytes)
+CROSSFLOW_DEFINE_JSON_ARRAY(ObservedCrash, node, time_s, duration_s)
 CROSSFLOW_DEFINE_JSON_ARRAY(TrafficSample, sender, start_s, end_s, sent_bytes, estimated_capacity, planned_rate)
 CROSSFLOW_DEFINE_JSON_ARRAY(StagingSample, time_s, staging_bytes)
 CROSSFLOW_DEFINE_JSON_ARRAY(RunObservations, submissions, decodes, releases, outcomes, violations, resources, traffic,
-                            staging, reports)
+                            staging, reports, user_progress, crashes)
 CROSSFLOW_DEFINE_JSON_ARRAY(ScenarioOverrides, scale, duration_s, drain_s, seed)
 CROSSFLOW_DEFINE_JSON_ARRAY(ProtocolOptions, routing, coding, generation_size, round_period, poll_interval, path_count)
 CROSSFLOW_DEFINE_JSON_ARRAY(HostRecord, scenario_fingerprint, overrides, protocol, start_time_s, host_count, host_index,
-                            end_s, is_finished, process_count, cpu_seconds, setup_cpu_seconds, launcher_cpu_seconds,
-                            late_timer_fraction, unexpected_exits, observations)
+                            end_s, is_finished, has_other_clients, process_count, cpu_seconds, setup_cpu_seconds,
+                            launcher_cpu_seconds, late_timer_fraction, unexpected_exits, observations)
 
 Result<HostRecord> read_host_record(const std::filesystem::path& directory) {
   const std::filesystem::path path = directory / kPartialRecordFileName;
@@ -131,6 +133,8 @@ Result<> validate_host_record(const HostRecord& record, const Scenario& scenario
       std::ranges::all_of(observations.decodes, has_valid_row) &&
       std::ranges::all_of(observations.outcomes, has_valid_row) &&
       std::ranges::all_of(observations.resources, has_valid_node) &&
+      std::ranges::all_of(observations.user_progress, has_valid_node) &&
+      std::ranges::all_of(observations.crashes, has_valid_node) &&
       std::ranges::all_of(observations.traffic, has_valid_node, &TrafficSample::sender)) {
     return {};
   }

@@ -130,7 +130,9 @@ class Launcher {
                                        .protocol = options_.run.protocol,
                                        .end_s = std::max(0.0, loop_.get_time_s() - kLiveReportLagSeconds),
                                        .is_finished = false,
-                                       .process_count = scenario_.nodes.size()};
+                                       .has_other_clients = options_.keeps_running,
+                                       .process_count = scenario_.nodes.size(),
+                                       .warnings = processes_.get_unexpected_exits()};
       return write_run_record(evaluate_run(scenario_, description, get_settled_observations()), directory);
     };
     ASSIGN_OR_RETURN(const std::string url, live_report_.start_serving(options_.report_port, write_record));
@@ -138,9 +140,15 @@ class Launcher {
     return {};
   }
 
+  [[nodiscard]] RunObservations get_observations() const {
+    RunObservations observations = recorder_.get_observations();
+    observations.user_progress = user_files_.list_progress();
+    return observations;
+  }
+
   /// Omits each acknowledgement whose file is still being hashed, which would look like a violation.
   [[nodiscard]] RunObservations get_settled_observations() const {
-    RunObservations observations = recorder_.get_observations();
+    RunObservations observations = get_observations();
     const std::vector<Delivery> deliveries = tabulate_deliveries(scenario_, observations);
     std::erase_if(observations.outcomes, [&deliveries](const ObservedOutcome& outcome) {
       return outcome.is_acknowledged && !deliveries[outcome.row].released_s;
@@ -196,13 +204,14 @@ class Launcher {
     HostRecord record = history_;
     record.end_s = end_s;
     record.is_finished = is_finished;
+    record.has_other_clients = options_.keeps_running;
     record.process_count = context_.deployment.local_nodes.size();
     accumulate_host_record(record, {.cpu_seconds = processes_.get_cpu_seconds(),
                                     .setup_cpu_seconds = setup_cpu_seconds_,
                                     .launcher_cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC,
                                     .late_timer_fraction = monitor_.get_late_fraction(),
                                     .unexpected_exits = processes_.get_unexpected_exits(),
-                                    .observations = recorder_.get_observations()});
+                                    .observations = get_observations()});
     return record;
   }
 
@@ -253,7 +262,7 @@ class Launcher {
   RunContext context_;
   ConfigurationWriter configurations_;
   ProgressDisplay display_{context_};
-  NodeProcesses processes_{context_};
+  NodeProcesses processes_{context_, display_};
   NodeClients clients_{context_};
   UserFileTracker user_files_{context_, clients_};
   FleetMonitor monitor_{context_, processes_, clients_, user_files_};

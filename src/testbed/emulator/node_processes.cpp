@@ -55,8 +55,9 @@ std::string read_last_line(const std::filesystem::path& path) {
 
 }  // namespace
 
-NodeProcesses::NodeProcesses(const RunContext& context)
+NodeProcesses::NodeProcesses(const RunContext& context, const ProgressDisplay& display)
     : context_(context),
+      display_(display),
       executable_path_(std::filesystem::read_symlink("/proc/self/exe")),
       nodes_(context.scenario.nodes.size()) {
   context_.loop.set_child_exit_handler([this] { reap_processes(WNOHANG); });
@@ -109,6 +110,11 @@ double NodeProcesses::get_cpu_seconds() const {
     total += time.tv_sec + time.tv_nsec * 1e-9;
   }
   return total;
+}
+
+std::vector<std::string> NodeProcesses::get_unexpected_exits() const {
+  const std::lock_guard lock(mutex_);
+  return unexpected_exits_;
 }
 
 void NodeProcesses::begin_fault(const ScenarioFault& fault) {
@@ -182,13 +188,20 @@ void NodeProcesses::reap_processes(int wait_options) {
 void NodeProcesses::handle_unexpected_exit(NodeIndex node, int status) {
   const double time_s = context_.loop.get_time_s();
   const std::filesystem::path log_path = context_.deployment.get_node_directory(node) / kNodeLogName;
-  unexpected_exits_.push_back(fmt::format(
+  const std::string message = fmt::format(
       "node {} exited {} with {}; the last line of {} is: {}", context_.scenario.nodes[node].name,
       is_starting_ ? "before the run" : fmt::format("by itself at {:.1f} s", time_s),
       WIFSIGNALED(status) ? fmt::format("signal {}", WTERMSIG(status)) : fmt::format("code {}", WEXITSTATUS(status)),
-      log_path.string(), read_last_line(log_path)));
-  if (is_starting_) context_.loop.abort_run({ErrorCode::Io, unexpected_exits_.back()});
+      log_path.string(), read_last_line(log_path));
+  if (is_starting_) {
+    context_.loop.abort_run({ErrorCode::Io, message});
+  } else {
+    display_.print_message("Warning: " + message);
+    context_.recorder.record_crash({node, time_s, kRestartDelaySeconds});
+  }
   begin_fault({time_s, node, FaultAction::Kill, kRestartDelaySeconds});
+  const std::lock_guard lock(mutex_);
+  unexpected_exits_.push_back(message);
 }
 
 }  // namespace crossflow

@@ -1,14 +1,14 @@
 // Starts, signals and reaps the processes of this host's nodes.
 #pragma once
 
-#include "testbed/emulator/run_context.hpp"
+#include "testbed/emulator/progress_display.hpp"
 
 namespace crossflow {
 
 /// The kernel kills every node when the thread that started it ends, so no node outlives a crashed launcher.
 class NodeProcesses {
  public:
-  explicit NodeProcesses(const RunContext& context);
+  NodeProcesses(const RunContext& context, const ProgressDisplay& display);
   ~NodeProcesses() { kill_nodes(); }
 
   /// Until schedule_faults(), a node that exits aborts the run.
@@ -24,8 +24,8 @@ class NodeProcesses {
   [[nodiscard]] std::optional<pid_t> find_responsive_process(NodeIndex node) const;
   /// Covers running and terminated processes.
   [[nodiscard]] double get_cpu_seconds() const;
-  /// Returns one sentence for each exit that no fault caused.
-  [[nodiscard]] const std::vector<std::string>& get_unexpected_exits() const { return unexpected_exits_; }
+  /// Returns one sentence for each exit that no fault caused. Thread-safe.
+  [[nodiscard]] std::vector<std::string> get_unexpected_exits() const;
 
  private:
   struct NodeState {
@@ -44,9 +44,11 @@ class NodeProcesses {
   void handle_unexpected_exit(NodeIndex node, int status);
 
   RunContext context_;
+  const ProgressDisplay& display_;
   std::string executable_path_;
   std::vector<NodeState> nodes_;
   std::map<pid_t, NodeIndex> process_nodes_;
+  mutable std::mutex mutex_;  // Guards the next member.
   std::vector<std::string> unexpected_exits_;
   double reaped_cpu_seconds_ = 0;
   bool is_starting_ = true;

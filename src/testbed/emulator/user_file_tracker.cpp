@@ -65,6 +65,19 @@ void UserFileTracker::record_decode(const DecodedRange& range, double time_s) {
   decoded_ranges += interval;
 }
 
+std::vector<UserProgress> UserFileTracker::list_progress() const {
+  std::map<std::string_view, NodeIndex> satellites;
+  for (const NodeIndex node : context_.scenario.list_nodes(Role::Satellite))
+    satellites.emplace(context_.scenario.nodes[node].name, node);
+  std::vector<UserProgress> progress;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [key, bytes] : progress_) {
+    const auto& [second, name, tenant] = key;
+    if (satellites.contains(name)) progress.push_back({second, satellites.at(name), tenant, bytes});
+  }
+  return progress;
+}
+
 Result<> UserFileTracker::write_tables() const {
   const std::lock_guard lock(mutex_);
   if (files_.empty()) return {};

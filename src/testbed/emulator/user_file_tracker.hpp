@@ -9,7 +9,8 @@
 
 namespace crossflow {
 
-/// These files are neither checked nor scored, because their user may pause, cancel or remove them.
+/// These files are not checked, because their user may pause, cancel or remove them. The scores count only their
+/// decoded bytes, which the scenario's files could not use.
 class UserFileTracker {
  public:
   UserFileTracker(const RunContext& context, NodeClients& clients)
@@ -22,6 +23,8 @@ class UserFileTracker {
   [[nodiscard]] bool is_idle() const { return pending_count_ == 0; }
   /// Ignores the scenario's files.
   void record_decode(const DecodedRange& range, double time_s);
+  /// Thread-safe.
+  [[nodiscard]] std::vector<UserProgress> list_progress() const;
   /// Writes the tables of docs/testbed.md if there is a file. Thread-safe.
   [[nodiscard]] Result<> write_tables() const;
 

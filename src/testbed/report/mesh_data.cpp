@@ -13,12 +13,16 @@ using Path = std::filesystem::path;
 constexpr double kMaxFrameCount = 36;
 constexpr double kMinFrameSeconds = 5;
 constexpr std::size_t kMaxFrameLinks = 2500;
-constexpr std::size_t kMaxListedFaults = 500;
 /// Makes a fault without a duration overlap its frame.
 constexpr double kMinFaultSeconds = 1e-3;
 
-Result<> read_fault_rows(const Path& directory, const std::function<void(CsvRow&)>& handler) {
-  return read_csv_file(directory / "faults.csv", {{"at_s", "node", "action", "duration_s"}}, handler);
+/// Includes the crashes.
+Result<> read_fault_rows(const Path& directory, const std::function<void(CsvRow&, std::string_view action)>& handler) {
+  RETURN_IF_ERROR(read_csv_file(directory / "faults.csv", {{"at_s", "node", "action", "duration_s"}},
+                                [&](CsvRow& row) { handler(row, row.get_text("action")); }));
+  if (!exists(directory / "crashes.csv")) return {};
+  return read_csv_file(directory / "crashes.csv", {{"at_s", "node", "duration_s"}},
+                       [&](CsvRow& row) { handler(row, "crash"); });
 }
 
 struct LinkTotals {
@@ -127,12 +131,12 @@ class MeshReader {
   }
 
   Result<> read_faults() {
-    return read_fault_rows(directory_, [&](CsvRow& row) {
+    return read_fault_rows(directory_, [&](CsvRow& row, std::string_view action) {
       const double start_s = get_number(row, "at_s");
       const double end_s = start_s + std::max(kMinFaultSeconds, get_number(row, "duration_s"));
       const std::size_t node = get_node_index(row, "node");
       buckets_.visit_overlaps(start_s, end_s, [&](std::size_t index, double /*overlap_s*/) {
-        frames_[index].faults.emplace(node, row.get_text("action"));
+        frames_[index].faults.emplace(node, action);
       });
     });
   }
@@ -163,18 +167,15 @@ Result<Json> read_mesh_data(const Path& directory, double end_s) {
   return MeshReader(directory, {std::floor(end_s), kMaxFrameCount, kMinFrameSeconds}).read_mesh();
 }
 
-Result<Json> read_fault_data(const Path& directory, const TimeBuckets& buckets) {
+Result<Json> read_fault_data(const Path& directory) {
   Json rows = Json::array();
-  std::vector<std::size_t> bucket_counts(buckets.count);
-  RETURN_IF_ERROR(read_fault_rows(directory, [&](CsvRow& row) {
-    ++bucket_counts[buckets.get_index(get_number(row, "at_s"))];
-    if (rows.size() == kMaxListedFaults) return;
+  RETURN_IF_ERROR(read_fault_rows(directory, [&](CsvRow& row, std::string_view action) {
     rows.push_back({{"at_s", get_number(row, "at_s")},
                     {"node", row.get_text("node")},
-                    {"action", row.get_text("action")},
+                    {"action", action},
                     {"duration_s", get_number(row, "duration_s")}});
   }));
-  return Json{{"bucket_counts", bucket_counts}, {"rows", rows}};
+  return rows;
 }
 
 }  // namespace crossflow

@@ -14,7 +14,7 @@ namespace crossflow {
 /// - faults: [node, action].
 Result<nlohmann::json> read_mesh_data(const std::filesystem::path& directory, double end_s);
 
-/// Returns the first faults, and the number of all faults that start in each bucket.
-Result<nlohmann::json> read_fault_data(const std::filesystem::path& directory, const TimeBuckets& buckets);
+/// Returns the scenario's faults, and the crashes with the action "crash".
+Result<nlohmann::json> read_fault_data(const std::filesystem::path& directory);
 
 }  // namespace crossflow

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/json_text.hpp"
+#include "testbed/report/delay_causes.hpp"
 #include "testbed/report/mesh_data.hpp"
 #include "testbed/report/tenant_data.hpp"
 #include "testbed/run_record/summary_json.hpp"
@@ -17,6 +18,14 @@ using Path = std::filesystem::path;
 
 constexpr double kMaxSeriesPoints = 300;
 constexpr double kMaxRecordSeconds = 1e8;
+
+Result<Json> read_violations(const Path& path) {
+  Json rows = Json::array();
+  RETURN_IF_ERROR(read_csv_file(path, {{"promise", "message"}}, [&](CsvRow& row) {
+    rows.push_back({{"promise", row.get_text("promise")}, {"message", row.get_text("message")}});
+  }));
+  return rows;
+}
 
 /// Throws Json::exception if summary.json is malformed.
 Result<Json> read_tables(const Path& directory) {
@@ -37,10 +46,15 @@ Result<Json> read_tables(const Path& directory) {
   extent.scored_s =
       std::floor(summary.at("is_finished") ? extent.duration_s : std::min(extent.end_s, extent.duration_s));
   const TimeBuckets buckets(extent.end_s, kMaxSeriesPoints, /*min_width_s=*/1);
+  // The summary lists only the first violations of each promise.
+  if (exists(directory / "violations.csv")) {
+    ASSIGN_OR_RETURN(summary["violations"], read_violations(directory / "violations.csv"));
+  }
   ASSIGN_OR_RETURN(Json run, read_tenant_data(directory, extent, buckets));
   run.update({{"summary", summary}, {"scored_s", extent.scored_s}, {"bucket_s", buckets.width_s}});
   ASSIGN_OR_RETURN(run["mesh"], read_mesh_data(directory, extent.end_s));
-  ASSIGN_OR_RETURN(run["faults"], read_fault_data(directory, buckets));
+  ASSIGN_OR_RETURN(run["faults"], read_fault_data(directory));
+  ASSIGN_OR_RETURN(run["delays"], read_delay_causes(directory, extent.end_s));
   return run;
 }
 
@@ -72,7 +86,7 @@ Result<std::string> read_report_data(const ReportSource& source) {
   data.update({{"is_running", source.is_running}, {"abort_reason", source.abort_reason}});
   if (source.other_directory) {
     ASSIGN_OR_RETURN(Json other, read_run(*source.other_directory));
-    other.erase("mesh");
+    for (const char* key : {"mesh", "files", "user_files", "delays"}) other.erase(key);
     other["name"] = get_run_name(*source.other_directory, source.run_directory);
     data["name"] = get_run_name(source.run_directory, *source.other_directory);
     data["other"] = std::move(other);

@@ -16,9 +16,7 @@ using Json = nlohmann::json;
 using Path = std::filesystem::path;
 
 constexpr std::size_t kMaxLatencyPoints = 100;
-constexpr std::size_t kMaxListedSatellites = 10;
-constexpr std::size_t kMaxListedSlowFiles = 10;
-constexpr std::size_t kMaxListedUserFiles = 100;
+constexpr const char* kRefusedState = "refused";
 
 struct FileRow {
   std::string name;
@@ -63,20 +61,12 @@ struct Group {
 
 double round_to_milliseconds(double seconds) { return std::round(1000 * seconds) / 1000; }
 
-/// Returns the `max_count` files with the highest `key`.
-Json encode_files(FileList files, double FileRow::* key, std::size_t max_count) {
-  std::ranges::stable_sort(files, std::greater{}, key);
-  files.resize(std::min(files.size(), max_count));
+/// Returns arrays, which make the page half as large as objects would. run.js names their elements.
+Json encode_files(const FileList& files) {
   Json rows = Json::array();
   for (const FileRow* file : files) {
-    rows.push_back({{"name", file->name},
-                    {"node", file->node},
-                    {"tenant", file->tenant},
-                    {"state", file->state},
-                    {"size_bytes", file->size_bytes},
-                    {"start_s", file->start_s},
-                    {"is_released", file->is_released},
-                    {"latency_s", round_to_milliseconds(file->latency_s)}});
+    rows.push_back({file->name, file->node, file->tenant, file->state, static_cast<std::int64_t>(file->size_bytes),
+                    round_to_milliseconds(file->start_s), file->is_released, round_to_milliseconds(file->latency_s)});
   }
   return rows;
 }
@@ -111,20 +101,16 @@ Json encode_latencies(const FileList& files) {
           {"points", std::move(points)}};
 }
 
-/// Returns the satellites with the largest backlog, then those with the slowest file.
+/// Orders the satellites by their backlog, then by their slowest file. run.js names the elements of a row.
 Json encode_satellites(const Group& group) {
   std::vector<std::pair<std::string, SatelliteTotals>> satellites(group.satellites.begin(), group.satellites.end());
   std::ranges::stable_sort(satellites, std::greater{}, [](const auto& entry) {
     return std::pair(entry.second.backlog_bytes, entry.second.max_latency_s);
   });
-  satellites.resize(std::min(satellites.size(), kMaxListedSatellites));
   Json rows = Json::array();
   for (const auto& [name, totals] : satellites) {
-    rows.push_back({{"name", name},
-                    {"backlog_bytes", std::max(0.0, totals.backlog_bytes)},
-                    {"decoded_bytes", totals.decoded_bytes},
-                    {"waiting_count", totals.waiting_count},
-                    {"max_latency_s", round_to_milliseconds(totals.max_latency_s)}});
+    rows.push_back({name, std::llround(std::max(0.0, totals.backlog_bytes)), std::llround(totals.decoded_bytes),
+                    totals.waiting_count, round_to_milliseconds(totals.max_latency_s)});
   }
   return rows;
 }
@@ -154,9 +140,8 @@ Json encode_group(std::string_view name, const Group& group, double scored_s) {
                {"backlog_bytes", backlog_bytes},
                {"scored_decoded_bytes", group.scored_decoded_bytes},
                {"worst_window", encode_worst_window(group, scored_s)},
-               {"satellite_count", group.satellites.size()},
                {"satellites", encode_satellites(group)},
-               {"slowest_files", encode_files(group.files, &FileRow::latency_s, kMaxListedSlowFiles)},
+               {"refused_count", std::ranges::count(group.files, kRefusedState, &FileRow::state)},
                {"classes", Json::object()}});
   for (const auto& [file_class, files] : group.classes) json["classes"][file_class] = encode_latencies(files);
   return json;
@@ -177,8 +162,8 @@ class TenantReader {
     }
     Json data{{"fleet", encode_group("", fleet_, extent_.scored_s)},
               {"tenants", Json::array()},
-              {"user_file_count", user_files_.size()},
-              {"user_files", encode_files(user_files_, &FileRow::start_s, kMaxListedUserFiles)}};
+              {"files", encode_files(fleet_.files)},
+              {"user_files", encode_files(user_files_)}};
     for (const auto& [name, group] : tenants_) data["tenants"].push_back(encode_group(name, group, extent_.scored_s));
     return data;
   }
@@ -242,7 +227,7 @@ class TenantReader {
       group->classes[get_size_class(file.size_bytes, extent_.scale)].push_back(&file);
       if (row.get_text("priority") == to_string(Priority::Urgent)) group->classes["urgent"].push_back(&file);
       SatelliteTotals& satellite = group->satellites[file.node];
-      satellite.waiting_count += !file.is_released;
+      satellite.waiting_count += !file.is_released && file.state != kRefusedState;
       satellite.max_latency_s = std::max(satellite.max_latency_s, file.latency_s);
     }
   }
@@ -257,9 +242,12 @@ class TenantReader {
       if (!is_submitted || !row.get_text("duplicate_of").empty()) return;
       FileRow& file = add_file(row, "file_id", "released_s");
       file.is_released = !row.get_text("released_s").empty();
-      file.state = file.is_released ? "released" : is_accepted ? "waiting" : "not_accepted";
-      // As in the scores, a refused file counts from its acceptance.
       const bool was_refused = get_number(row, "refusal_count") > 0;
+      file.state = file.is_released ? "released"
+                   : is_accepted    ? "waiting"
+                   : was_refused    ? kRefusedState
+                                    : "not_accepted";
+      // As in the scores, a refused file counts from its acceptance.
       if (is_accepted || !was_refused)
         change_backlog(row, was_refused ? get_number(row, "accepted_s") : file.start_s, file.size_bytes);
       add_latency(row, file);

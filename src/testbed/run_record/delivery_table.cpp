@@ -18,6 +18,7 @@ std::vector<Delivery> tabulate_deliveries(const Scenario& scenario, const RunObs
       keep_earliest(delivery.accepted_s, submission.end_s);
     } else if (submission.outcome != SubmissionOutcome::Unanswered) {
       ++delivery.refusal_count;
+      delivery.refusal_reason = submission.reason;
     }
   }
   for (const ObservedRelease& release : observations.releases) {

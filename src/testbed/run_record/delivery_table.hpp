@@ -12,6 +12,7 @@ struct Delivery {
   std::optional<double> released_s;
   std::optional<double> acknowledged_s;
   std::size_t refusal_count = 0;  ///< Includes a rejection.
+  std::string refusal_reason;     ///< The node's message at the last refusal.
   std::string path;
 };
 

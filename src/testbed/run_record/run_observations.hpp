@@ -66,6 +66,24 @@ struct ObservedDecode {
   std::uint64_t length = 0;
 };
 
+/// Decoded bytes of files that a user has sent beside the scenario's.
+struct UserProgress {
+  std::int32_t second = 0;
+  NodeIndex node = 0;
+  std::string tenant;
+  std::uint64_t decoded_bytes = 0;
+};
+
+/// An exit of a node's process that no fault caused.
+struct ObservedCrash {
+  NodeIndex node = 0;
+  double time_s = 0;
+  double duration_s = 0;  ///< Until its restart.
+};
+
+/// Why a node holds data that it cannot pass on.
+enum class WaitCause : std::uint8_t { None, NoPath, SlowStore, StoreDown };
+
 struct ResourceSample {
   NodeIndex node = 0;
   double time_s = 0;
@@ -74,6 +92,7 @@ struct ResourceSample {
   std::uint64_t open_descriptors = 0;
   std::uint64_t relay_buffer_bytes = 0;
   std::uint64_t spool_bytes = 0;
+  WaitCause wait_cause = WaitCause::None;
 };
 
 /// What one terminal of a satellite sent between two reports.
@@ -102,6 +121,8 @@ struct RunObservations {
   std::vector<TrafficSample> traffic;
   std::vector<StagingSample> staging;
   std::vector<NodeReport> reports;  ///< The latest report of each process, terminated ones included.
+  std::vector<UserProgress> user_progress;
+  std::vector<ObservedCrash> crashes;
 };
 
 }  // namespace crossflow

@@ -2,9 +2,9 @@
 
 #include <cmath>
 
-#include "testbed/run_record/link_capacities.hpp"
 #include "testbed/run_record/promise_checker.hpp"
 #include "testbed/run_record/summary_json.hpp"
+#include "testbed/run_record/traffic_tables.hpp"
 #include "testbed/scenario/scenario_writer.hpp"
 #include "text/csv_writer.hpp"
 #include "text/text_file.hpp"
@@ -16,8 +16,9 @@ constexpr std::string_view kSummaryFileName = "summary.json";
 constexpr std::string_view kPositionsFileName = "positions.csv";
 
 CsvWriter format_deliveries(const RunRecord& record) {
-  CsvWriter table{"row",           "file_id", "size_bytes", "sha256", "accepted_s", "released_s",   "acknowledged_s",
-                  "refusal_count", "path",    "node",       "tenant", "start_s",    "duplicate_of", "priority"};
+  CsvWriter table{"row",        "file_id",        "size_bytes",    "sha256",   "accepted_s",
+                  "released_s", "acknowledged_s", "refusal_count", "path",     "node",
+                  "tenant",     "start_s",        "duplicate_of",  "priority", "refusal_reason"};
   for (RowIndex row = 0; row < record.deliveries.size(); ++row) {
     const Delivery& delivery = record.deliveries[row];
     const ScenarioTransfer& transfer = record.scenario.transfers[row];
@@ -25,7 +26,7 @@ CsvWriter format_deliveries(const RunRecord& record) {
                   delivery.sha256 ? to_hex(*delivery.sha256) : "", delivery.accepted_s, delivery.released_s,
                   delivery.acknowledged_s, delivery.refusal_count, delivery.path,
                   record.scenario.nodes[transfer.node].name, transfer.tenant, transfer.start_s, transfer.duplicate_of,
-                  to_string(transfer.priority));
+                  to_string(transfer.priority), delivery.refusal_reason);
   }
   return table;
 }
@@ -60,50 +61,24 @@ CsvWriter format_shares(const RunRecord& record) {
   return table;
 }
 
-bool is_backhaul_sample(const RunRecord& record, const TrafficSample& sample) {
-  return record.scenario.nodes[sample.sender.node].role == Role::Station;
-}
-
-CsvWriter format_backhaul(const RunRecord& record) {
-  CsvWriter table{"start_s", "end_s", "node", "port", "sent_bytes"};
-  for (const TrafficSample& sample : record.observations.traffic) {
-    if (!is_backhaul_sample(record, sample)) continue;
-    table.add_row(sample.start_s, sample.end_s, record.scenario.nodes[sample.sender.node].name, sample.sender.terminal,
-                  sample.sent_bytes);
-  }
+CsvWriter format_violations(const RunRecord& record) {
+  CsvWriter table{"promise", "message"};
+  for (const auto& [promise, message] : record.violations)
+    table.add_row(promise == Promise::Drain ? "must_drain" : std::to_string(static_cast<int>(promise)), message);
   return table;
 }
 
-/// The bytes of a sample that spans several links are divided in proportion to what each link could carry.
-CsvWriter format_link_traffic(const RunRecord& record) {
-  CsvWriter table{"start_s",          "end_s",          "node",
-                  "terminal",         "peer",           "sent_bytes",
-                  "link_bytes",       "capacity_bytes", "estimated_capacity_mbps",
-                  "planned_rate_mbps"};
-  const LinkCapacities capacities(record.scenario);
-  for (const TrafficSample& sample : record.observations.traffic) {
-    if (is_backhaul_sample(record, sample)) continue;
-    const std::vector<LinkOverlap> links = capacities.find_links(sample.sender, sample.start_s, sample.end_s);
-    double total_link_bytes = 0;
-    for (const LinkOverlap& link : links) total_link_bytes += link.get_link_bytes();
-    for (const LinkOverlap& link : links) {
-      table.add_row(sample.start_s, sample.end_s, record.scenario.nodes[sample.sender.node].name,
-                    sample.sender.terminal, record.scenario.nodes[link.peer].name,
-                    std::round(sample.sent_bytes * link.get_link_bytes() / total_link_bytes),
-                    std::round(link.get_link_bytes()), std::round(link.get_capacity_bytes()),
-                    Rate::from_bytes_per_second(sample.estimated_capacity).to_megabits_per_second(),
-                    Rate::from_bytes_per_second(sample.planned_rate).to_megabits_per_second());
-    }
-  }
-  return table;
+std::string_view to_string(WaitCause cause) {
+  constexpr std::string_view kNames[] = {"", "no_path", "slow_store", "store_down"};
+  return static_cast<std::size_t>(cause) < std::size(kNames) ? kNames[static_cast<std::size_t>(cause)] : "";
 }
 
 CsvWriter format_resources(const RunRecord& record) {
-  CsvWriter table{"time_s",     "node", "cpu_seconds", "rss_bytes", "open_descriptors", "relay_buffer_bytes",
-                  "spool_bytes"};
+  CsvWriter table{"time_s",      "node",      "cpu_seconds", "rss_bytes", "open_descriptors", "relay_buffer_bytes",
+                  "spool_bytes", "wait_cause"};
   for (const ResourceSample& sample : record.observations.resources) {
     table.add_row(sample.time_s, record.scenario.nodes[sample.node].name, sample.cpu_seconds, sample.rss_bytes,
-                  sample.open_descriptors, sample.relay_buffer_bytes, sample.spool_bytes);
+                  sample.open_descriptors, sample.relay_buffer_bytes, sample.spool_bytes, to_string(sample.wait_cause));
   }
   return table;
 }
@@ -124,11 +99,26 @@ CsvWriter format_faults(const RunRecord& record) {
   return format_fault_table(record.scenario, record.description.end_s);
 }
 
+CsvWriter format_crashes(const RunRecord& record) {
+  CsvWriter table{"at_s", "node", "duration_s"};
+  for (const auto& [node, time_s, duration_s] : record.observations.crashes)
+    table.add_row(time_s, record.scenario.nodes[node].name, duration_s);
+  return table;
+}
+
 constexpr std::pair<std::string_view, CsvWriter (*)(const RunRecord&)> kTables[] = {
-    {"deliveries.csv", format_deliveries}, {"progress.csv", format_progress},         {"goodput.csv", format_goodput},
-    {"shares.csv", format_shares},         {"link_traffic.csv", format_link_traffic}, {"backhaul.csv", format_backhaul},
-    {"resources.csv", format_resources},   {"staging.csv", format_staging},           {"nodes.csv", format_nodes},
-    {"faults.csv", format_faults}};
+    {"deliveries.csv", format_deliveries},
+    {"progress.csv", format_progress},
+    {"goodput.csv", format_goodput},
+    {"shares.csv", format_shares},
+    {"link_traffic.csv", format_link_traffic},
+    {"backhaul.csv", format_backhaul},
+    {"resources.csv", format_resources},
+    {"staging.csv", format_staging},
+    {"nodes.csv", format_nodes},
+    {"faults.csv", format_faults},
+    {"crashes.csv", format_crashes},
+    {"violations.csv", format_violations}};
 
 /// Makes the record independent of the order in which threads and hosts reported.
 void sort_observations(RunObservations& observations) {
@@ -153,9 +143,15 @@ RunRecord evaluate_run(const Scenario& scenario, RunDescription description, Run
       description.is_finished ? scenario.duration_s : std::clamp(description.end_s, 0.0, scenario.duration_s);
   RunRecord record{scenario, std::move(description), std::move(observations)};
   record.deliveries = tabulate_deliveries(scenario, record.observations);
-  record.scores =
-      compute_scores(scenario, record.deliveries, record.observations.decodes, static_cast<std::size_t>(scored_s));
+  record.scores = compute_scores(scenario, record.deliveries, record.observations.decodes,
+                                 static_cast<std::size_t>(scored_s), record.observations.user_progress);
   record.violations = check_promises(record);
+  if (record.description.has_other_clients &&
+      std::ranges::count(record.observations.submissions, SubmissionOutcome::Refused, &ObservedSubmission::outcome) >
+          0) {
+    record.description.warnings.emplace_back(
+        "refusals for lack of space are not checked with --keep-running, because your own files share the spools.");
+  }
   return record;
 }
 

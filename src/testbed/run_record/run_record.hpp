@@ -19,6 +19,9 @@ struct RunDescription {
   bool is_finished = true;
   bool has_payload = true;
   bool checks_fairness = true;  ///< A baseline `protocol` is never checked.
+  /// Users may send their own files. Their uploads occupy the spools unobserved, so a refusal for lack of space cannot
+  /// be checked.
+  bool has_other_clients = false;
   std::size_t process_count = 1;
   std::optional<double> cpu_seconds;  ///< nullopt selects the sum over the node reports.
   /// Further members of summary.json.

@@ -5,6 +5,25 @@
 #include "base/arithmetic.hpp"
 
 namespace crossflow {
+namespace {
+
+/// A store is slow if, at its recent rate, its backlog would take longer than this.
+constexpr double kMaxStoreDelaySeconds = 1;
+
+/// `previous` is the same process's report of `interval_s` earlier, or empty.
+WaitCause find_wait_cause(const NodeStatistics& current, const NodeStatistics& previous, double interval_s) {
+  if (current.sender.open_transfers > 0 && !current.hop_distance) return WaitCause::NoPath;
+  if (current.receiver.is_store_down) return WaitCause::StoreDown;
+  // A backlog in one report alone may have arrived just before it.
+  const double backlog_bytes = std::min(current.receiver.store_backlog_bytes, previous.receiver.store_backlog_bytes);
+  const double stored_bytes = subtract_saturating(current.receiver.stored_bytes, previous.receiver.stored_bytes);
+  // A fast store that limits the fleet has a short delay, but a backlog near the limit at which credit is withheld.
+  const bool is_slow = backlog_bytes * interval_s > stored_bytes * kMaxStoreDelaySeconds ||
+                       2 * backlog_bytes > ReceiverSettings().max_store_backlog_bytes;
+  return is_slow ? WaitCause::SlowStore : WaitCause::None;
+}
+
+}  // namespace
 
 double get_sample_interval_s(const Scenario& scenario) {
   constexpr double kMaxSamplesPerNode = 120;
@@ -81,6 +100,7 @@ void RunRecorder::record_node_report(NodeIndex node, double time_s, NodeReport r
     observations_.reports.emplace_back();
   }
   NodeReport& previous = observations_.reports[*latest.index];
+  observations_.resources.back().wait_cause = find_wait_cause(report.node, previous.node, time_s - latest.time_s);
   if (report.identity.role != Role::Ground && time_s > latest.time_s) {
     previous.node.ports.resize(report.node.ports.size());
     for (PortIndex port = 0; port < report.node.ports.size(); ++port) {
@@ -103,6 +123,11 @@ void RunRecorder::record_node_report(NodeIndex node, double time_s, NodeReport r
 void RunRecorder::record_node_exit(NodeIndex node) {
   const std::lock_guard lock(mutex_);
   latest_reports_[node].index.reset();
+}
+
+void RunRecorder::record_crash(ObservedCrash crash) {
+  const std::lock_guard lock(mutex_);
+  observations_.crashes.push_back(crash);
 }
 
 void RunRecorder::record_staging(StagingSample sample) {

@@ -41,6 +41,7 @@ class RunRecorder {
   void record_node_report(NodeIndex node, double time_s, NodeReport report);
   /// The counters of the node's next report start at 0 again.
   void record_node_exit(NodeIndex node);
+  void record_crash(ObservedCrash crash);
   void record_staging(StagingSample sample);
 
   [[nodiscard]] RunProgress get_progress() const;

@@ -45,6 +45,13 @@ std::vector<FlowProgress> tabulate_progress(const Scenario& scenario, std::span<
   return progress;
 }
 
+OracleFlow make_oracle_flow(const Scenario& scenario, std::span<const std::string> tenants, FlowKey key,
+                            double demand) {
+  const auto [node, tenant_index] = key;
+  const TenantTerms& terms = scenario.policy.at(tenants[tenant_index]).get_terms(scenario.nodes[node].domain);
+  return {node, tenant_index, terms.weight, terms.min_rate.to_bytes_per_second(), demand};
+}
+
 /// Returns the flows that have a demand in each second.
 std::vector<std::vector<OracleFlow>> tabulate_demands(const Scenario& scenario, std::span<const Delivery> deliveries,
                                                       const RunScores& scores) {
@@ -73,12 +80,8 @@ std::vector<std::vector<OracleFlow>> tabulate_demands(const Scenario& scenario, 
       flows[{progress->node, progress->tenant_index}].decoded = progress->decoded_bytes;
     }
     for (auto& [key, flow] : flows) {
-      const auto [node, tenant_index] = key;
-      const TenantTerms& terms =
-          scenario.policy.at(scores.tenants[tenant_index]).get_terms(scenario.nodes[node].domain);
       const double demand = std::max(flow.backlog, flow.decoded);
-      if (demand > 0)
-        demands[second].push_back({node, tenant_index, terms.weight, terms.min_rate.to_bytes_per_second(), demand});
+      if (demand > 0) demands[second].push_back(make_oracle_flow(scenario, scores.tenants, key, demand));
       flow.backlog -= std::exchange(flow.decoded, 0);
     }
     std::erase_if(flows, [](const auto& entry) { return entry.second.backlog == 0; });
@@ -86,8 +89,24 @@ std::vector<std::vector<OracleFlow>> tabulate_demands(const Scenario& scenario, 
   return demands;
 }
 
-void assign_shares(const Scenario& scenario, std::span<const Delivery> deliveries, RunScores& scores) {
-  const std::vector<std::vector<OracleFlow>> demands = tabulate_demands(scenario, deliveries, scores);
+/// A user may pause a file, so its backlog is no demand.
+void add_user_progress(const Scenario& scenario, std::span<const UserProgress> user_progress,
+                       std::span<std::vector<OracleFlow>> demands, RunScores& scores) {
+  for (const auto& [second, node, tenant, decoded_bytes] : user_progress) {
+    if (second < 0 || second >= std::ssize(demands) || decoded_bytes == 0 || !scenario.policy.contains(tenant))
+      continue;
+    std::vector<OracleFlow>& flows = demands[second];
+    if (flows.empty()) continue;
+    const FlowKey key(node, std::ranges::lower_bound(scores.tenants, tenant) - scores.tenants.begin());
+    auto flow =
+        std::ranges::find(flows, key, [](const OracleFlow& entry) { return FlowKey(entry.node, entry.tenant_index); });
+    if (flow == flows.end()) flow = flows.insert(flow, make_oracle_flow(scenario, scores.tenants, key, 0));
+    flow->demand += decoded_bytes;
+    scores.seconds[second][key.second].decoded += decoded_bytes;
+  }
+}
+
+void assign_shares(const Scenario& scenario, std::span<const std::vector<OracleFlow>> demands, RunScores& scores) {
   const LinkCapacities capacities(scenario);
   ParallelLoop loop(
       std::min<std::size_t>(std::thread::hardware_concurrency(), scenario.nodes.size() / kNodesPerScoringThread) + 1);
@@ -138,7 +157,8 @@ std::string_view get_size_class(double size_bytes, double scale) {
 }
 
 RunScores compute_scores(const Scenario& scenario, std::span<const Delivery> deliveries,
-                         std::span<const ObservedDecode> decodes, std::size_t second_count) {
+                         std::span<const ObservedDecode> decodes, std::size_t second_count,
+                         std::span<const UserProgress> user_progress) {
   RunScores scores;
   for (const auto& [tenant, policy] : scenario.policy) scores.tenants.push_back(tenant);
   scores.progress = tabulate_progress(scenario, scores.tenants, {decodes.begin(), decodes.end()});
@@ -148,7 +168,9 @@ RunScores compute_scores(const Scenario& scenario, std::span<const Delivery> del
       scores.seconds[progress.second][progress.tenant_index].decoded += progress.decoded_bytes;
     }
   }
-  assign_shares(scenario, deliveries, scores);
+  std::vector<std::vector<OracleFlow>> demands = tabulate_demands(scenario, deliveries, scores);
+  add_user_progress(scenario, user_progress, demands, scores);
+  assign_shares(scenario, demands, scores);
   for (const std::vector<TenantSecond>& samples : scores.seconds) {
     const TenantSecond total = sum_tenants(samples);
     scores.goodput += Rate::from_bytes_per_second(total.decoded / second_count);

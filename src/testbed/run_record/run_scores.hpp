@@ -36,8 +36,10 @@ struct RunScores : WindowScores {
   std::array<LatencyScore, 4> latencies;  ///< Small, medium and large files, and urgent files of any size.
 };
 
-/// Scores the first `second_count` seconds.
+/// Scores the first `second_count` seconds. In a second in which the scenario's files have a demand, `user_progress`
+/// counts as a demand that was met: it can lower the other tenants' shares to the bargained ones, but no further.
 RunScores compute_scores(const Scenario& scenario, std::span<const Delivery> deliveries,
-                         std::span<const ObservedDecode> decodes, std::size_t second_count);
+                         std::span<const ObservedDecode> decodes, std::size_t second_count,
+                         std::span<const UserProgress> user_progress = {});
 
 }  // namespace crossflow

@@ -106,6 +106,16 @@ TEST_F(PromiseCheckerTest, RefusalNeedsAFullSpoolOrDisk) {
   EXPECT_THAT(find_violations(), IsEmpty());
 }
 
+TEST_F(PromiseCheckerTest, OtherClientsLeaveOnlyRefusalsForSpaceUnchecked) {
+  description_.has_other_clients = true;
+  observations_.submissions.push_back({1, 15, 15.1, Refused});
+  EXPECT_THAT(find_violations(), IsEmpty());
+  EXPECT_EQ(get_verdict(evaluate_record(), ExplicitRefusal).checked_count, 3);
+  EXPECT_THAT(evaluate_record().description.warnings, ElementsAre(HasSubstr("not checked")));
+  observations_.submissions.push_back({1, 16, 16.1, Rejected});
+  EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
+}
+
 TEST_F(PromiseCheckerTest, RespooledDuplicateExplainsRefusalsOnlyUntilItsReceipt) {
   observations_.submissions.push_back({1, 60, 60.1, Refused});
   EXPECT_THAT(find_violations(), IsEmpty());

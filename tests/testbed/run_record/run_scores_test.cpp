@@ -63,6 +63,23 @@ TEST(ScoreTest, StarvedTenantViolatesThePromiseExceptUnderABaseline) {
   EXPECT_EQ(record.scores.window_count, 82);
 }
 
+TEST(ScoreTest, UserFileExcusesOnlyItsTenantsBargainedShare) {
+  const Scenario scenario = load_scenario({.transfers = "0,far,a,1e9"});
+  // The user's files of tenant b take the rest of the downlink.
+  const auto evaluate_rate = [&](std::uint64_t bytes_per_second, bool has_user_files) {
+    RunObservations observations;
+    for (std::int32_t second = 0; second < 100; ++second) {
+      observations.decodes.push_back({0, second, second * bytes_per_second, bytes_per_second});
+      if (has_user_files) observations.user_progress.push_back({second, 1, "b", 1'000'000 - bytes_per_second});
+    }
+    return evaluate_run(scenario, {}, observations);
+  };
+  EXPECT_FALSE(evaluate_rate(250'000, /*has_user_files=*/false).has_passed());
+  EXPECT_NEAR(evaluate_rate(250'000, /*has_user_files=*/true).scores.efficiency.value(), 1, 1e-3);
+  EXPECT_TRUE(evaluate_rate(201'000, /*has_user_files=*/true).has_passed());
+  EXPECT_FALSE(evaluate_rate(199'000, /*has_user_files=*/true).has_passed());
+}
+
 TEST(ShareTest, LinksThatAreNeverUpTogetherFormNoPath) {
   EXPECT_THAT(compute_shares({.links = "0,0.5,far,0,near,1,80,,5,0\n0.5,1,near,4,gs,0,8,1,5,0"}),
               match_shares(0, 500'000));

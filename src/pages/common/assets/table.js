@@ -67,16 +67,19 @@ function drawTable(id, table) {
   const footer = createElement('p');
   if (shownRows.length < totalCount)
     footer.append(`${formatCount(shownRows.length)} of ${formatQuantity(totalCount, noun)} shown. `);
-  if (shownRows.length < rows.length) {
-    const text = `Show ${Math.min(ROW_COUNT_STEP, rows.length - shownRows.length)} more`;
-    footer.append(createActionButton('button.link.screen-only', [text], 'extendTable', id));
-  }
+  const addButton = (text, action) => footer.append(createActionButton('button.link.screen-only', [text], action, id));
+  if (shownRows.length + ROW_COUNT_STEP < rows.length) addButton(`Show ${ROW_COUNT_STEP} more`, 'extendTable');
+  if (shownRows.length < rows.length)
+    addButton(rows.length < totalCount ? `Show ${formatCount(rows.length)}` : 'Show all', 'showAllRows');
+  // A call cannot have an argument for each of 100,000 rows.
+  const body = createElement('tbody');
+  for (const row of shownRows) body.append(createRow(table, row));
   return setContent(
     id,
     createElement(
       columns.length >= MANY_COLUMNS ? 'table.many-columns' : 'table',
       createElement('thead', createElement('tr', ...columns.map((column) => createHeaderCell(id, column, state)))),
-      createElement('tbody', ...shownRows.map((row) => createRow(table, row))),
+      body,
     ),
     footer,
   );
@@ -89,8 +92,11 @@ ACTIONS.set('sortTable', (id, label) => {
   drawTable(id, state.table);
 });
 
-ACTIONS.set('extendTable', (id) => {
+function extendTable(id, rowCount) {
   const state = tableStates.get(id);
-  state.rowLimit += ROW_COUNT_STEP;
+  state.rowLimit += rowCount;
   drawTable(id, state.table);
-});
+}
+
+ACTIONS.set('extendTable', (id) => extendTable(id, ROW_COUNT_STEP));
+ACTIONS.set('showAllRows', (id) => extendTable(id, Infinity));

@@ -90,7 +90,7 @@ function drawFrame(run, frameIndex) {
 }
 
 function drawFaults(run) {
-  getElement('fault-section').hidden = run.faults.rows.length === 0;
+  getElement('fault-section').hidden = run.faults.length === 0;
   drawTable('faults', {
     columns: [
       makeTextColumn(
@@ -102,9 +102,8 @@ function drawFaults(run) {
       makeNumberColumn('Start', (fault) => fault.at_s, formatTime),
       makeNumberColumn('Duration', (fault) => fault.duration_s, formatDuration),
     ],
-    rows: run.faults.rows,
+    rows: run.faults,
     noun: 'faults',
-    totalCount: getFaultCount(run),
     sortLabel: 'Start',
   });
 }

@@ -1,6 +1,7 @@
 // Fills the page, and refreshes it while `crossflow emulate` serves it.
 const PLAYBACK_INTERVAL_MS = 400;
-let currentRun = JSON.parse(getElement('data').textContent);
+let currentRun = decodeRun(JSON.parse(getElement('data').textContent));
+const isLivePage = currentRun.is_running;
 let refreshError = null;
 let playbackTimer = null;
 // The frame that the user has chosen, as { run, index }. It keeps its own data once a growing run merges its frames.
@@ -16,7 +17,7 @@ const getLastFrameIndex = ({ mesh }) =>
 function getDefaultFrameIndex(run) {
   const time = run.is_running
     ? Infinity
-    : (run.user_files[0]?.start_s ?? run.faults.rows[0]?.at_s ?? Math.min(run.scored_s, run.summary.end_s) / 2);
+    : (run.user_files[0]?.start_s ?? run.faults[0]?.at_s ?? Math.min(run.scored_s, run.summary.end_s) / 2);
   return Math.min(getLastFrameIndex(run), Math.floor(Math.max(0, time) / run.mesh.frame_s));
 }
 
@@ -47,6 +48,10 @@ function drawStatus() {
         `The page shows the run at ${formatTime(summary.end_s)}, because ${refreshError.message}. It keeps retrying.`,
       abortReason &&
         `The run was aborted: ${abortReason}. The page shows its last record, at ${formatTime(summary.end_s)}.`,
+      isLivePage &&
+        !currentRun.is_running &&
+        !abortReason &&
+        `The run has ended at ${formatTime(summary.end_s)}. This is its final record.`,
       ...summary.warnings.map((text) => `Warning: ${text}`),
     ].filter(Boolean),
   );
@@ -59,13 +64,14 @@ function drawPage() {
   setContent('setup', describeSetup(currentRun).join(' · '));
   getElement('unit-control').hidden = summary.scale === 1 && (currentRun.other?.summary.scale ?? 1) === 1;
   drawStatus();
-  for (const draw of [drawRunFigures, drawComparison, drawPromises, drawTenants, drawFaults]) draw(currentRun);
+  for (const draw of [drawRunFigures, drawComparison, drawPromises, drawDelays, drawTenants, drawFaults])
+    draw(currentRun);
   drawNetwork();
   document.body.dataset.state = 'drawn';
 }
 
 async function refreshPage() {
-  currentRun = await fetchJson('data.json'); // The server delays its response.
+  currentRun = decodeRun(await fetchJson('data.json')); // The server delays its response.
   refreshError = null;
   drawPage();
   return currentRun.is_running;
@@ -100,7 +106,7 @@ getElement('units').addEventListener('change', drawPage);
 getElement('frame').addEventListener('input', (event) => selectFrame(+event.target.value));
 redrawOnDisplayChange(drawPage);
 drawPage();
-if (currentRun.is_running) {
+if (isLivePage) {
   refreshUntilDone(refreshPage, (error) => {
     refreshError = error;
     drawStatus();

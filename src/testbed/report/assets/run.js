@@ -12,11 +12,25 @@ const FILE_CLASSES = [
 const convertUnits = (run, value) =>
   isAbsent(value) || getElement('units').value !== 'full' ? value : value / run.summary.scale;
 
+// The data has the rows of its long tables as arrays.
+const FILE_KEYS = ['name', 'node', 'tenant', 'state', 'size_bytes', 'start_s', 'is_released', 'latency_s'];
+const SATELLITE_KEYS = ['name', 'backlog_bytes', 'decoded_bytes', 'waiting_count', 'max_latency_s'];
+const toObjects = (rows, keys) => rows.map((row) => Object.fromEntries(keys.map((key, index) => [key, row[index]])));
+
+// Orders the files with the slowest first, and the user's with the newest first.
+function decodeRun(data) {
+  return {
+    ...data,
+    files: toObjects(data.files, FILE_KEYS).sort((first, second) => second.latency_s - first.latency_s),
+    user_files: toObjects(data.user_files, FILE_KEYS).sort((first, second) => second.start_s - first.start_s),
+  };
+}
+
 const findGroup = (run, tenant) => (tenant ? run?.tenants.find((group) => group.name === tenant) : run?.fleet);
 const getGoodput = (run, group) => convertUnits(run, computeRatio(group?.scored_decoded_bytes, run.scored_s));
 const getShare = (run, group) => convertUnits(run, computeRatio(sumValues(group.share_bytes), run.scored_s));
 const getFinalBacklog = (run, group) => convertUnits(run, Math.max(0, group?.backlog_bytes.at(-1)));
-const getFaultCount = (run) => sumValues(run.faults.bucket_counts);
+const listCrashes = (run) => run.faults.filter((fault) => fault.action === 'crash');
 
 // Returns the group's window with the lowest share ratio, or null if none was scored.
 function getWorstWindow(run, group) {

@@ -82,10 +82,9 @@ function drawSatelliteTable(run, group) {
       makeNumberColumn('Decoded', (row) => convertUnits(run, row.decoded_bytes), formatBytes),
       makeNumberColumn('Longest wait', (row) => row.max_latency_s, formatDuration),
     ],
-    rows: group.satellites,
+    rows: toObjects(group.satellites, SATELLITE_KEYS),
     noun: 'satellites',
-    totalCount: group.satellite_count,
-    isSortable: false,
+    printedRowLimit: 10,
     emptyText: 'No file was submitted.',
   });
 }
@@ -93,25 +92,24 @@ function drawSatelliteTable(run, group) {
 function drawFileTables(run, group) {
   const name = makeTextColumn('File', (file) => file.name);
   const satellite = makeTextColumn('Satellite', (file) => file.node);
-  const latency = makeNumberColumn(
-    'Latency',
-    (file) => file.latency_s,
-    (seconds, file) => formatLatency(seconds, file.is_released),
-  );
   drawTable('slowest-files', {
     columns: [
       name,
       satellite,
       makeNumberColumn('Size', (file) => convertUnits(run, file.size_bytes), formatBytes),
-      latency,
+      makeNumberColumn(
+        'Latency',
+        (file) => file.latency_s,
+        (seconds, file) =>
+          createAnnotated(formatLatency(seconds, file.is_released), file.state === 'refused' && 'refused'),
+      ),
     ],
-    rows: group.slowest_files,
+    rows: group === run.fleet ? run.files : run.files.filter((file) => file.tenant === group.name),
     noun: 'files',
-    totalCount: group.file_count,
-    isSortable: false,
+    printedRowLimit: 10,
     emptyText: 'No file was submitted.',
   });
-  getElement('user-file-section').hidden = run.user_file_count === 0;
+  getElement('user-file-section').hidden = run.user_files.length === 0;
   drawTable('user-files', {
     columns: [
       name,
@@ -124,11 +122,14 @@ function drawFileTables(run, group) {
       ),
       makeNumberColumn('Actual size', (file) => file.size_bytes, formatBytes),
       makeNumberColumn('Accepted at', (file) => file.start_s, formatTime),
-      latency,
+      makeNumberColumn(
+        'Latency',
+        (file) => file.latency_s,
+        (seconds, file) => formatLatency(seconds, file.is_released),
+      ),
     ],
     rows: run.user_files,
     noun: 'files',
-    totalCount: run.user_file_count,
     rowLimit: 5,
   });
 }

@@ -1,4 +1,5 @@
 // The goodput, backlog and latency charts of one group.
+const MAX_MARKED_FAULT_COUNT = 500;
 
 // Returns bits a second, so that the axis has round ticks. Omits a last bucket that is too short for a meaningful rate.
 function getRatePoints(run, bytes, end) {
@@ -19,13 +20,17 @@ function getBacklogPoints(run, group) {
   }));
 }
 
-function listFaultEvents(run) {
-  const { rows, bucket_counts: counts } = run.faults;
-  if (rows.length === getFaultCount(run))
-    return rows.map((row) => ({ x: row.at_s, text: `${formatIdentifier(row.action)}: ${row.node}` }));
-  return counts.flatMap((count, index) =>
-    count > 0 ? [{ x: (index + 0.5) * run.bucket_s, text: formatQuantity(count, 'faults') }] : [],
-  );
+// Many faults are marked once for each bucket.
+function listFaultEvents({ faults, bucket_s: bucketSeconds }) {
+  if (faults.length <= MAX_MARKED_FAULT_COUNT)
+    return faults.map((fault) => ({ x: fault.at_s, text: `${formatIdentifier(fault.action)}: ${fault.node}` }));
+  const counts = new Map();
+  for (const index of faults.map((fault) => Math.floor(Math.max(0, fault.at_s) / bucketSeconds)))
+    counts.set(index, (counts.get(index) ?? 0) + 1);
+  return [...counts].map(([index, count]) => ({
+    x: (index + 0.5) * bucketSeconds,
+    text: formatQuantity(count, 'faults'),
+  }));
 }
 
 // Returns the time axis and the marks that the goodput and backlog charts share.
@@ -45,26 +50,27 @@ function describeTimeline(run, group) {
     x: { title: 'Time since the start', format: formatTime, min: 0, max: end },
     bands,
     events: listFaultEvents(run),
-    eventLabel: formatQuantity(getFaultCount(run), 'node faults'),
+    eventLabel: formatQuantity(run.faults.length, 'node faults'),
   };
 }
 
 function drawGoodput(run, group, otherGroup) {
   const getPoints = (entry, bytes) => getRatePoints(entry, bytes, getDecodingEnd(entry));
+  const getTotalBytes = (entry) => entry.decoded_bytes.map((bytes, index) => bytes + entry.user_bytes[index]);
   const hasScenarioFiles = run.summary.file_count > 0;
   const series = [
-    hasScenarioFiles && { label: 'Goodput', color: 'accent', points: getPoints(run, group.decoded_bytes) },
+    hasScenarioFiles && { label: 'Goodput', color: 'accent', points: getPoints(run, getTotalBytes(group)) },
     hasScenarioFiles && {
       label: group === run.fleet ? 'Max-flow bound' : 'Bargained share',
       color: 'reference',
       points: getRatePoints(run, group.share_bytes, Math.min(run.scored_s, getDecodingEnd(run))),
     },
-    run.user_file_count > 0 && { label: 'Your files', color: 'good', points: getPoints(run, group.user_bytes) },
+    run.user_files.length > 0 && { label: 'Your files', color: 'good', points: getPoints(run, group.user_bytes) },
     otherGroup && {
       label: 'Other run',
       color: 'other',
       isDashed: true,
-      points: getPoints(run.other, otherGroup.decoded_bytes),
+      points: getPoints(run.other, getTotalBytes(otherGroup)),
     },
   ].filter(Boolean);
   drawChart('goodput', {
@@ -87,12 +93,13 @@ function drawBacklog(run, group, otherGroup) {
     ...describeTimeline(run, group),
     bands: [],
     series,
-    y: { title: 'Submitted and not yet decoded', format: formatBytes },
+    y: { title: 'Accepted and not yet decoded', format: formatBytes },
   });
   setContent(
     'backlog-note',
     `${run.is_running ? 'Now' : 'At the end'}: ${formatBytes(getFinalBacklog(run, group))}, `,
-    formatQuantity(group.file_count - group.released_count, 'unreleased files'),
+    formatQuantity(group.file_count - group.released_count - group.refused_count, 'unreleased files'),
+    group.refused_count > 0 ? `, and ${formatQuantity(group.refused_count, 'refused files')}` : '',
   );
 }
 

@@ -7,8 +7,19 @@ const isFairnessEnforced = (summary) =>
 const getShareTone = (summary, ratio) => (!isShareTooLow(ratio) ? '' : isFairnessEnforced(summary) ? 'bad' : 'warning');
 
 // Returns [text, tone]. Only a complete run that has checked something is green.
-function getVerdict({ summary, is_running: isRunning, abort_reason: abortReason }) {
-  if (!summary.passed) return [`Failed: ${formatQuantity(summary.violation_count, 'violations')}`, 'bad'];
+function getVerdict(run) {
+  const [text, tone] = summarizePromises(run);
+  const crashCount = listCrashes(run).length;
+  if (crashCount === 0) return [text, tone];
+  return [
+    `${text} · ${crashCount === 1 ? '1 crash' : `${formatCount(crashCount)} crashes`}`,
+    tone === 'bad' ? tone : 'warning',
+  ];
+}
+
+function summarizePromises({ summary, is_running: isRunning, abort_reason: abortReason }) {
+  const violations = formatQuantity(summary.violation_count, 'violations');
+  if (!summary.passed) return [isRunning ? `Running: ${violations} so far` : `Failed: ${violations}`, 'bad'];
   if (abortReason) return ['Aborted by an error', 'bad'];
   const isStopped = !isRunning && !summary.is_finished;
   if (isShareTooLow(summary.min_share_ratio))
@@ -40,7 +51,7 @@ function drawPromises({ summary }) {
       const statement = Number.isInteger(entry.promise) ? `${entry.promise}. ${entry.statement}` : entry.statement;
       return createElement(
         'li',
-        createElement('div', statement),
+        createElement('div', statement.replace(/ s$/, '\u00a0s')),
         createStatus(text, tone),
         createElement('small', detail),
       );
@@ -65,7 +76,7 @@ function drawRunFigures(run) {
     value: formatPercentile(fleet.classes[key]?.p99),
     detail: fleet.classes[key] ? `median ${formatPercentile(fleet.classes[key].p50)}` : 'no such file',
   });
-  const hasOnlyUserFiles = summary.file_count === 0 && run.user_file_count > 0;
+  const hasOnlyUserFiles = summary.file_count === 0 && run.user_files.length > 0;
   drawFigures('figures', [
     {
       label: 'Efficiency',

@@ -1,0 +1,63 @@
+#include "testbed/report/delay_causes.hpp"
+
+#include <boost/icl/interval_set.hpp>
+#include <map>
+#include <nlohmann/json.hpp>
+
+namespace crossflow {
+namespace {
+
+using Path = std::filesystem::path;
+using TimeInterval = boost::icl::right_open_interval<double>;
+
+struct Delay {
+  boost::icl::interval_set<double, std::less, TimeInterval> times;
+  std::size_t refused_count = 0;
+  std::string refusal_reason;
+};
+
+/// By cause and node.
+using Delays = std::map<std::pair<std::string, std::string>, Delay>;
+
+Result<> read_refusals(const Path& path, double end_s, Delays& delays) {
+  const CsvColumns columns{{"node", "start_s"}, {"accepted_s", "refusal_count", "refusal_reason"}};
+  return read_csv_file(path, columns, [&](CsvRow& row) {
+    if (get_number(row, "refusal_count") == 0) return;
+    Delay& delay = delays[{"full_spool", std::string(row.get_text("node"))}];
+    delay.times += TimeInterval(std::max(0.0, get_number(row, "start_s")),
+                                row.get_text("accepted_s").empty() ? end_s : get_number(row, "accepted_s"));
+    if (delay.refused_count++ == 0) delay.refusal_reason = row.get_text("refusal_reason");
+  });
+}
+
+/// A sample stands for the time since the node's previous one.
+Result<> read_wait_causes(const Path& path, Delays& delays) {
+  std::map<std::string, double> sample_times_s;
+  return read_csv_file(path, {{"time_s", "node"}, {"wait_cause"}}, [&](CsvRow& row) {
+    const std::string node(row.get_text("node"));
+    const double time_s = std::max(0.0, get_number(row, "time_s"));
+    const TimeInterval interval(std::exchange(sample_times_s[node], time_s), time_s);
+    if (const std::string cause(row.get_text("wait_cause")); !cause.empty() && !boost::icl::is_empty(interval))
+      delays[{cause, node}].times += interval;
+  });
+}
+
+}  // namespace
+
+Result<nlohmann::json> read_delay_causes(const Path& directory, double end_s) {
+  Delays delays;
+  RETURN_IF_ERROR(read_refusals(directory / "deliveries.csv", end_s, delays));
+  if (exists(directory / "resources.csv")) RETURN_IF_ERROR(read_wait_causes(directory / "resources.csv", delays));
+  nlohmann::json rows = nlohmann::json::array();
+  for (const auto& [key, delay] : delays) {
+    rows.push_back({{"cause", key.first},
+                    {"node", key.second},
+                    {"start_s", delay.times.empty() ? 0 : boost::icl::lower(delay.times)},
+                    {"duration_s", boost::icl::length(delay.times)},
+                    {"refused_count", delay.refused_count},
+                    {"refusal_reason", delay.refusal_reason}});
+  }
+  return rows;
+}
+
+}  // namespace crossflow
