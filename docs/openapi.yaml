@@ -343,13 +343,17 @@ paths:
   /v1/fleet/tenants:
     get:
       operationId: listFleetTenants
-      summary: On a ground node, get the totals of each tenant that has data or a recent acknowledgement on any satellite.
+      summary: On a ground node, get the totals of each tenant that has data on any satellite, or has sent any since this node started.
       responses:
         "200":
           description: The tenants. The rates omit satellites whose telemetry is stale.
           content:
             application/json:
-              schema: { type: object, properties: { tenants: { type: array, items: { $ref: "#/components/schemas/FleetTenant" } } } }
+              schema:
+                type: object
+                properties:
+                  counted_s: { type: number, description: The time that `entitled_bytes` and `sent_bytes` cover. }
+                  tenants: { type: array, items: { $ref: "#/components/schemas/FleetTenant" } }
         default: { $ref: "#/components/responses/Error" }
   /v1/fleet/transfers:
     get:
@@ -381,6 +385,17 @@ paths:
       summary: On a ground node, find a file. Unless recent telemetry lists it, this asks all satellites for up to 1.5 s.
       parameters:
         - { name: tenant, in: query, schema: { type: string } }
+      responses: *fleet_transfer_responses
+  /v1/fleet/search:
+    get:
+      operationId: searchFleetTransfers
+      summary: On a ground node, ask all satellites for the matching files in their spools. This takes 1.5 s.
+      description: Each satellite answers with about 20 matches at most, and `unlisted_count` is positive if one has more.
+      parameters:
+        - { name: contains, in: query, required: true, description: "A part of the file ID, name or product.", schema: { type: string } }
+        - { name: node, in: query, schema: { type: string } }
+        - { name: tenant, in: query, schema: { type: string } }
+        - *fleet_limit
       responses: *fleet_transfer_responses
   /v1/fleet/command-targets:
     get:
@@ -498,7 +513,18 @@ components:
         hop_distance: { type: [integer, "null"] }
         spool_capacity_bytes: { type: integer }
         spool_used_bytes: { type: integer }
-        seconds_until_full: { type: [integer, "null"], description: Null unless the spool grew in the last minute. }
+        seconds_until_full: { type: [integer, "null"], description: "Until the first tenant is refused, at the last minute's growth. Null without growth." }
+        undeliverable_transfers: { type: integer, description: Conflicting or damaged files that are still in the spool. }
+        full_quotas:
+          type: array
+          description: The tenants that are refused, or use at least 90% of the space that they may use.
+          items:
+            type: object
+            properties:
+              tenant: { type: string }
+              spool_bytes: { type: integer }
+              limit_bytes: { type: integer }
+              is_refused: { type: boolean, description: The file that was refused last still does not fit. }
         open_transfers: { type: integer }
         is_store_down: { type: boolean, description: A ground node's delivery store fails. }
         port_count: { type: integer }

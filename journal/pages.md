@@ -50,3 +50,29 @@ without a GPU, and 0.06 with 600 satellites. No real fleet of either size has se
 - The live server holds each refresh for 2 s, so that a request is nearly always waiting when the run ends. With a page open,
   `emulate` exited 0.3 s after Ctrl-C and the page had the verdict. A page closed just before the end delays the exit by up to 5 s.
 - A growing run merges its frames in pairs. The page keeps the data of a selected frame, because no index into the new frames shows the same interval.
+
+## A user's files in a scored run
+
+A user's file took downlink capacity that the oracle still gave to the scenario's tenants, so promise 4 failed falsely.
+
+| Option | Result |
+| --- | --- |
+| Do not check promise 4 once a user has sent a file | Hides a real starvation |
+| Count the file's backlog as demand | A paused file violates the promise |
+| Count its decoded bytes as a demand that was met (chosen) | The other tenants' shares fall to the bargained ones, and no further |
+
+The bytes count only in seconds in which a scenario's file has demand, because their own efficiency is 1 by construction.
+Promise 5 has no such repair: an upload holds spool space before the satellite lists it, and an aborted one is never listed. So
+`--keep-running` leaves refusals for lack of space unchecked, and says so.
+
+## Causes and warnings
+
+- **A dead satellite seemed to send,** because the sample that spanned its outage was spread evenly over it. Rows are now cut at outages.
+- **A slow store** cannot be recognized by the withheld credit alone: a small run never reaches the 256 MiB limit. The delay of its
+  queue alone misses a fast store that limits a large fleet. The rule uses both.
+- **A full quota** cannot be recognized by a percentage alone: files of half the spool are refused at 50%. A timeout after a refusal
+  would clear the warning while nothing fits. The spool keeps each tenant's last refused size until it would fit.
+- **Conflicts** had only a counter, which is 0 after a restart and never falls. The page needs a gauge, and telemetry lists those files first.
+- **A name that telemetry omits** is searched on the satellites, in the files that occupy the spool. An answer is limited to 2 kB,
+  because every satellite may match. With 50,000 spooled files, one search took 27 ms of CPU time on the node's thread (mean of 5, on a
+  loaded machine), and an open page repeats it every 5 s. A satellite makes about 1,700 files a day, so there is no index.

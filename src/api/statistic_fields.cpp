@@ -77,6 +77,8 @@ StatisticFields<SenderCounters> get_statistic_fields(const SenderCounters&) {
       {"conflicting_files", Counter, &Record::conflicting_files, "Files whose ID the ground has with other contents."},
       {"failed_files", Counter, &Record::failed_files, "Files that are damaged in the spool."},
       {"open_transfers", Gauge, &Record::open_transfers, "Transfers that are not final."},
+      {"undeliverable_transfers", Gauge, &Record::undeliverable_transfers,
+       "Conflicting or damaged files that are still in the spool."},
   };
   return kFields;
 }

@@ -41,7 +41,7 @@ Bytes encode_table(const FleetSnapshot& snapshot, const WallClock& clock) {
 }  // namespace
 
 FleetTable::FleetTable(OperationsEnvironment environment, const WallClock& wall_clock, TimePoint now)
-    : environment_(std::move(environment)), wall_clock_(wall_clock), random_(environment_.seed) {
+    : environment_(std::move(environment)), wall_clock_(wall_clock), random_(environment_.seed), start_time_(now) {
   environment_.router.add_endpoint(*this);
   // The nodes replace a missing or damaged table.
   const auto stored = read_whole_file(environment_.file_system, environment_.state_directory + kFileName)
@@ -142,7 +142,7 @@ void FleetTable::update_details(const std::string& name, const std::string& payl
 }
 
 FleetSnapshot FleetTable::get_snapshot(TimePoint now) const {
-  FleetSnapshot snapshot{.time = now, .tenant_counters = tenant_counters_};
+  FleetSnapshot snapshot{.time = now, .tenant_counters = tenant_counters_, .counted_duration = now - start_time_};
   snapshot.nodes.reserve(entries_.size());
   for (const auto& [name, entry] : entries_) {
     const NodeTelemetry& node = entry.telemetry;
@@ -165,7 +165,17 @@ void FleetTable::find_transfers(const FileKey& key, Duration timeout, SearchCall
     match.details = std::make_shared<telemetry::Details>(std::move(matching));
     if (now - match.details_time <= kMaxListAge) search.end_time = now;
   }
+  start_search(key, std::move(search), now);
+}
+
+void FleetTable::search_transfers(const std::string& tenant, const std::string& text, Duration timeout,
+                                  SearchCallback callback, TimePoint now) {
+  start_search({tenant, text}, {.end_time = now + timeout, .callback = std::move(callback), .is_partial = true}, now);
+}
+
+void FleetTable::start_search(const FileKey& key, Search search, TimePoint now) {
   telemetry::Search request;
+  request.set_is_partial(search.is_partial);
   request.set_id(random_());
   request.set_tenant(key.tenant);
   request.set_file_id(key.file_id);
@@ -184,7 +194,7 @@ void FleetTable::handle_search_answer(const OperationsMessage& message, TimePoin
   search.matches[message.route.node_name] = {.name = message.route.node_name,
                                              .details = std::make_shared<telemetry::Details>(answer.details()),
                                              .details_time = message.creation_time};
-  search.end_time = std::min(search.end_time, now + kFurtherAnswerTimeout);
+  if (!search.is_partial) search.end_time = std::min(search.end_time, now + kFurtherAnswerTimeout);
 }
 
 void FleetTable::poll(TimePoint now) {

@@ -31,6 +31,7 @@ struct FleetSnapshot {
   std::vector<NodeTelemetry> nodes;  ///< Ordered by name.
   TimePoint time;
   std::map<std::string, TenantCounters> tenant_counters;
+  Duration counted_duration{};  ///< The time that `tenant_counters` cover.
 };
 
 /// Runs on the node's thread. The table is stored from time to time, so that a satellite that is cut off stays visible,
@@ -53,6 +54,10 @@ class FleetTable final : public OperationsEndpoint {
   [[nodiscard]] FleetSnapshot get_snapshot(TimePoint now) const;
   /// Asks all satellites unless recent telemetry lists the file. An empty tenant selects all tenants.
   void find_transfers(const FileKey& key, Duration timeout, SearchCallback callback, TimePoint now);
+  /// Asks all satellites for the files in their spools that have `text` in their file ID, name or product. Returns only
+  /// the answers.
+  void search_transfers(const std::string& tenant, const std::string& text, Duration timeout, SearchCallback callback,
+                        TimePoint now);
 
  private:
   struct Entry {
@@ -64,6 +69,7 @@ class FleetTable final : public OperationsEndpoint {
     std::map<std::string, NodeTelemetry> matches;
     TimePoint end_time;
     SearchCallback callback;
+    bool is_partial = false;
   };
 
   /// Returns null if the table is full.
@@ -72,12 +78,14 @@ class FleetTable final : public OperationsEndpoint {
   TenantCounters* find_or_add_counters(const std::string& tenant);
   void count_sent_bytes(Entry& entry, const telemetry::Summary& summary, bool is_first_report);
   void update_details(const std::string& name, const std::string& payload, TimePoint creation_time);
+  void start_search(const FileKey& key, Search search, TimePoint now);
   void handle_search_answer(const OperationsMessage& message, TimePoint now);
   void store_table(TimePoint now);
 
   OperationsEnvironment environment_;
   const WallClock& wall_clock_;
   Random random_;
+  TimePoint start_time_;
   std::map<std::string, Entry> entries_;
   std::map<std::uint64_t, Search> searches_;
   std::map<std::string, TenantCounters> tenant_counters_;

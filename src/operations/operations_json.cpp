@@ -2,11 +2,11 @@
 
 #include <fmt/format.h>
 
-#include <boost/algorithm/string/predicate.hpp>
 #include <nlohmann/json.hpp>
 #include <unordered_map>
 
 #include "base/json_text.hpp"
+#include "base/text_search.hpp"
 #include "base/timestamp.hpp"
 #include "fleet_documents/fleet_plan.hpp"
 #include "fleet_documents/signed_document.hpp"
@@ -95,6 +95,18 @@ void add_node_summary(JsonWriter& json, const NodeTelemetry& node, TimePoint now
   json.add_number("spool_used_bytes", summary.spool_used_bytes());
   json.add_number_if(summary.has_seconds_until_full(), "seconds_until_full", summary.seconds_until_full());
   json.add_number("open_transfers", summary.open_transfers());
+  json.add_number("undeliverable_transfers", summary.undeliverable_transfers());
+  json.add_array("full_quotas", [&] {
+    for (const telemetry::Summary::Tenant& tenant : summary.tenants()) {
+      if (!tenant.has_spool_limit_bytes()) continue;
+      json.add_object("", [&] {
+        json.add_text("tenant", tenant.name());
+        json.add_number("spool_bytes", tenant.spool_bytes());
+        json.add_number("limit_bytes", tenant.spool_limit_bytes());
+        json.add_bool("is_refused", tenant.is_refused());
+      });
+    }
+  });
   json.add_bool("is_store_down", summary.is_store_down());
   json.add_number("port_count", summary.links_size());
   json.add_number("session_count", std::count_if(summary.links().begin(), summary.links().end(),
@@ -126,6 +138,7 @@ struct TenantTotals {
 
 std::map<std::string_view, TenantTotals> sum_tenant_telemetry(const FleetSnapshot& snapshot) {
   std::map<std::string_view, TenantTotals> tenants;
+  for (const auto& [name, counters] : snapshot.tenant_counters) tenants.try_emplace(name);
   for (const NodeTelemetry& node : snapshot.nodes) {
     const bool is_stale = snapshot.time > node.stale_time;
     for (const telemetry::Summary::Tenant& tenant : node.summary->tenants()) {
@@ -188,9 +201,8 @@ void add_transfer(JsonWriter& json, const NodeTelemetry& node, const telemetry::
 }
 
 bool matches_filter(const telemetry::TransferEntry& entry, const FleetTransferFilter& filter) {
-  const auto has_text = [&](const std::string& field) { return boost::icontains(field, filter.text); };
   return (!filter.tenant || entry.tenant() == *filter.tenant) && (!filter.state || entry.state() == *filter.state) &&
-         (has_text(entry.file_id()) || has_text(entry.name()) || has_text(entry.product()));
+         matches_search({entry.file_id(), entry.name(), entry.product()}, filter.text);
 }
 
 void add_command(JsonWriter& json, const CommandRecord& record) {
@@ -267,6 +279,7 @@ std::string encode_fleet_links(const FleetSnapshot& snapshot) {
 
 std::string encode_fleet_tenants(const FleetSnapshot& snapshot) {
   return encode_object([&](JsonWriter& json) {
+    json.add_seconds("counted_s", snapshot.counted_duration);
     json.add_objects("tenants", sum_tenant_telemetry(snapshot), [&](const auto& entry) {
       const TenantTotals& totals = entry.second;
       add_tenant(json, totals.sums);

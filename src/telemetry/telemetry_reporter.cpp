@@ -17,9 +17,17 @@ constexpr std::size_t kMaxTextBytes = 400;
 
 constexpr std::size_t kMinDetailsBytes = 2 << 10;
 constexpr std::size_t kMaxDetailsBytes = 16 << 10;
+/// Every satellite may answer a partial search.
+constexpr std::size_t kMaxPartialAnswerBytes = 2 << 10;
 constexpr Duration kSpoolTrendPeriod = 60s;
+constexpr double kNearlyFullFraction = 0.9;
 
 std::uint64_t to_integer(Rate rate) { return rate * 1s; }
+
+ByteCount get_tenant_bytes(const SpoolUsage& usage, const std::string& tenant) {
+  const auto entry = usage.tenant_bytes.find(tenant);
+  return entry == usage.tenant_bytes.end() ? 0 : entry->second;
+}
 
 void add_transfers(std::span<const TransferReport> reports, std::size_t max_bytes, telemetry::Details& details) {
   std::size_t size = details.ByteSizeLong();
@@ -75,6 +83,7 @@ telemetry::Summary make_summary(const NodeReport& report, const TelemetryInput& 
   summary.set_spool_capacity_bytes(node.spool.capacity_bytes);
   summary.set_spool_used_bytes(node.spool.used_bytes);
   summary.set_open_transfers(node.sender.open_transfers);
+  summary.set_undeliverable_transfers(node.sender.undeliverable_transfers);
   summary.set_timed_steps(report.loop.timed_steps);
   summary.set_late_steps(report.loop.late_steps);
   summary.set_policy_version(node.fleet.policy_version);
@@ -105,7 +114,7 @@ void TelemetryReporter::send_report(const NodeReport& report, const TelemetryInp
   summary.set_has_details(!details.empty());
   add_links(report, summary, now);
   add_tenants(report, summary, now);
-  add_time_until_full(summary, now);
+  add_time_until_full(report.node.spool, summary, now);
   report_time_ = now;
   router_.send_periodic(OperationsTopic::Summary, summary.SerializeAsString(), now);
   if (!details.empty()) router_.send_periodic(OperationsTopic::Details, std::move(details), now);
@@ -134,6 +143,12 @@ void TelemetryReporter::add_links(const NodeReport& report, telemetry::Summary& 
 void TelemetryReporter::add_tenants(const NodeReport& report, telemetry::Summary& summary, TimePoint now) {
   std::map<std::string, telemetry::Summary::Tenant> tenants;
   for (const auto& [tenant, bytes] : report.node.spool.tenant_bytes) tenants[tenant].set_spool_bytes(bytes);
+  for (const auto& [tenant, limit] : report.node.spool.tenant_limits) {
+    telemetry::Summary::Tenant& entry = tenants[tenant];
+    if (limit.is_refusing || entry.spool_bytes() >= kNearlyFullFraction * limit.max_bytes)
+      entry.set_spool_limit_bytes(limit.max_bytes);
+    entry.set_is_refused(limit.is_refusing);
+  }
   for (const FlowStatistics& flow : report.node.flows) {
     telemetry::Summary::Tenant& entry = tenants[flow.tenant];
     entry.set_unsent_bytes(flow.unsent_bytes);
@@ -144,22 +159,37 @@ void TelemetryReporter::add_tenants(const NodeReport& report, telemetry::Summary
   }
   std::size_t size = 0;
   for (auto& [name, entry] : tenants) {
-    if (entry.spool_bytes() == 0 && entry.unsent_bytes() == 0 && entry.send_rate() == 0) continue;
+    if (entry.spool_bytes() == 0 && entry.unsent_bytes() == 0 && entry.send_rate() == 0 && !entry.is_refused())
+      continue;
     entry.set_name(name);
     size += entry.ByteSizeLong();
     if (size <= kMaxTenantListBytes) *summary.add_tenants() = std::move(entry);
   }
 }
 
-void TelemetryReporter::add_time_until_full(telemetry::Summary& summary, TimePoint now) {
-  const ByteCount used_bytes = summary.spool_used_bytes();
-  spool_samples_.emplace_back(now, used_bytes);
-  while (now - spool_samples_.front().first > kSpoolTrendPeriod) spool_samples_.pop_front();
-  const auto& [first_time, first_bytes] = spool_samples_.front();
-  if (used_bytes <= first_bytes || now <= first_time) return;
-  // The first two reports can be only milliseconds apart, which would turn one file into an enormous rate.
-  const Rate growth = Rate::from_bytes_and_duration(used_bytes - first_bytes, std::max(now - first_time, kInterval));
-  summary.set_seconds_until_full(subtract_saturating(summary.spool_capacity_bytes(), used_bytes) / growth / 1s);
+void TelemetryReporter::add_time_until_full(const SpoolUsage& usage, telemetry::Summary& summary, TimePoint now) {
+  SpoolSample& sample = spool_samples_.emplace_back(SpoolSample{now});
+  sample.free_bytes[""] = subtract_saturating(usage.capacity_bytes, usage.used_bytes);
+  for (const auto& [tenant, limit] : usage.tenant_limits) {
+    sample.free_bytes[tenant] = subtract_saturating(limit.max_bytes, get_tenant_bytes(usage, tenant));
+    if (limit.is_refusing || sample.free_bytes[tenant] == 0) summary.set_seconds_until_full(0);
+  }
+  while (now - spool_samples_.front().time > kSpoolTrendPeriod) spool_samples_.pop_front();
+  const SpoolSample& first = spool_samples_.front();
+  if (now <= first.time) return;
+  for (const auto& [tenant, free_bytes] : sample.free_bytes) {
+    // A tenant that the first sample lacks had no data then.
+    const auto first_entry = first.free_bytes.find(tenant);
+    const ByteCount lost_bytes = first_entry == first.free_bytes.end()
+                                     ? get_tenant_bytes(usage, tenant)
+                                     : subtract_saturating(first_entry->second, free_bytes);
+    if (lost_bytes == 0) continue;
+    // The first two reports can be only milliseconds apart, which would turn one file into an enormous rate.
+    const Rate growth = Rate::from_bytes_and_duration(lost_bytes, std::max(now - first.time, kInterval));
+    const std::uint64_t seconds = free_bytes / growth / 1s;
+    if (!summary.has_seconds_until_full() || seconds < summary.seconds_until_full())
+      summary.set_seconds_until_full(seconds);
+  }
 }
 
 std::uint64_t TelemetryReporter::update_rate(ByteCount& previous_bytes, ByteCount bytes, TimePoint now) const {
@@ -176,11 +206,14 @@ SearchResponder::SearchResponder(OperationsRouter& router, Finder find_transfers
 void SearchResponder::handle_message(const OperationsMessage& message, TimePoint now) {
   telemetry::Search search;
   if (message.topic != OperationsTopic::Search || !search.ParseFromString(message.payload)) return;
-  const std::vector<TransferReport> reports = find_transfers_({search.tenant(), search.file_id()}, now);
+  const std::vector<TransferReport> reports =
+      find_transfers_({search.tenant(), search.file_id()}, search.is_partial(), now);
   if (reports.empty()) return;
   telemetry::SearchAnswer answer;
   answer.set_id(search.id());
-  add_transfers(reports, kMaxDetailsBytes, *answer.mutable_details());
+  telemetry::Details& details = *answer.mutable_details();
+  add_transfers(reports, search.is_partial() ? kMaxPartialAnswerBytes : kMaxDetailsBytes, details);
+  details.set_unlisted_count(reports.size() - details.transfers_size());
   router_.send_to_ground(OperationsTopic::SearchAnswer, answer.SerializeAsString(), now);
 }
 

@@ -11,6 +11,7 @@
 namespace crossflow {
 
 struct NodeReport;
+struct SpoolUsage;
 namespace telemetry {
 class Summary;
 }
@@ -38,9 +39,14 @@ class TelemetryReporter {
   void send_report(const NodeReport& report, const TelemetryInput& input, TimePoint now);
 
  private:
+  struct SpoolSample {
+    TimePoint time;
+    std::map<std::string, ByteCount> free_bytes;  // By tenant. The empty name is the whole spool.
+  };
+
   void add_links(const NodeReport& report, telemetry::Summary& summary, TimePoint now);
   void add_tenants(const NodeReport& report, telemetry::Summary& summary, TimePoint now);
-  void add_time_until_full(telemetry::Summary& summary, TimePoint now);
+  void add_time_until_full(const SpoolUsage& usage, telemetry::Summary& summary, TimePoint now);
   /// Returns the bytes a second since the last report, and sets `previous_bytes` to `bytes`.
   std::uint64_t update_rate(ByteCount& previous_bytes, ByteCount bytes, TimePoint now) const;
 
@@ -48,14 +54,16 @@ class TelemetryReporter {
   OptionalTime report_time_;
   std::vector<ByteCount> link_bytes_;
   std::map<std::string, ByteCount> tenant_bytes_;
-  std::deque<std::pair<TimePoint, ByteCount>> spool_samples_;
+  std::deque<SpoolSample> spool_samples_;
 };
 
 /// Answers the ground's search for a file that the periodic reports omit.
 class SearchResponder final : public OperationsEndpoint {
  public:
-  /// An empty tenant selects all tenants.
-  using Finder = std::function<std::vector<TransferReport>(const TransferKey&, TimePoint now)>;
+  /// No answer has room for more.
+  static constexpr std::size_t kMaxMatchCount = 64;
+  /// An empty tenant selects all tenants. If `is_partial`, the file ID is the text of Sender::search_transfers().
+  using Finder = std::function<std::vector<TransferReport>(const TransferKey&, bool is_partial, TimePoint now)>;
 
   SearchResponder(OperationsRouter& router, Finder find_transfers);
   void handle_message(const OperationsMessage& message, TimePoint now) override;

@@ -80,6 +80,24 @@ TEST_F(OperationsTest, CutOffSatelliteStaysVisibleWithItsAgeAfterGroundRestart) 
   EXPECT_EQ(get_snapshot().nodes.size(), 3);
 }
 
+TEST_F(OperationsTest, CountdownEndsAtTheFirstTenantsQuota) {
+  SpoolUsage& spool = report.node.spool;
+  spool.capacity_bytes = 1'000'000'000;
+  spool.tenant_limits["tenant-01"] = {.max_bytes = 200'000'000};
+  for (int second = 1; second <= 100; ++second) {
+    spool.used_bytes = spool.tenant_bytes["tenant-01"] = second * 1'000'000;
+    run_for(1s);
+  }
+  EXPECT_NEAR(get_snapshot().nodes.front().summary->seconds_until_full(), 100, 5);
+  spool.tenant_limits["tenant-02"].is_refusing = true;
+  run_for(5s);
+  const auto summary = get_snapshot().nodes.front().summary;
+  EXPECT_TRUE(summary->has_seconds_until_full());
+  EXPECT_EQ(summary->seconds_until_full(), 0);
+  ASSERT_EQ(summary->tenants_size(), 2);
+  EXPECT_TRUE(summary->tenants(1).is_refused());
+}
+
 TEST_F(OperationsTest, CommandFindsNewRouteWithoutTelemetry) {
   set_downlink(0.1);
   run_for(5s);

@@ -16,7 +16,7 @@ def make_node(name: str, node_id: int, role: str, used_fraction: float = 0) -> d
         "uptime_s": 86400, "hop_distance": 3, "spool_capacity_bytes": SPOOL_BYTES, "seconds_until_full": None,
         "spool_used_bytes": int(used_fraction * SPOOL_BYTES), "open_transfers": int(100 * used_fraction),
         "port_count": 5, "session_count": 4, "policy_version": 1, "plan_version": 1, "revocation_count": 0,
-        "journal_id": "0123456789abcdef", "faults": [],
+        "journal_id": "0123456789abcdef", "faults": [], "full_quotas": [], "undeliverable_transfers": 0,
     }
 
 
@@ -44,6 +44,7 @@ def make_fleet_responses(plane_count: int, plane_size: int) -> dict[str, Any]:
             "tenant": f"tenant-{rank:02}", "unsent_bytes": count * 10**10 // rank, "satellite_count": count // rank,
             "share_bytes_per_second": 10**8, "sent_bytes_per_second": int(10**8 * generator.uniform(0.9, 1)),
             "oldest_open_time": None, "median_latency_s": 3 / rank, "max_latency_s": 900 / rank,
+            "entitled_bytes": 10**13 // rank, "sent_bytes": 96 * 10**11 // rank,
         }
         for rank in range(1, 31)
     ]
@@ -51,7 +52,7 @@ def make_fleet_responses(plane_count: int, plane_size: int) -> dict[str, Any]:
         "/v1/node": {"name": "ground"},
         "/v1/fleet/nodes": {"nodes": nodes},
         "/v1/fleet/links": {"links": links},
-        "/v1/fleet/tenants": {"tenants": tenants},
+        "/v1/fleet/tenants": {"tenants": tenants, "counted_s": 86400},
         "/v1/fleet/transfers": {"transfers": [], "match_count": 0, "unlisted_count": 0},
         "/v1/fleet/commands": {"commands": []},
     }

@@ -41,9 +41,10 @@ void add_satellite_samples(const SampleWriter& writer, const Summary& summary) {
   writer.add_sample("spool_used_bytes", Gauge, summary.spool_used_bytes());
   if (summary.has_seconds_until_full()) {
     writer.add_sample("spool_seconds_until_full", Gauge, summary.seconds_until_full(),
-                      "Time until the spool is full at the growth of the last minute.");
+                      "Time until the spool refuses a tenant's file, at the growth of the last minute.");
   }
   writer.add_sample("sender_open_transfers", Gauge, summary.open_transfers());
+  writer.add_sample("sender_undeliverable_transfers", Gauge, summary.undeliverable_transfers());
   writer.add_sample("sender_failed_files", Counter, summary.failed_files());
   writer.add_sample("sender_conflicting_files", Counter, summary.conflicting_files());
   writer.add_sample("intake_refused_files", Counter, summary.refused_files());

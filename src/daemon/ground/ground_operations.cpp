@@ -22,6 +22,7 @@ namespace crossflow {
 namespace {
 
 constexpr std::size_t kMaxListSize = 100'000;
+constexpr std::size_t kMaxSearchTextBytes = 1024;
 constexpr Duration kMaxStatusAge = 5s;
 /// A satellite that lacks a file does not answer a search, so the ledger is read after a short one.
 constexpr Duration kFirstSearchTimeout = 100ms;
@@ -146,6 +147,22 @@ struct GroundOperations::State {
     return make_json_response(encode_fleet_transfers(snapshot, filter));
   }
 
+  Result<HttpResponse> search_transfers(const HttpRequest& request) {
+    const std::string tenant = request.find_parameter("tenant").value_or("");
+    if (!tenant.empty()) RETURN_IF_ERROR(validate_tenant_name(tenant));
+    const std::string text = request.find_parameter("contains").value_or("");
+    if (text.empty() || text.size() > kMaxSearchTextBytes) {
+      return make_error(ErrorCode::InvalidArgument, "contains has {} bytes, expected 1 to {}", text.size(),
+                        kMaxSearchTextBytes);
+    }
+    FleetTransferFilter filter{.node = request.find_parameter("node")};
+    ASSIGN_OR_RETURN(filter.max_count, get_number_parameter(request, "limit", kMaxPageSize, kMaxListSize));
+    ASSIGN_OR_RETURN(const FleetSnapshot matches, tasks.await_callback<FleetSnapshot>([&](auto finish, TimePoint now) {
+      table.search_transfers(tenant, text, kSearchTimeout, finish, now);
+    }));
+    return make_json_response(encode_fleet_transfers(matches, filter));
+  }
+
   Result<HttpResponse> find_transfers(const HttpRequest& request) {
     const FileKey key{request.find_parameter("tenant").value_or(""), request.path_arguments[0]};
     RETURN_IF_ERROR(key.tenant.empty() ? validate_file_id(key.file_id) : validate_file_key(key));
@@ -266,6 +283,7 @@ void GroundOperations::add_routes(HttpRouter& router) {
   add_route("GET", "/v1/fleet/tenants", {}, &State::list_tenants);
   add_route("GET", "/v1/fleet/transfers", {"node", "tenant", "state", "contains", "limit"}, &State::list_transfers);
   add_route("GET", "/v1/fleet/transfers/{file_id}", {"tenant"}, &State::find_transfers);
+  add_route("GET", "/v1/fleet/search", {"node", "tenant", "contains", "limit"}, &State::search_transfers);
   add_route("GET", "/v1/fleet/command-targets", {}, &State::list_targets);
   add_route("POST", "/v1/fleet/commands", {}, &State::submit_commands);
   add_route("GET", "/v1/fleet/commands", {"node", "limit"}, &State::list_commands);

@@ -50,9 +50,14 @@ class SatelliteOperations::State {
   }
 
  private:
-  std::vector<TransferReport> find_transfers(const TransferKey& key, TimePoint now) {
+  std::vector<TransferReport> find_transfers(const TransferKey& key, bool is_partial, TimePoint now) {
     const Sender& sender = node_.get_sender();
     std::vector<TransferReport> reports;
+    if (is_partial) {
+      for (TransferStatus& status : sender.search_transfers(key.tenant, key.file_id, SearchResponder::kMaxMatchCount))
+        reports.push_back(resources_.transfers.make_report(std::move(status), now));
+      return reports;
+    }
     // Each step skips to the next tenant that has any transfer.
     for (TransferPage page{.max_count = 1};;) {
       const std::vector<TransferStatus> next = sender.list_transfers({}, page);

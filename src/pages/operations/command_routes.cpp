@@ -76,7 +76,8 @@ Result<CommandClient> open_client(const FleetOptions& fleet) {
 Result<HttpResponse> submit_command(const FleetOptions& fleet, const HttpRequest& request) {
   ASSIGN_OR_RETURN(const std::string node, get_required_parameter(request, "node"));
   ASSIGN_OR_RETURN(CommandClient client, open_client(fleet));
-  ASSIGN_OR_RETURN(const commands::Command command, make_command(request, client));
+  ASSIGN_OR_RETURN(commands::Command command, make_command(request, client));
+  command.set_idempotency_key(request.find_parameter("idempotency_key").value_or(""));
   ASSIGN_OR_RETURN(const auto statuses, client.submit_commands({&node, 1}, command));
   return HttpResponse{.body = dump_json(statuses.front())};
 }
@@ -85,10 +86,11 @@ Result<HttpResponse> submit_command(const FleetOptions& fleet, const HttpRequest
 
 Result<HttpRoute> make_command_route(const FleetOptions& fleet) {
   RETURN_IF_ERROR(open_client(fleet));
-  return HttpRoute{"POST",
-                   "/commands/{action}",
-                   {"node", "tenant", "file_id", "priority", "path", "level", "settings", "name", "replace"},
-                   std::bind_front(submit_command, fleet)};
+  return HttpRoute{
+      "POST",
+      "/commands/{action}",
+      {"node", "tenant", "file_id", "priority", "path", "level", "settings", "name", "replace", "idempotency_key"},
+      std::bind_front(submit_command, fleet)};
 }
 
 }  // namespace crossflow

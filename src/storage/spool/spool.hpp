@@ -120,12 +120,19 @@ struct SpoolQuery {
   std::size_t limit = 1000;
 };
 
+struct TenantLimit {
+  std::uint64_t max_bytes = 0;  ///< The quota, or less if the other tenants leave less.
+  bool is_refusing = false;     ///< The file that was refused last still does not fit.
+};
+
 /// Files that are not final, and reservations.
 struct SpoolUsage {
   std::uint64_t capacity_bytes = 0;
   std::uint64_t used_bytes = 0;
   std::uint64_t file_count = 0;
   std::map<std::string, std::uint64_t, std::less<>> tenant_bytes;
+  /// Of the tenants that have data or are refused.
+  std::map<std::string, TenantLimit, std::less<>> tenant_limits;
 };
 
 using TenantQuotas = std::map<std::string, std::uint64_t, std::less<>>;

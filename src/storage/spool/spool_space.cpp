@@ -12,6 +12,11 @@ std::uint64_t get_default_limit(std::uint64_t capacity, std::uint64_t usage_of_o
   return remainder - remainder / 10;
 }
 
+/// An empty spool would refuse such a file too, so its refusal says nothing about the free space.
+bool exceeds_quota(const TenantQuotas& quotas, const std::string& tenant, std::uint64_t size) {
+  return quotas.contains(tenant) && size > quotas.at(tenant);
+}
+
 }  // namespace
 
 Result<> SpoolSpace::reserve_amount(const std::string& tenant, Amount amount, std::uint64_t old_size) {
@@ -20,9 +25,25 @@ Result<> SpoolSpace::reserve_amount(const std::string& tenant, Amount amount, st
                       old_size + amount.bytes, capacity_.bytes);
   }
   const std::lock_guard lock(mutex_);
-  RETURN_IF_ERROR(check_limits(tenant, amount));
-  add_amount(tenant, amount);
-  return {};
+  Result<> result = check_limits(tenant, amount);
+  if (result) {
+    add_amount(tenant, amount);
+  } else if (!exceeds_quota(quotas_, tenant, old_size + amount.bytes)) {
+    refusals_[tenant] = {old_size + amount.bytes, 1, amount.memory_bytes};
+  }
+  return result;
+}
+
+std::uint64_t SpoolSpace::get_quota_bytes(const std::string& tenant, std::uint64_t used_bytes) const {
+  const auto quota = quotas_.find(tenant);
+  return quota != quotas_.end() ? quota->second : get_default_limit(capacity_.bytes, total_.bytes - used_bytes);
+}
+
+void SpoolSpace::erase_resolved_refusals() {
+  std::erase_if(refusals_, [this](const auto& entry) {
+    const auto& [tenant, amount] = entry;
+    return exceeds_quota(quotas_, tenant, amount.bytes) || check_limits(tenant, amount).has_value();
+  });
 }
 
 Result<> SpoolSpace::check_limits(const std::string& tenant, Amount amount) const {
@@ -46,10 +67,8 @@ Result<> SpoolSpace::check_limits(const std::string& tenant, Amount amount) cons
         R"(the {} files and uploads of tenant "{}" have reached its limit of {} bytes of the node's memory)",
         usage.file_count, tenant, max_memory_bytes);
   }
-  const auto quota = quotas_.find(tenant);
-  const bool has_quota = quota != quotas_.end();
-  const std::uint64_t max_bytes =
-      has_quota ? quota->second : get_default_limit(capacity_.bytes, total_.bytes - usage.bytes);
+  const bool has_quota = quotas_.contains(tenant);
+  const std::uint64_t max_bytes = get_quota_bytes(tenant, usage.bytes);
   if ((has_quota || file_count > 1) && usage.bytes + amount.bytes > max_bytes) {
     return make_error(ErrorCode::NoSpace,
                       R"(the {}spool quota of tenant "{}" is full: {} of {} bytes are in use, and the file needs {})",
@@ -85,17 +104,28 @@ void SpoolSpace::release_amount(const std::string& tenant, Amount amount) {
   }
   if (entry->second == Amount{}) tenants_.erase(entry);
   CROSSFLOW_CHECK(tenants_.empty() == (total_ == Amount{}));
+  erase_resolved_refusals();
 }
 
 void SpoolSpace::set_quotas(TenantQuotas quotas) {
   const std::lock_guard lock(mutex_);
   quotas_ = std::move(quotas);
+  erase_resolved_refusals();
 }
 
 SpoolUsage SpoolSpace::get_usage() const {
   const std::lock_guard lock(mutex_);
   SpoolUsage usage{.capacity_bytes = capacity_.bytes, .used_bytes = total_.bytes, .file_count = total_.file_count};
-  for (const auto& [tenant, amount] : tenants_) usage.tenant_bytes.emplace(tenant, amount.bytes);
+  const auto add_limit = [&](const std::string& tenant, std::uint64_t used_bytes) {
+    const std::uint64_t available_bytes = subtract_saturating(capacity_.bytes, total_.bytes - used_bytes);
+    usage.tenant_limits.emplace(tenant, TenantLimit{std::min(get_quota_bytes(tenant, used_bytes), available_bytes),
+                                                    refusals_.contains(tenant)});
+  };
+  for (const auto& [tenant, amount] : tenants_) {
+    usage.tenant_bytes.emplace(tenant, amount.bytes);
+    add_limit(tenant, amount.bytes);
+  }
+  for (const auto& [tenant, amount] : refusals_) add_limit(tenant, 0);
   return usage;
 }
 

@@ -31,13 +31,16 @@ class SpoolSpace {
 
  private:
   [[nodiscard]] Result<> check_limits(const std::string& tenant, Amount amount) const;
+  [[nodiscard]] std::uint64_t get_quota_bytes(const std::string& tenant, std::uint64_t used_bytes) const;
   void add_amount(const std::string& tenant, Amount amount);
+  void erase_resolved_refusals();
 
   const Amount capacity_;
   mutable std::mutex mutex_;
   Amount total_;
   std::map<std::string, Amount> tenants_;
   TenantQuotas quotas_;
+  std::map<std::string, Amount> refusals_;  // Each tenant's latest refused file, until it would fit.
 };
 
 }  // namespace crossflow

@@ -6,6 +6,10 @@
 
 namespace crossflow {
 
+constexpr bool is_in_progress(SpoolState state) {
+  return state == SpoolState::Active || state == SpoolState::Cancelling;
+}
+
 Priority get_priority(const SpoolRecord& record);
 /// The spool stores no progress, so the state of an active file is Queued or Paused.
 TransferState to_transfer_state(const SpoolStatus& status);

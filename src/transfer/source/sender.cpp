@@ -27,10 +27,6 @@ constexpr std::uint64_t kMinResumedFileBytes = 4096;
 constexpr std::int64_t kFirstUploadSequence = std::int64_t{1} << 62;
 constexpr const char* kReplacedReason = "an intact copy has replaced it";
 
-constexpr bool is_in_progress(SpoolState state) {
-  return state == SpoolState::Active || state == SpoolState::Cancelling;
-}
-
 Result<> require_active(const SpoolStatus& status) {
   if (status.state == SpoolState::Active) return {};
   return make_error(ErrorCode::Conflict, "the transfer's state is {}", to_string(to_transfer_state(status)));
@@ -100,7 +96,7 @@ class SpoolSender final : public Sender, private TransferListener {
     Transfer* transfer = table_.add_transfer(std::move(record), now);
     if (transfer == nullptr) return false;
     const SpoolState state = transfer->record.status.state;
-    if (is_final(state)) table_.retire_transfer(*transfer);
+    index_transfer(*transfer);
     if (state == SpoolState::Failed) {
       // With an index that is older than the content, a delivered file looks like a lost one.
       transfer->needs_ledger_query = true;
@@ -163,6 +159,10 @@ class SpoolSender final : public Sender, private TransferListener {
   }
   [[nodiscard]] std::vector<TransferStatus> list_current_transfers(std::size_t max_count) const override {
     return table_.list_current_transfers(max_count);
+  }
+  [[nodiscard]] std::vector<TransferStatus> search_transfers(std::string_view tenant, std::string_view text,
+                                                             std::size_t max_count) const override {
+    return table_.search_transfers(tenant, text, max_count);
   }
 
   void cancel_transfer(const TransferKey& key, ChangeCallback callback, TimePoint now) override {
@@ -392,10 +392,15 @@ class SpoolSender final : public Sender, private TransferListener {
     const bool is_replaced = transfer.record.status.failure_reason == kReplacedReason;
     if (is_in_progress(previous_state)) --context_.counters.open_transfers;
     if (!is_replaced) count_state_change(transfer.record);
-    if (is_final(state)) table_.retire_transfer(transfer);
+    index_transfer(transfer);
     if (!is_in_progress(state) && !is_replaced && state_listener_) state_listener_(transfer.get_status(), now);
     if (auto successor = successors_.extract(transfer.record.key))
       add_record(std::move(successor.mapped()), /*may_be_sent=*/true, now);
+  }
+
+  void index_transfer(Transfer& transfer) {
+    table_.index_transfer(transfer);
+    context_.counters.undeliverable_transfers = table_.count_undeliverable_transfers();
   }
 
   void count_state_change(const SpoolRecord& record) {

@@ -47,7 +47,8 @@ struct SenderCounters {
   std::uint64_t cancelled_files = 0;
   std::uint64_t conflicting_files = 0;
   std::uint64_t failed_files = 0;
-  std::uint64_t open_transfers = 0;  ///< A gauge: transfers whose state is not final.
+  std::uint64_t open_transfers = 0;           ///< A gauge: transfers whose state is not final.
+  std::uint64_t undeliverable_transfers = 0;  ///< A gauge: transfers in the state Conflict or Failed.
 };
 
 /// What the sender knows about the ground, to explain why a transfer waits.
@@ -80,9 +81,13 @@ class Sender : public FlowSource {
   [[nodiscard]] virtual std::optional<TransferStatus> get_status(const TransferKey& key) const = 0;
   [[nodiscard]] virtual std::vector<TransferStatus> list_transfers(const TransferFilter& filter,
                                                                    const TransferPage& page) const = 0;
-  /// Returns the oldest `max_count` transfers that occupy the spool, then the `max_count` that have left it last,
-  /// newest first. Its cost does not depend on the other transfers.
+  /// Returns `max_count` transfers that occupy the spool, the undeliverable and then the oldest first, then the
+  /// `max_count` that have left it last, newest first. Its cost does not depend on the other transfers.
   [[nodiscard]] virtual std::vector<TransferStatus> list_current_transfers(std::size_t max_count) const = 0;
+  /// Returns up to `max_count` transfers that occupy the spool and have `text` in their file ID, name or product, in
+  /// any ASCII letter case. An empty `tenant` selects all. It may scan every such transfer.
+  [[nodiscard]] virtual std::vector<TransferStatus> search_transfers(std::string_view tenant, std::string_view text,
+                                                                     std::size_t max_count) const = 0;
 
   /// Enters the state Cancelling. For a transfer in the state Conflict or Failed, this is how the kept copy is deleted.
   virtual void cancel_transfer(const TransferKey& key, ChangeCallback callback, TimePoint now) = 0;

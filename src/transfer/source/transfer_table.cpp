@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/text_search.hpp"
 #include "transfer/source/record_status.hpp"
 
 namespace crossflow {
@@ -28,7 +29,7 @@ Transfer* TransferTable::insert_transfer(std::unique_ptr<Transfer> transfer) {
   const TransferKey& key = transfer->record.key;
   const auto [position, is_new] = transfers_.try_emplace(key, std::move(transfer));
   if (!is_new) return nullptr;
-  unretired_transfers_.emplace(position->second->record.handle.sequence, position->second.get());
+  open_transfers_.emplace(position->second->record.handle.sequence, position->second.get());
   return position->second.get();
 }
 
@@ -54,16 +55,41 @@ std::vector<TransferStatus> TransferTable::list_transfers(const TransferFilter& 
 
 std::vector<TransferStatus> TransferTable::list_current_transfers(std::size_t max_count) const {
   std::vector<TransferStatus> statuses;
-  for (const auto& [sequence, transfer] : unretired_transfers_ | std::views::take(max_count))
-    statuses.push_back(transfer->get_status());
+  for (const auto* index : {&undeliverable_transfers_, &open_transfers_}) {
+    for (const auto& [sequence, transfer] : *index | std::views::take(max_count - statuses.size()))
+      statuses.push_back(transfer->get_status());
+  }
   for (const Transfer* transfer : retired_transfers_ | std::views::reverse | std::views::take(max_count)) {
     if (transfer != nullptr) statuses.push_back(transfer->get_status());
   }
   return statuses;
 }
 
+std::vector<TransferStatus> TransferTable::search_transfers(std::string_view tenant, std::string_view text,
+                                                            std::size_t max_count) const {
+  std::vector<TransferStatus> statuses;
+  for (const auto* index : {&undeliverable_transfers_, &open_transfers_}) {
+    for (const auto& [sequence, transfer] : *index) {
+      if (statuses.size() == max_count) return statuses;
+      const SpoolRecord& record = transfer->record;
+      if ((tenant.empty() || record.key.tenant == tenant) &&
+          matches_search({record.key.file_id, record.name, record.product.id}, text))
+        statuses.push_back(transfer->get_status());
+    }
+  }
+  return statuses;
+}
+
+void TransferTable::index_transfer(Transfer& transfer) {
+  const std::int64_t sequence = transfer.record.handle.sequence;
+  const SpoolState state = transfer.record.status.state;
+  open_transfers_.erase(sequence);
+  undeliverable_transfers_.erase(sequence);
+  if (is_final(state)) return retire_transfer(transfer);
+  (is_in_progress(state) ? open_transfers_ : undeliverable_transfers_).emplace(sequence, &transfer);
+}
+
 void TransferTable::retire_transfer(Transfer& transfer) {
-  unretired_transfers_.erase(transfer.record.handle.sequence);
   transfer.retirement_index = forgotten_count_ + retired_transfers_.size();
   retired_transfers_.push_back(&transfer);
   history_memory_bytes_ += transfer.record.estimate_memory_bytes();

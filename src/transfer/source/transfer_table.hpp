@@ -70,16 +70,24 @@ class TransferTable {
                                                            const TransferPage& page) const;
   /// See Sender::list_current_transfers().
   [[nodiscard]] std::vector<TransferStatus> list_current_transfers(std::size_t max_count) const;
-  /// Call it once the spool has deleted the transfer's contents. Beyond a limit, the oldest such transfer is forgotten.
-  void retire_transfer(Transfer& transfer);
+  /// See Sender::search_transfers().
+  [[nodiscard]] std::vector<TransferStatus> search_transfers(std::string_view tenant, std::string_view text,
+                                                             std::size_t max_count) const;
+  [[nodiscard]] std::size_t count_undeliverable_transfers() const { return undeliverable_transfers_.size(); }
+  /// Call it once for a loaded transfer, and after each change of its durable state. A final transfer is retired, and
+  /// beyond a limit, the oldest such transfer is forgotten.
+  void index_transfer(Transfer& transfer);
 
  private:
+  void retire_transfer(Transfer& transfer);
   void erase_retired_transfer(const Transfer& transfer);
 
   HistoryLimit history_limit_;
   std::uint64_t history_memory_bytes_ = 0;
   std::map<std::reference_wrapper<const TransferKey>, std::unique_ptr<Transfer>, std::less<TransferKey>> transfers_;
-  std::map<std::int64_t, const Transfer*> unretired_transfers_;  ///< By sequence.
+  // By sequence. A transfer that is not retired is in one of these.
+  std::map<std::int64_t, const Transfer*> open_transfers_;
+  std::map<std::int64_t, const Transfer*> undeliverable_transfers_;
   /// Oldest first. A transfer that has been replaced leaves a null pointer.
   std::deque<const Transfer*> retired_transfers_;
   std::uint64_t forgotten_count_ = 0;

@@ -118,6 +118,23 @@ TEST_F(SpoolTest, QuotaChangeAppliesToAStreamInProgress) {
   EXPECT_EQ(submit_file("acme", 0, 3 * kMegabyte), "ok");
 }
 
+TEST_F(SpoolTest, ReportsARefusalUntilTheFileWouldFit) {
+  spool->set_quotas({{"acme", 3 * kMegabyte}});
+  auto writer = require_value(spool->create_writer("acme", 2 * kMegabyte));
+  const auto get_limit = [&] { return spool->get_usage().tenant_limits.at("acme"); };
+  EXPECT_EQ(get_limit().max_bytes, 3 * kMegabyte);
+  EXPECT_FALSE(spool->create_writer("acme", 4 * kMegabyte));  // It exceeds the whole quota.
+  EXPECT_FALSE(get_limit().is_refusing);
+  EXPECT_FALSE(spool->create_writer("acme", 2 * kMegabyte));
+  EXPECT_TRUE(spool->create_writer("acme", 1));
+  EXPECT_TRUE(get_limit().is_refusing);
+  spool->set_quotas({{"acme", 4 * kMegabyte}});
+  EXPECT_FALSE(get_limit().is_refusing);
+  EXPECT_FALSE(spool->create_writer("acme", 3 * kMegabyte));
+  writer.reset();
+  EXPECT_THAT(spool->get_usage().tenant_limits, IsEmpty());
+}
+
 TEST_F(SpoolTest, RefusesContentOfAnotherSizeThanDeclared) {
   EXPECT_THAT(describe_result(require_value(spool->create_writer("acme", 5))->append_bytes(Bytes(6))),
               HasSubstr("exceeds the declared 5 bytes"));

@@ -1,5 +1,5 @@
 // The command form, and the list of commands. The page's server signs each command.
-const MAX_LISTED_COMMANDS = 50;
+const MIN_LISTED_FINAL_COMMANDS = 50;
 const MAX_INLINE_OUTPUT_LENGTH = 120;
 const COMMAND_TONES = new Map([
   ['succeeded', 'good'],
@@ -16,6 +16,26 @@ const CONFIRMATIONS = new Map([
   ['set', (fields) => `Restart the node on ${fields.node} with these settings?\n\n${fields.settings}`],
 ]);
 let listedCommands = [];
+
+// Returns every pending command, oldest first, and then the newest final ones. The API omits final commands first.
+async function fetchCommands() {
+  const isPending = (command) => command.finished_time === null;
+  for (let limit = listedCommands.filter(isPending).length + MIN_LISTED_FINAL_COMMANDS; ; limit *= 4) {
+    const { commands } = await callApi('v1/fleet/commands', { limit });
+    const pending = commands.filter(isPending).reverse();
+    if (pending.length < limit) return [...pending, ...commands.filter((command) => !isPending(command))];
+  }
+}
+
+// A command keeps its key, also across a reload, until the ground node has confirmed it. So a retry cannot run it twice.
+async function submitCommand(action, fields, file) {
+  const storageKey = `command:${JSON.stringify([action, fields])}`;
+  const drawKey = () => crypto.getRandomValues(new BigUint64Array(2)).join('-');
+  const key = sessionStorage.getItem(storageKey) ?? drawKey();
+  sessionStorage.setItem(storageKey, key);
+  if (await postCommand(`commands/${action}`, { ...fields, idempotency_key: key }, file))
+    sessionStorage.removeItem(storageKey);
+}
 
 function createCommandResult(command, allowsCommands) {
   if (command.finished_time === null) {
@@ -56,7 +76,7 @@ function drawCommands(commands, allowsCommands) {
       makeNumberColumn('Issued', (row) => Date.parse(row.issue_time), formatClockTime),
     ],
     rows: commands,
-    noun: 'recent commands',
+    noun: 'pending or recent commands',
     emptyText: 'This ground node has no command.',
   });
 }
@@ -70,6 +90,7 @@ function showCommandFields() {
   }
 }
 
+// Returns whether the ground node has recorded the command.
 async function postCommand(path, parameters, body) {
   getElement('command-submit').disabled = true;
   setContent('command-note', 'Sending…');
@@ -78,17 +99,20 @@ async function postCommand(path, parameters, body) {
     const command = await callApi(path, parameters, { method: 'POST', body, signal: null });
     setContent(
       'command-note',
-      `The ground node has recorded command ${command.id} for ${command.node}. The list shows its state.`,
+      `The ground node has recorded command ${command.id} for ${command.node}, issued at ${formatClockTime(command.issue_time)}. The list shows its state.`,
     );
+    return true;
   } catch (error) {
     const isRefused = error.status < 500;
     const text = isRefused
       ? `Refused: ${error.message}.`
-      : `The outcome is unknown: ${error.message}. Check the list before you repeat it.`;
+      : `The outcome is unknown: ${error.message}. You can repeat it in this tab: it runs at most once.`;
     setContent('command-note', createStatus(text, 'bad'));
+    return false;
+  } finally {
+    getElement('command-submit').disabled = false;
+    refreshNow();
   }
-  getElement('command-submit').disabled = false;
-  refreshNow();
 }
 
 // The second click of a double click can come after the first command has been recorded.
@@ -101,7 +125,7 @@ onSubmit('command-form', () => {
   );
   if (CONFIRMATIONS.has(action) && !confirm(CONFIRMATIONS.get(action)(fields))) return;
   const file = action === 'upload' ? getElement('upload-file').files[0] : undefined;
-  postCommand(`commands/${action}`, { ...fields, name: file?.name ?? '' }, file);
+  submitCommand(action, { ...fields, name: file?.name ?? '' }, file);
 });
 
 ACTIONS.set('withdrawCommand', (id) => postCommand(`v1/fleet/commands/${encodeURIComponent(id)}/withdraw`));

@@ -9,46 +9,64 @@ const WAIT_REASONS = new Map([
   ['store_down', 'the store is down'],
   ['ground_silent', 'the ground does not answer'],
   ['share', "limited by the tenant's share"],
+  ['other_files', "behind the tenant's more urgent or shorter files"],
   ['receipt', ''],
 ]);
-// `answer` is the satellites' answer to this search, once they have been asked.
-let fileSearch = { text: '', tenant: '', node: '' };
+// `answers` has the satellites' latest answer for each text that they were asked.
+let fileSearch = { text: '', tenant: '', node: '', answers: new Map() };
+
+const isUndeliverable = (transfer) => ['conflict', 'failed'].includes(transfer.state);
+
+// Returns { transfers, note }. An exact ID also finds a file that has left its spool.
+async function askSatellites(text, tenant, node, searchesParts) {
+  // Status 400 means that the text is no valid file ID.
+  const exactRequest = callApi(`v1/fleet/transfers/${encodeURIComponent(text)}`, { tenant }).catch((error) =>
+    error.status === 400 ? { transfers: [] } : Promise.reject(error),
+  );
+  const partialRequest =
+    searchesParts && callApi('v1/fleet/search', { contains: text, tenant, node, limit: MAX_LISTED_TRANSFERS });
+  const results = await Promise.allSettled([exactRequest, partialRequest]);
+  const [exact, parts] = results.map((result) => result.value);
+  const error = results.find((result) => result.reason)?.reason;
+  const isIncomplete = parts && (parts.unlisted_count > 0 || parts.match_count > parts.transfers.length);
+  return {
+    transfers: [exact, parts]
+      .flatMap((listing) => listing?.transfers ?? [])
+      .filter((row) => !node || row.node === node),
+    note: error
+      ? `The satellites could not be asked: ${error.message}.`
+      : `The satellites in contact were asked at ${formatClockTime(new Date())}.${isIncomplete ? ' More files match, so narrow the search.' : ''}`,
+  };
+}
 
 // Telemetry lists only some transfers. If none has the exact ID, all satellites are asked, at most every SEARCH_INTERVAL_MS.
-async function findTransfers(search) {
-  const { node } = search;
-  let { text, tenant } = search;
-  const listTransfers = () =>
-    callApi('v1/fleet/transfers', { contains: text, tenant, node, limit: MAX_LISTED_TRANSFERS });
-  let listing = await listTransfers();
-  // A text with a slash is a part of a name or, if no name has it, TENANT/FILE_ID.
-  const key = text.match(/^([^/]+)\/([^/]+)$/);
-  if (key && listing.match_count === 0 && [key[1], ''].includes(tenant)) {
-    [, tenant, text] = key;
-    listing = await listTransfers();
+async function findMatches({ node, answers }, text, tenant) {
+  const listing = await callApi('v1/fleet/transfers', { contains: text, tenant, node, limit: MAX_LISTED_TRANSFERS });
+  if (!text) {
+    const note = `Telemetry omits ${formatQuantity(listing.unlisted_count, 'open files')}. A search finds them.`;
+    return { ...listing, note: listing.unlisted_count > 0 && note };
   }
-  if (!text || listing.transfers.some((transfer) => transfer.file_id === text)) return listing;
-  if (!search.answer || performance.now() >= search.requestTime + SEARCH_INTERVAL_MS)
-    Object.assign(search, { answer: null, requestTime: performance.now() });
-  search.answer ??= callApi(`v1/fleet/transfers/${encodeURIComponent(text)}`, { tenant }).then(
-    ({ transfers }) => ({
-      transfers,
-      note: `The satellites in contact were asked for this exact ID at ${formatClockTime(new Date())}.`,
-    }),
-    // Status 400 means that the text is no valid file ID.
-    (error) => ({
-      transfers: [],
-      note: error.status === 400 ? '' : `The satellites could not be asked: ${error.message}.`,
-    }),
+  if (listing.transfers.some((transfer) => transfer.file_id === text)) return listing;
+  if (listing.match_count >= MAX_LISTED_TRANSFERS)
+    return { ...listing, note: 'More files match, so narrow the search.' };
+  if (performance.now() >= (answers.get(text)?.expiryTime ?? 0)) {
+    const promise = askSatellites(text, tenant, node, listing.unlisted_count > 0);
+    answers.set(text, { promise, expiryTime: performance.now() + SEARCH_INTERVAL_MS });
+  }
+  const { transfers, note } = await answers.get(text).promise;
+  // Telemetry's entry replaces an answer's, which may be older.
+  const matches = new Map(
+    [...transfers, ...listing.transfers].map((row) => [`${row.node}/${row.tenant}/${row.file_id}`, row]),
   );
-  const { transfers, note } = await search.answer;
-  const matches = transfers.filter((transfer) => !node || transfer.node === node);
-  return {
-    ...listing,
-    transfers: [...matches, ...listing.transfers],
-    match_count: matches.length + listing.match_count,
-    note,
-  };
+  return { transfers: [...matches.values()], match_count: matches.size, note };
+}
+
+// A text with a slash is a part of a name or, if no name has it, TENANT/FILE_ID.
+async function findTransfers(search) {
+  const listing = await findMatches(search, search.text, search.tenant);
+  const [, tenant, fileId] = search.text.match(/^([^/]+)\/([^/]+)$/) ?? [];
+  if (!tenant || listing.match_count > 0 || ![tenant, ''].includes(search.tenant)) return listing;
+  return findMatches(search, fileId, tenant);
 }
 
 function createTransferState(state, { wait_reason: waitReason, failure_reason: failureReason }) {
@@ -65,19 +83,11 @@ function createTransferSource(node, { age_s: age }) {
 
 // `listing` is the result of findTransfers(), or { error }.
 function drawTransfers(listing, allowsCommands) {
-  setContent(
-    'search-note',
-    [
-      listing.error,
-      listing.note,
-      listing.unlisted_count > 0 &&
-        `Telemetry omits ${formatQuantity(listing.unlisted_count, 'open files')}, which only an exact file ID finds.`,
-    ]
-      .filter(Boolean)
-      .join(' '),
-  );
-  const createChangeLink = (_, { node, tenant, file_id: fileId, priority }) =>
-    createLink('Change…', 'prepareCommand', 'priority', { node, tenant, file_id: fileId, priority });
+  setContent('search-note', [listing.error, listing.note].filter(Boolean).join(' '));
+  const createChangeLink = (_, { node, tenant, file_id: fileId, priority, state }) =>
+    ['acknowledged', 'cancelled'].includes(state)
+      ? ABSENT
+      : createLink('Change…', 'prepareCommand', 'priority', { node, tenant, file_id: fileId, priority });
   drawTable('transfers', {
     columns: [
       makeTextColumn(
@@ -94,7 +104,7 @@ function drawTransfers(listing, allowsCommands) {
       makeNumberColumn('Accepted', (row) => Date.parse(row.accepted_time), formatClockTime),
       ...(allowsCommands && !isPrinting() ? [makeNumberColumn('Command', () => 0, createChangeLink)] : []),
     ],
-    rows: listing.transfers ?? [],
+    rows: [...(listing.transfers ?? [])].sort((first, second) => isUndeliverable(second) - isUndeliverable(first)),
     noun: 'files',
     totalCount: listing.match_count,
     printedRowLimit: 10,
@@ -104,7 +114,7 @@ function drawTransfers(listing, allowsCommands) {
 
 function startSearch() {
   const [text, tenant, node] = ['text', 'tenant', 'node'].map((name) => getElement(`search-${name}`).value.trim());
-  fileSearch = { text, tenant, node };
+  fileSearch = { text, tenant, node, answers: new Map() };
   setContent('search-note', 'Searching…');
   refreshNow();
 }

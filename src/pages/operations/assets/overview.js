@@ -1,6 +1,7 @@
-// The headline figures, the problems, the spools, the tenants, and the details of one node.
+// The headline figures, the problems, the spools, and the details of one node.
 const NEARLY_FULL_FRACTION = 0.9;
 const NEARLY_FULL_SECONDS = 3600;
+const NO_TELEMETRY = 'No telemetry';
 
 const createNodeLink = (name) => createLink(name, 'selectNode', name);
 const createDatedNodeLink = (name, node) =>
@@ -10,12 +11,17 @@ const getSpoolFraction = (node) => computeRatio(node.spool_used_bytes, node.spoo
 const getSecondsUntilFull = (node) =>
   node.seconds_until_full === null ? null : Math.max(0, node.seconds_until_full - node.age_s);
 
-// Returns [{ name, tone, problem, detail }], the most severe first.
+const getPolicyVersion = ({ nodes }) => nodes.reduce((version, node) => Math.max(version, node.policy_version), 0);
+// A version is the Unix time of its signature, in milliseconds.
+const formatPolicy = (version) => (version > 0 ? `the policy of ${formatClockTime(version)}` : 'no published policy');
+const isSpoolFull = (node) => getSpoolFraction(node) >= NEARLY_FULL_FRACTION || node.full_quotas.length > 0;
+
+// Returns [{ node, tone, problem, detail, link }], the most severe first.
 function listProblems(fleet) {
   const problems = [];
-  const policyVersion = fleet.nodes.reduce((version, node) => Math.max(version, node.policy_version), 0);
+  const policyVersion = getPolicyVersion(fleet);
   for (const node of fleet.nodes) {
-    const addProblem = (tone, problem, detail) => problems.push({ name: node.name, tone, problem, detail });
+    const addProblem = (tone, problem, detail, link) => problems.push({ node, tone, problem, detail, link });
     for (const { component, message } of node.faults) addProblem('bad', `Fault: ${component}`, message);
     if (getSpoolFraction(node) >= NEARLY_FULL_FRACTION) {
       addProblem(
@@ -24,9 +30,27 @@ function listProblems(fleet) {
         `${formatBytes(node.spool_used_bytes)} of ${formatBytes(node.spool_capacity_bytes)}`,
       );
     }
+    for (const { tenant, spool_bytes: bytes, limit_bytes: limit, is_refused: isRefused } of node.full_quotas) {
+      const usage = `Tenant ${tenant} uses ${formatBytes(bytes)} of its ${formatBytes(limit)}`;
+      if (isRefused || bytes >= limit) addProblem('bad', 'Quota full', `${usage}, and its files are refused`);
+      else addProblem('bad', 'Quota nearly full', usage);
+    }
+    if (node.undeliverable_transfers > 0) {
+      const files = formatQuantity(node.undeliverable_transfers, 'files');
+      addProblem('bad', 'Undeliverable files', `The spool keeps ${files} with a conflicting ID or damaged contents`, [
+        'Show files',
+        'showFiles',
+        '',
+        node.name,
+      ]);
+    }
     if (node.policy_version < policyVersion)
-      addProblem('warning', 'Old policy', `It reports version ${node.policy_version} instead of ${policyVersion}`);
-    if (node.is_stale) addProblem('warning', 'No telemetry', `The last report is ${formatDuration(node.age_s)} old`);
+      addProblem(
+        'warning',
+        'Old policy',
+        `It reports ${formatPolicy(node.policy_version)}, not ${formatPolicy(policyVersion)}`,
+      );
+    if (node.is_stale) addProblem('warning', NO_TELEMETRY, `The last report is ${formatDuration(node.age_s)} old`);
   }
   return problems.sort((first, second) => (second.tone === 'bad') - (first.tone === 'bad'));
 }
@@ -38,13 +62,21 @@ function drawProblems(fleet) {
   getElement('problem-section').hidden = problems.length === 0;
   drawTable('problems', {
     columns: [
-      makeTextColumn('Node', (row) => row.name, createNodeLink),
+      makeTextColumn(
+        'Node',
+        (row) => row.node.name,
+        (name, row) => (row.problem === NO_TELEMETRY ? createNodeLink(name) : createDatedNodeLink(name, row.node)),
+      ),
       makeTextColumn(
         'Problem',
         (row) => row.problem,
         (text, row) => createStatus(text, row.tone),
       ),
-      makeTextColumn('Detail', (row) => row.detail),
+      makeTextColumn(
+        'Detail',
+        (row) => row.detail,
+        (text, row) => createElement('span', text, ...(row.link ? ['. ', createLink(...row.link)] : [])),
+      ),
     ],
     rows: problems,
     noun: 'problems',
@@ -91,24 +123,28 @@ function drawFleetFigures(fleet, tenants) {
     {
       label: 'Fullest spool',
       value: formatPercent(fullestFraction),
-      detail: fullest ? createNodeLink(fullest.name) : 'no satellite',
-      tone: fullestFraction >= NEARLY_FULL_FRACTION ? 'bad' : '',
+      detail: fullest ? createDatedNodeLink(fullest.name, fullest) : 'no satellite',
+      tone: fullest && isSpoolFull(fullest) ? 'bad' : '',
     },
   ]);
 }
 
-// The spools that are nearly full come first, then those that fill within an hour, and then the others by their use.
+// The spools that are nearly full for any tenant come first, then those that fill within an hour, and then the others by their use.
 function drawSpools({ satellites }) {
   const getUrgency = (node) =>
-    getSpoolFraction(node) >= NEARLY_FULL_FRACTION
-      ? -1
-      : Math.min(NEARLY_FULL_SECONDS, getSecondsUntilFull(node) ?? Infinity);
+    isSpoolFull(node) ? -1 : Math.min(NEARLY_FULL_SECONDS, getSecondsUntilFull(node) ?? Infinity);
   drawTable('spools', {
     columns: [
       makeTextColumn('Satellite', (node) => node.name, createDatedNodeLink),
-      makeMeterColumn('Used', getSpoolFraction, (fraction) => (fraction >= NEARLY_FULL_FRACTION ? 'bad' : '')),
+      makeMeterColumn('Used', getSpoolFraction, (_, node) => (isSpoolFull(node) ? 'bad' : '')),
       makeNumberColumn('Free', (node) => Math.max(0, node.spool_capacity_bytes - node.spool_used_bytes), formatBytes),
-      makeNumberColumn('Full in', getSecondsUntilFull, formatDuration),
+      makeNumberColumn('Refuses files', getSecondsUntilFull, (seconds) =>
+        isAbsent(seconds)
+          ? ABSENT
+          : seconds < 1
+            ? createStatus('now', 'bad')
+            : `in ${formatDuration(Math.floor(seconds))}`,
+      ),
     ],
     rows: [...satellites].sort(
       (first, second) => getUrgency(first) - getUrgency(second) || getSpoolFraction(second) - getSpoolFraction(first),
@@ -117,41 +153,6 @@ function drawSpools({ satellites }) {
     rowLimit: 8,
     printedRowLimit: 8,
     emptyText: 'No satellite has reported.',
-  });
-}
-
-const TENANT_COLUMNS = [
-  makeTextColumn(
-    'Tenant',
-    (row) => row.tenant,
-    (name) => createLink(name, 'showFiles', name, ''),
-  ),
-  makeNumberColumn('Backlog', (row) => row.unsent_bytes, formatBytes),
-  makeNumberColumn('Bargained share', (row) => row.share_bytes_per_second, formatRate),
-  makeNumberColumn('Sending', (row) => row.sent_bytes_per_second, formatRate),
-];
-
-function drawTenants(tenants) {
-  drawTable('tenants', {
-    columns: [
-      ...TENANT_COLUMNS,
-      makeMeterColumn('Share used', (row) =>
-        row.unsent_bytes > 0 ? computeRatio(row.sent_bytes_per_second, row.share_bytes_per_second) : null,
-      ),
-      makeNumberColumn('Satellites', (row) => row.satellite_count, formatCount),
-      makeNumberColumn(
-        'Oldest open file',
-        (row) => Math.max(0, Math.round((Date.now() - Date.parse(row.oldest_open_time)) / 1000)),
-        formatDuration,
-      ),
-      makeNumberColumn('Median latency', (row) => row.median_latency_s, formatDuration),
-      makeNumberColumn('Highest latency', (row) => row.max_latency_s, formatDuration),
-    ],
-    rows: tenants,
-    noun: 'tenants',
-    sortLabel: 'Backlog',
-    isDescending: true,
-    emptyText: 'No tenant has data on board.',
   });
 }
 

@@ -19,16 +19,25 @@ async function fetchSnapshot() {
     name,
     error: `${formatIdentifier(error.message.charAt(0))}${error.message.slice(1)}.`,
   });
-  const [{ nodes }, { links }, { tenants }, { commands }, transfers, selectedNode] = await Promise.all([
-    callApi('v1/fleet/nodes'),
-    callApi('v1/fleet/links'),
-    callApi('v1/fleet/tenants'),
-    callApi('v1/fleet/commands', { limit: MAX_LISTED_COMMANDS }),
-    findTransfers(fileSearch).catch(describeError),
-    name ? callApi(`v1/fleet/nodes/${encodeURIComponent(name)}`).catch(describeError) : null,
-  ]);
+  const [{ nodes }, { links }, { tenants, counted_s: countedSeconds }, commands, transfers, selectedNode] =
+    await Promise.all([
+      callApi('v1/fleet/nodes'),
+      callApi('v1/fleet/links'),
+      callApi('v1/fleet/tenants'),
+      fetchCommands(),
+      findTransfers(fileSearch).catch(describeError),
+      name ? callApi(`v1/fleet/nodes/${encodeURIComponent(name)}`).catch(describeError) : null,
+    ]);
   for (const node of nodes) node.isSelected = node.name === name;
-  return { fleet: describeFleet(nodes, links), tenants, commands, transfers, selectedNode, time: new Date() };
+  return {
+    fleet: describeFleet(nodes, links),
+    tenants,
+    countedSeconds,
+    commands,
+    transfers,
+    selectedNode,
+    time: new Date(),
+  };
 }
 
 function drawConnectionState() {
@@ -44,7 +53,7 @@ function drawConnectionState() {
 
 function drawPage() {
   if (!snapshot) return;
-  const { fleet, tenants, commands, transfers, selectedNode, time } = snapshot;
+  const { fleet, tenants, countedSeconds, commands, transfers, selectedNode, time } = snapshot;
   getElement('fleet').hidden = false;
   setContent(
     'setup',
@@ -56,7 +65,9 @@ function drawPage() {
   drawNodeDetails(selectedNode, session.allowsCommands);
   drawSpools(fleet);
   drawDownlinks();
-  drawTenants(tenants);
+  drawTenants(tenants, fleet);
+  drawRollout(fleet);
+  drawEntitlements(tenants, countedSeconds, time);
   drawTransfers(transfers, session.allowsCommands);
   drawCommands(commands, session.allowsCommands);
   drawConnectionState();

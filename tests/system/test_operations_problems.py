@@ -1,0 +1,189 @@
+"""What the operations page shows of a fleet that has a problem, in headless Chromium."""
+
+import os
+import re
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from browser import Browser
+from fleet_operator import Operator
+from local_fleet import TENANT, LocalFleet, run_crossflow, wait_until
+from operations_page import serve_page, submit_command
+
+# The server records the next command, but the page never sees its response.
+LOSE_NEXT_RESPONSE = """const fetchOriginal = fetch;
+window.fetch = async (url, options) => {
+  const response = await fetchOriginal(url, options);
+  if (options.method !== 'POST') return response;
+  window.fetch = fetchOriginal;
+  throw new Error();
+};"""
+
+
+@contextmanager
+def open_page(fleet: LocalFleet, browser: Browser) -> Iterator[Operator]:
+    fleet.start_nodes()
+    operator = Operator(fleet)
+    operator.wait_for_nodes(*fleet.nodes)
+    with serve_page(operator.ground.socket_path, "--allow-commands", "--keys", fleet.directory / "keys") as url:
+        browser.load_page(url)
+        yield operator
+
+
+def read_problems(browser: Browser) -> dict[str, str]:
+    return {row["Problem"]: row["Detail"] for row in browser.read_table("problems")}
+
+
+def test_full_quota_needs_attention_and_ends_the_countdown(fleet: LocalFleet, browser: Browser) -> None:
+    source = fleet.add_chain()
+    source.settings |= {"transmit_start": 4e9, "spool_bytes": 10**7}
+    with open_page(fleet, browser):
+        source.send_files("-", input="x" * 8_990_000)
+        wait_until(lambda: "Quota nearly full" in read_problems(browser))
+        source.send_files("-", input="x" * 20_000, exit_code=3)
+        wait_until(lambda: "Quota full" in read_problems(browser))
+        detail = f"Tenant {TENANT} uses 8.99 MB of its 9 MB, and its files are refused"
+        assert read_problems(browser) == {"Quota full": detail} and browser.get_text("health") == "1 problem"
+        [row] = browser.read_table("spools")
+        assert (row["Used"], row["Refuses files"]) == ("89.9%", "now")
+        browser.check_other_displays(["Quota full", detail])
+
+        del source.settings["transmit_start"]
+        source.reload()
+        browser.wait_for_text("health", "No problem reported")
+
+
+def test_refusal_needs_attention_in_a_half_empty_spool(fleet: LocalFleet, browser: Browser) -> None:
+    source = fleet.add_chain()
+    source.settings |= {"transmit_start": 4e9, "spool_bytes": 10**7}
+    (fleet.directory / "scene").write_bytes(bytes(5_000_000))
+    with open_page(fleet, browser):
+        source.send_files("--file-id", "first", fleet.directory / "scene")
+        wait_until(lambda: browser.read_table("spools")[0]["Refuses files"].startswith("in "))
+        assert read_problems(browser) == {}
+        source.send_files("--file-id", "second", fleet.directory / "scene", exit_code=3)
+        wait_until(lambda: "Quota full" in read_problems(browser))
+        assert browser.read_table("spools")[0]["Refuses files"] == "now"
+
+
+def test_conflict_needs_attention_until_it_is_cancelled(fleet: LocalFleet, browser: Browser) -> None:
+    source, relay = fleet.add_chain(relay_count=1), fleet.nodes["relay-0"]
+    with open_page(fleet, browser):
+        relay.send_files("--file-id", "order", "--wait", "-", input="first")
+        source.send_files("--file-id", "order", "-", input="second")
+        wait_until(lambda: "Undeliverable files" in read_problems(browser))
+        source.stop()
+        source.start()
+        assert source.get_report()["sender"]["undeliverable_transfers"] == 1
+        browser.click_button("problems", "Show files")
+        wait_until(lambda: [row["State"].split()[0] for row in browser.read_table("transfers")] == ["Conflict"])
+        browser.check_other_displays(["Undeliverable files", "1 file with a conflicting ID"])
+        submit_command(browser, "cancel", node="source", tenant=TENANT, file_id="order")
+        browser.wait_for_text("health", "No problem reported")
+
+
+def test_unlisted_file_is_found_with_its_wait_reason(fleet: LocalFleet, browser: Browser) -> None:
+    source = fleet.add_chain(rate_mbps=2)
+    with open_page(fleet, browser) as operator:
+        source.send_files("--priority", "urgent", "-", input="x" * 50_000_000)
+        for index in range(2, 301):
+            target = f"/v1/transfers?tenant={TENANT}&file_id=file-{index}&name=Rotterdam/scene-{index}.tif"
+            assert source.send_request("POST", target, b"x" * 100_000).status == 201
+        wait_until(lambda: (listing := operator.list_transfers())["match_count"] + listing["unlisted_count"] == 300)
+        assert "file-300" not in {transfer["file_id"] for transfer in operator.list_transfers()["transfers"]}
+        for text in "rotterdam/SCENE-300", "file-300", f"{TENANT}/file-300":
+            browser.fill_field("#search-text", "no such name\n")
+            browser.wait_for_text("transfers", "No file matches")
+            browser.fill_field("#search-text", text + "\n")
+            browser.wait_for_text("transfers", "Rotterdam/scene-300.tif")
+            [row] = browser.read_table("transfers")
+            assert row["State"] == "Queued\nbehind the tenant's more urgent or shorter files"
+        browser.check_other_displays(["Rotterdam/scene-300.tif", "behind the tenant's"])
+        browser.fill_field("#search-text", "scene-2\n")
+        browser.wait_for_text("search-note", "More files match")
+        for query in "", "contains=a&tenant=.":
+            assert operator.ground.send_request("GET", f"/v1/fleet/search?{query}").status == 400
+
+
+def test_waiting_command_stays_after_later_ones(fleet: LocalFleet, browser: Browser) -> None:
+    source = fleet.add_chain(relay_count=1)
+    with open_page(fleet, browser) as operator:
+        source.stop()
+        submit_command(browser, "pause", node="source", tenant=TENANT, file_id="order")
+        # The first series finishes, and the second one waits too.
+        for node, expected_count in ("relay-0", 51), ("source", 102):
+            for _ in range(51):
+                browser.run_script("return postCommand('commands/logs', {node: arguments[0]})", node)
+            wait_until(lambda: f"of {expected_count} pending or recent" in browser.get_text("commands"))
+            first_row = browser.read_table("commands")[0]
+            assert "order" in first_row["Command"] and first_row["State"] == "Waiting"
+        assert len(operator.run_json("commands", "--limit", "200")["commands"]) == 103
+        browser.check_other_displays([f"{TENANT}/order"])
+
+
+def test_retry_after_a_lost_response_runs_once(fleet: LocalFleet, browser: Browser) -> None:
+    source = fleet.add_chain()
+    with open_page(fleet, browser) as operator:
+        browser.run_script(LOSE_NEXT_RESPONSE)
+        submit_command(browser, "logs", node="source")
+        assert "outcome is unknown" in browser.get_text("command-note")
+        browser.wait_for_text("commands", "Succeeded")
+        browser.driver.refresh()
+        browser.wait_for_text("commands", "Succeeded")
+        submit_command(browser, "logs", node="source")
+        [command] = operator.run_json("commands")["commands"]
+        assert command["id"] in browser.get_text("command-note")
+        assert len(source.read_log_events("command_started")) == 1
+
+        submit_command(browser, "logs", node="source")
+        wait_until(lambda: len(source.read_log_events("command_started")) == 2)
+
+
+def test_rollout_names_the_late_node(fleet: LocalFleet, browser: Browser) -> None:
+    source = fleet.add_chain()
+    with open_page(fleet, browser) as operator:
+        assert browser.get_text("rollout") == ""
+        source.stop()
+        run_crossflow("policy", "set", TENANT, "--weight", "3", env=operator.environment)
+        browser.wait_for_text("rollout", "2 of 3 nodes. Late: source")
+        browser.wait_for_text("problems", "No telemetry")
+        assert read_problems(browser)["Old policy"].startswith("It reports no published policy, not the policy of")
+        for table_id in "problems", "spools":
+            assert "source\nas of" in browser.get_text(table_id)
+        browser.check_other_displays(["Late: source", "The backlogs include the old reports of 1 satellite"])
+        source.start()
+        wait_until(lambda: browser.get_text("rollout").strip().endswith("3 of 3 nodes."))
+
+
+def test_sent_and_entitled_bytes_are_shown_for_a_period(fleet: LocalFleet, browser: Browser) -> None:
+    source = fleet.add_chain(rate_mbps=8)
+
+    def deliver_file(size_bytes: int) -> None:
+        (fleet.directory / "scene").write_bytes(os.urandom(size_bytes))
+        source.send_files("--wait", fleet.directory / "scene")
+        wait_until(lambda: operator.get_node("source")["tenants"] == [])
+        [tenant] = operator.ground.send_request("GET", "/v1/fleet/tenants").json["tenants"]
+        wait_until(lambda: browser.run_script("return snapshot.tenants[0]?.sent_bytes") == tenant["sent_bytes"])
+
+    def read_megabytes() -> list[float]:
+        [row] = browser.read_table("entitlements")
+        assert row["Tenant"] == TENANT and re.fullmatch(r"[\d.]+%", row["Sent of entitled"])
+        return [float(row[label].removesuffix(" MB")) for label in ("Sent", "Entitled")]
+
+    with open_page(fleet, browser) as operator:
+        deliver_file(10_000_000)
+        first_sent, first_entitled = read_megabytes()
+        assert 10 <= first_sent < 11 and "since this ground node started" in browser.get_text("period")
+        browser.click_button("entitlement-section", "Start a period")
+        deliver_file(6_000_000)
+        sent, entitled = read_megabytes()
+        assert 6 <= sent < 7 and "UTC" in browser.get_text("period")
+        browser.click_button("entitlement-section", "whole time")
+        total_sent, total_entitled = read_megabytes()
+        assert abs(total_sent - first_sent - sent) < 0.2 and abs(total_entitled - first_entitled - entitled) < 0.2
+        browser.check_other_displays(["Sent against entitled bytes", "Sent of entitled"])
+
+        browser.click_button("entitlement-section", "Start a period")
+        operator.ground.stop()
+        operator.ground.start()
+        browser.wait_for_text("period", "since this ground node started")
