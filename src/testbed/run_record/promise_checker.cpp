@@ -12,8 +12,10 @@ bool is_fairness_checked(const RunDescription& description) {
 
 bool is_drain_checked(const RunRecord& record) { return record.scenario.must_drain && record.description.is_finished; }
 
-bool is_submission_checked(const RunDescription& description, const ObservedSubmission& submission) {
-  return !description.has_other_clients || submission.outcome != SubmissionOutcome::Refused;
+std::size_t count_checked_submissions(const RunRecord& record) {
+  return std::ranges::count_if(record.observations.submissions, [&](const ObservedSubmission& submission) {
+    return is_submission_checked(submission, record.description.has_other_clients);
+  });
 }
 
 class PromiseChecker {
@@ -91,9 +93,8 @@ class PromiseChecker {
   }
 
   void check_refusals() {
-    for (const ObservedSubmission* refusal :
-         find_unjustified_refusals(scenario_, record_.observations, record_.deliveries)) {
-      if (!is_submission_checked(record_.description, *refusal)) continue;
+    for (const ObservedSubmission* refusal : find_unjustified_refusals(
+             scenario_, record_.observations, record_.deliveries, record_.description.has_other_clients)) {
       add_violation(Promise::ExplicitRefusal, refusal->row, "was refused at {:.3f} s although the spool had space: {}",
                     refusal->end_s, refusal->reason);
     }
@@ -148,11 +149,8 @@ PromiseVerdict get_verdict(const RunRecord& record, Promise promise) {
       return {"A backlogged tenant gets at least 80% of its share over 60 s", count,
               is_fairness_checked(record.description) ? record.scores.window_count : 0, "windows"};
     case Promise::ExplicitRefusal:
-      return {
-          "A file is refused only explicitly, and only for lack of space", count,
-          static_cast<std::size_t>(std::ranges::count_if(
-              record.observations.submissions, std::bind_front(is_submission_checked, std::cref(record.description)))),
-          "submissions"};
+      return {"A file is refused only explicitly, and only for lack of space", count, count_checked_submissions(record),
+              "submissions"};
     case Promise::Drain:
       break;
   }

@@ -147,7 +147,8 @@ bool yields_to_waiting_file(const Scenario& scenario, const ObservedSubmission& 
 
 std::vector<const ObservedSubmission*> find_unjustified_refusals(const Scenario& scenario,
                                                                  const RunObservations& observations,
-                                                                 std::span<const Delivery> deliveries) {
+                                                                 std::span<const Delivery> deliveries,
+                                                                 bool has_other_clients) {
   std::vector<const ObservedSubmission*> refusals;
   if (std::ranges::none_of(observations.submissions, is_refusal)) return refusals;
   LoadHistories histories = build_load_histories(scenario, observations, deliveries);
@@ -161,6 +162,7 @@ std::vector<const ObservedSubmission*> find_unjustified_refusals(const Scenario&
     for (const ObservedSubmission& submission : observations.submissions) {
       const ScenarioTransfer& transfer = scenario.transfers[submission.row];
       if (transfer.priority != priority || !is_refusal(submission)) continue;
+      if (!is_submission_checked(submission, has_other_clients)) continue;
       if (has_cause(scenario, submission, histories) ||
           yields_to_waiting_file(scenario, submission, waiting_files, acceptances)) {
         waiting_files[{transfer.node, transfer.tenant, priority}].emplace(submission.end_s, &submission);

@@ -5,11 +5,17 @@
 
 namespace crossflow {
 
+/// See RunDescription::has_other_clients.
+inline bool is_submission_checked(const ObservedSubmission& submission, bool has_other_clients) {
+  return !has_other_clients || submission.outcome != SubmissionOutcome::Refused;
+}
+
 /// Returns, for each row, one refusal or rejection that neither a disk_full fault nor the spool's admission rules
 /// explain. A spool is assumed to hold every file from the start of an attempt that was not refused until shortly after
 /// the file's acknowledgement.
 std::vector<const ObservedSubmission*> find_unjustified_refusals(const Scenario& scenario,
                                                                  const RunObservations& observations,
-                                                                 std::span<const Delivery> deliveries);
+                                                                 std::span<const Delivery> deliveries,
+                                                                 bool has_other_clients);
 
 }  // namespace crossflow
