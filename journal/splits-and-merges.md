@@ -47,10 +47,53 @@ Coordinators of different solver versions ignore one another's summaries. Lettin
 **Wrong guesses.** That lost control messages explain the efficiency under fades: most of it was the single data path. That a faster
 usage exchange would help.
 
+## Merges without timers
+
+A trace of `separate_planes` 1 showed 1.4 s from a new link to the first grant: 0.45 s for the link, and then one wait for a period
+each before the report, the complete summary and the round. The coordinators at a link to an unknown satellite now publish three
+complete summaries, and the first state from the other group starts a round early. In a connected fleet neither applies, so `RecoveryTest` holds.
+
+One grid's ratio changes by 0.06 with any perturbation, so `grid_duty30` alone decides nothing: `kReportRounds = 2` gave it 0.865, and
+32 grids a change of -0.001. The table has mean changes of the worst ratio, with twice their standard errors. The options are
+environment variables in `experiments/split-merge-options.patch`, which applies to 46459cb. A is the first seven together: .831 against .785.
+
+| Option | Measured as | Gain | Kept |
+| --- | --- | --- | --- |
+| Complete summaries at a merge | Removed from A, 128 grids | .020 ± .008 | Yes |
+| Early rounds | The same | .015 ± .007 | Yes |
+| No margin before a crosslink's planned end | The same | .009 ± .009 | No |
+| An early round ends the previous grants | The same | .004 ± .007, for .008 of efficiency | No |
+| Only a node's first link extends a candidacy | The same | .003 ± .007 | No |
+| A round waits one lead for summaries, not one period | The same | .002 ± .006 | No |
+| New neighbors get no copy of a stale announcement | The same | -.002 ± .007 | No |
+| Complete summaries always | Added to A | .004 ± .008, for 27% more control bytes | No |
+| An election after one period and one lead; half the candidacy; twice the fallback rate | Added to A, each | Within .001 | No |
+| Rounds of 100 ms; of 50 ms | Alone, 32 grids | .014 ± .019; .023 ± .027 | No |
+| A debt ends with its tenant's path; a lost path earns a credit | Alone, 32 grids | -.014 ± .015; -.072 ± .036 | No |
+| Discovery every 100 ms, and each handshake packet twice | Added to A, `separate_planes` 1-4 | .001 | No |
+
+The product, without and with the change. Seeds 44 to 46 and the 72 grids were not tuned on.
+
+| Scenario | Without | With | Ideal protocol |
+| --- | --- | --- | --- |
+| 72 grids: efficiency; share; runs under 0.80 | .927; .770; 41 | .938; .801; 21 | About .90 |
+| `grid_duty30` | .764 | .783 | .918 |
+| `separate_planes` 1-4 | .697 .824 .793 .530 | .734 .831 .777 .603 | .855 .872 .804 .736 |
+| `separate_planes` 44-46 | .731 .719 .670 | .752 .695 .632 | .804 .868 .846 |
+| `cut_off_region` 1-4 | .886 .884 .861 .765 | .887 .874 .868 .732 | .920 .922 .931 .916 |
+| `cut_off_region` 44-46 | .889 .895 .909 | .876 .865 .910 | .914 .928 .924 |
+
+So the gain is confined to small groups. Their control traffic rises from 1.7 to 2.3 kB/s a satellite.
+
 ## What remains
 
-`separate_planes` still misses promise 4 on three of four seeds. On seed 4 the worst window is one file of 1.7 MB: its link comes up at
-90.80 s, the first round sees it at 91.32 s, and 1.4 MB would have to be on the ground by 92.00 s. Only a start without a round could do
-that. On seed 1, a debt makes a tail of 30 kB last for seconds. Summaries that keep link state within a domain were not built.
-
-The complete summaries of small groups were taken out again because of that test, and `grid_duty30` then misses promise 4 (0.76).
+- **The start of a file.** In the worst window of `cut_off_region` 4, the tenant's files arrive on a mostly idle mesh. One of 44 MB has a
+  share of 23 MB/s and waits 0.55 s for its grant, while spare routes reach at most one downlink for each port. No split is involved.
+- **Link setup.** On `separate_planes`, a planned crosslink becomes active after 0.16 s, and after up to 0.6 s with losses.
+- **Late repair.** A variant that starts the early round at the first report, not a quarter of a lead later, scored the same on the grids
+  (.809). On fleet 362 it got 0.597: 30 kB of a file that was sent by 70 s were granted again only at 124 s. Why the source repaired
+  so late was not found. The product does not reach that state on this seed, but nothing prevents it.
+- **False elections.** On fleet 75, a lossy chain, a distant member starts an election about once a second. A timeout that includes
+  the latency or its deviation did not raise the share (.756 and .792, against .804).
+- **Random fleets.** Before this change, 9 of the 164 scored fleets of up to 60 satellites among seeds 1 to 200 missed promise 4. Of the
+  eight that were read, five have churn and three have static links. On fleet 63, the far satellite's shares fall for seconds after its link starts.
