@@ -29,6 +29,7 @@ the limit, but 0.2.0 creates its records at the flat path, and two paths for one
 Seed 1737 kept `.finished` for good: the removal failed, the expiry saw the content and kept the record, and the clock stepped back before the removal's
 retry, which therefore took the expiry for still due. No task now infers from the clock that another will run: the later one repeats the earlier
 one's action. Running 20,000 seeds then found seed 13727, where the store was swapped between its check and the write of a cursor.
+That fix shifted the random draws, and seeds 12429 and 12896 showed that a product could expire before the retry of one member, which then made it incomplete again.
 
 ## Queries
 

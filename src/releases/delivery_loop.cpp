@@ -256,7 +256,13 @@ Result<> DeliveryLoop::purge_release(const LedgerRecord& record) {
 }
 
 Result<> DeliveryLoop::expire_records(const LedgerRecord& record) {
-  if (const auto product = find_product(*record.release)) RETURN_IF_ERROR(products_.expire_records(*product));
+  const auto awaits_retry = [&](const std::string& file_id) -> Result<bool> {
+    ASSIGN_OR_RETURN(const auto entry, context_.records.read_record(queue_directory_ + "/" + file_id));
+    if (!entry || has_line(entry, kFinishedLine)) return false;
+    return context_.records.has_entry(context_.get_key(file_id, "finished")).map(std::logical_not());
+  };
+  if (const auto product = find_product(*record.release))
+    RETURN_IF_ERROR(products_.expire_records(*product, awaits_retry));
   return delivery_.expire_records(record);
 }
 

@@ -64,10 +64,19 @@ Result<bool> ProductEvents::report_incomplete_product(const Product& product, Wa
   return announce_members("incomplete");
 }
 
-Result<> ProductEvents::expire_records(const Product& product) const {
+Result<> ProductEvents::expire_records(const Product& product,
+                                       const std::function<Result<bool>(const std::string& file_id)>& awaits_retry) {
   const std::string key = context_.get_key(product.id, "completed");
   ASSIGN_OR_RETURN(const bool is_complete, context_.records.has_entry(key));
   if (!is_complete) return {};
+  ASSIGN_OR_RETURN(auto file_ids, context_.records.list_entries(context_.get_key(product.id, "members")));
+  std::ranges::partition(file_ids, [&](const std::string& file_id) { return file_id == retried_file_id_; });
+  for (const std::string& file_id : file_ids) {
+    ASSIGN_OR_RETURN(const bool is_retried, awaits_retry(file_id));
+    if (!is_retried) continue;
+    retried_file_id_ = file_id;
+    return {};
+  }
   RETURN_IF_ERROR(context_.records.remove_directory(context_.get_key(product.id, "members")));
   RETURN_IF_ERROR(context_.records.remove_record(context_.get_key(product.id, "incomplete")));
   RETURN_IF_ERROR(context_.commit_records());

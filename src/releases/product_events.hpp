@@ -23,8 +23,9 @@ class ProductEvents {
   Result<bool> complete_product(const Product& product);
   /// Sends product.incomplete unless the product is complete or has a release after `time`.
   Result<bool> report_incomplete_product(const Product& product, WallTime time);
-  /// Removes the records of a complete product.
-  [[nodiscard]] Result<> expire_records(const Product& product) const;
+  /// Removes the records of a complete product, unless the retry of a member would create its record again.
+  Result<> expire_records(const Product& product,
+                          const std::function<Result<bool>(const std::string& file_id)>& awaits_retry);
 
  private:
   struct Members {
@@ -39,6 +40,7 @@ class ProductEvents {
 
   const DeliveryContext& context_;
   Members members_;
+  std::string retried_file_id_;  // The member that has last prevented an expiry.
 };
 
 }  // namespace crossflow

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "storage/naming/product_metadata.hpp"
 #include "storage/rollback_detection/guarded_store.hpp"
 #include "storage/store_backends/open_store.hpp"
 #include "testbed/fault_trials/simulated_tenant.hpp"
@@ -18,9 +19,8 @@ using testing::IsEmpty;
 class DeliveryLoopTest : public testing::Test {
  protected:
   DeliveryLoopTest() {
-    GuardedStore ground(make_directory_location(*file_system_, "store"), {}, {.seed = 1}, /*node=*/0);
-    ground.set_known_stores({}, /*is_urgent=*/true, kStartTime);
-    require_value(SampleFile({"imaging", "scene"}, 1, 10).deliver_file(ground));
+    ground_.set_known_stores({}, /*is_urgent=*/true, kStartTime);
+    require_value(SampleFile({"imaging", "scene"}, 1, 10).deliver_file(ground_));
     store_ = require_value(open_directory_store(*file_system_, "store", {.is_read_only = true}));
   }
 
@@ -30,12 +30,14 @@ class DeliveryLoopTest : public testing::Test {
       backends.push_back(require_value(open_directory_backend(*file_system_, "store", {.is_read_only = true})));
       return ReleaseFeed::open(std::move(backends), {.tenant = "imaging"}, cursor);
     };
-    return {{"imaging", *store_, *records_, [this] { return check_result_; }, &destination},
-            {.open_feed = open_feed,
-             .report_delivery = [](const auto&, const auto&) {},
-             .report_failure = [](const auto&, const Error& error) { ADD_FAILURE() << error.message; },
-             .thread_count = 1,
-             .content_retention = content_retention}};
+    return {
+        {"imaging", *store_, *records_, [this] { return check_result_; }, &destination},
+        {.open_feed = open_feed,
+         .report_delivery = [](const auto&, const auto&) {},
+         .report_product = [this](const auto&, std::string_view state) { product_states_.emplace_back(state); },
+         .report_failure = [this](const auto&, const Error& error) { EXPECT_TRUE(expects_failures_) << error.message; },
+         .thread_count = 1,
+         .content_retention = content_retention}};
   }
 
   /// Runs steps until none is due, also after an error.
@@ -49,7 +51,10 @@ class DeliveryLoopTest : public testing::Test {
   const std::unique_ptr<SimulatedFileSystem> file_system_ = disk_.mount_file_system();
   const std::unique_ptr<StoreBackend> records_ =
       require_value(open_directory_backend(*file_system_, "store", {.seed = 2}));
+  GuardedStore ground_{make_directory_location(*file_system_, "store"), {}, {.seed = 1}, /*node=*/0};
   std::unique_ptr<DeliveryStore> store_;
+  std::vector<std::string> product_states_;
+  bool expects_failures_ = false;
   Result<> check_result_;
   TrialResult result_;
   SimulatedTenant tenant_{result_, [] { return Result<>(); }};
@@ -95,6 +100,25 @@ TEST_F(DeliveryLoopTest, CursorThatReachesAnotherStoreIsSavedAgain) {
   check_result_ = {};
   run_loop(loop, 2min, 0h);
   EXPECT_EQ(records_->has_entry("delivery-cursors/imaging"), true);
+}
+
+TEST_F(DeliveryLoopTest, ProductOutlastsAMemberWhoseLastStepFails) {
+  for (const char* file_id : {"first", "second"}) {
+    SampleFile file({"imaging", file_id}, file_id[0], 10);
+    file.release.metadata = {{kProductIdKey, "product"}, {kProductFileCountKey, "2"}};
+    require_value(file.deliver_file(ground_));
+  }
+  expects_failures_ = true;
+  file_system_->set_operation_hook([](std::string_view operation, const std::string& path) {
+    const bool fails = operation == "rename" && path.ends_with("second.finished");
+    return fails ? make_error(ErrorCode::Io, "injected error") : Result<>();
+  });
+  DeliveryLoop loop = make_loop(tenant_, /*content_retention=*/1h);
+  run_loop(loop, 0min, 200h);
+  file_system_->set_operation_hook({});
+  run_loop(loop, 2min, 200h);
+  EXPECT_THAT(product_states_, ElementsAre("completed"));
+  EXPECT_THAT(list_records(), IsEmpty());
 }
 
 TEST_F(DeliveryLoopTest, PausedProcessDoesNotRepeatADeliveryThatAnotherHasFinished) {
