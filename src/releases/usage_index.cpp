@@ -172,7 +172,11 @@ class UsageIndex {
     (*index_.mutable_day_versions())[day] = draw_secure_seed();
     records.push_back({get_day_key(day, "hours"), encode_message(message)});
     records.push_back({get_day_key(day, "totals"), encode_message(combine_totals(periods))});
-    return records_->create_records(records).get_first_failure();
+    // The versions are random, so only a request that is repeated after a lost reply finds its record.
+    const BatchResults created = records_->create_records(records);
+    for (std::size_t index = 0; index < records.size(); ++index)
+      RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, created[index]));
+    return {};
   }
 
   Result<> save_index(const std::string& cursor) {
