@@ -79,5 +79,5 @@ queue. Each has 10 to 80 lines, and a common one would change the random draws o
 
 ## Size
 
-The review's savings assumed that the old protocols could go. The mergers above leave the source about as large as they found it. A search for functions and
+The review's savings assumed that the old protocols could go. The changes above add about 175 lines to `src`, most of them the cache, so they do not bring it back to the size of 1357db8. A search for functions and
 constants without a caller found two accessors. No run of six identical lines occurs twice in `src`.
