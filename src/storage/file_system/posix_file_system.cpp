@@ -9,7 +9,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <atomic>
 #include <cerrno>
 #include <cstdio>
 #include <filesystem>
@@ -116,6 +115,9 @@ class PosixFile final : public File {
   Result<> write_vectored(std::uint64_t offset, std::span<const ByteView> buffers) override {
     BufferCursor cursor(buffers);
     const bool is_direct = should_bypass_cache(cursor.get_remaining_bytes());
+    std::unique_lock<std::mutex> lock;
+    if (cursor.get_remaining_bytes() >= kMinDirectBytes && write_mutex_ != nullptr)
+      lock = std::unique_lock(*write_mutex_);
     if (!is_direct && buffers.size() == 1) return write_range(descriptor_.get(), offset, buffers[0]);
     if (buffers.size() == 1 && is_block_aligned(offset, buffers[0]))
       return write_range(direct_descriptor_.get(), offset, buffers[0]);
@@ -208,8 +210,6 @@ class PosixFile final : public File {
   }
 
   Result<> write_range(int descriptor, std::uint64_t offset, ByteView buffer) {
-    std::unique_lock<std::mutex> lock;
-    if (std::mutex* mutex = write_mutex_) lock = std::unique_lock(*mutex);
     for (std::size_t size = 0; size < buffer.size();) {
       const ssize_t count =
           ::pwrite(descriptor, &buffer[size], buffer.size() - size, static_cast<off_t>(offset + size));
@@ -230,7 +230,7 @@ class PosixFile final : public File {
   std::once_flag direct_open_flag_;
   FileDescriptor direct_descriptor_;
   /// Set on tmpfs, which admits one writer to a file at a time. The others would spin in the kernel.
-  std::atomic<std::mutex*> write_mutex_ = nullptr;
+  std::mutex* write_mutex_ = nullptr;
 };
 
 int to_open_flags(OpenMode mode) {
