@@ -50,3 +50,70 @@ read-ahead across files were not tried.
 
 It was not reproduced. Reading found two things that changed at the acceptance, and both are fixed. The file moved to another ground node.
 And an upload reported an acceptance time of 1970, so it ranked as its tenant's oldest file until it was accepted.
+
+## On an idle machine
+
+The figures below are from 32 idle Zen 3 vCPUs and a RAM disk, unless they say otherwise. The tmpfs changes above had lowered the CPU time
+of one file from 12.5 to 10.4 s/GB, but it moved at 5.8 Gbit/s, and once at 2.6, against 7.5-7.7 for 1357db8. Without the congestion
+controller it reached 7.7-8.0. [congestion-control.md](congestion-control.md#fast-backhauls) has the causes and their fixes.
+
+| CPU s/GB, from a profile of eight files | Source | Station | Ground |
+| --- | --- | --- | --- |
+| AES-GCM, without VAES | 0.62 | 1.07 | 0.46 |
+| SHA-256 | 0.75 | | 0.73 |
+| Mixing and solving | 0.39 | 0.36 | 0.51 |
+| Copies to and from sockets and files | 0.66 | 0.35 | 0.46 |
+| CRC-64 | | | 0.24 |
+| Page allocation, wake-ups, protocol and the rest | 1.9 | 1.0 | 1.6 |
+
+**Roofline of the CPU time.** The first five rows sum to 6.6 s/GB. That is above half of 1357db8's 11.8, so the target needs a cipher
+with 256-bit VAES and fewer copies, even if everything else were free.
+
+**Roofline of the rate.** A tenant's files leave one at a time, and tmpfs admits one writer to a file. Eight files therefore share one
+serial writer, which moves between six workers, so no thread looks saturated. On a Zen 5 guest, six threads wrote one file at 8.6-10.9
+Gbit/s. In slow runs of eight files the ground's backlog grew to 1 GB, the links stopped, and it drained at about 9 Gbit/s. The next limit
+is the station: at 11 Gbit/s on the wire, its node's thread is 70-90% busy. The targets are 15 and 22 Gbit/s.
+
+| Attempt | Result | Kept |
+| --- | --- | --- |
+| One loop for both hashes of a pipelined upload | The source of one file: 8.2-9.7 to 7.2-8.4 CPU s, with the same acceptance time. On Intel, the intake is now limited to 7.8 Gbit/s | Yes |
+| `packet_threads = 1`, which runs each packet to completion | 4.0 and 4.3 Gbit/s for 9.0 and 8.2 s/GB, against 7.7 and 8.1 for 9.6 and 10.2 | No |
+| `packet_threads = 7` | 6.3 and 6.5 Gbit/s for 10.3 and 10.7 s/GB | No |
+| 16 queued send jobs instead of 64 | 7.6 and 7.7 Gbit/s for 10.5 s/GB | No |
+| No proactive mixtures on a link with spare capacity | 10.4 and 10.5 s/GB against 11.2 and 10.2, which is within the noise | No |
+| The tmpfs mutex for each 256 KiB, so that writers gather in parallel | Six threads, 1 GiB, Zen 5: 0.79-1.00 s against 0.80-0.88. Without a mutex, 0.88-0.95 s for three times the CPU time | No |
+
+Not built: shards with a session each, contiguous buffers, and sending two files of a tenant at once.
+
+Three alternating runs of `headline_figures.py`. 9c9ca47 still has the mutex for each 256 KiB. **Every target is missed.**
+
+| Figure | 1357db8 | 9c9ca47 | quinn |
+| --- | --- | --- | --- |
+| One file, Gbit/s | 8.2, 8.8, 7.9 | 8.7, 7.8, 8.0 | 6.2, 5.6, 6.2 |
+| Its CPU s/GB | 12.0, 11.5, 11.8 | 9.8, 10.5, 10.3 | 7.9, 8.3, 7.6 for two hashed hops |
+| Eight files, Gbit/s | 8.9, 8.7, 9.1 | 6.1, 8.9, 7.0 | 11.1, 11.0, 11.1 |
+| Their CPU s/GB | 11.8, 11.8, 11.7 | 11.1, 10.4, 10.6 | 10.2, 10.1, 10.2 |
+| Relay on four cores, Gbit/s | 9.0, 9.0, 8.9 | 9.0, 8.9, 7.9 | |
+| Its CPU s/GB; on one core | 2.9, 2.8, 2.7; 1.9, 1.9, 2.0 | 2.8, 2.8, 2.8; 1.9, 2.0, 1.8 | |
+| Small files a second | 2,644, 2,340, 2,588 | 2,670, 2,342, 2,540 | |
+| Cores of 643 idle nodes, one run | 0.65 | 0.81, on a contended host; 0.80 in an earlier run | |
+
+Eight files were slower than in 1357db8 in two runs, those in which the ground node held 773 and 1,186 MiB. The cause was not isolated.
+
+**Small files.** Directly after another run's deletions, the kernel had 88% of the ground node's samples: 29% spun on locks, and 23% scanned
+past recently deleted inodes. [store-speed.md](store-speed.md) has the roofline and the attempts. Group commit was not tried.
+
+## Idle nodes
+
+The profile is flat. The kernel has 45% of a satellite's samples, mostly for wake-ups, and the thread that checks the state directory once a
+second has 21%. So the bound is the number of wake-ups, about 12 a second. Six simultaneous fleets of 195 nodes ran one variant each.
+
+| Variant | Cores | Why it was not kept |
+| --- | --- | --- |
+| Unchanged, twice | 0.251, 0.252 | |
+| The check does not wake the node's thread | 0.239 | An idle node would log its faults late |
+| The state binding is checked every 10 s | 0.231 | A replaced state directory would be found later |
+| All components are checked every 10 s | 0.208 | The same, and recovery would be slower |
+| Telemetry every 10 s instead of 2 | 0.229 | The operations page would lag |
+
+The last two together would save at most a quarter, and the target needs half.

@@ -58,11 +58,26 @@ The first column has up to three seeds. The others are the time that a single 10
 
 At 1% and 10% loss, with fades of 0 to 200 ms, a link is never slowed and uses 0.995 of its time.
 
+## Fast backhauls
+
+One file over a backhaul with 5% loss moved at 2.4-5.8 Gbit/s, and at 7.7-8.0 without the controller. A log of each overflow showed three causes.
+
+| Cause | Change | One file, Gbit/s, with the kept changes above it |
+| --- | --- | --- |
+| Correcting the bound took 15 round trips, mostly below 1 Gbit/s | Go below half of the delivered rate in one step (not kept) | 4.6-5.5: the first delivered rate is tiny |
+| The same | The bound starts at 10%, and falls to 0 unless the first 64 gaps are random and unqueued | 3.6-7.3 |
+| A node that paused for page faults overflowed its 16 MiB socket buffer | A larger buffer: 128 MiB in these runs, 20 ms by default | 3.5, 7.3, 8.0 |
+| One pause of 15-50 ms was a long queue, and had also lowered the rate at which the window restarted | A long queue must last 100 ms, as in CoDel | 7.7, 8.1 |
+
+**Wrong guess:** the 100 ms can also delay the rule that keeps a small sender's rate while the queue grows. Beside TCP in a deep queue,
+the goodput then fell below a quarter. With the kernel shaper, the chosen rules left TCP 0.77, 0.57 and 0.66, with at most 0.7% overflow.
+
 ## Limits
 
 - Links with over 10% loss in short fades are slower than before, as the table shows.
 - The slowest of the nine links gets 0.12-0.26 of an equal share, because a link with little channel loss tolerates more overflow.
-- A full socket buffer is an overflow too, and a lossy backhaul starts slowly until its bound is corrected. On a contended machine, `chain_rates.py --cases relay`
+- A full socket buffer is an overflow too, and a backhaul that becomes lossy later is slow until its bound is corrected. Before the changes for fast backhauls, on a contended machine, `chain_rates.py --cases relay`
   with 1.6 GB sustained 0.9, 1.7 and 2.9 Gbit/s without the margin, against 1.5, 2.7 and 7.0 for 1357db8 in alternate runs.
   Two runs with the margin had 6.0 and 5.5. In those, correcting the bound took 0.2-0.4 s.
+- A policer that drops single packets from a backhaul's first packets on is taken for channel loss, up to 10%.
 - The runs of nine links last 25 s. Bounds may rise further under a longer overload. Nothing has run on many machines.
