@@ -51,6 +51,18 @@ TEST(AllocationTest, AHundredSlowTenantsGetTheirShares) {
   expect_scores(scenario, 0.945, 0.93);
 }
 
+TEST(AllocationTest, SmallFilesOnEverySatelliteOfAnIdleFleetLeaveALaterTenantItsShare) {
+  constexpr NodeIndex kSatelliteCount = 30;
+  TestScenario scenario(kSatelliteCount, 1, 1);
+  scenario.add_link(0, scenario.get_station(0), make_link(1_mbps));
+  for (NodeIndex satellite = 1; satellite < kSatelliteCount; ++satellite) {
+    scenario.add_link(satellite - 1, satellite, {.rate = 30_mbps, .delay = 1ms, .loss = 0.01});
+    for (int index = 0; index < 20; ++index) scenario.add_file(satellite, 20'000, /*start_s=*/10, "alpha");
+  }
+  scenario.add_file(1, 100'000'000, /*start_s=*/12, "beta");
+  expect_scores(scenario, 0.92, 0.85);
+}
+
 TEST(AllocationTest, AMinimumRateCountsUdpPayload) {
   TestScenario scenario = make_chain_scenario(make_link(10_mbps));
   for (const char* tenant : {"alpha", "beta"}) scenario.add_file(1, 100'000'000, 0, tenant);
