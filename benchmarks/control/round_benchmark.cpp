@@ -10,7 +10,7 @@ namespace {
 RoundInput make_round_input(std::uint32_t satellite_count) {
   constexpr std::uint32_t kRingSize = 20;
   Random random(1);
-  RoundInput input{.period = 200ms, .lead = 400ms};
+  RoundInput input{.period = 200ms, .activation_delay = 400ms};
   for (std::uint32_t id = 0; id < satellite_count; ++id) {
     SatelliteState& satellite = input.satellites.emplace_back(SatelliteState{.id = id, .max_queue_bytes = 3e7});
     const std::uint32_t ring = id - id % kRingSize;

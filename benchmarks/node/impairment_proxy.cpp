@@ -40,7 +40,7 @@ class Direction {
     surviving_.clear();
     for (std::size_t offset = 0; offset < batch.total_bytes; offset += batch.datagram_bytes) {
       const ByteView datagram = batch.get_datagram(offset);
-      const PacketDelivery delivery = model_.send_packet(datagram.size(), send_time_);
+      const PacketTransit delivery = model_.send_packet(datagram.size(), send_time_);
       if (delivery.outcome == PacketOutcome::Delivered) surviving_.push_back({delivery.arrival, datagram});
     }
     if (surviving_.empty()) return;

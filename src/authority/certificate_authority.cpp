@@ -18,12 +18,12 @@ void add_name_entry(X509& certificate, int attribute, std::string_view text) {
 }
 
 void add_extension(X509& certificate, int type, const char* value) {
-  const auto extension = adopt_object(X509V3_EXT_conf_nid(nullptr, nullptr, type, value));
+  const auto extension = own_object(X509V3_EXT_conf_nid(nullptr, nullptr, type, value));
   CROSSFLOW_CHECK(X509_add_ext(&certificate, extension.get(), -1) == 1);
 }
 
 OpensslPointer<X509> make_unsigned_certificate(std::uint64_t serial_number, std::string_view name, EVP_PKEY& key) {
-  auto certificate = adopt_object(X509_new());
+  auto certificate = own_object(X509_new());
   CROSSFLOW_CHECK(X509_set_version(certificate.get(), X509_VERSION_3) == 1);
   CROSSFLOW_CHECK(ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate.get()), serial_number) == 1);
   CROSSFLOW_CHECK(X509_gmtime_adj(X509_getm_notBefore(certificate.get()), 0) != nullptr);

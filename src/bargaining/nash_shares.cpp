@@ -33,7 +33,7 @@ class BargainingSolver {
     solution_.usage.resize(fractions_.size());
   }
 
-  BargainingSolution solve() {
+  BargainingSolution solve_problem() {
     update_fractions();
     for (int decomposition = 1;; ++decomposition) {
       decompose_fleet();
@@ -179,6 +179,8 @@ class BargainingSolver {
 
 }  // namespace
 
-BargainingSolution solve_bargaining(const BargainingProblem& problem) { return BargainingSolver(problem).solve(); }
+BargainingSolution solve_bargaining(const BargainingProblem& problem) {
+  return BargainingSolver(problem).solve_problem();
+}
 
 }  // namespace crossflow

@@ -25,12 +25,12 @@ bool is_valid_account(const control::Account& account) {
          is_bounded(account.express_debt_seconds());
 }
 
-bool is_valid_delivery(const control::Delivery& delivery) {
-  for (std::int64_t remaining_count = delivery.entries_size(); const auto& entry : delivery.entries()) {
+bool is_valid_distribution(const control::Distribution& distribution) {
+  for (std::int64_t remaining_count = distribution.entries_size(); const auto& entry : distribution.entries()) {
     if (entry.descendant_count() > --remaining_count) return false;
   }
-  return !delivery.entries().empty() && delivery.period_ms() > 0 &&
-         delivery.shares().tenants_size() == delivery.shares().shares_size();
+  return !distribution.entries().empty() && distribution.period_ms() > 0 &&
+         distribution.shares().tenants_size() == distribution.shares().shares_size();
 }
 
 }  // namespace
@@ -64,7 +64,7 @@ Result<control::Message> parse_control_message(ByteView bytes) {
       {"ground_route", message.ground_route().distance() <= kMaxRouteDistance},
       {"uplink_route", message.uplink_route().distance() <= kMaxRouteDistance},
       {"reports", std::ranges::all_of(message.reports(), is_valid_satellite, &control::Report::satellite)},
-      {"deliveries", std::ranges::all_of(message.deliveries(), is_valid_delivery)}};
+      {"distributions", std::ranges::all_of(message.distributions(), is_valid_distribution)}};
   for (const auto& [field, is_valid] : checks) {
     if (!is_valid) return make_error(ErrorCode::Corrupt, "control message field '{}' is out of range", field);
   }

@@ -35,8 +35,8 @@ template <typename Convert>
 void convert_times(control::Message& message, Convert convert) {
   for (control::Announcement& announcement : *message.mutable_announcements())
     announcement.set_time(convert(announcement.time()));
-  for (control::Delivery& delivery : *message.mutable_deliveries())
-    delivery.set_start_time(convert(delivery.start_time()));
+  for (control::Distribution& distribution : *message.mutable_distributions())
+    distribution.set_start_time(convert(distribution.start_time()));
   for (control::Report& report : *message.mutable_reports()) {
     for (control::ContactEnd& end : *report.mutable_contact_ends()) end.set_time(convert(end.time()));
   }

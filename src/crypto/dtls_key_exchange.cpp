@@ -15,10 +15,10 @@ constexpr long kWholeFlightMtu = 4096;  // FlightHandshake splits whole flights.
 class DtlsKeyExchange final : public KeyExchange {
  public:
   DtlsKeyExchange(SSL_CTX& context, bool is_initiator, PeerAuthorizer authorizer)
-      : connection_(adopt_object(SSL_new(&context))), authorizer_(std::move(authorizer)) {
+      : connection_(own_object(SSL_new(&context))), authorizer_(std::move(authorizer)) {
     SSL* const connection = connection_.get();
     SSL_set_app_data(connection, this);
-    SSL_set_bio(connection, adopt_object(BIO_new(BIO_s_mem())).release(), adopt_object(BIO_new(BIO_s_mem())).release());
+    SSL_set_bio(connection, own_object(BIO_new(BIO_s_mem())).release(), own_object(BIO_new(BIO_s_mem())).release());
     SSL_set_mtu(connection, kWholeFlightMtu);
     DTLS_set_timer_cb(connection, [](SSL*, unsigned) { return std::numeric_limits<unsigned>::max(); });
     (is_initiator ? SSL_set_connect_state : SSL_set_accept_state)(connection);
@@ -73,7 +73,7 @@ class DtlsKeyExchange final : public KeyExchange {
 }  // namespace
 
 OpensslPointer<SSL_CTX> make_dtls_context(X509& certificate, EVP_PKEY& private_key) {
-  auto context = adopt_object(SSL_CTX_new(DTLS_method()));
+  auto context = own_object(SSL_CTX_new(DTLS_method()));
   CROSSFLOW_CHECK(SSL_CTX_use_cert_and_key(context.get(), &certificate, &private_key, nullptr, 1) == 1);
   CROSSFLOW_CHECK(SSL_CTX_set_min_proto_version(context.get(), DTLS1_2_VERSION) == 1);
   CROSSFLOW_CHECK(SSL_CTX_set_max_proto_version(context.get(), DTLS1_2_VERSION) == 1);

@@ -22,7 +22,7 @@ struct KeyPairing {
 
 /// OpenSSL validates the public key.
 bool compute_diffie_hellman(const KeyPairing& keys, std::uint8_t* output) {
-  const auto context = adopt_object(EVP_PKEY_CTX_new(&keys.private_key, nullptr));
+  const auto context = own_object(EVP_PKEY_CTX_new(&keys.private_key, nullptr));
   std::size_t size = kCoordinateBytes;
   return EVP_PKEY_derive_init(context.get()) == 1 && EVP_PKEY_derive_set_peer(context.get(), &keys.public_key) == 1 &&
          EVP_PKEY_derive(context.get(), output, &size) == 1 && size == kCoordinateBytes;
@@ -51,7 +51,7 @@ Result<TrafficSecret> derive_secret(const KeyPairing& ephemeral_pairing, const K
 
   TrafficSecret secret;
   std::size_t size = secret.size();
-  const auto context = adopt_object(EVP_PKEY_CTX_new_id(EVP_PKEY_HKDF, nullptr));
+  const auto context = own_object(EVP_PKEY_CTX_new_id(EVP_PKEY_HKDF, nullptr));
   CROSSFLOW_CHECK(
       EVP_PKEY_derive_init(context.get()) == 1 && EVP_PKEY_CTX_set_hkdf_md(context.get(), EVP_sha256()) == 1 &&
       EVP_PKEY_CTX_set1_hkdf_key(context.get(), input.data(), static_cast<int>(input.size())) == 1 &&
@@ -65,7 +65,7 @@ Result<TrafficSecret> derive_secret(const KeyPairing& ephemeral_pairing, const K
 
 Result<TrafficSecret> encapsulate_secret(EVP_PKEY& recipient_public_key, EVP_PKEY& sender_private_key,
                                          Bytes& encapsulation) {
-  const auto ephemeral_key = adopt_object(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
+  const auto ephemeral_key = own_object(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
   encapsulation = encode_public_key(*ephemeral_key);
   return derive_secret({*ephemeral_key, recipient_public_key}, {sender_private_key, recipient_public_key},
                        {ephemeral_key.get(), &recipient_public_key, &sender_private_key});
@@ -73,7 +73,7 @@ Result<TrafficSecret> encapsulate_secret(EVP_PKEY& recipient_public_key, EVP_PKE
 
 Result<TrafficSecret> decapsulate_secret(ByteView encapsulation, EVP_PKEY& recipient_private_key,
                                          EVP_PKEY& sender_public_key) {
-  const auto ephemeral_key = adopt_object(EVP_PKEY_new());
+  const auto ephemeral_key = own_object(EVP_PKEY_new());
   if (EVP_PKEY_copy_parameters(ephemeral_key.get(), &recipient_private_key) != 1 ||
       EVP_PKEY_set1_encoded_public_key(ephemeral_key.get(), encapsulation.data(), encapsulation.size()) != 1) {
     return make_error(ErrorCode::Unauthenticated, "the ephemeral key is invalid: {}", take_openssl_error());

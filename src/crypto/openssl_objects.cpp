@@ -7,7 +7,7 @@ namespace crossflow {
 namespace {
 
 OpensslPointer<BIO> open_text(std::string_view text) {
-  return adopt_object(BIO_new_mem_buf(text.empty() ? "" : text.data(), static_cast<int>(text.size())));
+  return own_object(BIO_new_mem_buf(text.empty() ? "" : text.data(), static_cast<int>(text.size())));
 }
 
 /// Replaces the default callback, which prompts on the terminal.
@@ -21,7 +21,7 @@ std::string take_openssl_error() {
   return reason != nullptr ? reason : "unknown error";
 }
 
-OpensslPointer<EVP_PKEY> generate_key() { return adopt_object(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256")); }
+OpensslPointer<EVP_PKEY> generate_key() { return own_object(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256")); }
 
 Result<OpensslPointer<EVP_PKEY>> parse_public_key_pem(std::string_view pem) {
   OpensslPointer<EVP_PKEY> key(PEM_read_bio_PUBKEY(open_text(pem).get(), nullptr, refuse_passphrase, nullptr));
@@ -44,13 +44,13 @@ Result<OpensslPointer<EVP_PKEY>> parse_private_key_pem(std::string_view pem) {
 }
 
 std::string format_certificate_pem(const X509& certificate) {
-  const auto bio = adopt_object(BIO_new(BIO_s_mem()));
+  const auto bio = own_object(BIO_new(BIO_s_mem()));
   CROSSFLOW_CHECK(PEM_write_bio_X509(bio.get(), &certificate) == 1);
   return std::string(as_string_view(drain_memory_bio(*bio)));
 }
 
 std::string format_private_key_pem(const EVP_PKEY& key) {
-  const auto bio = adopt_object(BIO_new(BIO_s_mem()));
+  const auto bio = own_object(BIO_new(BIO_s_mem()));
   CROSSFLOW_CHECK(PEM_write_bio_PrivateKey(bio.get(), &key, nullptr, nullptr, 0, nullptr, nullptr) == 1);
   return std::string(as_string_view(drain_memory_bio(*bio)));
 }

@@ -30,7 +30,7 @@ using OpensslPointer = std::unique_ptr<Object, OpensslDeleter>;
 
 /// Takes the result of a call that fails only without memory or without an algorithm that the protocol requires.
 template <typename Object>
-OpensslPointer<Object> adopt_object(Object* object) {
+OpensslPointer<Object> own_object(Object* object) {
   CROSSFLOW_CHECK(object != nullptr);
   return OpensslPointer<Object>(object);
 }

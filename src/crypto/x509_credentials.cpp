@@ -68,7 +68,7 @@ class X509Credentials final : public WithX509Verifier<Credentials> {
 
   Bytes sign(SignaturePurpose purpose, ByteView message) const override {
     const Digest digest = compute_signed_digest(purpose, message);
-    const auto context = adopt_object(EVP_PKEY_CTX_new(private_key_.get(), nullptr));
+    const auto context = own_object(EVP_PKEY_CTX_new(private_key_.get(), nullptr));
     Bytes signature(EVP_PKEY_get_size(private_key_.get()));
     std::size_t size = signature.size();
     CROSSFLOW_CHECK(EVP_PKEY_sign_init(context.get()) == 1);

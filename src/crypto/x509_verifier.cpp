@@ -49,13 +49,13 @@ Digest compute_signed_digest(SignaturePurpose purpose, ByteView message) {
   return hash.finish();
 }
 
-X509Verifier::X509Verifier(X509& ca_certificate) : store_(adopt_object(X509_STORE_new())) {
+X509Verifier::X509Verifier(X509& ca_certificate) : store_(own_object(X509_STORE_new())) {
   CROSSFLOW_CHECK(X509_STORE_add_cert(store_.get(), &ca_certificate) == 1);
   CROSSFLOW_CHECK(X509_STORE_set_flags(store_.get(), X509_V_FLAG_NO_CHECK_TIME) == 1);
 }
 
 Result<CertificateSubject> X509Verifier::verify_certificate(X509& certificate) const {
-  const auto context = adopt_object(X509_STORE_CTX_new());
+  const auto context = own_object(X509_STORE_CTX_new());
   CROSSFLOW_CHECK(X509_STORE_CTX_init(context.get(), store_.get(), &certificate, nullptr) == 1);
   if (X509_verify_cert(context.get()) != 1) {
     ERR_clear_error();
@@ -80,7 +80,7 @@ Result<X509Verifier::Signer> X509Verifier::get_signer(ByteView certificate) cons
                       certificate.size());
   }
   ASSIGN_OR_RETURN(CertificateSubject subject, verify_certificate(*parsed));
-  Signer signer{std::move(subject), adopt_object(X509_get_pubkey(parsed.get()))};
+  Signer signer{std::move(subject), own_object(X509_get_pubkey(parsed.get()))};
   const std::lock_guard lock(mutex_);
   if (signer_cache_.size() == kMaxCachedSignerCount) signer_cache_.clear();
   signer_cache_.emplace(as_string_view(certificate), signer);
@@ -91,7 +91,7 @@ Result<CertificateSubject> X509Verifier::verify_signature(SignaturePurpose purpo
                                                           ByteView signature, ByteView certificate) const {
   ASSIGN_OR_RETURN(const Signer signer, get_signer(certificate));
   const Digest digest = compute_signed_digest(purpose, message);
-  const auto context = adopt_object(EVP_PKEY_CTX_new(signer.public_key.get(), nullptr));
+  const auto context = own_object(EVP_PKEY_CTX_new(signer.public_key.get(), nullptr));
   if (EVP_PKEY_verify_init(context.get()) != 1 ||
       EVP_PKEY_verify(context.get(), signature.data(), signature.size(), digest.data(), digest.size()) != 1) {
     ERR_clear_error();

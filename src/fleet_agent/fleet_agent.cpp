@@ -1,7 +1,7 @@
 #include "fleet_agent/fleet_agent.hpp"
 
-#include "fleet_agent/node_roster.hpp"
-#include "fleet_agent/store_witness.hpp"
+#include "fleet_agent/node_registry.hpp"
+#include "fleet_agent/store_checkpoint_replica.hpp"
 #include "fleet_channel/fleet_messages.hpp"
 #include "fleet_channel/operations_router.hpp"
 #include "fleet_documents/plan_exchange.hpp"
@@ -26,10 +26,10 @@ struct FleetAgent::State {
   PolicyReplica replica{credentials};
   PolicyExchange policy_exchange{replica, transport};
   std::optional<PlanExchange> plan_exchange;  // Constructed after the revocations are loaded.
-  StoreWitness store_witness{
+  StoreCheckpointReplica store_checkpoint_replica{
       credentials.get_identity().role, settings.directory, file_system, executor, transport, errors};
   OperationsRouter operations_router{credentials.get_identity(), transport, derive_seed(settings.seed, 1)};
-  NodeRoster roster{credentials.get_identity(), settings.port_count, settings.domain, operations_router};
+  NodeRegistry registry{credentials.get_identity(), settings.port_count, settings.domain, operations_router};
   std::set<PortIndex> session_ports;
 
   std::shared_ptr<const FleetPolicy> effective_policy = settings.configured_policy;
@@ -66,14 +66,14 @@ void FleetAgent::load_policy() {
 }
 
 void FleetAgent::add_port() {
-  state_->roster.add_port();
+  state_->registry.add_port();
   state_->plan_exchange->add_port();
 }
 
 void FleetAgent::handle_session_change(PortIndex port, std::optional<Role> peer_role) {
   const bool is_up = peer_role.has_value();
-  state_->store_witness.handle_session_change(port, peer_role);
-  state_->roster.handle_session_change(peer_role);
+  state_->store_checkpoint_replica.handle_session_change(port, peer_role);
+  state_->registry.handle_session_change(peer_role);
   state_->operations_router.handle_session_change(port, peer_role);
   state_->session_ports.erase(port);
   if (is_up) state_->session_ports.insert(port);
@@ -101,9 +101,9 @@ void FleetAgent::handle_message(PortIndex port, ByteView message) {
     case fleet::Message::kPlanChunk:
       return state.plan_exchange->handle_chunk(as_byte_view(decoded->plan_chunk()));
     case fleet::Message::kKnownStores:
-      return state.errors.record_failure(state.store_witness.handle_message(port, decoded->known_stores()));
+      return state.errors.record_failure(state.store_checkpoint_replica.handle_message(port, decoded->known_stores()));
     case fleet::Message::kNodeAnnouncement:
-      return state.errors.record_failure(state.roster.handle_announcement(port, decoded->node_announcement()));
+      return state.errors.record_failure(state.registry.handle_announcement(port, decoded->node_announcement()));
     case fleet::Message::kOperationsEnvelope:
       return state.operations_router.handle_envelope(port, decoded->operations_envelope());
     case fleet::Message::CONTENT_NOT_SET:  // A message of a later release.
@@ -170,8 +170,8 @@ void FleetAgent::store_policy() {
 FleetChanges FleetAgent::poll(TimePoint now) {
   State& state = *state_;
   if (!state.is_storing && state.store_time && now >= *state.store_time) store_policy();
-  state.store_witness.poll(now);
-  state.roster.poll(now);
+  state.store_checkpoint_replica.poll(now);
+  state.registry.poll(now);
   state.operations_router.poll(now);
   state.policy_exchange.send_messages(now);
   state.changes.contacts = state.plan_exchange->poll(now);
@@ -182,19 +182,19 @@ OptionalTime FleetAgent::get_wake_time() const {
   return get_earliest(
       get_earliest(state_->is_storing ? std::nullopt : state_->store_time, state_->operations_router.get_wake_time()),
       get_earliest(state_->plan_exchange->get_wake_time(),
-                   get_earliest(state_->store_witness.get_wake_time(), state_->roster.get_wake_time())));
+                   get_earliest(state_->store_checkpoint_replica.get_wake_time(), state_->registry.get_wake_time())));
 }
 
 const FleetPolicy& FleetAgent::get_effective_policy() const { return *state_->effective_policy; }
 const PolicyReplica& FleetAgent::get_policy_replica() const { return state_->replica; }
-StoreWitness& FleetAgent::get_store_witness() { return state_->store_witness; }
-NodeRoster& FleetAgent::get_roster() const { return state_->roster; }
+StoreCheckpointReplica& FleetAgent::get_store_checkpoint_replica() { return state_->store_checkpoint_replica; }
+NodeRegistry& FleetAgent::get_registry() const { return state_->registry; }
 OperationsRouter& FleetAgent::get_operations_router() { return state_->operations_router; }
 
 void FleetAgent::add_faults(std::vector<ComponentFault>& faults) const {
   if (const auto& refusal = state_->plan_exchange->get_refusal()) faults.push_back({"plan", *refusal});
   std::string names;
-  for (const RosterEntry& entry : state_->roster.get_entries()) {
+  for (const RegistryEntry& entry : state_->registry.get_entries()) {
     if (entry.is_duplicated) names += fmt::format("{}{} (ID {})", names.empty() ? "" : ", ", entry.name, entry.id);
   }
   if (!names.empty())

@@ -1,5 +1,5 @@
 // A node's end of the fleet channel. It stores and forwards the operator's signed documents, and passes every other
-// message to the router, the roster or the store witness.
+// message to the router, the registry or the replica of the store checkpoints.
 #pragma once
 
 #include <memory>
@@ -14,10 +14,10 @@ namespace crossflow {
 class Credentials;
 class Executor;
 class FileSystem;
-class NodeRoster;
+class NodeRegistry;
 class OperationsRouter;
 class PolicyReplica;
-class StoreWitness;
+class StoreCheckpointReplica;
 
 struct FleetAgentSettings {
   std::string directory;  ///< Created when the first document arrives.
@@ -64,8 +64,8 @@ class FleetAgent {
   [[nodiscard]] const FleetPolicy& get_effective_policy() const;
   [[nodiscard]] const PolicyReplica& get_policy_replica() const;
   [[nodiscard]] FleetStatus get_status() const;
-  [[nodiscard]] StoreWitness& get_store_witness();
-  [[nodiscard]] NodeRoster& get_roster() const;
+  [[nodiscard]] StoreCheckpointReplica& get_store_checkpoint_replica();
+  [[nodiscard]] NodeRegistry& get_registry() const;
   [[nodiscard]] OperationsRouter& get_operations_router();
   void add_faults(std::vector<ComponentFault>& faults) const;
 

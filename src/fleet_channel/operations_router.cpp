@@ -43,11 +43,11 @@ void OperationsRouter::set_port_to_ground(std::optional<PortIndex> port) {
 }
 
 void OperationsRouter::handle_envelope(PortIndex port, const fleet::OperationsEnvelope& encoded) {
-  if (encoded.delivery() > static_cast<std::uint32_t>(Delivery::ToAll) || encoded.topic() > UINT8_MAX ||
+  if (encoded.addressing() > static_cast<std::uint32_t>(Addressing::ToAll) || encoded.topic() > UINT8_MAX ||
       encoded.arrival_ports_size() >= kMaxHopCount || !check_subject_name(encoded.node_name()))
     return;
   Envelope envelope{
-      static_cast<Delivery>(encoded.delivery()),
+      static_cast<Addressing>(encoded.addressing()),
       {static_cast<OperationsTopic>(encoded.topic()),
        encoded.payload(),
        {encoded.node_name(), encoded.instance(), {encoded.arrival_ports().begin(), encoded.arrival_ports().end()}}},
@@ -76,14 +76,14 @@ OptionalTime OperationsRouter::get_wake_time() const {
 }
 
 void OperationsRouter::send_periodic(OperationsTopic topic, std::string payload, TimePoint now) {
-  Envelope envelope = make_envelope(Delivery::Periodic, topic, std::move(payload), now);
+  Envelope envelope = make_envelope(Addressing::Periodic, topic, std::move(payload), now);
   if (identity_.role == Role::Ground) deliver_message(envelope.message, now);
   enqueue_snapshot(std::move(envelope));
 }
 
 bool OperationsRouter::send_to_ground(OperationsTopic topic, std::string payload, TimePoint now) {
   if (!has_path_to_ground()) return false;
-  Envelope envelope = make_envelope(Delivery::ToGround, topic, std::move(payload), now);
+  Envelope envelope = make_envelope(Addressing::ToGround, topic, std::move(payload), now);
   report_transit(envelope.message, now);
   return send_envelope(envelope, get_ports_to_ground(), now) > 0;
 }
@@ -96,11 +96,11 @@ void OperationsRouter::forward_to_ground(const fleet::Message& message, std::opt
 }
 
 void OperationsRouter::send_to_node(OperationsTopic topic, std::string payload, NodeRoute route, TimePoint now) {
-  forward_to_node({Delivery::ToNode, {topic, std::move(payload), std::move(route), now}}, now);
+  forward_to_node({Addressing::ToNode, {topic, std::move(payload), std::move(route), now}}, now);
 }
 
 bool OperationsRouter::send_to_all(OperationsTopic topic, std::string payload, TimePoint now) {
-  Envelope envelope = make_envelope(Delivery::ToAll, topic, std::move(payload), now);
+  Envelope envelope = make_envelope(Addressing::ToAll, topic, std::move(payload), now);
   envelope.message.route.instance = static_cast<std::uint32_t>(random_());
   return flood_envelope(envelope, now);
 }
@@ -112,9 +112,9 @@ Rate OperationsRouter::get_periodic_rate() const {
   return kPeriodicFraction * capacity;
 }
 
-OperationsRouter::Envelope OperationsRouter::make_envelope(Delivery delivery, OperationsTopic topic,
+OperationsRouter::Envelope OperationsRouter::make_envelope(Addressing addressing, OperationsTopic topic,
                                                            std::string payload, TimePoint now) const {
-  return {delivery, {topic, std::move(payload), {identity_.name, instance_}, now}};
+  return {addressing, {topic, std::move(payload), {identity_.name, instance_}, now}};
 }
 
 std::vector<PortIndex> OperationsRouter::get_ports_to_ground() const {
@@ -129,11 +129,11 @@ std::vector<PortIndex> OperationsRouter::get_ports_to_ground() const {
 
 void OperationsRouter::route_envelope(Envelope envelope, TimePoint now) {
   OperationsMessage& message = envelope.message;
-  if (envelope.delivery == Delivery::ToNode) {
+  if (envelope.addressing == Addressing::ToNode) {
     report_transit(message, now);
     return forward_to_node(std::move(envelope), now);
   }
-  if (envelope.delivery == Delivery::ToAll) {
+  if (envelope.addressing == Addressing::ToAll) {
     if (identity_.role == Role::Ground || std::ranges::count(recent_floods_, message.route.instance) > 0) return;
     if (recent_floods_.size() == kMaxRecentFloodCount) recent_floods_.pop_front();
     recent_floods_.push_back(message.route.instance);
@@ -144,7 +144,7 @@ void OperationsRouter::route_envelope(Envelope envelope, TimePoint now) {
   if (identity_.role == Role::Ground) return deliver_message(message, now);
   // A route that has changed may lead back through the arrival port.
   if (identity_.role == Role::Satellite) envelope.arrival_port.reset();
-  if (envelope.delivery == Delivery::Periodic) return enqueue_snapshot(std::move(envelope));
+  if (envelope.addressing == Addressing::Periodic) return enqueue_snapshot(std::move(envelope));
   report_transit(message, now);
   send_envelope(envelope, get_ports_to_ground(), now);
 }
@@ -190,7 +190,7 @@ std::size_t OperationsRouter::send_envelope(const Envelope& envelope, std::span<
   const auto& [topic, payload, route, creation_time] = envelope.message;
   fleet::Message message;
   fleet::OperationsEnvelope& encoded = *message.mutable_operations_envelope();
-  encoded.set_delivery(static_cast<std::uint32_t>(envelope.delivery));
+  encoded.set_addressing(static_cast<std::uint32_t>(envelope.addressing));
   encoded.set_topic(static_cast<std::uint32_t>(topic));
   encoded.set_payload(payload);
   encoded.set_node_name(route.node_name);

@@ -100,9 +100,9 @@ class OperationsRouter {
   [[nodiscard]] std::uint32_t get_instance() const { return instance_; }
 
  private:
-  enum class Delivery : std::uint8_t { Periodic, ToGround, ToNode, ToAll };
+  enum class Addressing : std::uint8_t { Periodic, ToGround, ToNode, ToAll };
   struct Envelope {
-    Delivery delivery = Delivery::Periodic;
+    Addressing addressing = Addressing::Periodic;
     OperationsMessage message;  // With ToAll, route.instance identifies the flood.
     std::optional<PortIndex> arrival_port;
   };
@@ -113,7 +113,7 @@ class OperationsRouter {
     std::size_t size = 0;
   };
 
-  [[nodiscard]] Envelope make_envelope(Delivery delivery, OperationsTopic topic, std::string payload,
+  [[nodiscard]] Envelope make_envelope(Addressing addressing, OperationsTopic topic, std::string payload,
                                        TimePoint now) const;
   [[nodiscard]] std::vector<PortIndex> get_ports_to_ground() const;
   [[nodiscard]] OptionalTime get_snapshot_time() const;

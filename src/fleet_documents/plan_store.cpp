@@ -80,7 +80,7 @@ Result<PlanStore::Chunk> PlanStore::read_slot(std::uint32_t index) {
   return verify_plan_chunk(credentials_, to_bytes(ByteView(slot).subspan(kLengthBytes, length)));
 }
 
-void PlanStore::adopt_newer_plan(const Chunk& chunk) {
+void PlanStore::switch_to_newer_plan(const Chunk& chunk) {
   const PlanId& plan = chunk.lineage.back();
   if (plan <= inventory_.plan) return;
   inventory_.plan = plan;
@@ -99,7 +99,7 @@ Result<> PlanStore::scan_chunks() {
   for (std::uint32_t index = 0; index < std::min<std::uint64_t>(size / kSlotBytes, kMaxPlanChunkCount); ++index) {
     const Result<Chunk> chunk = read_slot(index);
     if (!chunk || chunk->index != index) continue;
-    adopt_newer_plan(*chunk);
+    switch_to_newer_plan(*chunk);
     if (is_current(*chunk)) inventory_.chunks.set(index);
   }
   return {};
@@ -114,7 +114,7 @@ Result<> PlanStore::add_chunk(ByteView document) {
   }
   RETURN_IF_ERROR(open_chunk_file());
   if (plan > inventory_.plan) RETURN_IF_ERROR(chunk_file_->set_size(plan.chunk_count * kSlotBytes));
-  adopt_newer_plan(chunk);
+  switch_to_newer_plan(chunk);
   Bytes slot(kSlotBytes);
   boost::endian::store_little_u32(slot.data(), static_cast<std::uint32_t>(document.size()));
   std::ranges::copy(document, slot.begin() + kLengthBytes);

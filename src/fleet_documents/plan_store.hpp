@@ -61,7 +61,7 @@ class PlanStore {
   [[nodiscard]] bool is_current(const Chunk& chunk) const;
   Result<Chunk> read_slot(std::uint32_t index);
   Result<Chunk> read_listed_chunk(std::uint32_t index);
-  void adopt_newer_plan(const Chunk& chunk);
+  void switch_to_newer_plan(const Chunk& chunk);
 
   FileSystem& file_system_;
   std::string directory_;

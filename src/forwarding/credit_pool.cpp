@@ -134,7 +134,7 @@ void CreditPool::record_offered_limits(TimePoint now) {
   }
 }
 
-bool CreditPool::rebalance(TimePoint now) {
+bool CreditPool::rebalance_credit(TimePoint now) {
   if (!needs_rebalancing_ || now < next_rebalance_time_) return false;
   needs_rebalancing_ = false;
   next_rebalance_time_ = now + kRebalanceInterval;

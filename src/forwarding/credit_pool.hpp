@@ -43,7 +43,7 @@ class CreditPool {
   void set_unconfirmed(std::size_t symbol_count);
 
   /// Recomputes the limits if that is due. Returns true if it did.
-  bool rebalance(TimePoint now);
+  bool rebalance_credit(TimePoint now);
   [[nodiscard]] OptionalTime get_wake_time() const;
 
   [[nodiscard]] std::size_t get_limit(PortIndex port) const { return accounts_[port].limit; }

@@ -12,14 +12,15 @@ class RedundancyBudget {
   /// Returns whether symbols that occupy the link for `link_time` fit `fraction` of the recent past.
   bool admit_symbols(Duration link_time, double fraction, TimePoint now) {
     const Duration cost = from_seconds(to_seconds(link_time) / fraction);
-    paid_time_ = std::min(std::max(paid_time_, now) + cost, now + 2 * kAveragingPeriod);
-    return paid_time_ <= now + kAveragingPeriod;
+    virtual_finish_time_ = std::min(std::max(virtual_finish_time_, now) + cost, now + 2 * kAveragingPeriod);
+    return virtual_finish_time_ <= now + kAveragingPeriod;
   }
 
  private:
   static constexpr Duration kAveragingPeriod = 10s;
 
-  TimePoint paid_time_ = TimePoint::min();  ///< When the fraction will have covered everything that was offered.
+  TimePoint virtual_finish_time_ =
+      TimePoint::min();  ///< When the fraction will have covered everything that was offered.
 };
 
 }  // namespace crossflow

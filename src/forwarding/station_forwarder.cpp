@@ -6,7 +6,7 @@ namespace crossflow {
 namespace {
 
 /// Exceeds the lateness that a packet can state.
-constexpr Duration kExpressLead = 1min;
+constexpr Duration kExpressAdvance = 1min;
 
 /// Returns how many symbols the link of `port` accepts now.
 std::size_t poll_allowed_symbols(const Egress& egress, PortIndex port, TimePoint now, OptionalTime& retry_time) {
@@ -35,7 +35,7 @@ StationForwarder::StationForwarder(std::size_t port_count, std::size_t symbol_by
 
 void StationForwarder::enqueue_batch(RelayedBatch entry) {
   // The queues are in deadline order, and bulk data is usually overdue here. No later node needs the true deadline.
-  if (entry.batch.header.is_express) entry.batch.header.deadline = entry.arrival_time - kExpressLead;
+  if (entry.batch.header.is_express) entry.batch.header.deadline = entry.arrival_time - kExpressAdvance;
   const std::optional<PortIndex> port = selector_.select_port(entry.batch.header.destination);
   (port ? queues_[*port] : queues_.back()).push(std::move(entry));
 }

@@ -82,7 +82,7 @@ Result<std::string> select_start_time(const ReleaseOptions& options, StoreBacken
   ASSIGN_OR_RETURN(const auto option_time, parse_time_option("--since", options.start_time));
   const WallTime start_time = option_time.value_or(WallTime());
   const std::string key = fmt::format("{}/{}", kDeliveryStartArea, *options.tenant);
-  ASSIGN_OR_RETURN(const std::string text, records.elect_record(key, format_timestamp(start_time)));
+  ASSIGN_OR_RETURN(const std::string text, records.register_record(key, format_timestamp(start_time)));
   RETURN_IF_ERROR(records.sync_records(get_parent_path(key)));
   ASSIGN_OR_RETURN(const auto first_start_time, parse_time_option("the store's record " + key, text));
   return format_timestamp(std::min(start_time, first_start_time.value_or(start_time)));

@@ -63,7 +63,7 @@ Result<std::string> TenantDelivery::copy_release(const LedgerRecord& record) {
   if (!text) {
     ASSIGN_OR_RETURN(path, select_path(record));
     ASSIGN_OR_RETURN(text, stage_copy(record, *path));
-    ASSIGN_OR_RETURN(text, records_.elect_record(key, *text));
+    ASSIGN_OR_RETURN(text, records_.register_record(key, *text));
   }
   // Another process may have finished the delivery, and removed its copy record, since the caller's check.
   ASSIGN_OR_RETURN(auto finished_location, records_.read_record(context_.get_key(file_id, "finished")));

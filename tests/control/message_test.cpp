@@ -31,10 +31,10 @@ control::Message make_complete_message() {
   control::Announcement& announcement = *message.add_announcements();
   announcement.set_validity_ms(10);
   announcement.set_summary(summary.SerializeAsString());
-  control::Delivery& delivery = *message.add_deliveries();
-  delivery.set_period_ms(200);
-  delivery.add_entries()->set_descendant_count(1);
-  delivery.add_entries();
+  control::Distribution& distribution = *message.add_distributions();
+  distribution.set_period_ms(200);
+  distribution.add_entries()->set_descendant_count(1);
+  distribution.add_entries();
   message.add_usage_replies()->add_route(1);
   return message;
 }
@@ -90,10 +90,10 @@ TEST_F(ControlMessageTest, MalformedMessageChangesNothing) {
       [](Message& message) { message.mutable_ground_route()->set_distance(UINT32_MAX); },
       [](Message& message) { message.mutable_uplink_route()->set_distance(UINT32_MAX); },
       [](Message& message) { message.mutable_reports(0)->mutable_satellite()->mutable_flows(0)->set_min_rate(NAN); },
-      [](Message& message) { message.mutable_deliveries(0)->mutable_entries(1)->set_descendant_count(1); },
-      [](Message& message) { message.mutable_deliveries(0)->clear_entries(); },
-      [](Message& message) { message.mutable_deliveries(0)->set_period_ms(0); },
-      [](Message& message) { message.mutable_deliveries(0)->mutable_shares()->add_shares(1); }};
+      [](Message& message) { message.mutable_distributions(0)->mutable_entries(1)->set_descendant_count(1); },
+      [](Message& message) { message.mutable_distributions(0)->clear_entries(); },
+      [](Message& message) { message.mutable_distributions(0)->set_period_ms(0); },
+      [](Message& message) { message.mutable_distributions(0)->mutable_shares()->add_shares(1); }};
   ASSERT_TRUE(parse_control_message(encode_protobuf(make_complete_message())));
 
   Controller& controller = mesh.get_controller(0);

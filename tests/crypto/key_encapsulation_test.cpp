@@ -14,7 +14,7 @@ Bytes decode_hex(const std::string& text) {
 OpensslPointer<EVP_PKEY> make_p256_key(const std::string& scalar) {
   const Bytes encoded = decode_hex("30310201010420" + scalar + "a00a06082a8648ce3d030107");  // RFC 5915.
   const std::uint8_t* position = encoded.data();
-  return adopt_object(d2i_PrivateKey(EVP_PKEY_EC, nullptr, &position, std::ssize(encoded)));
+  return own_object(d2i_PrivateKey(EVP_PKEY_EC, nullptr, &position, std::ssize(encoded)));
 }
 
 TEST(KeyEncapsulationTest, MatchesTheTestVectorOfRfc9180) {

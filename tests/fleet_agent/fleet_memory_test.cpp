@@ -1,8 +1,8 @@
 // What the fleet remembers about its stores and its nodes.
 #include <gtest/gtest.h>
 
-#include "fleet_agent/node_roster.hpp"
-#include "fleet_agent/store_witness.hpp"
+#include "fleet_agent/node_registry.hpp"
+#include "fleet_agent/store_checkpoint_replica.hpp"
 #include "fleet_channel/fleet.pb.h"
 #include "testbed/virtual_fleet/test_fleet.hpp"
 
@@ -17,15 +17,16 @@ KnownStores make_stores(std::uint64_t head) {
 }
 
 auto has_head(std::uint64_t head) {
-  return [=](TestFleetNode& node) { return node.agent->get_store_witness().get_stores() == make_stores(head); };
+  return
+      [=](TestFleetNode& node) { return node.agent->get_store_checkpoint_replica().get_stores() == make_stores(head); };
 }
 
 void announce_head(TestFleet& fleet, std::uint64_t head) {
-  fleet.nodes[0].agent->get_store_witness().merge_stores(make_stores(head));
+  fleet.nodes[0].agent->get_store_checkpoint_replica().merge_stores(make_stores(head));
   fleet.nodes[0].has_input = true;
 }
 
-TEST(StoreWitnessTest, HeadsOfEightBusyGroundNodesSpreadInUnder100BitsPerSecond) {
+TEST(StoreCheckpointReplicaTest, HeadsOfEightBusyGroundNodesSpreadInUnder100BitsPerSecond) {
   TestFleet fleet(3);
   fleet.connect_nodes(0, 1);
   fleet.connect_nodes(1, 2);
@@ -37,7 +38,7 @@ TEST(StoreWitnessTest, HeadsOfEightBusyGroundNodesSpreadInUnder100BitsPerSecond)
   EXPECT_TRUE(fleet.run_until_all(61s, has_head(600)));
 }
 
-TEST(StoreWitnessTest, SurvivesPowerLossAndReplacesDamagedFileFromNeighbor) {
+TEST(StoreCheckpointReplicaTest, SurvivesPowerLossAndReplacesDamagedFileFromNeighbor) {
   TestFleet fleet(2);
   fleet.connect_nodes(0, 1);
   announce_head(fleet, 5);
@@ -45,46 +46,46 @@ TEST(StoreWitnessTest, SurvivesPowerLossAndReplacesDamagedFileFromNeighbor) {
   ASSERT_TRUE(fleet.nodes[0].disk.flip_bit("state/fleet/stores.1"));
   fleet.restart_node(0);
   fleet.restart_node(1);
-  EXPECT_TRUE(fleet.nodes[0].agent->get_store_witness().get_stores().empty());
+  EXPECT_TRUE(fleet.nodes[0].agent->get_store_checkpoint_replica().get_stores().empty());
   fleet.connect_nodes(0, 1);
   EXPECT_TRUE(fleet.run_until_all(1s, has_head(5)));
 }
 
-class NodeRosterTest : public testing::Test {
+class NodeRegistryTest : public testing::Test {
  protected:
-  /// Returns whether the roster then reports a duplicate.
+  /// Returns whether the registry then reports a duplicate.
   bool receive_announcement(std::uint32_t instance, Duration uptime, Duration arrival_time) {
     fleet::NodeAnnouncement announcement;
     announcement.set_id(1);
     announcement.set_name("satellite");
     announcement.set_instance(instance);
     announcement.set_uptime_ms(uptime / 1ms);
-    EXPECT_TRUE(roster_.handle_announcement(0, announcement));
-    roster_.poll(TimePoint(arrival_time));
-    return roster_.get_entries().front().is_duplicated;
+    EXPECT_TRUE(registry_.handle_announcement(0, announcement));
+    registry_.poll(TimePoint(arrival_time));
+    return registry_.get_entries().front().is_duplicated;
   }
 
   TestFleetNode transport_{9};
   const NodeIdentity identity_{9, Role::Ground, "ground"};
   OperationsRouter router_{identity_, transport_, /*seed=*/1};
-  NodeRoster roster_{identity_, 1, "", router_};
+  NodeRegistry registry_{identity_, 1, "", router_};
 };
 
-TEST_F(NodeRosterTest, ReportsOverlappingProcessesUntilOneHasEnded) {
+TEST_F(NodeRegistryTest, ReportsOverlappingProcessesUntilOneHasEnded) {
   EXPECT_FALSE(receive_announcement(1, 100s, 100s));
   EXPECT_FALSE(receive_announcement(2, 8s, 110s));
   EXPECT_TRUE(receive_announcement(1, 160s, 160s));
   EXPECT_FALSE(receive_announcement(1, 300s, 300s));
 }
 
-TEST_F(NodeRosterTest, RestartIsNoDuplicateIfTheOnlyOldAnnouncementWasDelayed) {
+TEST_F(NodeRegistryTest, RestartIsNoDuplicateIfTheOnlyOldAnnouncementWasDelayed) {
   EXPECT_FALSE(receive_announcement(1, 8s, 20s));
   EXPECT_FALSE(receive_announcement(2, 4s, 20s));
   EXPECT_FALSE(receive_announcement(2, 16s, 26s));
   EXPECT_FALSE(receive_announcement(2, 32s, 42s));
 }
 
-TEST_F(NodeRosterTest, DelayedAnnouncementOfRestartedNodeIsNoDuplicate) {
+TEST_F(NodeRegistryTest, DelayedAnnouncementOfRestartedNodeIsNoDuplicate) {
   EXPECT_FALSE(receive_announcement(1, 40s, 40s));
   EXPECT_FALSE(receive_announcement(2, 16s, 117s));
   EXPECT_FALSE(receive_announcement(1, 100s, 130s));

@@ -19,7 +19,7 @@ CreditPool run_traffic(std::size_t received_symbols, std::size_t sent_symbols) {
     EXPECT_TRUE(pool.remove_queued(pool.add_received(0, received_symbols), received_symbols));
     pool.add_sent(/*port=*/1, sent_symbols);
     pool.set_unconfirmed(0);
-    EXPECT_TRUE(pool.rebalance(now));
+    EXPECT_TRUE(pool.rebalance_credit(now));
     EXPECT_LE(pool.get_limit(0) + pool.get_limit(1) + pool.get_free_send_symbols(), kCapacity);
   }
   return pool;
@@ -47,7 +47,7 @@ TEST(CreditPoolTest, ALongLinkGetsMoreThanAShortOneOfTheSameRate) {
     pool.remove_queued(pool.add_received(0, 200), 200);
     pool.add_sent(/*port=*/1, 200);
     pool.set_unconfirmed(0);
-    pool.rebalance(now);
+    pool.rebalance_credit(now);
   }
   EXPECT_GT(pool.get_limit(0), 0.7 * kCapacity);
   EXPECT_NEAR(pool.get_required_symbols(), 2000 * 0.55 / 0.75, 20);
@@ -61,7 +61,7 @@ TEST(CreditPoolTest, AFallingLimitLeavesCreditForExpressDataUntilTheQueueDrains)
     for (int step = 0; step < 20; ++step, now += 1s) {
       pool.add_sent(/*port=*/1, 500);
       pool.set_unconfirmed(0);
-      pool.rebalance(now);
+      pool.rebalance_credit(now);
       EXPECT_LE(pool.get_limit(0) + pool.get_limit(1) + pool.get_free_send_symbols(), kCapacity);
     }
   };
@@ -83,7 +83,7 @@ TEST(CreditPoolTest, ALateSessionGetsCreditWhileTheTrafficOfOtherPortsFluctuates
       const std::size_t symbol_count = random.draw_below(100);
       pool.remove_queued(pool.add_received(port, symbol_count), symbol_count);
     }
-    pool.rebalance(now);
+    pool.rebalance_credit(now);
   }
   EXPECT_GE(pool.get_limit(kLatePort), 16);
 }
@@ -123,11 +123,11 @@ TEST(CreditPoolTest, DataOfAnEndedSessionStaysChargedAndReleasesNothingToTheNext
   const CreditSource old_session = pool.add_received(0, 1400);
   pool.close_session(0);
   pool.open_session(0);
-  pool.rebalance(TimePoint{1s});
+  pool.rebalance_credit(TimePoint{1s});
   EXPECT_LE(pool.get_limit(0) + pool.get_free_send_symbols(), 600);
   EXPECT_GE(pool.get_free_send_symbols(), kMaxGenerationSymbols);
   EXPECT_FALSE(pool.remove_queued(old_session, 1400));
-  pool.rebalance(TimePoint{2s});
+  pool.rebalance_credit(TimePoint{2s});
   EXPECT_NEAR(pool.get_limit(0) + pool.get_free_send_symbols(), kCapacity - kDrainReserve, 1);
   EXPECT_EQ(pool.get_wake_time(), std::nullopt);
 }

@@ -44,7 +44,7 @@ class ImpairedChannel final : public DatagramSink {
   void send_appended_datagrams(TimePoint now) {
     for (Datagram& datagram : appended_) {
       if (filter && !filter(datagram.get_bytes())) continue;
-      const PacketDelivery delivery = model_.send_packet(datagram.size + datagram.omitted_bytes, now);
+      const PacketTransit delivery = model_.send_packet(datagram.size + datagram.omitted_bytes, now);
       if (delivery.outcome == PacketOutcome::QueueFull) ++overflow_count;
       if (delivery.outcome == PacketOutcome::LinkDown) link_down_bytes += datagram.size + datagram.omitted_bytes;
       OptionalTime arrival;

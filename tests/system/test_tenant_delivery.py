@@ -21,7 +21,7 @@ SECRET = bytes(range(32))
 ThreadingHTTPServer.request_queue_size = 128
 
 
-class Site:
+class TenantFixture:
     def __init__(self, fleet):
         self.directory = fleet.directory
         self.source = fleet.add_chain()
@@ -46,7 +46,7 @@ class Site:
 
 @pytest.fixture
 def site(fleet):
-    return Site(fleet)
+    return TenantFixture(fleet)
 
 
 def read_tree(directory):

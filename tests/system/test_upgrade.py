@@ -19,7 +19,7 @@ FILE_SIZES = [0, 1000, 100_000, 9_000_000]
 PLAN = "start_s,end_s,node_a,terminal_a,node_b,terminal_b,rate_mbps\n0,3600,source,0,station,0,100\n"
 
 
-class Site:
+class UpgradeFixture:
     """A satellite with a watched directory, a station and a ground node."""
 
     def __init__(self, fleet, minio):
@@ -85,7 +85,7 @@ def site(request, released_binary):
         if minio:
             cleanup.callback(minio.kill_process)
             minio.start_process()
-        yield Site(fleet, minio)
+        yield UpgradeFixture(fleet, minio)
 
 
 def write_released_state(site):
@@ -146,7 +146,7 @@ def test_state_of_a_released_version_opens_whole_and_its_transfers_finish(site, 
 
 def test_files_that_a_released_version_committed_but_did_not_publish_finish(released_binary, monkeypatch):
     with create_fleet() as fleet:
-        site = Site(fleet, minio=None)
+        site = UpgradeFixture(fleet, minio=None)
         fleet.start_nodes()
         tenant_path = fleet.store_directory / TENANT
         tenant_path.touch()  # Makes each publication fail.
@@ -172,7 +172,7 @@ def test_files_that_a_released_version_committed_but_did_not_publish_finish(rele
 
 def test_operator_resolves_missing_files_that_a_released_version_committed(released_binary, monkeypatch):
     with create_fleet() as fleet:
-        site = Site(fleet, minio=None)
+        site = UpgradeFixture(fleet, minio=None)
         fleet.start_nodes()
         tenant_path = fleet.store_directory / TENANT
         tenant_path.touch()  # Makes each publication fail.
@@ -205,7 +205,7 @@ def test_missing_file_that_format_2_saw_unpublished_is_sent_again(monkeypatch):
         pytest.skip("the last release is not built; run scripts/build-released.sh")
     monkeypatch.setattr(local_fleet, "BINARY", PREVIOUS_BINARY)
     with create_fleet() as fleet:
-        site = Site(fleet, minio=None)
+        site = UpgradeFixture(fleet, minio=None)
         fleet.start_nodes()
         tenant_path = fleet.store_directory / TENANT
         tenant_path.touch()  # Makes each publication fail.

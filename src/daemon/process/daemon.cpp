@@ -10,10 +10,10 @@
 #include "daemon/configuration/configuration.hpp"
 #include "daemon/process/api_servers.hpp"
 #include "daemon/process/change_logger.hpp"
+#include "daemon/process/change_supervisor.hpp"
 #include "daemon/process/fleet_routes.hpp"
 #include "daemon/process/metrics.hpp"
 #include "daemon/process/state_directory.hpp"
-#include "daemon/process/trial_supervisor.hpp"
 #include "daemon/runtime/clock.hpp"
 #include "daemon/runtime/event_loop.hpp"
 #include "daemon/runtime/periodic_thread.hpp"
@@ -54,12 +54,12 @@ class Daemon {
  public:
   /// A reload updates `configuration`. A stop signal sets `is_stopping`.
   Daemon(NodeConfiguration& configuration, Credentials& credentials, const DaemonComponents& components,
-         StateDirectory& state_directory, TrialSupervisor& trials, std::atomic<bool>& is_stopping)
+         StateDirectory& state_directory, ChangeSupervisor& change_supervisor, std::atomic<bool>& is_stopping)
       : configuration_(configuration),
         credentials_(credentials),
         components_(components),
         state_directory_(state_directory),
-        trials_(trials),
+        change_supervisor_(change_supervisor),
         is_stopping_(is_stopping),
         workers_(configuration.worker_thread_count.value_or(
                      std::max(kOtherWorkerCount, kWorkerCountPerStore * configuration.store.locations.size())),
@@ -77,13 +77,13 @@ class Daemon {
   Result<> run() {
     RETURN_IF_ERROR(open_network());
     const RoleFactory& open_role = components_.role_factories.at(credentials_.get_identity().role);
-    ASSIGN_OR_RETURN(role_, open_role({configuration_, environment_, tasks_, trials_}));
+    ASSIGN_OR_RETURN(role_, open_role({configuration_, environment_, tasks_, change_supervisor_}));
     node_ = &role_->get_node();
     loop_.emplace(*node_, *network_, tasks_, configuration_.node.poll_interval, environment_.wall_clock);
     state_directory_.refresh_binding();
     RETURN_IF_ERROR(start_servers());
     faults_.record_result("state_directory", state_directory_.get_fault());
-    faults_.record_result("settings", trials_.get_status());
+    faults_.record_result("settings", change_supervisor_.get_status());
     telemetry_.emplace(node_->get_fleet_agent().get_operations_router());
     component_checker_ = start_periodic_thread(kComponentCheckInterval, [this] { return check_components(); });
     const auto stop_daemon = [this] {
@@ -105,7 +105,7 @@ class Daemon {
       change_logger.log_changes([this] { return get_statistics(); }, now);
     });
     const char* restart_event =
-        trials_.needs_restart(TimePoint::clock::now()) ? "node_restarting" : "state_directory_changed";
+        change_supervisor_.needs_restart(TimePoint::clock::now()) ? "node_restarting" : "state_directory_changed";
     log_event(LogLevel::Info, is_stopping_ ? "node_stopping" : restart_event);
     return {};
   }
@@ -151,7 +151,7 @@ class Daemon {
 
   /// Retries the components that have failed, and may block. Returns false once the node must load its state again.
   bool check_components() {
-    if (trials_.needs_restart(TimePoint::clock::now()) || state_directory_.refresh_lock()) {
+    if (change_supervisor_.needs_restart(TimePoint::clock::now()) || state_directory_.refresh_lock()) {
       stop_loop();
       return false;
     }
@@ -221,7 +221,8 @@ class Daemon {
   /// A failure remains a fault until the next reload, because the file no longer describes the running node.
   Result<> reload_configuration() {
     const std::scoped_lock lock(reload_mutex_);
-    Result<> result = trials_.load_configuration().and_then(std::bind_front(&Daemon::apply_configuration, this));
+    Result<> result =
+        change_supervisor_.load_configuration().and_then(std::bind_front(&Daemon::apply_configuration, this));
     if (result) {
       log_event(LogLevel::Info, "configuration_reloaded");
     } else {
@@ -270,7 +271,7 @@ class Daemon {
   Credentials& credentials_;
   const DaemonComponents& components_;
   StateDirectory& state_directory_;
-  TrialSupervisor& trials_;
+  ChangeSupervisor& change_supervisor_;
   std::atomic<bool>& is_stopping_;
   const TimePoint start_time_ = TimePoint::clock::now();
   std::mutex reload_mutex_;
@@ -304,7 +305,7 @@ class Daemon {
 };
 
 /// Builds the node anew whenever its state directory changes, so that it never mixes the state of two directories, and
-/// at the start and the rollback of each trial.
+/// at the start and the rollback of each change.
 Result<> run_until_stop_signal(NodeConfiguration& configuration, std::unique_ptr<Credentials> credentials,
                                const DaemonComponents& components) {
   std::vector<std::string> mount_points = list_required_mount_points("/etc/fstab", configuration.state_directory);
@@ -315,12 +316,13 @@ Result<> run_until_stop_signal(NodeConfiguration& configuration, std::unique_ptr
   StateDirectory state_directory(configuration.state_directory, std::move(mount_points), std::move(binding));
   if (const Result<>& status = state_directory.get_status(); !status && status.error().code == ErrorCode::Conflict)
     return status;
-  TrialSupervisor trials(configuration, credentials, components.emulation);
+  ChangeSupervisor change_supervisor(configuration, credentials, components.emulation);
   for (std::atomic<bool> is_stopping = false; !is_stopping;) {
-    trials.prepare_start(state_directory.get_access_path(), TimePoint::clock::now());
+    change_supervisor.prepare_start(state_directory.get_access_path(), TimePoint::clock::now());
     configure_log(configuration.log);
-    Result<> result = Daemon(configuration, *credentials, components, state_directory, trials, is_stopping).run();
-    if (!result && !trials.handle_start_failure(result.error())) return result;
+    Result<> result =
+        Daemon(configuration, *credentials, components, state_directory, change_supervisor, is_stopping).run();
+    if (!result && !change_supervisor.handle_start_failure(result.error())) return result;
   }
   return {};
 }

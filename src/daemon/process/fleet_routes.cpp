@@ -5,7 +5,7 @@
 #include "daemon/http/request_parameters.hpp"
 #include "daemon/runtime/task_queue.hpp"
 #include "fleet_agent/fleet_agent.hpp"
-#include "fleet_agent/node_roster.hpp"
+#include "fleet_agent/node_registry.hpp"
 #include "fleet_documents/policy_replica.hpp"
 
 namespace crossflow {
@@ -65,7 +65,7 @@ std::string encode_fleet_report(const NodeIdentity& identity, const FleetAgent& 
   }
   for (const auto& [id, name] : agent.get_policy_replica().get_revocations())
     report["revoked"].push_back({{"id", id}, {"name", name}});
-  for (const RosterEntry& entry : agent.get_roster().get_entries())
+  for (const RegistryEntry& entry : agent.get_registry().get_entries())
     report["nodes"].push_back({{"id", entry.id},
                                {"name", entry.name},
                                {"port_count", entry.port_count},

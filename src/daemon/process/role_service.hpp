@@ -14,7 +14,7 @@ namespace crossflow {
 class HttpRouter;
 class Node;
 class TaskQueue;
-class TrialSupervisor;
+class ChangeSupervisor;
 struct NodeConfiguration;
 struct NodeEnvironment;
 struct NodeReport;
@@ -25,7 +25,7 @@ struct RoleEnvironment {
   const NodeConfiguration& configuration;
   const NodeEnvironment& node;
   TaskQueue& tasks;
-  TrialSupervisor& trials;
+  ChangeSupervisor& change_supervisor;
 };
 
 /// Runs on the node's thread, except where a member states otherwise.

@@ -5,8 +5,8 @@
 #include "api/guarded_file.hpp"
 #include "api/protected_files.hpp"
 #include "daemon/configuration/rotated_key.hpp"
+#include "daemon/process/change_supervisor.hpp"
 #include "daemon/process/state_binding.hpp"
-#include "daemon/process/trial_supervisor.hpp"
 #include "daemon/satellite/transfer_service.hpp"
 #include "fleet_documents/signed_document.hpp"
 
@@ -167,22 +167,22 @@ Result<std::string> fetch_logs(const commands::FetchLogs& request) {
   return text;
 }
 
-Result<> request_trial(TrialSupervisor& trials, const VerifiedCommand& command) {
+Result<> request_change(ChangeSupervisor& change_supervisor, const VerifiedCommand& command) {
   if (command.body.has_install_certificate()) {
     const commands::InstallCertificate& request = command.body.install_certificate();
-    return trials.request_key_trial(command.id, request.certificate(), request.rollback_timeout_s() * 1s);
+    return change_supervisor.request_key_change(command.id, request.certificate(), request.rollback_timeout_s() * 1s);
   }
   const commands::ChangeSettings& request = command.body.change_settings();
   SettingOverrides changes;
   for (const auto& assignment : request.assignments()) changes[assignment.key()] = assignment.value();
-  return trials.request_settings_trial(command.id, changes, request.rollback_timeout_s() * 1s);
+  return change_supervisor.request_settings_change(command.id, changes, request.rollback_timeout_s() * 1s);
 }
 
-/// The first copy of the command starts the trial, and a copy that reaches the restarted node confirms it.
-std::optional<Result<std::string>> advance_trial(TrialSupervisor& trials, const CommandAttempt& attempt) {
+/// The first copy of the command starts the change, and a copy that reaches the restarted node confirms it.
+std::optional<Result<std::string>> advance_change(ChangeSupervisor& change_supervisor, const CommandAttempt& attempt) {
   const Result<bool> is_confirmed = attempt.is_resumed
-                                        ? trials.confirm_trial(attempt.command.id, attempt.has_round_trip)
-                                        : request_trial(trials, attempt.command).map([] { return false; });
+                                        ? change_supervisor.confirm_change(attempt.command.id, attempt.has_round_trip)
+                                        : request_change(change_supervisor, attempt.command).map([] { return false; });
   if (is_confirmed && !*is_confirmed) return std::nullopt;
   return is_confirmed.map(
       [](bool) { return std::string("the satellite has restarted with the change, and keeps it"); });
@@ -213,11 +213,11 @@ std::optional<Result<std::string>> run_command_action(const CommandResources& re
       return create_pending_key(resources.configuration);
     case Command::kInstallCertificate: {
       // The old key is revoked after a success, so that must wait for the second copy of the new one.
-      auto result = advance_trial(resources.trials, attempt);
+      auto result = advance_change(resources.change_supervisor, attempt);
       return result && *result && !replicate_rotated_key(resources.configuration) ? std::nullopt : result;
     }
     case Command::kChangeSettings:
-      return advance_trial(resources.trials, attempt);
+      return advance_change(resources.change_supervisor, attempt);
     default:
       return make_error(ErrorCode::UnsupportedFormat, "the satellite's version does not have this command");
   }

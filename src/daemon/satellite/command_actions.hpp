@@ -8,13 +8,13 @@ namespace crossflow {
 class ProtectedFiles;
 class TaskQueue;
 class TransferService;
-class TrialSupervisor;
+class ChangeSupervisor;
 struct NodeConfiguration;
 
 struct CommandResources {
   const NodeConfiguration& configuration;
   TaskQueue& tasks;
-  TrialSupervisor& trials;
+  ChangeSupervisor& change_supervisor;
   TransferService& transfers;
   ProtectedFiles& protected_files;
 };

@@ -36,9 +36,9 @@ Result<EventPage> TransferEvents::wait_for_events(std::string_view cursor, TimeP
   } else {
     page.has_gap = !cursor.empty();
   }
-  const auto has_news = [&] { return page.has_gap || sequence < end_sequence_; };
-  has_changed_.wait_until(lock, deadline, [&] { return has_news() || is_closed_; });
-  if (is_closed_ && !has_news()) return make_error(ErrorCode::Unavailable, "the node is shutting down");
+  const auto has_new_events = [&] { return page.has_gap || sequence < end_sequence_; };
+  has_changed_.wait_until(lock, deadline, [&] { return has_new_events() || is_closed_; });
+  if (is_closed_ && !has_new_events()) return make_error(ErrorCode::Unavailable, "the node is shutting down");
 
   const std::uint64_t first_sequence = end_sequence_ - events_.size();
   page.has_gap |= sequence < first_sequence;

@@ -1,7 +1,7 @@
 #include "node/common/node.hpp"
 
 #include "fleet_agent/fleet_agent.hpp"
-#include "fleet_agent/node_roster.hpp"
+#include "fleet_agent/node_registry.hpp"
 #include "forwarding/routed_message.hpp"
 #include "node/common/node_seeds.hpp"
 #include "node/common/node_statistics.hpp"
@@ -78,7 +78,7 @@ NodeId Node::get_id() const { return ports_->get_identity().id; }
 
 void Node::on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint /*now*/) {
   fleet_agent_->handle_session_change(port, peer != nullptr ? std::optional(peer->role) : std::nullopt);
-  fleet_agent_->get_roster().set_neighbor_id(port, peer != nullptr ? std::optional(peer->id) : std::nullopt);
+  fleet_agent_->get_registry().set_neighbor_id(port, peer != nullptr ? std::optional(peer->id) : std::nullopt);
 }
 
 void Node::on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) {

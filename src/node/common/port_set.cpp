@@ -159,7 +159,7 @@ void PortSet::rebalance_credit(TimePoint now) {
     const LinkStatus& status = get_status(port);
     credit_pool_.set_link_timing(port, status.send_hold_time, status.receive_hold_time, status.confirmed_send_time);
   }
-  credit_pool_.rebalance(now);
+  credit_pool_.rebalance_credit(now);
   const std::size_t free_send_symbols = credit_pool_.get_free_send_symbols();
   for (PortIndex port = 0; port < size(); ++port) {
     ports_[port].link.set_receive_limit(credit_pool_.get_limit(port));

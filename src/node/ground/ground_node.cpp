@@ -23,7 +23,7 @@ Result<std::unique_ptr<GroundNode>> GroundNode::open(const NodeSettings& setting
 GroundNode::GroundNode(const NodeSettings& settings, const NodeEnvironment& environment, const GroundStores& stores,
                        ReceiverObserver* observer, TimePoint now)
     : Node(settings, environment, now),
-      supervisor_(stores, environment.credentials.get_identity().id, get_fleet_agent().get_store_witness(),
+      supervisor_(stores, environment.credentials.get_identity().id, get_fleet_agent().get_store_checkpoint_replica(),
                   environment.executor, now),
       receiver_({.symbol_format = settings.symbol_format,
                  .scratch_directory = environment.state_directory + "/scratch",
@@ -72,7 +72,7 @@ void GroundNode::poll_role(TimePoint now) {
   while (std::optional<GroundReply> reply = receiver_.poll_reply()) {
     // The station that carries a receipt learns of the history entry behind it.
     if (!reply->route.arrival_ports.empty())
-      get_fleet_agent().get_store_witness().flush_port(reply->route.arrival_ports.back(), now);
+      get_fleet_agent().get_store_checkpoint_replica().flush_port(reply->route.arrival_ports.back(), now);
     forward_reply({.route = std::move(reply->route), .reply_payload = std::move(reply->payload)}, now);
   }
   announce_store_state(now);
@@ -85,7 +85,7 @@ void GroundNode::poll_role(TimePoint now) {
 void GroundNode::admit_early_inputs(TimePoint now) {
   for (auto next = early_inputs_.begin(); next != early_inputs_.end();) {
     const auto entry = next++;
-    if (!get_fleet_agent().get_store_witness().has_received_message(entry->first)) continue;
+    if (!get_fleet_agent().get_store_checkpoint_replica().has_received_message(entry->first)) continue;
     supervisor_.allow_announcements();
     EarlyInput input = std::move(early_inputs_.extract(entry).mapped());
     for (RelayedBatch& batch : input.batches) on_batch(std::move(batch), now);
@@ -104,7 +104,7 @@ void GroundNode::announce_store_state(TimePoint now) {
 }
 
 void GroundNode::on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) {
-  relay_.forget_station(port);
+  relay_.remove_station(port);
   Node::on_session_change(port, peer, now);
   announced_states_[port] = StoreState::Working;
   // End-to-end repair replaces these batches.
@@ -144,7 +144,7 @@ void GroundNode::route_tunnel_request(RoutedMessage request, TimePoint now) {
 
 void GroundNode::on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) {
   if (channel != MessageChannel::Control) return Node::on_message(port, channel, message, now);
-  if (std::optional<Bytes> answer = usage_board_.handle_message(message, now))
+  if (std::optional<Bytes> answer = usage_aggregator_.handle_message(message, now))
     get_ports().get_link(port).send_message(channel, std::move(*answer), now);
 }
 

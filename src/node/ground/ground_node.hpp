@@ -57,7 +57,7 @@ class GroundNode final : public Node {
   Receiver receiver_;
   std::vector<StoreState> announced_states_;  ///< By port.
   std::vector<WithheldCredit> withheld_credits_;
-  UsageBoard usage_board_;
+  UsageAggregator usage_aggregator_;
   WallClock wall_clock_;
   std::uint64_t received_symbol_hops_ = 0;
   GroundRelay relay_{get_id(), get_ports()};

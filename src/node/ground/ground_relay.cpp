@@ -23,11 +23,11 @@ bool GroundRelay::handle_message(PortIndex port, ByteView message) {
   if (!parsed || !parsed->has_station_report()) return false;
   const backhaul::StationReport& report = parsed->station_report();
   set_ground_nodes(port, {report.ground_nodes().begin(), report.ground_nodes().end()});
-  stations_[port].heard_terminals = {report.heard_terminals().begin(), report.heard_terminals().end()};
+  stations_[port].detected_terminals = {report.detected_terminals().begin(), report.detected_terminals().end()};
   return true;
 }
 
-void GroundRelay::forget_station(PortIndex port) {
+void GroundRelay::remove_station(PortIndex port) {
   set_ground_nodes(port, {});
   stations_[port] = {};
 }

@@ -24,13 +24,13 @@ class GroundRelay {
   /// Takes a message of MessageChannel::Backhaul. Returns false if its kind is unknown.
   bool handle_message(PortIndex port, ByteView message);
   /// Call it when a session starts or ends. Calls no link.
-  void forget_station(PortIndex port);
+  void remove_station(PortIndex port);
 
   /// Returns the owner of `address`, if that is another node and the station at `arrival_port` does not reach it.
   [[nodiscard]] std::optional<NodeId> find_missed_owner(PortIndex arrival_port, GroundAddress address) const;
   [[nodiscard]] std::optional<PortIndex> find_station(NodeId owner) const;
   [[nodiscard]] bool hears_terminal(PortIndex port, TerminalId terminal) const {
-    return stations_[port].heard_terminals.contains(terminal);
+    return stations_[port].detected_terminals.contains(terminal);
   }
 
   /// The batch keeps its credit until it leaves. Calls no link.
@@ -43,7 +43,7 @@ class GroundRelay {
  private:
   struct Station {
     std::set<NodeId> ground_nodes;
-    std::set<TerminalId> heard_terminals;
+    std::set<TerminalId> detected_terminals;
     bool has_credit_request = false;
   };
 

@@ -18,9 +18,9 @@ bool is_routine_progress(const KnownStores& previous, const KnownStores& current
 
 }  // namespace
 
-StoreSupervisor::StoreSupervisor(GroundStores stores, NodeId node, StoreWitness& witness, Executor& executor,
-                                 TimePoint now)
-    : node_(node), witness_(witness), executor_(executor), poll_time_(now) {
+StoreSupervisor::StoreSupervisor(GroundStores stores, NodeId node, StoreCheckpointReplica& checkpoints,
+                                 Executor& executor, TimePoint now)
+    : node_(node), checkpoints_(checkpoints), executor_(executor), poll_time_(now) {
   std::vector<std::unique_ptr<DeliveryStore>> owned_stores;
   for (StoreLocation& location : stores.locations) {
     auto store = std::make_unique<GuardedStore>(
@@ -37,11 +37,11 @@ void StoreSupervisor::allow_announcements() {
 }
 
 void StoreSupervisor::pass_known_stores(WallTime wall_time) {
-  if (passed_version_ == witness_.get_version()) return;
-  const bool is_urgent = passed_version_ < witness_.get_session_start_version() ||
-                         !is_routine_progress(passed_stores_, witness_.get_stores(), node_);
-  passed_stores_ = witness_.get_stores();
-  passed_version_ = witness_.get_version();
+  if (passed_version_ == checkpoints_.get_version()) return;
+  const bool is_urgent = passed_version_ < checkpoints_.get_session_start_version() ||
+                         !is_routine_progress(passed_stores_, checkpoints_.get_stores(), node_);
+  passed_stores_ = checkpoints_.get_stores();
+  passed_version_ = checkpoints_.get_version();
   for (const SupervisedStore& supervised : stores_)
     supervised.store->set_known_stores(passed_stores_, is_urgent, wall_time);
 }
@@ -61,7 +61,7 @@ void StoreSupervisor::poll(TimePoint now, WallTime wall_time) {
     monitor_->set_closed(index, condition.fault && !condition.identity);
     if (!may_announce_) continue;
     const KnownStores announcement = supervised.store->get_announcement();
-    if (merge_known_stores(passed_stores_, announcement)) witness_.merge_stores(announcement);
+    if (merge_known_stores(passed_stores_, announcement)) checkpoints_.merge_stores(announcement);
   }
   pass_known_stores(wall_time);
 }

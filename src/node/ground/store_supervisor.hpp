@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/component_fault.hpp"
-#include "fleet_agent/store_witness.hpp"
+#include "fleet_agent/store_checkpoint_replica.hpp"
 #include "storage/rollback_detection/guarded_store.hpp"
 #include "transfer/ground/store_monitor.hpp"
 
@@ -29,7 +29,8 @@ class StoreSupervisor {
   using AdoptionCallback = std::function<void(Result<std::vector<std::string>>)>;
 
   /// The referenced objects must outlive the supervisor.
-  StoreSupervisor(GroundStores stores, NodeId node, StoreWitness& witness, Executor& executor, TimePoint now);
+  StoreSupervisor(GroundStores stores, NodeId node, StoreCheckpointReplica& checkpoints, Executor& executor,
+                  TimePoint now);
 
   /// Must precede the first poll. `monitor` gets the results of the checks.
   void set_monitor(StoreMonitor& monitor) { monitor_ = &monitor; }
@@ -62,7 +63,7 @@ class StoreSupervisor {
   void start_check(std::size_t index, TimePoint now);
 
   const NodeId node_;
-  StoreWitness& witness_;
+  StoreCheckpointReplica& checkpoints_;
   Executor& executor_;
   std::vector<SupervisedStore> stores_;
   std::unique_ptr<DeliveryStore> combined_store_;  // Owns the stores.

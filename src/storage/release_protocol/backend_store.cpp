@@ -101,16 +101,16 @@ class BackendStore final : public DeliveryStore {
     RETURN_IF_ERROR(content_handler_.validate_size(content, file.get_segment_size(index)));
     ASSIGN_OR_RETURN(WriteTarget target, find_write_target(file));
     if (target.record) return DeliveryStatus{.record = std::move(target.record)};
-    const Election& election = target.election;
-    hash_steps_.add_step(election.upload.attempt, file, index, hash);
-    const Result<SegmentWrite> write = uploads_.start_write(election, index, hash)
-                                           ? backend_->write_segment(election.upload, file, index, hash, content)
+    const Registration& registration = target.registration;
+    hash_steps_.add_step(registration.upload.attempt, file, index, hash);
+    const Result<SegmentWrite> write = uploads_.start_write(registration, index, hash)
+                                           ? backend_->write_segment(registration.upload, file, index, hash, content)
                                            : SegmentWrite{WriteOutcome::HashConflict};
     if (!write || write->outcome != WriteOutcome::Stored)
-      RETURN_IF_ERROR(handle_write_failure(election, index, write, now));
-    ASSIGN_OR_RETURN(DeliveryStatus status, get_status_after_write(election, index, write->entity_tag, now));
+      RETURN_IF_ERROR(handle_write_failure(registration, index, write, now));
+    ASSIGN_OR_RETURN(DeliveryStatus status, get_status_after_write(registration, index, write->entity_tag, now));
     // The write may have recreated progress records after a concurrent release or cancel removed them.
-    if (status.record) std::ignore = staging_.retire_attempt(election.upload.attempt);
+    if (status.record) std::ignore = staging_.retire_attempt(registration.upload.attempt);
     return status;
   }
 
@@ -118,16 +118,16 @@ class BackendStore final : public DeliveryStore {
     RETURN_IF_ERROR(validate_layout(file));
     ASSIGN_OR_RETURN(WriteTarget target, find_write_target(file));
     if (target.record) return DeliveryStatus{.record = std::move(target.record)};
-    RETURN_IF_ERROR(staging_.write_manifest(target.election.upload.attempt, manifest));
-    uploads_.set_manifest(target.election, manifest);
+    RETURN_IF_ERROR(staging_.write_manifest(target.registration.upload.attempt, manifest));
+    uploads_.set_manifest(target.registration, manifest);
     return DeliveryStatus{.has_manifest = true};
   }
 
   Result<Bytes> read_manifest(const DeliveryKey& key) override {
     if (auto manifest = uploads_.find_manifest(key)) return std::move(*manifest);
-    ASSIGN_OR_RETURN(const auto election, staging_.find_election(key));
-    if (election) {
-      ASSIGN_OR_RETURN(const auto manifest, staging_.read_manifest(election->upload.attempt));
+    ASSIGN_OR_RETURN(const auto registration, staging_.find_registration(key));
+    if (registration) {
+      ASSIGN_OR_RETURN(const auto manifest, staging_.read_manifest(registration->upload.attempt));
       if (manifest) return to_bytes(as_byte_view(*manifest));
     }
     return make_error(ErrorCode::NotFound, "no manifest is staged for {}/{}", key.file.tenant, key.file.file_id);
@@ -146,8 +146,9 @@ class BackendStore final : public DeliveryStore {
 
   Result<DeliveryStatus> get_status(const DeliveryKey& key, WallTime now) override {
     // The ledger is read last, so that progress removed by a concurrent release is not reported as lost.
-    ASSIGN_OR_RETURN(const auto election, staging_.find_election(key));
-    const Result<AttemptProgress> progress = election ? staging_.refresh_progress(*election, now) : AttemptProgress{};
+    ASSIGN_OR_RETURN(const auto registration, staging_.find_registration(key));
+    const Result<AttemptProgress> progress =
+        registration ? staging_.refresh_progress(*registration, now) : AttemptProgress{};
     DeliveryStatus status;
     ASSIGN_OR_RETURN(const auto entry, ledger_.finalize_entry(key.file));
     status.is_reading_back = entry && entry->publication.state == PublicationState::Pending;
@@ -156,7 +157,7 @@ class BackendStore final : public DeliveryStore {
     }
     if (status.record) return status;
     RETURN_IF_ERROR(progress);
-    if (!election || !uploads_.add_segments(*election, progress->segments)) uploads_.remove_election(key);
+    if (!registration || !uploads_.add_segments(*registration, progress->segments)) uploads_.remove_registration(key);
     for (const auto& [index, segment] : progress->segments) status.stored_segments.push_back(index);
     status.has_manifest = progress->has_manifest;
     return status;
@@ -173,9 +174,9 @@ class BackendStore final : public DeliveryStore {
   Result<> access_records(const std::function<Result<>(StoreBackend&)>& access) override { return access(*backend_); }
 
   Result<> discard_upload(const DeliveryKey& upload_key) override {
-    uploads_.remove_election(upload_key);
-    ASSIGN_OR_RETURN(const auto election, staging_.find_election(upload_key));
-    return election ? staging_.abandon_election(*election) : Result<>();
+    uploads_.remove_registration(upload_key);
+    ASSIGN_OR_RETURN(const auto registration, staging_.find_registration(upload_key));
+    return registration ? staging_.abandon_registration(*registration) : Result<>();
   }
 
   Result<std::size_t> collect_staging(WallTime now) override { return staging_.collect_attempts(batches_, now); }
@@ -227,7 +228,7 @@ class BackendStore final : public DeliveryStore {
   /// The file's final record, or else the attempt to write to.
   struct WriteTarget {
     std::optional<LedgerRecord> record;
-    Election election;
+    Registration registration;
   };
 
   /// Derived from validated names, unlike record.path.
@@ -263,42 +264,43 @@ class BackendStore final : public DeliveryStore {
 
   /// A receipt does not depend on this cleanup: collect_staging() repeats it and reports errors.
   void remove_staging(const DeliveryKey& key, const LedgerRecord& record) {
-    uploads_.remove_election(key);
+    uploads_.remove_registration(key);
     std::ignore = staging_.remove_staging(key, record);
   }
 
   Result<WriteTarget> find_write_target(const StagedFile& file) {
     return file_locks_.run_exclusively(file.key, [&]() -> Result<WriteTarget> {
-      if (auto election = uploads_.use_election(file)) return WriteTarget{.election = std::move(*election)};
+      if (auto registration = uploads_.use_registration(file))
+        return WriteTarget{.registration = std::move(*registration)};
       WriteTarget target;
       ASSIGN_OR_RETURN(target.record, find_final_record(file.key));
       if (target.record) return target;
-      ASSIGN_OR_RETURN(target.election, staging_.elect_attempt(file));
-      if (!backend_->has_free_reads()) uploads_.add_election(target.election);
+      ASSIGN_OR_RETURN(target.registration, staging_.register_attempt(file));
+      if (!backend_->has_free_reads()) uploads_.add_registration(target.registration);
       return target;
     });
   }
 
   /// Fails if the caller should repeat the write.
-  Result<> handle_write_failure(const Election& election, std::uint32_t index, const Result<SegmentWrite>& write,
-                                WallTime now) {
-    uploads_.remove_election(election.file.key);
+  Result<> handle_write_failure(const Registration& registration, std::uint32_t index,
+                                const Result<SegmentWrite>& write, WallTime now) {
+    uploads_.remove_registration(registration.file.key);
     RETURN_IF_ERROR(write);
-    if (write->outcome == WriteOutcome::HashConflict) return staging_.abandon_election(election);
-    ASSIGN_OR_RETURN(const AttemptProgress progress, staging_.refresh_progress(election, now));
-    return progress.segments.contains(index) ? Result<>() : staging_.abandon_election(election);
+    if (write->outcome == WriteOutcome::HashConflict) return staging_.abandon_registration(registration);
+    ASSIGN_OR_RETURN(const AttemptProgress progress, staging_.refresh_progress(registration, now));
+    return progress.segments.contains(index) ? Result<>() : staging_.abandon_registration(registration);
   }
 
   /// Lists the progress only if the file may be complete, because a list after every write would take quadratic time.
-  Result<DeliveryStatus> get_status_after_write(const Election& election, std::uint32_t index, std::string entity_tag,
-                                                WallTime now) {
-    const StagedFile& file = election.file;
+  Result<DeliveryStatus> get_status_after_write(const Registration& registration, std::uint32_t index,
+                                                std::string entity_tag, WallTime now) {
+    const StagedFile& file = registration.file;
     if (!backend_->has_free_reads()) {
-      auto status = uploads_.finish_write(election, index, std::move(entity_tag));
+      auto status = uploads_.finish_write(registration, index, std::move(entity_tag));
       return status ? std::move(*status) : get_status(file.key, now);
     }
     ASSIGN_OR_RETURN(const bool has_last_claim,
-                     backend_->may_have_segment(election.upload.attempt, file.get_segment_count() - 1));
+                     backend_->may_have_segment(registration.upload.attempt, file.get_segment_count() - 1));
     if (has_last_claim) return get_status(file.key, now);
     ASSIGN_OR_RETURN(auto record, find_final_record(file.key));
     return DeliveryStatus{.record = std::move(record)};
@@ -310,31 +312,31 @@ class BackendStore final : public DeliveryStore {
       Result<DeliveryStatus> status = commit_upload(*upload, file, segment_hashes, release, now);
       // An encrypted part gets a new entity tag each time that any node uploads it, and S3 refuses the old one.
       if (status || status.error().code != ErrorCode::Io) return status;
-      uploads_.remove_election(file.key);
+      uploads_.remove_registration(file.key);
     }
-    ASSIGN_OR_RETURN(const auto election, staging_.find_election(file.key));
-    if (!election) return get_status(file.key, now);
-    ASSIGN_OR_RETURN(AttemptProgress progress, staging_.refresh_progress(*election, now));
-    return commit_upload({*election, std::move(progress.segments)}, file, segment_hashes, release, now);
+    ASSIGN_OR_RETURN(const auto registration, staging_.find_registration(file.key));
+    if (!registration) return get_status(file.key, now);
+    ASSIGN_OR_RETURN(AttemptProgress progress, staging_.refresh_progress(*registration, now));
+    return commit_upload({*registration, std::move(progress.segments)}, file, segment_hashes, release, now);
   }
 
   Result<DeliveryStatus> commit_upload(const UploadProgress& upload, const StagedFile& file,
                                        std::span<const Digest> segment_hashes, const ReleaseInfo& release,
                                        WallTime now) {
     ASSIGN_OR_RETURN(const CommitState state,
-                     prepare_commit(upload.election, upload.segments, file, segment_hashes, release, now));
+                     prepare_commit(upload.registration, upload.segments, file, segment_hashes, release, now));
     if (!state.verified_change_time) {
       ASSIGN_OR_RETURN(DeliveryStatus status, get_status(file.key, now));
       status.is_reading_back |= state.is_complete && !status.record;
       return status;
     }
-    const Attempt& attempt = upload.election.upload.attempt;
+    const Attempt& attempt = upload.registration.upload.attempt;
     const LedgerProposal proposal =
         ledger_.make_proposal(file.get_ledger_key(), release, attempt, *state.verified_change_time);
     ASSIGN_OR_RETURN(LedgerRecord record, std::move(ledger_.commit_records({proposal})[0]));
     if (!backend_->has_free_reads() && record.attempt_id == attempt.id) {
-      uploads_.remove_election(file.key);
-      std::ignore = staging_.remove_released_upload(upload.election, upload.may_have_lease);
+      uploads_.remove_registration(file.key);
+      std::ignore = staging_.remove_released_upload(upload.registration, upload.may_have_lease);
       if (hash_steps_.has_records(file)) std::ignore = backend_->remove_directory(attempt.get_key(kProgressArea));
     } else {
       if (record.attempt_id == attempt.id) std::ignore = backend_->remove_staging_entry(attempt);
@@ -344,13 +346,13 @@ class BackendStore final : public DeliveryStore {
   }
 
   /// A verified attempt is also safe from collection and ready for publication.
-  Result<CommitState> prepare_commit(const Election& election, StoredSegments segments, const StagedFile& file,
+  Result<CommitState> prepare_commit(const Registration& registration, StoredSegments segments, const StagedFile& file,
                                      std::span<const Digest> segment_hashes, const ReleaseInfo& release, WallTime now) {
     const auto abandon = [&] {
-      uploads_.remove_election(file.key);
-      return staging_.abandon_election(election).map([] { return CommitState{}; });
+      uploads_.remove_registration(file.key);
+      return staging_.abandon_registration(registration).map([] { return CommitState{}; });
     };
-    if (election.file != file) return abandon();
+    if (registration.file != file) return abandon();
     std::vector<ContentRange> ranges;
     for (auto& [index, segment] : segments) {
       if (index >= segment_hashes.size() || (segment.hash && segment.hash != segment_hashes[index])) return abandon();
@@ -359,12 +361,12 @@ class BackendStore final : public DeliveryStore {
           {index * file.segment_bytes, file.get_segment_size(index), segment.checksum, segment_hashes[index]});
     }
     if (ranges.size() < segment_hashes.size()) return CommitState{};
-    const Attempt& attempt = election.upload.attempt;
+    const Attempt& attempt = registration.upload.attempt;
     ASSIGN_OR_RETURN(const bool may_commit, staging_.propose_decision(attempt, AttemptDecision::Commit));
     if (!may_commit) return abandon();
     // A collector removes its decision after the content, so only this step shows that the content still exists.
     const auto change_time =
-        backend_->complete_upload(election.upload, file, segments, release.name)
+        backend_->complete_upload(registration.upload, file, segments, release.name)
             .and_then([&](std::unique_ptr<File> content) -> Result<std::optional<ChangeTime>> {
               FileHashCheck check{.sha256 = release.sha256, .are_segments_verified = !content};
               ASSIGN_OR_RETURN(check.steps, hash_steps_.load_steps(attempt, file, ranges));

@@ -9,7 +9,8 @@
 
 namespace crossflow {
 
-/// It only avoids duplicate work, such as six elections for a file's first six segments. No invariant depends on it.
+/// It only avoids duplicate work, such as six registrations for a file's first six segments. No invariant depends on
+/// it.
 class FileLocks {
  public:
   /// Returns `work()`, which must not lock `key` again.

@@ -8,14 +8,14 @@
 namespace crossflow {
 namespace {
 
-constexpr std::string_view kElectionArea = "elections";
+constexpr std::string_view kRegistrationArea = "elections";
 constexpr std::string_view kDecisionName = "decision";
 constexpr std::string_view kManifestName = "manifest";
 /// A lease is renewed once this fraction of it has passed, and outlasts its duration by the same fraction.
 constexpr std::int64_t kLeaseRenewalDivisor = 16;
 
-std::string get_election_key(const DeliveryKey& key) {
-  return fmt::format("{}/{}/{}.{}", kElectionArea, key.file.tenant, key.file.file_id, to_hex(key.manifest_hash));
+std::string get_registration_key(const DeliveryKey& key) {
+  return fmt::format("{}/{}/{}.{}", kRegistrationArea, key.file.tenant, key.file.file_id, to_hex(key.manifest_hash));
 }
 
 std::string get_lease_key(const Attempt& attempt, std::int64_t seconds) {
@@ -75,41 +75,41 @@ Attempt Staging::make_private_attempt(const FileKey& key) {
   return {key, Attempt::kWholeFilePrefix + attempt_ids_.draw_name()};
 }
 
-Result<std::optional<Election>> Staging::find_election(const DeliveryKey& key) {
+Result<std::optional<Registration>> Staging::find_registration(const DeliveryKey& key) {
   RETURN_IF_ERROR(validate_file_key(key.file));
-  ASSIGN_OR_RETURN(const auto text, backend_.read_record(get_election_key(key)));
+  ASSIGN_OR_RETURN(const auto text, backend_.read_record(get_registration_key(key)));
   if (!text) return std::nullopt;
   std::string_view fields = *text;
-  Election election{.file = {key}, .upload = {.attempt = {key.file, std::string(take_field(fields, '_'))}}};
-  if (!validate_file_id(election.upload.attempt.id) || !take_number(fields, '_', election.file.size) ||
-      !take_number(fields, '_', election.file.segment_bytes) || !election.file.has_valid_layout()) {
-    RETURN_IF_ERROR(backend_.remove_record(get_election_key(key)));
+  Registration registration{.file = {key}, .upload = {.attempt = {key.file, std::string(take_field(fields, '_'))}}};
+  if (!validate_file_id(registration.upload.attempt.id) || !take_number(fields, '_', registration.file.size) ||
+      !take_number(fields, '_', registration.file.segment_bytes) || !registration.file.has_valid_layout()) {
+    RETURN_IF_ERROR(backend_.remove_record(get_registration_key(key)));
     return std::nullopt;
   }
-  election.upload.upload_id = fields;
-  return election;
+  registration.upload.upload_id = fields;
+  return registration;
 }
 
-Result<Election> Staging::elect_attempt(const StagedFile& file) {
-  ASSIGN_OR_RETURN(auto election, find_election(file.key));
-  if (!election) {
-    const Attempt attempt{file.key.file, Attempt::kElectedPrefix + attempt_ids_.draw_name()};
+Result<Registration> Staging::register_attempt(const StagedFile& file) {
+  ASSIGN_OR_RETURN(auto registration, find_registration(file.key));
+  if (!registration) {
+    const Attempt attempt{file.key.file, Attempt::kRegisteredPrefix + attempt_ids_.draw_name()};
     const Result<std::string> upload_id = backend_.start_upload(attempt, file.size);
     const Result<> result = upload_id.and_then([&](const std::string& id) {
-      return backend_.create_record(get_election_key(file.key),
+      return backend_.create_record(get_registration_key(file.key),
                                     fmt::format("{}_{}_{}_{}", attempt.id, file.size, file.segment_bytes, id));
     });
-    if (result) return Election{file, {attempt, *upload_id}, /*is_new=*/true};
-    ASSIGN_OR_RETURN(election, find_election(file.key));
+    if (result) return Registration{file, {attempt, *upload_id}, /*is_new=*/true};
+    ASSIGN_OR_RETURN(registration, find_registration(file.key));
     // Even after an error the record may have been created and used, so removal needs the decision.
-    if (!election || election->upload.attempt.id != attempt.id) {
-      std::ignore = abandon_election({.file = file, .upload = {.attempt = attempt}});
+    if (!registration || registration->upload.attempt.id != attempt.id) {
+      std::ignore = abandon_registration({.file = file, .upload = {.attempt = attempt}});
     }
-    if (!election) RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, result));
+    if (!registration) RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, result));
   }
-  if (election && election->file == file) return *election;
-  if (election) RETURN_IF_ERROR(abandon_election(*election));
-  return make_error(ErrorCode::Unavailable, "the election {} has ended", get_election_key(file.key));
+  if (registration && registration->file == file) return *registration;
+  if (registration) RETURN_IF_ERROR(abandon_registration(*registration));
+  return make_error(ErrorCode::Unavailable, "the registration {} has ended", get_registration_key(file.key));
 }
 
 Result<> Staging::write_manifest(const Attempt& attempt, ByteView manifest) {
@@ -125,8 +125,8 @@ Result<std::optional<std::string>> Staging::read_manifest(const Attempt& attempt
   return append_checksum(manifest) == *text ? manifest : "";
 }
 
-Result<AttemptProgress> Staging::refresh_progress(const Election& election, WallTime now) {
-  const Attempt& attempt = election.upload.attempt;
+Result<AttemptProgress> Staging::refresh_progress(const Registration& registration, WallTime now) {
+  const Attempt& attempt = registration.upload.attempt;
   ASSIGN_OR_RETURN(const auto names, backend_.list_entries(attempt.get_key(kProgressArea)));
   AttemptProgress progress = parse_progress(names);
   ASSIGN_OR_RETURN(bool is_live, backend_.has_entry(attempt.get_key(kStagingArea)));
@@ -136,15 +136,15 @@ Result<AttemptProgress> Staging::refresh_progress(const Election& election, Wall
   }
   if (!is_live) {
     RETURN_IF_ERROR(retire_attempt(attempt));
-    RETURN_IF_ERROR(end_election(election));
+    RETURN_IF_ERROR(end_registration(registration));
     return AttemptProgress{};
   }
-  Result<StoredSegments> segments = backend_.list_segments(election.upload, election.file, names);
+  Result<StoredSegments> segments = backend_.list_segments(registration.upload, registration.file, names);
   if (!segments && segments.error().code == ErrorCode::NotFound)
-    return abandon_election(election).map([] { return AttemptProgress{}; });
+    return abandon_registration(registration).map([] { return AttemptProgress{}; });
   ASSIGN_OR_RETURN(progress.segments, std::move(segments));
   // A collector starts the lease of an attempt without one, so a file that is about to be committed needs none.
-  if (progress.lease_seconds || progress.segments.size() < election.file.get_segment_count())
+  if (progress.lease_seconds || progress.segments.size() < registration.file.get_segment_count())
     std::ignore = renew_lease(attempt, progress, now);  // A full store still answers status queries.
   return progress;
 }
@@ -157,36 +157,36 @@ Result<> Staging::renew_lease(const Attempt& attempt, const AttemptProgress& pro
 }
 
 Result<bool> Staging::propose_decision(const Attempt& attempt, AttemptDecision decision) {
-  ASSIGN_OR_RETURN(const std::string elected_decision,
-                   backend_.elect_record(get_progress_key(attempt, kDecisionName), to_string(decision)));
-  return elected_decision == to_string(decision);
+  ASSIGN_OR_RETURN(const std::string registered_decision,
+                   backend_.register_record(get_progress_key(attempt, kDecisionName), to_string(decision)));
+  return registered_decision == to_string(decision);
 }
 
-Result<> Staging::abandon_election(const Election& election) {
-  ASSIGN_OR_RETURN(const bool may_collect, propose_decision(election.upload.attempt, AttemptDecision::Collect));
-  if (may_collect) RETURN_IF_ERROR(retire_attempt(election.upload.attempt));
-  return end_election(election);
+Result<> Staging::abandon_registration(const Registration& registration) {
+  ASSIGN_OR_RETURN(const bool may_collect, propose_decision(registration.upload.attempt, AttemptDecision::Collect));
+  if (may_collect) RETURN_IF_ERROR(retire_attempt(registration.upload.attempt));
+  return end_registration(registration);
 }
 
-Result<> Staging::end_election(const Election& election) {
-  // A pause between these two steps can end a newer election. That costs progress, and its lease frees the attempt.
-  ASSIGN_OR_RETURN(const auto current_election, find_election(election.file.key));
-  if (!current_election || current_election->upload.attempt.id != election.upload.attempt.id) return {};
-  return backend_.remove_record(get_election_key(election.file.key));
+Result<> Staging::end_registration(const Registration& registration) {
+  // A pause between these two steps can end a newer registration. That costs progress, and its lease frees the attempt.
+  ASSIGN_OR_RETURN(const auto current_registration, find_registration(registration.file.key));
+  if (!current_registration || current_registration->upload.attempt.id != registration.upload.attempt.id) return {};
+  return backend_.remove_record(get_registration_key(registration.file.key));
 }
 
 Result<> Staging::remove_staging(const DeliveryKey& key, const LedgerRecord& record) {
-  ASSIGN_OR_RETURN(const auto election, find_election(key));
-  if (!election) return {};
-  const Attempt& attempt = election->upload.attempt;
+  ASSIGN_OR_RETURN(const auto registration, find_registration(key));
+  if (!registration) return {};
+  const Attempt& attempt = registration->upload.attempt;
   if (attempt.id != record.attempt_id) RETURN_IF_ERROR(backend_.discard_attempt(attempt));
-  RETURN_IF_ERROR(backend_.remove_record(get_election_key(key)));
+  RETURN_IF_ERROR(backend_.remove_record(get_registration_key(key)));
   return backend_.remove_directory(attempt.get_key(kProgressArea));
 }
 
-Result<> Staging::remove_released_upload(const Election& election, bool may_have_lease) {
-  const Attempt& attempt = election.upload.attempt;
-  const std::string keys[] = {attempt.get_key(kStagingArea), get_election_key(election.file.key),
+Result<> Staging::remove_released_upload(const Registration& registration, bool may_have_lease) {
+  const Attempt& attempt = registration.upload.attempt;
+  const std::string keys[] = {attempt.get_key(kStagingArea), get_registration_key(registration.file.key),
                               get_progress_key(attempt, kManifestName), get_progress_key(attempt, kDecisionName)};
   RETURN_IF_ERROR(backend_.remove_records(keys));
   return may_have_lease ? backend_.remove_directory(attempt.get_key(kProgressArea)) : Result<>();
@@ -207,7 +207,7 @@ Result<std::optional<LedgerEntry>> Staging::finalize_entry(const FileKey& key) {
 
 Result<> Staging::remove_attempt(const Attempt& attempt, const std::optional<LedgerEntry>& entry) {
   if (!entry || entry->publication.attempt.id != attempt.id) RETURN_IF_ERROR(backend_.discard_attempt(attempt));
-  return attempt.is_elected() ? backend_.remove_directory(attempt.get_key(kProgressArea)) : Result<>();
+  return attempt.is_registered() ? backend_.remove_directory(attempt.get_key(kProgressArea)) : Result<>();
 }
 
 Result<std::size_t> Staging::collect_attempts(BatchJournal& batches, WallTime now) {
@@ -224,7 +224,7 @@ Result<std::size_t> Staging::collect_attempts(BatchJournal& batches, WallTime no
   };
   for (const Result<>& result :
        {visit_area(backend_, kStagingArea, visit_attempt), visit_area(backend_, kProgressArea, visit_progress),
-        visit_area(backend_, kElectionArea, std::bind_front(&Staging::collect_election, this)),
+        visit_area(backend_, kRegistrationArea, std::bind_front(&Staging::collect_registration, this)),
         batches.collect_records([&](const Attempt& attempt) { return collect_attempt(attempt, now); }),
         collect_temporary_records()}) {
     RETURN_IF_ERROR(result);
@@ -238,7 +238,7 @@ Result<bool> Staging::collect_attempt(const Attempt& attempt, WallTime now) {
     RETURN_IF_ERROR(remove_attempt(attempt, entry));
     return true;
   }
-  if (!attempt.is_elected()) return false;
+  if (!attempt.is_registered()) return false;
   ASSIGN_OR_RETURN(const auto names, backend_.list_entries(attempt.get_key(kProgressArea)));
   const AttemptProgress progress = parse_progress(names);
   if (!progress.lease_seconds) RETURN_IF_ERROR(renew_lease(attempt, progress, now));
@@ -251,13 +251,13 @@ Result<bool> Staging::collect_attempt(const Attempt& attempt, WallTime now) {
   return true;
 }
 
-Result<> Staging::collect_election(const FileKey& file, const std::string& manifest_hash_hex) {
+Result<> Staging::collect_registration(const FileKey& file, const std::string& manifest_hash_hex) {
   const auto manifest_hash = parse_hex(manifest_hash_hex).and_then(to_digest);
   if (!manifest_hash) return {};
-  ASSIGN_OR_RETURN(const auto election, find_election({file, *manifest_hash}));
-  if (!election) return {};
-  ASSIGN_OR_RETURN(const bool is_staged, backend_.has_entry(election->upload.attempt.get_key(kStagingArea)));
-  return is_staged ? Result<>() : end_election(*election);
+  ASSIGN_OR_RETURN(const auto registration, find_registration({file, *manifest_hash}));
+  if (!registration) return {};
+  ASSIGN_OR_RETURN(const bool is_staged, backend_.has_entry(registration->upload.attempt.get_key(kStagingArea)));
+  return is_staged ? Result<>() : end_registration(*registration);
 }
 
 Result<> Staging::probe_write_access(std::uint64_t byte_count) {

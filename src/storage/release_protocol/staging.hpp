@@ -1,4 +1,4 @@
-// The revocable state of the release protocol: attempts, their election, progress, leases and collection.
+// The revocable state of the release protocol: attempts, their registration, progress, leases and collection.
 #pragma once
 
 #include "storage/release_protocol/batch_journal.hpp"
@@ -7,7 +7,7 @@
 namespace crossflow {
 
 /// The attempt that all ground nodes write one file's segments to.
-struct Election {
+struct Registration {
   StagedFile file;
   Upload upload;
   bool is_new = false;  ///< The call that returned it has started the attempt.
@@ -20,7 +20,7 @@ struct AttemptProgress {
   std::optional<std::int64_t> lease_seconds;  ///< Unix time of the latest renewal.
 };
 
-/// Commit and collection compete for one exclusive record of each elected attempt. Without it, the ledger could name
+/// Commit and collection compete for one exclusive record of each registered attempt. Without it, the ledger could name
 /// an attempt that was collected just before its commit.
 enum class AttemptDecision : std::uint8_t { Commit, Collect };
 
@@ -31,24 +31,24 @@ class Staging {
 
   /// Returns an attempt that only the caller knows. It is never collected while its file ID has no ledger record.
   Attempt make_private_attempt(const FileKey& key);
-  Result<std::optional<Election>> find_election(const DeliveryKey& key);
-  /// Returns the file's election, after starting an attempt if there is none.
-  Result<Election> elect_attempt(const StagedFile& file);
+  Result<std::optional<Registration>> find_registration(const DeliveryKey& key);
+  /// Returns the file's registration, after starting an attempt if there is none.
+  Result<Registration> register_attempt(const StagedFile& file);
 
   Result<> write_manifest(const Attempt& attempt, ByteView manifest);
   /// Returns an empty string for a damaged manifest.
   Result<std::optional<std::string>> read_manifest(const Attempt& attempt);
-  /// Renews the lease. If the attempt has been collected or published, ends the election and returns no progress.
-  Result<AttemptProgress> refresh_progress(const Election& election, WallTime now);
+  /// Renews the lease. If the attempt has been collected or published, ends the registration and returns no progress.
+  Result<AttemptProgress> refresh_progress(const Registration& registration, WallTime now);
 
   /// Returns whether `decision` is the attempt's decision.
   Result<bool> propose_decision(const Attempt& attempt, AttemptDecision decision);
-  /// Ends the election, so that the file starts again. The attempt is removed unless a node may be committing it.
-  Result<> abandon_election(const Election& election);
+  /// Ends the registration, so that the file starts again. The attempt is removed unless a node may be committing it.
+  Result<> abandon_registration(const Registration& registration);
   /// Removes what remains of `key` once `record` is finalized.
   Result<> remove_staging(const DeliveryKey& key, const LedgerRecord& record);
-  /// Removes the records of a remote store's `election` in one request, once the ledger names its attempt.
-  Result<> remove_released_upload(const Election& election, bool may_have_lease);
+  /// Removes the records of a remote store's `registration` in one request, once the ledger names its attempt.
+  Result<> remove_released_upload(const Registration& registration, bool may_have_lease);
   /// Requires that no future ledger record can name `attempt`. Publishes it if the present one does, else discards it.
   Result<> retire_attempt(const Attempt& attempt);
 
@@ -60,9 +60,9 @@ class Staging {
   Result<std::optional<LedgerEntry>> finalize_entry(const FileKey& key);
   Result<> remove_attempt(const Attempt& attempt, const std::optional<LedgerEntry>& entry);
   Result<> renew_lease(const Attempt& attempt, const AttemptProgress& progress, WallTime now);
-  Result<> end_election(const Election& election);
+  Result<> end_registration(const Registration& registration);
   Result<bool> collect_attempt(const Attempt& attempt, WallTime now);
-  Result<> collect_election(const FileKey& file, const std::string& manifest_hash_hex);
+  Result<> collect_registration(const FileKey& file, const std::string& manifest_hash_hex);
   Result<> collect_temporary_records();
 
   StoreBackend& backend_;

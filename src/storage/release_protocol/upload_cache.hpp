@@ -6,7 +6,7 @@
 namespace crossflow {
 
 struct UploadProgress {
-  Election election;
+  Registration registration;
   StoredSegments segments;
   bool may_have_lease = true;
 };
@@ -15,22 +15,23 @@ struct UploadProgress {
 /// and checks its parts.
 class UploadCache {
  public:
-  /// Also returns nullopt after every few uses, so that the caller notices a cancellation or a newer election.
-  std::optional<Election> use_election(const StagedFile& file);
-  void add_election(const Election& election);
-  void remove_election(const DeliveryKey& key);
+  /// Also returns nullopt after every few uses, so that the caller notices a cancellation or a newer registration.
+  std::optional<Registration> use_registration(const StagedFile& file);
+  void add_registration(const Registration& registration);
+  void remove_registration(const DeliveryKey& key);
 
   /// Returns false if the segment at `index` is known to have another hash.
-  bool start_write(const Election& election, std::uint32_t index, const Digest& hash);
+  bool start_write(const Registration& registration, std::uint32_t index, const Digest& hash);
   /// Returns what is known to be stored, or nullopt if the caller should ask the store, because other processes may
   /// have stored the rest.
-  std::optional<DeliveryStatus> finish_write(const Election& election, std::uint32_t index, std::string entity_tag);
-  void set_manifest(const Election& election, ByteView manifest);
+  std::optional<DeliveryStatus> finish_write(const Registration& registration, std::uint32_t index,
+                                             std::string entity_tag);
+  void set_manifest(const Registration& registration, ByteView manifest);
   std::optional<Bytes> find_manifest(const DeliveryKey& key);
   /// Returns the upload if this process alone has stored all of its segments.
   std::optional<UploadProgress> find_complete_upload(const StagedFile& file);
-  /// Returns false if `election` is not the cached one.
-  bool add_segments(const Election& election, const StoredSegments& segments);
+  /// Returns false if `registration` is not the cached one.
+  bool add_segments(const Registration& registration, const StoredSegments& segments);
 
  private:
   struct Segment {
@@ -39,7 +40,7 @@ class UploadCache {
     std::string entity_tag;
   };
   struct Entry {
-    Election election;
+    Registration registration;
     int remaining_use_count = 0;
     bool needs_listing = false;
     bool has_other_writer = false;
@@ -48,7 +49,7 @@ class UploadCache {
     std::map<std::uint32_t, Segment> segments;  ///< Those that are stored, or that this process has begun to write.
   };
 
-  Entry* find_entry(const Election& election);
+  Entry* find_entry(const Registration& registration);
 
   std::mutex mutex_;
   std::map<DeliveryKey, Entry> entries_;

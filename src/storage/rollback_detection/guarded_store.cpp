@@ -142,7 +142,7 @@ auto GuardedStore::open_session(const KnownStores& known, WallTime now) -> Resul
   const DeliveryStoreSettings settings = draw_settings();
   ASSIGN_OR_RETURN(auto backend, location_.open_backend(settings));
   RETURN_IF_ERROR(open_store_format(*backend, position_, /*is_read_only=*/false));
-  ASSIGN_OR_RETURN(identity, elect_store_identity(*backend, identity));
+  ASSIGN_OR_RETURN(identity, register_store_identity(*backend, identity));
   HistoryChain chain{node_, to_milliseconds(now), static_cast<std::uint32_t>(random_())};
   if (const auto entry = known.find(identity); entry != known.end()) {
     for (const auto& [other, head] : entry->second) {

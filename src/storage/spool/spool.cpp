@@ -53,7 +53,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     Result<> result = is_open_ ? check_identity() : open_volume();
     if (result && settings_.migrate_spool != nullptr)
       result = settings_.migrate_spool(file_system_, settings_.directory, *this);
-    if (result) result = forget_removed_names();
+    if (result) result = prune_missing_names();
     health_.edit_state([&](SpoolHealth::State& state) {
       state.error = result ? std::nullopt : std::optional(result.error());
       state.has_lost_files = table_.get_totals().lost_record_count > 0;
@@ -196,7 +196,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     return result;
   }
 
-  Result<> forget_removed_names() {
+  Result<> prune_missing_names() {
     ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system_.list_directory(packs_.get_directory()));
     health_.edit_state([&](SpoolHealth::State& state) {
       std::erase_if(state.unidentified_names,

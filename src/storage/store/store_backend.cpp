@@ -2,13 +2,13 @@
 
 namespace crossflow {
 
-Result<std::string> StoreBackend::elect_record(const std::string& key, const std::string& text) {
+Result<std::string> StoreBackend::register_record(const std::string& key, const std::string& text) {
   const Result<> result = create_record(key, text);
   if (result) return text;
   RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, result));
-  ASSIGN_OR_RETURN(auto elected_text, read_record(key));
-  if (!elected_text) return make_error(ErrorCode::Unavailable, "another ground node has just removed {}", key);
-  return std::move(*elected_text);
+  ASSIGN_OR_RETURN(auto registered_text, read_record(key));
+  if (!registered_text) return make_error(ErrorCode::Unavailable, "another ground node has just removed {}", key);
+  return std::move(*registered_text);
 }
 
 Result<> StoreBackend::remove_records(std::span<const std::string> keys) {

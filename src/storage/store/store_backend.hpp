@@ -15,13 +15,13 @@ namespace crossflow {
 struct Attempt {
   /// The first character of an ID.
   static constexpr char kWholeFilePrefix = 'w';
-  static constexpr char kElectedPrefix = 'u';
+  static constexpr char kRegisteredPrefix = 'u';
 
   FileKey file;
   std::string id;
 
-  [[nodiscard]] bool is_elected() const {
-    return id.starts_with(kElectedPrefix) || store_format_1::is_shared_attempt(id);
+  [[nodiscard]] bool is_registered() const {
+    return id.starts_with(kRegisteredPrefix) || store_format_1::is_shared_attempt(id);
   }
   /// Returns `area`/TENANT/FILE_ID.ATTEMPT_ID.
   [[nodiscard]] std::string get_key(std::string_view area) const {
@@ -195,7 +195,7 @@ class StoreBackend {
     return create_records({&record, 1})[0];
   }
   /// Creates the record unless it exists, and returns the text that won.
-  Result<std::string> elect_record(const std::string& key, const std::string& text);
+  Result<std::string> register_record(const std::string& key, const std::string& text);
 };
 
 /// Fails with NotFound unless `content` has `expected_size`.

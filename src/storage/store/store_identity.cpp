@@ -30,7 +30,7 @@ Result<> open_store_format(StoreBackend& backend, StorePosition position, bool i
                       kStoreStateDirectory, kFormatKey);
   }
   if (!format) {
-    ASSIGN_OR_RETURN(format, backend.elect_record(kFormatKey, expected_format));
+    ASSIGN_OR_RETURN(format, backend.register_record(kFormatKey, expected_format));
   }
   if (!format->starts_with(kFormatLine) && !format->starts_with(store_format_1::kFormatLine)) {
     return make_error(ErrorCode::UnsupportedFormat, R"({} is a "{}", expected a "{}")", backend.get_location(),
@@ -65,12 +65,12 @@ Result<std::optional<StoreIdentity>> read_store_identity(StoreBackend& backend) 
   return require_identity(*text);
 }
 
-Result<StoreIdentity> elect_store_identity(StoreBackend& backend, const StoreIdentity& proposal) {
+Result<StoreIdentity> register_store_identity(StoreBackend& backend, const StoreIdentity& proposal) {
   ASSIGN_OR_RETURN(auto text, backend.read_record(kIdentityKey));
   // The creator of a visible record may have crashed before its sync. An identity without a format counts as a loss.
   if (!text) {
     RETURN_IF_ERROR(backend.sync_records(""));
-    ASSIGN_OR_RETURN(text, backend.elect_record(kIdentityKey, encode_store_identity(proposal)));
+    ASSIGN_OR_RETURN(text, backend.register_record(kIdentityKey, encode_store_identity(proposal)));
   }
   RETURN_IF_ERROR(backend.sync_records(kIdentityArea));
   return require_identity(*text);

@@ -17,7 +17,7 @@ std::optional<StoreIdentity> parse_store_identity(const std::string& text);
 /// Returns nullopt for a new store, and for one of format 1. Fails with Conflict if the record is damaged.
 Result<std::optional<StoreIdentity>> read_store_identity(StoreBackend& backend);
 /// Writes `proposal` unless the store has an identity. Returns the durable winner.
-Result<StoreIdentity> elect_store_identity(StoreBackend& backend, const StoreIdentity& proposal);
+Result<StoreIdentity> register_store_identity(StoreBackend& backend, const StoreIdentity& proposal);
 Result<> replace_store_identity(StoreBackend& backend, const StoreIdentity& identity);
 
 }  // namespace crossflow

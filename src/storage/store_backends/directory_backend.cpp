@@ -78,7 +78,7 @@ class DirectoryBackend final : public StoreBackend {
     results.apply_step([&](std::size_t index) {
       return records[index].text.empty() ? Result<>() : sync_parent(synced, get_path(records[index].key));
     });
-    forget_missing_directories(results.get_first_failure());
+    invalidate_missing_directories(results.get_first_failure());
     return results;
   }
 
@@ -87,7 +87,7 @@ class DirectoryBackend final : public StoreBackend {
     RETURN_IF_ERROR(create_record(temporary_key, text));
     const Result<> result = create_parent_directories(key).and_then(
         [&] { return file_system_.rename_path(get_path(temporary_key), get_path(key)); });
-    forget_missing_directories(result);
+    invalidate_missing_directories(result);
     RETURN_IF_ERROR(result);
     return file_system_.sync_directory(get_parent_path(get_path(key)));
   }
@@ -320,7 +320,7 @@ class DirectoryBackend final : public StoreBackend {
 
   /// Lets the retry of a call that has failed with NotFound create the directories that an operator has removed. A
   /// removed ledger is not created again, because its file IDs could then be released twice.
-  void forget_missing_directories(const Result<>& result) {
+  void invalidate_missing_directories(const Result<>& result) {
     if (result || result.error().code != ErrorCode::NotFound) return;
     std::ignore = file_system_.create_directory(get_path(kTemporaryArea));
     const std::lock_guard lock(mutex_);
@@ -359,7 +359,7 @@ class DirectoryBackend final : public StoreBackend {
     const Result<> result = create_parent_directories(attempt.get_key(kStagingArea)).and_then([&] {
       return file_system_.create_directory(get_staging_path(attempt));
     });
-    forget_missing_directories(result);
+    invalidate_missing_directories(result);
     RETURN_IF_ERROR(result);
     RETURN_IF_ERROR(create_name_directories(attempt, name));
     return file_system_.open_file(get_staging_path(attempt) + "/" + name, OpenMode::CreateExclusive);

@@ -120,7 +120,7 @@ class S3Backend final : public StoreBackend {
 
   [[nodiscard]] bool has_free_reads() const override { return false; }
   [[nodiscard]] bool has_staging_entry(const Attempt& attempt) const override {
-    return attempt.is_elected() || store_format_1::has_started_attempt(attempt.id);
+    return attempt.is_registered() || store_format_1::has_started_attempt(attempt.id);
   }
 
   BatchResults stage_files(std::span<const Attempt> attempts, std::span<const WholeFile* const> files,
@@ -201,7 +201,7 @@ class S3Backend final : public StoreBackend {
   Result<bool> is_published(const Attempt& /*attempt*/) override { return true; }
 
   Result<> discard_attempt(const Attempt& attempt) override {
-    if (attempt.is_elected()) RETURN_IF_ERROR(abort_uploads(attempt));
+    if (attempt.is_registered()) RETURN_IF_ERROR(abort_uploads(attempt));
     RETURN_IF_ERROR(remove_record(attempt.get_key(kObjectArea)));
     return remove_staging_entry(attempt);
   }
@@ -210,7 +210,7 @@ class S3Backend final : public StoreBackend {
   Result<> probe_requests(const std::string& name) {
     const std::string key = fmt::format("{}/{}", kTemporaryArea, name);
     RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, create_record(key, "first")));
-    ASSIGN_OR_RETURN(const std::string winner, elect_record(key, "second"));
+    ASSIGN_OR_RETURN(const std::string winner, register_record(key, "second"));
     Result<> listing = list_entries(std::string(kTemporaryArea)).and_then([&](const auto& names) -> Result<> {
       if (!std::ranges::binary_search(names, name)) return make_error(ErrorCode::NotFound, "its list omits {}", key);
       return abort_uploads({{name, name}, name});

@@ -13,7 +13,8 @@ std::string get_claim_key(const Attempt& attempt, std::uint64_t index) {
 
 Result<bool> claim_segment(StoreBackend& backend, const Attempt& attempt, std::uint32_t index, const Digest& hash) {
   const std::string hash_hex = to_hex(hash);
-  ASSIGN_OR_RETURN(const std::string claimed_hash_hex, backend.elect_record(get_claim_key(attempt, index), hash_hex));
+  ASSIGN_OR_RETURN(const std::string claimed_hash_hex,
+                   backend.register_record(get_claim_key(attempt, index), hash_hex));
   return claimed_hash_hex == hash_hex;
 }
 

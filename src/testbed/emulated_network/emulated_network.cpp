@@ -72,7 +72,7 @@ MutableByteView EmulatedNetwork::append_datagram(PortIndex port, std::size_t siz
   counters_.sent_bytes += size;
   if (is_isolated(send_time_)) return drop_datagram(PacketOutcome::Lost, size);
   const EmulatedPort& settings = links_.ports[port];
-  const PacketDelivery delivery = models_[settings.shared_port.value_or(port)].send_packet(size, send_time_);
+  const PacketTransit delivery = models_[settings.shared_port.value_or(port)].send_packet(size, send_time_);
   if (delivery.outcome != PacketOutcome::Delivered) return drop_datagram(delivery.outcome, size);
 
   const std::uint64_t destination_index = settings.shared_port ? settings.shared_destination : delivery.destination;

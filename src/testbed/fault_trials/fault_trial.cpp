@@ -3,7 +3,7 @@
 #include "node/satellite/satellite_node.hpp"
 #include "testbed/fault_trials/command_trial.hpp"
 #include "testbed/fault_trials/delivery_trial.hpp"
-#include "testbed/fault_trials/random_mistakes.hpp"
+#include "testbed/fault_trials/random_operator_errors.hpp"
 #include "testbed/fault_trials/random_scenario.hpp"
 #include "testbed/fault_trials/random_setup.hpp"
 #include "testbed/fault_trials/simulated_operator.hpp"
@@ -93,15 +93,15 @@ std::string format_final_state(Simulation& simulation, const RunRecord& record) 
 TrialResult run_fault_trial(std::uint64_t seed) {
   Scenario scenario = make_random_scenario(seed);
   RandomSetup random_setup = make_random_setup(scenario);
-  const std::vector<MistakeSetup> mistakes = draw_mistakes(scenario, random_setup.setup);
+  const std::vector<OperatorErrorSetup> operator_errors = draw_operator_errors(scenario, random_setup.setup);
   TrialResult result{.log = format_random_setup(scenario, random_setup)};
   Simulation simulation(scenario, std::move(random_setup.setup));
-  OperatorRecord operator_record = run_with_operator(scenario, simulation, mistakes);
+  OperatorRecord operator_record = run_with_operator(scenario, simulation, operator_errors);
   const RunRecord record = simulation.finish_run();
 
   result.violations = std::move(operator_record.violations);
   std::ranges::copy(record.violations, std::back_inserter(result.violations));
-  result.mistake_counts = std::move(operator_record.counts);
+  result.operator_error_counts = std::move(operator_record.counts);
   result.log += operator_record.log;
   check_liveness(simulation, scenario, result);
   check_relay_memory(record, result);

@@ -9,9 +9,9 @@ struct TrialResult {
   std::vector<Violation> violations;
   FaultCounts counts;  ///< The faults that took effect, and the recovery paths that ran.
   FaultCounts
-      mistake_counts;     ///< Likewise for the mistakes of the operator, and the faults that nodes reported for them.
-  double recovery_s = 0;  ///< From the end of the fault period to the last final answer.
-  std::string log;        ///< The setup, each file's history and each node's final state.
+      operator_error_counts;  ///< Likewise for the operator errors, and the faults that nodes reported for them.
+  double recovery_s = 0;      ///< From the end of the fault period to the last final answer.
+  std::string log;            ///< The setup, each file's history and each node's final state.
 };
 
 /// Thread-safe. The result depends only on `seed`.

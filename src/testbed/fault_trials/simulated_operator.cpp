@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kCheckInterval = 100ms;
 constexpr double kResolutionIntervalSeconds = 3;
 
-std::string get_count_name(MistakeKind kind) {
+std::string get_count_name(OperatorErrorKind kind) {
   static constexpr std::string_view kNames[] = {"spool_empty",       "spool_wrong",           "spool_restored",
                                                 "spool_overwritten", "spool_partly_deleted",  "index_damaged",
                                                 "index_restored",    "state_empty",           "state_wrong",
@@ -16,14 +16,15 @@ std::string get_count_name(MistakeKind kind) {
                                                 "ground_restored",   "ledger_partly_deleted", "store_record_deleted",
                                                 "staging_deleted",   "staging_damaged",       "state_damaged",
                                                 "key_cloned"};
-  static_assert(std::size(kNames) == kMistakeKindCount);
+  static_assert(std::size(kNames) == kOperatorErrorKindCount);
   return fmt::format("mistake_{}", kNames[static_cast<std::size_t>(kind)]);
 }
 
-std::unique_ptr<Mistake> make_mistake(const MistakeSetup& setup, const MistakeContext& context) {
-  if (setup.kind <= MistakeKind::StateWrong) return make_spool_mistake(setup, context);
-  return setup.kind <= MistakeKind::StoreRecordDeleted ? make_store_mistake(setup, context)
-                                                       : make_lossless_mistake(setup, context);
+std::unique_ptr<OperatorError> make_operator_error(const OperatorErrorSetup& setup,
+                                                   const OperatorErrorContext& context) {
+  if (setup.kind <= OperatorErrorKind::StateWrong) return make_spool_operator_error(setup, context);
+  return setup.kind <= OperatorErrorKind::StoreRecordDeleted ? make_store_operator_error(setup, context)
+                                                             : make_lossless_operator_error(setup, context);
 }
 
 /// A spool also has a fault while its disk fails, which is no alarm.
@@ -55,11 +56,12 @@ std::vector<Alarm> list_alarms(Simulation& simulation) {
 
 class SimulatedOperator {
  public:
-  SimulatedOperator(const MistakeContext& context, std::span<const MistakeSetup> setups) : context_(context) {
-    for (const MistakeSetup& setup : setups) incidents_.push_back({setup, make_mistake(setup, context)});
+  SimulatedOperator(const OperatorErrorContext& context, std::span<const OperatorErrorSetup> setups)
+      : context_(context) {
+    for (const OperatorErrorSetup& setup : setups) incidents_.push_back({setup, make_operator_error(setup, context)});
     FaultCounts& counts = context.record.counts;
-    for (std::size_t kind = 0; kind < kMistakeKindCount; ++kind)
-      counts[get_count_name(static_cast<MistakeKind>(kind))] = 0;
+    for (std::size_t kind = 0; kind < kOperatorErrorKindCount; ++kind)
+      counts[get_count_name(static_cast<OperatorErrorKind>(kind))] = 0;
     counts["mistakes"] = setups.size();
   }
 
@@ -73,7 +75,7 @@ class SimulatedOperator {
       run_until_finished();
     }
     for (const Incident& incident : incidents_) {
-      incident.mistake->finish_checks();
+      incident.operator_error->finish_checks();
       if (incident.phase != Phase::Recovered)
         context_.report_violation(Promise::ExplicitRefusal,
                                   "no node has reported " + get_count_name(incident.setup.kind));
@@ -83,8 +85,8 @@ class SimulatedOperator {
  private:
   enum class Phase : std::uint8_t { Scheduled, BackedUp, Applied, Recovered };
   struct Incident {
-    MistakeSetup setup;
-    std::unique_ptr<Mistake> mistake;
+    OperatorErrorSetup setup;
+    std::unique_ptr<OperatorError> operator_error;
     Phase phase = Phase::Scheduled;
     bool is_reported = false;
   };
@@ -117,7 +119,7 @@ class SimulatedOperator {
     const std::string description =
         fmt::format("{} reports: {}", context_.scenario.nodes[alarm.node].name, alarm.message);
     const auto incident = std::ranges::find_if(incidents_, [&](const Incident& candidate) {
-      return candidate.phase >= Phase::Applied && candidate.mistake->explains_alarm(alarm);
+      return candidate.phase >= Phase::Applied && candidate.operator_error->explains_alarm(alarm);
     });
     const bool is_new = seen_alarms_.insert(description).second;
     if (is_new) context_.log_event(description);
@@ -129,7 +131,7 @@ class SimulatedOperator {
     if (alarm.subject == Alarm::Subject::Publication) return resolve_publication(alarm);
     has_store_alarm_ |= alarm.subject == Alarm::Subject::Store;
     if (!std::exchange(incident->is_reported, true)) ++context_.record.counts["mistakes_reported"];
-    if (incident->phase == Phase::Recovered) incident->mistake->resolve_alarm(alarm);
+    if (incident->phase == Phase::Recovered) incident->operator_error->resolve_alarm(alarm);
   }
 
   /// Asks the tenant, as the manual says.
@@ -144,16 +146,17 @@ class SimulatedOperator {
   }
 
   void advance_incident(Incident& incident, TimePoint now) {
-    const MistakeSetup& setup = incident.setup;
-    Mistake& mistake = *incident.mistake;
-    if (incident.phase >= Phase::Applied) mistake.poll(now);
-    if (incident.phase == Phase::Applied && now >= setup.end && (incident.is_reported || !mistake.is_detectable())) {
+    const OperatorErrorSetup& setup = incident.setup;
+    OperatorError& operator_error = *incident.operator_error;
+    if (incident.phase >= Phase::Applied) operator_error.poll(now);
+    if (incident.phase == Phase::Applied && now >= setup.end &&
+        (incident.is_reported || !operator_error.is_detectable())) {
       context_.log_event("recovers from " + get_count_name(setup.kind));
-      mistake.start_recovery();
+      operator_error.start_recovery();
       incident.phase = Phase::Recovered;
     }
     if (incident.phase == Phase::Scheduled && now >= setup.backup_time) {
-      mistake.take_backup();
+      operator_error.take_backup();
       incident.phase = Phase::BackedUp;
     }
     if (incident.phase == Phase::BackedUp && now >= setup.start) {
@@ -163,12 +166,12 @@ class SimulatedOperator {
                       get_count_name(setup.kind), nodes[setup.node].name, nodes[setup.other_node].name,
                       setup.store_index, to_run_seconds(setup.backup_time), setup.restarts_nodes, setup.is_permanent));
       ++context_.record.counts[get_count_name(setup.kind)];
-      mistake.apply_mistake();
+      operator_error.apply_operator_error();
       incident.phase = Phase::Applied;
     }
   }
 
-  MistakeContext context_;
+  OperatorErrorContext context_;
   std::vector<Incident> incidents_;
   std::set<std::string> seen_alarms_;
   std::map<FileKey, double> resolution_times_s_;  // The earliest time of the next command.
@@ -179,7 +182,7 @@ class SimulatedOperator {
 }  // namespace
 
 OperatorRecord run_with_operator(const Scenario& scenario, Simulation& simulation,
-                                 std::span<const MistakeSetup> setups) {
+                                 std::span<const OperatorErrorSetup> setups) {
   OperatorRecord record;
   SimulatedOperator({scenario, simulation, record}, setups).run_simulation();
   return record;

@@ -15,7 +15,7 @@ class TrialTotals {
   void add_result(std::uint64_t seed, const TrialResult& result) {
     failure_count_ += !result.violations.empty();
     recoveries_.emplace_back(result.recovery_s, seed);
-    for (const FaultCounts* counts : {&result.counts, &result.mistake_counts}) {
+    for (const FaultCounts* counts : {&result.counts, &result.operator_error_counts}) {
       for (const auto& [name, count] : *counts) {
         events_[name].seed_count += count > 0;
         events_[name].total_count += count;

@@ -39,7 +39,7 @@ enum class PacketOutcome : std::uint8_t {
 };
 
 /// Only `outcome` is meaningful unless it is Delivered.
-struct PacketDelivery {
+struct PacketTransit {
   PacketOutcome outcome = PacketOutcome::LinkDown;
   bool is_corrupt = false;  ///< The caller must pass the packet to LinkModel::corrupt_packet().
   std::uint64_t destination = 0;
@@ -54,7 +54,7 @@ class LinkModel {
   LinkModel(std::vector<LinkInterval> intervals, std::uint64_t seed);
 
   /// `now` must not decrease between calls.
-  PacketDelivery send_packet(std::size_t size_bytes, TimePoint now);
+  PacketTransit send_packet(std::size_t size_bytes, TimePoint now);
   /// Flips 1 to 8 bits of one byte.
   void corrupt_packet(MutableByteView packet);
 

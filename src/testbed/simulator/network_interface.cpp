@@ -98,7 +98,7 @@ MutableByteView NetworkInterface::append_datagram(PortIndex port_index, std::siz
   ++counters_.sent_datagrams;
   counters_.sent_bytes += wire_bytes;
   if (is_isolated_) return drop_datagram(PacketOutcome::Lost, size, wire_bytes);
-  const PacketDelivery delivery = ports_[port.model_port].model.send_packet(wire_bytes, send_time_);
+  const PacketTransit delivery = ports_[port.model_port].model.send_packet(wire_bytes, send_time_);
   if (delivery.outcome != PacketOutcome::Delivered) return drop_datagram(delivery.outcome, size, wire_bytes);
 
   if (!port.open_burst) {

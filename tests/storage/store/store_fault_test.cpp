@@ -10,7 +10,7 @@
 #include "storage/release_protocol/release_log.hpp"
 #include "storage/store_backends/open_store.hpp"
 #include "tests/storage/store/mock_s3_server.hpp"
-#include "tests/storage/store/store_site.hpp"
+#include "tests/storage/store/store_fixture.hpp"
 #include "tests/storage/test_support.hpp"
 
 namespace crossflow {
@@ -26,7 +26,7 @@ enum Task : std::uint8_t { Large, OtherLarge, Small, OtherSmall, Cancel, Collect
 /// A ground node that performs one task, and runs only while the test's thread waits in run_operations().
 class SteppedNode {
  public:
-  SteppedNode(StoreSite& site, Task task) : thread_([this, &site, task] { run_task(site, task); }) {}
+  SteppedNode(StoreFixture& fixture, Task task) : thread_([this, &fixture, task] { run_task(fixture, task); }) {}
   ~SteppedNode() { kill_process(); }
 
   /// Returns false if the task has ended.
@@ -56,9 +56,9 @@ class SteppedNode {
     return !should_fail_;
   }
 
-  void run_task(StoreSite& site, Task task) {
+  void run_task(StoreFixture& fixture, Task task) {
     wait_for_turn();
-    if (const auto store = site.open_store([this] { return wait_for_turn(); })) {
+    if (const auto store = fixture.open_store([this] { return wait_for_turn(); })) {
       if (task == Collect) {
         std::ignore = (*store)->collect_staging(kTimeAfterLease);
         std::ignore = (*store)->collect_staging(kTimeAfterLease + std::chrono::days(8));
@@ -84,16 +84,16 @@ class SteppedNode {
 /// Compares the receipts of any number of nodes with what a tenant finds.
 class Race {
  public:
-  explicit Race(std::unique_ptr<StoreSite> site) : site_(std::move(site)) {}
+  explicit Race(std::unique_ptr<StoreFixture> fixture) : fixture_(std::move(fixture)) {}
 
-  SteppedNode& start_node(Task task) { return nodes_.emplace_back(*site_, task); }
+  SteppedNode& start_node(Task task) { return nodes_.emplace_back(*fixture_, task); }
 
   void run_tenant() {
-    if (auto content = site_->take_release(kKey, kFiles[0].release.name)) releases_.push_back(std::move(*content));
+    if (auto content = fixture_->take_release(kKey, kFiles[0].release.name)) releases_.push_back(std::move(*content));
   }
 
   void lose_power() {
-    site_->lose_power();
+    fixture_->lose_power();
     for (SteppedNode& node : nodes_) node.kill_process();
   }
 
@@ -102,7 +102,7 @@ class Race {
     lose_power();
     run_tenant();
     const bool has_release_before_recovery = !releases_.empty();
-    auto opened_store = site_->open_store([] { return true; });
+    auto opened_store = fixture_->open_store([] { return true; });
     if (!opened_store) return describe_result(opened_store);
     const auto store = std::move(*opened_store);
     const auto record_before_recovery = require_value(store->read_record(kKey));
@@ -128,25 +128,26 @@ class Race {
     if (record->release) expected_releases.push_back(std::ranges::find(kFiles, record->key, &SampleFile::key)->content);
     if (releases_ != expected_releases) return fmt::format("the tenant's {} releases are wrong", releases_.size());
     if (count_logged_releases() != expected_releases.size()) return "the log contradicts the ledger";
-    if (const auto remains = site_->list_remains(kKey.tenant); !remains.empty()) return remains[0] + " remains";
+    if (const auto remains = fixture_->list_staging_entries(kKey.tenant); !remains.empty())
+      return remains[0] + " remains";
     return record->release ? "released" : "cancelled";
   }
 
  private:
   std::size_t count_logged_releases() {
     ReleaseLogPage page;
-    require_value(ReleaseLogReader(*site_->open_reader(), kKey.tenant, {}, /*thread_count=*/1).extend_page(page));
+    require_value(ReleaseLogReader(*fixture_->open_reader(), kKey.tenant, {}, /*thread_count=*/1).extend_page(page));
     return page.releases.size();
   }
 
-  std::unique_ptr<StoreSite> site_;
+  std::unique_ptr<StoreFixture> fixture_;
   std::deque<SteppedNode> nodes_;
   std::vector<Bytes> releases_;
 };
 
 class StoreFaultTest : public testing::TestWithParam<std::string> {
  protected:
-  Race start_race() { return Race(is_s3 ? make_s3_site(server_) : make_directory_site(++race_count_)); }
+  Race start_race() { return Race(is_s3 ? make_s3_fixture(server_) : make_directory_fixture(++race_count_)); }
 
   testing::AssertionResult check_race(Race& race) {
     const std::string& outcome = *outcomes.insert(race.check_promises()).first;
@@ -267,7 +268,7 @@ TEST(TenantRemovalTest, PowerLossAfterAnUnsyncedRemovalCanOnlyBringBackTheSameFi
 }
 
 TEST(StoreFaultCheckTest, DetectsADiskThatIgnoresSync) {
-  Race race(make_directory_site(1, {.ignores_sync = true}));
+  Race race(make_directory_fixture(1, {.ignores_sync = true}));
   race.start_node(Large).finish_task();
   EXPECT_NE(race.check_promises(), "released");
 }

@@ -12,20 +12,20 @@ constexpr std::size_t kPacketBytes = 1000;
 constexpr LinkConditions kCleanLink{.rate = 8_mbps, .delay = 10ms};
 
 /// Sends one packet every 2 ms, which is half the rate of kCleanLink.
-std::vector<PacketDelivery> send_paced_packets(const LinkConditions& conditions, std::uint64_t seed = 1) {
+std::vector<PacketTransit> send_paced_packets(const LinkConditions& conditions, std::uint64_t seed = 1) {
   LinkModel model({{kStart, kStart + 1h, 0, conditions}}, seed);
-  std::vector<PacketDelivery> deliveries;
+  std::vector<PacketTransit> deliveries;
   for (int index = 0; index < 500'000; ++index) {
     deliveries.push_back(model.send_packet(kPacketBytes, kStart + index * 2ms));
   }
   return deliveries;
 }
 
-double get_fraction(const std::vector<PacketDelivery>& deliveries, auto predicate) {
+double get_fraction(const std::vector<PacketTransit>& deliveries, auto predicate) {
   return static_cast<double>(std::ranges::count_if(deliveries, predicate)) / static_cast<double>(deliveries.size());
 }
 
-bool is_lost(const PacketDelivery& delivery) { return delivery.outcome == PacketOutcome::Lost; }
+bool is_lost(const PacketTransit& delivery) { return delivery.outcome == PacketOutcome::Lost; }
 
 std::size_t fill_queue(const LinkConditions& conditions) {
   LinkModel model({{kStart, kStart + 1h, 0, conditions}}, 1);
@@ -37,7 +37,7 @@ std::size_t fill_queue(const LinkConditions& conditions) {
 TEST(LinkModelTest, ArrivalAddsQueueingSerializationAndDelay) {
   LinkModel model({{kStart, kStart + 1s, 7, kCleanLink}}, 1);
   EXPECT_NEAR(to_seconds(model.send_packet(kPacketBytes, kStart).arrival - kStart), 0.011, 1e-8);
-  const PacketDelivery second = model.send_packet(kPacketBytes, kStart);
+  const PacketTransit second = model.send_packet(kPacketBytes, kStart);
   EXPECT_NEAR(to_seconds(second.arrival - kStart), 0.012, 1e-8);
   EXPECT_EQ(second.destination, 7U);
 }
@@ -65,7 +65,7 @@ TEST(LinkModelTest, LosesPacketsInFlightOnlyWhenTheDestinationChanges) {
                    {kStart + 3s, kStart + 4s, 2, kCleanLink}},
                   1);
   EXPECT_EQ(model.send_packet(kPacketBytes, kStart + 1s - 1ns).outcome, PacketOutcome::LinkDown);
-  const PacketDelivery before_change = model.send_packet(kPacketBytes, kStart + 2s - 1ns);
+  const PacketTransit before_change = model.send_packet(kPacketBytes, kStart + 2s - 1ns);
   EXPECT_EQ(before_change.outcome, PacketOutcome::Delivered);
   EXPECT_GE(model.send_packet(kPacketBytes, kStart + 2s).arrival, before_change.arrival);
   EXPECT_EQ(model.send_packet(kPacketBytes, kStart + 3s - 1ns).outcome, PacketOutcome::LinkDown);
@@ -90,7 +90,7 @@ TEST(LinkModelTest, IndependentImpairmentsHaveTheConfiguredProbabilities) {
   EXPECT_NEAR(get_fraction(deliveries, [](const auto& delivery) { return delivery.is_corrupt; }), 0.02, 0.002);
   EXPECT_NEAR(get_fraction(deliveries, [](const auto& delivery) { return delivery.duplicate_arrival.has_value(); }),
               0.03, 0.002);
-  EXPECT_FALSE(std::ranges::is_sorted(deliveries, {}, &PacketDelivery::arrival));
+  EXPECT_FALSE(std::ranges::is_sorted(deliveries, {}, &PacketTransit::arrival));
 }
 
 TEST(LinkModelTest, SeedDeterminesTheLossPattern) {

@@ -1,4 +1,4 @@
-#include "control/delivery_tree.hpp"
+#include "control/distribution_tree.hpp"
 
 #include <ranges>
 #include <set>
@@ -26,8 +26,8 @@ double estimate_hop_seconds(const MeshLink& link, const SatelliteAllocation& all
 
 /// Writes the entries and the shares. Returns the expected time until the last recipient has its allocation, and
 /// multiplies the length of each arc that the tree uses by kReusedArcFactor.
-Duration write_delivery_tree(const RoundInput& input, const RoundOutput& output, const Recipients& recipients,
-                             std::uint32_t root, std::span<PathArc> arcs, control::Delivery& delivery) {
+Duration write_distribution_tree(const RoundInput& input, const RoundOutput& output, const Recipients& recipients,
+                                 std::uint32_t root, std::span<PathArc> arcs, control::Distribution& distribution) {
   const std::size_t satellite_count = input.satellites.size();
   const PathTree paths = find_shortest_paths(satellite_count, arcs, root);
 
@@ -48,7 +48,7 @@ Duration write_delivery_tree(const RoundInput& input, const RoundOutput& output,
     const std::uint32_t satellite = pending.back();
     pending.pop_back();
     pending.insert(pending.end(), children[satellite].begin(), children[satellite].end());
-    control::Delivery::Entry& entry = *delivery.add_entries();
+    control::Distribution::Entry& entry = *distribution.add_entries();
     entry.set_member(input.satellites[satellite].id);
     entry.set_descendant_count(descendant_counts[satellite]);
     const auto recipient = recipients.find(entry.member());
@@ -60,15 +60,16 @@ Duration write_delivery_tree(const RoundInput& input, const RoundOutput& output,
     max_seconds = std::max(max_seconds, paths.distances[satellite]);
   }
   for (const TenantShare& share : output.shares) {
-    if (!share.may_send_express || tenants.contains(share.tenant)) append_share(share, *delivery.mutable_shares());
+    if (!share.may_send_express || tenants.contains(share.tenant)) append_share(share, *distribution.mutable_shares());
   }
   return from_seconds(max_seconds);
 }
 
 }  // namespace
 
-DeliveryTrees build_delivery_trees(const ControlContext& context, const RoundInput& input, const RoundOutput& output,
-                                   const Recipients& recipients, const control::Delivery& header) {
+DistributionTrees build_distribution_trees(const ControlContext& context, const RoundInput& input,
+                                           const RoundOutput& output, const Recipients& recipients,
+                                           const control::Distribution& header) {
   const std::optional<std::uint32_t> root = find_satellite(input.satellites, context.member);
   if (!root) return {};
   std::vector<PathArc> arcs;
@@ -79,21 +80,22 @@ DeliveryTrees build_delivery_trees(const ControlContext& context, const RoundInp
   }
   // A mesh without a cycle has only one tree.
   const bool has_cycle = arcs.size() >= 2 * input.satellites.size();
-  DeliveryTrees trees{.deliveries = std::vector(has_cycle ? kControlPathCount : 1, header), .delay = Duration::max()};
-  for (control::Delivery& delivery : trees.deliveries)
-    trees.delay = std::min(trees.delay, write_delivery_tree(input, output, recipients, *root, arcs, delivery));
+  DistributionTrees trees{.distributions = std::vector(has_cycle ? kControlPathCount : 1, header),
+                          .delay = Duration::max()};
+  for (control::Distribution& distribution : trees.distributions)
+    trees.delay = std::min(trees.delay, write_distribution_tree(input, output, recipients, *root, arcs, distribution));
   return trees;
 }
 
-void forward_delivery(const ControlContext& context, control::Delivery delivery) {
-  google::protobuf::RepeatedPtrField<control::Delivery::Entry> entries;
-  entries.Swap(delivery.mutable_entries());
+void forward_distribution(const ControlContext& context, control::Distribution distribution) {
+  google::protobuf::RepeatedPtrField<control::Distribution::Entry> entries;
+  entries.Swap(distribution.mutable_entries());
   for (int first = 1, end = 0; first < entries.size(); first = end) {
     end = first + 1 + static_cast<int>(entries[first].descendant_count());
     for (PortIndex port = 0; port < context.settings.port_count; ++port) {
       if (context.neighbors.get_neighbors()[port].member != entries[first].member() || !context.can_send(port))
         continue;
-      control::Delivery& subtree = *context.channels.get_message(port).add_deliveries() = delivery;
+      control::Distribution& subtree = *context.channels.get_message(port).add_distributions() = distribution;
       for (int index = first; index < end; ++index) subtree.add_entries()->Swap(&entries[index]);
       break;
     }

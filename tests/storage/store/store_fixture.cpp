@@ -1,4 +1,4 @@
-#include "tests/storage/store/store_site.hpp"
+#include "tests/storage/store/store_fixture.hpp"
 
 #include <deque>
 
@@ -21,9 +21,9 @@ Result<std::unique_ptr<DeliveryStore>> open_logging_store(Result<std::unique_ptr
   return make_backend_store(std::move(*backend), {.seed = seed}, std::move(log));
 }
 
-class DirectorySite final : public StoreSite {
+class DirectoryFixture final : public StoreFixture {
  public:
-  DirectorySite(std::uint64_t seed, const DiskFaults& faults) : disk_(seed) { disk_.set_faults(faults); }
+  DirectoryFixture(std::uint64_t seed, const DiskFaults& faults) : disk_(seed) { disk_.set_faults(faults); }
 
   Result<std::unique_ptr<DeliveryStore>> open_store(OperationGate gate) override {
     SimulatedFileSystem& process = *processes_.emplace_back(disk_.mount_file_system());
@@ -51,7 +51,7 @@ class DirectorySite final : public StoreSite {
     return content;
   }
 
-  std::vector<std::string> list_remains(const std::string& tenant) override {
+  std::vector<std::string> list_staging_entries(const std::string& tenant) override {
     std::vector<std::string> paths;
     for (const std::string& directory :
          {"staging/" + tenant, "progress/" + tenant, "elections/" + tenant, std::string("temporary")}) {
@@ -69,14 +69,14 @@ class DirectorySite final : public StoreSite {
 };
 
 /// A process's access key ID is its index.
-class S3Site final : public StoreSite {
+class S3Fixture final : public StoreFixture {
  public:
-  explicit S3Site(MockS3Server& server) : server_(server) {
+  explicit S3Fixture(MockS3Server& server) : server_(server) {
     server.clear_bucket();
     server.set_interceptor([this](MockS3Server::Request& request, const auto& execute) {
-      std::unique_lock site_lock(mutex_);
+      std::unique_lock fixture_lock(mutex_);
       Process& process = processes_[std::stoul(request.access_key_id)];
-      site_lock.unlock();
+      fixture_lock.unlock();
       const std::lock_guard lock(process.mutex);
       return process.gate() ? execute() : MockS3Server::make_failure(403, "AccessDenied");
     });
@@ -110,7 +110,7 @@ class S3Site final : public StoreSite {
     return content;
   }
 
-  std::vector<std::string> list_remains(const std::string& /*tenant*/) override {
+  std::vector<std::string> list_staging_entries(const std::string& /*tenant*/) override {
     std::vector<std::string> keys = server_.list_keys();
     std::erase_if(keys, [](const auto& key) {
       return key == ".crossflow/format" || key.starts_with(".crossflow/ledger/") || key.starts_with(".crossflow/log");
@@ -134,10 +134,10 @@ class S3Site final : public StoreSite {
 
 }  // namespace
 
-std::unique_ptr<StoreSite> make_directory_site(std::uint64_t seed, const DiskFaults& faults) {
-  return std::make_unique<DirectorySite>(seed, faults);
+std::unique_ptr<StoreFixture> make_directory_fixture(std::uint64_t seed, const DiskFaults& faults) {
+  return std::make_unique<DirectoryFixture>(seed, faults);
 }
 
-std::unique_ptr<StoreSite> make_s3_site(MockS3Server& server) { return std::make_unique<S3Site>(server); }
+std::unique_ptr<StoreFixture> make_s3_fixture(MockS3Server& server) { return std::make_unique<S3Fixture>(server); }
 
 }  // namespace crossflow

@@ -14,23 +14,23 @@ namespace fleet {
 class NodeAnnouncement;
 }
 
-struct RosterEntry {
+struct RegistryEntry {
   NodeId id = 0;
   std::string name;
   std::size_t port_count = 0;
   std::string domain;  ///< Empty unless the node is a satellite.
   bool is_duplicated = false;
 
-  bool operator==(const RosterEntry&) const = default;
+  bool operator==(const RegistryEntry&) const = default;
 };
 
 /// Runs on the node's thread. Announcements are soft state: a lost one is replaced by the next.
-class NodeRoster {
+class NodeRegistry {
  public:
   static constexpr Duration kMaxInterval = 60s;
 
   /// `router` must outlive this object.
-  NodeRoster(NodeIdentity identity, std::size_t port_count, std::string domain, OperationsRouter& router)
+  NodeRegistry(NodeIdentity identity, std::size_t port_count, std::string domain, OperationsRouter& router)
       : identity_(std::move(identity)), port_count_(port_count), domain_(std::move(domain)), router_(router) {}
 
   void add_port() { ++port_count_; }
@@ -43,11 +43,11 @@ class NodeRoster {
   [[nodiscard]] OptionalTime get_wake_time() const;
 
   /// Ordered by ID. Only a ground node lists other nodes than itself.
-  [[nodiscard]] std::vector<RosterEntry> get_entries() const;
+  [[nodiscard]] std::vector<RegistryEntry> get_entries() const;
 
  private:
   struct Announcement {
-    RosterEntry entry;  // is_duplicated means that a neighbor has the same key.
+    RegistryEntry entry;  // is_duplicated means that a neighbor has the same key.
     std::uint32_t instance = 0;
     Duration uptime{};
     std::uint32_t hop_count = 0;
@@ -64,11 +64,11 @@ class NodeRoster {
     [[nodiscard]] bool may_precede(const Process& other) const;
   };
   struct Member {
-    RosterEntry entry;
+    RegistryEntry entry;
     std::map<std::uint32_t, Process> processes;  // By instance.
   };
 
-  [[nodiscard]] RosterEntry make_own_entry() const;
+  [[nodiscard]] RegistryEntry make_own_entry() const;
   void send_announcement(const Announcement& announcement, TimePoint now);
   void record_announcement(const Announcement& announcement, TimePoint now);
 

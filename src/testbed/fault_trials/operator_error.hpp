@@ -1,4 +1,4 @@
-// An operator's mistake, what the nodes must make of it, and the recovery of docs/recovery.md.
+// An operator error, what the nodes must make of it, and the recovery of docs/recovery.md.
 #pragma once
 
 #include "testbed/random_trials/random_choices.hpp"
@@ -6,7 +6,7 @@
 
 namespace crossflow {
 
-enum class MistakeKind : std::uint8_t {
+enum class OperatorErrorKind : std::uint8_t {
   // These change the spool of `node`.
   SpoolEmpty,
   SpoolWrong,
@@ -30,19 +30,20 @@ enum class MistakeKind : std::uint8_t {
   StateDamaged,  ///< Everything but the spool, on any node.
   KeyCloned
 };
-inline constexpr std::size_t kMistakeKindCount = static_cast<std::size_t>(MistakeKind::KeyCloned) + 1;
+inline constexpr std::size_t kOperatorErrorKindCount = static_cast<std::size_t>(OperatorErrorKind::KeyCloned) + 1;
 
-struct MistakeSetup {
-  MistakeKind kind = MistakeKind::SpoolEmpty;
+struct OperatorErrorSetup {
+  OperatorErrorKind kind = OperatorErrorKind::SpoolEmpty;
   NodeIndex node = 0;
   NodeIndex other_node = 0;  ///< The owner of a wrong volume or a cloned key.
   std::size_t store_index = 0;
   std::size_t store_count = 1;
   TimePoint backup_time;
   TimePoint start;
-  TimePoint end;  ///< The recovery starts no earlier, and not before a detectable mistake has been reported.
-  bool restarts_nodes = false;  ///< Otherwise the mistake happens under running processes, where that is possible.
-  bool is_permanent = false;    ///< The operator adopts what is left, instead of bringing the original back.
+  TimePoint end;  ///< The recovery starts no earlier, and not before a detectable operator error has been reported.
+  bool restarts_nodes =
+      false;                  ///< Otherwise the operator error happens under running processes, where that is possible.
+  bool is_permanent = false;  ///< The operator adopts what is left, instead of bringing the original back.
   std::uint64_t seed = 0;
 };
 
@@ -63,7 +64,7 @@ struct OperatorRecord {
   std::string log;
 };
 
-struct MistakeContext {
+struct OperatorErrorContext {
   const Scenario& scenario;
   Simulation& simulation;
   OperatorRecord& record;
@@ -77,22 +78,22 @@ struct MistakeContext {
 };
 
 /// The operator calls the members in the order of their declarations, between two steps of the simulation.
-class Mistake {
+class OperatorError {
  public:
-  Mistake(const MistakeSetup& setup, const MistakeContext& context)
+  OperatorError(const OperatorErrorSetup& setup, const OperatorErrorContext& context)
       : setup_(setup), context_(context), random_(setup.seed) {}
-  virtual ~Mistake() = default;
+  virtual ~OperatorError() = default;
 
   virtual void take_backup() {}
   /// Also tells the auditors which information it has destroyed.
-  virtual void apply_mistake() = 0;
+  virtual void apply_operator_error() = 0;
   /// Called at each of the operator's checks from then on, also after the recovery.
   virtual void poll(TimePoint /*now*/) {}
   [[nodiscard]] virtual bool explains_alarm(const Alarm& /*alarm*/) const { return false; }
-  /// Returns whether information that proves the mistake still exists, so that some node must raise an alarm.
+  /// Returns whether information that proves the operator error still exists, so that some node must raise an alarm.
   [[nodiscard]] virtual bool is_detectable() const { return false; }
   virtual void start_recovery() {}
-  /// Receives each alarm that the mistake explains and that exists after start_recovery().
+  /// Receives each alarm that the operator error explains and that exists after start_recovery().
   virtual void resolve_alarm(const Alarm& /*alarm*/) {}
   /// Called at the end of the run.
   virtual void finish_checks() {}
@@ -100,14 +101,17 @@ class Mistake {
  protected:
   [[nodiscard]] SimulatedHost& get_host(NodeIndex node) const { return context_.simulation.get_hosts()[node]; }
 
-  const MistakeSetup setup_;
-  const MistakeContext context_;
+  const OperatorErrorSetup setup_;
+  const OperatorErrorContext context_;
   RandomChoices random_;
 };
 
 // One for each group of kinds.
-std::unique_ptr<Mistake> make_spool_mistake(const MistakeSetup& setup, const MistakeContext& context);
-std::unique_ptr<Mistake> make_store_mistake(const MistakeSetup& setup, const MistakeContext& context);
-std::unique_ptr<Mistake> make_lossless_mistake(const MistakeSetup& setup, const MistakeContext& context);
+std::unique_ptr<OperatorError> make_spool_operator_error(const OperatorErrorSetup& setup,
+                                                         const OperatorErrorContext& context);
+std::unique_ptr<OperatorError> make_store_operator_error(const OperatorErrorSetup& setup,
+                                                         const OperatorErrorContext& context);
+std::unique_ptr<OperatorError> make_lossless_operator_error(const OperatorErrorSetup& setup,
+                                                            const OperatorErrorContext& context);
 
 }  // namespace crossflow

@@ -10,17 +10,17 @@ namespace crossflow {
 
 /// A change is only in memory until a message has gone from the restarted node to the ground and back. A timeout, a
 /// crash or a power loss therefore restores a state that is known to be reachable. Thread-safe.
-class TrialSupervisor {
+class ChangeSupervisor {
  public:
   /// prepare_start() replaces the contents of `configuration` and `credentials`. `emulation` may be null.
-  TrialSupervisor(NodeConfiguration& configuration, std::unique_ptr<Credentials>& credentials, Emulation* emulation)
+  ChangeSupervisor(NodeConfiguration& configuration, std::unique_ptr<Credentials>& credentials, Emulation* emulation)
       : configuration_(configuration), credentials_(credentials), emulation_(emulation) {}
 
-  /// Call it before each start of the node, while no other thread runs. It activates a requested trial, or else ends an
-  /// unconfirmed one and applies the overrides that are stored in `state_directory`.
+  /// Call it before each start of the node, while no other thread runs. It activates a requested change, or else ends
+  /// an unconfirmed one and applies the overrides that are stored in `state_directory`.
   void prepare_start(const std::string& state_directory, TimePoint now);
   [[nodiscard]] bool needs_restart(TimePoint now) const;
-  /// Returns true if a trial may have caused `error`, so that the node should start again.
+  /// Returns true if a change may have caused `error`, so that the node should start again.
   bool handle_start_failure(const Error& error);
   /// Fails while the node ignores its stored overrides.
   [[nodiscard]] Result<> get_status() const;
@@ -28,27 +28,27 @@ class TrialSupervisor {
   [[nodiscard]] Result<NodeConfiguration> load_configuration() const;
 
   /// An empty value in `changes` removes the override of its key.
-  Result<> request_settings_trial(std::uint64_t command_id, const SettingOverrides& changes, Duration timeout);
-  Result<> request_key_trial(std::uint64_t command_id, const std::string& certificate_pem, Duration timeout);
-  /// Makes the command's active trial permanent if `has_round_trip`. Returns false while the trial is undecided, and
+  Result<> request_settings_change(std::uint64_t command_id, const SettingOverrides& changes, Duration timeout);
+  Result<> request_key_change(std::uint64_t command_id, const std::string& certificate_pem, Duration timeout);
+  /// Makes the command's active change permanent if `has_round_trip`. Returns false while the change is undecided, and
   /// fails if it has been rolled back.
-  Result<bool> confirm_trial(std::uint64_t command_id, bool has_round_trip);
+  Result<bool> confirm_change(std::uint64_t command_id, bool has_round_trip);
 
  private:
-  struct Trial {
+  struct PendingChange {
     std::uint64_t command_id = 0;
     Duration timeout{};
     std::string path;  // The file that makes the change permanent, and its contents.
     std::string contents;
-    // These hold the new values until the trial is active, and then the previous ones.
+    // These hold the new values until the change is active, and then the previous ones.
     NodeConfiguration configuration;
     SettingOverrides overrides;
     std::unique_ptr<Credentials> credentials;  // Null if they do not change.
-    OptionalTime deadline;                     // Set once the trial is active.
+    OptionalTime deadline;                     // Set once the change is active.
   };
 
-  Result<> request_trial(Trial trial);
-  void swap_trial_values();
+  Result<> request_change(PendingChange change);
+  void swap_change_values();
   Result<> apply_stored_overrides();
 
   NodeConfiguration& configuration_;
@@ -58,8 +58,8 @@ class TrialSupervisor {
   std::string overrides_path_;
   SettingOverrides overrides_;
   Result<> status_;
-  std::optional<Trial> trial_;
-  std::string trial_error_;  // Of the latest trial.
+  std::optional<PendingChange> change_;
+  std::string change_error_;  // Of the latest change.
 };
 
 }  // namespace crossflow

@@ -1,9 +1,9 @@
-// Mistakes with a satellite's spool. What a node owes afterwards follows from the records that are left on the disk,
-// which this file reads without the spool's own recovery.
+// Operator errors with a satellite's spool. What a node owes afterwards follows from the records that are left on the
+// disk, which this file reads without the spool's own recovery.
 #include "node/satellite/file_source.hpp"
 #include "storage/spool/pack_store.hpp"
 #include "testbed/fault_trials/file_tree.hpp"
-#include "testbed/fault_trials/mistake.hpp"
+#include "testbed/fault_trials/operator_error.hpp"
 
 namespace crossflow {
 namespace {
@@ -52,10 +52,10 @@ SpoolEvidence collect_evidence(const FileTree& spool) {
   return evidence;
 }
 
-class SpoolMistake final : public Mistake {
+class SpoolOperatorError final : public OperatorError {
  public:
-  using Mistake::Mistake;
-  using enum MistakeKind;
+  using OperatorError::OperatorError;
+  using enum OperatorErrorKind;
 
   void take_backup() override {
     const bool is_foreign = setup_.kind == SpoolWrong || setup_.kind == StateWrong;
@@ -65,7 +65,7 @@ class SpoolMistake final : public Mistake {
                         setup_.kind == StateWrong ? kSimulatedStateDirectory : directory_);
   }
 
-  void apply_mistake() override {
+  void apply_operator_error() override {
     is_restarted_ = setup_.restarts_nodes || !(is_unmounting() || setup_.kind == SpoolPartlyDeleted);
     if (is_restarted_) host_.kill_process();
     sync_tree(*file_system_, directory_);
@@ -189,8 +189,9 @@ class SpoolMistake final : public Mistake {
 
 }  // namespace
 
-std::unique_ptr<Mistake> make_spool_mistake(const MistakeSetup& setup, const MistakeContext& context) {
-  return std::make_unique<SpoolMistake>(setup, context);
+std::unique_ptr<OperatorError> make_spool_operator_error(const OperatorErrorSetup& setup,
+                                                         const OperatorErrorContext& context) {
+  return std::make_unique<SpoolOperatorError>(setup, context);
 }
 
 }  // namespace crossflow

@@ -1,4 +1,4 @@
-#include "fleet_agent/node_roster.hpp"
+#include "fleet_agent/node_registry.hpp"
 
 #include <utility>
 
@@ -14,33 +14,33 @@ namespace {
 constexpr Duration kMinInterval = 4s;
 /// A restart looks like an overlap only if every announcement of the old process was delayed by more than this.
 constexpr Duration kMinOverlap = 3s;
-constexpr Duration kProcessLifetime = 3 * NodeRoster::kMaxInterval;
+constexpr Duration kProcessLifetime = 3 * NodeRegistry::kMaxInterval;
 constexpr std::size_t kMaxProcessCount = 8;
 constexpr std::uint64_t kMaxUptimeMs = std::uint64_t{1} << 41;  // 70 years.
 
 }  // namespace
 
-bool NodeRoster::Process::may_precede(const Process& other) const {
+bool NodeRegistry::Process::may_precede(const Process& other) const {
   return get_end_time() - other.start_time <= (is_confirmed ? kMinOverlap : kMaxInterval);
 }
 
-void NodeRoster::handle_session_change(std::optional<Role> peer_role) {
+void NodeRegistry::handle_session_change(std::optional<Role> peer_role) {
   // A ground node needs only one station to reach the others.
   if (identity_.role == Role::Station && peer_role == Role::Ground) send_time_.reset();
 }
 
-void NodeRoster::set_neighbor_id(PortIndex port, std::optional<NodeId> peer_id) {
+void NodeRegistry::set_neighbor_id(PortIndex port, std::optional<NodeId> peer_id) {
   const bool has_changed =
       peer_id == identity_.id ? cloned_neighbor_ports_.insert(port).second : cloned_neighbor_ports_.erase(port) > 0;
   if (has_changed) send_time_.reset();
 }
 
-RosterEntry NodeRoster::make_own_entry() const {
+RegistryEntry NodeRegistry::make_own_entry() const {
   return {identity_.id, identity_.name, port_count_, identity_.role == Role::Satellite ? domain_ : "",
           !cloned_neighbor_ports_.empty()};
 }
 
-Result<> NodeRoster::handle_announcement(PortIndex port, const fleet::NodeAnnouncement& announcement) {
+Result<> NodeRegistry::handle_announcement(PortIndex port, const fleet::NodeAnnouncement& announcement) {
   RETURN_IF_ERROR(check_subject_name(announcement.name()));
   if (announcement.hop_count() >= OperationsRouter::kMaxHopCount) return {};
   // A setting can name only a domain that follows the rules for tenant names.
@@ -54,7 +54,7 @@ Result<> NodeRoster::handle_announcement(PortIndex port, const fleet::NodeAnnoun
   return {};
 }
 
-void NodeRoster::poll(TimePoint now) {
+void NodeRegistry::poll(TimePoint now) {
   poll_time_ = now;
   if (!start_time_) start_time_ = now;
   for (const Announcement& announcement : std::exchange(received_, {}))
@@ -66,11 +66,11 @@ void NodeRoster::poll(TimePoint now) {
   send_announcement(announcement, now);
 }
 
-OptionalTime NodeRoster::get_wake_time() const {
+OptionalTime NodeRegistry::get_wake_time() const {
   return router_.has_next_hop() ? OptionalTime(send_time_.value_or(poll_time_)) : std::nullopt;
 }
 
-void NodeRoster::send_announcement(const Announcement& announcement, TimePoint now) {
+void NodeRegistry::send_announcement(const Announcement& announcement, TimePoint now) {
   fleet::Message message;
   fleet::NodeAnnouncement& encoded = *message.mutable_node_announcement();
   encoded.set_id(announcement.entry.id);
@@ -84,7 +84,7 @@ void NodeRoster::send_announcement(const Announcement& announcement, TimePoint n
   router_.forward_to_ground(message, announcement.arrival_port, now);
 }
 
-void NodeRoster::record_announcement(const Announcement& announcement, TimePoint now) {
+void NodeRegistry::record_announcement(const Announcement& announcement, TimePoint now) {
   if (members_.size() >= kMaxPlanNodeCount && !members_.contains(announcement.entry.id)) return;
   Member& member = members_[announcement.entry.id];
   const auto get_end_time = [](const auto& entry) { return entry.second.get_end_time(); };
@@ -108,9 +108,9 @@ void NodeRoster::record_announcement(const Announcement& announcement, TimePoint
   });
 }
 
-std::vector<RosterEntry> NodeRoster::get_entries() const {
+std::vector<RegistryEntry> NodeRegistry::get_entries() const {
   if (members_.empty()) return {make_own_entry()};
-  std::vector<RosterEntry> entries;
+  std::vector<RegistryEntry> entries;
   for (const auto& [id, member] : members_) entries.push_back(member.entry);
   return entries;
 }

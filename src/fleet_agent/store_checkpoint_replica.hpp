@@ -15,11 +15,11 @@ class KnownStores;
 }
 
 /// Runs on the node's thread. A session starts with all that a node knows, and continues with differences.
-class StoreWitness {
+class StoreCheckpointReplica {
  public:
-  /// Blocks while it loads its file in `directory`. The referenced objects must outlive the witness.
-  StoreWitness(Role role, std::string directory, FileSystem& file_system, Executor& executor, FleetTransport& transport,
-               FleetErrors& errors);
+  /// Blocks while it loads its file in `directory`. The referenced objects must outlive the replica.
+  StoreCheckpointReplica(Role role, std::string directory, FileSystem& file_system, Executor& executor,
+                         FleetTransport& transport, FleetErrors& errors);
 
   /// `peer_role` is nullopt at the end of a session.
   void handle_session_change(PortIndex port, std::optional<Role> peer_role);

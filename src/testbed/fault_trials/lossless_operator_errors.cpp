@@ -1,7 +1,7 @@
-// Mistakes that destroy only what a source or a neighbor can replace. They excuse no loss.
+// Operator errors that destroy only what a source or a neighbor can replace. They excuse no loss.
 #include "storage/store/store_backend.hpp"
 #include "testbed/fault_trials/file_tree.hpp"
-#include "testbed/fault_trials/mistake.hpp"
+#include "testbed/fault_trials/operator_error.hpp"
 
 namespace crossflow {
 namespace {
@@ -13,25 +13,25 @@ std::vector<std::string> list_paths(FileSystem& file_system, const std::string& 
 }
 
 /// A cleanup job or a faulty program that works on the unfinished files of a store until `end`.
-class StagingMistake final : public Mistake {
+class StagingOperatorError final : public OperatorError {
  public:
-  using Mistake::Mistake;
+  using OperatorError::OperatorError;
 
-  void apply_mistake() override {
+  void apply_operator_error() override {
     for (const std::string_view area : {"staging", "progress", "elections"}) {
       const std::string directory =
           fmt::format("{}/{}/{}", get_simulated_store_directory(setup_.store_index), kStoreStateDirectory, area);
-      setup_.kind == MistakeKind::StagingDeleted ? delete_entries(directory) : flip_bits(directory);
+      setup_.kind == OperatorErrorKind::StagingDeleted ? delete_entries(directory) : flip_bits(directory);
     }
   }
 
   void poll(TimePoint now) override {
-    if (now < setup_.end) apply_mistake();
+    if (now < setup_.end) apply_operator_error();
   }
 
   /// A committed file that has vanished may have been deleted here, or taken by its tenant.
   [[nodiscard]] bool explains_alarm(const Alarm& alarm) const override {
-    return setup_.kind == MistakeKind::StagingDeleted && alarm.subject == Alarm::Subject::Publication &&
+    return setup_.kind == OperatorErrorKind::StagingDeleted && alarm.subject == Alarm::Subject::Publication &&
            alarm.store_index == setup_.store_index;
   }
 
@@ -63,11 +63,11 @@ class StagingMistake final : public Mistake {
   const double probability_ = random_.draw_log_uniform(0.02, 0.5);
 };
 
-class StateMistake final : public Mistake {
+class StateOperatorError final : public OperatorError {
  public:
-  using Mistake::Mistake;
+  using OperatorError::OperatorError;
 
-  void apply_mistake() override {
+  void apply_operator_error() override {
     SimulatedHost& host = get_host(setup_.node);
     if (setup_.restarts_nodes) host.kill_process();
     const std::unique_ptr<FileSystem> file_system = host.get_disk().mount_observer();
@@ -84,11 +84,11 @@ class StateMistake final : public Mistake {
 };
 
 /// Both processes reach the ground nodes once the faults have ended.
-class ClonedKey final : public Mistake {
+class ClonedKey final : public OperatorError {
  public:
-  using Mistake::Mistake;
+  using OperatorError::OperatorError;
 
-  void apply_mistake() override { install_key(setup_.other_node); }
+  void apply_operator_error() override { install_key(setup_.other_node); }
   [[nodiscard]] bool explains_alarm(const Alarm& alarm) const override { return alarm.subject == Alarm::Subject::Key; }
   [[nodiscard]] bool is_detectable() const override { return true; }
   void start_recovery() override { install_key(setup_.node); }
@@ -102,10 +102,11 @@ class ClonedKey final : public Mistake {
 
 }  // namespace
 
-std::unique_ptr<Mistake> make_lossless_mistake(const MistakeSetup& setup, const MistakeContext& context) {
-  if (setup.kind == MistakeKind::KeyCloned) return std::make_unique<ClonedKey>(setup, context);
-  if (setup.kind == MistakeKind::StateDamaged) return std::make_unique<StateMistake>(setup, context);
-  return std::make_unique<StagingMistake>(setup, context);
+std::unique_ptr<OperatorError> make_lossless_operator_error(const OperatorErrorSetup& setup,
+                                                            const OperatorErrorContext& context) {
+  if (setup.kind == OperatorErrorKind::KeyCloned) return std::make_unique<ClonedKey>(setup, context);
+  if (setup.kind == OperatorErrorKind::StateDamaged) return std::make_unique<StateOperatorError>(setup, context);
+  return std::make_unique<StagingOperatorError>(setup, context);
 }
 
 }  // namespace crossflow

@@ -10,12 +10,12 @@ namespace crossflow {
 
 class MockS3Server;
 
-class StoreSite {
+class StoreFixture {
  public:
   /// Returns whether the operation may proceed; otherwise it fails. Calls for one process do not overlap.
   using OperationGate = std::function<bool()>;
 
-  virtual ~StoreSite() = default;
+  virtual ~StoreFixture() = default;
 
   /// Starts a ground node's process. The store must not outlive the site.
   virtual Result<std::unique_ptr<DeliveryStore>> open_store(OperationGate gate) = 0;
@@ -24,11 +24,11 @@ class StoreSite {
   /// As a tenant: reads and durably removes the released file, if one is visible.
   virtual std::optional<Bytes> take_release(const FileKey& key, const std::string& name) = 0;
   /// Returns everything that is stored for `tenant` besides its ledger and its log.
-  virtual std::vector<std::string> list_remains(const std::string& tenant) = 0;
+  virtual std::vector<std::string> list_staging_entries(const std::string& tenant) = 0;
 };
 
-std::unique_ptr<StoreSite> make_directory_site(std::uint64_t seed, const DiskFaults& faults = {});
+std::unique_ptr<StoreFixture> make_directory_fixture(std::uint64_t seed, const DiskFaults& faults = {});
 /// Empties the bucket of `server`.
-std::unique_ptr<StoreSite> make_s3_site(MockS3Server& server);
+std::unique_ptr<StoreFixture> make_s3_fixture(MockS3Server& server);
 
 }  // namespace crossflow

@@ -1,4 +1,4 @@
-#include "fleet_agent/store_witness.hpp"
+#include "fleet_agent/store_checkpoint_replica.hpp"
 
 #include <utility>
 
@@ -71,12 +71,12 @@ std::map<StoreIdentity, bool> get_usage(const KnownStores& stores) {
 
 }  // namespace
 
-void StoreWitness::RateLimit::take_token(TimePoint now) {
+void StoreCheckpointReplica::RateLimit::take_token(TimePoint now) {
   ready_time = std::clamp(ready_time, now - (kBurstCount - 1) * interval, now) + interval;
 }
 
-StoreWitness::StoreWitness(Role role, std::string directory, FileSystem& file_system, Executor& executor,
-                           FleetTransport& transport, FleetErrors& errors)
+StoreCheckpointReplica::StoreCheckpointReplica(Role role, std::string directory, FileSystem& file_system,
+                                               Executor& executor, FleetTransport& transport, FleetErrors& errors)
     : role_(role),
       directory_(std::move(directory)),
       file_system_(file_system),
@@ -87,7 +87,7 @@ StoreWitness::StoreWitness(Role role, std::string directory, FileSystem& file_sy
   errors_.record_failure(load_file());
 }
 
-Result<> StoreWitness::load_file() {
+Result<> StoreCheckpointReplica::load_file() {
   ASSIGN_OR_RETURN(const Bytes contents, read_whole_file(file_system_, directory_ + kFileName));
   const auto file = fleet::decode_message<fleet::KnownStoresFile>(contents);
   // A damaged head would spread, and stop every ground node.
@@ -99,7 +99,7 @@ Result<> StoreWitness::load_file() {
   return {};
 }
 
-void StoreWitness::save_file(TimePoint now) {
+void StoreCheckpointReplica::save_file(TimePoint now) {
   fleet::KnownStoresFile file;
   file.set_stores(write_stores(stores_).SerializeAsString());
   file.set_hash(compute_short_hash(as_byte_view(file.stores())));
@@ -118,7 +118,7 @@ void StoreWitness::save_file(TimePoint now) {
       });
 }
 
-void StoreWitness::handle_session_change(PortIndex port, std::optional<Role> peer_role) {
+void StoreCheckpointReplica::handle_session_change(PortIndex port, std::optional<Role> peer_role) {
   neighbors_.erase(port);
   if (!peer_role) return;
   const bool has_satellite = role_ == Role::Satellite || peer_role == Role::Satellite;
@@ -126,7 +126,7 @@ void StoreWitness::handle_session_change(PortIndex port, std::optional<Role> pee
                       .needs_first_message = peer_role == Role::Ground};
 }
 
-Result<> StoreWitness::handle_message(PortIndex port, const fleet::KnownStores& message) {
+Result<> StoreCheckpointReplica::handle_message(PortIndex port, const fleet::KnownStores& message) {
   ASSIGN_OR_RETURN(const KnownStores update, read_stores(message));
   if (const std::uint64_t generation = find_max_generation(update);
       generation > find_max_generation(stores_) + kMaxGenerationIncrease)
@@ -140,7 +140,7 @@ Result<> StoreWitness::handle_message(PortIndex port, const fleet::KnownStores& 
   return {};
 }
 
-void StoreWitness::merge_stores(const KnownStores& update) {
+void StoreCheckpointReplica::merge_stores(const KnownStores& update) {
   const auto previous_usage = get_usage(stores_);
   if (!merge_known_stores(stores_, update)) return;
   ++version_;
@@ -150,7 +150,7 @@ void StoreWitness::merge_stores(const KnownStores& update) {
   for (auto& [port, neighbor] : neighbors_) neighbor.rate_limit.ready_time = TimePoint::min();
 }
 
-void StoreWitness::flush_port(PortIndex port, TimePoint now) {
+void StoreCheckpointReplica::flush_port(PortIndex port, TimePoint now) {
   const auto entry = neighbors_.find(port);
   if (entry == neighbors_.end() || entry->second.version == version_) return;
   Neighbor& neighbor = entry->second;
@@ -169,7 +169,7 @@ void StoreWitness::flush_port(PortIndex port, TimePoint now) {
   neighbor.version = version_;
 }
 
-void StoreWitness::poll(TimePoint now) {
+void StoreCheckpointReplica::poll(TimePoint now) {
   poll_time_ = now;
   for (const auto& [port, neighbor] : neighbors_) {
     if (neighbor.version != version_ && now >= neighbor.rate_limit.ready_time) flush_port(port, now);
@@ -177,7 +177,7 @@ void StoreWitness::poll(TimePoint now) {
   if (saved_version_ != version_ && !is_saving_ && now >= save_limit_.ready_time) save_file(now);
 }
 
-OptionalTime StoreWitness::get_wake_time() const {
+OptionalTime StoreCheckpointReplica::get_wake_time() const {
   OptionalTime wake_time;
   if (saved_version_ != version_ && !is_saving_) wake_time = save_limit_.ready_time;
   for (const auto& [port, neighbor] : neighbors_) {
@@ -186,7 +186,7 @@ OptionalTime StoreWitness::get_wake_time() const {
   return wake_time ? std::max(*wake_time, poll_time_) : wake_time;
 }
 
-bool StoreWitness::has_received_message(PortIndex port) const {
+bool StoreCheckpointReplica::has_received_message(PortIndex port) const {
   const auto entry = neighbors_.find(port);
   return entry != neighbors_.end() && entry->second.has_sent_message;
 }

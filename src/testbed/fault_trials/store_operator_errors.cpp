@@ -1,10 +1,10 @@
-// Mistakes with a store's permanent records. The evidence of one is a history entry that a node remembers and the store
-// lacks, or a receipt whose ledger record is gone.
+// Operator errors with a store's permanent records. The evidence of one is a history entry that a node remembers and
+// the store lacks, or a receipt whose ledger record is gone.
 #include "fleet_agent/fleet_agent.hpp"
 #include "node/ground/ground_node.hpp"
 #include "storage/rollback_detection/store_history.hpp"
 #include "testbed/fault_trials/file_tree.hpp"
-#include "testbed/fault_trials/mistake.hpp"
+#include "testbed/fault_trials/operator_error.hpp"
 
 namespace crossflow {
 namespace {
@@ -23,10 +23,10 @@ FileTree make_foreign_store(const Scenario& scenario, StorePosition position, st
   return read_tree(*file_system, "store");
 }
 
-class StoreMistake final : public Mistake {
+class StoreOperatorError final : public OperatorError {
  public:
-  using Mistake::Mistake;
-  using enum MistakeKind;
+  using OperatorError::OperatorError;
+  using enum OperatorErrorKind;
 
   void take_backup() override {
     if (setup_.kind == StoreWrong)
@@ -39,7 +39,7 @@ class StoreMistake final : public Mistake {
     }
   }
 
-  void apply_mistake() override {
+  void apply_operator_error() override {
     for (auto& [node, disk] : disk_backups_) get_host(node).replace_disk(std::move(disk));
     for (const NodeIndex node : ground_nodes_) {
       if (setup_.restarts_nodes) get_host(node).kill_process();
@@ -63,7 +63,7 @@ class StoreMistake final : public Mistake {
       if (is_in_history && path.ends_with(".json")) provably_lost_paths_.push_back(path);
       auditor_.set_record_lost(context_.scenario.get_file_key(row), !is_in_history);
     }
-    auditor_.set_release_listener(std::bind_front(&StoreMistake::check_release, this));
+    auditor_.set_release_listener(std::bind_front(&StoreOperatorError::check_release, this));
     if (random_.draw_event(0.5)) context_.simulation.get_source_auditor().repeat_submissions(setup_.start);
   }
 
@@ -167,7 +167,7 @@ class StoreMistake final : public Mistake {
 
   [[nodiscard]] KnownStores get_known_stores(const SimulatedHost& host) const {
     if (host.get_node() == nullptr) return {};
-    KnownStores stores = host.get_node()->get_fleet_agent().get_store_witness().get_stores();
+    KnownStores stores = host.get_node()->get_fleet_agent().get_store_checkpoint_replica().get_stores();
     std::erase_if(stores, [this](const auto& entry) { return entry.first.index != setup_.store_index; });
     return stores;
   }
@@ -218,8 +218,9 @@ class StoreMistake final : public Mistake {
 
 }  // namespace
 
-std::unique_ptr<Mistake> make_store_mistake(const MistakeSetup& setup, const MistakeContext& context) {
-  return std::make_unique<StoreMistake>(setup, context);
+std::unique_ptr<OperatorError> make_store_operator_error(const OperatorErrorSetup& setup,
+                                                         const OperatorErrorContext& context) {
+  return std::make_unique<StoreOperatorError>(setup, context);
 }
 
 }  // namespace crossflow

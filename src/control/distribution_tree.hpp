@@ -8,16 +8,17 @@ namespace crossflow {
 /// Maps a satellite to the sequence of the report that its allocation acknowledges.
 using Recipients = std::map<MemberId, std::uint32_t>;
 
-struct DeliveryTrees {
-  std::vector<control::Delivery> deliveries;  ///< Each has all allocations, and this node as its first entry.
-  Duration delay{};                           ///< The expected time until the last recipient has its allocation.
+struct DistributionTrees {
+  std::vector<control::Distribution> distributions;  ///< Each has all allocations, and this node as its first entry.
+  Duration delay{};                                  ///< The expected time until the last recipient has its allocation.
 };
 
 /// Returns copies of `header` with the entries and the shares for the `recipients` that are part of the round. Their
 /// trees have few links in common, so that one fade seldom delays an allocation.
-DeliveryTrees build_delivery_trees(const ControlContext& context, const RoundInput& input, const RoundOutput& output,
-                                   const Recipients& recipients, const control::Delivery& header);
+DistributionTrees build_distribution_trees(const ControlContext& context, const RoundInput& input,
+                                           const RoundOutput& output, const Recipients& recipients,
+                                           const control::Distribution& header);
 /// Sends each child of the first entry its subtree. One whose link has gone misses this round.
-void forward_delivery(const ControlContext& context, control::Delivery delivery);
+void forward_distribution(const ControlContext& context, control::Distribution distribution);
 
 }  // namespace crossflow
