@@ -5,7 +5,7 @@ manual instead. It has three parts: a black-box audit of real processes, a revie
 change to a fault test. The audit found no violation. The code review found eight faults, which are fixed.
 
 ```sh
-tests/system/audit_promises.py --seed 13 --duration 120   # about 200 s; --skip-shares saves 70 s
+tests/system/audit_promises.py --seed 13 --duration 120   # about 300 s; --skip-shares saves 70 s
 ```
 
 Repeat it after any change to the data path. The seed fixes the files and faults, but not their interleaving, so a
@@ -266,3 +266,59 @@ In the first three runs, MinIO's kill did not yet wait for a record.
 
 The audit does not cover power loss, an operator's store on S3, files of several parts, tenants that take their files, or a change of
 destination. Its isolation check shows progress during the outage, and measures no latency.
+
+## Repetition on 2027-01-09
+
+This covers the changes since 1357db8. The audit has a third run, `audit/command_run.py`, for promises that the first two do not reach.
+An operator uploads numbered versions of one file, withdraws some, and cancels files at about the time of their release, through either of
+two ground nodes. All five nodes are killed, terminated and paused, and the ground nodes lose their disks.
+
+| Promise | Check |
+| --- | --- |
+| A confirmed command survives its ground node, and every ground node shows its true result | `wrong_command_state` |
+| A command takes effect once | `repeated_command` |
+| An older confirmed command never overrides a newer one | `reordered_command` |
+| A file whose cancellation is in the ledger is never released | `wrong_ledger_outcome` |
+| A cursor lists each release once | `wrong_log` |
+
+Each of these checks has a violating history in `test_promise_audit.py`, but no planted defect in the product.
+
+Each seed ran once, on eight shared cores with a load average of 7 to 20. The counts of a whole audit are sums of its three runs.
+
+| Seed | Code of | Runs | Faults | Submissions | Releases | Confirmed uploads | Violations | Share ratios |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 901 | 836809a | Faults for 60 s, and mistakes | 39 | 2,317 | 786 | | 0 | |
+| 902 | 836809a | Commands for 40 s | 30 | 158 | 70 | 42 | 0 | |
+| 904 to 906 | 4d2b3f4 | Commands for 60 s, `--fault-interval 4` | 175 | 782 | 430 | 225 | 0 | |
+| 911 | ca2653e | All | 111 | 5,034 | 2,457 | 97 | 0 | 0.95, 0.92, 0.93 |
+SEED912
+
+It still covers no power loss, S3 store, contact plan or large fleet.
+
+### Faults found in the code
+
+| Fault | Fix | Test |
+| --- | --- | --- |
+| **A cancellation was shown as confirmed, but was not in the ledger.** Only its submission wrote there, after the command log. After a failure or crash in between, nothing repeated the write | Every ground node proposes each pending cancellation until the ledger answers, and confirms it only then | `test_cancellation_is_unconfirmed_until_the_ledger_has_it` |
+| A cancellation of a released file was confirmed without a word | `ledger_outcome`, and a note | `test_cancellation_of_a_released_file_says_so` |
+| A cancellation that its satellite refused was `failed`, although the ledger had cancelled the ID | A note, from a ground node that has made the proposal since its start | `test_cancellation_that_the_satellite_refuses_names_its_effect` |
+
+`fleet cancel --product` writes nothing to the ledger, so it can lose a race. The manual says so.
+
+**Wrong guess:** the renames of `releases compact` could hide entries from a concurrent `releases list`. About 75 lists during 8
+compactions, on tmpfs and on a disk, each had every release once.
+
+### Changes to tests
+
+| Change | Verdict |
+| --- | --- |
+| The test of a file that is reopened too late was removed | **Loosened.** Its report no longer exists, but `settle_s` does. The assertion that no byte is lost is restored, and passes |
+| `StoreHealthTest` replaced `StallDetectorTest` | **Loosened.** It lacked a backlog with slow progress, and progress beside a failed store. Both are restored, and pass |
+| The cursor's bound of three chains for each node was removed | Correct, because that bound skipped releases. The poll's cost keeps its limit. The test now asserts one position for each chain, so a cursor grows with restarts |
+| `test_upgrade.py` removes the `.unpublished` markers | As strict for format 1, and new for format 2. A new test keeps the marker |
+| Limits of `SharedBottleneckTest` were relaxed before its first commit | Their earlier values are not in the history. Four limits now lie nearer the measured values, and TCP's share has an upper one. Nine laser links overflow 5.8%, and the slowest has 0.12 of an equal share |
+| `StoreFaultTest` ignores the log among the remains | Stricter, because it now compares the log with the ledger |
+| A failed producer of a pipe | Stricter: a pipe is refused without a statement, and `--exec` keeps its assertions |
+| The S3 checksum test uses segments of whole SHA-256 blocks | Follows the design: the ground reads a file back if it cannot chain the hash |
+| The refusal checker skips refusals under `emulate --keep-running` | Wider, but only where other clients share the spools, and the verdict counts them as unchecked |
+| The tests of `prices` were removed, and those of the ideal protocol moved | Their subject was removed or moved |
