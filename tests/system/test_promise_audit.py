@@ -8,7 +8,7 @@ from audit.checks import FILE_CHECKS, find_violations
 from audit.command_checks import find_command_violations
 from audit.command_run import record_command_run
 from audit.fault_run import record_fault_run, record_mistake_run
-from audit.history import Event, History, select_events
+from audit.history import PREFIX_BYTES, Event, History, compute_hash, find_embedded_hashes, select_events
 from audit.share_run import MIN_SHARE_RATIO, compute_share_ratios
 from local_fleet import LocalFleet
 
@@ -61,6 +61,13 @@ VIOLATIONS = [
 @pytest.mark.parametrize("expected_check, events", VIOLATIONS)
 def test_violation_fails_only_its_check(expected_check: str, events: History) -> None:
     assert list(find_violations(order_events(events))) == [expected_check]
+
+
+def test_embedded_file_is_found_only_if_it_is_intact() -> None:
+    contents = bytes(range(100))
+    submission = Event("submit", sha256=compute_hash(contents), size=100, prefix=contents[:PREFIX_BYTES].hex())
+    assert find_embedded_hashes(contents[:50] + contents + b"padding", [submission]) == {submission.sha256}
+    assert find_embedded_hashes(contents[:-1] + b"padding", [submission]) == set()
 
 
 def test_every_check_has_a_violation() -> None:

@@ -3,10 +3,8 @@
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 
-from audit.history import Event, History, select_events
+from audit.history import PREFIX_BYTES, Event, History, select_events
 
-# Smaller files may be inside the spool's packs, where a scan of the disk cannot find them.
-MIN_SCANNED_BYTES = 65_536
 ACTIVE_STATES = ("queued", "sending", "awaiting_receipt")
 
 
@@ -79,7 +77,7 @@ def find_early_acknowledgements(file: FileHistory) -> Iterator[Event]:
 
 def find_early_deletions(file: FileHistory) -> Iterator[Event]:
     for accepted in file.acceptances:
-        if accepted.size < MIN_SCANNED_BYTES or not file.is_durable(accepted):
+        if accepted.size < PREFIX_BYTES or not file.is_durable(accepted):
             continue
         for scan in select_events(file.disk_events, "disk"):
             is_missing = scan.node == accepted.node and scan.start > accepted.end and accepted.sha256 not in scan.hashes

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from typing import Any
 from urllib.parse import quote, urlencode
 
-from audit.history import Event, History, compute_hash, format_key, make_status_event
+from audit.history import PREFIX_BYTES, Event, History, compute_hash, format_key, make_status_event
 from audit.tenant import Tenant
 from local_fleet import BINARY, Node, Response
 
@@ -42,7 +42,8 @@ class Client:
 
     def record_file_event(self, kind: str, outcome: str, file: File, start: float) -> None:
         sha256, size = compute_hash(file.contents), len(file.contents)
-        self.history.append(Event(kind, outcome, self.name, file.key, file.name, sha256, size, start=start))
+        self.history.append(Event(kind, outcome, self.name, file.key, file.name, sha256, size,
+                                  prefix=file.contents[:PREFIX_BYTES].hex(), start=start))
 
     def record_anomaly(self, description: str) -> None:
         self.history.append(Event("anomaly", description, self.name))

@@ -6,7 +6,7 @@ import signal
 import threading
 import time
 
-from audit.history import Event, History, compute_hash
+from audit.history import Event, History, compute_hash, find_embedded_hashes, select_events
 from audit.tenant import Tenant
 from local_fleet import Node
 
@@ -64,8 +64,14 @@ class FaultInjector:
         start = time.monotonic()
         self.tenant.take_releases()
         end = time.monotonic()
-        hashes = tuple(compute_hash(path.read_bytes()) for path in self.state_directory.rglob("*") if path.is_file())
-        self.history.append(Event("disk", node=self.name, hashes=hashes, start=start, end=end))
+        contents = [path.read_bytes() for path in self.state_directory.rglob("*") if path.is_file()]
+        hashes = set(map(compute_hash, contents))
+        # The spool packs small files together, and during a burst larger ones too.
+        excused = hashes | {event.sha256 for event in select_events(self.history, "release") if event.end <= end}
+        missing = [event for event in select_events(self.history, "submit")
+                   if event.node == self.name and event.outcome == "accepted" and event.sha256 not in excused]
+        hashes |= find_embedded_hashes(b"".join(contents), missing)
+        self.history.append(Event("disk", node=self.name, hashes=tuple(hashes), start=start, end=end))
 
     def replace_disk(self, keeps_snapshot: bool) -> None:
         shutil.rmtree(self.state_directory)

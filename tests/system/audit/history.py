@@ -5,6 +5,9 @@ import time
 from dataclasses import dataclass, field
 from typing import Any
 
+# Enough random bytes to locate a file inside another.
+PREFIX_BYTES = 16
+
 
 @dataclass(frozen=True)
 class Event:
@@ -18,7 +21,7 @@ class Event:
     final       the same, in the listing at the end of the run
     release     none: the tenant took this file from the store
     manifest    none: `crossflow releases list` printed this file
-    disk        none: `hashes` are those of the files in a killed satellite's state directory
+    disk        none: `hashes` are those of the files in a killed satellite's state directory, or embedded in them
     disk_loss   none: the node lost whatever it wrote between `start` and `end`
     index_loss  none: the node's spool lost its index, or a part of it
     record_loss none: the restoration of a store removed the ledger record of `key`
@@ -36,6 +39,7 @@ class Event:
     sha256: str = ""
     size: int = 0
     hashes: tuple[str, ...] = ()
+    prefix: str = ""  # The first PREFIX_BYTES of a submitted file, in hexadecimal.
     start: float = field(default_factory=time.monotonic)
     end: float = field(default_factory=time.monotonic)
 
@@ -46,6 +50,19 @@ History = list[Event]
 
 def compute_hash(contents: bytes) -> str:
     return hashlib.sha256(contents).hexdigest()
+
+
+def find_embedded_hashes(container: bytes, submissions: History) -> set[str]:
+    """Returns the hashes of the submitted files whose contents are a part of `container`."""
+    hashes = set()
+    for submission in submissions:
+        prefix = bytes.fromhex(submission.prefix)
+        offset = container.find(prefix) if len(prefix) == PREFIX_BYTES else -1
+        while offset >= 0:
+            if compute_hash(container[offset:offset + submission.size]) == submission.sha256:
+                hashes.add(submission.sha256)
+            offset = container.find(prefix, offset + 1)
+    return hashes
 
 
 def select_events(history: History, *kinds: str) -> History:
