@@ -18,7 +18,7 @@ no fix. Each was checked against the code, and has one of these verdicts:
 | `releases verify` exits with 0 for a vanished directory | Fixed | It fails unless `--skip-removed` is given | `test_list_prints_manifests_oldest_first_even_after_removal` |
 | `send --move` reports no answer for a file that is gone and accepted | Fixed | It asks the node for that file ID until the timeout | `test_move_reports_a_renamed_file_although_the_response_is_lost` |
 | A crash leaves `.crossflow-removing.NAME` | Fixed | The name can remain, because no system call unlinks a name only if it is a given file. A watch finishes the removal, and `send` takes the file as `NAME` | `test_interrupted_removal_is_finished_without_a_second_transfer`, `test_send_takes_a_file_that_an_interrupted_move_has_left` |
-| An expired or withdrawn command can still run | Unavoidable | The last message that permits the start can cross the withdrawal, and a satellite's clock is not trusted. The ground asks for the outcome and corrects the state. A cancellation is in the ledger, and has no such race | The command trial of `simulate-faults`; `OperationsTest.ExpiredCommandIsNotSent` |
+| An expired or withdrawn command can still run | Unavoidable | The last message that permits the start can cross the withdrawal, and a satellite's clock is not trusted. The ground asks for the outcome and corrects the state. A single file's cancellation is in the ledger, and has no such race | The command trial of `simulate-faults`; `OperationsTest.ExpiredCommandIsNotSent` |
 | After a restore of a satellite's state, a recorded command can be replayed | Remains | It needs a restore and a compromised node, which the guarantees exclude. A restored satellite cannot tell a replay from a first arrival. A ground node's signature of a fresh challenge would, at one more round trip for each command in contacts of minutes | `OperationsTest.ReplayedCommandDoesNothing` covers restarts and lost disks |
 | A second release after a record and its mark are deleted, beyond the last million IDs | Remains | The history still names the ID, and the background comparison reports the loss. Preventing it needs a third index of all IDs, which a third deletion defeats | `GuardedStoreTest.NeverRepeatsReleaseThatItsIndexLacks`, `.AuditFindsEachLostRecordWithoutTraffic` |
 | The same with an unmarked record of format 1 | Unavoidable | Version 0.1.0 wrote nothing else. The first start marks every record | `GuardedStoreTest.NeverRepeatsReleaseThatIsOlderThanTheHistory` |
@@ -28,10 +28,10 @@ no fix. Each was checked against the code, and has one of these verdicts:
 | The release log repeats entries | Fixed | Entries that 0.2.0 has already repeated stay in its chains | `ReleaseLogTest.ListsEachReleaseOnceWhicheverSessionsLogItAndCloseItsChain` |
 | A restored store repeats deliveries | Unavoidable | The records are gone, and a tenant may remove its copy. The event keeps its `webhook-id`, and ground nodes refuse the store until it is adopted | `GuardedStoreTest.DetectsRollbackEvenAfterLaterReleases` |
 | A repeated `send` is delivered twice | Unavoidable | Two intended submissions look the same, and dropping one would break promise 5. `--file-id` and `--product` state the intent | `test_submission_is_idempotent_across_a_crash` |
-| A touched or renamed watched file is delivered twice | Unavoidable | A scan cannot tell a touch from a rewrite with the same bytes, and a rename is how a producer submits a file. The manifest's SHA-256 shows equal contents | `test_restart_sends_only_new_and_changed_files`, `test_change_of_mode_sends_nothing` |
+| A touched or renamed watched file is delivered twice | Remains | A watch could skip a file whose name and hash it has sent, but would then drop an intended repetition. A rename is how a producer submits a file. The manifest's SHA-256 shows equal contents | `test_restart_sends_only_new_and_changed_files`, `test_change_of_mode_sends_nothing` |
 | `--again` reuses the `webhook-id` | Fixed | | `test_events_have_stable_times_and_a_repetition_has_a_new_id` |
 | The log, `usage` and `deliver` omit releases of 0.1.0 | Fixed | Ground nodes import them, and readers fail until that has ended | `test_log_usage_and_delivery_include_the_releases_of_every_version` |
-| Concurrent policy changes override each other | Unavoidable | Nodes that are cut off must accept changes, and one field has one value. Other fields merge, one node refuses a stale change, and the overridden value stays visible | `FleetPolicyTest.ConcurrentPublishersConvergeAndTheOverriddenValueStaysVisible` |
+| Concurrent policy changes override each other | Remains | The store could order them, as it does commands, but a node without it could then accept no change. Other fields merge, one node refuses a stale change, and the overridden value stays visible | `FleetPolicyTest.ConcurrentPublishersConvergeAndTheOverriddenValueStaysVisible` |
 | A revoked operator's plan stays in use | Remains | The plan no longer spreads, and any valid plan replaces it whatever its version. A node keeps its own contacts until then, because without contacts no new plan could reach it. Keeping the previous valid plan would help only while that plan has not ended | `RevocationTest.RevokedOperatorLosesItsSettingsAndPlanInAnyOrderOfArrival` |
 | The page computes latency from a sample | Remains | Telemetry is limited to 0.1% of a link, and the panel says that it covers the reported files. `usage` gives the latency of every file | `test_log_resumes_at_a_cursor_or_a_time_and_gives_the_usage` |
 | `usage` relies on the satellites' clocks | Unavoidable | A file can wait through a power loss without a contact, and only that clock spans it. Counts and bytes do not depend on it | `test_log_resumes_at_a_cursor_or_a_time_and_gives_the_usage` |
@@ -50,5 +50,5 @@ no fix. Each was checked against the code, and has one of these verdicts:
 | A backup that replaces the spool loses newer files | Unavoidable | Their only copy is removed. A backup that is copied over the spool loses none | `SpoolRecoveryTest.BackupFromAnyMomentCopiedOverTheSpoolLosesNoNewerFile` |
 | Without a writable binding file, only configured mount points are recognized | Unavoidable | With no memory outside the volume, an empty mount point looks like a first start | `test_empty_mount_point_of_the_state_directory_accepts_no_file_until_it_is_adopted` |
 | A lost index forgets final transfers | Fixed | No file is affected, and a ground node's `status` answers from the ledger | `test_files_are_delivered_without_the_index`, `test_status_answers_from_the_ledger_without_the_satellite` |
-| A watch skips hidden files, and empty directories are not sent | Unavoidable | A hidden name is how producers mark an unfinished file, and `ignore` changes that. An empty directory has no file to release. Both are reported | `test_every_omitted_entry_of_a_product_is_reported`, `test_send_warns_of_empty_directories_and_open_files` |
+| A watch skips hidden files, and empty directories are not sent | Remains | A hidden name is how producers mark an unfinished file, and `ignore` changes that. An empty directory has no file to release. Both are reported | `test_every_omitted_entry_of_a_product_is_reported`, `test_send_warns_of_empty_directories_and_open_files` |
 | Log lines are dropped, with a count | Unavoidable | With a blocked reader, a node can only drop lines, grow without bound or stop | `test_blocked_log_stops_neither_transfers_nor_the_exit` |

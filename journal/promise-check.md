@@ -291,7 +291,13 @@ Each seed ran once, on eight shared cores with a load average of 7 to 20. The co
 | 902 | 836809a | Commands for 40 s | 30 | 158 | 70 | 42 | 0 | |
 | 904 to 906 | 4d2b3f4 | Commands for 60 s, `--fault-interval 4` | 175 | 782 | 430 | 225 | 0 | |
 | 911 | ca2653e | All | 111 | 5,034 | 2,457 | 97 | 0 | 0.95, 0.92, 0.93 |
-SEED912
+| 912 | 03313c9 | All | 119 | 4,372 | 2,318 | 87 | **1** | 0.95, 0.92, 0.93 |
+| 912 | 03313c9 | All but the shares, with the corrected scan | 119 | 4,564 | 2,252 | 87 | 0 | |
+
+**The violation of seed 912 was the checker's.** `early_deletion` missed a file of 78,807 bytes on two scans of a killed source, which later
+delivered it from that disk. The file had arrived in a burst, in which the spool packs files of up to 256 KiB, and the scan assumed 64 KiB. In a
+reproduction, 7 of 8 concurrent files of that size were packed. The scan now finds a file inside another, so it covers every file of
+16 bytes or more, where it covered those of 64 KiB. Nobody else has reviewed this change.
 
 It still covers no power loss, S3 store, contact plan or large fleet.
 
@@ -322,3 +328,5 @@ compactions, on tmpfs and on a disk, each had every release once.
 | The S3 checksum test uses segments of whole SHA-256 blocks | Follows the design: the ground reads a file back if it cannot chain the hash |
 | The refusal checker skips refusals under `emulate --keep-running` | Wider, but only where other clients share the spools, and the verdict counts them as unchecked |
 | The tests of `prices` were removed, and those of the ideal protocol moved | Their subject was removed or moved |
+| The usage index's damage test, and the crash state of a delivery | Stricter, and as strict: both follow the new records |
+| The delivery audit excuses `--again` only for a file without a `.finished` record | As strict: a finished file no longer has a `.published` record |
