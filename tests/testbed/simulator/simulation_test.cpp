@@ -107,17 +107,17 @@ TEST(FaultTrialTest, SeedReproducesTheTrial) {
 
 TEST(FaultTrialTest, FixedSeedsPassAndEveryFaultTakesEffect) {
   FaultCounts totals;
-  FaultCounts mistake_totals;
+  FaultCounts operator_error_totals;
   for (std::uint64_t seed = 1; seed <= 300; ++seed) {
     const TrialResult result = run_fault_trial(seed);
     EXPECT_TRUE(result.violations.empty()) << format_reproduction(seed) << result.violations.front().message;
     for (const auto& [name, count] : result.counts) totals[name] += count;
-    for (const auto& [name, count] : result.mistake_counts) mistake_totals[name] += count;
+    for (const auto& [name, count] : result.operator_error_counts) operator_error_totals[name] += count;
   }
   EXPECT_GT(totals.size(), kFaultKindCount + kLinkFaultKindCount);
   for (const auto& [name, count] : totals) EXPECT_GE(count, 10U) << name;
-  EXPECT_FALSE(mistake_totals.empty());
-  for (const auto& [name, count] : mistake_totals) EXPECT_GE(count, 3U) << name;
+  EXPECT_FALSE(operator_error_totals.empty());
+  for (const auto& [name, count] : operator_error_totals) EXPECT_GE(count, 3U) << name;
 }
 
 }  // namespace
