@@ -293,6 +293,7 @@ Each seed ran once, on eight shared cores with a load average of 7 to 20. The co
 | 911 | ca2653e | All | 111 | 5,034 | 2,457 | 97 | 0 | 0.95, 0.92, 0.93 |
 | 912 | 03313c9 | All | 119 | 4,372 | 2,318 | 87 | **1** | 0.95, 0.92, 0.93 |
 | 912 | 03313c9 | All but the shares, with the corrected scan | 119 | 4,564 | 2,252 | 87 | 0 | |
+| 913 | bf99c57 | All | 111 | 5,053 | 2,520 | 82 | 0 | 0.89, 0.94, 0.94 |
 
 **The violation of seed 912 was the checker's.** `early_deletion` missed a file of 78,807 bytes on two scans of a killed source, which later
 delivered it from that disk. The file had arrived in a burst, in which the spool packs files of up to 256 KiB, and the scan assumed 64 KiB. In a
