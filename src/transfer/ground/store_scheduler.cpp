@@ -37,7 +37,6 @@ StoreScheduler::StoreScheduler(ReleaseProtocol protocol, DeliveryStore& store, E
                                StoreListener& listener, ReceiverCounters& counters, std::uint64_t seed, TimePoint now)
     : protocol_(protocol),
       store_(store),
-      executor_(executor),
       listener_(listener),
       counters_(counters),
       random_(seed),

@@ -103,7 +103,6 @@ class StoreScheduler {
 
   const ReleaseProtocol protocol_;
   DeliveryStore& store_;
-  Executor& executor_;
   StoreListener& listener_;
   ReceiverCounters& counters_;
   Random random_;
