@@ -95,3 +95,15 @@ I did not score against measured capacities: the nodes' own estimates are not an
   most of the time and then carries a burst at the downlink's rate. My guess is that a burst ends before the congestion controller has reacted. Not traced.
 - 34 files of 165 MB to 4.8 GB were open after a drain of 60 s.
 - Three `store_down` events, against 75 with 1357db8. All came in the last 10 s. One followed PUTs that timed out, and in two the probe's conditional PUT got HTTP 412.
+
+## Repeated on bf99c57
+
+With the backhaul's new loss bound and larger socket buffers, the same scenario released 15.5 Gbit/s and left 13 files open, with a share ratio of 0.39.
+No node logged `store_down`. The backhaul still lost 20%, so neither change reached that cause. Single runs; the differences may be noise.
+
+| Machines | Commit | Decoded, Gbit/s |
+| --- | --- | --- |
+| 16 | 1357db8, scale 0.25 | 2.2 |
+| 64 | 1357db8 | 13.3 |
+| 96 | 696f21d | 14.5 |
+| 144 | bf99c57 | 16.3 |

@@ -65,3 +65,9 @@ That the accounts' errors were the main loss. A check of the neighbor's queue fo
   minute's 30 MB of share were lost in the last second. Only a start without a round can deliver those.
 - Flooded control messages take about 7% of each throttled exit at this scale, judging by the reverse direction. The region's data gets 0.89 of their capacity.
 - Not built: accounts of the bytes that arrive, and a bit that makes relays serve a tenant's excess last.
+
+## Random fleets after the change
+
+On bf99c57, 941 of the fleets with seeds 1 to 1,000 pass, against 943 on 314ba21. The changes of this entry and of splits-and-merges.md
+repaired their small cases, and gained nothing on that set. Fleet 126 went from passing to 0.795, fleet 62 from 0.73 to 0.68, and fleet 63 from 0.46 to 0.34.
+`degraded_small_buffers` gives the same results as `degraded` at scale 0.02, so that scale does not test small buffers.
