@@ -18,6 +18,21 @@ A satellite ran the one executable, which held the simulator, fake credentials, 
 Four definitions had tied the source to the ground: the delivery key, S3's limits on parts, the receiver's counters and the
 mapping of a ledger record to an outcome. Moving them was enough. The stripped flight executable has 4.5 MB.
 
+## What the testbed injects
+
+The first separation left branches for the testbed in flight code. Each is now an interface whose default is the product, or is gone.
+
+| Was in flight code | Now |
+| --- | --- |
+| Eight tests for `[emulation]` in the configuration and the daemon | `NetworkDriver` reads and opens the ports. The testbed derives from it |
+| Seven metrics that were always 0 on a satellite | `EmulatedCounters`, which a node's report carries by name as `driver` |
+| `omitted_bytes` in every `DatagramSink` | A link appends the full datagram, and the simulated interface keeps only a data packet's framing |
+| Files without bytes | A `PayloadHandler` of the simulator |
+
+Two parameters stay. `SymbolFormat::has_payload` sets the size of a symbol's buffer to 0, in one expression. Without it, a simulation would allocate the
+relay buffers of the whole fleet, up to 75 GiB for 600 satellites, and an injected allocator would add a virtual call to every packet.
+`SpoolWriter::append_zeros` (7 lines) lets the real spool account for a file without writing it. No key or option of a node can set either.
+
 ## What the move found
 
 Two classes were named `TransferEvents`. The optimized build inlined one destructor and so hid the violation of the

@@ -136,6 +136,7 @@ Json make_node_json(const NodeReport& report) {
   Json json = make_identity_json(report.identity);
   json["hop_distance"] = report.node.hop_distance ? Json(*report.node.hop_distance) : Json();
   visit_statistic_groups(report, [&](const char* name, const auto& group) { json[name] = add_fields(group); });
+  if (!report.driver.empty()) json["driver"] = report.driver;
   json["faults"] = Json::array();
   for (const ComponentFault& fault : report.node.faults)
     json["faults"].push_back({{"component", fault.component}, {"message", fault.message}});
@@ -171,6 +172,7 @@ NodeReport get_node_report(const Json& json) {
   for (const Json& entry : json.at("flows")) {
     read_fields(entry, report.node.flows.emplace_back(FlowStatistics{entry.at("tenant")}));
   }
+  report.driver = json.value("driver", DriverCounters());
   report.tenants = json.value("tenants", std::vector<std::string>());
   for (const Json& entry : json.value("watches", Json::array())) report.watches.push_back(get_watch_report(entry));
   for (const auto& [tenant, bytes] : json.at("spool_tenant_bytes").items())

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <string>
 
 #include "base/time.hpp"
 
@@ -33,16 +35,10 @@ struct NetworkCounters {
   std::uint64_t sent_batches = 0;       ///< Kernel messages: one per datagram without segmentation offload.
   std::uint64_t failed_datagrams = 0;   ///< Refused by the kernel.
   std::uint64_t ignored_datagrams = 0;  ///< Received from an address that belongs to no port.
-  // Only an emulated network knows these.
-  std::uint64_t link_down_bytes = 0;
-  std::uint64_t queue_full_bytes = 0;
-  std::uint64_t lost_bytes = 0;
-  // What the real network under an emulated one did to the packets that were sent to this node.
-  std::uint64_t real_expected_packets = 0;
-  std::uint64_t real_received_packets = 0;
-  std::uint64_t real_late_packets = 0;  ///< Reached this host after their emulated arrival time.
-  Duration real_delay{};                ///< The sum over real_received_packets.
 };
+
+/// What one kind of network counts beyond NetworkCounters, by name.
+using DriverCounters = std::map<std::string, std::uint64_t>;
 
 struct IntakeCounters {
   std::uint64_t refused_files = 0;           ///< API submissions that found the spool or a quota full.

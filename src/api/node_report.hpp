@@ -13,6 +13,7 @@ struct NodeReport {
   ProcessStatistics process;
   LoopStatistics loop;
   NetworkCounters network;
+  DriverCounters driver;
   IntakeCounters intake;
   std::vector<WatchReport> watches;
   std::vector<std::string> tenants;  ///< The tenants of the node's policy that the caller may act for.

@@ -231,16 +231,6 @@ StatisticFields<NetworkCounters> get_statistic_fields(const NetworkCounters&) {
        "Messages given to the kernel; each holds one or more datagrams."},
       {"failed_datagrams", Counter, &Record::failed_datagrams, "Datagrams that the kernel refused to send."},
       {"ignored_datagrams", Counter, &Record::ignored_datagrams, "Datagrams from an address that belongs to no port."},
-      {"link_down_bytes", Counter, &Record::link_down_bytes, "Emulation only: bytes sent into a link that was down."},
-      {"queue_full_bytes", Counter, &Record::queue_full_bytes, "Emulation only: bytes dropped by a full link queue."},
-      {"lost_bytes", Counter, &Record::lost_bytes, "Emulation only: bytes lost on a link."},
-      {"real_expected_packets", Counter, &Record::real_expected_packets,
-       "Emulation only: packets that peers gave to the real network for this node."},
-      {"real_received_packets", Counter, &Record::real_received_packets,
-       "Emulation only: packets that the real network delivered."},
-      {"real_late_packets", Counter, &Record::real_late_packets,
-       "Emulation only: packets that reached this host after their emulated arrival time."},
-      {"real_delay_seconds", Counter, &Record::real_delay, "Emulation only: time of all packets in the real network."},
   };
   return kFields;
 }

@@ -18,7 +18,7 @@ int main(int argument_count, char** arguments) {
   const DaemonComponents components{.role_factories = {{Role::Satellite, open_satellite_service},
                                                        {Role::Station, open_station_service},
                                                        {Role::Ground, open_observed_ground_service}},
-                                    .emulation = emulation.get(),
+                                    .network_driver = *emulation,
                                     .baselines = &kBaselines};
 
   return run_command_line("crossflow", argument_count, arguments, [&](CLI::App& app, int& exit_code) {

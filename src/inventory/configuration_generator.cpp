@@ -62,7 +62,7 @@ class StagedFile {
   /// An error omits this file's name and line, which mean nothing to the user.
   Result<NodeConfiguration> load_configuration(const InventoryNode& node, FleetChecker& checker) const {
     RETURN_IF_ERROR(write_text_file(path_, node.configuration));
-    Result<NodeConfiguration> configuration = load_node_configuration(path_, /*emulation=*/nullptr);
+    Result<NodeConfiguration> configuration = load_node_configuration(path_);
     const Result<> result = configuration.and_then([&](const auto& loaded) { return checker.add_node(node, loaded); });
     if (result) return configuration;
     std::string problem = result.error().message;
@@ -94,7 +94,7 @@ Result<std::string> describe_change(const fs::path& path, const InventoryNode& n
   if (text == node.configuration) return "";
   if (!text.starts_with(kGeneratedHeader))
     return make_error(ErrorCode::AlreadyExists, "{} was not generated from an inventory; move it away", path.string());
-  const Result<NodeConfiguration> previous = load_node_configuration(path, /*emulation=*/nullptr);
+  const Result<NodeConfiguration> previous = load_node_configuration(path);
   if (!previous) return "restart the node";
   std::vector<std::string> keys = list_restart_keys(*previous, changed);
   if (node.role != Role::Satellite && has_only_appended_ports(*previous, changed)) std::erase(keys, "ports");

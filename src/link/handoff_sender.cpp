@@ -224,10 +224,9 @@ void HandoffSender::send_symbol(Handoff& handoff, std::span<const Symbol> inputs
   } else {
     static_assert(kDataHeaderBytes <= Symbol::kHeadroomBytes);
     std::uint8_t* plaintext = inputs.front().data() - kDataHeaderBytes;
-    const std::size_t stored_bytes = std::min(stored_bytes_, sent_bytes);
     encode_data_header(header, burst.now, plaintext);
-    sealer_.send_packet(PacketType::Data, {plaintext, kDataHeaderBytes + stored_bytes}, sent_bytes - stored_bytes,
-                        burst.sink);
+    sealer_.send_packet(PacketType::Data, {plaintext, kDataHeaderBytes + std::min(stored_bytes_, sent_bytes)},
+                        kFramingBytes + sent_bytes, burst.sink);
   }
   burst.byte_count += kFramingBytes + sent_bytes;
   handoff.last_packet_number = sealer_.get_last_number();

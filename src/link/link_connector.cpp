@@ -224,7 +224,7 @@ MutableByteView LinkConnector::append_datagram(std::size_t size, TimePoint now, 
   ++counters_.sent_packets;
   counters_.sent_bytes += size + kMtuTrailerBytes;
   counters_.sent_control_bytes += size + kMtuTrailerBytes;
-  const MutableByteView datagram = sink.append_datagram(port_, size + kMtuTrailerBytes, /*omitted_bytes=*/0);
+  const MutableByteView datagram = sink.append_datagram(port_, size + kMtuTrailerBytes);
   store_little_endian<std::uint16_t>(&datagram[size], static_cast<std::uint16_t>(symbol_format_.mtu));
   store_little_endian<std::uint16_t>(&datagram[size + 2], static_cast<std::uint16_t>(~symbol_format_.mtu));
   return datagram.first(size);

@@ -365,7 +365,7 @@ std::uint32_t LinkSession::send_control_packet(bool is_probe, std::uint32_t skip
 
   std::array<std::uint8_t, kMaxMtu> plaintext;
   const std::size_t plaintext_bytes = encode_control_packet(packet, plaintext.data());
-  sealer_.send_packet(PacketType::Control, {plaintext.data(), plaintext_bytes}, /*omitted_bytes=*/0, sink);
+  sealer_.send_packet(PacketType::Control, {plaintext.data(), plaintext_bytes}, /*min_bytes=*/0, sink);
 
   const std::size_t packet_bytes = plaintext_bytes + kSealingOverheadBytes;
   const std::size_t feedback_bytes = packet.padded_bytes > 0 ? kSealingOverheadBytes : packet_bytes - fragment_bytes;

@@ -154,8 +154,7 @@ void OpenLoopSender::poll_transmit(TimePoint now, DatagramSink& sink) {
 
 void OpenLoopSender::send_offer(KeyPeriod& period, TimePoint now, DatagramSink& sink) {
   for (int count = period.sealer.get_last_number() == 0 ? kInitialOfferCount : 1; count > 0; --count) {
-    std::ranges::copy(period.offer,
-                      sink.append_datagram(settings_.port, period.offer.size(), /*omitted_bytes=*/0).begin());
+    std::ranges::copy(period.offer, sink.append_datagram(settings_.port, period.offer.size()).begin());
     ++counters_.sent_packets;
     counters_.sent_bytes += period.offer.size();
   }

@@ -19,10 +19,10 @@ class PacketSealer {
   PacketSealer(PortIndex port, std::unique_ptr<PacketCipher> cipher, LinkCounters& counters)
       : cipher_(std::move(cipher)), counters_(counters), port_(port) {}
 
-  void send_packet(PacketType type, ByteView plaintext, std::size_t omitted_bytes, DatagramSink& sink) {
-    const std::size_t datagram_bytes = plaintext.size() + kSealingOverheadBytes;
-    const std::uint64_t number = assign_number(datagram_bytes + omitted_bytes);
-    seal_packet(*cipher_, type, number, plaintext, sink.append_datagram(port_, datagram_bytes, omitted_bytes));
+  /// `min_bytes` keeps the size of a datagram whose symbol stores nothing (see SymbolFormat).
+  void send_packet(PacketType type, ByteView plaintext, std::size_t min_bytes, DatagramSink& sink) {
+    const std::size_t datagram_bytes = std::max(plaintext.size() + kSealingOverheadBytes, min_bytes);
+    seal_packet(*cipher_, type, assign_number(datagram_bytes), plaintext, sink.append_datagram(port_, datagram_bytes));
   }
 
   /// Returns null unless defer_packet() may take the next `packet_count` packets. Only send_packet() updates the key.

@@ -16,8 +16,7 @@ class DatagramSink {
 
   /// Appends a datagram of `size` bytes for `port` and returns its buffer, which the caller must fill before the next
   /// call. Consecutive datagrams of one port and one size, plus one shorter one, cost a single system call.
-  /// `omitted_bytes` occupy link time without being stored. Only a simulation has any: see SymbolFormat.
-  virtual MutableByteView append_datagram(PortIndex port, std::size_t size, std::size_t omitted_bytes) = 0;
+  virtual MutableByteView append_datagram(PortIndex port, std::size_t size) = 0;
   /// Returns null if the caller must encrypt the data packets of `port` itself. The result outlives the node.
   virtual PacketOffload* find_offload(PortIndex /*port*/) { return nullptr; }
 };

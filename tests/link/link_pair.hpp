@@ -13,6 +13,7 @@
 #include "testbed/link_model/link_model.hpp"
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
 #include "testbed/virtual_fleet/virtual_time_driver.hpp"
+#include "wire/packet.hpp"
 
 namespace crossflow {
 
@@ -32,17 +33,20 @@ class ImpairedChannel final : public DatagramSink {
   std::size_t overflow_count = 0;
   std::size_t link_down_bytes = 0;
 
-  MutableByteView append_datagram(PortIndex /*port*/, std::size_t size, std::size_t omitted_bytes) override {
+  MutableByteView append_datagram(PortIndex /*port*/, std::size_t size) override {
     if (free_buffers_.empty()) free_buffers_.emplace_back();
-    appended_.push_back({std::move(free_buffers_.back()), size, omitted_bytes});
+    appended_.push_back({std::move(free_buffers_.back()), size, 0});
     free_buffers_.pop_back();
     Bytes& buffer = appended_.back().buffer;
     buffer.resize(std::max(size, buffer.size()));
     return appended_.back().get_bytes();
   }
 
-  void send_appended_datagrams(TimePoint now) {
+  /// Without `has_payload`, a data packet occupies the link for its full size, but only its framing arrives.
+  void send_appended_datagrams(TimePoint now, bool has_payload = true) {
     for (Datagram& datagram : appended_) {
+      if (!has_payload && parse_packet_type(datagram.get_bytes()) == PacketType::Data)
+        datagram.omitted_bytes = std::exchange(datagram.size, kFramingBytes) - kFramingBytes;
       if (filter && !filter(datagram.get_bytes())) continue;
       const PacketTransit delivery = model_.send_packet(datagram.size + datagram.omitted_bytes, now);
       if (delivery.outcome == PacketOutcome::QueueFull) ++overflow_count;
@@ -173,7 +177,7 @@ class LinkEndpoint final : public LinkObserver {
       link->send_batch(std::move(batch), now);
     }
     link->poll_transmit(now, output);
-    output.send_appended_datagrams(now);
+    output.send_appended_datagrams(now, settings_.symbol_format.has_payload);
   }
 
   [[nodiscard]] const LinkStatus& get_status() const { return link->get_status(); }

@@ -24,7 +24,7 @@ Result<> run_node(const NodeOptions& options, const DaemonComponents& components
 
 Result<> adopt_spool(const NodeOptions& options, const DaemonComponents& components) {
   ASSIGN_OR_RETURN(const NodeConfiguration configuration,
-                   load_node_configuration(options.configuration_path, components.emulation));
+                   load_node_configuration(options.configuration_path, components.network_driver));
   const std::string& directory = configuration.state_directory;
   RETURN_IF_ERROR(request_spool_adoption(directory));
   fmt::print("The node will use the spool in {}, or create one there.\n", get_spool_directory(directory));

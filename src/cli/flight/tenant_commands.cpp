@@ -19,8 +19,7 @@ struct TenantOptions {
 Result<> grant_access(TenantOptions options, const StoreAccessGranter& grant_store_access) {
   RETURN_IF_ERROR(validate_tenant_name(options.tenant));
   if (options.configuration_path) {
-    ASSIGN_OR_RETURN(const NodeConfiguration configuration,
-                     load_node_configuration(*options.configuration_path, /*emulation=*/nullptr));
+    ASSIGN_OR_RETURN(const NodeConfiguration configuration, load_node_configuration(*options.configuration_path));
     options.store_locations = configuration.store.locations;
   }
   ASSIGN_OR_RETURN(const uid_t user_id, find_user_id(options.user));

@@ -6,7 +6,6 @@
 
 #include "api/file_identity.hpp"
 #include "base/enum_names.hpp"
-#include "daemon/configuration/emulation.hpp"
 #include "daemon/configuration/node_settings_reader.hpp"
 #include "daemon/configuration/rotated_key.hpp"
 #include "storage/naming/delivery_key.hpp"
@@ -18,7 +17,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::size_t kMaxPortCount = 4096;
 constexpr std::size_t kMaxSocketPathBytes = sizeof(sockaddr_un::sun_path) - 1;
 
 /// Does not resolve a host name, because a running node retries that.
@@ -28,15 +26,11 @@ std::optional<std::string> read_address_text(ConfigurationTable& table, std::str
   });
 }
 
-void read_ports(ConfigurationTable& root, bool has_endpoints, NodeConfiguration& configuration) {
+void read_ports(ConfigurationTable& root, NodeConfiguration& configuration) {
   const std::optional<std::string> shared_listen = read_address_text(root, "listen");
   std::set<std::pair<std::string, std::string>> used_addresses;
   root.read_tables("ports", [&](ConfigurationTable& table) {
-    table.require_keys({"rate_mbps"});
-    const Rate rate = table.get_rate("rate_mbps", /*min_mbps=*/0).value_or(Rate());
-    configuration.node.ports.push_back({rate, table.get_rate("receive_rate_mbps", /*min_mbps=*/0).value_or(rate)});
-    if (!has_endpoints) return;
-
+    configuration.node.ports.push_back(read_port_rates(table));
     table.require_keys({"peer"});
     std::optional<std::string> listen = read_address_text(table, "listen");
     if (!listen) listen = shared_listen;
@@ -52,8 +46,6 @@ void read_ports(ConfigurationTable& root, bool has_endpoints, NodeConfiguration&
       table.reject_key("peer", "an earlier port has the same listen and peer addresses; change one of them");
     }
   });
-  if (configuration.node.ports.size() > kMaxPortCount)
-    root.reject_key("ports", fmt::format("a node has at most {} ports", kMaxPortCount));
 }
 
 void read_api(ConfigurationTable& root, NodeConfiguration& configuration) {
@@ -143,11 +135,11 @@ ByteCount get_default_socket_buffer_bytes(const NodeSettings& settings) {
   return std::min(byte_count, kMaxDefaultBytes);
 }
 
-void read_root(ConfigurationTable& root, NodeConfiguration& configuration, Emulation* emulation) {
+void read_root(ConfigurationTable& root, NodeConfiguration& configuration, NetworkDriver& driver) {
   root.require_keys({"state_directory", "keys"});
   configuration.state_directory = root.get_path("state_directory").value_or("");
   configuration.state_mount_point = root.get_path("state_mount_point");
-  configuration.startup_values = root.list_values({"time_origin", "transmit_start", "contacts", "emulation"});
+  configuration.startup_values = root.list_values({"time_origin", "transmit_start", "contacts"});
   configuration.time_origin = root.get_time("time_origin", WallTime()).value_or(WallTime());
   configuration.worker_thread_count = root.get_integer("worker_threads", 1, 256);
   UdpSettings& udp = configuration.udp;
@@ -166,21 +158,13 @@ void read_root(ConfigurationTable& root, NodeConfiguration& configuration, Emula
     log.format = table.get_parsed("format", parse_log_format).value_or(log.format);
   });
 
-  const bool has_udp_ports = !root.has_key("emulation");
-  read_ports(root, has_udp_ports, configuration);
-  read_node_settings(root, configuration.time_origin, configuration.node);
+  driver.read_settings(root, configuration);
   udp.buffer_bytes = static_cast<int>(root.get_integer("socket_buffer_bytes", 64 << 10, 512 << 20)
                                           .value_or(get_default_socket_buffer_bytes(configuration.node)));
-  // A satellite cannot know the type of the ground's store. Only scaled-down emulations need smaller segments.
-  if (has_udp_ports && configuration.node.min_segment_bytes < kMinS3SegmentBytes) {
-    root.reject_key("min_segment_bytes", fmt::format("expected at least {}, the smallest part that an S3 store accepts",
-                                                     kMinS3SegmentBytes));
-  }
   read_api(root, configuration);
   root.read_table("store", [&](ConfigurationTable& table) { read_store(table, configuration.store); });
   root.read_tables("watch", [&](ConfigurationTable& table) { read_watch(table, configuration); });
   root.read_table("operations", [&](ConfigurationTable& table) { read_operations(table, configuration); });
-  if (emulation != nullptr && !has_udp_ports) emulation->read_settings(root, configuration);
 }
 
 tl::unexpected<Error> make_key_error(const NodeConfiguration& configuration, std::string_view key,
@@ -190,11 +174,21 @@ tl::unexpected<Error> make_key_error(const NodeConfiguration& configuration, std
 
 }  // namespace
 
-Result<NodeConfiguration> load_node_configuration(const fs::path& path, Emulation* emulation,
+void NetworkDriver::read_settings(ConfigurationTable& root, NodeConfiguration& configuration) {
+  read_ports(root, configuration);
+  read_node_settings(root, configuration.time_origin, configuration.node);
+  // A satellite cannot know the type of the ground's store.
+  if (configuration.node.min_segment_bytes < kMinS3SegmentBytes) {
+    root.reject_key("min_segment_bytes", fmt::format("expected at least {}, the smallest part that an S3 store accepts",
+                                                     kMinS3SegmentBytes));
+  }
+}
+
+Result<NodeConfiguration> load_node_configuration(const fs::path& path, NetworkDriver& driver,
                                                   std::string_view overrides) {
   NodeConfiguration configuration{.path = path};
   RETURN_IF_ERROR(ConfigurationTable::read_file(
-      path, [&](ConfigurationTable& root) { read_root(root, configuration, emulation); }, overrides));
+      path, [&](ConfigurationTable& root) { read_root(root, configuration, driver); }, overrides));
   // A certificate that was replaced under the same path also needs a restart.
   const CredentialFiles& files = configuration.credential_files;
   for (const auto& [key, file] :
@@ -233,7 +227,7 @@ std::vector<std::string> list_restart_keys(const NodeConfiguration& running, con
 }
 
 bool has_only_appended_ports(const NodeConfiguration& running, const NodeConfiguration& changed) {
-  if (running.emulation != nullptr || changed.port_endpoints.size() <= running.port_endpoints.size()) return false;
+  if (changed.port_endpoints.size() <= running.port_endpoints.size()) return false;
   const auto get_port = [](const NodeConfiguration& configuration, std::size_t port) {
     return std::tie(configuration.port_endpoints[port].listen, configuration.port_endpoints[port].peer,
                     configuration.node.ports[port].send_rate, configuration.node.ports[port].receive_rate);

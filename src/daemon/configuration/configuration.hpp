@@ -12,7 +12,6 @@
 namespace crossflow {
 
 class ConfigurationTable;
-class Emulation;
 
 struct ApiSettings {
   std::string socket_path;
@@ -42,7 +41,6 @@ struct NodeConfiguration {
   NodeSettings node;
   WallTime time_origin;
   std::vector<PortEndpoints> port_endpoints;
-  Emulation* emulation = nullptr;  ///< If set, it provides the network, and `port_endpoints` is empty.
   UdpSettings udp;
   std::optional<std::size_t> worker_thread_count;
   StoreSettings store;
@@ -54,9 +52,25 @@ struct NodeConfiguration {
   std::map<std::string, std::string> startup_values;
 };
 
-/// Passes an [emulation] section to `emulation`, and rejects the section if that is null. Each error names the file and
-/// the key. The keys of the TOML text `overrides` replace those of the file.
-Result<NodeConfiguration> load_node_configuration(const std::filesystem::path& path, Emulation* emulation,
+/// Reads the ports, whose keys depend on the network, and opens that network. This class gives each port a UDP peer.
+class NetworkDriver {
+ public:
+  virtual ~NetworkDriver() = default;
+
+  /// Sets `configuration.node`. Runs at the start and at each reload, and does not change an open network.
+  virtual void read_settings(ConfigurationTable& root, NodeConfiguration& configuration);
+  /// The previous network, if any, has been destroyed.
+  virtual Result<std::unique_ptr<Network>> open_network(const NodeConfiguration& configuration) {
+    return make_udp_network(configuration.port_endpoints, configuration.udp);
+  }
+  /// Gives the settings that were read last to the open network. Runs on the node's thread.
+  virtual void apply_settings() {}
+};
+
+inline NetworkDriver udp_driver;
+
+/// Each error names the file and the key. The keys of the TOML text `overrides` replace those of the file.
+Result<NodeConfiguration> load_node_configuration(const std::filesystem::path& path, NetworkDriver& driver = udp_driver,
                                                   std::string_view overrides = "");
 
 /// Checks what a running node waits for instead: that each host name resolves and each watched directory exists.

@@ -61,7 +61,16 @@ FleetPolicy read_tenants(ConfigurationTable& root) {
 
 }  // namespace
 
+PortSettings read_port_rates(ConfigurationTable& table) {
+  table.require_keys({"rate_mbps"});
+  const Rate rate = table.get_rate("rate_mbps", /*min_mbps=*/0).value_or(Rate());
+  return {rate, table.get_rate("receive_rate_mbps", /*min_mbps=*/0).value_or(rate)};
+}
+
 void read_node_settings(ConfigurationTable& root, WallTime time_origin, NodeSettings& settings) {
+  constexpr std::size_t kMaxPortCount = 4096;
+  if (settings.ports.size() > kMaxPortCount)
+    root.reject_key("ports", fmt::format("a node has at most {} ports", kMaxPortCount));
   settings.domain = root.get_string("domain").value_or("default");
   settings.spool_bytes = root.get_integer("spool_bytes", 0).value_or(settings.spool_bytes);
   settings.relay_buffer_bytes = root.get_integer("relay_buffer_bytes", 64 << 10, std::uint64_t{1} << 40)

@@ -8,6 +8,8 @@
 
 namespace crossflow {
 
+/// `table` is an entry of [[ports]].
+PortSettings read_port_rates(ConfigurationTable& table);
 /// `settings.ports` must have been read.
 void read_node_settings(ConfigurationTable& root, WallTime time_origin, NodeSettings& settings);
 /// `keys` is the table [keys].

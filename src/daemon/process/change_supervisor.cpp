@@ -49,7 +49,7 @@ Result<> ChangeSupervisor::apply_stored_overrides() {
   if (!has_file.value_or(false)) return {};
   ASSIGN_OR_RETURN(SettingOverrides stored, read_text(overrides_path_).and_then(parse_overrides));
   if (stored == overrides_) return {};
-  ASSIGN_OR_RETURN(configuration_, load_node_configuration(configuration_.path, emulation_, format_overrides(stored)));
+  ASSIGN_OR_RETURN(configuration_, load_node_configuration(configuration_.path, driver_, format_overrides(stored)));
   overrides_ = std::move(stored);
   return {};
 }
@@ -78,7 +78,7 @@ Result<> ChangeSupervisor::get_status() const {
 
 Result<NodeConfiguration> ChangeSupervisor::load_configuration() const {
   const std::scoped_lock lock(mutex_);
-  return load_node_configuration(configuration_.path, emulation_, format_overrides(overrides_));
+  return load_node_configuration(configuration_.path, driver_, format_overrides(overrides_));
 }
 
 Result<> ChangeSupervisor::request_settings_change(std::uint64_t command_id, const SettingOverrides& changes,
@@ -116,7 +116,7 @@ Result<> ChangeSupervisor::request_change(PendingChange change) {
                       change.timeout / 1s, kMinTimeout / 1s, kMaxTimeout / 1s);
   }
   ASSIGN_OR_RETURN(change.configuration,
-                   load_node_configuration(configuration_.path, emulation_, format_overrides(change.overrides)));
+                   load_node_configuration(configuration_.path, driver_, format_overrides(change.overrides)));
   change.contents.insert(0, format_command_line(change.command_id));
   change_ = std::move(change);
   change_error_.clear();

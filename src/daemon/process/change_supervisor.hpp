@@ -12,9 +12,9 @@ namespace crossflow {
 /// crash or a power loss therefore restores a state that is known to be reachable. Thread-safe.
 class ChangeSupervisor {
  public:
-  /// prepare_start() replaces the contents of `configuration` and `credentials`. `emulation` may be null.
-  ChangeSupervisor(NodeConfiguration& configuration, std::unique_ptr<Credentials>& credentials, Emulation* emulation)
-      : configuration_(configuration), credentials_(credentials), emulation_(emulation) {}
+  /// prepare_start() replaces the contents of `configuration` and `credentials`.
+  ChangeSupervisor(NodeConfiguration& configuration, std::unique_ptr<Credentials>& credentials, NetworkDriver& driver)
+      : configuration_(configuration), credentials_(credentials), driver_(driver) {}
 
   /// Call it before each start of the node, while no other thread runs. It activates a requested change, or else ends
   /// an unconfirmed one and applies the overrides that are stored in `state_directory`.
@@ -53,7 +53,7 @@ class ChangeSupervisor {
 
   NodeConfiguration& configuration_;
   std::unique_ptr<Credentials>& credentials_;
-  Emulation* emulation_;
+  NetworkDriver& driver_;
   mutable std::mutex mutex_;  // Guards the members below.
   std::string overrides_path_;
   SettingOverrides overrides_;

@@ -116,14 +116,10 @@ class Daemon {
   }
 
   Result<> open_network() {
-    if (configuration_.emulation != nullptr) {
-      ASSIGN_OR_RETURN(network_, configuration_.emulation->open_network(configuration_));
-      return {};
-    }
-    std::unique_ptr<UdpNetwork> network = make_udp_network(configuration_.port_endpoints, configuration_.udp);
-    port_connectors_.emplace_back(configuration_.port_endpoints, *network, tasks_, faults_);
-    udp_network_ = network.get();
-    network_ = std::move(network);
+    ASSIGN_OR_RETURN(network_, components_.network_driver.open_network(configuration_));
+    udp_network_ = dynamic_cast<UdpNetwork*>(network_.get());
+    if (udp_network_ != nullptr)
+      port_connectors_.emplace_back(configuration_.port_endpoints, *udp_network_, tasks_, faults_);
     return {};
   }
 
@@ -212,6 +208,7 @@ class Daemon {
       report.node = get_statistics();
       report.loop = loop_->get_statistics();
       report.network = network_->get_counters();
+      report.driver = network_->get_driver_counters();
       for (const auto& [tenant, policy] : node_->get_fleet_agent().get_effective_policy())
         report.tenants.push_back(tenant);
       return std::move(report);
@@ -246,10 +243,11 @@ class Daemon {
   }
 
   Result<> apply_configuration(const NodeConfiguration& changed) {
-    if (credentials_.get_identity().role != Role::Satellite && has_only_appended_ports(configuration_, changed))
+    if (credentials_.get_identity().role != Role::Satellite && udp_network_ != nullptr &&
+        has_only_appended_ports(configuration_, changed))
       RETURN_IF_ERROR(tasks_.await_result<void>([&](TimePoint now) { return append_ports(changed, now); }));
     if (changed.node.ports.size() != configuration_.node.ports.size() ||
-        changed.emulation != configuration_.emulation) {
+        changed.port_endpoints.size() != configuration_.port_endpoints.size()) {
       return make_error(ErrorCode::InvalidArgument, "{}: the ports have changed; restart the node",
                         changed.path.string());
     }
@@ -258,7 +256,7 @@ class Daemon {
       configuration_.node.transmit_start = changed.node.transmit_start;
       node_->set_configured_contacts(changed.node.contacts, now);
       role_->apply_configuration(changed);
-      if (changed.emulation != nullptr) changed.emulation->apply_settings();
+      components_.network_driver.apply_settings();
       return Result<>();
     }));
     const std::vector<std::string> keys = list_restart_keys(configuration_, changed);
@@ -292,7 +290,7 @@ class Daemon {
                                      read_memory_limit_bytes(),
                                      components_.baselines};
   std::unique_ptr<Network> network_;
-  UdpNetwork* udp_network_ = nullptr;  // Null if the network is emulated.
+  UdpNetwork* udp_network_ = nullptr;  // Null unless the ports have endpoints.
   std::list<PortConnector> port_connectors_;
   std::unique_ptr<RoleService> role_;
   Node* node_ = nullptr;
@@ -316,7 +314,7 @@ Result<> run_until_stop_signal(NodeConfiguration& configuration, std::unique_ptr
   StateDirectory state_directory(configuration.state_directory, std::move(mount_points), std::move(binding));
   if (const Result<>& status = state_directory.get_status(); !status && status.error().code == ErrorCode::Conflict)
     return status;
-  ChangeSupervisor change_supervisor(configuration, credentials, components.emulation);
+  ChangeSupervisor change_supervisor(configuration, credentials, components.network_driver);
   for (std::atomic<bool> is_stopping = false; !is_stopping;) {
     change_supervisor.prepare_start(state_directory.get_access_path(), TimePoint::clock::now());
     configure_log(configuration.log);
@@ -349,7 +347,8 @@ Result<std::unique_ptr<Credentials>> load_supported_credentials(const NodeConfig
 Result<> run_daemon(const std::filesystem::path& configuration_path, const DaemonComponents& components) {
   block_control_signals();
   adapt_to_resource_limits();
-  ASSIGN_OR_RETURN(NodeConfiguration configuration, load_node_configuration(configuration_path, components.emulation));
+  ASSIGN_OR_RETURN(NodeConfiguration configuration,
+                   load_node_configuration(configuration_path, components.network_driver));
   configure_log(configuration.log);
   ASSIGN_OR_RETURN(std::unique_ptr<Credentials> credentials, load_supported_credentials(configuration, components));
   start_log_thread();
@@ -361,7 +360,7 @@ Result<> run_daemon(const std::filesystem::path& configuration_path, const Daemo
 Result<std::string> check_daemon_configuration(const std::filesystem::path& configuration_path,
                                                const DaemonComponents& components) {
   ASSIGN_OR_RETURN(const NodeConfiguration configuration,
-                   load_node_configuration(configuration_path, components.emulation));
+                   load_node_configuration(configuration_path, components.network_driver));
   ASSIGN_OR_RETURN(const std::unique_ptr<Credentials> credentials,
                    load_supported_credentials(configuration, components));
   RETURN_IF_ERROR(check_configured_resources(configuration));

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "base/identity.hpp"
-#include "daemon/configuration/emulation.hpp"
+#include "daemon/configuration/configuration.hpp"
 #include "daemon/process/role_service.hpp"
 #include "node/common/baselines.hpp"
 
@@ -14,7 +14,7 @@ namespace crossflow {
 /// What an executable has linked.
 struct DaemonComponents {
   std::map<Role, RoleFactory> role_factories;
-  Emulation* emulation = nullptr;        ///< Optional.
+  NetworkDriver& network_driver = udp_driver;
   const Baselines* baselines = nullptr;  ///< If null, every baseline is refused.
 };
 

@@ -43,6 +43,7 @@ class Network {
   virtual void flush_datagrams() = 0;
 
   [[nodiscard]] virtual const NetworkCounters& get_counters() const = 0;
+  [[nodiscard]] virtual DriverCounters get_driver_counters() const { return {}; }
 };
 
 }  // namespace crossflow

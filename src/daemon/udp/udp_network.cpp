@@ -87,7 +87,7 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
     bool receives_data = false;
   };
 
-  MutableByteView append_datagram(PortIndex port, std::size_t size, std::size_t /*omitted_bytes*/) override {
+  MutableByteView append_datagram(PortIndex port, std::size_t size) override {
     ++counters_.sent_datagrams;
     counters_.sent_bytes += size;
     if (ports_[port].route.socket == nullptr) {

@@ -21,7 +21,7 @@ constexpr std::size_t kBeaconBytes = 1 + sizeof(TerminalId);
 std::optional<RoutedMessage> TunnelRequester::poll_transmit(TimePoint now, DatagramSink& sink) {
   if (now < send_time_) return std::nullopt;
   send_time_ = now + (is_active_ ? kRequestInterval : kInactiveRequestInterval);
-  const MutableByteView beacon = sink.append_datagram(port_, kBeaconBytes, /*omitted_bytes=*/0);
+  const MutableByteView beacon = sink.append_datagram(port_, kBeaconBytes);
   beacon[0] = encode_packet_type(PacketType::Beacon);
   store_little_endian<TerminalId>(&beacon[1], make_terminal_id(node_, port_));
   return RoutedMessage{.route = {.source = node_}, .tunnel_port = port_};
@@ -54,7 +54,7 @@ Rate TunnelSink::get_rate() const {
                        : kMaxTunnelRate;
 }
 
-MutableByteView TunnelSink::append_datagram(PortIndex /*port*/, std::size_t size, std::size_t /*omitted_bytes*/) {
+MutableByteView TunnelSink::append_datagram(PortIndex /*port*/, std::size_t size) {
   return datagrams_.emplace_back(size);
 }
 

@@ -50,7 +50,7 @@ class TunnelSink final : public DatagramSink {
   bool accept_request(const RoutedMessage& request, TimePoint now);
   [[nodiscard]] Rate get_rate() const;
 
-  MutableByteView append_datagram(PortIndex port, std::size_t size, std::size_t omitted_bytes) override;
+  MutableByteView append_datagram(PortIndex port, std::size_t size) override;
   /// Removes the appended datagrams. Adds them to `replies` unless there is no recent route.
   void take_replies(std::vector<RoutedMessage>& replies, TimePoint now);
 

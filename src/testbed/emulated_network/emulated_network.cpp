@@ -66,7 +66,17 @@ DatagramSink& EmulatedNetwork::get_sink(WallTime now) {
   return *this;
 }
 
-MutableByteView EmulatedNetwork::append_datagram(PortIndex port, std::size_t size, std::size_t /*omitted_bytes*/) {
+DriverCounters EmulatedNetwork::get_driver_counters() const {
+  return {{"link_down_bytes", counters_.link_down_bytes},
+          {"queue_full_bytes", counters_.queue_full_bytes},
+          {"lost_bytes", counters_.lost_bytes},
+          {"real_expected_packets", counters_.real_expected_packets},
+          {"real_received_packets", counters_.real_received_packets},
+          {"real_late_packets", counters_.real_late_packets},
+          {"real_delay_us", counters_.real_delay / 1us}};
+}
+
+MutableByteView EmulatedNetwork::append_datagram(PortIndex port, std::size_t size) {
   corrupt_previous_datagram();
   ++counters_.sent_datagrams;
   counters_.sent_bytes += size;

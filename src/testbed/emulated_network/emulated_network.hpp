@@ -36,6 +36,17 @@ struct EmulatedLinks {
   std::vector<std::pair<TimePoint, TimePoint>> isolations;
 };
 
+struct EmulatedCounters : NetworkCounters {
+  std::uint64_t link_down_bytes = 0;
+  std::uint64_t queue_full_bytes = 0;
+  std::uint64_t lost_bytes = 0;
+  // What the real network did to the packets that were sent to this node.
+  std::uint64_t real_expected_packets = 0;
+  std::uint64_t real_received_packets = 0;
+  std::uint64_t real_late_packets = 0;  ///< Reached this host after their emulated arrival time.
+  Duration real_delay{};                ///< The sum over real_received_packets.
+};
+
 /// The sender runs the link model, and sends each surviving datagram at once with a prefix that states its arrival
 /// time. The receiver keeps the buffer until then. So a node needs no timer for datagrams in flight, one system call
 /// sends those of all ports, and arrival times do not depend on when either process runs.
@@ -52,7 +63,8 @@ class EmulatedNetwork final : public Network, private DatagramSink {
   void receive_datagrams(const WallClock& wall_clock, const DatagramHandler& handler) override;
   DatagramSink& get_sink(WallTime now) override;
   void flush_datagrams() override;
-  [[nodiscard]] const NetworkCounters& get_counters() const override { return counters_; }
+  [[nodiscard]] const EmulatedCounters& get_counters() const override { return counters_; }
+  [[nodiscard]] DriverCounters get_driver_counters() const override;
 
  private:
   struct HeldBatch {
@@ -62,7 +74,7 @@ class EmulatedNetwork final : public Network, private DatagramSink {
   };
 
   EmulatedNetwork() = default;
-  MutableByteView append_datagram(PortIndex port, std::size_t size, std::size_t omitted_bytes) override;
+  MutableByteView append_datagram(PortIndex port, std::size_t size) override;
   MutableByteView drop_datagram(PacketOutcome outcome, std::size_t size);
   void corrupt_previous_datagram();
   void measure_real_network(const ReceivedBatch& batch);
@@ -70,7 +82,7 @@ class EmulatedNetwork final : public Network, private DatagramSink {
   void deliver_due_datagrams(const WallClock& wall_clock, TimePoint now, const DatagramHandler& handler);
   [[nodiscard]] bool is_isolated(TimePoint time) const;
 
-  NetworkCounters counters_;
+  EmulatedCounters counters_;
   std::optional<UdpSocket> socket_;
   EmulatedLinks links_;
 

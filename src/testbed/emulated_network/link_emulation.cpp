@@ -1,6 +1,5 @@
 #include "testbed/emulated_network/link_emulation.hpp"
 
-#include "daemon/configuration/configuration.hpp"
 #include "daemon/configuration/node_settings_reader.hpp"
 #include "testbed/emulated_network/decode_log.hpp"
 #include "testbed/emulated_network/emulated_network.hpp"
@@ -50,7 +49,14 @@ void read_link(ConfigurationTable& table, const NodeConfiguration& configuration
 class ConfiguredEmulation final : public LinkEmulation {
  public:
   void read_settings(ConfigurationTable& root, NodeConfiguration& configuration) override {
-    configuration.emulation = this;
+    if (!root.has_key("emulation")) return NetworkDriver::read_settings(root, configuration);
+    root.read_tables("ports",
+                     [&](ConfigurationTable& table) { configuration.node.ports.push_back(read_port_rates(table)); });
+    read_node_settings(root, configuration.time_origin, configuration.node);
+    // A reload applies the section's keys, but cannot add or remove the section.
+    std::erase_if(configuration.startup_values,
+                  [](const auto& entry) { return entry.first.starts_with("emulation."); });
+    configuration.startup_values["emulation"] = "";
     configuration.store.may_create_directories = true;
     root.require_keys({"listen"});
     listen_ = root.get_parsed("listen", SocketAddress::parse);
@@ -58,6 +64,8 @@ class ConfiguredEmulation final : public LinkEmulation {
   }
 
   Result<std::unique_ptr<Network>> open_network(const NodeConfiguration& configuration) override {
+    network_ = nullptr;
+    if (!configuration.startup_values.contains("emulation")) return NetworkDriver::open_network(configuration);
     ASSIGN_OR_RETURN(std::unique_ptr<EmulatedNetwork> network,
                      EmulatedNetwork::open(*listen_, configuration.udp, links_));
     network_ = network.get();
@@ -69,7 +77,9 @@ class ConfiguredEmulation final : public LinkEmulation {
     return open_decode_log(*decode_log_path_);
   }
 
-  void apply_settings() override { network_->set_links(links_); }
+  void apply_settings() override {
+    if (network_ != nullptr) network_->set_links(links_);
+  }
 
  private:
   void read_section(ConfigurationTable& section, const NodeConfiguration& configuration) {

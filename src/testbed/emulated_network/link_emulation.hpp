@@ -1,13 +1,14 @@
 // The [emulation] section of a node's configuration (docs/configuration.md).
 #pragma once
 
-#include "daemon/configuration/emulation.hpp"
+#include "daemon/configuration/configuration.hpp"
 
 namespace crossflow {
 
 class ReceiverObserver;
 
-class LinkEmulation : public Emulation {
+/// Acts as its base class if the configuration has no such section.
+class LinkEmulation : public NetworkDriver {
  public:
   /// Returns null if the configuration names no decode log.
   virtual Result<std::unique_ptr<ReceiverObserver>> open_observer() = 0;

@@ -27,11 +27,11 @@ FleetFigures compute_fleet_figures(std::span<const NodeReport> reports) {
   Ratio non_innovative, hops, link_down, control, real_loss, real_late, real_delay;
   for (const NodeReport& report : reports) {
     figures.cpu_seconds += to_seconds(report.process.cpu_time);
-    const NetworkCounters& network = report.network;
-    real_loss.add_sample(subtract_saturating(network.real_expected_packets, network.real_received_packets),
-                         network.real_expected_packets);
-    real_late.add_sample(network.real_late_packets, network.real_received_packets);
-    real_delay.add_sample(to_seconds(network.real_delay), network.real_received_packets);
+    DriverCounters driver = report.driver;
+    real_loss.add_sample(subtract_saturating(driver["real_expected_packets"], driver["real_received_packets"]),
+                         driver["real_expected_packets"]);
+    real_late.add_sample(driver["real_late_packets"], driver["real_received_packets"]);
+    real_delay.add_sample(to_seconds(1us * driver["real_delay_us"]), driver["real_received_packets"]);
     if (report.identity.role == Role::Ground) {
       // A packet can fail to raise the rank of its handoff on the backhaul, or that of its generation.
       for (const PortStatistics& port : report.node.ports) {
@@ -46,7 +46,7 @@ FleetFigures compute_fleet_figures(std::span<const NodeReport> reports) {
         bytes > figures.max_satellite_rss_bytes.value_or(0)) {
       figures.max_satellite_rss_bytes = bytes;
     }
-    link_down.add_sample(report.network.link_down_bytes, report.network.sent_bytes);
+    link_down.add_sample(driver["link_down_bytes"], report.network.sent_bytes);
     for (const PortStatistics& port : report.node.ports)
       control.add_sample(port.counters.sent_control_bytes, port.counters.sent_bytes);
   }

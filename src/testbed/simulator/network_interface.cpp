@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/prefetch.hpp"
+#include "wire/packet.hpp"
 
 namespace crossflow {
 namespace {
@@ -26,8 +27,8 @@ std::unique_ptr<PacketBurst> allocate_burst(BurstPool& pool) {
 
 }  // namespace
 
-NetworkInterface::NetworkInterface(std::vector<SimulatedPort> ports, std::uint64_t seed)
-    : last_received_(ports.size(), TimePoint::min()) {
+NetworkInterface::NetworkInterface(std::vector<SimulatedPort> ports, std::uint64_t seed, bool has_payload)
+    : has_payload_(has_payload), last_received_(ports.size(), TimePoint::min()) {
   ports_.reserve(ports.size());
   for (PortIndex index = 0; index < ports.size(); ++index) {
     SimulatedPort& port = ports[index];
@@ -78,6 +79,7 @@ DatagramSink& NetworkInterface::start_sending(TimePoint now, BurstPool& pool) {
 }
 
 void NetworkInterface::finish_sending() {
+  send_pending_datagram();
   for (const PortIndex index : sending_ports_) {
     std::unique_ptr<PacketBurst> burst = std::move(ports_[index].open_burst);
     for (const PacketBurst::Packet& packet : burst->packets) {
@@ -92,15 +94,27 @@ void NetworkInterface::finish_sending() {
   sending_ports_.clear();
 }
 
-MutableByteView NetworkInterface::append_datagram(PortIndex port_index, std::size_t size, std::size_t omitted_bytes) {
+MutableByteView NetworkInterface::append_datagram(PortIndex port, std::size_t size) {
+  send_pending_datagram();
+  pending_datagram_ = {port, size};
+  if (send_buffer_.size() < size) send_buffer_.resize(size);
+  return {send_buffer_.data(), size};
+}
+
+void NetworkInterface::send_pending_datagram() {
+  if (!pending_datagram_) return;
+  const auto [port_index, wire_bytes] = *std::exchange(pending_datagram_, std::nullopt);
   Port& port = ports_[port_index];
-  const std::size_t wire_bytes = size + omitted_bytes;
   ++counters_.sent_datagrams;
   counters_.sent_bytes += wire_bytes;
-  if (is_isolated_) return drop_datagram(PacketOutcome::Lost, size, wire_bytes);
-  const PacketTransit delivery = ports_[port.model_port].model.send_packet(wire_bytes, send_time_);
-  if (delivery.outcome != PacketOutcome::Delivered) return drop_datagram(delivery.outcome, size, wire_bytes);
+  const PacketTransit delivery = is_isolated_ ? PacketTransit{.outcome = PacketOutcome::Lost}
+                                              : ports_[port.model_port].model.send_packet(wire_bytes, send_time_);
+  if (delivery.outcome == PacketOutcome::LinkDown) link_down_bytes_ += wire_bytes;
+  impairments_.lost_packets += delivery.outcome == PacketOutcome::Lost;
+  if (delivery.outcome != PacketOutcome::Delivered) return;
 
+  const bool is_truncated = !has_payload_ && parse_packet_type(send_buffer_) == PacketType::Data;
+  const std::size_t size = is_truncated ? std::min(wire_bytes, kFramingBytes) : wire_bytes;
   if (!port.open_burst) {
     port.open_burst = allocate_burst(*pool_);
     port.open_burst->destination =
@@ -118,16 +132,7 @@ MutableByteView NetworkInterface::append_datagram(PortIndex port_index, std::siz
   }
   impairments_.corrupted_packets += delivery.is_corrupt;
   impairments_.reordered_packets += std::exchange(port.last_arrival, delivery.arrival) > delivery.arrival;
-  return {burst.buffer.data() + offset, size};
-}
-
-MutableByteView NetworkInterface::drop_datagram(PacketOutcome outcome, std::size_t size, std::size_t wire_bytes) {
-  if (outcome == PacketOutcome::LinkDown) counters_.link_down_bytes += wire_bytes;
-  if (outcome == PacketOutcome::QueueFull) counters_.queue_full_bytes += wire_bytes;
-  if (outcome == PacketOutcome::Lost) counters_.lost_bytes += wire_bytes;
-  impairments_.lost_packets += outcome == PacketOutcome::Lost;
-  if (dropped_datagram_.size() < size) dropped_datagram_.resize(size);
-  return {dropped_datagram_.data(), size};
+  std::copy_n(send_buffer_.begin(), size, burst.buffer.begin() + offset);
 }
 
 }  // namespace crossflow

@@ -61,7 +61,8 @@ class NetworkInterface final : private DatagramSink {
     ByteView bytes;
   };
 
-  NetworkInterface(std::vector<SimulatedPort> ports, std::uint64_t seed);
+  /// Without `has_payload`, a data packet occupies its link for its full size, but only its framing arrives.
+  NetworkInterface(std::vector<SimulatedPort> ports, std::uint64_t seed, bool has_payload = true);
 
   /// While isolated, the interface drops everything that is sent or arrives.
   void set_isolated(bool is_isolated) { is_isolated_ = is_isolated; }
@@ -86,7 +87,11 @@ class NetworkInterface final : private DatagramSink {
   std::vector<OutgoingBurst>& get_outgoing_bursts() { return outgoing_; }
 
   [[nodiscard]] const NetworkCounters& get_counters() const { return counters_; }
-  void reset_counters() { counters_ = {}; }
+  [[nodiscard]] std::uint64_t get_link_down_bytes() const { return link_down_bytes_; }
+  void reset_counters() {
+    counters_ = {};
+    link_down_bytes_ = 0;
+  }
   /// These are never reset.
   [[nodiscard]] const ImpairmentCounters& get_impairments() const { return impairments_; }
 
@@ -99,18 +104,21 @@ class NetworkInterface final : private DatagramSink {
     TimePoint last_arrival = TimePoint::min();
   };
 
-  MutableByteView append_datagram(PortIndex port, std::size_t size, std::size_t omitted_bytes) override;
-  MutableByteView drop_datagram(PacketOutcome outcome, std::size_t size, std::size_t wire_bytes);
+  MutableByteView append_datagram(PortIndex port, std::size_t size) override;
+  void send_pending_datagram();
 
   std::vector<Port> ports_;
   bool is_isolated_ = false;
+  bool has_payload_;
   NetworkCounters counters_;
+  std::uint64_t link_down_bytes_ = 0;
   ImpairmentCounters impairments_;
 
   TimePoint send_time_;
   BurstPool* pool_ = nullptr;
   std::vector<PortIndex> sending_ports_;
-  Bytes dropped_datagram_;
+  Bytes send_buffer_;
+  std::optional<std::pair<PortIndex, std::size_t>> pending_datagram_;  // The port and the size of that in send_buffer_.
   std::vector<OutgoingBurst> outgoing_;
 
   struct IncomingBurst {

@@ -37,7 +37,7 @@ struct SimulatedHost::Process {
 };
 
 SimulatedHost::SimulatedHost(HostSettings settings, const HostEnvironment& environment, std::uint64_t seed)
-    : interface_(std::move(settings.ports), seed),
+    : interface_(std::move(settings.ports), seed, settings.node.symbol_format.has_payload),
       client_(environment.scenario, std::move(settings.submissions)),
       settings_(std::move(settings)),
       random_(seed),
@@ -192,8 +192,10 @@ Node* SimulatedHost::get_node() const { return process_ ? process_->node.get() :
 
 std::optional<NodeReport> SimulatedHost::get_report() const {
   if (!process_) return std::nullopt;
-  return NodeReport{
-      .identity = settings_.identity, .node = process_->node->get_statistics(), .network = interface_.get_counters()};
+  return NodeReport{.identity = settings_.identity,
+                    .node = process_->node->get_statistics(),
+                    .network = interface_.get_counters(),
+                    .driver = {{"link_down_bytes", interface_.get_link_down_bytes()}}};
 }
 
 WallClock SimulatedHost::get_wall_clock(const Process& process) const {

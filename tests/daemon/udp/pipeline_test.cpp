@@ -26,7 +26,7 @@ std::ptrdiff_t count_threads() { return std::distance(std::filesystem::directory
 struct RecordingSink final : DatagramSink {
   std::vector<Bytes> datagrams;
 
-  MutableByteView append_datagram(PortIndex /*port*/, std::size_t size, std::size_t /*omitted_bytes*/) override {
+  MutableByteView append_datagram(PortIndex /*port*/, std::size_t size) override {
     return datagrams.emplace_back(size);
   }
 };
@@ -164,7 +164,7 @@ TEST_P(PipelineTest, AcceptsTheSamePacketsDespiteCorruptionReplaysAndKeyUpdates)
     sink.datagrams[30].resize(3);
     for (const Bytes& datagram : sink.datagrams) {
       expected.handle_datagram(datagram);
-      std::ranges::copy(datagram, network->get_sink({}).append_datagram(1, datagram.size(), 0).begin());
+      std::ranges::copy(datagram, network->get_sink({}).append_datagram(1, datagram.size()).begin());
     }
     network->flush_datagrams();
     receive_until([&] { return actual.datagram_count >= expected.datagram_count; },

@@ -94,7 +94,7 @@ bool run_csv_file(std::string_view text) {
 }
 
 bool run_node_configuration(std::string_view text) {
-  return load_node_configuration(write_input_file(text), make_link_emulation().get()).has_value();
+  return load_node_configuration(write_input_file(text), *make_link_emulation()).has_value();
 }
 
 /// Form feeds separate the scenario's files.

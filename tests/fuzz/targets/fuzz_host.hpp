@@ -22,7 +22,7 @@ struct FuzzHost final : DatagramSink {
     }
   }
 
-  MutableByteView append_datagram(PortIndex port, std::size_t size, std::size_t /*omitted_bytes*/) override {
+  MutableByteView append_datagram(PortIndex port, std::size_t size) override {
     return sent_datagrams.emplace_back(port, Bytes(size)).second;
   }
 

@@ -40,7 +40,7 @@ class EmulatedNetworkTest : public testing::Test {
 
   void send_datagrams(Duration time, PortIndex port, int count) {
     DatagramSink& sink = network->get_sink(kStart + time);
-    for (int index = 0; index < count; ++index) std::ranges::fill(sink.append_datagram(port, kDatagramBytes, 0), index);
+    for (int index = 0; index < count; ++index) std::ranges::fill(sink.append_datagram(port, kDatagramBytes), index);
     network->flush_datagrams();
   }
 
@@ -101,7 +101,7 @@ TEST_F(EmulatedNetworkTest, MeasuresTheLossAndDelayOfTheRealNetwork) {
   send_datagrams(send_time, 0, 3);
   receive_datagrams(0h, 3);
 
-  const NetworkCounters& counters = network->get_counters();
+  const EmulatedCounters& counters = network->get_counters();
   EXPECT_EQ(counters.lost_bytes, 0);
   EXPECT_EQ(counters.real_expected_packets, 6);
   EXPECT_EQ(counters.real_received_packets, 5);
