@@ -57,8 +57,17 @@ void CommandRunner::handle_message(const OperationsMessage& message, TimePoint n
   Result<VerifiedCommand> command = verify_command(environment_.credentials, as_byte_view(message.payload));
   if (!command) return environment_.on_error({command.error().code, "ignored a command: " + command.error().message});
   if (command->body.node_name() != environment_.credentials.get_identity().name) return;
-  admit_attempt(
-      {.command = std::move(*command), .has_round_trip = message.route.instance == environment_.router.get_instance()});
+  const std::uint32_t instance = environment_.router.get_instance();
+  // Only a ground node of a release without sequence numbers signs no permit.
+  if (command->body.sequence() > 0) {
+    if (message.route.instance != instance) return;
+    const Result<> permit =
+        verify_permit(environment_.credentials, as_byte_view(message.payload), command->id, instance);
+    if (!permit)
+      return environment_.on_error(
+          {permit.error().code, "ignored a command without a valid permit: " + permit.error().message});
+  }
+  admit_attempt({.command = std::move(*command), .has_round_trip = message.route.instance == instance});
 }
 
 void CommandRunner::admit_attempt(CommandAttempt attempt) {

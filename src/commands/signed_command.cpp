@@ -4,7 +4,6 @@
 #include "fleet_channel/fleet_messages.hpp"
 #include "fleet_documents/fleet_plan.hpp"
 #include "fleet_documents/signed_document.hpp"
-#include "storage/naming/names.hpp"
 
 namespace crossflow {
 namespace {
@@ -19,6 +18,10 @@ CommandResource make_resource(const std::string& scope, const std::string& item 
 
 const commands::ChangeTransfer& get_change(const commands::Command& command) {
   return command.has_change_product() ? command.change_product() : command.change_transfer();
+}
+
+std::string encode_permit_statement(std::uint64_t command_id, std::uint32_t instance) {
+  return fmt::format("{:016x} {:08x}", command_id, instance);
 }
 
 }  // namespace
@@ -50,12 +53,33 @@ Result<VerifiedCommand> verify_command(const SignatureVerifier& verifier, ByteVi
   return VerifiedCommand{origin.document_id, std::move(origin.signer), std::move(command)};
 }
 
+std::string sign_permit(const Credentials& ground_node, std::uint64_t command_id, std::uint32_t instance) {
+  commands::Permit permit;
+  permit.set_signature(to_field(
+      ground_node.sign(SignaturePurpose::CommandPermit, as_byte_view(encode_permit_statement(command_id, instance)))));
+  permit.set_certificate(to_field(ground_node.get_certificate()));
+  return permit.SerializeAsString();
+}
+
+Result<> verify_permit(const SignatureVerifier& verifier, ByteView document, std::uint64_t command_id,
+                       std::uint32_t instance) {
+  ASSIGN_OR_RETURN(const auto permit, parse_protobuf<commands::Permit>(document));
+  RETURN_IF_ERROR(verifier.verify(SignaturePurpose::CommandPermit,
+                                  as_byte_view(encode_permit_statement(command_id, instance)),
+                                  as_byte_view(permit.signature()), as_byte_view(permit.certificate())));
+  return {};
+}
+
 bool is_long_running(const commands::Command& command) {
   return command.has_send_file() || command.has_upload_file() || !command.recover_spool().tenant().empty();
 }
 
 bool is_cancellation(const commands::Command& command) {
   return get_change(command).change() == "cancel" || get_change(command).change() == "discard";
+}
+
+FileKey get_changed_key(const commands::Command& command) {
+  return {get_change(command).tenant(), get_change(command).file_id()};
 }
 
 CommandResource get_resource(const commands::Command& command) {

@@ -5,10 +5,12 @@
 
 #include "commands/commands.pb.h"
 #include "crypto/credentials.hpp"
+#include "storage/naming/names.hpp"
 
 namespace crossflow {
 
 inline constexpr std::size_t kMaxCommandBytes = 16 << 10;
+inline constexpr std::size_t kMaxPermitBytes = 1 << 10;  ///< They count toward kMaxCommandBytes.
 inline constexpr std::size_t kMaxIdempotencyKeyBytes = 128;
 inline constexpr std::size_t kMaxOutcomeTextBytes = 32 << 10;
 inline constexpr std::size_t kUploadChunkBytes = 8 << 10;
@@ -26,10 +28,17 @@ struct VerifiedCommand {
 Bytes sign_command(const Credentials& signer, const commands::Command& command);
 /// Succeeds if an operator that is not revoked signed `document` as a command.
 Result<VerifiedCommand> verify_command(const SignatureVerifier& verifier, ByteView document);
+/// Returns the bytes that a ground node appends to a command's document, so that the command can start in one
+/// `instance` of its satellite. No restored state directory has that instance, so a recorded copy cannot run again.
+std::string sign_permit(const Credentials& ground_node, std::uint64_t command_id, std::uint32_t instance);
+Result<> verify_permit(const SignatureVerifier& verifier, ByteView document, std::uint64_t command_id,
+                       std::uint32_t instance);
 /// Returns true if later commands need only wait for the start of `command`, not for its end.
 bool is_long_running(const commands::Command& command);
 /// Returns true if `command` cancels or discards a transfer or a product.
 bool is_cancellation(const commands::Command& command);
+/// Returns the transfer or the product that `command` changes.
+FileKey get_changed_key(const commands::Command& command);
 
 /// A hash of the state that a command overwrites. It is 0 if the command's effect does not depend on its order.
 using CommandResource = std::uint64_t;

@@ -14,7 +14,8 @@ enum class SignaturePurpose : std::uint8_t {
   Receipt,        ///< Verifies only with the certificate of a ground node.
   Release,        ///< The statement that is stored with a released file. Verifies as Receipt does.
   FleetDocument,  ///< Verifies only with the certificate of an operator, whose identity has Role::Ground.
-  CommandResult   ///< Verifies only with the certificate of a satellite.
+  CommandResult,  ///< Verifies only with the certificate of a satellite.
+  CommandPermit   ///< Verifies as Receipt does.
 };
 
 /// Thread-safe.

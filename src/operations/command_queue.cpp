@@ -24,11 +24,11 @@ bool needs_log_check(const CommandRecord& record) {
 
 }  // namespace
 
-CommandQueue::CommandQueue(OperationsEnvironment environment, StoreAccess access_store, CancelFunction cancel_file,
-                           const WallClock& wall_clock)
+CommandQueue::CommandQueue(OperationsEnvironment environment, StoreAccess access_store,
+                           CancellationRecorder::CancelFunction cancel, const WallClock& wall_clock)
     : environment_(std::move(environment)),
-      cancel_file_(std::move(cancel_file)),
       wall_clock_(wall_clock),
+      cancellations_(table_, std::move(cancel)),
       table_(environment_, std::move(access_store), std::bind_front(&CommandQueue::handle_record_change, this)) {
   environment_.router.add_endpoint(*this);
 }
@@ -60,11 +60,16 @@ void CommandQueue::add_records(std::vector<CommandRecord> records, SubmitCallbac
       return callback(tl::make_unexpected(valid.error()));
     }
   }
-  for (const CommandRecord& record : records) table_.merge_record(record);
-  table_.synchronize_log([this, accepted = std::move(records), finish = std::move(callback)](const Result<>&) mutable {
+  std::set<std::uint64_t> ids;
+  for (const CommandRecord& record : records) {
+    table_.merge_record(record);
+    ids.insert(record.command.id);
+  }
+  const auto respond = [this, accepted = std::move(records), finish = std::move(callback)]() mutable {
     for (CommandRecord& record : accepted) record = get_command(record.command.id).value_or(record);
     finish(std::move(accepted));
-  });
+  };
+  table_.synchronize_log([this, ids, respond](const Result<>&) { cancellations_.wait_for_commands(ids, respond); });
 }
 
 const CommandRecord* CommandQueue::find_repeated_record(const VerifiedCommand& command) const {
@@ -106,36 +111,9 @@ void CommandQueue::handle_record_change(const CommandRecord& record) {
   } else {
     destination.transmissions[key] = {record.command.id};
     destination.route_request_count = 0;
-    if (record.needs_ledger_record()) unrecorded_ids_.push_back(record.command.id);
   }
+  if (record.needs_ledger_record()) cancellations_.add_command(record.command.id);
   set_wake_time(body.node_name(), TimePoint::min());
-}
-
-void CommandQueue::record_cancellation(std::uint64_t id, CommandTable::Callback callback) {
-  const CommandRecord* record = table_.find_record(id);
-  if (record == nullptr || !record->needs_ledger_record()) return callback({});
-  const commands::ChangeTransfer& change = record->command.body.change_transfer();
-  const FileKey key{change.tenant(), change.file_id()};
-  if (const Result<> valid = validate_file_key(key); !valid) return callback(valid);
-  cancel_file_(key, [this, id, finish = std::move(callback)](const Result<LedgerOutcome>& outcome) {
-    finish(outcome.map([&](LedgerOutcome decided) {
-      if (CommandRecord* recorded = table_.find_record(id)) recorded->ledger_outcome = decided;
-    }));
-  });
-}
-
-void CommandQueue::record_next_cancellation(TimePoint now) {
-  while (!unrecorded_ids_.empty() && !is_recording_ && now >= ledger_retry_time_ && table_.get_log_status()) {
-    const std::uint64_t id = unrecorded_ids_.front();
-    unrecorded_ids_.pop_front();
-    is_recording_ = true;
-    record_cancellation(id, [this, id, now](const Result<>& result) {
-      is_recording_ = false;
-      if (result) return;
-      unrecorded_ids_.push_back(id);
-      ledger_retry_time_ = now + kInitialTimeout;
-    });
-  }
 }
 
 void CommandQueue::withdraw_command(std::uint64_t id, CommandTable::Callback callback, TimePoint now) {
@@ -182,7 +160,7 @@ std::vector<CommandRecord> CommandQueue::list_commands(const std::optional<std::
   records.reserve(matches.size());
   for (const CommandRecord* record : matches) {
     records.push_back({record->command, "", record->state, record->outcome, "", record->finished_time,
-                       record->arrival_index, record->uploaded_bytes, record->logged_rank, record->ledger_outcome});
+                       record->ledger_state, record->arrival_index, record->uploaded_bytes, record->logged_rank});
   }
   return records;
 }
@@ -342,11 +320,12 @@ void CommandQueue::poll(TimePoint now) {
   }
   if (!names.empty()) environment_.router.send_to_all(OperationsTopic::RouteRequest, names + ' ', now);
   table_.poll(now, wall_clock_.to_wall_time(now));
-  record_next_cancellation(now);  // The table's wake time bounds the delay of a retry.
+  cancellations_.poll(now);
 }
 
 OptionalTime CommandQueue::get_wake_time() const {
-  return std::min(table_.get_wake_time(), wake_times_.empty() ? TimePoint::max() : wake_times_.begin()->first);
+  return std::min({table_.get_wake_time(), cancellations_.get_wake_time().value_or(TimePoint::max()),
+                   wake_times_.empty() ? TimePoint::max() : wake_times_.begin()->first});
 }
 
 void CommandQueue::set_wake_time(const std::string& node_name, OptionalTime time) {
@@ -397,7 +376,8 @@ bool CommandQueue::serve_destination(const std::string& node_name, TimePoint now
     if (now >= transmission.retry_time && destination.route_time > transmission.send_time) {
       if (!check_log(transmission, record)) continue;
       transmission.log_check = Transmission::LogCheck::Needed;
-      environment_.router.send_to_node(OperationsTopic::Command, record.document, destination.route, now);
+      const std::string permit = sign_permit(environment_.credentials, transmission.id, destination.route.instance);
+      environment_.router.send_to_node(OperationsTopic::Command, record.document + permit, destination.route, now);
       transmission.send_time = now;
       transmission.retry_time = now + transmission.backoff.take_delay();
     }

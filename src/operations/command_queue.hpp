@@ -1,8 +1,7 @@
 // Accepts an operator's commands on a ground node, and sends them until their satellites answer.
 #pragma once
 
-#include "base/backoff.hpp"
-#include "operations/command_table.hpp"
+#include "operations/cancellation_recorder.hpp"
 #include "operations/fleet_table.hpp"
 
 namespace crossflow {
@@ -12,20 +11,15 @@ namespace crossflow {
 class CommandQueue final : public OperationsEndpoint {
  public:
   using SubmitCallback = std::function<void(Result<std::vector<CommandRecord>>)>;
-  /// Proposes a file's cancellation to the ledger, and calls back on the node's thread. Idempotent.
-  using CancelFunction = std::function<void(const FileKey&, std::function<void(Result<LedgerOutcome>)>)>;
 
   /// Blocks as CommandTable's constructor does. `wall_clock` must outlive the queue.
-  CommandQueue(OperationsEnvironment environment, StoreAccess access_store, CancelFunction cancel_file,
+  CommandQueue(OperationsEnvironment environment, StoreAccess access_store, CancellationRecorder::CancelFunction cancel,
                const WallClock& wall_clock);
 
-  /// Accepts all of `records` or none. `callback` receives them once they are confirmed, or once the log has proved
+  /// Accepts all of `records` or none. `callback` receives them once they are confirmed, or once the store has proved
   /// unavailable; this node then sends them all the same. A known command or idempotency key yields the existing
   /// record.
   void submit_commands(std::vector<CommandRecord> records, SubmitCallback callback, TimePoint now);
-  /// The ledger decides between a cancellation and the file's release, however late the satellite hears of it. Every
-  /// ground node also calls this for each cancellation that it learns of, until the call succeeds.
-  void record_cancellation(std::uint64_t id, CommandTable::Callback callback);
   /// Once `callback` has succeeded, no ground node starts to send the command. A copy that is already on its way can
   /// still run, and its outcome is then recorded.
   void withdraw_command(std::uint64_t id, CommandTable::Callback callback, TimePoint now);
@@ -73,7 +67,6 @@ class CommandQueue final : public OperationsEndpoint {
   void publish_records(std::vector<CommandRecord> records, SubmitCallback callback, TimePoint now);
   void add_records(std::vector<CommandRecord> records, SubmitCallback callback, TimePoint now);
   void handle_record_change(const CommandRecord& record);
-  void record_next_cancellation(TimePoint now);
   void finish_command(CommandRecord record, CommandState state, TimePoint now);
   void fail_command(CommandRecord record, const Error& error, TimePoint now);
 
@@ -92,16 +85,13 @@ class CommandQueue final : public OperationsEndpoint {
   bool serve_destination(const std::string& node_name, TimePoint now);
 
   OperationsEnvironment environment_;
-  CancelFunction cancel_file_;
   const WallClock& wall_clock_;
-  std::deque<std::uint64_t> unrecorded_ids_;  // Of the cancellations that the ledger may lack.
-  TimePoint ledger_retry_time_ = TimePoint::min();
-  bool is_recording_ = false;  // One call at a time, so a store that hangs occupies one worker.
   std::map<std::string, Destination> destinations_;
   std::set<std::pair<TimePoint, std::string>> wake_times_;
   std::size_t chunk_read_count_ = 0;
   bool is_fetching_contents_ = false;
   Random random_{environment_.seed};
+  CancellationRecorder cancellations_;  // The table's constructor adds commands to it.
   CommandTable table_;
 };
 

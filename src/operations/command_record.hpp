@@ -13,8 +13,8 @@ enum class CommandState : std::uint8_t { Waiting, Running, Succeeded, Failed, Ex
 std::string_view to_string(CommandState state);
 constexpr bool is_final(CommandState state) { return state >= CommandState::Succeeded; }
 
-/// The ledger's decision on the file ID that a cancellation names.
-enum class LedgerOutcome : std::uint8_t { Cancelled, Released };
+/// The ledger's decision on the file or product that a cancellation names. The values are stored.
+enum class LedgerState : std::uint8_t { Unneeded, Undecided, Cancelled, Released };
 
 struct CommandRecord {
   VerifiedCommand command;
@@ -23,21 +23,18 @@ struct CommandRecord {
   commands::Outcome outcome;
   std::string reply;  ///< The encoded commands::Reply with the satellite's signature, if there is one.
   WallTime finished_time;
+  LedgerState ledger_state = LedgerState::Unneeded;
   // The rest is not stored.
   std::uint64_t arrival_index = 0;
   std::uint64_t uploaded_bytes = 0;  ///< The offset of the latest chunk request.
   std::optional<int> logged_rank;    ///< nullopt until the command log has the command.
-  std::optional<LedgerOutcome>
-      ledger_outcome;  ///< nullopt until this node has proposed the cancellation to the ledger.
 
-  /// Returns true if the command cancels or discards a single file.
-  [[nodiscard]] bool is_file_cancellation() const {
-    return command.body.has_change_transfer() && is_cancellation(command.body);
-  }
+  /// The satellite's answer or an expiry does not end the need, but the revocation of the signer does.
   [[nodiscard]] bool needs_ledger_record() const {
-    return is_file_cancellation() && !is_final(state) && !ledger_outcome;
+    return ledger_state == LedgerState::Undecided &&
+           outcome.error_code() != static_cast<std::uint32_t>(ErrorCode::Unauthenticated);
   }
-  [[nodiscard]] bool is_confirmed() const { return logged_rank && !needs_ledger_record(); }
+  [[nodiscard]] bool is_confirmed() const { return logged_rank && ledger_state != LedgerState::Undecided; }
 
   /// Of two versions of a record, every ground node keeps the one with the higher rank. It is 0 until the state is
   /// final.

@@ -65,7 +65,7 @@ void CommandTable::merge_record(CommandRecord record) {
   const bool was_final = is_final(kept.state);
   record.arrival_index = is_new ? next_arrival_index_++ : kept.arrival_index;
   record.logged_rank = kept.logged_rank = std::max(kept.logged_rank, record.logged_rank);
-  record.ledger_outcome = kept.ledger_outcome;
+  record.ledger_state = kept.ledger_state = std::max(kept.ledger_state, record.ledger_state);
   const CommandState highest_state = std::max(kept.state, record.state);
   if (is_new || record.get_rank() > kept.get_rank()) kept = std::move(record);
   // Another ground node may have received the failure before it learned of the withdrawal or expiry that caused it.

@@ -215,9 +215,9 @@ void add_command(JsonWriter& json, const CommandRecord& record) {
   json.add_text("signer", record.command.signer.name);
   json.add_text("state", to_string(record.state));
   json.add_bool("is_confirmed", record.is_confirmed());
-  json.add_text_or_null("ledger_outcome", !record.ledger_outcome                             ? ""
-                                          : record.ledger_outcome == LedgerOutcome::Released ? "released"
-                                                                                             : "cancelled");
+  json.add_text_or_null("ledger_outcome", record.ledger_state <= LedgerState::Undecided  ? ""
+                                          : record.ledger_state == LedgerState::Released ? "released"
+                                                                                         : "cancelled");
   json.add_text("issue_time", format_unix_time(body.issue_time_ms()));
   json.add_text("expiry_time", format_unix_time(body.expiry_time_ms()));
   json.add_text_or_null("finished_time", is_final(record.state) ? format_timestamp(record.finished_time) : "");

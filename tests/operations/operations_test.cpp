@@ -36,6 +36,15 @@ class OperationsTest : public testing::Test, protected OperatedFleet {
     run_for(1s);
   }
 
+  commands::Command make_cancellation(const std::string& file_id) {
+    commands::Command command = make_command(0);
+    command.mutable_change_transfer()->set_change("cancel");
+    command.mutable_change_transfer()->set_tenant("acme");
+    command.mutable_change_transfer()->set_file_id(file_id);
+    return command;
+  }
+  bool is_confirmed(std::uint64_t id) { return get_ground().queue->get_command(id).value().is_confirmed(); }
+
   Bytes make_contents(std::size_t size) {
     Bytes contents(size);
     std::ranges::generate(contents, std::ref(random));
@@ -164,6 +173,71 @@ TEST_F(OperationsTest, ReplayedCommandDoesNothing) {
   run_for(1s);
   deliver_document(document);
   EXPECT_TRUE(attempts.empty());
+}
+
+TEST_F(OperationsTest, RecordedCommandDoesNotRunAgainAfterARestore) {
+  struct Recorder final : OperationsEndpoint {
+    void handle_message(const OperationsMessage& /*message*/, TimePoint /*now*/) override {}
+    void handle_transit(OperationsMessage& message, TimePoint /*now*/) override {
+      if (message.topic == OperationsTopic::Command) payload = message.payload;
+    }
+    std::string payload;
+  } recorder;
+  processes[kGateway]->router.add_endpoint(recorder);
+  const SimulatedDisk backup = mesh.nodes[0].disk.take_snapshot();
+  const std::uint64_t id = submit_ordered_command(make_command(0)).value();
+  ASSERT_EQ(wait_for_command(id, 5s), Succeeded);
+  restart_node(0, [&](SimulatedDisk& disk) { disk = backup; });
+  run_for(1s);
+  const auto replay_with_permit = [&](NodeId signer_id) {
+    const std::uint32_t instance = processes[0]->router.get_instance();
+    deliver_document(
+        to_bytes(as_byte_view(recorder.payload + sign_permit(*mesh.nodes[signer_id].credentials, id, instance))));
+  };
+  deliver_document(to_bytes(as_byte_view(recorder.payload)));
+  replay_with_permit(kGateway);
+  replay_with_permit(kStation);
+  EXPECT_EQ(attempts.size(), 1);
+  EXPECT_EQ(errors.size(), 3);
+  replay_with_permit(ground_id);  // Shows that the restored journal lacks the command.
+  EXPECT_EQ(attempts.size(), 2);
+}
+
+TEST_F(OperationsTest, CancellationIsAnsweredUnconfirmedWhileItsLedgerCallHangs) {
+  std::vector<std::function<void(Result<LedgerState>)>> hung_calls;
+  cancel_in_ledger = [&](const commands::Command& command, const auto& finish) {
+    get_changed_key(command).file_id == "hung" ? hung_calls.push_back(finish) : finish(LedgerState::Cancelled);
+  };
+  const TimePoint start_time = mesh.now;
+  const std::uint64_t id = submit_ordered_command(make_cancellation("hung")).value();
+  EXPECT_LT(mesh.now - start_time, 6s);
+  EXPECT_EQ(get_state(id), Succeeded);
+  EXPECT_FALSE(is_confirmed(id));
+  EXPECT_TRUE(is_confirmed(submit_ordered_command(make_cancellation("other")).value()));
+  ASSERT_EQ(hung_calls.size(), 1);
+  hung_calls[0](LedgerState::Cancelled);
+  run_for(3s);
+  EXPECT_TRUE(is_confirmed(id));
+}
+
+TEST_F(OperationsTest, AnsweredCancellationIsRetriedWithBackoffEvenByAReplacedGroundNode) {
+  int call_count = 0;
+  Result<LedgerState> result = make_error(ErrorCode::Io, "the ledger is read-only");
+  cancel_in_ledger = [&](const commands::Command&, const auto& finish) {
+    ++call_count;
+    finish(result);
+  };
+  EXPECT_FALSE(submit_ordered_command(make_cancellation("../invalid")));
+  const std::uint64_t id = submit_ordered_command(make_cancellation("scene")).value();
+  run_for(60s);
+  EXPECT_EQ(get_state(id), Succeeded);
+  EXPECT_EQ(call_count, 10);
+  restart_node(ground_id, [](SimulatedDisk& disk) { disk = SimulatedDisk(2); });
+  run_for(1s);
+  EXPECT_FALSE(is_confirmed(id));
+  result = LedgerState::Cancelled;
+  run_for(2s);
+  EXPECT_TRUE(is_confirmed(id));
 }
 
 TEST_F(OperationsTest, SatelliteIgnoresCommandWithoutValidOperatorSignature) {

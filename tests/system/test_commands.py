@@ -1,6 +1,7 @@
 """Signed commands and uploads, from a ground node's socket."""
 
 import hashlib
+import json
 import os
 import random
 import shutil
@@ -229,6 +230,26 @@ def test_cancellation_is_in_the_ledger_before_the_contact(fleet: LocalFleet, ope
     source.start()
     wait_until(lambda: get_order(source).get("state") == "cancelled")
     assert not (fleet.store_directory / ORDER).exists()
+
+
+def test_cancelled_product_is_not_released_although_its_satellite_never_hears_of_it(
+    fleet: LocalFleet, operator: Operator
+) -> None:
+    archive, relay = fleet.directory / "archive", fleet.nodes["relay-0"]
+    (archive / "red").write_text("red")
+    fleet.nodes["source"].stop()
+    status = operator.run_json("cancel", "--product", ORDER, "--node", "source", "--no-wait")
+    assert status["is_confirmed"] and status["ledger_outcome"] == "cancelled"
+    for product in "order", "other":
+        relay.send_files("--product", product, archive)
+
+    def list_states() -> list[str]:
+        return sorted(transfer["state"] for transfer in relay.send_request("GET", "/v1/transfers").json["transfers"])
+
+    wait_until(lambda: list_states() == ["acknowledged", "cancelled"])
+    listing = run_crossflow("releases", "list", "--json", "--store", fleet.store_directory).stdout
+    assert [json.loads(line)["metadata"]["crossflow.product"] for line in listing.splitlines()] == ["other"]
+    run_crossflow("releases", "verify", "--store", fleet.store_directory, "--ca", fleet.directory / "keys/ca.crt")
 
 
 def test_cancellation_is_unconfirmed_until_the_ledger_has_it(fleet: LocalFleet, operator: Operator) -> None:

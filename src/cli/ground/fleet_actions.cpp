@@ -74,7 +74,8 @@ Result<> print_result(const FleetActionOptions& options, const Json& status) {
     fmt::print(stderr, "crossflow: note: the file ID has already been released, which a cancellation cannot undo\n");
   if (!result && ledger_outcome == "cancelled")
     fmt::print(stderr,
-               "crossflow: note: the ledger has cancelled the file ID all the same, so no satellite can deliver it\n");
+               "crossflow: note: the ledger has cancelled the file ID or product all the same, so no satellite can "
+               "deliver it\n");
   if (options.fleet.prints_json) fmt::print("{}\n", status.dump());
   if (!options.fleet.prints_json && result) fmt::print("{}", format_command_result(status));
   return result;

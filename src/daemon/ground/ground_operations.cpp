@@ -48,12 +48,16 @@ Result<> access_present_store(DeliveryStore& store, const std::function<Result<>
   });
 }
 
-void cancel_in_ledger(StoreSupervisor& stores, const FileKey& key,
-                      std::function<void(Result<LedgerOutcome>)> callback) {
-  stores.cancel_file(key, [finish = std::move(callback)](const Result<LedgerRecord>& record) {
-    finish(record.map([](const LedgerRecord& decided) {
-      return decided.release ? LedgerOutcome::Released : LedgerOutcome::Cancelled;
-    }));
+void cancel_in_ledger(StoreSupervisor& stores, const commands::Command& command,
+                      const std::function<void(Result<LedgerState>)>& finish) {
+  if (command.has_change_product()) {
+    return stores.cancel_product(get_changed_key(command), [finish](const Result<>& result) {
+      finish(result.map([] { return LedgerState::Cancelled; }));
+    });
+  }
+  stores.cancel_file(get_changed_key(command), [finish](const Result<LedgerRecord>& record) {
+    finish(record.map(
+        [](const LedgerRecord& decided) { return decided.release ? LedgerState::Released : LedgerState::Cancelled; }));
   });
 }
 
@@ -222,12 +226,6 @@ struct GroundOperations::State {
     ASSIGN_OR_RETURN(auto accepted, tasks.await_callback<std::vector<CommandRecord>>([&](auto finish, TimePoint now) {
       queue.submit_commands(records, finish, now);
     }));
-    for (CommandRecord& record : accepted) {
-      if (!record.logged_rank || !record.needs_ledger_record()) continue;
-      const std::uint64_t id = record.command.id;
-      if (tasks.await_callback<void>([&](auto finish, TimePoint) { queue.record_cancellation(id, finish); }))
-        record = get_record(id).value_or(record);
-    }
     return make_json_response(encode_commands(accepted));
   }
 

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "storage/release_protocol/product_cancellation.hpp"
+
 namespace crossflow {
 namespace {
 
@@ -125,6 +127,12 @@ void StoreSupervisor::cancel_file(const FileKey& key, std::function<void(Result<
   executor_.submit_work(
       [this, key] { return combined_store_->cancel_file({key}); },
       [callback = std::move(callback)](auto record, TimePoint /*now*/) { callback(std::move(record)); });
+}
+
+void StoreSupervisor::cancel_product(const FileKey& product, std::function<void(Result<>)> callback) {
+  executor_.submit_work(
+      [this, product] { return crossflow::cancel_product(*combined_store_, product); },
+      [callback = std::move(callback)](Result<> result, TimePoint /*now*/) { callback(std::move(result)); });
 }
 
 void StoreSupervisor::find_record(const FileKey& key,

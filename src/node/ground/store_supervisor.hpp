@@ -45,6 +45,8 @@ class StoreSupervisor {
   void resolve_publication(const FileKey& key, bool was_published, std::function<void(Result<>)> callback);
   /// Competes with the release of `key`, and returns the durable record of the winner. Idempotent.
   void cancel_file(const FileKey& key, std::function<void(Result<LedgerRecord>)> callback);
+  /// Calls crossflow::cancel_product().
+  void cancel_product(const FileKey& product, std::function<void(Result<>)> callback);
   /// Returns the published release or the cancellation of `key`, or nullopt if it has neither.
   void find_record(const FileKey& key, std::function<void(Result<std::optional<LedgerRecord>>)> callback);
 

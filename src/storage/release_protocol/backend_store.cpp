@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "storage/release_protocol/file_locks.hpp"
+#include "storage/release_protocol/product_cancellation.hpp"
 #include "storage/release_protocol/read_back.hpp"
 #include "storage/release_protocol/upload_cache.hpp"
 #include "storage/store/store_identity.hpp"
@@ -179,7 +180,11 @@ class BackendStore final : public DeliveryStore {
     return registration ? staging_.abandon_registration(*registration) : Result<>();
   }
 
-  Result<std::size_t> collect_staging(WallTime now) override { return staging_.collect_attempts(batches_, now); }
+  Result<std::size_t> collect_staging(WallTime now) override {
+    ASSIGN_OR_RETURN(const std::size_t attempt_count, staging_.collect_attempts(batches_, now));
+    RETURN_IF_ERROR(collect_product_announcements(*backend_));
+    return attempt_count;
+  }
   Result<> probe_write_access(std::size_t /*store_index*/, std::uint64_t byte_count) override {
     return staging_.probe_write_access(byte_count);
   }

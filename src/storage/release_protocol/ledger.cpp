@@ -4,6 +4,8 @@
 #include <tuple>
 #include <utility>
 
+#include "storage/release_protocol/product_cancellation.hpp"
+
 namespace crossflow {
 namespace {
 
@@ -79,11 +81,18 @@ Result<LedgerRecord> Ledger::finalize_winner(const LedgerRecord& proposal) {
 }
 
 std::vector<Result<LedgerRecord>> Ledger::commit_records(std::vector<LedgerProposal> proposals) {
+  std::vector<LedgerRecord*> proposed_records(proposals.size());
+  std::ranges::transform(proposals, proposed_records.begin(), [](LedgerProposal& item) { return &item.record; });
+  const auto announcement_keys = announce_product_files(backend_, proposed_records);
+  if (!announcement_keys)
+    return {proposals.size(), Result<LedgerRecord>(tl::make_unexpected(announcement_keys.error()))};
   std::vector<StoreRecord> records;
   for (const LedgerProposal& proposal : proposals) {
     records.push_back({get_ledger_record_key(proposal.record.key.file), encode_ledger_record(proposal.record)});
   }
   const BatchResults created = backend_.create_records(records);
+  if (!announcement_keys->empty() && created.get_first_failure())
+    std::ignore = backend_.remove_records(*announcement_keys);
 
   std::vector<CommittedAttempt> winners;
   std::vector<const LedgerRecord*> winning_records;

@@ -80,9 +80,8 @@ struct OperatedFleet : VirtualTimeDriver {
     if (node.role == Role::Ground) {
       process.wall_clock = kWallClock;
       process.table.emplace(environment, process.wall_clock, mesh.now);
-      process.queue.emplace(
-          environment, std::bind_front(&OperatedFleet::access_store, this, std::ref(process)),
-          [](const FileKey&, const auto& finish) { finish(LedgerOutcome::Cancelled); }, process.wall_clock);
+      process.queue.emplace(environment, std::bind_front(&OperatedFleet::access_store, this, std::ref(process)),
+                            std::ref(cancel_in_ledger), process.wall_clock);
     } else if (node.role == Role::Satellite) {
       process.runner.emplace(environment, "state/uploads",
                              [this](const CommandAttempt& attempt, const CommandCallback& finish) {
@@ -235,6 +234,9 @@ struct OperatedFleet : VirtualTimeDriver {
   SimulatedDisk store_disk{0};
   const std::unique_ptr<Credentials> signer =
       make_simulated_credentials({900'001, Role::Ground, "operator"}, {.is_operator = true});
+  CancellationRecorder::CancelFunction cancel_in_ledger = [](const commands::Command&, const auto& finish) {
+    finish(LedgerState::Cancelled);
+  };
   Random random{1};
   TestFleet mesh;
   std::vector<std::optional<OperatedProcess>> processes;

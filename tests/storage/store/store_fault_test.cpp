@@ -7,6 +7,8 @@
 #include <set>
 #include <thread>
 
+#include "storage/naming/product_metadata.hpp"
+#include "storage/release_protocol/product_cancellation.hpp"
 #include "storage/release_protocol/release_log.hpp"
 #include "storage/store_backends/open_store.hpp"
 #include "tests/storage/store/mock_s3_server.hpp"
@@ -16,12 +18,39 @@
 namespace crossflow {
 namespace {
 
-/// Four files, as from four satellites, with one file ID.
 const FileKey kKey{"acme", "scene"};
-const SampleFile kFiles[] = {{kKey, 1, 3000, 2000}, {kKey, 2, 3000, 2000}, {kKey, 3, 1000}, {kKey, 4, 1000}};
+const FileKey kProduct{"acme", "order"};
 
-/// The first four deliver the file with their index.
-enum Task : std::uint8_t { Large, OtherLarge, Small, OtherSmall, Cancel, Collect, TaskCount };
+SampleFile add_to_product(SampleFile file) {
+  file.release.metadata[kProductIdKey] = kProduct.file_id;
+  return file;
+}
+
+/// Six files, as from six satellites, with one file ID.
+const SampleFile kFiles[] = {{kKey, 1, 3000, 2000},
+                             {kKey, 2, 3000, 2000},
+                             {kKey, 3, 1000},
+                             {kKey, 4, 1000},
+                             add_to_product({kKey, 5, 3000, 2000}),
+                             add_to_product({kKey, 6, 1000})};
+
+/// The first four deliver the file with their index. Those from TaskCount on concern kProduct.
+enum Task : std::uint8_t {
+  Large,
+  OtherLarge,
+  Small,
+  OtherSmall,
+  Cancel,
+  Collect,
+  TaskCount,
+  LargeMember = TaskCount,
+  SmallMember,
+  CancelProduct
+};
+
+const SampleFile& get_file(Task task) {
+  return kFiles[task < LargeMember ? task : task - LargeMember + OtherSmall + 1];
+}
 
 /// A ground node that performs one task, and runs only while the test's thread waits in run_operations().
 class SteppedNode {
@@ -44,6 +73,7 @@ class SteppedNode {
 
   /// The record for which the node would sign a receipt.
   std::optional<LedgerRecord> receipt;
+  bool has_cancelled_product = false;
 
  private:
   bool wait_for_turn() {
@@ -62,8 +92,10 @@ class SteppedNode {
       if (task == Collect) {
         std::ignore = (*store)->collect_staging(kTimeAfterLease);
         std::ignore = (*store)->collect_staging(kTimeAfterLease + std::chrono::days(8));
+      } else if (task == CancelProduct) {
+        has_cancelled_product = cancel_product(**store, kProduct).has_value();
       } else if (auto record =
-                     task == Cancel ? (*store)->cancel_file(kFiles[0].key) : kFiles[task].deliver_file(**store)) {
+                     task == Cancel ? (*store)->cancel_file(kFiles[0].key) : get_file(task).deliver_file(**store)) {
         receipt = *record;
       }
     }
@@ -90,6 +122,11 @@ class Race {
 
   void run_tenant() {
     if (auto content = fixture_->take_release(kKey, kFiles[0].release.name)) releases_.push_back(std::move(*content));
+  }
+
+  bool has_committed_release() {
+    const auto record = require_value(require_value(fixture_->open_store([] { return true; }))->read_record(kKey));
+    return record && record->release;
   }
 
   void lose_power() {
@@ -179,6 +216,31 @@ TEST_P(StoreFaultTest, SurvivesAnErrorOrAPowerLossAtEveryOperation) {
       }
     }
   }
+}
+
+TEST_P(StoreFaultTest, CommitsNoReleaseAfterTheCancellationOfItsProduct) {
+  for (const Task task : {LargeMember, SmallMember}) {
+    for (const bool is_resumed : {true, false}) {
+      bool is_running = true;
+      for (std::uint64_t count = 1; is_running; ++count) {
+        SCOPED_TRACE(fmt::format("task {}, is_resumed {}, operation {}", int{task}, is_resumed, count));
+        Race race = start_race();
+        SteppedNode& paused_node = race.start_node(task);
+        is_running = paused_node.run_operations(count);
+        SteppedNode& cancelling_node = race.start_node(CancelProduct);
+        cancelling_node.finish_task();
+        ASSERT_TRUE(cancelling_node.has_cancelled_product);
+        const bool was_committed = race.has_committed_release();
+        if (!is_resumed) race.lose_power();
+        SteppedNode& delivering_node = is_resumed ? paused_node : race.start_node(task);
+        delivering_node.finish_task();
+        ASSERT_TRUE(delivering_node.receipt);
+        ASSERT_EQ(delivering_node.receipt->release.has_value(), was_committed);
+        ASSERT_TRUE(check_race(race));
+      }
+    }
+  }
+  EXPECT_EQ(outcomes, (std::set<std::string>{"cancelled", "released"}));
 }
 
 TEST_P(StoreFaultTest, SurvivesASecondNodeWhileTheFirstIsPausedAtEveryOperation) {

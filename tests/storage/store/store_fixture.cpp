@@ -53,8 +53,8 @@ class DirectoryFixture final : public StoreFixture {
 
   std::vector<std::string> list_staging_entries(const std::string& tenant) override {
     std::vector<std::string> paths;
-    for (const std::string& directory :
-         {"staging/" + tenant, "progress/" + tenant, "elections/" + tenant, std::string("temporary")}) {
+    for (const std::string& directory : {"staging/" + tenant, "progress/" + tenant, "elections/" + tenant,
+                                         "product-commits/" + tenant, std::string("temporary")}) {
       const auto names = observer_->list_directory("/site/store/.crossflow/" + directory);
       if (!names) continue;
       for (const std::string& name : *names) paths.push_back(directory + "/" + name);
