@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/fs.h>
 #include <sys/ioctl.h>
+#include <sys/statvfs.h>
 
 #include "api/file_identity.hpp"
 
@@ -15,6 +16,13 @@ std::optional<std::array<std::uint64_t, 3>> find_volume(int directory, const cha
   if (statx(directory, path, AT_EMPTY_PATH, STATX_MNT_ID, &status) != 0 || (status.stx_mask & STATX_MNT_ID) == 0)
     return std::nullopt;
   return {{status.stx_mnt_id, status.stx_dev_major, status.stx_dev_minor}};
+}
+
+bool has_space_for_copy(const FileReader& reader) {
+  constexpr std::uint64_t kEntryBytes = 1 << 20;  // More than the spool writes besides the contents.
+  struct statvfs volume{};
+  return fstatvfs(reader.get_descriptor(), &volume) != 0 ||
+         volume.f_bavail * volume.f_frsize >= static_cast<std::uint64_t>(reader.read_status().st_size) + kEntryBytes;
 }
 
 }  // namespace
@@ -52,6 +60,7 @@ bool LocalFile::is_removed_from_volume(const std::string& directory) const {
 
 std::optional<std::string> LocalFile::prepare_move(const std::string& directory) {
   const auto volume = find_volume(reader_.get_descriptor(), "");
+  allows_other_owner_ = movable_file_ != nullptr && !has_space_for_copy(reader_);
   is_moving_ = movable_file_ != nullptr && is_exclusive() && volume &&
                volume == find_volume(AT_FDCWD, directory.c_str()) && movable_file_->check_finished() &&
                movable_file_->check_removable();
@@ -64,13 +73,14 @@ Result<> LocalFile::move_file(const std::string& path) {
   if (!result && result.error().code != ErrorCode::Conflict && result.error().code != ErrorCode::NoSpace)
     movable_file_ = nullptr;
   // Whoever still has the file open for reading could otherwise reopen it for writing through /proc.
-  if (result) fchmod(reader_.get_descriptor(), S_IRUSR | S_IWUSR);
+  if (result && fchown(reader_.get_descriptor(), geteuid(), static_cast<gid_t>(-1)) == 0)
+    fchmod(reader_.get_descriptor(), S_IRUSR | S_IWUSR);
   return result;
 }
 
 bool LocalFile::is_exclusive() const {
   const struct stat status = reader_.read_status();
-  return status.st_nlink == 1 && status.st_uid == geteuid();
+  return status.st_nlink == 1 && (status.st_uid == geteuid() || allows_other_owner_);
 }
 
 }  // namespace crossflow

@@ -34,6 +34,9 @@ class LocalFile final : public ContentReader, private ImportableFile {
   GuardedFile* movable_file_;
   std::optional<FileReader> clone_;
   bool is_moving_ = false;
+  /// Set if no copy fits, so that only a rename lets the volume drain. The owner can then still damage the file through
+  /// a descriptor that it already has, which fails the transfer.
+  bool allows_other_owner_ = false;
 };
 
 }  // namespace crossflow

@@ -12,6 +12,7 @@ import pytest
 
 from fleet_operator import Operator
 from local_fleet import PREVIOUS_BINARY, TENANT, LocalFleet, Node, run_crossflow, wait_until
+from watching import wait_for_entries, wait_for_names
 
 ORDER = f"{TENANT}/order"
 
@@ -304,3 +305,54 @@ def test_spool_recovers_without_a_shell(fleet: LocalFleet, operator: Operator) -
     operator.run_command("resend", ORDER, "--node", "source", "--file-id", "copy")
     wait_until((fleet.store_directory / TENANT / "copy/scene").exists)
     assert (fleet.store_directory / TENANT / "copy/scene").read_text() == "second"
+
+
+@pytest.mark.parametrize("damaged", [b"b" + b"a" * 1_499_999, b"a" * 1_234_567], ids=["changed", "truncated"])
+def test_damaged_copy_is_exported_and_replaced_without_a_shell(
+    fleet: LocalFleet, operator: Operator, damaged: bytes
+) -> None:
+    source, original_path = fleet.nodes["source"], fleet.directory / "archive/original"
+    original_path.write_bytes(b"a" * 1_500_000)
+    source.send_files("--file-id", "order", "--name", "scene.tif", "--metadata", "orbit=7", original_path)
+    source.stop()
+    [content_path] = fleet.directory.glob("source/spool/content/" + "?" * 16)
+    content_path.write_bytes(damaged)
+    del source.settings["transmit_start"]
+    source.start()
+    wait_until(lambda: get_order(source).get("state") == "failed")
+
+    assert "fleet export" in operator.run_command("resend", ORDER, "--node", "source", exit_code=1).stderr
+    operator.run_command("export", ORDER, "--node", "source", "--file-id", "copy")
+    exported_path = fleet.store_directory / TENANT / "copy/order.partial"
+    wait_until(exported_path.exists)
+    assert exported_path.read_bytes() == damaged
+
+    operator.run_command("send", "source", original_path, "-t", TENANT, "--file-id", "order")
+    wait_until(lambda: get_order(source)["state"] == "acknowledged")
+    assert (fleet.store_directory / ORDER / "scene.tif").read_bytes() == original_path.read_bytes()
+
+
+@pytest.mark.parametrize("completion", ["observed", "marker"])
+def test_watched_file_without_its_declaration_is_sent_without_a_shell(
+    fleet: LocalFleet, operator: Operator, completion: str
+) -> None:
+    source, directory = fleet.nodes["source"], fleet.directory / "outgoing"
+    source.stop()
+    (directory / "orbit").mkdir(parents=True)
+    names = ["orbit/green", "orbit/red", "orbit-2", "single"]
+    for name in names:
+        (directory / name).write_text(name)
+    source.settings["watch"] = [{"directory": directory, "tenant": TENANT, "completion": completion}]
+    source.start()
+    wait_for_entries(source, "waiting", names)
+    assert f"source: waiting {directory}/single: " in operator.run_command("list-watched", "source").stdout
+
+    for path in fleet.directory, directory / "absent":
+        operator.run_command("send-watched", "source", path, exit_code=5)
+    assert "2 files" in operator.run_command("send-watched", "source", directory / "orbit").stdout
+    operator.run_command("send-watched", "source", directory / "single")
+    assert wait_for_names(source, 3) == ["orbit/green", "orbit/red", "single"]
+    wait_for_entries(source, "waiting", ["orbit-2"])
+    (directory / "single").touch()
+    wait_for_entries(source, "waiting", ["orbit-2", "single"])
+    assert len(wait_for_names(source, 3)) == 3

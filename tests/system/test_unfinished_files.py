@@ -152,6 +152,43 @@ def test_default_watch_reports_a_closed_file_until_it_is_renamed_or_marked(fleet
     wait_until(lambda: not os.listdir(directory))
 
 
+def test_default_watch_does_not_send_a_touched_file_again(fleet: LocalFleet) -> None:
+    source, directory = add_watching_source(fleet)
+    del source.settings["watch"][0]["settle_s"]
+    source.start()
+    (directory / "scene.tmp").write_bytes(b"contents")
+    wait_for_entries(source, "ignored", ["scene.tmp"])
+    (directory / "scene.tmp").rename(directory / "scene")
+    wait_until(lambda: source.get_report()["intake"]["watch_accepted_files"] == 1)
+    os.utime(directory / "scene")
+    wait_for_entries(source, "waiting", ["scene"])
+    assert len(list_transfers(source)) == 1
+
+
+@needs_mounts
+@needs_other_users
+def test_file_of_another_user_drains_although_no_copy_fits(fleet: LocalFleet) -> None:
+    source, volume = add_watching_source(fleet, move=True)
+    source.socket_path = fleet.directory / "api.sock"
+    source.settings |= {"state_directory": volume / "state", "api": {"socket": source.socket_path}}
+    source.settings["watch"][0]["directory"] = volume / "watched"
+    use_service_account(fleet)
+    script = 'mount -t tmpfs -o size=8m volume "$0"; exec "$@"'
+    source.command_prefix = ["unshare", "--mount", "sh", "-ec", script, str(volume), *source.command_prefix]
+    fleet.start_nodes()
+    assert source.process
+    staging = Path(f"/proc/{source.process.pid}/root{volume}/staging")
+    staging.mkdir()
+    os.chown(staging, SERVICE_ID, SERVICE_ID)
+    contents = os.urandom(6_000_000)
+    with open_as_producer(staging / "scene") as writer:
+        writer.write(contents)
+    directory = staging.rename(staging.with_name("watched"))
+    wait_until(lambda: source.get_report()["sender"]["acknowledged_files"] == 1)
+    assert fleet.get_release_path(list_transfers(source)[0]).read_bytes() == contents
+    assert os.listdir(directory) == []
+
+
 @needs_mounts
 def test_lease_of_a_stacked_file_system_is_no_proof(fleet: LocalFleet) -> None:
     fleet.add_node("source", "satellite").start()

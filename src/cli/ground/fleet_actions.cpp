@@ -205,8 +205,8 @@ Result<> change_remote_transfer(const std::string& change, const FleetActionOpti
 }
 
 Result<> recover_remote_spool(const std::string& step, const FleetActionOptions& options) {
-  ASSIGN_OR_RETURN(const FileKey key,
-                   step == "resend" ? parse_transfer(options.transfer) : FileKey{options.tenant, options.name});
+  ASSIGN_OR_RETURN(const FileKey key, step == "resend" || step == "export" ? parse_transfer(options.transfer)
+                                                                           : FileKey{options.tenant, options.name});
   commands::Command command;
   commands::RecoverSpool& request = *command.mutable_recover_spool();
   request.set_step(step);

@@ -137,8 +137,11 @@ void add_recovery_steps(const FleetCommandTable& table) {
   };
   table.add_node_argument(*add_step("adopt-spool", "Make a satellite continue with the volumes that it has now"));
   CLI::App* const resend = add_step("resend", "Send the copy of a conflicting or failed transfer under a new file ID");
-  resend->add_option("transfer", options.transfer, "TENANT/FILE_ID")->required();
-  resend->add_option("--node", options.node, "The satellite that has the transfer, if the ground cannot find it");
+  CLI::App* const export_step = add_step("export", "Send the readable bytes of a damaged copy as FILE_ID.partial");
+  for (CLI::App* command : {resend, export_step}) {
+    command->add_option("transfer", options.transfer, "TENANT/FILE_ID")->required();
+    command->add_option("--node", options.node, "The satellite that has the transfer, if the ground cannot find it");
+  }
   CLI::App* const send = add_step("send-unidentified", "Send spool content that no intact record describes");
   for (CLI::App* command :
        {send, add_step("remove-unidentified", "Delete spool content that no intact record describes")}) {
@@ -146,8 +149,13 @@ void add_recovery_steps(const FleetCommandTable& table) {
     command->add_option("name", options.name, "The name in the spool's fault")->required();
   }
   send->add_option("-t,--tenant", options.tenant, "The tenant that receives the file")->required();
-  for (CLI::App* command : {resend, send})
+  for (CLI::App* command : {resend, export_step, send})
     command->add_option("--file-id", options.file_id, "The default is the command's ID");
+  table.add_node_argument(*add_step("list-watched", "List the entries that a satellite's watches have not taken"));
+  CLI::App* const send_watched = add_step("send-watched", "State that watched files are finished");
+  table.add_node_argument(*send_watched);
+  send_watched->add_option("path", options.name, "A waiting file, or a directory for all that then wait below it")
+      ->required();
 }
 
 void add_page_command(const FleetCommandTable& table) {

@@ -8,6 +8,7 @@
 #include "daemon/process/change_supervisor.hpp"
 #include "daemon/process/state_binding.hpp"
 #include "daemon/satellite/transfer_service.hpp"
+#include "daemon/watch/directory_watcher.hpp"
 #include "fleet_documents/signed_document.hpp"
 
 namespace crossflow {
@@ -96,6 +97,7 @@ Result<std::string> send_file(const CommandResources& resources, const std::stri
   // The open file decides, because a link may have been replaced since the first check.
   ASSIGN_OR_RETURN(submission.name, find_allowed_name(resources.configuration, file.resolve_path()));
   RETURN_IF_ERROR(resources.protected_files.check_sendable(file));
+  RETURN_IF_ERROR(resources.transfers.match_failed_transfer(submission));
   GuardedFile guarded_file(file, [] { return WriterState::Unknown; });
   RETURN_IF_ERROR(guarded_file.check_finished());
   InterruptibleReader contents(guarded_file, resources.tasks);
@@ -137,6 +139,26 @@ Result<std::string> send_path(const CommandResources& resources, const VerifiedC
   return fmt::format("product {}/{} has {} files", request.tenant(), id, paths.size());
 }
 
+std::string list_watched_entries(const CommandResources& resources) {
+  std::string text;
+  for (DirectoryWatcher& watcher : resources.watchers) {
+    const WatchReport report = watcher.get_status().get_report();
+    text += fmt::format("{} has {} pending, {} blocked and {} ignored entries\n", report.directory,
+                        report.pending_count, report.rejected_count, report.ignored_count);
+    for (const auto& [name, state, reason] : report.entries)
+      text += fmt::format("{} {}/{}: {}\n", state, report.directory, name, reason);
+  }
+  return text.empty() ? "the satellite watches no directory\n" : text;
+}
+
+Result<std::string> send_watched_files(const CommandResources& resources, const std::string& path) {
+  std::size_t file_count = 0;
+  for (DirectoryWatcher& watcher : resources.watchers) file_count += watcher.get_status().declare_finished(path);
+  if (file_count > 0) return fmt::format("the watch now treats {} files as finished", file_count);
+  return make_error(ErrorCode::NotFound, "no watched file waits at {}; 'crossflow fleet list-watched' shows the paths",
+                    path);
+}
+
 Result<std::string> recover_spool(const CommandResources& resources, const VerifiedCommand& command) {
   const commands::RecoverSpool& request = command.body.recover_spool();
   const std::string file_id = request.new_file_id().empty() ? format_short_hash(command.id) : request.new_file_id();
@@ -144,6 +166,10 @@ Result<std::string> recover_spool(const CommandResources& resources, const Verif
   TransferService& transfers = resources.transfers;
   if (request.step() == "resend")
     return transfers.resend_transfer({request.tenant(), request.name()}, file_id).map(describe_response);
+  if (request.step() == "export")
+    return transfers.export_transfer({request.tenant(), request.name()}, file_id).map(describe_response);
+  if (request.step() == "list-watched") return list_watched_entries(resources);
+  if (request.step() == "send-watched") return send_watched_files(resources, request.name());
   if (request.step() == "send-unidentified")
     return transfers
         .send_unidentified_file(request.name(),

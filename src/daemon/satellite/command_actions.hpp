@@ -1,10 +1,13 @@
 // What each command does on a satellite.
 #pragma once
 
+#include <list>
+
 #include "commands/command_runner.hpp"
 
 namespace crossflow {
 
+class DirectoryWatcher;
 class ProtectedFiles;
 class TaskQueue;
 class TransferService;
@@ -17,6 +20,7 @@ struct CommandResources {
   ChangeSupervisor& change_supervisor;
   TransferService& transfers;
   ProtectedFiles& protected_files;
+  std::list<DirectoryWatcher>& watchers;
 };
 
 /// Blocks. Returns the argument for a CommandCallback. Repeating an interrupted action adds no second effect.

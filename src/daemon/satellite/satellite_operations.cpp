@@ -98,11 +98,13 @@ class SatelliteOperations::State {
 };
 
 SatelliteOperations::SatelliteOperations(SatelliteNode& node, TransferService& transfers,
-                                         ProtectedFiles& protected_files, const RoleEnvironment& environment)
-    : state_(std::make_unique<State>(node,
-                                     CommandResources{environment.configuration, environment.tasks,
-                                                      environment.change_supervisor, transfers, protected_files},
-                                     make_satellite_environment(node, environment.node))) {}
+                                         ProtectedFiles& protected_files, std::list<DirectoryWatcher>& watchers,
+                                         const RoleEnvironment& environment)
+    : state_(
+          std::make_unique<State>(node,
+                                  CommandResources{environment.configuration, environment.tasks,
+                                                   environment.change_supervisor, transfers, protected_files, watchers},
+                                  make_satellite_environment(node, environment.node))) {}
 
 SatelliteOperations::~SatelliteOperations() = default;
 

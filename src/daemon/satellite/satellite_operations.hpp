@@ -1,10 +1,13 @@
 // Connects a satellite's transfers, log and configuration to the ground's telemetry and commands.
 #pragma once
 
+#include <list>
+
 #include "daemon/process/role_service.hpp"
 
 namespace crossflow {
 
+class DirectoryWatcher;
 class ProtectedFiles;
 class SatelliteNode;
 class TransferService;
@@ -13,7 +16,7 @@ class TransferService;
 class SatelliteOperations {
  public:
   SatelliteOperations(SatelliteNode& node, TransferService& transfers, ProtectedFiles& protected_files,
-                      const RoleEnvironment& environment);
+                      std::list<DirectoryWatcher>& watchers, const RoleEnvironment& environment);
   ~SatelliteOperations();
 
   void add_telemetry(TelemetryInput& input, TimePoint now) const;

@@ -50,7 +50,7 @@ class SatelliteService final : public RoleService {
                            [this](const TransferKey& key) { return transfers_.wait_for_transfer(key, TimePoint()); },
                            std::bind_front(&TransferService::submit_file, &transfers_),
                            std::bind_front(list_failed_names, std::ref(node_->get_spool()))},
-        operations_(*node_, transfers_, protected_files_, environment) {
+        operations_(*node_, transfers_, protected_files_, watchers_, environment) {
     for (const WatchSettings& settings : environment.configuration.watches)
       watchers_.emplace_back(settings, watch_environment_);
   }

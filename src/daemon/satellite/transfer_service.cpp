@@ -48,6 +48,38 @@ class SpooledContentReader final : public ContentReader {
   Sha256 hash_;
 };
 
+/// Ends before the first byte that is unreadable or absent, unless that is byte 0.
+class DamagedContentReader final : public ContentReader {
+ public:
+  DamagedContentReader(Spool& spool, const SpoolRecord& record) : spool_(spool), record_(record) {}
+
+  Result<std::size_t> read_bytes(MutableByteView buffer) override {
+    buffer = buffer.first(std::min<std::uint64_t>(buffer.size(), record_.size - offset_));
+    for (; !buffer.empty(); buffer = buffer.first(buffer.size() / 2)) {
+      const Result<> result = spool_.read_content(record_.handle, offset_, {&buffer, 1});
+      if (result) break;
+      if (result.error().code == ErrorCode::Unavailable || offset_ + buffer.size() == 1) RETURN_IF_ERROR(result);
+    }
+    offset_ += buffer.size();
+    return buffer.size();
+  }
+
+ private:
+  Spool& spool_;
+  const SpoolRecord& record_;
+  std::uint64_t offset_ = 0;
+};
+
+Result<FileMetadata> read_metadata(Spool& spool, const SpoolRecord& record) {
+  Result<Manifest> manifest = spool.read_manifest(record.handle).and_then([&](const Bytes& encoded) {
+    return parse_manifest(encoded, record.manifest_hash);
+  });
+  // A failed transfer may have lost its metadata for good.
+  if (!manifest && record.status.state == SpoolState::Failed) return FileMetadata();
+  RETURN_IF_ERROR(manifest);
+  return std::move(manifest->metadata);
+}
+
 }  // namespace
 
 TransferService::TransferService(SatelliteNode& node, TaskQueue& tasks)
@@ -161,16 +193,29 @@ Result<std::string> TransferService::read_content(const TransferKey& key, std::u
 Result<SubmitResponse> TransferService::resend_transfer(const TransferKey& key, const std::string& new_file_id) {
   ASSIGN_OR_RETURN(const SpoolRecord record, find_undeliverable_record(key));
   SubmitRequest request{key.tenant, new_file_id, record.name, get_priority(record), record.size};
-  Result<Manifest> manifest = node_.get_spool().read_manifest(record.handle).and_then([&](const Bytes& encoded) {
-    return parse_manifest(encoded, record.manifest_hash);
-  });
-  if (manifest) {
-    request.metadata = std::move(manifest->metadata);
-  } else if (record.status.state != SpoolState::Failed) {  // A failed transfer may have lost its metadata for good.
-    return tl::make_unexpected(manifest.error());
-  }
+  ASSIGN_OR_RETURN(request.metadata, read_metadata(node_.get_spool(), record));
   SpooledContentReader contents(node_.get_spool(), record);
+  return submit_file(request, contents).map_error([](Error error) {
+    if (error.code == ErrorCode::Corrupt) error.message += "; 'crossflow fleet export' sends the readable bytes";
+    return error;
+  });
+}
+
+Result<SubmitResponse> TransferService::export_transfer(const TransferKey& key, const std::string& new_file_id) {
+  ASSIGN_OR_RETURN(const SpoolRecord record, find_undeliverable_record(key));
+  // Neither the name nor the metadata lets a tenant take these bytes for the original, or count them in a product.
+  SubmitRequest request{key.tenant, new_file_id, key.file_id + ".partial", get_priority(record)};
+  request.metadata = {{"crossflow.unverified_copy_of", key.file_id}};
+  DamagedContentReader contents(node_.get_spool(), record);
   return submit_file(request, contents);
+}
+
+Result<> TransferService::match_failed_transfer(SubmitRequest& request) {
+  ASSIGN_OR_RETURN(const auto record, node_.get_spool().find_record({request.tenant, request.file_id.value_or("")}));
+  if (!record || record->status.state != SpoolState::Failed) return {};
+  request.name = record->name;
+  ASSIGN_OR_RETURN(request.metadata, read_metadata(node_.get_spool(), *record));
+  return {};
 }
 
 Result<SubmitResponse> TransferService::send_unidentified_file(const std::string& name, SubmitRequest request) {

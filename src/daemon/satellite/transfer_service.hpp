@@ -29,6 +29,10 @@ class TransferService {
   /// Submits the spooled copy of a Conflict or Failed transfer under `new_file_id`. Fails with Corrupt unless the copy
   /// has its SHA-256. The transfer itself stays until it is cancelled.
   Result<SubmitResponse> resend_transfer(const TransferKey& key, const std::string& new_file_id);
+  /// As resend_transfer(), but sends the readable bytes as FILE_ID.partial, whatever their hash.
+  Result<SubmitResponse> export_transfer(const TransferKey& key, const std::string& new_file_id);
+  /// If `request` has the ID of a failed transfer, gives it that name and metadata, so that it can replace the copy.
+  Result<> match_failed_transfer(SubmitRequest& request);
   /// These apply to the content `name` that no record describes, as the spool's fault lists it.
   Result<SubmitResponse> send_unidentified_file(const std::string& name, SubmitRequest request);
   Result<> remove_unidentified_file(const std::string& name);

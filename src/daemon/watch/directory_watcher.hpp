@@ -17,7 +17,8 @@ class DirectoryWatcher {
   /// `environment` must outlive the watcher.
   DirectoryWatcher(WatchSettings settings, const WatchEnvironment& environment);
 
-  // Both are thread-safe.
+  // All are thread-safe.
+  [[nodiscard]] WatchStatus& get_status() { return status_; }
   void add_report(NodeReport& report) const;
   void add_faults(std::vector<ComponentFault>& faults) const { faults_.add_faults(faults); }
 

@@ -27,8 +27,8 @@ constexpr Duration kPresumedWriterTimeout = 1h;
 constexpr Duration kDeclaredSettleTime = 1s;
 constexpr Duration kRootCheckInterval = 1s;
 constexpr const char* kUndeclaredReason =
-    "the node has seen neither a rename nor a marker since its last write; rename it, create NAME.done, or set the "
-    "watch's key completion";
+    "the node has seen neither a rename nor a marker since its last write; rename it, create NAME.done, run "
+    "'crossflow fleet send-watched', or set the watch's key completion";
 
 class WatchSession final : private TreeObserver {
  public:
@@ -52,6 +52,7 @@ class WatchSession final : private TreeObserver {
     const int descriptor = monitor_.get_descriptor();
     for (TimePoint scan_time; !stop_token.stop_requested() && monitor_.has_root_at(configured_path);) {
       tasks_.run_tasks(TimePoint::clock::now());
+      for (const std::string& name : status_.take_declared_names()) declare_finished(name);
       const bool can_add_skipped_files = has_skipped_files_ && pending_.size() < kMaxPendingFiles / 2;
       if (!monitor_.read_changes(*this) || can_add_skipped_files || TimePoint::clock::now() >= scan_time) {
         scan_tree();
@@ -72,6 +73,7 @@ class WatchSession final : private TreeObserver {
     std::optional<Digest> fingerprint;
     OptionalTime unclosed_write_time;
     bool is_renamed = false;          ///< It was renamed, and not written since.
+    bool is_declared = false;         ///< An operator has called it finished, and it was not written since.
     bool has_scanned_target = false;  ///< For a marker.
   };
   using PendingEntries = std::map<std::string, PendingEntry, std::less<>>;
@@ -137,6 +139,13 @@ class WatchSession final : private TreeObserver {
     if (is_new_and_empty && !name.empty()) on_entry(name, Change::Touched);
   }
 
+  void declare_finished(const std::string& name) {
+    const auto entry = add_entry(name);
+    if (entry == pending_.end()) return;
+    entry->second.is_declared = true;
+    restart_if_changed(entry, read_entry_status(settings_, name), TimePoint::clock::now());
+  }
+
   /// Returns the existing or the new entry, or pending_.end() if there is no room.
   Entry add_entry(const std::string& name) {
     if (const auto entry = pending_.find(name); entry != pending_.end()) return entry;
@@ -152,7 +161,7 @@ class WatchSession final : private TreeObserver {
 
   void record_write(PendingEntry& state, TimePoint now) const {
     state.unclosed_write_time = now;
-    state.is_renamed = false;
+    state.is_renamed = state.is_declared = false;
     state.settle_time = get_settle_time();
   }
 
@@ -176,7 +185,8 @@ class WatchSession final : private TreeObserver {
       return false;
     }
     if (!settings_.accepts_markers() || !S_ISREG(status->st_mode) || find_marker_target(settings_, name) ||
-        find_name_before_removal(name) || has_observed_rename(name) || has_current_marker(settings_, name, *status))
+        find_name_before_removal(name) || has_observed_declaration(name) ||
+        has_current_marker(settings_, name, *status))
       return true;
     if (settings_.completion == CompletionMode::Observed) {
       status_.record_entry(name, EntryState::Undeclared, kUndeclaredReason);
@@ -187,9 +197,10 @@ class WatchSession final : private TreeObserver {
     return false;
   }
 
-  [[nodiscard]] bool has_observed_rename(const std::string& name) const {
+  [[nodiscard]] bool has_observed_declaration(const std::string& name) const {
     const auto entry = pending_.find(name);
-    return settings_.completion == CompletionMode::Observed && entry != pending_.end() && entry->second.is_renamed;
+    if (entry == pending_.end()) return false;
+    return entry->second.is_declared || (settings_.completion == CompletionMode::Observed && entry->second.is_renamed);
   }
 
   /// Runs once the entry's settle time has passed.
@@ -226,7 +237,8 @@ class WatchSession final : private TreeObserver {
   void start_submission(Entry entry, const Digest& fingerprint, TimePoint now) {
     const PendingEntry& state = entry->second;
     WatchedFile file{entry->first, fingerprint, find_marker_target(settings_, entry->first).has_value()};
-    if (state.is_renamed || settings_.completion != CompletionMode::Close) file.presumed_writer = WriterState::Absent;
+    if (state.is_renamed || state.is_declared || settings_.completion != CompletionMode::Close)
+      file.presumed_writer = WriterState::Absent;
     if (state.unclosed_write_time && now - *state.unclosed_write_time < kPresumedWriterTimeout)
       file.presumed_writer = WriterState::Present;
     schedule_check(entry, std::nullopt);
@@ -254,8 +266,9 @@ class WatchSession final : private TreeObserver {
     entry->second.fingerprint = fingerprint;
     if (!outcome && status) status_.record_entry(name, EntryState::Rejected, outcome.error().message);
     if (restart_if_changed(entry, status, now)) return;
-    // A scan would not know of the rename.
-    if (!outcome && status && has_observed_rename(name)) return schedule_check(entry, now + settings_.rescan_interval);
+    // A scan would not know of the declaration.
+    if (!outcome && status && has_observed_declaration(name))
+      return schedule_check(entry, now + settings_.rescan_interval);
     erase_entry(entry);
   }
 

@@ -1,6 +1,7 @@
 #include "daemon/watch/watch_status.hpp"
 
 #include <ranges>
+#include <utility>
 
 #include "daemon/runtime/log.hpp"
 #include "daemon/watch/entry_rules.hpp"
@@ -53,6 +54,26 @@ std::vector<std::string> WatchStatus::list_names() const {
     for (const auto& [name, reason] : reasons) names.push_back(name);
   }
   return names;
+}
+
+std::size_t WatchStatus::declare_finished(const std::string& path) {
+  const std::string prefix = path.ends_with('/') ? path : path + '/';
+  if (!prefix.starts_with(directory_)) return 0;
+  const std::scoped_lock lock(mutex_);
+  std::size_t file_count = 0;
+  for (const EntryState state : {EntryState::Waiting, EntryState::Undeclared}) {
+    for (const auto& [name, reason] : reasons_[to_index(state)]) {
+      if (!fmt::format("{}/{}/", directory_, name).starts_with(prefix)) continue;
+      declared_names_.insert(name);
+      ++file_count;
+    }
+  }
+  return file_count;
+}
+
+std::set<std::string> WatchStatus::take_declared_names() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(declared_names_, {});
 }
 
 WatchReport WatchStatus::get_report() const {

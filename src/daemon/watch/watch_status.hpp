@@ -5,6 +5,7 @@
 #include <atomic>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "api/watch_report.hpp"
 
@@ -36,6 +37,9 @@ class WatchStatus {
   [[nodiscard]] bool has_rejected_entry(const std::string& name, const std::string& excluded_name) const;
   [[nodiscard]] std::vector<std::string> list_names() const;
   [[nodiscard]] WatchReport get_report() const;
+  /// Records an operator's statement that the waiting files at or below `path` are finished. Returns their number.
+  std::size_t declare_finished(const std::string& path);
+  [[nodiscard]] std::set<std::string> take_declared_names();
 
   std::atomic<std::uint64_t> accepted_count = 0;
   std::atomic<std::uint64_t> rejection_count = 0;
@@ -48,6 +52,7 @@ class WatchStatus {
   const std::string tenant_;
   mutable std::mutex mutex_;
   std::array<Reasons, 4> reasons_;  // By state and name.
+  std::set<std::string> declared_names_;
 };
 
 }  // namespace crossflow
