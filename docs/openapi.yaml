@@ -289,6 +289,14 @@ paths:
       responses:
         "200": { description: The documents are durable on this node. }
         default: { $ref: "#/components/responses/Error" }
+  /v1/fleet/policy-log:
+    post:
+      operationId: logPolicyDocuments
+      summary: On a ground node, order signed settings and revocations through the store before their publication.
+      requestBody: { description: A DocumentList of at most 8 MiB., content: { application/x-protobuf: {} } }
+      responses:
+        "200": { description: The publication now fails if another ground node has changed the same field first. }
+        default: { $ref: "#/components/responses/Error" }
   /v1/fleet/plan-chunks:
     get:
       operationId: getPlanChunk
@@ -586,7 +594,7 @@ components:
     Command:
       type: object
       properties:
-        is_confirmed: { type: boolean, description: "The command is durable in the delivery store, and for a file's cancellation so is the ledger's decision." }
+        is_confirmed: { type: boolean, description: "The command is durable in the delivery store, and for a cancellation so is the ledger's decision." }
         ledger_outcome: { description: "That decision, once this ground node has asked for it.", enum: [cancelled, released, null] }
         id: { type: string }
         node: { type: string }

@@ -18,9 +18,9 @@ no fix. Each was checked against the code, and has one of these verdicts:
 | `releases verify` exits with 0 for a vanished directory | Fixed | It fails unless `--skip-removed` is given | `test_list_prints_manifests_oldest_first_even_after_removal` |
 | `send --move` reports no answer for a file that is gone and accepted | Fixed | It asks the node for that file ID until the timeout | `test_move_reports_a_renamed_file_although_the_response_is_lost` |
 | A crash leaves `.crossflow-removing.NAME` | Fixed | The name can remain, because no system call unlinks a name only if it is a given file. A watch finishes the removal, and `send` takes the file as `NAME` | `test_interrupted_removal_is_finished_without_a_second_transfer`, `test_send_takes_a_file_that_an_interrupted_move_has_left` |
-| An expired or withdrawn command can still run | Unavoidable | The last message that permits the start can cross the withdrawal, and a satellite's clock is not trusted. The ground asks for the outcome and corrects the state. A single file's cancellation is in the ledger, and has no such race | The command trial of `simulate-faults`; `OperationsTest.ExpiredCommandIsNotSent` |
-| After a restore of a satellite's state, a recorded command can be replayed | Remains | It needs a restore and a compromised node, which the guarantees exclude. A restored satellite cannot tell a replay from a first arrival. A ground node's signature of a fresh challenge would, at one more round trip for each command in contacts of minutes | `OperationsTest.ReplayedCommandDoesNothing` covers restarts and lost disks |
-| A second release after a record and its mark are deleted, beyond the last million IDs | Remains | The history still names the ID, and the background comparison reports the loss. Preventing it needs a third index of all IDs, which a third deletion defeats | `GuardedStoreTest.NeverRepeatsReleaseThatItsIndexLacks`, `.AuditFindsEachLostRecordWithoutTraffic` |
+| An expired or withdrawn command can still run | Unavoidable | The last message that permits the start can cross the withdrawal, and a satellite's clock is not trusted. The ground asks for the outcome and corrects the state. A cancellation is in the ledger, and has no such race | The command trial of `simulate-faults`; `OperationsTest.ExpiredCommandIsNotSent` |
+| After a restore of a satellite's state, a recorded command can be replayed | Fixed | A ground node signs each copy for one start of the satellite ([command-log.md](command-log.md)). A command whose reply was also lost runs again, because no node knows that it has run. Commands that 0.2.0 signed have no such protection | `OperationsTest.RecordedCommandDoesNotRunAgainAfterARestore` |
+| A second release after a record and its mark are deleted, beyond the last million IDs | Remains | The background comparison reports the loss, but can come later than the release. Any fixed set of records that a commit reads can be deleted too. Only an authenticated index, whose root the fleet remembers, proves that an ID is absent. It would add a logarithmic number of reads and writes to each release, and one root that all ground nodes update in turn | `GuardedStoreTest.NeverRepeatsReleaseThatItsIndexLacks`, `.AuditFindsEachLostRecordWithoutTraffic` |
 | The same with an unmarked record of format 1 | Unavoidable | Version 0.1.0 wrote nothing else. The first start marks every record | `GuardedStoreTest.NeverRepeatsReleaseThatIsOlderThanTheHistory` |
 | The same after a joint restore | Unavoidable | If every node that knew a later head is restored, the fleet's state is one that it had before | `test_any_node_remembers_enough_to_detect_a_restored_store` |
 | The same after an adoption | Unavoidable | The operator has stated that the ledger is lost. The alternative is to release nothing ever again | `GuardedStoreTest.RefusesEmptyLocationUntilItIsAdopted` |
@@ -28,11 +28,13 @@ no fix. Each was checked against the code, and has one of these verdicts:
 | The release log repeats entries | Fixed | Entries that 0.2.0 has already repeated stay in its chains | `ReleaseLogTest.ListsEachReleaseOnceWhicheverSessionsLogItAndCloseItsChain` |
 | A restored store repeats deliveries | Unavoidable | The records are gone, and a tenant may remove its copy. The event keeps its `webhook-id`, and ground nodes refuse the store until it is adopted | `GuardedStoreTest.DetectsRollbackEvenAfterLaterReleases` |
 | A repeated `send` is delivered twice | Unavoidable | Two intended submissions look the same, and dropping one would break promise 5. `--file-id` and `--product` state the intent | `test_submission_is_idempotent_across_a_crash` |
-| A touched or renamed watched file is delivered twice | Remains | A watch could skip a file whose name and hash it has sent, but would then drop an intended repetition. A rename is how a producer submits a file. The manifest's SHA-256 shows equal contents | `test_restart_sends_only_new_and_changed_files`, `test_change_of_mode_sends_nothing` |
+| A touched watched file is delivered twice | Fixed | By default it needs a new rename or marker. In the other modes, a scan cannot tell it from a file that was written again with equal bytes | `test_default_watch_does_not_send_a_touched_file_again` |
+| A renamed watched file is delivered twice | Unavoidable | `mv a b` is the same event whether its producer archives `a` or submits `b`. If the watch skipped it, a tenant that waits for `b` would never get it, which breaks promise 5. `ignore` and `move` state the intent | `test_restart_sends_only_new_and_changed_files` |
 | `--again` reuses the `webhook-id` | Fixed | | `test_events_have_stable_times_and_a_repetition_has_a_new_id` |
 | The log, `usage` and `deliver` omit releases of 0.1.0 | Fixed | Ground nodes import them, and readers fail until that has ended | `test_log_usage_and_delivery_include_the_releases_of_every_version` |
-| Concurrent policy changes override each other | Remains | The store could order them, as it does commands, but a node without it could then accept no change. Other fields merge, one node refuses a stale change, and the overridden value stays visible | `FleetPolicyTest.ConcurrentPublishersConvergeAndTheOverriddenValueStaysVisible` |
-| A revoked operator's plan stays in use | Remains | The plan no longer spreads, and any valid plan replaces it whatever its version. A node keeps its own contacts until then, because without contacts no new plan could reach it. Keeping the previous valid plan would help only while that plan has not ended | `RevocationTest.RevokedOperatorLosesItsSettingsAndPlanInAnyOrderOfArrival` |
+| Concurrent policy changes override each other | Fixed | Ground nodes order them by an exclusive create in the store, and the second fails | `test_store_orders_the_changes_of_ground_nodes_that_have_no_link` |
+| The same through a node without the store | Unavoidable | Two nodes that cannot communicate must both accept a change, or one must refuse every change. A refusal would block a revocation, and the higher quota that a store outage calls for. The command warns, and the overridden value stays visible | `test_policy_changes_with_a_warning_while_the_store_hangs`, `FleetPolicyTest.ConcurrentPublishersConvergeAndTheOverriddenValueStaysVisible` |
+| A revoked operator's plan stays in use | Unavoidable | A node cannot tell a plan from before the key's theft from one after it. If it dropped the first kind, or returned to an older plan, it would lose the contacts over which a new plan must arrive, and so would each neighbor that the revocation has not reached. The plan no longer spreads, any valid plan replaces it, and `keys revoke` asks for one | `RevocationTest.RevokedOperatorLosesItsSettingsAndPlanInAnyOrderOfArrival`, `test_revocation_of_the_signer_of_the_plan_asks_for_a_new_plan` |
 | The page computes latency from a sample | Remains | Telemetry is limited to 0.1% of a link, and the panel says that it covers the reported files. `usage` gives the latency of every file | `test_log_resumes_at_a_cursor_or_a_time_and_gives_the_usage` |
 | `usage` relies on the satellites' clocks | Unavoidable | A file can wait through a power loss without a contact, and only that clock spans it. Counts and bytes do not depend on it | `test_log_resumes_at_a_cursor_or_a_time_and_gives_the_usage` |
 
@@ -50,5 +52,6 @@ no fix. Each was checked against the code, and has one of these verdicts:
 | A backup that replaces the spool loses newer files | Unavoidable | Their only copy is removed. A backup that is copied over the spool loses none | `SpoolRecoveryTest.BackupFromAnyMomentCopiedOverTheSpoolLosesNoNewerFile` |
 | Without a writable binding file, only configured mount points are recognized | Unavoidable | With no memory outside the volume, an empty mount point looks like a first start | `test_empty_mount_point_of_the_state_directory_accepts_no_file_until_it_is_adopted` |
 | A lost index forgets final transfers | Fixed | No file is affected, and a ground node's `status` answers from the ledger | `test_files_are_delivered_without_the_index`, `test_status_answers_from_the_ledger_without_the_satellite` |
-| A watch skips hidden files, and empty directories are not sent | Remains | A hidden name is how producers mark an unfinished file, and `ignore` changes that. An empty directory has no file to release. Both are reported | `test_every_omitted_entry_of_a_product_is_reported`, `test_send_warns_of_empty_directories_and_open_files` |
+| A watch skips hidden files | Unavoidable | A closed hidden file is either finished, or the temporary file of an interrupted producer such as `rsync`. Sending it would be the guess that releases a partial file. It is reported and never removed, and `ignore` states the intent | `test_every_omitted_entry_of_a_product_is_reported` |
+| Empty directories are not sent | Remains | A release is a file. No bytes are lost, the directory stays, and it is reported. `send --exec -- tar c` keeps a tree's structure | `test_send_warns_of_empty_directories_and_open_files` |
 | Log lines are dropped, with a count | Unavoidable | With a blocked reader, a node can only drop lines, grow without bound or stop | `test_blocked_log_stops_neither_transfers_nor_the_exit` |

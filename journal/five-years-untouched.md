@@ -15,8 +15,11 @@ volume that its producer had filled never drained.
 A record is charged 1,400 bytes and three times its text. That is an estimate from the sizes of the structures: one copy in the
 spool, one in the sender, and the index while a start reads it.
 
-**Still stuck:** another user's file that is larger than the free space. The node cannot rename it, because its owner could
-change it afterwards, and cannot copy it.
+Another user's file that is larger than the free space was stuck: no copy fits, and after a rename its owner could change it. Copying while
+punching holes would destroy the original before the acceptance. The node now renames such a file. The spool's directory is private, so
+the owner needs a descriptor from before the rename, and a change fails the hash check instead of being released.
+
+A watch removes neither its producer's empty directories nor the temporary files that the producer abandons.
 
 ## Damage
 

@@ -43,3 +43,9 @@ In a directory, the marks of a batch are hard links to one file.
 The same review found that a node kept answering from its cache of receipts after it had closed a restored store, that a status
 query could publish a file without checking the store's continuity, and that the audit returned to the oldest record only
 after a whole pass. All three are fixed.
+
+## An upgrade test that seemed to hang
+
+`test_missing_file_that_format_2_saw_unpublished_is_sent_again` kills 1357db8 while it repeats a failing rename, and then deletes the
+staging. In 4 of 80 runs the kill left the intent of a repetition. An intent without a tombstone cannot show that the rename failed, so the
+upgraded node rightly asked for an operator, and the test waited for its timeout. The test now sets up both states, and checks each.

@@ -118,6 +118,11 @@ void FleetAgent::publish_policy_documents(std::span<const Bytes> documents, Publ
   state_->store_time = TimePoint::min();
 }
 
+void FleetAgent::merge_policy_documents(std::span<const Bytes> documents) {
+  for (const Bytes& document : documents) std::ignore = state_->replica.merge_document(document);
+  apply_replica();
+}
+
 void FleetAgent::publish_plan_chunks(std::vector<Bytes> documents, PublishCallback callback) {
   state_->plan_exchange->publish_chunks(std::move(documents), std::move(callback));
 }

@@ -52,6 +52,8 @@ class FleetAgent {
   /// Publishes settings and revocations, all or none (see PolicyReplica::publish_documents). If only the write to disk
   /// fails, they stay published and the write is repeated.
   void publish_policy_documents(std::span<const Bytes> documents, PublishCallback callback);
+  /// Merges the valid ones of `documents`, as if a neighbor had sent them.
+  void merge_policy_documents(std::span<const Bytes> documents);
   /// Publishes some chunks of a plan. The plan takes effect once all of its chunks are published.
   void publish_plan_chunks(std::vector<Bytes> documents, PublishCallback callback);
   /// Reads a chunk of the newest plan. Fails with NotFound if the node lacks it.

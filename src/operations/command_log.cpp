@@ -8,14 +8,12 @@
 namespace crossflow {
 namespace {
 
-constexpr const char* kDirectory = "commands/log.1";  // The suffix is the format version.
 constexpr std::uint64_t kSnapshotInterval = 128;
 constexpr std::size_t kMaxRemovalsPerCall = 4;
 /// Each exchange reads the last entry again, so a larger one is followed by an empty one.
 constexpr std::size_t kMaxLastEntryBytes = 16 << 10;
 constexpr std::size_t kHashDigits = 16;
 
-std::string get_key(std::uint64_t index) { return fmt::format("{}/{:020}", kDirectory, index); }
 std::uint64_t hash_text(std::string_view text) { return compute_short_hash(as_byte_view(text)); }
 
 std::string encode_entry(const operations::LogEntry& entry) {
@@ -30,8 +28,12 @@ std::optional<operations::LogEntry> decode_entry(const std::string& text) {
   return entry;
 }
 
-Result<std::deque<std::uint64_t>> list_indices(StoreBackend& backend) {
-  ASSIGN_OR_RETURN(const std::vector<std::string> names, backend.list_entries(kDirectory));
+}  // namespace
+
+std::string CommandLog::get_key(std::uint64_t index) const { return fmt::format("{}/{:020}", directory_, index); }
+
+Result<std::deque<std::uint64_t>> CommandLog::list_indices(StoreBackend& backend) const {
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, backend.list_entries(directory_));
   std::deque<std::uint64_t> indices;
   for (const std::string& name : names) {
     std::uint64_t index = 0;
@@ -40,8 +42,6 @@ Result<std::deque<std::uint64_t>> list_indices(StoreBackend& backend) {
   }
   return indices;
 }
-
-}  // namespace
 
 bool CommandLog::needs_snapshot() const { return last_index_ - snapshot_index_ >= kSnapshotInterval; }
 
@@ -71,7 +71,7 @@ Result<LogUpdate> CommandLog::exchange_entries(StoreBackend& backend,
   if (!is_continuous) texts.clear();
   for (const std::string& text : texts) accept_entry(last_index_ + 1, text, update);
   // Their writer may have ended before its sync.
-  if (!update.entries.empty()) RETURN_IF_ERROR(backend.sync_records(kDirectory));
+  if (!update.entries.empty()) RETURN_IF_ERROR(backend.sync_records(directory_));
   update.has_appended = !entry || std::ranges::count(update.entries, entry->nonce(), &operations::LogEntry::nonce) > 0;
   if (!entry) std::ignore = remove_obsolete_entries(backend);
   return update;
@@ -87,7 +87,7 @@ Result<LogUpdate> CommandLog::read_all_entries(StoreBackend& backend) {
     is_snapshot = entry && entry->is_snapshot();
     texts.emplace(indices.back(), std::move(*text));
   }
-  *this = {};
+  *this = CommandLog(directory_);
   LogUpdate update{.is_complete = true};
   for (const auto& [index, text] : texts) accept_entry(index, text, update);
   return update;
@@ -115,7 +115,7 @@ Result<> CommandLog::remove_obsolete_entries(StoreBackend& backend) {
   }
   for (std::size_t count = 0; count < kMaxRemovalsPerCall && !obsolete_indices_->empty(); ++count) {
     RETURN_IF_ERROR(backend.remove_record(get_key(obsolete_indices_->front())));
-    RETURN_IF_ERROR(backend.sync_records(kDirectory));
+    RETURN_IF_ERROR(backend.sync_records(directory_));
     obsolete_indices_->pop_front();
   }
   return {};

@@ -28,16 +28,22 @@ struct LogUpdate {
 /// that follows it has been removed, and the store has not been restored.
 class CommandLog {
  public:
+  /// The suffix of `directory` is the format version.
+  explicit CommandLog(std::string directory) : directory_(std::move(directory)) {}
+
   /// Tries to append `entry`, if any, and returns the durable entries that this reader has not seen.
   Result<LogUpdate> exchange_entries(StoreBackend& backend, const std::optional<operations::LogEntry>& entry);
   /// Returns true if the next entry should be a snapshot.
   [[nodiscard]] bool needs_snapshot() const;
 
  private:
+  [[nodiscard]] std::string get_key(std::uint64_t index) const;
+  Result<std::deque<std::uint64_t>> list_indices(StoreBackend& backend) const;
   Result<LogUpdate> read_all_entries(StoreBackend& backend);
   void accept_entry(std::uint64_t index, const std::string& text, LogUpdate& update);
   Result<> remove_obsolete_entries(StoreBackend& backend);
 
+  std::string directory_;
   std::uint64_t last_index_ = 0;  // 0 until an entry has been read.
   std::uint64_t last_hash_ = 0;
   std::uint64_t snapshot_index_ = 0;

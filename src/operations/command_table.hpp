@@ -75,7 +75,7 @@ class CommandTable {
   std::size_t finished_bytes_ = 0;
   std::uint64_t next_arrival_index_ = 0;
 
-  CommandLog log_;
+  CommandLog log_{"commands/log.1"};
   Result<> log_status_ = make_error(ErrorCode::Unavailable, "the command log has not been read yet");
   bool is_exchanging_ = false;
   bool is_overdue_ = false;

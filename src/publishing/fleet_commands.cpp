@@ -46,6 +46,26 @@ Result<> post_documents(HttpClient& client, const char* path, std::span<const By
   return {};
 }
 
+/// A change must also be possible without the store, because a revocation or a quota can be the remedy for an outage.
+Result<> post_policy_documents(HttpClient& client, std::span<const Bytes> documents) {
+  const Result<> logged = post_documents(client, "/v1/fleet/policy-log", documents);
+  RETURN_IF_ERROR(post_documents(client, kPolicyDocumentsPath, documents));
+  if (logged) return {};
+  fmt::print(stderr,
+             "crossflow: warning: a change through another node can override this one, because the delivery store has "
+             "not ordered it: {}\n",
+             logged.error().code == ErrorCode::NotFound ? "the node has no policy log" : logged.error().message);
+  return {};
+}
+
+/// All chunks of a plan have one signer.
+std::optional<NodeId> find_plan_signer(HttpClient& client, const SignatureVerifier& verifier) {
+  const auto chunk = client.send_get("/v1/fleet/plan-chunks?index=0").and_then([&](const std::string& document) {
+    return verify_plan_chunk(verifier, to_bytes(as_byte_view(document)));
+  });
+  return chunk ? std::optional(chunk->signer_id) : std::nullopt;
+}
+
 /// Returns "-" for null.
 std::string format_cell(const Json& value) {
   if (value.is_number_float()) return fmt::to_string(value.get<double>());
@@ -133,7 +153,7 @@ Result<> publish_settings(const FleetOptions& options, std::span<const TenantSet
   std::vector<Bytes> documents;
   for (const TenantSetting& setting : settings)
     documents.push_back(replica.sign_setting(*signer, setting, report.at("node_id"), WallTime::clock::now()));
-  RETURN_IF_ERROR(post_documents(client, kPolicyDocumentsPath, documents));
+  RETURN_IF_ERROR(post_policy_documents(client, documents));
 
   std::set<std::string> known_tenants;
   for (const Json& terms : report.at("tenants")) known_tenants.insert(format_cell(terms.at("tenant")));
@@ -164,6 +184,7 @@ Result<> publish_revocations(const FleetOptions& options, std::span<const std::s
   HttpClient client(options.socket_path, kTimeout);
   ASSIGN_OR_RETURN(const Json report, fetch_report(client));
   ASSIGN_OR_RETURN(PolicyReplica replica, fetch_replica(client, *signer));
+  const std::optional<NodeId> plan_signer_id = find_plan_signer(client, *signer);
   std::vector<PublishedSetting> affected = replica.get_settings();
   std::erase_if(affected, [&](const PublishedSetting& published) {
     return published.is_overridden || !revoked_names.contains(published.signer.id);
@@ -171,7 +192,7 @@ Result<> publish_revocations(const FleetOptions& options, std::span<const std::s
   RETURN_IF_ERROR(replica.publish_documents(documents));  // The revoked keys' versions then count for nothing.
   for (const PublishedSetting& published : affected)
     documents.push_back(replica.sign_setting(*signer, published.setting, report.at("node_id"), WallTime::clock::now()));
-  RETURN_IF_ERROR(post_documents(client, kPolicyDocumentsPath, documents));
+  RETURN_IF_ERROR(post_policy_documents(client, documents));
 
   for (const auto& [id, name] : revoked_names) {
     RETURN_IF_ERROR(keys.record_revocation({.id = id, .name = name}, WallTime::clock::now()));
@@ -181,6 +202,12 @@ Result<> publish_revocations(const FleetOptions& options, std::span<const std::s
       stderr,
       "crossflow: note: ca.crt now lists this; give the new file to tenants and to each node that you install\n");
   for (const PublishedSetting& published : affected) print_setting("Kept, please review:", published.setting);
+  if (plan_signer_id && revoked_names.contains(*plan_signer_id)) {
+    fmt::print(
+        stderr,
+        "crossflow: warning: {} signed the contact plan; nodes keep its contacts until 'crossflow plan publish'\n",
+        revoked_names.at(*plan_signer_id));
+  }
   warn_if_isolated(report);
   return {};
 }

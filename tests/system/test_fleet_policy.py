@@ -1,5 +1,6 @@
 """Settings, contact plans and revocations, from the operator's command to running satellites."""
 
+import fcntl
 import json
 import shutil
 import signal
@@ -69,6 +70,33 @@ def test_setting_reaches_a_node_that_was_down_and_survives_its_crash(fleet):
     assert "min_rate_mbps  12.5" in show_state(fleet, "source", "policy", "show")
 
 
+def test_store_orders_the_changes_of_ground_nodes_that_have_no_link(fleet):
+    other = fleet.add_node("other", "ground")
+    other.start()
+    command = "policy", "set", TENANT, "--keys", fleet.directory / "keys", "--socket"
+    assert "can override" not in publish_change(fleet, "policy", "set", TENANT, "--weight", "2").stderr
+    assert "has just changed" in run_crossflow(*command, other.socket_path, "--weight", "3", exit_code=6).stderr
+    assert [setting["value"] for setting in get_state(fleet, "other")["settings"]] == [2]
+    run_crossflow(*command, other.socket_path, "--weight", "3")
+    publish_change(fleet, "policy", "set", TENANT, "--weight", "4", exit_code=6)
+    wait_for_policy(fleet)
+    assert [setting["value"] for setting in get_state(fleet, "source")["settings"]] == [3]
+    assert len(list(fleet.store_directory.glob(".crossflow/commands/policy.1/*"))) == 1
+    assert "can override" in run_crossflow(*command, fleet.nodes["source"].socket_path, "--weight", "5").stderr
+
+
+def test_policy_changes_with_a_warning_while_the_store_hangs(fleet):
+    publish_change(fleet, "policy", "set", TENANT, "--weight", "2")
+    [entry_path] = fleet.store_directory.glob(".crossflow/commands/policy.1/*")
+    with entry_path.open() as entry:
+        fcntl.fcntl(entry, fcntl.F_SETSIG, signal.SIGURG)  # This signal is ignored by default.
+        fcntl.fcntl(entry, fcntl.F_SETLEASE, fcntl.F_WRLCK)  # Blocks the node's open().
+        assert "has not answered" in publish_change(fleet, "policy", "set", TENANT, "--weight", "3").stderr
+        wait_for_policy(fleet)
+        assert [setting["value"] for setting in get_state(fleet, "source")["settings"]] == [3]
+    assert "can override" not in publish_change(fleet, "policy", "set", TENANT, "--weight", "4").stderr
+
+
 def test_domain_without_a_known_satellite_gets_a_warning(fleet):
     source = fleet.nodes["source"]
     source.stop()
@@ -108,6 +136,15 @@ def test_new_plan_keeps_live_links_and_survives_a_crash(fleet):
     assert fleet.nodes["source"].get_report()["ports"][0]["sessions_established"] == 1
     restart_source_alone(fleet, "contacts.1")
     assert get_state(fleet, "source")["contact_count"] == 2
+
+
+def test_revocation_of_the_signer_of_the_plan_asks_for_a_new_plan(fleet):
+    path = fleet.directory / "links.csv"
+    path.write_text(LINKS_HEADER + "0,3600,source,0,relay-0,0,100\n")
+    publish_change(fleet, "plan", "publish", path, "--epoch", "now")
+    fleet.issue_keys("operator", "former")
+    assert "plan publish" not in publish_change(fleet, "keys", "revoke", "former").stderr
+    assert "plan publish" in publish_change(fleet, "keys", "revoke", "operator").stderr
 
 
 def test_changed_row_travels_as_a_difference(fleet):

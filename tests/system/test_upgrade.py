@@ -200,7 +200,8 @@ def test_operator_resolves_missing_files_that_a_released_version_committed(relea
         assert "publication" not in site.ground.get_faults()
 
 
-def test_missing_file_that_format_2_saw_unpublished_is_sent_again(monkeypatch):
+@pytest.mark.parametrize("has_intent", [False, True])
+def test_missing_file_that_format_2_saw_unpublished_is_sent_again(monkeypatch, has_intent):
     if not PREVIOUS_BINARY.exists():
         pytest.skip("the last release is not built; run scripts/build-released.sh")
     monkeypatch.setattr(local_fleet, "BINARY", PREVIOUS_BINARY)
@@ -215,9 +216,19 @@ def test_missing_file_that_format_2_saw_unpublished_is_sent_again(monkeypatch):
             node.stop(signal.SIGKILL)
         shutil.rmtree(fleet.store_directory / ".crossflow/staging")
         tenant_path.unlink()
+        # The node has an intent during each repetition of the rename, so the time of the kill decides if one remains.
+        intent_directory = fleet.store_directory / ".crossflow/ledger/.intents"
+        for path in intent_directory.iterdir():
+            path.unlink()
+        if has_intent:
+            [marker_path] = fleet.store_directory.glob(".crossflow/**/*.unpublished")
+            (intent_directory / f"{marker_path.name.split('.')[-2]}-{0:032}").touch()
 
         monkeypatch.undo()
         fleet.start_nodes()
+        if has_intent:
+            wait_until(lambda: "publication" in site.ground.get_faults())
+            run_crossflow("store", "resolve", "--socket", site.ground.socket_path, "--as", "lost", f"{TENANT}/lost")
         wait_until(lambda: site.source.send_request("GET", "/v1/transfers").status == 200)
         site.wait_for_receipts()
         assert [path.read_bytes() for path in tenant_path.glob("*/*")] == [site.contents["lost"]]

@@ -6,16 +6,19 @@
 #include "base/json_text.hpp"
 #include "crypto/secure_random.hpp"
 #include "daemon/ground/fleet_metrics.hpp"
+#include "daemon/ground/store_caller.hpp"
 #include "daemon/http/request_parameters.hpp"
 #include "daemon/process/fleet_routes.hpp"
 #include "daemon/process/metrics.hpp"
 #include "daemon/process/operations_environment.hpp"
 #include "daemon/runtime/clock.hpp"
 #include "daemon/runtime/task_queue.hpp"
+#include "fleet_agent/fleet_agent.hpp"
 #include "fleet_documents/signed_document.hpp"
 #include "node/ground/store_supervisor.hpp"
 #include "operations/command_queue.hpp"
 #include "operations/operations_json.hpp"
+#include "operations/policy_log.hpp"
 #include "storage/store/store_identity.hpp"
 
 namespace crossflow {
@@ -61,6 +64,19 @@ void cancel_in_ledger(StoreSupervisor& stores, const commands::Command& command,
   });
 }
 
+/// Returns the published releases and the cancellations of a file ID. An empty `key.tenant` selects all tenants.
+Result<std::vector<LedgerRecord>> read_final_records(DeliveryStore& store, const FileKey& key) {
+  DeliveryStore& selected = store.get_store(store.get_store_index(key));
+  ASSIGN_OR_RETURN(const auto tenants, key.tenant.empty() ? selected.list_tenants() : std::vector{key.tenant});
+  std::vector<LedgerRecord> records;
+  for (const std::string& tenant : tenants) {
+    ASSIGN_OR_RETURN(auto record, selected.read_record({tenant, key.file_id}));
+    ASSIGN_OR_RETURN(const bool is_final, record && record->release ? selected.is_published(*record) : true);
+    if (record && is_final) records.push_back(std::move(*record));
+  }
+  return records;
+}
+
 /// Describes a decided file as its satellite will once it has the receipt.
 NodeTelemetry to_telemetry(const LedgerRecord& record, const FleetSnapshot& matches) {
   ReleaseInfo release = record.release.value_or(ReleaseInfo());
@@ -93,6 +109,8 @@ struct GroundOperations::State {
   const OperationsEnvironment environment;
   TaskQueue& tasks;
   StoreSupervisor& stores;
+  FleetAgent& agent;
+  StoreCaller store_caller{tasks, environment.executor};
   WallClock wall_clock = read_wall_clock();
   FleetTable table{environment, wall_clock, TimePoint::clock::now()};
   CommandQueue queue{environment, std::bind_front(access_present_store, std::ref(stores.get_store())),
@@ -191,17 +209,34 @@ struct GroundOperations::State {
   }
 
   Result<std::vector<NodeTelemetry>> find_decided_files(const FileKey& key, const FleetSnapshot& matches) {
-    RETURN_IF_ERROR(synchronize_log());  // It has a deadline, so a store that hangs fails here.
-    ASSIGN_OR_RETURN(const auto tenants,
-                     key.tenant.empty() ? stores.get_store().list_tenants() : std::vector{key.tenant});
+    RETURN_IF_ERROR(synchronize_log());  // A volume that has just been unmounted fails here.
+    ASSIGN_OR_RETURN(const auto records, store_caller.run_call([&store = stores.get_store(), key] {
+      return read_final_records(store, key);
+    }));
     std::vector<NodeTelemetry> decided;
-    for (const std::string& tenant : tenants) {
-      ASSIGN_OR_RETURN(const auto record,
-                       tasks.await_callback<std::optional<LedgerRecord>>(
-                           [&](auto finish, TimePoint) { stores.find_record({tenant, key.file_id}, finish); }));
-      if (record) decided.push_back(to_telemetry(*record, matches));
-    }
+    decided.reserve(records.size());
+    for (const LedgerRecord& record : records) decided.push_back(to_telemetry(record, matches));
     return decided;
+  }
+
+  /// Precedes the publication of the same documents, which then fails if another ground node's change came first.
+  Result<HttpResponse> log_policy_change(const HttpRequest& request) {
+    ASSIGN_OR_RETURN(const std::vector<Bytes> documents, read_documents(request.body));
+    ASSIGN_OR_RETURN(const PolicyReplica replica,
+                     tasks.await_result<PolicyReplica>([&](TimePoint /*now*/) { return agent.get_policy_replica(); }));
+    const auto log_documents = [&store = stores.get_store(), replica, documents] {
+      std::vector<Bytes> earlier_documents;
+      const Result<> result = access_present_store(store, [&](StoreBackend& backend) -> Result<> {
+        ASSIGN_OR_RETURN(earlier_documents, log_policy_documents(backend, replica, documents, draw_secure_seed()));
+        return {};
+      });
+      return result.map([&] { return std::move(earlier_documents); });
+    };
+    ASSIGN_OR_RETURN(const std::vector<Bytes> logged_documents, store_caller.run_call(log_documents));
+    return tasks.await_result<HttpResponse>([&](TimePoint /*now*/) {
+      agent.merge_policy_documents(logged_documents);
+      return make_json_response("{}\n");
+    });
   }
 
   Result<HttpResponse> list_targets(const HttpRequest& /*request*/) {
@@ -267,7 +302,8 @@ struct GroundOperations::State {
 };
 
 GroundOperations::GroundOperations(Node& node, StoreSupervisor& stores, const RoleEnvironment& environment)
-    : state_(new State{make_operations_environment(node, environment.node), environment.tasks, stores}) {}
+    : state_(new State{make_operations_environment(node, environment.node), environment.tasks, stores,
+                       node.get_fleet_agent()}) {}
 
 GroundOperations::~GroundOperations() = default;
 
@@ -287,6 +323,7 @@ void GroundOperations::add_routes(HttpRouter& router) {
   add_route("GET", "/v1/fleet/commands", {"node", "limit"}, &State::list_commands);
   add_route("GET", "/v1/fleet/commands/{id}", {"timeout_s"}, &State::get_command);
   add_route("POST", "/v1/fleet/commands/{id}/withdraw", {}, &State::withdraw_command);
+  add_route("POST", "/v1/fleet/policy-log", {}, &State::log_policy_change);
   add_route("POST", "/v1/fleet/uploads", {}, &State::add_upload_contents);
 }
 

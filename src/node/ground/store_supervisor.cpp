@@ -135,18 +135,6 @@ void StoreSupervisor::cancel_product(const FileKey& product, std::function<void(
       [callback = std::move(callback)](Result<> result, TimePoint /*now*/) { callback(std::move(result)); });
 }
 
-void StoreSupervisor::find_record(const FileKey& key,
-                                  std::function<void(Result<std::optional<LedgerRecord>>)> callback) {
-  executor_.submit_work(
-      [this, key]() -> Result<std::optional<LedgerRecord>> {
-        ASSIGN_OR_RETURN(auto record, combined_store_->read_record(key));
-        ASSIGN_OR_RETURN(const bool is_final,
-                         record && record->release ? combined_store_->is_published(*record) : true);
-        return is_final ? std::move(record) : std::nullopt;
-      },
-      [callback = std::move(callback)](auto record, TimePoint /*now*/) { callback(std::move(record)); });
-}
-
 std::vector<StoreReport> StoreSupervisor::get_reports() const {
   std::vector<StoreReport> reports;
   for (const SupervisedStore& supervised : stores_) {

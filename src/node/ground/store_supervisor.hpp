@@ -47,8 +47,6 @@ class StoreSupervisor {
   void cancel_file(const FileKey& key, std::function<void(Result<LedgerRecord>)> callback);
   /// Calls crossflow::cancel_product().
   void cancel_product(const FileKey& product, std::function<void(Result<>)> callback);
-  /// Returns the published release or the cancellation of `key`, or nullopt if it has neither.
-  void find_record(const FileKey& key, std::function<void(Result<std::optional<LedgerRecord>>)> callback);
 
   [[nodiscard]] DeliveryStore& get_store() { return *combined_store_; }
   [[nodiscard]] std::vector<StoreReport> get_reports() const;
