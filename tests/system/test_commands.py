@@ -233,7 +233,7 @@ def test_cancellation_is_in_the_ledger_before_the_contact(fleet: LocalFleet, ope
     assert not (fleet.store_directory / ORDER).exists()
 
 
-def test_cancelled_product_is_not_released_although_its_satellite_never_hears_of_it(
+def test_cancelled_product_is_not_released_before_its_satellite_has_the_command(
     fleet: LocalFleet, operator: Operator
 ) -> None:
     archive, relay = fleet.directory / "archive", fleet.nodes["relay-0"]
@@ -247,6 +247,8 @@ def test_cancelled_product_is_not_released_although_its_satellite_never_hears_of
     def list_states() -> list[str]:
         return sorted(transfer["state"] for transfer in relay.send_request("GET", "/v1/transfers").json["transfers"])
 
+    wait_until(lambda: list_states() == ["acknowledged", "conflict"])  # Only a command deletes the copy.
+    operator.run_command("cancel", "--product", ORDER, "--node", "relay-0")
     wait_until(lambda: list_states() == ["acknowledged", "cancelled"])
     listing = run_crossflow("releases", "list", "--json", "--store", fleet.store_directory).stdout
     assert [json.loads(line)["metadata"]["crossflow.product"] for line in listing.splitlines()] == ["other"]

@@ -54,7 +54,7 @@ void apply_outcome(DeliveryOutcome outcome, SpoolStatus& status) {
     status.state = SpoolState::Conflict;
     status.failure_reason = outcome == DeliveryOutcome::Conflict
                                 ? "the ground has released another file under this file ID"
-                                : "the ground has cancelled this file ID for another submission";
+                                : "the ground has cancelled this file ID for an operator or another submission";
   }
 }
 

@@ -231,7 +231,10 @@ TEST_P(StoreFaultTest, CommitsNoReleaseAfterTheCancellationOfItsProduct) {
         cancelling_node.finish_task();
         ASSERT_TRUE(cancelling_node.has_cancelled_product);
         const bool was_committed = race.has_committed_release();
-        if (!is_resumed) race.lose_power();
+        if (!is_resumed) {
+          race.lose_power();
+          race.start_node(task).finish_task();  // This try may find that progress was revoked.
+        }
         SteppedNode& delivering_node = is_resumed ? paused_node : race.start_node(task);
         delivering_node.finish_task();
         ASSERT_TRUE(delivering_node.receipt);
