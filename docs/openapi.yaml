@@ -595,7 +595,7 @@ components:
       type: object
       properties:
         is_confirmed: { type: boolean, description: "The command is durable in the delivery store, and for a cancellation so is the ledger's decision." }
-        ledger_outcome: { description: "That decision, once this ground node has asked for it.", enum: [cancelled, released, null] }
+        ledger_outcome: { description: "That decision, once this ground node knows it. A product is always cancelled, although its earlier releases stay.", enum: [cancelled, released, null] }
         id: { type: string }
         node: { type: string }
         description: { type: string }

@@ -3,6 +3,7 @@
 #include "crypto/sha256.hpp"
 #include "releases/delivery_loop.hpp"
 #include "storage/naming/product_metadata.hpp"
+#include "storage/release_protocol/product_cancellation.hpp"
 #include "storage/rollback_detection/guarded_store.hpp"
 #include "storage/store_backends/open_store.hpp"
 #include "testbed/fault_trials/file_tree.hpp"
@@ -52,7 +53,10 @@ class DeliveryTrial {
     for (; step_ < kFaultyStepCount; ++step_) run_faulty_step();
     fault_probability_ = 0;
     if (is_store_swapped_) swap_stores();
-    for (; step_ < kFaultyStepCount + kRecoveryStepCount; ++step_) {
+    // The files then stay in the retry queue beyond every retention period.
+    const int outage_end_step = step_ + (draw_fault("long_tenant_outage", 0.3) ? 3 : 0);
+    for (; step_ < outage_end_step + kRecoveryStepCount; ++step_) {
+      is_tenant_down_ = step_ < outage_end_step;
       wall_time_ += std::chrono::days(100);
       release_files(/*node=*/0, unacknowledged_files_.size());
       log_result("the reader", read_log());
@@ -152,7 +156,23 @@ class DeliveryTrial {
       if (record && !draw_fault("receipt_lost", fault_probability_ > 0 ? 0.3 : 0))
         unacknowledged_files_.erase(record->key.file.file_id);
     }
+    if (step_ < kFaultyStepCount) race_with_product_cancellation(*ground->store);
     known_stores_[node] = ground->store->get_announcement();
+  }
+
+  /// Uses another tenant. Each step offers a new file of the product.
+  void race_with_product_cancellation(GuardedStore& store) {
+    const FileKey product{"radar", "order"};
+    if (!is_product_cancelled_ && draw_fault("product_cancellation", 0.3))
+      is_product_cancelled_ = cancel_product(store, product).has_value();
+    const std::string file_id = fmt::format("member-{}", step_);
+    const ByteView content = as_byte_view(file_id);
+    ReleaseInfo release{file_id, content.size(), compute_sha256(content)};
+    release.metadata[kProductIdKey] = product.file_id;
+    const WholeFile file{{{product.tenant, file_id}, release.sha256}, release, {&content, 1}};
+    const Result<LedgerRecord> record = store.release_files({&file, 1})[0];
+    if (is_product_cancelled_ && record && record->release)
+      result_.violations.push_back({Promise::IntactSingleRelease, file_id + " of a cancelled product is released"});
   }
 
   static Result<ReleaseFeed> open_feed(FileSystem& file_system, std::string_view cursor) {
@@ -237,6 +257,8 @@ class DeliveryTrial {
   WallTime wall_time_ = kSimulatedWallClock.to_wall_time(to_virtual_time(0));
   bool may_swap_stores_ = false;
   bool is_store_swapped_ = false;
+  bool is_tenant_down_ = false;
+  bool is_product_cancelled_ = false;
 
   std::map<std::string, ReleaseInfo> unacknowledged_files_;  // By file ID.
   std::optional<GroundProcess> grounds_[2];
@@ -244,7 +266,10 @@ class DeliveryTrial {
   ReaderProcess reader_;
   std::string cursor_;
   std::map<std::string, int> log_counts_;  // By file ID.
-  SimulatedTenant tenant_{result_, [this] { return inject_fault(*delivery_.value().file_system); }};
+  SimulatedTenant tenant_{result_, [this] {
+                            return is_tenant_down_ ? make_error(ErrorCode::Io, "the tenant is down")
+                                                   : inject_fault(*delivery_.value().file_system);
+                          }};
   std::optional<DeliveryProcess> delivery_;
 };
 
