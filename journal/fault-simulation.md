@@ -78,3 +78,12 @@ that this came only from unscaled segments, but even 256 KiB is several seconds 
 is 82 KiB, which was not tried on this fleet; it would triple the syncs of an emulation. So the target of 10 s is met at the real
 rates, and at scale 0.01 only by the first return. The 25-satellite `RecoveryTest` failed with 8 MiB segments (20 s) and with 256 and
 512 KiB (12 s), and passes with the 272 KiB that scenarios now use, so its margin is small.
+
+## Two planted defects that were no longer caught
+
+On 1a1a3d0, all 25 patches applied, and 23 were caught.
+
+| Defect | Why it was missed | Change |
+| --- | --- | --- |
+| `no-late-retention` | No seed of 100 kept a file in the retry queue beyond every retention period | A long outage of the tenant, in 30% of the seeds. 12 of 100 now fail |
+| `silent-drop` | The patch crashed a streamed upload, before a checker could report | The patch no longer streams a dropped file |
