@@ -20,6 +20,20 @@ cached tables for all other processors.
 The study reached 1,308 for one GFNI mixture. These kernels also prefetch, which is only overhead in cache, but a relay's
 symbols are not in cache (`relay-speed.md`). `CROSSFLOW_PORTABLE=1` selects ISA-L, to measure it on a machine with GFNI.
 
+### AVX2
+
+Those figures are in cache. ISA-L reads all 64 inputs in parallel, so its caller prefetches them first, and the reads from memory do not
+overlap the arithmetic. A third kernel works on eight inputs at a time, and prefetches the next eight.
+
+| CPU s/GB of input, for 1, 3, 6 and 9 mixtures | In cache | From memory |
+| --- | --- | --- |
+| Zen 3, ISA-L | 0.044, 0.089, 0.138, 0.218 | 0.148, 0.180, 0.227, 0.305 |
+| Zen 3, AVX2 tiles | 0.028, 0.057, 0.114, 0.187 | 0.080, 0.084, 0.138, 0.208 |
+| Zen 5, ISA-L with AVX-512 | 0.027, 0.047, 0.085, 0.124 | 0.111, 0.121, 0.153, 0.187 |
+| Zen 5, AVX2 tiles | 0.029, 0.051, 0.111, 0.179 | 0.068, 0.090, 0.147, 0.215 |
+
+So it is selected only without AVX-512. The Zen 3 rows lack the barrier against register spills, which gained 5-8% on Zen 5.
+
 ## Decoder
 
 Elimination on the payload as packets arrive passes over the symbols once for each mixture. The decoder instead reduces

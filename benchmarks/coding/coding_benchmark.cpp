@@ -73,8 +73,10 @@ void configure_sizes(benchmark::internal::Benchmark* benchmark) {
   benchmark->ArgNames({"symbol_bytes", "mixtures"})->ArgsProduct({{1408, 8896}, {1, 3, 6, 64}});
 }
 BENCHMARK_CAPTURE(measure_encoding, gfni, find_gfni_kernel())->Apply(configure_sizes);
+BENCHMARK_CAPTURE(measure_encoding, avx2, find_avx2_kernel())->Apply(configure_sizes);
 BENCHMARK_CAPTURE(measure_encoding, isal, &get_portable_kernel())->Apply(configure_sizes);
 BENCHMARK_CAPTURE(measure_decoding, gfni, find_gfni_kernel())->Apply(configure_sizes);
+BENCHMARK_CAPTURE(measure_decoding, avx2, find_avx2_kernel())->Apply(configure_sizes);
 BENCHMARK_CAPTURE(measure_decoding, isal, &get_portable_kernel())->Apply(configure_sizes);
 
 }  // namespace

@@ -7,9 +7,13 @@ namespace {
 
 const FieldKernel& select_kernel() {
   const char* portable = std::getenv("CROSSFLOW_PORTABLE");
-  const bool is_portable_requested = portable != nullptr && std::string_view(portable) == "1";
-  const FieldKernel* gfni_kernel = is_portable_requested ? nullptr : find_gfni_kernel();
-  return gfni_kernel != nullptr ? *gfni_kernel : get_portable_kernel();
+  if (portable != nullptr && std::string_view(portable) == "1") return get_portable_kernel();
+  if (const FieldKernel* kernel = find_gfni_kernel()) return *kernel;
+#if defined(__x86_64__)
+  // With AVX-512, ISA-L has twice the vector width.
+  if (const FieldKernel* kernel = find_avx2_kernel(); kernel && !__builtin_cpu_supports("avx512bw")) return *kernel;
+#endif
+  return get_portable_kernel();
 }
 
 }  // namespace

@@ -32,8 +32,10 @@ struct FieldKernel {
 const FieldKernel& get_portable_kernel();
 /// Returns nullptr unless the processor has GFNI and AVX-512.
 const FieldKernel* find_gfni_kernel();
+/// Returns nullptr unless the processor has AVX2.
+const FieldKernel* find_avx2_kernel();
 /// Returns the fastest kernel. The environment variable CROSSFLOW_PORTABLE=1 selects the portable one, which is slower
-/// and gains nothing: set it only to measure what a processor without GFNI would reach (journal/coding-kernel.md).
+/// and gains nothing: set it only to measure what a processor without AVX2 would reach (journal/coding-kernel.md).
 const FieldKernel& get_default_kernel();
 
 /// Calls FieldKernel::mix_symbols of the default kernel, unless `symbol_bytes` is 0.

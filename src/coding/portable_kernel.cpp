@@ -6,27 +6,13 @@
 
 #include "base/prefetch.hpp"
 #include "coding/field_kernel.hpp"
+#include "coding/product_tables.hpp"
 
 namespace crossflow {
 namespace {
 
 /// ISA-L computes at most this many outputs in one pass over the inputs.
 constexpr std::size_t kFusedRowCount = 6;
-
-/// The products of one coefficient with each low nibble and each high nibble.
-using ProductTable = std::array<std::uint8_t, 32>;
-
-/// Copying from these is several times faster than ec_init_tables().
-const std::array<ProductTable, 256>& get_product_tables() {
-  static const auto tables = [] {
-    std::array<ProductTable, 256> result{};
-    for (std::size_t coefficient = 0; coefficient < result.size(); ++coefficient) {
-      gf_vect_mul_init(static_cast<std::uint8_t>(coefficient), result[coefficient].data());
-    }
-    return result;
-  }();
-  return tables;
-}
 
 // ISA-L declares its inputs and tables without const, but only reads them.
 void mix_symbols(std::span<const CoefficientRow> rows, SymbolInputs inputs, SymbolOutputs outputs,
@@ -56,6 +42,17 @@ void add_scaled_row(CoefficientRow& target, std::uint8_t factor, const Coefficie
 constexpr FieldKernel kPortableKernel{"isa-l", mix_symbols, add_scaled_row};
 
 }  // namespace
+
+const std::array<ProductTable, 256>& get_product_tables() {
+  static const auto tables = [] {
+    std::array<ProductTable, 256> result{};
+    for (std::size_t coefficient = 0; coefficient < result.size(); ++coefficient) {
+      gf_vect_mul_init(static_cast<std::uint8_t>(coefficient), result[coefficient].data());
+    }
+    return result;
+  }();
+  return tables;
+}
 
 const FieldKernel& get_portable_kernel() { return kPortableKernel; }
 

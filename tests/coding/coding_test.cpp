@@ -49,10 +49,12 @@ bool add_to_basis(std::array<CoefficientRow, kMaxCodedSymbols>& basis, Coefficie
 class CodingTest : public testing::TestWithParam<std::string> {
  protected:
   void SetUp() override {
-    if (kernel == nullptr) GTEST_SKIP() << "the processor has no GFNI with AVX-512";
+    if (kernel == nullptr) GTEST_SKIP() << "the processor lacks the instructions of this kernel";
   }
 
-  const FieldKernel* kernel = GetParam() == "gfni" ? find_gfni_kernel() : &get_portable_kernel();
+  const FieldKernel* kernel = GetParam() == "gfni"   ? find_gfni_kernel()
+                              : GetParam() == "avx2" ? find_avx2_kernel()
+                                                     : &get_portable_kernel();
 };
 
 TEST_P(CodingTest, MixturesMatchScalarArithmetic) {
@@ -152,7 +154,7 @@ TEST_P(CodingTest, ConsecutiveRowsAreRarelyDependent) {
   EXPECT_LT(incomplete_count, 2 * 5000 / 255);
 }
 
-INSTANTIATE_TEST_SUITE_P(Kernels, CodingTest, testing::Values("gfni", "portable"),
+INSTANTIATE_TEST_SUITE_P(Kernels, CodingTest, testing::Values("avx2", "gfni", "portable"),
                          [](const auto& test) { return test.param; });
 
 TEST(CoefficientTest, AreNonzeroUpToTheSymbolCountAndZeroAfter) {
