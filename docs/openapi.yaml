@@ -360,8 +360,37 @@ paths:
               schema:
                 type: object
                 properties:
-                  counted_s: { type: number, description: The time that `entitled_bytes` and `sent_bytes` cover. }
                   tenants: { type: array, items: { $ref: "#/components/schemas/FleetTenant" } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/fleet/usage:
+    get:
+      operationId: getFleetUsage
+      summary: On a ground node, get each tenant's released and entitled bytes and its latency, as `crossflow usage --json` does.
+      parameters:
+        - { name: since, in: query, description: "A date, an RFC 3339 time, or an age such as 36h.", schema: { type: string } }
+        - { name: until, in: query, schema: { type: string } }
+      responses:
+        "200":
+          description: The tenants that have a release or an entitlement in the period.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  tenants:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        tenant: { type: string }
+                        file_count: { type: integer }
+                        size_bytes: { type: integer }
+                        entitled_bytes: { type: [integer, "null"] }
+                        latency_p50_s: { type: number }
+                        latency_p99_s: { type: number }
+                        latency_max_s: { type: number }
+                        backlogged_s: { type: number }
+                        backlogged_rate_mbps: { type: number }
         default: { $ref: "#/components/responses/Error" }
   /v1/fleet/transfers:
     get:
@@ -568,11 +597,7 @@ components:
         share_bytes_per_second: { type: integer }
         sent_bytes_per_second: { type: integer }
         satellite_count: { type: integer, description: This and the following are only in the fleet's totals. }
-        entitled_bytes: { type: integer, description: The integral of the tenant's share since this ground node started. }
-        sent_bytes: { type: integer, description: What all satellites have sent in that time. }
         oldest_open_time: { type: [string, "null"], description: When the oldest listed file that is still on board was accepted. }
-        median_latency_s: { type: [number, "null"], description: From acceptance to acknowledgement of the last minute's listed files. }
-        max_latency_s: { type: [number, "null"] }
     FleetTransfer:
       type: object
       description: The fields after the first two are those of Transfer.

@@ -2,7 +2,7 @@
 
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME full)
 install(TARGETS crossflow DESTINATION bin)
-install(FILES crossflow@.service DESTINATION lib/systemd/system)
+install(FILES crossflow@.service crossflow-deliver@.service DESTINATION lib/systemd/system)
 install(FILES 30-crossflow.conf DESTINATION lib/sysctl.d)
 install(DIRECTORY ../tools/scenario_generator DESTINATION share/crossflow/tools PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY ../docs ../examples ../scenarios DESTINATION share/doc/crossflow

@@ -169,6 +169,13 @@ run_operator_suite() {
   "$PYTHON" benchmarks/fleet/measure_import.py
   "$PYTHON" benchmarks/fleet/measure_spread.py --plan-days 7
   build/release/fleet_benchmarks --benchmark_filter=operate_fleet
+  "$PYTHON" benchmarks/releases/measure_queries.py
+  for run in fiftieth_bytes:1 "saturated:${SCALE:-0.02}"; do
+    is_selected "${run%:*}" || continue
+    run_scenario operator "${seeds[0]}" "${run%:*}" emulate --scale "${run#*:}" --duration 110 --drain 0 &
+    "$PYTHON" benchmarks/fleet/measure_operations.py "$output_directory/runs/operator/${run%:*}/seed${seeds[0]}"
+    wait $!
+  done
   build/release/storage_benchmarks
 }
 

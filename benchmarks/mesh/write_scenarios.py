@@ -72,8 +72,8 @@ def mark_urgent(percentage: int, transfer: Row) -> list[Row]:
     return [transfer | {"priority": "urgent" if is_selected and int(transfer["size_bytes"]) <= 10**9 else ""}]
 
 
-def multiply_size(factor: int, transfer: Row) -> list[Row]:
-    return [transfer | {"size_bytes": str(factor * int(transfer["size_bytes"]))}]
+def multiply_size(factor: float, transfer: Row) -> list[Row]:
+    return [transfer | {"size_bytes": str(round(factor * int(transfer["size_bytes"])))}]
 
 
 def add_competing_files(directory: Path) -> None:
@@ -126,6 +126,7 @@ VARIANTS = {
     "coordinator_loss": Variant("saturated", edit_directory=kill_coordinators),
     "steady_backlog": Variant("steady", edit_directory=add_backlog),
     "tenfold_bytes": Variant("saturated", "transfers.csv", partial(multiply_size, 10)),
+    "fiftieth_bytes": Variant("saturated", "transfers.csv", partial(multiply_size, 0.02)),
 }
 
 

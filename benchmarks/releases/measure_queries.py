@@ -9,13 +9,16 @@ import os
 import subprocess
 import sys
 import time
+from collections import Counter
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/system"))
 from local_fleet import BINARY, TENANT, create_fleet  # noqa: E402
 
-CHAIN_COUNT = 8
-ENTRY_RELEASE_COUNT = 50
+GROUND_NODE_COUNT = 8
+# Of each ground node: one a week for five years.
+RESTART_COUNT = 260
+OLD_ENTRY_RELEASE_COUNT = 50
 FIRST_TIME = datetime.datetime(2026, 1, 1)
 RELEASE_INTERVAL = datetime.timedelta(days=1) / 1e6
 # The releases of five minutes.
@@ -26,25 +29,34 @@ def format_time(release_index: int, offset_s: float = 0) -> str:
     return f"{FIRST_TIME + release_index * RELEASE_INTERVAL + datetime.timedelta(seconds=offset_s):%FT%T.%fZ}"
 
 
-def write_releases(store: Path, indices: range) -> None:
-    """Adds packed log entries with variants of the store's one release. The ledger gets only their names."""
+def write_releases(store: Path, indices: range, heads: Counter[str], is_old: bool) -> None:
+    """Logs variants of the store's one release. The ledger gets only their names.
+
+    Old entries are packed, and are spread over the sessions. Each new release has its own entry, as on a real fleet.
+    """
     state = store / ".crossflow"
     record = json.loads((state / f"ledger/{TENANT}/sample.json").read_text())
-    record |= {"accept_time": "ACCEPT_TIME", "release_time": "RELEASE_TIME"}
-    for first_index in indices[::ENTRY_RELEASE_COUNT]:
-        entry_number, chain = divmod(first_index // ENTRY_RELEASE_COUNT + CHAIN_COUNT, CHAIN_COUNT)
-        line = json.dumps(record, separators=(",", ":")) + "\n"
-        line = line.replace("ACCEPT_TIME", format_time(first_index, -(entry_number % 600)))
+    template = json.dumps(record | {"accept_time": "ACCEPT_TIME", "release_time": "RELEASE_TIME"}) + "\n"
+    entry_release_count = OLD_ENTRY_RELEASE_COUNT if is_old else 1
+    for entry_index, first_index in enumerate(indices[::entry_release_count]):
+        session = first_index * RESTART_COUNT // len(indices) if is_old else RESTART_COUNT
+        chain = f"{100 + entry_index % GROUND_NODE_COUNT}-{session + 1}-1"
+        heads[chain] += 1
+        line = template.replace("ACCEPT_TIME", format_time(first_index, -(entry_index % 600)))
         line = line.replace("RELEASE_TIME", format_time(first_index))
-        file_ids = [f"{first_index + offset:x}" for offset in range(ENTRY_RELEASE_COUNT)]
+        file_ids = [f"{first_index + offset:x}" for offset in range(entry_release_count)]
         lines = [line.replace("sample", name).replace(record["attempt"], f"w{name}") for name in file_ids]
-        text = f"{format_time(first_index)} {ENTRY_RELEASE_COUNT}\n{''.join(lines)}"
-        path = state / f"log/{TENANT}/{100 + chain}-1-1-{entry_number:012}"
-        path.write_bytes(gzip.compress(f"{len(text)} {path.name}\n{text}".encode(), compresslevel=1))
+        text = f"{format_time(first_index)} {entry_release_count}\n{''.join(lines)}".encode()
+        path = state / f"log/{TENANT}/{chain}-{heads[chain]:012}"
+        path.write_bytes(gzip.compress(f"{len(text)} {path.name}\n".encode() + text, 1) if is_old else text)
         for name in file_ids:
             os.link(path, f"{state}/ledger/{TENANT}/{name}.json")
-    for chain in range(CHAIN_COUNT):
-        (state / f"log-chains/{TENANT}/{100 + chain}-1-1").write_text("\n")
+    for chain, head in heads.items():
+        (state / f"log-chains/{TENANT}/{chain}").write_text("\n")
+        if is_old:
+            end_time = format_time(int(chain.split("-")[1]) * len(indices) // RESTART_COUNT)
+            (state / f"log/{TENANT}/{chain}-{head + 1:012}").write_text(f"{end_time} 0\n")
+            (state / f"log-chains/{TENANT}/{chain}-{head + 1}").write_text("\n")
 
 
 def measure_command(label: str, *arguments: str | Path) -> None:
@@ -61,22 +73,24 @@ def measure_command(label: str, *arguments: str | Path) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--count", type=int, default=10_000_000, help="releases; each needs about 130 bytes of disk")
-    release_count = parser.parse_args().count // ENTRY_RELEASE_COUNT * ENTRY_RELEASE_COUNT
+    release_count = parser.parse_args().count // OLD_ENTRY_RELEASE_COUNT * OLD_ENTRY_RELEASE_COUNT
     with create_fleet() as fleet:
         source, ground, store = fleet.add_chain(), fleet.nodes["ground"], fleet.store_directory
         fleet.start_nodes()
         source.send_files("--wait", "--file-id", "sample", "--name", "n", "-", input="x")
         for node in fleet.nodes.values():
             node.stop()
-        write_releases(store, range(release_count))
+        write_releases(store, range(release_count), Counter(), is_old=True)
         os.sync()
         os.environ |= {"CROSSFLOW_STORE": str(store), "CROSSFLOW_TENANT": TENANT}
         cursor = "releases", "list", "--cursor", str(fleet.directory / "cursor")
         measure_command("usage, without an index", "usage")
         measure_command("releases list, new cursor", *cursor, "--since", format_time(release_count))
         ground.start()
+        heads = Counter[str]()
         for _ in range(3):
-            write_releases(store, range(release_count, release_count + NEW_RELEASE_COUNT))
+            write_releases(store, range(release_count, release_count + NEW_RELEASE_COUNT), heads, is_old=False)
+            os.sync()
             release_count += NEW_RELEASE_COUNT
             measure_command("usage, five minutes after the previous one", "usage")
             measure_command("usage, repeated", "usage")

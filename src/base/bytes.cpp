@@ -12,9 +12,9 @@ std::string to_hex(ByteView bytes) {
 }
 
 Result<Bytes> parse_hex(std::string_view text) {
-  Bytes bytes;
+  Bytes bytes(text.size() / 2);
   try {
-    boost::algorithm::unhex(text.begin(), text.end(), std::back_inserter(bytes));
+    boost::algorithm::unhex(text.begin(), text.end(), bytes.data());
   } catch (const boost::algorithm::hex_decode_error&) {
     return make_error(ErrorCode::InvalidArgument, "'{:.80}' is not an even number of hexadecimal digits", text);
   }

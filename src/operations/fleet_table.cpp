@@ -41,7 +41,7 @@ Bytes encode_table(const FleetSnapshot& snapshot, const WallClock& clock) {
 }  // namespace
 
 FleetTable::FleetTable(OperationsEnvironment environment, const WallClock& wall_clock, TimePoint now)
-    : environment_(std::move(environment)), wall_clock_(wall_clock), random_(environment_.seed), start_time_(now) {
+    : environment_(std::move(environment)), wall_clock_(wall_clock), random_(environment_.seed) {
   environment_.router.add_endpoint(*this);
   // The nodes replace a missing or damaged table.
   const auto stored = read_whole_file(environment_.file_system, environment_.state_directory + kFileName)
@@ -142,7 +142,7 @@ void FleetTable::update_details(const std::string& name, const std::string& payl
 }
 
 FleetSnapshot FleetTable::get_snapshot(TimePoint now) const {
-  FleetSnapshot snapshot{.time = now, .tenant_counters = tenant_counters_, .counted_duration = now - start_time_};
+  FleetSnapshot snapshot{.time = now, .tenant_counters = tenant_counters_};
   snapshot.nodes.reserve(entries_.size());
   for (const auto& [name, entry] : entries_) {
     const NodeTelemetry& node = entry.telemetry;

@@ -31,7 +31,6 @@ struct FleetSnapshot {
   std::vector<NodeTelemetry> nodes;  ///< Ordered by name.
   TimePoint time;
   std::map<std::string, TenantCounters> tenant_counters;
-  Duration counted_duration{};  ///< The time that `tenant_counters` cover.
 };
 
 /// Runs on the node's thread. The table is stored from time to time, so that a satellite that is cut off stays visible,
@@ -85,7 +84,6 @@ class FleetTable final : public OperationsEndpoint {
   OperationsEnvironment environment_;
   const WallClock& wall_clock_;
   Random random_;
-  TimePoint start_time_;
   std::map<std::string, Entry> entries_;
   std::map<std::uint64_t, Search> searches_;
   std::map<std::string, TenantCounters> tenant_counters_;

@@ -133,7 +133,6 @@ struct TenantTotals {
   telemetry::Summary::Tenant sums;
   std::size_t satellite_count = 0;
   std::optional<std::uint64_t> oldest_open_time_s;
-  std::vector<double> latencies_s;  ///< In ascending order.
 };
 
 std::map<std::string_view, TenantTotals> sum_tenant_telemetry(const FleetSnapshot& snapshot) {
@@ -151,7 +150,6 @@ std::map<std::string_view, TenantTotals> sum_tenant_telemetry(const FleetSnapsho
       totals.sums.set_send_rate(totals.sums.send_rate() + tenant.send_rate());
     }
     for (const telemetry::TransferEntry& entry : node.details->transfers()) {
-      if (entry.has_latency_ms() && !is_stale) tenants[entry.tenant()].latencies_s.push_back(entry.latency_ms() / 1e3);
       if (entry.state() == to_string(TransferState::Acknowledged) ||
           entry.state() == to_string(TransferState::Cancelled))
         continue;
@@ -159,10 +157,7 @@ std::map<std::string_view, TenantTotals> sum_tenant_telemetry(const FleetSnapsho
       oldest_time_s = std::min<std::uint64_t>(oldest_time_s.value_or(UINT64_MAX), entry.accepted_time_s());
     }
   }
-  for (auto& [name, totals] : tenants) {
-    totals.sums.set_name(std::string(name));
-    std::ranges::sort(totals.latencies_s);
-  }
+  for (auto& [name, totals] : tenants) totals.sums.set_name(std::string(name));
   return tenants;
 }
 
@@ -279,23 +274,12 @@ std::string encode_fleet_links(const FleetSnapshot& snapshot) {
 
 std::string encode_fleet_tenants(const FleetSnapshot& snapshot) {
   return encode_object([&](JsonWriter& json) {
-    json.add_seconds("counted_s", snapshot.counted_duration);
     json.add_objects("tenants", sum_tenant_telemetry(snapshot), [&](const auto& entry) {
       const TenantTotals& totals = entry.second;
       add_tenant(json, totals.sums);
-      const auto& all_counters = snapshot.tenant_counters;
-      const auto counters =
-          all_counters.contains(totals.sums.name()) ? all_counters.at(totals.sums.name()) : TenantCounters();
-      json.add_number("entitled_bytes", static_cast<std::uint64_t>(counters.entitled_bytes));
-      json.add_number("sent_bytes", counters.sent_bytes);
       json.add_number("satellite_count", totals.satellite_count);
       json.add_text_or_null("oldest_open_time",
                             totals.oldest_open_time_s ? format_unix_time(1000 * *totals.oldest_open_time_s) : "");
-      const std::vector<double>& latencies = totals.latencies_s;
-      for (const auto& [key, rank] :
-           {std::pair("median_latency_s", latencies.size() / 2), std::pair("max_latency_s", latencies.size() - 1)}) {
-        latencies.empty() ? json.add_null(key) : json.add_number(key, latencies[rank]);
-      }
     });
   });
 }

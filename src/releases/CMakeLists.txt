@@ -1,1 +1,2 @@
-crossflow_add_module(releases crossflow_storage_rollback_detection crossflow_crypto nlohmann_json::nlohmann_json acl)
+crossflow_add_module(releases crossflow_storage_rollback_detection crossflow_crypto crossflow_text
+                     nlohmann_json::nlohmann_json acl)

@@ -1,8 +1,8 @@
 // The command `releases compact`.
 #include "crypto/secure_random.hpp"
 #include "releases/record_compaction.hpp"
-#include "releases/release_feed.hpp"
 #include "releases/release_selection.hpp"
+#include "releases/time_options.hpp"
 #include "storage/s3/s3_settings.hpp"
 #include "storage/store_backends/open_store.hpp"
 
@@ -11,10 +11,7 @@ namespace crossflow {
 Result<> compact_releases(const ReleaseOptions& options) {
   ASSIGN_OR_RETURN(const Duration age, parse_age_option("--older-than", options.compaction_age));
   RETURN_IF_ERROR(open_selected_store(options));
-  // A time far in the future comes from a wrong clock, and must not stop its chain for good.
-  const auto is_recent = [age, now = WallTime::clock::now()](WallTime time) {
-    return time > now - age && time < now + age;
-  };
+  const auto is_recent = make_recency_test(WallTime::clock::now(), age);
   for (const std::string& location : options.stores) {
     if (location.starts_with(kS3Scheme)) {
       fmt::print("{}: a bucket needs no compaction\n", location);

@@ -8,6 +8,7 @@
 #include "crypto/secure_random.hpp"
 #include "releases/delivery_loop.hpp"
 #include "releases/release_selection.hpp"
+#include "releases/time_options.hpp"
 #include "releases/webhook.hpp"
 #include "storage/s3/s3_settings.hpp"
 #include "storage/store_backends/open_store.hpp"

@@ -23,7 +23,8 @@ std::string format_release(const DeliveryStore& store, const LedgerRecord& recor
 
 /// Prints the selected releases, oldest first. With --follow, it adds their keys and those of cancelled files to
 /// `final_keys`, and skips the keys that are there.
-Result<> print_releases(DeliveryStore& store, const ReleaseOptions& options, std::set<FileKey>& final_keys) {
+Result<> print_releases(DeliveryStore& store, const ReleaseSelection& selection, const ReleaseOptions& options,
+                        std::set<FileKey>& final_keys) {
   LineSorter sorter;
   Result<> first_failure;
   const auto add_batch = [&](std::span<const FileKey> selected_keys) -> Result<> {
@@ -49,18 +50,18 @@ Result<> print_releases(DeliveryStore& store, const ReleaseOptions& options, std
     }
     return {};
   };
-  RETURN_IF_ERROR(visit_selected_keys(options, add_batch));
+  RETURN_IF_ERROR(selection.visit_keys(add_batch));
   RETURN_IF_ERROR(sorter.drain_lines([](const TimedLine& line) { fmt::print("{}", line.text); }));
   return first_failure;
 }
 
 /// Returns once every named file ID is released.
-Result<> follow_releases(DeliveryStore& store, const ReleaseOptions& options) {
+Result<> follow_releases(DeliveryStore& store, const ReleaseSelection& selection, const ReleaseOptions& options) {
   const std::set<std::string> named_file_ids(options.file_ids.begin(), options.file_ids.end());
   std::set<FileKey> final_keys;
   std::string last_warning;
   while (true) {
-    Result<> result = print_releases(store, options, final_keys);
+    Result<> result = print_releases(store, selection, options, final_keys);
     if (std::fflush(stdout) != 0) return make_errno_error(ErrorCode::Io, "cannot write to standard output");
     if (!result && (result.error().code == ErrorCode::InvalidArgument || result.error().code == ErrorCode::Conflict)) {
       return result;
@@ -69,6 +70,15 @@ Result<> follow_releases(DeliveryStore& store, const ReleaseOptions& options) {
     warn_about_retry(result, last_warning);
     std::this_thread::sleep_for(ReleaseFeed::kPollInterval);
   }
+}
+
+void print_records(const DeliveryStore& store, bool is_json, const std::vector<LedgerRecord>& records) {
+  std::vector<std::string> lines(records.size());
+  run_in_parallel(records.size(), [&](std::size_t index) {
+    lines[index] = format_release(store, records[index], is_json);
+    return Result<>();
+  });
+  for (const std::string& line : lines) fmt::print("{}", line);
 }
 
 /// The cursor is saved after the output that it covers, so an interruption can repeat releases but not omit them.
@@ -85,10 +95,7 @@ Result<> print_release_log(const DeliveryStore& store, const ReleaseOptions& opt
   for (std::string last_warning;;) {
     const auto releases = feed.read_releases();
     if (!options.should_follow) RETURN_IF_ERROR(releases);
-    warn_about_retry(releases.map([&](const std::vector<LedgerRecord>& records) {
-      for (const LedgerRecord& record : records) fmt::print("{}", format_release(store, record, options.is_json));
-    }),
-                     last_warning);
+    warn_about_retry(releases.map(std::bind_front(print_records, std::cref(store), options.is_json)), last_warning);
     if (std::fflush(stdout) != 0) return make_errno_error(ErrorCode::Io, "cannot write to standard output");
     if (options.cursor_path && cursor != feed.encode_cursor()) {
       cursor = feed.encode_cursor();
@@ -107,9 +114,10 @@ Result<> list_releases(const ReleaseOptions& options) {
   if (!options.is_json) fmt::print(kRowFormat, "RELEASED", "TENANT", "FILE ID", "SIZE", "SATELLITE", "NAME");
   if (options.start_time || options.cursor_path || (options.should_follow && options.file_ids.empty()))
     return print_release_log(*store, options);
-  if (options.should_follow) return follow_releases(*store, options);
+  ASSIGN_OR_RETURN(const auto selection, ReleaseSelection::open(options));
+  if (options.should_follow) return follow_releases(*store, selection, options);
   std::set<FileKey> final_keys;
-  return add_ledger_losses(print_releases(*store, options, final_keys), options);
+  return selection.add_ledger_losses(print_releases(*store, selection, options, final_keys));
 }
 
 }  // namespace crossflow

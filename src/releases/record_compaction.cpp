@@ -118,4 +118,8 @@ Result<std::uint64_t> compact_records(StoreBackend& backend, const std::function
   return RecordCompaction(backend, *check, is_recent).compact_store();
 }
 
+std::function<bool(WallTime)> make_recency_test(WallTime now, Duration age) {
+  return [now, age](WallTime time) { return time > now - age && time < now + age; };
+}
+
 }  // namespace crossflow

@@ -1,16 +1,11 @@
 // The release logs of the selected tenants in all stores, behind one cursor.
 #pragma once
 
+#include "releases/checked_stores.hpp"
+#include "releases/log_cursor.hpp"
 #include "releases/release_commands.hpp"
-#include "storage/release_protocol/release_log.hpp"
-#include "storage/rollback_detection/store_check.hpp"
 
 namespace crossflow {
-
-/// Parses the value of `option`: a date, an RFC 3339 time, or an age such as 36h.
-Result<std::optional<WallTime>> parse_time_option(std::string_view option, const std::optional<std::string>& text);
-/// Accepts only an age.
-Result<Duration> parse_age_option(std::string_view option, const std::string& text);
 
 class ReleaseFeed {
  public:
@@ -32,21 +27,24 @@ class ReleaseFeed {
   [[nodiscard]] Result<> check_completeness() const;
 
  private:
+  using LogKey = std::pair<std::size_t, std::string>;  // A store's index and a tenant.
+
   Result<std::vector<std::string>> list_tenants(std::size_t store_index);
   /// Applies start_time_ to a new cursor, and completes one of an earlier version.
   Result<> initialize_cursor();
+  ReleaseLogReader& get_reader(const LogKey& key);
+  void advance_cursor(const LogKey& key);
   Result<> read_store(std::size_t store_index, std::vector<LedgerRecord>& releases);
 
   std::optional<std::string> tenant_;
   std::optional<WallTime> start_time_;
-  std::vector<std::unique_ptr<StoreBackend>> backends_;
-  std::vector<std::unique_ptr<StoreCheck>> checks_;
+  std::vector<CheckedStore> stores_;
+  bool prints_losses_ = true;
   std::size_t thread_count_ = 1;
   bool has_cursor_ = false;
   std::optional<std::string> uninitialized_cursor_;
-  // The keys are STORE_INDEX/TENANT.
-  std::map<std::string, HistoryHeads> cursors_;
-  std::map<std::string, ReleaseLogReader> readers_;
+  std::map<LogKey, LogCursor> cursors_;
+  std::map<LogKey, ReleaseLogReader> readers_;
   bool has_more_pages_ = false;
   std::size_t loss_count_ = 0;
 };

@@ -17,23 +17,28 @@ Result<std::unique_ptr<DeliveryStore>> open_selected_store(const ReleaseOptions&
   return open_delivery_store(options.stores, {.is_read_only = true});
 }
 
-Result<> visit_selected_keys(const ReleaseOptions& options,
-                             const std::function<Result<>(std::span<const FileKey>)>& visit) {
+Result<ReleaseSelection> ReleaseSelection::open(const ReleaseOptions& options) {
+  if (!options.file_ids.empty() && !options.tenant)
+    return make_error(ErrorCode::InvalidArgument, "a file ID needs --tenant");
+  ASSIGN_OR_RETURN(auto stores, open_read_only_backends(options.stores).and_then(open_checked_stores));
+  return ReleaseSelection(options, std::move(stores));
+}
+
+Result<> ReleaseSelection::visit_keys(const std::function<Result<>(std::span<const FileKey>)>& visit) const {
   constexpr std::size_t kBatchKeyCount = 256;
   std::vector<FileKey> keys;
-  if (!options.file_ids.empty()) {
-    if (!options.tenant) return make_error(ErrorCode::InvalidArgument, "a file ID needs --tenant");
-    for (const std::string& file_id : options.file_ids) keys.push_back({*options.tenant, file_id});
-    return visit(keys);
+  if (!options_.file_ids.empty()) {
+    for (const std::string& file_id : options_.file_ids) keys.push_back({*options_.tenant, file_id});
+    RETURN_IF_ERROR(visit(keys));
+    return check_stores(stores_);
   }
   const auto visit_batch = [&] {
     std::ranges::sort(keys);
     return visit(std::exchange(keys, {}));
   };
-  for (const std::string& location : options.stores) {
-    ASSIGN_OR_RETURN(const auto backend, open_store_backend(location, {.is_read_only = true}));
-    Ledger ledger(*backend);
-    ASSIGN_OR_RETURN(const auto tenants, options.tenant ? std::vector{*options.tenant} : ledger.list_tenants());
+  for (const CheckedStore& store : stores_) {
+    Ledger ledger(*store.backend);
+    ASSIGN_OR_RETURN(const auto tenants, options_.tenant ? std::vector{*options_.tenant} : ledger.list_tenants());
     for (const std::string& tenant : tenants) {
       RETURN_IF_ERROR(ledger.visit_file_ids(tenant, [&](std::string_view file_id) {
         keys.push_back({tenant, std::string(file_id)});
@@ -41,7 +46,15 @@ Result<> visit_selected_keys(const ReleaseOptions& options,
       }));
     }
   }
-  return visit_batch();
+  RETURN_IF_ERROR(visit_batch());
+  return check_stores(stores_);
+}
+
+Result<> ReleaseSelection::add_ledger_losses(Result<> result) const {
+  if (!options_.file_ids.empty() && result) return {};
+  RETURN_IF_ERROR(report_ledger_losses(stores_, options_));
+  RETURN_IF_ERROR(check_stores(stores_));
+  return result;
 }
 
 Result<LedgerRecord> read_published_record(DeliveryStore& store, const FileKey& key) {
@@ -55,11 +68,6 @@ Result<LedgerRecord> read_published_record(DeliveryStore& store, const FileKey& 
 
 std::string encode_located_record(const LedgerRecord& record, const std::string& location) {
   return encode_ledger_record(record).insert(1, fmt::format(R"("location":{},)", dump_json(nlohmann::json(location))));
-}
-
-Result<> add_ledger_losses(Result<> result, const ReleaseOptions& options) {
-  if (options.file_ids.empty() || !result) RETURN_IF_ERROR(report_ledger_losses(options));
-  return result;
 }
 
 }  // namespace crossflow

@@ -1,20 +1,35 @@
 // Finds the ledger records that a command's options select.
 #pragma once
 
+#include "releases/checked_stores.hpp"
 #include "releases/release_commands.hpp"
 #include "storage/store/delivery_store.hpp"
 
 namespace crossflow {
 
 Result<std::unique_ptr<DeliveryStore>> open_selected_store(const ReleaseOptions& options);
-/// Passes the selected keys to `visit` in batches of bounded size, so its memory does not depend on the ledger's size.
-Result<> visit_selected_keys(const ReleaseOptions& options,
-                             const std::function<Result<>(std::span<const FileKey>)>& visit);
 /// Fails with NotFound if the file ID is unknown or not published yet, and with Conflict if it was cancelled.
 Result<LedgerRecord> read_published_record(DeliveryStore& store, const FileKey& key);
 /// Returns the manifest with its `location`, as one line of JSON.
 std::string encode_located_record(const LedgerRecord& record, const std::string& location);
-/// Returns the error of report_ledger_losses(), or else `result`, the outcome of a command for the selected keys.
-Result<> add_ledger_losses(Result<> result, const ReleaseOptions& options);
+
+class ReleaseSelection {
+ public:
+  /// `options` must outlive the result.
+  static Result<ReleaseSelection> open(const ReleaseOptions& options);
+
+  /// Passes the selected keys to `visit` in batches of bounded size, so its memory does not depend on the ledger's
+  /// size. Fails with Unavailable if a store was replaced or rolled back since open().
+  [[nodiscard]] Result<> visit_keys(const std::function<Result<>(std::span<const FileKey>)>& visit) const;
+  /// Returns the error of report_ledger_losses(), or else `result`, the outcome of a command for the selected keys.
+  [[nodiscard]] Result<> add_ledger_losses(Result<> result) const;
+
+ private:
+  ReleaseSelection(const ReleaseOptions& options, std::vector<CheckedStore> stores)
+      : options_(options), stores_(std::move(stores)) {}
+
+  const ReleaseOptions& options_;
+  std::vector<CheckedStore> stores_;
+};
 
 }  // namespace crossflow

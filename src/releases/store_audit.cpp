@@ -8,7 +8,6 @@
 #include "storage/release_protocol/ledger.hpp"
 #include "storage/rollback_detection/store_history.hpp"
 #include "storage/store/store_identity.hpp"
-#include "storage/store_backends/open_store.hpp"
 
 namespace crossflow {
 namespace {
@@ -41,13 +40,13 @@ class LedgerAudit {
   explicit LedgerAudit(const ReleaseOptions& options)
       : tenant_(options.tenant), file_ids_(options.file_ids.begin(), options.file_ids.end()) {}
 
-  Result<> audit_location(const std::string& location) {
-    ASSIGN_OR_RETURN(const auto backend, open_store_backend(location, {.is_read_only = true}));
-    const auto directories = list_history_directories(*backend);
+  Result<> audit_store(StoreBackend& backend) {
+    const std::string location = backend.get_location();
+    const auto directories = list_history_directories(backend);
     // The history names the files of all tenants, so only the operator can read it.
     if (!directories && tenant_ && directories.error().code != ErrorCode::Unavailable) return {};
     RETURN_IF_ERROR(directories);
-    const std::optional<StoreIdentity> identity = read_store_identity(*backend).value_or(std::nullopt);
+    const std::optional<StoreIdentity> identity = read_store_identity(backend).value_or(std::nullopt);
     is_accepted_ = false;
     if (!identity && !directories->empty()) report_loss(fmt::format("the identity record of {}", location));
     if (identity && identity->generation > 0) {
@@ -56,7 +55,7 @@ class LedgerAudit {
     }
     for (const HistoryDirectory& directory : *directories) {
       is_accepted_ = identity && directory.store_id != identity->id;
-      RETURN_IF_ERROR(audit_chain(*backend, directory));
+      RETURN_IF_ERROR(audit_chain(backend, directory));
     }
     return {};
   }
@@ -123,9 +122,9 @@ class LedgerAudit {
 
 }  // namespace
 
-Result<> report_ledger_losses(const ReleaseOptions& options) {
+Result<> report_ledger_losses(std::span<const CheckedStore> stores, const ReleaseOptions& options) {
   LedgerAudit audit(options);
-  for (const std::string& location : options.stores) RETURN_IF_ERROR(audit.audit_location(location));
+  for (const CheckedStore& store : stores) RETURN_IF_ERROR(audit.audit_store(*store.backend));
   if (audit.get_loss_count() == 0) return {};
   return make_error(ErrorCode::Corrupt, "the store has lost {} of its records", audit.get_loss_count());
 }

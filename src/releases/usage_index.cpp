@@ -14,6 +14,8 @@ constexpr std::int64_t kHourMicroseconds = 1h / 1us;
 constexpr std::int64_t kDayMicroseconds = 24h / 1us;
 /// For one record, and for the samples that wait in memory.
 constexpr std::size_t kMaxSampleCount = 1 << 18;
+/// A concurrent update removes the records that it replaces, which is no reason to rebuild the index.
+constexpr int kLoadAttemptCount = 4;
 
 using HourSamples = std::map<std::int64_t, std::vector<UsageSample>>;  ///< By Unix hour.
 
@@ -38,6 +40,8 @@ class UsageIndex {
     ReleaseOptions options = options_;
     if (records_ != nullptr) options.start_time.reset();
     ASSIGN_OR_RETURN(ReleaseFeed feed, ReleaseFeed::open(options, index_.cursor()));
+    const bool may_save = records_ != nullptr && options.min_usage_update_count;
+    const std::size_t min_sample_count = index_.cursor().empty() ? 1 : options.min_usage_update_count.value_or(1);
     for (std::size_t sample_count = 0;;) {
       ASSIGN_OR_RETURN(const auto releases, feed.read_releases());
       for (const LedgerRecord& record : releases) {
@@ -52,7 +56,7 @@ class UsageIndex {
       // The index stops before a gap, so that every query reports it.
       if (Result<> result = feed.check_completeness(); !result) {
         completeness = std::move(result);
-      } else if (records_ != nullptr && sample_count >= (releases.empty() ? 1 : kMaxSampleCount)) {
+      } else if (may_save && sample_count >= (releases.empty() ? min_sample_count : kMaxSampleCount)) {
         RETURN_IF_ERROR(save_index(feed.encode_cursor()));
         sample_count = 0;
       }
@@ -60,6 +64,7 @@ class UsageIndex {
     }
   }
 
+  /// Consumes the samples that are not saved, so call it once.
   Result<usage::Totals> read_totals(std::int64_t start_time, std::int64_t end_time) {
     std::set<std::int64_t> day_set;
     for (const auto& [day, version] : index_.day_versions()) day_set.insert(day);
@@ -119,9 +124,9 @@ class UsageIndex {
   }
 
   /// Reads the samples only of the hours that have new ones, or that contain `start_time` or `end_time`.
-  Result<usage::Totals> sum_hours(std::int64_t day, std::int64_t start_time, std::int64_t end_time) const {
+  Result<usage::Totals> sum_hours(std::int64_t day, std::int64_t start_time, std::int64_t end_time) {
     ASSIGN_OR_RETURN(auto hours, read_hours(day));
-    HourSamples new_samples = new_samples_.contains(day) ? new_samples_.at(day) : HourSamples();
+    HourSamples new_samples = new_samples_.contains(day) ? std::move(new_samples_.at(day)) : HourSamples();
     for (const auto& [hour, samples] : new_samples) hours[hour];
     std::vector<usage::Totals> periods;
     for (const auto& [hour, entry] : hours) {
@@ -206,13 +211,15 @@ Result<usage::Totals> read_usage(const ReleaseOptions& options, StoreBackend* re
     RETURN_IF_ERROR(index.read_log(completeness));
     return index.read_totals(start_time.time_since_epoch() / 1us, end_time.time_since_epoch() / 1us);
   };
-  // A concurrent query removes the records that it replaces, which is no reason to rebuild the index.
-  for (const bool should_load : {true, true, true, true, false}) {
-    if (records == nullptr) break;
-    auto totals = run_query(records, should_load);
+  if (records != nullptr) {
+    Result<usage::Totals> totals = run_query(records, /*should_load=*/true);
+    const auto is_damaged = [&] { return !totals && totals.error().code == ErrorCode::Corrupt; };
+    for (int attempt = 1; attempt < kLoadAttemptCount && is_damaged(); ++attempt)
+      totals = run_query(records, /*should_load=*/true);
+    if (is_damaged() && options.min_usage_update_count) totals = run_query(records, /*should_load=*/false);
     if (totals) return totals;
-    if (totals.error().code != ErrorCode::Corrupt) break;  // The caller may lack access to the index.
   }
+  // The caller may lack access to the index.
   return run_query(nullptr, /*should_load=*/false);
 }
 

@@ -98,4 +98,9 @@ double get_backlogged_seconds(const usage::Totals& totals) {
   return microseconds / 1e6;
 }
 
+double get_backlogged_rate_mbps(const usage::Totals& totals) {
+  const double seconds = get_backlogged_seconds(totals);
+  return seconds > 0 ? 8e-6 * static_cast<double>(totals.size_bytes()) / seconds : 0;
+}
+
 }  // namespace crossflow

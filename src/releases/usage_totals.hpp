@@ -25,5 +25,6 @@ usage::Totals combine_totals(std::span<const usage::Totals> periods);
 /// The result is at most 1% too high.
 double get_latency_seconds(const usage::Totals& totals, std::uint64_t percentile);
 double get_backlogged_seconds(const usage::Totals& totals);
+double get_backlogged_rate_mbps(const usage::Totals& totals);
 
 }  // namespace crossflow

@@ -12,6 +12,7 @@
 #include "releases/release_selection.hpp"
 #include "storage/file_system/atomic_file_writer.hpp"
 #include "storage/store/batch_results.hpp"
+#include "text/text_file.hpp"
 
 namespace crossflow {
 namespace {
@@ -101,11 +102,8 @@ Result<> verify_manifest_file(const ReceiptVerifier& verifier, const ReleaseOpti
                               VerificationReport& report) {
   FileSystem& file_system = get_posix_file_system();
   const std::string& path = *options.manifest_path;
-  ASSIGN_OR_RETURN(const auto manifest_file, file_system.open_file(path, OpenMode::Read));
-  ASSIGN_OR_RETURN(const std::uint64_t size, manifest_file->get_size());
-  Bytes text(std::min(size, kMaxManifestBytes));
-  RETURN_IF_ERROR(manifest_file->read_bytes(0, text));
-  const auto record = parse_ledger_record(as_string_view(text));
+  ASSIGN_OR_RETURN(const std::string text, read_text_file(path, kMaxManifestBytes));
+  const auto record = parse_ledger_record(text);
   if (!record || !record->release) {
     return make_error(ErrorCode::InvalidArgument, "{} is not the UTF-8 JSON manifest of one release: {}", path,
                       record ? "the file was cancelled" : record.error().message);
@@ -117,6 +115,7 @@ Result<> verify_manifest_file(const ReceiptVerifier& verifier, const ReleaseOpti
 
 Result<> verify_store(const ReceiptVerifier& verifier, const ReleaseOptions& options, VerificationReport& report) {
   ASSIGN_OR_RETURN(const auto store, open_selected_store(options));
+  ASSIGN_OR_RETURN(const auto selection, ReleaseSelection::open(options));
   if (options.output_directory) RETURN_IF_ERROR(create_directories(get_posix_file_system(), *options.output_directory));
   std::atomic<std::size_t> removed_count = 0;
   std::size_t absent_count = 0;
@@ -146,14 +145,14 @@ Result<> verify_store(const ReceiptVerifier& verifier, const ReleaseOptions& opt
     }
     return Result<>();
   };
-  RETURN_IF_ERROR(visit_selected_keys(options, verify_batch));
+  RETURN_IF_ERROR(selection.visit_keys(verify_batch));
   if (absent_count > 0) {
     fmt::print(
         stderr,
         "crossflow: note: not checked: {} releases that were taken or removed, and {} that are not published yet\n",
         removed_count.load(), absent_count - removed_count);
   }
-  return add_ledger_losses(report.get_outcome(), options);
+  return selection.add_ledger_losses(report.get_outcome());
 }
 
 }  // namespace

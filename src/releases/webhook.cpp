@@ -7,10 +7,10 @@
 
 #include "base/timestamp.hpp"
 #include "crypto/sha256.hpp"
-#include "storage/file_system/file_system.hpp"
 #include "storage/s3/aws_profile.hpp"
 #include "storage/s3/s3_client.hpp"
 #include "storage/s3/s3_signature.hpp"
+#include "text/text_file.hpp"
 
 namespace crossflow {
 namespace {
@@ -23,9 +23,8 @@ constexpr int kOutageFactor = 4;
 constexpr std::chrono::seconds kMaxPause = 1h;
 
 Result<std::vector<Bytes>> read_secrets(const std::string& path) {
-  ASSIGN_OR_RETURN(const Bytes bytes, read_whole_file(get_posix_file_system(), path));
-  const std::string_view text = as_string_view(bytes);
-  std::istringstream lines(std::string(text.substr(text.starts_with("\xEF\xBB\xBF") ? 3 : 0)));
+  ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
+  std::istringstream lines(text);
   std::vector<std::string> encodings;
   for (std::string line; lines >> line;) {
     // Encoders wrap a long secret. Its last line is then shorter than any secret.

@@ -47,8 +47,6 @@ void add_transfers(std::span<const TransferReport> reports, std::size_t max_byte
     entry.set_confirmed_bytes(status.confirmed_bytes);
     entry.set_accepted_time_s(static_cast<std::uint32_t>(status.accepted_time.time_since_epoch() / 1s));
     entry.set_failure_reason(status.failure_reason.substr(0, kMaxTextBytes));
-    if (status.state == TransferState::Acknowledged && status.finished_time >= status.accepted_time)
-      entry.set_latency_ms((*status.finished_time - status.accepted_time) / 1ms);
     size += entry.ByteSizeLong();
   }
 }
@@ -95,6 +93,7 @@ telemetry::Summary make_summary(const NodeReport& report, const TelemetryInput& 
   summary.set_watch_rejected_entries(report.intake.watch_rejected_entries);
   summary.set_watch_blocked_entries(report.intake.watch_blocked_entries);
   summary.set_is_store_down(node.receiver.is_store_down);
+  summary.set_reads_packed_records(report.identity.role == Role::Ground);
   for (const ComponentFault& fault : node.faults) {
     if (summary.faults_size() == kMaxFaultCount) break;
     telemetry::Summary::Fault& entry = *summary.add_faults();

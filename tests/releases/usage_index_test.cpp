@@ -14,7 +14,7 @@ namespace {
 /// Releases arrive in any order of time, as after clock steps, and last 10 minutes to 3 hours.
 TEST(UsageIndexTest, AgreesWithTheReleasesForAnyPeriodWhileItGrows) {
   const TemporaryDirectory directory;
-  const ReleaseOptions options{.stores = {directory.get_path()}, .tenant = "imaging"};
+  ReleaseOptions options{.stores = {directory.get_path()}, .tenant = "imaging"};
   GuardedStore ground(make_directory_location(get_posix_file_system(), directory.get_path()), {}, {.seed = 1}, 1);
   const auto records = require_value(open_store_backend(directory.get_path(), {.seed = 2}));
   Random random(1);
@@ -40,6 +40,7 @@ TEST(UsageIndexTest, AgreesWithTheReleasesForAnyPeriodWhileItGrows) {
         for (WallTime time = release.accept_time; time < release.release_time; time += 10min)
           backlogged_slots.insert(time);
       }
+      options.min_usage_update_count = random.draw_below(4) == 0 ? std::nullopt : std::optional(1);
       Result<> completeness;
       const usage::Totals totals =
           require_value(read_usage(options, index_records, start_time, end_time, completeness));

@@ -43,8 +43,15 @@ def make_fleet_responses(plane_count: int, plane_size: int) -> dict[str, Any]:
         {
             "tenant": f"tenant-{rank:02}", "unsent_bytes": count * 10**10 // rank, "satellite_count": count // rank,
             "share_bytes_per_second": 10**8, "sent_bytes_per_second": int(10**8 * generator.uniform(0.9, 1)),
-            "oldest_open_time": None, "median_latency_s": 3 / rank, "max_latency_s": 900 / rank,
-            "entitled_bytes": 10**13 // rank, "sent_bytes": 96 * 10**11 // rank,
+            "oldest_open_time": None,
+        }
+        for rank in range(1, 31)
+    ]
+    usage = [
+        {
+            "tenant": f"tenant-{rank:02}", "file_count": 10**5 // rank, "size_bytes": 96 * 10**11 // rank,
+            "entitled_bytes": 10**13 // rank, "latency_p50_s": 3 / rank, "latency_p99_s": 90 / rank,
+            "latency_max_s": 900 / rank,
         }
         for rank in range(1, 31)
     ]
@@ -52,7 +59,8 @@ def make_fleet_responses(plane_count: int, plane_size: int) -> dict[str, Any]:
         "/v1/node": {"name": "ground"},
         "/v1/fleet/nodes": {"nodes": nodes},
         "/v1/fleet/links": {"links": links},
-        "/v1/fleet/tenants": {"tenants": tenants, "counted_s": 86400},
+        "/v1/fleet/tenants": {"tenants": tenants},
+        "/v1/fleet/usage": {"tenants": usage},
         "/v1/fleet/transfers": {"transfers": [], "match_count": 0, "unlisted_count": 0},
         "/v1/fleet/commands": {"commands": []},
     }

@@ -100,7 +100,7 @@ def test_operator_follows_and_commands_an_order(fleet: LocalFleet, browser: Brow
         del source.settings["transmit_start"]
         source.reload()
         browser.wait_for_text("transfers", "Acknowledged")
-        wait_until(lambda: [row["Highest latency"][-2:] for row in browser.read_table("tenants")] == [" s"])
+        wait_until(lambda: [row["Highest latency"][-2:] for row in browser.read_table("usage")] == [" s"])
         browser.click_button("spools", "source")
         browser.wait_for_text("node-links", "station")
 

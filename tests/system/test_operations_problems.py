@@ -1,9 +1,13 @@
 """What the operations page shows of a fleet that has a problem, in headless Chromium."""
 
+import json
 import os
 import re
 from collections.abc import Iterator
 from contextlib import contextmanager
+from datetime import UTC, datetime
+
+import pytest
 
 from browser import Browser
 from fleet_operator import Operator
@@ -155,35 +159,40 @@ def test_rollout_names_the_late_node(fleet: LocalFleet, browser: Browser) -> Non
         wait_until(lambda: browser.get_text("rollout").strip().endswith("3 of 3 nodes."))
 
 
-def test_sent_and_entitled_bytes_are_shown_for_a_period(fleet: LocalFleet, browser: Browser) -> None:
+def test_delivered_bytes_and_latency_cover_every_file_of_a_period(fleet: LocalFleet, browser: Browser) -> None:
     source = fleet.add_chain(rate_mbps=8)
 
-    def deliver_file(size_bytes: int) -> None:
-        (fleet.directory / "scene").write_bytes(os.urandom(size_bytes))
-        source.send_files("--wait", fleet.directory / "scene")
-        wait_until(lambda: operator.get_node("source")["tenants"] == [])
-        [tenant] = operator.ground.send_request("GET", "/v1/fleet/tenants").json["tenants"]
-        wait_until(lambda: browser.run_script("return snapshot.tenants[0]?.sent_bytes") == tenant["sent_bytes"])
+    def deliver_files(file_count: int, size_bytes: int) -> str:
+        """Returns a time after their releases."""
+        paths = [fleet.directory / f"scene-{index}" for index in range(file_count)]
+        for path in paths:
+            path.write_bytes(os.urandom(size_bytes))
+        source.send_files("--wait", *paths)
+        return datetime.now(UTC).isoformat()
 
-    def read_megabytes() -> list[float]:
-        [row] = browser.read_table("entitlements")
-        assert row["Tenant"] == TENANT and re.fullmatch(r"[\d.]+%", row["Sent of entitled"])
-        return [float(row[label].removesuffix(" MB")) for label in ("Sent", "Entitled")]
+    def show_period(since: str, until: str) -> list[dict[str, str]]:
+        browser.fill_field("#usage-since", since)
+        browser.fill_field("#usage-until", until)
+        browser.click_button("usage-form", "Show")
+        wait_until(lambda: browser.run_script("return [usage?.since, usage?.until]") == [since, until])
+        return browser.read_table("usage")
 
-    with open_page(fleet, browser) as operator:
-        deliver_file(10_000_000)
-        first_sent, first_entitled = read_megabytes()
-        assert 10 <= first_sent < 11 and "since this ground node started" in browser.get_text("period")
-        browser.click_button("entitlement-section", "Start a period")
-        deliver_file(6_000_000)
-        sent, entitled = read_megabytes()
-        assert 6 <= sent < 7 and "UTC" in browser.get_text("period")
-        browser.click_button("entitlement-section", "whole time")
-        total_sent, total_entitled = read_megabytes()
-        assert abs(total_sent - first_sent - sent) < 0.2 and abs(total_entitled - first_entitled - entitled) < 0.2
-        browser.check_other_displays(["Sent against entitled bytes", "Sent of entitled"])
+    with open_page(fleet, browser):
+        first_end = deliver_files(1, 10_000_000)
+        deliver_files(300, 20_000)  # No telemetry report has room for these.
+        wait_until(lambda: any(fleet.store_directory.glob(".crossflow/entitlements/*")))
+        [first], [second], [total] = show_period("", first_end), show_period(first_end, ""), show_period("1h", "")
+        counts = [(row["Tenant"], row["Files"], row["Delivered"]) for row in (first, second, total)]
+        assert counts == [(TENANT, "1", "10 MB"), (TENANT, "300", "6 MB"), (TENANT, "301", "16 MB")]
+        assert re.fullmatch(r"[\d.]+%", total["Delivered of entitled"])
+        lines = run_crossflow("releases", "list", "--json", "--store", fleet.store_directory).stdout.splitlines()
+        latencies = sorted(datetime.fromisoformat(release["release_time"]) -
+                           datetime.fromisoformat(release["accept_time"]) for release in map(json.loads, lines))
+        for label, index in ("Median latency", 150), ("99th percentile", 297), ("Highest latency", 300):
+            expected_s = latencies[index].total_seconds()
+            assert float(total[label].removesuffix(" s")) == pytest.approx(expected_s, rel=0.016, abs=0.002)
+        browser.check_other_displays(["Delivered against entitled bytes", "16 MB"])
 
-        browser.click_button("entitlement-section", "Start a period")
-        operator.ground.stop()
-        operator.ground.start()
-        browser.wait_for_text("period", "since this ground node started")
+        assert show_period("yesterday", "") == [] and 'since is "yesterday"' in browser.get_text("period")
+        fleet.store_directory.rename(fleet.directory / "unmounted")
+        assert show_period("2h", "") == [] and "The usage is unknown" in browser.get_text("period")

@@ -145,7 +145,8 @@ def test_unusable_element_set_is_reported_and_the_others_apply(tmp_path, element
 
 @pytest.mark.parametrize("contents", [
     "name,lat,lon\nNorth,70.5,20.25\nSouth,-50.5,-70.25\n",
-    "\ufeffSites;;\r\n\r\nLongitude (deg);Site Name;LATITUDE\r\n20,25;North;70,5\r\n;;\r\n-70,25;South;-50,5\r\n",
+    "\ufeffSites;;\r\n\r\nLongitude (deg);Site Name;LATITUDE\r\n20,25;North;70,5\r\n;;\r\n"
+    "\N{MINUS SIGN}70,25;South;-50,5\r\n",
     json.dumps([{"name": "North", "lat": 70.5, "lng": 20.25}, {"name": "South", "lat": -50.5, "lng": -70.25}]),
 ], ids=["csv", "spreadsheet", "json"])
 def test_station_table_gives_names_and_positions(tmp_path, contents):
@@ -159,6 +160,7 @@ def test_station_table_gives_names_and_positions(tmp_path, contents):
     ("name,x,y\nNorth,1,2\n", "a table with the columns name, latitude and longitude"),
     ("name,lat,lon\nNorth,70,5,20,25\n", "station 1: the row has more cells than the header"),
     ("name,lat,lon\nNorth,1,2\nSouth,50 S,2\n", "station 2: lat is '50 S', expected decimal degrees"),
+    ("name,lat,lon\nNorth,1,2\nTotal,1,2\n", "station 2: the row 'total' is a spreadsheet's summary"),
     ("name,lat\nNorth,1\n", "there are 0 longitude fields"),
     ("[1]", "station 1: expected an object"),
 ])

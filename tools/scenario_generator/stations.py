@@ -15,6 +15,7 @@ import numpy as np
 from .inputs import InputError, parse_table, read_text
 
 MAX_STATION_COUNT = 2000
+SUMMARY_ROW_NAMES = {"gs-total", "gs-grand-total", "gs-sum", "gs-average"}
 FIELD_NAMES = {
     "name": ["name", "stationname", "sitename", "station", "site", "node", "location", "id"],
     "latitude": ["latitude", "lat"],
@@ -54,7 +55,7 @@ def parse_angle(row: Mapping[str, object], field: str, limit_deg: int) -> float:
     keys = find_fields(row, field)
     if len(keys) != 1:
         raise ValueError(f"there are {len(keys)} {field} fields, expected one of {', '.join(FIELD_NAMES[field])}")
-    text = str(row[keys[0]]).strip().removesuffix("\N{DEGREE SIGN}").replace(",", ".")
+    text = str(row[keys[0]]).strip().removesuffix("\N{DEGREE SIGN}").replace(",", ".").replace("\N{MINUS SIGN}", "-")
     if not re.fullmatch(r"[-+]?\d*\.?\d+([eE][-+]?\d+)?", text) or abs(float(text)) > limit_deg:
         raise ValueError(f"{keys[0]} is {row[keys[0]]!r}, expected decimal degrees from -{limit_deg} to {limit_deg}")
     return float(text)
@@ -63,7 +64,10 @@ def parse_angle(row: Mapping[str, object], field: str, limit_deg: int) -> float:
 def parse_row(row: Any, index: int) -> Station:
     if any(row.get(None, [])):
         raise ValueError("the row has more cells than the header")
-    return Station(make_station_name(row, index), parse_angle(row, "latitude", 90), parse_angle(row, "longitude", 180))
+    name = make_station_name(row, index)
+    if name in SUMMARY_ROW_NAMES:
+        raise ValueError(f"the row {name.removeprefix('gs-')!r} is a spreadsheet's summary; remove it")
+    return Station(name, parse_angle(row, "latitude", 90), parse_angle(row, "longitude", 180))
 
 
 def read_stations(path: Path) -> list[Station]:

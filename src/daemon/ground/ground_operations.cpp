@@ -5,7 +5,9 @@
 
 #include "base/json_text.hpp"
 #include "crypto/secure_random.hpp"
+#include "daemon/configuration/configuration.hpp"
 #include "daemon/ground/fleet_metrics.hpp"
+#include "daemon/ground/maintenance_scheduler.hpp"
 #include "daemon/ground/store_caller.hpp"
 #include "daemon/http/request_parameters.hpp"
 #include "daemon/process/fleet_routes.hpp"
@@ -19,6 +21,7 @@
 #include "operations/command_queue.hpp"
 #include "operations/operations_json.hpp"
 #include "operations/policy_log.hpp"
+#include "releases/usage_report.hpp"
 #include "storage/store/store_identity.hpp"
 
 namespace crossflow {
@@ -110,6 +113,9 @@ struct GroundOperations::State {
   TaskQueue& tasks;
   StoreSupervisor& stores;
   FleetAgent& agent;
+  const std::vector<std::string> store_locations;
+  MaintenanceScheduler maintenance{store_locations, environment.credentials.get_identity().name,
+                                   TimePoint::clock::now()};
   StoreCaller store_caller{tasks, environment.executor};
   WallClock wall_clock = read_wall_clock();
   FleetTable table{environment, wall_clock, TimePoint::clock::now()};
@@ -153,6 +159,12 @@ struct GroundOperations::State {
 
   Result<HttpResponse> list_tenants(const HttpRequest& /*request*/) {
     return get_snapshot().map(encode_fleet_tenants).map(make_json_response);
+  }
+
+  Result<HttpResponse> get_usage(const HttpRequest& request) {
+    const auto query = std::bind_front(query_usage_json, store_locations, request.find_parameter("since"),
+                                       request.find_parameter("until"));
+    return store_caller.run_call(query).map(make_json_response);
   }
 
   Result<HttpResponse> list_transfers(const HttpRequest& request) {
@@ -303,7 +315,7 @@ struct GroundOperations::State {
 
 GroundOperations::GroundOperations(Node& node, StoreSupervisor& stores, const RoleEnvironment& environment)
     : state_(new State{make_operations_environment(node, environment.node), environment.tasks, stores,
-                       node.get_fleet_agent()}) {}
+                       node.get_fleet_agent(), environment.configuration.store.locations}) {}
 
 GroundOperations::~GroundOperations() = default;
 
@@ -315,6 +327,7 @@ void GroundOperations::add_routes(HttpRouter& router) {
   add_route("GET", "/v1/fleet/nodes/{name}", {}, &State::get_node);
   add_route("GET", "/v1/fleet/links", {}, &State::list_links);
   add_route("GET", "/v1/fleet/tenants", {}, &State::list_tenants);
+  add_route("GET", "/v1/fleet/usage", {"since", "until"}, &State::get_usage);
   add_route("GET", "/v1/fleet/transfers", {"node", "tenant", "state", "contains", "limit"}, &State::list_transfers);
   add_route("GET", "/v1/fleet/transfers/{file_id}", {"tenant"}, &State::find_transfers);
   add_route("GET", "/v1/fleet/search", {"node", "tenant", "contains", "limit"}, &State::search_transfers);
@@ -337,7 +350,9 @@ std::map<std::string, double> GroundOperations::sample_entitlements(TimePoint no
 
 void GroundOperations::refresh_state() {
   state_->wall_clock = read_wall_clock();
-  state_->queue.update_targets(state_->table.get_snapshot(TimePoint::clock::now()));
+  const FleetSnapshot snapshot = state_->table.get_snapshot(TimePoint::clock::now());
+  state_->queue.update_targets(snapshot);
+  state_->maintenance.poll(snapshot);
 }
 
 }  // namespace crossflow

@@ -88,6 +88,7 @@ Result<std::vector<HttpRoute>> make_api_routes(const FleetOptions& fleet, bool a
       make_forwarding_route(socket_path, "GET", "/v1/fleet/nodes/{name}"),
       make_forwarding_route(socket_path, "GET", "/v1/fleet/links"),
       make_forwarding_route(socket_path, "GET", "/v1/fleet/tenants"),
+      make_forwarding_route(socket_path, "GET", "/v1/fleet/usage", {"since", "until"}),
       make_forwarding_route(socket_path, "GET", "/v1/fleet/transfers", {"node", "tenant", "contains", "limit"}),
       make_forwarding_route(socket_path, "GET", "/v1/fleet/transfers/{file_id}", {"tenant"}),
       make_forwarding_route(socket_path, "GET", "/v1/fleet/search", {"node", "tenant", "contains", "limit"}),

@@ -9,7 +9,13 @@ namespace {
 
 constexpr std::size_t kPageReleaseCount = 1024;
 constexpr std::uint64_t kMaxProbeDistance = 1024;
-constexpr std::size_t kMaxReadAheadCount = 16;
+constexpr std::size_t kMaxReadAheadCount = 256;
+
+std::uint64_t count_entries(const HistoryHeads& heads) {
+  std::uint64_t count = 0;
+  for (const auto& [chain, number] : heads) count += number;
+  return count;
+}
 
 }  // namespace
 
@@ -27,6 +33,26 @@ std::string get_log_import_key(std::uint64_t store_id) {
 
 std::string get_log_end_key(const std::string& tenant, const HistoryChain& chain, std::uint64_t number) {
   return fmt::format("{}-{}", get_log_chain_key(tenant, chain), number);
+}
+
+std::string get_chain_summary_key(const std::string& tenant, std::uint64_t number) {
+  return fmt::format("{}/{}/summary-{}", kLogChainArea, tenant, number);
+}
+
+std::string encode_chain_summary(const HistoryHeads& ends) {
+  std::string text;
+  for (const auto& [chain, number] : ends) text += fmt::format("{}-{}\n", get_chain_name(chain), number);
+  return text;
+}
+
+Result<HistoryHeads> read_chain_summary(StoreBackend& backend, const std::string& tenant, std::uint64_t number) {
+  ASSIGN_OR_RETURN(const auto text, backend.read_record(get_chain_summary_key(tenant, number)));
+  std::string_view fields = text ? *text : std::string_view();
+  HistoryHeads ends;
+  HistoryChain chain;
+  for (std::uint64_t end_number = 0; take_chain_name(fields, chain) && take_number(fields, '\n', end_number);)
+    ends[chain] = end_number;
+  return ends;
 }
 
 std::string encode_release_log_entry(WallTime latest_release_time, const std::string& lines) {
@@ -74,16 +100,41 @@ Result<std::uint64_t> find_log_head(StoreBackend& backend, const std::string& te
 }
 
 Result<> ReleaseLogReader::extend_page(ReleaseLogPage& page) {
+  const HistoryHeads previous_cursor = cursor_;
+  const std::size_t release_count = page.releases.size();
+  const std::size_t loss_count = page.losses.size();
+  Result<> result = read_chains(page);
+  if (count_entries(cursor_) == count_entries(previous_cursor)) return result;
+  // A power loss must not remove an entry that a cursor has passed.
+  Result<> sync = ignore_error(ErrorCode::Unavailable, backend_.sync_records(fmt::format("{}/{}", kLogArea, tenant_)));
+  if (sync) return result;
+  cursor_ = previous_cursor;
+  unread_chains_.clear();
+  page.releases.resize(release_count);
+  page.losses.resize(loss_count);
+  return sync;
+}
+
+Result<> ReleaseLogReader::read_chains(ReleaseLogPage& page) {
+  const auto read_unread_chains = [&]() -> Result<> {
+    while (page.is_last && !unread_chains_.empty()) {
+      RETURN_IF_ERROR(read_chain(unread_chains_.back(), cursor_[unread_chains_.back()], page));
+      if (page.is_last) unread_chains_.pop_back();
+    }
+    return {};
+  };
+  RETURN_IF_ERROR(read_unread_chains());
+  if (!page.is_last) return {};
   ASSIGN_OR_RETURN(const auto chains, list_log_chains(backend_, tenant_));
   for (const auto& [chain, end_number] : chains) {
-    if (page.is_last && cursor_[chain] != end_number) RETURN_IF_ERROR(read_chain(chain, cursor_[chain], page));
+    if (cursor_[chain] != end_number) unread_chains_.push_back(chain);
   }
-  return {};
+  std::ranges::reverse(unread_chains_);
+  return read_unread_chains();
 }
 
 Result<> ReleaseLogReader::read_chain(const HistoryChain& chain, std::uint64_t& number, ReleaseLogPage& page) {
-  for (std::size_t read_count = 1; page.releases.size() < kPageReleaseCount;
-       read_count = std::min(2 * read_count, kMaxReadAheadCount)) {
+  for (std::size_t read_count = 1; page.releases.size() < kPageReleaseCount;) {
     std::vector<std::optional<Result<ReleaseLogEntry>>> entries(read_count);
     const auto read_entry = [&](std::size_t index) {
       return backend_.read_record(get_log_key(tenant_, chain, number + 1 + index)).map([&](const auto& text) {
@@ -91,11 +142,7 @@ Result<> ReleaseLogReader::read_chain(const HistoryChain& chain, std::uint64_t& 
       });
     };
     RETURN_IF_ERROR(run_in_parallel(read_count, read_entry, thread_count_).get_first_failure());
-    // A power loss must not remove an entry that a cursor has passed.
-    if (entries[0]) {
-      RETURN_IF_ERROR(
-          ignore_error(ErrorCode::Unavailable, backend_.sync_records(fmt::format("{}/{}", kLogArea, tenant_))));
-    }
+    std::size_t release_count = 0;
     for (auto& entry : entries) {
       const std::string key = get_log_key(tenant_, chain, number + 1);
       if (!entry) {
@@ -110,11 +157,16 @@ Result<> ReleaseLogReader::read_chain(const HistoryChain& chain, std::uint64_t& 
         page.losses.push_back(fmt::format("{}: {}", key, entry->error().message));
         continue;
       }
+      release_count += (*entry)->releases.size();
       for (LedgerRecord& record : (*entry)->releases) {
         const bool is_early = number <= filtered_heads_[chain] && record.release->release_time < start_time_;
         if (record.key.file.tenant == tenant_ && !is_early) page.releases.push_back(std::move(record));
       }
     }
+    // Reads about a page at most, if the next entries are as large as these.
+    const std::size_t page_entry_count = 1 + kPageReleaseCount * read_count / std::max(release_count, read_count);
+    const std::size_t growth_factor = backend_.has_free_reads() ? 2 * thread_count_ : 2;
+    read_count = std::min({growth_factor * read_count, page_entry_count, kMaxReadAheadCount});
   }
   page.is_last = false;
   return {};

@@ -28,6 +28,14 @@ std::string get_log_chain_key(const std::string& tenant, const HistoryChain& cha
 /// readers need not poll the chain.
 std::string get_log_end_key(const std::string& tenant, const HistoryChain& chain, std::uint64_t number);
 
+/// Chain summary N is an immutable record of the ends of at least N * kChainSummaryInterval closed chains, so that a
+/// cursor need not list them.
+inline constexpr std::size_t kChainSummaryInterval = 64;
+std::string get_chain_summary_key(const std::string& tenant, std::uint64_t number);
+std::string encode_chain_summary(const HistoryHeads& ends);
+/// The result is empty if the record is absent.
+Result<HistoryHeads> read_chain_summary(StoreBackend& backend, const std::string& tenant, std::uint64_t number);
+
 /// Returns the key of the record that exists once a node has completed an import into the store with `store_id`.
 std::string get_log_import_key(std::uint64_t store_id);
 
@@ -65,6 +73,7 @@ class ReleaseLogReader {
   [[nodiscard]] const HistoryHeads& get_cursor() const { return cursor_; }
 
  private:
+  Result<> read_chains(ReleaseLogPage& page);
   Result<> read_chain(const HistoryChain& chain, std::uint64_t& number, ReleaseLogPage& page);
   /// Decides with a few reads whether to list all entries.
   Result<bool> may_have_gap(const HistoryChain& chain, std::uint64_t number);
@@ -77,7 +86,8 @@ class ReleaseLogReader {
   WallTime start_time_;
   HistoryHeads filtered_heads_;  // The last entries to which start_time_ applies.
   const std::size_t thread_count_;
-  HistoryHeads checked_ends_;  // Where find_gap_end() has found no gap.
+  std::vector<HistoryChain> unread_chains_;  // The rest of the latest listing, in reverse order.
+  HistoryHeads checked_ends_;                // Where find_gap_end() has found no gap.
 };
 
 }  // namespace crossflow

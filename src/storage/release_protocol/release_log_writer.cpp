@@ -189,12 +189,18 @@ Result<> ReleaseLogWriter::close_earlier_chains() {
   ASSIGN_OR_RETURN(const auto tenants, list_log_tenants(backend_));
   for (const std::string& tenant : tenants) {
     ASSIGN_OR_RETURN(const auto chains, list_log_chains(backend_, tenant));
+    HistoryHeads ends;
     for (const auto& [chain, end_number] : chains) {
+      if (end_number) ends[chain] = *end_number;
       if (!end_number && chain.node == own_chain_.node && chain.start_time_ms < own_chain_.start_time_ms &&
           chain != get_import_chain()) {
         RETURN_IF_ERROR(ChainWriter(backend_, tenant, chain, /*is_own=*/false).close_chain());
       }
     }
+    if (ends.size() < kChainSummaryInterval) continue;
+    const std::string key = get_chain_summary_key(tenant, ends.size() / kChainSummaryInterval);
+    if (backend_.has_entry(key) == true) continue;
+    RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, backend_.create_record(key, encode_chain_summary(ends))));
   }
   has_closed_earlier_chains_ = true;
   return {};

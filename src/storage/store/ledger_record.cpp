@@ -1,5 +1,6 @@
 #include "storage/store/ledger_record.hpp"
 
+#include <boost/json.hpp>
 #include <nlohmann/json.hpp>
 
 #include "base/field_parser.hpp"
@@ -33,38 +34,48 @@ Json make_statement_json(const DeliveryKey& key, const ReleaseInfo& release) {
   return json;
 }
 
-Result<Bytes> get_hex_field(const Json& json, const char* name) { return parse_hex(json.at(name).get<std::string>()); }
+std::string_view get_text_field(const boost::json::value& json, const char* name) {
+  const boost::json::value* const field = json.is_object() ? json.get_object().if_contains(name) : nullptr;
+  if (field == nullptr || !field->is_string()) throw std::invalid_argument(fmt::format("{} is not a string", name));
+  return field->get_string();
+}
 
-Result<ReleaseInfo> parse_release(const Json& json) {
+Result<Bytes> get_hex_field(const boost::json::value& json, const char* name) {
+  return parse_hex(get_text_field(json, name));
+}
+
+Result<ReleaseInfo> parse_release(const boost::json::value& json) {
   ReleaseInfo release;
-  json.at("name").get_to(release.name);
+  release.name = get_text_field(json, "name");
   RETURN_IF_ERROR(validate_file_name(release.name));
-  if (!json.at("size").is_number_unsigned()) return make_error(ErrorCode::Corrupt, "size is not an unsigned integer");
-  json.at("size").get_to(release.size);
-  json.at("satellite").get_to(release.satellite);
-  json.at("metadata").get_to(release.metadata);
+  boost::json::error_code error;
+  release.size = json.at("size").to_number<std::uint64_t>(error);
+  if (error || json.at("size").is_double()) return make_error(ErrorCode::Corrupt, "size is not an unsigned integer");
+  release.satellite = get_text_field(json, "satellite");
+  for (const auto& [key, value] : json.at("metadata").as_object()) release.metadata.emplace(key, value.as_string());
   ASSIGN_OR_RETURN(release.sha256, get_hex_field(json, "sha256").and_then(to_digest));
-  ASSIGN_OR_RETURN(release.accept_time, parse_timestamp(json.at("accept_time")));
-  ASSIGN_OR_RETURN(release.release_time, parse_timestamp(json.at("release_time")));
+  ASSIGN_OR_RETURN(release.accept_time, parse_timestamp(std::string(get_text_field(json, "accept_time"))));
+  ASSIGN_OR_RETURN(release.release_time, parse_timestamp(std::string(get_text_field(json, "release_time"))));
   ASSIGN_OR_RETURN(release.signature, get_hex_field(json.at("receipt"), "signature"));
   ASSIGN_OR_RETURN(release.certificate, get_hex_field(json.at("receipt"), "certificate"));
   return release;
 }
 
-Result<LedgerRecord> parse_fields(const Json& json) {
+Result<LedgerRecord> parse_fields(const boost::json::value& json) {
   LedgerRecord record;
-  json.at("tenant").get_to(record.key.file.tenant);
-  json.at("file_id").get_to(record.key.file.file_id);
+  record.key.file.tenant = get_text_field(json, "tenant");
+  record.key.file.file_id = get_text_field(json, "file_id");
   RETURN_IF_ERROR(validate_file_key(record.key.file));
   ASSIGN_OR_RETURN(record.key.manifest_hash, get_hex_field(json, "manifest_hash").and_then(to_digest));
-  if (json.at("state") == "cancelled") return record;
-  if (json.at("state") != "released") return make_error(ErrorCode::Corrupt, "state is not released or cancelled");
+  const std::string_view state = get_text_field(json, "state");
+  if (state == "cancelled") return record;
+  if (state != "released") return make_error(ErrorCode::Corrupt, "state is not released or cancelled");
   ASSIGN_OR_RETURN(record.release, parse_release(json));
-  json.at("attempt").get_to(record.attempt_id);
+  record.attempt_id = get_text_field(json, "attempt");
   if (!validate_file_id(record.attempt_id)) return make_error(ErrorCode::Corrupt, "attempt is not an attempt ID");
-  json.at("path").get_to(record.path);
-  if (!json.contains("log")) return record;
-  std::string_view fields = json.at("log").get_ref<const std::string&>();
+  record.path = get_text_field(json, "path");
+  if (!json.as_object().contains("log")) return record;
+  std::string_view fields = get_text_field(json, "log");
   LogPosition& position = record.log_position.emplace();
   if (!take_number(fields, '-', position.store_id) || !take_chain_name(fields, position.chain) ||
       !take_number(fields, '-', position.entry_count)) {
@@ -105,15 +116,17 @@ std::string encode_ledger_record(const LedgerRecord& record) {
 
 Result<LedgerRecord> parse_ledger_record(std::string_view text) {
   try {
-    const Json json = Json::parse(text);
-    if (const double version = json.at("format_version"); version != kRecordFormatVersion) {
+    // Queries parse thousands of records, for which nlohmann::json is too slow (journal/record-packs.md).
+    boost::json::monotonic_resource memory(2 * text.size());
+    const boost::json::value json = boost::json::parse(text, &memory);
+    if (const auto version = json.at("format_version").to_number<double>(); version != kRecordFormatVersion) {
       return make_error(ErrorCode::UnsupportedFormat, "the ledger record has format version {}, expected {}", version,
                         kRecordFormatVersion);
     }
     auto record = parse_fields(json);
     if (!record) return make_error(ErrorCode::Corrupt, "invalid ledger record: {}", record.error().message);
     return record;
-  } catch (const Json::exception& exception) {
+  } catch (const std::exception& exception) {
     return make_error(ErrorCode::Corrupt, "invalid ledger record: {}", exception.what());
   }
 }

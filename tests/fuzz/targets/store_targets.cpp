@@ -77,7 +77,11 @@ bool run_delivery_record(std::string_view text) {
   }
   const auto copy = parse_copy_record(text);
   if (copy) CROSSFLOW_CHECK(parse_copy_record(encode_copy_record(*copy)).value() == *copy);
-  return entry || copy || ReleaseFeed::open({}, /*cursor=*/text);
+  const auto file_system = SimulatedDisk(1).mount_file_system();
+  std::vector<std::unique_ptr<StoreBackend>> backends;
+  require_value(open_directory_store(*file_system, "store", {}));
+  backends.push_back(require_value(open_directory_backend(*file_system, "store", {.is_read_only = true})));
+  return entry || copy || ReleaseFeed::open(std::move(backends), {}, /*cursor=*/text);
 }
 
 bool run_batch_journal(std::string_view text) {

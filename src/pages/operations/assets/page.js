@@ -19,7 +19,7 @@ async function fetchSnapshot() {
     name,
     error: `${formatIdentifier(error.message.charAt(0))}${error.message.slice(1)}.`,
   });
-  const [{ nodes }, { links }, { tenants, counted_s: countedSeconds }, commands, transfers, selectedNode] =
+  const [{ nodes }, { links }, { tenants }, commands, transfers, selectedNode] =
     await Promise.all([
       callApi('v1/fleet/nodes'),
       callApi('v1/fleet/links'),
@@ -32,7 +32,6 @@ async function fetchSnapshot() {
   return {
     fleet: describeFleet(nodes, links),
     tenants,
-    countedSeconds,
     commands,
     transfers,
     selectedNode,
@@ -53,7 +52,7 @@ function drawConnectionState() {
 
 function drawPage() {
   if (!snapshot) return;
-  const { fleet, tenants, countedSeconds, commands, transfers, selectedNode, time } = snapshot;
+  const { fleet, tenants, commands, transfers, selectedNode, time } = snapshot;
   getElement('fleet').hidden = false;
   setContent(
     'setup',
@@ -67,7 +66,7 @@ function drawPage() {
   drawDownlinks();
   drawTenants(tenants, fleet);
   drawRollout(fleet);
-  drawEntitlements(tenants, countedSeconds, time);
+  drawUsage();
   drawTransfers(transfers, session.allowsCommands);
   drawCommands(commands, session.allowsCommands);
   drawConnectionState();
@@ -81,6 +80,7 @@ async function refreshPage() {
   if (!session || refreshError) session = await openSession();
   const previousNodeName = snapshot?.selectedNode?.name;
   snapshot = await fetchSnapshot();
+  refreshUsage();
   refreshError = null;
   recordDownlinks(snapshot.fleet);
   drawPage();

@@ -1,0 +1,57 @@
+#include "daemon/ground/maintenance_scheduler.hpp"
+
+#include <thread>
+
+#include "daemon/runtime/log.hpp"
+#include "operations/fleet_table.hpp"
+#include "releases/record_maintenance.hpp"
+
+namespace crossflow {
+namespace {
+
+/// The other ground nodes have reported by then.
+constexpr Duration kStartDelay = 30s;
+constexpr Duration kIndexInterval = 1min;
+constexpr Duration kCompactionInterval = 1h;
+constexpr Duration kRetryDelay = 10min;
+
+}  // namespace
+
+MaintenanceScheduler::MaintenanceScheduler(std::vector<std::string> stores, std::string node_name, TimePoint now)
+    : stores_(std::move(stores)),
+      node_name_(std::move(node_name)),
+      index_update_{"usage_index_failed", kIndexInterval, now + kStartDelay},
+      compaction_{"compaction_failed", kCompactionInterval, now + kStartDelay} {}
+
+void MaintenanceScheduler::poll(const FleetSnapshot& fleet) {
+  const NodeTelemetry* first_working_node = nullptr;
+  bool may_compact = true;
+  for (const NodeTelemetry& node : fleet.nodes) {
+    if (node.summary->role() != static_cast<std::uint32_t>(Role::Ground)) continue;
+    may_compact &= node.summary->reads_packed_records();
+    if (first_working_node == nullptr && fleet.time <= node.stale_time && !node.summary->is_store_down())
+      first_working_node = &node;
+  }
+  if (first_working_node == nullptr || first_working_node->name != node_name_) return;
+  poll_job(index_update_, std::bind_front(update_usage_index, stores_), fleet.time);
+  if (may_compact)
+    poll_job(compaction_, std::bind_front(compact_due_records, stores_, WallTime::clock::now()), fleet.time);
+}
+
+void MaintenanceScheduler::poll_job(PeriodicJob& job, std::function<Result<>()> run_job, TimePoint now) {
+  if (job.result.valid()) {
+    if (job.result.wait_for(0s) != std::future_status::ready) return;
+    if (const Result<> result = job.result.get(); !result) {
+      log_event(LogLevel::Error, job.failure_event, {{"error", result.error().message}});
+      job.due_time = now + kRetryDelay;
+    }
+  }
+  if (now < job.due_time) return;
+  job.due_time = now + job.interval;
+  // The destructor of a future from std::async() would wait.
+  std::packaged_task<Result<>()> task(std::move(run_job));
+  job.result = task.get_future();
+  std::thread(std::move(task)).detach();
+}
+
+}  // namespace crossflow

@@ -1,0 +1,40 @@
+// Schedules the maintenance of the stores' records.
+#pragma once
+
+#include <functional>
+#include <future>
+#include <vector>
+
+#include "base/error.hpp"
+#include "base/time.hpp"
+
+namespace crossflow {
+
+struct FleetSnapshot;
+
+/// Runs on the node's thread. It reads and writes on detached threads, so a store that hangs
+/// delays neither the node nor its exit.
+class MaintenanceScheduler {
+ public:
+  MaintenanceScheduler(std::vector<std::string> stores, std::string node_name, TimePoint now);
+
+  /// Call it every few seconds. Only the first ground node by name, of those with a working store, does the work.
+  void poll(const FleetSnapshot& fleet);
+
+ private:
+  struct PeriodicJob {
+    const char* failure_event;
+    Duration interval;
+    TimePoint due_time;
+    std::future<Result<>> result;
+  };
+
+  static void poll_job(PeriodicJob& job, std::function<Result<>()> run_job, TimePoint now);
+
+  const std::vector<std::string> stores_;
+  const std::string node_name_;
+  PeriodicJob index_update_;
+  PeriodicJob compaction_;
+};
+
+}  // namespace crossflow

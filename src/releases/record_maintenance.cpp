@@ -1,0 +1,37 @@
+#include "releases/record_maintenance.hpp"
+
+#include "base/timestamp.hpp"
+#include "crypto/secure_random.hpp"
+#include "releases/record_compaction.hpp"
+#include "releases/release_selection.hpp"
+#include "releases/time_options.hpp"
+#include "releases/usage_report.hpp"
+#include "storage/s3/s3_settings.hpp"
+#include "storage/store_backends/open_store.hpp"
+
+namespace crossflow {
+
+Result<> update_usage_index(const std::vector<std::string>& stores) {
+  // The empty period reads no totals.
+  ASSIGN_OR_RETURN(
+      const UsageReport report,
+      read_usage_report({.stores = stores, .prints_losses = false, .start_time = "0s", .min_usage_update_count = 1}));
+  return report.completeness;
+}
+
+Result<> compact_due_records(const std::vector<std::string>& stores, WallTime now) {
+  const ReleaseOptions options{.stores = stores};
+  ASSIGN_OR_RETURN(const Duration age, parse_age_option("--older-than", options.compaction_age));
+  for (const std::string& location : stores) {
+    if (location.starts_with(kS3Scheme)) continue;
+    RETURN_IF_ERROR(open_selected_store(options));
+    ASSIGN_OR_RETURN(const auto backend, open_store_backend(location, {.seed = draw_secure_seed()}));
+    ASSIGN_OR_RETURN(const WallTime first_time,
+                     backend->register_record("compaction/start", format_timestamp(now)).and_then(parse_timestamp));
+    if (!make_recency_test(now, kCompactionStartDelay)(first_time))
+      RETURN_IF_ERROR(compact_records(*backend, make_recency_test(now, age)));
+  }
+  return {};
+}
+
+}  // namespace crossflow
