@@ -76,6 +76,16 @@ def multiply_size(factor: float, transfer: Row) -> list[Row]:
     return [transfer | {"size_bytes": str(round(factor * int(transfer["size_bytes"])))}]
 
 
+def multiply_rates(factor: int, link: Row) -> list[Row]:
+    rates = {name: str(factor * float(rate)) for name, rate in link.items() if name.endswith("_mbps") and rate}
+    return [link | rates]
+
+
+def replace_rows(table: str, replace_row: Callable[[Row], list[Row]], directory: Path) -> None:
+    rows = [replaced for row in read_rows(directory / table) for replaced in replace_row(row)]
+    write_csv(directory / table, " ".join(rows[0]), [list(row.values()) for row in rows])
+
+
 def add_competing_files(directory: Path) -> None:
     """Adds a tenant with one 200 GB file, and 50 MB files that arrive at 4 Gbit/s, which is several times its share.
 
@@ -108,6 +118,16 @@ def kill_coordinators(directory: Path) -> None:
     write_csv(directory / "faults.csv", "at_s node action duration_s", faults)
 
 
+def make_tenfold_variant(profile: str) -> Variant:
+    """Multiplies the rates and the file sizes by 10. Unlike `--scale 10`, it keeps the nodes' default settings."""
+    return Variant(
+        profile,
+        replace_row=partial(multiply_rates, 10),
+        settings="backhaul_rate_mbps = 100_000\n",
+        edit_directory=partial(replace_rows, "transfers.csv", partial(multiply_size, 10)),
+    )
+
+
 VARIANTS = {
     "domains_of_15": Variant("saturated", "nodes.csv", partial(resize_domain, 15)),
     "domains_of_200": Variant("saturated", "nodes.csv", partial(resize_domain, 200)),
@@ -127,13 +147,14 @@ VARIANTS = {
     "steady_backlog": Variant("steady", edit_directory=add_backlog),
     "tenfold_bytes": Variant("saturated", "transfers.csv", partial(multiply_size, 10)),
     "fiftieth_bytes": Variant("saturated", "transfers.csv", partial(multiply_size, 0.02)),
+    "tenfold_steady": make_tenfold_variant("steady"),
+    "tenfold_saturated": make_tenfold_variant("saturated"),
 }
 
 
 def write_variant(directory: Path, variant: Variant, seed: int) -> None:
     write_scenario(directory, PROFILES[variant.profile], seed)
-    rows = [replaced for row in read_rows(directory / variant.table) for replaced in variant.replace_row(row)]
-    write_csv(directory / variant.table, " ".join(rows[0]), [list(row.values()) for row in rows])
+    replace_rows(variant.table, variant.replace_row, directory)
     with (directory / "scenario.toml").open("a") as settings:
         settings.write(variant.settings)
     variant.edit_directory(directory)
