@@ -16,6 +16,8 @@ constexpr std::size_t kMaxProbedStreams = 16;
 constexpr Duration kLeaseRenewalInterval = 10min;
 /// A file that has waited longer is part of a backlog. Redundancy would lengthen that by more than a fade costs.
 constexpr Duration kMaxProtectedAge = 300ms;
+/// An urgent file may also have waited for its first grant.
+constexpr Duration kMaxUrgentProtectedAge = 1s;
 
 }  // namespace
 
@@ -138,9 +140,9 @@ SymbolBatch OutgoingFile::take_batch(std::size_t max_symbol_count, TimePoint dea
 Protection OutgoingFile::select_protection(TimePoint now) const {
   const SenderSettings& settings = context_.settings;
   if (record_.size > settings.express_file_bytes) return Protection::None;
-  if (get_priority(record_) == Priority::Urgent) return Protection::Urgent;
-  const bool is_fresh = settings.wall_clock.to_wall_time(now) - record_.accept_time < kMaxProtectedAge;
-  return is_fresh ? Protection::Normal : Protection::None;
+  const Duration age = settings.wall_clock.to_wall_time(now) - record_.accept_time;
+  if (get_priority(record_) == Priority::Urgent && age < kMaxUrgentProtectedAge) return Protection::Urgent;
+  return age < kMaxProtectedAge ? Protection::Normal : Protection::None;
 }
 
 OptionalTime OutgoingFile::get_query_time() const {

@@ -77,7 +77,7 @@ void OutgoingStream::record_sent(const QueuedBatch& sent, TimePoint deadline, Ti
   send_time_ = now;
   is_stalled_ = false;
   const std::size_t count = sent.batch.get_symbol_count();
-  context_.repair_timeout.record_sent(count, now);
+  context_.repair_timeout.record_sent(tenant_, count, now);
   SenderCounters& counters = context_.counters;
   if (sent.kind == BatchKind::Repair) {
     counters.repair_symbols += count;
@@ -174,7 +174,7 @@ void OutgoingStream::queue_repairs(TimePoint store_query_time, TimePoint now) {
     }
     queue_deficit(index, BatchKind::Repair);
   }
-  context_.repair_timeout.record_speculative_repair(speculative_count, now);
+  context_.repair_timeout.record_speculative_repair(tenant_, speculative_count, now);
 }
 
 bool OutgoingStream::is_overdue(TimePoint deadline, bool is_loss_expected, TimePoint query_time, TimePoint now) const {
@@ -245,7 +245,7 @@ void OutgoingStream::set_rank(std::size_t index, std::size_t rank, NodeId ground
 }
 
 bool OutgoingStream::may_repair_early(TimePoint now) const {
-  return is_urgent_ && context_.repair_timeout.allows_early_repair(now);
+  return is_urgent_ && context_.repair_timeout.allows_early_repair(tenant_, now);
 }
 
 bool OutgoingStream::may_be_stored(TimePoint store_query_time) const {

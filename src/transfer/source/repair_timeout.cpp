@@ -29,21 +29,31 @@ Duration RepairTimeout::get_timeout(TimePoint now) const {
 }
 
 Duration RepairTimeout::get_congestion_margin(const std::string& tenant, TimePoint now) const {
-  const double allowance = kRepairAllowanceSymbols + kRepairAllowancePerSentSymbol * sent_symbols_.get_value(now);
+  const double allowance = kRepairAllowanceSymbols + kRepairAllowancePerSentSymbol * symbols_.sent.get_value(now);
   const auto backlog = backlog_start_times_.find(tenant);
   const Duration backlog_duration = backlog == backlog_start_times_.end() ? 0s : now - backlog->second;
-  return std::min(kMaxCongestionMargin, backlog_duration + from_seconds(repair_symbols_.get_value(now) / allowance));
+  return std::min(kMaxCongestionMargin, backlog_duration + from_seconds(symbols_.repaired.get_value(now) / allowance));
 }
 
-bool RepairTimeout::allows_early_repair(TimePoint now) const {
-  return now < early_repair_end_ ||
-         repair_symbols_.get_value(now) < kMaxEarlyRepairFraction * sent_symbols_.get_value(now);
+bool RepairTimeout::allows_early_repair(const std::string& tenant, TimePoint now) const {
+  const auto entry = flows_.find(tenant);
+  if (entry == flows_.end()) return false;
+  const auto& [symbols, early_repair_end] = entry->second;
+  return now < early_repair_end ||
+         symbols.repaired.get_value(now) < kMaxEarlyRepairFraction * symbols.sent.get_value(now);
 }
 
-void RepairTimeout::record_speculative_repair(std::size_t symbol_count, TimePoint now) {
-  if (symbol_count > 0 && now >= early_repair_end_ && allows_early_repair(now))
-    early_repair_end_ = now + kEarlyRepairDuration;
-  repair_symbols_.add_count(symbol_count, now);
+void RepairTimeout::record_sent(const std::string& tenant, std::size_t symbol_count, TimePoint now) {
+  symbols_.sent.add_count(symbol_count, now);
+  flows_[tenant].symbols.sent.add_count(symbol_count, now);
+}
+
+void RepairTimeout::record_speculative_repair(const std::string& tenant, std::size_t symbol_count, TimePoint now) {
+  Flow& flow = flows_[tenant];
+  if (symbol_count > 0 && now >= flow.early_repair_end && allows_early_repair(tenant, now))
+    flow.early_repair_end = now + kEarlyRepairDuration;
+  symbols_.repaired.add_count(symbol_count, now);
+  flow.symbols.repaired.add_count(symbol_count, now);
 }
 
 void RepairTimeout::add_sample(Duration lateness, TimePoint now) {

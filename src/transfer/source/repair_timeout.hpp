@@ -16,28 +16,36 @@ class RepairTimeout {
   /// Returns how much longer to wait if the timeout is the only evidence of loss. Samples arrive only after a queue has
   /// drained, so the margin follows two earlier signs of congestion: the flow's backlog, and many recent repairs.
   [[nodiscard]] Duration get_congestion_margin(const std::string& tenant, TimePoint now) const;
-  /// Returns whether recent repairs are few enough to risk another one before the timeout.
-  [[nodiscard]] bool allows_early_repair(TimePoint now) const;
+  /// Returns whether the recent repairs of `tenant` are few enough to risk another one before the timeout.
+  [[nodiscard]] bool allows_early_repair(const std::string& tenant, TimePoint now) const;
   [[nodiscard]] Duration get_lateness(TimePoint deadline, TimePoint now) const {
     return now - std::max(deadline, restart_time_);
   }
 
   /// A symbol that was still missing `lateness` after its deadline has arrived without a repair.
   void add_sample(Duration lateness, TimePoint now);
-  void record_sent(std::size_t symbol_count, TimePoint now) { sent_symbols_.add_count(symbol_count, now); }
-  void record_speculative_repair(std::size_t symbol_count, TimePoint now);
+  void record_sent(const std::string& tenant, std::size_t symbol_count, TimePoint now);
+  void record_speculative_repair(const std::string& tenant, std::size_t symbol_count, TimePoint now);
   /// `has_backlog` is true while the tenant's flow has unsent data.
   void set_backlog(const std::string& tenant, bool has_backlog, TimePoint now);
   /// Relays hold data while there is no path, so every timeout starts again once there is one.
   void restart(TimePoint now) { restart_time_ = now; }
 
  private:
+  struct RecentSymbols {
+    DecayingValue sent{20s};
+    DecayingValue repaired{20s};
+  };
+  struct Flow {
+    RecentSymbols symbols;
+    TimePoint early_repair_end;
+  };
+
   DecayingValue peak_lateness_seconds_{20s};
-  DecayingValue sent_symbols_{20s};
-  DecayingValue repair_symbols_{20s};
+  RecentSymbols symbols_;
+  std::map<std::string, Flow> flows_;                     ///< By tenant.
   std::map<std::string, TimePoint> backlog_start_times_;  ///< By tenant.
   TimePoint restart_time_;
-  TimePoint early_repair_end_;
 };
 
 }  // namespace crossflow

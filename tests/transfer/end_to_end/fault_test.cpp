@@ -3,6 +3,7 @@
 
 #include "testbed/baselines/baselines.hpp"
 #include "tests/transfer/transfer_network.hpp"
+#include "transfer/source/repair_timeout.hpp"
 
 namespace crossflow {
 namespace {
@@ -94,6 +95,30 @@ TEST(RepairTest, OnlyFreshOrUrgentSmallFilesRequestProtection) {
   EXPECT_EQ(get_last_protection(900'000, Priority::Normal), Protection::None);  // Its last batch waits for 0.8 s.
   EXPECT_EQ(get_last_protection(900'000, Priority::Urgent), Protection::Urgent);
   EXPECT_EQ(get_last_protection(1'100'000, Priority::Urgent), Protection::None);
+}
+
+TEST(RepairTest, BacklogOfUrgentFilesRequestsNoProtection) {
+  TransferNetwork network({.sender = {.express_file_bytes = 1'000'000}});
+  std::vector<Protection> protections;
+  network.batch_filter = [&](SymbolBatch& batch) {
+    protections.push_back(batch.protection);
+    return std::optional(0s);
+  };
+  for (const char* file_id : {"first", "second", "third"})
+    network.submit_file({.file_id = file_id, .size = 900'000, .priority = Priority::Urgent});
+  network.run_for(5s);
+  EXPECT_EQ(protections.front(), Protection::Urgent);
+  EXPECT_EQ(protections.back(), Protection::None);
+}
+
+TEST(RepairTest, EarlyRepairsAreLimitedByWhatTheirOwnTenantHasSent) {
+  RepairTimeout timeout;
+  const TimePoint now = TimePoint() + 1h;
+  timeout.record_sent("large", 10'000, now);
+  timeout.record_sent("small", 1000, now);
+  timeout.record_speculative_repair("small", 200, now);
+  EXPECT_FALSE(timeout.allows_early_repair("small", now + 2s));
+  EXPECT_TRUE(timeout.allows_early_repair("large", now + 2s));
 }
 
 class CodingModeTest : public testing::TestWithParam<std::tuple<CodingMode, bool>> {};
