@@ -31,6 +31,9 @@ constexpr double kFallenOddsRatio = 2;
 
 /// Enough to give the odds within an eighth.
 constexpr std::uint64_t kMinMeasuredGaps = 64;
+constexpr double kMaxLaserOdds = kMaxLaserLoss / (1 - kMaxLaserLoss);
+/// A degraded laser link may lose a third of its packets at random.
+constexpr double kMaxRandomLaserOdds = 0.5;
 
 bool is_random_loss(const LossSample& sample) {
   return sample.gap_count >= kMinMeasuredGaps && sample.has_independent_losses();
@@ -42,9 +45,22 @@ CongestionController::CongestionController(ByteCount packet_bytes, Duration poll
                                            TimePoint now)
     : packet_bytes_(packet_bytes),
       pacer_(poll_interval * 3 / 2, now),
-      is_bound_provisional_(is_backhaul),
+      is_backhaul_(is_backhaul),
       delivery_intervals_{{{now}, {now}}},
-      report_time_(now) {}
+      report_time_(now) {
+  reset_loss_bound();
+}
+
+void CongestionController::reset_loss_bound() {
+  if (!fallback_odds_) fallback_odds_ = std::max(max_channel_odds_, is_backhaul_ ? 0 : kMaxLaserOdds);
+  max_channel_odds_ = std::max(max_channel_odds_, is_backhaul_ ? kMaxLaserOdds : kMaxRandomLaserOdds);
+  channel_sample_ = excess_sample_ = {};
+}
+
+void CongestionController::end_provisional_bound(bool is_confirmed) {
+  const std::optional<double> odds = std::exchange(fallback_odds_, std::nullopt);
+  if (odds && !is_confirmed) max_channel_odds_ = std::min(max_channel_odds_, *odds);
+}
 
 double CongestionController::Window::get_packets() const {
   const double cubic_ratio = 1 + (1 - kDecreaseFactor) * std::pow(round_count / kRecoveryRounds - 1, 3);
@@ -72,12 +88,11 @@ void CongestionController::add_report(const Report& report, TimePoint now) {
   const bool has_lasting_queue = causes_long_queue && now >= *report.long_queue_start + kMinLongQueueDuration;
   if (report.previous_send_time > overflow_time_ && delivery_rate > to_rate(kMinWindowPackets / 2) &&
       (detect_overflow(report.sample) || has_lasting_queue)) {
-    if (std::exchange(is_bound_provisional_, false)) max_channel_odds_ = 0;
+    end_provisional_bound(/*is_confirmed=*/false);
     handle_overflow(report, delivery_rate, now);
     overflow_time_ = now;
-  } else if (is_bound_provisional_ && channel_sample_.gap_count >= kMinMeasuredGaps) {
-    is_bound_provisional_ = false;
-    if (!is_random_loss(channel_sample_) || report.has_standing_queue) max_channel_odds_ = 0;
+  } else if (channel_sample_.gap_count >= kMinMeasuredGaps) {
+    end_provisional_bound(is_random_loss(channel_sample_) && !report.has_standing_queue);
   }
   if (window_) pacer_.set_rate(to_rate(window_->get_packets()));
 }
@@ -103,17 +118,17 @@ bool CongestionController::detect_overflow(const LossSample& sample) {
 
 void CongestionController::handle_overflow(const Report& report, Rate delivery_rate, TimePoint now) {
   const LossSample sample = std::exchange(excess_sample_, {});
-  channel_sample_ = {};
+  const LossSample recent = std::exchange(channel_sample_, {});
   if (!window_) {
+    initial_odds_ = sample.get_odds();
     window_start_ = now;
     initial_delivery_rate_ = {};
   }
   if (now < window_start_ + kReactionTime) initial_delivery_rate_ = std::max(initial_delivery_rate_, delivery_rate);
 
   const Rate rate = window_ ? to_rate(window_->get_packets()) : std::max(report.link_rate, delivery_rate);
-  const bool is_halved =
-      window_ && (rate < initial_delivery_rate_ / 2 || window_->overflow_packets <= kMinWindowPackets);
-  if (!is_halved || report.has_standing_queue) {
+  const bool is_reduced = window_ && (rate < get_test_rate(recent) || window_->overflow_packets <= kMinWindowPackets);
+  if (!is_reduced || report.has_standing_queue) {
     measurement_.reset();
   } else if (!measurement_ || sample.get_odds() * kFallenOddsRatio < measurement_->sample.get_odds()) {
     measurement_ = {now, sample};
@@ -132,6 +147,14 @@ void CongestionController::handle_overflow(const Report& report, Rate delivery_r
       std::clamp(delivery_rate * (1 + max_channel_odds_ / 2), std::min(rate, report.link_rate) / 2, rate);
   window_ = {std::max(overflow_rate / to_rate(1), kMinWindowPackets),
              std::clamp(delivery_rate / overflow_rate, 1 - get_max_channel_loss(), 1.0)};
+}
+
+/// Returns the rate below which the loss since the last overflow, `recent`, may be the channel's.
+Rate CongestionController::get_test_rate(const LossSample& recent) const {
+  if (is_backhaul_) return initial_delivery_rate_ / 2;
+  // Bursts of loss that have fallen with the rate are overflow at least in part.
+  const bool has_fallen = recent.get_odds() * kFallenOddsRatio < initial_odds_;
+  return initial_delivery_rate_ / (has_fallen && !recent.has_independent_losses() ? 4 : 1);
 }
 
 std::optional<Rate> CongestionController::get_capacity() const {

@@ -9,11 +9,11 @@
 
 namespace crossflow {
 
-/// The highest loss of a working laser link, and the initial bound of every link.
+/// The highest loss of a working laser link.
 inline constexpr double kMaxLaserLoss = 0.1;
 
 /// Keeps an upper bound on the channel's own loss. Loss that significantly exceeds the bound is overflow, and reduces a
-/// window that then grows like CUBIC's. If halving the rate does not end the loss, the bound was wrong: it is raised
+/// window that then grows like CUBIC's. If lowering the rate does not end the loss, the bound was wrong: it is raised
 /// (journal/congestion-control.md). There is no window until the first overflow.
 class CongestionController {
  public:
@@ -28,10 +28,12 @@ class CongestionController {
     Rate link_rate;                 ///< Without this controller.
   };
 
-  /// `packet_bytes` is the size of a data packet. A backhaul is expected to lose nothing, so it keeps the
-  /// initial bound only if its first losses are random and occur without a queue. Otherwise its bound becomes 0.
+  /// `packet_bytes` is the size of a data packet. The initial bound is provisional: unless the first losses are
+  /// random and occur without a queue, it falls to kMaxLaserLoss, or to 0 on a backhaul.
   CongestionController(ByteCount packet_bytes, Duration poll_interval, bool is_backhaul, TimePoint now);
 
+  /// Makes the bound provisional again. Call after an outage, because a session can outlast its contact.
+  void reset_loss_bound();
   void add_report(const Report& report, TimePoint now);
   void record_send(ByteCount byte_count, TimePoint now) {
     if (window_) pacer_.record_send(byte_count, now);
@@ -51,7 +53,7 @@ class CongestionController {
 
     [[nodiscard]] double get_packets() const;
   };
-  /// The loss since the rate fell below half of initial_delivery_rate_.
+  /// The loss since the rate fell below get_test_rate().
   struct Measurement {
     TimePoint start;
     LossSample sample;
@@ -62,6 +64,8 @@ class CongestionController {
   };
 
   Rate measure_delivery_rate(const LossSample& sample, TimePoint now);
+  void end_provisional_bound(bool is_confirmed);
+  [[nodiscard]] Rate get_test_rate(const LossSample& recent) const;
   bool detect_overflow(const LossSample& sample);
   void handle_overflow(const Report& report, Rate delivery_rate, TimePoint now);
   [[nodiscard]] Duration get_round_time() const { return base_round_time_ + queueing_delay_; }
@@ -69,11 +73,13 @@ class CongestionController {
 
   ByteCount packet_bytes_;
   Pacer pacer_;
-  double max_channel_odds_ = kMaxLaserLoss / (1 - kMaxLaserLoss);
-  bool is_bound_provisional_;
+  bool is_backhaul_;
+  double max_channel_odds_ = 0;
+  std::optional<double> fallback_odds_;  // Set while the bound is provisional.
   std::optional<Window> window_;
   TimePoint window_start_;
   Rate initial_delivery_rate_;
+  double initial_odds_ = 0;
   std::optional<Measurement> measurement_;
   LossSample channel_sample_;                           // Since the last overflow.
   LossSample excess_sample_;                            // Since the loss was last within the bound.

@@ -177,6 +177,7 @@ void LinkSession::handle_feedback(const Feedback& feedback, bool is_current_epoc
 
 void LinkSession::update_estimates(const Feedback& feedback, TimePoint arrival, TimePoint now) {
   if (liveness_.is_overdue()) outage_packet_number_ = sealer_.get_last_number();
+  if (liveness_.is_overdue() && !is_backhaul_) congestion_->reset_loss_bound();
   const bool follows_outage = sent_packets_.get_acknowledged().number < outage_packet_number_;
   const TimePoint previous_send_time = sent_packets_.get_acknowledged().send_time;
   const SentPacket& packet = sent_packets_.acknowledge_packet(feedback.highest_packet_number);

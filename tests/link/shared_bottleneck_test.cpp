@@ -78,6 +78,7 @@ class SharedBottleneck {
   void add_link(LinkPairOptions options, int packed_count = 1) {
     options.settings.poll_interval = 1ms;
     options.seed = pairs_.size() + 1;
+    if (getenv("SD")) options.seed += 100 * atoi(getenv("SD"));  // TRACE
     LinkPair& pair = *pairs_.emplace_back(std::make_unique<LinkPair>(options));
     pair.sender.backlog_symbols = std::numeric_limits<std::size_t>::max();
     pair.forward.next_hop = [this, packed_count, delay = options.conditions.delay, index = 0, step = TimePoint(),
@@ -215,6 +216,31 @@ TEST(SharedBottleneckTest, FadesAreNotOverflow) {
   }
 }
 
+TEST(SharedBottleneckTest, LaserLinkWithHighRandomLossStartsAtItsFullRate) {
+  for (const double loss : {0.13, 0.16, 0.25}) {
+    LinkPair pair({.conditions = {30_mbps, 20ms, loss}});
+    ASSERT_TRUE(pair.run_until_usable());
+    EXPECT_GT(pair.measure_efficiency(20s), 0.94) << loss;
+  }
+}
+
+TEST(SharedBottleneckTest, LossInFadesThatDoesNotFallWithTheRateRaisesTheBound) {
+  LinkPair pair({.conditions = {40_mbps, 10ms, 0.18, 7ms}});
+  pair.measure_efficiency(40s);
+  EXPECT_GT(pair.measure_efficiency(60s), 0.94);
+}
+
+TEST(SharedBottleneckTest, HigherLossOfTheNextContactInOneSessionIsNotOverflow) {
+  LinkPair pair({.conditions = {100_mbps, 10ms, 0.005}});
+  const LinkConditions next_conditions{100_mbps, 20ms, 0.06};
+  pair.forward = ImpairedChannel(
+      {{kStartTime, kStartTime + 10s, 0, pair.options.conditions}, {kStartTime + 14s, kEndOfTime, 0, next_conditions}},
+      /*seed=*/1);
+  pair.measure_efficiency(15s);
+  pair.options.conditions = next_conditions;
+  EXPECT_GT(pair.measure_efficiency(3s), 0.9);
+}
+
 TEST(SharedBottleneckTest, LaserLinksOfSeveralNodesShareAnUplinkThatDropsPackedDatagrams) {
   constexpr int kLinkCount = 9;
   SharedBottleneck network({1000_mbps, 250'000});
@@ -224,6 +250,7 @@ TEST(SharedBottleneckTest, LaserLinksOfSeveralNodesShareAnUplinkThatDropsPackedD
   }
   network.run_for(5s);
   const Measurement result = network.run_for(20s);
+  printf("RES %f %f %f\n", result.overflow, result.min_link_goodput * 9, result.goodput);  // TRACE
   EXPECT_GT(result.goodput, 0.92);
   EXPECT_GT(result.min_link_goodput, 0.1 / kLinkCount);
   EXPECT_LT(result.overflow, 0.065);
