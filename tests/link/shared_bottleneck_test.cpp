@@ -78,7 +78,6 @@ class SharedBottleneck {
   void add_link(LinkPairOptions options, int packed_count = 1) {
     options.settings.poll_interval = 1ms;
     options.seed = pairs_.size() + 1;
-    if (getenv("SD")) options.seed += 100 * atoi(getenv("SD"));  // TRACE
     LinkPair& pair = *pairs_.emplace_back(std::make_unique<LinkPair>(options));
     pair.sender.backlog_symbols = std::numeric_limits<std::size_t>::max();
     pair.forward.next_hop = [this, packed_count, delay = options.conditions.delay, index = 0, step = TimePoint(),
@@ -231,14 +230,19 @@ TEST(SharedBottleneckTest, LossInFadesThatDoesNotFallWithTheRateRaisesTheBound) 
 }
 
 TEST(SharedBottleneckTest, HigherLossOfTheNextContactInOneSessionIsNotOverflow) {
-  LinkPair pair({.conditions = {100_mbps, 10ms, 0.005}});
-  const LinkConditions next_conditions{100_mbps, 20ms, 0.06};
-  pair.forward = ImpairedChannel(
-      {{kStartTime, kStartTime + 10s, 0, pair.options.conditions}, {kStartTime + 14s, kEndOfTime, 0, next_conditions}},
-      /*seed=*/1);
-  pair.measure_efficiency(15s);
-  pair.options.conditions = next_conditions;
-  EXPECT_GT(pair.measure_efficiency(3s), 0.9);
+  LinkPair pair({.conditions = {100_mbps, 10ms, 0.014}});
+  const LinkConditions next_conditions{100_mbps, 18ms, 0.06};
+  for (ImpairedChannel* channel : {&pair.forward, &pair.reverse}) {
+    *channel = ImpairedChannel({{kStartTime, kStartTime + 10s, 0, pair.options.conditions},
+                                {kStartTime + 14s, kEndOfTime, 0, next_conditions}},
+                               /*seed=*/1);
+  }
+  pair.measure_efficiency(14s);
+  for (int step = 0; step < 300; ++step) {
+    pair.run_step();
+    ASSERT_GT(pair.sender.get_status().capacity / 100_mbps, 0.8) << step;
+  }
+  EXPECT_EQ(pair.sender.get_counters().sessions_established, 1);
 }
 
 TEST(SharedBottleneckTest, LaserLinksOfSeveralNodesShareAnUplinkThatDropsPackedDatagrams) {
@@ -250,7 +254,6 @@ TEST(SharedBottleneckTest, LaserLinksOfSeveralNodesShareAnUplinkThatDropsPackedD
   }
   network.run_for(5s);
   const Measurement result = network.run_for(20s);
-  printf("RES %f %f %f\n", result.overflow, result.min_link_goodput * 9, result.goodput);  // TRACE
   EXPECT_GT(result.goodput, 0.92);
   EXPECT_GT(result.min_link_goodput, 0.1 / kLinkCount);
   EXPECT_LT(result.overflow, 0.065);
