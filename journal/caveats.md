@@ -35,7 +35,7 @@ no fix. Each was checked against the code, and has one of these verdicts:
 | Concurrent policy changes override each other | Fixed | Ground nodes order them by an exclusive create in the store, and the second fails | `test_store_orders_the_changes_of_ground_nodes_that_have_no_link` |
 | The same through a node without the store | Unavoidable | Two nodes that cannot communicate must both accept a change, or one must refuse every change. A refusal would block a revocation, and the higher quota that a store outage calls for. The command warns, and the overridden value stays visible | `test_policy_changes_with_a_warning_while_the_store_hangs`, `FleetPolicyTest.ConcurrentPublishersConvergeAndTheOverriddenValueStaysVisible` |
 | A revoked operator's plan stays in use | Unavoidable | A node cannot tell a plan from before the key's theft from one after it. If it dropped the first kind, or returned to an older plan, it would lose the contacts over which a new plan must arrive, and so would each neighbor that the revocation has not reached. The plan no longer spreads, any valid plan replaces it, and `keys revoke` asks for one | `RevocationTest.RevokedOperatorLosesItsSettingsAndPlanInAnyOrderOfArrival`, `test_revocation_of_the_signer_of_the_plan_asks_for_a_new_plan` |
-| The page computes latency from a sample | Remains | Telemetry is limited to 0.1% of a link, and the panel says that it covers the reported files. `usage` gives the latency of every file | `test_log_resumes_at_a_cursor_or_a_time_and_gives_the_usage` |
+| The page computes latency from a sample | Fixed | It shows the latency of every released file, as `usage` does | `test_delivered_bytes_and_latency_cover_every_file_of_a_period` |
 | `usage` relies on the satellites' clocks | Unavoidable | A file can wait through a power loss without a contact, and only that clock spans it. Counts and bytes do not depend on it | `test_log_resumes_at_a_cursor_or_a_time_and_gives_the_usage` |
 
 ## Losses
