@@ -61,7 +61,7 @@ void measure_relay(benchmark::State& state) {
       input.poll_transmit(now, first_hop.reverse);
       cpu_seconds += read_thread_cpu_seconds();
       first_hop.reverse.send_appended_datagrams(now);
-      second_hop.forward.send_appended_datagrams(now);
+      second_hop.forward.send_appended_datagrams(now, second_hop.options.settings.symbol_format.has_payload);
       second_hop.receiver.poll_link(second_hop.forward, second_hop.reverse, now);
       peak_symbols =
           std::max(peak_symbols, first_hop.receiver.received_symbols - forwarded_symbols +

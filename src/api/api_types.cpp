@@ -10,4 +10,10 @@ Result<> check_deliverable(const TransferStatus& status) {
                     to_string(status.state), status.failure_reason.empty() ? "" : ": ", status.failure_reason);
 }
 
+Result<TransferKey> parse_transfer_key(const std::string& text) {
+  const std::size_t separator = text.find('/');
+  if (separator != std::string::npos) return TransferKey{text.substr(0, separator), text.substr(separator + 1)};
+  return make_error(ErrorCode::InvalidArgument, "the transfer is {:?}; expected TENANT/FILE_ID", text);
+}
+
 }  // namespace crossflow

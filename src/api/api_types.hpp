@@ -30,6 +30,9 @@ constexpr bool is_retryable(ErrorCode code) { return code == ErrorCode::NoSpace 
 /// Fails, with the reason, if the transfer is being cancelled or has ended in any state but Acknowledged.
 Result<> check_deliverable(const TransferStatus& status);
 
+/// Splits TENANT/FILE_ID, and validates neither part.
+Result<TransferKey> parse_transfer_key(const std::string& text);
+
 struct TransferReport {
   TransferStatus status;
   std::string wait_reason;  ///< The name of a WaitReason; empty if the transfer is final, paused or newly accepted.

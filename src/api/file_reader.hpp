@@ -3,6 +3,8 @@
 
 #include <sys/stat.h>
 
+#include <functional>
+
 #include "base/content_reader.hpp"
 #include "base/posix.hpp"
 #include "base/time.hpp"
@@ -17,6 +19,23 @@ std::string get_descriptor_path(int descriptor);
 std::string format_file_version(const struct stat& status);
 /// Reads `contents` to their end.
 Result<Digest> hash_contents(ContentReader& contents);
+
+/// Calls `on_read` with the bytes of each read from `source`. Its error fails that read.
+class ObservedReader final : public ContentReader {
+ public:
+  ObservedReader(ContentReader& source, std::function<Result<>(ByteView)> on_read)
+      : source_(source), on_read_(std::move(on_read)) {}
+
+  Result<std::size_t> read_bytes(MutableByteView buffer) override {
+    ASSIGN_OR_RETURN(const std::size_t count, source_.read_bytes(buffer));
+    RETURN_IF_ERROR(on_read_(buffer.first(count)));
+    return count;
+  }
+
+ private:
+  ContentReader& source_;
+  std::function<Result<>(ByteView)> on_read_;
+};
 
 /// Changes when a file is written or replaced.
 struct FileVersion {

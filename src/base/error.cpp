@@ -6,29 +6,11 @@
 namespace crossflow {
 
 std::string_view to_string(ErrorCode code) {
-  switch (code) {
-    case ErrorCode::InvalidArgument:
-      return "invalid_argument";
-    case ErrorCode::NotFound:
-      return "not_found";
-    case ErrorCode::AlreadyExists:
-      return "already_exists";
-    case ErrorCode::Conflict:
-      return "conflict";
-    case ErrorCode::NoSpace:
-      return "no_space";
-    case ErrorCode::Unavailable:
-      return "unavailable";
-    case ErrorCode::Io:
-      return "io";
-    case ErrorCode::Corrupt:
-      return "corrupt";
-    case ErrorCode::Unauthenticated:
-      return "unauthenticated";
-    case ErrorCode::UnsupportedFormat:
-      return "unsupported_format";
-  }
-  std::abort();
+  constexpr std::string_view kNames[] = {
+      "invalid_argument", "not_found", "already_exists", "conflict",        "no_space",
+      "unavailable",      "io",        "corrupt",        "unauthenticated", "unsupported_format"};
+  static_assert(std::size(kNames) == static_cast<std::size_t>(ErrorCode::UnsupportedFormat) + 1);
+  return kNames[static_cast<std::size_t>(code)];
 }
 
 void abort_on_failed_check(const char* condition, const char* file, int line) {

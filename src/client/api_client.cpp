@@ -39,26 +39,21 @@ std::string make_submit_target(const SubmitRequest& request) {
 
 }  // namespace
 
-ApiClient::ApiClient(std::string socket_path, Duration timeout, OptionalTime deadline)
-    : http_(std::make_unique<HttpClient>(std::move(socket_path), timeout, deadline)) {}
-ApiClient::ApiClient(ApiClient&&) noexcept = default;
-ApiClient::~ApiClient() = default;
-
 Result<SubmitResponse> ApiClient::submit_file(const SubmitRequest& request, ContentReader& contents) {
-  return http_->stream_post(make_submit_target(request), contents, request.size).and_then(decode_submit_response);
+  return http_.stream_post(make_submit_target(request), contents, request.size).and_then(decode_submit_response);
 }
 
 Result<SubmitResponse> ApiClient::submit_descriptor(const SubmitRequest& request, const AttachedFile& file,
                                                     bool may_move) {
   std::string target = make_submit_target(request);
   add_parameter(target, "descriptor", may_move ? "move" : "copy");
-  return http_->post_file(target, file).and_then(decode_submit_response);
+  return http_.post_file(target, file).and_then(decode_submit_response);
 }
 
 Result<TransferReport> ApiClient::get_transfer(const TransferKey& key, Duration timeout) {
   std::string target = get_transfer_path(key);
   add_timeout_parameter(target, timeout);
-  return http_->send_get(target, timeout).and_then(decode_transfer_report);
+  return http_.send_get(target, timeout).and_then(decode_transfer_report);
 }
 
 Result<std::vector<TransferReport>> ApiClient::list_transfers(const TransferFilter& filter, const TransferPage& page) {
@@ -68,57 +63,52 @@ Result<std::vector<TransferReport>> ApiClient::list_transfers(const TransferFilt
   if (filter.state) add_parameter(target, "state", to_string(*filter.state));
   if (filter.product_id) add_parameter(target, "product", *filter.product_id);
   if (page.after) add_parameter(target, "after", page.after->tenant + '/' + page.after->file_id);
-  return http_->send_get(target).and_then(decode_transfer_reports);
+  return http_.send_get(target).and_then(decode_transfer_reports);
+}
+
+Result<std::vector<TransferReport>> ApiClient::list_all_transfers(const TransferFilter& filter) {
+  std::vector<TransferReport> reports;
+  for (TransferPage page{.max_count = kMaxPageSize};; page.after = reports.back().status.key) {
+    ASSIGN_OR_RETURN(std::vector<TransferReport> added, list_transfers(filter, page));
+    std::ranges::move(added, std::back_inserter(reports));
+    if (added.size() < page.max_count) return reports;
+  }
 }
 
 Result<EventPage> ApiClient::poll_events(const std::string& cursor, Duration timeout) {
   std::string target = "/v1/events";
   add_parameter(target, "cursor", cursor);
   add_timeout_parameter(target, timeout);
-  return http_->send_get(target, timeout).and_then(decode_event_page);
+  return http_.send_get(target, timeout).and_then(decode_event_page);
 }
 
 Result<std::string> ApiClient::read_content(const TransferKey& key, std::uint64_t offset, std::size_t length) {
-  return http_->send_get(fmt::format("{}/content?offset={}&length={}", get_transfer_path(key), offset, length));
+  return http_.send_get(fmt::format("{}/content?offset={}&length={}", get_transfer_path(key), offset, length));
 }
 
-Result<TransferReport> ApiClient::cancel_transfer(const TransferKey& key) {
-  return http_->send_post(get_transfer_path(key) + "/cancel").and_then(decode_transfer_report);
-}
-
-Result<TransferReport> ApiClient::discard_transfer(const TransferKey& key) {
-  return http_->send_post(get_transfer_path(key) + "/discard").and_then(decode_transfer_report);
-}
-
-Result<TransferReport> ApiClient::pause_transfer(const TransferKey& key) {
-  return http_->send_post(get_transfer_path(key) + "/pause").and_then(decode_transfer_report);
-}
-
-Result<TransferReport> ApiClient::resume_transfer(const TransferKey& key) {
-  return http_->send_post(get_transfer_path(key) + "/resume").and_then(decode_transfer_report);
+Result<TransferReport> ApiClient::change_transfer(const TransferKey& key, std::string_view change) {
+  return http_.send_post(fmt::format("{}/{}", get_transfer_path(key), change)).and_then(decode_transfer_report);
 }
 
 Result<TransferReport> ApiClient::set_priority(const TransferKey& key, Priority priority) {
-  std::string target = get_transfer_path(key) + "/priority";
-  add_parameter(target, "priority", to_string(priority));
-  return http_->send_post(target).and_then(decode_transfer_report);
+  return change_transfer(key, fmt::format("priority?priority={}", to_string(priority)));
 }
 
 Result<std::vector<std::string>> ApiClient::list_protected_paths() {
-  return http_->send_get("/v1/local-files/protected").and_then(decode_paths);
+  return http_.send_get("/v1/local-files/protected").and_then(decode_paths);
 }
 
 Result<WriterState> ApiClient::detect_writer(const FileReader& file) {
   std::string target = "/v1/local-files/writer";
   add_parameter(target, "path", file.resolve_path());
   add_parameter(target, "version", format_file_version(file.read_status()));
-  return http_->send_get(target).and_then(decode_writer_state);
+  return http_.send_get(target).and_then(decode_writer_state);
 }
 
-Result<NodeReport> ApiClient::get_node_report() { return http_->send_get("/v1/node").and_then(decode_node_report); }
+Result<NodeReport> ApiClient::get_node_report() { return http_.send_get("/v1/node").and_then(decode_node_report); }
 
 Result<> ApiClient::reload_configuration() {
-  RETURN_IF_ERROR(http_->send_post("/v1/reload"));
+  RETURN_IF_ERROR(http_.send_post("/v1/reload"));
   return {};
 }
 

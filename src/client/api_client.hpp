@@ -6,13 +6,12 @@
 
 #include "api/api_types.hpp"
 #include "api/read_lease.hpp"
+#include "client/http_client.hpp"
 #include "transfer/source/intake.hpp"
 
 namespace crossflow {
 
-struct AttachedFile;
 class FileReader;
-class HttpClient;
 struct NodeReport;
 
 /// Blocking, and for one thread at a time. It connects on first use, keeps the connection, and reconnects after the
@@ -23,9 +22,8 @@ class ApiClient {
 
   /// A call fails once the node has made no progress for `timeout`, in addition to the time of a long poll. After
   /// `deadline`, that time is two seconds, and once a call has exceeded it, all later calls fail at once.
-  explicit ApiClient(std::string socket_path, Duration timeout = kDefaultTimeout, OptionalTime deadline = std::nullopt);
-  ApiClient(ApiClient&&) noexcept;
-  ~ApiClient();
+  explicit ApiClient(std::string socket_path, Duration timeout = kDefaultTimeout, OptionalTime deadline = std::nullopt)
+      : http_(std::move(socket_path), timeout, deadline) {}
 
   /// Streams `contents`, and returns once the file is durable. NoSpace is a refusal; if request.size is set and above
   /// 64 KiB, `contents` has then not been read. After Unavailable the file may have been accepted: retry with the same
@@ -38,6 +36,7 @@ class ApiClient {
   /// Waits up to `timeout` for the transfer to become final, and returns its status in either case.
   Result<TransferReport> get_transfer(const TransferKey& key, Duration timeout = 0s);
   Result<std::vector<TransferReport>> list_transfers(const TransferFilter& filter, const TransferPage& page);
+  Result<std::vector<TransferReport>> list_all_transfers(const TransferFilter& filter);
   /// Returns the events after `cursor`, waiting up to `timeout` for the first. An empty cursor selects the start of the
   /// node's process, and "latest" the present.
   Result<EventPage> poll_events(const std::string& cursor, Duration timeout);
@@ -45,10 +44,8 @@ class ApiClient {
   /// Returns up to `length` bytes of the spooled copy of a Conflict or Failed transfer; none at the end of the file.
   Result<std::string> read_content(const TransferKey& key, std::uint64_t offset, std::size_t length);
 
-  Result<TransferReport> cancel_transfer(const TransferKey& key);
-  Result<TransferReport> discard_transfer(const TransferKey& key);
-  Result<TransferReport> pause_transfer(const TransferKey& key);
-  Result<TransferReport> resume_transfer(const TransferKey& key);
+  /// `change` is "cancel", "discard", "pause" or "resume".
+  Result<TransferReport> change_transfer(const TransferKey& key, std::string_view change);
   Result<TransferReport> set_priority(const TransferKey& key, Priority priority);
 
   /// Returns the satellite's own paths, for ProtectedFiles.
@@ -62,7 +59,7 @@ class ApiClient {
   Result<> reload_configuration();
 
  private:
-  std::unique_ptr<HttpClient> http_;
+  HttpClient http_;
 };
 
 }  // namespace crossflow

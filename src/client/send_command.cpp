@@ -53,22 +53,6 @@ Result<SubmitRequest> make_common_request(const std::string& tenant, const SendO
   return request;
 }
 
-class CountingReader final : public ContentReader {
- public:
-  CountingReader(ContentReader& source, std::function<void(std::size_t)> on_read)
-      : source_(source), on_read_(std::move(on_read)) {}
-
-  Result<std::size_t> read_bytes(MutableByteView buffer) override {
-    const Result<std::size_t> count = source_.read_bytes(buffer);
-    on_read_(count.value_or(0));
-    return count;
-  }
-
- private:
-  ContentReader& source_;
-  std::function<void(std::size_t)> on_read_;
-};
-
 struct OpenedFile {
   explicit OpenedFile(FileReader opened) : reader(std::move(opened)) {}
 
@@ -161,14 +145,10 @@ class SendCommand {
       return make_error(ErrorCode::InvalidArgument, "two files of the product have the same name");
     std::optional<std::uint64_t> file_count;
     const TransferFilter filter{.tenant = client_options_.tenant, .product_id = product_id};
-    for (TransferPage page;;) {
-      ASSIGN_OR_RETURN(const auto members,
-                       retry_request(is_persistent(), [&] { return client.list_transfers(filter, page); }));
-      if (members.empty()) break;
-      for (const TransferReport& member : members) names.insert(member.status.name);
-      file_count = members.back().status.product.file_count;
-      page.after = members.back().status.key;
-    }
+    ASSIGN_OR_RETURN(const auto members,
+                     retry_request(is_persistent(), [&] { return client.list_all_transfers(filter); }));
+    for (const TransferReport& member : members) names.insert(member.status.name);
+    if (!members.empty()) file_count = members.back().status.product.file_count;
     if (file_count && names.size() > *file_count) {
       return make_error(ErrorCode::Conflict, "product {} was declared with {} files, and these would make it {}",
                         product_id, *file_count, names.size());
@@ -302,7 +282,10 @@ class SendCommand {
       // A forwarded socket passes no descriptors.
       if (response || response.error().code != ErrorCode::InvalidArgument) return response;
     }
-    CountingReader contents(file.get_contents(), on_read);
+    ObservedReader contents(file.get_contents(), [&](ByteView bytes) {
+      on_read(bytes.size());
+      return Result<>();
+    });
     return client.submit_file(request, contents);
   }
 

@@ -34,8 +34,7 @@ Result<TransferKey> find_in_any_tenant(ApiClient& client, const std::string& fil
 /// transfer of another tenant.
 Result<TransferKey> resolve_key(ApiClient& client, TransferAction action, const std::string& tenant,
                                 const std::string& text) {
-  const std::size_t separator = text.find('/');
-  if (separator != std::string::npos) return TransferKey{text.substr(0, separator), text.substr(separator + 1)};
+  if (Result<TransferKey> key = parse_transfer_key(text)) return key;
   if (!tenant.empty()) return TransferKey{tenant, text};
   if (action == TransferAction::Show) return find_in_any_tenant(client, text);
   ASSIGN_OR_RETURN(const NodeReport report, client.get_node_report());
@@ -64,7 +63,7 @@ class TransferCommand {
     ASSIGN_OR_RETURN(const NodeReport node, client_.get_node_report());
     std::vector<TransferReport> reports;
     if (node.identity.role == Role::Satellite && !options_.describes_only_node) {
-      ASSIGN_OR_RETURN(reports, list_all_transfers(filter));
+      ASSIGN_OR_RETURN(reports, client_.list_all_transfers(filter));
     }
     if (client_options_.prints_json) {
       output_.print_text(encode_json(node, reports));
@@ -112,24 +111,15 @@ class TransferCommand {
   }
 
  private:
-  Result<std::vector<TransferReport>> list_all_transfers(const TransferFilter& filter) {
-    std::vector<TransferReport> reports;
-    for (TransferPage page{.max_count = kMaxPageSize};; page.after = reports.back().status.key) {
-      ASSIGN_OR_RETURN(std::vector<TransferReport> added, client_.list_transfers(filter, page));
-      std::ranges::move(added, std::back_inserter(reports));
-      if (added.size() < page.max_count) return reports;
-    }
-  }
-
   Result<TransferReport> apply_action(TransferAction action, const std::string& text) {
     ASSIGN_OR_RETURN(const TransferKey key, resolve_key(client_, action, client_options_.tenant, text));
     switch (action) {
       case TransferAction::Cancel:
-        return options_.discards ? client_.discard_transfer(key) : client_.cancel_transfer(key);
+        return client_.change_transfer(key, options_.discards ? "discard" : "cancel");
       case TransferAction::Pause:
-        return client_.pause_transfer(key);
+        return client_.change_transfer(key, "pause");
       case TransferAction::Resume:
-        return client_.resume_transfer(key);
+        return client_.change_transfer(key, "resume");
       case TransferAction::SetPriority:
         return parse_priority(options_.priority).and_then([&](Priority priority) {
           return client_.set_priority(key, priority);

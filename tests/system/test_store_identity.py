@@ -54,11 +54,11 @@ def test_station_avoids_new_ground_node_with_another_store(fleet: LocalFleet) ->
     assert "--create" in run_crossflow("store", "adopt", "--socket", new_node.socket_path, exit_code=6).stderr
 
 
-@pytest.mark.parametrize("witness", ["ground", "station", "source"])
-def test_any_node_remembers_enough_to_detect_a_restored_store(fleet: LocalFleet, witness: str) -> None:
+@pytest.mark.parametrize("intact_node", ["ground", "station", "source"])
+def test_any_node_remembers_enough_to_detect_a_restored_store(fleet: LocalFleet, intact_node: str) -> None:
     fleet.add_chain()
     fleet.start_nodes()
-    memory_path = fleet.directory / witness / "fleet/stores.1"
+    memory_path = fleet.directory / intact_node / "fleet/stores.1"
     wait_until(memory_path.exists)
     initial_memory = memory_path.read_bytes()
     backup_directory = shutil.copytree(fleet.store_directory, fleet.directory / "backup")
@@ -66,7 +66,7 @@ def test_any_node_remembers_enough_to_detect_a_restored_store(fleet: LocalFleet,
     wait_until(lambda: memory_path.read_bytes() != initial_memory)
     for name, node in fleet.nodes.items():
         node.stop(signal.SIGKILL)
-        if name != witness:
+        if name != intact_node:
             shutil.rmtree(fleet.directory / name / "fleet", ignore_errors=True)
     shutil.rmtree(fleet.store_directory)
     backup_directory.rename(fleet.store_directory)

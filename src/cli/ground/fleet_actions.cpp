@@ -113,12 +113,6 @@ Result<std::string> run_verified_command(CommandClient& client, const std::strin
                     node);
 }
 
-Result<FileKey> parse_transfer(const std::string& text) {
-  const std::size_t separator = text.find('/');
-  if (separator != std::string::npos) return FileKey{text.substr(0, separator), text.substr(separator + 1)};
-  return make_error(ErrorCode::InvalidArgument, "the transfer is \"{}\"; expected TENANT/FILE_ID", text);
-}
-
 Result<std::string> find_product_node(const FleetActionOptions& options, const FileKey& product) {
   if (!options.node.empty()) return options.node;
   const std::string target =
@@ -196,7 +190,7 @@ Result<> withdraw_command(const FleetActionOptions& options) {
 }
 
 Result<> change_remote_transfer(const std::string& change, const FleetActionOptions& options) {
-  ASSIGN_OR_RETURN(const FileKey key, parse_transfer(options.transfer));
+  ASSIGN_OR_RETURN(const FileKey key, parse_transfer_key(options.transfer));
   ASSIGN_OR_RETURN(commands::Command command, make_transfer_command(change, key, options.priority));
   if (options.selects_product) command.set_allocated_change_product(command.release_change_transfer());
   ASSIGN_OR_RETURN(const std::string node,
@@ -205,7 +199,7 @@ Result<> change_remote_transfer(const std::string& change, const FleetActionOpti
 }
 
 Result<> recover_remote_spool(const std::string& step, const FleetActionOptions& options) {
-  ASSIGN_OR_RETURN(const FileKey key, step == "resend" || step == "export" ? parse_transfer(options.transfer)
+  ASSIGN_OR_RETURN(const FileKey key, step == "resend" || step == "export" ? parse_transfer_key(options.transfer)
                                                                            : FileKey{options.tenant, options.name});
   commands::Command command;
   commands::RecoverSpool& request = *command.mutable_recover_spool();

@@ -1,7 +1,6 @@
 #include <nlohmann/json.hpp>
 
 #include "api/url_encoding.hpp"
-#include "base/field_parser.hpp"
 #include "cli/common/exit_code.hpp"
 #include "cli/ground/fleet_options.hpp"
 #include "cli/ground/ground_commands.hpp"
@@ -62,12 +61,10 @@ Result<std::string> adopt_stores(const StoreOptions& options) {
 
 Result<std::string> resolve_publications(const StoreOptions& options) {
   for (const std::string& file : options.files) {
-    std::string_view file_id = file;
-    const std::string_view tenant = take_field(file_id, '/');
-    if (file_id.empty()) return make_error(ErrorCode::InvalidArgument, "file is {:?}, expected TENANT/FILE_ID", file);
+    ASSIGN_OR_RETURN(const TransferKey key, parse_transfer_key(file));
     const std::string target =
-        fmt::format("/v1/stores/resolve?tenant={}&file_id={}&outcome={}", encode_url_component(tenant),
-                    encode_url_component(file_id), options.outcome);
+        fmt::format("/v1/stores/resolve?tenant={}&file_id={}&outcome={}", encode_url_component(key.tenant),
+                    encode_url_component(key.file_id), options.outcome);
     ASSIGN_OR_RETURN(const std::string response, HttpClient(options.fleet.socket_path, kTimeout).send_post(target));
     fmt::print("{}", options.fleet.prints_json ? response : fmt::format("Resolved {} as {}\n", file, options.outcome));
   }

@@ -16,21 +16,6 @@ namespace {
 
 constexpr std::size_t kMaxDirectoryFileCount = 10'000;
 
-/// Ends a long read when the node stops.
-class InterruptibleReader final : public ContentReader {
- public:
-  InterruptibleReader(ContentReader& reader, const TaskQueue& tasks) : reader_(reader), tasks_(tasks) {}
-
-  Result<std::size_t> read_bytes(MutableByteView buffer) override {
-    if (tasks_.is_closed()) return make_error(ErrorCode::Unavailable, "the node is shutting down");
-    return reader_.read_bytes(buffer);
-  }
-
- private:
-  ContentReader& reader_;
-  const TaskQueue& tasks_;
-};
-
 std::string describe_transfer(const TransferStatus& status) {
   return fmt::format("{}/{} is {}, priority {}", status.key.tenant, status.key.file_id, to_string(status.state),
                      to_string(status.priority));
@@ -100,7 +85,9 @@ Result<std::string> send_file(const CommandResources& resources, const std::stri
   RETURN_IF_ERROR(resources.transfers.match_failed_transfer(submission));
   GuardedFile guarded_file(file, [] { return WriterState::Unknown; });
   RETURN_IF_ERROR(guarded_file.check_finished());
-  InterruptibleReader contents(guarded_file, resources.tasks);
+  ObservedReader contents(guarded_file, [&](ByteView /*bytes*/) {
+    return resources.tasks.is_closed() ? make_error(ErrorCode::Unavailable, "the node is shutting down") : Result<>();
+  });
   ASSIGN_OR_RETURN(const SubmitResponse response, resources.transfers.submit_file(submission, contents));
   return describe_transfer(response.status);
 }

@@ -120,8 +120,8 @@ void PortSet::handle_tunnel_reply(const RoutedMessage& reply, TimePoint now) {
     ports_[port].link.handle_datagram(reply.reply_payload, now, now);
 }
 
-std::optional<TerminalId> PortSet::get_heard_terminal(PortIndex port, TimePoint now) const {
-  return ports_[port].tunnel_sink ? ports_[port].tunnel_sink->get_heard_terminal(now) : std::nullopt;
+std::optional<TerminalId> PortSet::get_detected_terminal(PortIndex port, TimePoint now) const {
+  return ports_[port].tunnel_sink ? ports_[port].tunnel_sink->get_detected_terminal(now) : std::nullopt;
 }
 
 void PortSet::update_links(TimePoint now) {

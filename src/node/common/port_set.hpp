@@ -50,7 +50,7 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
   bool accept_tunnel_request(const RoutedMessage& request, TimePoint now);
   /// Takes a reply at the end of its route. Call it only from PortObserver::on_message().
   void handle_tunnel_reply(const RoutedMessage& reply, TimePoint now);
-  [[nodiscard]] std::optional<TerminalId> get_heard_terminal(PortIndex port, TimePoint now) const;
+  [[nodiscard]] std::optional<TerminalId> get_detected_terminal(PortIndex port, TimePoint now) const;
 
   bool send_fleet_message(PortIndex port, Bytes message, TimePoint now) override;
   [[nodiscard]] std::size_t get_queued_fleet_bytes(PortIndex port) const override;

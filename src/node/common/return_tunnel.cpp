@@ -38,12 +38,12 @@ void TunnelSink::handle_beacon(ByteView datagram, TimePoint now) {
   beacon_time_ = now;
 }
 
-std::optional<TerminalId> TunnelSink::get_heard_terminal(TimePoint now) const {
+std::optional<TerminalId> TunnelSink::get_detected_terminal(TimePoint now) const {
   return now < beacon_time_ + kTunnelTimeout ? std::optional(terminal_) : std::nullopt;
 }
 
 bool TunnelSink::accept_request(const RoutedMessage& request, TimePoint now) {
-  if (get_heard_terminal(now) != make_terminal_id(request.route.source, *request.tunnel_port)) return false;
+  if (get_detected_terminal(now) != make_terminal_id(request.route.source, *request.tunnel_port)) return false;
   route_ = request.route;
   route_time_ = now;
   return true;

@@ -45,7 +45,7 @@ class TunnelSink final : public DatagramSink {
  public:
   /// A beacon of another terminal takes effect once the current one has not been heard for a while.
   void handle_beacon(ByteView datagram, TimePoint now);
-  [[nodiscard]] std::optional<TerminalId> get_heard_terminal(TimePoint now) const;
+  [[nodiscard]] std::optional<TerminalId> get_detected_terminal(TimePoint now) const;
   /// Takes the route of `request` if it is for the heard terminal, and returns whether it is.
   bool accept_request(const RoutedMessage& request, TimePoint now);
   [[nodiscard]] Rate get_rate() const;

@@ -22,7 +22,7 @@ void StationReporter::poll(TimePoint now) {
   backhaul::Message message;
   backhaul::StationReport& report = *message.mutable_station_report();
   for (PortIndex port = 0; port < ports_.size(); ++port) {
-    if (const auto terminal = ports_.get_heard_terminal(port, now)) report.add_detected_terminals(*terminal);
+    if (const auto terminal = ports_.get_detected_terminal(port, now)) report.add_detected_terminals(*terminal);
     const LinkStatus& status = ports_.get_status(port);
     if (selector_.is_selectable(port) && !status.is_silent) report.add_ground_nodes(status.peer->id);
   }

@@ -2,6 +2,7 @@
 
 #include <sstream>
 
+#include "api/file_reader.hpp"
 #include "authority/key_directory.hpp"
 #include "base/json_text.hpp"
 #include "crypto/sha256.hpp"
@@ -14,22 +15,6 @@
 namespace crossflow {
 namespace {
 
-class HashingReader final : public ContentReader {
- public:
-  explicit HashingReader(ContentReader& contents) : contents_(contents) {}
-
-  Result<std::size_t> read_bytes(MutableByteView buffer) override {
-    ASSIGN_OR_RETURN(const std::size_t size, contents_.read_bytes(buffer));
-    hash_.update(buffer.first(size));
-    return size;
-  }
-  Digest finish_hash() { return hash_.finish(); }
-
- private:
-  ContentReader& contents_;
-  Sha256 hash_;
-};
-
 /// Passes the body to the ground node. The signed hash is computed here, so that node cannot substitute other contents.
 Result<commands::Command> stage_upload(const HttpRequest& request, CommandClient& client) {
   if (!request.body_bytes) return make_error(ErrorCode::InvalidArgument, "an upload needs a Content-Length");
@@ -40,9 +25,13 @@ Result<commands::Command> stage_upload(const HttpRequest& request, CommandClient
   upload.set_may_replace(request.find_parameter("replace") == "true");
   upload.set_sha256(to_field(Digest()));
   RETURN_IF_ERROR(validate_upload(upload));
-  HashingReader contents(request.body);
+  Sha256 hash;
+  ObservedReader contents(request.body, [&](ByteView bytes) {
+    hash.update(bytes);
+    return Result<>();
+  });
   RETURN_IF_ERROR(client.get_http_client().stream_post("/v1/fleet/uploads", contents, upload.size()));
-  upload.set_sha256(to_field(contents.finish_hash()));
+  upload.set_sha256(to_field(hash.finish()));
   return command;
 }
 

@@ -15,7 +15,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// The launcher keeps two or more API connections per node, and libcurl needs three descriptors for each.
+/// The launcher keeps two or more API connections per node, and opens further ones for concurrent submissions.
 Result<> reserve_descriptors(std::size_t node_count) {
   const rlim_t required_count = 12 * node_count + 256;
   rlimit limit{};

@@ -5,21 +5,6 @@
 #include "text/text_file.hpp"
 
 namespace crossflow {
-namespace {
-
-Result<std::vector<TransferStatus>> list_user_transfers(const Scenario& scenario, ApiClient& client) {
-  std::vector<TransferStatus> statuses;
-  for (TransferPage page;;) {
-    ASSIGN_OR_RETURN(const std::vector<TransferReport> reports, client.list_transfers({}, page));
-    for (const TransferReport& report : reports) {
-      if (!scenario.find_row(report.status.key.tenant, report.status.key.file_id)) statuses.push_back(report.status);
-    }
-    if (reports.size() < page.max_count) return statuses;
-    page.after = reports.back().status.key;
-  }
-}
-
-}  // namespace
 
 void UserFileTracker::start_polling() {
   if (!context_.options.keeps_running) return;
@@ -43,15 +28,17 @@ void UserFileTracker::poll_satellite(NodeIndex node) {
   if (!context_.deployment.is_local(node)) return;
   is_polling_[node] = true;
   ++pending_count_;
-  const auto store_statuses = [this, node](const Result<std::vector<TransferStatus>>& statuses) {
+  const auto store_statuses = [this, node](const Result<std::vector<TransferReport>>& reports) {
     is_polling_[node] = false;
     --pending_count_;
-    if (!statuses) return;  // The node is down, and the next poll repeats the request.
+    if (!reports) return;  // The node is down, and the next poll repeats the request.
     const std::lock_guard lock(mutex_);
-    for (const TransferStatus& status : *statuses)
-      files_[{context_.scenario.nodes[node].name, status.key}].status = status;
+    for (const auto& [status, wait_reason] : *reports) {
+      if (!context_.scenario.find_row(status.key.tenant, status.key.file_id))
+        files_[{context_.scenario.nodes[node].name, status.key}].status = status;
+    }
   };
-  clients_.call_node(node, std::bind_front(list_user_transfers, std::cref(context_.scenario)), store_statuses);
+  clients_.call_node(node, [](ApiClient& client) { return client.list_all_transfers({}); }, store_statuses);
 }
 
 void UserFileTracker::record_decode(const DecodedRange& range, double time_s) {

@@ -53,7 +53,6 @@ class SegmentQueue {
   Job start_job(TimePoint now);
   void finish_job(const Job& job);
 
-  [[nodiscard]] std::size_t get_job_count() const { return regular_job_count_ + reserved_job_count_; }
   /// True if no task waits and no job runs.
   [[nodiscard]] bool is_idle() const { return tenants_.empty(); }
 
