@@ -26,6 +26,25 @@ The properties are false as first stated. One more link can connect a competitor
 other files, and under churn a file that is a moment late waits for a whole outage. So they compare probe files on
 static links.
 
+## The limits of a random fleet
+
+These keep the costs that the ideal protocol omits small. A *setup time* is three path delays.
+
+| Limit | Derivation |
+| --- | --- |
+| A link carries at least 85 packets a second | Feedback of 64 bytes every 50 ms then takes 1% of it |
+| A crosslink has at least 12.8 kbit/s for each satellite of the fleet | Demand and link state of 16 bytes a second for each satellite then take 1% of it |
+| An uplink has at least 0.25 Mbit/s, and 0.5% of its downlink | That carries 64 bytes of feedback for every ninth packet |
+| A tenant's files average at least 32 kB | A name, a hash and the header of a short last packet take about 200 bytes, or 0.6% |
+| Loss times the mean fade is at most 2 ms | The fraction lost in 60 s then has a standard deviation of sqrt(2 x 2 ms / 60 s), or 0.8% |
+| A link that re-pairs lasts at least 25 setup times, and 50 on average | Starting to use it takes one path delay and one handshake, about 1% of its life |
+| A relay buffer holds four round trips at the relayed rate, and at least 4 MiB | A relay keeps each packet for one round trip, and offers credit for one more. A loss doubles both |
+| A chain or a ring has at most 50 satellites | Every path stays far below the limit of 200 hops |
+
+A fleet of up to 64 satellites also compares two runs that differ in one detail. An idle tenant, scaled weights or one more byte
+per file may change the share ratio by 0.05, and a tenant's bytes by 5% plus one second of its share. An extra link, urgent
+priority or the extra byte may make six probe files take at most 1.5 times as long, plus 1 s.
+
 ## The price control on seeds 1 to 1,000
 
 309 fleets pass. This is the protocol of commit 1402ec3, with infinitely fast storage.

@@ -1,4 +1,4 @@
-// The sizes, rates and delays of a random fleet. docs/testbed.md derives each limit.
+// The sizes, rates and delays of a random fleet. journal/random-fleets.md derives each limit.
 #pragma once
 
 #include <optional>

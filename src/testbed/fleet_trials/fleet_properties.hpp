@@ -1,4 +1,4 @@
-// Pairs of scenarios that differ in one detail, and what must hold between their runs (docs/testbed.md).
+// Pairs of scenarios that differ in one detail, and what must hold between their runs (journal/random-fleets.md).
 #pragma once
 
 #include "testbed/fleet_trials/random_fleet.hpp"
