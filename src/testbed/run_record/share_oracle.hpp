@@ -1,4 +1,4 @@
-// The exact weighted Nash bargaining solution. It shares no logic with the nodes' solver, which it judges.
+// The exact weighted Nash bargaining solution. It shares only the minimum cut with the nodes' solver, which it judges.
 #pragma once
 
 #include <span>
