@@ -77,7 +77,47 @@ queue. Each has 10 to 80 lines, and a common one would change the random draws o
 | The timeout of `upload_receiver` | An estimator that also decays, not a schedule |
 | The hold-down of `distance_vector` | Counts round trips, whose length changes |
 
+## A second review
+
+A reader who had not written the code found every mechanism from `docs/architecture.md`, and compared each with the code. These remain on purpose:
+
+| Remainder | Reason |
+| --- | --- |
+| `StoreSupervisor` beside `StoreMonitor` | Only the monitor judges whether a store works. The supervisor decides whether it is the fleet's store, which no probe can tell |
+| `DeliveryStore::is_remote()` | The release protocol does not ask it. It selects only the job limits and the probe interval |
+| `NotFound` from `complete_upload`, `list_segments` and `read_manifest` | Writes and publications return typed outcomes. In these three the code has one meaning, that the staged content is gone or incomplete, and any of their system calls can report that. A typed outcome would need a conversion after each call |
+| Two records of the spool's ID | The spool and the state directory can each be a mount point ([five years](five-years-untouched.md#one-volume-identity)) |
+| Format 1 in `spool_format_1` and `store_format_1.hpp` | One is flight code and the other ground code. The store is not migrated: attempts that 0.1.0 started finish under its rules, which the header's predicates select |
+| *Delivery* | As a noun it means getting a file to its tenant: into the delivery store, and from there by tenant delivery. Both names are in documented commands. `delivery_rate` is congestion control's own term, and a layer still *delivers* a message to the one above |
+| The directory `elections/` | It is a stored format. The code calls it a registration |
+
 ## Size
 
-The review's savings assumed that the old protocols could go. The changes above add about 175 lines to `src`, most of them the cache, so they do not bring it back to the size of 1357db8. A search for functions and
-constants without a caller found two accessors. No run of six identical lines occurs twice in `src`.
+The source does not return to the 81,156 lines of 1357db8. The review's savings assumed that the old protocols could go, and the fixes since then
+needed new mechanisms. Net lines in `src`, by `git log --numstat 1357db8..3aa9bd5 -- src`:
+
+| Issue | Change | Lines |
+| --- | --- | ---: |
+| 21 | A confirmed command is data: the command log, cancellations in the ledger, ordered policy changes, recovery from the ground | +2,557 |
+| 21 | One source of truth for releases: the release log, and tenant delivery that checks its stores | +2,144 |
+| 21 | Five years untouched: reservations, record packs and the usage index | +1,521 |
+| 21 | The ground computes the hash that it signs; no guess that a file is finished | +622 |
+| 21 | Fault simulation of the log and of tenant delivery | +469 |
+| 21 in part | Wrong or missing answers of the operations page and the report | +810 |
+| 22 | The prices are deleted; solver versions, splits and merges | -3,134 |
+| 23 | Congestion control and cheaper bytes | +385 |
+| 24 | The chunk cache, the split of the store, shared helpers and injected baselines | +410 |
+| | All smaller commits | +306 |
+| | Total, to 87,246 | +6,090 |
+
+Searches for more to remove found little:
+
+| Search | Result |
+| --- | --- |
+| Functions and members that nothing reads | Four accessors, now removed. `make_fixed_credentials` and six helpers of `virtual_fleet` serve only tests |
+| Runs of four identical lines | 11 pairs of places in 1,112 files |
+| Reading about 22,000 lines, mostly of the client, commands, importers, emulator and scoring, for logic that exists twice | Reader decorators, paging loops and key parsers: 82 lines |
+| Hand-written code that a library could replace | `JsonWriter`, the HTTP client's exchange and the TOML depth check each exist because the library was too slow, cannot pass descriptors or recurses without a limit. Three time parsers differ in what they accept, and one reads signed records |
+
+At that yield, 0.4%, the rest of the source holds about 250 more. Only dropping features would close the gap, such as the plan importer (1,000 lines),
+the baselines (570), the report (1,850) or the operations page (1,350).
