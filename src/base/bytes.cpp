@@ -6,8 +6,8 @@
 namespace crossflow {
 
 std::string to_hex(ByteView bytes) {
-  std::string text;
-  boost::algorithm::hex_lower(bytes.begin(), bytes.end(), std::back_inserter(text));
+  std::string text(2 * bytes.size(), '\0');
+  boost::algorithm::hex_lower(bytes.begin(), bytes.end(), text.data());
   return text;
 }
 

@@ -4,6 +4,7 @@
 #include <set>
 #include <tuple>
 
+#include "storage/file_system/group_sync.hpp"
 #include "storage/store_backends/directory_publisher.hpp"
 #include "storage/store_backends/early_read_back.hpp"
 #include "storage/store_backends/open_store.hpp"
@@ -15,12 +16,20 @@ namespace {
 
 /// Bounds the open descriptors of a batch.
 constexpr std::size_t kMaxOpenFileCount = 64;
+/// A group sync can wait for other programs' data, so a few files, which may be urgent, are synced separately.
+constexpr std::size_t kMaxSeparateSyncCount = 8;
 
-/// Calls `write_file(index)` for each item and syncs the file that it returns, if any. Writeback starts for many files
-/// before the first sync, so that the device sees one burst instead of one round trip per file.
-BatchResults write_and_sync_files(std::size_t item_count, const auto& write_file) {
-  std::vector<Result<std::unique_ptr<File>>> files;
+/// Calls `write_file(index)` for each item and syncs the file that it returns, if any. Without `group_sync`, writeback
+/// starts for many files before the first sync, so that the device sees one burst instead of one round trip per file.
+BatchResults write_and_sync_files(std::size_t item_count, GroupSync* group_sync, const auto& write_file) {
   BatchResults results(item_count);
+  if (group_sync != nullptr) {
+    results.apply_step([&](std::size_t index) { return write_file(index).map([](auto&&) {}); });
+    Result<> sync_result = group_sync->sync_changes();
+    results.apply_step([&](std::size_t /*index*/) { return sync_result; });
+    return results;
+  }
+  std::vector<Result<std::unique_ptr<File>>> files;
   results.apply_step([&](std::size_t index) -> Result<> {
     if (index == files.size()) {
       while (files.size() < std::min(item_count, index + kMaxOpenFileCount)) files.push_back(write_file(files.size()));
@@ -49,8 +58,15 @@ class DirectoryBackend final : public StoreBackend {
     const auto repeats_text = [&](std::size_t index) {
       return index > 0 && !records[index].text.empty() && records[index].text == records[index - 1].text;
     };
+    std::vector<std::size_t> source_indices(records.size());
+    std::size_t file_count = 0;
+    for (std::size_t index = 0; index < records.size(); ++index) {
+      source_indices[index] = repeats_text(index) ? source_indices[index - 1] : index;
+      if (!repeats_text(index)) ++file_count;
+    }
+    const auto group_sync = start_batch_sync(kTemporaryArea, file_count);
     BatchResults results =
-        write_and_sync_files(records.size(), [&](std::size_t index) -> Result<std::unique_ptr<File>> {
+        write_and_sync_files(records.size(), group_sync.get(), [&](std::size_t index) -> Result<std::unique_ptr<File>> {
           const StoreRecord& record = records[index];
           RETURN_IF_ERROR(create_parent_directories(record.key));
           if (record.text.empty() || repeats_text(index)) return nullptr;
@@ -61,9 +77,6 @@ class DirectoryBackend final : public StoreBackend {
           RETURN_IF_ERROR(file->write_bytes(0, as_byte_view(record.text)));
           return file;
         });
-    std::vector<std::size_t> source_indices(records.size());
-    for (std::size_t index = 0; index < records.size(); ++index)
-      source_indices[index] = repeats_text(index) ? source_indices[index - 1] : index;
     results.apply_step([&](std::size_t index) { return results[source_indices[index]]; });
     results.apply_step([&](std::size_t index) -> Result<> {
       const std::string path = get_path(records[index].key);
@@ -153,15 +166,23 @@ class DirectoryBackend final : public StoreBackend {
 
   BatchResults stage_files(std::span<const Attempt> attempts, std::span<const WholeFile* const> files,
                            std::span<ChangeTime> verified_change_times) override {
-    BatchResults results = write_and_sync_files(files.size(), [&](std::size_t index) -> Result<std::unique_ptr<File>> {
-      const WholeFile& input = *files[index];
-      ASSIGN_OR_RETURN(auto file, create_staged_file(attempts[index], input.release.name));
-      RETURN_IF_ERROR(content_handler_.write_file(*file, input.content, input.release.size));
-      return file;
-    });
+    // Two tenants' directories can be on different volumes.
+    const std::string& tenant = attempts.front().file.tenant;
+    const bool has_one_tenant =
+        std::ranges::all_of(attempts, [&](const Attempt& attempt) { return attempt.file.tenant == tenant; });
+    const auto group_sync =
+        has_one_tenant ? start_batch_sync(fmt::format("{}/{}", kStagingArea, tenant), files.size()) : nullptr;
+    BatchResults results =
+        write_and_sync_files(files.size(), group_sync.get(), [&](std::size_t index) -> Result<std::unique_ptr<File>> {
+          const WholeFile& input = *files[index];
+          ASSIGN_OR_RETURN(auto file, create_staged_file(attempts[index], input.release.name));
+          RETURN_IF_ERROR(content_handler_.write_file(*file, input.content, input.release.size));
+          return file;
+        });
     DirectoryMemo synced;
-    results.apply_step(
-        [&](std::size_t index) { return sync_staged_path(synced, attempts[index], files[index]->release.name); });
+    results.apply_step([&](std::size_t index) {
+      return group_sync ? Result<>() : sync_staged_path(synced, attempts[index], files[index]->release.name);
+    });
     results.apply_step([&](std::size_t index) {
       return read_back_file(attempts[index], *files[index], verified_change_times[index]);
     });
@@ -327,6 +348,10 @@ class DirectoryBackend final : public StoreBackend {
     std::erase_if(permanent_directories_, [&](const std::string& path) {
       return !path.starts_with(get_path(kLedgerArea)) || path == get_path(kIntentDirectory);
     });
+  }
+
+  std::unique_ptr<GroupSync> start_batch_sync(std::string_view directory, std::size_t file_count) {
+    return file_count > kMaxSeparateSyncCount ? start_group_sync(file_system_, get_path(directory)) : nullptr;
   }
 
   Result<> sync_parent(DirectoryMemo& synced, const std::string& path) {

@@ -72,6 +72,7 @@ void DiskState::sync_directory(Inode& directory) {
 
 void DiskState::mark_dirty(const InodePointer& file, std::uint64_t begin, std::uint64_t end) {
   ++file->change_time;
+  file->last_write_number = ++write_count;
   if (file->dirty_ranges.empty()) unsynced_files.emplace(file->number, file);
   if (!file->dirty_ranges.empty() && file->dirty_ranges.back().second == begin) {
     file->dirty_ranges.back().second = end;

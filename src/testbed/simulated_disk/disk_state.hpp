@@ -20,7 +20,8 @@ struct Inode {
 
   ExtentMap content;
   std::uint64_t size = 0;
-  ChangeTime change_time = 0;  ///< Counts the writes.
+  ChangeTime change_time = 0;           ///< Counts the writes.
+  std::uint64_t last_write_number = 0;  ///< DiskState::write_count after the last write.
   ExtentMap durable_content;
   std::uint64_t durable_size = 0;
   std::vector<std::pair<std::uint64_t, std::uint64_t>> dirty_ranges;  ///< Begin and end.
@@ -60,6 +61,7 @@ struct DiskState {
 
   Random random;
   std::uint64_t next_number = 0;
+  std::uint64_t write_count = 0;
   InodePointer root;
   std::uint64_t power_loss_count = 0;
   DiskFaults faults;

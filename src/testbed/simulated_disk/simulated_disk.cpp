@@ -1,6 +1,7 @@
 #include "testbed/simulated_disk/simulated_disk.hpp"
 
 #include "storage/file_system/buffer_cursor.hpp"
+#include "storage/file_system/group_sync.hpp"
 #include "testbed/simulated_disk/disk_state.hpp"
 
 namespace crossflow {
@@ -9,7 +10,7 @@ namespace {
 /// Selects the faults that apply to an operation.
 enum class Access : std::uint8_t { Lookup, Read, Change, Allocate };
 
-class ProcessFileSystem final : public SimulatedFileSystem {
+class ProcessFileSystem final : public SimulatedFileSystem, public GroupSyncProvider {
  public:
   ProcessFileSystem(std::shared_ptr<DiskState> disk, bool is_observer)
       : disk_(std::move(disk)), is_observer_(is_observer), power_loss_count_(disk_->power_loss_count) {}
@@ -21,6 +22,7 @@ class ProcessFileSystem final : public SimulatedFileSystem {
   void set_operation_hook(OperationHook hook) override { hook_ = std::move(hook); }
 
   Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) override;
+  std::unique_ptr<GroupSync> start_group_sync(const std::string& directory) override;
 
   Result<bool> has_path(const std::string& path) override {
     RETURN_IF_ERROR(start_operation("stat", path, Access::Lookup));
@@ -94,6 +96,7 @@ class ProcessFileSystem final : public SimulatedFileSystem {
 
  private:
   class OpenFile;
+  class DiskSync;
 
   Result<> start_operation(std::string_view operation, const std::string& path, Access access) {
     if (hook_ && !is_killed()) RETURN_IF_ERROR(hook_(operation, path));
@@ -116,6 +119,15 @@ class ProcessFileSystem final : public SimulatedFileSystem {
     if (is_observer_ || probability == 0 || disk_->random.draw_fraction() >= probability) return {};
     ++disk_->fault_count;
     return make_error(ErrorCode::Io, "{}: Input/output error", path);
+  }
+
+  void finish_sync(Inode& file, const Result<>& result) {
+    if (!result) {
+      file.has_failed_sync = true;
+      disk_->tear_dirty_ranges(file);
+    } else if (is_observer_ || !disk_->faults.ignores_sync) {
+      disk_->sync_file(file);
+    }
   }
 
   static Result<> check_empty(const Inode& inode, const std::string& path) {
@@ -230,12 +242,7 @@ class ProcessFileSystem::OpenFile final : public File {
     Result<> result = process_.start_operation("sync", path_, Access::Lookup);
     if (process_.is_killed()) return result;
     if (result) result = process_.draw_failure(disk_.faults.sync_failure_probability, path_);
-    if (!result) {
-      inode_->has_failed_sync = true;
-      disk_.tear_dirty_ranges(*inode_);
-    } else if (process_.is_observer_ || !disk_.faults.ignores_sync) {
-      disk_.sync_file(*inode_);
-    }
+    process_.finish_sync(*inode_, result);
     return result;
   }
 
@@ -246,6 +253,39 @@ class ProcessFileSystem::OpenFile final : public File {
   const std::string path_;
   std::shared_ptr<const SimulatedFileSystem*> lock_;
 };
+
+class ProcessFileSystem::DiskSync final : public GroupSync {
+ public:
+  DiskSync(ProcessFileSystem& process, std::string directory)
+      : process_(process), disk_(*process.disk_), directory_(std::move(directory)) {}
+
+  /// Earlier changes stay unsynced, because the kernel may have reported the failure of their writeback to others.
+  Result<> sync_changes() override {
+    Result<> result = process_.start_operation("sync_group", directory_, Access::Lookup);
+    if (process_.is_killed()) return result;
+    if (result) result = process_.draw_failure(disk_.faults.sync_failure_probability, directory_);
+    for (const auto& [number, weak_file] : std::map(disk_.unsynced_files)) {
+      if (const InodePointer file = weak_file.lock(); file && file->last_write_number > write_count_)
+        process_.finish_sync(*file, result);
+    }
+    if (!result || (!process_.is_observer_ && disk_.faults.ignores_sync)) return result;
+    while (!disk_.unsynced_changes.empty() && disk_.unsynced_changes.rbegin()->first >= first_change_number_)
+      disk_.persist_change(disk_.unsynced_changes.rbegin()->first);
+    return {};
+  }
+
+ private:
+  ProcessFileSystem& process_;
+  DiskState& disk_;
+  const std::string directory_;
+  const std::uint64_t write_count_ = disk_.write_count;
+  const std::uint64_t first_change_number_ = disk_.next_number;
+};
+
+std::unique_ptr<GroupSync> ProcessFileSystem::start_group_sync(const std::string& directory) {
+  if (!disk_->find_existing_entry(directory)) return nullptr;
+  return std::make_unique<DiskSync>(*this, directory);
+}
 
 Result<std::unique_ptr<File>> ProcessFileSystem::open_file(const std::string& path, OpenMode mode) {
   RETURN_IF_ERROR(start_operation("open", path, Access::Lookup));

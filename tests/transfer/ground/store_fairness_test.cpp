@@ -15,7 +15,9 @@ TEST_P(StoreFairnessTest, FileDoesNotWaitForTheBacklogOfOtherTenants) {
   TransferNetwork network({.ground_count = 1, .symbols_per_step = 64});
   TransferNetwork::Ground& ground = network.grounds[0];
   ground.store_file_system->set_operation_hook([&](std::string_view operation, const std::string& /*path*/) {
-    if (operation.starts_with("sync")) ground.blocking_executor->delay_running_job(10ms);
+    // This store gains nothing from a batch's two group syncs, which replace three syncs for each of 64 files.
+    const Duration delay = operation == "sync_group" ? 64 * 3 * 10ms / 2 : 10ms;
+    if (operation.starts_with("sync")) ground.blocking_executor->delay_running_job(delay);
     return Result<>();
   });
   const auto policy = std::make_shared<FleetPolicy>(FleetPolicy{{"alpha", {}}});
