@@ -35,9 +35,21 @@ class HashStepTable {
                                    std::span<const ContentRange> segments);
 
  private:
+  /// Files with an equal segment have different steps for it.
+  using StepKey = std::pair<std::string, Digest>;  ///< The attempt's ID and the segment's.
+
+  struct AttemptSteps {
+    std::uint64_t count = 0;
+    std::vector<std::string> unrecorded_names;
+  };
+
+  /// Returns the record that is due after the step with `name`, if any. Requires mutex_.
+  std::optional<StoreRecord> make_record(const Attempt& attempt, std::uint32_t index, const std::string& name);
+
   StoreBackend& backend_;
   std::mutex mutex_;
-  std::array<std::map<Digest, HashStep>, 2> recent_steps_;  // By segment ID. The first one is newer.
+  std::array<std::map<StepKey, HashStep>, 2> recent_steps_;  // The first one is newer.
+  std::map<std::string, AttemptSteps> attempt_steps_;        // By attempt ID.
 };
 
 }  // namespace crossflow

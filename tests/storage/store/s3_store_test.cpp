@@ -37,10 +37,13 @@ class S3StoreTest : public testing::Test {
                 testing::ElementsAre(".crossflow/format", ".crossflow/ledger/acme/scene.json", record.path));
   }
 
-  /// Returns the number of requests that `action` sends.
-  int count_requests(const std::function<void()>& action) {
+  /// Returns the number of requests that `action` sends, or only of those of `operation`.
+  int count_requests(const std::function<void()>& action, std::string_view operation = {}) {
     std::atomic<int> request_count = 0;
-    server.set_interceptor([&](Request& /*request*/, const auto& execute) { return ++request_count, execute(); });
+    server.set_interceptor([&](Request& request, const auto& execute) {
+      if (operation.empty() || request.operation == operation) ++request_count;
+      return execute();
+    });
     action();
     server.set_interceptor({});
     return request_count;
@@ -93,6 +96,30 @@ TEST_F(S3StoreTest, UploadOfOneNodeTakesTenRequestsBesidesItsParts) {
   });
   EXPECT_EQ(request_count, 20);
   EXPECT_EQ(server.list_keys().size(), 3U);
+}
+
+TEST_F(S3StoreTest, FilesWithEqualSegmentsAreNotReadBack) {
+  file = SampleFile(file.key.file, 1, 1280, 128);
+  SampleFile other({file.key.file.tenant, "other"}, 1, 1280, 128);
+  other.content[0] ^= 1;
+  other.release.sha256 = compute_sha256(other.content);
+  other.segment_hashes[0] = compute_sha256(ByteView(other.content).first(128));
+  for (std::uint32_t index = 0; index < 10; ++index) {
+    for (const SampleFile* sample : {&file, &other}) require_value(sample->write_segment(*store, index));
+  }
+  const int first_count = count_requests([&] { EXPECT_TRUE(require_value(file.commit_file(*store)).record); });
+  EXPECT_EQ(first_count, count_requests([&] { EXPECT_TRUE(require_value(other.commit_file(*store)).record); }));
+}
+
+TEST_F(S3StoreTest, OnlyWriterOfAFileRecordsItsHashStepsInGroups) {
+  file = SampleFile(file.key.file, 1, std::uint64_t{200} * 64, 64);
+  const auto write_segments = [&] {
+    for (std::uint32_t index = 0; index < 200; ++index) require_value(file.write_segment(*store, index));
+  };
+  EXPECT_THAT(count_requests(write_segments, "PutObject"), testing::AllOf(testing::Ge(200 / 16), testing::Le(30)));
+  const auto restarted = require_value(open_s3_store(server.get_settings(), 2));
+  const auto commit_file = [&] { EXPECT_TRUE(require_value(file.commit_file(*restarted)).record); };
+  EXPECT_THAT(count_requests(commit_file, "GetObject"), testing::AllOf(testing::Ge(200 / 16), testing::Le(40)));
 }
 
 TEST_F(S3StoreTest, CommitsAfterAnotherNodeHasRepeatedAPart) {
