@@ -23,6 +23,9 @@ namespace crossflow {
 namespace {
 
 constexpr Duration kEventPollInterval = 250ms;
+constexpr std::size_t kJobCount = 16;
+/// Concurrent small files share one sync of the spool, so their rate follows this count (journal/small-files.md).
+constexpr std::size_t kSmallFileJobCount = 64;
 
 /// The client chooses the ID, so that a retry after a lost response cannot add the file twice.
 std::string generate_file_id() {
@@ -165,10 +168,17 @@ class SendCommand {
     return to_hex(compute_sha256(as_byte_view(*options_.product_id + "/" + name))).substr(0, 32);
   }
 
+  /// Further connections could exceed the node's limit, so they need a command that retries.
+  [[nodiscard]] std::size_t select_job_count(const std::vector<SendInput>& files) const {
+    const auto is_small = [](const SendInput& file) { return file.size < kMinAttachedFileBytes; };
+    return options_.job_count.value_or(is_persistent() && std::ranges::all_of(files, is_small) ? kSmallFileJobCount
+                                                                                               : kJobCount);
+  }
+
   void submit_files(ApiClient& event_client, const std::vector<SendInput>& files) {
     for (const SendInput& file : files) total_bytes_ += file.size;
     std::atomic<std::size_t> next_index = 0;
-    std::vector<std::future<void>> jobs(std::min(options_.job_count, files.size()));
+    std::vector<std::future<void>> jobs(std::min(select_job_count(files), files.size()));
     for (std::future<void>& job : jobs) {
       job = std::async(std::launch::async, [&] {
         ApiClient client = make_client();

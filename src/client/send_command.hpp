@@ -21,7 +21,7 @@ struct SendOptions {
   bool assumes_finished = false;  ///< Applies to a pipe, and to a file whose writers the kernel does not reveal.
   std::optional<double> timeout_seconds;
   std::optional<double> deadline_seconds;
-  std::size_t job_count = 16;
+  std::optional<std::size_t> job_count;
 };
 
 CommandOutcome run_send_command(const ClientOptions& client_options, const SendOptions& options);

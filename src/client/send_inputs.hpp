@@ -13,7 +13,7 @@ inline constexpr std::string_view kStandardInputPath = "-";
 struct SendInput {
   std::string path;
   std::string name;        ///< Of the released file.
-  std::uint64_t size = 0;  ///< For the progress bar only.
+  std::uint64_t size = 0;  ///< For the progress bar and the job count only.
   bool is_named = false;   ///< The path is an argument, and was not found in a directory.
 };
 

@@ -73,9 +73,10 @@ void add_send_command(CLI::App& app, int& exit_code) {
       ->add_flag("--exec", options->runs_command,
                  "Run the arguments after -- as a command, and send its output only if it exits with 0")
       ->excludes(move);
-  command->add_option("-j,--jobs", options->job_count, "Concurrent uploads")
-      ->check(CLI::Range(1, 128))
-      ->capture_default_str();
+  command
+      ->add_option("-j,--jobs", options->job_count,
+                   "Concurrent uploads (default 16, or 64 for files under 1 MiB with --wait or --retry)")
+      ->check(CLI::Range(1, 128));
   add_timeout_option(*command, options->timeout_seconds);
   command->callback([=, &exit_code] { exit_code = to_exit_code(run_send_command(*client_options, *options)); });
 }
