@@ -18,11 +18,17 @@ bool is_routine_progress(const KnownStores& previous, const KnownStores& current
   return true;
 }
 
+/// Runs `work` under the monitor's deadline, and passes its result or the timeout to `callback`.
+void submit_monitored_call(StoreMonitor& monitor, std::size_t store_index, TimePoint now, auto work, auto callback) {
+  monitor.submit_call(
+      store_index, now, std::move(work), [callback](auto result, TimePoint /*now*/) { callback(std::move(result)); },
+      [callback](const Error& error, TimePoint /*now*/) { callback(tl::make_unexpected(error)); });
+}
+
 }  // namespace
 
-StoreSupervisor::StoreSupervisor(GroundStores stores, NodeId node, StoreCheckpointReplica& checkpoints,
-                                 Executor& executor, TimePoint now)
-    : node_(node), checkpoints_(checkpoints), executor_(executor), poll_time_(now) {
+StoreSupervisor::StoreSupervisor(GroundStores stores, NodeId node, StoreCheckpointReplica& checkpoints, TimePoint now)
+    : node_(node), checkpoints_(checkpoints), poll_time_(now) {
   std::vector<std::unique_ptr<DeliveryStore>> owned_stores;
   for (StoreLocation& location : stores.locations) {
     auto store = std::make_unique<GuardedStore>(
@@ -99,7 +105,8 @@ void StoreSupervisor::adopt_stores(std::optional<std::size_t> index, bool may_cr
                                "the node has had no link since its start, so it may not know the fleet's store"));
   }
   const auto selected = index ? std::span(stores_).subspan(*index, 1) : std::span(stores_);
-  executor_.submit_work(
+  submit_monitored_call(
+      *monitor_, index.value_or(0), poll_time_,
       [selected, may_create]() -> Result<std::vector<std::string>> {
         std::vector<std::string> locations;
         for (const SupervisedStore& supervised : selected) {
@@ -110,29 +117,28 @@ void StoreSupervisor::adopt_stores(std::optional<std::size_t> index, bool may_cr
         }
         return locations;
       },
-      [callback = std::move(callback)](Result<std::vector<std::string>> locations, TimePoint /*now*/) {
-        callback(std::move(locations));
-      });
+      std::move(callback));
 }
 
 void StoreSupervisor::resolve_publication(const FileKey& key, bool was_published,
                                           std::function<void(Result<>)> callback) {
-  GuardedStore* const store = stores_[combined_store_->get_store_index(key)].store;
-  executor_.submit_work(
-      [=] { return store->resolve_publication(key, was_published); },
-      [callback = std::move(callback)](Result<> result, TimePoint /*now*/) { callback(std::move(result)); });
+  const std::size_t index = combined_store_->get_store_index(key);
+  GuardedStore* const store = stores_[index].store;
+  submit_monitored_call(
+      *monitor_, index, poll_time_, [=] { return store->resolve_publication(key, was_published); },
+      std::move(callback));
 }
 
 void StoreSupervisor::cancel_file(const FileKey& key, std::function<void(Result<LedgerRecord>)> callback) {
-  executor_.submit_work(
-      [this, key] { return combined_store_->cancel_file({key}); },
-      [callback = std::move(callback)](auto record, TimePoint /*now*/) { callback(std::move(record)); });
+  submit_monitored_call(
+      *monitor_, combined_store_->get_store_index(key), poll_time_,
+      [this, key] { return combined_store_->cancel_file({key}); }, std::move(callback));
 }
 
 void StoreSupervisor::cancel_product(const FileKey& product, std::function<void(Result<>)> callback) {
-  executor_.submit_work(
-      [this, product] { return crossflow::cancel_product(*combined_store_, product); },
-      [callback = std::move(callback)](Result<> result, TimePoint /*now*/) { callback(std::move(result)); });
+  submit_monitored_call(
+      *monitor_, combined_store_->get_store_index(product), poll_time_,
+      [this, product] { return crossflow::cancel_product(*combined_store_, product); }, std::move(callback));
 }
 
 std::vector<StoreReport> StoreSupervisor::get_reports() const {

@@ -29,10 +29,9 @@ class StoreSupervisor {
   using AdoptionCallback = std::function<void(Result<std::vector<std::string>>)>;
 
   /// The referenced objects must outlive the supervisor.
-  StoreSupervisor(GroundStores stores, NodeId node, StoreCheckpointReplica& checkpoints, Executor& executor,
-                  TimePoint now);
+  StoreSupervisor(GroundStores stores, NodeId node, StoreCheckpointReplica& checkpoints, TimePoint now);
 
-  /// Must precede the first poll. `monitor` gets the results of the checks.
+  /// Must precede the first poll. `monitor` runs every call, and gets the results of the checks.
   void set_monitor(StoreMonitor& monitor) { monitor_ = &monitor; }
   /// Call it after each input or job completion, before starting a store job or sending a receipt.
   void poll(TimePoint now, WallTime wall_time);
@@ -64,7 +63,6 @@ class StoreSupervisor {
 
   const NodeId node_;
   StoreCheckpointReplica& checkpoints_;
-  Executor& executor_;
   std::vector<SupervisedStore> stores_;
   std::unique_ptr<DeliveryStore> combined_store_;  // Owns the stores.
   KnownStores passed_stores_;
