@@ -8,10 +8,12 @@ source "$(dirname "$0")/../../scripts/common.sh"
 IFS=, read -ra hosts <<<"$1"
 readonly host_index=$2 store_count=$3 store_directory=$4
 store_options=()
+other_entries=$(sed '/ shard[0-9]*\.s3\.test$/d' /etc/hosts) # An earlier run's entries would take precedence.
+echo "$other_entries" >/etc/hosts
 for ((index = 0; index < store_count; ++index)); do
   name=shard$index.s3.test
   address=$("$PYTHON" -S -c 'import socket, sys; print(socket.gethostbyname(sys.argv[1]))' "${hosts[index]}")
-  grep -qxF "$address $name" /etc/hosts || echo "$address $name" >>/etc/hosts
+  echo "$address $name" >>/etc/hosts
   store_options+=(--store "s3://shard$index/fleet")
 done
 if ((host_index < store_count)); then
