@@ -36,10 +36,10 @@ Three runs each, in rotation, on a 32-vCPU EPYC guest. The host was busy in the 
 | G: no intent, tombstone or proof | F | 4,131, 3,943, 3,022 | 10, 11, 11 | No: unsafe |
 | H: no mark or history | F | 3,404, 3,387, 2,275 | 14, 13, 14 | No: unsafe |
 
-**Wrong guess:** [an earlier try](store-speed.md) of `syncfs` gained nothing, and I took that for a verdict on it. But it had kept the separate syncs,
+[An earlier try](store-speed.md) of `syncfs` gained nothing, because it kept the separate syncs,
 and each flushes the device's cache even if its file is clean. On a slower machine with 8 cores, B alone raised 1,182 to 1,957.
 
-D follows from B. The store's flushes lengthen each commit of the spool, and 16 connections put only about eight files into one.
+D follows from B. The store's flushes lengthen each commit of the spool, and 16 connections put at most 16 files into one.
 
 ## When `syncfs` is safe
 
