@@ -169,6 +169,7 @@ run_operator_suite() {
   "$PYTHON" benchmarks/fleet/measure_import.py
   "$PYTHON" benchmarks/fleet/measure_spread.py --plan-days 7
   build/release/fleet_benchmarks --benchmark_filter=operate_fleet
+  "$PYTHON" benchmarks/fleet/measure_features.py
   "$PYTHON" benchmarks/releases/measure_queries.py
   for run in fiftieth_bytes:1 "saturated:${SCALE:-0.02}"; do
     is_selected "${run%:*}" || continue

@@ -17,6 +17,8 @@ constexpr Duration kMinStaleTimeout = 15s;
 constexpr Duration kMaxListAge = 5s;
 /// After the first answer, in case that another satellite has the same file ID.
 constexpr Duration kFurtherAnswerTimeout = 100ms;
+/// A link that fails loses a search or its answer. This exceeds the usual round trip across the mesh.
+constexpr Duration kSearchRepeatInterval = 400ms;
 constexpr std::size_t kMaxSearchCount = 16;
 constexpr Duration kMaxShareAge = 5s;
 constexpr std::size_t kMaxCountedTenantCount = 10'000;
@@ -182,9 +184,16 @@ void FleetTable::start_search(const FileKey& key, Search search, TimePoint now) 
   if (search.end_time > now) {
     if (searches_.size() >= kMaxSearchCount)
       return search.callback(make_error(ErrorCode::Unavailable, "{} searches are already running", kMaxSearchCount));
-    environment_.router.send_to_all(OperationsTopic::Search, request.SerializeAsString(), now);
+    search.request = request.SerializeAsString();
+    send_search(search, now);
   }
   searches_.emplace(request.id(), std::move(search));
+}
+
+void FleetTable::send_search(Search& search, TimePoint now) {
+  environment_.router.send_to_all(OperationsTopic::Search, search.request, now);
+  // Every satellite may answer a partial search.
+  if (!search.is_partial) search.repeat_time = now + kSearchRepeatInterval;
 }
 
 void FleetTable::handle_search_answer(const OperationsMessage& message, TimePoint now) {
@@ -207,11 +216,15 @@ void FleetTable::poll(TimePoint now) {
     search.callback(std::move(snapshot));
     return true;
   });
+  for (auto& [id, search] : searches_) {
+    if (search.repeat_time && now >= *search.repeat_time) send_search(search, now);
+  }
 }
 
 OptionalTime FleetTable::get_wake_time() const {
   OptionalTime wake_time = is_storing_ ? std::nullopt : store_time_;
-  for (const auto& [id, search] : searches_) wake_time = get_earliest(wake_time, search.end_time);
+  for (const auto& [id, search] : searches_)
+    wake_time = get_earliest(wake_time, get_earliest(search.repeat_time, search.end_time));
   return wake_time;
 }
 

@@ -69,6 +69,8 @@ class FleetTable final : public OperationsEndpoint {
     TimePoint end_time;
     SearchCallback callback;
     bool is_partial = false;
+    std::string request;
+    OptionalTime repeat_time;
   };
 
   /// Returns null if the table is full.
@@ -78,6 +80,7 @@ class FleetTable final : public OperationsEndpoint {
   void count_sent_bytes(Entry& entry, const telemetry::Summary& summary, bool is_first_report);
   void update_details(const std::string& name, const std::string& payload, TimePoint creation_time);
   void start_search(const FileKey& key, Search search, TimePoint now);
+  void send_search(Search& search, TimePoint now);
   void handle_search_answer(const OperationsMessage& message, TimePoint now);
   void store_table(TimePoint now);
 

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/json_text.hpp"
+#include "base/timestamp.hpp"
 #include "crypto/secure_random.hpp"
 #include "releases/entitlements.hpp"
 #include "releases/release_selection.hpp"
@@ -21,6 +22,9 @@ Result<UsageReport> read_usage_report(const ReleaseOptions& options) {
   ASSIGN_OR_RETURN(const auto end_option, parse_time_option("--until", options.end_time));
   const WallTime start_time = start_option.value_or(WallTime());
   const WallTime end_time = end_option.value_or(WallTime::max());
+  if (end_time < start_time)
+    return make_error(ErrorCode::InvalidArgument, "the period ends at {}, before its start at {}",
+                      format_timestamp(end_time), format_timestamp(start_time));
   // A tenant has no access to the index or the entitlements.
   const DeliveryStoreSettings settings{.seed = draw_secure_seed(), .is_read_only = !options.min_usage_update_count};
   const auto records = open_store_backend(options.stores[0], settings).value_or(nullptr);

@@ -116,6 +116,23 @@ TEST_F(OperationsTest, CommandFindsNewRouteWithoutTelemetry) {
   EXPECT_EQ(attempts.size(), 1);
 }
 
+TEST_F(OperationsTest, SearchFindsAFileWhoseFirstAnswerWasLost) {
+  const SearchResponder responder(processes[0]->router, [](const TransferKey& key, bool /*is_partial*/, TimePoint) {
+    return std::vector<TransferReport>{{{.key = key}}};
+  });
+  mesh.disconnect_nodes(0, 1);  // The route to the ground still uses this link.
+  std::optional<FleetSnapshot> matches;
+  get_ground().table->find_transfers(
+      {"acme", "order"}, 1500ms, [&](const Result<FleetSnapshot>& result) { matches = result.value(); }, mesh.now);
+  mesh.nodes[ground_id].has_input = true;
+  run_for(700ms);
+  ASSERT_FALSE(matches);
+  update_routes();
+  run_for(1s);
+  ASSERT_TRUE(matches);
+  EXPECT_EQ(matches->nodes.size(), 1);
+}
+
 TEST_F(OperationsTest, CommandsStartOnceAndInOrderWhileNodesLosePower) {
   std::vector<std::uint64_t> ids;
   for (int index = 0; index < 150; ++index) {

@@ -28,7 +28,7 @@ CORRUPTIONS = {
 }
 
 
-def test_each_file_and_event_arrives_although_every_ground_process_is_killed(fleet):
+def test_each_file_and_event_arrives_although_every_process_is_killed(fleet):
     for history in run_deliveries(fleet, seeds=range(1)):
         assert find_violations(history) == []
         for expected_check, corrupt_history in CORRUPTIONS.items():

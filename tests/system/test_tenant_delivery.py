@@ -336,6 +336,7 @@ def test_usage_and_metrics_give_the_entitled_bytes(site):
     metrics = site.ground.send_request("GET", "/metrics/fleet").text
     assert 0 < entitled_bytes <= float(re.search(r"tenant_entitled_bytes_total\{.*\} (.*)", metrics)[1])
     assert site.read_json("usage", "--until", "1h") == []
+    assert "before its start" in site.run_command("usage", "--since", "1h", "--until", "2h", exit_code=2).stderr
 
 
 @pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="the last release is not built; run scripts/build-released.sh")

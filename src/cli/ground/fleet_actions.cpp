@@ -2,6 +2,7 @@
 
 #include "api/url_encoding.hpp"
 #include "authority/key_directory.hpp"
+#include "base/json_text.hpp"
 #include "cli/common/exit_code.hpp"
 #include "client/remote_status.hpp"
 #include "operations/command_builder.hpp"
@@ -40,6 +41,36 @@ Result<> print_query(const FleetActionOptions& options, const std::string& targe
                      std::string (*format_response)(const Json&)) {
   return print_response(options, HttpClient(options.fleet.socket_path, kQueryTimeout).send_get(target),
                         format_response);
+}
+
+/// Lists the transfers that `filter` selects. If it has a text and telemetry omits files, this also asks the
+/// satellites.
+Result<Json> list_transfers(const FleetActionOptions& filter) {
+  HttpClient client(filter.fleet.socket_path, kQueryTimeout);
+  const auto send_query = [&](const char* path, const std::string& state) {
+    const std::string target = make_target(path, {{"node", filter.node},
+                                                  {"tenant", filter.tenant},
+                                                  {"state", state},
+                                                  {"contains", filter.contained_text},
+                                                  {"limit", std::to_string(filter.limit)}});
+    return client.send_get(target).and_then(parse_json_object);
+  };
+  ASSIGN_OR_RETURN(Json listing, send_query("/v1/fleet/transfers", filter.state));
+  if (filter.contained_text.empty() || listing.at("unlisted_count") == 0) return listing;
+  // A ground node of version 0.2.0 cannot search, and unlisted_count shows that the listing is incomplete.
+  const Json answers = send_query("/v1/fleet/search", "").value_or(Json::object());
+  Json& transfers = listing.at("transfers");
+  for (const Json& answer : answers.value("transfers", Json::array())) {
+    const auto is_same_file = [&](const Json& transfer) {
+      return transfer.at("file_id") == answer.at("file_id") && transfer.at("tenant") == answer.at("tenant") &&
+             transfer.at("node") == answer.at("node");
+    };
+    if (!filter.state.empty() && answer.at("state") != filter.state) continue;
+    if (transfers.size() >= filter.limit || std::any_of(transfers.begin(), transfers.end(), is_same_file)) continue;
+    transfers.push_back(answer);
+    listing.at("match_count") = transfers.size();
+  }
+  return listing;
 }
 
 Result<CommandClient> open_client(const FleetActionOptions& options) {
@@ -115,10 +146,9 @@ Result<std::string> run_verified_command(CommandClient& client, const std::strin
 
 Result<std::string> find_product_node(const FleetActionOptions& options, const FileKey& product) {
   if (!options.node.empty()) return options.node;
-  const std::string target =
-      make_target("/v1/fleet/transfers", {{"tenant", product.tenant}, {"contains", product.file_id}});
-  ASSIGN_OR_RETURN(const Json response,
-                   HttpClient(options.fleet.socket_path, kQueryTimeout).send_get(target).and_then(parse_json_object));
+  ASSIGN_OR_RETURN(
+      const Json response,
+      list_transfers({.fleet = options.fleet, .tenant = product.tenant, .contained_text = product.file_id}));
   std::set<std::string> nodes;
   for (const Json& transfer : response.at("transfers")) {
     if (transfer.value("product", Json()) == product.file_id) nodes.insert(transfer.value("node", ""));
@@ -162,12 +192,8 @@ Result<> show_fleet_tenants(const FleetActionOptions& options) {
 }
 
 Result<> show_fleet_transfers(const FleetActionOptions& options) {
-  const std::string target = make_target("/v1/fleet/transfers", {{"node", options.node},
-                                                                 {"tenant", options.tenant},
-                                                                 {"state", options.state},
-                                                                 {"contains", options.contained_text},
-                                                                 {"limit", std::to_string(options.limit)}});
-  return print_query(options, target, format_fleet_transfers);
+  const auto encode_line = [](const Json& listing) { return dump_json(listing) + '\n'; };
+  return print_response(options, list_transfers(options).map(encode_line), format_fleet_transfers);
 }
 
 Result<> show_commands(const FleetActionOptions& options) {

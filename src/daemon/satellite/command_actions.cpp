@@ -1,6 +1,7 @@
 #include "daemon/satellite/command_actions.hpp"
 
 #include <fcntl.h>
+#include <fmt/ranges.h>
 
 #include "api/guarded_file.hpp"
 #include "api/protected_files.hpp"
@@ -71,7 +72,8 @@ Result<std::string> find_allowed_name(const NodeConfiguration& configuration, co
     const std::filesystem::path resolved = resolve_links(directory);
     if (is_within_directory(path, resolved)) return path.lexically_relative(resolved).string();
   }
-  return make_error(ErrorCode::InvalidArgument, "the path does not lead into any of operations.send_directories");
+  return make_error(ErrorCode::InvalidArgument, "the path does not lead into any of operations.send_directories: [{}]",
+                    fmt::join(configuration.operations.send_directories, ", "));
 }
 
 Result<std::string> send_file(const CommandResources& resources, const std::string& path, SubmitRequest submission) {

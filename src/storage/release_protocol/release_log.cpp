@@ -1,6 +1,7 @@
 #include "storage/release_protocol/release_log.hpp"
 
 #include "base/field_parser.hpp"
+#include "base/parallel_loop.hpp"
 #include "base/timestamp.hpp"
 #include "storage/store/entry_chains.hpp"
 
@@ -116,9 +117,10 @@ Result<> ReleaseLogReader::extend_page(ReleaseLogPage& page) {
 }
 
 Result<> ReleaseLogReader::read_chains(ReleaseLogPage& page) {
+  std::optional<ParallelLoop> threads;
   const auto read_unread_chains = [&]() -> Result<> {
     while (page.is_last && !unread_chains_.empty()) {
-      RETURN_IF_ERROR(read_chain(unread_chains_.back(), cursor_[unread_chains_.back()], page));
+      RETURN_IF_ERROR(read_chain(unread_chains_.back(), threads, page));
       if (page.is_last) unread_chains_.pop_back();
     }
     return {};
@@ -133,15 +135,20 @@ Result<> ReleaseLogReader::read_chains(ReleaseLogPage& page) {
   return read_unread_chains();
 }
 
-Result<> ReleaseLogReader::read_chain(const HistoryChain& chain, std::uint64_t& number, ReleaseLogPage& page) {
+Result<> ReleaseLogReader::read_chain(const HistoryChain& chain, std::optional<ParallelLoop>& threads,
+                                      ReleaseLogPage& page) {
+  std::uint64_t& number = cursor_[chain];
   for (std::size_t read_count = 1; page.releases.size() < kPageReleaseCount;) {
     std::vector<std::optional<Result<ReleaseLogEntry>>> entries(read_count);
-    const auto read_entry = [&](std::size_t index) {
-      return backend_.read_record(get_log_key(tenant_, chain, number + 1 + index)).map([&](const auto& text) {
+    BatchResults results(read_count);
+    const auto read_entry = [&](std::size_t index, std::size_t /*worker_index*/) {
+      results[index] = backend_.read_record(get_log_key(tenant_, chain, number + 1 + index)).map([&](const auto& text) {
         if (text) entries[index] = parse_release_log_entry(*text);
       });
     };
-    RETURN_IF_ERROR(run_in_parallel(read_count, read_entry, thread_count_).get_first_failure());
+    if (read_count > 1 && !threads) threads.emplace(thread_count_);
+    threads ? threads->run_tasks(read_count, read_entry) : read_entry(0, 0);
+    RETURN_IF_ERROR(results.get_first_failure());
     std::size_t release_count = 0;
     for (auto& entry : entries) {
       const std::string key = get_log_key(tenant_, chain, number + 1);

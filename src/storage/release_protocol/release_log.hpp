@@ -7,6 +7,8 @@
 
 namespace crossflow {
 
+class ParallelLoop;
+
 /// Names the chains, so that a reader need not list the entries.
 inline constexpr std::string_view kLogChainArea = "log-chains";
 
@@ -74,7 +76,8 @@ class ReleaseLogReader {
 
  private:
   Result<> read_chains(ReleaseLogPage& page);
-  Result<> read_chain(const HistoryChain& chain, std::uint64_t& number, ReleaseLogPage& page);
+  /// Starts `threads` at the first read of several entries.
+  Result<> read_chain(const HistoryChain& chain, std::optional<ParallelLoop>& threads, ReleaseLogPage& page);
   /// Decides with a few reads whether to list all entries.
   Result<bool> may_have_gap(const HistoryChain& chain, std::uint64_t number);
   /// Returns the last of the lost entries that directly follow `number`, or `number` if the chain ends there.

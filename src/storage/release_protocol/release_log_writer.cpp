@@ -6,6 +6,7 @@
 #include "base/field_parser.hpp"
 #include "base/timestamp.hpp"
 #include "crypto/sha256.hpp"
+#include "storage/store/entry_chains.hpp"
 #include "storage/store/group_commit.hpp"
 
 namespace crossflow {
@@ -21,6 +22,19 @@ struct LogItem {
   WallTime release_time;
   std::uint64_t entry_count;  ///< As in LogPosition.
 };
+
+Result<> write_chain_summaries(StoreBackend& backend, const std::string& tenant, const HistoryHeads& ends) {
+  if (ends.size() < kChainSummaryInterval) return {};
+  const auto has_summary = [&](std::uint64_t number) {
+    return backend.has_entry(get_chain_summary_key(tenant, number));
+  };
+  ASSIGN_OR_RETURN(std::uint64_t number, find_last_number(0, has_summary));
+  while (++number <= ends.size() / kChainSummaryInterval) {
+    const Result<> creation = backend.create_record(get_chain_summary_key(tenant, number), encode_chain_summary(ends));
+    RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, creation));
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -197,10 +211,7 @@ Result<> ReleaseLogWriter::close_earlier_chains() {
         RETURN_IF_ERROR(ChainWriter(backend_, tenant, chain, /*is_own=*/false).close_chain());
       }
     }
-    if (ends.size() < kChainSummaryInterval) continue;
-    const std::string key = get_chain_summary_key(tenant, ends.size() / kChainSummaryInterval);
-    if (backend_.has_entry(key) == true) continue;
-    RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, backend_.create_record(key, encode_chain_summary(ends))));
+    RETURN_IF_ERROR(write_chain_summaries(backend_, tenant, ends));
   }
   has_closed_earlier_chains_ = true;
   return {};

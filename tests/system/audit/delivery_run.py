@@ -1,4 +1,4 @@
-"""Delivers two tenants' files to a bucket, a directory and two webhooks, while every ground process is killed."""
+"""Delivers two tenants' files to a bucket, a directory and two webhooks, while every process is killed."""
 
 import base64
 import hashlib
@@ -12,12 +12,13 @@ import subprocess
 import sys
 from contextlib import ExitStack, suppress
 from functools import partial
+from http.client import HTTPException
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlencode
 from xml.etree import ElementTree
 
-from local_fleet import BINARY, TIMEOUT_S, LocalFleet, find_free_port, link_nodes, run_crossflow, wait_until
+from local_fleet import BINARY, TIMEOUT_S, LocalFleet, Response, find_free_port, link_nodes, run_crossflow, wait_until
 from minio_server import ACCESS_KEY_ID, BUCKET, SECRET_ACCESS_KEY, MinioServer
 
 from . import webhook_receiver
@@ -67,6 +68,19 @@ class Customer:
         self.deliverer = Service(command, fleet.directory / f"{tenant}-deliver.log")
         stack.callback(self.deliverer.kill_process)
 
+    def send_request(self, method: str, target: str, body: bytes | None = None) -> Response:
+        """Repeats the request while the satellite is down. It must refuse nothing, because its spool has space."""
+        responses = []
+
+        def try_request() -> bool:
+            with suppress(OSError, HTTPException):
+                responses.append(self.fleet.nodes["source"].send_request(method, target, body))
+            return bool(responses)
+
+        wait_until(try_request)
+        assert responses[0].status in (200, 201), responses[0].text
+        return responses[0]
+
     def submit_files(self) -> None:
         """Submits one product, or as many separate files that compete for one name."""
         group = f"{self.tenant}-{len(self.history.sent_files)}"
@@ -79,8 +93,7 @@ class Customer:
                 query["metadata.crossflow.product"] = product
                 query["metadata.crossflow.product_file_count"] = str(PRODUCT_FILE_COUNT)
             content = self.random.randbytes(self.random.choice([100, 10_000, 200_000]))
-            response = self.fleet.nodes["source"].send_request("POST", f"/v1/transfers?{urlencode(query)}", content)
-            assert response.status == 201, response.text
+            self.send_request("POST", f"/v1/transfers?{urlencode(query)}", content)
             path, sha256 = f"{product}/{name}" if product else name, hashlib.sha256(content).hexdigest()
             self.history.sent_files[file_id] = SentFile(path, len(content), sha256, product)
 
@@ -108,7 +121,7 @@ class Customer:
 
     def list_acknowledged_ids(self) -> set[str]:
         target = f"/v1/transfers?tenant={self.tenant}&state=acknowledged&limit=1000"
-        return {item["file_id"] for item in self.fleet.nodes["source"].send_request("GET", target).json["transfers"]}
+        return {item["file_id"] for item in self.send_request("GET", target).json["transfers"]}
 
     def record_log(self) -> None:
         acknowledged_ids = self.list_acknowledged_ids()
@@ -162,9 +175,16 @@ def start_minio(minio: MinioServer) -> None:
 
 
 def inject_faults(fleet: LocalFleet, minio: MinioServer, customers: list[Customer], seed: int) -> None:
-    """Kills each process once, in a random order. Each stays down until a tenant has submitted further files."""
+    """Kills each process once, in a random order. All but the source stay down until a tenant has submitted more."""
     faults = [(partial(customers[0].kill_during_delivery, minio), minio.start_process)]
-    for name in "ground", "ground-2":
+    source = fleet.nodes["source"]
+
+    def restart_source() -> None:
+        source.stop(signal.SIGKILL)
+        source.start()
+
+    faults.append((restart_source, lambda: None))
+    for name in "station", "ground", "ground-2":
         faults.append((partial(fleet.nodes[name].stop, signal.SIGKILL), fleet.nodes[name].start))
     for customer in customers:
         faults.append((partial(customer.kill_during_delivery, customer.deliverer), customer.deliverer.start_process))

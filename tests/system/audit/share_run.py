@@ -52,8 +52,18 @@ def maintain_backlog(client: Client, tenant: str, size: int) -> None:
         assert client.submit_by_http(File(tenant, file_id, file_id, os.urandom(size))) == "accepted"
 
 
+def run_window(fleet: LocalFleet) -> None:
+    """A relay and a ground node are down for part of the window, but a path remains."""
+    for name in "relay-0", "ground-0":
+        time.sleep(WINDOW_S / 6)
+        fleet.nodes[name].stop(signal.SIGKILL)
+        time.sleep(WINDOW_S / 6)
+        fleet.nodes[name].start()
+    time.sleep(WINDOW_S / 3)
+
+
 def measure_share_ratios(fleet: LocalFleet) -> dict[str, float]:
-    """`fleet` must have no nodes. A relay and a ground node are down for part of the window, but a path remains."""
+    """`fleet` must have no nodes."""
     configure_fleet(fleet)
     fleet.start_nodes()
     history: History = []
@@ -65,12 +75,7 @@ def measure_share_ratios(fleet: LocalFleet) -> dict[str, float]:
     with run_loops(loops):
         time.sleep(WARMUP_S)
         start = time.monotonic()
-        for name in "relay-0", "ground-0":
-            time.sleep(WINDOW_S / 6)
-            fleet.nodes[name].stop(signal.SIGKILL)
-            time.sleep(WINDOW_S / 6)
-            fleet.nodes[name].start()
-        time.sleep(WINDOW_S / 3)
+        run_window(fleet)
     released_bytes = dict.fromkeys(WEIGHTS, 0)
     for release in select_events(history, "release"):
         if start <= release.end < start + WINDOW_S:

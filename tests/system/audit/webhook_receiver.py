@@ -6,6 +6,7 @@ Before it answers, it records the request, and the SHA-256 that the announced fi
 import hashlib
 import json
 import sys
+import time
 from contextlib import closing
 from http.client import HTTPConnection, HTTPException
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -40,7 +41,7 @@ def serve_webhook(port: str, output_path: str, s3_address: str) -> None:
             event = json.loads(body)
             if event["type"] == "file.delivered":
                 record["visible_sha256"] = hash_location(event["data"]["location"], s3_address)
-            output.write(json.dumps(record | {"body": body}).encode() + b"\n")
+            output.write(json.dumps(record | {"body": body, "receive_time": time.time()}).encode() + b"\n")
             self.send_response_only(204)
             self.end_headers()
 

@@ -28,7 +28,8 @@ function drawUsage() {
     error
       ? createStatus(`The usage is unknown: ${error.message}.`, 'warning')
       : `Every file released from ${formatBound(since) || 'the start'} until ${formatBound(until) || formatClockTime(time)}. ` +
-          'Latency runs from acceptance to release. A tenant is entitled to its bargained share while it has a backlog.',
+          'Latency runs from acceptance to release. A tenant is entitled to its bargained share while it has a ' +
+          'backlog, so its files in flight are entitled but not yet delivered.',
   );
   drawTable('usage', {
     columns: [
