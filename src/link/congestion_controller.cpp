@@ -127,8 +127,7 @@ void CongestionController::handle_overflow(const Report& report, Rate delivery_r
   if (now < window_start_ + kReactionTime) initial_delivery_rate_ = std::max(initial_delivery_rate_, delivery_rate);
 
   const Rate rate = window_ ? to_rate(window_->get_packets()) : std::max(report.link_rate, delivery_rate);
-  const bool is_reduced = window_ && (rate < get_test_rate(recent) || window_->overflow_packets <= kMinWindowPackets);
-  if (!is_reduced || report.has_standing_queue) {
+  if (!may_be_channel_loss(recent, rate) || report.has_standing_queue) {
     measurement_.reset();
   } else if (!measurement_ || sample.get_odds() * kFallenOddsRatio < measurement_->sample.get_odds()) {
     measurement_ = {now, sample};
@@ -149,12 +148,16 @@ void CongestionController::handle_overflow(const Report& report, Rate delivery_r
              std::clamp(delivery_rate / overflow_rate, 1 - get_max_channel_loss(), 1.0)};
 }
 
-/// Returns the rate below which the loss since the last overflow, `recent`, may be the channel's.
-Rate CongestionController::get_test_rate(const LossSample& recent) const {
-  if (is_backhaul_) return initial_delivery_rate_ / 2;
-  // Bursts of loss that have fallen with the rate are overflow at least in part.
-  const bool has_fallen = recent.get_odds() * kFallenOddsRatio < initial_odds_;
-  return initial_delivery_rate_ / (has_fallen && !recent.has_independent_losses() ? 4 : 1);
+/// `recent` is the loss since the last overflow, and `rate` that of the window.
+bool CongestionController::may_be_channel_loss(const LossSample& recent, Rate rate) const {
+  if (!window_) return false;
+  if (window_->overflow_packets <= kMinWindowPackets) return true;
+  if (is_backhaul_) return rate < initial_delivery_rate_ / 2;
+  // Loss that has fallen with the rate is overflow at least in part.
+  if (recent.get_odds() * kFallenOddsRatio < initial_odds_)
+    return rate < initial_delivery_rate_ / (recent.has_independent_losses() ? 1 : 4);
+  // A slow link needs so long to detect an overflow that its window is then always large.
+  return rate < initial_delivery_rate_ || kToleratedOddsRatio * max_channel_odds_ < initial_odds_;
 }
 
 std::optional<Rate> CongestionController::get_capacity() const {

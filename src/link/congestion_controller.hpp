@@ -53,7 +53,7 @@ class CongestionController {
 
     [[nodiscard]] double get_packets() const;
   };
-  /// The loss since the rate fell below get_test_rate().
+  /// The loss since may_be_channel_loss() became true.
   struct Measurement {
     TimePoint start;
     LossSample sample;
@@ -65,7 +65,7 @@ class CongestionController {
 
   Rate measure_delivery_rate(const LossSample& sample, TimePoint now);
   void end_provisional_bound(bool is_confirmed);
-  [[nodiscard]] Rate get_test_rate(const LossSample& recent) const;
+  [[nodiscard]] bool may_be_channel_loss(const LossSample& recent, Rate rate) const;
   bool detect_overflow(const LossSample& sample);
   void handle_overflow(const Report& report, Rate delivery_rate, TimePoint now);
   [[nodiscard]] Duration get_round_time() const { return base_round_time_ + queueing_delay_; }

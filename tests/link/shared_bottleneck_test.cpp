@@ -224,9 +224,11 @@ TEST(SharedBottleneckTest, LaserLinkWithHighRandomLossStartsAtItsFullRate) {
 }
 
 TEST(SharedBottleneckTest, LossInFadesThatDoesNotFallWithTheRateRaisesTheBound) {
-  LinkPair pair({.conditions = {40_mbps, 10ms, 0.18, 7ms}});
-  pair.measure_efficiency(40s);
-  EXPECT_GT(pair.measure_efficiency(60s), 0.94);
+  for (const Rate rate : {10_mbps, 40_mbps}) {
+    LinkPair pair({.conditions = {rate, 10ms, 0.18, 7ms}});
+    pair.measure_efficiency(40s);
+    EXPECT_GT(pair.measure_efficiency(60s), 0.97) << rate / 1_mbps;
+  }
 }
 
 TEST(SharedBottleneckTest, HigherLossOfTheNextContactInOneSessionIsNotOverflow) {
@@ -243,6 +245,21 @@ TEST(SharedBottleneckTest, HigherLossOfTheNextContactInOneSessionIsNotOverflow) 
     ASSERT_GT(pair.sender.get_status().capacity / 100_mbps, 0.8) << step;
   }
   EXPECT_EQ(pair.sender.get_counters().sessions_established, 1);
+}
+
+TEST(SharedBottleneckTest, LastingMildOverloadDoesNotKeepRaisingTheBounds) {
+  constexpr int kLinkCount = 9;
+  SharedBottleneck network({1000_mbps, 250'000});
+  for (int index = 0; index < kLinkCount; ++index) {
+    const Duration mean_fade = std::array{0ms, 2ms, 20ms}[index % 3];
+    network.add_link({.conditions = {100_mbps, 4ms + index * 2ms, 0.1 - 0.01 * index, mean_fade}}, /*packed_count=*/39);
+  }
+  network.run_for(3s);
+  network.queue.rate = 600_mbps;
+  network.run_for(40s);
+  const Measurement result = network.run_for(20s);
+  EXPECT_GT(result.goodput, 0.9);
+  EXPECT_LT(result.overflow, 0.065);
 }
 
 TEST(SharedBottleneckTest, LaserLinksOfSeveralNodesShareAnUplinkThatDropsPackedDatagrams) {
