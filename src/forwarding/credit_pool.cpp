@@ -10,8 +10,9 @@ namespace {
 
 /// Longer than a link's round trip.
 constexpr Duration kRebalanceInterval = 100ms;
-/// Longer than the handoffs that a peer has started need to arrive.
-constexpr Duration kWithdrawalPeriod = 1s;
+/// Longer than the handoffs that a peer has started need to arrive, in hold times of their link and at most in seconds.
+constexpr double kWithdrawalHoldTimes = 4;
+constexpr double kMaxWithdrawalSeconds = 1;
 constexpr double kTrafficRetention = 0.7;
 /// The ports together keep an eighth of the buffer, and sending keeps a sixteenth.
 constexpr std::size_t kPortReserveDivisor = 8;
@@ -125,7 +126,8 @@ std::size_t CreditPool::Account::get_committed_symbols() const {
 
 void CreditPool::record_offered_limits(TimePoint now) {
   for (Account& account : std::span(accounts_).first(accounts_.size() - 1)) {
-    if (now >= account.withdrawal_period_start + kWithdrawalPeriod &&
+    const double period = std::min(kWithdrawalHoldTimes * account.receive_hold_seconds, kMaxWithdrawalSeconds);
+    if (now >= account.withdrawal_period_start + from_seconds(period) &&
         account.confirmed_send_time > account.withdrawal_period_start) {
       account.withdrawal_period_start = now;
       account.previous_peak_limit = std::exchange(account.peak_limit, 0);

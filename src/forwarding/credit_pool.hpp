@@ -14,8 +14,8 @@ constexpr std::size_t get_express_credit(std::size_t queued_symbols) { return qu
 /// Every port keeps a reserve, so a link whose direction reverses can always start. The rest follows each account's
 /// recent rate times the time for which it holds a symbol, so a source can use most of the buffer for sending, and a
 /// long link gets more than a short one. Credit that is withdrawn from one port goes to another only one
-/// rebalancing later, or, if the peer is sending, at least 1 s later and once it has learned of that, because it may
-/// already have used the credit.
+/// rebalancing later, or, if the peer is sending, several round trips later and once it has learned of that, because it
+/// may already have used the credit.
 class CreditPool {
  public:
   CreditPool(std::size_t port_count, std::size_t capacity_symbols);

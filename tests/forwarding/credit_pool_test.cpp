@@ -88,6 +88,17 @@ TEST(CreditPoolTest, ALateSessionGetsCreditWhileTheTrafficOfOtherPortsFluctuates
   EXPECT_GE(pool.get_limit(kLatePort), 16);
 }
 
+TEST(CreditPoolTest, CreditFollowsANewRouteWithinASecond) {
+  CreditPool pool(/*port_count=*/2, kCapacity);
+  pool.open_session(0);
+  pool.open_session(1);
+  for (TimePoint now{1s}; now < TimePoint{5800ms}; now += 100ms) {
+    pool.remove_queued(pool.add_received(now < TimePoint{5s} ? 0 : 1, 500), 500);
+    pool.rebalance_credit(now);
+  }
+  EXPECT_GT(pool.get_limit(1), 0.4 * kCapacity);
+}
+
 TEST(CreditPoolTest, ReturnedSymbolsMakeNoRoomForFurtherHandoffs) {
   CreditPool pool = run_traffic(500, 500);
   const std::size_t send_limit = pool.get_free_send_symbols();
