@@ -20,6 +20,8 @@ readonly quarter_scenarios=(quarter_{steady,nominal,saturated,narrow_mesh,degrad
 read -ra seeds <<<"${SEEDS:-45 46 47}"
 job_count=${JOB_COUNT:-$(get_job_count)}
 running_count=0
+# A simulation is about a fifth faster with these settings of malloc (journal/simulator.md).
+readonly simulation_tunables=glibc.malloc.tcache_count=65535:glibc.malloc.hugetlb=1
 
 is_selected() { [[ $1 =~ ^(${SCENARIOS:-.*})$ ]]; }
 
@@ -48,7 +50,7 @@ start_simulation() {
   is_selected "$3" || return 0
   write_scenario "$2" "$3" >/dev/null
   wait_for_simulations $((job_count - 1))
-  run_scenario "${@:1:3}" simulate --no-payload --threads 1 "${@:4}" &
+  GLIBC_TUNABLES=$simulation_tunables run_scenario "${@:1:3}" simulate --no-payload --threads 1 "${@:4}" &
   ((++running_count))
 }
 

@@ -119,11 +119,11 @@ def kill_coordinators(directory: Path) -> None:
 
 
 def make_tenfold_variant(profile: str) -> Variant:
-    """Multiplies the rates and the file sizes by 10. Unlike `--scale 10`, it keeps the nodes' default settings."""
+    """Multiplies the rates and the file sizes by 10. The relay buffer is a node's default for a port of 25 Gbit/s."""
     return Variant(
         profile,
         replace_row=partial(multiply_rates, 10),
-        settings="backhaul_rate_mbps = 100_000\n",
+        settings="backhaul_rate_mbps = 100_000\nrelay_buffer_bytes = 468_750_000\n",
         edit_directory=partial(replace_rows, "transfers.csv", partial(multiply_size, 10)),
     )
 
