@@ -81,3 +81,29 @@ the goodput then fell below a quarter. With the kernel shaper, the chosen rules 
   Two runs with the margin had 6.0 and 5.5. In those, correcting the bound took 0.2-0.4 s.
 - A policer that drops single packets from a backhaul's first packets on is taken for channel loss, up to 10%.
 - The runs of nine links last 25 s. Bounds may rise further under a longer overload. Nothing has run on many machines.
+
+## Channels that lose more than 10%
+
+Random fleets 5, 45, 389 and 811 ran links at 0.3 to 0.7 of their capacity for a minute, with efficiencies of 0.65 to 0.80.
+**Wrong guess:** channel loss above the bound always halves the rate, and so corrects the bound. A slow link needs seconds to collect
+the gaps that prove an overflow, and its window has grown back by then. On fleet 63, a session outlasted an outage of 4 s, and held
+the next contact's 6% loss against the previous one's 1.4%.
+
+| Change | One link's efficiency, without it | With it |
+| --- | --- | --- |
+| The first 64 gaps set the bound, up to a third, if they are random and unqueued | 0.77, 0.83 and 0.92 at 13%, 16% and 25% loss | Over 0.94 |
+| Loss that has not fallen needs only a rate below the first delivered one | 0.79 at 18% in fades of 7 ms | Over 0.94 |
+| Up to the loss that started the window, it needs no lower rate at all | 0.96; fleet 947 0.882 | Over 0.97; 0.919 |
+| An outage makes the bound provisional again | The estimate falls to 0.47 within 0.2 s | Over 0.8 |
+
+The overflow of the nine links varies between 0.06 and 0.10 with the seed, and exceeded the test's 0.065 on five of seven other seeds before
+these changes. Loss that has fallen is overflow, so it can be held to a lower rate. Means of 16 seeds:
+
+| The bound may rise below | Overflow | Slowest link, of an equal share |
+| --- | --- | --- |
+| Half of the first delivered rate | 0.072 | 0.150 |
+| **A quarter** | 0.064 | 0.144 |
+| An eighth | 0.046 | 0.095 |
+| The smallest window | 0.026 | 0.065 |
+
+Under a mild overload that lasts a minute, the third change raised the overflow from 0.041 to 0.051 in one of three runs, and not in the others.

@@ -61,3 +61,19 @@ A stated rate follows `--scale`. The defaults follow the links, but stop at 16 G
 shrink. A second reason was the guess that a scaled intake would violate promise 4, because the score counts a file from
 its submission. One run did not support that: on 60 s of `nominal` at scale 0.02, a scaled 16 Gbit/s gave an efficiency of
 0.947 and a share ratio of 0.94, against 0.948 and 0.92 with the default.
+
+## A second profile
+
+The target was three times the speed, and it is **missed**: the profile of 150 satellites at scale 0.02 has no function above 5%.
+Receiving packets takes 32%, the control plane's polls 19%, sending 13%, the idle fleet agent 8%, and `malloc` and `free` 12% across all of them.
+The solver takes 2%. Nearly all of it is the product's code, waiting for memory.
+
+| 10 s of `saturated` at scale 0.02, four runs at a time | CPU seconds of three runs |
+| --- | --- |
+| Unchanged | 53, 37, 42 |
+| Stepping the nodes in alternate directions, to reuse the cache | 49, 37, 46 |
+| mimalloc 2.0, preloaded | 46, 34, 34 |
+| **glibc with an unlimited thread cache and huge pages** | 39, 34, 33 |
+
+`scripts/benchmark.sh` sets the last with `GLIBC_TUNABLES`. It is not in the binary, because the daemon is the same program and must return its memory.
+Link-time and profile-guided optimization were not tried.
