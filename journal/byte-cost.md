@@ -1,9 +1,100 @@
-# The file's SHA-256 on the ground, and the cost of a byte
+# The cost of a byte
+
+**Problem.** One file should move at 2.5 times the rate of one quinn connection, eight files at twice that of four, and the three
+nodes should take half the CPU time of 1357db8. **All three targets are missed.** Each has its roofline, its profile and its attempts below.
+
+Figures are from 32 idle Zen 3 vCPUs and a RAM disk, with new nodes in each run: one file of 2 GB, or eight of 0.5 GB. Variants of
+889643c ran alternately, and each cell lists its runs. `experiments/byte-path-variants.patch` has the variants and the timers.
+The *reference* is 889643c with the first five changes of the [CPU time](#cpu-time) table.
+
+## Profile
+
+A timer around each stage, for eight files on 889643c. A stage is serial if only one thread can be in it.
+
+| Stage | s/GB | If serial, its limit in Gbit/s |
+| --- | --- | --- |
+| Source: read the input | 0.17 | 47 for each file |
+| Both SHA-256 hashes | 0.65 | **12.3** for each file |
+| Write the spool | 0.52 | 15 for each file |
+| Read the spool into symbols | 0.43 | |
+| The node's thread | 0.41 | 20 |
+| `sendmmsg` | 0.47 | 17 |
+| Cipher, mixing, spinning and the rest | 1.0 | |
+| Station: the node's thread, with its part of the packets | 0.6-0.75 | **11-13** |
+| `recvmmsg`; `sendmmsg` | 0.18; 0.39 | 44; 21 |
+| Cipher, mixing, spinning and the rest | 1.3 | |
+| Ground: the node's thread | 0.55 | 15 |
+| `recvmmsg` | 0.17 | 47 |
+| Solving and both hashes | 1.23 | |
+| CRC-64 | 0.13 | |
+| Write the store, of which tmpfs admits one writer a file | 0.66 | **12.1** for each file |
+| Read-back | 0.44 | |
+| Cipher, spinning and the rest | 0.4 | |
+
+Three serial stages end at 12-13 Gbit/s, so removing one gains nothing. The store's writer moves between six workers, which is why no thread
+of the ground looked saturated.
+
+## One file
+
+**Roofline.** A file's SHA-256 cannot be split, and takes 0.624 s/GB in cache, alone or paired with the segments' hash: 12.8 Gbit/s. The last
+segment and the receipt then need at least 0.1 s, so 2 GB cannot exceed 11.9 Gbit/s. The target is 12.5.
+
+**Profile.** The source accepts the file after 1.35 s, at 93% of that roofline. Of the 1.9 s until the receipt, the ground receives at 10-15 Gbit/s
+for 1.1 s. In the first 0.5 s it receives at 0, 2, 2, 5 and 8 Gbit/s, and the store's backlog and the release take the last 0.25 s.
+
+| Attempt, added to the reference | Gbit/s | CPU s/GB | Kept |
+| --- | --- | --- | --- |
+| 889643c | 8.4, 8.5, 8.0 | 9.9, 9.7, 10.1 | |
+| The reference | 8.3, 8.7, 8.9 | 9.4, 9.3, 8.9 | |
+| Send from a ring of the intake's last 64 MiB. Loading symbols takes 0.26 s/GB, but reading the input 0.39 instead of 0.26, and the acceptance waits for the link | 8.9, 8.7, 8.5 | 9.1, 9.3, 9.3 | No |
+| Gather each segment into a contiguous, recycled buffer while hashing. The serial write takes 0.56 s/GB, but the copy 0.55 | 8.7, 8.7, 9.0 | 9.9, 9.7, 9.8 | No |
+| Huge pages for tmpfs files, by `MADV_COLLAPSE`. The serial writes take 0.18 and 0.29 s/GB. It helps only a RAM disk | 8.8, 8.7, 8.6 | 9.0, 9.1, 9.5 | No |
+| The intake reads and writes on one thread. The acceptance takes 1.7 s | 8.6, 8.9, 8.5 | 9.1, 8.9, 9.5 | No |
+| Intake chunks of 1 MiB instead of 4 | 8.8, 8.5, 8.0 | 9.5, 9.5, 9.5 | No |
+
+## Eight files
+
+**Roofline.** Eight intakes finish in 0.7 s, so the hash is no limit. But all files cross one session on each link, whose packets enter the socket in
+order: 17 Gbit/s. The target is 22. quinn's four connections have a socket and a proxy each.
+
+**Profile.** The steady rate is 12-13 Gbit/s. The station's node thread is then 85-97% busy, the ground's 75-82%, and the source has no credit.
+In one run the store's backlog also grew to 400 MiB, and stopped the links for 0.15 s. The start and the end lose 0.6 s, as for one file.
+
+| Attempt, added to the reference | Gbit/s | CPU s/GB | Kept |
+| --- | --- | --- | --- |
+| 889643c | 9.2, 9.8, 8.7 | 10.0, 9.7, 9.9 | |
+| The reference | 10.1, 9.9 | 9.1, 9.1 | |
+| Send two files of a tenant at once, so that the store has two writers | 10.2, 10.2 | 9.1, 9.3 | No: it delays the first file |
+| Huge pages for tmpfs files | 9.6, 9.7 | 9.2, 8.9 | No |
+| Four times the read-ahead | 9.9, 10.0 | 9.2, 9.1 | No |
+| No optional mixtures: 1.11 bytes on the wire for each of the file, instead of 1.18 | 9.6, 9.2, 10.5, 9.7 | 9.1, 9.1, 9.0, 9.1 | Not in this form |
+
+In a separate program, four threads wrote one tmpfs file at 13-16 Gbit/s for 0.5-0.6 s/GB with `pwrite`, and the same after `fallocate`. Through
+populated mappings they reached 19-21 Gbit/s, but for 1.4-1.5 s/GB.
+
+## CPU time
+
+**Roofline.** The target is 6.1 s/GB. With every input in the cache, two hash passes take 1.25 s/GB, four cipher passes 1.2, mixing and solving 0.2,
+and two CRC passes 0.15. The kernel takes 1.1 for two file writes, at least 0.5 for three reads, and 1.2 for the sockets. That is 5.6, and leaves 0.5
+for the protocol, the cache misses and the wake-ups of three nodes. Their node threads alone take 1.5. The profile is above.
+
+| Attempt, alone on 889643c | The stage's s/GB | Kept |
+| --- | --- | --- |
+| An AVX2 field kernel that overlaps its memory reads ([coding-kernel.md](coding-kernel.md#avx2)) | Three cold mixtures: 0.18 to 0.08. All nodes, on a contended host: 10.6, 10.6, 9.9 to 10.3, 10.2, 9.6 | Yes |
+| The ground solves and hashes one generation at a time, and prefetches the next during the hash | The ground, on a contended host: 3.89, 3.94 to 3.72, 3.66. With the kernel above, solving and hashing: 1.19 to 0.96 | Yes |
+| A recycled read-back buffer, without page faults | 0.44, 0.43, 0.46 to 0.33, 0.33, 0.32 | Yes |
+| `preadv` and `pwritev` on the symbols, without a bounce buffer | Spool read: 0.43 to 0.40. Store write: 0.66 to 0.65 | No |
+| The paired hash also takes the blocks that span two symbols | 1.21, 1.23, 1.29 to 1.18, 1.21, 1.18 | No |
+| One hash on the ground instead of two | The ground: 3.89, 3.94, 3.66 to 3.83, 3.81, 3.67. On Zen 3 the second hash is free | No |
+| libgcrypt 1.10, whose counter mode uses 256-bit VAES | 443 ns a packet in cache, against 405 for intel-ipsec-mb 1.3 and 568 for OpenSSL 3.0 | No |
+
+**Wrong guess:** copies are the cost. The cost is in each first touch of cold memory, and in the kernel's work
+for each page, so removing a copy only moved its cache misses to the next stage.
+
+## The file's SHA-256 on the ground
 
 **Problem.** For a file of several segments, the ground signed the manifest's SHA-256 without computing it. Segments arrive in any
 order, and those of a striped file on several nodes, so no node sees the file in order.
-
-## Options
 
 | Option | Verdict |
 | --- | --- |
@@ -25,7 +116,7 @@ The ground now needs two hashes of each segment. They have the same blocks, so o
 I expected the second hash to be free. It costs half of the first. One loop would limit a file's intake to 7.8 Gbit/s instead of 11.4, so a
 pipelined intake keeps two threads. ARM has no such loop yet.
 
-## Profile
+## Earlier: the profile of 1357db8
 
 1357db8, eight files of 0.4 GB on tmpfs, as parts of all samples, of which the proxies and the harness have a quarter: the kernel's page
 allocation in the nodes 14%, workers that spin on tmpfs's inode lock 12%, SHA-256 12%, AES-GCM 3%.
@@ -43,15 +134,14 @@ allocation in the nodes 14%, workers that spin on tmpfs's inode lock 12%, SHA-25
 | quinn, four connections | 11.3 | 4.3 | |
 
 The changes were measured only together: a mutex for each tmpfs file, so that writers sleep; no direct I/O on tmpfs; a read-back into an
-aligned buffer; and a pipeline only for the first of concurrent uploads. Contiguous buffers, sending from the intake's buffer and
-read-ahead across files were not tried.
+aligned buffer; and a pipeline only for the first of concurrent uploads.
 
 ## The slowdown at the end of an intake
 
 It was not reproduced. Reading found two things that changed at the acceptance, and both are fixed. The file moved to another ground node.
 And an upload reported an acceptance time of 1970, so it ranked as its tenant's oldest file until it was accepted.
 
-## On an idle machine
+## Earlier: 9c9ca47 on an idle machine
 
 The figures below are from 32 idle Zen 3 vCPUs and a RAM disk, unless they say otherwise. The tmpfs changes above had lowered the CPU time
 of one file from 12.5 to 10.4 s/GB, but it moved at 5.8 Gbit/s, and once at 2.6, against 7.5-7.7 for 1357db8. Without the congestion
@@ -82,8 +172,6 @@ is the station: at 11 Gbit/s on the wire, its node's thread is 70-90% busy. The 
 | 16 queued send jobs instead of 64 | 7.6 and 7.7 Gbit/s for 10.5 s/GB | No |
 | No proactive mixtures on a link with spare capacity | 10.4 and 10.5 s/GB against 11.2 and 10.2, which is within the noise | No |
 | The tmpfs mutex for each 256 KiB, so that writers gather in parallel | Six threads, 1 GiB, Zen 5: 0.79-1.00 s against 0.80-0.88. Without a mutex, 0.88-0.95 s for three times the CPU time | No |
-
-Not built: shards with a session each, contiguous buffers, and sending two files of a tenant at once.
 
 Three alternating runs of `headline_figures.py`. 9c9ca47 still has the mutex for each 256 KiB. **Every target is missed.**
 

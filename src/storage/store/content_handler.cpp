@@ -2,8 +2,6 @@
 
 #include <isa-l/crc64.h>
 
-#include "base/prefetch.hpp"
-#include "crypto/sha256.hpp"
 #include "storage/file_system/buffer_cursor.hpp"
 #include "storage/file_system/file_hash.hpp"
 
@@ -18,18 +16,6 @@ class DefaultContentHandler final : public ContentHandler {
     return make_error(ErrorCode::InvalidArgument, "the content has {} bytes, expected {}", actual_size, size);
   }
 
-  [[nodiscard]] bool has_sha256(ContentPieces content, const Digest& sha256, Sha256* file_hash) const override {
-    constexpr std::size_t kMaxPrefetchBytes = 512;
-    Sha256 hash;
-    for (std::size_t index = 0; index < content.size(); ++index) {
-      // Symbols are scattered and no longer in cache, so the hardware prefetcher would start late at each one.
-      if (index + 1 < content.size())
-        prefetch_bytes(content[index + 1].data(), std::min(content[index + 1].size(), kMaxPrefetchBytes));
-      file_hash == nullptr ? hash.update(content[index]) : Sha256::update_pair(hash, *file_hash, content[index]);
-    }
-    return hash.finish() == sha256;
-  }
-
   [[nodiscard]] Result<> write_file(File& file, ContentPieces content, std::uint64_t /*size*/) const override {
     return file.write_vectored(0, content);
   }
@@ -40,7 +26,8 @@ class DefaultContentHandler final : public ContentHandler {
       return sha256 == range.sha256;
     }
     constexpr std::uint64_t kChunkBytes = 1 << 20;
-    const AlignedBuffer buffer(std::min(kChunkBytes, range.size));
+    // A new buffer would cost a page fault for each of its pages.
+    thread_local const AlignedBuffer buffer(kChunkBytes);
     std::uint64_t checksum = 0;
     for (std::uint64_t offset = 0; offset < range.size; offset += kChunkBytes) {
       const MutableByteView chunk = buffer.get_bytes().first(std::min(kChunkBytes, range.size - offset));

@@ -9,7 +9,6 @@
 namespace crossflow {
 
 class File;
-class Sha256;
 
 /// The bytes of a file or a segment in order, in pieces of any size.
 using ContentPieces = std::span<const ByteView>;
@@ -37,8 +36,6 @@ class ContentHandler {
   [[nodiscard]] virtual bool has_payload() const { return true; }
   /// Fails with InvalidArgument unless `content` has `size` bytes.
   [[nodiscard]] virtual Result<> validate_size(ContentPieces content, std::uint64_t size) const = 0;
-  /// Also adds `content` to `file_hash`, unless that is null.
-  [[nodiscard]] virtual bool has_sha256(ContentPieces content, const Digest& sha256, Sha256* file_hash) const = 0;
   /// Writes `content`, which has `size` bytes, to the empty `file`.
   [[nodiscard]] virtual Result<> write_file(File& file, ContentPieces content, std::uint64_t size) const = 0;
   /// Reads `range`, and returns whether it is intact.

@@ -17,9 +17,6 @@ class ChargedContentHandler final : public ContentHandler {
     executor_.charge_bytes(size);
     return handler_.validate_size(content, size);
   }
-  [[nodiscard]] bool has_sha256(ContentPieces content, const Digest& sha256, Sha256* file_hash) const override {
-    return handler_.has_sha256(content, sha256, file_hash);
-  }
   [[nodiscard]] Result<> write_file(File& file, ContentPieces content, std::uint64_t size) const override {
     return handler_.write_file(file, content, size);
   }

@@ -11,10 +11,6 @@ class OmittedContentHandler final : public ContentHandler {
  public:
   [[nodiscard]] bool has_payload() const override { return false; }
   [[nodiscard]] Result<> validate_size(ContentPieces /*content*/, std::uint64_t /*size*/) const override { return {}; }
-  [[nodiscard]] bool has_sha256(ContentPieces /*content*/, const Digest& /*sha256*/,
-                                Sha256* /*file_hash*/) const override {
-    return true;
-  }
   [[nodiscard]] Result<> write_file(File& file, ContentPieces /*content*/, std::uint64_t size) const override {
     return file.set_size(size);
   }

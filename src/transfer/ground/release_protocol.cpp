@@ -136,10 +136,13 @@ auto ReleaseProtocol::verify_segment(const DecodedStream& stream) const
   if (!scratch) return make_failure(SegmentFailure::Step::ReadScratch, scratch.error());
 
   VerifiedSegment segment{.scratch = std::move(*scratch)};
-  segment.content = assembly.get_pieces(content_range, segment.scratch);
   std::optional<Sha256> file_hash = content_handler_.has_payload() ? resume_file_hash(header) : std::nullopt;
   const Digest chaining_value = file_hash ? file_hash->get_chaining_value().value() : Digest();
-  if (!content_handler_.has_sha256(segment.content, header.segment_hash, file_hash ? &*file_hash : nullptr)) {
+  Sha256 segment_hash;
+  segment.content = assembly.solve_pieces(content_range, segment.scratch, [&](ByteView piece) {
+    file_hash ? Sha256::update_pair(segment_hash, *file_hash, piece) : segment_hash.update(piece);
+  });
+  if (content_handler_.has_payload() && segment_hash.finish() != header.segment_hash) {
     return make_failure(SegmentFailure::Step::Verify, {ErrorCode::Corrupt, "the segment does not match segment_hash"});
   }
   if (file_hash) {
@@ -147,9 +150,9 @@ auto ReleaseProtocol::verify_segment(const DecodedStream& stream) const
     segment.hash_step = {chaining_value, is_last ? file_hash->finish() : file_hash->get_chaining_value().value()};
   }
   if (header.segment_index == 0) {
-    for (const ByteView piece : assembly.get_pieces({0, content_range.offset}, segment.scratch)) {
+    assembly.solve_pieces({0, content_range.offset}, segment.scratch, [&](ByteView piece) {
       segment.prefix.insert(segment.prefix.end(), piece.begin(), piece.end());
-    }
+    });
     Result<FilePrefix> prefix = parse_file_prefix(segment.prefix, header.get_staging_key());
     if (!prefix) return make_failure(SegmentFailure::Step::Verify, prefix.error());
     segment.manifest = std::move(prefix->manifest);

@@ -31,7 +31,7 @@ Result<std::size_t> StreamAssembly::add_batch(SymbolBatch batch, TimePoint now) 
   if (generation.is_complete()) {
     ++complete_generation_count_;
     solved_symbols_ += generation.get_solved_count();
-    // The header is needed now. Otherwise the worker that calls get_pieces() does the arithmetic.
+    // The header is needed now. Otherwise the worker that calls solve_pieces() does the arithmetic.
     if (block.generation_index == 0 || !format_.has_payload) generation.solve_symbols();
   }
   const std::uint64_t new_mask = generation.get_known_mask() & ~previous_mask;
@@ -127,11 +127,10 @@ void StreamAssembly::finish_spill(const SpillSelection& selection) {
   }
 }
 
-std::vector<ByteView> StreamAssembly::get_pieces(ByteRange range, ByteView scratch) const {
-  std::call_once(solve_flag_, [this] {
-    for (const auto& [index, generation] : generations_) generation.solve_symbols();
-  });
+std::vector<ByteView> StreamAssembly::solve_pieces(ByteRange range, ByteView scratch,
+                                                   const std::function<void(ByteView)>& visit_piece) const {
   std::vector<ByteView> pieces;
+  std::vector<std::size_t> end_indexes;  // In `pieces`, by generation.
   std::uint64_t stream_offset = 0;
   const auto append_piece = [&](ByteView bytes) {
     const ByteRange part = clip_range(range, {stream_offset, bytes.size()});
@@ -144,6 +143,18 @@ std::vector<ByteView> StreamAssembly::get_pieces(ByteRange range, ByteView scrat
       append_piece(scratch.subspan(*generation.scratch_offset, generation.get_size() * layout_.symbol_bytes));
     }
     for (const Symbol& symbol : generation.get_symbols()) append_piece(symbol.get_bytes());
+    end_indexes.push_back(pieces.size());
+  }
+  const std::lock_guard lock(solve_mutex_);
+  std::size_t piece_index = 0;
+  for (const auto& [index, generation] : generations_) {
+    generation.solve_symbols();
+    for (; piece_index < end_indexes[index]; ++piece_index) {
+      // A hash leaves the memory idle, so the next generation is read meanwhile (journal/byte-cost.md).
+      const ByteView upcoming = pieces[std::min(piece_index + layout_.generation_size, pieces.size() - 1)];
+      prefetch_bytes(upcoming.data(), std::min<std::size_t>(upcoming.size(), layout_.symbol_bytes));
+      visit_piece(pieces[piece_index]);
+    }
   }
   return pieces;
 }

@@ -1,6 +1,7 @@
 // Decodes one stream on a ground node.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <mutex>
 
@@ -51,7 +52,9 @@ class StreamAssembly {
   void finish_spill(const SpillSelection& selection);
   /// Returns the bytes of `range` of a decoded stream. `scratch` holds the first get_spilled_bytes() of its scratch
   /// file. Without payload, only the prefix has bytes. The first call computes the missing originals.
-  [[nodiscard]] std::vector<ByteView> get_pieces(ByteRange range, ByteView scratch) const;
+  /// `visit_piece` gets each piece in order, while that is in the cache.
+  std::vector<ByteView> solve_pieces(ByteRange range, ByteView scratch,
+                                     const std::function<void(ByteView)>& visit_piece) const;
 
  private:
   struct Generation : GenerationAssembly {
@@ -76,7 +79,7 @@ class StreamAssembly {
   StreamLayout layout_;
   ByteView omitted_prefix_;
   std::map<std::uint16_t, Generation> generations_;
-  mutable std::once_flag solve_flag_;
+  mutable std::mutex solve_mutex_;
   std::size_t complete_generation_count_ = 0;
   std::size_t solved_symbols_ = 0;
   std::vector<DecodedRows> unreported_rows_;
