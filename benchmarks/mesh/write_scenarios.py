@@ -147,6 +147,7 @@ VARIANTS = {
     "steady_backlog": Variant("steady", edit_directory=add_backlog),
     "tenfold_bytes": Variant("saturated", "transfers.csv", partial(multiply_size, 10)),
     "fiftieth_bytes": Variant("saturated", "transfers.csv", partial(multiply_size, 0.02)),
+    "steady_fiftieth_bytes": Variant("steady", "transfers.csv", partial(multiply_size, 0.02)),
     "tenfold_steady": make_tenfold_variant("steady"),
     "tenfold_saturated": make_tenfold_variant("saturated"),
 }
