@@ -76,3 +76,8 @@ Promise 5 has no such repair: an upload holds spool space before the satellite l
 - **A name that telemetry omits** is searched on the satellites, in the files that occupy the spool. An answer is limited to 2 kB,
   because every satellite may match. With 50,000 spooled files, one search took 27 ms of CPU time on the node's thread (mean of 5, on a
   loaded machine), and an open page repeats it every 5 s. A satellite makes about 1,700 files a day, so there is no index.
+
+## Delivered bytes and latency
+
+The page showed sent bytes, and the latency of the files that telemetry listed. Histograms in telemetry would cover every file, but would miss a
+satellite that is cut off, and differ from the bill. The page now reads the totals of `usage` through its ground node, and the sampled latency is removed.

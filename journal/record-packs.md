@@ -55,3 +55,42 @@ reads the ledger, and only then makes the long search. `usage` rewrote or sorted
 | `usage` without an index, once | 591 s | 290 s |
 
 What remains is the parsing of manifests, about 30 µs each, with a flat profile. `--since` also makes one read for each earlier session of a ground node.
+
+## Without an operator's schedule
+
+A default installation ran neither `compact` nor `usage`, so it would run out of inodes, and its first bill read the whole log.
+
+| Option | Verdict |
+| --- | --- |
+| A systemd timer in the package | Not built. It needs a second copy of the store's location, credentials and writable paths, and cannot see an old ground node either |
+| The first ground node by name does both | Chosen. Telemetry now states that a ground node reads packs, which removes the objection above. Both jobs tolerate a second runner |
+
+Packing starts a week after the last upgrade, so a downgrade stays possible. A ground node of 0.2.0 that shares no station with the first one is not seen.
+
+## Faster queries
+
+`measure_queries.py` is now harder: it has 2,080 closed sessions, and each new release has its own log entry. It ran on an idle 8-core machine, so its
+times do not compare with those above. On one store of 211,500 releases, the first `usage` fell from 8.6 to 3.6 s of user time with Boost.JSON and larger reads.
+
+| Ten million releases | Boost.JSON, one sync a page, one listing a pass | Also one set of threads a page, and a short cursor |
+| --- | --- | --- |
+| `releases list --cursor`, 3,500 lines | 0.16 to 0.25 s | 0.14 to 0.15 s |
+| `releases list --since`, 1,000 lines | 0.13 to 0.15 s | 0.08 to 0.10 s |
+| `usage`, 3,500 new releases | 0.12 to 0.19 s | 0.11 to 0.12 s |
+| `usage` without an index, which a ground node now builds | 78 s | 59 s |
+
+With 30 busy tenants, `usage` wrote 30 index updates on each call. A command now updates a tenant's index only for 1,000 new releases, and the page never does.
+`usage` still reads one record of entitlements, and one of each tenant's totals, for each day of its period.
+
+## A cursor of bounded size
+
+A cursor had one position for each session of each ground node: 30 kB in that benchmark.
+
+| Option | Verdict |
+| --- | --- |
+| Imply that each node's old closed chains are read | Not built. A chain can get its first entry after later sessions have ended, and would be skipped |
+| A numbered log of openings and closings in place of the listing | Not built. Nodes of 0.2.0 do not write it |
+| Name an immutable summary of the closed chains, and list the differences | Chosen. It is only a compression, so it cannot skip a release. The cursor has 218 bytes |
+
+A cursor uses the second newest summary. A store restored from before that one, usually over 64 sessions earlier, makes it fail with an error.
+Each poll still lists two names for each session, and `--since` reads one entry of each.

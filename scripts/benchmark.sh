@@ -173,9 +173,9 @@ run_operator_suite() {
   build/release/fleet_benchmarks --benchmark_filter=operate_fleet
   "$PYTHON" benchmarks/fleet/measure_features.py
   "$PYTHON" benchmarks/releases/measure_queries.py
-  for run in fiftieth_bytes:1 "saturated:${SCALE:-0.02}"; do
+  for run in steady_fiftieth_bytes:1 "saturated:${SCALE:-0.02}"; do
     is_selected "${run%:*}" || continue
-    run_scenario operator "${seeds[0]}" "${run%:*}" emulate --scale "${run#*:}" --duration 110 --drain 0 &
+    run_scenario operator "${seeds[0]}" "${run%:*}" emulate --scale "${run#*:}" --duration 90 --drain 0 &
     "$PYTHON" benchmarks/fleet/measure_operations.py "$output_directory/runs/operator/${run%:*}/seed${seeds[0]}"
     wait $!
   done

@@ -74,7 +74,7 @@ def main() -> None:
     parser.add_argument("output", type=Path, help="the output directory of the `crossflow emulate` that runs ground-0")
     parser.add_argument("--keys", type=Path, help="that command's --keys, if it has any")
     parser.add_argument("--delay", type=float, default=10, help="seconds from the first release to the measurement")
-    parser.add_argument("--duration", type=float, default=90, help="seconds")
+    parser.add_argument("--duration", type=float, default=60, help="seconds")
     options = parser.parse_args()
     store = options.output / "store"
     os.environ["CROSSFLOW_SOCKET"] = str(options.output / "nodes/ground-0/api.sock")

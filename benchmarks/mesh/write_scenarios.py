@@ -146,7 +146,6 @@ VARIANTS = {
     "coordinator_loss": Variant("saturated", edit_directory=kill_coordinators),
     "steady_backlog": Variant("steady", edit_directory=add_backlog),
     "tenfold_bytes": Variant("saturated", "transfers.csv", partial(multiply_size, 10)),
-    "fiftieth_bytes": Variant("saturated", "transfers.csv", partial(multiply_size, 0.02)),
     "steady_fiftieth_bytes": Variant("steady", "transfers.csv", partial(multiply_size, 0.02)),
     "tenfold_steady": make_tenfold_variant("steady"),
     "tenfold_saturated": make_tenfold_variant("saturated"),
