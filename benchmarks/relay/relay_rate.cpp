@@ -23,8 +23,8 @@
 namespace crossflow {
 namespace {
 
-constexpr Duration kWarmUpTime = 4s;
-constexpr Duration kMeasuredTime = 4s;
+constexpr Duration kWarmUpTime = 3s;
+constexpr Duration kMeasuredTime = 3s;
 constexpr std::size_t kSymbolBytes = SymbolFormat().get_symbol_bytes();
 
 enum Position : std::uint8_t { kSource, kRelay, kSink };
@@ -132,7 +132,8 @@ Result<> run_node(Position position, std::size_t shard_index, const Options& opt
   ChainNode node(position, settings,
                  {*credentials, workers, get_posix_file_system(), "/dev/null/state", position, wall_clock});
   Network& used_network = position == kRelay ? static_cast<Network&>(*network) : impaired_network;
-  EventLoop(node, used_network, tasks, settings.poll_interval, wall_clock).run([](TimePoint /*now*/) {});
+  EventLoop(node, used_network, tasks, settings.poll_interval, wall_clock)
+      .run([](TimePoint /*now*/) {}, [](TimePoint /*now*/) {});
   return {};
 }
 

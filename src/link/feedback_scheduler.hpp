@@ -25,6 +25,11 @@ class FeedbackScheduler {
         piggyback_time_(now),
         standalone_time_(now) {}
 
+  void set_standby(bool is_standby, TimePoint now) {
+    is_standby_ = is_standby;
+    requested_time_ = std::min(requested_time_, get_next_idle_time(now, is_standby));
+  }
+
   /// For a change that the peer must act on.
   void request_prompt_feedback() { requested_time_ = standalone_time_; }
   /// For a change that can wait until another change or a message shares its packet.
@@ -33,7 +38,7 @@ class FeedbackScheduler {
   /// `link_time` is the time that the feedback occupies the link.
   void record_feedback(Duration link_time, bool has_waiting_messages, TimePoint now) {
     link_time_ = link_time;
-    requested_time_ = get_next_idle_time(now);
+    requested_time_ = get_next_idle_time(now, is_standby_);
     piggyback_time_ = now + (has_waiting_messages ? get_yielding_interval(link_time) : get_interval(link_time));
     standalone_time_ = std::max(piggyback_time_, now + min_interval_);
   }
@@ -55,6 +60,7 @@ class FeedbackScheduler {
   TimePoint requested_time_;
   TimePoint piggyback_time_;
   TimePoint standalone_time_;
+  bool is_standby_ = false;
 };
 
 }  // namespace crossflow

@@ -124,6 +124,10 @@ void Link::set_plan(const LinkPlan& plan, TimePoint now) {
   if (state_->session) state_->session->set_plan(plan, now);
 }
 
+void Link::set_standby(bool is_standby, TimePoint now) {
+  if (state_->session) state_->session->set_standby(is_standby, now);
+}
+
 ReceiveKey Link::get_receive_key() const {
   return {state_->session ? state_->session->get_receive_key() : nullptr, state_->settings.symbol_format};
 }

@@ -24,6 +24,9 @@ class Link {
 
   /// Call before the first poll, and whenever the plan changes or a planned contact ends.
   void set_plan(const LinkPlan& plan, TimePoint now);
+  /// In standby, the current session sends fewer keepalives and finds a failure later. The peer need not agree: unless
+  /// it is in standby too, it probes when the keepalives are late.
+  void set_standby(bool is_standby, TimePoint now);
 
   /// `arrival` is the receive timestamp, at or before `now`. Capacity estimation depends on its accuracy.
   void handle_datagram(ByteView datagram, TimePoint arrival, TimePoint now);

@@ -82,6 +82,12 @@ void LinkSession::set_plan(const LinkPlan& plan, TimePoint now) {
   update_schedule(now);
 }
 
+void LinkSession::set_standby(bool is_standby, TimePoint now) {
+  feedback_scheduler_.set_standby(is_standby, now);
+  liveness_.set_standby(is_standby);
+  update_schedule(now);
+}
+
 bool LinkSession::handle_data_packet(ByteView datagram, TimePoint arrival, TimePoint now) {
   std::optional<DataPacket> packet = opener_.open_data_packet(datagram, settings_.symbol_format, arrival);
   return packet && accept_data_packet(*packet, arrival, now);
@@ -262,7 +268,8 @@ void LinkSession::update_schedule(TimePoint now) {
   status_.receiving_symbols = handoff_receiver_->get_receiving_symbols();
   status_.credit_symbols = handoff_sender_->get_credit_symbols();
   // Feedback is not retransmitted, so a sender that expects credit asks for it.
-  if (status_.outstanding_symbols > 0 || status_.credit_symbols == 0) liveness_.request_periodic_probe();
+  if (status_.outstanding_symbols > 0 || (status_.credit_symbols == 0 && !liveness_.is_standby()))
+    liveness_.request_periodic_probe();
 
   const Duration packet_time = pacer_.get_link_time(settings_.symbol_format.get_datagram_bytes());
   wake_time_ = feedback_scheduler_.get_send_time();

@@ -28,6 +28,7 @@ class LinkSession final : public Session {
               LinkStatus& status, LinkCounters& counters, TimePoint now);
 
   void set_plan(const LinkPlan& plan, TimePoint now) override;
+  void set_standby(bool is_standby, TimePoint now) override;
   bool handle_data_packet(ByteView datagram, TimePoint arrival, TimePoint now) override;
   bool handle_control_packet(ByteView datagram, TimePoint arrival, TimePoint now) override;
   void deliver_received_rows(TimePoint now) override;

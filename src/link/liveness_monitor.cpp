@@ -5,8 +5,9 @@
 namespace crossflow {
 namespace {
 
-/// Tolerates the loss of one keepalive.
+/// These two tolerate the loss of one keepalive.
 constexpr Duration kIdleProbeDelay = IdleIntervals(2) + 150ms;
+constexpr Duration kStandbyProbeDelay = StandbyIntervals(2) + 150ms;
 constexpr Duration kMinPeriodicProbeDelay = 100ms;
 constexpr Duration kProbeInterval = 40ms;
 constexpr Duration kStalledProbeInterval = 200ms;
@@ -28,6 +29,11 @@ constexpr unsigned kStallProbeCount = 16;
 void LivenessMonitor::set_timing(Duration feedback_timeout, Duration packet_time) {
   feedback_timeout_ = feedback_timeout;
   packet_time_ = packet_time;
+}
+
+void LivenessMonitor::set_standby(bool is_standby) {
+  is_standby_ = is_standby;
+  if (!is_standby) request_probe(progress_time_ + kIdleProbeDelay);
 }
 
 void LivenessMonitor::record_request(std::uint64_t number, TimePoint departure) {
@@ -72,7 +78,7 @@ void LivenessMonitor::record_progress(std::uint64_t highest_number, TimePoint ar
   stage_ = Stage::Answering;
   probe_count_ = 0;
   progress_time_ = arrival;
-  probe_time_ = arrival + kIdleProbeDelay;
+  probe_time_ = arrival + (is_standby_ ? kStandbyProbeDelay : kIdleProbeDelay);
   waiting_since_.reset();
   if (highest_number < last_request_number_) record_request(last_request_number_, now + packet_time_);
 }

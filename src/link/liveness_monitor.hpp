@@ -25,6 +25,10 @@ class LivenessMonitor {
   /// An early verdict serves to move data to another path. Without one, it would only idle the link after each fade.
   void set_only_path(bool is_only_path) { is_only_path_ = is_only_path; }
 
+  /// Standby delays the probe of a peer without keepalives. When it ends, that probe may be due at once.
+  void set_standby(bool is_standby);
+  [[nodiscard]] bool is_standby() const { return is_standby_; }
+
   /// Records a packet that the peer must answer: data or a message fragment.
   void record_request(std::uint64_t number, TimePoint departure);
   void record_probe(std::uint64_t number, TimePoint departure, TimePoint now);
@@ -67,6 +71,7 @@ class LivenessMonitor {
   bool has_progress_ = false;
   bool can_fade_;
   bool is_only_path_ = false;
+  bool is_standby_ = false;
   Stage stage_ = Stage::Answering;
   Duration fade_allowance_{};
   TimePoint fade_history_end_ = TimePoint::min();

@@ -17,6 +17,7 @@ class Session {
   virtual ~Session() = default;
 
   virtual void set_plan(const LinkPlan& /*plan*/, TimePoint /*now*/) {}
+  virtual void set_standby(bool /*is_standby*/, TimePoint /*now*/) {}
   /// Each returns false if the packet is malformed, not authentic or replayed.
   virtual bool handle_data_packet(ByteView /*datagram*/, TimePoint /*arrival*/, TimePoint /*now*/) { return false; }
   virtual bool handle_control_packet(ByteView /*datagram*/, TimePoint /*arrival*/, TimePoint /*now*/) { return false; }

@@ -294,6 +294,43 @@ TEST(LinkSessionTest, IdleLinkSendsTwoPacketsASecond) {
   }
 }
 
+TEST(LinkSessionTest, StandbyLinkSendsOnePacketInTwoSecondsEvenWithoutCredit) {
+  LinkPair pair({});
+  pair.receiver.link->set_receive_limit(0);
+  ASSERT_TRUE(pair.run_until_usable());
+  for (LinkEndpoint* endpoint : {&pair.sender, &pair.receiver}) endpoint->link->set_standby(true, pair.now);
+  pair.run_for(5s);
+  const std::uint64_t initial_packet_count = pair.sender.get_counters().sent_packets;
+  pair.run_for(100s);
+  EXPECT_EQ(pair.sender.get_counters().sent_packets - initial_packet_count, 50);
+  pair.receiver.is_paused = true;
+  EXPECT_TRUE(pair.run_until([&] { return pair.sender.get_status().is_silent; }, 4500ms));
+}
+
+TEST(LinkLivenessTest, StandbyOfThePeerDoesNotDelayTheDetectionOfItsFailure) {
+  for (Duration lifetime = 10s; lifetime < 12s; lifetime += 100ms) {
+    LinkPair pair({});
+    ASSERT_TRUE(pair.run_until_usable());
+    pair.receiver.link->set_standby(true, pair.now);
+    const auto is_unusable = [&] { return !pair.sender.get_status().is_usable; };
+    EXPECT_FALSE(pair.run_until(is_unusable, lifetime));
+    pair.receiver.is_paused = true;
+    EXPECT_TRUE(pair.run_until(is_unusable, 1500ms));
+  }
+}
+
+TEST(LinkLivenessTest, EndOfStandbyProbesAPeerWithoutRecentKeepalives) {
+  LinkPair pair({});
+  ASSERT_TRUE(pair.run_until_usable());
+  pair.sender.link->set_standby(true, pair.now);
+  pair.run_for(10s);
+  pair.receiver.is_paused = true;
+  pair.run_for(2s);
+  ASSERT_TRUE(pair.sender.get_status().is_usable);
+  pair.sender.link->set_standby(false, pair.now);
+  EXPECT_TRUE(pair.run_until([&] { return pair.sender.get_status().is_silent; }, 400ms));
+}
+
 TEST(LinkLivenessTest, LongFadeStopsHandoffsButKeepsTheSession) {
   LinkPair pair({});
   pair.measure_efficiency(3s);

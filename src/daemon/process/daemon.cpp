@@ -99,9 +99,8 @@ class Daemon {
                {"version", CROSSFLOW_VERSION},
                {"api_socket", configuration_.api.socket_path}});
     ChangeLogger change_logger;
-    loop_->run([&](TimePoint now) {
+    loop_->run(std::bind_front(&Daemon::send_due_telemetry, this), [&](TimePoint now) {
       role_->finish_step();
-      schedule_telemetry(now);
       change_logger.log_changes([this] { return get_statistics(); }, now);
     });
     const char* restart_event =
@@ -155,19 +154,16 @@ class Daemon {
     faults_.record_result("api", servers_->start_api_server());
     faults_.record_result("metrics", servers_->start_metrics_server());
     faults_.record_result("log", check_log_output());
-    tasks_.post_task([](TimePoint /*now*/) {});  // An idle node logs its faults after this task.
+    // A node logs its faults after a poll. Keepalives cause those, unless the node has no ports.
+    if (!has_ports_) tasks_.post_task([](TimePoint /*now*/) {});
     return true;
   }
 
-  /// Reports from the node's own thread, so that a disk that hangs does not silence the node. The task causes a poll.
-  void schedule_telemetry(TimePoint now) {
+  /// Reports from the node's own thread, so that a disk that hangs does not silence the node.
+  void send_due_telemetry(TimePoint now) {
     if (now < telemetry_time_) return;
     // Nodes that share a clock report together, so that their snapshots share packets and acknowledgements.
     telemetry_time_ = now - now.time_since_epoch() % TelemetryReporter::kInterval + TelemetryReporter::kInterval;
-    tasks_.post_task(std::bind_front(&Daemon::send_telemetry, this));
-  }
-
-  void send_telemetry(TimePoint now) {
     NodeReport report{.identity = credentials_.get_identity(),
                       .node = get_statistics(),
                       .process = {.uptime = now - start_time_},
@@ -272,6 +268,7 @@ class Daemon {
   ChangeSupervisor& change_supervisor_;
   std::atomic<bool>& is_stopping_;
   const TimePoint start_time_ = TimePoint::clock::now();
+  const bool has_ports_ = !configuration_.node.ports.empty();
   std::mutex reload_mutex_;
   FaultTable faults_;
 

@@ -79,7 +79,9 @@ Result<> StateBinding::check_volume() const {
                     record->mount_point.empty() ? state_directory_ : record->mount_point);
 }
 
-Result<> StateBinding::bind_directory() const {
+Result<> StateBinding::bind_directory() {
+  const std::array versions{read_file_version(path_), read_file_version(get_spool_binding_path(state_directory_))};
+  if (versions == bound_versions_) return {};
   const std::optional<Record> previous = read_record();
   Record current{read_spool_id(), state_directory_, find_mount_point(state_directory_)};
   if (current.mount_point == find_mount_point(get_parent_path(path_))) current.mount_point.clear();
@@ -89,9 +91,17 @@ Result<> StateBinding::bind_directory() const {
                       "that directory, or run `crossflow spool adopt` to continue without it",
                       previous->directory);
   }
+  if (previous == current) bound_versions_ = versions;
   if (current.spool_id.empty() || previous == current) return {};
   const std::string text = fmt::format("{}\n{}\n{}\n", current.spool_id, current.directory, current.mount_point);
   return replace_file(get_posix_file_system(), path_, as_byte_view(text));
+}
+
+StateBinding::FileVersion StateBinding::read_file_version(const std::string& path) {
+  struct stat status {};
+  if (stat(path.c_str(), &status) != 0) return {};
+  return {static_cast<std::int64_t>(status.st_dev), static_cast<std::int64_t>(status.st_ino), status.st_size,
+          status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
 }
 
 std::string StateBinding::read_spool_id() const {

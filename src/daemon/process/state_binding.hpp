@@ -2,6 +2,7 @@
 // a first start (docs/durability.md).
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <optional>
 
@@ -23,7 +24,7 @@ class StateBinding {
   /// Fails if files that the node accepted now could be hidden by a later mount. Changes nothing.
   [[nodiscard]] Result<> check_volume() const;
   /// Records the spool of the locked directory. Fails, and keeps the old record, if the node has had another before.
-  [[nodiscard]] Result<> bind_directory() const;
+  [[nodiscard]] Result<> bind_directory();
   [[nodiscard]] bool has_adoption_request() const;
   /// Handles and removes the request.
   [[nodiscard]] Result<> adopt_spool() const;
@@ -37,6 +38,10 @@ class StateBinding {
     bool operator==(const Record&) const = default;
   };
 
+  /// The device, inode, size and change time of a file, or zeros if it is absent.
+  using FileVersion = std::array<std::int64_t, 5>;
+
+  [[nodiscard]] static FileVersion read_file_version(const std::string& path);
   /// Returns nullopt if the record is absent or damaged, or if an adoption overrules it.
   [[nodiscard]] std::optional<Record> read_record() const;
   /// Returns "" until the spool has been opened for the first time.
@@ -46,6 +51,8 @@ class StateBinding {
 
   std::string path_;
   std::string state_directory_;
+  /// Of the record and of the spool's ID file, when they were last found to agree.
+  std::optional<std::array<FileVersion, 2>> bound_versions_;
 };
 
 }  // namespace crossflow

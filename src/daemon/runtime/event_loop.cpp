@@ -22,7 +22,7 @@ EventLoop::EventLoop(Node& node, Network& network, TaskQueue& tasks, Duration po
       wall_clock_(wall_clock),
       descriptors_(network.get_descriptors()) {}
 
-void EventLoop::run(const TaskQueue::Task& after_poll) {
+void EventLoop::run(const TaskQueue::Task& before_poll, const TaskQueue::Task& after_poll) {
   network_.set_decryption_target(*this);
   const Network::DatagramHandler handler = [&](PortIndex port, ByteView datagram, TimePoint arrival, TimePoint now) {
     ++datagram_count_;
@@ -41,6 +41,7 @@ void EventLoop::run(const TaskQueue::Task& after_poll) {
 
     const TimePoint now = TimePoint::clock::now();
     if (has_run_tasks || datagram_count_ > 0 || (node_wake_time_ && *node_wake_time_ <= now)) {
+      before_poll(now);
       node_.poll(now, network_.get_sink(wall_clock_.to_wall_time(now)));
       network_.flush_datagrams();
       node_wake_time_ = node_.get_wake_time();

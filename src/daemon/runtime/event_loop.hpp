@@ -14,8 +14,8 @@ class EventLoop final : private DecryptionTarget {
  public:
   EventLoop(Node& node, Network& network, TaskQueue& tasks, Duration poll_interval, WallClock wall_clock);
 
-  /// Runs until a task calls stop(). Calls `after_poll` after each poll of the node.
-  void run(const TaskQueue::Task& after_poll);
+  /// Runs until a task calls stop(). Calls `before_poll` and `after_poll` around each poll of the node.
+  void run(const TaskQueue::Task& before_poll, const TaskQueue::Task& after_poll);
   void stop() { is_stopping_ = true; }
 
   [[nodiscard]] const LoopStatistics& get_statistics() const { return statistics_; }

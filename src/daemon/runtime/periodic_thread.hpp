@@ -17,10 +17,12 @@ inline bool sleep_unless_stopped(Duration duration, const std::stop_token& stop_
   return !stop_token.stop_requested();
 }
 
-/// Calls `step` at once, and again `interval` after each call, until it returns false or the thread is destroyed.
+/// Calls `step` at once, and then at the next multiple of `interval` after each call, until it returns false or the
+/// thread is destroyed. The processor then wakes once for it and for the keepalives.
 inline std::jthread start_periodic_thread(Duration interval, std::function<bool()> step) {
   return std::jthread([interval, run_step = std::move(step)](const std::stop_token& stop_token) {
-    while (run_step() && sleep_unless_stopped(interval, stop_token)) {
+    while (run_step() &&
+           sleep_unless_stopped(interval - TimePoint::clock::now().time_since_epoch() % interval, stop_token)) {
     }
   });
 }

@@ -31,7 +31,8 @@ MeshNode::MeshNode(const NodeSettings& settings, const NodeEnvironment& environm
       round_executor_(environment.round_executor) {}
 
 OptionalTime MeshNode::get_wake_time() const {
-  return get_earliest(Node::get_wake_time(), controller_.get_wake_time());
+  return get_earliest(Node::get_wake_time(),
+                      get_ports().is_standby() ? controller_.get_standby_wake_time() : controller_.get_wake_time());
 }
 
 NodeStatistics MeshNode::get_statistics() const {

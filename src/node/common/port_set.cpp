@@ -11,6 +11,10 @@
 namespace crossflow {
 namespace {
 
+constexpr Duration kStandbyDelay = 30s;
+/// Exceeds the usual round period, so no satellite is in standby while its fleet has demand.
+constexpr Duration kStandbyDelayAfterMessage = 1s;
+
 /// A ground node relays nothing, so its credit bounds only the data that arrives after its store has become slow.
 constexpr std::uint64_t kGroundCreditMultiple = 4;
 
@@ -52,7 +56,8 @@ PortSet::PortSet(const NodeSettings& settings, Credentials& credentials, PortObs
                      settings.open_loop_loss,
                      std::make_shared<CongestionController>(settings.symbol_format.get_datagram_bytes(),
                                                             settings.poll_interval, /*is_backhaul=*/true, now)},
-      seed_(seed) {
+      seed_(seed),
+      standby_time_(now + kStandbyDelay) {
   ports_.reserve(settings.ports.size());
   for (const PortSettings& port : settings.ports) open_link(port, now);
 }
@@ -134,6 +139,7 @@ void PortSet::update_links(TimePoint now) {
     unconfirmed_symbols += status.unconfirmed_symbols;
     if (std::exchange(ports_[port].was_usable, status.is_usable) != status.is_usable) {
       observer_.on_usability_change(port, now);
+      delay_standby(now + kStandbyDelay);
       if (!status.is_usable) plan_update_time_ = now;  // A contact with another peer may now apply.
     }
   }
@@ -141,7 +147,10 @@ void PortSet::update_links(TimePoint now) {
 }
 
 void PortSet::transmit_datagrams(TimePoint now, DatagramSink& sink) {
-  max_buffered_bytes_ = std::max(max_buffered_bytes_, get_buffered_bytes());
+  const ByteCount buffered_bytes = get_buffered_bytes();
+  max_buffered_bytes_ = std::max(max_buffered_bytes_, buffered_bytes);
+  if (buffered_bytes > 0) delay_standby(now + kStandbyDelay);
+  update_standby(now);
   if (credit_pool_.get_wake_time().value_or(TimePoint::max()) <= now) rebalance_credit(now);
   for (PortIndex port = 0; port < size(); ++port) {
     if (TunnelRequester* requester = ports_[port].tunnel_requester.get()) {
@@ -152,6 +161,12 @@ void PortSet::transmit_datagrams(TimePoint now, DatagramSink& sink) {
     if (tunnel != nullptr) tunnel->take_replies(tunnel_messages_, now);
     if (ports_[port].was_usable != get_status(port).is_usable) usability_change_time_ = now;
   }
+}
+
+void PortSet::update_standby(TimePoint now) {
+  const bool is_standby = now >= standby_time_;
+  if (std::exchange(is_standby_, is_standby) == is_standby) return;
+  for (Port& port : ports_) port.link.set_standby(is_standby, now);
 }
 
 void PortSet::rebalance_credit(TimePoint now) {
@@ -263,6 +278,7 @@ const NodeIdentity& PortSet::get_identity() const { return credentials_.get_iden
 void PortSet::on_link_up(PortIndex port, const NodeIdentity& peer, TimePoint now) {
   if (accepts_data(role_, peer.role)) credit_pool_.open_session(port);
   plan_update_time_ = now;
+  delay_standby(now + kStandbyDelay);
   observer_.on_session_change(port, &peer, now);
 }
 
@@ -280,6 +296,7 @@ void PortSet::on_handoffs_reset(PortIndex port, TimePoint now) {
 }
 
 void PortSet::on_batch_received(PortIndex port, SymbolBatch batch, TimePoint now) {
+  delay_standby(now + kStandbyDelay);
   const CreditSource source = credit_pool_.add_received(port, batch.get_symbol_count());
   observer_.on_batch({std::move(batch), source, now}, now);
 }
@@ -289,7 +306,8 @@ void PortSet::on_batch_returned(PortIndex /*port*/, SymbolBatch batch, TimePoint
   observer_.on_batch({std::move(batch), std::nullopt, now}, now);
 }
 
-void PortSet::on_message(PortIndex port, MessageChannel channel, Bytes message, TimePoint /*now*/) {
+void PortSet::on_message(PortIndex port, MessageChannel channel, Bytes message, TimePoint now) {
+  if (channel != MessageChannel::Fleet) delay_standby(now + kStandbyDelayAfterMessage);
   received_messages_.push_back({port, channel, std::move(message)});
 }
 

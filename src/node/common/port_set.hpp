@@ -36,6 +36,8 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
   void update_links(TimePoint now);
   void transmit_datagrams(TimePoint now, DatagramSink& sink);
   [[nodiscard]] OptionalTime get_wake_time() const;
+  /// True while no port has recently carried data or any message but a fleet message, or changed its usability.
+  [[nodiscard]] bool is_standby() const { return is_standby_; }
 
   [[nodiscard]] std::optional<EgressLink> get_egress_link(PortIndex port) const override;
   void send_batch(PortIndex port, SymbolBatch batch, TimePoint now) override;
@@ -93,6 +95,8 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
   void rebalance_credit(TimePoint now);
   void apply_contact_plan(TimePoint now);
   void apply_one_way_plan(PortIndex port, const PlannedContact* contact, LinkPlan& plan, TimePoint now);
+  void delay_standby(TimePoint time) { standby_time_ = std::max(standby_time_, time); }
+  void update_standby(TimePoint now);
 
   PortObserver& observer_;
   Credentials& credentials_;
@@ -111,6 +115,8 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
   std::vector<Port> ports_;
   std::vector<ReceivedMessage> received_messages_;
   ByteCount max_buffered_bytes_ = 0;
+  TimePoint standby_time_;
+  bool is_standby_ = false;
   OptionalTime plan_update_time_;       ///< When a planned contact or a session starts or ends.
   OptionalTime usability_change_time_;  ///< Set while update_links() has a change of usability to report.
 };

@@ -30,6 +30,16 @@ double measure_last_receipt_s(int file_count, double duration_s) {
   return last_s;
 }
 
+TEST(LinkCasesTest, FleetWithoutFilesEntersStandbyAndLeavesItForTheNextFile) {
+  TestScenario scenario = make_chain_scenario({8_mbps, 10ms});
+  scenario.duration_s = 310;
+  scenario.add_file(0, 100'000, /*start_s=*/300.7);
+  const RunRecord record = run_without_payload(scenario);
+  EXPECT_LT(record.deliveries[0].released_s.value(), 300.7 + 0.3);
+  // Without standby, the keepalives alone would be 600.
+  EXPECT_LT(list_statistics(record, 1).at(0).ports.at(0).counters.sent_packets, 400);
+}
+
 TEST(LinkCasesTest, ThinUplinkCarries150ReceiptsASecondAlsoUnderOverload) {
   for (const double duration_s : {8.0, 2.0}) EXPECT_LT(measure_last_receipt_s(1200, duration_s), 8 + 1.5);
 }
