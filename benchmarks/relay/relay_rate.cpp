@@ -110,10 +110,12 @@ Result<> run_node(Position position, std::size_t shard_index, const Options& opt
     if (peer < kSource || peer > kSink) continue;
     endpoints.push_back({get_address(shard_index, position, peer), get_address(shard_index, peer, position)});
   }
-  const std::size_t thread_count = std::clamp<std::size_t>(
-      position == kRelay ? options.core_count / options.shard_count : count_usable_cores() / 2 / options.shard_count, 1,
-      6);
-  const std::unique_ptr<UdpNetwork> network = make_udp_network(endpoints, {.thread_count = thread_count});
+  const std::size_t thread_count =
+      std::clamp<std::size_t>(position == kRelay ? options.core_count / options.shard_count
+                                                 : (count_usable_cores() + 1) / 2 / options.shard_count,
+                              1, 6);
+  const std::unique_ptr<UdpNetwork> network =
+      make_udp_network(endpoints, {.buffer_bytes = 64 << 20, .thread_count = thread_count});
   for (PortIndex port = 0; port < endpoints.size(); ++port) {
     ASSIGN_OR_RETURN(const PortAddresses addresses, endpoints[port].resolve_addresses());
     RETURN_IF_ERROR(network->connect_port(port, addresses));
