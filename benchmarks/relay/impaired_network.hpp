@@ -65,6 +65,7 @@ class ImpairedNetwork final : public Network, private DatagramSink, private Pack
     return last_ticket_;
   }
   void wait_for_packets(Ticket ticket) override { sink_->find_offload(0)->wait_for_packets(ticket); }
+  bool has_high_load() const override { return sink_->find_offload(0)->has_high_load(); }
 
   ReceiveKey get_receive_key(PortIndex port) const override { return target_->get_receive_key(port); }
   void handle_decrypted_packets(PortIndex port, const DecryptedPackets& decrypted, TimePoint now) override {

@@ -69,8 +69,10 @@ void HandoffSender::add_batch(SymbolBatch batch, const ProactiveRepair& proactiv
 void HandoffSender::start_round(std::uint64_t id, Handoff& handoff, std::size_t missing_rank,
                                 const ProactiveRepair& proactive) {
   const bool is_express = handoff.batch.header.is_express;
+  ProactiveRepair affordable = proactive;
+  if (!is_express && offload_ != nullptr && offload_->has_high_load()) affordable.has_spare_capacity = false;
   const Round round =
-      scheme_.select_round({handoff.symbol_count, missing_rank, handoff.unconfirmed_mask, is_express}, proactive);
+      scheme_.select_round({handoff.symbol_count, missing_rank, handoff.unconfirmed_mask, is_express}, affordable);
   const std::size_t packet_count = std::popcount(round.unmixed_mask) + round.mixture_count + round.proactive_count;
   CROSSFLOW_CHECK(handoff.queued_packets == 0 && packet_count >= 1 && packet_count <= UINT8_MAX);
   handoff.queued_mask = round.unmixed_mask;

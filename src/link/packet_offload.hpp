@@ -35,6 +35,8 @@ class PacketOffload {
   virtual Ticket defer_packet(PortIndex port, const SharedKey& key, const DeferredPacket& packet) = 0;
   /// Returns when no thread uses the inputs of any packet up to `ticket`.
   virtual void wait_for_packets(Ticket ticket) = 0;
+  /// True while the node's packets take most of a core or more, so that an optional packet delays the others.
+  [[nodiscard]] virtual bool has_high_load() const = 0;
 };
 
 /// `datagram` has kSealingOverheadBytes more than `plaintext`.

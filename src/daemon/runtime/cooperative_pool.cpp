@@ -2,6 +2,9 @@
 
 #include <pthread.h>
 
+#include <utility>
+
+#include "base/arithmetic.hpp"
 #include "daemon/runtime/log.hpp"
 
 namespace crossflow {
@@ -9,33 +12,17 @@ namespace {
 
 /// About the CPU time of sleeping and being woken, so spinning first costs at most twice the better choice.
 constexpr Duration kSpinTime = 20us;
-/// Many times the cost of a wake-up, and well below a poll interval. A link takes the rate within its bursts for its
-/// capacity, so a burst that filled the interval would keep it from ever needing another thread.
-constexpr Duration kWorkPerThread = 300us;
-/// About one job, which threads cannot share.
-constexpr std::size_t kMinBytesPerThread = 128 << 10;
+/// Several poll intervals, and a fraction of the time that a socket can buffer.
+constexpr Duration kLoadPeriod = 8ms;
+/// Outlasts a wait for credit.
+constexpr Duration kHighLoadDuration = 100ms;
 /// The lock is held for well under a microsecond.
 constexpr int kLockAttempts = 200;
 
 }  // namespace
 
-void JobCostEstimator::add_sample(std::size_t byte_count, Duration elapsed) {
-  if (byte_count < kMinSampleBytes) return;
-  const double sample = static_cast<double>(elapsed.count()) / static_cast<double>(byte_count);
-  // This follows the median, which a preempted job does not move.
-  constexpr double kStep = 1.05;
-  nanoseconds_per_byte_ = nanoseconds_per_byte_ == 0
-                              ? sample
-                              : std::clamp(sample, nanoseconds_per_byte_ / kStep, nanoseconds_per_byte_ * kStep);
-}
-
-std::size_t JobCostEstimator::get_thread_count(std::size_t byte_count) const {
-  const Duration work(static_cast<Duration::rep>(nanoseconds_per_byte_ * static_cast<double>(byte_count)));
-  return std::min<std::size_t>(work / kWorkPerThread, byte_count / kMinBytesPerThread);
-}
-
-CooperativePool::CooperativePool(std::size_t max_thread_count, JobRunner run_job)
-    : max_thread_count_(max_thread_count), run_job_(std::move(run_job)) {}
+CooperativePool::CooperativePool(std::size_t max_thread_count, double max_utilization, JobRunner run_job)
+    : max_thread_count_(max_thread_count), max_utilization_(max_utilization), run_job_(std::move(run_job)) {}
 
 void CooperativePool::stop() {
   {
@@ -77,7 +64,27 @@ void CooperativePool::spin_until_progress(Lock& lock, TimePoint end) {
   acquire_lock(lock);
 }
 
-void CooperativePool::request_threads(Lock& lock, std::size_t count) {
+void CooperativePool::set_owner_busy(bool is_busy, TimePoint now) {
+  Lock lock = acquire_lock();
+  update_load(lock, now);
+  is_owner_busy_ = is_busy;
+}
+
+void CooperativePool::update_load(Lock& /*lock*/, TimePoint now) {
+  const Duration elapsed = now - std::exchange(load_time_, now);
+  // A thread that is still awake when the owner returns has worked through the owner's pause.
+  if (is_owner_busy_ || awake_count_ > 0) busy_time_ += elapsed;
+  if (now < period_start_ + kLoadPeriod) return;
+  const double utilization =
+      to_seconds(std::exchange(busy_time_, 0ns)) / to_seconds(now - std::exchange(period_start_, now));
+  allowed_count_ = utilization > max_utilization_ ? std::min(allowed_count_ + 1, max_thread_count_)
+                                                  : subtract_saturating(allowed_count_, std::size_t{1});
+}
+
+void CooperativePool::request_threads(Lock& lock, std::size_t count, TimePoint now) {
+  update_load(lock, now);
+  if (max_utilization_ > 0) count = std::min(count, allowed_count_);
+  if (count > 0) high_load_end_ = now + kHighLoadDuration;
   while (awake_count_ < std::min(count, max_thread_count_ - 1)) {
     if (awake_count_ < threads_.size()) {
       ++awake_count_;

@@ -22,20 +22,6 @@ std::unique_ptr<Object> take_or_create(std::vector<std::unique_ptr<Object>>& fre
   return object;
 }
 
-/// Decides how many threads some bytes are worth, from the measured speed of earlier jobs.
-class JobCostEstimator {
- public:
-  /// A smaller job says little about the cost of a byte.
-  static constexpr std::size_t kMinSampleBytes = 16 << 10;
-
-  void add_sample(std::size_t byte_count, Duration elapsed);
-  /// Excludes the owner. It is 0 before the first sample.
-  [[nodiscard]] std::size_t get_thread_count(std::size_t byte_count) const;
-
- private:
-  double nanoseconds_per_byte_ = 0;
-};
-
 /// The owner keeps the jobs, and guards them with the pool's lock. No thread exists until request_threads() asks for
 /// one, and a thread sleeps soon after it finds no job. The members that take a Lock require it to be held.
 class CooperativePool {
@@ -44,8 +30,9 @@ class CooperativePool {
   /// Runs one job, or returns false without having released `lock`. The owner has `thread_index` 0.
   using JobRunner = std::function<bool(Lock& lock, std::size_t thread_index)>;
 
-  /// `max_thread_count` includes the owner.
-  CooperativePool(std::size_t max_thread_count, JobRunner run_job);
+  /// `max_thread_count` includes the owner. Threads are allowed while the pool is busy for over `max_utilization` of
+  /// the time.
+  CooperativePool(std::size_t max_thread_count, double max_utilization, JobRunner run_job);
   ~CooperativePool() { stop(); }
   /// Waits for the running jobs, and ends the threads.
   void stop();
@@ -64,17 +51,30 @@ class CooperativePool {
   /// Returns after another thread's report_progress().
   void wait_for_progress(Lock& lock);
 
-  /// Wakes or starts threads until `count` are awake, as far as the limit allows. May release `lock` meanwhile. Only
-  /// the owner calls it.
-  void request_threads(Lock& lock, std::size_t count);
+  // Only the owner calls the rest.
+
+  /// The owner is busy during jobs and all its other work.
+  void set_owner_busy(bool is_busy, TimePoint now);
+  /// Wakes or starts threads until `count` are awake, as far as the load and the limit allow. May release `lock`.
+  void request_threads(Lock& lock, std::size_t count, TimePoint now);
+  /// True if the load has recently justified a requested thread, whether or not the limit allowed it.
+  [[nodiscard]] bool has_high_load() const { return load_time_ < high_load_end_; }
 
  private:
   static void acquire_lock(Lock& lock);
   void spin_until_progress(Lock& lock, TimePoint end);
+  void update_load(Lock& lock, TimePoint now);
   void run_thread(std::size_t thread_index);
 
   std::size_t max_thread_count_;
-  JobRunner run_job_;
+  double max_utilization_;
+  std::size_t allowed_count_ = 0;  // Of other threads. It may exceed the limit by one.
+  TimePoint period_start_;
+  Duration busy_time_{};  // From period_start_ to load_time_.
+  TimePoint load_time_;
+  TimePoint high_load_end_;
+  bool is_owner_busy_ = false;
+  alignas(64) JobRunner run_job_;
   std::vector<std::jthread> threads_;
   std::condition_variable has_progress_;
   std::condition_variable has_wake_request_;

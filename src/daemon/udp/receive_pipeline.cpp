@@ -47,9 +47,8 @@ std::size_t ReceivePipeline::drain_socket(Listener& listener, std::size_t max_ba
     } else if (remaining_batch_count_ > 0) {
       // The socket does not say how much it holds. A drain resembles the previous one, or continues as long as it has
       // run.
-      pool_.request_threads(
-          lock, cost_.get_thread_count(std::max(subtract_saturating(expected_bytes, listener.drained_bytes),
-                                                subtract_saturating(listener.drained_bytes, expected_bytes))));
+      const auto [lower_bytes, upper_bytes] = std::minmax(expected_bytes, listener.drained_bytes);
+      pool_.request_threads(lock, (upper_bytes - lower_bytes) / kReceiveCallBytes, TimePoint::clock::now());
     }
   }
   return ignored_count;
@@ -61,22 +60,18 @@ bool ReceivePipeline::run_job(Lock& lock, std::size_t thread_index) {
   const std::span<ReceivedBatch> slots = std::span(thread.slots).first(listener_->slot_count);
   std::span<ReceivedBatch> batches;
   is_reading_ = true;
-  const TimePoint start = TimePoint::clock::now();
   pool_.run_unlocked(lock, [&] { batches = listener_->socket.receive_batches(slots); });
   is_reading_ = false;
   const bool is_full = batches.size() == slots.size();
   remaining_batch_count_ = is_full ? subtract_saturating(remaining_batch_count_, batches.size()) : 0;
   if (batches.empty()) return true;
 
-  std::size_t byte_count = 0;
-  for (const ReceivedBatch& batch : batches) byte_count += batch.total_bytes;
-  listener_->drained_bytes += byte_count;
+  for (const ReceivedBatch& batch : batches) listener_->drained_bytes += batch.total_bytes;
   listener_->slot_count = choose_slot_count(batches);
   Job& job = *jobs_.emplace_back(take_or_create(free_jobs_));
   pool_.run_unlocked(lock, [&] {
     for (const ReceivedBatch& batch : batches) decrypt_batch(batch, thread.decryptor, job);
   });
-  cost_.add_sample(byte_count, TimePoint::clock::now() - start);
   job.is_finished = true;
   return true;
 }

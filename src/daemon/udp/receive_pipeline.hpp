@@ -73,7 +73,6 @@ class ReceivePipeline {
   // The pool's lock guards the rest.
   std::size_t remaining_batch_count_ = 0;
   bool is_reading_ = false;  // One thread reads at a time, which defines the order of the jobs.
-  JobCostEstimator cost_;
   std::deque<std::unique_ptr<Job>> jobs_;
   std::vector<std::unique_ptr<Job>> free_jobs_;
 };

@@ -45,11 +45,10 @@ SendPipeline::Job& SendPipeline::reserve_bytes(const SendRoute& route, std::size
 
 void SendPipeline::submit_open_job(Lock& lock) {
   if (open_job_->runs.empty()) return;
-  queued_bytes_ += open_job_->total_bytes;
   jobs_.push_back(std::exchange(open_job_, take_or_create(free_jobs_)));
   ++open_ticket_;
   pool_.report_progress(lock);
-  pool_.request_threads(lock, std::min(jobs_.size() - 1, cost_.get_thread_count(queued_bytes_)));
+  pool_.request_threads(lock, jobs_.size() - 1, TimePoint::clock::now());
 }
 
 void SendPipeline::wait_for_packets(Ticket ticket) {
@@ -94,7 +93,6 @@ bool SendPipeline::run_job(Lock& lock, std::size_t thread_index) {
 }
 
 void SendPipeline::write_datagrams(Job& job, SendBuffer& send_buffer, MixtureBuffers& mixture_buffers) {
-  const TimePoint start = TimePoint::clock::now();
   std::span<const DeferredPacket> packets = job.packets;
   ByteView bytes = job.bytes;
   for (const Run& run : job.runs) {
@@ -109,23 +107,19 @@ void SendPipeline::write_datagrams(Job& job, SendBuffer& send_buffer, MixtureBuf
       bytes = bytes.subspan(run.size);
     }
   }
-  job.run_time = TimePoint::clock::now() - start;
 }
 
 void SendPipeline::send_first_job(Lock& lock) {
   Job& job = *jobs_.front();
   SendResult result;
   pool_.run_unlocked(lock, [&] {
-    const TimePoint start = TimePoint::clock::now();
     result = job.runs.front().route.socket->send_datagrams(*job.buffer);
-    job.run_time += TimePoint::clock::now() - start;
     job.runs.clear();
     job.packets.clear();
     job.bytes.clear();
   });
   threads_[job.thread_index].free_buffers.push_back(std::move(job.buffer));
-  cost_.add_sample(job.total_bytes, job.run_time);
-  queued_bytes_ -= std::exchange(job.total_bytes, 0);
+  job.total_bytes = 0;
   uncounted_result_.batch_count += result.batch_count;
   uncounted_result_.failed_datagram_count += result.failed_datagram_count;
   free_jobs_.push_back(std::move(jobs_.front()));

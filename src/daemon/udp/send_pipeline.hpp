@@ -48,7 +48,6 @@ class SendPipeline {
     std::vector<DeferredPacket> packets;
     Bytes bytes;
     std::size_t total_bytes = 0;
-    Duration run_time{};
     std::unique_ptr<SendBuffer> buffer;  ///< Set once it holds the job's datagrams.
     std::size_t thread_index = 0;        ///< Of the thread that owns `buffer`.
   };
@@ -73,8 +72,6 @@ class SendPipeline {
   alignas(64) std::deque<std::unique_ptr<Job>> jobs_;
   std::size_t started_count_ = 0;  // The first of jobs_.
   bool is_sending_ = false;
-  std::size_t queued_bytes_ = 0;
-  JobCostEstimator cost_;
   Ticket sent_ticket_ = 0;
   SendResult uncounted_result_;
   std::vector<std::unique_ptr<Job>> free_jobs_;

@@ -17,7 +17,7 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
   SocketNetwork(std::span<const PortEndpoints> ports, const UdpSettings& settings, std::size_t thread_count)
       : settings_(settings),
         receive_keys_(ports.size()),
-        pool_(thread_count,
+        pool_(thread_count, settings.max_utilization,
               [this](CooperativePool::Lock& lock, std::size_t thread_index) {
                 return sender_.run_job(lock, thread_index) || receiver_.run_job(lock, thread_index);
               }),
@@ -63,6 +63,7 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
   void set_decryption_target(DecryptionTarget& target) override { decryption_target_ = &target; }
 
   void receive_datagrams(const WallClock& wall_clock, const DatagramHandler& handler) override {
+    pool_.set_owner_busy(true, TimePoint::clock::now());
     update_receive_keys();
     const ReceivePipeline::RunHandler handle_run = [&](const ReceivedRun& run, std::span<DataPacket> packets,
                                                        ByteView datagram) {
@@ -72,11 +73,18 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
       counters_.ignored_datagrams +=
           receiver_.drain_socket(listener, kMaxReceiveCalls * std::tuple_size_v<ReceiveSlots>, wall_clock, handle_run);
     }
+    pool_.set_owner_busy(false, TimePoint::clock::now());
   }
 
-  DatagramSink& get_sink(WallTime /*now*/) override { return *this; }
+  DatagramSink& get_sink(WallTime /*now*/) override {
+    pool_.set_owner_busy(true, TimePoint::clock::now());
+    return *this;
+  }
 
-  void flush_datagrams() override { sender_.flush_datagrams(counters_); }
+  void flush_datagrams() override {
+    sender_.flush_datagrams(counters_);
+    pool_.set_owner_busy(false, TimePoint::clock::now());
+  }
 
   const NetworkCounters& get_counters() const override { return counters_; }
 
@@ -107,6 +115,8 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
   }
 
   void wait_for_packets(Ticket ticket) override { sender_.wait_for_packets(ticket); }
+
+  bool has_high_load() const override { return pool_.has_high_load(); }
 
   void update_receive_keys() {
     if (decryption_target_ == nullptr) return;

@@ -20,6 +20,9 @@ struct UdpSettings {
   bool use_offload = true;
   /// For ciphers, mixtures and socket calls, the node's thread included. The default is one for each core, up to four.
   std::optional<std::size_t> thread_count;
+  /// Further threads waste CPU time, so they run only to keep the node's busy time at this fraction
+  /// (journal/relay-shards.md). 0 runs them for every long burst.
+  double max_utilization = 0.9;
 };
 
 inline constexpr std::size_t kMaxBatchBytes = 65'507;  ///< The largest UDP payload over IPv4.

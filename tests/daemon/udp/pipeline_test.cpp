@@ -7,6 +7,7 @@
 #include "base/random.hpp"
 #include "crypto/key_update.hpp"
 #include "daemon/runtime/clock.hpp"
+#include "daemon/runtime/cooperative_pool.hpp"
 #include "daemon/udp/udp_network.hpp"
 #include "link/handoff_sender.hpp"
 #include "link/packet_opener.hpp"
@@ -34,10 +35,12 @@ struct RecordingSink final : DatagramSink {
 /// Every instance produces the same packets.
 class PacketSource {
  public:
+  bool is_express = false;
+  ProactiveRepair proactive{.loss_event_rate = 0.1, .min_margin = 1};  ///< These mixtures do not depend on the load.
+
   /// Sends originals, a padded original, more mixtures than one group has, and a control packet.
   void send_burst(std::size_t handoff_count, DatagramSink& sink) {
-    for (std::size_t index = 0; index < handoff_count; ++index)
-      sender_.add_batch(make_batch(), {.loss_event_rate = 0.1, .has_spare_capacity = true});
+    for (std::size_t index = 0; index < handoff_count; ++index) sender_.add_batch(make_batch(), proactive);
     sender_.send_packets(sender_.get_queued_packets(), TimePoint(), sink);
     sealer_.send_packet(PacketType::Control, Bytes(100), 0, sink);
   }
@@ -58,6 +61,7 @@ class PacketSource {
  private:
   SymbolBatch make_batch() {
     SymbolBatch batch{{.block = {random_(), 0, 64}, .row_mask = make_low_mask(64), .padding_bytes = 500}};
+    batch.header.is_express = is_express;
     for (std::size_t row = 0; row < 64; ++row) {
       const Symbol& symbol = batch.symbols.emplace_back(SymbolFormat().get_symbol_bytes());
       std::ranges::fill(symbol.get_bytes(), static_cast<std::uint8_t>(random_()));
@@ -98,7 +102,7 @@ struct PacketRecorder final : DecryptionTarget {
   }
 };
 
-/// Port 1 sends to port 0. The parameter is the thread count.
+/// Port 1 sends to port 0. The parameter is the thread count. Any load justifies all threads.
 class PipelineTest : public testing::TestWithParam<std::size_t> {
  protected:
   void SetUp() override {
@@ -133,8 +137,8 @@ class PipelineTest : public testing::TestWithParam<std::size_t> {
     return datagrams;
   }
 
-  const std::unique_ptr<UdpNetwork> network =
-      make_udp_network(std::array{PortEndpoints{"first"}, PortEndpoints{"second"}}, {.thread_count = GetParam()});
+  const std::unique_ptr<UdpNetwork> network = make_udp_network(
+      std::array{PortEndpoints{"first"}, PortEndpoints{"second"}}, {.thread_count = GetParam(), .max_utilization = 0});
   pollfd input{};
   std::size_t burst_handoffs = 0;  ///< A burst of this size fits in the socket's buffer.
   PacketSource source;
@@ -188,6 +192,67 @@ TEST_P(PipelineTest, StartsThreadsOnlyForALargeBurst) {
 }
 
 INSTANTIATE_TEST_SUITE_P(ThreadCounts, PipelineTest, testing::Values(1, 4));
+
+/// A pool without jobs, whose owner requests threads once a millisecond of virtual time.
+struct LoadedPool {
+  explicit LoadedPool(std::size_t thread_count)
+      : pool(thread_count, UdpSettings().max_utilization, [](CooperativePool::Lock&, std::size_t) { return false; }) {}
+
+  void run_steps(Duration busy_time) {
+    for (int step = 0; step < 200; ++step, now += 1ms) {
+      pool.set_owner_busy(true, now);
+      pool.set_owner_busy(false, now + busy_time);
+      CooperativePool::Lock lock = pool.acquire_lock();
+      pool.request_threads(lock, 3, now + busy_time);
+    }
+  }
+
+  CooperativePool pool;
+  TimePoint now;
+};
+
+TEST(CooperativePoolTest, StartsAThreadOnlyWhenTheOwnerIsSaturated) {
+  LoadedPool loaded(4);
+  const std::ptrdiff_t initial_count = count_threads();
+  loaded.run_steps(700us);
+  EXPECT_LE(count_threads(), initial_count);
+  loaded.run_steps(950us);
+  EXPECT_GT(count_threads(), initial_count);
+}
+
+TEST(CooperativePoolTest, ReportsHighLoadOnlyWhileItLasts) {
+  LoadedPool loaded(1);
+  for (const Duration busy_time : {700us, 950us, 700us}) {
+    loaded.run_steps(busy_time);
+    EXPECT_EQ(loaded.pool.has_high_load(), busy_time == 950us);
+  }
+}
+
+TEST(HandoffSenderTest, HighLoadLeavesProactiveMixturesOnlyToExpressData) {
+  struct CountingOffload final : DatagramSink, PacketOffload {
+    Bytes datagram;
+    Ticket packet_count = 0;
+    bool is_load_high = false;
+
+    MutableByteView append_datagram(PortIndex, std::size_t size) override { return datagram = Bytes(size); }
+    PacketOffload* find_offload(PortIndex) override { return this; }
+    Ticket defer_packet(PortIndex, const SharedKey&, const DeferredPacket&) override { return ++packet_count; }
+    void wait_for_packets(Ticket) override {}
+    [[nodiscard]] bool has_high_load() const override { return is_load_high; }
+  } offload;
+  PacketSource source;
+  source.proactive = {.loss_event_rate = 0.1, .has_spare_capacity = true};
+  const auto count_handoff_packets = [&] {
+    const PacketOffload::Ticket initial_count = offload.packet_count;
+    source.send_burst(1, offload);
+    return offload.packet_count - initial_count;
+  };
+  EXPECT_GT(count_handoff_packets(), 64);
+  offload.is_load_high = true;
+  EXPECT_EQ(count_handoff_packets(), 64);
+  source.is_express = true;
+  EXPECT_GT(count_handoff_packets(), 64 + 10);
+}
 
 TEST(PacketOpenerTest, RejectsAPacketThatWasDecryptedWithTheKeyOfAnotherSession) {
   const SharedKey previous_key = make_cipher()->get_current_key();
