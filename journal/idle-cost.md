@@ -42,3 +42,7 @@ find a failure of their link within 4.5 s instead of 1.5 s, and that such a node
 
 On one machine all nodes share the grid, so the neighbors' keepalives arrive together. With separate clocks, each is a wake-up of its own:
 two a second for four neighbors, instead of eight.
+
+## Result
+
+Three alternating runs on a second guest with 8 Zen 5 vCPUs: 1.36, 1.33 and 1.31 cores before, and 0.49, 0.45 and 0.50 after.
