@@ -120,7 +120,8 @@ void CongestionController::handle_overflow(const Report& report, Rate delivery_r
   const LossSample sample = std::exchange(excess_sample_, {});
   const LossSample recent = std::exchange(channel_sample_, {});
   if (!window_) {
-    initial_odds_ = sample.get_odds();
+    // `sample` was selected for its loss, so it overstates the odds.
+    initial_odds_ = std::max(recent.get_odds(), sample.get_odds() / std::sqrt(sample.get_odds_margin()));
     window_start_ = now;
     initial_delivery_rate_ = {};
   }
