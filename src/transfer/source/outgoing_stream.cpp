@@ -180,6 +180,7 @@ void OutgoingStream::queue_repairs(TimePoint store_query_time, TimePoint now) {
 bool OutgoingStream::is_overdue(TimePoint deadline, bool is_loss_expected, TimePoint query_time, TimePoint now) const {
   const RepairTimeout& timeout = context_.repair_timeout;
   if (is_stalled_ && may_repair_early(now) && queue_.get_original_count() == 0) return true;
+  if (!has_recent_progress_ && timeout.is_overtaken(tenant_, deadline)) return true;
   const bool may_be_draining = has_recent_progress_ && deadline >= revocation_time_;
   return timeout.get_lateness(deadline, query_time) >=
          timeout.get_timeout(now) * (may_be_draining ? kTimeoutsDespiteProgress : 1) +
@@ -237,6 +238,7 @@ void OutgoingStream::set_rank(std::size_t index, std::size_t rank, NodeId ground
     if (ground_node == reporter_ && report_time_ > generation.deadline) {
       context_.repair_timeout.add_sample(context_.repair_timeout.get_lateness(generation.deadline, report_time_), now);
     }
+    if (rank == size) context_.repair_timeout.record_arrival(generation.deadline);
     if (rank == size) context_.coding->record_first_pass(size, rank, generation.first_pass_count);
   }
   total_rank_ = total_rank_ - generation.rank + rank;

@@ -11,6 +11,8 @@ constexpr double kHeadroomRatio = 2;
 constexpr double kMaxHeadroomSeconds = 5;
 
 constexpr Duration kMaxCongestionMargin = 12s;
+/// The delays of two working paths seldom differ by more.
+constexpr Duration kMaxReordering = 5s;
 /// The margin grows by a second for each time that recent repairs use up this allowance.
 constexpr double kRepairAllowanceSymbols = 32;
 constexpr double kRepairAllowancePerSentSymbol = 0.05;
@@ -41,6 +43,10 @@ bool RepairTimeout::allows_early_repair(const std::string& tenant, TimePoint now
   const auto& [symbols, early_repair_end] = entry->second;
   return now < early_repair_end ||
          symbols.repaired.get_value(now) < kMaxEarlyRepairFraction * symbols.sent.get_value(now);
+}
+
+bool RepairTimeout::is_overtaken(const std::string& tenant, TimePoint deadline) const {
+  return !backlog_start_times_.contains(tenant) && get_lateness(deadline, arrived_deadline_) > kMaxReordering;
 }
 
 void RepairTimeout::record_sent(const std::string& tenant, std::size_t symbol_count, TimePoint now) {

@@ -22,6 +22,11 @@ class RepairTimeout {
     return now - std::max(deadline, restart_time_);
   }
 
+  /// True if a symbol with a much later deadline has arrived, so that no queue explains the absence of this one.
+  /// Always false while `tenant` has a backlog, because waiting then costs it nothing of its share.
+  [[nodiscard]] bool is_overtaken(const std::string& tenant, TimePoint deadline) const;
+
+  void record_arrival(TimePoint deadline) { arrived_deadline_ = std::max(arrived_deadline_, deadline); }
   /// A symbol that was still missing `lateness` after its deadline has arrived without a repair.
   void add_sample(Duration lateness, TimePoint now);
   void record_sent(const std::string& tenant, std::size_t symbol_count, TimePoint now);
@@ -46,6 +51,7 @@ class RepairTimeout {
   std::map<std::string, Flow> flows_;                     ///< By tenant.
   std::map<std::string, TimePoint> backlog_start_times_;  ///< By tenant.
   TimePoint restart_time_;
+  TimePoint arrived_deadline_;
 };
 
 }  // namespace crossflow

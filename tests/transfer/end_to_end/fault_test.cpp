@@ -97,6 +97,23 @@ TEST(RepairTest, OnlyFreshOrUrgentSmallFilesRequestProtection) {
   EXPECT_EQ(get_last_protection(1'100'000, Priority::Urgent), Protection::None);
 }
 
+TEST(RepairTest, LossIsRepairedOnceMuchLaterDataHasArrived) {
+  TransferNetwork network;
+  network.submit_file({.file_id = "backlog", .size = 60'000'000, .tenant = "beta"});
+  network.run_for(13s);
+  // One batch waits in a relay that is cut off, which lengthens the timeout of every flow.
+  network.batch_filter = [delay = 12s](SymbolBatch&) mutable { return std::optional(std::exchange(delay, 0s)); };
+  network.run_for(16s);
+  network.batch_filter = [is_lost = true](SymbolBatch& batch) mutable {
+    return batch.protection == Protection::Normal && std::exchange(is_lost, false) ? std::nullopt : std::optional(0s);
+  };
+  network.submit_file({.size = 50'000});
+  network.run_for(4s);
+  EXPECT_LT(network.decoded_bytes["file"], 50'000);
+  network.run_for(6s);
+  EXPECT_EQ(network.decoded_bytes["file"], 50'000);
+}
+
 TEST(RepairTest, BacklogOfUrgentFilesRequestsNoProtection) {
   TransferNetwork network({.sender = {.express_file_bytes = 1'000'000}});
   std::vector<Protection> protections;
