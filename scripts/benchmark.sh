@@ -110,6 +110,9 @@ run_targets_suite() {
     done
   done
   start_simulation full-rate "${seeds[0]}" degraded_small_buffers --duration 62 --drain 0
+  for name in tenfold_{steady,saturated}; do
+    run_scenario full-rate "${seeds[0]}" "$name" simulate --no-payload --duration 62 --drain 0
+  done
 }
 
 run_links_suite() {
