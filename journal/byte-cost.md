@@ -52,6 +52,18 @@ for 1.1 s. In the first 0.5 s it receives at 0, 2, 2, 5 and 8 Gbit/s, and the st
 | The intake reads and writes on one thread. The acceptance takes 1.7 s | 8.6, 8.9, 8.5 | 9.1, 8.9, 9.5 | No |
 | Intake chunks of 1 MiB instead of 4 | 8.8, 8.5, 8.0 | 9.5, 9.5, 9.5 | No |
 
+**The slow start** is the growth of the symbol pools. While page faults slow it, the station drains its socket for long steps, and sends one burst after each.
+The next series ran on a later commit, which has the kept changes.
+
+| Attempt, alone | Gbit/s | Growing a pool to 300 MB on a busy guest that returns free memory to its host, ms | Kept |
+| --- | --- | --- | --- |
+| Unchanged: small pages, which `khugepaged` merges later | 7.3, 8.4, 8.0, 8.0 | 155-221 | |
+| The upper bound: a second file on the same nodes | 8.8, 9.4, 9.0, 9.0 | | |
+| Drain at most 4 MB a step instead of 32 | 7.7, 8.2, 8.4, 8.1 | | No |
+| Another thread keeps four huge pages ready, for 0.2 s/GB more | 8.3, 9.3, 8.5, 9.1 | 333-508 | No |
+| Huge pages at once | 8.6, 9.0, 9.0, 9.5 | 685-1,253 | No |
+| Huge pages at once, until they have lost more time than they have saved | Not measured | 153-201 | Yes |
+
 ## Eight files
 
 **Roofline.** Eight intakes finish in 0.7 s, so the hash is no limit. But all files cross one session on each link, whose packets enter the socket in
@@ -67,7 +79,7 @@ In one run the store's backlog also grew to 400 MiB, and stopped the links for 0
 | Send two files of a tenant at once, so that the store has two writers | 10.2, 10.2 | 9.1, 9.3 | No: it delays the first file |
 | Huge pages for tmpfs files | 9.6, 9.7 | 9.2, 8.9 | No |
 | Four times the read-ahead | 9.9, 10.0 | 9.2, 9.1 | No |
-| No optional mixtures: 1.11 bytes on the wire for each of the file, instead of 1.18 | 9.6, 9.2, 10.5, 9.7 | 9.1, 9.1, 9.0, 9.1 | Not in this form |
+| No optional mixtures: 1.11 bytes on the wire for each of the file, instead of 1.18 | 9.6, 9.2, 10.5, 9.7 | 9.1, 9.1, 9.0, 9.1 | Later, for a node that needs packet threads |
 
 In a separate program, four threads wrote one tmpfs file at 13-16 Gbit/s for 0.5-0.6 s/GB with `pwrite`, and the same after `fallocate`. Through
 populated mappings they reached 19-21 Gbit/s, but for 1.4-1.5 s/GB.

@@ -3,7 +3,9 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <atomic>
 #include <bit>
+#include <chrono>
 #include <map>
 #include <mutex>
 #include <new>
@@ -24,6 +26,25 @@ constexpr std::uint32_t kGroupBlocks = 64;
 constexpr std::size_t kSmallSlabBytes = 96 << 10;
 constexpr std::size_t kHugePageBytes = 2 << 20;
 constexpr std::size_t kHugePageThreshold = 6 << 20;
+/// About the time in which the kernel populates kHugePageBytes with small pages.
+constexpr std::chrono::nanoseconds kSmallPagesDuration = std::chrono::milliseconds(1);
+
+/// A huge page is usually populated faster than small ones, but can block for milliseconds, on compaction or on a
+/// hypervisor. Once huge pages have lost more time than they have saved, slabs start as small pages, which khugepaged
+/// merges later (journal/byte-cost.md). Each madvise() is a hint, so a failure is harmless.
+void populate_huge_slab(std::uint8_t* slab, std::size_t slab_bytes) {
+  // The initial value tolerates one preemption.
+  static std::atomic<std::int64_t> saved_nanoseconds = 10 * kSmallPagesDuration.count();
+  if (saved_nanoseconds < 0) {
+    madvise(slab, slab_bytes, MADV_POPULATE_WRITE);
+    madvise(slab, slab_bytes, MADV_HUGEPAGE);
+    return;
+  }
+  const auto start = std::chrono::steady_clock::now();
+  madvise(slab, slab_bytes, MADV_HUGEPAGE);
+  madvise(slab, slab_bytes, MADV_POPULATE_WRITE);
+  saved_nanoseconds += (kSmallPagesDuration - (std::chrono::steady_clock::now() - start)).count();
+}
 
 /// Some of the blocks of one group.
 struct BlockSet {
@@ -78,12 +99,7 @@ class SharedPool {
     lock.unlock();
     auto* slab = static_cast<std::uint8_t*>(
         ::operator new(slab_bytes, std::align_val_t{is_huge ? kHugePageBytes : kSymbolAlignment}));
-    if (is_huge) {
-      // Populating first maps small pages, which khugepaged merges later. A huge page fault can block for milliseconds,
-      // on compaction or on a hypervisor (journal/node-speed.md). Both calls are hints, so a failure is harmless.
-      madvise(slab, slab_bytes, MADV_POPULATE_WRITE);
-      madvise(slab, slab_bytes, MADV_HUGEPAGE);
-    }
+    if (is_huge) populate_huge_slab(slab, slab_bytes);
     lock.lock();
     total_bytes_ += slab_bytes;
     const std::size_t block_count = slab_bytes / block_bytes_;
