@@ -358,3 +358,28 @@ def test_watched_file_without_its_declaration_is_sent_without_a_shell(
     (directory / "single").touch()
     wait_for_entries(source, "waiting", ["orbit-2", "single"])
     assert len(wait_for_names(source, 3)) == 3
+
+
+def test_declaration_of_a_directory_omits_files_that_change_before_the_contact(
+    fleet: LocalFleet, operator: Operator
+) -> None:
+    source, relay, directory = fleet.nodes["source"], fleet.nodes["relay-0"], fleet.directory / "outgoing"
+    for node in source, relay:
+        node.stop()
+    directory.mkdir()
+    for name in "finished", "rewritten":
+        (directory / name).write_text(name)
+    command_id = operator.run_json("send-watched", "source", directory, "--no-wait")["id"]
+    source.settings["watch"] = [{"directory": directory, "tenant": TENANT, "move": True}]
+    source.start()
+    for name in "new", "rewritten":
+        (directory / name).write_text("first half")
+    wait_for_entries(source, "waiting", ["finished", "new", "rewritten"])
+    relay.start()
+
+    output = operator.run_command("result", command_id).stdout
+    assert "treats 1 files" in output and "omits 2" in output
+    assert wait_for_names(source, 1) == ["finished"]
+    operator.run_command("send-watched", "source", directory / "new")
+    assert wait_for_names(source, 2) == ["finished", "new"]
+    wait_for_entries(source, "waiting", ["rewritten"])

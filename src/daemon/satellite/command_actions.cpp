@@ -140,12 +140,30 @@ std::string list_watched_entries(const CommandResources& resources) {
   return text.empty() ? "the satellite watches no directory\n" : text;
 }
 
-Result<std::string> send_watched_files(const CommandResources& resources, const std::string& path) {
+/// A command can wait hours for a contact. Its statement about a directory cannot cover what is written meanwhile.
+Result<std::string> send_watched_files(const CommandResources& resources, const commands::Command& command) {
+  const std::string& path = command.recover_spool().name();
+  std::size_t changed_count = 0;
+  const auto is_selected = [&](const std::string& file_path) {
+    if (file_path == path) return true;  // This works even if the satellite's clock is wrong.
+    struct stat status{};
+    if (lstat(file_path.c_str(), &status) != 0) return false;
+    const auto change_time_ms = status.st_ctim.tv_sec * 1000 + status.st_ctim.tv_nsec / 1'000'000;
+    const bool has_changed = std::cmp_greater(change_time_ms, command.issue_time_ms());
+    if (has_changed) ++changed_count;
+    return !has_changed;
+  };
   std::size_t file_count = 0;
-  for (DirectoryWatcher& watcher : resources.watchers) file_count += watcher.get_status().declare_finished(path);
-  if (file_count > 0) return fmt::format("the watch now treats {} files as finished", file_count);
-  return make_error(ErrorCode::NotFound, "no watched file waits at {}; 'crossflow fleet list-watched' shows the paths",
-                    path);
+  for (DirectoryWatcher& watcher : resources.watchers)
+    file_count += watcher.get_status().declare_finished(path, is_selected);
+  if (file_count + changed_count == 0) {
+    return make_error(ErrorCode::NotFound,
+                      "no watched file waits at {}; 'crossflow fleet list-watched' shows the paths", path);
+  }
+  std::string text = fmt::format("the watch now treats {} files as finished", file_count);
+  if (changed_count > 0) text += fmt::format(", and omits {} that changed after the command was signed", changed_count);
+  if (file_count == 0) return make_error(ErrorCode::Conflict, "{}", text);
+  return text;
 }
 
 Result<std::string> recover_spool(const CommandResources& resources, const VerifiedCommand& command) {
@@ -158,7 +176,7 @@ Result<std::string> recover_spool(const CommandResources& resources, const Verif
   if (request.step() == "export")
     return transfers.export_transfer({request.tenant(), request.name()}, file_id).map(describe_response);
   if (request.step() == "list-watched") return list_watched_entries(resources);
-  if (request.step() == "send-watched") return send_watched_files(resources, request.name());
+  if (request.step() == "send-watched") return send_watched_files(resources, command.body);
   if (request.step() == "send-unidentified")
     return transfers
         .send_unidentified_file(request.name(),

@@ -56,19 +56,22 @@ std::vector<std::string> WatchStatus::list_names() const {
   return names;
 }
 
-std::size_t WatchStatus::declare_finished(const std::string& path) {
+std::size_t WatchStatus::declare_finished(const std::string& path,
+                                          const std::function<bool(const std::string&)>& is_selected) {
   const std::string prefix = path.ends_with('/') ? path : path + '/';
   if (!prefix.starts_with(directory_)) return 0;
-  const std::scoped_lock lock(mutex_);
-  std::size_t file_count = 0;
-  for (const EntryState state : {EntryState::Waiting, EntryState::Undeclared}) {
-    for (const auto& [name, reason] : reasons_[to_index(state)]) {
-      if (!fmt::format("{}/{}/", directory_, name).starts_with(prefix)) continue;
-      declared_names_.insert(name);
-      ++file_count;
-    }
-  }
-  return file_count;
+  std::vector<std::string> names;
+  std::unique_lock lock(mutex_);
+  for (const EntryState state : {EntryState::Waiting, EntryState::Undeclared})
+    std::ranges::copy(std::views::keys(reasons_[to_index(state)]), std::back_inserter(names));
+  lock.unlock();
+  std::erase_if(names, [&](const std::string& name) {
+    const std::string file_path = directory_ + '/' + name;
+    return !(file_path + '/').starts_with(prefix) || !is_selected(file_path);
+  });
+  lock.lock();
+  declared_names_.insert(names.begin(), names.end());
+  return names.size();
 }
 
 std::set<std::string> WatchStatus::take_declared_names() {

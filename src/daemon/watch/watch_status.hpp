@@ -3,6 +3,7 @@
 
 #include <array>
 #include <atomic>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <set>
@@ -37,8 +38,9 @@ class WatchStatus {
   [[nodiscard]] bool has_rejected_entry(const std::string& name, const std::string& excluded_name) const;
   [[nodiscard]] std::vector<std::string> list_names() const;
   [[nodiscard]] WatchReport get_report() const;
-  /// Records an operator's statement that the waiting files at or below `path` are finished. Returns their number.
-  std::size_t declare_finished(const std::string& path);
+  /// Records an operator's statement that the waiting files at or below `path` are finished, if `is_selected` accepts
+  /// their paths. Returns their number.
+  std::size_t declare_finished(const std::string& path, const std::function<bool(const std::string&)>& is_selected);
   [[nodiscard]] std::set<std::string> take_declared_names();
 
   std::atomic<std::uint64_t> accepted_count = 0;
