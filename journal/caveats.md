@@ -29,12 +29,12 @@ no fix. Each was checked against the code, and has one of these verdicts:
 | A restored store repeats deliveries | Unavoidable | The records are gone, and a tenant may remove its copy. The event keeps its `webhook-id`, and ground nodes refuse the store until it is adopted | `GuardedStoreTest.DetectsRollbackEvenAfterLaterReleases` |
 | A repeated `send` is delivered twice | Unavoidable | Two intended submissions look the same, and dropping one would break promise 5. `--file-id` and `--product` state the intent | `test_submission_is_idempotent_across_a_crash` |
 | A touched watched file is delivered twice | Fixed | By default it needs a new rename or marker. In the other modes, a scan cannot tell it from a file that was written again with equal bytes | `test_default_watch_does_not_send_a_touched_file_again` |
-| A renamed watched file is delivered twice | Unavoidable | `mv a b` is the same event whether its producer archives `a` or submits `b`. If the watch skipped it, a tenant that waits for `b` would never get it, which breaks promise 5. `ignore` and `move` state the intent | `test_restart_sends_only_new_and_changed_files` |
+| A renamed watched file is delivered twice | Remains | `mv a b` is the same event whether its producer archives `a` or submits `b`. A watch could recognize the inode that it has sent, and report `b` as waiting, as it does a touched file. That drops nothing, but each intended repetition would then need a marker or an operator. `ignore` and `move` state the intent | `test_restart_sends_only_new_and_changed_files` |
 | `--again` reuses the `webhook-id` | Fixed | | `test_events_have_stable_times_and_a_repetition_has_a_new_id` |
 | The log, `usage` and `deliver` omit releases of 0.1.0 | Fixed | Ground nodes import them, and readers fail until that has ended | `test_log_usage_and_delivery_include_the_releases_of_every_version` |
 | Concurrent policy changes override each other | Fixed | Ground nodes order them by an exclusive create in the store, and the second fails | `test_store_orders_the_changes_of_ground_nodes_that_have_no_link` |
-| The same through a node without the store | Unavoidable | Two nodes that cannot communicate must both accept a change, or one must refuse every change. A refusal would block a revocation, and the higher quota that a store outage calls for. The command warns, and the overridden value stays visible | `test_policy_changes_with_a_warning_while_the_store_hangs`, `FleetPolicyTest.ConcurrentPublishersConvergeAndTheOverriddenValueStaysVisible` |
-| A revoked operator's plan stays in use | Unavoidable | A node cannot tell a plan from before the key's theft from one after it. If it dropped the first kind, or returned to an older plan, it would lose the contacts over which a new plan must arrive, and so would each neighbor that the revocation has not reached. The plan no longer spreads, any valid plan replaces it, and `keys revoke` asks for one | `RevocationTest.RevokedOperatorLosesItsSettingsAndPlanInAnyOrderOfArrival`, `test_revocation_of_the_signer_of_the_plan_asks_for_a_new_plan` |
+| The same through a node without the store | Remains | Such a node could refuse the change, as it does most commands. That would block the higher quota that a store outage calls for, and every change through a station or satellite. The command warns, and the overridden value stays visible | `test_policy_changes_with_a_warning_while_the_store_hangs`, `FleetPolicyTest.ConcurrentPublishersConvergeAndTheOverriddenValueStaysVisible` |
+| A revoked operator's plan stays in use | Remains | A node cannot drop the plan, because a new one must arrive over its contacts. But `keys revoke` could require a valid replacement and publish both together, which would delay the revocation of a stolen key. The plan no longer spreads, any valid plan replaces it, and `keys revoke` asks for one | `RevocationTest.RevokedOperatorLosesItsSettingsAndPlanInAnyOrderOfArrival`, `test_revocation_of_the_signer_of_the_plan_asks_for_a_new_plan` |
 | The page computes latency from a sample | Fixed | It shows the latency of every released file, as `usage` does | `test_delivered_bytes_and_latency_cover_every_file_of_a_period` |
 | `usage` relies on the satellites' clocks | Unavoidable | A file can wait through a power loss without a contact, and only that clock spans it. Counts and bytes do not depend on it | `test_log_resumes_at_a_cursor_or_a_time_and_gives_the_usage` |
 
@@ -52,6 +52,6 @@ no fix. Each was checked against the code, and has one of these verdicts:
 | A backup that replaces the spool loses newer files | Unavoidable | Their only copy is removed. A backup that is copied over the spool loses none | `SpoolRecoveryTest.BackupFromAnyMomentCopiedOverTheSpoolLosesNoNewerFile` |
 | Without a writable binding file, only configured mount points are recognized | Unavoidable | With no memory outside the volume, an empty mount point looks like a first start | `test_empty_mount_point_of_the_state_directory_accepts_no_file_until_it_is_adopted` |
 | A lost index forgets final transfers | Fixed | No file is affected, and a ground node's `status` answers from the ledger | `test_files_are_delivered_without_the_index`, `test_status_answers_from_the_ledger_without_the_satellite` |
-| A watch skips hidden files | Unavoidable | A closed hidden file is either finished, or the temporary file of an interrupted producer such as `rsync`. Sending it would be the guess that releases a partial file. It is reported and never removed, and `ignore` states the intent | `test_every_omitted_entry_of_a_product_is_reported` |
+| A watch skips hidden files | Remains | A hidden file in a finished directory can be the temporary file of an interrupted producer such as `rsync`. One with its own marker cannot, and a watch could send it, but `ignore` would then no longer exclude a name for certain. It is reported and never removed, and `ignore` can be changed | `test_every_omitted_entry_of_a_product_is_reported` |
 | Empty directories are not sent | Remains | A release is a file. No bytes are lost, the directory stays, and it is reported. `send --exec -- tar c` keeps a tree's structure | `test_send_warns_of_empty_directories_and_open_files` |
 | Log lines are dropped, with a count | Unavoidable | With a blocked reader, a node can only drop lines, grow without bound or stop | `test_blocked_log_stops_neither_transfers_nor_the_exit` |

@@ -71,14 +71,19 @@ class Customer:
     def send_request(self, method: str, target: str, body: bytes | None = None) -> Response:
         """Repeats the request while the satellite is down. It must refuse nothing, because its spool has space."""
         responses = []
+        attempt_count = 0
 
         def try_request() -> bool:
+            nonlocal attempt_count
+            attempt_count += 1
             with suppress(OSError, HTTPException):
                 responses.append(self.fleet.nodes["source"].send_request(method, target, body))
             return bool(responses)
 
         wait_until(try_request)
-        assert responses[0].status in (200, 201), responses[0].text
+        # Only a repeated submission may find its file in the spool.
+        expected_statuses = (201,) if method == "POST" and attempt_count == 1 else (200, 201)
+        assert responses[0].status in expected_statuses, responses[0].text
         return responses[0]
 
     def submit_files(self) -> None:
