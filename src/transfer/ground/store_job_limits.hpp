@@ -1,4 +1,4 @@
-// How many jobs a ground node runs for one store. journal/store-speed.md derives the values.
+// How many jobs a ground node runs for one store. journal/store-speed.md and small-files.md derive the values.
 #pragma once
 
 #include "transfer/ground/segment_queue.hpp"
@@ -19,7 +19,7 @@ struct StoreJobLimits {
 /// The syncs within one job are sequential, so the number of jobs limits the release rate.
 inline constexpr StoreJobLimits kDirectoryJobLimits{
     .max_small_file_bytes = 256 << 10,
-    .small_files = {.job_count = 6, .batch_size = 64, .reserved_job_count = 2, .reserved_batch_size = 8},
+    .small_files = {.job_count = 12, .batch_size = 64, .reserved_job_count = 2, .reserved_batch_size = 8},
     .large_segments = {.job_count = 6, .batch_size = 1},
     .query_job_count = 2,
     .query_batch_size = 32,
