@@ -201,7 +201,7 @@ Three alternating runs of `headline_figures.py`. 9c9ca47 still has the mutex for
 Eight files were slower than in 1357db8 in two runs, those in which the ground node held 773 and 1,186 MiB. The cause was not isolated.
 
 **Small files.** Directly after another run's deletions, the kernel had 88% of the ground node's samples: 29% spun on locks, and 23% scanned
-past recently deleted inodes. [store-speed.md](store-speed.md) has the roofline and the attempts. Group commit was not tried.
+past recently deleted inodes. [store-speed.md](store-speed.md) has the roofline and the attempts. [small-files.md](small-files.md) adds group commit.
 
 ## Idle nodes
 

@@ -41,6 +41,16 @@ and each flushes the device's cache even if its file is clean. On a slower machi
 
 D follows from B. The store's flushes lengthen each commit of the spool, and 16 connections put at most 16 files into one.
 
+F showed that the jobs' CPU time had become the limit. A second series, on another such guest, alternated with 1357db8 and deleted nothing between runs:
+
+| Version | Files a second | Ground CPU s |
+| --- | --- | --- |
+| 1357db8 | 2,354, 2,551, 2,613 | 19, 18, 17 |
+| D | 4,442, 4,633, 4,222 | 15, 15, 16 |
+| D with 12 jobs (chosen) | 5,438, 5,690, 4,874 | 19, 18, 20 |
+
+The median meets the target, and the run on a busy host misses it. `experiments/small-files.patch` has the switches of A to H.
+
 ## When `syncfs` is safe
 
 | Risk | Rule |

@@ -3,6 +3,7 @@
 
 Start `run` on 2N disposable hosts, with the requirements of benchmarks/fleet/run_host.sh. The first N are the ground
 machines. Each other host has two stations, and a backlogged satellite above each. Then pass all outputs to `summarize`.
+A ground machine can end minutes after the others, so wait for all hosts before the next run.
 """
 
 import argparse
@@ -116,6 +117,8 @@ def run_host(options: argparse.Namespace) -> int:
     machine_count, remainder = divmod(len(options.hosts.split(",")), 2)
     if remainder:
         sys.exit(f"--hosts is {options.hosts}, but must name an even number of hosts")
+    if options.start_time < time.time() + 10:
+        sys.exit(f"--start-time is {options.start_time}, but must be at least 10 s ahead")
     scenario = options.output.resolve() / "scenario"
     write_scenario(scenario, machine_count, options.rate_mbps, options.seed)
     with tempfile.TemporaryDirectory(dir=scenario.parent) as store_directory:
@@ -173,7 +176,7 @@ def main() -> int:
     run.set_defaults(handler=run_host)
     run.add_argument("--hosts", required=True, help="separated by commas")
     run.add_argument("--host-index", type=int, required=True)
-    run.add_argument("--start-time", type=float, required=True, help="the Unix time of second 0; at least 20 s ahead")
+    run.add_argument("--start-time", type=float, required=True, help="the Unix time of second 0; about 30 s ahead")
     run.add_argument("--keys", type=Path, required=True, help="a copy of one `crossflow keys init` directory")
     run.add_argument("--output", type=Path, required=True, help="a new directory, which also holds spools or the store")
     run.add_argument("--rate-mbps", type=float, default=400, help="of the downlinks for each ground machine")
