@@ -15,7 +15,7 @@ telemetry had saved at most a quarter ([byte-cost.md](byte-cost.md#idle-nodes)).
 | 3 ground nodes | 106, then 31 | 331, then 54 | 0.087, then 0.029 |
 | The benchmark's figure, which includes its own requests | | | 1.13, then 0.42 |
 
-A wake-up costs 70-80 us, because every cache is cold, and no function has 3% of it. So 0.4 cores allow 8 wake-ups a second for each node,
+A wake-up costs 70-80 us, most of it in the kernel. So 0.4 cores allow 8 wake-ups a second for each node,
 all threads together. Two keepalives a second need four: one to send, and at least one to receive. Telemetry with its relaying and its
 acknowledgements needs nearly three. That left nothing for stations, checks or the control plane, so the keepalives had to become rarer.
 
@@ -46,3 +46,4 @@ two a second for four neighbors, instead of eight.
 ## Result
 
 Three alternating runs on a second guest with 8 Zen 5 vCPUs: 1.36, 1.33 and 1.31 cores before, and 0.49, 0.45 and 0.50 after.
+On the 32 vCPUs of the target, `headline_figures.py --cases idle` gave **0.28** in one run.

@@ -59,3 +59,16 @@ thread of `relay_rate`, that alone gave 6.25 Gbit/s against 6.2, with 1.05 packe
 
 **Wrong guess:** the first runs collapsed to 5 Gbit/s with idle threads. The benchmark had a socket buffer of 16 MiB, not a fast node's 64. Each pause of
 the host overflowed it, and the sender's window then needed 2 s to recover.
+
+## Result
+
+Three alternating runs on 32 vCPUs that ran nothing else, of 8c2a319 and 2164041. Only the chain gains. Four threads cost 1.3-1.9 times the
+CPU s/GB of one, and four shards 1.3-1.35 times, so shards would miss both targets too.
+
+| | Gbit/s before | After | CPU s/GB before | After |
+| --- | --- | --- | --- | --- |
+| `headline_figures.py --cases relay_four_cores` | 5.6, 6.4, 6.8 | 9.3, 7.0, 10.1 | 2.5, 2.8, 3.7 | 2.5, 3.1, 2.8 |
+| `relay_rate 4` | 15.8, 13.6, 10.8 | 15.7, 11.6, 11.2 | 1.74, 2.07, 2.61 | 1.74, 2.27, 2.39 |
+| The same with threads from 75% busy, not 90% | | 14.8, 11.9, 10.4 | | 1.89, 2.31, 2.61 |
+| `relay_rate 1` | | 6.0, 5.3, 6.5 | | 1.33, 1.50, 1.23 |
+| Four shards: `relay_rate 4 4` | | 17.6, 15.5, 19.3 | | 1.79, 2.03, 1.61 |
