@@ -1,0 +1,60 @@
+#include "node/ground/store_supervisor.hpp"
+
+#include <gtest/gtest.h>
+
+#include <utility>
+
+#include "testbed/simulated_disk/simulated_disk.hpp"
+
+namespace crossflow {
+namespace {
+
+struct QueueExecutor final : Executor {
+  void submit_job(std::unique_ptr<Job> job) override { jobs.push_back(std::move(job)); }
+
+  std::vector<std::unique_ptr<Job>> jobs;
+};
+
+struct DisconnectedTransport final : FleetTransport {
+  bool send_fleet_message(PortIndex /*port*/, Bytes /*message*/, TimePoint /*now*/) override { return false; }
+  [[nodiscard]] std::size_t get_queued_fleet_bytes(PortIndex /*port*/) const override { return 0; }
+  [[nodiscard]] std::optional<OperationsLink> get_operations_link(PortIndex /*port*/) const override { return {}; }
+};
+
+TEST(StoreSupervisorTest, CallsThatHangFailAtTheMonitorsDeadline) {
+  const auto file_system = SimulatedDisk(1).mount_file_system();
+  QueueExecutor executor;
+  DisconnectedTransport transport;
+  FleetErrors errors;
+  ReceiverCounters counters;
+  TimePoint now;
+  StoreCheckpointReplica checkpoints(Role::Ground, "/state", *file_system, executor, transport, errors);
+  StoreSupervisor supervisor({{make_directory_location(*file_system, "/store")}}, /*node=*/1, checkpoints, now);
+  StoreMonitor monitor(supervisor.get_store(), executor, counters, [](std::size_t, TimePoint) {});
+  supervisor.set_monitor(monitor);
+
+  int timeout_count = 0;
+  const auto count_timeout = [&](const auto& result) {
+    if (!result && result.error().code == ErrorCode::Unavailable) ++timeout_count;
+  };
+  supervisor.allow_announcements();
+  supervisor.adopt_stores(std::nullopt, /*may_create=*/false, count_timeout);
+  supervisor.resolve_publication({"acme", "scene"}, /*was_published=*/true, count_timeout);
+  supervisor.cancel_file({"acme", "scene"}, count_timeout);
+  supervisor.cancel_product({"acme", "product"}, count_timeout);
+  const auto hung_jobs = std::exchange(executor.jobs, {});
+
+  for (const TimePoint deadline = now + StoreMonitor::kCallTimeout; now <= deadline; now += 1s) {
+    ASSERT_EQ(timeout_count, 0);
+    monitor.poll_store(0, /*is_blocking=*/false, now);
+    monitor.start_probes(now);
+    for (const auto& job : std::exchange(executor.jobs, {})) {
+      job->run();
+      job->complete(now);
+    }
+  }
+  EXPECT_EQ(timeout_count, 4);
+}
+
+}  // namespace
+}  // namespace crossflow
