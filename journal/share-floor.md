@@ -2,7 +2,7 @@
 
 Figures are worst share ratios from `simulate --no-payload`, with 150 satellites at scale 0.02 unless a small scenario is named.
 One run varies by about 0.04. `experiments/share-floor.patch` applies to cdf3268, and has every option as an environment variable.
-**`quarter_throttled_region` still misses promise 4 on most seeds.**
+[immediate-start.md](immediate-start.md) continues from here, and adopts another floor.
 
 ## Problem
 

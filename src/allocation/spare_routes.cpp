@@ -5,15 +5,17 @@
 
 namespace crossflow {
 
+BytesPerSecond get_usable_rate(const MeshLink& link, BytesPerSecond residual) {
+  constexpr double kMinSpareFraction = 0.1;
+  return residual > kMinSpareFraction * link.capacity ? residual : 0;
+}
+
 SpareRoutes find_spare_routes(std::uint32_t satellite_count, std::span<const MeshLink> links,
                               std::span<const BytesPerSecond> allocated_rates) {
   constexpr double kInfinity = std::numeric_limits<double>::infinity();
-  // Less than this is within the error of a capacity estimate.
-  constexpr double kMinSpareFraction = 0.1;
   const std::uint32_t ground = satellite_count;
   const auto get_residual = [&](std::size_t index) {
-    const BytesPerSecond residual = links[index].capacity - allocated_rates[index];
-    return residual > kMinSpareFraction * links[index].capacity ? residual : 0;
+    return get_usable_rate(links[index], links[index].capacity - allocated_rates[index]);
   };
 
   // A link's length is the time that it needs for one more byte.

@@ -60,7 +60,9 @@ void CapacityEstimator::update_rate(const Feedback& feedback, Duration excess_de
   }
   if (!has_rate_sample()) return;
   const Rate rate = std::ranges::max(rate_samples_);
-  if (rate > bottleneck_rate_ || excess_delay > kBottleneckDelay) bottleneck_rate_ = rate;
+  // The first feedback of a session has no earlier delay to compare with.
+  const bool is_initial_bottleneck = sample_count_ == 1 && bottleneck_rate_ == kMaxRate && rate < planned_rate_ / 2;
+  if (rate > bottleneck_rate_ || excess_delay > kBottleneckDelay || is_initial_bottleneck) bottleneck_rate_ = rate;
 
   // At a low estimate, data can leave one packet at a time, and then no pair shows that the bottleneck has gone.
   const std::uint64_t packet_count = feedback.highest_packet_number - highest_packet_number_;

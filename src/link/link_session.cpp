@@ -14,10 +14,12 @@ constexpr double kExclusiveControlFraction = 0.97;
 constexpr double kMessagePayloadFraction = 0.95;
 /// A link has spare capacity below this utilization.
 constexpr double kSpareUtilization = 0.7;
-/// Until the first rate sample, the data in flight is limited to the larger of these, so that a hidden bottleneck
+/// Until data has been measured, the data in flight is limited to the larger of these, so that a hidden bottleneck
 /// receives no long queue.
 constexpr std::size_t kInitialWindowPackets = 8;
 constexpr Duration kInitialWindowTime = 2ms;
+/// Loss can spoil a packet train, and a peer of version 0.2.0 measures none.
+constexpr unsigned kMaxTrainCount = 3;
 /// The capacity estimator needs pairs.
 constexpr std::size_t kMinBurstPackets = 2;
 /// The size of feedback about a busy link.
@@ -26,6 +28,8 @@ constexpr ByteCount kTypicalFeedbackBytes = 200;
 constexpr Duration kMaxContinuedFeedbackTime = 1ms;
 /// The queueing delay that a backhaul may have beyond the pacer's target.
 constexpr Duration kMaxBackhaulQueue = 10ms;
+/// A fading downlink with a longer queue of packets takes no new data, so the rounds must not count on it.
+constexpr Duration kMaxFadeQueueTime = 200ms;
 constexpr Duration kMaxRoundTripTimeout = 3s;
 constexpr Duration kBlackHoleProbeInterval = 500ms;
 
@@ -132,8 +136,9 @@ bool LinkSession::handle_control_packet(ByteView datagram, TimePoint arrival, Ti
   if (!packet || (packet->feedback && packet->feedback->highest_packet_number > sealer_.get_last_number()))
     return false;
 
-  arrivals_.record_arrival(*number, /*is_back_to_back=*/false,
-                           /*is_full_size=*/datagram.size() == settings_.symbol_format.get_datagram_bytes(), arrival);
+  const bool is_full_size = datagram.size() == settings_.symbol_format.get_datagram_bytes();
+  const bool is_padding = !packet->is_probe && !packet->feedback && packet->fragment_count == 0;
+  arrivals_.record_arrival(*number, /*is_back_to_back=*/is_full_size && is_padding, is_full_size, arrival);
   if (packet->features) status_.features = *packet->features & settings_.features;
   if (packet->handoff_epoch > handoff_epoch_) reset_handoffs(packet->handoff_epoch, now);
   const bool is_current_epoch = packet->handoff_epoch == handoff_epoch_;
@@ -297,6 +302,7 @@ void LinkSession::update_schedule(TimePoint now) {
     send_time = std::max(send_time, pacer->get_send_time());
     ready_time_ = std::max(ready_time_, pacer->get_send_time() + pacer->get_link_time(queued_bytes));
   }
+  if (status_.is_fading && ready_time_ > now + kMaxFadeQueueTime) status_.is_usable = false;
   if (sendable_packets > 0) wake_time_ = std::min(wake_time_, send_time);
   if (sendable_packets < queued_packets) ready_time_ = std::max(ready_time_, now + liveness_.get_feedback_timeout());
 }
@@ -311,6 +317,7 @@ void LinkSession::poll_transmit(TimePoint now, DatagramSink& sink) {
   // The shorter control packet goes last, where it shares the system call of the data packets.
   send_data_packets(now, sink);
   const bool is_probe = now >= liveness_.get_probe_time();
+  if (is_probe && needs_packet_train()) send_packet_train(now, sink);
   if (is_probe && !liveness_.has_unanswered_probe()) messages_.repeat_oldest_fragments();
   if (is_probe || now >= feedback_scheduler_.get_send_time()) send_control_packets(is_probe, now, sink);
   while (can_send_fragment(now)) send_control_packets(/*is_probe=*/false, now, sink);
@@ -371,21 +378,43 @@ std::uint32_t LinkSession::send_control_packet(bool is_probe, std::uint32_t skip
   const std::size_t fragment_bytes =
       can_send_fragment(now) ? messages_.add_fragments(packet, free_bytes, sealer_.get_last_number() + 1) : 0;
 
-  std::array<std::uint8_t, kMaxMtu> plaintext;
-  const std::size_t plaintext_bytes = encode_control_packet(packet, plaintext.data());
-  sealer_.send_packet(PacketType::Control, {plaintext.data(), plaintext_bytes}, /*min_bytes=*/0, sink);
-
-  const std::size_t packet_bytes = plaintext_bytes + kSealingOverheadBytes;
+  const auto [packet_bytes, departure] = seal_control_packet(packet, now, sink);
   const std::size_t feedback_bytes = packet.padded_bytes > 0 ? kSealingOverheadBytes : packet_bytes - fragment_bytes;
-  control_pacer_.record_send(packet_bytes, now);
-  const TimePoint departure = pacer_.record_send(packet_bytes, now);
-  counters_.sent_control_bytes += packet_bytes;
-  sent_packets_.record_control_packet(sealer_.get_last_number(), departure, now);
   if (packet.feedback)
     feedback_scheduler_.record_feedback(pacer_.get_link_time(feedback_bytes) + 1ns, messages_.has_fragment(), now);
   if (is_probe) liveness_.record_probe(sealer_.get_last_number(), departure, now);
   if (packet.fragment_count > 0) liveness_.record_request(sealer_.get_last_number(), departure);
   return skipped_handoffs;
+}
+
+std::pair<std::size_t, TimePoint> LinkSession::seal_control_packet(const ControlPacket& packet, TimePoint now,
+                                                                   DatagramSink& sink) {
+  std::array<std::uint8_t, kMaxMtu> plaintext;
+  const std::size_t plaintext_bytes = encode_control_packet(packet, plaintext.data());
+  sealer_.send_packet(PacketType::Control, {plaintext.data(), plaintext_bytes}, /*min_bytes=*/0, sink);
+  const std::size_t packet_bytes = plaintext_bytes + kSealingOverheadBytes;
+  control_pacer_.record_send(packet_bytes, now);
+  const TimePoint departure = pacer_.record_send(packet_bytes, now);
+  counters_.sent_control_bytes += packet_bytes;
+  sent_packets_.record_control_packet(sealer_.get_last_number(), departure, now);
+  return {packet_bytes, departure};
+}
+
+bool LinkSession::needs_packet_train() const {
+  return carries_data_ && !is_backhaul_ && !capacity_.has_rate_sample() && train_count_ < kMaxTrainCount &&
+         pacer_.get_link_time(kInitialWindowPackets * settings_.symbol_format.get_datagram_bytes()) <=
+             pacer_.get_queue_target();
+}
+
+/// Gives the capacity estimator a sample before a round can count on the planned rate. The first packet is short, so
+/// the peer counts only the others as sent back to back.
+void LinkSession::send_packet_train(TimePoint now, DatagramSink& sink) {
+  ++train_count_;
+  ControlPacket packet{.handoff_epoch = handoff_epoch_, .features = settings_.features};
+  for (std::size_t index = 0; index <= kInitialWindowPackets; ++index) {
+    seal_control_packet(packet, now, sink);
+    packet.padded_bytes = settings_.symbol_format.get_datagram_bytes() - kSealingOverheadBytes;
+  }
 }
 
 void LinkSession::flush_batches(TimePoint now) {
@@ -445,7 +474,8 @@ ProactiveRepair LinkSession::get_proactive_repair() const {
 
 std::size_t LinkSession::get_sendable_packets() const {
   const std::size_t queued_packets = handoff_sender_->get_queued_packets();
-  if (queued_packets == 0 || capacity_.has_rate_sample()) return queued_packets;
+  const bool has_measured_data = capacity_.has_rate_sample() && sent_packets_.get_acknowledged().data_packet_count > 0;
+  if (queued_packets == 0 || has_measured_data) return queued_packets;
   const ByteCount window_bytes = capacity_.get_link_rate() * kInitialWindowTime;
   const std::size_t window =
       std::max(window_bytes / settings_.symbol_format.get_datagram_bytes(), kInitialWindowPackets);

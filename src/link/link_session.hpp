@@ -61,6 +61,10 @@ class LinkSession final : public Session {
   void apply_estimates();
   void update_schedule(TimePoint now);
 
+  /// Returns the size of the datagram, and its departure time by the pacer's model.
+  std::pair<std::size_t, TimePoint> seal_control_packet(const ControlPacket& packet, TimePoint now, DatagramSink& sink);
+  [[nodiscard]] bool needs_packet_train() const;
+  void send_packet_train(TimePoint now, DatagramSink& sink);
   void send_data_packets(TimePoint now, DatagramSink& sink);
   void send_control_packets(bool is_probe, TimePoint now, DatagramSink& sink);
   std::uint32_t send_control_packet(bool is_probe, std::uint32_t skipped_handoffs, TimePoint now, DatagramSink& sink);
@@ -96,6 +100,7 @@ class LinkSession final : public Session {
   OptionalTime long_queue_start_;
   bool is_congested_ = false;  // congestion_ allows less than capacity_.
   PathMtuMonitor path_mtu_;
+  unsigned train_count_ = 0;
   TimePoint padded_probe_time_;
   Rate receive_rate_;
   ByteCount peer_feedback_bytes_ = 0;

@@ -156,6 +156,50 @@ TEST_F(ForwarderTest, AFlowWithoutAGrantUsesTheSpareRate) {
   EXPECT_NEAR(links[1].sent_bytes / (10 * kCapacity), 0.3, 0.01);
 }
 
+TEST_F(ForwarderTest, ANewFileTakesTheStartRoutesOnlyUntilARoundCanHaveGrantedIt) {
+  add_flow();
+  run_rounds(10, {.start_routes = {{0, 3, scale_capacity(0.5), 20ms}, {1, 5, scale_capacity(0.25), 100ms}}});
+  EXPECT_NEAR(links[0].sent_bytes / kCapacity, 0.4 * 0.5, 0.02);
+  EXPECT_NEAR(links[1].sent_bytes / kCapacity, 0.4 * 0.25, 0.02);
+  EXPECT_EQ(find_downlink_label(sent_headers.at(0)), 3);
+  EXPECT_EQ(find_downlink_label(sent_headers.at(1)), 5);
+}
+
+TEST_F(ForwarderTest, ANewFileOmitsAStartRouteThatWouldDelayIt) {
+  add_flow();
+  flows[0].unsent_bytes = 20'000'000;
+  run_rounds(1, {.start_routes = {{0, 3, scale_capacity(1), 0s}, {1, 5, scale_capacity(1), 21s}}});
+  EXPECT_GT(links[0].sent_bytes, 0);
+  EXPECT_EQ(links[1].sent_bytes, 0);
+}
+
+TEST_F(ForwarderTest, LabeledDataFollowsItsLabelUnlessThatLinkIsBlocked) {
+  SatelliteAllocation allocation{.ports = {{0, scale_capacity(1)}}};
+  allocation.label_ports[3] = 1;
+  run_rounds(1, allocation);
+  for (const std::size_t allowed_symbols : {100U, 0U}) {
+    links[1].allowed_symbols = allowed_symbols;
+    RelayedBatch entry = make_relayed(1, 1s);
+    entry.batch.header.path_label = 4;
+    forwarder.enqueue_batch(std::move(entry));
+    run_rounds(1, allocation);
+  }
+  EXPECT_EQ(links[0].sent_bytes, kSymbolBytes);
+  EXPECT_EQ(links[1].sent_bytes, kSymbolBytes);
+  EXPECT_EQ(find_downlink_label(sent_headers.at(0)), 3);
+  EXPECT_EQ(find_downlink_label(sent_headers.at(1)), std::nullopt);
+}
+
+TEST_F(ForwarderTest, AGrantAdvancesTheDeadlinesOfItsFlow) {
+  add_flow();
+  Grant grant = make_grant(0, 0.5);
+  for (const Duration advance : {0s, 1s}) {
+    grant.deadline_advance = advance;
+    run_rounds(1, {.ports = {{0, scale_capacity(0.5)}}, .grants = {grant}});
+    EXPECT_NEAR(to_seconds(sent_headers.back().deadline - now + advance), 0.7, 0.05);
+  }
+}
+
 TEST_F(ForwarderTest, AnotherFlowUsesTheGrantOfOneThatHasEnded) {
   add_flow();
   add_flow();

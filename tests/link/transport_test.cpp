@@ -259,6 +259,16 @@ TEST(LinkCapacityTest, FollowsARateThatFallsAndRecovers) {
   EXPECT_EQ(pair.sender.down_count, 0);
 }
 
+TEST(LinkCapacityTest, FindsAHiddenBottleneckBeforeAnyData) {
+  for (const Rate planned_rate : {50_mbps, 2500_mbps}) {
+    const Rate rate = 0.04 * planned_rate;
+    LinkPair pair({.conditions = {rate, 10ms, 0}, .planned_rate = planned_rate});
+    ASSERT_TRUE(pair.run_until_usable());
+    pair.run_for(100ms);
+    EXPECT_NEAR(pair.sender.get_status().capacity / rate, kSymbolFraction, 0.05);
+  }
+}
+
 TEST(LinkCapacityTest, RecoversFromABottleneckAlthoughPacketsLeaveOneAtATime) {
   LinkPair pair({});
   const LinkConditions normal = pair.options.conditions;
