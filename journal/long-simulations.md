@@ -8,9 +8,12 @@ Single runs of seed 45, with `simulate --no-payload` on 8-core virtual machines.
 | `giant` | `--scale 0.01 --drain 0` | **0.910** | **0.529** | 98 |
 | `tenfold_steady` * | `--duration 62 --drain 10` | 0.932, at 159 Gbit/s | No backlog | 87 |
 | The same with buffers of 128 MiB | | **0.553**, at 158 Gbit/s | No backlog | 91 |
-| `tenfold_saturated` with buffers of 128 MiB | `--duration 62 --drain 0` | **0.489**, at 181 Gbit/s | **0.468** | 81 |
+| `tenfold_saturated` * | `--duration 61 --drain 0` | 0.941, at 350 Gbit/s | 0.925 | 146 |
+| The same with buffers of 128 MiB | `--duration 62 --drain 0` | **0.489**, at 181 Gbit/s | **0.468** | 81 |
 | `degraded_small_buffers` | `--drain 0` | **0.254** | **0.156** | 38 |
 | The same * | `--duration 62 --drain 0` | **0.281** | **0.229** | 23 |
+
+The tenfold scenarios have buffers of 469 MB, which is a node's default for their ports.
 
 ## 6,000 satellites
 
