@@ -28,7 +28,7 @@ The latency of `small_files_killed` and `large_files_killed` is unchanged: p99 0
 | Fleets that pass; violate promise 4; miss the efficiency | Seeds 1 to 1,000 | Seeds 1,001 to 2,000, not tuned on |
 | --- | --- | --- |
 | 1a1a3d0 | 941; 42; 23 | 918; 55; 31 |
-| 94fbb34, with the first four changes | 963; 30; 2 | 950; 37; 9 |
+| With the five changes | 965; 28; 1 | 950; 36; 9 |
 
 ## Debts
 
