@@ -70,6 +70,8 @@ void add_merge_command(CLI::App& app, int& exit_code) {
   command->add_option("scenario", options->scenario_directory, "The scenario directory")->required();
   command->add_option("parts", options->part_directories, "The output directory of each host")->required();
   command->add_option("-o,--output", options->output_directory, "Directory for the run record")->required();
+  command->add_option("--measured-scenario", options->measured_scenario_directory,
+                      "Score against the links of this copy of the scenario");
   command->add_option("--clock-tolerance", options->clock_tolerance_s, "Seconds by which the hosts' clocks may differ")
       ->capture_default_str()
       ->check(CLI::Range(0.0, 10.0));

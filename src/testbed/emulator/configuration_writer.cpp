@@ -79,8 +79,9 @@ toml::table encode_link(const Deployment& deployment, const PortLink& link) {
   entry.insert("port", link.port);
   entry.insert("peer", deployment.addresses[link.peer.node]);
   entry.insert("peer_port", link.peer.terminal);
-  if (deployment.pack_bytes > 0 && !deployment.is_local(link.peer.node))
-    entry.insert("pack_bytes", to_integer(deployment.pack_bytes));
+  if (deployment.is_local(link.peer.node)) return entry;
+  entry.insert("remote", true);
+  entry.insert("pack_bytes", to_integer(deployment.pack_bytes));
   return entry;
 }
 

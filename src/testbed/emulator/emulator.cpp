@@ -123,8 +123,17 @@ Result<RunVerdict> run_emulation(const EmulationOptions& options) {
 
 Result<RunVerdict> merge_emulation(const MergeOptions& options) {
   ASSIGN_OR_RETURN(std::vector<HostRecord> hosts, read_host_records(options.part_directories));
-  ASSIGN_OR_RETURN(const Scenario scenario, read_scenario(options.scenario_directory, hosts.front().overrides));
+  ASSIGN_OR_RETURN(Scenario scenario, read_scenario(options.scenario_directory, hosts.front().overrides));
   for (const HostRecord& host : hosts) RETURN_IF_ERROR(validate_host_record(host, scenario));
+  if (!options.measured_scenario_directory.empty()) {
+    ASSIGN_OR_RETURN(Scenario measured, read_scenario(options.measured_scenario_directory, hosts.front().overrides));
+    if (!std::ranges::equal(measured.nodes, scenario.nodes, {}, &ScenarioNode::name, &ScenarioNode::name)) {
+      return make_error(ErrorCode::InvalidArgument, "--measured-scenario {} has other nodes than {}",
+                        options.measured_scenario_directory, options.scenario_directory);
+    }
+    scenario.links = std::move(measured.links);
+    scenario.name += " with measured links";
+  }
   for (const std::string& directory : options.part_directories) {
     if (std::error_code error; std::filesystem::equivalent(directory, options.output_directory, error)) {
       return make_error(ErrorCode::InvalidArgument, "--output {} is one of the parts; choose another directory",

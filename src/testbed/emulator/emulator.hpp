@@ -19,7 +19,8 @@ struct MergeOptions {
   std::string scenario_directory;
   std::vector<std::string> part_directories;
   std::string output_directory;
-  double clock_tolerance_s = 0.25;  ///< The largest difference between two hosts' clocks.
+  std::string measured_scenario_directory;  ///< If not empty, the scores use this scenario's links.
+  double clock_tolerance_s = 0.25;          ///< The largest difference between two hosts' clocks.
 };
 
 /// Combines the parts of a run across several hosts into one run record, and prints the summary.
