@@ -2,6 +2,7 @@
 
 import os
 import random
+import shutil
 import time
 from contextlib import ExitStack
 from pathlib import Path
@@ -57,6 +58,13 @@ def test_merge_checks_the_parts_of_three_hosts(tmp_path: Path) -> None:
     run_crossflow("merge", scenario, *reversed(parts), "--output", output)
     check_complete_record(output)
     assert read_summary(output)["host_count"] == 3
+
+    measured = shutil.copytree(scenario, tmp_path / "measured")
+    links = [link | {"rate_mbps": "0.1"} for link in read_table(measured, "links.csv")]
+    (measured / "links.csv").write_text("\n".join(map(",".join, [links[0], *(link.values() for link in links)])))
+    efficiency = read_summary(output)["efficiency"]
+    run_crossflow("merge", scenario, *parts, "--output", output, "--measured-scenario", measured)
+    assert read_summary(output)["efficiency"] > 10 * efficiency
 
     def get_merge_error(*directories: Path) -> str:
         return run_crossflow("merge", scenario, *directories, "--output", output, exit_code=2).stderr
