@@ -107,3 +107,27 @@ these changes. Loss that has fallen is overflow, so it can be held to a lower ra
 | The smallest window | 0.026 | 0.065 |
 
 Under a mild overload that lasts a minute, the third change raised the overflow from 0.041 to 0.051 in one of three runs, and not in the others.
+
+## Ground nodes behind different bottlenecks
+
+On 144 machines the backhauls lost 20%, and 40 stations carried 16.3 Gbit/s: about 400 Mbit/s each. Six of those machines showed why. A paced UDP
+sender gets 360-560 Mbit/s through some pairs and 1,170-1,840 through others, each with its own queue of about 2 MB. So the bottleneck is not the
+station's uplink, which the shared window assumes. A log of each feedback had that window at 320-390 Mbit/s, the rate of the slowest pair.
+
+Three stations with downlinks of 1 Gbit/s sent striped files to 12 ground nodes on three machines. The bound is 2.74 Gbit/s. Each figure is one run.
+
+| Variant | Goodput, Gbit/s | Real loss, % of all packets |
+| --- | --- | --- |
+| A shared window, with the real queue hidden ([packed-datagrams.md](packed-datagrams.md)) | 1.35 | 0.7 |
+| The real queue visible, as in all rows below | 1.16 | 0.5 |
+| A link leaves the shared window if its packet pairs measure under half of another's | 1.33 | 1.2 |
+| A link leaves it if it had no loss and no lasting queue in the 3 s before an overflow | 1.09 | 1.4 |
+| That, with rate samples of 20 ms | 1.36 | 1.0 |
+| Separate windows | 1.63 | 1.3 |
+| **Separate windows, with rate samples of 20 ms** | 2.00, 1.78 | 1.0, 1.2 |
+
+**Wrong guess:** packet pairs identify a path. With real jitter, the best of three samples ranged from 27 to 10,000 Mbit/s within a second, and the
+rule also lowered the utilization of the kernel shaper's 64 kB queue to 0.64-0.75. The longer samples came from that log, and are now the default.
+
+Separate windows lose where the bottleneck is shared: in `SharedBottleneckTest`, with a station's pacing added, they used 0.66 of a 64 kB queue and left TCP
+0.08 of a deep one. Neither rule told the two cases apart, so `separate_backhauls` is a setting. Correlating the links' delays (RFC 8382) was not tried.

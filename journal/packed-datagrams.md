@@ -20,5 +20,11 @@ The prefix grew from 16 to 32 bytes for a sequence number, a sender ID and the s
 instead of 44. Subtracting the fleet's received packets from its sent ones would have needed no prefix, but a killed node loses
 its counters. Losses after a sender's last delivered packet are not seen.
 
-Packing is off by default, because a datagram above the path's MTU is fragmented. It has been tested on loopback only, so its gain
-between machines is not yet measured.
+Packing is off by default, because a datagram above the path's MTU is fragmented.
+
+## The real queue
+
+A packet's prefix stated its modelled arrival, so a node saw nothing of a real queue of 50 ms until it overflowed. `RealPath` now puts the real path in series
+with the emulated link: a packet arrives no earlier than the link's delay after its share of the datagram has crossed. With three stations and files of 100-1,100 MB
+on six machines, the real loss fell from 4.2% to 0.2% of all packets with a shared window, and from 7.6% to 0.7% with separate ones. Half of all packets stay on a machine.
+Goodput did not rise: 1.63 against 1.41, and 1.75 against 1.74 Gbit/s, in single runs that vary by 0.2.

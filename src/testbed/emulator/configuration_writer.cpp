@@ -130,6 +130,7 @@ ConfigurationWriter::ConfigurationWriter(const Deployment& deployment, const Pro
     // The minimum size of an S3 part does not scale.
     if (deployment.has_s3_store) settings[node].min_segment_bytes = NodeSettings{}.min_segment_bytes;
     toml::table root = encode_settings(settings[node]);
+    if (deployment.has_separate_backhauls) root.insert("separate_backhauls", true);
     root.insert("listen", deployment.addresses[node]);
     root.insert("emulation", encode_emulation(deployment, node, port_links[node]));
     add_paths(deployment, node, settings[node], root);
