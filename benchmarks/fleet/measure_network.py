@@ -3,9 +3,10 @@
   measure_network.py probe SCENARIO PLACEMENT HOSTS HOST_INDEX START_TIME > rates-HOST_INDEX.csv
   measure_network.py limit SCENARIO PLACEMENT OUTPUT_SCENARIO rates-*.csv
 
-`probe` runs on all idle hosts from the Unix time START_TIME. Each pair of hosts that a link joins is measured alone, in both
-directions. `limit` copies the scenario, and lowers each link's rate to that of its pair's faster direction. Links that
-share a pair or a host each get its whole rate, and backhauls are not limited, so the result is still an upper bound.
+`probe` runs on all idle hosts from the Unix time START_TIME. Each pair of hosts that a link joins is measured
+alone, in both directions. `limit` copies the scenario, and lowers each link's rate to that of its pair's faster
+direction. Links that share a pair or a host each get its whole rate, and backhauls are not limited, so the result is
+still an upper bound.
 """
 
 import csv
@@ -110,7 +111,8 @@ def limit_links(scenario: Path, placement: Path, output_directory: Path, *rate_t
 if __name__ == "__main__":
     match sys.argv[1:]:
         case ["probe", scenario_text, placement_text, hosts_text, index_text, time_text]:
-            probe_network(Path(scenario_text), Path(placement_text), hosts_text.split(","), int(index_text), float(time_text))
+            host_names = hosts_text.split(",")
+            probe_network(Path(scenario_text), Path(placement_text), host_names, int(index_text), float(time_text))
         case ["limit", *paths] if len(paths) > 3:
             limit_links(*map(Path, paths))
         case _:
