@@ -7,6 +7,20 @@ Figures are from 32 idle Zen 3 vCPUs and a RAM disk, with new nodes in each run:
 889643c ran alternately, and each cell lists its runs. `experiments/byte-path-variants.patch` has the variants and the timers.
 The *reference* is 889643c with the first five changes of the [CPU time](#cpu-time) table.
 
+## Result
+
+`benchmarks/node/headline_figures.py --cases one_file eight_files`, alternately, after one run of each that is in parentheses. Both have the kept changes
+of the CPU time, and 523b6c8 also grows its symbol pools in huge pages. The figures of bf99c57 are from another machine of the same type, without a first run.
+
+| | bf99c57 | 34c3e73 | 523b6c8 | Target |
+| --- | --- | --- | --- | --- |
+| One file, Gbit/s | 6.9, 7.9, 7.6 | (6.8) 7.8, 8.4, 7.9 | (7.1) 8.2, 8.9, 8.7 | 12.5 |
+| Its CPU s/GB | 12.2, 10.8, 11.2 | (10.6) 9.8, 9.4, 9.3 | (10.0) 9.9, 9.6, 9.2 | 6.1 |
+| Eight files, Gbit/s | 7.4, 9.1, 7.7 | (4.4) 8.8, 7.0, 8.9 | (9.7) 10.0, 9.6, 9.4 | 22 |
+| Their CPU s/GB | 12.1, 10.7, 10.8 | (10.8) 9.7, 9.5, 9.3 | (9.5) 9.2, 9.2, 9.2 | 6.2 |
+
+Machines differ: on one machine, the reference takes only 7% less CPU time than 889643c.
+
 ## Profile
 
 A timer around each stage, for eight files on 889643c. A stage is serial if only one thread can be in it.
@@ -62,7 +76,7 @@ The next series ran on a later commit, which has the kept changes.
 | Drain at most 4 MB a step instead of 32 | 7.7, 8.2, 8.4, 8.1 | | No |
 | Another thread keeps four huge pages ready, for 0.2 s/GB more | 8.3, 9.3, 8.5, 9.1 | 333-508 | No |
 | Huge pages at once | 8.6, 9.0, 9.0, 9.5 | 685-1,253 | No |
-| Huge pages at once, until they have lost more time than they have saved | Not measured | 153-201 | Yes |
+| Huge pages at once, until they have lost more time than they have saved | 8.2, 8.9, 8.7, against 7.8, 8.4, 7.9 in its own series | 153-201 | Yes |
 
 ## Eight files
 
@@ -93,7 +107,7 @@ for the protocol, the cache misses and the wake-ups of three nodes. Their node t
 | Attempt, alone on 889643c | The stage's s/GB | Kept |
 | --- | --- | --- |
 | An AVX2 field kernel that overlaps its memory reads ([coding-kernel.md](coding-kernel.md#avx2)) | Three cold mixtures: 0.18 to 0.08. All nodes, on a contended host: 10.6, 10.6, 9.9 to 10.3, 10.2, 9.6 | Yes |
-| The ground solves and hashes one generation at a time, and prefetches the next during the hash | The ground, on a contended host: 3.89, 3.94 to 3.72, 3.66. With the kernel above, solving and hashing: 1.19 to 0.96 | Yes |
+| The ground solves and hashes one generation at a time, and prefetches the next during the hash | The ground, on a contended host: 3.89, 3.94, 3.66 to 3.72, 3.66, 3.78. With the kernel above, solving and hashing: 1.19 to 0.96 | Yes |
 | A recycled read-back buffer, without page faults | 0.44, 0.43, 0.46 to 0.33, 0.33, 0.32 | Yes |
 | `preadv` and `pwritev` on the symbols, without a bounce buffer | Spool read: 0.43 to 0.40. Store write: 0.66 to 0.65 | No |
 | The paired hash also takes the blocks that span two symbols | 1.21, 1.23, 1.29 to 1.18, 1.21, 1.18 | No |
