@@ -16,7 +16,7 @@ constexpr std::size_t kMaxProbedStreams = 16;
 constexpr Duration kLeaseRenewalInterval = 10min;
 /// A file that has waited longer is part of a backlog. Redundancy would lengthen that by more than a fade costs.
 constexpr Duration kMaxProtectedAge = 300ms;
-/// An urgent file may also have waited for its first grant.
+/// An urgent file may also have waited for its first grant. A wait for a contact does not count.
 constexpr Duration kMaxUrgentProtectedAge = 1s;
 
 }  // namespace
@@ -132,6 +132,8 @@ SymbolBatch OutgoingFile::take_batch(std::size_t max_symbol_count, TimePoint dea
   stream.set_urgent(get_priority(record_) == Priority::Urgent);
   stream.record_sent(taken, deadline, now);
   taken.batch.header.destination = stream.get_destination();
+  if (now > context_.last_batch_time + kMaxUrgentProtectedAge) context_.busy_start = now;
+  context_.last_batch_time = now;
   taken.batch.protection = select_protection(now);
   advance_queue(now);
   return std::move(taken.batch);
@@ -141,7 +143,8 @@ Protection OutgoingFile::select_protection(TimePoint now) const {
   const SenderSettings& settings = context_.settings;
   if (record_.size > settings.express_file_bytes) return Protection::None;
   const Duration age = settings.wall_clock.to_wall_time(now) - record_.accept_time;
-  if (get_priority(record_) == Priority::Urgent && age < kMaxUrgentProtectedAge) return Protection::Urgent;
+  if (get_priority(record_) == Priority::Urgent && std::min(age, now - context_.busy_start) < kMaxUrgentProtectedAge)
+    return Protection::Urgent;
   return age < kMaxProtectedAge ? Protection::Normal : Protection::None;
 }
 

@@ -18,6 +18,8 @@ struct SendContext {
       settings.make_baseline_coding != nullptr ? settings.make_baseline_coding() : std::make_unique<SourceCoding>();
   SenderCounters counters;
   std::size_t buffered_symbols = 0;  ///< Read or being read, and not yet taken.
+  TimePoint last_batch_time = TimePoint::min();
+  TimePoint busy_start;  ///< The time of the first batch after a pause, such as that between two contacts.
 
   [[nodiscard]] std::size_t get_symbol_bytes() const { return settings.symbol_format.get_symbol_bytes(); }
 
