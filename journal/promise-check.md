@@ -331,3 +331,38 @@ compactions, on tmpfs and on a disk, each had every release once.
 | The tests of `prices` were removed, and those of the ideal protocol moved | Their subject was removed or moved |
 | The usage index's damage test, and the crash state of a delivery | Stricter, and as strict: both follow the new records |
 | The delivery audit excuses `--again` only for a file without a `.finished` record | As strict: a finished file no longer has a `.published` record |
+
+## Repetition for 1a1a3d0 to 8e11692
+
+A reviewer who wrote none of these commits, except the fix below, read their changes to commands, stores and tests.
+`audit_promises.py --seed 914 --duration 120` then ran once on 8e11692, on eight shared cores with a load average of 2 to 6, and passed.
+
+| Faults | Mistakes | Submissions | Releases | Confirmed uploads | Violations | Share ratios |
+| --- | --- | --- | --- | --- | --- | --- |
+| 108 | 14 | 5,259 | 2,534 | 62 | 0 | 0.89, 0.92, 0.94 |
+
+The audit cuts no power, so only the simulated disk tests the durability of the new group syncs.
+
+**One fault.** `fleet send-watched` with a directory declared every file finished that waited when the command arrived. After a wait for a
+contact, that released files which a producer had only begun. It now omits files that changed after the command was signed
+(`test_declaration_of_a_directory_omits_files_that_change_before_the_contact`, which failed before). A satellite's clock that is behind
+still admits the files of that interval, and a command that names one file has no such check.
+
+**Not reproduced.** A ground node's maintenance runs on detached threads, which outlive the destructors of static objects. Five terminations
+during the indexing of 200,000 releases in a directory store all exited with 0. S3 was not tried.
+
+**Four verdicts of [caveats.md](caveats.md) are Remains again**, because a design exists for each: a renamed watched file, hidden files, a revoked
+operator's plan, and a policy change without the store.
+
+| Change to a test | Verdict |
+| --- | --- |
+| The delivery audit accepts status 200 for a submission | **Loosened.** Only a repeated request may now get it |
+| `test_upgrade.py` sets the intent that a kill may leave | As strict without the intent, and new with it |
+| The delivery trial adds a tenant outage and product cancellations | Stricter, with as many recovery steps. `no-late-retention` fails 14 of 100 seeds, and `ignored-product-cancellation` 66 |
+| `silent-drop.patch` and `no-hash-check.patch` | The same checks, and both are caught. The first still aborts the run at an internal check, after the checker has reported it |
+| `ImpairedChannel` omits the payload itself | As strict: a packet occupies the link for the same size |
+| `SharedBottleneckTest` | Only new cases |
+| `StoreFairnessTest` delays a group sync by 960 ms | As strict: a full batch takes as long as before |
+| `PipelineTest` sets `max_utilization` to 0 | It keeps its assertions, but only `CooperativePoolTest` now covers the default, in virtual time |
+| The page's test of a period | Stricter for bytes and latency. It no longer checks that the entitled bytes of two periods add up |
+| The test of a short backlog's immediate grant was removed | Its subject was removed |
