@@ -124,10 +124,13 @@ Three stations with downlinks of 1 Gbit/s sent striped files to 12 ground nodes 
 | A link leaves it if it had no loss and no lasting queue in the 3 s before an overflow | 1.09 | 1.4 |
 | That, with rate samples of 20 ms | 1.36 | 1.0 |
 | Separate windows | 1.63 | 1.3 |
-| **Separate windows, with rate samples of 20 ms** | 2.00, 1.78 | 1.0, 1.2 |
+| Separate windows, with rate samples of 20 ms | 2.00, 1.78 | 1.0, 1.2 |
 
 **Wrong guess:** packet pairs identify a path. With real jitter, the best of three samples ranged from 27 to 10,000 Mbit/s within a second, and the
-rule also lowered the utilization of the kernel shaper's 64 kB queue to 0.64-0.75. The longer samples came from that log, and are now the default.
+rule also lowered the utilization of the kernel shaper's 64 kB queue to 0.64-0.75. The longer samples came from that log.
 
 Separate windows lose where the bottleneck is shared: in `SharedBottleneckTest`, with a station's pacing added, they used 0.66 of a 64 kB queue and left TCP
-0.08 of a deep one. Neither rule told the two cases apart, so `separate_backhauls` is a setting. Correlating the links' delays (RFC 8382) was not tried.
+0.08 of a deep one. Neither rule told the two cases apart. Correlating the links' delays (RFC 8382) was not tried.
+
+**None of this is kept.** Commit ba2b2f2 has the longer samples and a setting for separate windows, and [did worse on 144 machines](many-machines.md#with-the-real-queues-visible).
+The longer samples also failed `LinkCapacityTest.FollowsARateThatFallsAndRecovers`.

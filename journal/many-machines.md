@@ -107,3 +107,32 @@ No node logged `store_down`. The backhaul still lost 20%, so neither change reac
 | 64 | 1357db8 | 13.3 |
 | 96 | 696f21d | 14.5 |
 | 144 | bf99c57 | 16.3 |
+
+# With the real queues visible
+
+**Question.** The backhaul's loss comes from [a different bottleneck for each pair of machines](congestion-control.md#ground-nodes-behind-different-bottlenecks), whose
+queue the emulator hides. Does the fleet reach 17 Gbit/s when nodes see those queues, and stations keep separate windows?
+
+No. ba2b2f2 ran `steady_backlog` with seed 48 and the same two faults. The ground machines had 5 cores.
+
+| | bf99c57, seed 44 | ba2b2f2 |
+| --- | --- | --- |
+| Decoded, Gbit/s | 16.3 | 9.2: 16 at first, and under 8 in the last 30 s |
+| Real loss | 4.5% to satellites, 20% to ground nodes | 0.24% of all packets |
+| Share ratio; files left | 0.39; 13 | 0.16; 490 |
+| Promises 1, 2, 3 and 5 | Kept | Kept, on 3,425 releases |
+
+`measure_network.py` gave the pairs 463, 581 and 1,647 Mbit/s as the 10th, 50th and 90th percentiles. The nodes estimated far less for the crosslinks between them:
+
+| The link sends | Estimate, Mbit/s: 10th, 50th and 90th percentile |
+| --- | --- |
+| Under 2 Mbit/s | 54, 177, 460 |
+| Over 100 Mbit/s | 159, 354, 777 |
+
+My reading is that a jittery sample lowers an estimate, the rounds then avoid the link, and an idle link gets no new sample. `RealPath` exaggerates that, because it
+spreads any delay of a datagram over its packets, and the longer samples slow the recovery. But **the estimator has no way to correct an idle link's
+underestimate,** and a real path with jitter can cause one too. The three changes were removed. The run was not repeated, so it does not exclude that
+other changes since bf99c57 contributed.
+
+The probe started late and covered 512 of 778 directed pairs. Scoring against those rates changed neither the bound of 37 Gbit/s nor the share ratio:
+it limits neither the backhauls nor a machine's total, so it does not show that the network explains the miss.

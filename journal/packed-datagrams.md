@@ -24,7 +24,9 @@ Packing is off by default, because a datagram above the path's MTU is fragmented
 
 ## The real queue
 
-A packet's prefix stated its modelled arrival, so a node saw nothing of a real queue of 50 ms until it overflowed. `RealPath` now puts the real path in series
+A packet's prefix stated its modelled arrival, so a node saw nothing of a real queue of 50 ms until it overflowed. `RealPath` put the real path in series
 with the emulated link: a packet arrives no earlier than the link's delay after its share of the datagram has crossed. With three stations and files of 100-1,100 MB
 on six machines, the real loss fell from 4.2% to 0.2% of all packets with a shared window, and from 7.6% to 0.7% with separate ones. Half of all packets stay on a machine.
 Goodput did not rise: 1.63 against 1.41, and 1.75 against 1.74 Gbit/s, in single runs that vary by 0.2.
+
+It was removed after ba2b2f2, because of [the run on 144 machines](many-machines.md#with-the-real-queues-visible).

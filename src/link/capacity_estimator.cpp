@@ -4,9 +4,6 @@ namespace crossflow {
 namespace {
 
 constexpr std::uint64_t kMinPairsPerSample = 3;
-/// A pause of a host or a router spreads one pair by milliseconds, so a sample covers this much link time.
-constexpr Duration kMinSampleTime = 20ms;
-constexpr std::uint64_t kMaxPairsPerSample = 500;
 /// Timestamp noise can also spread a burst, so a lower rate is accepted only with this much excess delay.
 constexpr Duration kBottleneckDelay = 2ms;
 /// Excess delay above the tolerance drains with this time constant.
@@ -53,9 +50,7 @@ LossSample CapacityEstimator::add_feedback(const Feedback& feedback, Duration ex
 
 void CapacityEstimator::update_rate(const Feedback& feedback, Duration excess_delay) {
   const std::uint64_t pair_count = feedback.pair_count - pair_count_;
-  const Duration pair_time(feedback.pair_nanoseconds - pair_nanoseconds_);
-  const bool outweighs_jitter = pair_time > kMinSampleTime || pair_count > kMaxPairsPerSample;
-  if (pair_count >= kMinPairsPerSample && (outweighs_jitter || !has_rate_sample())) {
+  if (pair_count >= kMinPairsPerSample) {
     const double seconds = 1e-9 * std::max(1.0, static_cast<double>(feedback.pair_nanoseconds - pair_nanoseconds_));
     rate_samples_[sample_count_++ % rate_samples_.size()] =
         std::max(Rate::from_bytes_per_second(static_cast<double>(pair_count) * packet_bytes_ / seconds), kMinLinkRate);

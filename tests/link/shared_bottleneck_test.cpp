@@ -90,18 +90,11 @@ class SharedBottleneck {
     };
   }
 
-  /// With a `slow_path`, the last link crosses that queue instead, and the links share no controller.
-  void add_backhaul_links(double loss = 0, std::optional<DropTailQueue> slow_path = {}) {
+  void add_backhaul_links(double loss = 0) {
     LinkPairOptions options{.conditions = {1000_mbps, kBackhaulDelay, loss}, .receiver_role = Role::Ground};
-    if (!slow_path) {
-      options.settings.backhaul_controller =
-          std::make_shared<CongestionController>(kPacketBytes, 1ms, /*is_backhaul=*/true, kStartTime);
-    }
+    options.settings.backhaul_controller =
+        std::make_shared<CongestionController>(kPacketBytes, 1ms, /*is_backhaul=*/true, kStartTime);
     for (int index = 0; index < 4; ++index) add_link(options);
-    if (!slow_path) return;
-    pairs_.back()->forward.next_hop = [path = *slow_path](ByteCount byte_count, TimePoint now) mutable {
-      return path.is_full(now) ? std::nullopt : std::optional(now + kBackhaulDelay + path.add_packet(byte_count, now));
-    };
   }
 
   Measurement run_for(Duration duration) {
@@ -164,15 +157,6 @@ TEST(SharedBottleneckTest, BackhaulLinksFillTheBottleneckAndLeaveRoomForTcp) {
   }
 }
 
-TEST(SharedBottleneckTest, SlowPathDoesNotSlowSeparateBackhauls) {
-  SharedBottleneck network({3300_mbps, 4'000'000});
-  network.add_backhaul_links(/*loss=*/0, DropTailQueue{100_mbps, 20'000});
-  network.run_for(1s);
-  const Measurement measurement = network.run_for(1s);
-  EXPECT_GT(measurement.goodput - measurement.min_link_goodput, 0.9 * 3000 / 3300);
-  EXPECT_GT(measurement.min_link_goodput, 0.5 * 100 / 3300);
-}
-
 TEST(SharedBottleneckTest, BackhaulTellsOverflowFromRandomLoss) {
   for (const double loss : {0.001, 0.01, 0.1}) {
     SCOPED_TRACE(loss);
@@ -212,26 +196,6 @@ TEST(SharedBottleneckTest, ShortPauseOfBackhaulIsNotOverflow) {
     network.run_for(200ms);
     EXPECT_GT(network.run_for(300ms).goodput, 0.98 * initial_goodput);
   }
-}
-
-TEST(SharedBottleneckTest, JitterDoesNotLowerTheCapacity) {
-  LinkPairOptions options{.conditions = {400_mbps, kBackhaulDelay}};
-  options.settings.poll_interval = 1ms;
-  LinkPair pair(options);
-  // A faster router pauses for 4 ms before one packet in a hundred, and then catches up.
-  pair.forward.next_hop = [random = Random(1), router = DropTailQueue{2000_mbps}](ByteCount byte_count,
-                                                                                  TimePoint now) mutable {
-    if (random.draw_below(100) == 0) router.busy_until = std::max(router.busy_until, now + 4ms);
-    return std::optional(now + kBackhaulDelay + router.add_packet(byte_count, now));
-  };
-  pair.measure_efficiency(1s);
-  Rate min_capacity = 400_mbps;
-  for (int step = 0; step < 5000; ++step) {
-    pair.sender.backlog_symbols = 8;
-    pair.run_step();
-    min_capacity = std::min(min_capacity, pair.sender.get_status().capacity);
-  }
-  EXPECT_GT(min_capacity.to_megabits_per_second(), 150);
 }
 
 TEST(SharedBottleneckTest, FadesAreNotOverflow) {

@@ -39,10 +39,6 @@ CLI::Option* add_host_options(CLI::App& command, HostOptions& options) {
       ->needs(hosts);
   command.add_option("--placement", options.placement_path, "A CSV table with the host index of each node")
       ->needs(hosts);
-  command
-      .add_flag("--separate-backhauls", options.has_separate_backhauls,
-                "Set separate_backhauls, for hosts with unequal paths")
-      ->needs(hosts);
   command.add_flag("--resume", options.is_resumed, "Rejoin the run after this host has lost power")->needs(hosts);
   return hosts;
 }

@@ -89,7 +89,6 @@ void read_node_settings(ConfigurationTable& root, WallTime time_origin, NodeSett
   settings.round_period = root.get_duration("round_period_ms", 1ms, 10, 60'000).value_or(settings.round_period);
   settings.routing = root.get_parsed("routing", parse_routing_mode).value_or(settings.routing);
   settings.coding = root.get_parsed("coding", parse_coding_mode).value_or(settings.coding);
-  settings.has_separate_backhauls = root.get_bool("separate_backhauls").value_or(false);
   settings.open_loop_loss = root.get_number("open_loop_loss", 0, 0.25).value_or(settings.open_loop_loss);
   for (const std::string& name : root.get_strings("disabled_features").value_or(std::vector<std::string>())) {
     if (name != "operations") root.reject_key("disabled_features", R"(the only optional feature is "operations")");

@@ -34,9 +34,6 @@ struct NodeSettings {
   /// Satellites only: the certificates of receive-only stations, by name, and the loss to expect without feedback.
   std::map<std::string, Bytes> station_certificates;
   double open_loop_loss = 0.05;
-  /// Gives each of a station's links to ground nodes its own congestion window. That gains 40% when their paths differ
-  /// in rate. It is off because it loses a third behind one shallow queue (journal/congestion-control.md).
-  bool has_separate_backhauls = false;
 
   SymbolFormat symbol_format;
   std::size_t generation_size = 64;

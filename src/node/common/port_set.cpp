@@ -54,10 +54,8 @@ PortSet::PortSet(const NodeSettings& settings, Credentials& credentials, PortObs
                      settings.poll_interval,
                      kSupportedFeatures & ~settings.disabled_features,
                      settings.open_loop_loss,
-                     settings.has_separate_backhauls
-                         ? nullptr
-                         : std::make_shared<CongestionController>(settings.symbol_format.get_datagram_bytes(),
-                                                                  settings.poll_interval, /*is_backhaul=*/true, now)},
+                     std::make_shared<CongestionController>(settings.symbol_format.get_datagram_bytes(),
+                                                            settings.poll_interval, /*is_backhaul=*/true, now)},
       seed_(seed),
       standby_time_(now + kStandbyDelay) {
   ports_.reserve(settings.ports.size());

@@ -14,9 +14,7 @@ struct Prefix {
   boost::endian::little_int64_t send_nanoseconds;
   boost::endian::little_uint32_t sender_id;
   boost::endian::little_uint32_t sequence_number;  ///< Counts the sender's packets to one address.
-  boost::endian::little_uint16_t port;
-  /// The emulated link's delay, by which a packet follows its real transmission, or kNoLinkDelay to ignore that.
-  boost::endian::little_uint16_t link_delay_units;
+  boost::endian::little_uint32_t port;
   boost::endian::little_uint16_t packet_bytes;
   boost::endian::little_uint16_t magic;
 
@@ -25,8 +23,6 @@ struct Prefix {
 static_assert(sizeof(Prefix) == 32);
 
 constexpr std::uint16_t kPrefixMagic = 0xcfe2;
-constexpr Duration kLinkDelayUnit = 20us;
-constexpr std::uint16_t kNoLinkDelay = UINT16_MAX;
 constexpr std::size_t kMaxSenderCount = 100'000;
 /// A batch up to this size is copied, so that it does not occupy a whole receive buffer.
 constexpr std::size_t kMaxCopiedBytes = 2048;
@@ -42,7 +38,6 @@ std::optional<Prefix> read_prefix(const ReceivedBatch& batch, std::size_t offset
 }
 
 TimePoint get_arrival(const Prefix& prefix) { return TimePoint(Duration(prefix.arrival_nanoseconds.value())); }
-TimePoint get_send_time(const Prefix& prefix) { return TimePoint(Duration(prefix.send_nanoseconds.value())); }
 
 }  // namespace
 
@@ -92,14 +87,11 @@ MutableByteView EmulatedNetwork::append_datagram(PortIndex port, std::size_t siz
 
   const std::uint64_t destination_index = settings.shared_port ? settings.shared_destination : delivery.destination;
   const EmulatedDestination& destination = links_.destinations[destination_index];
-  const Duration::rep link_delay_units =
-      !destination.is_remote ? kNoLinkDelay : std::min<Duration::rep>(delivery.delay / kLinkDelayUnit, kNoLinkDelay);
   const Prefix prefix{.arrival_nanoseconds = delivery.arrival.time_since_epoch().count(),
                       .send_nanoseconds = send_time_.time_since_epoch().count(),
                       .sender_id = sender_id_,
                       .sequence_number = ++*destination_counts_[destination_index],
-                      .port = static_cast<std::uint16_t>(destination.port),
-                      .link_delay_units = static_cast<std::uint16_t>(link_delay_units),
+                      .port = destination.port,
                       .packet_bytes = static_cast<std::uint16_t>(size),
                       .magic = kPrefixMagic};
   const MutableByteView datagram =
@@ -139,17 +131,15 @@ void EmulatedNetwork::receive_datagrams(const WallClock& wall_clock, const Datag
   if (!held_batches_.empty()) wake_time_ = held_batches_.begin()->first - wall_clock.offset;
 }
 
-/// Counts the real loss and delay, and postpones the packets that a real queue has delayed. All packets of a batch have
-/// one sender. Its packets before the first one that arrives are not expected, because this process may not have been
-/// running.
-void EmulatedNetwork::apply_real_network(ReceivedBatch& batch) {
+/// All packets of a batch have one sender. Its packets before the first one that arrives are not expected, because this
+/// process may not have been running.
+void EmulatedNetwork::measure_real_network(const ReceivedBatch& batch) {
   std::optional<Prefix> prefix = read_prefix(batch, 0);
   if (!prefix || !batch.timestamp) return;
-  if (senders_.size() == kMaxSenderCount) senders_.clear();
-  auto& [highest_number, path] =
-      senders_.try_emplace(prefix->sender_id, Sender{prefix->sequence_number - 1}).first->second;
+  if (highest_sequence_numbers_.size() == kMaxSenderCount) highest_sequence_numbers_.clear();
+  std::uint32_t& highest_number =
+      highest_sequence_numbers_.try_emplace(prefix->sender_id, prefix->sequence_number - 1).first->second;
   const TimePoint real_arrival = to_model_time(*batch.timestamp);
-  const RealPath::Transmission transmission = path.add_datagram(get_send_time(*prefix), real_arrival);
   for (std::size_t offset = 0; prefix; prefix = read_prefix(batch, offset += prefix->get_total_bytes())) {
     if (const auto distance = static_cast<std::int32_t>(prefix->sequence_number - highest_number); distance > 0) {
       counters_.real_expected_packets += distance;
@@ -157,18 +147,13 @@ void EmulatedNetwork::apply_real_network(ReceivedBatch& batch) {
     }
     ++counters_.real_received_packets;
     if (real_arrival > get_arrival(*prefix)) ++counters_.real_late_packets;
-    counters_.real_delay += std::clamp<Duration>(real_arrival - get_send_time(*prefix), 0s, 1min);
-    if (prefix->link_delay_units == kNoLinkDelay) continue;
-    const TimePoint earliest_arrival =
-        transmission.get_time_after(offset + prefix->get_total_bytes(), batch.total_bytes) +
-        prefix->link_delay_units.value() * kLinkDelayUnit;
-    prefix->arrival_nanoseconds = std::max(get_arrival(*prefix), earliest_arrival).time_since_epoch().count();
-    std::memcpy(batch.buffer.get() + offset, &*prefix, sizeof(Prefix));
+    counters_.real_delay +=
+        std::clamp<Duration>(real_arrival - TimePoint(Duration(prefix->send_nanoseconds.value())), 0s, 1min);
   }
 }
 
 void EmulatedNetwork::hold_batch(ReceivedBatch& slot) {
-  apply_real_network(slot);
+  measure_real_network(slot);
   const std::optional<Prefix> prefix = read_prefix(slot, 0);
   if (!prefix || held_bytes_ >= kMaxHeldBytes) {
     ++counters_.ignored_datagrams;

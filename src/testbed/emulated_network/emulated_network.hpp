@@ -6,7 +6,6 @@
 
 #include "daemon/runtime/network.hpp"
 #include "daemon/udp/udp_socket.hpp"
-#include "testbed/emulated_network/real_path.hpp"
 #include "testbed/link_model/link_model.hpp"
 
 namespace crossflow {
@@ -19,7 +18,6 @@ struct EmulatedDestination {
   PortIndex port = 0;
   /// If not 0, consecutive packets share a real datagram of up to this size.
   std::size_t pack_bytes = 0;
-  bool is_remote = false;  ///< On another host, so that a RealPath also delays the packets.
 };
 
 struct EmulatedPort {
@@ -75,16 +73,11 @@ class EmulatedNetwork final : public Network, private DatagramSink {
     std::size_t offset = 0;  ///< Of the first datagram that is not delivered.
   };
 
-  struct Sender {
-    std::uint32_t highest_sequence_number = 0;
-    RealPath path;
-  };
-
   EmulatedNetwork() = default;
   MutableByteView append_datagram(PortIndex port, std::size_t size) override;
   MutableByteView drop_datagram(PacketOutcome outcome, std::size_t size);
   void corrupt_previous_datagram();
-  void apply_real_network(ReceivedBatch& batch);
+  void measure_real_network(const ReceivedBatch& batch);
   void hold_batch(ReceivedBatch& slot);
   void deliver_due_datagrams(const WallClock& wall_clock, TimePoint now, const DatagramHandler& handler);
   [[nodiscard]] bool is_isolated(TimePoint time) const;
@@ -102,8 +95,8 @@ class EmulatedNetwork final : public Network, private DatagramSink {
   MutableByteView datagram_to_corrupt_;
 
   ReceiveSlots slots_;
-  std::unordered_map<std::uint32_t, Sender> senders_;  // By sender ID.
-  std::multimap<TimePoint, HeldBatch> held_batches_;   // Keyed by the arrival of the next datagram.
+  std::unordered_map<std::uint32_t, std::uint32_t> highest_sequence_numbers_;  // By sender ID.
+  std::multimap<TimePoint, HeldBatch> held_batches_;  // Keyed by the arrival of the next datagram.
   std::size_t held_bytes_ = 0;
   std::vector<std::unique_ptr<std::uint8_t[]>> free_buffers_;
   OptionalTime wake_time_;

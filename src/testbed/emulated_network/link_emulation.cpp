@@ -32,9 +32,8 @@ void read_link(ConfigurationTable& table, const NodeConfiguration& configuration
     return SocketAddress::parse_for_family(text, listen ? listen->get_family() : AF_UNSPEC);
   };
   links.destinations.push_back({table.get_parsed("peer", parse_peer).value_or(SocketAddress()),
-                                static_cast<PortIndex>(table.get_integer("peer_port", 0, UINT16_MAX).value_or(0)),
-                                table.get_integer("pack_bytes", 0, kMaxBatchBytes).value_or(0),
-                                table.get_bool("remote").value_or(false)});
+                                static_cast<PortIndex>(table.get_integer("peer_port", 0, UINT32_MAX).value_or(0)),
+                                table.get_integer("pack_bytes", 0, kMaxBatchBytes).value_or(0)});
   if (table.has_key("via_port")) {
     const std::optional<PortIndex> shared_port = read_port_index(table, "via_port", links.ports.size());
     if (port) links.ports[*port] = {.shared_port = shared_port, .shared_destination = destination};

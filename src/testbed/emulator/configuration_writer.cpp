@@ -79,9 +79,8 @@ toml::table encode_link(const Deployment& deployment, const PortLink& link) {
   entry.insert("port", link.port);
   entry.insert("peer", deployment.addresses[link.peer.node]);
   entry.insert("peer_port", link.peer.terminal);
-  if (deployment.is_local(link.peer.node)) return entry;
-  entry.insert("remote", true);
-  entry.insert("pack_bytes", to_integer(deployment.pack_bytes));
+  if (deployment.pack_bytes > 0 && !deployment.is_local(link.peer.node))
+    entry.insert("pack_bytes", to_integer(deployment.pack_bytes));
   return entry;
 }
 
@@ -130,7 +129,6 @@ ConfigurationWriter::ConfigurationWriter(const Deployment& deployment, const Pro
     // The minimum size of an S3 part does not scale.
     if (deployment.has_s3_store) settings[node].min_segment_bytes = NodeSettings{}.min_segment_bytes;
     toml::table root = encode_settings(settings[node]);
-    if (deployment.has_separate_backhauls) root.insert("separate_backhauls", true);
     root.insert("listen", deployment.addresses[node]);
     root.insert("emulation", encode_emulation(deployment, node, port_links[node]));
     add_paths(deployment, node, settings[node], root);

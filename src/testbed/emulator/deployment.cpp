@@ -130,7 +130,6 @@ std::string Deployment::get_socket_path(NodeIndex node) const {
 Result<Deployment> create_deployment(const Scenario& scenario, const EmulationOptions& options) {
   Deployment deployment{scenario, fs::absolute(options.run.output_directory)};
   const HostOptions& hosts = options.hosts;
-  deployment.has_separate_backhauls = hosts.has_separate_backhauls;
   deployment.pack_bytes = hosts.pack_bytes;
   RETURN_IF_ERROR(assign_store_locations(deployment, options));
   RETURN_IF_ERROR(hosts.is_distributed() ? assign_host_addresses(deployment, hosts)

@@ -26,7 +26,6 @@ struct Deployment {
   FileDescriptor port_reservation;
   FileDescriptor nodes_directory;
   std::size_t pack_bytes = 0;  ///< See HostOptions.
-  bool has_separate_backhauls = false;
 
   [[nodiscard]] bool is_local(NodeIndex node) const { return std::ranges::binary_search(local_nodes, node); }
   [[nodiscard]] bool has_local_store() const { return !has_s3_store && is_local(scenario.nodes.size() - 1); }

@@ -18,8 +18,7 @@ struct HostOptions {
   /// packet. Off because larger datagrams than the path's MTU are fragmented; turn it on if the hosts have a large MTU
   /// (journal/packed-datagrams.md).
   std::size_t pack_bytes = 0;
-  bool has_separate_backhauls = false;  ///< See NodeSettings.
-  bool is_resumed = false;              ///< Continues the run of a launcher that died, on the same disk.
+  bool is_resumed = false;  ///< Continues the run of a launcher that died, on the same disk.
 
   [[nodiscard]] bool is_distributed() const { return !addresses.empty(); }
 };

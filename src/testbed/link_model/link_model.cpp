@@ -41,8 +41,7 @@ PacketTransit LinkModel::send_packet(std::size_t size_bytes, TimePoint now) {
   const bool has_fades = conditions.mean_fade > 0ns && conditions.loss > 0 && conditions.loss < 1;
   if (has_fades ? is_in_fade(conditions, departure) : draw_event(conditions.loss)) return {PacketOutcome::Lost};
 
-  PacketTransit delivery{PacketOutcome::Delivered, draw_event(conditions.corruption), interval_.destination, arrival,
-                         conditions.delay};
+  PacketTransit delivery{PacketOutcome::Delivered, draw_event(conditions.corruption), interval_.destination, arrival};
   if (draw_event(conditions.duplication)) {
     const TimePoint duplicate_arrival = arrival + draw_extra_delay(conditions);
     if (duplicate_arrival < link_end_) delivery.duplicate_arrival = duplicate_arrival;

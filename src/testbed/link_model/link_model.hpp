@@ -44,7 +44,6 @@ struct PacketTransit {
   bool is_corrupt = false;  ///< The caller must pass the packet to LinkModel::corrupt_packet().
   std::uint64_t destination = 0;
   TimePoint arrival;  ///< Later than the send time. It never decreases, unless LinkConditions::reordering is set.
-  Duration delay{};   ///< LinkConditions::delay when the packet was sent.
   std::optional<TimePoint> duplicate_arrival;
 };
 

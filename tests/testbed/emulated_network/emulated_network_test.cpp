@@ -4,8 +4,6 @@
 #include <gmock/gmock.h>
 #include <poll.h>
 
-#include <thread>
-
 namespace crossflow {
 namespace {
 
@@ -109,27 +107,6 @@ TEST_F(EmulatedNetworkTest, MeasuresTheLossAndDelayOfTheRealNetwork) {
   EXPECT_EQ(counters.real_received_packets, 5);
   EXPECT_EQ(counters.real_late_packets, 5);
   EXPECT_EQ(counters.real_delay, 5 * 1min);  // The limit for one packet.
-}
-
-TEST_F(EmulatedNetworkTest, RealQueueDelaysThePacketsOfARemoteSender) {
-  links.destinations[0].is_remote = true;
-  add_interval(0h, 10h, 0, {.rate = 8000_mbps, .delay = 1s});
-  send_datagrams(0h, 0, 1);
-  EXPECT_LT(receive_datagrams(1h, 1).at(0).arrival, kStart + 1s + 1ms);
-  std::this_thread::sleep_for(20ms);  // The next datagram states the same send time.
-  send_datagrams(0h, 0, 1);
-  EXPECT_GE(receive_datagrams(1h, 1).at(0).arrival, kStart + 1s + 20ms);
-}
-
-TEST(RealPathTest, ShowsTheRateAndTheQueueButNotTheClockOffset) {
-  constexpr TimePoint kSendTime(1h);
-  RealPath path;
-  EXPECT_EQ(path.add_datagram(kSendTime - 1s, kSendTime + 29s).end, kSendTime - 1s);
-  for (int index = 0; index < 3; ++index) {
-    const RealPath::Transmission transmission = path.add_datagram(kSendTime, kSendTime + 30s + (index + 1) * 4ms);
-    EXPECT_EQ(transmission.get_time_after(1000, 4000), kSendTime + index * 4ms + 1ms);
-  }
-  EXPECT_EQ(path.add_datagram(kSendTime + 1s, kSendTime + 31s + 4ms).start, kSendTime + 1s);
 }
 
 TEST_F(EmulatedNetworkTest, FollowsThePeerAndCountsBytesSentIntoADownLink) {
