@@ -343,10 +343,14 @@ A reviewer who wrote none of these commits, except the fix below, read their cha
 
 The audit cuts no power, so only the simulated disk tests the durability of the new group syncs.
 
-**One fault.** `fleet send-watched` with a directory declared every file finished that waited when the command arrived. After a wait for a
+**First fault.** `fleet send-watched` with a directory declared every file finished that waited when the command arrived. After a wait for a
 contact, that released files which a producer had only begun. It now omits files that changed after the command was signed
 (`test_declaration_of_a_directory_omits_files_that_change_before_the_contact`, which failed before). A satellite's clock that is behind
 still admits the files of that interval, and a command that names one file has no such check.
+
+**Second fault, fixed after the audit.** If a restarted ground node's first append to the command log collided, it treated the log as
+unavailable for 2 s, so a cancellation overtook earlier commands (`test_restart_of_the_ground_node_keeps_a_cancellation_behind_earlier_commands`,
+which failed before). During a real outage it still overtakes them, by design.
 
 **Not reproduced.** A ground node's maintenance runs on detached threads, which outlive the destructors of static objects. Five terminations
 during the indexing of 200,000 releases in a directory store all exited with 0. S3 was not tried.

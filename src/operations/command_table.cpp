@@ -207,6 +207,7 @@ void CommandTable::poll(TimePoint now, WallTime wall_time) {
                                       is_exchanging_ = is_overdue_ = false;
                                       exchange_time_ = completion_time + kExchangeInterval;
                                       if (result) apply_exchange(*exchange);
+                                      if (result) log_status_ = {};  // Even if the append must be repeated.
                                       if (!result || exchange->update.has_appended) set_log_status(result);
                                     });
 }

@@ -383,3 +383,23 @@ def test_declaration_of_a_directory_omits_files_that_change_before_the_contact(
     operator.run_command("send-watched", "source", directory / "new")
     assert wait_for_names(source, 2) == ["finished", "new"]
     wait_for_entries(source, "waiting", ["rewritten"])
+
+
+def test_restart_of_the_ground_node_keeps_a_cancellation_behind_earlier_commands(
+    fleet: LocalFleet, operator: Operator
+) -> None:
+    source, relay = fleet.nodes["source"], fleet.nodes["relay-0"]
+    wait_until(lambda: any(b"source" in path.read_bytes() for path in fleet.directory.glob("ground/telemetry.1")))
+    for index in range(5):
+        source.send_files("--file-id", f"order-{index}", "-", input="contents")
+        relay.stop()
+        pause, cancellation = (
+            operator.run_json(change, f"{ORDER}-{index}", "--node", "source", "--no-wait")["id"]
+            for change in ("pause", "cancel")
+        )
+        operator.ground.stop(signal.SIGKILL)
+        relay.start()
+        operator.ground.start()
+        wait_until(lambda: source.send_request("GET", f"/v1/transfers/{ORDER}-{index}").json["state"] != "queued")
+        operator.run_command("result", cancellation)
+        assert operator.get_command(pause)["state"] == "succeeded"
