@@ -87,3 +87,11 @@ On 1a1a3d0, all 25 patches applied, and 23 were caught.
 | --- | --- | --- |
 | `no-late-retention` | No seed of 100 kept a file in the retry queue beyond every retention period | A long outage of the tenant, in 30% of the seeds. 12 of 100 now fail |
 | `silent-drop` | The patch crashed a streamed upload, before a checker could report | The patch no longer streams a dropped file |
+
+## Seed 8631 fails
+
+At 6e82011, one of the seeds 1 to 10,002 reports a violation of promise 2. A power loss drops a file's unsynced index record, and while the satellite is down,
+two bit flips hit the small pack that holds both copies of the file's description. The restarted satellite keeps the content and reports it for
+`fleet send-unidentified`, but no longer knows its tenant or ID. The spool's code has not changed since the seed last passed; the simulated disk's random draws have.
+
+The checker was not changed, so the seed still fails. Surviving it needs a description that can be corrected, for example by combining the two damaged copies.
