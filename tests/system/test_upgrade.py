@@ -88,6 +88,11 @@ def site(request, released_binary):
         yield UpgradeFixture(fleet, minio)
 
 
+@pytest.mark.parametrize("binary", RELEASED_BINARIES, ids=lambda path: path.parent.name)
+def test_version_differs_from_every_release(binary):
+    assert subprocess.check_output([binary, "--version"], text=True) != run_crossflow("--version").stdout
+
+
 def write_released_state(site):
     site.fleet.start_nodes()
     site.fleet.issue_keys("satellite", "retired")
