@@ -1,5 +1,6 @@
 """Sets up a watched directory, and reads its results."""
 
+import os
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +13,23 @@ def add_watching_source(fleet: LocalFleet, **settings: object) -> tuple[Node, Pa
     source = fleet.add_chain()
     source.settings["watch"] = [dict(settings, directory="outgoing", tenant=TENANT, settle_s=0.1)]
     return source, directory
+
+
+def wait_for_watch(source: Node, directory: Path) -> None:
+    """Waits until the first watch has handled everything that happened before the call."""
+    probe = directory / "probe.tmp"
+    for change, is_listed in (probe.touch, True), (probe.unlink, False):
+        change()
+        wait_until(lambda: is_listed == (probe.name in str(source.get_report()["watches"][0]["entries"])))
+    wait_until(lambda: source.get_report()["intake"]["watch_pending_files"] == 0)
+
+
+def write_and_rename(path: Path, contents: bytes, modification_time_ns: int | None = None) -> None:
+    temporary_path = path.with_name(path.name + ".tmp")
+    temporary_path.write_bytes(contents)
+    if modification_time_ns is not None:
+        os.utime(temporary_path, ns=(modification_time_ns, modification_time_ns))
+    temporary_path.rename(path)
 
 
 def list_transfers(source: Node) -> Any:

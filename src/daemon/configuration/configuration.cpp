@@ -5,6 +5,7 @@
 #include <set>
 
 #include "api/file_identity.hpp"
+#include "api/trusted_path.hpp"
 #include "base/enum_names.hpp"
 #include "daemon/configuration/node_settings_reader.hpp"
 #include "daemon/configuration/rotated_key.hpp"
@@ -79,9 +80,13 @@ void reject_overlap(ConfigurationTable& table, std::string_view key, const std::
   if (path == configuration.operations.upload_directory)
     other_paths.insert(other_paths.end(), {keys.certificate, keys.ca_certificate});
   for (const WatchSettings& other : configuration.watches) other_paths.emplace_back(other.directory);
-  const fs::path directory = resolve_links(path);
+  // A tenant's link must not make the configuration invalid. It is refused where it would be followed.
+  const auto resolve_path = [](const std::string& text) {
+    return fs::path(resolve_trusted_links(text).value_or(text));
+  };
+  const fs::path directory = resolve_path(path);
   for (const fs::path& other_path : other_paths) {
-    const fs::path resolved = resolve_links(other_path);
+    const fs::path resolved = resolve_path(other_path);
     if (is_within_directory(directory, resolved) || is_within_directory(resolved, directory))
       table.reject_key(key, fmt::format("it overlaps {}; use a separate directory", other_path.string()));
   }

@@ -30,14 +30,6 @@ std::vector<std::string> list_node_paths(const NodeConfiguration& configuration)
           keys.private_key};
 }
 
-std::set<std::string> list_failed_names(Spool& spool, const std::string& tenant) {
-  std::set<std::string> names;
-  if (const auto records = spool.list_records({.tenant = tenant, .states = {SpoolState::Failed}})) {
-    for (const SpoolRecord& record : *records) names.insert(record.name);
-  }
-  return names;
-}
-
 class SatelliteService final : public RoleService {
  public:
   SatelliteService(std::unique_ptr<SatelliteNode> node, const RoleEnvironment& environment)
@@ -49,7 +41,7 @@ class SatelliteService final : public RoleService {
                            protected_files_,
                            [this](const TransferKey& key) { return transfers_.wait_for_transfer(key, TimePoint()); },
                            std::bind_front(&TransferService::submit_file, &transfers_),
-                           std::bind_front(list_failed_names, std::ref(node_->get_spool()))},
+                           std::bind_front(&Spool::list_records, &node_->get_spool())},
         operations_(*node_, transfers_, protected_files_, watchers_, environment) {
     for (const WatchSettings& settings : environment.configuration.watches)
       watchers_.emplace_back(settings, watch_environment_);

@@ -1,19 +1,34 @@
 #include "daemon/watch/entry_rules.hpp"
 
+#include <fcntl.h>
 #include <fnmatch.h>
 
 #include "api/guarded_file.hpp"
+#include "api/trusted_path.hpp"
 
 namespace crossflow {
 namespace {
 
 std::string_view get_last_component(std::string_view name) { return name.substr(name.rfind('/') + 1); }
 
+Result<FileDescriptor> open_parent_directory(const WatchSettings& settings, std::string_view name) {
+  return open_canonical_directory(fmt::format("{}/{}", settings.directory, get_parent_name(name)));
+}
+
 }  // namespace
 
 std::optional<struct stat> read_entry_status(const WatchSettings& settings, const std::string& name) {
+  const Result<FileDescriptor> parent = open_parent_directory(settings, name);
   struct stat status{};
-  return lstat((settings.directory + '/' + name).c_str(), &status) == 0 ? std::optional(status) : std::nullopt;
+  if (!parent || fstatat(parent->get(), std::string(get_last_component(name)).c_str(), &status,
+                         AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH) != 0)
+    return std::nullopt;
+  return status;
+}
+
+bool remove_empty_directory(const WatchSettings& settings, const std::string& name) {
+  const Result<FileDescriptor> parent = open_parent_directory(settings, name);
+  return parent && unlinkat(parent->get(), std::string(get_last_component(name)).c_str(), AT_REMOVEDIR) == 0;
 }
 
 bool is_ignored(const WatchSettings& settings, std::string_view name) {
@@ -38,20 +53,9 @@ std::optional<std::string> find_marker_target(const WatchSettings& settings, std
   if (!settings.accepts_markers() || !name.ends_with(settings.marker)) return std::nullopt;
   name.remove_suffix(settings.marker.size());
   if (name.ends_with('/')) name.remove_suffix(1);
+  if (const std::string_view component = get_last_component(name); component == "." || component == "..")
+    return std::nullopt;
   return std::string(name);
-}
-
-bool has_current_marker(const WatchSettings& settings, const std::string& name, const struct stat& status) {
-  // A producer can set any modification time, and chmod advances the change time. Each write advances both.
-  const Duration write_time = std::min(to_duration(status.st_mtim), to_duration(status.st_ctim));
-  const auto is_current = [&](const std::string& prefix) {
-    const std::optional<struct stat> marker = read_entry_status(settings, prefix + settings.marker);
-    return marker && S_ISREG(marker->st_mode) && to_duration(marker->st_ctim) >= write_time;
-  };
-  for (std::string target = name; !target.empty(); target.resize(get_parent_name(target).size())) {
-    if (is_current(target) || is_current(target + '/')) return true;
-  }
-  return is_current("");
 }
 
 std::string_view get_parent_name(std::string_view name) {

@@ -7,8 +7,11 @@
 
 namespace crossflow {
 
-/// Does not follow a symbolic link.
+/// Follows no symbolic link, in any component.
 std::optional<struct stat> read_entry_status(const WatchSettings& settings, const std::string& name);
+
+/// Returns true if it has removed the directory.
+bool remove_empty_directory(const WatchSettings& settings, const std::string& name);
 
 /// Tests only the last component. A marker and a name with kRemovalPrefix are never ignored.
 bool is_ignored(const WatchSettings& settings, std::string_view name);
@@ -19,9 +22,6 @@ std::optional<std::string> find_name_before_removal(std::string_view name);
 /// Returns the file or directory that the marker `name` declares finished, or nullopt if `name` is no marker. With the
 /// marker ".done", both "a/b.done" and "a/b/.done" give "a/b".
 std::optional<std::string> find_marker_target(const WatchSettings& settings, std::string_view name);
-
-/// Returns true if the file or one of its directories has a marker that is not older than the file's contents.
-bool has_current_marker(const WatchSettings& settings, const std::string& name, const struct stat& status);
 
 /// Returns "" for an entry of the watched directory itself.
 std::string_view get_parent_name(std::string_view name);

@@ -1,4 +1,4 @@
-// Records across restarts which files of a watched directory the spool has accepted.
+// A map from digests to values of one size, which survives restarts.
 #pragma once
 
 #include <map>
@@ -7,25 +7,35 @@
 
 namespace crossflow {
 
-/// A file of concatenated digests. Additions are not synced: a file whose entry is lost is submitted again under the
-/// same file ID, which the spool or the ground's ledger recognizes.
+/// A file of concatenated entries, each a digest and its value. The last entry of a digest applies. Additions are not
+/// synced.
 class FingerprintIndex {
  public:
-  static Result<FingerprintIndex> open(FileSystem& file_system, std::string path);
+  static Result<FingerprintIndex> open(FileSystem& file_system, std::string path, std::size_t value_bytes = 0);
 
-  /// Returns true if the index has `fingerprint`, and marks it.
-  bool mark_fingerprint(const Digest& fingerprint);
-  /// Adds a marked entry. After an error, the entry is in memory only.
-  Result<> add_fingerprint(const Digest& fingerprint);
-  /// Clears all marks. If many entries are not marked, first removes those.
+  /// Returns the value of `fingerprint` and marks it, or returns nullptr.
+  const Bytes* mark_fingerprint(const Digest& fingerprint);
+  /// Adds or replaces a marked entry. After an error, the entry is in memory only.
+  Result<> add_fingerprint(const Digest& fingerprint, const Bytes& value = {});
+  /// The file keeps the entry until a sweep rewrites it.
+  void erase_fingerprint(const Digest& fingerprint) { entries_.erase(fingerprint); }
+  /// Clears all marks. If many entries of the file are not marked, first removes those.
   Result<> sweep_fingerprints();
 
  private:
-  FingerprintIndex(FileSystem& file_system, std::string path) : file_system_(&file_system), path_(std::move(path)) {}
+  struct Entry {
+    Bytes value;
+    bool is_marked = false;
+  };
+
+  FingerprintIndex(FileSystem& file_system, std::string path, std::size_t value_bytes)
+      : file_system_(&file_system), path_(std::move(path)), entry_bytes_(sizeof(Digest) + value_bytes) {}
 
   FileSystem* file_system_;
   std::string path_;
-  std::map<Digest, bool> marks_;
+  std::size_t entry_bytes_;
+  std::size_t file_entry_count_ = 0;
+  std::map<Digest, Entry> entries_;
 };
 
 }  // namespace crossflow

@@ -1,7 +1,10 @@
 #include "daemon/watch/tree_monitor.hpp"
 
 #include <sys/inotify.h>
+#include <sys/ioctl.h>
 
+#include "api/file_reader.hpp"
+#include "api/trusted_path.hpp"
 #include "storage/naming/names.hpp"
 
 namespace crossflow {
@@ -56,8 +59,16 @@ bool TreeMonitor::scan_directory(const std::string& name, TreeObserver& observer
                           /*is_new_and_empty=*/false);
     return true;
   }
+  // A symbolic link can have replaced the directory or an ancestor since its event.
+  const Result<FileDescriptor> directory = open_canonical_directory(root_ + '/' + name);
+  if (!directory) {
+    const bool is_absent = directory.error().code == ErrorCode::NotFound;
+    observer.on_directory(name, is_absent ? Result<>() : tl::make_unexpected(directory.error()),
+                          /*is_new_and_empty=*/false);
+    return false;
+  }
   // The watch precedes the listing, so that no entry is missed by both.
-  const std::string path = root_ + '/' + prefix;
+  const std::string path = get_descriptor_path(directory->get());
   Result<> result;
   bool is_new_and_empty = false;
   if (const int watch = inotify_add_watch(descriptor_.get(), path.c_str(), kWatchMask); watch >= 0) {
@@ -74,7 +85,7 @@ bool TreeMonitor::scan_directory(const std::string& name, TreeObserver& observer
         !entry->is_symlink(type_error) && entry->is_directory(type_error) && !is_ignored_(entry_name)) {
       is_complete &= scan_directory(entry_name, observer, previous_name);
     } else if (previous_name != nullptr) {
-      observer.on_renamed_entry(entry_name, *previous_name);
+      observer.on_renamed_entry(entry_name, *previous_name, /*is_ancestor_renamed=*/true);
     } else {
       observer.on_entry(entry_name, TreeObserver::Change::Found);
     }
@@ -86,11 +97,21 @@ bool TreeMonitor::scan_directory(const std::string& name, TreeObserver& observer
 }
 
 bool TreeMonitor::read_changes(TreeObserver& observer) {
-  alignas(inotify_event) char buffer[64 << 10];
-  const ssize_t size = read(descriptor_.get(), buffer, sizeof(buffer));
+  if (read_queued_events(observer)) return true;
+  // The kernel reports no further gap while its overflow event is queued, so the events behind it can have gaps too.
+  read_queued_events(observer);
+  return false;
+}
+
+bool TreeMonitor::read_queued_events(TreeObserver& observer) {
+  int queued_bytes = 0;
+  if (ioctl(descriptor_.get(), FIONREAD, &queued_bytes) != 0) return false;
+  if (queued_bytes == 0) return true;
+  std::vector<char> buffer(static_cast<std::size_t>(queued_bytes));
+  const ssize_t size = read(descriptor_.get(), buffer.data(), buffer.size());
   bool is_complete = true;
   for (ssize_t offset = 0; offset < size;) {
-    const auto* event = reinterpret_cast<const inotify_event*>(buffer + offset);
+    const auto* event = reinterpret_cast<const inotify_event*>(buffer.data() + offset);
     offset += static_cast<ssize_t>(sizeof(inotify_event) + event->len);
     if ((event->mask & (IN_Q_OVERFLOW | IN_UNMOUNT)) != 0) is_complete = false;
     const auto prefix = watched_prefixes_.find(event->wd);
@@ -124,7 +145,7 @@ void TreeMonitor::handle_event(const std::string& name, std::uint32_t mask, std:
   if (is_directory && change != TreeObserver::Change::Removed) {
     scan_directory(name, observer, is_renamed ? &previous_name : nullptr);
   } else if (is_renamed) {
-    observer.on_renamed_entry(name, previous_name);
+    observer.on_renamed_entry(name, previous_name, /*is_ancestor_renamed=*/false);
   } else {
     observer.on_entry(name, change);
   }

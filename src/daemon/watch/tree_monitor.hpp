@@ -27,7 +27,8 @@ class TreeObserver {
   virtual void on_entry(const std::string& name, Change change) = 0;
   /// As on_entry(), for an entry that a rename has put at `name`. `previous_name` is the former name of the entry or of
   /// its renamed ancestor, and is empty if that was outside the tree.
-  virtual void on_renamed_entry(const std::string& name, const std::string& previous_name) = 0;
+  virtual void on_renamed_entry(const std::string& name, const std::string& previous_name,
+                                bool is_ancestor_renamed) = 0;
   /// Follows the reports of the directory's entries. The name of the root is empty.
   virtual void on_directory(const std::string& name, const Result<>& result, bool is_new_and_empty) = 0;
 };
@@ -42,7 +43,8 @@ class TreeMonitor {
   /// Reports `name` and everything below it as Found, and watches every directory. An empty `name` selects the whole
   /// tree. Returns false if a directory could not be read.
   bool scan_entry(const std::string& name, TreeObserver& observer);
-  /// Does not block. Returns false if the kernel has dropped events, so that a scan is needed.
+  /// Reports all changes before the call, without blocking. Returns false if the kernel has dropped events, so that a
+  /// scan is needed.
   bool read_changes(TreeObserver& observer);
   /// Readable when read_changes() has work.
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
@@ -53,6 +55,7 @@ class TreeMonitor {
   TreeMonitor(std::string root, NameFilter is_ignored, FileDescriptor descriptor);
   /// With `previous_name`, the entries are reported as renamed.
   bool scan_directory(const std::string& name, TreeObserver& observer, const std::string* previous_name = nullptr);
+  bool read_queued_events(TreeObserver& observer);
   void handle_event(const std::string& name, std::uint32_t mask, std::uint32_t cookie, TreeObserver& observer);
 
   std::string root_;

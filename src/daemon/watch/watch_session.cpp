@@ -2,11 +2,14 @@
 
 #include <set>
 
+#include "api/trusted_path.hpp"
 #include "crypto/sha256.hpp"
 #include "daemon/runtime/log.hpp"
 #include "daemon/runtime/worker_pool.hpp"
+#include "daemon/watch/declarations.hpp"
 #include "daemon/watch/entry_rules.hpp"
-#include "daemon/watch/fingerprint_index.hpp"
+#include "daemon/watch/sent_files.hpp"
+#include "daemon/watch/spooled_names.hpp"
 #include "daemon/watch/tree_monitor.hpp"
 
 namespace crossflow {
@@ -29,17 +32,23 @@ constexpr Duration kRootCheckInterval = 1s;
 constexpr const char* kUndeclaredReason =
     "the node has seen neither a rename nor a marker since its last write; rename it, create NAME.done, run "
     "'crossflow fleet send-watched', or set the watch's key completion";
+constexpr const char* kPartialFileReason =
+    "its modification time is 0, which rsync gives a partial file; finish the copy, or create NAME.done";
+constexpr const char* kAmbiguousMarkerReason =
+    "its marker may precede its last write, because their attributes or the clock have changed; create the marker "
+    "again, or run 'crossflow fleet send-watched'";
 
 class WatchSession final : private TreeObserver {
  public:
   /// `settings.directory` must be a canonical path.
   WatchSession(const WatchSettings& settings, const WatchEnvironment& environment, WatchStatus& status,
-               TreeMonitor monitor, FingerprintIndex index)
+               TreeMonitor monitor, SentFiles sent_files, FingerprintIndex declaration_index)
       : settings_(settings),
         environment_(environment),
         status_(status),
         monitor_(std::move(monitor)),
-        index_(std::move(index)) {}
+        sent_files_(std::move(sent_files)),
+        declarations_(settings, std::move(declaration_index)) {}
 
   ~WatchSession() override {
     stop_source_.request_stop();
@@ -53,17 +62,23 @@ class WatchSession final : private TreeObserver {
     for (TimePoint scan_time; !stop_token.stop_requested() && monitor_.has_root_at(configured_path);) {
       tasks_.run_tasks(TimePoint::clock::now());
       for (const std::string& name : status_.take_declared_names()) declare_finished(name);
+      // An entry is checked only after all events up to the end of its settle time have been read.
+      const TimePoint read_time = TimePoint::clock::now();
       const bool can_add_skipped_files = has_skipped_files_ && pending_.size() < kMaxPendingFiles / 2;
-      if (!monitor_.read_changes(*this) || can_add_skipped_files || TimePoint::clock::now() >= scan_time) {
+      if (!read_changes() || can_add_skipped_files || TimePoint::clock::now() >= scan_time) {
         scan_tree();
         scan_time = TimePoint::clock::now() + settings_.rescan_interval;
       }
       const TimePoint now = TimePoint::clock::now();
-      while (get_check_time().value_or(TimePoint::max()) <= now)
+      while (get_check_time().value_or(TimePoint::max()) <= read_time)
         check_entry(pending_.find(schedule_.begin()->second), now);
       status_.pending_count = pending_.size();
-      tasks_.wait_for_input({&descriptor, 1}, get_earliest(now + kRootCheckInterval, get_check_time()));
+      tasks_.wait_for_input({&descriptor, 1},
+                            get_earliest(unsaved_names_.empty() ? now + kRootCheckInterval : now, get_check_time()));
     }
+    // The first call finds the last declarations, and the second saves them for the next start.
+    read_changes();
+    read_changes();
   }
 
  private:
@@ -72,17 +87,45 @@ class WatchSession final : private TreeObserver {
     Duration settle_time;     ///< How long the entry must keep its fingerprint.
     std::optional<Digest> fingerprint;
     OptionalTime unclosed_write_time;
-    bool is_renamed = false;          ///< It was renamed, and not written since.
-    bool is_declared = false;         ///< An operator has called it finished, and it was not written since.
+    bool is_renamed = false;  ///< It was renamed, and not written since.
+    /// A marker or an operator has called it finished, and it was not written since.
+    bool is_declared = false;
     bool has_scanned_target = false;  ///< For a marker.
+    /// A writer has closed it. A write through a mapping need not change the fingerprint.
+    bool is_rewritten = false;
+    std::optional<FileVersion> declared_version;  ///< What is_renamed and is_declared apply to.
+    std::optional<Digest> content_hash;           ///< Of the file with `fingerprint`.
   };
   using PendingEntries = std::map<std::string, PendingEntry, std::less<>>;
   using Entry = PendingEntries::iterator;
 
+  /// Returns false if the kernel has dropped events.
+  bool read_changes() {
+    std::set<std::string> names = std::exchange(unsaved_names_, {});
+    const bool is_complete = monitor_.read_changes(*this);
+    if (!is_complete) {
+      log_event(LogLevel::Warning, "watch_events_dropped", {{"directory", settings_.directory}});
+      // Any file can have been written. A saved declaration remains, because it names a fingerprint.
+      for (auto& [name, state] : pending_) state.is_renamed = state.is_declared = false;
+    }
+    for (const std::string& name : names) {
+      if (has_observed_declaration(name) && !unsaved_names_.contains(name)) {
+        if (const std::optional<Digest>& fingerprint = pending_.at(name).fingerprint)
+          declarations_.add_fingerprint(*fingerprint);
+      }
+    }
+    return is_complete;
+  }
+
   void scan_tree() {
     has_skipped_files_ = false;
-    if (!settings_.removes_files) damaged_names_ = environment_.list_failed_names(settings_.tenant);
-    if (monitor_.scan_entry("", *this) && !settings_.removes_files) log_index_error(index_.sweep_fingerprints());
+    if (!settings_.removes_files)
+      damaged_names_ =
+          list_spooled_names(environment_, settings_.tenant, {SpoolState::Failed}).value_or(SpooledNames());
+    if (monitor_.scan_entry("", *this)) {
+      sent_files_.sweep_files();
+      declarations_.sweep_fingerprints();
+    }
     for (const std::string& name : status_.list_names()) {
       if (!read_entry_status(settings_, name)) status_.erase_entry(name);
     }
@@ -94,9 +137,14 @@ class WatchSession final : private TreeObserver {
       return status_.erase_entries(name + '/');
     }
     status_.erase_entry(get_parent_name(name));  // That directory is not empty.
-    if (change == Change::Found && !pending_.contains(name) &&
-        !needs_processing(name, read_entry_status(settings_, name)))
-      return;
+    if (change == Change::Found) {
+      if (observed_marker_time_ &&
+          find_write_time(settings_, name).value_or(Duration::max()) <= *observed_marker_time_ &&
+          !find_marker_target(settings_, name))
+        return declare_finished(name);
+      // This also keeps the records of a pending file through the next sweep.
+      if (!needs_processing(name, read_entry_status(settings_, name)) && !pending_.contains(name)) return;
+    }
     const auto entry = add_entry(name);
     if (entry == pending_.end()) return;
     PendingEntry& state = entry->second;
@@ -105,12 +153,15 @@ class WatchSession final : private TreeObserver {
     if (change == Change::Written) return record_write(state, now);
     if (change == Change::Closed) {
       state.unclosed_write_time.reset();
+      if (state.fingerprint) declarations_.erase_fingerprint(*state.fingerprint);
       state.fingerprint.reset();
+      state.is_rewritten = true;
     }
     restart_if_changed(entry, read_entry_status(settings_, name), now);
+    if (change == Change::Closed) apply_new_marker(name, find_write_time(settings_, name));
   }
 
-  void on_renamed_entry(const std::string& name, const std::string& previous_name) override {
+  void on_renamed_entry(const std::string& name, const std::string& previous_name, bool is_ancestor_renamed) override {
     // The renames of GuardedFile say nothing about the producer.
     if (find_name_before_removal(name)) return;
     if (find_name_before_removal(previous_name)) return on_entry(name, Change::Touched);
@@ -120,13 +171,27 @@ class WatchSession final : private TreeObserver {
     const auto previous = pending_.find(previous_name);
     entry->second = {
         .check_time = entry->second.check_time,
-        .settle_time = get_declared_settle_time(),
+        .settle_time = get_settle_time(),
         .unclosed_write_time = previous == pending_.end() ? std::nullopt : previous->second.unclosed_write_time,
         .is_renamed = true};
     const TimePoint now = TimePoint::clock::now();
     if (previous != pending_.end() && previous->second.check_time && !read_entry_status(settings_, previous_name))
       schedule_check(previous, now);
-    restart_if_changed(entry, read_entry_status(settings_, name), now);
+    const std::optional<struct stat> status = read_entry_status(settings_, name);
+    restart_if_changed(entry, status, now);
+    if (status && S_ISREG(status->st_mode))
+      apply_new_marker(name, is_ancestor_renamed ? find_write_time(settings_, name) : to_duration(status->st_ctim));
+  }
+
+  /// If `name` is a marker, declares the files finished that were written up to `time`. From now on, events tell a
+  /// write from a change of attributes, which the timestamps cannot.
+  void apply_new_marker(const std::string& name, const std::optional<Duration>& time) {
+    const std::optional<std::string> target = find_marker_target(settings_, name);
+    const std::optional<struct stat> status = target ? read_entry_status(settings_, name) : std::nullopt;
+    if (!target || !status || declarations_.is_future_marker(name, *status)) return;
+    observed_marker_time_ = time;
+    monitor_.scan_entry(*target, *this);
+    observed_marker_time_.reset();
   }
 
   void on_directory(const std::string& name, const Result<>& result, bool is_new_and_empty) override {
@@ -143,6 +208,8 @@ class WatchSession final : private TreeObserver {
     const auto entry = add_entry(name);
     if (entry == pending_.end()) return;
     entry->second.is_declared = true;
+    entry->second.declared_version.reset();
+    entry->second.fingerprint.reset();
     restart_if_changed(entry, read_entry_status(settings_, name), TimePoint::clock::now());
   }
 
@@ -159,7 +226,8 @@ class WatchSession final : private TreeObserver {
     return entry;
   }
 
-  void record_write(PendingEntry& state, TimePoint now) const {
+  void record_write(PendingEntry& state, TimePoint now) {
+    if (state.fingerprint) declarations_.erase_fingerprint(*state.fingerprint);
     state.unclosed_write_time = now;
     state.is_renamed = state.is_declared = false;
     state.settle_time = get_settle_time();
@@ -169,32 +237,67 @@ class WatchSession final : private TreeObserver {
   bool restart_if_changed(Entry entry, const std::optional<struct stat>& status, TimePoint now) {
     if (!status || !entry->second.check_time) return false;
     const Digest fingerprint = compute_fingerprint(entry->first, *status);
-    if (std::exchange(entry->second.fingerprint, fingerprint) == fingerprint) return false;
-    entry->second.has_scanned_target = false;
-    schedule_check(entry, now + entry->second.settle_time);
+    PendingEntry& state = entry->second;
+    if (std::exchange(state.fingerprint, fingerprint) == fingerprint) return false;
+    state.has_scanned_target = false;
+    state.content_hash.reset();
+    verify_declaration(state, FileVersion::from_status(*status));
+    if (state.is_renamed || state.is_declared) unsaved_names_.insert(entry->first);
+    if (find_marker_target(settings_, entry->first)) declarations_.is_future_marker(entry->first, *status);
+    schedule_check(entry, now + state.settle_time);
     return true;
+  }
+
+  /// A declaration applies to one version. No event reports a write from another machine or through another link.
+  void verify_declaration(PendingEntry& state, const FileVersion& version) const {
+    const FileVersion declared = std::exchange(state.declared_version, version).value_or(version);
+    if (declared != version) state.is_declared = false;
+    // A producer may set the modification time after its rename.
+    if (declared.inode != version.inode || declared.size != version.size || is_partial_copy(version))
+      state.is_renamed = false;
+  }
+
+  /// An interrupted `rsync --partial` renames its incomplete file to the final name.
+  [[nodiscard]] bool is_partial_copy(const FileVersion& version) const {
+    return settings_.completion == CompletionMode::Observed && version.modification_time < 1s &&
+           version.modification_time >= 0s;
   }
 
   /// Returns false if the entry is absent, ignored, already sent or not declared finished, and records the reason.
   bool needs_processing(const std::string& name, const std::optional<struct stat>& status) {
     if (!status) return false;
-    if (!settings_.removes_files && index_.mark_fingerprint(compute_fingerprint(name, *status)))
-      return damaged_names_.contains(name);
+    // Only the spool can show that a file is safe elsewhere, so the records never justify a removal.
+    const auto entry = pending_.find(name);
+    if (sent_files_.has_file(name, *status) && !settings_.removes_files)
+      return damaged_names_.contains(name) || (entry != pending_.end() && entry->second.is_rewritten);
     if (is_ignored(settings_, name)) {
       status_.record_entry(name, EntryState::Ignored, "its name matches a pattern of the key ignore");
       return false;
     }
-    if (!settings_.accepts_markers() || !S_ISREG(status->st_mode) || find_marker_target(settings_, name) ||
-        find_name_before_removal(name) || has_observed_declaration(name) ||
-        has_current_marker(settings_, name, *status))
-      return true;
-    if (settings_.completion == CompletionMode::Observed) {
+    if (is_declared_finished(name, *status) || sent_files_.find_version(name, *status)) return true;
+    if (declarations_.find_marker_coverage(name, *status) == MarkerCoverage::Ambiguous) {
+      status_.record_entry(name, EntryState::Undeclared, kAmbiguousMarkerReason);
+    } else if (is_partial_copy(FileVersion::from_status(*status))) {
+      status_.record_entry(name, EntryState::Undeclared, kPartialFileReason);
+    } else if (settings_.completion == CompletionMode::Observed) {
       status_.record_entry(name, EntryState::Undeclared, kUndeclaredReason);
     } else {
       status_.record_entry(name, EntryState::Waiting,
                            fmt::format("no marker {} has been created since its last write", settings_.marker));
     }
     return false;
+  }
+
+  /// Also returns true for an entry that needs no declaration.
+  bool is_declared_finished(const std::string& name, const struct stat& status) {
+    if (!settings_.accepts_markers() || !S_ISREG(status.st_mode) || find_marker_target(settings_, name) ||
+        find_name_before_removal(name))
+      return true;
+    // Timestamps say nothing about contents that have replaced the accepted ones without changing them.
+    const Digest fingerprint = compute_fingerprint(name, status);
+    if (sent_files_.has_fingerprint(fingerprint)) return has_observed_declaration(name);
+    return declarations_.has_fingerprint(fingerprint) || has_observed_declaration(name) ||
+           declarations_.find_marker_coverage(name, status) == MarkerCoverage::Complete;
   }
 
   [[nodiscard]] bool has_observed_declaration(const std::string& name) const {
@@ -220,7 +323,7 @@ class WatchSession final : private TreeObserver {
     if (const std::optional<std::string> original = find_name_before_removal(name)) {
       const Result<> result =
           rename_without_replacing(settings_.directory + '/' + name, settings_.directory + '/' + *original);
-      if (result) on_renamed_entry(*original, "");  // Only a finished file gets such a name.
+      if (result) declare_finished(*original);  // Only a finished file gets such a name.
       return result ? erase_entry(entry)
                     : reject_entry(entry, "its removal was interrupted: " + result.error().message);
     }
@@ -230,52 +333,94 @@ class WatchSession final : private TreeObserver {
       if (!std::exchange(entry->second.has_scanned_target, true)) monitor_.scan_entry(*target, *this);
       if (has_skipped_files_ || has_entry_within(pending_, *target, name)) return;
       if (status_.has_rejected_entry(*target, name)) return erase_entry(entry);
+      if (status->st_size > 0 && has_undelivered_file(*target, name, now))
+        return status_.record_entry(name, EntryState::Waiting,
+                                    "a marker with contents waits for the receipts of its files");
     }
-    start_submission(entry, compute_fingerprint(name, *status), now);
+    start_submission(entry, *status, now);
   }
 
-  void start_submission(Entry entry, const Digest& fingerprint, TimePoint now) {
-    const PendingEntry& state = entry->second;
-    WatchedFile file{entry->first, fingerprint, find_marker_target(settings_, entry->first).has_value()};
+  bool has_undelivered_file(const std::string& target, const std::string& marker_name, TimePoint now) {
+    if (now >= spool_listing_time_) {
+      undelivered_names_ = list_spooled_names(environment_, settings_.tenant, {SpoolState::Active, SpoolState::Failed});
+      spool_listing_time_ = now + kDeclaredSettleTime;
+    }
+    return !undelivered_names_ || has_entry_within(*undelivered_names_, target, marker_name);
+  }
+
+  void start_submission(Entry entry, const struct stat& status, TimePoint now) {
+    PendingEntry& state = entry->second;
+    const auto file =
+        std::make_shared<WatchedFile>(WatchedFile{.name = entry->first,
+                                                  .status = status,
+                                                  .is_marker = find_marker_target(settings_, entry->first).has_value(),
+                                                  .is_declared = is_declared_finished(entry->first, status),
+                                                  .sent_version = sent_files_.find_version(entry->first, status),
+                                                  .content_hash = state.content_hash});
+    // The declaration must outlast a change of attributes during a delay, and the renames of a failed move.
+    if (file->is_declared && settings_.accepts_markers()) state.is_declared = true;
     if (state.is_renamed || state.is_declared || settings_.completion != CompletionMode::Close)
-      file.presumed_writer = WriterState::Absent;
+      file->presumed_writer = WriterState::Absent;
     if (state.unclosed_write_time && now - *state.unclosed_write_time < kPresumedWriterTimeout)
-      file.presumed_writer = WriterState::Present;
+      file->presumed_writer = WriterState::Present;
     schedule_check(entry, std::nullopt);
     ++submission_count_;
     workers_.submit_work(
-        [this, file] { return submit_watched_file(settings_, environment_, file, stop_source_.get_token()); },
-        std::bind_front(&WatchSession::finish_submission, this, entry, fingerprint));
+        [this, file] { return submit_watched_file(settings_, environment_, *file, stop_source_.get_token()); },
+        std::bind_front(&WatchSession::finish_submission, this, entry, file));
   }
 
-  void finish_submission(Entry entry, const Digest& fingerprint, const Result<WatchOutcome>& outcome, TimePoint now) {
+  void finish_submission(Entry entry, const std::shared_ptr<WatchedFile>& file, const Result<WatchOutcome>& outcome,
+                         TimePoint now) {
     --submission_count_;
     const std::string& name = entry->first;
     schedule_check(entry, now + kRetryDelay);
+    entry->second.content_hash = outcome == WatchOutcome::Unfinished ? std::nullopt : file->content_hash;
     if (!outcome && is_retryable(outcome.error().code)) return delay_submissions(name, outcome.error(), now);
     if (outcome == WatchOutcome::Unfinished)
       return status_.record_entry(name, EntryState::Waiting, "it is open for writing, or has just changed");
+    if (outcome == WatchOutcome::Undeclared) return sent_files_.erase_file(name, file->status);
     if (outcome) {
       is_delayed_ = false;
-      if (outcome != WatchOutcome::Skipped) ++status_.accepted_count;
+      if (outcome != WatchOutcome::Skipped) {
+        ++status_.accepted_count;
+        if (undelivered_names_ && now < spool_listing_time_) undelivered_names_->emplace(name, SpoolState::Active);
+      }
       damaged_names_.erase(name);
       status_.erase_entry(name);
-      if (!settings_.removes_files) log_index_error(index_.add_fingerprint(fingerprint));
+      if (settings_.removes_files) {
+        remove_marked_directories(name);
+      } else if (file->sent_version) {
+        sent_files_.add_file(name, file->status, *file->sent_version);
+      }
     }
     const std::optional<struct stat> status = read_entry_status(settings_, name);
-    entry->second.fingerprint = fingerprint;
     if (!outcome && status) status_.record_entry(name, EntryState::Rejected, outcome.error().message);
     if (restart_if_changed(entry, status, now)) return;
     // A scan would not know of the declaration.
     if (!outcome && status && has_observed_declaration(name))
       return schedule_check(entry, now + settings_.rescan_interval);
+    if (outcome) declarations_.erase_fingerprint(compute_fingerprint(name, file->status));
     erase_entry(entry);
+  }
+
+  /// Removes the directories that the removal of `name` has emptied, as far as a marker says that they are finished.
+  void remove_marked_directories(const std::string& name) {
+    std::size_t marked_length = std::string::npos;
+    for (std::string parent(get_parent_name(name)); !parent.empty(); parent.resize(get_parent_name(parent).size())) {
+      if (settings_.accepts_markers() &&
+          (pending_.contains(parent + settings_.marker) || pending_.contains(parent + '/' + settings_.marker)))
+        marked_length = parent.size();
+    }
+    std::string parent(get_parent_name(name));
+    while (parent.size() >= marked_length && remove_empty_directory(settings_, parent))
+      parent.resize(get_parent_name(parent).size());
   }
 
   void delay_submissions(const std::string& name, const Error& refusal, TimePoint now) {
     resume_time_ = std::max(resume_time_, now) + kRefusalSpacing;
-    if (std::exchange(is_delayed_, true)) return;
     status_.record_entry(name, EntryState::Waiting, refusal.message);
+    if (std::exchange(is_delayed_, true)) return;
     log_event(LogLevel::Warning, "watch_delayed", {{"directory", settings_.directory}, {"reason", refusal.message}});
   }
 
@@ -316,8 +461,13 @@ class WatchSession final : private TreeObserver {
   const WatchEnvironment& environment_;
   WatchStatus& status_;
   TreeMonitor monitor_;
-  FingerprintIndex index_;  // Unused if files are removed, because only the spool can show that one is safe elsewhere.
-  std::set<std::string> damaged_names_;  // Of the transfers whose spooled copy an original could replace.
+  SentFiles sent_files_;
+  Declarations declarations_;
+  std::set<std::string> unsaved_names_;  // Their declarations are saved once the next events show no later write.
+  std::optional<Duration> observed_marker_time_;  // Set during the scan of a new marker's target.
+  SpooledNames damaged_names_;                    // Of the transfers whose spooled copy an original could replace.
+  Result<SpooledNames> undelivered_names_;
+  TimePoint spool_listing_time_;  // When undelivered_names_ expires.
   PendingEntries pending_;
   std::set<std::pair<TimePoint, std::string_view>> schedule_;  // The names are keys of pending_.
   std::size_t submission_count_ = 0;
@@ -335,16 +485,18 @@ class WatchSession final : private TreeObserver {
 Result<> run_watch_session(const WatchSettings& settings, const WatchEnvironment& environment, WatchStatus& status,
                            const std::stop_token& stop_token, const std::function<void()>& on_open) {
   WatchSettings resolved = settings;
-  resolved.directory = resolve_links(settings.directory);
+  ASSIGN_OR_RETURN(resolved.directory, resolve_trusted_links(settings.directory));
   ASSIGN_OR_RETURN(TreeMonitor monitor,
                    TreeMonitor::open(resolved.directory, std::bind_front(is_ignored, std::cref(resolved))));
   const std::string index_name = to_hex(compute_sha256(as_byte_view(resolved.tenant + '/' + resolved.directory)));
   const std::string index_path = environment.index_directory + '/' + index_name;
-  ASSIGN_OR_RETURN(FingerprintIndex index, FingerprintIndex::open(get_posix_file_system(), index_path));
+  ASSIGN_OR_RETURN(SentFiles sent_files, SentFiles::open(index_path, environment.node_name));
+  ASSIGN_OR_RETURN(FingerprintIndex declarations,
+                   FingerprintIndex::open(get_posix_file_system(), index_path + ".declared"));
   std::ignore = get_posix_file_system().remove_path(index_path + ".names");  // Earlier versions wrote it.
   std::optional<WatchSession> session;
   try {
-    session.emplace(resolved, environment, status, std::move(monitor), std::move(index));
+    session.emplace(resolved, environment, status, std::move(monitor), std::move(sent_files), std::move(declarations));
   } catch (const std::system_error& error) {
     return make_error(ErrorCode::Unavailable, "cannot start a thread for {}: {}", settings.directory, error.what());
   }

@@ -11,7 +11,7 @@ namespace crossflow {
 /// How a producer shows that a file is finished. A file with a known writer is unfinished in every mode.
 enum class CompletionMode : std::uint8_t {
   Observed,  ///< The running node sees it rename the file, or it creates a marker.
-  Close,     ///< It closes the file and leaves it unchanged for settle_time, or renames it.
+  Close,     ///< It closes the file and leaves it unchanged for settle_time.
   Rename,    ///< It gives a file a name that is not ignored only once the file is finished.
   Marker     ///< It creates a marker afterwards (daemon/watch/entry_rules.hpp).
 };

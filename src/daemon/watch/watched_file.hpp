@@ -4,12 +4,12 @@
 #include <sys/stat.h>
 
 #include <functional>
-#include <set>
 #include <stop_token>
 
 #include "api/api_types.hpp"
 #include "api/protected_files.hpp"
 #include "api/read_lease.hpp"
+#include "daemon/watch/file_ids.hpp"
 #include "daemon/watch/watch_settings.hpp"
 #include "transfer/source/intake.hpp"
 
@@ -22,29 +22,32 @@ struct WatchEnvironment {
   // All are blocking and thread-safe.
   std::function<Result<TransferReport>(const TransferKey&)> get_transfer;
   std::function<Result<SubmitResponse>(const SubmitRequest&, ContentReader&)> submit_file;
-  std::function<std::set<std::string>(const std::string& tenant)> list_failed_names;
+  std::function<Result<std::vector<SpoolRecord>>(const SpoolQuery&)> list_records;
 };
 
 struct WatchedFile {
   std::string name;        ///< Relative to the watched directory.
-  Digest fingerprint;      ///< From when the file was found to be unchanged.
+  struct stat status;      ///< From when the file was found to be unchanged.
   bool is_marker = false;  ///< An empty marker is not sent.
   /// What the producer's actions show. It applies if the kernel does not say whether the file has a writer.
   WriterState presumed_writer = WriterState::Unknown;
+  bool is_declared = false;  ///< If false, only contents that the spool has accepted before are submitted.
+  /// What was accepted with the file's version key. A submission sets it to what it has submitted.
+  std::optional<SentVersion> sent_version;
+  /// A submission sets it, so that a retry after a refusal need not read the file.
+  std::optional<Digest> content_hash;
 };
 
 enum class WatchOutcome : std::uint8_t {
   Accepted,
-  Duplicate,  ///< The spool had accepted this version before.
-  Skipped,    ///< The file is an empty marker, or was delivered before and is to be kept.
-  Unfinished  ///< The file has a writer, or has changed.
+  Duplicate,   ///< The spool had accepted this version before.
+  Skipped,     ///< The file is an empty marker, or was delivered before and is to be kept.
+  Unfinished,  ///< The file has a writer, or has changed.
+  Undeclared   ///< The file has new contents, and no declaration.
 };
-
-/// Changes with every change to the file or its attributes.
-Digest compute_fingerprint(std::string_view name, const struct stat& status);
 
 /// Blocks. Fails with Unavailable if a stop is requested.
 Result<WatchOutcome> submit_watched_file(const WatchSettings& settings, const WatchEnvironment& environment,
-                                         const WatchedFile& file, const std::stop_token& stop_token);
+                                         WatchedFile& file, const std::stop_token& stop_token);
 
 }  // namespace crossflow

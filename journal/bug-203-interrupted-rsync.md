@@ -1,0 +1,11 @@
+# Bug 203: the default watch released the partial file of rsync
+
+**Found.** By the tester of the clients, a model. An interrupted `rsync -aP` gave a truncated release.
+
+**Cause.** rsync renames its incomplete file to the final name, with the modification time 0, and any rename counted.
+
+**Fix.** In the default mode, a rename does not declare such a file. It is reported as waiting.
+
+**Cost.** A finished file with that time needs a marker or `completion = "rename"`.
+
+**Test.** `test_partial_file_of_rsync_waits`.

@@ -1,0 +1,17 @@
+# Bug 414: a restart or an overflow stranded renamed files
+
+**Found.** By the tester of the clients, a model. After a restart, the files that a full spool had delayed waited for an operator.
+
+**Cause.** An observed rename existed only in memory.
+
+**Fix.** Its fingerprint is saved once the following events show no write. Each step of the loop reads the whole inotify queue,
+not 64 KiB, and an overflow is logged.
+
+**Cost.** One unsynced write of 32 bytes a file. After a power loss, the last renames can still be missing; those files are
+reported.
+
+**Test.** `test_delayed_files_are_listed_and_keep_their_renames_through_a_restart`.
+
+**Open.** A rename whose event the kernel has dropped leaves no evidence. `ctime > mtime` was considered again, but a `chmod` of
+an unfinished file looks the same, and a guess breaks promise 3. The file is reported.
+`test_file_is_sent_although_the_event_of_its_rename_was_dropped` is expected to fail.

@@ -1,0 +1,179 @@
+"""A rename or a marker declares one version of a watched file finished."""
+
+import os
+import signal
+import time
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from local_fleet import wait_until
+from watching import (
+    add_watching_source,
+    list_transfers,
+    wait_for_entries,
+    wait_for_names,
+    wait_for_watch,
+    write_and_rename,
+)
+
+
+def start_watch(fleet, completion="observed", **settings):
+    source, directory = add_watching_source(fleet, completion=completion, **settings)
+    source.start()
+    wait_for_watch(source, directory)
+    return source, directory
+
+
+def list_sizes(source, directory):
+    wait_for_watch(source, directory)
+    return sorted(transfer["size_bytes"] for transfer in list_transfers(source))
+
+
+@contextmanager
+def pause_node(node):
+    node.process.send_signal(signal.SIGSTOP)
+    os.waitpid(node.process.pid, os.WUNTRACED)
+    yield
+    node.process.send_signal(signal.SIGCONT)
+
+
+def overflow_event_queue(directory):
+    for index in range(int(Path("/proc/sys/fs/inotify/max_queued_events").read_text())):
+        (directory / f"{index % 2}.tmp").touch()
+
+
+@pytest.mark.parametrize("change", ["backdated_replacement", "backdated_write", "marker_mode"])
+def test_old_marker_does_not_cover_a_later_write(fleet, change):
+    source, directory = start_watch(fleet, "marker")
+    path, marker = directory / "scene", directory / "scene.done"
+    path.write_bytes(bytes(10))
+    marker.touch()
+    assert list_sizes(source, directory) == [10]
+    if change == "backdated_replacement":
+        write_and_rename(path, bytes(3), 0)
+    elif change == "backdated_write":
+        path.write_bytes(bytes(3))
+        os.utime(path, (1000, 1000))
+    else:
+        path.write_bytes(bytes(3))
+        marker.chmod(0o664)
+    assert list_sizes(source, directory) == [10]
+    wait_for_entries(source, "waiting", ["scene"])
+    marker.touch()
+    assert list_sizes(source, directory) == [3, 10]
+
+
+def test_new_marker_counts_after_its_rename_and_through_a_change_of_mode(fleet):
+    source, directory = start_watch(fleet, "marker")
+    (fleet.directory / "prepared").touch()
+    wait_for_watch(source, directory)
+    for name in "first", "second":
+        (directory / name).write_text(name)
+    wait_for_entries(source, "waiting", ["first", "second"])
+    with pause_node(source):
+        (fleet.directory / "prepared").rename(directory / "first.done")
+        marker, path = directory / "second.done", directory / "second"
+        marker.touch()
+        wait_until(lambda: path.chmod(0o444) or path.stat().st_ctime_ns > marker.stat().st_ctime_ns)
+    assert list_sizes(source, directory) == [5, 6]
+
+
+def test_marker_that_was_ahead_of_the_clock_covers_nothing_later(fleet):
+    source, directory = add_watching_source(fleet, completion="marker")
+    (directory / "scene").write_text("half")
+    (directory / ".done").touch()
+    source.environment = {
+        "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
+        "FAKETIME": time.strftime("%Y-%m-%d %H:%M:%S"),
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        "NO_FAKE_STAT": "1",
+    }
+    marker_time = time.time() + 2
+    wait_until(lambda: (directory / ".done").touch() or time.time() > marker_time)
+    for _ in "the clock is behind the marker", "the clock has passed it":
+        source.start()
+        assert list_sizes(source, directory) == []
+        source.stop()
+        source.environment = {}
+    (directory / ".done").touch()
+    source.start()
+    assert list_sizes(source, directory) == [4]
+
+
+def test_rename_does_not_cover_a_write_whose_event_was_dropped(fleet):
+    source, directory = start_watch(fleet)
+    with pause_node(source):
+        write_and_rename(directory / "scene", bytes(10))
+        overflow_event_queue(directory)
+        (directory / "scene").write_bytes(bytes(3))
+    assert list_sizes(source, directory) == []
+    wait_for_entries(source, "waiting", ["scene"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the disk keeps no evidence of a rename")
+def test_file_is_sent_although_the_event_of_its_rename_was_dropped(fleet):
+    source, directory = start_watch(fleet)
+    with pause_node(source):
+        overflow_event_queue(directory)
+        write_and_rename(directory / "scene", bytes(10))
+    assert list_sizes(source, directory) == [10]
+
+
+def test_rename_does_not_shorten_the_settle_time(fleet):
+    source, directory = add_watching_source(fleet)
+    source.settings["watch"][0]["settle_s"] = 4
+    (directory / "hidden.tmp").touch()
+    source.start()
+    wait_for_entries(source, "ignored", ["hidden.tmp"])
+    start_time = time.monotonic()
+    write_and_rename(directory / "scene", bytes(10))
+    wait_for_names(source, 1)
+    assert time.monotonic() - start_time >= 4
+
+
+def test_partial_file_of_rsync_waits(fleet):
+    source, directory = start_watch(fleet)
+    write_and_rename(directory / "scene", bytes(3), 0)
+    assert list_sizes(source, directory) == []
+    assert "rsync" in wait_for_entries(source, "waiting", ["scene"])["scene"]
+    (directory / "scene.done").touch()
+    assert list_sizes(source, directory) == [3]
+
+
+def test_delayed_files_are_listed_and_keep_their_renames_through_a_restart(fleet):
+    source, directory = add_watching_source(fleet, completion="observed", move=True)
+    source.settings["spool_bytes"] = 1_000_000
+    source.start()
+    source.send_files("-", input="x" * 850_000)
+    wait_for_watch(source, directory)
+    names = ["first", "rewritten", "third"]
+    for name in names:
+        write_and_rename(directory / name, bytes(200_000))
+    wait_for_entries(source, "waiting", names)
+    source.stop(signal.SIGKILL)
+    (directory / "rewritten").write_bytes(bytes(3))
+    fleet.start_nodes()
+    assert list_sizes(source, directory) == [200_000, 200_000, 850_000]
+
+
+def test_moving_watch_removes_the_directories_of_a_marked_product(fleet):
+    source, directory = start_watch(fleet, "marker", move=True)
+    for name in "camera/inner/red/band", "camera/outer/band":
+        (directory / name).parent.mkdir(parents=True)
+        (directory / name).write_text("pixels")
+    (directory / "camera/inner/.done").touch()
+    (directory / "camera/outer.done").touch()
+    assert list_sizes(source, directory) == [6, 6]
+    assert list(directory.rglob("*")) == [directory / "camera"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a producer may still need an unmarked directory")
+def test_moving_watch_removes_an_emptied_directory_without_a_marker(fleet):
+    source, directory = start_watch(fleet, move=True)
+    (fleet.directory / "scene").mkdir()
+    (fleet.directory / "scene/band").write_text("pixels")
+    (fleet.directory / "scene").rename(directory / "scene")
+    wait_for_watch(source, directory)
+    assert os.listdir(directory) == []
