@@ -2,8 +2,9 @@
 
 import os
 import signal
+import subprocess
 
-from local_fleet import TENANT, run_crossflow, wait_until
+from local_fleet import BINARY, TENANT, run_crossflow, wait_until
 from unix_users import needs_mounts
 
 
@@ -110,7 +111,7 @@ def test_empty_mount_point_of_the_state_directory_accepts_no_file_until_it_is_ad
 
 
 @needs_mounts
-def test_node_learns_its_mount_point_and_reports_state_that_a_mount_has_covered(fleet):
+def test_node_learns_its_mount_point_and_accepts_no_file_on_another_volume(fleet):
     source = fleet.add_chain()
     source.start()
     source.stop()
@@ -118,14 +119,17 @@ def test_node_learns_its_mount_point_and_reports_state_that_a_mount_has_covered(
     source.command_prefix = ["unshare", "--mount", "sh", "-ec", script, str(fleet.directory / "source")]
     source.socket_path = fleet.directory / "api.sock"
     source.settings["api"] = {"socket": source.socket_path}
-    source.start()
-    source.send_files("-", input="a new volume works")
-    assert "had other state" in source.get_faults()["state_directory"]
-    source.stop()
+    # Each start mounts a new volume. The first covers the state, and the second replaces the adopted volume.
+    for _ in range(2):
+        source.start()
+        assert source.send_request("POST", f"/v1/transfers?tenant={TENANT}", b"new").status == 503
+        assert "mount its volume" in source.get_faults()["state_directory"]
+        adoption = [BINARY.resolve(), "spool", "adopt", "--config", source.configuration_path]
+        subprocess.run(["nsenter", "--mount", f"--target={source.process.pid}", *adoption], check=True)
+        source.send_files("--retry", source.configuration_path)
+        assert source.get_faults() == {}
+        source.stop()
 
-    (fleet.directory / ".source.toml.binding").unlink()
-    source.start()
-    source.stop()
     source.command_prefix = []
     source.start()
     assert "mount its volume" in source.get_faults()["state_directory"]

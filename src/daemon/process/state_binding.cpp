@@ -5,6 +5,7 @@
 #include "api/protected_files.hpp"
 #include "daemon/process/state_directory.hpp"
 #include "daemon/runtime/log.hpp"
+#include "storage/spool/pack_store.hpp"
 #include "storage/spool/spool_identity.hpp"
 
 namespace crossflow {
@@ -69,10 +70,8 @@ Result<> StateBinding::check_volume() const {
   const std::optional<Record> record = read_record();
   if (!record || record->directory != state_directory_ || has_spool_of(*record)) return {};
   // A bind mount of the same volume has no device of its own, so only the directory that it leaves behind reveals it.
-  const bool is_unmounted = record->mount_point.empty()
-                                ? has_entry("") && !has_entry(kStateLockName) && !has_entry("spool")
-                                : !has_mounted_volume(record->mount_point);
-  if (!is_unmounted) return {};
+  const bool is_empty_mount_point = has_entry("") && !has_entry(kStateLockName) && !has_entry("spool");
+  if (record->mount_point.empty() && find_separate_mount_point().empty() && !is_empty_mount_point) return {};
   return make_error(ErrorCode::Unavailable,
                     "{} no longer holds this node's state; mount its volume, or run `crossflow spool adopt` to "
                     "continue without its files",
@@ -83,8 +82,7 @@ Result<> StateBinding::bind_directory() {
   const std::array versions{read_file_version(path_), read_file_version(get_spool_binding_path(state_directory_))};
   if (versions == bound_versions_) return {};
   const std::optional<Record> previous = read_record();
-  Record current{read_spool_id(), state_directory_, find_mount_point(state_directory_)};
-  if (current.mount_point == find_mount_point(get_parent_path(path_))) current.mount_point.clear();
+  const Record current{read_spool_id(), state_directory_, find_separate_mount_point()};
   if (previous && !has_spool_of(*previous)) {
     return make_error(ErrorCode::Conflict,
                       "this node had other state in {}, whose undelivered files are not sent; restore or uncover "
@@ -98,10 +96,15 @@ Result<> StateBinding::bind_directory() {
 }
 
 StateBinding::FileVersion StateBinding::read_file_version(const std::string& path) {
-  struct stat status{};
+  struct stat status {};
   if (stat(path.c_str(), &status) != 0) return {};
   return {static_cast<std::int64_t>(status.st_dev), static_cast<std::int64_t>(status.st_ino), status.st_size,
           status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+}
+
+std::string StateBinding::find_separate_mount_point() const {
+  const std::string mount_point = find_mount_point(state_directory_);
+  return mount_point == find_mount_point(get_parent_path(path_)) ? "" : mount_point;
 }
 
 std::string StateBinding::read_spool_id() const {
@@ -112,7 +115,9 @@ std::string StateBinding::read_spool_id() const {
 
 bool StateBinding::has_spool_of(const Record& record) const {
   std::string legacy_id;
+  const auto ids = list_spool_ids(get_posix_file_system(), get_spool_directory(state_directory_));
   return read_spool_id() == record.spool_id ||
+         (ids && std::ranges::count(*ids, parse_spool_name(record.spool_id)) > 0) ||
          (std::ifstream(state_directory_ + kLegacyIdFileName) >> legacy_id && legacy_id == record.spool_id);
 }
 

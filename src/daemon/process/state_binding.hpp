@@ -21,7 +21,7 @@ class StateBinding {
   StateBinding(std::string path, std::string state_directory)
       : path_(std::move(path)), state_directory_(std::move(state_directory)) {}
 
-  /// Fails if files that the node accepted now could be hidden by a later mount. Changes nothing.
+  /// Fails if files that the node accepted now could be hidden by a later mount or unmount. Changes nothing.
   [[nodiscard]] Result<> check_volume() const;
   /// Records the spool of the locked directory. Fails, and keeps the old record, if the node has had another before.
   [[nodiscard]] Result<> bind_directory();
@@ -44,6 +44,8 @@ class StateBinding {
   [[nodiscard]] static FileVersion read_file_version(const std::string& path);
   /// Returns nullopt if the record is absent or damaged, or if an adoption overrules it.
   [[nodiscard]] std::optional<Record> read_record() const;
+  /// Returns the present value for Record::mount_point.
+  [[nodiscard]] std::string find_separate_mount_point() const;
   /// Returns "" until the spool has been opened for the first time.
   [[nodiscard]] std::string read_spool_id() const;
   [[nodiscard]] bool has_spool_of(const Record& record) const;
