@@ -1,5 +1,7 @@
 #include "daemon/satellite/transfer_service.hpp"
 
+#include <fcntl.h>
+
 #include "api/file_reader.hpp"
 #include "crypto/secure_random.hpp"
 #include "daemon/runtime/log.hpp"
@@ -58,26 +60,41 @@ class DamagedContentReader final : public ContentReader {
     for (; !buffer.empty(); buffer = buffer.first(buffer.size() / 2)) {
       const Result<> result = spool_.read_content(record_.handle, offset_, {&buffer, 1});
       if (result) break;
-      if (result.error().code == ErrorCode::Unavailable || offset_ + buffer.size() == 1) RETURN_IF_ERROR(result);
+      const bool is_damaged = result.error().code == ErrorCode::Corrupt || result.error().code == ErrorCode::Io;
+      if (!is_damaged || offset_ + buffer.size() == 1) RETURN_IF_ERROR(result);
     }
+    if (buffer.empty()) RETURN_IF_ERROR(check_not_deleted());
     offset_ += buffer.size();
     return buffer.size();
   }
 
  private:
+  /// Deleted content reads as absent or as zeros, which must not pass for damage.
+  Result<> check_not_deleted() {
+    ASSIGN_OR_RETURN(const std::optional<SpoolRecord> current, spool_.find_record(record_.key));
+    if (current && current->handle == record_.handle && !is_final(current->status.state) &&
+        !current->status.is_discarded)
+      return {};
+    return make_error(ErrorCode::Conflict, "the copy of transfer {}/{} was deleted during its export",
+                      record_.key.tenant, record_.key.file_id);
+  }
+
   Spool& spool_;
   const SpoolRecord& record_;
   std::uint64_t offset_ = 0;
 };
 
-Result<FileMetadata> read_metadata(Spool& spool, const SpoolRecord& record) {
-  Result<Manifest> manifest = spool.read_manifest(record.handle).and_then([&](const Bytes& encoded) {
-    return parse_manifest(encoded, record.manifest_hash);
+/// Leaves `metadata` unchanged if a failed transfer has lost its manifest.
+Result<> load_metadata(Spool& spool, const SpoolRecord& record, FileMetadata& metadata) {
+  Result<Manifest> manifest = spool.read_manifest(record.handle).and_then([&](Bytes spooled) {
+    return parse_spooled_manifest(spooled, record.manifest_hash);
   });
-  // A failed transfer may have lost its metadata for good.
-  if (!manifest && record.status.state == SpoolState::Failed) return FileMetadata();
+  if (!manifest && record.status.state == SpoolState::Failed &&
+      (manifest.error().code == ErrorCode::Corrupt || manifest.error().code == ErrorCode::NotFound))
+    return {};
   RETURN_IF_ERROR(manifest);
-  return std::move(manifest->metadata);
+  metadata = std::move(manifest->metadata);
+  return {};
 }
 
 }  // namespace
@@ -123,6 +140,8 @@ Result<SubmitResponse> TransferService::submit_file(const SubmitRequest& request
     if (Result<TransferReport> current = get_transfer(response.status.key);
         current && current->status.accepted_time == response.status.accepted_time)
       response.status = std::move(current->status);
+    if (const Result<> deliverable = check_deliverable(response.status); !deliverable)
+      return make_error(ErrorCode::Conflict, "the file is not accepted, because {}", deliverable.error().message);
   }
   return response;
 }
@@ -182,6 +201,13 @@ Result<SpoolRecord> TransferService::find_undeliverable_record(const TransferKey
   return *record;
 }
 
+Result<SpoolRecord> TransferService::find_copied_record(const TransferKey& key, const std::string& new_file_id) {
+  // The operator cancels `key` next, which would also delete a copy under the same ID.
+  if (new_file_id == key.file_id)
+    return make_error(ErrorCode::InvalidArgument, R"(the new file ID must differ from "{}")", key.file_id);
+  return find_undeliverable_record(key);
+}
+
 Result<std::string> TransferService::read_content(const TransferKey& key, std::uint64_t offset, std::size_t length) {
   ASSIGN_OR_RETURN(const SpoolRecord record, find_undeliverable_record(key));
   if (offset >= record.size) return std::string();
@@ -191,9 +217,9 @@ Result<std::string> TransferService::read_content(const TransferKey& key, std::u
 }
 
 Result<SubmitResponse> TransferService::resend_transfer(const TransferKey& key, const std::string& new_file_id) {
-  ASSIGN_OR_RETURN(const SpoolRecord record, find_undeliverable_record(key));
+  ASSIGN_OR_RETURN(const SpoolRecord record, find_copied_record(key, new_file_id));
   SubmitRequest request{key.tenant, new_file_id, record.name, get_priority(record), record.size};
-  ASSIGN_OR_RETURN(request.metadata, read_metadata(node_.get_spool(), record));
+  RETURN_IF_ERROR(load_metadata(node_.get_spool(), record, request.metadata));
   SpooledContentReader contents(node_.get_spool(), record);
   return submit_file(request, contents).map_error([](Error error) {
     if (error.code == ErrorCode::Corrupt) error.message += "; 'crossflow fleet export' sends the readable bytes";
@@ -202,7 +228,7 @@ Result<SubmitResponse> TransferService::resend_transfer(const TransferKey& key, 
 }
 
 Result<SubmitResponse> TransferService::export_transfer(const TransferKey& key, const std::string& new_file_id) {
-  ASSIGN_OR_RETURN(const SpoolRecord record, find_undeliverable_record(key));
+  ASSIGN_OR_RETURN(const SpoolRecord record, find_copied_record(key, new_file_id));
   // Neither the name nor the metadata lets a tenant take these bytes for the original, or count them in a product.
   SubmitRequest request{key.tenant, new_file_id, key.file_id + ".partial", get_priority(record)};
   request.metadata = {{"crossflow.unverified_copy_of", key.file_id}};
@@ -214,14 +240,15 @@ Result<> TransferService::match_failed_transfer(SubmitRequest& request) {
   ASSIGN_OR_RETURN(const auto record, node_.get_spool().find_record({request.tenant, request.file_id.value_or("")}));
   if (!record || record->status.state != SpoolState::Failed) return {};
   request.name = record->name;
-  ASSIGN_OR_RETURN(request.metadata, read_metadata(node_.get_spool(), *record));
-  return {};
+  return load_metadata(node_.get_spool(), *record, request.metadata);
 }
 
 Result<SubmitResponse> TransferService::send_unidentified_file(const std::string& name, SubmitRequest request) {
   ASSIGN_OR_RETURN(const std::string path, node_.get_spool().find_unidentified_path(name));
-  ASSIGN_OR_RETURN(FileReader contents, FileReader::open(path));
-  request.size = contents.get_version().value_or(FileVersion{}).size;
+  ASSIGN_OR_RETURN(FileReader contents, FileReader::open(path, O_NONBLOCK));
+  const std::optional<FileVersion> version = contents.get_version();
+  if (!version) return make_error(ErrorCode::InvalidArgument, "{} is not a regular file", path);
+  request.size = version->size;
   return submit_file(request, contents);
 }
 

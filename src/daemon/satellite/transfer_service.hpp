@@ -17,7 +17,8 @@ class TransferService {
 
   TransferService(SatelliteNode& node, TaskQueue& tasks);
 
-  /// Returns once the file is durable. Any later call finds the transfer.
+  /// Returns once the file is durable. Any later call finds the transfer. Fails with Conflict if the file ID belongs
+  /// to a transfer that will not be delivered.
   Result<SubmitResponse> submit_file(const SubmitRequest& request, ContentReader& contents);
   /// Waits until the transfer is final or `deadline` has passed.
   Result<TransferReport> wait_for_transfer(const TransferKey& key, TimePoint deadline);
@@ -26,8 +27,8 @@ class TransferService {
   /// Returns up to `length` bytes of the spooled copy. Fails with Conflict unless the state is Conflict or Failed, so
   /// that the API's clients cannot read one another's ordinary files.
   Result<std::string> read_content(const TransferKey& key, std::uint64_t offset, std::size_t length);
-  /// Submits the spooled copy of a Conflict or Failed transfer under `new_file_id`. Fails with Corrupt unless the copy
-  /// has its SHA-256. The transfer itself stays until it is cancelled.
+  /// Submits the spooled copy of a Conflict or Failed transfer under `new_file_id`, which must differ from its own.
+  /// Fails with Corrupt unless the copy has its SHA-256. The transfer itself stays until it is cancelled.
   Result<SubmitResponse> resend_transfer(const TransferKey& key, const std::string& new_file_id);
   /// As resend_transfer(), but sends the readable bytes as FILE_ID.partial, whatever their hash.
   Result<SubmitResponse> export_transfer(const TransferKey& key, const std::string& new_file_id);
@@ -47,6 +48,8 @@ class TransferService {
   Result<AcceptedFile> stream_upload(FileUpload& upload);
   Result<TransferReport> get_transfer(const TransferKey& key);
   Result<SpoolRecord> find_undeliverable_record(const TransferKey& key);
+  /// Returns the record that a resend or an export copies to `new_file_id`.
+  Result<SpoolRecord> find_copied_record(const TransferKey& key, const std::string& new_file_id);
 
   SatelliteNode& node_;
   TaskQueue& tasks_;
