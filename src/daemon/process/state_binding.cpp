@@ -96,7 +96,7 @@ Result<> StateBinding::bind_directory() {
 }
 
 StateBinding::FileVersion StateBinding::read_file_version(const std::string& path) {
-  struct stat status {};
+  struct stat status{};
   if (stat(path.c_str(), &status) != 0) return {};
   return {static_cast<std::int64_t>(status.st_dev), static_cast<std::int64_t>(status.st_ino), status.st_size,
           status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
