@@ -119,7 +119,7 @@ void FleetAgent::publish_policy_documents(std::span<const Bytes> documents, Publ
 }
 
 void FleetAgent::merge_policy_documents(std::span<const Bytes> documents) {
-  for (const Bytes& document : documents) std::ignore = state_->replica.merge_document(document);
+  state_->replica.merge_documents(documents);
   apply_replica();
 }
 

@@ -32,7 +32,12 @@ Result<> PolicyExchange::handle_documents(PortIndex port, const fleet::DocumentL
   Result<> result;
   std::set<std::uint64_t>& known_ids = neighbors_.at(port).known_ids;
   for (const std::string& document : list.documents()) {
+    const std::size_t document_count = replica_.get_documents().size();
+    const std::size_t revocation_count = replica_.get_revocations().size();
     const Result<bool> is_new = replica_.merge_document(as_byte_view(document));
+    // The settings that a revocation has removed may have displaced others, which the neighbor must send again.
+    if (replica_.get_revocations().size() > revocation_count && replica_.get_documents().size() <= document_count)
+      neighbors_.at(port).needs_inventory = true;
     if (!is_new) {
       result = tl::make_unexpected(is_new.error());
     } else if (*is_new && known_ids.size() < kMaxPolicyDocumentCount) {

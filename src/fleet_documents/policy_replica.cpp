@@ -32,9 +32,25 @@ Result<bool> PolicyReplica::merge_document(ByteView document) {
   return merge_document(document, /*must_replace_all=*/false);
 }
 
+void PolicyReplica::merge_documents(std::span<const Bytes> documents) {
+  // A revocation can remove the setting that has displaced an earlier one of `documents`.
+  std::size_t revocation_count = 0;
+  do {
+    revocation_count = revocations_.size();
+    for (const Bytes& document : documents) std::ignore = merge_document(document);
+  } while (revocations_.size() > revocation_count);
+}
+
 Result<> PolicyReplica::publish_documents(std::span<const Bytes> documents) {
   PolicyReplica updated = *this;
   for (const Bytes& document : documents) RETURN_IF_ERROR(updated.merge_document(document, /*must_replace_all=*/true));
+  // Neighbors merge documents in this order. They must have the settings that replace a revoked key's before they lose
+  // those.
+  for (const Bytes& document : documents) {
+    fleet::DocumentBody body;
+    const Result<DocumentOrigin> origin = verify_document(*verifier_, document, body);
+    if (origin && body.has_revocation()) updated.move_to_end(origin->document_id);
+  }
   *this = std::move(updated);
   return {};
 }
@@ -58,6 +74,12 @@ Result<bool> PolicyReplica::merge_document(ByteView document, bool must_replace_
   documents_.emplace(next_sequence_number_++, Document{id, to_bytes(document)});
   hash_ ^= id;
   return true;
+}
+
+void PolicyReplica::move_to_end(std::uint64_t document_id) {
+  auto entry = documents_.extract(std::exchange(sequence_numbers_.at(document_id), next_sequence_number_));
+  entry.key() = next_sequence_number_++;
+  documents_.insert(std::move(entry));
 }
 
 template <typename Predicate>

@@ -42,6 +42,8 @@ class PolicyReplica {
 
   /// Returns false if the replica has `document` or one that replaces it.
   Result<bool> merge_document(ByteView document);
+  /// Merges the valid ones of `documents`.
+  void merge_documents(std::span<const Bytes> documents);
   /// Merges all of `documents` or none. Fails with Conflict unless each new setting replaces all those of its key.
   Result<> publish_documents(std::span<const Bytes> documents);
 
@@ -74,6 +76,7 @@ class PolicyReplica {
   Result<bool> merge_document(ByteView document, bool must_replace_all);
   Result<bool> merge_setting(const fleet::DocumentBody& body, const DocumentOrigin& origin, bool must_replace_all);
   Result<bool> merge_revocation(const fleet::DocumentBody& body, const DocumentOrigin& origin);
+  void move_to_end(std::uint64_t document_id);
   template <typename Predicate>
   void remove_changes(std::vector<SettingChange>& changes, Predicate should_remove);
 

@@ -80,12 +80,20 @@ Result<LogUpdate> CommandLog::exchange_entries(StoreBackend& backend,
 Result<LogUpdate> CommandLog::read_all_entries(StoreBackend& backend) {
   ASSIGN_OR_RETURN(std::deque<std::uint64_t> indices, list_indices(backend));
   std::map<std::uint64_t, std::string> texts;
-  for (bool is_snapshot = false; !is_snapshot && !indices.empty(); indices.pop_back()) {
-    ASSIGN_OR_RETURN(std::optional<std::string> text, backend.read_record(get_key(indices.back())));
-    if (!text) return make_error(ErrorCode::Unavailable, "the command log was compacted while it was read");
+  for (bool is_snapshot = false; !is_snapshot && !indices.empty();) {
+    const std::uint64_t index = indices.back();
+    indices.pop_back();
+    ASSIGN_OR_RETURN(std::optional<std::string> text, backend.read_record(get_key(index)));
+    if (!text) {  // A newer snapshot has made the entry obsolete.
+      ASSIGN_OR_RETURN(indices, list_indices(backend));
+      if (indices.empty() || indices.back() <= index || std::ranges::count(indices, index) > 0)
+        return make_error(ErrorCode::Unavailable, "{} disappeared while the log was read", get_key(index));
+      texts.clear();
+      continue;
+    }
     const std::optional<operations::LogEntry> entry = decode_entry(*text);
     is_snapshot = entry && entry->is_snapshot();
-    texts.emplace(indices.back(), std::move(*text));
+    texts.emplace(index, std::move(*text));
   }
   *this = CommandLog(directory_);
   LogUpdate update{.is_complete = true};

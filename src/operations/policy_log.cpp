@@ -1,28 +1,54 @@
 #include "operations/policy_log.hpp"
 
-#include "operations/command_log.hpp"
+#include <set>
+
 #include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
+namespace {
 
-Result<std::vector<Bytes>> log_policy_documents(StoreBackend& backend, PolicyReplica replica,
-                                                std::span<const Bytes> documents, std::uint64_t nonce) {
-  CommandLog log("commands/policy.1");
-  std::vector<Bytes> earlier_documents;
-  for (std::optional<operations::LogEntry> entry;;) {
-    ASSIGN_OR_RETURN(const LogUpdate update, log.exchange_entries(backend, entry));
-    if (entry && update.has_appended) return earlier_documents;
-    for (const operations::LogEntry& earlier : update.entries) {
-      if (!earlier.is_snapshot()) continue;
-      ASSIGN_OR_RETURN(earlier_documents, decode_document_list(as_byte_view(earlier.policy_documents())));
-    }
-    // The signer of a document may have been revoked since.
-    for (const Bytes& document : earlier_documents) std::ignore = replica.merge_document(document);
+Result<std::vector<Bytes>> decode_latest_snapshot(const LogUpdate& update) {
+  const auto entry = std::find_if(update.entries.rbegin(), update.entries.rend(),
+                                  [](const operations::LogEntry& candidate) { return candidate.is_snapshot(); });
+  if (entry == update.entries.rend()) return std::vector<Bytes>();
+  return decode_document_list(as_byte_view(entry->policy_documents()));
+}
+
+Result<> check_settings_kept(const PolicyReplica& previous, const PolicyReplica& changed) {
+  std::set<SettingKey> kept_keys;
+  for (const PublishedSetting& published : changed.get_settings()) kept_keys.insert(published.setting.key);
+  for (const PublishedSetting& published : previous.get_settings()) {
+    if (kept_keys.contains(published.setting.key)) continue;
+    return make_error(ErrorCode::Conflict,
+                      "{} has just changed {} of tenant {}, which the revocation would remove; repeat it",
+                      published.signer.name, to_string(published.setting.key.field), published.setting.key.tenant);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::vector<Bytes>> PolicyLog::read_documents(StoreBackend& backend) {
+  return log_.exchange_entries(backend, std::nullopt).and_then(decode_latest_snapshot);
+}
+
+Result<PolicyLog::Decision> PolicyLog::append_documents(StoreBackend& backend, PolicyReplica replica,
+                                                        std::span<const Bytes> documents, std::uint64_t nonce) {
+  PolicyLog reader;
+  ASSIGN_OR_RETURN(std::vector<Bytes> logged_documents, reader.read_documents(backend));
+  while (true) {
+    replica.merge_documents(logged_documents);
     PolicyReplica changed = replica;
-    if (!changed.publish_documents(documents)) return earlier_documents;
-    entry.emplace().set_nonce(nonce);
-    entry->set_is_snapshot(true);
-    entry->set_policy_documents(to_field(changed.encode_documents()));
+    Result<> acceptance =
+        changed.publish_documents(documents).and_then([&] { return check_settings_kept(replica, changed); });
+    if (!acceptance) return Decision{std::move(acceptance), std::move(logged_documents)};
+    operations::LogEntry entry;
+    entry.set_nonce(nonce);
+    entry.set_is_snapshot(true);
+    entry.set_policy_documents(to_field(changed.encode_documents()));
+    ASSIGN_OR_RETURN(const LogUpdate update, reader.log_.exchange_entries(backend, entry));
+    ASSIGN_OR_RETURN(logged_documents, decode_latest_snapshot(update));
+    if (update.has_appended) return Decision{{}, std::move(logged_documents)};
   }
 }
 

@@ -2,14 +2,27 @@
 #pragma once
 
 #include "fleet_documents/policy_replica.hpp"
+#include "operations/command_log.hpp"
 
 namespace crossflow {
 
-class StoreBackend;
+/// One reader's position in the log, each of whose entries has all documents. Calls block, and must not overlap.
+class PolicyLog {
+ public:
+  /// Returns the log's documents, or none if it has not changed since the last call.
+  Result<std::vector<Bytes>> read_documents(StoreBackend& backend);
 
-/// Blocks. Appends `documents` to the log, unless PolicyReplica::publish_documents() refuses them after `replica` has
-/// merged the log. Returns the log's earlier documents. A node that merges those first reaches the same decision.
-Result<std::vector<Bytes>> log_policy_documents(StoreBackend& backend, PolicyReplica replica,
-                                                std::span<const Bytes> documents, std::uint64_t nonce);
+  struct Decision {
+    Result<> acceptance;           ///< The reason for a refusal.
+    std::vector<Bytes> documents;  ///< Those that the log has afterwards.
+  };
+  /// Appends `documents`, unless PolicyReplica::publish_documents() refuses them after `replica` has merged the log, or
+  /// a revocation among them would remove a setting that is in effect.
+  static Result<Decision> append_documents(StoreBackend& backend, PolicyReplica replica,
+                                           std::span<const Bytes> documents, std::uint64_t nonce);
+
+ private:
+  CommandLog log_{"commands/policy.1"};
+};
 
 }  // namespace crossflow

@@ -46,16 +46,55 @@ Result<> post_documents(HttpClient& client, const char* path, std::span<const By
   return {};
 }
 
-/// A change must also be possible without the store, because a revocation or a quota can be the remedy for an outage.
-Result<> post_policy_documents(HttpClient& client, std::span<const Bytes> documents) {
-  const Result<> logged = post_documents(client, "/v1/fleet/policy-log", documents);
+/// What to do with a change that the delivery store has not ordered.
+enum class UnorderedPublication : std::uint8_t { Never, WithoutStore, AlsoAfterConflict };
+
+Result<> post_policy_documents(HttpClient& client, std::span<const Bytes> documents, UnorderedPublication unordered) {
+  const Result<Json> logged = client.send_post("/v1/fleet/policy-log", as_string_view(encode_document_list(documents)))
+                                  .and_then(parse_json_object);
+  // A ground node of an earlier version only logs the documents.
+  if (logged)
+    return logged->value("is_published", false) ? Result<>() : post_documents(client, kPolicyDocumentsPath, documents);
+  const Error& error = logged.error();
+  const bool is_refused = error.code == ErrorCode::InvalidArgument || error.code == ErrorCode::Unauthenticated ||
+                          (error.code == ErrorCode::Conflict && unordered != UnorderedPublication::AlsoAfterConflict);
+  if (is_refused) return tl::make_unexpected(error);
+  const bool has_log = error.code != ErrorCode::NotFound;
+  if (unordered == UnorderedPublication::Never && !has_log) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "the node has no policy log; use the socket of an upgraded ground node, or add --unordered");
+  }
+  if (unordered == UnorderedPublication::Never) {
+    return make_error(error.code,
+                      "the change is not confirmed, and applies only if the delivery store has recorded it; repeat it "
+                      "later, or add --unordered: {}",
+                      error.message);
+  }
   RETURN_IF_ERROR(post_documents(client, kPolicyDocumentsPath, documents));
-  if (logged) return {};
   fmt::print(stderr,
              "crossflow: warning: a change through another node can override this one, because the delivery store has "
              "not ordered it: {}\n",
-             logged.error().code == ErrorCode::NotFound ? "the node has no policy log" : logged.error().message);
+             has_log ? error.message : "the node has no policy log");
   return {};
+}
+
+/// Publishes the revocations with new signatures on the revoked keys' settings, and returns those settings.
+Result<std::vector<PublishedSetting>> post_revocations(HttpClient& client, const Credentials& signer, NodeId origin,
+                                                       const std::map<NodeId, std::string>& revoked_names,
+                                                       UnorderedPublication unordered) {
+  std::vector<Bytes> documents;
+  documents.reserve(revoked_names.size());
+  for (const auto& [id, name] : revoked_names) documents.push_back(sign_revocation(signer, {.id = id, .name = name}));
+  ASSIGN_OR_RETURN(PolicyReplica replica, fetch_replica(client, signer));
+  std::vector<PublishedSetting> affected = replica.get_settings();
+  std::erase_if(affected, [&](const PublishedSetting& published) {
+    return published.is_overridden || !revoked_names.contains(published.signer.id);
+  });
+  RETURN_IF_ERROR(replica.publish_documents(documents));  // The revoked keys' versions then count for nothing.
+  for (const PublishedSetting& published : affected)
+    documents.push_back(replica.sign_setting(signer, published.setting, origin, WallTime::clock::now()));
+  RETURN_IF_ERROR(post_policy_documents(client, documents, unordered));
+  return affected;
 }
 
 /// All chunks of a plan have one signer.
@@ -143,7 +182,7 @@ PortCounts get_port_counts(const FleetOptions& options, const Json& report) {
 
 }  // namespace
 
-Result<> publish_settings(const FleetOptions& options, std::span<const TenantSetting> settings) {
+Result<> publish_settings(const FleetOptions& options, std::span<const TenantSetting> settings, bool may_be_unordered) {
   for (const TenantSetting& setting : settings) RETURN_IF_ERROR(validate_setting(setting));
   ASSIGN_OR_RETURN(const auto signer,
                    load_credentials(get_credential_files(options.key_directory, options.operator_name)));
@@ -153,7 +192,8 @@ Result<> publish_settings(const FleetOptions& options, std::span<const TenantSet
   std::vector<Bytes> documents;
   for (const TenantSetting& setting : settings)
     documents.push_back(replica.sign_setting(*signer, setting, report.at("node_id"), WallTime::clock::now()));
-  RETURN_IF_ERROR(post_policy_documents(client, documents));
+  RETURN_IF_ERROR(post_policy_documents(
+      client, documents, may_be_unordered ? UnorderedPublication::WithoutStore : UnorderedPublication::Never));
 
   std::set<std::string> known_tenants;
   for (const Json& terms : report.at("tenants")) known_tenants.insert(format_cell(terms.at("tenant")));
@@ -174,25 +214,23 @@ Result<> publish_revocations(const FleetOptions& options, std::span<const std::s
   ASSIGN_OR_RETURN(const KeyDirectory keys, KeyDirectory::open(options.key_directory));
   ASSIGN_OR_RETURN(const auto signer, keys.issue_revocation_signer());
   std::map<NodeId, std::string> revoked_names;
-  std::vector<Bytes> documents;
   for (const std::string& subject : subjects) {
     ASSIGN_OR_RETURN(const NodeIdentity identity, find_subject(issued, subject));
     revoked_names.emplace(identity.id, identity.name);
-    documents.push_back(sign_revocation(*signer, identity));
   }
 
   HttpClient client(options.socket_path, kTimeout);
   ASSIGN_OR_RETURN(const Json report, fetch_report(client));
-  ASSIGN_OR_RETURN(PolicyReplica replica, fetch_replica(client, *signer));
   const std::optional<NodeId> plan_signer_id = find_plan_signer(client, *signer);
-  std::vector<PublishedSetting> affected = replica.get_settings();
-  std::erase_if(affected, [&](const PublishedSetting& published) {
-    return published.is_overridden || !revoked_names.contains(published.signer.id);
-  });
-  RETURN_IF_ERROR(replica.publish_documents(documents));  // The revoked keys' versions then count for nothing.
-  for (const PublishedSetting& published : affected)
-    documents.push_back(replica.sign_setting(*signer, published.setting, report.at("node_id"), WallTime::clock::now()));
-  RETURN_IF_ERROR(post_policy_documents(client, documents));
+  // After a conflict, the node has the settings that it lacked. Neither the store nor further changes by the revoked
+  // key may prevent a revocation.
+  using enum UnorderedPublication;
+  Result<std::vector<PublishedSetting>> affected;
+  for (const UnorderedPublication unordered : {WithoutStore, WithoutStore, WithoutStore, AlsoAfterConflict}) {
+    affected = post_revocations(client, *signer, report.at("node_id"), revoked_names, unordered);
+    if (affected || affected.error().code != ErrorCode::Conflict) break;
+  }
+  RETURN_IF_ERROR(affected);
 
   for (const auto& [id, name] : revoked_names) {
     RETURN_IF_ERROR(keys.record_revocation({.id = id, .name = name}, WallTime::clock::now()));
@@ -201,7 +239,7 @@ Result<> publish_revocations(const FleetOptions& options, std::span<const std::s
   fmt::print(
       stderr,
       "crossflow: note: ca.crt now lists this; give the new file to tenants and to each node that you install\n");
-  for (const PublishedSetting& published : affected) print_setting("Kept, please review:", published.setting);
+  for (const PublishedSetting& published : *affected) print_setting("Kept, please review:", published.setting);
   if (plan_signer_id && revoked_names.contains(*plan_signer_id)) {
     fmt::print(
         stderr,

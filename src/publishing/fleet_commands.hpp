@@ -18,7 +18,8 @@ struct FleetOptions {
 
 // Each prints its result to standard output.
 
-Result<> publish_settings(const FleetOptions& options, std::span<const TenantSetting> settings);
+/// Unless `may_be_unordered`, this needs a ground node whose delivery store orders the change.
+Result<> publish_settings(const FleetOptions& options, std::span<const TenantSetting> settings, bool may_be_unordered);
 /// `subjects` are names or IDs of issued certificates. The settings of a revoked operator are signed again.
 Result<> publish_revocations(const FleetOptions& options, std::span<const std::string> subjects);
 /// Calls `read_plan` only after the key and the node have proved usable. `is_forced` skips check_plan_nodes().

@@ -213,6 +213,22 @@ TEST(RevocationTest, RevokedOperatorLosesItsSettingsAndPlanInAnyOrderOfArrival) 
   EXPECT_FALSE(fleet.publish_policy(2, {sign_weight(fleet.nodes[2], "acme", 99, kNow, *kOtherOperator)}));
 }
 
+TEST(RevocationTest, NeighborNeverLacksTheSettingsThatWereSignedAgain) {
+  TestFleet fleet = make_chain(3, /*first_rate_mbps=*/0.128);
+  std::vector<Bytes> documents{sign_weight(fleet.nodes[0], "future", 2, kNow + 24h)};
+  std::vector<Bytes> replacements{sign_revocation(*kRevoker, kOperator->get_identity()),
+                                  sign_weight(fleet.nodes[0], "future", 2, kNow + 1s, *kRevoker)};
+  for (int index = 0; index < 100; ++index) {
+    documents.push_back(sign_weight(fleet.nodes[0], std::to_string(index), 2));
+    replacements.push_back(sign_weight(fleet.nodes[0], std::to_string(index), 2, kNow + 1s, *kRevoker));
+  }
+  ASSERT_TRUE(fleet.publish_policy(0, documents));
+  ASSERT_TRUE(fleet.run_until_all(20s, has_weight("99", 2)));
+  ASSERT_TRUE(fleet.publish_policy(0, replacements));
+  EXPECT_FALSE(fleet.run_until([&] { return !std::ranges::all_of(fleet.nodes, has_weight("99", 2)); }, 20s));
+  EXPECT_TRUE(fleet.run_until_all(0s, has_weight("future", 2)));
+}
+
 TEST(FleetPlanTest, EveryNodeGetsItsOwnContactsAndKeepsThemAfterPowerLoss) {
   TestFleet fleet = make_chain(5);
   const FleetPlan plan = make_plan(20'000);

@@ -71,27 +71,39 @@ def test_setting_reaches_a_node_that_was_down_and_survives_its_crash(fleet):
 
 
 def test_store_orders_the_changes_of_ground_nodes_that_have_no_link(fleet):
-    other = fleet.add_node("other", "ground")
-    other.start()
+    other, isolated = fleet.add_node("other", "ground"), fleet.add_node("isolated", "station")
+    fleet.start_nodes()
     command = "policy", "set", TENANT, "--keys", fleet.directory / "keys", "--socket"
+    assert "--unordered" in run_crossflow(*command, isolated.socket_path, "--weight", "5", exit_code=2).stderr
+    assert not get_state(fleet, "isolated")["settings"]
+    assert "can override" in run_crossflow(*command, isolated.socket_path, "--weight", "5", "--unordered").stderr
+    concurrent_change = (fleet.directory / "isolated/fleet/policy.1").read_bytes()
+
     assert "can override" not in publish_change(fleet, "policy", "set", TENANT, "--weight", "2").stderr
-    assert "has just changed" in run_crossflow(*command, other.socket_path, "--weight", "3", exit_code=6).stderr
+    response = other.send_request("POST", "/v1/fleet/policy-log", concurrent_change)
+    assert response.status == 409 and "has just changed" in response.text
     assert [setting["value"] for setting in get_state(fleet, "other")["settings"]] == [2]
     run_crossflow(*command, other.socket_path, "--weight", "3")
-    publish_change(fleet, "policy", "set", TENANT, "--weight", "4", exit_code=6)
+    assert fleet.nodes["ground"].send_request("POST", "/v1/fleet/policy-log", concurrent_change).status == 409
     wait_for_policy(fleet)
     assert [setting["value"] for setting in get_state(fleet, "source")["settings"]] == [3]
     assert len(list(fleet.store_directory.glob(".crossflow/commands/policy.1/*"))) == 1
-    assert "can override" in run_crossflow(*command, fleet.nodes["source"].socket_path, "--weight", "5").stderr
 
 
-def test_policy_changes_with_a_warning_while_the_store_hangs(fleet):
+def test_only_an_unordered_change_or_a_revocation_is_published_while_the_store_hangs(fleet):
+    fleet.issue_keys("operator", "former")
     publish_change(fleet, "policy", "set", TENANT, "--weight", "2")
     [entry_path] = fleet.store_directory.glob(".crossflow/commands/policy.1/*")
+    fleet.nodes["ground"].stop()  # A lease needs a file that no other process has open.
     with entry_path.open() as entry:
         fcntl.fcntl(entry, fcntl.F_SETSIG, signal.SIGURG)  # This signal is ignored by default.
         fcntl.fcntl(entry, fcntl.F_SETLEASE, fcntl.F_WRLCK)  # Blocks the node's open().
-        assert "has not answered" in publish_change(fleet, "policy", "set", TENANT, "--weight", "3").stderr
+        fleet.start_nodes()
+        arguments = "policy", "set", TENANT, "--weight", "3"
+        assert "has not answered" in publish_change(fleet, *arguments, exit_code=4).stderr
+        assert [setting["value"] for setting in get_state(fleet, "ground")["settings"]] == [2]
+        assert "can override" in publish_change(fleet, *arguments, "--unordered").stderr
+        publish_change(fleet, "keys", "revoke", "former")
         wait_for_policy(fleet)
         assert [setting["value"] for setting in get_state(fleet, "source")["settings"]] == [3]
     assert "can override" not in publish_change(fleet, "policy", "set", TENANT, "--weight", "4").stderr

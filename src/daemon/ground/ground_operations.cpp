@@ -8,6 +8,7 @@
 #include "daemon/configuration/configuration.hpp"
 #include "daemon/ground/fleet_metrics.hpp"
 #include "daemon/ground/maintenance_scheduler.hpp"
+#include "daemon/ground/policy_publisher.hpp"
 #include "daemon/ground/store_caller.hpp"
 #include "daemon/http/request_parameters.hpp"
 #include "daemon/process/fleet_routes.hpp"
@@ -20,7 +21,6 @@
 #include "node/ground/store_supervisor.hpp"
 #include "operations/command_queue.hpp"
 #include "operations/operations_json.hpp"
-#include "operations/policy_log.hpp"
 #include "releases/usage_report.hpp"
 #include "storage/store/store_identity.hpp"
 
@@ -119,8 +119,9 @@ struct GroundOperations::State {
   StoreCaller store_caller{tasks, environment.executor};
   WallClock wall_clock = read_wall_clock();
   FleetTable table{environment, wall_clock, TimePoint::clock::now()};
-  CommandQueue queue{environment, std::bind_front(access_present_store, std::ref(stores.get_store())),
-                     std::bind_front(cancel_in_ledger, std::ref(stores)), wall_clock};
+  const StoreAccess access_store = std::bind_front(access_present_store, std::ref(stores.get_store()));
+  PolicyPublisher policy_publisher{agent, access_store, store_caller, tasks, environment.executor};
+  CommandQueue queue{environment, access_store, std::bind_front(cancel_in_ledger, std::ref(stores)), wall_clock};
 
   /// Catches up with the other ground nodes.
   Result<> synchronize_log() {
@@ -231,24 +232,10 @@ struct GroundOperations::State {
     return decided;
   }
 
-  /// Precedes the publication of the same documents, which then fails if another ground node's change came first.
   Result<HttpResponse> log_policy_change(const HttpRequest& request) {
     ASSIGN_OR_RETURN(const std::vector<Bytes> documents, read_documents(request.body));
-    ASSIGN_OR_RETURN(const PolicyReplica replica,
-                     tasks.await_result<PolicyReplica>([&](TimePoint /*now*/) { return agent.get_policy_replica(); }));
-    const auto log_documents = [&store = stores.get_store(), replica, documents] {
-      std::vector<Bytes> earlier_documents;
-      const Result<> result = access_present_store(store, [&](StoreBackend& backend) -> Result<> {
-        ASSIGN_OR_RETURN(earlier_documents, log_policy_documents(backend, replica, documents, draw_secure_seed()));
-        return {};
-      });
-      return result.map([&] { return std::move(earlier_documents); });
-    };
-    ASSIGN_OR_RETURN(const std::vector<Bytes> logged_documents, store_caller.run_call(log_documents));
-    return tasks.await_result<HttpResponse>([&](TimePoint /*now*/) {
-      agent.merge_policy_documents(logged_documents);
-      return make_json_response("{}\n");
-    });
+    RETURN_IF_ERROR(policy_publisher.publish_documents(documents));
+    return make_json_response("{\"is_published\":true}\n");
   }
 
   Result<HttpResponse> list_targets(const HttpRequest& /*request*/) {
@@ -352,6 +339,7 @@ void GroundOperations::refresh_state() {
   state_->wall_clock = read_wall_clock();
   const FleetSnapshot snapshot = state_->table.get_snapshot(TimePoint::clock::now());
   state_->queue.update_targets(snapshot);
+  state_->policy_publisher.poll(snapshot.time);
   state_->maintenance.poll(snapshot);
 }
 

@@ -1,0 +1,60 @@
+#include "daemon/ground/policy_publisher.hpp"
+
+#include "crypto/secure_random.hpp"
+#include "fleet_agent/fleet_agent.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr Duration kReadInterval = 5s;
+
+}  // namespace
+
+PolicyPublisher::PolicyPublisher(FleetAgent& agent, StoreAccess access_store, StoreCaller& store_caller,
+                                 TaskQueue& tasks, Executor& executor)
+    : agent_(agent),
+      access_store_(std::move(access_store)),
+      store_caller_(store_caller),
+      tasks_(tasks),
+      executor_(executor) {}
+
+Result<> PolicyPublisher::publish_documents(const std::vector<Bytes>& documents) {
+  ASSIGN_OR_RETURN(const PolicyReplica replica,
+                   tasks_.await_result<PolicyReplica>([&](TimePoint /*now*/) { return agent_.get_policy_replica(); }));
+  const auto append_documents = [access_store = access_store_, replica, documents]() -> Result<PolicyLog::Decision> {
+    PolicyLog::Decision decision;
+    const Result<> result = access_store([&](StoreBackend& backend) -> Result<> {
+      ASSIGN_OR_RETURN(decision, PolicyLog::append_documents(backend, replica, documents, draw_secure_seed()));
+      return {};
+    });
+    if (!result) return make_error(ErrorCode::Unavailable, "{}", result.error().message);
+    return decision;
+  };
+  ASSIGN_OR_RETURN(const PolicyLog::Decision decision, store_caller_.run_call(append_documents));
+  return tasks_.await_result<void>([&](TimePoint /*now*/) {
+    agent_.merge_policy_documents(decision.documents);
+    return decision.acceptance;
+  });
+}
+
+void PolicyPublisher::poll(TimePoint now) {
+  if (!read_time_ || now < *read_time_) return;
+  read_time_.reset();
+  const auto read_documents = [this] {
+    PolicyLog log = log_;  // The position advances only if the store has also passed its check after the read.
+    std::vector<Bytes> documents;
+    const Result<> result = access_store_([&](StoreBackend& backend) -> Result<> {
+      ASSIGN_OR_RETURN(documents, log.read_documents(backend));
+      return {};
+    });
+    if (!result) return std::vector<Bytes>();
+    log_ = std::move(log);
+    return documents;
+  };
+  executor_.submit_work(read_documents, [this](const std::vector<Bytes>& documents, TimePoint completion_time) {
+    agent_.merge_policy_documents(documents);
+    read_time_ = completion_time + kReadInterval;
+  });
+}
+
+}  // namespace crossflow

@@ -1,0 +1,33 @@
+// Makes the delivery store's policy log and a ground node's policy agree.
+#pragma once
+
+#include "daemon/ground/store_caller.hpp"
+#include "operations/policy_log.hpp"
+
+namespace crossflow {
+
+class FleetAgent;
+
+/// A change is published once the log has it, because every ground node merges the log. The referenced objects must
+/// outlive the publisher.
+class PolicyPublisher {
+ public:
+  PolicyPublisher(FleetAgent& agent, StoreAccess access_store, StoreCaller& store_caller, TaskQueue& tasks,
+                  Executor& executor);
+
+  /// Blocks, on any thread but the node's. Unavailable means that the log may or may not have `documents`.
+  Result<> publish_documents(const std::vector<Bytes>& documents);
+  /// Call it periodically, on the node's thread.
+  void poll(TimePoint now);
+
+ private:
+  FleetAgent& agent_;
+  const StoreAccess access_store_;
+  StoreCaller& store_caller_;
+  TaskQueue& tasks_;
+  Executor& executor_;
+  PolicyLog log_;
+  OptionalTime read_time_ = TimePoint::min();  // nullopt during a read.
+};
+
+}  // namespace crossflow
