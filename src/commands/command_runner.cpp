@@ -84,7 +84,9 @@ void CommandRunner::admit_attempt(CommandAttempt attempt) {
     finished_ids_.insert(id);
     return;
   }
-  if (is_cancellation(body) && journal_.id() == 0) return start_attempt(attempt);
+  // An adoption that was signed for a journal concerns another fault than the loss of that journal's volume.
+  const bool is_volume_adoption = is_spool_adoption(body) && body.journal_id() == 0;
+  if ((is_cancellation(body) || is_volume_adoption) && journal_.id() == 0) return start_attempt(attempt);
   if (journal_.id() == 0 || active_ids_.size() >= kMaxActiveCount) return;
   attempt.is_resumed = entry != nullptr;
   if (!attempt.is_resumed) {

@@ -20,7 +20,8 @@ using CommandHandler = std::function<void(const CommandAttempt&, CommandCallback
 
 /// A command is durable in the journal before it starts, and its outcome before the ground hears of it. A command is
 /// refused if one with a higher sequence number has changed the same state. Fetching logs changes nothing, so it
-/// bypasses the journal. A cancellation is idempotent and frees space, so it never waits for the journal.
+/// bypasses the journal. A cancellation is idempotent and frees space, so it never waits for the journal. Nor does
+/// the adoption of the volume that will hold the journal.
 class CommandRunner final : public OperationsEndpoint {
  public:
   /// Blocks while it opens the journal. `handler` runs all commands but uploads.

@@ -22,6 +22,9 @@ struct OperationsEnvironment {
   std::function<Result<>(const std::function<Result<>()>&)> run_with_reserve = [](const auto& write) {
     return write();
   };
+  /// Blocks. Returns a path that names the upload directory while it exists, even if a link replaces that directory.
+  std::function<Result<std::shared_ptr<const std::string>>(const std::string&)> pin_upload_directory =
+      [](const std::string& path) { return std::make_shared<const std::string>(path); };
 };
 
 /// Call it once, on the node's thread. With nullopt, the command is resumed when the ground sends it again.

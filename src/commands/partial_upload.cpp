@@ -43,28 +43,26 @@ Result<> remove_partial_files(FileSystem& file_system, const std::string& direct
   return {};
 }
 
-PartialUpload::PartialUpload(FileSystem& file_system, std::string directory, commands::UploadFile upload)
-    : file_system_(file_system),
-      directory_(std::move(directory)),
-      upload_(std::move(upload)),
-      path_(directory_ + '/' + upload_.name()),
-      partial_path_(directory_ + '/' + get_partial_name(get_partial_id(upload_))) {}
+PartialUpload::PartialUpload(FileSystem& file_system, const std::string& directory, commands::UploadFile upload)
+    : file_system_(file_system), upload_(std::move(upload)), path_(directory + '/' + upload_.name()) {}
 
-Result<std::uint64_t> PartialUpload::open_file() {
+Result<std::uint64_t> PartialUpload::open_file(std::shared_ptr<const std::string> pinned_directory) {
+  directory_ = std::move(pinned_directory);
+  partial_path_ = *directory_ + '/' + get_partial_name(get_partial_id(upload_));
   ASSIGN_OR_RETURN(const bool is_present, check_destination());
   if (is_present) return upload_.size();
   ASSIGN_OR_RETURN(file_, file_system_.open_file(partial_path_, OpenMode::Create));
   ASSIGN_OR_RETURN(const std::uint64_t size, file_->get_size());
-  ASSIGN_OR_RETURN(const std::uint64_t available_bytes, file_system_.get_available_bytes(directory_));
+  ASSIGN_OR_RETURN(const std::uint64_t available_bytes, file_system_.get_available_bytes(*directory_));
   if (size + available_bytes < upload_.size()) {
-    return make_error(ErrorCode::NoSpace, "{} has {} free bytes, but the upload has {}", directory_, available_bytes,
-                      upload_.size());
+    return make_error(ErrorCode::NoSpace, "the volume of {} has {} free bytes, but the upload has {}", path_,
+                      available_bytes, upload_.size());
   }
   // The last append may have crossed a multiple of the sync interval without its sync.
   const std::uint64_t interval_count = std::min(size, upload_.size()) / kMaxAppendBytes;
   const std::uint64_t offset = subtract_saturating(interval_count, std::uint64_t{1}) * kMaxAppendBytes;
   RETURN_IF_ERROR(file_->set_size(offset));
-  RETURN_IF_ERROR(file_system_.sync_directory(directory_));
+  RETURN_IF_ERROR(file_system_.sync_directory(*directory_));
   return offset;
 }
 
@@ -85,11 +83,12 @@ Result<> PartialUpload::verify_file() {
 
 Result<bool> PartialUpload::publish_file() {
   if (file_) {
-    RETURN_IF_ERROR(upload_.may_replace() ? file_system_.rename_path(partial_path_, path_)
-                                          : file_system_.rename_exclusively(partial_path_, path_));
+    const std::string path = *directory_ + '/' + upload_.name();
+    RETURN_IF_ERROR(upload_.may_replace() ? file_system_.rename_path(partial_path_, path)
+                                          : file_system_.rename_exclusively(partial_path_, path));
     file_.reset();
   }
-  return ignore_error(ErrorCode::Unavailable, file_system_.sync_directory(directory_)).has_value();
+  return ignore_error(ErrorCode::Unavailable, file_system_.sync_directory(*directory_)).has_value();
 }
 
 Result<bool> PartialUpload::has_signed_contents(File& file) const {
@@ -100,7 +99,7 @@ Result<bool> PartialUpload::has_signed_contents(File& file) const {
 }
 
 Result<bool> PartialUpload::check_destination() const {
-  const Result<std::unique_ptr<File>> existing = file_system_.open_untrusted_file(directory_, upload_.name());
+  const Result<std::unique_ptr<File>> existing = file_system_.open_untrusted_file(*directory_, upload_.name());
   if (!existing && existing.error().code == ErrorCode::NotFound) return false;
   RETURN_IF_ERROR(existing);
   ASSIGN_OR_RETURN(const bool is_equal, has_signed_contents(**existing));

@@ -20,10 +20,10 @@ class PartialUpload {
   /// Also the interval between syncs.
   static constexpr std::size_t kMaxAppendBytes = 256 << 10;
 
-  PartialUpload(FileSystem& file_system, std::string directory, commands::UploadFile upload);
+  PartialUpload(FileSystem& file_system, const std::string& directory, commands::UploadFile upload);
 
-  /// Returns the offset from which contents are needed.
-  Result<std::uint64_t> open_file();
+  /// Returns the offset from which contents are needed. All accesses to the directory use `pinned_directory`.
+  Result<std::uint64_t> open_file(std::shared_ptr<const std::string> pinned_directory);
   Result<> append_bytes(std::uint64_t offset, ByteView contents);
   /// Makes the contents durable, and compares them with the signed hash.
   Result<> verify_file();
@@ -38,7 +38,7 @@ class PartialUpload {
   Result<bool> check_destination() const;
 
   FileSystem& file_system_;
-  std::string directory_;
+  std::shared_ptr<const std::string> directory_;
   commands::UploadFile upload_;
   std::string path_;
   std::string partial_path_;

@@ -71,12 +71,23 @@ Result<> verify_permit(const SignatureVerifier& verifier, ByteView document, std
 }
 
 bool is_long_running(const commands::Command& command) {
-  return command.has_send_file() || command.has_upload_file() || !command.recover_spool().tenant().empty();
+  return command.has_send_file() || command.has_upload_file() || is_recovery_copy(command);
 }
 
 bool is_cancellation(const commands::Command& command) {
   return get_change(command).change() == "cancel" || get_change(command).change() == "discard";
 }
+
+bool is_deletion(const commands::Command& command) {
+  return is_cancellation(command) || command.recover_spool().step() == "remove-unidentified";
+}
+
+bool is_recovery_copy(const commands::Command& command) {
+  const std::string& step = command.recover_spool().step();
+  return step == "resend" || step == "export" || step == "send-unidentified";
+}
+
+bool is_spool_adoption(const commands::Command& command) { return command.recover_spool().step() == "adopt-spool"; }
 
 FileKey get_changed_key(const commands::Command& command) {
   return {get_change(command).tenant(), get_change(command).file_id()};

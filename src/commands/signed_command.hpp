@@ -37,6 +37,11 @@ Result<> verify_permit(const SignatureVerifier& verifier, ByteView document, std
 bool is_long_running(const commands::Command& command);
 /// Returns true if `command` cancels or discards a transfer or a product.
 bool is_cancellation(const commands::Command& command);
+/// Returns true if `command` is a cancellation, or removes unidentified content.
+bool is_deletion(const commands::Command& command);
+/// Returns true if `command` spools a copy of content that the spool cannot deliver.
+bool is_recovery_copy(const commands::Command& command);
+bool is_spool_adoption(const commands::Command& command);
 /// Returns the transfer or the product that `command` changes.
 FileKey get_changed_key(const commands::Command& command);
 

@@ -24,8 +24,9 @@ commands::Journal UploadReceiver::recover_journal(commands::Journal journal) con
 void UploadReceiver::keep_partial_files(std::vector<std::uint64_t> partial_ids) {
   if (!upload_directory_) return;
   executor_.submit_work(
-      [this, ids = std::move(partial_ids)] {
-        return remove_partial_files(environment_.file_system, *upload_directory_, ids);
+      [this, ids = std::move(partial_ids)]() -> Result<> {
+        ASSIGN_OR_RETURN(const auto directory, environment_.pin_upload_directory(*upload_directory_));
+        return remove_partial_files(environment_.file_system, *directory, ids);
       },
       [this](const Result<>& result, TimePoint /*now*/) {
         if (!ignore_error(ErrorCode::NotFound, result)) environment_.on_error(result.error());
@@ -49,14 +50,17 @@ void UploadReceiver::start_upload(const VerifiedCommand& command, CommitFunction
                std::move(commit),
                std::move(callback)};
   Upload& upload = uploads_.emplace(command.id, std::move(added)).first->second;
-  executor_.submit_work([&upload] { return upload.file.open_file(); },
-                        [&upload](const Result<std::uint64_t>& offset, TimePoint now) {
-                          upload.has_disk_job = false;
-                          upload.progress_time = now;
-                          upload.stored_bytes = offset.value_or(0);
-                          upload.chunks.clear();
-                          if (!offset) upload.error = offset.error();
-                        });
+  const auto open_file = [this, &upload] {
+    return environment_.pin_upload_directory(*upload_directory_)
+        .and_then(std::bind_front(&PartialUpload::open_file, &upload.file));
+  };
+  executor_.submit_work(open_file, [&upload](const Result<std::uint64_t>& offset, TimePoint now) {
+    upload.has_disk_job = false;
+    upload.progress_time = now;
+    upload.stored_bytes = offset.value_or(0);
+    upload.chunks.clear();
+    if (!offset) upload.error = offset.error();
+  });
 }
 
 void UploadReceiver::handle_chunk(commands::Chunk chunk, TimePoint now) {

@@ -37,6 +37,7 @@ Result<std::vector<Json>> CommandClient::submit_commands(std::span<const std::st
   const WallTime now = WallTime::clock::now();
   command.set_issue_time_ms(now.time_since_epoch() / 1ms);
   command.set_expiry_time_ms((now + lifetime_).time_since_epoch() / 1ms);
+  command.set_is_unordered(!targets.log_error.empty());
   command.set_nonce(draw_secure_seed());
   std::vector<Bytes> documents;
   for (const std::string& name : std::set(node_names.begin(), node_names.end())) {
@@ -44,7 +45,8 @@ Result<std::vector<Json>> CommandClient::submit_commands(std::span<const std::st
       return make_error(ErrorCode::NotFound, "the ground node has not heard from a satellite \"{}\"", name);
     const Json& target = targets.satellites.at(name);
     command.set_journal_id(parse_id(target.at("journal_id")));
-    if (command.journal_id() == 0 && !command.has_fetch_logs() && !is_cancellation(command)) {
+    if (command.journal_id() == 0 && !command.has_fetch_logs() && !is_cancellation(command) &&
+        !is_spool_adoption(command)) {
       return make_error(ErrorCode::Unavailable,
                         "{0} cannot record commands on its disk; 'crossflow fleet logs {0}' shows why", name);
     }

@@ -1,6 +1,7 @@
 #include "operations/command_queue.hpp"
 
 #include "fleet_documents/signed_document.hpp"
+#include "operations/deletion_guard.hpp"
 #include "storage/naming/names.hpp"
 #include "wire/protobuf_bytes.hpp"
 
@@ -17,9 +18,15 @@ constexpr std::size_t kMaxChunkReadCount = 256;
 
 WallTime to_wall_time(std::uint64_t unix_time_ms) { return WallTime(std::chrono::milliseconds(unix_time_ms)); }
 
-/// A cancellation is final once the ledger has it, and fetching logs changes nothing.
+/// Only the log orders commands. A cancellation is final once the ledger has it, and fetching logs changes nothing.
 bool needs_log_check(const CommandRecord& record) {
-  return record.logged_rank && !is_cancellation(record.command.body) && !record.command.body.has_fetch_logs();
+  const commands::Command& body = record.command.body;
+  return get_resource(body) != 0 || (record.logged_rank && !is_cancellation(body) && !body.has_fetch_logs());
+}
+
+bool uses_spool(const commands::Command& command) {
+  return command.has_change_transfer() || command.has_change_product() || command.has_send_file() ||
+         command.has_recover_spool();
 }
 
 }  // namespace
@@ -61,15 +68,35 @@ void CommandQueue::add_records(std::vector<CommandRecord> records, SubmitCallbac
     }
   }
   std::set<std::uint64_t> ids;
+  std::set<std::uint64_t> new_ids;
   for (const CommandRecord& record : records) {
+    if (table_.find_record(record.command.id) == nullptr) new_ids.insert(record.command.id);
     table_.merge_record(record);
     ids.insert(record.command.id);
   }
-  const auto respond = [this, accepted = std::move(records), finish = std::move(callback)]() mutable {
+  const auto respond = [this, accepted = std::move(records), finish = callback]() mutable {
     for (CommandRecord& record : accepted) record = get_command(record.command.id).value_or(record);
     finish(std::move(accepted));
   };
-  table_.synchronize_log([this, ids, respond](const Result<>&) { cancellations_.wait_for_commands(ids, respond); });
+  table_.synchronize_log([this, ids, new_ids, respond, finish = std::move(callback)](const Result<>& logged) {
+    if (!logged) drop_unordered_commands(new_ids);
+    const auto is_kept = [this](std::uint64_t id) { return table_.find_record(id) != nullptr; };
+    if (logged || std::ranges::all_of(ids, is_kept)) return cancellations_.wait_for_commands(ids, respond);
+    finish(make_error(ErrorCode::Unavailable,
+                      "the command cannot be ordered, so it runs only if the store has recorded it after all, which "
+                      "'crossflow fleet commands' shows once the store is back: {}",
+                      logged.error().message));
+  });
+}
+
+void CommandQueue::drop_unordered_commands(const std::set<std::uint64_t>& ids) {
+  for (const std::uint64_t id : ids) {
+    const CommandRecord* record = table_.find_record(id);
+    if (record == nullptr || record->logged_rank || is_final(record->state) || !needs_log_check(*record)) continue;
+    const commands::Command& body = record->command.body;
+    destinations_.at(body.node_name()).transmissions.erase({body.sequence(), record->arrival_index});
+    table_.erase_record(id);
+  }
 }
 
 const CommandRecord* CommandQueue::find_repeated_record(const VerifiedCommand& command) const {
@@ -103,7 +130,10 @@ Result<> CommandQueue::check_new_record(const CommandRecord& record, std::size_t
 void CommandQueue::handle_record_change(const CommandRecord& record) {
   const commands::Command& body = record.command.body;
   Destination& destination = destinations_[body.node_name()];
-  const std::pair key(body.sequence(), record.arrival_index);
+  const OrderKey key(body.sequence(), record.arrival_index);
+  const bool is_failed_deletion = is_deletion(body) && record.state == CommandState::Failed;
+  if (is_recovery_copy(body) || (is_failed_deletion && !destination.recovery_ids.empty()))
+    destination.recovery_ids[key] = record.command.id;
   if (is_final(record.state)) {
     destination.transmissions.erase(key);
     if (record.reply.empty() && destination.inquiry_counts.size() < kMaxPendingCountPerNode)
@@ -352,22 +382,52 @@ OptionalTime CommandQueue::expire_commands(const Destination& destination, TimeP
   return next_expiry_time;
 }
 
+std::set<std::uint64_t> CommandQueue::guard_deletions(Destination& destination, TimePoint now) {
+  std::erase_if(destination.recovery_ids,
+                [&](const auto& entry) { return table_.find_record(entry.second) == nullptr; });
+  std::set<std::uint64_t> held_ids;
+  std::map<std::uint64_t, Error> refusals;
+  for (const auto& [key, transmission] : destination.transmissions) {
+    const commands::Command& body = table_.find_record(transmission.id)->command.body;
+    if (!is_deletion(body)) continue;
+    std::vector<const CommandRecord*> history;
+    for (const auto& [earlier_key, id] : destination.recovery_ids) {
+      if (earlier_key < key) history.push_back(table_.find_record(id));
+    }
+    const Result<bool> may_send = check_deletion(body, history);
+    if (may_send == false) held_ids.insert(transmission.id);
+    if (!may_send) refusals.emplace(transmission.id, may_send.error());
+  }
+  // Only now, because a refusal permits the next deletion, which the operator must have issued after it.
+  for (const auto& [id, error] : refusals) fail_command(*table_.find_record(id), error, now);
+  return held_ids;
+}
+
 bool CommandQueue::serve_destination(const std::string& node_name, TimePoint now) {
   Destination& destination = destinations_.at(node_name);
   OptionalTime wake_time = expire_commands(destination, now);
+  const std::set<std::uint64_t> held_ids = guard_deletions(destination, now);
   bool needs_route = false;
+  bool has_stalled_cancellation = false;
   bool has_waiting_command = false;
   std::vector<CommandResource> running_resources;
   for (auto& [key, transmission] : destination.transmissions) {
     const CommandRecord& record = *table_.find_record(transmission.id);
-    const CommandResource resource = get_resource(record.command.body);
-    // Logs change nothing, and may explain why an earlier command waits. A discard must not wait for the store.
-    const bool is_independent = record.command.body.has_fetch_logs() || (resource == 0 && !table_.get_log_status());
-    const bool is_blocked =
-        has_waiting_command || std::ranges::any_of(running_resources, std::bind_front(have_common_state, resource));
+    const commands::Command& body = record.command.body;
+    const CommandResource resource = get_resource(body);
+    // Logs may explain why an earlier command waits, and an adoption may end that wait. A discard must not wait for the
+    // store.
+    const bool is_independent =
+        body.has_fetch_logs() || is_spool_adoption(body) || (resource == 0 && !table_.get_log_status());
+    const bool is_blocked = has_waiting_command || (has_stalled_cancellation && uses_spool(body)) ||
+                            std::ranges::any_of(running_resources, std::bind_front(have_common_state, resource));
     if (is_blocked && !is_independent) continue;
     if (record.state == CommandState::Running) running_resources.push_back(resource);
-    has_waiting_command |= !is_independent && record.state == CommandState::Waiting;
+    // A satellite without its spool defers a cancellation, which cannot be withdrawn.
+    const bool is_stalled = is_cancellation(body) && transmission.backoff.get_delay() == kMaxTimeout;
+    has_stalled_cancellation |= is_stalled;
+    has_waiting_command |= !is_independent && !is_stalled && record.state == CommandState::Waiting;
+    if (held_ids.contains(transmission.id)) continue;
     if (needs_log_check(record) && !table_.get_log_status()) {
       wake_time = get_earliest(wake_time, now + kInitialTimeout);
       continue;

@@ -17,8 +17,8 @@ class CommandQueue final : public OperationsEndpoint {
                const WallClock& wall_clock);
 
   /// Accepts all of `records` or none. `callback` receives them once they are confirmed, or once the store has proved
-  /// unavailable; this node then sends them all the same. A known command or idempotency key yields the existing
-  /// record.
+  /// unavailable; this node then sends them all the same, unless their effect depends on their order. A known command
+  /// or idempotency key yields the existing record.
   void submit_commands(std::vector<CommandRecord> records, SubmitCallback callback, TimePoint now);
   /// Once `callback` has succeeded, no ground node starts to send the command. A copy that is already on its way can
   /// still run, and its outcome is then recorded.
@@ -50,9 +50,12 @@ class CommandQueue final : public OperationsEndpoint {
     /// Each copy of a command that can be withdrawn needs a read of the log that began after the copy became due.
     enum class LogCheck : std::uint8_t { Needed, Running, Done } log_check = LogCheck::Needed;
   };
+  /// The sequence number and the arrival index.
+  using OrderKey = std::pair<std::uint64_t, std::uint64_t>;
   struct Destination {
-    // The commands that are not final, by sequence number and arrival index.
-    std::map<std::pair<std::uint64_t, std::uint64_t>, Transmission> transmissions;
+    std::map<OrderKey, Transmission> transmissions;  // The commands that are not final.
+    // The IDs of the commands that copy spooled content, and of the deletions after them that have failed.
+    std::map<OrderKey, std::uint64_t, std::greater<>> recovery_ids;
     // For each command that has ended without a reply, how many more times the satellite is asked whether it has run.
     std::map<std::uint64_t, int> inquiry_counts;
     NodeRoute route;
@@ -66,6 +69,8 @@ class CommandQueue final : public OperationsEndpoint {
   [[nodiscard]] const CommandRecord* find_repeated_record(const VerifiedCommand& command) const;
   void publish_records(std::vector<CommandRecord> records, SubmitCallback callback, TimePoint now);
   void add_records(std::vector<CommandRecord> records, SubmitCallback callback, TimePoint now);
+  /// Forgets those of the new commands `ids` that need an order and are not in the log.
+  void drop_unordered_commands(const std::set<std::uint64_t>& ids);
   void handle_record_change(const CommandRecord& record);
   void finish_command(CommandRecord record, CommandState state, TimePoint now);
   void fail_command(CommandRecord record, const Error& error, TimePoint now);
@@ -79,6 +84,8 @@ class CommandQueue final : public OperationsEndpoint {
   void set_wake_time(const std::string& node_name, OptionalTime time);
   /// Ends the commands that must no longer be sent. Returns the next expiry time.
   OptionalTime expire_commands(const Destination& destination, TimePoint now);
+  /// Fails the deletions whose content was not copied. Returns the IDs of those that must wait for their copy.
+  std::set<std::uint64_t> guard_deletions(Destination& destination, TimePoint now);
   /// Returns true once a copy of the command may leave.
   bool check_log(Transmission& transmission, const CommandRecord& record);
   /// Sends what is due. Returns true if the satellite should be asked for a route.

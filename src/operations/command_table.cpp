@@ -45,9 +45,12 @@ void CommandTable::load_local_records() {
                       .and_then(parse_protobuf<operations::StoredCommand>)
                       .and_then(std::bind_front(decode_record, std::cref(environment_.credentials)));
     if (record) local_records_.push_back(std::move(*record));
-    if (!record && !name.ends_with(".tmp"))
-      environment_.on_error(
-          {record.error().code, fmt::format("skipped the command in {}: {}", path, record.error().message)});
+    if (record || name.ends_with(".tmp")) {
+      local_paths_.push_back(path);
+    } else {
+      environment_.on_error({record.error().code, fmt::format("skipped the command in {} until the next start: {}",
+                                                              path, record.error().message)});
+    }
   }
   std::ranges::sort(local_records_, {}, &CommandRecord::arrival_index);
   for (const CommandRecord& record : local_records_) merge_record(record);
@@ -79,6 +82,11 @@ void CommandTable::merge_record(CommandRecord record) {
   if (was_final) return;
   if (is_new || is_final(kept.state)) listener_(kept);
   if (is_final(kept.state)) retire_record(kept);
+}
+
+void CommandTable::erase_record(std::uint64_t id) {
+  records_.erase(id);
+  unlogged_ids_.erase(id);
 }
 
 void CommandTable::retire_record(const CommandRecord& record) {
@@ -136,8 +144,10 @@ Result<> CommandTable::run_exchange(Exchange& exchange) const {
       record ? exchange.records.push_back(std::move(*record)) : exchange.update.errors.push_back(record.error());
     }
   }
-  if (exchange.update.has_appended && !exchange.local_records.empty())
-    std::ignore = remove_tree(environment_.file_system, environment_.state_directory + kLocalDirectory);
+  if (exchange.update.has_appended && !exchange.local_records.empty()) {
+    for (const std::string& path : local_paths_) std::ignore = environment_.file_system.remove_path(path);
+    std::ignore = environment_.file_system.remove_path(environment_.state_directory + kLocalDirectory);  // If empty.
+  }
   return {};
 }
 

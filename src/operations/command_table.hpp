@@ -28,6 +28,8 @@ class CommandTable {
 
   /// Ignores `record` unless it is new or has a higher rank.
   void merge_record(CommandRecord record);
+  /// The record must not be final. It returns if the log turns out to have it.
+  void erase_record(std::uint64_t id);
   /// Only the members that are not stored may be changed, and Waiting to Running. Returns null for an unknown `id`.
   [[nodiscard]] CommandRecord* find_record(std::uint64_t id);
   [[nodiscard]] const std::map<std::uint64_t, CommandRecord>& get_records() const { return records_; }
@@ -70,7 +72,8 @@ class CommandTable {
   std::map<std::string, operations::CommandTarget> targets_;
   std::set<std::uint64_t> unlogged_ids_;
   std::set<std::string> unlogged_targets_;
-  std::vector<CommandRecord> local_records_;                    // Until the log has them.
+  std::vector<CommandRecord> local_records_;  // Until the log has them.
+  std::vector<std::string> local_paths_;      // The files that the import replaces. Constant after the construction.
   std::deque<std::pair<std::uint64_t, std::size_t>> finished_;  // IDs and sizes, oldest first.
   std::size_t finished_bytes_ = 0;
   std::uint64_t next_arrival_index_ = 0;

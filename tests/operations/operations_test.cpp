@@ -169,6 +169,40 @@ TEST_F(OperationsTest, IdempotencyKeyYieldsTheFirstCommandEvenOnAReplacedGroundN
   EXPECT_EQ(attempts.size(), 2);
 }
 
+TEST_F(OperationsTest, OrderedCommandThatTheLogCannotTakeNeverRuns) {
+  ASSERT_EQ(wait_for_command(submit_ordered_command(make_command(0)).value(), 5s), Succeeded);
+  run_for(3s);
+  store_disk.set_faults({.is_full = true});
+  EXPECT_FALSE(submit_ordered_command(make_command(0)));
+  EXPECT_EQ(wait_for_command(submit_command(make_cancellation("scene")).value(), 5s), Succeeded);
+  store_disk.set_faults({});
+  run_for(20s);
+  EXPECT_EQ(attempts.size(), 2);
+}
+
+TEST_F(OperationsTest, ProductCancellationDependsOnlyOnRecentCopiesOfItsTenant) {
+  commands::Command copy = make_command(0);
+  copy.mutable_recover_spool()->set_step("export");
+  copy.mutable_recover_spool()->set_tenant("acme");
+  copy.mutable_recover_spool()->set_name("scene");
+  copy.set_expiry_time_ms(copy.issue_time_ms() + 10'000);
+  const auto cancel_product = [&](const std::string& product_id) {
+    commands::Command command = make_cancellation(product_id);
+    command.set_allocated_change_product(command.release_change_transfer());
+    return submit_ordered_command(command).value();
+  };
+  set_downlink(0);
+  ASSERT_TRUE(submit_ordered_command(copy));
+  EXPECT_EQ(wait_for_command(cancel_product("first"), 20s), Failed);
+  set_downlink(1000);
+  EXPECT_EQ(wait_for_command(submit_ordered_command(make_cancellation("other")).value(), 10s), Succeeded);
+  run_for(11min);
+  EXPECT_EQ(wait_for_command(cancel_product("second"), 10s), Succeeded);
+  restart_node(ground_id, [](SimulatedDisk& disk) { disk = SimulatedDisk(2); });
+  for (const CommandState expected : {Failed, Succeeded})
+    EXPECT_EQ(wait_for_command(submit_ordered_command(make_cancellation("scene")).value(), 10s), expected);
+}
+
 TEST_F(OperationsTest, ReplayedCommandDoesNothing) {
   const Bytes document = sign_command(*signer, make_command(0));
   deliver_document(document);

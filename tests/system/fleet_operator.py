@@ -32,3 +32,27 @@ class Operator:
 
     def wait_for_nodes(self, *names: str) -> None:
         wait_until(lambda: all(map(self.get_node, names)))
+
+    def queue_command(self, *arguments: str | Path) -> str:
+        """Returns the ID of the confirmed command."""
+        return str(self.run_json(*arguments, "--no-wait")["id"])
+
+
+def configure_commanded_fleet(fleet: LocalFleet) -> None:
+    """Adds a chain with one relay. The source accepts commands, but transmits no file."""
+    source = fleet.add_chain(relay_count=1)
+    for name in "archive", "source-uploads", "relay-uploads":
+        (fleet.directory / name).mkdir()
+    source.settings["transmit_start"] = 4e9
+    source.settings["operations"] = {"send_directories": ["archive"], "upload_directory": "source-uploads"}
+    fleet.nodes["relay-0"].settings["operations"] = {"upload_directory": "relay-uploads"}
+    fleet.nodes["station"].settings["ports"][0]["rate_mbps"] = 8
+
+
+def start_commanded_fleet(fleet: LocalFleet) -> Operator:
+    if not fleet.nodes:
+        configure_commanded_fleet(fleet)
+    fleet.start_nodes()
+    operator = Operator(fleet)
+    operator.wait_for_nodes("source", "relay-0")
+    return operator

@@ -10,7 +10,7 @@ from typing import Any
 
 import pytest
 
-from fleet_operator import Operator
+from fleet_operator import Operator, configure_commanded_fleet, start_commanded_fleet
 from local_fleet import PREVIOUS_BINARY, TENANT, LocalFleet, Node, run_crossflow, wait_until
 from watching import wait_for_entries, wait_for_names
 
@@ -20,20 +20,12 @@ ORDER = f"{TENANT}/order"
 @pytest.fixture
 def operator(fleet: LocalFleet, request: pytest.FixtureRequest) -> Operator:
     """The optional parameter names a node that runs the previous release."""
-    source = fleet.add_chain(relay_count=1)
+    configure_commanded_fleet(fleet)
     if name := getattr(request, "param", None):
         if not PREVIOUS_BINARY.exists():
             pytest.skip("run scripts/build-released.sh")
         fleet.nodes[name].binary = PREVIOUS_BINARY
-    for name in "archive", "source-uploads", "relay-uploads":
-        (fleet.directory / name).mkdir()
-    source.settings["transmit_start"] = 4e9
-    source.settings["operations"] = {"send_directories": ["archive"], "upload_directory": "source-uploads"}
-    fleet.nodes["relay-0"].settings["operations"] = {"upload_directory": "relay-uploads"}
-    fleet.nodes["station"].settings["ports"][0]["rate_mbps"] = 8
-    fleet.start_nodes()
-    Operator(fleet).wait_for_nodes("source", "relay-0")
-    return Operator(fleet)
+    return start_commanded_fleet(fleet)
 
 
 def get_order(source: Node) -> Any:

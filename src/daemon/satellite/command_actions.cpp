@@ -5,6 +5,7 @@
 
 #include "api/guarded_file.hpp"
 #include "api/protected_files.hpp"
+#include "client/text_table.hpp"
 #include "daemon/configuration/rotated_key.hpp"
 #include "daemon/process/change_supervisor.hpp"
 #include "daemon/process/state_binding.hpp"
@@ -36,7 +37,26 @@ Result<TransferService::Change> parse_change(const commands::ChangeTransfer& req
   });
 }
 
-Result<std::string> change_transfer(TransferService& transfers, const commands::ChangeTransfer& request) {
+Result<> check_ordered_deletion(const commands::Command& command, const std::string& content_name) {
+  if (!command.is_unordered()) return {};
+  return make_error(ErrorCode::Conflict,
+                    "{} was kept, because the command was signed without the command log, which may hold an earlier "
+                    "command that copies it; issue this one again once the delivery store is available",
+                    content_name);
+}
+
+/// Only a transfer that cannot be delivered can be the source of a recovery.
+Result<> check_cancellation(const commands::Command& command, const TransferStatus& status) {
+  const bool is_undeliverable = status.state == TransferState::Conflict || status.state == TransferState::Failed;
+  if (!is_cancellation(command) || !is_undeliverable) return {};
+  return check_ordered_deletion(command, fmt::format("{}/{}", status.key.tenant, status.key.file_id));
+}
+
+Result<std::string> change_transfer(TransferService& transfers, const commands::Command& command) {
+  const commands::ChangeTransfer& request = command.change_transfer();
+  if (const Result<TransferReport> current =
+          transfers.wait_for_transfer({request.tenant(), request.file_id()}, TimePoint()))
+    RETURN_IF_ERROR(check_cancellation(command, current->status));
   ASSIGN_OR_RETURN(const TransferService::Change change, parse_change(request));
   ASSIGN_OR_RETURN(const TransferReport report,
                    transfers.change_transfer({request.tenant(), request.file_id()}, change));
@@ -44,15 +64,21 @@ Result<std::string> change_transfer(TransferService& transfers, const commands::
 }
 
 /// Changes every file of the product that is still open.
-Result<std::string> change_product(TransferService& transfers, const commands::ChangeTransfer& request) {
+Result<std::string> change_product(TransferService& transfers, const commands::Command& command) {
+  const commands::ChangeTransfer& request = command.change_product();
   ASSIGN_OR_RETURN(const TransferService::Change change, parse_change(request));
   std::map<std::string_view, std::size_t> state_counts;
+  Result<> refusal;
   for (TransferPage page;;) {
     ASSIGN_OR_RETURN(const auto reports,
                      transfers.list_transfers({.tenant = request.tenant(), .product_id = request.file_id()}, page));
     if (reports.empty()) break;
     page.after = reports.back().status.key;
     for (const TransferReport& report : reports) {
+      if (Result<> checked = check_cancellation(command, report.status); !checked) {
+        refusal = std::move(checked);
+        continue;
+      }
       Result<TransferReport> changed = transfers.change_transfer(report.status.key, change);
       if (!changed && changed.error().code == ErrorCode::Conflict)
         changed = transfers.wait_for_transfer(report.status.key, TimePoint());
@@ -60,6 +86,7 @@ Result<std::string> change_product(TransferService& transfers, const commands::C
       ++state_counts[to_string(changed->status.state)];
     }
   }
+  RETURN_IF_ERROR(refusal);
   std::string text = fmt::format("product {}/{}", request.tenant(), request.file_id());
   if (state_counts.empty()) return make_error(ErrorCode::NotFound, "the satellite has no file of {}", text);
   for (const auto& [state, count] : state_counts) text += fmt::format(", {} {}", count, state);
@@ -67,22 +94,23 @@ Result<std::string> change_product(TransferService& transfers, const commands::C
 }
 
 /// Returns `path` relative to the allowed directory that contains it.
-Result<std::string> find_allowed_name(const NodeConfiguration& configuration, const std::filesystem::path& path) {
-  for (const std::string& directory : configuration.operations.send_directories) {
-    const std::filesystem::path resolved = resolve_links(directory);
-    if (is_within_directory(path, resolved)) return path.lexically_relative(resolved).string();
+Result<std::string> find_allowed_name(const CommandResources& resources, const std::filesystem::path& path) {
+  std::vector<std::string_view> descriptions;
+  for (const Result<std::string>& directory : resources.send_directories) {
+    if (directory && is_within_directory(path, *directory)) return path.lexically_relative(*directory).string();
+    descriptions.emplace_back(directory ? *directory : directory.error().message);
   }
   return make_error(ErrorCode::InvalidArgument, "the path does not lead into any of operations.send_directories: [{}]",
-                    fmt::join(configuration.operations.send_directories, ", "));
+                    fmt::join(descriptions, ", "));
 }
 
 Result<std::string> send_file(const CommandResources& resources, const std::string& path, SubmitRequest submission) {
-  RETURN_IF_ERROR(find_allowed_name(resources.configuration, resolve_links(path)));
+  RETURN_IF_ERROR(find_allowed_name(resources, resolve_links(path)));
   ASSIGN_OR_RETURN(FileReader file, FileReader::open(path, O_NONBLOCK));
   if (!file.get_version()) return make_error(ErrorCode::InvalidArgument, "{} is not a regular file", path);
   submission.size = file.get_version()->size;
   // The open file decides, because a link may have been replaced since the first check.
-  ASSIGN_OR_RETURN(submission.name, find_allowed_name(resources.configuration, file.resolve_path()));
+  ASSIGN_OR_RETURN(submission.name, find_allowed_name(resources, file.resolve_path()));
   RETURN_IF_ERROR(resources.protected_files.check_sendable(file));
   RETURN_IF_ERROR(resources.transfers.match_failed_transfer(submission));
   GuardedFile guarded_file(file, [] { return WriterState::Unknown; });
@@ -117,7 +145,7 @@ Result<std::string> send_path(const CommandResources& resources, const VerifiedC
   ASSIGN_OR_RETURN(submission.priority, parse_priority(request.priority()));
   if (std::error_code error; !std::filesystem::is_directory(request.path(), error))
     return send_file(resources, request.path(), submission);
-  RETURN_IF_ERROR(find_allowed_name(resources.configuration, resolve_links(request.path())));
+  RETURN_IF_ERROR(find_allowed_name(resources, resolve_links(request.path())));
   ASSIGN_OR_RETURN(const std::set<std::string> paths, list_product_files(request.path()));
   submission.metadata = {{kProductIdKey, id}, {kProductFileCountKey, std::to_string(paths.size())}};
   for (const std::string& path : paths) {
@@ -135,17 +163,16 @@ std::string list_watched_entries(const CommandResources& resources) {
     text += fmt::format("{} has {} pending, {} blocked and {} ignored entries\n", report.directory,
                         report.pending_count, report.rejected_count, report.ignored_count);
     for (const auto& [name, state, reason] : report.entries)
-      text += fmt::format("{} {}/{}: {}\n", state, report.directory, name, reason);
+      text += mask_control_characters(fmt::format("{} {}/{}: {}", state, report.directory, name, reason)) + '\n';
   }
   return text.empty() ? "the satellite watches no directory\n" : text;
 }
 
-/// A command can wait hours for a contact. Its statement about a directory cannot cover what is written meanwhile.
+/// A command can wait hours for a contact. Its statement cannot cover what is written meanwhile.
 Result<std::string> send_watched_files(const CommandResources& resources, const commands::Command& command) {
   const std::string& path = command.recover_spool().name();
   std::size_t changed_count = 0;
   const auto is_selected = [&](const std::string& file_path) {
-    if (file_path == path) return true;  // This works even if the satellite's clock is wrong.
     struct stat status{};
     if (lstat(file_path.c_str(), &status) != 0) return false;
     const auto change_time_ms = status.st_ctim.tv_sec * 1000 + status.st_ctim.tv_nsec / 1'000'000;
@@ -182,8 +209,10 @@ Result<std::string> recover_spool(const CommandResources& resources, const Verif
         .send_unidentified_file(request.name(),
                                 {.tenant = request.tenant(), .file_id = file_id, .name = request.name()})
         .map(describe_response);
-  if (request.step() == "remove-unidentified")
+  if (request.step() == "remove-unidentified") {
+    RETURN_IF_ERROR(check_ordered_deletion(command.body, request.name()));
     return transfers.remove_unidentified_file(request.name()).map([&] { return "removed " + request.name(); });
+  }
   if (request.step() != "adopt-spool")
     return make_error(ErrorCode::UnsupportedFormat, "this version has no recovery step \"{}\"", request.step());
   RETURN_IF_ERROR(request_spool_adoption(resources.configuration.state_directory));
@@ -233,11 +262,11 @@ std::optional<Result<std::string>> run_command_action(const CommandResources& re
   };
   switch (body.action_case()) {
     case Command::kChangeTransfer:
-      return defer_if_unavailable(change_transfer(resources.transfers, body.change_transfer()));
+      return defer_if_unavailable(change_transfer(resources.transfers, body));
     case Command::kSendFile:
       return defer_if_unavailable(send_path(resources, attempt.command));
     case Command::kChangeProduct:
-      return defer_if_unavailable(change_product(resources.transfers, body.change_product()));
+      return defer_if_unavailable(change_product(resources.transfers, body));
     case Command::kRecoverSpool:
       return defer_if_unavailable(recover_spool(resources, attempt.command));
     case Command::kFetchLogs:

@@ -21,6 +21,8 @@ struct CommandResources {
   TransferService& transfers;
   ProtectedFiles& protected_files;
   std::list<DirectoryWatcher>& watchers;
+  /// The results of resolve_trusted_links() at the node's start, so that no later link can replace a directory.
+  std::vector<Result<std::string>> send_directories;
 };
 
 /// Blocks. Returns the argument for a CommandCallback. Repeating an interrupted action adds no second effect.

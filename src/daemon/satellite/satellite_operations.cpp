@@ -1,5 +1,7 @@
 #include "daemon/satellite/satellite_operations.hpp"
 
+#include "api/file_reader.hpp"
+#include "api/trusted_path.hpp"
 #include "daemon/configuration/rotated_key.hpp"
 #include "daemon/process/operations_environment.hpp"
 #include "daemon/runtime/worker_pool.hpp"
@@ -14,10 +16,34 @@ namespace {
 /// Telemetry lists an acknowledged or cancelled transfer for this long.
 constexpr Duration kFinishedListingPeriod = 60s;
 
-OperationsEnvironment make_satellite_environment(SatelliteNode& node, const NodeEnvironment& node_environment) {
-  OperationsEnvironment environment = make_operations_environment(node, node_environment);
+/// The descriptor stays open as long as the returned path exists.
+Result<std::shared_ptr<const std::string>> pin_canonical_directory(const std::string& path) {
+  struct PinnedDirectory {
+    std::string path;
+    FileDescriptor descriptor;
+  };
+  ASSIGN_OR_RETURN(FileDescriptor descriptor, open_canonical_directory(path));
+  const auto pinned =
+      std::make_shared<PinnedDirectory>(PinnedDirectory{get_descriptor_path(descriptor.get()), std::move(descriptor)});
+  return std::shared_ptr<const std::string>(pinned, &pinned->path);
+}
+
+OperationsEnvironment make_satellite_environment(SatelliteNode& node, const RoleEnvironment& role_environment) {
+  OperationsEnvironment environment = make_operations_environment(node, role_environment.node);
   environment.run_with_reserve = [&node](const auto& write) { return node.get_spool().run_with_reserve(write); };
+  if (const auto& directory = role_environment.configuration.operations.upload_directory) {
+    environment.pin_upload_directory = [resolved = resolve_trusted_links(*directory)](const std::string& /*path*/) {
+      return resolved.and_then(pin_canonical_directory);
+    };
+  }
   return environment;
+}
+
+std::vector<Result<std::string>> resolve_send_directories(const NodeConfiguration& configuration) {
+  std::vector<Result<std::string>> directories;
+  std::ranges::transform(configuration.operations.send_directories, std::back_inserter(directories),
+                         resolve_trusted_links);
+  return directories;
 }
 
 }  // namespace
@@ -100,11 +126,11 @@ class SatelliteOperations::State {
 SatelliteOperations::SatelliteOperations(SatelliteNode& node, TransferService& transfers,
                                          ProtectedFiles& protected_files, std::list<DirectoryWatcher>& watchers,
                                          const RoleEnvironment& environment)
-    : state_(
-          std::make_unique<State>(node,
-                                  CommandResources{environment.configuration, environment.tasks,
-                                                   environment.change_supervisor, transfers, protected_files, watchers},
-                                  make_satellite_environment(node, environment.node))) {}
+    : state_(std::make_unique<State>(
+          node,
+          CommandResources{environment.configuration, environment.tasks, environment.change_supervisor, transfers,
+                           protected_files, watchers, resolve_send_directories(environment.configuration)},
+          make_satellite_environment(node, environment))) {}
 
 SatelliteOperations::~SatelliteOperations() = default;
 

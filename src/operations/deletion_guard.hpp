@@ -1,0 +1,13 @@
+// Keeps a command from deleting spooled content that an earlier command has yet to copy (docs/recovery.md).
+#pragma once
+
+#include "operations/command_record.hpp"
+
+namespace crossflow {
+
+/// Returns true if `command` may be sent, and false while it must wait. Fails if it deletes content whose latest copy
+/// command has not succeeded, unless the same deletion has failed since. `history` has the satellite's earlier commands
+/// that copy or delete content, newest first.
+Result<bool> check_deletion(const commands::Command& command, std::span<const CommandRecord* const> history);
+
+}  // namespace crossflow

@@ -1,0 +1,48 @@
+"""Commands whose paths change between their signature and their execution."""
+
+import os
+
+import pytest
+
+from fleet_operator import configure_commanded_fleet, start_commanded_fleet
+from local_fleet import TENANT, LocalFleet
+from watching import wait_for_entries
+
+NOBODY = 65534
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can create another user's link")
+
+
+@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=needs_root)])
+def test_link_cannot_replace_a_configured_directory(fleet: LocalFleet, restarts: bool) -> None:
+    operator = start_commanded_fleet(fleet)
+    source, other_directory = fleet.nodes["source"], fleet.directory / "other"
+    other_directory.mkdir()
+    (other_directory / "forecast").write_text("data of another tenant")
+    for path in fleet.directory / "archive", fleet.directory / "source-uploads":
+        path.rmdir()
+        path.symlink_to(other_directory)
+        if restarts:
+            os.lchown(path, NOBODY, NOBODY)
+    if restarts:
+        source.stop()
+        source.start()
+    operator.run_command("send", "source", fleet.directory / "archive/forecast", "--tenant", TENANT, exit_code=2)
+    operator.run_command("upload", source.configuration_path, "source", exit_code=2 if restarts else 5)
+    assert os.listdir(other_directory) == ["forecast"]
+
+
+def test_declaration_of_one_watched_file_does_not_cover_a_later_version(fleet: LocalFleet) -> None:
+    configure_commanded_fleet(fleet)
+    source, path = fleet.nodes["source"], fleet.directory / "outgoing/scene"
+    path.parent.mkdir()
+    path.write_text("a complete version")
+    source.settings["watch"] = [{"directory": path.parent, "tenant": TENANT, "move": True}]
+    operator = start_commanded_fleet(fleet)
+    for name in "source", "relay-0":
+        fleet.nodes[name].stop()
+    command_id = operator.queue_command("send-watched", "source", path)
+    source.start()
+    path.write_text("first half")
+    wait_for_entries(source, "waiting", ["scene"])
+    fleet.start_nodes()
+    assert "omits 1" in operator.run_command("result", command_id, exit_code=6).stderr

@@ -1,0 +1,126 @@
+"""The recovery steps of the manual, queued while the satellite has no contact."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from fleet_operator import Operator, configure_commanded_fleet, start_commanded_fleet
+from local_fleet import TENANT, LocalFleet, wait_until
+
+ORDER = f"{TENANT}/order"
+CONTENTS = "second" * 1_000_000
+
+
+def start_fleet_with_conflict(fleet: LocalFleet, spool_bytes: int = 100_000_000) -> Operator:
+    configure_commanded_fleet(fleet)
+    source = fleet.nodes["source"]
+    del source.settings["transmit_start"]
+    source.settings["spool_bytes"] = spool_bytes
+    operator = start_commanded_fleet(fleet)
+    fleet.nodes["relay-0"].send_files("--wait", "--file-id", "order", "-", input="first")
+    source.send_files("--wait", "--file-id", "order", "--name", "scene", "-", input=CONTENTS, exit_code=6)
+    return operator
+
+
+def get_state(fleet: LocalFleet) -> str:
+    return str(fleet.nodes["source"].send_request("GET", f"/v1/transfers/{ORDER}").json["state"])
+
+
+def hide_store(fleet: LocalFleet) -> Path:
+    hidden_path = fleet.store_directory.rename(fleet.directory / "hidden-store")
+    wait_until(lambda: "log_error" in fleet.nodes["ground"].send_request("GET", "/v1/fleet/command-targets").json)
+    return hidden_path
+
+
+@pytest.mark.parametrize("step, name", [("resend", "scene"), ("export", "order.partial")])
+def test_cancellation_waits_for_the_copy_during_a_store_outage(fleet: LocalFleet, step: str, name: str) -> None:
+    operator = start_fleet_with_conflict(fleet)
+    fleet.nodes["relay-0"].stop()
+    copy_id = operator.queue_command(step, ORDER, "--node", "source", "--file-id", "copy")
+    cancellation_id = operator.queue_command("cancel", ORDER, "--node", "source")
+    hidden_path = hide_store(fleet)
+    fleet.start_nodes()
+    operator.run_command("logs", "source")
+    assert get_state(fleet) == "conflict"
+    hidden_path.rename(fleet.store_directory)
+    for command_id in copy_id, cancellation_id:
+        operator.run_command("result", command_id)
+    release_path = fleet.store_directory / TENANT / "copy" / name
+    wait_until(release_path.exists)
+    assert release_path.read_text() == CONTENTS
+
+
+def test_deletions_after_a_refused_resend_fail_until_one_is_repeated(fleet: LocalFleet) -> None:
+    operator = start_fleet_with_conflict(fleet, spool_bytes=10_000_000)
+    fleet.nodes["relay-0"].stop()
+    resend_id, *deletion_ids = (
+        operator.queue_command(step, ORDER, "--node", "source") for step in ("resend", "cancel", "discard")
+    )
+    fleet.start_nodes()
+    operator.run_command("result", resend_id, exit_code=3)
+    for command_id in deletion_ids:
+        assert resend_id in operator.run_command("result", command_id, exit_code=6).stderr
+    assert get_state(fleet) == "conflict"
+    operator.run_command("cancel", ORDER, "--node", "source")
+
+
+def test_removal_fails_after_a_failed_copy_of_unidentified_content(fleet: LocalFleet) -> None:
+    operator = start_commanded_fleet(fleet)
+    source = fleet.nodes["source"]
+    source.send_files("-", input=CONTENTS)
+    source.stop()
+    [content_path] = fleet.directory.glob("source/spool/content/" + "?" * 16)
+    for path in fleet.directory / "source/spool/index", *content_path.parent.glob("*.*"):
+        path.unlink()
+    operator.queue_command("send-unidentified", "source", content_path.name, "--tenant", "misspelled")
+    removal_id = operator.queue_command("remove-unidentified", "source", content_path.name)
+    source.start()
+    operator.run_command("result", removal_id, exit_code=6)
+    assert content_path.exists()
+    operator.run_command("send-unidentified", "source", content_path.name, "--tenant", TENANT)
+    operator.run_command("remove-unidentified", "source", content_path.name)
+
+
+def test_ground_node_without_the_log_cannot_delete_an_undeliverable_copy(fleet: LocalFleet) -> None:
+    operator = start_fleet_with_conflict(fleet)
+    fleet.nodes["relay-0"].stop()
+    resend_id = operator.queue_command("resend", ORDER, "--node", "source")
+    hidden_path = hide_store(fleet)
+    operator.ground.stop()
+    start_commanded_fleet(fleet)
+    operator.run_command("cancel", ORDER, "--node", "source", exit_code=6)
+    hidden_path.rename(fleet.store_directory)
+    wait_until(lambda: operator.get_command(resend_id).get("finished_time"))
+    operator.run_command("result", resend_id)
+
+
+def test_deferred_cancellation_blocks_neither_an_upload_nor_the_adoption(fleet: LocalFleet) -> None:
+    operator = start_commanded_fleet(fleet)
+    source = fleet.nodes["source"]
+    source.send_files("--file-id", "order", "-", input="contents")
+    source.stop()
+    shutil.rmtree(fleet.directory / "source/spool")
+    cancellation_id = operator.queue_command("cancel", ORDER, "--node", "source")
+    source.start()
+    operator.run_command("upload", source.configuration_path, "source", "--timeout", "60")
+    operator.queue_command("pause", ORDER, "--node", "source")
+    operator.run_command("adopt-spool", "source", "--timeout", "60")
+    operator.run_command("result", cancellation_id, exit_code=5)
+
+
+def test_adoption_needs_no_state_volume(fleet: LocalFleet) -> None:
+    configure_commanded_fleet(fleet)
+    source, state_directory = fleet.nodes["source"], fleet.directory / "state"
+    source.socket_path.parent.mkdir()
+    source.settings |= {"state_directory": state_directory, "api": {"socket": source.socket_path}}
+    operator = start_commanded_fleet(fleet)
+    wait_until((fleet.directory / ".source.toml.binding").exists)
+    source.stop()
+    shutil.rmtree(state_directory)
+    state_directory.mkdir()  # An empty mount point.
+    source.start()
+    wait_until(lambda: "no longer holds" in operator.run_command("status", "source").stdout)
+    operator.run_command("adopt-spool", "source")
+    wait_until(lambda: operator.get_node("source")["journal_id"])
+    wait_until(lambda: not source.get_faults())
