@@ -24,7 +24,7 @@ GroundNode::GroundNode(const NodeSettings& settings, const NodeEnvironment& envi
                        ReceiverObserver* observer, TimePoint now)
     : Node(settings, environment, now),
       supervisor_(stores, environment.credentials.get_identity().id, get_fleet_agent().get_store_checkpoint_replica(),
-                  now),
+                  now, environment.wall_clock.to_wall_time(now), &environment.credentials),
       receiver_({.symbol_format = settings.symbol_format,
                  .scratch_directory = environment.state_directory + "/scratch",
                  .max_assembly_bytes = settings.max_assembly_bytes,

@@ -27,16 +27,19 @@ void submit_monitored_call(StoreMonitor& monitor, std::size_t store_index, TimeP
 
 }  // namespace
 
-StoreSupervisor::StoreSupervisor(GroundStores stores, NodeId node, StoreCheckpointReplica& checkpoints, TimePoint now)
+StoreSupervisor::StoreSupervisor(GroundStores stores, NodeId node, StoreCheckpointReplica& checkpoints, TimePoint now,
+                                 WallTime wall_time, const Credentials* credentials)
     : node_(node), checkpoints_(checkpoints), poll_time_(now) {
   std::vector<std::unique_ptr<DeliveryStore>> owned_stores;
   for (StoreLocation& location : stores.locations) {
-    auto store = std::make_unique<GuardedStore>(
-        std::move(location), StorePosition{stores_.size(), stores.locations.size()}, stores.settings, node);
+    auto store =
+        std::make_unique<GuardedStore>(std::move(location), StorePosition{stores_.size(), stores.locations.size()},
+                                       stores.settings, node, credentials);
     stores_.push_back({store.get(), now});
     owned_stores.push_back(std::move(store));
   }
   combined_store_ = combine_stores(std::move(owned_stores));
+  pass_known_stores(wall_time);  // Another thread can open a store before the first poll.
 }
 
 void StoreSupervisor::allow_announcements() {

@@ -18,6 +18,8 @@ namespace {
 constexpr std::pair kMinKernelVersion(5U, 17U);
 /// syncfs() also writes other programs' data. This much delays it by about a quarter of a second on an SSD.
 constexpr std::uint64_t kMaxUnwrittenBytes = 256 << 20;
+/// A group sync can wait for other programs' data, so a few files, which may be urgent, are synced separately.
+constexpr std::size_t kMaxSeparateSyncCount = 8;
 
 class VolumeSync final : public GroupSync {
  public:
@@ -68,6 +70,11 @@ std::unique_ptr<GroupSync> start_group_sync(FileSystem& file_system, const std::
   if (utsname system{}; ::uname(&system) != 0 || !should_sync_volume(system.release, memory_information))
     return nullptr;
   return std::make_unique<VolumeSync>(std::move(descriptor), directory);
+}
+
+std::unique_ptr<GroupSync> start_batch_sync(FileSystem& file_system, const std::string& directory,
+                                            std::size_t file_count) {
+  return file_count > kMaxSeparateSyncCount ? start_group_sync(file_system, directory) : nullptr;
 }
 
 }  // namespace crossflow

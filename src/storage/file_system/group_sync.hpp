@@ -29,4 +29,8 @@ std::unique_ptr<GroupSync> start_group_sync(FileSystem& file_system, const std::
 /// according to `memory_information`, the text of /proc/meminfo.
 bool should_sync_volume(std::string_view kernel_release, std::string_view memory_information);
 
+/// As start_group_sync(), but returns null for a `file_count` that separate syncs serve better.
+std::unique_ptr<GroupSync> start_batch_sync(FileSystem& file_system, const std::string& directory,
+                                            std::size_t file_count);
+
 }  // namespace crossflow

@@ -74,19 +74,23 @@ class BackendStore final : public DeliveryStore {
     auto records = ledger_.commit_records(std::move(proposals));
 
     bool needs_cleanup = false;
-    std::vector<const Attempt*> superseded_attempts;
+    std::vector<std::size_t> superseded_indices;
     for (std::size_t index = 0, record_index = 0; index < attempts.size(); ++index) {
       Result<LedgerRecord>& outcome = outcomes[new_files[index] - files.data()];
       outcome = staged[index].and_then([&] { return std::move(records[record_index++]); });
       const bool is_outcome_unknown = !outcome && outcome.error().code == ErrorCode::Unavailable;
-      needs_cleanup |= is_outcome_unknown;
+      needs_cleanup |= is_outcome_unknown || (staged[index] && !outcome);
       if (!is_outcome_unknown && (!outcome || outcome->attempt_id != attempts[index].id))
-        superseded_attempts.push_back(&attempts[index]);
+        superseded_indices.push_back(index);
       if (outcome && outcome->attempt_id == attempts[index].id)
         std::ignore = backend_->remove_staging_entry(attempts[index]);
     }
-    const auto retire_attempt = [&](std::size_t index) { return staging_.retire_attempt(*superseded_attempts[index]); };
-    needs_cleanup |= !run_in_parallel(superseded_attempts.size(), retire_attempt, backend_->get_max_caller_count())
+    const auto retire_attempt = [&](std::size_t index) {
+      // An attempt that was not staged was never proposed to the ledger.
+      return staged[superseded_indices[index]] ? staging_.retire_attempt(attempts[superseded_indices[index]])
+                                               : backend_->discard_attempt(attempts[superseded_indices[index]]);
+    };
+    needs_cleanup |= !run_in_parallel(superseded_indices.size(), retire_attempt, backend_->get_max_caller_count())
                           .get_first_failure();
     if (needs_journal && !needs_cleanup) batches_.release_record(*batch_key);
     return outcomes;
@@ -258,7 +262,7 @@ class BackendStore final : public DeliveryStore {
   }
 
   Result<std::optional<LedgerRecord>> accept_entry(const DeliveryKey& key, const LedgerEntry& entry) {
-    if (entry.publication.state == PublicationState::Unknown && may_be_same_file(entry.record.key, key)) {
+    if (entry.publication.state == PublicationState::Unknown && entry.may_concern_file(key)) {
       const std::lock_guard lock(mutex_);
       if (unresolved_files_.size() < kMaxUnresolvedFileCount) unresolved_files_.insert(key.file);
     }

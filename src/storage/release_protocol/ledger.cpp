@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "storage/release_protocol/history_event.hpp"
 #include "storage/release_protocol/product_cancellation.hpp"
 
 namespace crossflow {
@@ -19,16 +20,20 @@ std::string get_ledger_record_key(const FileKey& key) {
   return fmt::format("{}/{}{}", get_tenant_directory(key.tenant), key.file_id, kRecordSuffix);
 }
 
+bool LedgerEntry::may_concern_file(const DeliveryKey& key) const {
+  return key.manifest_hash == Digest{} || may_be_same_file(record.key, key);
+}
+
 Result<std::optional<LedgerRecord>> LedgerEntry::get_final_record(const DeliveryKey& key) const {
   if (publication.state == PublicationState::Pending) {
     return make_error(ErrorCode::Conflict, "{} is being read back before its publication",
                       publication.attempt.get_key(kStagingArea));
   }
-  if (publication.state == PublicationState::Unknown && may_be_same_file(record.key, key)) {
+  if (publication.state == PublicationState::Unknown && may_concern_file(key)) {
     return make_error(ErrorCode::Conflict, "cannot tell whether {}/{} was published; run 'crossflow store resolve'",
                       key.file.tenant, key.file.file_id);
   }
-  if (publication.state == PublicationState::Lost && may_be_same_file(record.key, key)) return std::nullopt;
+  if (publication.state == PublicationState::Lost && may_concern_file(key)) return std::nullopt;
   return record;
 }
 
@@ -137,7 +142,8 @@ LedgerProposal Ledger::make_proposal(const DeliveryKey& key, const ReleaseInfo& 
 
 Result<std::vector<std::string>> Ledger::list_tenants() {
   ASSIGN_OR_RETURN(auto tenants, backend_.list_entries(std::string(kLedgerArea)));
-  std::erase_if(tenants, [](const std::string& name) { return !validate_tenant_name(name); });
+  std::erase_if(tenants,
+                [](const std::string& name) { return name == kHistoryEventTenant || !validate_tenant_name(name); });
   return tenants;
 }
 

@@ -8,6 +8,8 @@ namespace crossflow {
 std::string get_ledger_record_key(const FileKey& key);
 
 struct LedgerEntry {
+  /// A key without a manifest hash, as in an operator's cancellation, means every file with that ID.
+  [[nodiscard]] bool may_concern_file(const DeliveryKey& key) const;
   /// Returns the record for which a receipt for `key` may be signed, or nullopt if that file must be stored again.
   /// Fails with Conflict while a read-back needs further calls, or an operator must resolve the publication.
   [[nodiscard]] Result<std::optional<LedgerRecord>> get_final_record(const DeliveryKey& key) const;

@@ -1,7 +1,10 @@
 #include "storage/release_protocol/product_cancellation.hpp"
 
+#include <set>
+
 #include "crypto/sha256.hpp"
 #include "storage/naming/product_metadata.hpp"
+#include "storage/release_protocol/history_event.hpp"
 #include "storage/release_protocol/ledger.hpp"
 
 namespace crossflow {
@@ -28,27 +31,58 @@ std::optional<FileKey> parse_announcement(const std::string& tenant, const std::
   return validate_file_key(key) ? std::optional(std::move(key)) : std::nullopt;
 }
 
+std::optional<std::string> find_product_id(const LedgerRecord& record) {
+  if (!record.release) return std::nullopt;
+  const auto entry = record.release->metadata.find(kProductIdKey);
+  if (entry == record.release->metadata.end() || !validate_file_id(entry->second)) return std::nullopt;
+  return entry->second;
+}
+
+/// Returns the files of `product` whose commit or publication has begun, and may not have ended. It reads the areas in
+/// the order in which a file passes them.
+Result<std::set<FileKey>> list_unsettled_files(StoreBackend& backend, const FileKey& product) {
+  const std::string product_hash = hash_product_id(product.file_id);
+  std::set<FileKey> files;
+  ASSIGN_OR_RETURN(auto names, backend.list_entries(get_announcement_directory(product.tenant)));
+  for (const std::string& name : names) {
+    const std::optional<FileKey> file = parse_announcement(product.tenant, name);
+    if (file && name.starts_with(product_hash)) files.insert(*file);
+  }
+  for (const std::string_view area : {kStagingArea, kPublicationArea}) {
+    ASSIGN_OR_RETURN(names, backend.list_entries(fmt::format("{}/{}", area, product.tenant)));
+    for (const std::string& name : names) {
+      const FileKey file{product.tenant, name.substr(0, name.rfind('.'))};
+      if (!validate_file_key(file)) continue;
+      const auto record = Ledger(backend).read_record(file);
+      if (!record && record.error().code == ErrorCode::Corrupt) continue;  // No node publishes its attempt.
+      RETURN_IF_ERROR(record);
+      if (*record && find_product_id(**record) == product.file_id) files.insert(file);
+    }
+  }
+  return files;
+}
+
 }  // namespace
 
 Result<> cancel_product(DeliveryStore& store, const FileKey& product) {
   RETURN_IF_ERROR(validate_file_key(product));
   const std::string key = get_cancellation_key(product);
-  const std::string product_hash = hash_product_id(product.file_id);
   BatchResults results(store.get_store_count());
   results.apply_step([&](std::size_t index) -> Result<> {
-    std::vector<std::string> names;
+    std::set<FileKey> files;
     const auto record_and_list = [&](StoreBackend& backend) -> Result<> {
       RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, backend.create_record(key, product.file_id + '\n')));
       RETURN_IF_ERROR(backend.sync_records(get_parent_path(key)));  // Another creator may have crashed first.
-      ASSIGN_OR_RETURN(names, backend.list_entries(get_announcement_directory(product.tenant)));
+      ASSIGN_OR_RETURN(files, list_unsettled_files(backend, product));
       return {};
     };
     RETURN_IF_ERROR(store.get_store(index).access_records(record_and_list));
-    for (const std::string& name : names) {
-      const std::optional<FileKey> file = parse_announcement(product.tenant, name);
-      if (file && name.starts_with(product_hash)) RETURN_IF_ERROR(store.cancel_file({*file}));
+    Result<> first_failure = advance_history(store, index, key);
+    for (const FileKey& file : files) {
+      const Result<LedgerRecord> record = store.cancel_file({file});
+      if (!record && first_failure) first_failure = tl::make_unexpected(record.error());
     }
-    return {};
+    return first_failure;
   });
   return results.get_first_failure();
 }
@@ -57,13 +91,12 @@ Result<std::vector<std::string>> announce_product_files(StoreBackend& backend, s
   std::map<FileKey, std::vector<LedgerRecord*>> members;
   std::vector<StoreRecord> announcements;
   for (LedgerRecord* record : records) {
-    if (!record->release) continue;
-    const auto product_id = record->release->metadata.find(kProductIdKey);
-    if (product_id == record->release->metadata.end() || !validate_file_id(product_id->second)) continue;
+    const std::optional<std::string> product_id = find_product_id(*record);
+    if (!product_id) continue;
     const auto& [tenant, file_id] = record->key.file;
-    members[{tenant, product_id->second}].push_back(record);
+    members[{tenant, *product_id}].push_back(record);
     announcements.push_back(
-        {fmt::format("{}/{}.{}", get_announcement_directory(tenant), hash_product_id(product_id->second), file_id)});
+        {fmt::format("{}/{}.{}", get_announcement_directory(tenant), hash_product_id(*product_id), file_id)});
   }
   std::vector<std::string> keys;
   if (announcements.empty()) return keys;

@@ -51,8 +51,9 @@ Result<> visit_area(StoreBackend& backend, std::string_view area,
   Result<> first_failure;
   ASSIGN_OR_RETURN(const auto tenants, backend.list_entries(std::string(area)));
   for (const std::string& tenant : tenants) {
-    ASSIGN_OR_RETURN(const auto names, backend.list_entries(fmt::format("{}/{}", area, tenant)));
-    for (const std::string& name : names) {
+    const auto names = backend.list_entries(fmt::format("{}/{}", area, tenant));
+    if (!names && first_failure) first_failure = tl::make_unexpected(names.error());
+    for (const std::string& name : names.value_or(std::vector<std::string>())) {
       const std::size_t separator = name.rfind('.');
       const FileKey key{tenant, name.substr(0, separator)};
       if (separator == std::string::npos || !validate_file_key(key)) continue;
@@ -206,7 +207,11 @@ Result<std::optional<LedgerEntry>> Staging::finalize_entry(const FileKey& key) {
 }
 
 Result<> Staging::remove_attempt(const Attempt& attempt, const std::optional<LedgerEntry>& entry) {
-  if (!entry || entry->publication.attempt.id != attempt.id) RETURN_IF_ERROR(backend_.discard_attempt(attempt));
+  if (!entry || entry->publication.attempt.id != attempt.id) {
+    // The attempt's decision proves nothing, because an operator may have deleted an earlier one.
+    const bool is_superseded = entry && entry->publication.state == PublicationState::Complete;
+    RETURN_IF_ERROR(is_superseded ? backend_.discard_attempt(attempt) : backend_.abort_attempt(attempt));
+  }
   return attempt.is_registered() ? backend_.remove_directory(attempt.get_key(kProgressArea)) : Result<>();
 }
 
@@ -223,7 +228,8 @@ Result<std::size_t> Staging::collect_attempts(BatchJournal& batches, WallTime no
     return is_staged ? Result<>() : backend_.remove_directory(attempt.get_key(kProgressArea));
   };
   for (const Result<>& result :
-       {visit_area(backend_, kStagingArea, visit_attempt), visit_area(backend_, kProgressArea, visit_progress),
+       {visit_area(backend_, kStagingArea, visit_attempt), visit_area(backend_, kPublicationArea, visit_attempt),
+        visit_area(backend_, kProgressArea, visit_progress),
         visit_area(backend_, kRegistrationArea, std::bind_front(&Staging::collect_registration, this)),
         batches.collect_records([&](const Attempt& attempt) { return collect_attempt(attempt, now); }),
         collect_temporary_records()}) {
@@ -257,7 +263,9 @@ Result<> Staging::collect_registration(const FileKey& file, const std::string& m
   ASSIGN_OR_RETURN(const auto registration, find_registration({file, *manifest_hash}));
   if (!registration) return {};
   ASSIGN_OR_RETURN(const bool is_staged, backend_.has_entry(registration->upload.attempt.get_key(kStagingArea)));
-  return is_staged ? Result<>() : end_registration(*registration);
+  if (is_staged) return {};
+  RETURN_IF_ERROR(retire_attempt(registration->upload.attempt));
+  return end_registration(*registration);
 }
 
 Result<> Staging::probe_write_access(std::uint64_t byte_count) {
@@ -273,10 +281,11 @@ Result<> Staging::collect_temporary_records() {
   std::unique_lock lock(mutex_);
   const std::vector<std::string> previous_names = std::exchange(previous_temporary_names_, names);
   lock.unlock();
-  for (const std::string& name : previous_names) {
-    RETURN_IF_ERROR(backend_.remove_record(fmt::format("{}/{}", kTemporaryArea, name)));
-  }
-  return {};
+  BatchResults results(previous_names.size());
+  results.apply_step([&](std::size_t index) {
+    return backend_.remove_record(fmt::format("{}/{}", kTemporaryArea, previous_names[index]));
+  });
+  return results.get_first_failure();
 }
 
 }  // namespace crossflow

@@ -49,7 +49,7 @@ class Staging {
   Result<> remove_staging(const DeliveryKey& key, const LedgerRecord& record);
   /// Removes the records of a remote store's `registration` in one request, once the ledger names its attempt.
   Result<> remove_released_upload(const Registration& registration, bool may_have_lease);
-  /// Requires that no future ledger record can name `attempt`. Publishes it if the present one does, else discards it.
+  /// Publishes `attempt` if the ledger names it, discards it if its file ID has another outcome, and else aborts it.
   Result<> retire_attempt(const Attempt& attempt);
 
   Result<std::size_t> collect_attempts(BatchJournal& batches, WallTime now);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "storage/release_protocol/ledger.hpp"
+#include "storage/rollback_detection/store_owner.hpp"
 #include "storage/store/store_identity.hpp"
 #include "storage/store_backends/open_store.hpp"
 
@@ -18,6 +19,7 @@ struct StoreContents {
   std::optional<StoreIdentity> identity;
   bool has_ledger = false;
   bool has_format = false;
+  bool has_trusted_owner = false;
 };
 
 Result<bool> has_ledger(StoreBackend& backend) {
@@ -35,7 +37,8 @@ Result<bool> has_ledger(StoreBackend& backend) {
 }
 
 /// Reads in the reverse order of creation, so that a store that another node is creating never looks damaged.
-Result<StoreContents> inspect_store(const StoreLocation& location, bool ignores_damage) {
+Result<StoreContents> inspect_store(const StoreLocation& location, const Credentials* credentials,
+                                    bool ignores_damage) {
   ASSIGN_OR_RETURN(const auto backend, location.open_backend({.is_read_only = true}));
   StoreContents contents;
   ASSIGN_OR_RETURN(contents.has_ledger, has_ledger(*backend));
@@ -43,6 +46,8 @@ Result<StoreContents> inspect_store(const StoreLocation& location, bool ignores_
   if (!identity && (!ignores_damage || identity.error().code != ErrorCode::Conflict))
     return tl::make_unexpected(identity.error());
   contents.identity = identity.value_or(std::nullopt);
+  ASSIGN_OR_RETURN(contents.has_trusted_owner,
+                   credentials != nullptr ? has_trusted_owner(*backend, *credentials) : true);
   ASSIGN_OR_RETURN(contents.has_format, has_store_format(*backend));
   return contents;
 }
@@ -83,11 +88,12 @@ StoreLocation make_directory_location(FileSystem& file_system, const std::string
 }
 
 GuardedStore::GuardedStore(StoreLocation location, StorePosition position, const DeliveryStoreSettings& settings,
-                           NodeId node)
+                           NodeId node, const Credentials* credentials)
     : location_(std::move(location)),
       position_(position),
       settings_(settings),
       node_(node),
+      credentials_(credentials),
       random_(derive_seed(settings.seed, position.index)) {}
 
 void GuardedStore::set_known_stores(const KnownStores& known, bool is_urgent, WallTime now) {
@@ -127,7 +133,7 @@ DeliveryStoreSettings GuardedStore::draw_settings() {
 }
 
 auto GuardedStore::open_session(const KnownStores& known, WallTime now) -> Result<SessionPointer> {
-  ASSIGN_OR_RETURN(const StoreContents contents, inspect_store(location_, /*ignores_damage=*/false));
+  ASSIGN_OR_RETURN(const StoreContents contents, inspect_store(location_, credentials_, /*ignores_damage=*/false));
   StoreIdentity identity = contents.identity.value_or(draw_identity(now));
   if (!contents.identity && contents.has_ledger) identity.creation_time_ms = 0;
   if (!contents.has_format && (contents.identity || contents.has_ledger))
@@ -136,12 +142,17 @@ auto GuardedStore::open_session(const KnownStores& known, WallTime now) -> Resul
     if (!contents.has_format) result.error().message.insert(0, "it holds no delivery store, and ");
     return tl::make_unexpected(result.error());
   }
+  if (contents.identity && !contents.has_trusted_owner && !known.contains(identity))
+    return make_error(ErrorCode::Conflict, "no ground node of this fleet has signed it, and no neighbor knows it");
   if (!contents.has_format && location_.authorize_creation)
     RETURN_IF_ERROR(location_.authorize_creation(/*is_adoption=*/false));
 
   const DeliveryStoreSettings settings = draw_settings();
   ASSIGN_OR_RETURN(auto backend, location_.open_backend(settings));
   RETURN_IF_ERROR(open_store_format(*backend, position_, /*is_read_only=*/false));
+  // The owner precedes the identity. A store that the fleet knows must open even if it is full.
+  const Result<> owner_result = contents.has_trusted_owner ? Result<>() : write_store_owner(*backend, *credentials_);
+  if (!contents.identity) RETURN_IF_ERROR(owner_result);
   ASSIGN_OR_RETURN(identity, register_store_identity(*backend, identity));
   HistoryChain chain{node_, to_milliseconds(now), static_cast<std::uint32_t>(random_())};
   if (const auto entry = known.find(identity); entry != known.end()) {
@@ -243,7 +254,7 @@ Result<bool> GuardedStore::adopt_store(bool may_create) {
   const Result<SessionPointer> session = refresh_session();
   if (session) return false;
   if (session.error().code != ErrorCode::Conflict) return tl::make_unexpected(session.error());
-  ASSIGN_OR_RETURN(const StoreContents contents, inspect_store(location_, /*ignores_damage=*/true));
+  ASSIGN_OR_RETURN(const StoreContents contents, inspect_store(location_, credentials_, /*ignores_damage=*/true));
 
   std::unique_lock lock(mutex_);
   StoreIdentity identity = draw_identity(wall_time_);
@@ -264,6 +275,7 @@ Result<bool> GuardedStore::adopt_store(bool may_create) {
     RETURN_IF_ERROR(location_.authorize_creation(/*is_adoption=*/true));
   ASSIGN_OR_RETURN(const auto backend, location_.open_backend(draw_settings()));
   RETURN_IF_ERROR(open_store_format(*backend, position_, /*is_read_only=*/false));
+  if (!contents.has_trusted_owner) RETURN_IF_ERROR(write_store_owner(*backend, *credentials_));
   RETURN_IF_ERROR(replace_store_identity(*backend, identity));
   RETURN_IF_ERROR(refresh_session());
   return true;

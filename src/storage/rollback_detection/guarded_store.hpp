@@ -11,6 +11,8 @@
 
 namespace crossflow {
 
+class Credentials;
+
 /// One entry of store.locations. The functions block, and run on worker threads.
 struct StoreLocation {
   std::string name;
@@ -32,8 +34,10 @@ struct StoreCondition {
 /// While the store has a fault, calls fail with Unavailable.
 class GuardedStore final : public DeliveryStore {
  public:
-  /// Performs no I/O.
-  GuardedStore(StoreLocation location, StorePosition position, const DeliveryStoreSettings& settings, NodeId node);
+  /// Performs no I/O. Without `credentials`, which must outlive the store, it neither writes nor checks an owner
+  /// record.
+  GuardedStore(StoreLocation location, StorePosition position, const DeliveryStoreSettings& settings, NodeId node,
+               const Credentials* credentials = nullptr);
 
   // These do not block.
 
@@ -100,6 +104,7 @@ class GuardedStore final : public DeliveryStore {
   const StorePosition position_;
   const DeliveryStoreSettings settings_;
   const NodeId node_;
+  const Credentials* const credentials_;
   std::atomic<std::uint64_t> version_ = 0;
   std::atomic<std::uint64_t> closure_count_ = 0;
 

@@ -220,7 +220,8 @@ Result<> StoreSession::append_records(std::span<const LedgerRecord* const> recor
   std::vector<HistoryFile> files;
   for (const LedgerRecord* record : records) {
     HistoryFile file = make_history_file(*record);
-    if (index_.find_outcome_hash(file.key) == file.outcome_hash) continue;
+    // The node announces only its own head, and the writer of an earlier entry may have crashed before announcing it.
+    if (own_head_ > 0 && index_.find_outcome_hash(file.key) == file.outcome_hash) continue;
     files.push_back(std::move(file));
     // A node of an earlier version that crashes before its log entry leaves nothing that a collector could find.
     ASSIGN_OR_RETURN(const bool may_be_unlogged, record->log_position ? false : store_->is_published(*record));

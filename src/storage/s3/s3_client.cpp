@@ -40,9 +40,7 @@ std::string encode_digest(ByteView digest) {
 
 ErrorCode classify_failure(const S3Request& request, long status, std::string_view s3_code) {
   // A 404 for a missing bucket, or from a proxy, says nothing about the key.
-  if (s3_code == "NoSuchKey" || s3_code == "NoSuchUpload" || (status == 404 && request.method == "HEAD")) {
-    return ErrorCode::NotFound;
-  }
+  if (s3_code == "NoSuchKey" || s3_code == "NoSuchUpload") return ErrorCode::NotFound;
   if (status == 412) return ErrorCode::AlreadyExists;
   if (status == 409 && request.method == "POST" && s3_code == "ConditionalRequestConflict") return ErrorCode::Conflict;
   // An expired token has status 400, and the response to HEAD has no body that could name it.
@@ -56,6 +54,13 @@ ErrorCode classify_failure(const S3Request& request, long status, std::string_vi
 
 Result<S3Response> check_response(const S3Request& request, const std::string& bucket, S3Response response) {
   const bool has_success_status = response.status / 100 == 2;
+  const bool concerns_object = !request.key.empty() && request.query.empty() && request.method != "DELETE";
+  // Each reply about an object has an entity tag, and a gateway's own page does not.
+  if (has_success_status && concerns_object && response.entity_tag.empty()) {
+    return make_error(ErrorCode::Unavailable,
+                      "{} {}{}/{} got HTTP {} without an ETag, which is no reply of an S3 server", request.method,
+                      kS3Scheme, bucket, request.key, response.status);
+  }
   // CompleteMultipartUpload and lists can send their 200 before they know the outcome.
   if (has_success_status && request.query.empty()) return response;
   pugi::xml_document document;
@@ -121,8 +126,11 @@ std::vector<Result<S3Response>> S3Client::send_requests(std::span<const S3Reques
         outage_end_time_ = TimePoint::clock::now() + delay;
         outage_error_ = reply.error();
       }
-      responses[index] = reply.and_then([&](CurlResponse& response) {
-        response.was_repeated |= try_count > 1;
+      const bool was_repeated = try_count > 1 || (reply && reply->was_repeated);
+      responses[index] = reply.and_then([&](CurlResponse& response) -> Result<S3Response> {
+        response.was_repeated = was_repeated;
+        if (requests[index].method == "HEAD" && response.status == 404)
+          return tl::make_unexpected(fetch_absence_error(requests[index].key, *credentials));
         return check_response(requests[index], settings_.bucket, std::move(response));
       });
       if (responses[index]) continue;
@@ -135,11 +143,21 @@ std::vector<Result<S3Response>> S3Client::send_requests(std::span<const S3Reques
       const bool is_renewed = code == ErrorCode::Unauthenticated && credentials->access_key_id != access_key_id;
       if ((code == ErrorCode::Unavailable || is_renewed) && try_count < settings_.max_try_count)
         pending_indices.push_back(index);
-      if (try_count > 1) code = ErrorCode::Unavailable;  // An earlier try may still take effect.
+      if (was_repeated) code = ErrorCode::Unavailable;  // An earlier try may still take effect.
     }
     if (!pending_indices.empty()) std::this_thread::sleep_for(delay);
   }
   return responses;
+}
+
+Error S3Client::fetch_absence_error(const std::string& key, const AwsCredentials& credentials) {
+  const S3Request request{.method = "GET", .key = key, .headers = {"Range: bytes=0-0"}};
+  const CurlRequest signed_request = make_signed_request(request, credentials);
+  Result<CurlResponse> reply = std::move(pool_.perform_requests({&signed_request, 1})[0]);
+  if (!reply) return reply.error();
+  if (reply->status / 100 == 2 || reply->status == 416)  // An empty object has no first byte.
+    return make_error(ErrorCode::Unavailable, "HEAD of the existing object {} failed with HTTP 404", key).value();
+  return check_response(request, settings_.bucket, std::move(*reply)).error();
 }
 
 std::vector<std::string> S3Client::make_protection_headers(bool is_permanent) const {

@@ -45,6 +45,9 @@ class S3Client {
   [[nodiscard]] const S3Settings& get_settings() const { return settings_; }
 
  private:
+  /// Explains the status 404 of a HEAD, whose reply has no body that distinguishes an absent key from a gateway's
+  /// error.
+  Error fetch_absence_error(const std::string& key, const AwsCredentials& credentials);
   [[nodiscard]] CurlRequest make_signed_request(const S3Request& request, const AwsCredentials& credentials) const;
   [[nodiscard]] std::string make_url(const S3Request& request) const;
 

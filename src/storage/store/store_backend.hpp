@@ -33,6 +33,8 @@ struct Attempt {
 /// until the attempt is discarded, or is published and in the release log. For the whole files of a remote store, a
 /// BatchJournal replaces it.
 inline constexpr std::string_view kStagingArea = "staging";
+/// Takes over the staging entry of a directory's committed attempt (publication_area.hpp).
+inline constexpr std::string_view kPublicationArea = "publishing";
 inline constexpr std::string_view kLedgerArea = "ledger";
 inline constexpr std::string_view kMarkArea = "marks";
 inline constexpr std::string_view kHistoryArea = "history";
@@ -182,6 +184,9 @@ class StoreBackend {
   virtual Result<bool> is_published(const Attempt& attempt) = 0;
   /// Removes the content of an attempt that the ledger can never name.
   virtual Result<> discard_attempt(const Attempt& attempt) = 0;
+  /// Ends an attempt that a delayed write could still commit. Removes only content whose loss a publication would
+  /// detect.
+  virtual Result<> abort_attempt(const Attempt& attempt) = 0;
 
   /// Returns where a published attempt is, relative to the store.
   [[nodiscard]] virtual std::string get_release_path(const Attempt& attempt, const std::string& name) const = 0;

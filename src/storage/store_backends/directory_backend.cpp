@@ -1,10 +1,10 @@
-// The delivery store's primitives on a file system. An attempt's staging entry is the directory that becomes
-// TENANT/FILE_ID, so one rename publishes it.
+// The delivery store's primitives on a file system. An attempt's staging entry is a directory with its file.
 #include <filesystem>
 #include <set>
 #include <tuple>
 
 #include "storage/file_system/group_sync.hpp"
+#include "storage/file_system/path_attributes.hpp"
 #include "storage/store_backends/directory_publisher.hpp"
 #include "storage/store_backends/early_read_back.hpp"
 #include "storage/store_backends/open_store.hpp"
@@ -16,8 +16,6 @@ namespace {
 
 /// Bounds the open descriptors of a batch.
 constexpr std::size_t kMaxOpenFileCount = 64;
-/// A group sync can wait for other programs' data, so a few files, which may be urgent, are synced separately.
-constexpr std::size_t kMaxSeparateSyncCount = 8;
 
 /// Calls `write_file(index)` for each item and syncs the file that it returns, if any. Without `group_sync`, writeback
 /// starts for many files before the first sync, so that the device sees one burst instead of one round trip per file.
@@ -64,7 +62,7 @@ class DirectoryBackend final : public StoreBackend {
       source_indices[index] = repeats_text(index) ? source_indices[index - 1] : index;
       if (!repeats_text(index)) ++file_count;
     }
-    const auto group_sync = start_batch_sync(kTemporaryArea, file_count);
+    const auto group_sync = start_batch_sync(file_system_, get_path(kTemporaryArea), file_count);
     BatchResults results =
         write_and_sync_files(records.size(), group_sync.get(), [&](std::size_t index) -> Result<std::unique_ptr<File>> {
           const StoreRecord& record = records[index];
@@ -171,7 +169,9 @@ class DirectoryBackend final : public StoreBackend {
     const bool has_one_tenant =
         std::ranges::all_of(attempts, [&](const Attempt& attempt) { return attempt.file.tenant == tenant; });
     const auto group_sync =
-        has_one_tenant ? start_batch_sync(fmt::format("{}/{}", kStagingArea, tenant), files.size()) : nullptr;
+        has_one_tenant
+            ? start_batch_sync(file_system_, get_parent_path(get_staging_path(attempts.front())), files.size())
+            : nullptr;
     BatchResults results =
         write_and_sync_files(files.size(), group_sync.get(), [&](std::size_t index) -> Result<std::unique_ptr<File>> {
           const WholeFile& input = *files[index];
@@ -218,7 +218,7 @@ class DirectoryBackend final : public StoreBackend {
 
   Result<std::unique_ptr<File>> complete_upload(const Upload& upload, const StagedFile& file,
                                                 const StoredSegments& /*segments*/, const std::string& name) override {
-    return publisher_.classify_failure(upload.attempt, rename_upload(upload, file, name));
+    return publisher_.classify_failure(get_staging_path(upload.attempt), rename_upload(upload, file, name));
   }
 
   bool take_early_read_back(const Attempt& attempt, std::uint64_t segment_count) override {
@@ -246,7 +246,14 @@ class DirectoryBackend final : public StoreBackend {
   }
   Result<bool> is_published(const Attempt& attempt) override { return publisher_.is_published(attempt); }
 
+  Result<> remove_staging_entry(const Attempt& attempt) override { return discard_attempt(attempt); }
+
   Result<> discard_attempt(const Attempt& attempt) override {
+    RETURN_IF_ERROR(publisher_.remove_workspaces(attempt));
+    return abort_attempt(attempt);
+  }
+
+  Result<> abort_attempt(const Attempt& attempt) override {
     const std::string path = get_staging_path(attempt);
     if (&file_system_ != &get_posix_file_system()) return remove_tree(file_system_, path);
     // A tenant may still have a removed release open. This call follows no link that it creates meanwhile.
@@ -280,7 +287,7 @@ class DirectoryBackend final : public StoreBackend {
                                                           get_staging_path(removed), /*leaves_tombstone=*/false);
     if (!result) return ignore_error(ErrorCode::NotFound, result);
     RETURN_IF_ERROR(file_system_.sync_directory(tenant_path));
-    return discard_attempt(removed);
+    return abort_attempt(removed);
   }
 
   [[nodiscard]] std::string get_location() const override { return root_; }
@@ -301,9 +308,9 @@ class DirectoryBackend final : public StoreBackend {
                                           const Digest& hash, ContentPieces content) {
     ASSIGN_OR_RETURN(const bool is_claimed, claim_segment(*this, upload.attempt, index, hash));
     if (!is_claimed) return SegmentWrite{WriteOutcome::HashConflict};
-    ASSIGN_OR_RETURN(
-        const auto output,
-        publisher_.classify_failure(upload.attempt, file_system_.open_file(get_upload_path(upload), OpenMode::Write)));
+    ASSIGN_OR_RETURN(const auto output,
+                     publisher_.classify_failure(get_staging_path(upload.attempt),
+                                                 file_system_.open_file(get_upload_path(upload), OpenMode::Write)));
     // The read-back would find a truncation too, but only after the rest of the file had been sent.
     RETURN_IF_ERROR(check_staged_size(*output, upload.attempt, file.size));
     const ContentRange range{index * file.segment_bytes, file.get_segment_size(index),
@@ -319,7 +326,7 @@ class DirectoryBackend final : public StoreBackend {
 
   Result<std::unique_ptr<File>> rename_upload(const Upload& upload, const StagedFile& file, const std::string& name) {
     const std::string path = get_staging_path(upload.attempt) + "/" + name;
-    RETURN_IF_ERROR(create_name_directories(upload.attempt, name));
+    RETURN_IF_ERROR(create_name_directories(file_system_, get_staging_path(upload.attempt), name));
     RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, file_system_.rename_path(get_upload_path(upload), path)));
     ASSIGN_OR_RETURN(auto content, file_system_.open_file(path, OpenMode::Read));
     RETURN_IF_ERROR(check_staged_size(*content, upload.attempt, file.size));
@@ -339,19 +346,12 @@ class DirectoryBackend final : public StoreBackend {
     return make_error(ErrorCode::Corrupt, "{} does not hold the bytes that were just written", path);
   }
 
-  /// Lets the retry of a call that has failed with NotFound create the directories that an operator has removed. A
-  /// removed ledger is not created again, because its file IDs could then be released twice.
+  /// Lets the retry of a call that has failed with NotFound create the directories that an operator has removed.
   void invalidate_missing_directories(const Result<>& result) {
     if (result || result.error().code != ErrorCode::NotFound) return;
     std::ignore = file_system_.create_directory(get_path(kTemporaryArea));
     const std::lock_guard lock(mutex_);
-    std::erase_if(permanent_directories_, [&](const std::string& path) {
-      return !path.starts_with(get_path(kLedgerArea)) || path == get_path(kIntentDirectory);
-    });
-  }
-
-  std::unique_ptr<GroupSync> start_batch_sync(std::string_view directory, std::size_t file_count) {
-    return file_count > kMaxSeparateSyncCount ? start_group_sync(file_system_, get_path(directory)) : nullptr;
+    permanent_directories_.clear();
   }
 
   Result<> sync_parent(DirectoryMemo& synced, const std::string& path) {
@@ -386,17 +386,8 @@ class DirectoryBackend final : public StoreBackend {
     });
     invalidate_missing_directories(result);
     RETURN_IF_ERROR(result);
-    RETURN_IF_ERROR(create_name_directories(attempt, name));
+    RETURN_IF_ERROR(create_name_directories(file_system_, get_staging_path(attempt), name));
     return file_system_.open_file(get_staging_path(attempt) + "/" + name, OpenMode::CreateExclusive);
-  }
-
-  /// Never creates the staging directory itself, which would make a consumed attempt publishable again.
-  Result<> create_name_directories(const Attempt& attempt, const std::string& name) {
-    for (std::size_t end = name.find('/'); end != std::string::npos; end = name.find('/', end + 1)) {
-      const std::string path = get_staging_path(attempt) + "/" + name.substr(0, end);
-      RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, file_system_.create_directory(path)));
-    }
-    return {};
   }
 
   /// Syncs the entry of the staged file `name`, and of each directory above it up to the attempt's own.
@@ -430,6 +421,8 @@ Result<std::unique_ptr<StoreBackend>> open_directory_backend(FileSystem& file_sy
   RETURN_IF_ERROR(create_directories(file_system, backend->get_location()));
   RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, file_system.create_private_directory(backend->get_path(""))));
   RETURN_IF_ERROR(create_directories(file_system, backend->get_path(kTemporaryArea)));
+  // The record must precede every backup. A full store must still open, and each publication repeats this step.
+  std::ignore = StoreOrigin(file_system, backend->get_location(), settings.seed).read_copy_id();
   return backend;
 }
 

@@ -2,6 +2,8 @@
 
 #include <tuple>
 
+#include "storage/file_system/group_sync.hpp"
+#include "storage/file_system/path_attributes.hpp"
 #include "storage/store_backends/segment_records.hpp"
 
 namespace crossflow {
@@ -32,127 +34,222 @@ bool is_damage(const Error& error) { return error.code == ErrorCode::Corrupt || 
 
 std::string get_proof_key(const Attempt& attempt) { return get_marker_key(attempt, "published"); }
 
+/// Applies each step to the jobs that have not failed.
+class DirectoryPublisher::Batch {
+ public:
+  Batch(std::span<Job> batch_jobs, std::unique_ptr<GroupSync> group_sync)
+      : jobs(batch_jobs), results(batch_jobs.size()), group_sync_(std::move(group_sync)) {}
+
+  void apply_step(const auto& step) {
+    results.apply_step([&](std::size_t index) { return step(jobs[index]); });
+  }
+  void apply_tenant_step(const auto& step) {
+    DirectoryMemo tenants;
+    apply_step([&](const Job& job) {
+      return tenants.run_once(job.attempt.file.tenant, [&](const std::string&) { return step(job.attempt); });
+    });
+  }
+  /// Makes the batch's changes durable, by one group sync or else by `sync_job`.
+  void apply_sync_step(const auto& sync_job) {
+    Result<> result = group_sync_ ? group_sync_->sync_changes() : Result<>();
+    apply_step([&](const Job& job) { return group_sync_ ? result : sync_job(job); });
+  }
+
+  const std::span<Job> jobs;
+  BatchResults results;
+
+ private:
+  const std::unique_ptr<GroupSync> group_sync_;
+};
+
 DirectoryPublisher::DirectoryPublisher(StoreBackend& backend, FileSystem& file_system, std::string root,
                                        const DeliveryStoreSettings& settings)
     : backend_(backend),
       file_system_(file_system),
       root_(std::move(root)),
+      area_(file_system, root_, settings.seed),
+      origin_(file_system, root_, settings.seed),
       intent_names_(settings.seed),
       read_back_(settings) {}
 
 BatchResults DirectoryPublisher::publish_attempts(std::span<const CommittedAttempt> attempts) {
-  BatchResults results(attempts.size());
-  const auto apply_tenant_step = [&](const auto& step) {
-    DirectoryMemo tenants;
-    results.apply_step([&](std::size_t index) {
-      return tenants.run_once(attempts[index].file.tenant, [&](const std::string&) { return step(attempts[index]); });
-    });
-  };
-  apply_tenant_step([&](const Attempt& attempt) {
+  std::vector<Job> jobs;
+  for (const CommittedAttempt& attempt : attempts) jobs.push_back({attempt, area_.draw_workspace(attempt)});
+  return run_jobs(jobs);
+}
+
+BatchResults DirectoryPublisher::run_jobs(std::span<Job> jobs) {
+  Batch batch(jobs, start_batch_sync(file_system_, get_path(std::string(kLedgerArea)), jobs.size()));
+  batch.apply_tenant_step([&](const Attempt& attempt) -> Result<> {
     const std::string directory = get_parent_path(get_published_path(attempt));
-    return ignore_error(ErrorCode::AlreadyExists, file_system_.create_private_directory(directory)).and_then([&] {
-      return file_system_.sync_directory(get_parent_path(directory));
-    });
+    RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, file_system_.create_private_directory(directory)));
+    // A file that must wait stays in the staging area, where the nodes of every version can publish it.
+    RETURN_IF_ERROR(check_writable_directory(file_system_, directory));
+    return file_system_.sync_directory(get_parent_path(directory));
   });
-  std::vector<std::string> intent_keys(attempts.size());
-  results.apply_step([&](std::size_t index) {
-    intent_keys[index] = fmt::format("{}/{}-{}", kIntentDirectory, attempts[index].id, intent_names_.draw_name());
-    // A link is cheaper than an inode.
-    if (index > 0 && results[0] && file_system_.link_file(get_path(intent_keys[0]), get_path(intent_keys[index])))
-      return Result<>();
-    return ignore_error(ErrorCode::AlreadyExists, backend_.create_record(intent_keys[index], ""));
-  });
-  apply_tenant_step([&](const Attempt&) { return backend_.sync_records(std::string(kIntentDirectory)); });
-  for (std::size_t index = 0; index < attempts.size(); ++index) {
-    if (!results[index] && !intent_keys[index].empty()) std::ignore = backend_.remove_record(intent_keys[index]);
+  claim_attempts(batch);
+  batch.apply_step([&](Job& job) { return rename_to_tenant(job); });
+  for (std::size_t index = 0; index < jobs.size(); ++index) {
+    if (!batch.results[index]) mark_unpublished(jobs[index].attempt);
   }
-  results.apply_step([&](std::size_t index) { return rename_to_tenant(attempts[index], intent_keys[index]); });
-  for (std::size_t index = 0; index < attempts.size(); ++index) {
-    if (!results[index]) mark_unpublished(attempts[index]);
-  }
-  apply_tenant_step([&](const Attempt& attempt) { return sync_rename(attempt); });
-  results.apply_step([&](std::size_t index) {
+  // After a sync of only the tenant's directory, Btrfs would replay the rename without its tombstone.
+  batch.apply_sync_step(
+      [&](const Job& job) { return sync_entry(PublicationArea::get_release_directory(job.workspace)); });
+  batch.apply_tenant_step([&](const Attempt& attempt) { return sync_entry(get_published_path(attempt)); });
+  batch.apply_step([&](const Job& job) {
     // A rename between directories would take a lock of the whole volume.
-    const Result<> result =
-        file_system_.link_file(get_path(intent_keys[index]), get_path(get_proof_key(attempts[index])));
-    return result ? result : prove_publication(attempts[index]);
+    const Result<> result = file_system_.link_file(get_path(job.intent_key), get_path(get_proof_key(job.attempt)));
+    return result ? result : prove_publication(job.attempt);
   });
-  apply_tenant_step([&](const Attempt& attempt) {
+  batch.apply_tenant_step([&](const Attempt& attempt) {
     std::unique_lock lock(mutex_);
     failures_.erase(attempt.file.tenant);
     lock.unlock();
     return backend_.sync_records(get_parent_path(get_proof_key(attempt)));
   });
-  results.apply_step([&](std::size_t index) { return backend_.remove_record(intent_keys[index]); });
-  return results;
+  batch.apply_step([&](const Job& job) { return backend_.remove_record(job.intent_key); });
+  return std::move(batch.results);
 }
 
-Result<> DirectoryPublisher::rename_to_tenant(const CommittedAttempt& attempt, const std::string& intent_key) {
-  const std::string staging_path = get_staging_path(attempt);
-  const auto withdraw_intent = [&](const Error& error) -> Result<> {
-    RETURN_IF_ERROR(backend_.remove_record(intent_key));
-    RETURN_IF_ERROR(backend_.sync_records(std::string(kIntentDirectory)));
+void DirectoryPublisher::claim_attempts(Batch& batch) {
+  std::map<std::string, std::vector<std::string>> changed_directories;  // By workspace.
+  std::string first_intent_key;
+  batch.apply_step([&](Job& job) -> Result<> {
+    job.intent_key = fmt::format("{}/{}-{}", kIntentDirectory, job.attempt.id, intent_names_.draw_name());
+    // A link is cheaper than an inode.
+    if (first_intent_key.empty() || !file_system_.link_file(get_path(first_intent_key), get_path(job.intent_key))) {
+      ASSIGN_OR_RETURN(const std::string copy_id, origin_.read_copy_id());
+      RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, backend_.create_record(job.intent_key, copy_id)));
+      first_intent_key = job.intent_key;
+    }
+    if (job.is_resumed) return {};
+    ASSIGN_OR_RETURN(changed_directories[job.workspace], area_.create_workspace(job.attempt, job.workspace));
+    return {};
+  });
+  batch.apply_tenant_step([&](const Attempt&) { return backend_.sync_records(std::string(kIntentDirectory)); });
+  DirectoryMemo synced;
+  batch.apply_sync_step([&](const Job& job) -> Result<> {
+    for (const std::string& directory : changed_directories[job.workspace])
+      RETURN_IF_ERROR(synced.run_once(directory, std::bind_front(&FileSystem::sync_directory, &file_system_)));
+    return {};
+  });
+  batch.apply_step(
+      [&](const Job& job) { return job.is_resumed ? Result<>() : area_.claim_attempt(job.attempt, job.workspace); });
+  batch.apply_sync_step([&](const Job& job) { return file_system_.sync_directory(job.workspace); });
+  for (std::size_t index = 0; index < batch.jobs.size(); ++index) {
+    if (!batch.results[index] && !batch.jobs[index].intent_key.empty()) std::ignore = withdraw_job(batch.jobs[index]);
+  }
+}
+
+Result<> DirectoryPublisher::withdraw_job(const Job& job) {
+  if (!job.is_resumed) {
+    // Without the intent of the claim, a node of an earlier version would record the attempt as lost.
+    ASSIGN_OR_RETURN(const bool is_claimed, area_.has_claim(job.workspace));
+    if (is_claimed) return {};
+    std::ignore = remove_tree(file_system_, job.workspace);
+  }
+  RETURN_IF_ERROR(backend_.remove_record(job.intent_key));
+  return backend_.sync_records(std::string(kIntentDirectory));
+}
+
+Result<> DirectoryPublisher::rename_to_tenant(Job& job) {
+  const CommittedAttempt& attempt = job.attempt;
+  const std::string directory = PublicationArea::get_release_directory(job.workspace);
+  const auto withdraw = [&](const Error& error) -> Result<> {
+    RETURN_IF_ERROR(withdraw_job(job));
     return tl::make_unexpected(error);
   };
-  // Several syncs have passed since the read-back, and a rename would also succeed for an emptied directory.
-  const auto content = open_staged_file(attempt);
-  if (!content) return withdraw_intent(content.error());
-  Result<ChangeTime> change_time = (*content)->get_change_time();
-  if (!change_time) return withdraw_intent(change_time.error());
-  if (*change_time != attempt.verified_change_time)
-    return withdraw_intent({ErrorCode::NotFound, staging_path + " has changed since its read-back"});
+  const auto content = classify_failure(directory, area_.remove_staged_link(job.attempt, job.workspace).and_then([&] {
+    return open_staged_file(attempt, directory);
+  }));
+  if (!content) return withdraw(content.error());
+  if (const Result<> result = check_change_time(**content, directory, attempt.verified_change_time); !result)
+    return withdraw(result.error());
 
   if (const Result<> result =
-          file_system_.rename_directory(staging_path, get_published_path(attempt), /*leaves_tombstone=*/true);
+          file_system_.rename_directory(directory, get_published_path(attempt), /*leaves_tombstone=*/true);
       !result) {
     const bool may_have_taken_effect =
-        result.error().code != ErrorCode::NotFound && file_system_.get_path_kind(staging_path) != PathKind::Directory;
-    return may_have_taken_effect ? result : withdraw_intent(result.error());
+        result.error().code != ErrorCode::NotFound && file_system_.get_path_kind(directory) != PathKind::Directory;
+    return may_have_taken_effect ? result : withdraw(result.error());
   }
   // A tenant that takes the file at once also alters the change time, but not the bytes.
-  ASSIGN_OR_RETURN(*change_time, (*content)->get_change_time());
-  if (*change_time == attempt.verified_change_time) return {};
+  ASSIGN_OR_RETURN(const ChangeTime change_time, (*content)->get_change_time());
+  if (change_time == attempt.verified_change_time) return {};
   ASSIGN_OR_RETURN(const bool is_intact, verify_content(attempt, **content));
   if (is_intact) return {};
   // The write may have preceded the rename. An intent without a tombstone gives the state Unknown.
-  RETURN_IF_ERROR(backend_.discard_attempt(attempt));
-  RETURN_IF_ERROR(sync_staging(attempt));
-  return make_error(ErrorCode::NotFound, "{} has changed during its publication", staging_path);
+  RETURN_IF_ERROR(remove_tree(file_system_, directory));
+  RETURN_IF_ERROR(sync_entry(directory));
+  return make_error(ErrorCode::NotFound, "{} has changed during its publication", directory);
 }
 
 Result<Publication> DirectoryPublisher::finish_publication(const CommittedAttempt& first_attempt) {
-  ASSIGN_OR_RETURN(Publication publication, read_markers(first_attempt));
+  ASSIGN_OR_RETURN(const Publication publication, read_markers(first_attempt));
   // The creator of a record or marker may have crashed before its sync. A publication must not outlive either.
   RETURN_IF_ERROR(backend_.sync_records(get_parent_path(get_proof_key(first_attempt))));
-  if (publication.state == PublicationState::Complete)
-    publication.has_staging_entry = backend_.has_entry(publication.attempt.get_key(kStagingArea)) == true;
+  const CommittedAttempt attempt{publication.attempt, first_attempt.release};
+  if (publication.state == PublicationState::Complete) return check_proof(attempt);
   if (publication.state != PublicationState::Pending) return publication;
 
-  CommittedAttempt attempt{publication.attempt, first_attempt.release};
-  const std::string staging_path = get_staging_path(attempt);
-  ASSIGN_OR_RETURN(PathKind kind, file_system_.get_path_kind(staging_path));
-  if (kind == PathKind::Directory) {
-    RETURN_IF_ERROR(repeat_failure(attempt.file));
-    mark_unpublished(attempt);
-    const auto change_time = read_back_attempt(attempt);
-    if (!change_time && is_damage(change_time.error())) {
-      RETURN_IF_ERROR(ignore_error(
-          ErrorCode::NotFound,
-          file_system_.rename_directory(staging_path, staging_path + kDamagedSuffix, /*leaves_tombstone=*/false)));
-      return resolve_missing_attempt(attempt, change_time.error().message);
-    }
-    RETURN_IF_ERROR(change_time);
-    if (!*change_time) return publication;
-    attempt.verified_change_time = **change_time;
-    const Result<> result = publish_verified_attempt(attempt);
-    if (result) {
-      remove_obsolete_markers(attempt);
-      return Publication{PublicationState::Complete, publication.attempt, /*has_staging_entry=*/true};
-    }
-    ASSIGN_OR_RETURN(kind, file_system_.get_path_kind(staging_path));
-    if (kind == PathKind::Directory) return tl::make_unexpected(result.error());
+  // The content only moves from the staging area to a workspace and on to the tenant, so this order cannot miss it.
+  std::string problem = attempt.get_key(kStagingArea) + " is missing";
+  std::string directory = get_staging_path(attempt);
+  ASSIGN_OR_RETURN(auto state, publish_directory({attempt, area_.draw_workspace(attempt)}, directory, problem));
+  ASSIGN_OR_RETURN(const auto workspace, state ? std::nullopt : area_.find_claimed_workspace(attempt));
+  if (workspace) {
+    directory = PublicationArea::get_release_directory(*workspace);
+    ASSIGN_OR_RETURN(state, publish_directory({attempt, *workspace, /*is_resumed=*/true}, directory, problem));
   }
-  return resolve_missing_attempt(attempt, attempt.get_key(kStagingArea) + " is missing");
+  if (!state) return resolve_missing_attempt(attempt, directory, problem);
+  return Publication{*state, publication.attempt, /*has_staging_entry=*/state == PublicationState::Complete};
+}
+
+Result<std::optional<PublicationState>> DirectoryPublisher::publish_directory(Job job, const std::string& directory,
+                                                                              std::string& problem) {
+  ASSIGN_OR_RETURN(PathKind kind, file_system_.get_path_kind(directory));
+  if (kind != PathKind::Directory) return std::nullopt;
+  RETURN_IF_ERROR(repeat_failure(job.attempt.file));
+  mark_unpublished(job.attempt);
+  const auto change_time = read_back_attempt(job.attempt, directory);
+  if (!change_time && is_damage(change_time.error())) {
+    problem = change_time.error().message;
+    RETURN_IF_ERROR(
+        ignore_error(ErrorCode::NotFound,
+                     file_system_.rename_directory(directory, directory + kDamagedSuffix, /*leaves_tombstone=*/false)));
+    return std::nullopt;
+  }
+  RETURN_IF_ERROR(change_time);
+  if (!*change_time) return PublicationState::Pending;
+  job.attempt.verified_change_time = **change_time;
+  const Result<> result = publish_verified_attempt(job);
+  if (result) {
+    remove_obsolete_markers(job.attempt);
+    return PublicationState::Complete;
+  }
+  ASSIGN_OR_RETURN(kind, file_system_.get_path_kind(directory));
+  if (kind == PathKind::Directory) return tl::make_unexpected(result.error());
+  return std::nullopt;
+}
+
+Result<bool> DirectoryPublisher::is_original_evidence(const std::string& key) {
+  ASSIGN_OR_RETURN(const std::string copy_id, origin_.read_copy_id());
+  if (copy_id.empty()) return backend_.has_entry(key);
+  ASSIGN_OR_RETURN(const auto text, backend_.read_record(key));
+  return text == copy_id;
+}
+
+Result<Publication> DirectoryPublisher::check_proof(const CommittedAttempt& attempt) {
+  Publication publication{PublicationState::Complete, {attempt.file, attempt.id}};
+  ASSIGN_OR_RETURN(const bool is_original, is_original_evidence(get_proof_key(attempt)));
+  if (!is_original) {
+    ASSIGN_OR_RETURN(const bool is_released, has_intact_release(attempt));
+    if (!is_released) return Publication{PublicationState::Unknown, publication.attempt};
+    RETURN_IF_ERROR(prove_publication(attempt));
+  }
+  publication.has_staging_entry = backend_.has_entry(attempt.get_key(kStagingArea)) == true ||
+                                  !area_.list_workspaces(attempt).value_or(std::vector<std::string>()).empty();
+  return publication;
 }
 
 Result<Publication> DirectoryPublisher::read_markers(const Attempt& first_attempt) {
@@ -172,8 +269,9 @@ Result<Publication> DirectoryPublisher::read_markers(const Attempt& first_attemp
                     get_replacement_key(attempt), kMaxReplacementCount);
 }
 
-Result<std::optional<ChangeTime>> DirectoryPublisher::read_back_attempt(const CommittedAttempt& attempt) {
-  ASSIGN_OR_RETURN(const auto content, open_staged_file(attempt));
+Result<std::optional<ChangeTime>> DirectoryPublisher::read_back_attempt(const CommittedAttempt& attempt,
+                                                                        const std::string& directory) {
+  ASSIGN_OR_RETURN(const auto content, open_staged_file(attempt, directory));
   ASSIGN_OR_RETURN(const auto progress_names, backend_.list_entries(attempt.get_key(kProgressArea)));
   std::vector<ContentRange> ranges;
   std::uint64_t size = 0;
@@ -186,13 +284,13 @@ Result<std::optional<ChangeTime>> DirectoryPublisher::read_back_attempt(const Co
   return read_back_.verify_segments(attempt, *content, ranges);
 }
 
-Result<> DirectoryPublisher::publish_verified_attempt(const CommittedAttempt& attempt) {
-  Result<> result = publish_attempts({&attempt, 1})[0];
+Result<> DirectoryPublisher::publish_verified_attempt(Job job) {
+  const CommittedAttempt& attempt = job.attempt;
+  Result<> result = run_jobs({&job, 1})[0];
   if (result || result.error().code == ErrorCode::NotFound) return result;
   // A backup of a running store can hold a file both before and after its rename.
   if (result.error().code == ErrorCode::AlreadyExists && has_intact_release(attempt).value_or(false)) {
-    RETURN_IF_ERROR(prove_publication(attempt));
-    return backend_.discard_attempt(attempt);
+    return prove_publication(attempt);
   }
   if (const auto call_count = std::min(attempt.release->size / kRetryBytesPerCall, kMaxRepeatedFailureCount);
       call_count > 0) {
@@ -213,12 +311,13 @@ Result<> DirectoryPublisher::repeat_failure(const FileKey& key) {
 }
 
 Result<Publication> DirectoryPublisher::resolve_missing_attempt(const CommittedAttempt& attempt,
+                                                                const std::string& directory,
                                                                 const std::string& problem) {
-  ASSIGN_OR_RETURN(const PublicationState state, infer_state(attempt));
+  ASSIGN_OR_RETURN(const PublicationState state, infer_state(attempt, directory));
+  RETURN_IF_ERROR(sync_entry(directory));
   Publication publication{state, {attempt.file, attempt.id}, state == PublicationState::Complete};
   if (state == PublicationState::Complete) RETURN_IF_ERROR(resolve_publication(attempt, /*was_published=*/true));
   if (state != PublicationState::Lost) return publication;
-  RETURN_IF_ERROR(sync_staging(attempt));
   const Result<> result = backend_.create_record(get_loss_key(attempt), problem + "\n");
   // The one call that creates the marker fails, because the operator must learn that the store loses data.
   if (result) {
@@ -230,24 +329,37 @@ Result<Publication> DirectoryPublisher::resolve_missing_attempt(const CommittedA
 }
 
 Result<> DirectoryPublisher::resolve_publication(const Attempt& attempt, bool was_published) {
-  RETURN_IF_ERROR(was_published ? prove_publication(attempt)
-                                : backend_.create_record(get_loss_key(attempt), "resolved by an operator\n"));
+  if (was_published) {
+    RETURN_IF_ERROR(prove_publication(attempt));
+  } else {
+    RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists,
+                                 backend_.create_record(get_loss_key(attempt), "resolved by an operator\n")));
+    RETURN_IF_ERROR(backend_.remove_record(get_proof_key(attempt)));  // A copy of the store can have one.
+  }
   remove_obsolete_markers(attempt);
   return {};
 }
 
-Result<PublicationState> DirectoryPublisher::infer_state(const CommittedAttempt& attempt) {
-  ASSIGN_OR_RETURN(const bool is_damaged, file_system_.has_path(get_staging_path(attempt) + kDamagedSuffix));
+Result<PublicationState> DirectoryPublisher::infer_state(const CommittedAttempt& attempt,
+                                                         const std::string& directory) {
+  ASSIGN_OR_RETURN(const bool is_damaged, file_system_.has_path(directory + kDamagedSuffix));
   if (is_damaged) return PublicationState::Lost;
   // The tombstone and the intent remain until the proof exists, so this order of reads cannot miss a publication.
-  ASSIGN_OR_RETURN(const PathKind kind, file_system_.get_path_kind(get_staging_path(attempt)));
+  ASSIGN_OR_RETURN(const PathKind kind, file_system_.get_path_kind(directory));
   ASSIGN_OR_RETURN(const auto intent_keys, list_intent_keys(attempt));
   ASSIGN_OR_RETURN(const bool was_unpublished, backend_.has_entry(get_unpublished_key(attempt)));
-  ASSIGN_OR_RETURN(const bool has_proof, backend_.has_entry(get_proof_key(attempt)));
-  if (has_proof || kind == PathKind::Other) return PublicationState::Complete;
+  // An intent shows in which copy of the store the tombstone was created.
+  std::vector<std::string> evidence_keys = kind == PathKind::Other ? intent_keys : std::vector<std::string>();
+  evidence_keys.push_back(get_proof_key(attempt));
+  for (const std::string& key : evidence_keys) {
+    ASSIGN_OR_RETURN(const bool is_original, is_original_evidence(key));
+    if (is_original) return PublicationState::Complete;
+  }
   ASSIGN_OR_RETURN(const bool is_released, has_intact_release(attempt));
   if (is_released) return PublicationState::Complete;
-  return was_unpublished && intent_keys.empty() ? PublicationState::Lost : PublicationState::Unknown;
+  const bool was_never_claimed =
+      kind == PathKind::Absent && directory == get_staging_path(attempt) && intent_keys.empty();
+  return was_unpublished && was_never_claimed ? PublicationState::Lost : PublicationState::Unknown;
 }
 
 Result<std::vector<std::string>> DirectoryPublisher::list_intent_keys(const Attempt& attempt) {
@@ -289,9 +401,10 @@ Result<bool> DirectoryPublisher::has_intact_release(const CommittedAttempt& atte
 }
 
 Result<> DirectoryPublisher::prove_publication(const Attempt& attempt) {
-  RETURN_IF_ERROR(sync_rename(attempt));
-  RETURN_IF_ERROR(sync_staging(attempt));
+  RETURN_IF_ERROR(sync_entry(get_published_path(attempt)));
   const std::string key = get_proof_key(attempt);
+  ASSIGN_OR_RETURN(const std::string copy_id, origin_.read_copy_id());
+  if (!copy_id.empty()) return backend_.replace_record(key, copy_id);
   RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, backend_.create_record(key, "")));
   return backend_.sync_records(get_parent_path(key));
 }
@@ -313,35 +426,32 @@ Result<bool> DirectoryPublisher::is_published(const Attempt& first_attempt) {
   const Attempt& attempt = publication.attempt;
   // A tenant usually has no access to the staging area.
   if (file_system_.get_path_kind(get_staging_path(attempt)) == PathKind::Directory) return false;
+  if (const auto workspace = area_.find_claimed_workspace(attempt).value_or(std::nullopt);
+      workspace &&
+      file_system_.get_path_kind(PublicationArea::get_release_directory(*workspace)) == PathKind::Directory)
+    return false;
   // Lists must keep the files that tenants took before the upgrade, and this function leads to no receipt.
   ASSIGN_OR_RETURN(const bool was_unpublished, backend_.has_entry(get_unpublished_key(attempt)));
   if (store_format_1::has_started_attempt(attempt.id) && !was_unpublished) return true;
   return file_system_.has_path(get_published_path(attempt));  // The proof follows the rename by one sync.
 }
 
-Result<> DirectoryPublisher::sync_rename(const Attempt& attempt) {
-  // The tenant may have removed its directory since the rename.
-  const Result<> result = file_system_.sync_directory(get_parent_path(get_published_path(attempt)));
-  return !result && result.error().code == ErrorCode::NotFound ? sync_staging(attempt) : result;
+Result<> DirectoryPublisher::sync_entry(const std::string& path) {
+  return ignore_error(ErrorCode::NotFound, file_system_.sync_directory(get_parent_path(path)));
 }
 
-Result<> DirectoryPublisher::sync_staging(const Attempt& attempt) {
-  return ignore_error(ErrorCode::NotFound, file_system_.sync_directory(get_parent_path(get_staging_path(attempt))));
-}
-
-Result<std::unique_ptr<File>> DirectoryPublisher::open_staged_file(const CommittedAttempt& attempt) {
+Result<std::unique_ptr<File>> DirectoryPublisher::open_staged_file(const CommittedAttempt& attempt,
+                                                                   const std::string& directory) {
   ASSIGN_OR_RETURN(
       auto content,
-      classify_failure(
-          attempt, file_system_.open_file(get_staging_path(attempt) + "/" + attempt.release->name, OpenMode::Read)));
+      classify_failure(directory, file_system_.open_file(directory + "/" + attempt.release->name, OpenMode::Read)));
   RETURN_IF_ERROR(check_staged_size(*content, attempt, attempt.release->size));
   return content;
 }
 
-Result<std::unique_ptr<File>> DirectoryPublisher::classify_failure(const Attempt& attempt,
+Result<std::unique_ptr<File>> DirectoryPublisher::classify_failure(const std::string& directory,
                                                                    Result<std::unique_ptr<File>> file) {
-  if (!file &&
-      file_system_.get_path_kind(get_staging_path(attempt)).value_or(PathKind::Directory) != PathKind::Directory)
+  if (!file && file_system_.get_path_kind(directory).value_or(PathKind::Directory) != PathKind::Directory)
     file.error().code = ErrorCode::NotFound;
   return file;
 }

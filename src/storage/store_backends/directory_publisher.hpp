@@ -2,14 +2,17 @@
 #pragma once
 
 #include "storage/release_protocol/read_back.hpp"
+#include "storage/store_backends/publication_area.hpp"
+#include "storage/store_backends/store_origin.hpp"
 
 namespace crossflow {
 
-/// Holds an empty record for each rename to a tenant, from just before it until it has failed or is proved. It is part
-/// of the ledger, so it outlasts a removal of the staging area.
+/// Holds a record for each claim of an attempt, from just before it until it has failed or the publication is proved.
+/// It is part of the ledger, so it outlasts a removal of the staging area.
 inline constexpr std::string_view kIntentDirectory = "ledger/.intents";
 
-/// Returns the key of the empty record that proves the publication of `attempt`.
+/// Returns the key of the record that proves the publication of `attempt`. Like an intent, it holds the store's copy
+/// ID.
 std::string get_proof_key(const Attempt& attempt);
 
 /// Blocking and thread-safe. StoreBackend describes the public functions.
@@ -23,9 +26,10 @@ class DirectoryPublisher {
   Result<> replace_attempt(const Attempt& lost_attempt, const std::optional<std::string>& attempt_id);
   Result<bool> is_published(const Attempt& first_attempt);
   Result<> resolve_publication(const Attempt& attempt, bool was_published);
+  Result<> remove_workspaces(const Attempt& attempt) { return area_.remove_workspaces(attempt); }
 
-  /// Changes the error of an access to a staged file to NotFound if a tombstone has replaced its directory.
-  Result<std::unique_ptr<File>> classify_failure(const Attempt& attempt, Result<std::unique_ptr<File>> file);
+  /// Changes the error of an access to a staged file to NotFound if a tombstone has replaced its `directory`.
+  Result<std::unique_ptr<File>> classify_failure(const std::string& directory, Result<std::unique_ptr<File>> file);
 
  private:
   /// A rename that has failed after a read-back.
@@ -34,14 +38,38 @@ class DirectoryPublisher {
     std::uint64_t remaining_call_count = 0;  ///< Of those that repeat `error` instead of reading the file again.
   };
 
+  /// One try at publishing an attempt.
+  struct Job {
+    CommittedAttempt attempt;
+    std::string workspace;
+    bool is_resumed = false;  ///< An earlier try has claimed the attempt for `workspace`.
+    std::string intent_key;
+  };
+  class Batch;
+
+  BatchResults run_jobs(std::span<Job> jobs);
+  /// Records the intents, and moves each attempt from the staging area into its workspace.
+  void claim_attempts(Batch& batch);
+  /// Removes what a job that has certainly not published its attempt no longer needs.
+  Result<> withdraw_job(const Job& job);
+  /// Reads back and publishes `directory`, the job's staging or release directory. Returns Pending or Complete, or
+  /// nullopt if the directory is gone. `problem` then describes any damage.
+  Result<std::optional<PublicationState>> publish_directory(Job job, const std::string& directory,
+                                                            std::string& problem);
+  /// Returns whether the intent or proof `key` exists, and was written in this copy of the store.
+  Result<bool> is_original_evidence(const std::string& key);
+  /// Returns the state of an attempt that has a proof.
+  Result<Publication> check_proof(const CommittedAttempt& attempt);
   /// Returns what the ledger's markers say, with the state Pending if they do not decide.
   Result<Publication> read_markers(const Attempt& first_attempt);
   /// As ReadBack::verify_segments(). Also fails with NotFound if the staged content is missing.
-  Result<std::optional<ChangeTime>> read_back_attempt(const CommittedAttempt& attempt);
-  Result<> publish_verified_attempt(const CommittedAttempt& attempt);
-  /// Records the state of an attempt that is not staged, unless it is Unknown. `problem` describes a loss.
-  Result<Publication> resolve_missing_attempt(const CommittedAttempt& attempt, const std::string& problem);
-  Result<PublicationState> infer_state(const CommittedAttempt& attempt);
+  Result<std::optional<ChangeTime>> read_back_attempt(const CommittedAttempt& attempt, const std::string& directory);
+  Result<> publish_verified_attempt(Job job);
+  /// Records the state of an attempt that has left its last `directory`, unless it is Unknown. `problem` describes a
+  /// loss.
+  Result<Publication> resolve_missing_attempt(const CommittedAttempt& attempt, const std::string& directory,
+                                              const std::string& problem);
+  Result<PublicationState> infer_state(const CommittedAttempt& attempt, const std::string& directory);
   Result<std::vector<std::string>> list_intent_keys(const Attempt& attempt);
   void mark_unpublished(const Attempt& attempt);
   /// Requires a durable proof or record of the loss.
@@ -50,12 +78,12 @@ class DirectoryPublisher {
   Result<bool> verify_content(const CommittedAttempt& attempt, File& content);
   /// Returns whether the tenant's directory holds the file's bytes, and syncs them if so.
   Result<bool> has_intact_release(const CommittedAttempt& attempt);
-  Result<> rename_to_tenant(const CommittedAttempt& attempt, const std::string& intent_key);
+  Result<> rename_to_tenant(Job& job);
   Result<> prove_publication(const Attempt& attempt);
-  Result<> sync_rename(const Attempt& attempt);
-  Result<> sync_staging(const Attempt& attempt);
+  /// Syncs the entry `path`, unless its directory has been removed.
+  Result<> sync_entry(const std::string& path);
   /// Fails with NotFound if the file is missing or has another size.
-  Result<std::unique_ptr<File>> open_staged_file(const CommittedAttempt& attempt);
+  Result<std::unique_ptr<File>> open_staged_file(const CommittedAttempt& attempt, const std::string& directory);
   Result<> repeat_failure(const FileKey& key);
 
   [[nodiscard]] std::string get_path(const std::string& key) const;
@@ -65,6 +93,8 @@ class DirectoryPublisher {
   StoreBackend& backend_;
   FileSystem& file_system_;
   const std::string root_;
+  PublicationArea area_;
+  StoreOrigin origin_;
   RandomNames intent_names_;
   ReadBack read_back_;
   std::mutex mutex_;

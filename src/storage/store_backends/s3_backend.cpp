@@ -130,7 +130,18 @@ class S3Backend final : public StoreBackend {
       requests.push_back(make_creation_request(attempts[index].get_key(kObjectArea), files[index]->content));
       requests.back().body_sha256 = files[index]->release.sha256;
     }
-    return send_commands(requests);
+    const auto responses = client_.send_requests(requests);
+    const auto is_verified = [&](std::size_t index) {
+      return responses[index] && parse_s3_checksum(responses[index]->sha256_header) == files[index]->release.sha256;
+    };
+    const auto verify_object = [&](std::size_t index) -> Result<> {
+      RETURN_IF_ERROR(responses[index]);
+      return is_verified(index) ? Result<>() : read_back_object(requests[index].key, files[index]->release.sha256);
+    };
+    std::size_t unverified_count = 0;
+    for (std::size_t index = 0; index < files.size(); ++index) unverified_count += is_verified(index) ? 0 : 1;
+    return run_in_parallel(files.size(), verify_object,
+                           std::clamp<std::size_t>(unverified_count, 1, get_max_caller_count()));
   }
 
   Result<std::string> start_upload(const Attempt& attempt, std::uint64_t /*size*/) override {
@@ -206,6 +217,16 @@ class S3Backend final : public StoreBackend {
     return remove_staging_entry(attempt);
   }
 
+  /// Nothing follows the ledger record that could detect a missing object, so a complete object stays.
+  Result<> abort_attempt(const Attempt& attempt) override {
+    if (!attempt.is_registered()) return {};
+    RETURN_IF_ERROR(abort_uploads(attempt));
+    const Result<> object = send_command({.method = "HEAD", .key = get_object_key(attempt)});
+    if (object) return ignore_error(ErrorCode::AlreadyExists, create_record(attempt.get_key(kStagingArea), ""));
+    RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, object));
+    return remove_staging_entry(attempt);
+  }
+
   /// Fails with InvalidArgument unless the store has every kind of request that the release protocol needs.
   Result<> probe_requests(const std::string& name) {
     const std::string key = fmt::format("{}/{}", kTemporaryArea, name);
@@ -274,6 +295,12 @@ class S3Backend final : public StoreBackend {
     return {};
   }
 
+  Result<> read_back_object(const std::string& key, const Digest& sha256) {
+    ASSIGN_OR_RETURN(const auto response, client_.send_request({.method = "GET", .key = key}));
+    if (compute_sha256(as_byte_view(response.body)) == sha256) return {};
+    return make_error(ErrorCode::Corrupt, "{} does not hold the bytes that were just written", key);
+  }
+
   Result<pugi::xml_document> fetch_document(const S3Request& request) {
     ASSIGN_OR_RETURN(const auto response, client_.send_request(request));
     return parse_document(response);
@@ -293,6 +320,10 @@ class S3Backend final : public StoreBackend {
     while (true) {
       ASSIGN_OR_RETURN(const auto document, fetch_document(request));
       const pugi::xml_node page = document.document_element();
+      if (!page.child("IsTruncated")) {
+        return make_error(ErrorCode::Unavailable, "{} returned <{}> without IsTruncated, expected a list",
+                          get_location(), page.name());
+      }
       RETURN_IF_ERROR(visit_page(page));
       if (!page.child("IsTruncated").text().as_bool()) return {};
       const auto previous_query = request.query;

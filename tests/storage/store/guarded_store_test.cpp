@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "crypto/sha256.hpp"
+#include "storage/release_protocol/product_cancellation.hpp"
 #include "storage/store_backends/open_store.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 #include "tests/storage/test_support.hpp"
@@ -106,6 +107,32 @@ TEST_F(GuardedStoreTest, DetectsRollbackEvenAfterLaterReleases) {
   for (const char* file_id : {"third", "fourth", "fifth"}) ASSERT_TRUE(restored.release_file(file_id));
   merge_known_stores(restored_known, known_);
   EXPECT_THAT(restored.check_store(), HasSubstr("older than the fleet's receipts"));
+}
+
+TEST_F(GuardedStoreTest, DetectsRollbackOfAReleaseWhoseReceiptFollowedACrash) {
+  ASSERT_TRUE(node_.release_file("first"));
+  SimulatedDisk backup = disk_.take_snapshot();
+  KnownStores unannounced = known_;
+  ASSERT_TRUE(TestNode(disk_, unannounced, 2).release_file("second"));
+  ASSERT_TRUE(TestNode(disk_, known_, 3).release_file("second"));
+  EXPECT_THAT(TestNode(backup, known_, 4).check_store(), HasSubstr("older than the fleet's receipts"));
+}
+
+TEST_F(GuardedStoreTest, DetectsRollbackOfAProductCancellation) {
+  ASSERT_TRUE(node_.release_file("first"));
+  SimulatedDisk backup = disk_.take_snapshot();
+  require_value(cancel_product(node_.store, {"tenant", "order"}));
+  merge_known_stores(known_, node_.store.get_announcement());
+  EXPECT_THAT(TestNode(backup, known_, 2).check_store(), HasSubstr("older than the fleet's receipts"));
+}
+
+TEST_F(GuardedStoreTest, ResumesAfterARestoreThatLosesOnlyUnacknowledgedRecords) {
+  ASSERT_EQ(node_.check_store(), "");
+  require_value(disk_.mount_observer()->open_file("store/tenant", OpenMode::Create));
+  ASSERT_FALSE(node_.release_file("first"));
+  for (const char* path : {"store/tenant", "store/.crossflow/ledger"}) remove_path(path);
+  node_.release_file("first");
+  EXPECT_TRUE(node_.release_file("first"));
 }
 
 TEST_F(GuardedStoreTest, DetectsSwapWhileOpenAndResumesAfterRepair) {

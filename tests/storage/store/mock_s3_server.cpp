@@ -19,6 +19,7 @@ using Request = MockS3Server::Request;
 using Response = MockS3Server::Response;
 
 constexpr std::size_t kPageSize = 3;
+constexpr const char* kObjectEntityTag = "object";
 
 std::string decode_component(std::string text) {
   for (std::size_t index = text.find('%'); index != std::string::npos; index = text.find('%', index + 1)) {
@@ -106,7 +107,8 @@ struct Bucket {
       return MockS3Server::make_failure(412, "PreconditionFailed");
     }
     objects[request.key] = request.body;
-    return {};
+    return {.checksum = request.checksum.empty() ? "" : encode_s3_checksum(compute_sha256(as_byte_view(request.body))),
+            .entity_tag = kObjectEntityTag};
   }
 
   Response get_object(const Request& request) {
@@ -115,8 +117,8 @@ struct Bucket {
     std::size_t first = 0;
     std::size_t last = 0;
     if (std::sscanf(request.range.c_str(), "bytes=%zu-%zu", &first, &last) != 2)
-      return {200, object->second, checksums[request.key]};
-    return {206, object->second.substr(first, last + 1 - first)};
+      return {200, object->second, checksums[request.key], kObjectEntityTag};
+    return {206, object->second.substr(first, last + 1 - first), "", kObjectEntityTag};
   }
 
   Response list_objects(Request& request) {

@@ -64,7 +64,7 @@ TEST_F(S3StoreTest, RefusesAStoreThatIgnoresConditionalCreate) {
 }
 
 TEST_F(S3StoreTest, RefusesAStoreThatCannotList) {
-  fail_requests("ListObjects", 1, {200, "<Result/>"});
+  fail_requests("ListObjects", 1, {200, "<Result><IsTruncated>false</IsTruncated></Result>"});
   EXPECT_THAT(describe_result(open_s3_store(server.get_settings(), 2)), HasSubstr("its list omits"));
   fail_requests("ListMultipartUploads", 1, MockS3Server::make_failure(403, "AccessDenied"));
   EXPECT_THAT(describe_result(open_s3_store(server.get_settings(), 3)), StartsWith("invalid_argument"));
@@ -246,6 +246,65 @@ TEST_F(S3StoreTest, KeepsTheObjectOfALedgerWriteThatTakesEffectLate) {
   require_value(
       S3Client(server.get_settings()).send_request({.method = "PUT", .key = delayed_request.key, .body = body}));
   expect_delivery();
+}
+
+TEST_F(S3StoreTest, KeepsTheObjectOfALedgerWriteThatTakesEffectAfterItsRefusal) {
+  for (const bool is_resent : {true, false}) {
+    file = SampleFile({"acme", is_resent ? "resent" : "refused"}, 1, 10);
+    Request delayed_request;
+    server.set_interceptor([&](Request& request, const auto& execute) {
+      if (!request.is_conditional) return execute();
+      const bool is_first_try = std::exchange(delayed_request, request).key.empty();
+      return is_first_try && is_resent ? Response{.status = 0} : Response{404, "no route"};
+    });
+    EXPECT_THAT(describe_result(file.deliver_file(*store)), StartsWith(is_resent ? "unavailable" : "io"));
+    server.set_interceptor({});
+    const ByteView body[] = {as_byte_view(delayed_request.body)};
+    require_value(
+        S3Client(server.get_settings()).send_request({.method = "PUT", .key = delayed_request.key, .body = body}));
+    EXPECT_TRUE(read_release(*store, require_value(file.deliver_file(*store))) == file.content);
+  }
+}
+
+TEST_F(S3StoreTest, KeepsTheObjectOfACommitWhoseAttemptRecordsAreDeleted) {
+  const auto other_store = require_value(open_s3_store(server.get_settings(), 2));
+  server.set_interceptor([&](Request& request, const auto& execute) {
+    if (!request.is_conditional || !request.key.ends_with("scene.json")) return execute();
+    for (const std::string& key : server.list_keys()) {
+      if (key.starts_with(".crossflow/staging/") || key.starts_with(".crossflow/progress/")) server.remove_object(key);
+    }
+    EXPECT_TRUE(other_store->get_status(file.key, kStartTime));
+    for (const WallTime now : {kStartTime, kTimeAfterLease}) EXPECT_TRUE(other_store->collect_staging(now));
+    return execute();
+  });
+  expect_delivery();
+}
+
+TEST_F(S3StoreTest, SmallFileIsReadBackFromAStoreWithoutChecksums) {
+  file = SampleFile(file.key.file, 1, 10);
+  remaining_failure_count = 1;
+  server.set_interceptor([&](Request& request, const auto& execute) {
+    request.checksum.clear();
+    if (request.body.size() == file.content.size() && remaining_failure_count-- > 0) request.body[0] ^= 1;
+    return execute();
+  });
+  EXPECT_THAT(describe_result(file.deliver_file(*store)), StartsWith("corrupt"));
+  expect_delivery();
+}
+
+TEST_F(S3StoreTest, ReplyOfAGatewayIsNeitherAnAbsenceNorASuccess) {
+  const LedgerRecord record = require_value(file.deliver_file(*store));
+  fail_requests("GetObject", 100, {404, "no route"});
+  EXPECT_THAT(describe_result(store->open_release(record)), StartsWith("io"));
+  const Response page{200, "<html><body>maintenance</body></html>"};
+  fail_requests("ListObjects", 100, page);
+  EXPECT_THAT(describe_result(store->list_tenants()), StartsWith("unavailable"));
+  fail_requests("GetObject", 100, page);
+  EXPECT_THAT(describe_result(store->read_record(file.key.file)), StartsWith("unavailable"));
+  fail_requests("PutObject", 100, page);
+  EXPECT_THAT(describe_result(store->cancel_file({{"acme", "other"}})), StartsWith("unavailable"));
+  server.remove_object(record.path);
+  EXPECT_THAT(describe_result(store->open_release(record)), StartsWith("not_found"));
 }
 
 TEST_F(S3StoreTest, MissingBucketOrPermissionIsNotAMissingRecord) {

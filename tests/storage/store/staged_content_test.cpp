@@ -1,6 +1,8 @@
 // Damage to, and removal of, the staged files of a directory store, before and after their commit.
 #include <gmock/gmock.h>
 
+#include "storage/naming/product_metadata.hpp"
+#include "storage/release_protocol/product_cancellation.hpp"
 #include "storage/store_backends/open_store.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 #include "tests/storage/test_support.hpp"
@@ -14,6 +16,7 @@ using testing::StartsWith;
 
 constexpr std::uint64_t kSegmentBytes = 4096;
 const std::string kStagingPath = "store/.crossflow/staging/acme";
+const std::string kPublicationPath = "store/.crossflow/publishing/acme";
 
 class StagedContentTest : public testing::Test {
  protected:
@@ -25,6 +28,8 @@ class StagedContentTest : public testing::Test {
   /// Returns the path of the first attempt's file.
   std::string find_staged_file() {
     std::string path = kStagingPath;
+    if (file_system_->list_directory(path)->empty())
+      path = kPublicationPath + "/" + file_system_->list_directory(kPublicationPath)->at(0) + "/release";
     while (const auto names = file_system_->list_directory(path)) path += "/" + names->at(0);
     return path;
   }
@@ -98,6 +103,7 @@ class StagedContentTest : public testing::Test {
     require_value(store->collect_staging(kStartTime));
     EXPECT_FALSE(is_visible());
     EXPECT_THAT(require_value(file_system_->list_directory(kStagingPath)), IsEmpty());
+    EXPECT_THAT(file_system_->list_directory(kPublicationPath).value_or(std::vector<std::string>()), IsEmpty());
   }
 
   bool is_visible() { return require_value(file_system_->has_path("store/acme/scene")); }
@@ -249,6 +255,42 @@ TEST_P(CommittedContentTest, LostFileCanBeCancelledButNotReplacedByAnother) {
   EXPECT_FALSE(is_visible());
 }
 
+TEST_P(CommittedContentTest, LostFileIsCancelledByItsIdAlone) {
+  ASSERT_NO_FATAL_FAILURE(commit_without_publication());
+  damage_staged_file();
+  expect_reported_loss();
+  EXPECT_FALSE(require_value(store_->cancel_file({file_.key.file})).release);
+}
+
+TEST_P(CommittedContentTest, ProductIsNotCancelledWhileAFileAwaitsItsPublication) {
+  file_.release.metadata[kProductIdKey] = "order";
+  require_value(file_system_->open_file("store/acme", OpenMode::Create));
+  ASSERT_FALSE(file_.deliver_file(*store_));
+  EXPECT_FALSE(cancel_product(*store_, {"acme", "order"}));
+  EXPECT_TRUE(cancel_product(*store_, {"acme", "other-order"}));
+  require_value(file_system_->remove_path("store/acme"));
+  require_value(cancel_product(*store_, {"acme", "order"}));
+  EXPECT_TRUE(is_visible());
+}
+
+TEST_P(CommittedContentTest, ReceiptImpliesContentIfTheStagedFileIsUnlinkedAtAnyOperation) {
+  for (int operation_index = 0, remaining_count = -1; remaining_count < 0; ++operation_index) {
+    require_value(remove_tree(*file_system_, "store"));
+    const auto store = open_store();
+    remaining_count = operation_index;
+    processes_.back()->set_operation_hook([&](std::string_view, const std::string&) {
+      if (remaining_count-- != 0) return Result<>();
+      for (const std::string& name : file_system_->list_directory(kStagingPath).value_or(std::vector<std::string>()))
+        std::ignore = file_system_->remove_path(fmt::format("{}/{}/{}", kStagingPath, name, file_.release.name));
+      return Result<>();
+    });
+    Result<LedgerRecord> record;
+    for (int try_count = 0; !(record = file_.deliver_file(*store)); ++try_count)
+      ASSERT_LT(try_count, 5) << operation_index << ": " << describe_result(record);
+    ASSERT_TRUE(read_release(*store, *record) == file_.content) << operation_index;
+  }
+}
+
 TEST_P(CommittedContentTest, PausedPublisherCannotRepeatTheReleaseOfAReplacement) {
   intercept_operation("rename", "store/acme/scene", [&] {
     damage_staged_file();
@@ -261,7 +303,7 @@ TEST_P(CommittedContentTest, PausedPublisherCannotRepeatTheReleaseOfAReplacement
 
 TEST_P(CommittedContentTest, RemovalAfterACrashBeforeTheRenameGivesNoReceipt) {
   crash_during_delivery("rename", "store/acme/scene");
-  require_value(remove_tree(*file_system_, kStagingPath + "/" + file_system_->list_directory(kStagingPath)->at(0)));
+  require_value(remove_tree(*file_system_, kPublicationPath));
   expect_unresolved_publication();
   EXPECT_FALSE(is_visible());
   resolve_publication(/*was_published=*/false);
@@ -272,7 +314,7 @@ TEST_P(CommittedContentTest, ClearedStagingAfterACrashAfterTheRenameGivesNoSecon
   crash_during_delivery("sync_directory", "store/acme");
   ASSERT_TRUE(is_visible());
   require_value(remove_tree(*file_system_, "store/acme/scene"));
-  require_value(remove_tree(*file_system_, kStagingPath));
+  for (const std::string& path : {kStagingPath, kPublicationPath}) require_value(remove_tree(*file_system_, path));
   expect_unresolved_publication();
   resolve_publication(/*was_published=*/true);
   EXPECT_TRUE(require_value(file_.deliver_file(*store_)).release);

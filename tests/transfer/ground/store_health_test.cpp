@@ -126,7 +126,7 @@ TEST(StoreHealthTest, UnresolvedPublicationIsNoFailureOfTheStore) {
   ASSERT_TRUE(network.run_until([&] { return network.is_visible(file); }));
   network.stop_ground(0);
   network.remove_release(file);
-  ASSERT_TRUE(remove_tree(*network.store_disk.mount_observer(), "store/.crossflow/staging"));
+  ASSERT_TRUE(remove_tree(*network.store_disk.mount_observer(), "store/.crossflow/publishing"));
   network.restart_ground(0);
 
   const auto is_store_blamed = [&] {

@@ -1,0 +1,104 @@
+#include "storage/file_system/path_attributes.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include "base/posix.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr const char* kAccessAclName = "system.posix_acl_access";
+constexpr const char* kDefaultAclName = "system.posix_acl_default";
+
+bool is_posix(const FileSystem& file_system) { return &file_system == &get_posix_file_system(); }
+
+tl::unexpected<Error> make_path_error(std::string_view action, const std::string& path) {
+  return make_errno_error(errno == ENOENT ? ErrorCode::NotFound : ErrorCode::Io, "cannot {} {}", action, path);
+}
+
+Result<struct statx> read_status(const std::string& path) {
+  struct statx status{};
+  if (::statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_BASIC_STATS | STATX_BTIME, &status) != 0)
+    return make_path_error("stat", path);
+  return status;
+}
+
+std::uint64_t to_nanoseconds(const statx_timestamp& time) {
+  return static_cast<std::uint64_t>(time.tv_sec) * std::nano::den + time.tv_nsec;
+}
+
+/// Returns an empty string if `path` has no ACL `name`.
+Result<std::string> read_acl(const std::string& path, const char* name) {
+  ssize_t size = ::getxattr(path.c_str(), name, nullptr, 0);
+  std::string acl(std::max<ssize_t>(size, 0), '\0');
+  if (size > 0) size = ::getxattr(path.c_str(), name, acl.data(), acl.size());
+  if (size < 0 && errno != ENODATA && errno != EOPNOTSUPP) return make_path_error("read the ACL of", path);
+  acl.resize(std::max<ssize_t>(size, 0));
+  return acl;
+}
+
+Result<> copy_acl(const std::string& source, const char* source_name, const std::string& target,
+                  const char* target_name) {
+  ASSIGN_OR_RETURN(const std::string acl, read_acl(source, source_name));
+  if (acl.empty() || ::setxattr(target.c_str(), target_name, acl.data(), acl.size(), 0) == 0) return {};
+  return make_path_error("set the ACL of", target);
+}
+
+}  // namespace
+
+Result<std::uint64_t> read_modification_time(FileSystem& file_system, const std::string& path) {
+  if (is_posix(file_system))
+    return read_status(path).map([](const struct statx& status) { return to_nanoseconds(status.stx_mtime); });
+  ASSIGN_OR_RETURN(const auto file, file_system.open_file(path, OpenMode::Read));
+  return file->get_change_time();
+}
+
+Result<std::string> read_inode_identity(const std::string& path) {
+  ASSIGN_OR_RETURN(const auto status, read_status(path));
+  return fmt::format("inode {} birth_time_ns {}\n", status.stx_ino,
+                     (status.stx_mask & STATX_BTIME) != 0 ? to_nanoseconds(status.stx_btime) : 0);
+}
+
+Result<> check_writable_directory(FileSystem& file_system, const std::string& path) {
+  if (is_posix(file_system)) {
+    if (::access((path + "/.").c_str(), W_OK) != 0) return make_path_error("write to the directory", path);
+    return {};
+  }
+  ASSIGN_OR_RETURN(const PathKind kind, file_system.get_path_kind(path));
+  return kind == PathKind::Other ? make_error(ErrorCode::Io, "{}: Not a directory", path) : Result<>();
+}
+
+Result<> copy_directory_permissions(FileSystem& file_system, const std::string& source, const std::string& target) {
+  if (!is_posix(file_system)) return {};
+  ASSIGN_OR_RETURN(const auto status, read_status(source));
+  // A directory can inherit a group that its owner may not assign.
+  if (::chown(target.c_str(), -1, status.stx_gid) != 0 && errno != EPERM)
+    return make_path_error("set the group of", target);
+  if (::chmod(target.c_str(), status.stx_mode & ALLPERMS) != 0) return make_path_error("set the mode of", target);
+  RETURN_IF_ERROR(copy_acl(source, kAccessAclName, target, kAccessAclName));
+  return copy_acl(source, kDefaultAclName, target, kDefaultAclName);
+}
+
+Result<> initialize_default_acl(FileSystem& file_system, const std::string& source, const std::string& target) {
+  if (!is_posix(file_system)) return {};
+  ASSIGN_OR_RETURN(const std::string acl, read_acl(target, kDefaultAclName));
+  ASSIGN_OR_RETURN(const bool has_source, file_system.has_path(source));
+  return acl.empty() && has_source ? copy_acl(source, kAccessAclName, target, kDefaultAclName) : Result<>();
+}
+
+Result<> inherit_directory_owner(FileSystem& file_system, const std::string& path) {
+  if (!is_posix(file_system) || ::geteuid() != 0) return {};
+  // One descriptor serves both calls, so the directory's owner cannot redirect the second one by a symbolic link.
+  const FileDescriptor directory(::open(get_parent_path(path).c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  const std::string name = path.substr(path.rfind('/') + 1);
+  if (struct stat owner{}; directory && ::fstat(directory.get(), &owner) == 0 &&
+                           (owner.st_uid == 0 || ::fchownat(directory.get(), name.c_str(), owner.st_uid, owner.st_gid,
+                                                            AT_SYMLINK_NOFOLLOW) == 0))
+    return {};
+  return errno == EPERM ? Result<>() : make_path_error("set the owner of", path);  // Root may lack CAP_CHOWN.
+}
+
+}  // namespace crossflow

@@ -1,0 +1,24 @@
+// Owners, permissions and inode attributes. Only the operating system's file system has them.
+#pragma once
+
+#include <optional>
+
+#include "storage/file_system/file_system.hpp"
+
+namespace crossflow {
+
+/// Returns a value that changes with each write, but unlike the change time, not with the number of links.
+Result<std::uint64_t> read_modification_time(FileSystem& file_system, const std::string& path);
+/// Returns the inode number and the birth time of a path of the operating system. No copy of a file preserves them.
+Result<std::string> read_inode_identity(const std::string& path);
+/// Fails unless the process may create entries in the directory `path`.
+Result<> check_writable_directory(FileSystem& file_system, const std::string& path);
+
+/// Gives the directory `target` the group, the mode and the ACLs of the directory `source`.
+Result<> copy_directory_permissions(FileSystem& file_system, const std::string& source, const std::string& target);
+/// Makes the access ACL of `source`, if it has one, the default ACL of the directory `target`, unless that has one.
+Result<> initialize_default_acl(FileSystem& file_system, const std::string& source, const std::string& target);
+/// In a process of root, gives `path` the owner of its directory, so that this user's processes can use it.
+Result<> inherit_directory_owner(FileSystem& file_system, const std::string& path);
+
+}  // namespace crossflow

@@ -1,0 +1,29 @@
+// Recognizes a copy of a directory store, such as a restored backup.
+//
+// A backup of a running store can hold the proof of a publication without the published file. Evidence therefore counts
+// only in the copy of the store in which it was written. The record `origin` holds the identity of its own inode, so
+// its text is wrong in every copy.
+#pragma once
+
+#include "storage/store/store_backend.hpp"
+
+namespace crossflow {
+
+/// Blocking and thread-safe.
+class StoreOrigin {
+ public:
+  StoreOrigin(FileSystem& file_system, const std::string& root, std::uint64_t seed)
+      : file_system_(file_system), state_path_(fmt::format("{}/{}", root, kStoreStateDirectory)), names_(seed) {}
+
+  /// Returns a text that differs for each copy of the store, and is empty for the original. Creates an absent record.
+  Result<std::string> read_copy_id();
+
+ private:
+  Result<> create_record(const std::string& path);
+
+  FileSystem& file_system_;
+  const std::string state_path_;
+  RandomNames names_;
+};
+
+}  // namespace crossflow
