@@ -50,6 +50,8 @@ class CurlTransfer {
     curl_easy_setopt(handle_, CURLOPT_LOW_SPEED_TIME, static_cast<long>(request.stall_timeout.count()));
     curl_easy_setopt(handle_, CURLOPT_WRITEFUNCTION, append_response);
     curl_easy_setopt(handle_, CURLOPT_WRITEDATA, this);
+    curl_easy_setopt(handle_, CURLOPT_HEADERFUNCTION, track_header_line);
+    curl_easy_setopt(handle_, CURLOPT_HEADERDATA, this);
     curl_easy_setopt(handle_, CURLOPT_NOPROGRESS, 0L);
     curl_easy_setopt(handle_, CURLOPT_XFERINFOFUNCTION, check_deadline);
     curl_easy_setopt(handle_, CURLOPT_XFERINFODATA, this);
@@ -72,6 +74,10 @@ class CurlTransfer {
     curl_easy_getinfo(handle_, CURLINFO_RESPONSE_CODE, &response_.status);
     if (code != CURLE_OK && (request_.needs_response_body || response_.status < 200))
       return make_error(ErrorCode::Unavailable, "{} failed: {}", describe_request(request_), curl_easy_strerror(code));
+    // libcurl reports a connection that closes inside the header as a success without a body.
+    if (request_.needs_response_body && !is_header_complete_)
+      return make_error(ErrorCode::Unavailable, "{} failed: the response header is truncated",
+                        describe_request(request_));
     curl_off_t content_length = 0;
     curl_off_t retry_after_s = 0;
     curl_easy_getinfo(handle_, CURLINFO_RETRY_AFTER, &retry_after_s);
@@ -96,6 +102,12 @@ class CurlTransfer {
     auto& transfer = *static_cast<CurlTransfer*>(context);
     transfer.body_ = BufferCursor(transfer.request_.body);
     return offset == 0 && origin == SEEK_SET ? CURL_SEEKFUNC_OK : CURL_SEEKFUNC_FAIL;
+  }
+
+  static std::size_t track_header_line(char* input, std::size_t size, std::size_t count, void* context) {
+    const std::string_view line(input, size * count);
+    static_cast<CurlTransfer*>(context)->is_header_complete_ = line == "\r\n" || line == "\n";
+    return line.size();
   }
 
   static std::size_t append_response(char* input, std::size_t size, std::size_t count, void* context) {
@@ -123,6 +135,7 @@ class CurlTransfer {
   BufferCursor<ByteView> body_;
   curl_slist* headers_ = nullptr;
   int try_count_ = 0;
+  bool is_header_complete_ = false;
   CurlResponse response_;
 };
 
