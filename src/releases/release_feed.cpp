@@ -117,9 +117,11 @@ Result<std::vector<LedgerRecord>> ReleaseFeed::read_releases() {
   }
   if (!has_cursor_)
     std::ranges::stable_sort(releases, {}, [](const LedgerRecord& record) { return record.release->release_time; });
-  // The chains of an earlier version can repeat a release.
-  std::set<std::string> attempt_ids;
-  std::erase_if(releases, [&](const LedgerRecord& record) { return !attempt_ids.insert(record.attempt_id).second; });
+  // The chains of an earlier version can repeat a release. Version 0.1.0 used the same attempt IDs in each store.
+  std::set<std::pair<FileKey, std::string>> attempts;
+  std::erase_if(releases, [&](const LedgerRecord& record) {
+    return !attempts.emplace(record.key.file, record.attempt_id).second;
+  });
   return releases;
 }
 

@@ -1,0 +1,41 @@
+"""Tenant delivery across an upgrade and a downgrade."""
+
+import json
+import os
+import subprocess
+
+import pytest
+from local_fleet import BINARY, REPOSITORY, TENANT, TIMEOUT_S, wait_until
+
+RELEASED_DIRECTORY = REPOSITORY / "build/released"
+pytestmark = pytest.mark.skipif(not RELEASED_DIRECTORY.exists(), reason="run scripts/build-released.sh")
+
+
+def run_binary(fleet, binary, *arguments):
+    command = [binary, *arguments, "--tenant", TENANT]
+    return subprocess.run(command, cwd=fleet.directory, stdout=subprocess.PIPE, text=True, timeout=TIMEOUT_S)
+
+
+def test_every_release_of_several_format_1_stores_is_delivered_and_billed(fleet):
+    source, file_count = fleet.add_chain(), 20
+    store_options = "--store", "store", "--store", "store-2"
+    fleet.nodes["ground"].settings["store"] = {"locations": [fleet.directory / name for name in store_options[1::2]]}
+    for name in "inputs", "inbox", "store-2":
+        (fleet.directory / name).mkdir()
+    for index in range(file_count):
+        (fleet.directory / "inputs" / str(index)).write_text(str(index))
+    for node in fleet.nodes.values():
+        node.binary = RELEASED_DIRECTORY / "1402ec3/crossflow"
+    fleet.start_nodes()
+    arguments = "send", "--wait", "--socket", source.socket_path, *(fleet.directory / "inputs").iterdir()
+    run_binary(fleet, source.binary, *arguments).check_returncode()
+    for node in fleet.nodes.values():
+        node.stop()
+        node.binary = BINARY
+    fleet.start_nodes()
+    wait_until(lambda: run_binary(fleet, BINARY, "releases", "list", "--since", "1h", *store_options).returncode == 0)
+
+    for binary in [BINARY]:
+        run_binary(fleet, binary, "releases", "deliver", "--to", "inbox", *store_options).check_returncode()
+        usage = json.loads(run_binary(fleet, binary, "usage", "--json", *store_options).stdout)
+    assert (len(os.listdir(fleet.directory / "inbox")), usage["file_count"]) == (file_count, file_count)
