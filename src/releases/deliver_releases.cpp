@@ -1,12 +1,15 @@
 // The command `releases deliver`.
 #include <atomic>
+#include <filesystem>
 #include <nlohmann/json.hpp>
 #include <thread>
+#include <tuple>
 
 #include "base/json_text.hpp"
 #include "base/timestamp.hpp"
 #include "crypto/secure_random.hpp"
 #include "releases/delivery_loop.hpp"
+#include "releases/mount_check.hpp"
 #include "releases/release_selection.hpp"
 #include "releases/time_options.hpp"
 #include "releases/webhook.hpp"
@@ -69,11 +72,12 @@ Result<> follow_log(DeliveryLoop& loop, bool should_follow) {
   }
 }
 
-Result<std::unique_ptr<Destination>> make_destination(const ReleaseOptions& options) {
+Result<std::unique_ptr<Destination>> make_destination(const ReleaseOptions& options, DirectoryCheck check_directory) {
   if (!options.destination) return nullptr;
   const std::string& location = *options.destination;
   if (location.starts_with(kS3Scheme)) return make_s3_destination(location, options.aws_profile);
-  if (!location.empty() && location.find("://") == std::string::npos) return make_directory_destination(location);
+  if (!location.empty() && location.find("://") == std::string::npos)
+    return make_directory_destination(location, std::move(check_directory));
   return make_error(ErrorCode::InvalidArgument, "--to is {:?}, expected a directory or s3://BUCKET[/PREFIX]", location);
 }
 
@@ -97,7 +101,9 @@ Result<> deliver_releases(const ReleaseOptions& options) {
   RETURN_IF_ERROR(validate_tenant_name(*options.tenant));
   std::size_t failure_count = 0;
   ASSIGN_OR_RETURN(DeliveryLoopSettings settings, make_settings(options, failure_count));
-  ASSIGN_OR_RETURN(const auto destination, make_destination(options));
+  std::optional<MountCheck> mount_check;
+  const auto check_directory = [&](const std::string& directory) { return mount_check->check_directory(directory); };
+  ASSIGN_OR_RETURN(const auto destination, make_destination(options, check_directory));
   ASSIGN_OR_RETURN(const auto webhook,
                    options.webhook_url ? Webhook::open(*options.webhook_url, options.webhook_secret_path) : nullptr);
   ASSIGN_OR_RETURN(const auto store, open_selected_store(options));
@@ -105,6 +111,11 @@ Result<> deliver_releases(const ReleaseOptions& options) {
   SharedStoreCheck check;
   ASSIGN_OR_RETURN(check.check, StoreCheck::open(*records));
   DeliveryContext context{*options.tenant, *store, *records, [&] { return check.check_store(); }, destination.get()};
+  mount_check.emplace(context);
+  // The volume may be unmounted before the first copy. Each copy repeats the check, and reports its error.
+  std::error_code error;
+  const std::string directory = std::filesystem::canonical(options.destination.value_or(""), error);
+  if (!error) std::ignore = check_directory(directory);
   if (webhook) context.send_event = std::bind_front(&Webhook::send_event, webhook.get());
   std::optional<std::string> start_time;
   settings.open_feed = [&](std::string_view cursor, bool reads_whole_log) {

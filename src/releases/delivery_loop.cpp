@@ -98,6 +98,7 @@ Result<bool> DeliveryLoop::advance_deliveries(TimePoint now) {
   RETURN_IF_ERROR(advance_retries(now));
   ASSIGN_OR_RETURN(const auto releases, read_page(cursor_));
   RETURN_IF_ERROR(deliver_batch(releases, /*are_queued=*/false));
+  if (!cursor_.feed) return true;
   RETURN_IF_ERROR(save_cursor(cursor_));
   // Until the cursor has passed a release, its entry may be its only record.
   if (!finished_keys_.empty()) {
@@ -174,6 +175,14 @@ Result<> DeliveryLoop::deliver_batch(const std::vector<LedgerRecord>& releases, 
 
 Result<> DeliveryLoop::update_queue(const std::vector<LedgerRecord>& releases, const BatchResults& results,
                                     bool are_queued) {
+  if (!are_queued && !results.get_first_failure()) {
+    // Another process may have delivered and removed these files.
+    ASSIGN_OR_RETURN(const auto text, context_.records.read_record(cursor_.key));
+    if (text != cursor_.saved_text) {
+      cursor_.feed.reset();
+      return {};
+    }
+  }
   std::vector<StoreRecord> failed_entries;
   for (std::size_t index = 0; index < releases.size(); ++index) {
     const std::string& file_id = releases[index].key.file.file_id;
@@ -243,11 +252,13 @@ Result<> DeliveryLoop::check_product(const LedgerRecord& record) {
 }
 
 Result<> DeliveryLoop::remove_content(const LedgerRecord& record) {
-  // A delivery without a destination has only announced the store's own file.
-  ASSIGN_OR_RETURN(const auto location,
-                   context_.records.read_record(context_.get_key(record.key.file.file_id, "finished")));
-  if (!location || location == context_.store.get_location(record)) return {};
-  return context_.store.remove_release(record);
+  // After a restore, the log can list a release whose file ID now has other content.
+  ASSIGN_OR_RETURN(const auto current_record, context_.store.read_record(record.key.file));
+  if (!current_record || !current_record->release ||
+      current_record->release->release_time != record.release->release_time)
+    return {};
+  ASSIGN_OR_RETURN(const bool is_copied, delivery_.is_copied(*current_record));
+  return is_copied ? context_.store.remove_release(*current_record) : Result<>();
 }
 
 Result<> DeliveryLoop::purge_release(const LedgerRecord& record) {

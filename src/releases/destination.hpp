@@ -20,7 +20,7 @@ class Destination {
   [[nodiscard]] virtual std::string get_location() const = 0;
   /// Returns whether `path` is unusable: it exists, lies below a file, has files below it, or is too long.
   virtual Result<bool> has_path(const std::string& path) = 0;
-  /// Returns whether `path` is a file with the content of `release`.
+  /// Returns whether `path` is a file with the content of `release`, and makes such a file durable.
   virtual Result<bool> has_content(const std::string& path, const ReleaseInfo& release) = 0;
   /// Returns the handle of a new, empty copy. Any process can use a handle.
   virtual Result<std::string> start_copy(const std::string& path) = 0;
@@ -29,6 +29,7 @@ class Destination {
   /// Durably stores and verifies `content`. Returns the handle for publish_copy(), with the same first line.
   virtual Result<std::string> stage_copy(const std::string& path, const std::string& handle, File& content,
                                          const ReleaseInfo& release) = 0;
+  /// A Published copy is durable.
   virtual Result<CopyOutcome> publish_copy(const std::string& path, const std::string& handle) = 0;
   /// Succeeds if the copy is not staged.
   virtual Result<> discard_copy(const std::string& path, const std::string& handle) = 0;
@@ -41,8 +42,11 @@ inline Result<bool> matches_release(const Result<std::unique_ptr<File>>& file, c
   return result.has_value();
 }
 
+/// Runs before each use of a directory, with its canonical path.
+using DirectoryCheck = std::function<Result<>(const std::string& directory)>;
+
 /// Neither performs I/O on the destination.
-std::unique_ptr<Destination> make_directory_destination(const std::string& directory);
+std::unique_ptr<Destination> make_directory_destination(const std::string& directory, DirectoryCheck check_directory);
 Result<std::unique_ptr<Destination>> make_s3_destination(const std::string& url,
                                                          const std::optional<std::string>& aws_profile);
 

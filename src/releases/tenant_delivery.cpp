@@ -9,17 +9,44 @@
 #include "releases/release_selection.hpp"
 
 namespace crossflow {
+namespace {
 
 using Json = nlohmann::json;
 
+/// In a .finished record, this and the content's hash follow the location of a copy.
+constexpr std::string_view kCopiedHashPrefix = "\ncopied sha256 ";
+
+std::optional<std::string> find_copied_hash(const std::string& finished_text) {
+  const std::size_t offset = finished_text.rfind(kCopiedHashPrefix);
+  if (offset == std::string::npos) return std::nullopt;
+  return finished_text.substr(offset + kCopiedHashPrefix.size());
+}
+
+bool is_same_copy(std::string_view handle, std::string_view other_handle) {
+  return take_field(handle, '\n') == take_field(other_handle, '\n');
+}
+
+/// The last path is short, needs no directory, and belongs to no other release.
+std::array<std::string, 3> list_candidate_paths(const LedgerRecord& record) {
+  const std::string& file_id = record.key.file.file_id;
+  std::string path = record.release->name;
+  if (const auto product = find_product(*record.release)) path.insert(0, product->id + "/");
+  return {path, fmt::format("by-id/{}/{}", file_id, path),
+          fmt::format("{}.{}", file_id, to_hex(record.key.manifest_hash))};
+}
+
+}  // namespace
+
 std::string encode_copy_record(const CopyRecord& record) {
-  return dump_json(Json{{"destination", record.destination}, {"path", record.path}, {"handle", record.handle}}) + "\n";
+  Json json{{"destination", record.destination}, {"path", record.path}, {"handle", record.handle}};
+  if (!record.sha256.empty()) json["sha256"] = record.sha256;
+  return dump_json(json) + "\n";
 }
 
 Result<CopyRecord> parse_copy_record(std::string_view text) {
   try {
     const Json json = Json::parse(text);
-    CopyRecord record{json.at("destination"), json.at("path"), json.at("handle")};
+    CopyRecord record{json.at("destination"), json.at("path"), json.at("handle"), json.value("sha256", "")};
     if (!record.path.starts_with('/') && ("/" + record.path + "/").find("/../") == std::string::npos) return record;
     return make_error(ErrorCode::Corrupt, "the path {:?} of a copy record leaves its destination", record.path);
   } catch (const Json::exception& exception) {
@@ -28,17 +55,24 @@ Result<CopyRecord> parse_copy_record(std::string_view text) {
 }
 
 Result<std::optional<std::string>> TenantDelivery::deliver_release(const LedgerRecord& record) {
+  auto location = try_delivery(record);
+  return !location && location.error().code == ErrorCode::AlreadyExists ? try_delivery(record) : location;
+}
+
+Result<std::optional<std::string>> TenantDelivery::try_delivery(const LedgerRecord& record) {
   const std::string& file_id = record.key.file.file_id;
-  ASSIGN_OR_RETURN(const bool is_finished, records_.has_entry(context_.get_key(file_id, "finished")));
-  if (is_finished) return std::nullopt;
+  const std::string sha256 = to_hex(record.release->sha256);
+  ASSIGN_OR_RETURN(const auto finished_text, records_.read_record(context_.get_key(file_id, "finished")));
+  if (finished_text)
+    return find_copied_hash(*finished_text).value_or(sha256) == sha256 ? std::nullopt : reset_stale_records(record);
   // Releases of format 1 enter the log long after their tenant may have taken them.
   if (store_format_1::has_started_attempt(record.attempt_id)) {
     const auto content = context_.store.open_release(record);
     if (!content && content.error().code == ErrorCode::NotFound) return std::nullopt;
   }
-  Result<std::string> location = destination_ != nullptr ? copy_release(record) : context_.store.get_location(record);
-  if (!location && location.error().code == ErrorCode::AlreadyExists) location = copy_release(record);
-  RETURN_IF_ERROR(location);
+  ASSIGN_OR_RETURN(std::optional<std::string> location,
+                   destination_ != nullptr ? copy_release(record) : std::optional(context_.store.get_location(record)));
+  if (!location) return std::nullopt;
   if (context_.send_event) {
     ASSIGN_OR_RETURN(const auto repetitions, records_.read_record(context_.get_key(file_id, "repetitions")));
     RETURN_IF_ERROR(context_.commit_records());  // The event lets the tenant take the file.
@@ -49,56 +83,126 @@ Result<std::optional<std::string>> TenantDelivery::deliver_release(const LedgerR
     RETURN_IF_ERROR(records_.replace_record(context_.get_key(product->id, "members/" + file_id), "\n"));
     RETURN_IF_ERROR(records_.sync_records(get_parent_path(context_.get_key(product->id, "members"))));
   }
-  RETURN_IF_ERROR(records_.replace_record(context_.get_key(file_id, "finished"), *location));
-  return *location;
+  const std::string text =
+      destination_ != nullptr ? fmt::format("{}{}{}", *location, kCopiedHashPrefix, sha256) : *location;
+  RETURN_IF_ERROR(records_.replace_record(context_.get_key(file_id, "finished"), text));
+  return location;
 }
 
-Result<std::string> TenantDelivery::copy_release(const LedgerRecord& record) {
+Result<std::optional<std::string>> TenantDelivery::reset_stale_records(const LedgerRecord& record) {
+  ASSIGN_OR_RETURN(const LedgerRecord current_record, read_published_record(context_.store, record.key.file));
+  // The log can list a release that the ledger has lost. Its successor has its own entry.
+  if (current_record.release->sha256 != record.release->sha256) return std::nullopt;
+  RETURN_IF_ERROR(prepare_repetition(record.key.file.file_id));
+  return make_error(ErrorCode::AlreadyExists, "the file ID was delivered with other content before");
+}
+
+Result<bool> TenantDelivery::is_copied(const LedgerRecord& record) {
+  ASSIGN_OR_RETURN(const auto text, records_.read_record(context_.get_key(record.key.file.file_id, "finished")));
+  if (!text) return false;
+  if (const auto sha256 = find_copied_hash(*text)) return *sha256 == to_hex(record.release->sha256);
+  // Earlier versions recorded only a location, as an announcement of the store's own file does under any store path.
+  if (*text == context_.store.get_location(record)) return false;
+  for (const std::string& path : list_candidate_paths(record)) {
+    if (text->ends_with("/" + path) && !text->ends_with("/" + record.path)) return true;
+    if (destination_ != nullptr && *text == destination_->get_location() + "/" + path)
+      return destination_->has_content(path, *record.release);
+  }
+  return false;
+}
+
+Result<std::optional<std::string>> TenantDelivery::copy_release(const LedgerRecord& record) {
   const std::string& file_id = record.key.file.file_id;
-  ASSIGN_OR_RETURN(auto published_location, records_.read_record(context_.get_key(file_id, "published")));
   const std::string key = context_.get_key(file_id, "copy");
-  if (published_location) return std::move(*published_location);
+  ASSIGN_OR_RETURN(auto published_location, records_.read_record(context_.get_key(file_id, "published")));
   ASSIGN_OR_RETURN(auto text, records_.read_record(key));
+  if (const auto copy = text ? parse_copy_record(*text) : CopyRecord();
+      copy && !copy->sha256.empty() && copy->sha256 != to_hex(record.release->sha256))
+    return reset_stale_records(record);
+  if (published_location) return published_location;
   PathReservation path;
   if (!text) {
     ASSIGN_OR_RETURN(path, select_path(record));
-    ASSIGN_OR_RETURN(text, stage_copy(record, *path));
-    ASSIGN_OR_RETURN(text, records_.register_record(key, *text));
+    ASSIGN_OR_RETURN(text, register_copy(record, *path));
   }
-  // Another process may have finished the delivery, and removed its copy record, since the caller's check.
-  ASSIGN_OR_RETURN(auto finished_location, records_.read_record(context_.get_key(file_id, "finished")));
+  // Another process may have finished the delivery, and removed its copy record, since the caller's check. It removes
+  // the last record only after the content.
+  ASSIGN_OR_RETURN(const bool is_finished, records_.has_entry(context_.get_key(file_id, "finished")));
+  const Result<> content = path && !is_finished ? context_.store.open_release(record).map([](auto&&) {}) : Result<>();
+  RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, content));
   RETURN_IF_ERROR(context_.commit_records());
-  if (finished_location) {
-    RETURN_IF_ERROR(discard_copies(file_id, "staging"));
-    return std::move(*finished_location);
+  if (is_finished || !content) {
+    for (const char* kind : {"staging", "copy"}) RETURN_IF_ERROR(discard_copies(file_id, kind));
+    RETURN_IF_ERROR(content);
+    return std::nullopt;
   }
   ASSIGN_OR_RETURN(const CopyRecord copy, parse_copy_record(*text));
   RETURN_IF_ERROR(discard_copies(file_id, "staging", copy.handle));
 
-  std::string location = copy.destination + "/" + copy.path;
+  ASSIGN_OR_RETURN(const bool is_published, publish_copy(record, copy));
+  if (is_published) return copy.get_location();
+  RETURN_IF_ERROR(records_.replace_record(context_.get_key(file_id, "staging"), *text));
+  RETURN_IF_ERROR(records_.remove_record(key));
+  RETURN_IF_ERROR(context_.commit_records());
+  RETURN_IF_ERROR(discard_copies(file_id, "staging"));
+  return make_error(ErrorCode::AlreadyExists, "another writer has interfered with {}", copy.get_location());
+}
+
+Result<bool> TenantDelivery::publish_copy(const LedgerRecord& record, const CopyRecord& copy) {
+  const std::string& file_id = record.key.file.file_id;
+  const std::shared_lock publication_lock(publication_mutex_);
+  if (is_stopping_) return make_error(ErrorCode::Unavailable, "the process is stopping");
   const auto make_unknown_error = [&] {
     return make_error(ErrorCode::Conflict, "cannot tell whether the tenant has had {}; copy it again with --again",
-                      location);
+                      copy.get_location());
   };
   if (copy.destination != destination_->get_location()) return make_unknown_error();
-  ASSIGN_OR_RETURN(const CopyOutcome outcome, destination_->publish_copy(copy.path, copy.handle));
+  std::unique_lock lock(mutex_);
+  const bool is_published = unrecorded_publications_.contains(file_id) && unrecorded_publications_.at(file_id) == copy;
+  lock.unlock();
+  ASSIGN_OR_RETURN(const CopyOutcome outcome,
+                   is_published ? CopyOutcome::Published : destination_->publish_copy(copy.path, copy.handle));
   if (outcome != CopyOutcome::Published) {
     ASSIGN_OR_RETURN(const bool is_visible, destination_->has_content(copy.path, *record.release));
     if (!is_visible && outcome == CopyOutcome::Absent) return make_unknown_error();
-    if (!is_visible) {
-      RETURN_IF_ERROR(records_.replace_record(context_.get_key(file_id, "staging"), *text));
-      RETURN_IF_ERROR(records_.remove_record(key));
-      RETURN_IF_ERROR(context_.commit_records());
-      RETURN_IF_ERROR(discard_copies(file_id, "staging"));
-      return make_error(ErrorCode::AlreadyExists, "another writer has interfered with {}", location);
-    }
+    if (!is_visible) return false;
     RETURN_IF_ERROR(destination_->discard_copy(copy.path, copy.handle));
   }
-  RETURN_IF_ERROR(records_.replace_record(context_.get_key(file_id, "published"), location));
-  return location;
+  RETURN_IF_ERROR(record_publication(file_id, copy));
+  return true;
 }
 
-Result<std::string> TenantDelivery::stage_copy(const LedgerRecord& record, const std::string& path) {
+Result<> TenantDelivery::record_publication(const std::string& file_id, const CopyRecord& copy) {
+  Result<> result = records_.replace_record(context_.get_key(file_id, "published"), copy.get_location())
+                        .and_then(context_.check_store);
+  const std::lock_guard lock(mutex_);
+  if (result) {
+    unrecorded_publications_.erase(file_id);
+  } else {
+    unrecorded_publications_[file_id] = copy;
+  }
+  return result;
+}
+
+Result<> TenantDelivery::stop_publications() {
+  is_stopping_ = true;
+  const std::lock_guard publication_lock(publication_mutex_);
+  for (const auto& [file_id, copy] : std::map(unrecorded_publications_))
+    RETURN_IF_ERROR(record_publication(file_id, copy));
+  return {};
+}
+
+Result<std::string> TenantDelivery::register_copy(const LedgerRecord& record, const std::string& path) {
+  ASSIGN_OR_RETURN(const CopyRecord copy, stage_copy(record, path));
+  const std::string key = context_.get_key(record.key.file.file_id, "copy");
+  ASSIGN_OR_RETURN(std::string text, records_.register_record(key, encode_copy_record(copy)));
+  ASSIGN_OR_RETURN(const CopyRecord selected_copy, parse_copy_record(text));
+  // Another process may have overwritten the staging record that lists this copy.
+  if (!is_same_copy(selected_copy.handle, copy.handle)) RETURN_IF_ERROR(destination_->discard_copy(path, copy.handle));
+  return text;
+}
+
+Result<CopyRecord> TenantDelivery::stage_copy(const LedgerRecord& record, const std::string& path) {
   const std::string& file_id = record.key.file.file_id;
   ASSIGN_OR_RETURN(const auto content, context_.store.open_release(record));
   ASSIGN_OR_RETURN(std::vector<CopyRecord> copies, read_copies(file_id, "staging"));
@@ -112,15 +216,19 @@ Result<std::string> TenantDelivery::stage_copy(const LedgerRecord& record, const
     if (!result) std::ignore = destination_->discard_copy(path, handle);
     RETURN_IF_ERROR(result);
   }
-  Result<std::string> handle = destination_->stage_copy(path, copies.back().handle, *content, *record.release);
-  if (handle) return encode_copy_record({destination_->get_location(), path, *handle});
+  const Result<std::string> handle = destination_->stage_copy(path, copies.back().handle, *content, *record.release);
+  if (handle) return CopyRecord{destination_->get_location(), path, *handle, to_hex(record.release->sha256)};
   const ErrorCode code = handle.error().code;
   const bool is_resumable =
       destination_->can_resume() && (code == ErrorCode::Unavailable || code == ErrorCode::Unauthenticated);
-  // Another process may have selected one of the copies.
-  if (!is_resumable && records_.has_entry(context_.get_key(file_id, "copy")) == false)
-    std::ignore = discard_copies(file_id, "staging");
-  return handle;
+  if (!destination_->can_resume()) std::ignore = destination_->discard_copy(path, copies.back().handle);
+  // Another process may have selected one of the copies, and discarded this one.
+  for (const char* kind : {"copy", "finished"}) {
+    ASSIGN_OR_RETURN(const bool exists, records_.has_entry(context_.get_key(file_id, kind)));
+    if (exists) return make_error(ErrorCode::AlreadyExists, "another process has copied the file");
+  }
+  if (!is_resumable) std::ignore = discard_copies(file_id, "staging");
+  return tl::make_unexpected(handle.error());
 }
 
 Result<std::vector<CopyRecord>> TenantDelivery::read_copies(const std::string& file_id, std::string_view kind) {
@@ -137,8 +245,7 @@ Result<> TenantDelivery::discard_copies(const std::string& file_id, std::string_
                                         const std::string& kept_handle) {
   ASSIGN_OR_RETURN(const auto copies, read_copies(file_id, kind));
   for (const CopyRecord& copy : copies) {
-    if (kept_handle.substr(0, kept_handle.find('\n')) != copy.handle.substr(0, copy.handle.find('\n')))
-      RETURN_IF_ERROR(destination_->discard_copy(copy.path, copy.handle));
+    if (!is_same_copy(kept_handle, copy.handle)) RETURN_IF_ERROR(destination_->discard_copy(copy.path, copy.handle));
   }
   return records_.remove_record(context_.get_key(file_id, kind));
 }
@@ -156,27 +263,24 @@ TenantDelivery::PathReservation TenantDelivery::reserve_path(const std::string& 
 }
 
 Result<TenantDelivery::PathReservation> TenantDelivery::select_path(const LedgerRecord& record) {
-  const std::string& file_id = record.key.file.file_id;
-  std::string path = record.release->name;
-  if (const auto product = find_product(*record.release)) path.insert(0, product->id + "/");
-  // The last candidate is short, needs no directory, and belongs to no other release.
-  const std::string last_path = fmt::format("{}.{}", file_id, to_hex(record.key.manifest_hash));
-  for (const std::string& candidate : {path, fmt::format("by-id/{}/{}", file_id, path), last_path}) {
+  const auto candidates = list_candidate_paths(record);
+  for (const std::string& candidate : candidates) {
     PathReservation reservation = reserve_path(candidate);
     ASSIGN_OR_RETURN(const bool is_occupied, reservation ? destination_->has_path(candidate) : true);
     if (!is_occupied) return reservation;
   }
-  return make_error(ErrorCode::Conflict, "{0}/{1} and {0}/{2} both exist", destination_->get_location(), path,
-                    last_path);
+  return make_error(ErrorCode::Conflict, "{0}/{1} and {0}/{2} both exist", destination_->get_location(),
+                    candidates.front(), candidates.back());
 }
 
 Result<> TenantDelivery::prepare_repetition(const std::string& file_id) {
   const std::string key = context_.get_key(file_id, "repetitions");
   ASSIGN_OR_RETURN(const auto repetitions, records_.read_record(key));
   RETURN_IF_ERROR(records_.replace_record(key, repetitions.value_or("") + "/again"));
+  // Only the copy record tells which content was published, so it is removed later.
+  RETURN_IF_ERROR(records_.remove_record(context_.get_key(file_id, "published")));
   RETURN_IF_ERROR(discard_copies(file_id, "copy"));
-  const std::string keys[] = {context_.get_key(file_id, "published"), context_.get_key(file_id, "finished")};
-  return records_.remove_records(keys);
+  return records_.remove_record(context_.get_key(file_id, "finished"));
 }
 
 Result<> TenantDelivery::remove_step_records(std::span<const std::string> file_ids) {

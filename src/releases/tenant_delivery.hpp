@@ -2,6 +2,9 @@
 // FILE_ID.staging, .copy, .published and .finished, in that order. Only the last one outlasts the delivery.
 #pragma once
 
+#include <atomic>
+#include <shared_mutex>
+
 #include "releases/destination.hpp"
 #include "storage/store/store_backend.hpp"
 
@@ -12,7 +15,9 @@ struct CopyRecord {
   std::string destination;
   std::string path;
   std::string handle;
+  std::string sha256;  ///< Of the content, in hexadecimal. Empty in the records of earlier versions.
 
+  [[nodiscard]] std::string get_location() const { return destination + "/" + path; }
   bool operator==(const CopyRecord&) const = default;
 };
 
@@ -54,15 +59,27 @@ class TenantDelivery {
   Result<> remove_step_records(std::span<const std::string> file_ids);
   /// Removes the records of a finished delivery. One stays while the store has the content, which it could copy again.
   Result<> expire_records(const LedgerRecord& record);
+  /// Returns whether the records prove that a destination has had a durable copy of the content of `record`.
+  Result<bool> is_copied(const LedgerRecord& record);
+  /// Waits for the running publications, and lets no other start. Succeeds once the store has recorded them all.
+  Result<> stop_publications();
 
  private:
   /// Keeps concurrent files from a path, and from the paths above and below it.
   using PathReservation = std::shared_ptr<const std::string>;
 
-  /// Returns the location of the copy. Fails with AlreadyExists if another call should stage a new copy.
-  Result<std::string> copy_release(const LedgerRecord& record);
-  /// Returns the text of the copy record.
-  Result<std::string> stage_copy(const LedgerRecord& record, const std::string& path);
+  /// As deliver_release(), but fails with AlreadyExists if another try should follow at once.
+  Result<std::optional<std::string>> try_delivery(const LedgerRecord& record);
+  /// Handles records that name other content than `record`, as after a restore of one of several stores.
+  Result<std::optional<std::string>> reset_stale_records(const LedgerRecord& record);
+  /// Returns the location of the copy, or nullopt if nothing remains to be done. Fails as try_delivery().
+  Result<std::optional<std::string>> copy_release(const LedgerRecord& record);
+  /// Stages a copy, and returns the text of the copy record that has won.
+  Result<std::string> register_copy(const LedgerRecord& record, const std::string& path);
+  Result<CopyRecord> stage_copy(const LedgerRecord& record, const std::string& path);
+  /// Returns true once the publication is recorded, and false if the destination refuses the copy.
+  Result<bool> publish_copy(const LedgerRecord& record, const CopyRecord& copy);
+  Result<> record_publication(const std::string& file_id, const CopyRecord& copy);
   /// Returns the copies in the destination that the record `kind` lists.
   Result<std::vector<CopyRecord>> read_copies(const std::string& file_id, std::string_view kind);
   /// Discards those copies but for `kept_handle`, and then the record.
@@ -76,6 +93,9 @@ class TenantDelivery {
   Destination* const destination_;
   std::mutex mutex_;
   std::vector<std::weak_ptr<const std::string>> reservations_;
+  std::map<std::string, CopyRecord> unrecorded_publications_;  // By file ID.
+  std::shared_mutex publication_mutex_;                        // Each running publication shares it.
+  std::atomic<bool> is_stopping_ = false;
 };
 
 }  // namespace crossflow

@@ -138,7 +138,7 @@ def test_damaged_or_possibly_delivered_file_is_reported_and_not_copied(site):
     records = sorted(site.directory.glob("store/.crossflow/deliveries/*/*"))
     assert [path.name for path in records] == ["kept.finished", "taken.finished"]
     for path in records:
-        destination, _, name = path.read_text().rpartition("/")
+        destination, _, name = path.read_text().splitlines()[0].rpartition("/")
         path.with_suffix(".copy").write_text(json.dumps({"destination": destination, "path": name, "handle": 16 * "0"}))
         path.unlink()
     (site.inbox / "taken").unlink()

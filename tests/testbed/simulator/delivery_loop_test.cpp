@@ -138,5 +138,39 @@ TEST_F(DeliveryLoopTest, PausedProcessDoesNotRepeatADeliveryThatAnotherHasFinish
   EXPECT_THAT(list_records(), ElementsAre("scene.finished"));
 }
 
+TEST_F(DeliveryLoopTest, PausedProcessDoesNotRepeatADeliveryThatAnotherHasPurged) {
+  int call_count = 0;
+  SimulatedTenant tenant(result_, [&] {
+    if (++call_count == 2) {  // The content is open.
+      DeliveryLoop other_loop = make_loop(tenant, /*content_retention=*/1h);
+      run_loop(other_loop, 0min, 200h);
+      EXPECT_THAT(list_records(), IsEmpty());
+    }
+    return Result<>();
+  });
+  DeliveryLoop loop = make_loop(tenant);
+  run_loop(loop, 0min, 0h);
+  tenant.finish_checks();
+  EXPECT_TRUE(result_.violations.empty()) << result_.violations.front().message;
+  EXPECT_EQ(records_->has_entry("delivery-retries/imaging/scene"), false);
+}
+
+TEST_F(DeliveryLoopTest, ProcessThatLosesTheCopyRecordDiscardsItsOwnCopy) {
+  int call_count = 0;
+  SimulatedTenant tenant(result_, [&] {
+    // The other process removes the staging record, but does not see this copy.
+    if (++call_count == 3) {
+      require_value(records_->remove_record("deliveries/imaging/scene.staging"));
+      DeliveryLoop other_loop = make_loop(tenant);
+      run_loop(other_loop, 0min, 0h);
+    }
+    return Result<>();
+  });
+  DeliveryLoop loop = make_loop(tenant);
+  run_loop(loop, 0min, 0h);
+  tenant.finish_checks();
+  EXPECT_TRUE(result_.violations.empty()) << result_.violations.front().message;
+}
+
 }  // namespace
 }  // namespace crossflow
