@@ -121,6 +121,16 @@ def test_file_is_sent_although_the_event_of_its_rename_was_dropped(fleet):
     assert list_sizes(source, directory) == [10]
 
 
+def test_rename_does_not_cover_a_later_file_of_that_name(fleet):
+    source, directory = start_watch(fleet)
+    with pause_node(source):
+        write_and_rename(directory / "scene", bytes(10))
+        (directory / "scene").unlink()
+        (directory / "scene").touch()
+    assert list_sizes(source, directory) == []
+    wait_for_entries(source, "waiting", ["scene"])
+
+
 def test_rename_does_not_shorten_the_settle_time(fleet):
     source, directory = add_watching_source(fleet)
     source.settings["watch"][0]["settle_s"] = 4

@@ -20,6 +20,7 @@ constexpr std::size_t kMaxRenameSources = 256;
 TreeObserver::Change get_change(std::uint32_t mask) {
   using enum TreeObserver::Change;
   if ((mask & (IN_DELETE | IN_MOVED_FROM)) != 0) return Removed;
+  if ((mask & IN_CREATE) != 0) return Created;
   if ((mask & IN_CLOSE_WRITE) != 0) return Closed;
   return (mask & IN_MODIFY) != 0 ? Written : Touched;
 }

@@ -15,8 +15,9 @@ namespace crossflow {
 class TreeObserver {
  public:
   enum class Change : std::uint8_t {
-    Found,    ///< By a scan.
-    Touched,  ///< Created, or its attributes were changed.
+    Found,  ///< By a scan.
+    Created,
+    Touched,  ///< Its attributes were changed.
     Written,
     Closed,  ///< By a writer.
     Removed

@@ -61,7 +61,10 @@ class WatchSession final : private TreeObserver {
     const int descriptor = monitor_.get_descriptor();
     for (TimePoint scan_time; !stop_token.stop_requested() && monitor_.has_root_at(configured_path);) {
       tasks_.run_tasks(TimePoint::clock::now());
-      for (const std::string& name : status_.take_declared_names()) declare_finished(name);
+      for (const auto& [name, fingerprint] : status_.take_declared_files()) {
+        const std::optional<struct stat> status = read_entry_status(settings_, name);
+        if (status && compute_fingerprint(name, *status) == fingerprint) declare_finished(name);
+      }
       // An entry is checked only after all events up to the end of its settle time have been read.
       const TimePoint read_time = TimePoint::clock::now();
       const bool can_add_skipped_files = has_skipped_files_ && pending_.size() < kMaxPendingFiles / 2;
@@ -151,6 +154,7 @@ class WatchSession final : private TreeObserver {
     const TimePoint now = TimePoint::clock::now();
     // A write costs no system call here. The next close or check finds the new fingerprint.
     if (change == Change::Written) return record_write(state, now);
+    if (change == Change::Created) state.is_renamed = state.is_declared = false;
     if (change == Change::Closed) {
       state.unclosed_write_time.reset();
       if (state.fingerprint) declarations_.erase_fingerprint(*state.fingerprint);

@@ -65,18 +65,21 @@ std::size_t WatchStatus::declare_finished(const std::string& path,
   for (const EntryState state : {EntryState::Waiting, EntryState::Undeclared})
     std::ranges::copy(std::views::keys(reasons_[to_index(state)]), std::back_inserter(names));
   lock.unlock();
-  std::erase_if(names, [&](const std::string& name) {
+  std::map<std::string, Digest> files;
+  for (const std::string& name : names) {
     const std::string file_path = directory_ + '/' + name;
-    return !(file_path + '/').starts_with(prefix) || !is_selected(file_path);
-  });
+    struct stat status{};
+    if ((file_path + '/').starts_with(prefix) && lstat(file_path.c_str(), &status) == 0 && is_selected(file_path))
+      files.emplace(name, compute_fingerprint(name, status));
+  }
   lock.lock();
-  declared_names_.insert(names.begin(), names.end());
-  return names.size();
+  for (const auto& [name, fingerprint] : files) declared_files_[name] = fingerprint;
+  return files.size();
 }
 
-std::set<std::string> WatchStatus::take_declared_names() {
+std::map<std::string, Digest> WatchStatus::take_declared_files() {
   const std::scoped_lock lock(mutex_);
-  return std::exchange(declared_names_, {});
+  return std::exchange(declared_files_, {});
 }
 
 WatchReport WatchStatus::get_report() const {

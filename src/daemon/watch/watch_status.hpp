@@ -6,9 +6,9 @@
 #include <functional>
 #include <map>
 #include <mutex>
-#include <set>
 
 #include "api/watch_report.hpp"
+#include "daemon/watch/file_ids.hpp"
 
 namespace crossflow {
 
@@ -41,7 +41,8 @@ class WatchStatus {
   /// Records an operator's statement that the waiting files at or below `path` are finished, if `is_selected` accepts
   /// their paths. Returns their number.
   std::size_t declare_finished(const std::string& path, const std::function<bool(const std::string&)>& is_selected);
-  [[nodiscard]] std::set<std::string> take_declared_names();
+  /// Returns the name of each declared file, and its fingerprint from before the selection.
+  [[nodiscard]] std::map<std::string, Digest> take_declared_files();
 
   std::atomic<std::uint64_t> accepted_count = 0;
   std::atomic<std::uint64_t> rejection_count = 0;
@@ -54,7 +55,7 @@ class WatchStatus {
   const std::string tenant_;
   mutable std::mutex mutex_;
   std::array<Reasons, 4> reasons_;  // By state and name.
-  std::set<std::string> declared_names_;
+  std::map<std::string, Digest> declared_files_;
 };
 
 }  // namespace crossflow
