@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <optional>
 #include <set>
 #include <string>
 
@@ -15,6 +16,7 @@ struct ApiCaller {
   std::set<std::string> group_names;
   bool has_node_privileges =
       false;  ///< It is root or the node's user, so the node can do nothing for it that it cannot.
+  std::optional<uid_t> user_id;  ///< nullopt for a peer that the kernel has not identified, as over TCP.
 
   /// Fails with Unauthenticated unless the caller may act for `tenant`.
   [[nodiscard]] Result<> authorize_tenant(std::string_view tenant) const;

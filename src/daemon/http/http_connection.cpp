@@ -22,6 +22,10 @@ constexpr std::size_t kReadBufferBytes = 64 << 10;
 /// An unread body up to this size is discarded, which keeps the connection usable.
 constexpr std::uint64_t kMaxDiscardedBodyBytes = 1 << 20;
 constexpr Duration kLingerTimeout = 2s;
+constexpr Duration kLargeResponseTimeout = 10s;
+constexpr Duration kLargeResponsePollInterval = 10ms;
+/// A local client is assumed to read its file at least this fast.
+constexpr std::uint64_t kMinClientReadBytesPerSecond = 1 << 20;
 
 /// Discards input for a while, because many clients read the response only after they have sent the whole body.
 void linger_before_close(SocketStream& stream) {
@@ -29,8 +33,44 @@ void linger_before_close(SocketStream& stream) {
   stream.set_timeout(kLingerTimeout);
   const TimePoint deadline = TimePoint::clock::now() + kLingerTimeout;
   Bytes discarded(kReadBufferBytes);
-  beast::error_code error;
-  while (!error && TimePoint::clock::now() < deadline) stream.read_some({discarded.data(), discarded.size()}, error);
+  // Unlike SocketStream, recv() accepts no descriptor, whose close() could wait for the client's FUSE file system.
+  for (ssize_t count = 1; count > 0 && TimePoint::clock::now() < deadline;)
+    count = TEMP_FAILURE_RETRY(recv(stream.get_descriptor(), discarded.data(), discarded.size(), 0));
+}
+
+/// Returns how long a body may pause; zero is unlimited. A local client cannot vanish without closing its connection.
+/// It may wait for a producer, or read its file a second time before it sends the last bytes.
+Duration get_body_timeout(const HttpRequest& request, Duration idle_timeout) {
+  if (!request.caller.user_id) return idle_timeout;
+  if (request.is_chunked) return 0s;
+  const std::uint64_t read_seconds = request.body_bytes.value_or(0) / kMinClientReadBytesPerSecond;
+  return idle_timeout + std::chrono::seconds(std::min<std::uint64_t>(read_seconds, 24h / 1s));
+}
+
+Result<> acquire_large_response(std::counting_semaphore<>& large_responses, int descriptor) {
+  const TimePoint deadline = TimePoint::clock::now() + kLargeResponseTimeout;
+  while (!large_responses.try_acquire_for(kLargeResponsePollInterval)) {
+    if (has_peer_closed(descriptor) || TimePoint::clock::now() > deadline)
+      return make_error(ErrorCode::Unavailable, "this user has not read {} large responses", kMaxLargeResponses);
+  }
+  return {};
+}
+
+/// Handlers take a body for the whole of its contents, unencoded.
+Result<> check_body_format(const HttpRequest& request) {
+  const auto refuse_header = [&](const char* name) {
+    return make_error(ErrorCode::InvalidArgument, "{} is {:?}, but a request's body must be the whole contents, unencoded",
+                      name, request.get_header(name));
+  };
+  for (const auto& [name, allowed] :
+       {std::pair("Content-Range", ""), {"Content-Encoding", "identity"}, {"Transfer-Encoding", "chunked"}}) {
+    if (const std::string value = request.get_header(name); !value.empty() && !beast::iequals(value, allowed))
+      return refuse_header(name);
+  }
+  constexpr std::string_view kFormType = "multipart/form-data";
+  if (beast::iequals(request.get_header("Content-Type").substr(0, kFormType.size()), std::string(kFormType)))
+    return refuse_header("Content-Type");
+  return {};
 }
 
 /// Parses one request.
@@ -42,8 +82,7 @@ class RequestReader final : public ContentReader {
   }
 
   beast::error_code read_header() {
-    beast::error_code error;
-    http::read_header(stream_, buffer_, parser_, error);
+    const beast::error_code error = parse_header();
     awaits_continue_ = !error && beast::iequals(parser_.get()[http::field::expect], "100-continue");
     return error;
   }
@@ -90,6 +129,21 @@ class RequestReader final : public ContentReader {
   [[nodiscard]] bool has_input() const { return parser_.got_some(); }
 
  private:
+  /// The parser's own limit does not count the fields that it has already consumed.
+  beast::error_code parse_header() {
+    for (std::size_t header_bytes = 0;;) {
+      beast::error_code error = http::error::need_more;
+      const std::size_t parsed_bytes = buffer_.size() > 0 ? parser_.put(buffer_.data(), error) : 0;
+      buffer_.consume(parsed_bytes);
+      header_bytes += parsed_bytes;
+      if (header_bytes > kMaxHeaderBytes) return http::error::header_limit;
+      if (error != http::error::need_more) return error;
+      if (header_bytes + buffer_.size() > kMaxHeaderBytes) return http::error::header_limit;
+      buffer_.commit(stream_.read_some(buffer_.prepare(kReadBufferBytes - buffer_.size()), error));
+      if (error) return error;
+    }
+  }
+
   SocketStream& stream_;
   beast::flat_buffer& buffer_;
   http::request_parser<http::buffer_body> parser_;
@@ -118,7 +172,7 @@ HttpResponse make_header_error_response(const beast::error_code& error) {
 }  // namespace
 
 void serve_http_connection(int descriptor, const HttpRouter& router, const Result<ApiCaller>& caller,
-                           Duration timeout) {
+                           Duration timeout, std::counting_semaphore<>& large_responses) {
   SocketStream stream(descriptor);
   stream.set_timeout(timeout);
   if (!caller) {
@@ -139,7 +193,15 @@ void serve_http_connection(int descriptor, const HttpRouter& router, const Resul
     const FileDescriptor attached = stream.take_attached_descriptor();
     request.attached_descriptor = attached.get();
     request.is_abandoned = [descriptor] { return has_peer_closed(descriptor); };
-    const HttpResponse response = router.handle_request(request);
+    const auto release_reservation = [](std::counting_semaphore<>* semaphore) { semaphore->release(); };
+    std::unique_ptr<std::counting_semaphore<>, decltype(release_reservation)> reservation;
+    request.reserve_large_response = [&] {
+      return acquire_large_response(large_responses, descriptor).map([&] { reservation.reset(&large_responses); });
+    };
+    const Result<> body_format = check_body_format(request);
+    stream.set_timeout(get_body_timeout(request, timeout));
+    const HttpResponse response = body_format ? router.handle_request(request) : make_error_response(body_format.error());
+    stream.set_timeout(timeout);
     keep_alive = reader.finish_request();
     if (!stream.write_text(format_response(response, keep_alive, request.method != "HEAD"))) return;
   }

@@ -13,6 +13,8 @@
 
 namespace crossflow {
 
+inline constexpr std::ptrdiff_t kMaxLargeResponses = 4;
+
 struct HttpRequest {
   std::string method;
   std::string target;
@@ -23,6 +25,9 @@ struct HttpRequest {
   ApiCaller caller;
   /// Returns true once the client has closed the connection, so that a handler need not wait any longer.
   std::function<bool()> is_abandoned;
+  /// Call it once, before building a response that can have megabytes. It waits while the caller's user has
+  /// kMaxLargeResponses unread ones, and fails with Unavailable if that lasts.
+  std::function<Result<>()> reserve_large_response;
   int attached_descriptor = -1;  ///< Arrived with the header as SCM_RIGHTS. It is open until the handler returns.
 
   // The router sets these, without percent-encoding.

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "daemon/http/close_interruption.hpp"
 #include "daemon/http/http_connection.hpp"
 #include "daemon/runtime/log.hpp"
 #include "daemon/runtime/resource_limits.hpp"
@@ -18,6 +19,11 @@ namespace {
 constexpr std::size_t kMinUserConnections = 4;
 /// Bounds a user's threads, including those whose client has left and that have not noticed it yet.
 constexpr std::size_t kMaxThreadsPerConnection = 4;
+
+void refuse_connection(FileDescriptor descriptor, std::string reason) {
+  refuse_http_connection(descriptor.get(), std::move(reason));
+  close_without_lingering(std::move(descriptor));
+}
 
 }  // namespace
 
@@ -65,6 +71,7 @@ HttpServer::~HttpServer() {
   accept_thread_.request_stop();
   shutdown(listener_.get(), SHUT_RDWR);
   accept_thread_.join();
+  close_without_lingering(std::move(listener_));
 
   // A handler that has finished its work may still send its response, unless the client does not read it.
   std::unique_lock lock(mutex_);
@@ -72,7 +79,9 @@ HttpServer::~HttpServer() {
   for (const Connection& connection : connections_) shutdown(connection.descriptor.get(), SHUT_RD);
   has_finished_.wait_for(lock, 1s, is_idle);
   for (const Connection& connection : connections_) shutdown(connection.descriptor.get(), SHUT_RDWR);
-  has_finished_.wait(lock, is_idle);
+  while (!has_finished_.wait_for(lock, 100ms, is_idle)) {
+    for (Connection& connection : connections_) interrupt_close(connection.thread);
+  }
 }
 
 void HttpServer::accept_connections(const std::stop_token& stop_token) {
@@ -104,12 +113,16 @@ void HttpServer::start_connection(FileDescriptor descriptor) {
   const std::scoped_lock lock(mutex_);
   const uid_t user_id = get_peer_user_id(descriptor.get());
   if (const Result<> capacity = check_capacity(user_id); !capacity)
-    return refuse_http_connection(descriptor.get(), capacity.error().message);
-  const auto connection = connections_.insert(connections_.end(), {std::move(descriptor), user_id});
+    return refuse_connection(std::move(descriptor), capacity.error().message);
+  const auto sibling = std::ranges::find(connections_, user_id, &Connection::user_id);
+  const auto large_responses = sibling != connections_.end()
+                                   ? sibling->large_responses
+                                   : std::make_shared<std::counting_semaphore<>>(kMaxLargeResponses);
+  const auto connection = connections_.insert(connections_.end(), {std::move(descriptor), user_id, large_responses});
   try {
     connection->thread = std::jthread([this, connection] { serve_connection(connection); });
   } catch (const std::system_error& error) {
-    refuse_http_connection(connection->descriptor.get(),
+    refuse_connection(std::move(connection->descriptor),
                            fmt::format("the node cannot start a thread: {}", error.what()));
     connections_.erase(connection);
   }
@@ -119,10 +132,11 @@ void HttpServer::serve_connection(std::list<Connection>::iterator connection) {
   const int descriptor = connection->descriptor.get();
   serve_http_connection(descriptor, router_,
                         authenticator_ ? authenticator_(descriptor) : ApiCaller{.is_operator = true},
-                        limits_.idle_timeout);
+                        limits_.idle_timeout, *connection->large_responses);
   std::jthread previous_thread;  // Joined after the lock is released.
   const std::scoped_lock lock(mutex_);
   previous_thread = std::exchange(finished_thread_, std::move(connection->thread));
+  close_without_lingering(std::move(connection->descriptor));
   connections_.erase(connection);
   has_finished_.notify_all();
 }

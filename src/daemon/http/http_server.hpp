@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <list>
 #include <mutex>
+#include <semaphore>
 #include <thread>
 
 #include "base/posix.hpp"
@@ -34,6 +35,7 @@ class HttpServer {
   struct Connection {
     FileDescriptor descriptor;
     uid_t user_id;
+    std::shared_ptr<std::counting_semaphore<>> large_responses;  ///< Shared by the connections of user_id.
     std::jthread thread;
   };
 

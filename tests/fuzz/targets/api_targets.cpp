@@ -26,7 +26,8 @@ std::string exchange_bytes(std::string_view input, const HttpRouter& router, Tas
   send(client.get(), input.data(), input.size(), MSG_DONTWAIT);
   shutdown(client.get(), SHUT_WR);
   const std::jthread server([&] {
-    serve_http_connection(FileDescriptor(descriptors[1]).get(), router, ApiCaller{.is_operator = true}, 60s);
+    std::counting_semaphore<> large_responses(kMaxLargeResponses);
+    serve_http_connection(FileDescriptor(descriptors[1]).get(), router, ApiCaller{.is_operator = true}, 60s, large_responses);
   });
 
   std::string output;
