@@ -15,14 +15,22 @@ from typing import Any, BinaryIO
 from urllib.parse import quote, urlencode
 
 
+def get_version(status: os.stat_result) -> tuple[int, int, int]:
+    return status.st_size, status.st_mtime_ns, status.st_ctime_ns
+
+
 def read_chunks(file: BinaryIO, status: os.stat_result) -> Iterator[bytes]:
     """Exits if the file no longer matches `status`. The node then discards the incomplete body."""
-    while file.tell() < status.st_size:
+    while True:
         chunk = file.read(1 << 20)
-        current = os.fstat(file.fileno())
-        if not chunk or (current.st_size, current.st_mtime_ns) != (status.st_size, status.st_mtime_ns):
+        is_incomplete = not chunk and file.tell() < status.st_size
+        if is_incomplete or get_version(os.fstat(file.fileno())) != get_version(status):
             sys.exit(f"{file.name} changed while it was read")
+        if not chunk:
+            return
         yield chunk
+        if file.tell() == status.st_size:
+            return
 
 
 def send_request(socket_path: str, method: str, target: str, body_path: Path | None = None) -> Any:
@@ -35,7 +43,8 @@ def send_request(socket_path: str, method: str, target: str, body_path: Path | N
         else:
             with body_path.open("rb") as body:
                 status = os.fstat(body.fileno())
-                headers = {"Content-Length": str(status.st_size)}
+                # A file of /proc reports a size of 0. Without the header, the body is chunked.
+                headers = {"Content-Length": str(status.st_size)} if status.st_size else {}
                 try:
                     connection.request(method, target, read_chunks(body, status), headers)
                 except BrokenPipeError:

@@ -5,6 +5,19 @@
 #include <filesystem>
 
 namespace crossflow {
+namespace {
+
+/// Returns true for a file of /proc or /sys, whose size does not describe its contents.
+bool has_generated_contents(int descriptor, const struct stat& status) {
+  if (status.st_blocks > 0) return false;
+  std::uint8_t last_byte = 0;
+  const ssize_t count = pread(descriptor, &last_byte, 1, std::max<off_t>(status.st_size - 1, 0));
+  struct stat later_status{};  // An ordinary file can have changed its size meanwhile.
+  return (count == 0) != (status.st_size == 0) && fstat(descriptor, &later_status) == 0 &&
+         FileVersion::from_status(later_status) == FileVersion::from_status(status);
+}
+
+}  // namespace
 
 std::string get_descriptor_path(int descriptor) { return fmt::format("/proc/self/fd/{}", descriptor); }
 
@@ -35,16 +48,16 @@ Result<FileReader> FileReader::from_descriptor(FileDescriptor descriptor, const 
   if (!descriptor || fstat(descriptor.get(), &status) != 0) {
     return make_errno_error(ErrorCode::InvalidArgument, "cannot open {}", path);
   }
-  // A file in /proc reports a size of 0 although it has contents.
-  std::uint8_t first_byte = 0;
-  const bool has_size =
-      S_ISREG(status.st_mode) && (status.st_size > 0 || pread(descriptor.get(), &first_byte, 1, 0) == 0);
+  const bool has_size = S_ISREG(status.st_mode) && !has_generated_contents(descriptor.get(), status);
   return FileReader(path, std::move(descriptor),
                     has_size ? std::optional(FileVersion::from_status(status)) : std::nullopt);
 }
 
-FileReader FileReader::open_standard_input() {
-  return {"standard input", FileDescriptor(dup(STDIN_FILENO)), std::nullopt};
+Result<FileReader> FileReader::open_standard_input() {
+  ASSIGN_OR_RETURN(FileReader reader, from_descriptor(FileDescriptor(dup(STDIN_FILENO)), "standard input"));
+  if (const off_t offset = lseek(STDIN_FILENO, 0, SEEK_CUR); reader.version_ && offset > 0)
+    reader.offset_ = reader.start_offset_ = std::min(static_cast<std::uint64_t>(offset), reader.version_->size);
+  return reader;
 }
 
 FileReader::FileReader(std::string path, FileDescriptor descriptor, std::optional<FileVersion> version)
@@ -61,7 +74,7 @@ Result<std::size_t> FileReader::read_bytes(MutableByteView buffer) {
   if (read_hash_) read_hash_->update(buffer.first(static_cast<std::size_t>(count)));
   if (version_ && (count == 0 || offset_ >= version_->size)) {
     ASSIGN_OR_RETURN(const bool is_unchanged, has_same_contents());
-    if (!is_unchanged) return make_error(ErrorCode::Io, "{} changed while it was read", path_);
+    if (!is_unchanged) return make_error(ErrorCode::Conflict, "{} changed while it was read", path_);
   }
   return static_cast<std::size_t>(count);
 }
@@ -70,7 +83,7 @@ Result<bool> FileReader::has_same_contents() {
   if (!is_at_end() || has_changed()) return false;
   if (!read_hash_) return true;
   FileReader second_reader(path_, FileDescriptor(fcntl(descriptor_.get(), F_DUPFD_CLOEXEC, 0)), version_);
-  second_reader.rewind_contents();
+  second_reader.offset_ = start_offset_;
   ASSIGN_OR_RETURN(const Digest second_hash, hash_contents(second_reader));
   return second_hash == read_hash_->finish();
 }
@@ -88,9 +101,9 @@ struct stat FileReader::read_status() const {
 }
 
 bool FileReader::rewind_contents() {
-  if (version_) offset_ = 0;
+  if (version_) offset_ = start_offset_;
   if (read_hash_) read_hash_.emplace();
-  return offset_ == 0;
+  return offset_ == start_offset_;
 }
 
 }  // namespace crossflow

@@ -55,12 +55,17 @@ class FileReader final : public ContentReader {
   static Result<FileReader> open(const std::string& path, int extra_flags = 0);
   /// `path` is for messages only.
   static Result<FileReader> from_descriptor(FileDescriptor descriptor, const std::string& path);
-  static FileReader open_standard_input();
+  /// The contents of a regular file start at its present offset.
+  static Result<FileReader> open_standard_input();
 
   Result<std::size_t> read_bytes(MutableByteView buffer) override;
 
   /// Returns the version at the time of opening, or nullopt for a stream, whose size is unknown.
   [[nodiscard]] const std::optional<FileVersion>& get_version() const { return version_; }
+  /// Returns the number of bytes that all reads together return, or nullopt for a stream.
+  [[nodiscard]] std::optional<std::uint64_t> get_content_size() const {
+    return version_ ? std::optional(version_->size - start_offset_) : std::nullopt;
+  }
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
   [[nodiscard]] const std::string& get_path() const { return path_; }
   /// Returns the file's present absolute path, without symbolic links.
@@ -75,6 +80,7 @@ class FileReader final : public ContentReader {
   /// Makes the last read compare the whole file with what was read, because a write through a shared mapping need not
   /// change any timestamp. Call it before the first read.
   void enable_second_read() { read_hash_.emplace(); }
+  [[nodiscard]] bool has_second_read() const { return read_hash_.has_value(); }
 
  private:
   FileReader(std::string path, FileDescriptor descriptor, std::optional<FileVersion> version);
@@ -83,6 +89,7 @@ class FileReader final : public ContentReader {
   std::string path_;
   FileDescriptor descriptor_;
   std::optional<FileVersion> version_;
+  std::uint64_t start_offset_ = 0;
   std::uint64_t offset_ = 0;
   std::optional<Sha256> read_hash_;  // Of the bytes before offset_.
 };

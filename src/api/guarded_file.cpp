@@ -5,6 +5,7 @@
 #include <cstdio>
 
 #include "api/file_identity.hpp"
+#include "crypto/secure_random.hpp"
 #include "storage/file_system/file_system.hpp"
 
 namespace crossflow {
@@ -15,7 +16,27 @@ bool rename_entry(int directory, const std::string& name, const std::string& new
   return renameat2(directory, name.c_str(), directory, new_name.c_str(), RENAME_NOREPLACE) == 0;
 }
 
+/// Describes `errno`. NoSpace would tell the caller that the file was refused.
+tl::unexpected<Error> make_removal_error(const std::string& path) {
+  return make_errno_error(errno == ENOSPC || errno == EDQUOT ? ErrorCode::Conflict : ErrorCode::Io, "cannot remove {}",
+                          path);
+}
+
+Result<> set_owner_and_mode(const FileReader& file, uid_t user_id, mode_t mode) {
+  if (fchown(file.get_descriptor(), user_id, static_cast<gid_t>(-1)) != 0 || fchmod(file.get_descriptor(), mode) != 0)
+    return make_errno_error(ErrorCode::Io, "cannot change the owner and mode of {}", file.get_path());
+  return {};
+}
+
 }  // namespace
+
+std::optional<std::string> find_path_before_removal(std::string_view path) {
+  const std::filesystem::path directory = std::filesystem::path(path).parent_path();
+  const std::string name = std::filesystem::path(path).filename();
+  if (directory.filename().string().starts_with(kRemovalPrefix)) return directory.parent_path() / name;
+  if (name.starts_with(kRemovalPrefix)) return directory / name.substr(kRemovalPrefix.size());
+  return std::nullopt;
+}
 
 GuardedFile::GuardedFile(FileReader& reader, std::function<WriterState()> detect_writer)
     : reader_(reader),
@@ -74,14 +95,23 @@ Result<> GuardedFile::remove_file() {
   // No system call unlinks a name only if it belongs to a given file. Under a private name, no producer can replace or
   // open the file between the check and the unlink.
   const std::string private_name = std::string(kRemovalPrefix) + name;
-  if (!rename_entry(directory.get(), name, private_name)) {
-    // A full volume, a long name or a file system without RENAME_NOREPLACE must not keep the space occupied.
-    return unlink_entry(directory.get(), name);
+  if (rename_entry(directory.get(), name, private_name))
+    return unlink_private_entry(directory.get(), private_name, name);
+  // That name is too long or exists, or the file system lacks RENAME_NOREPLACE.
+  return remove_through_subdirectory(directory.get(), name);
+}
+
+Result<> GuardedFile::remove_through_subdirectory(int directory, const std::string& name) {
+  const std::string subdirectory = fmt::format("{}{:016x}", kRemovalPrefix, draw_secure_seed());
+  if (mkdirat(directory, subdirectory.c_str(), S_IRWXU) != 0) return make_removal_error(reader_.get_path());
+  const std::string private_name = subdirectory + '/' + name;
+  Result<> result;
+  if (renameat(directory, name.c_str(), directory, private_name.c_str()) == 0) {
+    result = unlink_private_entry(directory, private_name, name);
+  } else if (errno != ENOENT) {
+    result = make_removal_error(reader_.get_path());
   }
-  change_time_.reset();  // The rename has changed it.
-  Result<> result = unlink_entry(directory.get(), private_name);
-  if (!result && !rename_entry(directory.get(), private_name, name))
-    return make_errno_error(ErrorCode::Conflict, "{}; it is kept as {}", result.error().message, private_name);
+  unlinkat(directory, subdirectory.c_str(), AT_REMOVEDIR);
   return result;
 }
 
@@ -91,11 +121,16 @@ Result<> GuardedFile::move_file(const std::string& new_path) {
   RETURN_IF_ERROR(check_entry(AT_FDCWD, path));
   RETURN_IF_ERROR(rename_without_replacing(path, private_path));
   change_time_.reset();
-  Result<> result = check_entry(AT_FDCWD, private_path);
+  // Whoever has the file open for reading could otherwise reopen it for writing through /proc, after the last check.
+  const struct stat original = reader_.read_status();
+  Result<> result = set_owner_and_mode(reader_, geteuid(), S_IRUSR | S_IWUSR);
+  if (result) result = check_entry(AT_FDCWD, private_path);
   if (result) result = rename_without_replacing(private_path, new_path);
   const std::string& current_path = result ? new_path : private_path;
   if (result) result = get_posix_file_system().sync_directory(get_parent_path(new_path));
-  if (!result && !rename_without_replacing(current_path, path))
+  if (result) return {};
+  std::ignore = set_owner_and_mode(reader_, original.st_uid, original.st_mode & ALLPERMS);
+  if (!rename_without_replacing(current_path, path))
     return make_error(ErrorCode::Conflict, "{}; it is kept as {}", result.error().message, current_path);
   return result;
 }
@@ -104,6 +139,10 @@ void GuardedFile::restore_name() {
   if (find_file_identity(get_private_path()) == FileIdentity::from_status(reader_.read_status()) &&
       rename_without_replacing(get_private_path(), reader_.get_path()))
     change_time_.reset();
+}
+
+bool GuardedFile::has_original_path() const {
+  return find_file_identity(reader_.get_path()) == FileIdentity::from_status(reader_.read_status());
 }
 
 std::string GuardedFile::get_private_path() const {
@@ -121,11 +160,15 @@ Result<> GuardedFile::check_entry(int directory, const std::string& name) const 
   return check_finished();
 }
 
-Result<> GuardedFile::unlink_entry(int directory, const std::string& name) const {
-  Result<> checked = check_entry(directory, name);
-  if (checked && unlinkat(directory, name.c_str(), 0) != 0 && errno != ENOENT)
-    return make_errno_error(ErrorCode::Io, "cannot remove {}", reader_.get_path());
-  return ignore_error(ErrorCode::NotFound, std::move(checked));
+Result<> GuardedFile::unlink_private_entry(int directory, const std::string& private_name, const std::string& name) {
+  change_time_.reset();  // The rename has changed it.
+  Result<> result = check_entry(directory, private_name);
+  if (result && unlinkat(directory, private_name.c_str(), 0) != 0 && errno != ENOENT)
+    result = make_removal_error(reader_.get_path());
+  if (result || result.error().code == ErrorCode::NotFound) return {};
+  const std::string prefix = get_descriptor_path(directory) + '/';
+  if (rename_without_replacing(prefix + private_name, prefix + name)) return result;
+  return make_error(ErrorCode::Conflict, "{}; it is kept as {}", result.error().message, private_name);
 }
 
 }  // namespace crossflow

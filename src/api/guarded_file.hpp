@@ -8,8 +8,12 @@
 
 namespace crossflow {
 
-/// A file has this prefix on its name between its last check and its removal, and keeps it if the process dies then.
+/// Between its last check and its removal, a file has this prefix on its name, or is alone in a new subdirectory with
+/// this prefix. It stays there if the process dies then.
 inline constexpr std::string_view kRemovalPrefix = ".crossflow-removing.";
+
+/// Returns the original path of the regular file `path`, if an interrupted removal has left it there.
+std::optional<std::string> find_path_before_removal(std::string_view path);
 
 class GuardedFile final : public ContentReader {
  public:
@@ -25,17 +29,24 @@ class GuardedFile final : public ContentReader {
 
   /// Fails if the directory's permissions will make remove_file() fail.
   [[nodiscard]] Result<> check_removable() const;
-  /// Removes the file's name, unless it now belongs to another file or check_finished() fails.
+  /// Removes the file's name, unless it now belongs to another file or check_finished() fails. Fails with Conflict
+  /// also if a full volume prevents the rename that precedes the removal.
   [[nodiscard]] Result<> remove_file();
   /// As remove_file(), but durably renames the file to `new_path`, and fails with NotFound if its name is gone.
+  /// Afterwards, only this process's user can open it.
   [[nodiscard]] Result<> move_file(const std::string& new_path);
   /// Takes kRemovalPrefix off the name, if another process has left it there.
   void restore_name();
+  /// Returns false once the path by which the file was opened no longer leads to it.
+  [[nodiscard]] bool has_original_path() const;
+  [[nodiscard]] int get_descriptor() const { return reader_.get_descriptor(); }
 
  private:
   [[nodiscard]] std::string get_private_path() const;
   [[nodiscard]] Result<> check_entry(int directory, const std::string& name) const;
-  [[nodiscard]] Result<> unlink_entry(int directory, const std::string& name) const;
+  /// Gives the entry its `name` back if it fails check_entry().
+  [[nodiscard]] Result<> unlink_private_entry(int directory, const std::string& private_name, const std::string& name);
+  [[nodiscard]] Result<> remove_through_subdirectory(int directory, const std::string& name);
 
   FileReader& reader_;
   std::function<WriterState()> detect_writer_;

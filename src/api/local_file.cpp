@@ -54,16 +54,16 @@ bool LocalFile::clone_file(const std::string& path) {
 }
 
 bool LocalFile::is_removed_from_volume(const std::string& directory) const {
-  return movable_file_ != nullptr &&
-         find_file_identity(directory).value_or(FileIdentity{}).device == reader_.read_status().st_dev;
+  return is_removed_ && find_file_identity(directory).value_or(FileIdentity{}).device == reader_.read_status().st_dev;
 }
 
 std::optional<std::string> LocalFile::prepare_move(const std::string& directory) {
-  const auto volume = find_volume(reader_.get_descriptor(), "");
-  allows_other_owner_ = movable_file_ != nullptr && !has_space_for_copy(reader_);
-  is_moving_ = movable_file_ != nullptr && is_exclusive() && volume &&
-               volume == find_volume(AT_FDCWD, directory.c_str()) && movable_file_->check_finished() &&
-               movable_file_->check_removable();
+  if (movable_file_ == nullptr) return std::nullopt;
+  // A client's descriptor belongs to a mount of the client's namespace.
+  const auto volume = find_volume(movable_file_->get_descriptor(), "");
+  allows_other_owner_ = geteuid() == 0 && !has_space_for_copy(reader_);
+  is_moving_ = is_exclusive() && volume && volume == find_volume(AT_FDCWD, directory.c_str()) &&
+               movable_file_->check_finished() && movable_file_->check_removable();
   return is_moving_ ? std::optional(get_descriptor_path(reader_.get_descriptor())) : std::nullopt;
 }
 
@@ -72,9 +72,6 @@ Result<> LocalFile::move_file(const std::string& path) {
                                    : make_error(ErrorCode::Io, "{} has a new link or owner", reader_.get_path());
   if (!result && result.error().code != ErrorCode::Conflict && result.error().code != ErrorCode::NoSpace)
     movable_file_ = nullptr;
-  // Whoever still has the file open for reading could otherwise reopen it for writing through /proc.
-  if (result && fchown(reader_.get_descriptor(), geteuid(), static_cast<gid_t>(-1)) == 0)
-    fchmod(reader_.get_descriptor(), S_IRUSR | S_IWUSR);
   return result;
 }
 

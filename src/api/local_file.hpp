@@ -15,6 +15,9 @@ class LocalFile final : public ContentReader, private ImportableFile {
   LocalFile(FileReader& reader, ProgressCheck check_progress, GuardedFile* movable_file)
       : reader_(reader), check_progress_(std::move(check_progress)), movable_file_(movable_file) {}
 
+  /// States that the client removes the file after its acceptance, although the spool may not rename it.
+  void expect_removal() { is_removed_ = true; }
+
   /// Calls `submit`, and calls it once more for a copy if the rename has failed.
   Result<SubmitResponse> submit_contents(const std::function<Result<SubmitResponse>(ContentReader&)>& submit);
 
@@ -31,11 +34,11 @@ class LocalFile final : public ContentReader, private ImportableFile {
 
   FileReader& reader_;
   ProgressCheck check_progress_;
-  GuardedFile* movable_file_;
+  GuardedFile* movable_file_;  // Null also once a rename has failed.
+  bool is_removed_ = movable_file_ != nullptr;
   std::optional<FileReader> clone_;
   bool is_moving_ = false;
-  /// Set if no copy fits, so that only a rename lets the volume drain. The owner can then still damage the file through
-  /// a descriptor that it already has, which fails the transfer.
+  /// Set if no copy fits, so that only a rename lets the volume drain, and the node can become the file's owner.
   bool allows_other_owner_ = false;
 };
 

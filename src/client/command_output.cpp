@@ -1,6 +1,7 @@
 #include "client/command_output.hpp"
 
 #include "api/api_json.hpp"
+#include "client/text_table.hpp"
 
 namespace crossflow {
 
@@ -12,11 +13,16 @@ void CommandOutput::print_text(std::string_view text) {
   }
 }
 
+void CommandOutput::print_notice(const std::string& text) {
+  progress_.clear_line();
+  std::fputs(fmt::format("crossflow: {}\n", mask_control_characters(text)).c_str(), stderr);
+}
+
 void CommandOutput::print_error(const Error& error) {
   progress_.clear_line();
   outcome_ = outcome_.value_or(error.code);
   if (prints_json_) print_text(encode_json(error));
-  fmt::print(stderr, "crossflow: error: {}\n", error.message);
+  print_notice("error: " + error.message);
 }
 
 void CommandOutput::print_if_error(const Result<>& result) {

@@ -14,6 +14,8 @@ class CommandOutput {
   explicit CommandOutput(bool prints_json) : prints_json_(prints_json), progress_(!prints_json) {}
 
   void print_text(std::string_view text);
+  /// Writes one line to standard error, and ignores a failure.
+  void print_notice(const std::string& text);
   /// Writes to standard error, and in JSON mode to standard output too.
   void print_error(const Error& error);
   void print_if_error(const Result<>& result);

@@ -49,7 +49,7 @@ struct Upload {
 
 }  // namespace
 
-/// One request and its response. The client gets its connection back only if both are complete.
+/// One request and its response. The client gets its connection back only after a success.
 class HttpClient::Exchange {
  public:
   explicit Exchange(HttpClient& client, Duration wait_time = 0s, const AttachedFile* file = nullptr)
@@ -71,8 +71,9 @@ class HttpClient::Exchange {
       RETURN_IF_ERROR(write_body());
       ASSIGN_OR_RETURN(response, read_response());
     }
-    if (response.keep_alive()) client_.connection_ = std::move(connection_);
+    // A client that waits for a retry must not occupy one of its user's connections.
     if (response.result_int() / 100 != 2) return tl::make_unexpected(decode_error(response.body()));
+    if (response.keep_alive()) client_.connection_ = std::move(connection_);
     return std::move(response.body());
   }
 

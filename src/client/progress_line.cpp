@@ -37,7 +37,7 @@ void ProgressLine::draw_line(std::uint64_t done_bytes, std::uint64_t total_bytes
   const std::string line =
       fmt::format("[{:<{}}] {:3}% of {}, {}, {}", std::string(percent * kBarWidth / 100, '#'), kBarWidth, percent,
                   format_bytes(std::max(done_bytes, total_bytes)), format_rate(rate_), activity);
-  fmt::print(stderr, "\r{}\x1b[K", line.substr(0, get_terminal_width() - 1));
+  std::fputs(fmt::format("\r{}\x1b[K", line.substr(0, get_terminal_width() - 1)).c_str(), stderr);
   is_drawn_ = true;
 }
 

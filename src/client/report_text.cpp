@@ -70,7 +70,7 @@ std::string format_transfer_details(const TransferReport& report) {
   const TransferStatus& status = report.status;
   std::string text = fmt::format("{}/{}\n", status.key.tenant, status.key.file_id);
   const auto add_line = [&](std::string_view label, std::string_view value) {
-    if (!value.empty()) text += fmt::format("  {:<9} {}\n", label, value);
+    if (!value.empty()) text += fmt::format("  {:<9} {}\n", label, mask_control_characters(std::string(value)));
   };
   add_line("name", status.name);
   add_line("state", to_string(status.state));
@@ -88,7 +88,7 @@ std::string format_node_report(const NodeReport& report) {
   const NodeStatistics& node = report.node;
   std::string text = fmt::format("{} {}, running for {} s\n", to_string(report.identity.role), report.identity.name,
                                  report.process.uptime / 1s);
-  for (const ComponentFault& fault : node.faults) text += fmt::format("FAULT {}: {}\n", fault.component, fault.message);
+  for (const ComponentFault& fault : node.faults) text += fmt::format("FAULT {}: {}\n", fault.component, mask_control_characters(fault.message));
   if (report.identity.role == Role::Ground) {
     text += fmt::format("store: {}, {} files released, {} waiting\n", node.receiver.is_store_down ? "down" : "up",
                         node.receiver.released_files, format_bytes(node.receiver.store_backlog_bytes));

@@ -66,20 +66,23 @@ struct OpenedFile {
 
   [[nodiscard]] Result<> check_unchanged() const {
     if (guard) RETURN_IF_ERROR(guard->check_finished());
-    if (reader.has_changed()) return make_error(ErrorCode::Io, "it changed before the node could accept it");
+    if (reader.has_changed()) return make_error(ErrorCode::Conflict, "it changed before the node could accept it");
     return {};
   }
 
+  /// The node follows a descriptor to the file's present path, which only --move of that very path may remove.
+  [[nodiscard]] bool is_movable() const { return is_moved && guard && guard->has_original_path(); }
+
   Result<> remove_file() {
-    const Result<> result = guard ? guard->remove_file() : Result<>();
+    const Result<> result = guard && is_moved ? guard->remove_file() : Result<>();
     if (result) return {};
     return make_error(result.error().code, "the file was sent, but not removed: {}", result.error().message);
   }
 
   FileReader reader;
-  std::optional<GuardedFile> guard;  ///< For --move.
+  std::optional<GuardedFile> guard;  ///< For --move, and for any file that has a lease.
   std::optional<ProducerOutput> producer_output;
-  bool has_writer = false;
+  bool is_moved = false;
 };
 
 class SendCommand {
@@ -106,8 +109,8 @@ class SendCommand {
     for (const std::string& directory : inputs.empty_directories)
       print_notice(fmt::format("warning: the empty directory {} is not sent; only files are", directory));
     if (inputs.files.empty()) {
-      if (inputs.errors.empty()) fmt::print(stderr, "crossflow: no files to send\n");
-      return {};
+      if (inputs.errors.empty()) print_notice("no files to send");
+      if (!options_.waits || !options_.product_id) return {};
     }
 
     ApiClient client = make_client();
@@ -116,8 +119,8 @@ class SendCommand {
     ASSIGN_OR_RETURN(std::vector<std::string> node_paths,
                      retry_request(is_persistent(), [&] { return client.list_protected_paths(); }));
     protected_files_.emplace(std::move(node_paths));
-    if (options_.product_id) RETURN_IF_ERROR(describe_product(client, *options_.product_id, inputs.files));
     if (options_.waits) tracker_.emplace(start.cursor);
+    if (options_.product_id) RETURN_IF_ERROR(describe_product(client, *options_.product_id, inputs.files));
     submit_files(client, inputs.files);
     if (!tracker_) return {};
     for (TransferStatus& status : accepted_) status = tracker_->get_latest_status(status);
@@ -139,7 +142,8 @@ class SendCommand {
     return result;
   }
 
-  /// A repeated `--move` finds only the files that were refused, so the count of the first command stays in effect.
+  /// A repeated `--move` finds only the files that were refused, so the count of the first command stays in effect,
+  /// and `--wait` includes that command's members.
   Result<> describe_product(ApiClient& client, const std::string& product_id, const std::vector<SendInput>& files) {
     std::set<std::string> names;
     for (const SendInput& file : files)
@@ -150,7 +154,11 @@ class SendCommand {
     const TransferFilter filter{.tenant = client_options_.tenant, .product_id = product_id};
     ASSIGN_OR_RETURN(const auto members,
                      retry_request(is_persistent(), [&] { return client.list_all_transfers(filter); }));
-    for (const TransferReport& member : members) names.insert(member.status.name);
+    for (const TransferReport& member : members) {
+      if (!names.insert(member.status.name).second || !tracker_) continue;
+      tracker_->expect_transfer(member.status.key);
+      handle_accepted({member.status, /*is_duplicate=*/true});
+    }
     if (!members.empty()) file_count = members.back().status.product.file_count;
     if (file_count && names.size() > *file_count) {
       return make_error(ErrorCode::Conflict, "product {} was declared with {} files, and these would make it {}",
@@ -190,10 +198,11 @@ class SendCommand {
         }
       });
     }
-    for (const std::future<void>& job : jobs) {
+    for (std::future<void>& job : jobs) {
       while (job.wait_for(kEventPollInterval) != std::future_status::ready) {
         if (tracker_) std::ignore = tracker_->read_events(event_client);  // The final wait reports a lasting error.
       }
+      job.get();  // An exception has left files unsent, so it must fail the command.
     }
   }
 
@@ -204,6 +213,8 @@ class SendCommand {
     ASSIGN_OR_RETURN(std::unique_ptr<OpenedFile> file, open_file(input).map_error(describe_error));
     ASSIGN_OR_RETURN(const SubmitResponse response, upload_file(client, input, *file).map_error(describe_error));
     handle_accepted(response);
+    // The next reader of a shared standard input continues after the accepted bytes.
+    if (input.path == kStandardInputPath) lseek(STDIN_FILENO, static_cast<off_t>(file->reader.get_offset()), SEEK_SET);
     if (!check_deliverable(response.status)) return {};
     if (!options_.waits || !options_.file_id || !response.is_duplicate) return file->remove_file();
     // An ID is often repeated because the ground has lost the file, so the original stays until the ground confirms.
@@ -238,17 +249,31 @@ class SendCommand {
     RETURN_IF_ERROR(is_literal ? protected_files_->check_sendable(file->reader)
                                : protected_files_->check_ordinary_file(file->reader));
     if (options_.removes_files) {
+      if (input.path == kStandardInputPath || !file->reader.get_version())
+        return make_error(ErrorCode::InvalidArgument, "--move needs a regular file");
       RETURN_IF_ERROR(guard_file(*file));
-    } else if (file->reader.get_version() && detect_writer(file->reader.get_descriptor()) == WriterState::Present) {
-      print_notice(fmt::format("warning: {} is open for writing; its present contents are sent", input.path));
-      file->reader.enable_second_read();
-      file->has_writer = true;
+    } else if (file->reader.get_version()) {
+      enable_change_detection(*file, input.path);
     }
     return file;
   }
 
+  /// Timestamps miss some writes, so a file needs a lease that lasts until its acceptance, or else a second read.
+  void enable_change_detection(OpenedFile& file, const std::string& path) {
+    // A lease on standard input would outlive this process.
+    const WriterState state =
+        path == kStandardInputPath
+            ? WriterState::Unknown
+            : file.guard.emplace(file.reader, [] { return WriterState::Unknown; }).get_writer_state();
+    if (state == WriterState::Absent) return;
+    if (state == WriterState::Present)
+      print_notice(fmt::format("warning: {} is open for writing; its present contents are sent", path));
+    file.guard.reset();
+    file.reader.enable_second_read();
+  }
+
   Result<> guard_file(OpenedFile& file) {
-    if (!file.reader.get_version()) return make_error(ErrorCode::InvalidArgument, "--move needs a regular file");
+    file.is_moved = true;
     const GuardedFile& guard = file.guard.emplace(file.reader, [this, &file] {
       const WriterState state = retry_request(is_persistent(), [&] {
                                   return make_client().detect_writer(file.reader);
@@ -267,14 +292,16 @@ class SendCommand {
     request.file_id = select_file_id(request.name);
     const TransferKey key{request.tenant, *request.file_id};
     if (tracker_) tracker_->expect_transfer(key);
-    if (const std::optional<FileVersion>& version = file.reader.get_version()) request.size = version->size;
+    request.size = file.reader.get_content_size();
     Result<SubmitResponse> response = submit_contents(client, request, file);
-    while (!response && is_persistent() && file.reader.rewind_contents() && wait_before_retry(response.error())) {
-      if (file.guard) file.guard->restore_name();
+    bool replaces_copy = !response && has_found_damaged_copy(client, key, response.error());
+    while (!response && file.reader.rewind_contents() &&
+           (std::exchange(replaces_copy, false) || (is_persistent() && wait_before_retry(response.error())))) {
+      if (file.guard && file.is_moved) file.guard->restore_name();
       RETURN_IF_ERROR(file.check_unchanged());  // An empty file is never read, so no read would notice its change.
       response = submit_contents(client, request, file);
     }
-    if (response || response.error().code != ErrorCode::Unavailable || !file.guard) return response;
+    if (response || response.error().code != ErrorCode::Unavailable || !file.guard || !file.is_moved) return response;
     // A node that stops while it renames the file leaves it under its private name, or accepted in the spool.
     file.guard->restore_name();
     if (find_file_identity(input.path)) return response;
@@ -284,12 +311,25 @@ class SendCommand {
     return SubmitResponse{std::move(report.status)};
   }
 
+  /// A repetition that finds the spooled copy damaged marks the transfer as failed, and the next one replaces the copy.
+  bool has_found_damaged_copy(ApiClient& client, const TransferKey& key, const Error& error) const {
+    if (error.code != ErrorCode::Unavailable || (!options_.file_id && !options_.product_id)) return false;
+    const Result<TransferReport> report = client.get_transfer(key);
+    return report && report->status.state == TransferState::Failed;
+  }
+
   Result<SubmitResponse> submit_contents(ApiClient& client, const SubmitRequest& request, OpenedFile& file) {
     const auto on_read = std::bind_front(&SendCommand::add_progress, this);
-    if (request.size >= kMinAttachedFileBytes && !file.has_writer) {
-      const AttachedFile attached{file.reader.get_descriptor(), on_read, [&] { return file.check_unchanged(); }};
-      Result<SubmitResponse> response = client.submit_descriptor(request, attached, options_.removes_files);
-      // A forwarded socket passes no descriptors.
+    const bool may_move = file.is_movable();
+    // Only a descriptor shows the node that a move frees as much space as it takes.
+    if (request.size >= (may_move ? 1 : kMinAttachedFileBytes) && !file.reader.has_second_read()) {
+      const auto check_unchanged = [&]() -> Result<> {
+        if (may_move && !file.is_movable()) return make_error(ErrorCode::InvalidArgument, "it was renamed");
+        return file.check_unchanged();
+      };
+      Result<SubmitResponse> response =
+          client.submit_descriptor(request, {file.reader.get_descriptor(), on_read, check_unchanged}, may_move);
+      // A renamed file is copied, and a forwarded socket passes no descriptors.
       if (response || response.error().code != ErrorCode::InvalidArgument) return response;
     }
     ObservedReader contents(file.get_contents(), [&](ByteView bytes) {
@@ -307,10 +347,9 @@ class SendCommand {
     return true;
   }
 
-  void print_notice(std::string_view text) {
+  void print_notice(const std::string& text) {
     const std::scoped_lock lock(mutex_);
-    output_.get_progress().clear_line();
-    fmt::print(stderr, "crossflow: {}\n", text);
+    output_.print_notice(text);
   }
 
   void add_progress(std::size_t byte_count) {

@@ -16,13 +16,11 @@ void add_error(SendInputs& inputs, const fs::path& path, std::string_view reason
   inputs.errors.push_back({ErrorCode::InvalidArgument, fmt::format("cannot send {}: {}", path.string(), reason)});
 }
 
-void add_file(SendInputs& inputs, const fs::path& path, fs::path name) {
-  // An interrupted `--move` leaves this prefix, and may not have submitted the file.
-  if (const std::string last = name.filename(); last.starts_with(kRemovalPrefix))
-    name.replace_filename(last.substr(kRemovalPrefix.size()));
+void add_file(SendInputs& inputs, const fs::path& path, const std::string& name) {
   std::error_code error;
   const std::uint64_t size = fs::file_size(path, error);
-  inputs.files.push_back({path, name, error ? 0 : size});
+  // An interrupted `--move` may not have submitted the file.
+  inputs.files.push_back({path, find_path_before_removal(name).value_or(name), error ? 0 : size});
 }
 
 void add_directory(SendInputs& inputs, const fs::path& directory, const fs::path& name_prefix) {

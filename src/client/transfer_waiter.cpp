@@ -15,10 +15,10 @@ constexpr Duration kLongPollTimeout = 30s;
 
 /// Visits the next page of events, calls `query_transfers` if events are missing, and then advances `cursor`.
 Result<> read_event_page(ApiClient& client, std::string& cursor, Duration timeout,
-                         const std::function<void(const TransferStatus&)>& visit_status,
+                         const std::function<Result<>(const TransferStatus&)>& visit_status,
                          const std::function<Result<>()>& query_transfers) {
   ASSIGN_OR_RETURN(EventPage page, client.poll_events(cursor, timeout));
-  for (const TransferStatus& status : page.events) visit_status(status);
+  for (const TransferStatus& status : page.events) RETURN_IF_ERROR(visit_status(status));
   if (page.has_gap) RETURN_IF_ERROR(query_transfers());
   cursor = std::move(page.cursor);
   return {};
@@ -31,6 +31,7 @@ class TransferWaiter {
       : client_(client), cursor_(std::move(cursor)), on_final_(on_final) {
     for (const TransferStatus& status : transfers) {
       if (open_transfers_.emplace(status.size, status.key).second) total_bytes_ += status.size;
+      accepted_times_[status.key] = status.accepted_time;
     }
     for (const TransferStatus& status : transfers) handle_status(status);
   }
@@ -38,7 +39,7 @@ class TransferWaiter {
   [[nodiscard]] std::size_t get_open_count() const { return open_transfers_.size(); }
 
   Result<> poll_events(Duration timeout) {
-    return read_event_page(client_, cursor_, timeout, std::bind_front(&TransferWaiter::handle_status, this),
+    return read_event_page(client_, cursor_, timeout, std::bind_front(&TransferWaiter::handle_event, this),
                            [this]() -> Result<> {
                              for (const auto& [size, key] : OpenTransfers(open_transfers_)) {
                                ASSIGN_OR_RETURN(const TransferReport report, client_.get_transfer(key));
@@ -67,6 +68,14 @@ class TransferWaiter {
   /// Largest first.
   using OpenTransfers = std::set<std::pair<std::uint64_t, TransferKey>, std::greater<>>;
 
+  /// An event of another submission of the same file ID says nothing about the transfer's present state.
+  Result<> handle_event(const TransferStatus& status) {
+    if (open_transfers_.contains({status.size, status.key}) && accepted_times_.at(status.key) != status.accepted_time)
+      return client_.get_transfer(status.key).map([this](const TransferReport& report) { handle_status(report.status); });
+    handle_status(status);
+    return {};
+  }
+
   void handle_status(const TransferStatus& status) {
     if (!is_final(status.state) || open_transfers_.erase({status.size, status.key}) == 0) return;
     final_bytes_ += status.size;
@@ -77,6 +86,7 @@ class TransferWaiter {
   std::string cursor_;
   const std::function<void(const TransferStatus&)>& on_final_;
   OpenTransfers open_transfers_;
+  std::map<TransferKey, WallTime> accepted_times_;
   std::uint64_t total_bytes_ = 0;
   std::uint64_t final_bytes_ = 0;
 };
@@ -98,8 +108,12 @@ Result<> SubmissionTracker::read_events(ApiClient& client) {
     }
     return {};
   };
+  const auto record_event = [this](const TransferStatus& status) {
+    record_if_final(status);
+    return Result<>();
+  };
   for (std::string previous_cursor; std::exchange(previous_cursor, cursor_) != cursor_;)
-    RETURN_IF_ERROR(read_event_page(client, cursor_, 0s, std::bind_front(&SubmissionTracker::record_if_final, this),
+    RETURN_IF_ERROR(read_event_page(client, cursor_, 0s, record_event,
                                     query_transfers));
   return {};
 }

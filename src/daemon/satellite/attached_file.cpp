@@ -4,22 +4,25 @@
 
 #include "api/file_identity.hpp"
 #include "api/local_file.hpp"
+#include "api/protected_files.hpp"
 #include "daemon/satellite/transfer_service.hpp"
 
 namespace crossflow {
 namespace {
 
-/// A lease belongs to an open file, so the node needs one that it does not share with the client.
-std::optional<FileReader> reopen_file(const FileReader& file) {
+/// A lease belongs to an open file, so the node needs one that it does not share with the client. Returns
+/// nullopt also for a file that the node must not rename, such as one that an earlier move has put into a spool.
+std::optional<FileReader> reopen_file(const FileReader& file, ProtectedFiles& protected_files) {
   Result<FileReader> reopened = FileReader::open(file.resolve_path(), O_NOFOLLOW | O_NONBLOCK);
-  if (!reopened || FileIdentity::from_status(reopened->read_status()) != FileIdentity::from_status(file.read_status()))
+  if (!reopened || FileIdentity::from_status(reopened->read_status()) != FileIdentity::from_status(file.read_status()) ||
+ !protected_files.check_sendable(*reopened))
     return std::nullopt;
   return std::move(*reopened);
 }
 
 }  // namespace
 
-Result<SubmitResponse> submit_attached_file(TransferService& service, const HttpRequest& request,
+Result<SubmitResponse> submit_attached_file(TransferService& service, ProtectedFiles& protected_files, const HttpRequest& request,
                                             SubmitRequest submission, std::string_view mode) {
   if ((mode != "copy" && mode != "move") || request.body_bytes != 1) {
     return make_error(ErrorCode::InvalidArgument,
@@ -28,12 +31,14 @@ Result<SubmitResponse> submit_attached_file(TransferService& service, const Http
   Result<FileReader> reader = FileReader::from_descriptor(
       FileDescriptor(fcntl(request.attached_descriptor, F_DUPFD_CLOEXEC, 0)), "the attached file");
   submission.size = reader ? reader->get_version().value_or(FileVersion{}).size : 0;
-  if (submission.size < kMinAttachedFileBytes) {
+  // The files of /proc and /sys have no blocks.
+  const bool is_stored_move = mode == "move" && submission.size > 0U && reader->read_status().st_blocks > 0;
+  if (submission.size < kMinAttachedFileBytes && !is_stored_move) {
     return make_error(ErrorCode::InvalidArgument,
                       "the request has no descriptor of a regular file of at least {} bytes", kMinAttachedFileBytes);
   }
   std::optional<FileReader> own_reader =
-      mode == "move" && request.caller.has_node_privileges ? reopen_file(*reader) : std::nullopt;
+      mode == "move" && request.caller.has_node_privileges ? reopen_file(*reader, protected_files) : std::nullopt;
   std::optional<GuardedFile> guard;
   if (own_reader) guard.emplace(*own_reader, [] { return WriterState::Unknown; });
 
@@ -44,9 +49,11 @@ Result<SubmitResponse> submit_attached_file(TransferService& service, const Http
     if (std::uint8_t confirmation[1]; offset == submission.size) RETURN_IF_ERROR(request.body.read_bytes(confirmation));
     return {};
   };
-  return LocalFile(*reader, check_progress, guard ? &*guard : nullptr).submit_contents([&](ContentReader& contents) {
-    return service.submit_file(submission, contents);
-  });
+  LocalFile file(*reader, check_progress, guard ? &*guard : nullptr);
+  // The owner of a file can fill its volume anyway, so a false statement gains nothing.
+  if (mode == "move" && (request.caller.is_operator || request.caller.user_id == reader->read_status().st_uid))
+    file.expect_removal();
+  return file.submit_contents([&](ContentReader& contents) { return service.submit_file(submission, contents); });
 }
 
 }  // namespace crossflow

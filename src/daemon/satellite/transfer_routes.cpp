@@ -1,6 +1,7 @@
 #include "daemon/satellite/transfer_routes.hpp"
 
 #include "api/api_json.hpp"
+#include "api/protected_files.hpp"
 #include "daemon/http/request_parameters.hpp"
 #include "daemon/runtime/log.hpp"
 #include "daemon/satellite/attached_file.hpp"
@@ -10,6 +11,8 @@ namespace crossflow {
 namespace {
 
 constexpr int kStatusCreated = 201;
+/// A page with more events is a large response.
+constexpr std::size_t kMaxUnreservedEvents = 16;
 
 template <typename Value>
 Result<HttpResponse> make_response(const Result<Value>& result) {
@@ -18,7 +21,7 @@ Result<HttpResponse> make_response(const Result<Value>& result) {
 
 TransferKey get_key(const HttpRequest& request) { return {request.path_arguments[0], request.path_arguments[1]}; }
 
-Result<HttpResponse> submit_file(TransferService& service, const HttpRequest& request) {
+Result<HttpResponse> submit_file(TransferService& service, ProtectedFiles& protected_files, const HttpRequest& request) {
   // HTTP gives such a request an empty body, and releasing that would consume the file ID.
   if (!request.body_bytes && !request.is_chunked) {
     return make_error(ErrorCode::InvalidArgument, "a submission needs Content-Length or Transfer-Encoding: chunked");
@@ -37,7 +40,7 @@ Result<HttpResponse> submit_file(TransferService& service, const HttpRequest& re
       submission.metadata[name.substr(kMetadataParameterPrefix.size())] = value;
   }
   const std::optional<std::string> mode = request.find_parameter("descriptor");
-  ASSIGN_OR_RETURN(const SubmitResponse accepted, mode ? submit_attached_file(service, request, submission, *mode)
+  ASSIGN_OR_RETURN(const SubmitResponse accepted, mode ? submit_attached_file(service, protected_files, request, submission, *mode)
                                                        : service.submit_file(submission, request.body));
   HttpResponse response{.body = encode_json(accepted)};
   if (!accepted.is_duplicate) response.status = kStatusCreated;
@@ -76,6 +79,7 @@ Result<HttpResponse> list_transfers(TransferService& service, const HttpRequest&
       return make_error(ErrorCode::InvalidArgument, "after is \"{}\"; expected TENANT/FILE_ID", *after);
     page.after = TransferKey{after->substr(0, separator), after->substr(separator + 1)};
   }
+  RETURN_IF_ERROR(request.reserve_large_response());
   return make_response(list_visible_transfers(service, request.caller, filter, page));
 }
 
@@ -92,6 +96,7 @@ Result<HttpResponse> read_content(TransferService& service, const HttpRequest& r
   ASSIGN_OR_RETURN(const auto offset, get_number_parameter<std::uint64_t>(request, "offset", 0, kMaxFileBytes));
   ASSIGN_OR_RETURN(const auto length,
                    get_number_parameter(request, "length", kMaxContentReadBytes, kMaxContentReadBytes));
+  RETURN_IF_ERROR(request.reserve_large_response());
   HttpResponse response{.content_type = "application/octet-stream"};
   ASSIGN_OR_RETURN(response.body, service.read_content(get_key(request), offset, length));
   return response;
@@ -104,14 +109,26 @@ Result<HttpResponse> set_priority(TransferService& service, const HttpRequest& r
   return make_response(service.change_transfer(get_key(request), change));
 }
 
+Result<EventPage> wait_for_visible_events(TransferService& service, const ApiCaller& caller, const std::string& cursor,
+                                          TimePoint deadline) {
+  ASSIGN_OR_RETURN(EventPage page, service.get_events().wait_for_events(cursor, deadline));
+  std::erase_if(page.events, [&](const TransferStatus& status) { return !caller.authorize_tenant(status.key.tenant); });
+  return page;
+}
+
 Result<HttpResponse> poll_events(TransferService& service, const HttpRequest& request) {
   EventPage page{.cursor = request.find_parameter("cursor").value_or("")};
+  std::string cursor;
   RETURN_IF_ERROR(run_long_poll(request, [&](TimePoint deadline) -> Result<bool> {
-    ASSIGN_OR_RETURN(page, service.get_events().wait_for_events(page.cursor, deadline));
-    std::erase_if(page.events,
-                  [&](const TransferStatus& status) { return !request.caller.authorize_tenant(status.key.tenant); });
+    cursor = std::exchange(page, {}).cursor;
+    ASSIGN_OR_RETURN(page, wait_for_visible_events(service, request.caller, cursor, deadline));
     return page.has_gap || !page.events.empty();
   }));
+  if (page.events.size() > kMaxUnreservedEvents) {
+    page = {};  // A request holds no memory while it waits for its reservation.
+    RETURN_IF_ERROR(request.reserve_large_response());
+    ASSIGN_OR_RETURN(page, wait_for_visible_events(service, request.caller, cursor, TimePoint()));
+  }
   return HttpResponse{.body = encode_json(page)};
 }
 
@@ -124,8 +141,10 @@ TransferHandler make_change_handler(const TransferService::Change& change) {
 }
 
 TransferHandler make_submit_handler(const std::function<void()>& on_refusal) {
-  return [on_refusal](TransferService& service, const HttpRequest& request) {
-    Result<HttpResponse> response = submit_file(service, request);
+  // It recognizes each node's state directory and spool by their entries.
+  const auto protected_files = std::make_shared<ProtectedFiles>(std::vector<std::string>());
+  return [on_refusal, protected_files](TransferService& service, const HttpRequest& request) {
+    Result<HttpResponse> response = submit_file(service, *protected_files, request);
     if (!response && response.error().code == ErrorCode::NoSpace) {
       on_refusal();
       log_event(LogLevel::Warning, "transfer_refused", {{"reason", response.error().message}});
