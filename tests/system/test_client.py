@@ -139,10 +139,10 @@ def test_unusual_text_stays_text(fleet: LocalFleet) -> None:
     source = fleet.add_chain()
     fleet.start_nodes()
     path, other = (write_file(fleet.directory / name, 10) for name in ("[a&b=%41+#]", "a&b=%41+#"))
-    source.send_files("--move", path.name, cwd=fleet.directory, exit_code=2)
-    assert other.exists()
     source.send_files("--metadata", os.fsdecode(b"note=\xe9"), path, exit_code=2)
-    [transfer] = source.send_files("--wait", "--file-id", "[1,2]", "--metadata", '[a&b="1",\n=2]', path)
+    options = ["--wait", "--move", "--file-id", "[1,2]", "--metadata", '[a&b="1",\n=2]']
+    [transfer] = source.send_files(*options, path.name, cwd=fleet.directory)
+    assert other.exists() and not path.exists()
     assert (transfer["file_id"], transfer["name"]) == ("[1,2]", path.name)
     release = json.loads(run_crossflow("releases", "list", "--json", "--store", fleet.store_directory).stdout)
     assert release["metadata"] == {"[a&b": '"1",\n=2]'}
@@ -222,7 +222,7 @@ def test_pause_priority_and_cancel(fleet: LocalFleet) -> None:
     assert sorted(os.listdir(fleet.store_directory / TENANT)) == ["normal", "paused"]
 
     # A file ID that will never be released must not cost the user's copy.
-    source.send_files("--move", "--file-id", "cancelled", fleet.directory / "cancelled", exit_code=1)
+    source.send_files("--move", "--file-id", "cancelled", fleet.directory / "cancelled", exit_code=6)
     assert (fleet.directory / "cancelled").exists()
 
 

@@ -4,9 +4,11 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <cstdio>
 #include <exception>
 #include <iostream>
+#include <span>
 
 #include "cli/common/exit_code.hpp"
 
@@ -40,6 +42,38 @@ void limit_environment_to_selected_subcommand(CLI::App& parent) {
   }
 }
 
+/// CLI11 reads "[a,b]" as the two values a and b, and "++" as the end of a subcommand. This suffix, which no argument
+/// can contain, hides both forms from it.
+constexpr char kLiteralSuffix = '\0';
+
+/// Returns the arguments in the reverse order that CLI11 expects.
+std::vector<std::string> escape_arguments(std::span<char*> arguments) {
+  std::vector<std::string> escaped(arguments.begin(), arguments.end());
+  bool accepts_options = true;
+  for (std::string& argument : escaped) {
+    accepts_options = accepts_options && argument != "--";
+    // CLI11 would take the next argument for the value.
+    if (accepts_options && argument.starts_with("--") && argument.find('=') == argument.size() - 1)
+      throw CLI::ValidationError(argument, "the value is empty");
+    if (argument == "++" || argument.ends_with(']')) argument += kLiteralSuffix;
+  }
+  std::ranges::reverse(escaped);
+  return escaped;
+}
+
+/// Makes each option remove kLiteralSuffix. A named option refuses an empty value, as an unset shell variable gives,
+/// because CLI11 converts that to zero or to the default.
+void add_value_filters(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const auto filter_value = [allows_empty = option->get_positional()](std::string& value) {
+      if (value.ends_with(kLiteralSuffix)) value.pop_back();
+      return std::string(value.empty() && !allows_empty ? "the value is empty" : "");
+    };
+    option->transform(CLI::Validator(filter_value, ""));
+  }
+  for (CLI::App* child : command.get_subcommands([](CLI::App* /*command*/) { return true; })) add_value_filters(*child);
+}
+
 int run_command(const std::string& program_name, int argument_count, char** arguments,
                 const CommandRegistrar& add_commands) {
   CLI::App app("Crossflow delivers files from a satellite mesh to the ground.", program_name);
@@ -49,9 +83,10 @@ int run_command(const std::string& program_name, int argument_count, char** argu
   int exit_code = kExitSuccess;
   add_commands(app, exit_code);
   limit_environment_to_selected_subcommand(app);
+  add_value_filters(app);
 
   try {
-    app.parse(argument_count, arguments);
+    app.parse(escape_arguments({arguments + std::min(argument_count, 1), arguments + argument_count}));
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? kExitSuccess : kExitBadInput;
   }

@@ -25,18 +25,6 @@ CLI::App* add_client_command(CLI::App& app, const char* name, const char* descri
   return command;
 }
 
-/// CLI11 reads "[a,b]" as the two arguments a and b, which would select other files or transfers than the user's.
-CLI::Option* add_literal_arguments(CLI::App& command, const char* name, std::vector<std::string>& values,
-                                   const char* description, const char* escape_prefix) {
-  command.validate_positionals();
-  return command.add_option(name, values, description)->check([escape_prefix](const std::string& text) {
-    if (text.starts_with('[') && text.ends_with(']')) {
-      throw CLI::ConversionError(fmt::format("{0} looks like a list; write {1}{0}", text, escape_prefix));
-    }
-    return std::string();
-  });
-}
-
 void add_timeout_option(CLI::App& command, std::optional<double>& seconds) {
   command.add_option("--timeout", seconds, "Stop retrying and waiting after this many seconds")
       ->check(CLI::PositiveNumber.description(""));
@@ -47,7 +35,7 @@ void add_send_command(CLI::App& app, int& exit_code) {
   const auto options = std::make_shared<SendOptions>();
   CLI::App* command = add_client_command(app, "send", "Submit files to a satellite's spool", *client_options);
   command->get_option("--tenant")->required();
-  add_literal_arguments(*command, "paths", options->paths, "Files, directories, or - for standard input", "./")
+  command->add_option("paths", options->paths, "Files, directories, or - for standard input")
       ->required();
   command->add_option("-p,--priority", options->priority, "bulk, normal or urgent")->capture_default_str();
   command
@@ -89,7 +77,7 @@ void add_transfer_command(CLI::App& app, int& exit_code, TransferAction action, 
   if (action == TransferAction::SetPriority)
     command->add_option("priority", options->priority, "bulk, normal or urgent")->required();
   CLI::Option* transfers =
-      add_literal_arguments(*command, "transfers", options->transfers, "Each is FILE_ID or TENANT/FILE_ID", "TENANT/");
+      command->add_option("transfers", options->transfers, "Each is FILE_ID or TENANT/FILE_ID");
   if (action == TransferAction::Show) {
     command->add_option("--state", options->state, "List only the transfers in this state")->excludes(transfers);
     command->add_flag("--node", options->describes_only_node, "List no transfers")->excludes(transfers);
