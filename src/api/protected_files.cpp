@@ -33,16 +33,15 @@ bool has_s3_secret(std::string line) {
   std::erase_if(line, [](unsigned char character) { return std::isspace(character) != 0; });
   std::ranges::transform(line, line.begin(), [](unsigned char character) { return std::tolower(character); });
   const std::size_t name_offset = line.starts_with("export") ? std::string_view("export").size() : 0;
-  return line.substr(name_offset).starts_with("aws_secret_access_key=") ||
-         line.starts_with("aws_secret_access_key:") || line.find(R"("secretaccesskey":")") != std::string::npos;
+  return line.substr(name_offset).starts_with("aws_secret_access_key=") || line.starts_with("aws_secret_access_key:") ||
+         line.find(R"("secretaccesskey":")") != std::string::npos;
 }
 
 bool has_secret(const std::string& text) {
   std::istringstream lines(text);
   for (std::string line; std::getline(lines, line);) {
     if (line.starts_with("\xEF\xBB\xBF")) line.erase(0, 3);  // A byte order mark.
-    if (has_s3_secret(line) ||
-        (line.starts_with("-----BEGIN ") && line.find("PRIVATE KEY-----") != std::string::npos))
+    if (has_s3_secret(line) || (line.starts_with("-----BEGIN ") && line.find("PRIVATE KEY-----") != std::string::npos))
       return true;
   }
   return false;

@@ -88,7 +88,8 @@ std::string format_node_report(const NodeReport& report) {
   const NodeStatistics& node = report.node;
   std::string text = fmt::format("{} {}, running for {} s\n", to_string(report.identity.role), report.identity.name,
                                  report.process.uptime / 1s);
-  for (const ComponentFault& fault : node.faults) text += fmt::format("FAULT {}: {}\n", fault.component, mask_control_characters(fault.message));
+  for (const ComponentFault& fault : node.faults)
+    text += fmt::format("FAULT {}: {}\n", fault.component, mask_control_characters(fault.message));
   if (report.identity.role == Role::Ground) {
     text += fmt::format("store: {}, {} files released, {} waiting\n", node.receiver.is_store_down ? "down" : "up",
                         node.receiver.released_files, format_bytes(node.receiver.store_backlog_bytes));

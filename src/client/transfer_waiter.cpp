@@ -71,7 +71,9 @@ class TransferWaiter {
   /// An event of another submission of the same file ID says nothing about the transfer's present state.
   Result<> handle_event(const TransferStatus& status) {
     if (open_transfers_.contains({status.size, status.key}) && accepted_times_.at(status.key) != status.accepted_time)
-      return client_.get_transfer(status.key).map([this](const TransferReport& report) { handle_status(report.status); });
+      return client_.get_transfer(status.key).map([this](const TransferReport& report) {
+        handle_status(report.status);
+      });
     handle_status(status);
     return {};
   }
@@ -113,8 +115,7 @@ Result<> SubmissionTracker::read_events(ApiClient& client) {
     return Result<>();
   };
   for (std::string previous_cursor; std::exchange(previous_cursor, cursor_) != cursor_;)
-    RETURN_IF_ERROR(read_event_page(client, cursor_, 0s, record_event,
-                                    query_transfers));
+    RETURN_IF_ERROR(read_event_page(client, cursor_, 0s, record_event, query_transfers));
   return {};
 }
 

@@ -35,8 +35,7 @@ void add_send_command(CLI::App& app, int& exit_code) {
   const auto options = std::make_shared<SendOptions>();
   CLI::App* command = add_client_command(app, "send", "Submit files to a satellite's spool", *client_options);
   command->get_option("--tenant")->required();
-  command->add_option("paths", options->paths, "Files, directories, or - for standard input")
-      ->required();
+  command->add_option("paths", options->paths, "Files, directories, or - for standard input")->required();
   command->add_option("-p,--priority", options->priority, "bulk, normal or urgent")->capture_default_str();
   command
       ->add_option("--deadline", options->deadline_seconds,
@@ -76,8 +75,7 @@ void add_transfer_command(CLI::App& app, int& exit_code, TransferAction action, 
   CLI::App* command = add_client_command(app, name, description, *client_options);
   if (action == TransferAction::SetPriority)
     command->add_option("priority", options->priority, "bulk, normal or urgent")->required();
-  CLI::Option* transfers =
-      command->add_option("transfers", options->transfers, "Each is FILE_ID or TENANT/FILE_ID");
+  CLI::Option* transfers = command->add_option("transfers", options->transfers, "Each is FILE_ID or TENANT/FILE_ID");
   if (action == TransferAction::Show) {
     command->add_option("--state", options->state, "List only the transfers in this state")->excludes(transfers);
     command->add_flag("--node", options->describes_only_node, "List no transfers")->excludes(transfers);

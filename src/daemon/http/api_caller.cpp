@@ -39,9 +39,11 @@ uid_t get_peer_user_id(int descriptor) { return get_peer_credentials(descriptor)
 
 Result<ApiCaller> identify_caller(int descriptor, bool allows_group) {
   const uid_t user_id = get_peer_user_id(descriptor);
-  if (user_id == 0 || user_id == geteuid()) return ApiCaller{.is_operator = true, .has_node_privileges = true, .user_id = user_id};
+  if (user_id == 0 || user_id == geteuid())
+    return ApiCaller{.is_operator = true, .has_node_privileges = true, .user_id = user_id};
   const std::vector<gid_t> groups = get_peer_groups(descriptor);
-  if (allows_group && std::ranges::count(groups, getegid()) > 0) return ApiCaller{.is_operator = true, .user_id = user_id};
+  if (allows_group && std::ranges::count(groups, getegid()) > 0)
+    return ApiCaller{.is_operator = true, .user_id = user_id};
   ApiCaller caller{.group_names = list_group_names(user_id, groups), .user_id = user_id};
   if (std::ranges::any_of(caller.group_names, is_tenant_group_name)) return caller;
   return make_error(ErrorCode::Unauthenticated,

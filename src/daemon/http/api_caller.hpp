@@ -15,7 +15,7 @@ struct ApiCaller {
   bool is_operator = false;  ///< An operator may use every route, for every tenant.
   std::set<std::string> group_names;
   bool has_node_privileges =
-      false;  ///< It is root or the node's user, so the node can do nothing for it that it cannot.
+      false;                     ///< It is root or the node's user, so the node can do nothing for it that it cannot.
   std::optional<uid_t> user_id;  ///< nullopt for a peer that the kernel has not identified, as over TCP.
 
   /// Fails with Unauthenticated unless the caller may act for `tenant`.

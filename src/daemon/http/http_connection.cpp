@@ -59,8 +59,9 @@ Result<> acquire_large_response(std::counting_semaphore<>& large_responses, int 
 /// Handlers take a body for the whole of its contents, unencoded.
 Result<> check_body_format(const HttpRequest& request) {
   const auto refuse_header = [&](const char* name) {
-    return make_error(ErrorCode::InvalidArgument, "{} is {:?}, but a request's body must be the whole contents, unencoded",
-                      name, request.get_header(name));
+    return make_error(ErrorCode::InvalidArgument,
+                      "{} is {:?}, but a request's body must be the whole contents, unencoded", name,
+                      request.get_header(name));
   };
   for (const auto& [name, allowed] :
        {std::pair("Content-Range", ""), {"Content-Encoding", "identity"}, {"Transfer-Encoding", "chunked"}}) {
@@ -171,8 +172,8 @@ HttpResponse make_header_error_response(const beast::error_code& error) {
 
 }  // namespace
 
-void serve_http_connection(int descriptor, const HttpRouter& router, const Result<ApiCaller>& caller,
-                           Duration timeout, std::counting_semaphore<>& large_responses) {
+void serve_http_connection(int descriptor, const HttpRouter& router, const Result<ApiCaller>& caller, Duration timeout,
+                           std::counting_semaphore<>& large_responses) {
   SocketStream stream(descriptor);
   stream.set_timeout(timeout);
   if (!caller) {
@@ -200,7 +201,8 @@ void serve_http_connection(int descriptor, const HttpRouter& router, const Resul
     };
     const Result<> body_format = check_body_format(request);
     stream.set_timeout(get_body_timeout(request, timeout));
-    const HttpResponse response = body_format ? router.handle_request(request) : make_error_response(body_format.error());
+    const HttpResponse response =
+        body_format ? router.handle_request(request) : make_error_response(body_format.error());
     stream.set_timeout(timeout);
     keep_alive = reader.finish_request();
     if (!stream.write_text(format_response(response, keep_alive, request.method != "HEAD"))) return;

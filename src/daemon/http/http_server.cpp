@@ -123,7 +123,7 @@ void HttpServer::start_connection(FileDescriptor descriptor) {
     connection->thread = std::jthread([this, connection] { serve_connection(connection); });
   } catch (const std::system_error& error) {
     refuse_connection(std::move(connection->descriptor),
-                           fmt::format("the node cannot start a thread: {}", error.what()));
+                      fmt::format("the node cannot start a thread: {}", error.what()));
     connections_.erase(connection);
   }
 }

@@ -14,16 +14,18 @@ namespace {
 /// nullopt also for a file that the node must not rename, such as one that an earlier move has put into a spool.
 std::optional<FileReader> reopen_file(const FileReader& file, ProtectedFiles& protected_files) {
   Result<FileReader> reopened = FileReader::open(file.resolve_path(), O_NOFOLLOW | O_NONBLOCK);
-  if (!reopened || FileIdentity::from_status(reopened->read_status()) != FileIdentity::from_status(file.read_status()) ||
- !protected_files.check_sendable(*reopened))
+  if (!reopened ||
+      FileIdentity::from_status(reopened->read_status()) != FileIdentity::from_status(file.read_status()) ||
+      !protected_files.check_sendable(*reopened))
     return std::nullopt;
   return std::move(*reopened);
 }
 
 }  // namespace
 
-Result<SubmitResponse> submit_attached_file(TransferService& service, ProtectedFiles& protected_files, const HttpRequest& request,
-                                            SubmitRequest submission, std::string_view mode) {
+Result<SubmitResponse> submit_attached_file(TransferService& service, ProtectedFiles& protected_files,
+                                            const HttpRequest& request, SubmitRequest submission,
+                                            std::string_view mode) {
   if ((mode != "copy" && mode != "move") || request.body_bytes != 1) {
     return make_error(ErrorCode::InvalidArgument,
                       "descriptor is \"{}\"; expected copy or move, with a body of one byte", mode);

@@ -10,7 +10,8 @@ class ProtectedFiles;
 class TransferService;
 
 /// `mode` is "copy" or "move". The request's body is read after the file, as the client's confirmation.
-Result<SubmitResponse> submit_attached_file(TransferService& service, ProtectedFiles& protected_files, const HttpRequest& request,
-                                            SubmitRequest submission, std::string_view mode);
+Result<SubmitResponse> submit_attached_file(TransferService& service, ProtectedFiles& protected_files,
+                                            const HttpRequest& request, SubmitRequest submission,
+                                            std::string_view mode);
 
 }  // namespace crossflow

@@ -21,7 +21,8 @@ Result<HttpResponse> make_response(const Result<Value>& result) {
 
 TransferKey get_key(const HttpRequest& request) { return {request.path_arguments[0], request.path_arguments[1]}; }
 
-Result<HttpResponse> submit_file(TransferService& service, ProtectedFiles& protected_files, const HttpRequest& request) {
+Result<HttpResponse> submit_file(TransferService& service, ProtectedFiles& protected_files,
+                                 const HttpRequest& request) {
   // HTTP gives such a request an empty body, and releasing that would consume the file ID.
   if (!request.body_bytes && !request.is_chunked) {
     return make_error(ErrorCode::InvalidArgument, "a submission needs Content-Length or Transfer-Encoding: chunked");
@@ -40,8 +41,9 @@ Result<HttpResponse> submit_file(TransferService& service, ProtectedFiles& prote
       submission.metadata[name.substr(kMetadataParameterPrefix.size())] = value;
   }
   const std::optional<std::string> mode = request.find_parameter("descriptor");
-  ASSIGN_OR_RETURN(const SubmitResponse accepted, mode ? submit_attached_file(service, protected_files, request, submission, *mode)
-                                                       : service.submit_file(submission, request.body));
+  ASSIGN_OR_RETURN(const SubmitResponse accepted,
+                   mode ? submit_attached_file(service, protected_files, request, submission, *mode)
+                        : service.submit_file(submission, request.body));
   HttpResponse response{.body = encode_json(accepted)};
   if (!accepted.is_duplicate) response.status = kStatusCreated;
   return response;

@@ -27,7 +27,8 @@ std::string exchange_bytes(std::string_view input, const HttpRouter& router, Tas
   shutdown(client.get(), SHUT_WR);
   const std::jthread server([&] {
     std::counting_semaphore<> large_responses(kMaxLargeResponses);
-    serve_http_connection(FileDescriptor(descriptors[1]).get(), router, ApiCaller{.is_operator = true}, 60s, large_responses);
+    serve_http_connection(FileDescriptor(descriptors[1]).get(), router, ApiCaller{.is_operator = true}, 60s,
+                          large_responses);
   });
 
   std::string output;
