@@ -2,7 +2,7 @@ openapi: 3.1.0
 info:
   title: Crossflow node API
   version: "1"
-  description: HTTP/1.1 on the node's Unix socket. The socket's file permissions are the access control.
+  description: HTTP/1.1 on the node's Unix socket. The node authorizes each connection by its user and groups, and refuses with status 403.
   license: { name: Apache-2.0, identifier: Apache-2.0 }
 servers:
   - url: http://localhost
@@ -13,7 +13,9 @@ paths:
       summary: Submit a file. A success means that the spool holds it durably.
       description: >
         Each further query parameter named metadata.KEY sets one metadata value. With Content-Length and
-        "Expect: 100-continue", a refusal arrives before the body is sent.
+        "Expect: 100-continue", a refusal arrives before the body is sent. The body is the whole file, so Content-Range,
+        a compression header or multipart/form-data gives status 400. A file ID whose transfer is cancelling, cancelled
+        or conflict gives status 409.
       parameters:
         - { name: tenant, in: query, required: true, schema: { type: string } }
         - name: file_id
@@ -292,10 +294,13 @@ paths:
   /v1/fleet/policy-log:
     post:
       operationId: logPolicyDocuments
-      summary: On a ground node, order signed settings and revocations through the store before their publication.
+      summary: On a ground node, order signed settings and revocations through the store, and publish them, all or none.
       requestBody: { description: A DocumentList of at most 8 MiB., content: { application/x-protobuf: {} } }
       responses:
-        "200": { description: The publication now fails if another ground node has changed the same field first. }
+        "200":
+          description: >
+            The store has the documents, and every ground node publishes them. Without `is_published` in the JSON body, the node
+            has an earlier version, and publishPolicyDocuments must follow. Status 409 means that another change came first.
         default: { $ref: "#/components/responses/Error" }
   /v1/fleet/plan-chunks:
     get:
@@ -400,7 +405,7 @@ paths:
         - { name: node, in: query, schema: { type: string } }
         - { name: tenant, in: query, schema: { type: string } }
         - { name: state, in: query, schema: { $ref: "#/components/schemas/State" } }
-        - { name: contains, in: query, description: A part of the file ID or name., schema: { type: string } }
+        - { name: contains, in: query, description: "A part of the file ID, name or product.", schema: { type: string } }
         - &fleet_limit { name: limit, in: query, schema: { type: integer, minimum: 0, maximum: 100000, default: 1000 } }
       responses: &fleet_transfer_responses
         "200":
@@ -443,7 +448,7 @@ paths:
   /v1/fleet/commands:
     get:
       operationId: listCommands
-      summary: List the commands that were submitted to this ground node, newest first.
+      summary: List the commands of the log that all ground nodes share, and this node's unconfirmed ones, newest first.
       parameters:
         - { name: node, in: query, schema: { type: string } }
         - *fleet_limit
@@ -518,7 +523,7 @@ components:
               - $ref: "#/components/schemas/Transfer"
               - { type: object, required: [is_duplicate], properties: { is_duplicate: { type: boolean } } }
     Error:
-      description: 400 invalid_argument, 404 not_found, 409 conflict, 500 io, 503 unavailable or 507 no_space.
+      description: 400 invalid_argument, 403 unauthenticated, 404 not_found, 409 conflict, 500 io, 503 unavailable or 507 no_space.
       headers:
         Retry-After: { description: Seconds; only with 503 and 507., schema: { type: integer } }
       content:
@@ -534,7 +539,7 @@ components:
   schemas:
     Priority: { enum: [bulk, normal, urgent], default: normal }
     State:
-      description: The last four are final.
+      description: The last four are final. Only a new submission of the file ID returns an acknowledged or failed transfer to queued.
       enum: [queued, sending, awaiting_receipt, paused, cancelling, acknowledged, cancelled, conflict, failed]
     FleetNode:
       type: object
@@ -625,7 +630,9 @@ components:
         node: { type: string }
         description: { type: string }
         signer: { type: string }
-        state: { description: The last four are final., enum: [waiting, running, succeeded, failed, expired, withdrawn] }
+        state:
+          description: The last four end the sending. An expired or withdrawn command becomes succeeded if a copy that had already left runs.
+          enum: [waiting, running, succeeded, failed, expired, withdrawn]
         issue_time: { type: string, format: date-time }
         expiry_time: { type: string, format: date-time }
         finished_time: { type: [string, "null"], format: date-time }

@@ -30,9 +30,9 @@ itself instead, and the client asks before the read, after it and before the unl
 ## Removing exactly the file that was read
 
 Linux cannot unlink a name on the condition that it has a given inode. The file is renamed to a private name, checked there,
-and then unlinked or renamed back. Two windows remain, each a few system calls wide. One is an `open` that has resolved the
-name before the rename, and reaches the lease only after the last check. The other opens when the rename is impossible (a full
-volume, a name above 235 bytes, NFS): a plain check and unlink follow, because a full volume must still drain.
+and then unlinked or renamed back. One window remains, a few system calls wide: an `open` that has resolved the
+name before the rename, and reaches the lease only after the last check. A plain check and unlink after a failed rename
+[lost files](bug-114-move-loses-unsent-bytes.md).
 
 Eight producers ran for 12 s against a watch with `move` and `settle_s = 0.01`, once for each version, on a loaded machine:
 

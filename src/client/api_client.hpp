@@ -29,8 +29,8 @@ class ApiClient {
   /// 64 KiB, `contents` has then not been read. After Unavailable the file may have been accepted: retry with the same
   /// request.file_id and a new reader.
   Result<SubmitResponse> submit_file(const SubmitRequest& request, ContentReader& contents);
-  /// As submit_file(), but the node reads a file of at least kMinAttachedFileBytes itself, and renames it if
-  /// `may_move` and it can. Fails with InvalidArgument if the descriptor did not reach the node.
+  /// As submit_file(), but the node reads the file itself, and renames it if `may_move` and it can. Fails with
+  /// InvalidArgument if the descriptor did not reach the node, or for a copy of less than kMinAttachedFileBytes.
   Result<SubmitResponse> submit_descriptor(const SubmitRequest& request, const AttachedFile& file, bool may_move);
 
   /// Waits up to `timeout` for the transfer to become final, and returns its status in either case.

@@ -1,0 +1,1 @@
+crossflow_add_tests(daemon_http crossflow_daemon_http)
