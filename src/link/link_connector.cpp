@@ -1,5 +1,6 @@
 #include "link/link_connector.hpp"
 
+#include "crypto/certificate_subject.hpp"
 #include "link/idle_interval.hpp"
 #include "wire/little_endian.hpp"
 
@@ -146,20 +147,27 @@ std::optional<SessionKeys> LinkConnector::continue_attempt(Attempt& attempt, Byt
   wake_time_ = now;
   if (previous_state != HandshakeState::Pending) return std::nullopt;
   attempt.activity_time = now;
-  if (attempt.handshake->get_state() == HandshakeState::Failed) {
-    ++counters_.handshakes_failed;
-    status_.connection_error = attempt.handshake->get_error().message;
-  }
+  if (attempt.handshake->get_state() == HandshakeState::Failed) record_failure(attempt.handshake->get_error());
   if (attempt.handshake->get_state() != HandshakeState::Established) return std::nullopt;
 
   Attempt established = std::move(attempt);
   SessionKeys keys = established.handshake->take_session_keys();
   attempts_.clear();
+  // The handshake has checked the certificate in an earlier flight, and a revocation may have arrived since.
+  if (const Result<NodeIdentity> peer = authorize_peer({keys.peer}, credentials_); !peer) {
+    record_failure(peer.error());
+    return std::nullopt;
+  }
   if (!established.is_initiator) attempts_.push_back(std::move(established));
   discovery_time_.reset();
   has_session_ = true;
   status_.connection_error.clear();
   return keys;
+}
+
+void LinkConnector::record_failure(const Error& error) {
+  ++counters_.handshakes_failed;
+  status_.connection_error = error.message;
 }
 
 void LinkConnector::poll_transmit(TimePoint now, DatagramSink& sink) {

@@ -55,6 +55,7 @@ class LinkConnector {
   void handle_discovery(TimePoint now);
   Attempt& start_attempt(std::uint64_t id, bool is_initiator, TimePoint now);
   std::optional<SessionKeys> continue_attempt(Attempt& attempt, ByteView payload, TimePoint now);
+  void record_failure(const Error& error);
   [[nodiscard]] const Attempt* find_pending_initiator() const;
   [[nodiscard]] TimePoint get_next_discovery_time(TimePoint now) const;
   /// Appends the MTU trailer, and returns the `size` bytes before it.

@@ -35,6 +35,14 @@ TEST_F(KeyOfferTest, OfferIsAcceptedOnceWhateverTheSkewAndTheRestartTime) {
   }
 }
 
+TEST_F(KeyOfferTest, RevocationAppliesToAnOfferInFlightAndToTheNextKey) {
+  const Bytes offer = make_offer(100s);
+  station_->add_revoked(1);
+  EXPECT_FALSE(KeyOfferAcceptor(*station_, TimePoint(0s)).accept_offer(offer, {}, TimePoint(100s)));
+  satellite_->add_revoked(2);
+  EXPECT_FALSE(satellite_->encapsulate_key(station_->get_certificate(), 1));
+}
+
 TEST_F(KeyOfferTest, CorruptOfferAndAnotherStationFail) {
   Bytes offer = make_offer(100s);
   KeyOfferAcceptor acceptor(*station_, TimePoint(0s));

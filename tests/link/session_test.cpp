@@ -127,6 +127,21 @@ TEST(LinkSessionTest, RevokedPeerDoesNotReconnect) {
   EXPECT_FALSE(pair.receiver.get_status().is_usable);
 }
 
+TEST(LinkSessionTest, RevocationAtAnyStepOfTheHandshakeLeavesNoSession) {
+  for (const bool is_sender_revoked : {false, true}) {
+    for (Duration delay = 0ms; delay < 200ms; delay += 10ms) {
+      LinkPair pair({});
+      LinkEndpoint& verifier = is_sender_revoked ? pair.receiver : pair.sender;
+      pair.run_for(delay);
+      verifier.credentials->add_revoked(is_sender_revoked ? 1 : 2);
+      verifier.link->close_session(pair.now);
+      const std::size_t up_count = verifier.up_count;
+      pair.run_for(5s);
+      EXPECT_EQ(verifier.up_count, up_count) << "revocation after " << delay / 1ms << " ms";
+    }
+  }
+}
+
 TEST(LinkSessionTest, RestartedOrDifferentPeerReplacesTheSession) {
   for (const NodeIdentity& peer : {NodeIdentity{2, Role::Satellite, "receiver"}, {3, Role::Station, "other"}}) {
     LinkPair pair({});
