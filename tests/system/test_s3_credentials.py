@@ -74,10 +74,14 @@ def list_releases(tmp_path):
         "[profile sts]\nrole_arn = arn:role\nweb_identity_token_file = token\n"
         f"endpoint_url = {url}\nservices = mock\n"
         f"[services mock]\nsts =\n  endpoint_url = {url}/sts\n"
+        "[profile agent]\ncredential_process = sh -c 'cat process*; (while sleep 1; do echo; done) 2>&- &'\n"
+        "[profile keyless]\naws_access_key_id =\naws_secret_access_key = b\n"
+        "[profile roleless]\nweb_identity_token_file = token\n"
         "[profile unserved]\nservices = absent\n"
         "[profile later]\ncredential_process = echo '{\"Version\": 2}'\n"
     )
 
+    (tmp_path / "utf-16").write_text((tmp_path / ".aws/credentials").read_text(), encoding="utf-16")
     (tmp_path / "default").write_text('[profile default]\ncredential_process = cat "process output"\n')
 
     def run_command(variables):
@@ -86,7 +90,7 @@ def list_releases(tmp_path):
         environment |= {"AWS_ENDPOINT_URL_STS": f"{url}/sts", "https_proxy": url}
         environment |= {f"AWS_{name}": value.format(url=url) for name, value in variables.items()}
         command = [BINARY, "releases", "list", "--store", "s3://bucket"]
-        result = subprocess.run(command, env=environment, cwd=tmp_path, capture_output=True, text=True)
+        result = subprocess.run(command, env=environment, cwd=tmp_path, capture_output=True, text=True, timeout=60)
         return server.identities, result.stderr
 
     yield run_command
@@ -104,6 +108,8 @@ CONTAINER = {"CONTAINER_CREDENTIALS_FULL_URI": "{url}/container"}
         ({"PROFILE": "file"} | CONTAINER, "file"),
         ({"PROFILE": "process"}, "process"),
         ({"PROFILE": "web"}, "web"),
+        ({"PROFILE": "agent"}, "process"),
+        ({"PROFILE": "file", "SHARED_CREDENTIALS_FILE": "utf-16"}, "file"),
         ({"DEFAULT_PROFILE": "two words"}, "process"),
         ({"CONFIG_FILE": "~/default"} | CONTAINER, "process"),
         ({"PROFILE": "sts", "ENDPOINT_URL": "", "ENDPOINT_URL_STS": ""}, "web"),
@@ -129,6 +135,9 @@ def test_source_provides_the_identity(list_releases, variables, key_id):
         ({"WEB_IDENTITY_TOKEN_FILE": "token"}, "needs AWS_ROLE_ARN"),
         ({"PROFILE": "unserved"}, "needs [services absent]"),
         ({"PROFILE": "later"}, "Version"),
+        ({"PROFILE": "keyless"} | CONTAINER, "needs aws_access_key_id"),
+        ({"PROFILE": "roleless"} | CONTAINER, "needs role_arn"),
+        ({"PROFILE": "misspelled", "ACCESS_KEY_ID": "key", "SECRET_ACCESS_KEY": "s"}, 'profile "misspelled"'),
         (CONTAINER, "HTTP 403"),
     ],
 )

@@ -77,6 +77,31 @@ def test_tenant_reaches_only_its_own_files_in_a_directory(fleet: LocalFleet) -> 
     assert run_as_user(f"rm -r store/{TENANT}/old store/{TENANT}/new", group_id).returncode == 0
 
 
+@pytest.mark.parametrize("directory", [".crossflow/staging", TENANT])
+def test_access_outlasts_the_removal_of_a_directory(fleet: LocalFleet, directory: str) -> None:
+    fleet.add_chain().settings["tenants"].append({"name": OTHER_TENANT})
+    fleet.start_nodes()
+    fleet.directory.chmod(0o755)
+    deliver_files(fleet, "old")
+    _, group_id = grant_access(fleet, fleet.store_directory)
+    shutil.rmtree(fleet.store_directory / directory)
+    deliver_files(fleet, "new")
+    command = f"cat {TENANT}/new/pass/image && rm -r {TENANT}/new"
+    subprocess.run(command, shell=True, check=True, cwd=fleet.store_directory, user=USER_ID, group=group_id)
+
+
+def test_records_of_a_delivery_by_root_belong_to_the_owner_of_the_store(fleet: LocalFleet) -> None:
+    fleet.add_chain().settings["tenants"].append({"name": OTHER_TENANT})
+    fleet.start_nodes()
+    deliver_files(fleet, "scene")
+    fleet.nodes["ground"].stop()
+    subprocess.run(["chown", "-R", str(USER_ID), fleet.store_directory], check=True)
+    destination = fleet.directory / "inbox"
+    destination.mkdir()
+    run_crossflow("releases", "deliver", "--store", fleet.store_directory, "--tenant", TENANT, "--to", destination)
+    assert {path.stat().st_uid for path in fleet.store_directory.rglob("*") if path.is_dir()} == {USER_ID}
+
+
 @pytest.mark.skipif(not MINIO_PROGRAM.exists(), reason="run scripts/install-minio.sh")
 def test_printed_policy_confines_a_tenant_on_minio(fleet: LocalFleet, request: pytest.FixtureRequest) -> None:
     server = MinioServer(fleet.directory)

@@ -1,6 +1,9 @@
 #include "daemon/ground/maintenance_scheduler.hpp"
 
+#include <cstdio>
+#include <cstdlib>
 #include <thread>
+#include <tuple>
 
 #include "daemon/runtime/log.hpp"
 #include "operations/fleet_table.hpp"
@@ -22,6 +25,18 @@ MaintenanceScheduler::MaintenanceScheduler(std::vector<std::string> stores, std:
       node_name_(std::move(node_name)),
       index_update_{"usage_index_failed", kIndexInterval, now + kStartDelay},
       compaction_{"compaction_failed", kCompactionInterval, now + kStartDelay} {}
+
+MaintenanceScheduler::~MaintenanceScheduler() {
+  const auto is_running = [](const PeriodicJob& job) {
+    return job.result.valid() && job.result.wait_for(0s) != std::future_status::ready;
+  };
+  const auto exit_immediately = [](int exit_code, void* /*argument*/) {
+    std::ignore = std::fflush(nullptr);
+    std::_Exit(exit_code);
+  };
+  // Exit handlers and static destructors run in the reverse order of their registration.
+  if (is_running(index_update_) || is_running(compaction_)) ::on_exit(exit_immediately, nullptr);
+}
 
 void MaintenanceScheduler::poll(const FleetSnapshot& fleet) {
   const NodeTelemetry* first_working_node = nullptr;

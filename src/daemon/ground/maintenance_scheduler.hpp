@@ -17,6 +17,8 @@ struct FleetSnapshot;
 class MaintenanceScheduler {
  public:
   MaintenanceScheduler(std::vector<std::string> stores, std::string node_name, TimePoint now);
+  /// If a job still runs, the process will exit without destroying the static objects that the job uses.
+  ~MaintenanceScheduler();
 
   /// Call it every few seconds. Only the first ground node by name, of those with a working store, does the work.
   void poll(const FleetSnapshot& fleet);

@@ -15,7 +15,8 @@ class PortSet;
 
 /// The owner of an address is its best ground node among all that any of this node's stations reach. Traffic for
 /// another owner leaves through a station that reaches it, and that station's own choice is then the same node. A
-/// station's choice is never overruled if it reaches the owner, so nothing circulates.
+/// station's choice is never overruled if it reaches the owner, so nothing circulates. A node is no owner while one of
+/// its stations avoids it for the state of its store.
 class GroundRelay {
  public:
   GroundRelay(NodeId id, PortSet& ports);

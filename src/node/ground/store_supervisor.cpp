@@ -148,7 +148,7 @@ std::vector<StoreReport> StoreSupervisor::get_reports() const {
   std::vector<StoreReport> reports;
   for (const SupervisedStore& supervised : stores_) {
     StoreCondition condition = supervised.store->get_condition();
-    if (!condition.fault) condition.fault = monitor_->find_hang(reports.size(), poll_time_);
+    if (!condition.fault) condition.fault = monitor_->find_fault(reports.size(), poll_time_);
     reports.push_back({supervised.store->get_name(), std::move(condition), supervised.store->list_unresolved_files()});
   }
   return reports;

@@ -89,6 +89,11 @@ Result<> initialize_default_acl(FileSystem& file_system, const std::string& sour
   return acl.empty() && has_source ? copy_acl(source, kAccessAclName, target, kDefaultAclName) : Result<>();
 }
 
+Result<> restore_access_acl(FileSystem& file_system, const std::string& source, const std::string& target) {
+  if (!is_posix(file_system)) return {};
+  return ignore_error(ErrorCode::NotFound, copy_acl(source, kDefaultAclName, target, kAccessAclName));
+}
+
 Result<> inherit_directory_owner(FileSystem& file_system, const std::string& path) {
   if (!is_posix(file_system) || ::geteuid() != 0) return {};
   // One descriptor serves both calls, so the directory's owner cannot redirect the second one by a symbolic link.
@@ -98,7 +103,8 @@ Result<> inherit_directory_owner(FileSystem& file_system, const std::string& pat
                            (owner.st_uid == 0 || ::fchownat(directory.get(), name.c_str(), owner.st_uid, owner.st_gid,
                                                             AT_SYMLINK_NOFOLLOW) == 0))
     return {};
-  return errno == EPERM ? Result<>() : make_path_error("set the owner of", path);  // Root may lack CAP_CHOWN.
+  // Root may lack CAP_CHOWN, and another process may have removed `path`.
+  return errno == EPERM || errno == ENOENT ? Result<>() : make_path_error("set the owner of", path);
 }
 
 }  // namespace crossflow

@@ -18,6 +18,8 @@ Result<> check_writable_directory(FileSystem& file_system, const std::string& pa
 Result<> copy_directory_permissions(FileSystem& file_system, const std::string& source, const std::string& target);
 /// Makes the access ACL of `source`, if it has one, the default ACL of the directory `target`, unless that has one.
 Result<> initialize_default_acl(FileSystem& file_system, const std::string& source, const std::string& target);
+/// Makes the default ACL of `source`, if it has one, the access ACL of the directory `target`.
+Result<> restore_access_acl(FileSystem& file_system, const std::string& source, const std::string& target);
 /// In a process of root, gives `path` the owner of its directory, so that this user's processes can use it.
 Result<> inherit_directory_owner(FileSystem& file_system, const std::string& path);
 

@@ -107,6 +107,7 @@ class BackendStore final : public DeliveryStore {
     ASSIGN_OR_RETURN(WriteTarget target, find_write_target(file));
     if (target.record) return DeliveryStatus{.record = std::move(target.record)};
     const Registration& registration = target.registration;
+    staging_.record_activity(registration, now);
     hash_steps_.add_step(registration.upload.attempt, file, index, hash);
     const Result<SegmentWrite> write = uploads_.start_write(registration, index, hash)
                                            ? backend_->write_segment(registration.upload, file, index, hash, content)

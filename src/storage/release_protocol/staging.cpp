@@ -13,6 +13,7 @@ constexpr std::string_view kDecisionName = "decision";
 constexpr std::string_view kManifestName = "manifest";
 /// A lease is renewed once this fraction of it has passed, and outlasts its duration by the same fraction.
 constexpr std::int64_t kLeaseRenewalDivisor = 16;
+constexpr std::size_t kMaxRenewedAttemptCount = 100'000;
 
 std::string get_registration_key(const DeliveryKey& key) {
   return fmt::format("{}/{}/{}.{}", kRegistrationArea, key.file.tenant, key.file.file_id, to_hex(key.manifest_hash));
@@ -100,7 +101,11 @@ Result<Registration> Staging::register_attempt(const StagedFile& file) {
       return backend_.create_record(get_registration_key(file.key),
                                     fmt::format("{}_{}_{}_{}", attempt.id, file.size, file.segment_bytes, id));
     });
-    if (result) return Registration{file, {attempt, *upload_id}, /*is_new=*/true};
+    if (result) {
+      const std::lock_guard lock(mutex_);
+      renewed_attempt_ids_.insert(attempt.id);
+      return Registration{file, {attempt, *upload_id}, /*is_new=*/true};
+    }
     ASSIGN_OR_RETURN(registration, find_registration(file.key));
     // Even after an error the record may have been created and used, so removal needs the decision.
     if (!registration || registration->upload.attempt.id != attempt.id) {
@@ -148,6 +153,23 @@ Result<AttemptProgress> Staging::refresh_progress(const Registration& registrati
   if (progress.lease_seconds || progress.segments.size() < registration.file.get_segment_count())
     std::ignore = renew_lease(attempt, progress, now);  // A full store still answers status queries.
   return progress;
+}
+
+void Staging::record_activity(const Registration& registration, WallTime now) {
+  const Attempt& attempt = registration.upload.attempt;
+  const std::int64_t period = to_unix_seconds(now) / (lease_duration_seconds_ / kLeaseRenewalDivisor + 1);
+  std::unique_lock lock(mutex_);
+  if (std::exchange(renewal_period_, period).value_or(period) != period ||
+      renewed_attempt_ids_.size() > kMaxRenewedAttemptCount)
+    renewed_attempt_ids_.clear();
+  if (!renewed_attempt_ids_.insert(attempt.id).second) return;
+  lock.unlock();
+  const Result<> result = backend_.list_entries(attempt.get_key(kProgressArea)).and_then([&](const auto& names) {
+    const AttemptProgress progress = parse_progress(names);
+    return progress.lease_seconds ? renew_lease(attempt, progress, now) : Result<>();
+  });
+  lock.lock();
+  if (!result) renewed_attempt_ids_.erase(attempt.id);
 }
 
 Result<> Staging::renew_lease(const Attempt& attempt, const AttemptProgress& progress, WallTime now) {
@@ -270,8 +292,9 @@ Result<> Staging::collect_registration(const FileKey& file, const std::string& m
 
 Result<> Staging::probe_write_access(std::uint64_t byte_count) {
   const std::string key = fmt::format("{}/probe_{}", kTemporaryArea, attempt_ids_.draw_name());
+  ASSIGN_OR_RETURN(const std::uint64_t size, backend_.get_probe_size(byte_count));
   // The key is random, so an existing record is that of an earlier try whose reply was lost.
-  RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, backend_.create_record(key, std::string(byte_count, 'p'))));
+  RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, backend_.create_record(key, std::string(size, 'p'))));
   return backend_.remove_record(key);
 }
 

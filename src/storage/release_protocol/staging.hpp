@@ -1,6 +1,8 @@
 // The revocable state of the release protocol: attempts, their registration, progress, leases and collection.
 #pragma once
 
+#include <set>
+
 #include "storage/release_protocol/batch_journal.hpp"
 #include "storage/release_protocol/ledger.hpp"
 
@@ -40,6 +42,8 @@ class Staging {
   Result<std::optional<std::string>> read_manifest(const Attempt& attempt);
   /// Renews the lease. If the attempt has been collected or published, ends the registration and returns no progress.
   Result<AttemptProgress> refresh_progress(const Registration& registration, WallTime now);
+  /// Renews the lease of an attempt that has received a segment. Most calls perform no I/O.
+  void record_activity(const Registration& registration, WallTime now);
 
   /// Returns whether `decision` is the attempt's decision.
   Result<bool> propose_decision(const Attempt& attempt, AttemptDecision decision);
@@ -71,6 +75,8 @@ class Staging {
   RandomNames attempt_ids_;
   std::mutex mutex_;
   std::vector<std::string> previous_temporary_names_;
+  std::optional<std::int64_t> renewal_period_;  ///< Unix time in units of the renewal interval.
+  std::set<std::string> renewed_attempt_ids_;   ///< Those that were started or renewed in renewal_period_.
 };
 
 }  // namespace crossflow

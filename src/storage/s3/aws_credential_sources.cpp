@@ -1,6 +1,7 @@
 #include "storage/s3/aws_credential_sources.hpp"
 
 #include <arpa/inet.h>
+#include <fcntl.h>
 #include <strings.h>
 #include <sys/wait.h>
 
@@ -81,9 +82,13 @@ Result<AwsCredentials> run_credential_process(const std::string& command) {
   }
   FILE* const pipe = ::popen(quoted_command.c_str(), "re");  // NOLINT(cert-env33-c): every word is quoted.
   if (pipe == nullptr) return make_errno_error(ErrorCode::Io, "cannot start credential_process");
-  std::string output(kMaxProcessOutputBytes, '\0');
-  output.resize(std::fread(output.data(), 1, output.size(), pipe));
+  // The output waits in the pipe until the process has ended, because a background child may never close the pipe.
+  const FileDescriptor reader(::fcntl(::fileno(pipe), F_DUPFD_CLOEXEC, 0));
   const int status = ::pclose(pipe);
+  if (::fcntl(reader.get(), F_SETFL, O_NONBLOCK) != 0)
+    return make_errno_error(ErrorCode::Io, "cannot read the output of credential_process");
+  std::string output(kMaxProcessOutputBytes, '\0');
+  output.resize(std::max<ssize_t>(::read(reader.get(), output.data(), output.size()), 0));
   if (const auto json = nlohmann::json::parse(output, nullptr, /*allow_exceptions=*/false);
       json.contains("Version") && json["Version"] != 1)
     return make_error(ErrorCode::UnsupportedFormat, "credential_process printed a Version other than 1");
@@ -197,6 +202,10 @@ Result<AwsCredentialSource> select_credential_source(const AwsSettings& settings
   if (profile.contains("aws_access_key_id")) return std::bind_front(read_profile_credentials, profile_name);
   if (profile.contains("credential_process"))
     return std::bind_front(run_credential_process, profile["credential_process"]);
+  if (profile.contains("aws_secret_access_key"))
+    return make_error(ErrorCode::InvalidArgument, "the AWS profile's aws_secret_access_key needs aws_access_key_id");
+  if (profile.contains("web_identity_token_file"))
+    return make_error(ErrorCode::InvalidArgument, "the AWS profile's web_identity_token_file needs role_arn");
   if (profile_name)
     return make_error(ErrorCode::InvalidArgument, "the AWS profile {:?} has no credentials", *profile_name);
 

@@ -2,12 +2,15 @@
 
 #include <fmt/format.h>
 #include <strings.h>
+#include <unistd.h>
 
 #include <cctype>
+#include <cerrno>
 #include <cstdlib>
+#include <utility>
 
 #include "base/field_parser.hpp"
-#include "storage/file_system/file_system.hpp"
+#include "text/text_file.hpp"
 
 namespace crossflow {
 namespace {
@@ -22,9 +25,9 @@ std::string_view trim_blanks(std::string_view text) {
 Result<std::string> read_profile_file(const char* variable, const char* default_path) {
   std::string path = get_variable({variable}).value_or(default_path);
   if (path.starts_with("~/")) path.replace(0, 1, get_variable({"HOME"}).value_or(""));
-  const Result<Bytes> text = read_whole_file(get_posix_file_system(), path);
-  if (text) return std::string(as_string_view(*text));
-  if (!get_variable({variable}) || text.error().code == ErrorCode::NotFound) return {};
+  if (::access(path.c_str(), R_OK) != 0 && (errno == ENOENT || !get_variable({variable}))) return {};
+  Result<std::string> text = read_text_file(path);
+  if (text) return text;
   return make_error(text.error().code, "{}: {}", variable, text.error().message);
 }
 

@@ -143,7 +143,9 @@ std::vector<Result<S3Response>> S3Client::send_requests(std::span<const S3Reques
       const bool is_renewed = code == ErrorCode::Unauthenticated && credentials->access_key_id != access_key_id;
       if ((code == ErrorCode::Unavailable || is_renewed) && try_count < settings_.max_try_count)
         pending_indices.push_back(index);
-      if (was_repeated) code = ErrorCode::Unavailable;  // An earlier try may still take effect.
+      const bool is_write = requests[index].method != "GET" && requests[index].method != "HEAD";
+      // An earlier try may still take effect.
+      if (try_count > 1 || (was_repeated && is_write)) code = ErrorCode::Unavailable;
     }
     if (!pending_indices.empty()) std::this_thread::sleep_for(delay);
   }

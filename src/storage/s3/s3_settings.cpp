@@ -34,11 +34,10 @@ Result<S3Settings> read_s3_settings(std::string_view url, const std::optional<st
   }
   if (path.size() > settings.bucket.size())
     settings.prefix = fmt::format("{}/", path.substr(settings.bucket.size() + 1));
-  // A missing profile matters only if the credentials come from it.
+  // Even with keys in the environment, the profile may hold the endpoint, the encryption and the retention.
   const Result<AwsProfile> profile = read_aws_profile(profile_name);
-  if (!profile && profile.error().code == ErrorCode::NotFound)
-    return make_error(ErrorCode::InvalidArgument, "{}", profile.error().message);
-  const AwsSettings aws{profile.value_or(AwsProfile()), /*uses_environment=*/!profile_name};
+  if (!profile) return make_error(ErrorCode::InvalidArgument, "{}", profile.error().message);
+  const AwsSettings aws{*profile, /*uses_environment=*/!profile_name};
   settings.endpoint_url = aws.find_endpoint("s3", "AWS_ENDPOINT_URL_S3");
   if (const auto& endpoint = settings.endpoint_url;
       endpoint && !endpoint->starts_with("https://") && !endpoint->starts_with("http://")) {

@@ -146,6 +146,8 @@ class StoreBackend {
   [[nodiscard]] std::size_t get_max_caller_count() const { return has_free_reads() ? 1 : 16; }
   /// False if only a BatchJournal lets a collector find `attempt`.
   [[nodiscard]] virtual bool has_staging_entry(const Attempt& /*attempt*/) const { return true; }
+  /// Returns the size of the record whose creation shows that the store can take a segment of `byte_count` bytes.
+  virtual Result<std::uint64_t> get_probe_size(std::uint64_t byte_count) { return byte_count; }
 
   /// Durably stores and verifies files[i] under the new attempts[i], ready for publication. Sets
   /// verified_change_times[i].

@@ -10,6 +10,7 @@
 #include "storage/store_backends/open_store.hpp"
 #include "storage/store_backends/record_pack.hpp"
 #include "storage/store_backends/segment_records.hpp"
+#include "storage/store_backends/staging_space.hpp"
 
 namespace crossflow {
 namespace {
@@ -80,7 +81,7 @@ class DirectoryBackend final : public StoreBackend {
       const std::string path = get_path(records[index].key);
       if (!records[index].text.empty()) return file_system_.link_file(temporary_paths[source_indices[index]], path);
       RETURN_IF_ERROR(file_system_.open_file(path, OpenMode::CreateExclusive));
-      return {};
+      return inherit_directory_owner(file_system_, path);
     });
     for (const std::string& path : temporary_paths) {
       if (!path.empty()) std::ignore = file_system_.remove_path(path);
@@ -162,6 +163,15 @@ class DirectoryBackend final : public StoreBackend {
 
   [[nodiscard]] bool has_free_reads() const override { return true; }
 
+  /// An upload has all its blocks. A store that counted as full would stop it, and with it the only way to free space.
+  Result<std::uint64_t> get_probe_size(std::uint64_t byte_count) override {
+    const Result<> result = byte_count > 1 ? space_.check_space(byte_count) : Result<>();
+    if (result) return byte_count;
+    ASSIGN_OR_RETURN(const bool is_receiving, has_upload());
+    if (is_receiving) return 1;
+    return tl::make_unexpected(result.error());
+  }
+
   BatchResults stage_files(std::span<const Attempt> attempts, std::span<const WholeFile* const> files,
                            std::span<ChangeTime> verified_change_times) override {
     // Two tenants' directories can be on different volumes.
@@ -175,7 +185,7 @@ class DirectoryBackend final : public StoreBackend {
     BatchResults results =
         write_and_sync_files(files.size(), group_sync.get(), [&](std::size_t index) -> Result<std::unique_ptr<File>> {
           const WholeFile& input = *files[index];
-          ASSIGN_OR_RETURN(auto file, create_staged_file(attempts[index], input.release.name));
+          ASSIGN_OR_RETURN(auto file, create_staged_file(attempts[index], input.release.name, input.release.size));
           RETURN_IF_ERROR(content_handler_.write_file(*file, input.content, input.release.size));
           return file;
         });
@@ -191,7 +201,7 @@ class DirectoryBackend final : public StoreBackend {
 
   /// The file's name is not known yet, so the attempt's ID is its provisional name.
   Result<std::string> start_upload(const Attempt& attempt, std::uint64_t size) override {
-    ASSIGN_OR_RETURN(const auto file, create_staged_file(attempt, attempt.id));
+    ASSIGN_OR_RETURN(const auto file, create_staged_file(attempt, attempt.id, size));
     if (&file_system_ == &get_posix_file_system())
       early_read_back_.watch_upload(attempt, get_upload_path({attempt}), size);
     RETURN_IF_ERROR(file->set_size(size));
@@ -282,6 +292,8 @@ class DirectoryBackend final : public StoreBackend {
   Result<> remove_release(const Attempt& attempt) override {
     const Attempt removed{attempt.file, "removed-" + attempt.id};
     const std::string tenant_path = root_ + "/" + attempt.file.tenant;
+    // Without this check, a removed staging area would look like a release that is already gone.
+    invalidate_missing_directories(check_writable_directory(file_system_, get_parent_path(get_staging_path(removed))));
     RETURN_IF_ERROR(create_parent_directories(removed.get_key(kStagingArea)));
     const Result<> result = file_system_.rename_directory(tenant_path + "/" + attempt.file.file_id,
                                                           get_staging_path(removed), /*leaves_tombstone=*/false);
@@ -349,7 +361,7 @@ class DirectoryBackend final : public StoreBackend {
   /// Lets the retry of a call that has failed with NotFound create the directories that an operator has removed.
   void invalidate_missing_directories(const Result<>& result) {
     if (result || result.error().code != ErrorCode::NotFound) return;
-    std::ignore = file_system_.create_directory(get_path(kTemporaryArea));
+    std::ignore = create_owned_directory(get_path(kTemporaryArea));
     const std::lock_guard lock(mutex_);
     permanent_directories_.clear();
   }
@@ -364,30 +376,55 @@ class DirectoryBackend final : public StoreBackend {
     int depth = 0;
     for (std::size_t end = key.find('/'); end != std::string::npos; end = key.find('/', end + 1)) {
       const std::string path = get_path(std::string_view(key).substr(0, end));
-      RETURN_IF_ERROR(++depth <= 2 ? create_permanent_directory(path)
-                                   : ignore_error(ErrorCode::AlreadyExists, file_system_.create_directory(path)));
+      RETURN_IF_ERROR(++depth <= 2 ? create_permanent_directory(path) : create_owned_directory(path));
     }
     return {};
+  }
+
+  Result<> create_owned_directory(const std::string& path) {
+    RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, file_system_.create_directory(path)));
+    return inherit_directory_owner(file_system_, path);
   }
 
   Result<> create_permanent_directory(const std::string& path) {
     std::unique_lock lock(mutex_);
     if (permanent_directories_.contains(path)) return {};
     lock.unlock();
-    RETURN_IF_ERROR(create_durable_directory(file_system_, path));
+    RETURN_IF_ERROR(create_owned_directory(path));
+    RETURN_IF_ERROR(file_system_.sync_directory(get_parent_path(path)));
+    // A release inherits its tenant's access in the staging area, which an operator may have removed.
+    if (get_parent_path(path) == get_path(kStagingArea))
+      RETURN_IF_ERROR(initialize_default_acl(file_system_, root_ + path.substr(path.rfind('/')), path));
     lock.lock();
     permanent_directories_.insert(path);
     return {};
   }
 
-  Result<std::unique_ptr<File>> create_staged_file(const Attempt& attempt, const std::string& name) {
+  Result<bool> has_upload() {
+    ASSIGN_OR_RETURN(const auto tenants, list_entries(std::string(kStagingArea)));
+    for (const std::string& tenant : tenants) {
+      ASSIGN_OR_RETURN(const auto names, list_entries(fmt::format("{}/{}", kStagingArea, tenant)));
+      for (const std::string& name : names) {
+        if (Attempt{.id = name.substr(name.rfind('.') + 1)}.is_registered()) return true;
+      }
+    }
+    return false;
+  }
+
+  Result<std::unique_ptr<File>> create_staged_file(const Attempt& attempt, const std::string& name,
+                                                   std::uint64_t size) {
     const Result<> result = create_parent_directories(attempt.get_key(kStagingArea)).and_then([&] {
       return file_system_.create_directory(get_staging_path(attempt));
     });
     invalidate_missing_directories(result);
     RETURN_IF_ERROR(result);
     RETURN_IF_ERROR(create_name_directories(file_system_, get_staging_path(attempt), name));
-    return file_system_.open_file(get_staging_path(attempt) + "/" + name, OpenMode::CreateExclusive);
+    ASSIGN_OR_RETURN(auto file,
+                     file_system_.open_file(get_staging_path(attempt) + "/" + name, OpenMode::CreateExclusive));
+    const Result<> allocation = space_.allocate_file(*file, size);
+    if (allocation) return file;
+    std::ignore = abort_attempt(attempt);  // No other node knows it yet.
+    return tl::make_unexpected(allocation.error());
   }
 
   /// Syncs the entry of the staged file `name`, and of each directory above it up to the attempt's own.
@@ -406,6 +443,7 @@ class DirectoryBackend final : public StoreBackend {
   const ContentHandler& content_handler_;
   DirectoryPublisher publisher_;
   EarlyReadBack early_read_back_;
+  StagingSpace space_{file_system_, root_};
   std::mutex mutex_;
   std::set<std::string> permanent_directories_;
 };
@@ -421,6 +459,7 @@ Result<std::unique_ptr<StoreBackend>> open_directory_backend(FileSystem& file_sy
   RETURN_IF_ERROR(create_directories(file_system, backend->get_location()));
   RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, file_system.create_private_directory(backend->get_path(""))));
   RETURN_IF_ERROR(create_directories(file_system, backend->get_path(kTemporaryArea)));
+  RETURN_IF_ERROR(inherit_directory_owner(file_system, backend->get_path(kTemporaryArea)));
   // The record must precede every backup. A full store must still open, and each publication repeats this step.
   std::ignore = StoreOrigin(file_system, backend->get_location(), settings.seed).read_copy_id();
   return backend;

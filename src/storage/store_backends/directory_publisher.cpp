@@ -80,13 +80,7 @@ BatchResults DirectoryPublisher::publish_attempts(std::span<const CommittedAttem
 
 BatchResults DirectoryPublisher::run_jobs(std::span<Job> jobs) {
   Batch batch(jobs, start_batch_sync(file_system_, get_path(std::string(kLedgerArea)), jobs.size()));
-  batch.apply_tenant_step([&](const Attempt& attempt) -> Result<> {
-    const std::string directory = get_parent_path(get_published_path(attempt));
-    RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, file_system_.create_private_directory(directory)));
-    // A file that must wait stays in the staging area, where the nodes of every version can publish it.
-    RETURN_IF_ERROR(check_writable_directory(file_system_, directory));
-    return file_system_.sync_directory(get_parent_path(directory));
-  });
+  batch.apply_tenant_step([&](const Attempt& attempt) { return prepare_tenant_directory(attempt); });
   claim_attempts(batch);
   batch.apply_step([&](Job& job) { return rename_to_tenant(job); });
   for (std::size_t index = 0; index < jobs.size(); ++index) {
@@ -109,6 +103,20 @@ BatchResults DirectoryPublisher::run_jobs(std::span<Job> jobs) {
   });
   batch.apply_step([&](const Job& job) { return backend_.remove_record(job.intent_key); });
   return std::move(batch.results);
+}
+
+Result<> DirectoryPublisher::prepare_tenant_directory(const Attempt& attempt) {
+  const std::string directory = get_parent_path(get_published_path(attempt));
+  RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, file_system_.create_private_directory(directory).and_then([&] {
+    return restore_access_acl(file_system_, get_parent_path(get_staging_path(attempt)), directory);
+  })));
+  // A file that must wait stays in the staging area, where the nodes of every version can publish it.
+  Result<> result = check_writable_directory(file_system_, directory);
+  // Conflict tells the caller that the store itself works.
+  if (!result && check_writable_directory(file_system_, get_path(std::string(kLedgerArea))))
+    result.error().code = ErrorCode::Conflict;
+  RETURN_IF_ERROR(result);
+  return file_system_.sync_directory(get_parent_path(directory));
 }
 
 void DirectoryPublisher::claim_attempts(Batch& batch) {
@@ -171,7 +179,11 @@ Result<> DirectoryPublisher::rename_to_tenant(Job& job) {
       !result) {
     const bool may_have_taken_effect =
         result.error().code != ErrorCode::NotFound && file_system_.get_path_kind(directory) != PathKind::Directory;
-    return may_have_taken_effect ? result : withdraw(result.error());
+    if (may_have_taken_effect) return result;
+    const bool is_occupied =
+        result.error().code != ErrorCode::NotFound &&
+        file_system_.get_path_kind(get_published_path(attempt)).value_or(PathKind::Absent) != PathKind::Absent;
+    return withdraw({is_occupied ? ErrorCode::Conflict : result.error().code, result.error().message});
   }
   // A tenant that takes the file at once also alters the change time, but not the bytes.
   ASSIGN_OR_RETURN(const ChangeTime change_time, (*content)->get_change_time());
@@ -289,7 +301,7 @@ Result<> DirectoryPublisher::publish_verified_attempt(Job job) {
   Result<> result = run_jobs({&job, 1})[0];
   if (result || result.error().code == ErrorCode::NotFound) return result;
   // A backup of a running store can hold a file both before and after its rename.
-  if (result.error().code == ErrorCode::AlreadyExists && has_intact_release(attempt).value_or(false)) {
+  if (result.error().code == ErrorCode::Conflict && has_intact_release(attempt).value_or(false)) {
     return prove_publication(attempt);
   }
   if (const auto call_count = std::min(attempt.release->size / kRetryBytesPerCall, kMaxRepeatedFailureCount);

@@ -48,6 +48,7 @@ class DirectoryPublisher {
   class Batch;
 
   BatchResults run_jobs(std::span<Job> jobs);
+  Result<> prepare_tenant_directory(const Attempt& attempt);
   /// Records the intents, and moves each attempt from the staging area into its workspace.
   void claim_attempts(Batch& batch);
   /// Removes what a job that has certainly not published its attempt no longer needs.

@@ -40,6 +40,10 @@ OptionalTime StoreMonitor::State::get_silence_check_time() const {
   return start_time ? std::max(*start_time, silence_check_time) + probe_interval : OptionalTime();
 }
 
+void StoreMonitor::State::extend_refusal(const Error& error, TimePoint now) {
+  refusal = {refusal && now < refusal->end_time + kSilenceTimeout ? refusal->start_time : now, now, error};
+}
+
 StoreMonitor::StoreMonitor(DeliveryStore& store, Executor& executor, ReceiverCounters& counters,
                            ChangeListener on_changed)
     : store_(store),
@@ -62,6 +66,7 @@ void StoreMonitor::apply_event(std::size_t store_index, StoreEvent event, TimePo
   if (state.health == previous_health && !is_error) return;
   if (previous_health == StoreHealth::Working) state.failure_time = now;
   if (state.health == StoreHealth::Working) state.is_down = false;
+  if (has_failed_probe(previous_health) && state.health == StoreHealth::Working) state.refusal.reset();
   state.is_down |= state.health == StoreHealth::Failed ||
                    (is_error && now >= state.failure_time + kToleratedIntervalCount * state.probe_interval);
   update_gauges();
@@ -86,10 +91,17 @@ void StoreMonitor::record_error(const Error& error) {
 void StoreMonitor::record_write_success(std::size_t store_index, TimePoint now) {
   State& state = states_[store_index];
   segment_time_ = state.write_time = now;
+  state.refusal.reset();
   state.unanswered_probe_count = 0;
   // A nearly full store still accepts small files.
   if (state.probe_bytes == 1) apply_event(store_index, StoreEvent::ProbeSucceeded, now);
   apply_event(store_index, StoreEvent::WriteSucceeded, now);
+}
+
+void StoreMonitor::record_write_failure(std::size_t store_index, const Error& error, TimePoint now) {
+  // A store without space for content still accepts a probe.
+  if (error.code == ErrorCode::NoSpace) states_[store_index].extend_refusal(error, now);
+  apply_event(store_index, StoreEvent::WriteFailed, now);
 }
 
 void StoreMonitor::record_probe(StoreProbe probe, const Result<>& result, TimePoint start_time, TimePoint now) {
@@ -163,6 +175,15 @@ std::optional<Error> StoreMonitor::find_hang(std::size_t store_index, TimePoint 
   return std::nullopt;
 }
 
+std::optional<Error> StoreMonitor::find_fault(std::size_t store_index, TimePoint now) const {
+  if (auto hang = find_hang(store_index, now)) return hang;
+  const std::optional<Refusal>& refusal = states_[store_index].refusal;
+  if (!refusal || refusal->end_time < refusal->start_time + kSilenceTimeout ||
+      now >= refusal->end_time + kSilenceTimeout)
+    return std::nullopt;
+  return refusal->error;
+}
+
 StoreState StoreMonitor::get_node_state(TimePoint now) const {
   const auto is_stalled = [&](const State& state) {
     if (state.is_closed || now - state.get_silence_start_time().value_or(now) >= kStallTimeout) return true;
@@ -212,6 +233,7 @@ void StoreMonitor::record_failure(StoreProbe probe, const Error& error, bool is_
   if (!has_failed_probe(state.health)) state.probe_bytes = probe.byte_count;
   if (state.health == StoreHealth::Confirming || (is_down && !state.is_down)) record_error(error);
   state.is_down |= is_down;
+  state.extend_refusal(error, now);
   apply_event(probe.store_index, StoreEvent::ProbeFailed, now);
   update_gauges();
   int remaining_count = state.health == StoreHealth::Suspected ? kComparedStoreCount : 0;

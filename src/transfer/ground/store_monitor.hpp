@@ -53,6 +53,7 @@ class StoreMonitor {
   void apply_event(std::size_t store_index, StoreEvent event, TimePoint now);
   void record_error(const Error& error);
   void record_write_success(std::size_t store_index, TimePoint now);
+  void record_write_failure(std::size_t store_index, const Error& error, TimePoint now);
   void record_probe(StoreProbe probe, const Result<>& result, TimePoint start_time, TimePoint now);
   void request_probe(StoreProbe probe, TimePoint now);
   /// A store is closed while it has failed to open, or is not the fleet's.
@@ -68,6 +69,8 @@ class StoreMonitor {
   [[nodiscard]] bool is_failed(std::size_t store_index) const { return get_health(store_index) == StoreHealth::Failed; }
   /// Returns the fault of a store whose calls hang.
   [[nodiscard]] std::optional<Error> find_hang(std::size_t store_index, TimePoint now) const;
+  /// As find_hang(), and also for a store that has refused its writes for kSilenceTimeout.
+  [[nodiscard]] std::optional<Error> find_fault(std::size_t store_index, TimePoint now) const;
   [[nodiscard]] StoreState get_node_state(TimePoint now) const;
 
  private:
@@ -76,7 +79,15 @@ class StoreMonitor {
     TimeoutHandler on_timeout;
   };
 
+  /// Failed probes and allocations that no successful write has interrupted.
+  struct Refusal {
+    TimePoint start_time;
+    TimePoint end_time;
+    Error error;  ///< The last one.
+  };
+
   struct State {
+    void extend_refusal(const Error& error, TimePoint now);
     /// Returns since when a call or probe has been running without a successful write.
     [[nodiscard]] OptionalTime get_silence_start_time() const;
     [[nodiscard]] OptionalTime get_silence_check_time() const;
@@ -84,6 +95,7 @@ class StoreMonitor {
     StoreHealth health = StoreHealth::Working;
     bool is_down = false;  ///< The evidence has outlasted what load explains. Requires a health other than Working.
     bool is_closed = false;
+    std::optional<Refusal> refusal;
     TimePoint failure_time;                           ///< When the health left Working.
     TimePoint write_time = TimePoint::min();          ///< Of the last successful write or probe.
     TimePoint silence_check_time = TimePoint::min();  ///< Of the last check.

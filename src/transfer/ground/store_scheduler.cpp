@@ -164,14 +164,16 @@ void StoreScheduler::finish_segment_job(SegmentQueue& queue, SegmentJob job, Tim
     const StreamAssembly& assembly = *job.streams[index].assembly;
     SegmentTask& task = job.tasks[index];
     const std::size_t store_index = get_store_index(assembly);
-    if (result) {
+    if (result && result->has_outcome && !result->released_file) {
+      record_call_success(store_index, now);  // It may only have read another node's ledger record.
+    } else if (result) {
       monitor_.record_write_success(store_index, now);
       first_failure_times_.erase({store_index, task.tenant});
       if (const StreamHeader& header = *assembly.get_header(); result->needs_commit)
         queues_[store_index].commits.add_query(
             {.source = header.source_id, .key = header.key, .needs_report = false, .upload_id = header.upload_id});
     } else if (is_store_failure(result)) {
-      monitor_.apply_event(store_index, StoreEvent::WriteFailed, now);
+      monitor_.record_write_failure(store_index, result.error().error, now);
       record_error(store_index, result.error().error, now);
     } else if (result.error().step == SegmentFailure::Step::Publish) {
       record_call_failure(store_index, result.error().error, now);
@@ -307,14 +309,22 @@ void StoreScheduler::start_collection_job(std::size_t store_index, TimePoint now
   monitor_.submit_call(
       store_index, now,
       [this, store_index, wall_time] { return store_.get_store(store_index).collect_staging(wall_time); },
-      std::bind_front(&StoreScheduler::finish_collection_job, this, store_index));
+      std::bind_front(&StoreScheduler::finish_collection_job, this, store_index),
+      [this, store_index](const Error& error, TimePoint timeout_time) {
+        finish_collection_job(store_index, tl::make_unexpected(error), timeout_time);
+      });
 }
 
 void StoreScheduler::finish_collection_job(std::size_t store_index, const Result<std::size_t>& collected_count,
                                            TimePoint now) {
   counters_.collected_attempts += collected_count.value_or(0);
-  collected_count ? record_call_success(store_index, now)
-                  : record_call_failure(store_index, collected_count.error(), now);
+  if (collected_count) {
+    record_call_success(store_index, now);
+  } else {
+    // The cause may be one entry, so only a probe tells whether the store has failed.
+    monitor_.request_probe({store_index}, now);
+    record_error(store_index, collected_count.error(), now);
+  }
   const Duration interval = from_seconds(kMeanCollectionIntervalSeconds * (0.5 + random_.draw_fraction()));
   queues_[store_index].collection_time =
       now +

@@ -1,5 +1,6 @@
 #include "node/ground/store_supervisor.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <utility>
@@ -21,18 +22,45 @@ struct DisconnectedTransport final : FleetTransport {
   [[nodiscard]] std::optional<OperationsLink> get_operations_link(PortIndex /*port*/) const override { return {}; }
 };
 
-TEST(StoreSupervisorTest, CallsThatHangFailAtTheMonitorsDeadline) {
-  const auto file_system = SimulatedDisk(1).mount_file_system();
+struct StoreSupervisorTest : testing::Test {
+  StoreSupervisorTest() { supervisor.set_monitor(monitor); }
+
+  void run_jobs() {
+    monitor.poll_store(0, /*is_blocking=*/false, now);
+    monitor.start_probes(now);
+    for (const auto& job : std::exchange(executor.jobs, {})) {
+      job->run();
+      job->complete(now);
+    }
+  }
+
+  const std::unique_ptr<FileSystem> file_system = SimulatedDisk(1).mount_file_system();
   QueueExecutor executor;
   DisconnectedTransport transport;
   FleetErrors errors;
   ReceiverCounters counters;
   TimePoint now;
-  StoreCheckpointReplica checkpoints(Role::Ground, "/state", *file_system, executor, transport, errors);
-  StoreSupervisor supervisor({{make_directory_location(*file_system, "/store")}}, /*node=*/1, checkpoints, now);
-  StoreMonitor monitor(supervisor.get_store(), executor, counters, [](std::size_t, TimePoint) {});
-  supervisor.set_monitor(monitor);
+  StoreCheckpointReplica checkpoints{Role::Ground, "/state", *file_system, executor, transport, errors};
+  StoreSupervisor supervisor{
+      {{make_directory_location(*file_system, "/store")}}, /*node=*/1, checkpoints, now, WallTime(5s)};
+  StoreMonitor monitor{supervisor.get_store(), executor, counters, [](std::size_t, TimePoint) {}};
+};
 
+TEST_F(StoreSupervisorTest, StoreThatOpensBeforeTheFirstPollHasItsCreationTime) {
+  ASSERT_TRUE(supervisor.get_store().list_tenants());
+  EXPECT_EQ(supervisor.get_reports()[0].condition.identity.value().creation_time_ms, 5000U);
+}
+
+// Expected to fail: checks of one store must not overlap.
+TEST_F(StoreSupervisorTest, CheckThatHangsIsRepeated) {
+  supervisor.poll(now, {});
+  const auto hung_jobs = std::exchange(executor.jobs, {});
+  for (const TimePoint deadline = now + 2 * StoreMonitor::kCallTimeout; now <= deadline; now += 1s) run_jobs();
+  supervisor.poll(now, {});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(executor.jobs.empty()), "jobs");
+}
+
+TEST_F(StoreSupervisorTest, CallsThatHangFailAtTheMonitorsDeadline) {
   int timeout_count = 0;
   const auto count_timeout = [&](const auto& result) {
     if (!result && result.error().code == ErrorCode::Unavailable) ++timeout_count;
@@ -46,12 +74,7 @@ TEST(StoreSupervisorTest, CallsThatHangFailAtTheMonitorsDeadline) {
 
   for (const TimePoint deadline = now + StoreMonitor::kCallTimeout; now <= deadline; now += 1s) {
     ASSERT_EQ(timeout_count, 0);
-    monitor.poll_store(0, /*is_blocking=*/false, now);
-    monitor.start_probes(now);
-    for (const auto& job : std::exchange(executor.jobs, {})) {
-      job->run();
-      job->complete(now);
-    }
+    run_jobs();
   }
   EXPECT_EQ(timeout_count, 4);
 }

@@ -1,6 +1,7 @@
 #include "storage/rollback_detection/guarded_store.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "crypto/sha256.hpp"
 #include "storage/release_protocol/product_cancellation.hpp"
@@ -175,6 +176,26 @@ TEST_F(GuardedStoreTest, NeverRepeatsReleaseThatItsIndexLacks) {
   EXPECT_THAT(running_node.check_store(), HasSubstr("lost the record of tenant/20"));
   EXPECT_EQ(running_node.store.adopt_store(/*may_create=*/false), true);
   EXPECT_TRUE(running_node.release_file("20"));
+}
+
+// Expected to fail: the index holds only the last million file IDs.
+TEST_F(GuardedStoreTest, NeverRepeatsReleaseThatLacksItsMarkAndItsIndexEntry) {
+  TestNode running_node(disk_, known_, 2, 2);
+  ASSERT_TRUE(running_node.release_file("own"));
+  ASSERT_TRUE(node_.release_file("scene"));
+  for (const char* path :
+       {"store/tenant/scene", "store/.crossflow/ledger/tenant/scene.json", "store/.crossflow/marks/tenant/scene"})
+    remove_path(path);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(running_node.release_file("scene")), "scene");
+}
+
+// Expected to fail: nothing remembers the release.
+TEST_F(GuardedStoreTest, NeverRepeatsReleaseAfterARestoreOfTheStoreAndAllNodes) {
+  ASSERT_TRUE(node_.release_file("first"));
+  SimulatedDisk backup = disk_.take_snapshot();
+  KnownStores restored_known = known_;
+  ASSERT_TRUE(node_.release_file("scene"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(TestNode(backup, restored_known, 2).release_file("scene")), "scene");
 }
 
 TEST_F(GuardedStoreTest, NeverRepeatsReleaseThatIsOlderThanTheHistory) {

@@ -1,5 +1,6 @@
 // Damage to, and removal of, the staged files of a directory store, before and after their commit.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "storage/naming/product_metadata.hpp"
 #include "storage/release_protocol/product_cancellation.hpp"
@@ -189,6 +190,14 @@ TEST_F(StagedContentTest, RunningNodeCreatesRemovedWorkingDirectoriesAgain) {
   expect_one_release();
 }
 
+TEST_F(StagedContentTest, SegmentRenewsTheLease) {
+  require_value(file_.write_segment(*store_, 0));
+  require_value(store_->collect_staging(kStartTime));
+  const ByteView content[] = {ByteView(file_.content).subspan(kSegmentBytes, kSegmentBytes)};
+  require_value(store_->write_segment(file_.layout, 1, file_.segment_hashes[1], content, kTimeAfterLease));
+  EXPECT_EQ(require_value(open_store()->collect_staging(kTimeAfterLease)), 0U);
+}
+
 class Format1ContentTest : public StagedContentTest {
  protected:
   Format1ContentTest() {
@@ -326,6 +335,21 @@ TEST_P(CommittedContentTest, WriteAfterTheReadBackIsNotReleased) {
   EXPECT_THAT(describe_result(file_.deliver_file(*store_)), HasSubstr("acme/scene was lost"));
   EXPECT_FALSE(is_visible());
   expect_one_release();
+}
+
+// Expected to fail: before Linux 6.13, a write within one clock tick of the read-back keeps the change time.
+TEST_P(CommittedContentTest, WriteThatKeepsTheChangeTimeIsNotReleased) {
+  intercept_operation("sync_directory", ".intents", [&] { require_value(disk_.flip_bit(find_staged_file())); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(file_.deliver_file(*store_)), "deliver_file");
+}
+
+// Expected to fail: on NFS and overlayfs, the tombstone follows the rename.
+TEST_P(CommittedContentTest, CrashBetweenTheRenameAndItsTombstoneNeedsNoOperator) {
+  crash_during_delivery("sync_directory", "store/acme");
+  const std::string workspace = kPublicationPath + "/" + file_system_->list_directory(kPublicationPath)->at(0);
+  require_value(file_system_->remove_path(workspace + "/release"));
+  require_value(remove_tree(*file_system_, "store/acme/scene"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(file_.deliver_file(*store_)), "deliver_file");
 }
 
 TEST_P(CommittedContentTest, RepeatedWriteOfTheSameBytesOnlyRepeatsTheReadBack) {

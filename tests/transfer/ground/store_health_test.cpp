@@ -139,6 +139,58 @@ TEST(StoreHealthTest, UnresolvedPublicationIsNoFailureOfTheStore) {
   EXPECT_TRUE(network.deliver_file(file));
 }
 
+TEST(StoreHealthTest, BlockedPublicationIsNoFailureOfTheStore) {
+  for (const std::string path : {"store/alpha", "store/alpha/small", "store/alpha/small/note"}) {
+    TransferNetwork network({.ground_count = 1});
+    const auto file_system = network.store_disk.mount_observer();
+    ASSERT_TRUE(create_directories(*file_system, get_parent_path(path)));
+    ASSERT_TRUE(file_system->open_file(path, OpenMode::Create));
+    const TestFile file = network.submit_file({"small", 1000});
+    EXPECT_FALSE(network.run_until([&] { return network.grounds[0].receiver->get_counters().is_store_down; })) << path;
+    ASSERT_TRUE(file_system->remove_path(path));
+    EXPECT_TRUE(network.deliver_file(file, 5min)) << path;
+  }
+}
+
+TEST(StoreHealthTest, EntryThatNoCollectionCanRemoveIsNoFailureOfTheStore) {
+  TransferNetwork network({.ground_count = 1});
+  ASSERT_TRUE(network.deliver_file(network.submit_file({"small", 1000})));
+  ASSERT_TRUE(network.store_disk.mount_observer()->create_directory("store/.crossflow/staging/alpha/small.removed"));
+  network.grounds[0].store_file_system->set_operation_hook([](std::string_view, const std::string& path) {
+    return path.ends_with(".removed") ? make_error(ErrorCode::Io, "Permission denied") : Result<>();
+  });
+  const ReceiverCounters& counters = network.grounds[0].receiver->get_counters();
+  EXPECT_FALSE(network.run_until([&] { return counters.is_store_down; }, 10min));
+  EXPECT_GT(counters.store_errors, 0U);
+}
+
+TEST(StoreHealthTest, CollectionThatHangsIsRepeated) {
+  TransferNetwork network({.ground_count = 1});
+  int collection_count = 0;
+  network.grounds[0].store_file_system->set_operation_hook([&](std::string_view, const std::string& path) {
+    if (path.ends_with("/elections") && ++collection_count == 1)
+      network.grounds[0].blocking_executor->block_running_job(1h);
+    return Result<>();
+  });
+  EXPECT_TRUE(network.run_until([&] { return collection_count > 1; }, 15min));
+}
+
+TEST(StoreHealthTest, ReadingTheRecordOfAnotherNodeDoesNotEndAStall) {
+  TransferNetwork network({.ground_count = 2});
+  network.stop_ground(1);
+  network.grounds[0].store_file_system->set_operation_hook([](std::string_view operation, const std::string&) {
+    return operation == "write" ? make_error(ErrorCode::Io, "Read-only file system") : Result<>();
+  });
+  const auto is_working = [&] {
+    return network.grounds[0].receiver->get_store_monitor().get_node_state(network.now) == StoreState::Working;
+  };
+  const TestFile file = network.submit_file({"small", 1000});
+  ASSERT_TRUE(network.run_until(std::not_fn(is_working)));
+  network.restart_ground(1);
+  ASSERT_TRUE(network.grounds[1].store->cancel_file({file.get_key()}));
+  EXPECT_FALSE(network.run_until(is_working));
+}
+
 TEST(StoreHealthTest, ThrottlingOfOnePrefixCausesNoRetransmission) {
   TransferNetwork network({.ground_count = 1});
   fail_content_writes(network, ErrorCode::Unavailable);

@@ -1,0 +1,99 @@
+"""Directory stores that are full, or that only some ground nodes can use."""
+
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from local_fleet import BINARY, TENANT, LocalFleet, link_nodes, wait_until
+from test_store_identity import send_file, wait_for_fault, wait_for_receipt
+
+
+def start_ground_on_volume(fleet: LocalFleet, size: str) -> Path:
+    """Mounts a tmpfs as the store in the node's own namespace. Returns the path through which others reach it."""
+    ground = fleet.nodes["ground"]
+    script = f'mount -t tmpfs -o size={size} volume "$0" && exec "$@"'
+    ground.command_prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, str(fleet.store_directory)]
+    ground.start()
+    assert ground.process
+    return Path(f"/proc/{ground.process.pid}/root{fleet.store_directory}")
+
+
+def test_files_that_fit_only_one_at_a_time_all_arrive(fleet: LocalFleet) -> None:
+    source = fleet.add_chain()
+    tenants = [TENANT, "mapping", "weather"]
+    source.settings["tenants"] = [{"name": tenant} for tenant in tenants]
+    store_directory = start_ground_on_volume(fleet, "60m")
+    source.start()
+    for tenant in tenants:
+        source.run_client("send", "--tenant", tenant, "--file-id", "scene", "-", input="x" * 40_000_000)
+    fleet.start_nodes()
+    for _ in tenants:
+        wait_until(lambda: list(store_directory.glob("*/scene")))
+        shutil.rmtree(next(store_directory.glob("*/scene")))
+
+
+def test_full_store_has_a_fault_until_space_is_free(fleet: LocalFleet) -> None:
+    fleet.add_chain()
+    store_directory = start_ground_on_volume(fleet, "4m")
+    fleet.start_nodes()
+    send_file(fleet, "first", "--wait")
+    (store_directory / "other-data").write_bytes(bytes(shutil.disk_usage(store_directory).free - 100_000))
+    fleet.nodes["source"].send_files("--file-id", "scene", "-", input="x" * 200_000)
+    wait_for_fault(fleet.nodes["ground"], "No space left")
+    (store_directory / "other-data").unlink()
+    wait_for_receipt(fleet, "scene")
+    assert "store" not in fleet.nodes["ground"].get_faults()
+
+
+def test_ground_node_without_a_store_relays_the_files_of_a_station_that_reaches_no_other(fleet: LocalFleet) -> None:
+    fleet.add_chain()
+    ground = fleet.nodes["ground"]
+    ground.settings["store"] = {"locations": [fleet.directory / "unmounted"]}
+    station = fleet.add_node("station-2", "station")
+    for node in ground, fleet.add_node("ground-2", "ground"):
+        link_nodes(station, node, 200)
+    fleet.start_nodes()
+    for index in range(12):
+        send_file(fleet, str(index))
+    for index in range(12):
+        wait_for_receipt(fleet, str(index))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the releases commands have no deadline for a directory")
+def test_command_reports_a_store_that_hangs(tmp_path: Path) -> None:
+    (tmp_path / ".crossflow").mkdir()
+    os.mkfifo(tmp_path / ".crossflow/format")  # Blocks open(), as an unresponsive volume does.
+    assert subprocess.run(["timeout", "35", BINARY, "releases", "list", "--store", tmp_path]).returncode != 124
+
+
+@pytest.mark.parametrize(
+    "writable_path",
+    [
+        "volume",
+        pytest.param(
+            "volume/store",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mount ends with its directory"),
+        ),
+    ],
+)
+def test_sandboxed_node_resumes_after_a_restore(fleet: LocalFleet, writable_path: str) -> None:
+    fleet.add_chain()
+    ground = fleet.nodes["ground"]
+    root = fleet.directory / "root"
+    store_directory = root / "volume/store"
+    store_directory.mkdir(parents=True)
+    ground.settings["store"] = {"locations": [store_directory]}
+    # The mounts of ProtectSystem=strict and ReadWritePaths=.
+    script = f'mount --bind "$0" "$0" && mount --bind "$0/{writable_path}" "$0/{writable_path}"'
+    script += ' && mount -o remount,bind,ro "$0" && exec "$@"'
+    ground.command_prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, str(root)]
+    ground.start()
+    wait_until((store_directory / ".crossflow/identity/current").exists)
+    store_directory.rename(root / "lost")
+    shutil.copytree(root / "lost", root / "backup", ignore=shutil.ignore_patterns("temporary")).rename(store_directory)
+    fleet.start_nodes()
+    release_path = store_directory / TENANT / send_file(fleet, "scene")["file_id"]
+    wait_until(lambda: release_path.exists() or "Read-only file system" in str(ground.get_report()))
+    assert release_path.exists()
