@@ -49,6 +49,7 @@ void FileSource::poll(TimePoint now) {
 
 void FileSource::finish_check(const Result<>& result, TimePoint now) {
   check_time_ = now + (result ? kFaultCheckInterval : kOpenRetryInterval);
+  sender_->load_records(spool_->take_unreported_records(), now);
   if (load_result_) return;
   // A migration that lacks space has some records, whose delivery makes room for the others.
   while (true) {

@@ -32,6 +32,11 @@ std::optional<PackVersion> parse_pack_version(std::string_view name) {
   return pack ? std::optional(PackVersion{*pack, end}) : std::nullopt;
 }
 
+Result<> sync_commit_marker(File& pack_file, std::uint64_t offset) {
+  RETURN_IF_ERROR(pack_file.write_bytes(offset, get_commit_marker()));
+  return pack_file.sync_data();
+}
+
 void PackStore::restore_layouts(std::map<std::uint64_t, PackLayout> layouts, std::uint64_t seed) {
   const std::lock_guard lock(mutex_);
   layouts_ = std::move(layouts);
@@ -163,7 +168,8 @@ Result<std::uint64_t> PackStore::write_entries(std::uint64_t pack, std::uint64_t
     if (offset == 0) remove_pack(pack);
     return tl::make_unexpected(result.error());
   }
-  std::ignore = pack_file->write_bytes(end, get_commit_marker());
+  const Result<> marker_result = sync_commit_marker(*pack_file, end);
+  for (NewSpoolFile* file : files) file->marker_result = marker_result;
 
   const std::lock_guard lock(mutex_);
   PackLayout& layout = layouts_[pack];
@@ -171,6 +177,18 @@ Result<std::uint64_t> PackStore::write_entries(std::uint64_t pack, std::uint64_t
     layout.live_ranges[file->record.handle.entry_offset] = get_entry_end(file->record.handle);
   layout.committed_bytes = end;
   return end + kPackUnitBytes;
+}
+
+Result<> PackStore::rewrite_entry(const SpoolHandle& handle) {
+  Bytes entry(get_entry_end(handle) - handle.entry_offset);
+  RETURN_IF_ERROR(read_entry(handle, handle.entry_offset, std::array{MutableByteView(entry)}));
+  ASSIGN_OR_RETURN(const auto file, open_pack(handle.pack, OpenMode::Write));
+  RETURN_IF_ERROR(file->write_bytes(handle.entry_offset, entry));
+  RETURN_IF_ERROR(file->sync_data());
+  std::unique_lock lock(mutex_);
+  const std::uint64_t marker_offset = layouts_.at(handle.pack).committed_bytes;
+  lock.unlock();
+  return marker_offset > handle.entry_offset ? sync_commit_marker(*file, marker_offset) : Result<>();
 }
 
 Result<> PackStore::read_entry(const SpoolHandle& handle, std::uint64_t pack_offset,
@@ -244,7 +262,11 @@ void PackStore::erase_entries(std::span<const SpoolHandle> handles) {
   std::vector<std::uint64_t> empty_packs;
   std::set<std::tuple<std::uint64_t, std::uint64_t, std::uint64_t>> gaps;  // Pack, offset and end.
   std::unique_lock lock(mutex_);
-  for (const SpoolHandle& handle : handles) layouts_[handle.pack].live_ranges.erase(handle.entry_offset);
+  // A pack without a layout was missing at the start. If it exists now, its other entries are unknown.
+  for (const SpoolHandle& handle : handles) {
+    if (const auto layout = layouts_.find(handle.pack); layout != layouts_.end())
+      layout->second.live_ranges.erase(handle.entry_offset);
+  }
   for (const SpoolHandle& handle : handles) {
     const auto layout = layouts_.find(handle.pack);
     if (layout == layouts_.end()) continue;

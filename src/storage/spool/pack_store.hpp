@@ -30,6 +30,9 @@ struct PackVersion {
 std::string format_version_suffix(std::uint64_t end);
 std::optional<PackVersion> parse_pack_version(std::string_view name);
 
+/// Writes and syncs a commit marker. The entries before `offset` must be durable.
+Result<> sync_commit_marker(File& pack_file, std::uint64_t offset);
+
 struct PackLayout {
   std::map<std::uint64_t, std::uint64_t> live_ranges;  ///< The end of each range that must stay, by its offset.
   std::uint64_t committed_bytes = 0;                   ///< The offset of the last commit marker.
@@ -61,6 +64,8 @@ class PackStore {
 
   /// Durably overwrites the status slots.
   Result<> write_statuses(std::span<const StoredRecord> records);
+  /// Durably writes the entry and its commit marker again. It must not overlap a change or an erasure of the entry.
+  Result<> rewrite_entry(const SpoolHandle& handle);
   void erase_inline_content(const SpoolHandle& handle);
   /// Frees the blocks around each entry, or removes its pack if no other remains. Recovery repeats what fails here.
   void erase_entries(std::span<const SpoolHandle> handles);

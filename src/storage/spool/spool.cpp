@@ -68,6 +68,22 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     return create_upload_writer({file_system_, packs_, space_, volume_, *this}, tenant, size, file);
   }
 
+  Result<> confirm_file(const FileKey& key) override {
+    table_.lock_key(key);
+    Result<> result = repeat_confirmation(key);
+    table_.unlock_key(key);
+    return result;
+  }
+
+  std::vector<SpoolRecord> take_unreported_records() override {
+    std::vector<SpoolRecord> records;
+    const std::lock_guard lock(mutex_);
+    for (const FileKey& key : std::exchange(unreported_keys_, {})) {
+      if (std::optional<SpoolRecord> record = table_.find_record(key)) records.push_back(std::move(*record));
+    }
+    return records;
+  }
+
   Result<std::optional<SpoolRecord>> find_record(const FileKey& key) override {
     if (!is_open_) RETURN_IF_ERROR(health_.check_available());
     return table_.find_record(key);
@@ -164,6 +180,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
       state.warnings.push_back(fmt::format("rebuilt {} index records from the content, and repaired {} entries",
                                            recovered.rebuilt_record_count, recovered.repaired_entry_count));
     });
+    unconfirmed_keys_ = std::move(recovered.unconfirmed_keys);
     claim_ = std::move(claim);
     is_open_ = true;
     return {};
@@ -212,7 +229,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
            space_.get_usage().file_count >= totals.open_record_count + kMinBurstUploadCount;
   }
 
-  Result<SpoolCommit> commit_upload(NewSpoolFile file, std::optional<std::int64_t> replaced_sequence) override {
+  Result<SpoolCommit> commit_upload(NewSpoolFile& file, std::optional<std::int64_t> replaced_sequence) override {
     RETURN_IF_ERROR(require_volume());
     const FileKey& key = file.record.key;
     table_.lock_key(key);
@@ -223,7 +240,8 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     if (update_lock && !is_failed) update_lock.unlock();  // Any other replaced record can no longer change.
     const bool is_new =
         !known || ((is_failed || is_final(known->status.state)) && known->handle.sequence == replaced_sequence);
-    const Result<> result = is_new ? store_upload(file) : Result<>();
+    if (update_lock && !is_new) update_lock.unlock();
+    const Result<> result = is_new ? store_upload(file) : repeat_confirmation(key);
     table_.unlock_key(key);
     RETURN_IF_ERROR(explain_error(result));
     return SpoolCommit{std::move(is_new ? file.record : *known), is_new};
@@ -234,10 +252,39 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     const FileKey& key = file.record.key;
     const std::optional<StoredRecord> damaged = table_.start_update(key);
     RETURN_IF_ERROR(volume_.run_with_reserve([&] { return store_files({&file, 1}); }));
+    file.is_stored = true;
     space_.restore_amount(key.tenant, {.memory_bytes = file.record.estimate_memory_bytes()});
+    Result<> result = finish_confirmation({file.record}, file.marker_result);
     if (damaged) free_contents({{key, {damaged->record.handle, get_charge(*damaged), /*is_final=*/true}}});
     volume_.refill_reserve();
-    return {};
+    const std::lock_guard lock(mutex_);
+    if (!result) unreported_keys_.insert(key);
+    return result;
+  }
+
+  /// Requires the lock of `key`.
+  Result<> repeat_confirmation(const FileKey& key) {
+    if (const std::lock_guard lock(mutex_); !unconfirmed_keys_.contains(key)) return {};
+    const std::lock_guard lock(update_mutex_);
+    RETURN_IF_ERROR(require_volume());
+    const std::optional<StoredRecord> stored = table_.start_update(key);
+    if (!stored) return {};
+    return finish_confirmation(*stored,
+                               volume_.run_with_reserve([&] { return packs_.rewrite_entry(stored->record.handle); }));
+  }
+
+  /// The index record comes last, so that it proves all other steps to a later start.
+  Result<> finish_confirmation(const StoredRecord& stored, const Result<>& marker_result) {
+    Result<> result = marker_result;
+    if (result && stored.record.handle.content_file != 0) result = file_system_.sync_directory(packs_.get_directory());
+    if (result) result = volume_.run_with_reserve([&] { return index_.commit_records({&stored, 1}); });
+    const std::lock_guard lock(mutex_);
+    unconfirmed_keys_.erase(stored.record.key);
+    if (result) return {};
+    unconfirmed_keys_.insert(stored.record.key);
+    return make_error(ErrorCode::Unavailable,
+                      "the spool has file ID '{}', but cannot confirm it, so submit it again: {}",
+                      stored.record.key.file_id, result.error().message);
   }
 
   /// `files` are small files, or one file with a content file.
@@ -250,9 +297,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     RETURN_IF_ERROR(reserve_index_space(2 * frame_bytes));
     RETURN_IF_ERROR(files[0].record.handle.content_file != 0 ? packs_.describe_content_file(files[0])
                                                              : packs_.append_files(files));
-    std::vector<StoredRecord> records;
-    for (const NewSpoolFile& file : files) table_.put_record(records.emplace_back(StoredRecord{file.record}));
-    std::ignore = index_.append_records(records);  // Recovery rebuilds what is missing.
+    for (const NewSpoolFile& file : files) table_.put_record({file.record});
     return {};
   }
 
@@ -296,11 +341,12 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
 
   Result<> import_open_files(std::span<NewSpoolFile> files) override {
     RETURN_IF_ERROR(store_files(files));
+    std::vector<StoredRecord> records;
     for (const NewSpoolFile& file : files) {
-      space_.restore_amount(file.record.key.tenant, get_charge({file.record}));
+      space_.restore_amount(file.record.key.tenant, get_charge(records.emplace_back(StoredRecord{file.record})));
       identify_content_file(file.record.handle.content_file);
     }
-    return {};
+    return index_.commit_records(records);
   }
 
   Result<> import_final_records(std::vector<SpoolRecord> records) override {
@@ -368,7 +414,9 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
 
   std::mutex update_mutex_;   // Serializes recovery, changes of records, and compactions.
   std::mutex reclaim_mutex_;  // Makes reclaim_space() wait for the files that a concurrent call is closing.
-  std::mutex mutex_;          // Guards unlinked_files_.
+  std::mutex mutex_;          // Guards the members below.
+  std::set<FileKey> unconfirmed_keys_;
+  std::set<FileKey> unreported_keys_;
   std::vector<std::unique_ptr<File>> unlinked_files_;
 };
 

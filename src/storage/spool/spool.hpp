@@ -103,7 +103,8 @@ class SpoolWriter {
   /// Lets commit_file() replace the key's record if it is final or Failed, and has `sequence`.
   virtual void allow_replacement(std::int64_t sequence) = 0;
   /// Returns when the content, `record` and the opaque `manifest` (segment hashes and metadata) are durable. Fails with
-  /// InvalidArgument if less than the declared size was appended. Concurrent small files share one sync.
+  /// InvalidArgument if less than the declared size was appended. Concurrent small files share their syncs. A
+  /// file that is stored but fails as in Spool::confirm_file() stays in the spool.
   virtual Result<SpoolCommit> commit_file(SpoolRecord record, ByteView manifest) = 0;
 };
 
@@ -167,8 +168,8 @@ struct SpoolSettings {
   [[nodiscard]] HistoryLimit get_history_limit() const { return {max_final_record_count, memory_limit_bytes / 8}; }
 };
 
-/// Blocking (except where stated) and thread-safe. Everything that a call returns is durable. A change that fails is
-/// not visible, but can take effect at the next start.
+/// Blocking (except where stated) and thread-safe. Unless a member states otherwise, everything that a call returns is
+/// durable, and a change that fails is not visible, but can take effect at the next start.
 class Spool {
  public:
   /// Performs no I/O. The spool's operations fail with Unavailable and the cause until recover_state() has succeeded.
@@ -187,6 +188,12 @@ class Spool {
   virtual Result<std::unique_ptr<SpoolWriter>> create_writer(const std::string& tenant,
                                                              std::optional<std::uint64_t> size,
                                                              ImportableFile* file = nullptr) = 0;
+
+  /// Succeeds once the file's entry, commit marker, name and index record are all durable, so that no single damage can
+  /// hide its acceptance. Otherwise fails with Unavailable. A repeated submission needs this before it succeeds.
+  virtual Result<> confirm_file(const FileKey& key) = 0;
+  /// Does not block. Returns once each record that the spool holds although its commit_file() has failed.
+  virtual std::vector<SpoolRecord> take_unreported_records() = 0;
 
   /// Does not block.
   virtual Result<std::optional<SpoolRecord>> find_record(const FileKey& key) = 0;

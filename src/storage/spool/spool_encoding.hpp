@@ -27,6 +27,9 @@ struct NewSpoolFile {
   Bytes inline_content;  ///< Empty if record.handle.content_file is set.
   /// Gives the content file its name, once its description is durable. Empty if it already has that.
   std::function<Result<>()> move_content;
+  /// Set once the entry is durable. The entry stays even if its commit marker has failed.
+  Result<> marker_result;
+  bool is_stored = false;  ///< The spool has its record, even if the commit has failed afterwards.
 };
 
 constexpr std::uint64_t get_description_offset(const SpoolHandle& handle) {

@@ -37,7 +37,7 @@ Result<> SpoolIndex::reserve_space(std::uint64_t byte_count) {
   return {};
 }
 
-Result<> SpoolIndex::append_records(std::span<const StoredRecord> records) {
+Result<std::uint64_t> SpoolIndex::append_records(std::span<const StoredRecord> records) {
   Bytes frames;
   for (const StoredRecord& stored : records) append_index_frame(stored, frames);
   const std::lock_guard lock(mutex_);
@@ -53,16 +53,31 @@ Result<> SpoolIndex::append_records(std::span<const StoredRecord> records) {
   end_ += frames.size();
   allocated_bytes_ = std::max(allocated_bytes_, end_);
   frame_count_ += records.size();
-  return {};
+  return ++append_count_;
 }
 
 Result<> SpoolIndex::commit_records(std::span<const StoredRecord> records) {
-  RETURN_IF_ERROR(append_records(records));
-  return file_->sync_data();
+  ASSIGN_OR_RETURN(const std::uint64_t append_number, append_records(records));
+  const std::lock_guard sync_lock(sync_mutex_);
+  if (append_number <= failed_append_count_) return tl::make_unexpected(sync_error_);
+  if (append_number <= synced_append_count_) return {};
+  std::unique_lock lock(mutex_);
+  RETURN_IF_ERROR(open_file());
+  const std::uint64_t append_count = append_count_;
+  lock.unlock();
+  Result<> result = file_->sync_data();
+  lock.lock();
+  if (result) {
+    synced_append_count_ = append_count;
+  } else {
+    failed_append_count_ = append_count_;
+    sync_error_ = result.error();
+  }
+  return result;
 }
 
 Result<> SpoolIndex::replace_records(std::uint64_t frame_count, const std::function<Bytes()>& encode_frames) {
-  const std::lock_guard lock(mutex_);
+  const std::scoped_lock lock(sync_mutex_, mutex_);
   const Bytes frames = encode_frames();
   Result<> result = replace_file(file_system_, path_, frames);
   file_.reset();

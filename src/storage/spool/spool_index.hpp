@@ -8,7 +8,7 @@
 
 namespace crossflow {
 
-/// Blocking and thread-safe, except that calls of commit_records() and replace_records() must not overlap.
+/// Blocking and thread-safe.
 class SpoolIndex {
  public:
   SpoolIndex(FileSystem& file_system, std::string path) : file_system_(file_system), path_(std::move(path)) {}
@@ -18,9 +18,7 @@ class SpoolIndex {
   void load_records(ByteView contents, const std::function<void(StoredRecord)>& visit_record);
   /// Allocates blocks for at least `byte_count` more bytes, so that a full volume cannot refuse them.
   Result<> reserve_space(std::uint64_t byte_count);
-  /// Does not sync.
-  Result<> append_records(std::span<const StoredRecord> records);
-  /// Appends and syncs. A concurrent append_records() does not wait for the sync.
+  /// Appends and syncs. Concurrent calls share a sync.
   Result<> commit_records(std::span<const StoredRecord> records);
   /// Atomically replaces the file by the `frame_count` frames that `encode_frames` returns.
   Result<> replace_records(std::uint64_t frame_count, const std::function<Bytes()>& encode_frames);
@@ -28,14 +26,21 @@ class SpoolIndex {
 
  private:
   Result<> open_file();
+  /// Returns the new append_count_.
+  Result<std::uint64_t> append_records(std::span<const StoredRecord> records);
 
   FileSystem& file_system_;
   const std::string path_;
+  std::mutex sync_mutex_;  // Keeps file_ open during a sync, and guards the next three members.
+  std::uint64_t synced_append_count_ = 0;
+  std::uint64_t failed_append_count_ = 0;  ///< No later sync makes these appends durable.
+  Error sync_error_{ErrorCode::Io, ""};
   mutable std::mutex mutex_;  // Guards the members below.
   std::unique_ptr<File> file_;
   std::uint64_t end_ = 0;
   std::uint64_t allocated_bytes_ = 0;
   std::uint64_t frame_count_ = 0;
+  std::uint64_t append_count_ = 0;
 };
 
 }  // namespace crossflow

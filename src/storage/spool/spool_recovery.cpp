@@ -50,6 +50,7 @@ class Recovery {
     RETURN_IF_ERROR(
         erase_obsolete_entries(derive_seed(seed, selected.empty() ? 0 : selected.back()->get_handle().sequence)));
     for (const std::string& name : names_) RETURN_IF_ERROR(classify_name(name));
+    index_rebuilt_records();
     std::ranges::sort(selected, {}, &Candidate::index_position);
     recovered_.records.reserve(selected.size());
     for (Candidate* candidate : selected) recovered_.records.push_back(std::move(candidate->stored));
@@ -141,7 +142,7 @@ class Recovery {
     layouts_[pack].committed_bytes = scanned.committed_bytes;
     std::uint64_t accepted_bytes = scanned.committed_bytes;
     bool has_torn_entry = false;
-    std::unique_ptr<File> file;
+    std::vector<SpoolHandle> unsynced_handles;
     for (ScannedEntry& entry : scanned.entries) {
       const SpoolHandle handle = entry.stored.record.handle;
       const bool is_committed =
@@ -150,23 +151,32 @@ class Recovery {
       if (handle.entry_offset > accepted_bytes)
         has_torn_entry |= has_partial_entry(ByteView(*bytes).first(handle.entry_offset).subspan(accepted_bytes));
       accepted_bytes = std::max(accepted_bytes, get_entry_end(handle));
-      if (!merge_entry(std::move(entry))) continue;
-      // After a kill, these bytes may be only in the page cache. A sync alone is not enough, because Linux marks pages
-      // clean when their writeback fails.
-      if (!file) {
-        ASSIGN_OR_RETURN(file, file_system_.open_file(path, OpenMode::Write));
-      }
-      const ByteView prefix = ByteView(*bytes).first(std::min<std::uint64_t>(get_entry_end(handle), bytes->size()));
-      RETURN_IF_ERROR(file->write_bytes(handle.entry_offset, prefix.subspan(handle.entry_offset)));
+      if (merge_entry(std::move(entry))) unsynced_handles.push_back(handle);
     }
-    if (file) RETURN_IF_ERROR(file->sync_data());
     // A crash has lost the marker. After a torn entry, a new one would make the next start take that for damage.
-    if (accepted_bytes > scanned.committed_bytes && !has_torn_entry) {
-      if (!file) file = file_system_.open_file(path, OpenMode::Write).value_or(nullptr);
-      if (file) std::ignore = file->write_bytes(accepted_bytes, get_commit_marker());
+    const bool needs_marker = accepted_bytes > scanned.committed_bytes && !has_torn_entry;
+    if (needs_marker) layouts_[pack].committed_bytes = accepted_bytes;
+    if (needs_marker || !unsynced_handles.empty()) {
+      const Result<> result = rewrite_entries(pack, *bytes, unsynced_handles, needs_marker);
+      // Only the delivery of these files frees a full volume.
+      RETURN_IF_ERROR(ignore_error(ErrorCode::NoSpace, result));
+      if (!result) unsynced_packs_.insert(pack);
     }
     classify_ranges(pack, ByteView(*bytes).first(scanned.committed_bytes));
     return {};
+  }
+
+  /// After a kill, these bytes may be only in the page cache. A sync alone is not enough, because Linux marks pages
+  /// clean when their writeback fails.
+  Result<> rewrite_entries(std::uint64_t pack, ByteView pack_bytes, std::span<const SpoolHandle> handles,
+                           bool needs_marker) {
+    ASSIGN_OR_RETURN(const auto file, file_system_.open_file(packs_.get_path(pack, kPackSuffix), OpenMode::Write));
+    for (const SpoolHandle& handle : handles) {
+      const ByteView prefix = pack_bytes.first(std::min<std::uint64_t>(get_entry_end(handle), pack_bytes.size()));
+      RETURN_IF_ERROR(file->write_bytes(handle.entry_offset, prefix.subspan(handle.entry_offset)));
+    }
+    RETURN_IF_ERROR(file->sync_data());
+    return needs_marker ? sync_commit_marker(*file, layouts_[pack].committed_bytes) : Result<>();
   }
 
   /// For an entry after the last commit marker. A content file gets its final name only after its entry is synced.
@@ -294,8 +304,11 @@ class Recovery {
       Candidate* loser = prefers_earlier(*owner->second, *later) ? later : std::exchange(owner->second, later);
       const SpoolRecord& winner = owner->second->stored.record;
       loser->is_displaced = true;
+      const bool is_doubtful = winner.status.state == SpoolState::Failed
+                                   ? loser->stored.record.status.state != SpoolState::Failed
+                                   : unsynced_packs_.contains(winner.handle.pack);
       loser->is_redundant =
-          winner.manifest_hash == loser->stored.record.manifest_hash && !owner->second->stored.is_lost;
+          winner.manifest_hash == loser->stored.record.manifest_hash && !owner->second->stored.is_lost && !is_doubtful;
     }
     std::erase_if(ordered, [](const Candidate* candidate) { return candidate->is_displaced; });
     return ordered;
@@ -308,6 +321,10 @@ class Recovery {
     if (earlier.stored.record.status.state == SpoolState::Failed &&
         earlier.stored.record.manifest_hash == later.stored.record.manifest_hash)
       return later.stored.is_lost;  // The later copy replaces the damaged one.
+    // The spool indexes a second copy only if the first was damaged or missing, whatever has been restored since.
+    if (later.index_position != 0 && earlier.stored.record.status.state == SpoolState::Active &&
+        later.stored.record.status.state != SpoolState::Failed)
+      return later.stored.is_lost;
     // Only the record that clients have seen can have a changed status or a frame in the index.
     return later.stored.is_lost || std::pair(earlier.stored.status_version, earlier.index_position != 0) >
                                        std::pair(later.stored.status_version, later.index_position != 0);
@@ -326,16 +343,25 @@ class Recovery {
         keep_range(handle.pack, handle.entry_offset, get_entry_end(handle));
       }
     }
-    // As for entries, a final record that is readable is not yet known to be durable.
-    if (!final_records.empty()) RETURN_IF_ERROR(index_.commit_records(final_records));
-    for (const Candidate* candidate : rebuilt_) {
-      if (candidate->is_displaced) continue;
-      ++recovered_.rebuilt_record_count;
-      std::ignore = index_.append_records({&candidate->stored, 1});
-    }
+    // As for entries, a final record that is readable is not yet known to be durable. A full volume needs the removals
+    // first, and the ground's ledger repeats an outcome that a power loss then takes.
+    if (!final_records.empty()) RETURN_IF_ERROR(ignore_error(ErrorCode::NoSpace, index_.commit_records(final_records)));
     packs_.restore_layouts(std::move(layouts_), seed);
     packs_.erase_entries(erased_handles_);
     return {};
+  }
+
+  /// As for a new file, the index record follows the commit marker and the content file's final name.
+  void index_rebuilt_records() {
+    std::vector<StoredRecord> records;
+    for (const Candidate* candidate : rebuilt_) {
+      if (candidate->is_displaced) continue;
+      ++recovered_.rebuilt_record_count;
+      recovered_.unconfirmed_keys.insert(candidate->stored.record.key);
+      if (!unsynced_packs_.contains(candidate->get_handle().pack)) records.push_back(candidate->stored);
+    }
+    if (!file_system_.sync_directory(packs_.get_directory()) || !index_.commit_records(records)) return;
+    for (const StoredRecord& stored : records) recovered_.unconfirmed_keys.erase(stored.record.key);
   }
 
   Result<> classify_name(const std::string& name) {
@@ -371,6 +397,7 @@ class Recovery {
   std::vector<const Candidate*> rebuilt_;
   std::map<std::uint64_t, PackLayout> layouts_;
   std::set<std::uint64_t> damaged_packs_;
+  std::set<std::uint64_t> unsynced_packs_;  ///< The volume had no space to write their entries again.
   std::vector<SpoolHandle> erased_handles_;
   RecoveredSpool recovered_;
 };

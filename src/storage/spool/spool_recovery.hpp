@@ -13,13 +13,14 @@ struct RecoveredSpool {
   std::vector<StoredRecord> records;
   std::set<std::string> unidentified_names;  ///< In the content directory. They belong to no record, and are kept.
   std::vector<std::string> read_errors;      ///< Of packs. Those are kept whole.
+  std::set<FileKey> unconfirmed_keys;        ///< See Spool::confirm_file().
   std::uint64_t rebuilt_record_count = 0;    ///< The index lacked them, or had an older status.
   std::uint64_t repaired_entry_count = 0;
 };
 
-/// Loads `index` and `packs`. Every open record that it returns is durable. It deletes only the content of a final
-/// record, a second copy of a file, and an upload that was never committed. `probe_path` is a file on the same volume,
-/// which tells one unreadable file from a failing volume.
+/// Loads `index` and `packs`. Every open record that it returns is durable or unconfirmed. It deletes only the content
+/// of a final record, a second copy of a file, and an upload that was never committed. `probe_path` is a file on the
+/// same volume, which tells one unreadable file from a failing volume.
 Result<RecoveredSpool> recover_spool(FileSystem& file_system, SpoolIndex& index, PackStore& packs,
                                      const std::string& probe_path, std::uint64_t seed);
 

@@ -91,8 +91,8 @@ class UploadWriter final : public SpoolWriter {
     }
     record.handle.content_file = content_file_;
     NewSpoolFile file{std::move(record), to_bytes(manifest), std::move(buffer_), [this] { return move_content(); }};
-    auto commit = spool_.target.commit_upload(std::move(file), replaced_sequence_);
-    is_committed_ = commit && commit->is_new;
+    auto commit = spool_.target.commit_upload(file, replaced_sequence_);
+    is_committed_ = file.is_stored;
     if (!commit && commit.error().code == ErrorCode::NotFound && moved_file_ == nullptr) {
       // The missing path is the spool's, not the client's, so a retry can succeed.
       return make_error(ErrorCode::Unavailable, "the upload was removed from the spool: {}", commit.error().message);

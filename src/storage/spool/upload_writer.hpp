@@ -17,8 +17,9 @@ class UploadTarget {
   virtual Result<> require_volume() = 0;
   /// Returns whether a file of `size` bytes that is committed now belongs into a shared pack.
   [[nodiscard]] virtual bool should_inline(std::uint64_t size) const = 0;
-  /// A content file is synced, and still has kPartialSuffix. A new record takes over the reserved file and bytes.
-  virtual Result<SpoolCommit> commit_upload(NewSpoolFile file, std::optional<std::int64_t> replaced_sequence) = 0;
+  /// A content file is synced, and still has kPartialSuffix. If file.is_stored is set, its record has taken over the
+  /// reserved file and bytes.
+  virtual Result<SpoolCommit> commit_upload(NewSpoolFile& file, std::optional<std::int64_t> replaced_sequence) = 0;
 };
 
 struct UploadEnvironment {

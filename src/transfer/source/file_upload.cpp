@@ -65,7 +65,9 @@ Result<AcceptedFile> FileUpload::accept_duplicate(const SpoolRecord& known) {
   const Result<> verified =
       known.status.state == SpoolState::Active
           ? payload_.verify_range(spool_, known.handle, 0, known.size, known.sha256).and_then([&] {
-              return spool_.read_manifest(known.handle).map([](const Bytes&) {});
+              return spool_.read_manifest(known.handle).and_then([&](const Bytes&) {
+                return spool_.confirm_file(known.key);
+              });
             })
           : Result<>();
   if (verified) return to_accepted_file(known, /*is_duplicate=*/true);

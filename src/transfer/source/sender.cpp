@@ -70,6 +70,7 @@ class SpoolSender final : public Sender, private TransferListener {
   SpoolSender(const SenderSettings& settings, Spool& spool, Credentials& credentials, Executor& executor,
               std::uint64_t seed, TimePoint now)
       : context_{settings, credentials.get_identity(), Random(seed)},
+        spool_(spool),
         table_(spool.get_history_limit()),
         reader_(context_, spool, executor, *this),
         updater_(context_, spool, executor, table_, *this, now),
@@ -77,7 +78,7 @@ class SpoolSender final : public Sender, private TransferListener {
 
   /// Returns false if the transfer is already known.
   bool add_record(SpoolRecord record, bool may_be_sent, TimePoint now) {
-    unaccepted_keys_.erase(record.upload_id);
+    unaccepted_uploads_.erase(record.upload_id);
     if (uploads_.contains(record.upload_id) && record.status.state == SpoolState::Active &&
         table_.find_transfer(record.key) == nullptr) {
       accept_upload(std::move(record), now);
@@ -121,8 +122,9 @@ class SpoolSender final : public Sender, private TransferListener {
 
   void add_upload_segment(const UploadSegment& segment, TimePoint now) override {
     const std::uint64_t upload_id = segment.record.upload_id;
+    unaccepted_uploads_[upload_id] = {segment.record.key,
+                                      (segment.index + 1) * segment.segment_bytes >= segment.record.size};
     if (segment.index == 1) {
-      unaccepted_keys_[upload_id] = segment.record.key;
       Transfer& transfer = *(uploads_[upload_id] = std::make_unique<Transfer>(Transfer{segment.record, nullptr, now}));
       transfer.record.handle.sequence = next_upload_sequence_++;
       transfer.record.accept_time = context_.settings.wall_clock.to_wall_time(now);
@@ -138,7 +140,12 @@ class SpoolSender final : public Sender, private TransferListener {
 
   void end_upload(std::uint64_t upload_id, TimePoint now) override {
     close_upload(upload_id, now);
-    if (const auto key = unaccepted_keys_.extract(upload_id)) exchange_.abort_upload(key.mapped(), upload_id, now);
+    const auto upload = unaccepted_uploads_.extract(upload_id);
+    if (!upload) return;
+    const auto& [key, is_complete] = upload.mapped();
+    // A commit that has failed can still take effect, and the ground stores no segment of an aborted upload.
+    const std::optional<SpoolRecord> record = spool_.find_record(key).value_or(std::nullopt);
+    if (record ? record->upload_id != upload_id : !is_complete) exchange_.abort_upload(key, upload_id, now);
   }
 
   /// An upload that meets any obstacle also ends here. Once it is accepted, it resumes as after a restart.
@@ -274,6 +281,11 @@ class SpoolSender final : public Sender, private TransferListener {
     std::size_t open_file_count = 0;
     std::map<QueryOrder, Transfer*> waiting_queries;  ///< The transfers in the phase AwaitingQuery.
     std::set<std::int64_t> querying_sequences;        ///< Opened for a query, and neither resumed nor closed since.
+  };
+
+  struct UnacceptedUpload {
+    TransferKey key;
+    bool is_complete = false;  ///< Its last segment has been copied, so its commit may have started.
   };
 
   /// Turns an upload into the transfer of `record`, and keeps its streams.
@@ -500,6 +512,7 @@ class SpoolSender final : public Sender, private TransferListener {
   }
 
   SendContext context_;
+  Spool& spool_;
   TransferTable table_;
   SpoolReader reader_;
   SpoolUpdater updater_;
@@ -514,8 +527,8 @@ class SpoolSender final : public Sender, private TransferListener {
   std::size_t querying_file_count_ = 0;
   std::uint64_t taken_symbol_count_ = 0;
   DeferralQueue deferrals_;
-  std::map<std::uint64_t, std::unique_ptr<Transfer>> uploads_;  ///< By upload ID.
-  std::map<std::uint64_t, TransferKey> unaccepted_keys_;        ///< By upload ID, including closed uploads.
+  std::map<std::uint64_t, std::unique_ptr<Transfer>> uploads_;    ///< By upload ID.
+  std::map<std::uint64_t, UnacceptedUpload> unaccepted_uploads_;  ///< By upload ID, including closed uploads.
   std::int64_t next_upload_sequence_ = kFirstUploadSequence;
   /// Records that replace a transfer whose final state the spool has committed, but has not reported yet.
   std::map<TransferKey, SpoolRecord> successors_;
