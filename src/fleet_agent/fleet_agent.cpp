@@ -50,6 +50,7 @@ FleetAgent::FleetAgent(FleetAgentSettings settings, Credentials& credentials, Fi
   state_->plan_exchange.emplace(
       PlanStore(file_system, state_->settings.directory, credentials, state_->settings.port_count), executor, transport,
       state_->errors, state_->settings.seed);
+  state_->plan_exchange->set_min_plan_version(state_->replica.get_min_plan_version());
 }
 
 FleetAgent::~FleetAgent() = default;
@@ -147,7 +148,9 @@ void FleetAgent::apply_replica() {
   if (std::exchange(state.applied_revocation_count, revocations.size()) == revocations.size()) return;
   for (const auto& [id, name] : revocations) state.credentials.add_revoked(id);
   state.changes.has_new_revocations = true;
-  if (state.plan_exchange) state.plan_exchange->handle_revocation();
+  if (!state.plan_exchange) return;
+  state.plan_exchange->set_min_plan_version(state.replica.get_min_plan_version());
+  state.plan_exchange->handle_revocation();
 }
 
 void FleetAgent::store_policy() {
@@ -200,7 +203,8 @@ void FleetAgent::add_faults(std::vector<ComponentFault>& faults) const {
   if (const auto& refusal = state_->plan_exchange->get_refusal()) faults.push_back({"plan", *refusal});
   std::string names;
   for (const RegistryEntry& entry : state_->registry.get_entries()) {
-    if (entry.is_duplicated) names += fmt::format("{}{} (ID {})", names.empty() ? "" : ", ", entry.name, entry.id);
+    if (entry.is_duplicated && !state_->credentials.is_revoked(entry.id))
+      names += fmt::format("{}{} (ID {})", names.empty() ? "" : ", ", entry.name, entry.id);
   }
   if (!names.empty())
     faults.push_back(

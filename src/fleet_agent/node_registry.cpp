@@ -14,14 +14,16 @@ namespace {
 constexpr Duration kMinInterval = 4s;
 /// A restart looks like an overlap only if every announcement of the old process was delayed by more than this.
 constexpr Duration kMinOverlap = 3s;
-constexpr Duration kProcessLifetime = 3 * NodeRegistry::kMaxInterval;
+constexpr Duration kFaultLifetime = 2 * NodeRegistry::kMaxInterval;
+/// The rates of two clocks differ by less than the inverse of this.
+constexpr int kInverseClockDrift = 1000;
 constexpr std::size_t kMaxProcessCount = 8;
 constexpr std::uint64_t kMaxUptimeMs = std::uint64_t{1} << 41;  // 70 years.
 
 }  // namespace
 
-bool NodeRegistry::Process::may_precede(const Process& other) const {
-  return get_end_time() - other.start_time <= (is_confirmed ? kMinOverlap : kMaxInterval);
+bool NodeRegistry::Process::may_precede(const Process& other, Duration clock_error) const {
+  return get_end_time() - other.start_time <= clock_error + (is_confirmed ? kMinOverlap : kMaxInterval);
 }
 
 void NodeRegistry::handle_session_change(std::optional<Role> peer_role) {
@@ -88,9 +90,6 @@ void NodeRegistry::record_announcement(const Announcement& announcement, TimePoi
   if (members_.size() >= kMaxPlanNodeCount && !members_.contains(announcement.entry.id)) return;
   Member& member = members_[announcement.entry.id];
   const auto get_end_time = [](const auto& entry) { return entry.second.get_end_time(); };
-  std::erase_if(member.processes, [&](const auto& entry) {
-    return entry.first != announcement.instance && now > get_end_time(entry) + kProcessLifetime;
-  });
   if (member.processes.size() == kMaxProcessCount && !member.processes.contains(announcement.instance))
     member.processes.erase(std::ranges::min_element(member.processes, {}, get_end_time));
 
@@ -102,16 +101,28 @@ void NodeRegistry::record_announcement(const Announcement& announcement, TimePoi
   process.start_time = std::min(process.start_time, start_time);
   process.uptime = std::max(process.uptime, announcement.uptime);
   member.entry = announcement.entry;
-  member.entry.is_duplicated |= std::ranges::any_of(member.processes, [&](const auto& other) {
-    return other.first != announcement.instance && std::min(process.uptime, other.second.uptime) > kMinOverlap &&
-           !process.may_precede(other.second) && !other.second.may_precede(process);
-  });
+  member.announcement_time = now;
+  for (const auto& [instance, other] : member.processes) {
+    // Only a process that has announced itself since this one did can still be running.
+    if (instance == announcement.instance || other.announcement_time < process.announcement_time) continue;
+    const Duration gap = now - other.announcement_time;
+    const Duration clock_error = gap / kInverseClockDrift;
+    if (std::min(process.uptime, other.uptime) <= kMinOverlap || process.may_precede(other, clock_error) ||
+        other.may_precede(process, clock_error))
+      continue;
+    member.duplicate_end_time = std::max(member.duplicate_end_time, now + std::max(kFaultLifetime, 2 * gap));
+  }
+  process.announcement_time = now;
 }
 
 std::vector<RegistryEntry> NodeRegistry::get_entries() const {
   if (members_.empty()) return {make_own_entry()};
   std::vector<RegistryEntry> entries;
-  for (const auto& [id, member] : members_) entries.push_back(member.entry);
+  for (const auto& [id, member] : members_) {
+    bool& is_duplicated = entries.emplace_back(member.entry).is_duplicated;
+    is_duplicated = (is_duplicated && (id == identity_.id || poll_time_ < member.announcement_time + kFaultLifetime)) ||
+                    poll_time_ < member.duplicate_end_time;
+  }
   return entries;
 }
 

@@ -58,14 +58,17 @@ class NodeRegistry {
     Duration uptime{};     // The highest that it has announced.
     /// Two announcements have had about the same delay, which those that a stalled queue releases together cannot.
     bool is_confirmed = false;
+    TimePoint announcement_time = TimePoint::min();  // Of the latest arrival.
 
     [[nodiscard]] TimePoint get_end_time() const { return start_time + uptime; }
     /// Returns whether delays can explain the times if this process ended before `other` started.
-    [[nodiscard]] bool may_precede(const Process& other) const;
+    [[nodiscard]] bool may_precede(const Process& other, Duration clock_error) const;
   };
   struct Member {
     RegistryEntry entry;
     std::map<std::uint32_t, Process> processes;  // By instance.
+    TimePoint announcement_time;
+    TimePoint duplicate_end_time = TimePoint::min();  // When the latest evidence of two processes expires.
   };
 
   [[nodiscard]] RegistryEntry make_own_entry() const;

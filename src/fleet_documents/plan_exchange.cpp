@@ -45,7 +45,8 @@ PlanExchange::PlanExchange(PlanStore store, Executor& executor, FleetTransport& 
 }
 
 void PlanExchange::add_port() {
-  executor_.submit_work([this] { return store_.add_port(); }, [](std::size_t /*port_count*/, TimePoint /*now*/) {});
+  executor_.submit_work([this] { return store_.add_port(); },
+                        [this](std::size_t /*port_count*/, TimePoint /*now*/) { schedule_activation(); });
 }
 
 void PlanExchange::handle_session_change(PortIndex port, bool is_up) {
@@ -126,8 +127,15 @@ void PlanExchange::set_inventory(PlanInventory inventory) {
   inventory_ = std::move(inventory);
   for (auto& [port, neighbor] : neighbors_) neighbor.needs_inventory = true;
   request_update_time_ = kImmediately;
-  activation_time_.reset();
-  if (inventory_.is_complete() && inventory_.plan != active_plan_) activation_time_ = kImmediately;
+  schedule_activation();
+}
+
+void PlanExchange::schedule_activation() {
+  const PlanId& plan = inventory_.plan;
+  // A lower plan reaches the inventory only after the revocation of the active plan's signer, or the loss of its
+  // chunks.
+  const bool is_newer = plan > active_plan_ || (plan < active_plan_ && plan.version >= min_plan_version_);
+  activation_time_ = inventory_.is_complete() && is_newer ? OptionalTime(kImmediately) : std::nullopt;
 }
 
 void PlanExchange::set_active_plan(ActivePlan active) {

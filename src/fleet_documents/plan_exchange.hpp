@@ -30,6 +30,8 @@ class PlanExchange {
   Result<> handle_request(PortIndex port, const fleet::ChunkRequest& message);
   void handle_chunk(ByteView document);
   void handle_revocation();
+  /// See PolicyReplica::get_min_plan_version().
+  void set_min_plan_version(std::uint64_t version) { min_plan_version_ = version; }
   /// The caller bounds the number of publications in progress.
   void publish_chunks(std::vector<Bytes> documents, PublishCallback callback);
   void read_chunk(std::uint32_t index, std::function<void(Result<Bytes>)> callback);
@@ -61,6 +63,7 @@ class PlanExchange {
   template <typename Work, typename Completion>
   void submit_store_work(Work work, Completion completion);
   void set_inventory(PlanInventory inventory);
+  void schedule_activation();
   void set_active_plan(ActivePlan active);
   void activate_complete_plan(TimePoint now);
   void send_inventory(PortIndex port, Neighbor& neighbor, TimePoint now);
@@ -83,6 +86,7 @@ class PlanExchange {
   OptionalTime wake_time_;
   std::optional<std::string> refusal_;
   PlanId active_plan_;
+  std::uint64_t min_plan_version_ = 0;
   std::size_t contact_count_ = 0;
   std::optional<std::vector<PlannedContact>> new_contacts_;
 };

@@ -116,7 +116,9 @@ Result<bool> PolicyReplica::merge_setting(const fleet::DocumentBody& body, const
   };
   std::span<const SettingChange> existing;
   if (const auto entry = settings_.find(setting.key); entry != settings_.end()) existing = entry->second;
-  if (must_replace_all && !std::ranges::all_of(existing, is_replaced)) {
+  const bool has_missed_change = body.setting().has_previous_version() && !existing.empty() &&
+                                 existing.front().version > body.setting().previous_version();
+  if (must_replace_all && (has_missed_change || !std::ranges::all_of(existing, is_replaced))) {
     return make_error(
         ErrorCode::Conflict,
         "another command has just changed {} of tenant {}; check 'crossflow policy show' and repeat this one",
@@ -145,6 +147,7 @@ Result<bool> PolicyReplica::merge_revocation(const fleet::DocumentBody& body, co
   }
   RETURN_IF_ERROR(check_subject_name(body.revocation().name()));
   revocations_.emplace(revoked_id, body.revocation().name());
+  min_plan_version_ = std::max(min_plan_version_, body.revocation().min_plan_version());
   for (auto& [key, changes] : settings_) {
     remove_changes(changes, [&](const SettingChange& change) { return change.origin.signer.id == revoked_id; });
   }
@@ -171,6 +174,7 @@ Bytes PolicyReplica::sign_setting(const Credentials& signer, const TenantSetting
   message.set_domain(setting.key.domain);
   message.set_field(static_cast<std::uint32_t>(setting.key.field));
   if (setting.value) message.set_value(*setting.value);
+  message.set_previous_version(latest_version);
   for (const auto& [id, version] : version_vector) {
     auto& entry = *message.add_version_vector();
     entry.set_origin_id(id);
@@ -207,10 +211,11 @@ FleetPolicy PolicyReplica::get_effective_policy(const FleetPolicy& configured_po
   return apply_settings(configured_policy, settings);
 }
 
-Bytes sign_revocation(const Credentials& signer, const NodeIdentity& revoked) {
+Bytes sign_revocation(const Credentials& signer, const NodeIdentity& revoked, std::uint64_t min_plan_version) {
   fleet::DocumentBody body;
   body.mutable_revocation()->set_id(revoked.id);
   body.mutable_revocation()->set_name(revoked.name);
+  body.mutable_revocation()->set_min_plan_version(min_plan_version);
   return sign_document(signer, body);
 }
 

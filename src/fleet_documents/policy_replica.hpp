@@ -63,6 +63,8 @@ class PolicyReplica {
   [[nodiscard]] std::vector<PublishedSetting> get_settings() const;
   /// Maps each revoked ID to its name.
   [[nodiscard]] const std::map<NodeId, std::string>& get_revocations() const { return revocations_; }
+  /// Returns the version that a plan needs in order to replace a revoked key's plan of a higher version.
+  [[nodiscard]] std::uint64_t get_min_plan_version() const { return min_plan_version_; }
   [[nodiscard]] FleetPolicy get_effective_policy(const FleetPolicy& configured_policy) const;
 
  private:
@@ -87,9 +89,10 @@ class PolicyReplica {
   std::uint64_t hash_ = 0;
   std::map<SettingKey, std::vector<SettingChange>> settings_;  // The first change of a key is in effect.
   std::map<NodeId, std::string> revocations_;
+  std::uint64_t min_plan_version_ = 0;
 };
 
 /// Replicas accept the result only if `signer` has kRevocationSignerId.
-Bytes sign_revocation(const Credentials& signer, const NodeIdentity& revoked);
+Bytes sign_revocation(const Credentials& signer, const NodeIdentity& revoked, std::uint64_t min_plan_version = 0);
 
 }  // namespace crossflow

@@ -1,7 +1,5 @@
 #include "operations/policy_log.hpp"
 
-#include <set>
-
 #include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
@@ -15,10 +13,14 @@ Result<std::vector<Bytes>> decode_latest_snapshot(const LogUpdate& update) {
 }
 
 Result<> check_settings_kept(const PolicyReplica& previous, const PolicyReplica& changed) {
-  std::set<SettingKey> kept_keys;
-  for (const PublishedSetting& published : changed.get_settings()) kept_keys.insert(published.setting.key);
+  std::map<SettingKey, std::optional<double>> values;
+  for (const PublishedSetting& published : changed.get_settings()) {
+    if (!published.is_overridden) values.emplace(published.setting.key, published.setting.value);
+  }
   for (const PublishedSetting& published : previous.get_settings()) {
-    if (kept_keys.contains(published.setting.key)) continue;
+    if (published.is_overridden || !changed.get_revocations().contains(published.signer.id)) continue;
+    const auto entry = values.find(published.setting.key);
+    if (entry != values.end() && entry->second == published.setting.value) continue;
     return make_error(ErrorCode::Conflict,
                       "{} has just changed {} of tenant {}, which the revocation would remove; repeat it",
                       published.signer.name, to_string(published.setting.key.field), published.setting.key.tenant);

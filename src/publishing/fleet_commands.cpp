@@ -25,6 +25,11 @@ constexpr std::size_t kChunksPerRequest = 256;
 
 Result<Json> fetch_report(HttpClient& client) { return client.send_get("/v1/fleet").and_then(parse_json_object); }
 
+/// Returns the later of the node's time and the workstation's, so that a slow workstation cannot backdate a revocation.
+WallTime get_fleet_time(const Json& report) {
+  return std::max<WallTime>(WallTime::clock::now(), WallTime(report.value("time_ms", std::int64_t{0}) * 1ms));
+}
+
 Result<PolicyReplica> fetch_replica(HttpClient& client, const SignatureVerifier& verifier) {
   ASSIGN_OR_RETURN(const std::string encoded, client.send_get(kPolicyDocumentsPath));
   ASSIGN_OR_RETURN(const std::vector<Bytes> documents, decode_document_list(as_byte_view(encoded)));
@@ -79,12 +84,17 @@ Result<> post_policy_documents(HttpClient& client, std::span<const Bytes> docume
 }
 
 /// Publishes the revocations with new signatures on the revoked keys' settings, and returns those settings.
-Result<std::vector<PublishedSetting>> post_revocations(HttpClient& client, const Credentials& signer, NodeId origin,
+Result<std::vector<PublishedSetting>> post_revocations(HttpClient& client, const Credentials& signer,
+                                                       const Json& report,
                                                        const std::map<NodeId, std::string>& revoked_names,
+                                                       std::optional<NodeId> plan_signer_id,
                                                        UnorderedPublication unordered) {
   std::vector<Bytes> documents;
   documents.reserve(revoked_names.size());
-  for (const auto& [id, name] : revoked_names) documents.push_back(sign_revocation(signer, {.id = id, .name = name}));
+  for (const auto& [id, name] : revoked_names) {
+    const std::uint64_t min_plan_version = id == plan_signer_id ? get_next_version(0, get_fleet_time(report)) : 0;
+    documents.push_back(sign_revocation(signer, {.id = id, .name = name}, min_plan_version));
+  }
   ASSIGN_OR_RETURN(PolicyReplica replica, fetch_replica(client, signer));
   std::vector<PublishedSetting> affected = replica.get_settings();
   std::erase_if(affected, [&](const PublishedSetting& published) {
@@ -92,7 +102,7 @@ Result<std::vector<PublishedSetting>> post_revocations(HttpClient& client, const
   });
   RETURN_IF_ERROR(replica.publish_documents(documents));  // The revoked keys' versions then count for nothing.
   for (const PublishedSetting& published : affected)
-    documents.push_back(replica.sign_setting(signer, published.setting, origin, WallTime::clock::now()));
+    documents.push_back(replica.sign_setting(signer, published.setting, report.at("node_id"), get_fleet_time(report)));
   RETURN_IF_ERROR(post_policy_documents(client, documents, unordered));
   return affected;
 }
@@ -227,13 +237,14 @@ Result<> publish_revocations(const FleetOptions& options, std::span<const std::s
   using enum UnorderedPublication;
   Result<std::vector<PublishedSetting>> affected;
   for (const UnorderedPublication unordered : {WithoutStore, WithoutStore, WithoutStore, AlsoAfterConflict}) {
-    affected = post_revocations(client, *signer, report.at("node_id"), revoked_names, unordered);
+    affected = post_revocations(client, *signer, report, revoked_names, plan_signer_id, unordered);
     if (affected || affected.error().code != ErrorCode::Conflict) break;
   }
   RETURN_IF_ERROR(affected);
 
+  const WallTime revocation_time = get_fleet_time(fetch_report(client).value_or(report));
   for (const auto& [id, name] : revoked_names) {
-    RETURN_IF_ERROR(keys.record_revocation({.id = id, .name = name}, WallTime::clock::now()));
+    RETURN_IF_ERROR(keys.record_revocation({.id = id, .name = name}, revocation_time));
     fmt::print("Revoked {} (ID {})\n", name, id);
   }
   fmt::print(
@@ -266,7 +277,9 @@ Result<> publish_plan(const FleetOptions& options, const std::function<Result<Fl
   }
   const std::string summary = fmt::format("{} links of {} nodes", plan.links.size(), plan.node_names.size());
   const Json& newest_plan = report.at("newest_plan");
-  const std::uint64_t latest_version = newest_plan.is_null() ? 0 : newest_plan.at("version").get<std::uint64_t>();
+  ASSIGN_OR_RETURN(const PolicyReplica replica, fetch_replica(client, *signer));
+  const std::uint64_t latest_version = std::max(
+      replica.get_min_plan_version(), newest_plan.is_null() ? 0 : newest_plan.at("version").get<std::uint64_t>());
   const WallTime now = WallTime::clock::now();
   ASSIGN_OR_RETURN(const SignedPlan signed_plan, sign_plan_change(*signer, plan, get_next_version(latest_version, now),
                                                                   fetch_plan_chunks(client), now));
@@ -319,7 +332,10 @@ Result<> show_plan(const FleetOptions& options) {
     fmt::print("{} uses plan {}, which gives it {} contacts\n", node, format_cell(active.at("version")),
                format_cell(report.at("contact_count")));
   }
-  if (!newest.is_null() && newest != active) {
+  // After the revocation of the active plan's signer, the node can hold an older plan that it does not use.
+  const bool is_obsolete = !newest.is_null() && !active.is_null() && newest.at("version") < active.at("version") &&
+                           report.at("stored_chunk_count") == newest.at("chunk_count");
+  if (!newest.is_null() && newest != active && !is_obsolete) {
     fmt::print("Plan {} is arriving: {} of {} chunks\n", format_cell(newest.at("version")),
                format_cell(report.at("stored_chunk_count")), format_cell(newest.at("chunk_count")));
   }

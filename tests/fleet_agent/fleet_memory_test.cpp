@@ -78,6 +78,14 @@ TEST_F(NodeRegistryTest, ReportsOverlappingProcessesUntilOneHasEnded) {
   EXPECT_FALSE(receive_announcement(1, 300s, 300s));
 }
 
+TEST_F(NodeRegistryTest, ReportsClonesInSeparatePassesUntilBothAreSilent) {
+  EXPECT_FALSE(receive_announcement(1, 1000s, 1000s));
+  EXPECT_TRUE(receive_announcement(2, 2000s, 2000s));
+  EXPECT_TRUE(receive_announcement(2, 2060s, 2060s));
+  registry_.poll(TimePoint(5000s));
+  EXPECT_FALSE(registry_.get_entries().front().is_duplicated);
+}
+
 TEST_F(NodeRegistryTest, RestartIsNoDuplicateIfTheOnlyOldAnnouncementWasDelayed) {
   EXPECT_FALSE(receive_announcement(1, 8s, 20s));
   EXPECT_FALSE(receive_announcement(2, 4s, 20s));

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -227,6 +228,50 @@ TEST(RevocationTest, NeighborNeverLacksTheSettingsThatWereSignedAgain) {
   ASSERT_TRUE(fleet.publish_policy(0, replacements));
   EXPECT_FALSE(fleet.run_until([&] { return !std::ranges::all_of(fleet.nodes, has_weight("99", 2)); }, 20s));
   EXPECT_TRUE(fleet.run_until_all(0s, has_weight("future", 2)));
+}
+
+TEST(FleetPolicyTest, LaterSignatureThroughOneNodeDoesNotReplaceAChangeThatItMissed) {
+  TestFleet fleet(1);
+  const Bytes later = sign_weight(fleet.nodes[0], "acme", 3, kNow + 1s);
+  ASSERT_TRUE(fleet.publish_policy(0, {sign_weight(fleet.nodes[0], "acme", 2)}));
+  EXPECT_FALSE(fleet.publish_policy(0, {later}));
+}
+
+TEST(RevocationTest, OnlyALaterPublicationReplacesThePlanOfARevokedKey) {
+  TestFleet fleet = make_chain(2);
+  ASSERT_TRUE(fleet.publish_plan(1, sign_plan(*kOperator, make_plan(100), 10)->chunks));
+  fleet.disconnect_nodes(0, 1);
+  const SignedPlan revoked = *sign_plan(*kOtherOperator, make_plan(100, /*seed=*/2), kMaxDocumentVersion);
+  ASSERT_TRUE(fleet.publish_plan(0, revoked.chunks));
+  fleet.run_for(1s);
+  ASSERT_TRUE(fleet.publish_policy(0, {sign_revocation(*kRevoker, kOtherOperator->get_identity(), 20)}));
+  fleet.restart_node(0);
+  fleet.connect_nodes(0, 1);
+  fleet.run_for(5s);
+  EXPECT_TRUE(has_active_plan(revoked)(fleet.nodes[0]));
+  const SignedPlan next = *sign_plan(*kOperator, make_plan(100, /*seed=*/3), 21);
+  ASSERT_TRUE(fleet.publish_plan(0, next.chunks));
+  EXPECT_TRUE(fleet.run_until_all(5s, has_active_plan(next)));
+}
+
+// Expected to fail. README.md describes this known issue.
+TEST(RevocationTest, RevocationWithoutTheStoreKeepsASettingThatItsNodeLacks) {
+  TestFleet fleet(2);
+  ASSERT_TRUE(fleet.publish_policy(0, {sign_weight(fleet.nodes[0], "acme", 5)}));
+  ASSERT_TRUE(fleet.publish_policy(1, {sign_revocation(*kRevoker, kOperator->get_identity())}));
+  fleet.connect_nodes(0, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(fleet.run_until_all(5s, has_weight("acme", 5))), "has_weight");
+}
+
+TEST(FleetPlanTest, RefusedPlanIsActivatedOnceItsTerminalExists) {
+  TestFleet fleet(1);
+  FleetPlan links = make_plan(1);
+  links.links[0].ends = {{{0, 1000, 125e6}, {1, 0, 125e6}}};
+  const SignedPlan plan = *sign_plan(*kOperator, links, 1);
+  ASSERT_TRUE(fleet.publish_plan(0, plan.chunks));
+  ASSERT_FALSE(fleet.run_until_all(2s, has_active_plan(plan)));
+  fleet.nodes[0].agent->add_port();
+  EXPECT_TRUE(fleet.run_until_all(2s, has_active_plan(plan)));
 }
 
 TEST(FleetPlanTest, EveryNodeGetsItsOwnContactsAndKeepsThemAfterPowerLoss) {

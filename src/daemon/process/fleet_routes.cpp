@@ -39,6 +39,7 @@ std::string encode_fleet_report(const NodeIdentity& identity, const FleetAgent& 
   const FleetStatus status = agent.get_status();
   Json report{{"node", identity.name},
               {"node_id", identity.id},
+              {"time_ms", WallTime::clock::now().time_since_epoch() / 1ms},
               {"neighbor_count", status.neighbor_count},
               {"policy_hash", format_short_hash(status.policy_hash)},
               {"tenants", Json::array()},
