@@ -4,8 +4,8 @@
 
 **Cause.** A single file was exempt from the comparison of its change time with the command's issue time.
 
-**Fix.** The exemption is removed.
+**Fix.** The exemption is removed. The ground also sends the command's age with each copy, so a satellite whose clock is slow can date the signature.
 
-**Cost.** A satellite whose clock is fast refuses a file until it is older than the clock's error. A slow clock still covers changes within its error.
+**Cost.** A satellite whose clock is fast refuses a file until it is older than the clock's error.
 
 **Test.** `test_declaration_of_one_watched_file_does_not_cover_a_later_version`.

@@ -2,6 +2,7 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "commands/signed_command.hpp"
 #include "fleet_documents/signed_document.hpp"
 #include "wire/protobuf_bytes.hpp"
 
@@ -28,6 +29,12 @@ std::optional<commands::Journal> decode_copy(ByteView copy) {
 
 }  // namespace
 
+bool may_supersede(const commands::Journal::Entry& newer, const commands::Journal::Entry& older) {
+  const bool are_products = newer.product_resource() != 0 && older.product_resource() != 0;
+  return newer.sequence() > older.sequence() && (are_products ? newer.product_resource() == older.product_resource()
+                                                              : have_common_state(newer.resource(), older.resource()));
+}
+
 void trim_journal(commands::Journal& journal) {
   auto& entries = *journal.mutable_entries();
   while (entries.size() > kMaxEntryCount) {
@@ -37,6 +44,9 @@ void trim_journal(commands::Journal& journal) {
     });
     journal.set_forgotten_time_ms(std::max(journal.forgotten_time_ms(), oldest->issue_time_ms()));
     journal.set_forgotten_sequence(std::max(journal.forgotten_sequence(), oldest->sequence()));
+    for (commands::Journal::Entry& entry : entries) {
+      if (!entry.has_outcome() && may_supersede(*oldest, entry)) entry.set_is_superseded(true);
+    }
     entries.erase(oldest);
   }
   std::size_t size = journal.ByteSizeLong();

@@ -6,6 +6,8 @@
 
 namespace crossflow {
 
+/// Returns true if `newer` follows `older`, and may have changed the same state.
+bool may_supersede(const commands::Journal::Entry& newer, const commands::Journal::Entry& older);
 /// Removes old outcome texts and entries until `journal` fits its file. Unfinished entries are removed last.
 void trim_journal(commands::Journal& journal);
 

@@ -58,16 +58,19 @@ void CommandRunner::handle_message(const OperationsMessage& message, TimePoint n
   if (!command) return environment_.on_error({command.error().code, "ignored a command: " + command.error().message});
   if (command->body.node_name() != environment_.credentials.get_identity().name) return;
   const std::uint32_t instance = environment_.router.get_instance();
+  WallTime issue_time{std::chrono::milliseconds(command->body.issue_time_ms())};
   // Only a ground node of a release without sequence numbers signs no permit.
   if (command->body.sequence() > 0) {
     if (message.route.instance != instance) return;
-    const Result<> permit =
+    const Result<Duration> permit =
         verify_permit(environment_.credentials, as_byte_view(message.payload), command->id, instance);
     if (!permit)
       return environment_.on_error(
           {permit.error().code, "ignored a command without a valid permit: " + permit.error().message});
+    issue_time = std::min(issue_time, environment_.read_wall_time() - (now - message.creation_time) - *permit);
   }
-  admit_attempt({.command = std::move(*command), .has_round_trip = message.route.instance == instance});
+  admit_attempt(
+      {.command = std::move(*command), .has_round_trip = message.route.instance == instance, .issue_time = issue_time});
 }
 
 void CommandRunner::admit_attempt(CommandAttempt attempt) {
@@ -95,10 +98,17 @@ void CommandRunner::admit_attempt(CommandAttempt attempt) {
     entry = journal_.add_entries();
     entry->set_command_id(id);
     entry->set_sequence(body.sequence());
+    entry->set_start_time_us(environment_.read_wall_time().time_since_epoch() / 1us);
     if (body.sequence() == 0) entry->set_issue_time_ms(body.issue_time_ms());
   }
-  if (const Result<> ordered = check_order(body); !ordered) return finish_attempt(id, tl::unexpected(ordered.error()));
-  entry->set_resource(get_resource(body));
+  commands::Journal::Entry started = *entry;
+  started.set_resource(get_resource(body));
+  if (body.has_change_product() && !is_cancellation(body))
+    started.set_product_resource(get_product_resource(get_changed_key(body)));
+  if (const Result<> ordered = check_order(started, attempt); !ordered)
+    return finish_attempt(id, tl::unexpected(ordered.error()));
+  *entry = std::move(started);
+  attempt.start_time = WallTime(std::chrono::microseconds(entry->start_time_us()));
   if (body.has_upload_file()) entry->set_partial_id(get_partial_id(body.upload_file()));
   // A cancellation needs no record of its start, because its repetition has no effect.
   if (is_cancellation(body)) return start_attempt(attempt);
@@ -106,12 +116,22 @@ void CommandRunner::admit_attempt(CommandAttempt attempt) {
   store_journal([this, attempt] { start_attempt(attempt); });
 }
 
-Result<> CommandRunner::check_order(const commands::Command& command) const {
-  const CommandResource resource = get_resource(command);
-  const bool has_successor = std::ranges::any_of(journal_.entries(), [&](const commands::Journal::Entry& entry) {
-    return entry.sequence() > command.sequence() && have_common_state(entry.resource(), resource);
-  });
-  if (resource == 0 || (!has_successor && command.sequence() >= journal_.forgotten_sequence())) return {};
+Result<> CommandRunner::check_order(const commands::Journal::Entry& entry, CommandAttempt& attempt) const {
+  const commands::Command& command = attempt.command.body;
+  const bool is_tracked = attempt.is_resumed && command.sequence() > 0;
+  bool is_superseded = is_tracked ? entry.is_superseded() : command.sequence() < journal_.forgotten_sequence();
+  for (const commands::Journal::Entry& other : journal_.entries()) {
+    if (!may_supersede(other, entry)) continue;
+    // Only the spool knows whether a file belongs to a product.
+    const bool is_product = other.product_resource() != 0;
+    const bool is_file = command.has_change_product() && !is_product && other.resource() != entry.resource();
+    if (is_file || (is_product && command.has_change_transfer())) {
+      attempt.superseded_resources.insert(is_product ? other.product_resource() : other.resource());
+    } else {
+      is_superseded = true;
+    }
+  }
+  if (entry.resource() == 0 || !is_superseded) return {};
   return make_error(ErrorCode::Conflict, "{}; issue it again if it is still needed",
                     command.sequence() > 0
                         ? "a newer command has superseded this one"
@@ -164,6 +184,7 @@ void CommandRunner::finish_attempt(std::uint64_t command_id, const std::optional
   needs_collection_ |= entry->partial_id() != 0 || may_be_unrecorded_upload(*entry);
   *entry->mutable_outcome() = to_outcome(*result);
   entry->clear_partial_id();
+  entry->clear_start_time_us();
   entry->clear_committed_path();
   disk_job_time_ = kImmediately;
   finished_ids_.insert(command_id);

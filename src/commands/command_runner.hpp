@@ -14,6 +14,11 @@ struct CommandAttempt {
   bool is_resumed = false;
   /// The ground sent the command after it had heard from the current instance of the node.
   bool has_round_trip = false;
+  /// By the satellite's clock, if that is behind the ground's.
+  WallTime issue_time;
+  WallTime start_time;  ///< Of the first attempt.
+  /// The files or products that newer commands have changed. The action must not change their transfers.
+  std::set<CommandResource> superseded_resources;
 };
 
 using CommandHandler = std::function<void(const CommandAttempt&, CommandCallback)>;
@@ -40,7 +45,8 @@ class CommandRunner final : public OperationsEndpoint {
   Result<commands::Journal> open_journal();
   [[nodiscard]] commands::Journal::Entry* find_entry(std::uint64_t command_id);
   [[nodiscard]] Result<> check_new_command(const commands::Command& command) const;
-  [[nodiscard]] Result<> check_order(const commands::Command& command) const;
+  /// Fills `attempt.superseded_resources`.
+  [[nodiscard]] Result<> check_order(const commands::Journal::Entry& entry, CommandAttempt& attempt) const;
   void admit_attempt(CommandAttempt attempt);
   void start_attempt(const CommandAttempt& attempt);
   void finish_attempt(std::uint64_t command_id, const std::optional<Result<std::string>>& result);

@@ -22,6 +22,8 @@ struct OperationsEnvironment {
   std::function<Result<>(const std::function<Result<>()>&)> run_with_reserve = [](const auto& write) {
     return write();
   };
+  /// The clock of the spool's update times.
+  std::function<WallTime()> read_wall_time = [] { return WallTime(); };
   /// Blocks. Returns a path that names the upload directory while it exists, even if a link replaces that directory.
   std::function<Result<std::shared_ptr<const std::string>>(const std::string&)> pin_upload_directory =
       [](const std::string& path) { return std::make_shared<const std::string>(path); };

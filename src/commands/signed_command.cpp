@@ -53,21 +53,23 @@ Result<VerifiedCommand> verify_command(const SignatureVerifier& verifier, ByteVi
   return VerifiedCommand{origin.document_id, std::move(origin.signer), std::move(command)};
 }
 
-std::string sign_permit(const Credentials& ground_node, std::uint64_t command_id, std::uint32_t instance) {
+std::string sign_permit(const Credentials& ground_node, std::uint64_t command_id, std::uint32_t instance,
+                        Duration command_age) {
   commands::Permit permit;
+  permit.set_command_age_ms(std::max(command_age, Duration()) / 1ms);
   permit.set_signature(to_field(
       ground_node.sign(SignaturePurpose::CommandPermit, as_byte_view(encode_permit_statement(command_id, instance)))));
   permit.set_certificate(to_field(ground_node.get_certificate()));
   return permit.SerializeAsString();
 }
 
-Result<> verify_permit(const SignatureVerifier& verifier, ByteView document, std::uint64_t command_id,
-                       std::uint32_t instance) {
+Result<Duration> verify_permit(const SignatureVerifier& verifier, ByteView document, std::uint64_t command_id,
+                               std::uint32_t instance) {
   ASSIGN_OR_RETURN(const auto permit, parse_protobuf<commands::Permit>(document));
   RETURN_IF_ERROR(verifier.verify(SignaturePurpose::CommandPermit,
                                   as_byte_view(encode_permit_statement(command_id, instance)),
                                   as_byte_view(permit.signature()), as_byte_view(permit.certificate())));
-  return {};
+  return std::chrono::milliseconds(std::min(permit.command_age_ms(), kMaxPlanTimeMs));
 }
 
 bool is_long_running(const commands::Command& command) {
@@ -93,10 +95,16 @@ FileKey get_changed_key(const commands::Command& command) {
   return {get_change(command).tenant(), get_change(command).file_id()};
 }
 
+CommandResource get_file_resource(const FileKey& key) { return make_resource("transfers/" + key.tenant, key.file_id); }
+
+CommandResource get_product_resource(const FileKey& product) {
+  return make_resource("products/" + product.tenant, product.file_id);
+}
+
 CommandResource get_resource(const commands::Command& command) {
   if (is_cancellation(command)) return 0;
   if (command.has_change_transfer() || command.has_change_product())
-    return make_resource("transfers/" + get_change(command).tenant(), command.change_transfer().file_id());
+    return get_file_resource({get_change(command).tenant(), command.change_transfer().file_id()});
   if (command.has_upload_file()) return make_resource("uploads", command.upload_file().name());
   if (command.has_create_key() || command.has_install_certificate()) return make_resource("key");
   return command.has_change_settings() ? make_resource("settings") : 0;
@@ -179,11 +187,14 @@ commands::Reply sign_outcome(const Credentials& satellite, std::uint64_t command
   return reply;
 }
 
+Result<NodeIdentity> verify_reply_signer(const SignatureVerifier& verifier, const commands::Reply& reply) {
+  return verifier.verify(SignaturePurpose::CommandResult, as_byte_view(reply.outcome()),
+                         as_byte_view(reply.signature()), as_byte_view(reply.certificate()));
+}
+
 Result<commands::Outcome> verify_outcome(const SignatureVerifier& verifier, const commands::Reply& reply,
                                          std::string_view node_name, std::uint64_t command_id) {
-  ASSIGN_OR_RETURN(const NodeIdentity signer,
-                   verifier.verify(SignaturePurpose::CommandResult, as_byte_view(reply.outcome()),
-                                   as_byte_view(reply.signature()), as_byte_view(reply.certificate())));
+  ASSIGN_OR_RETURN(const NodeIdentity signer, verify_reply_signer(verifier, reply));
   ASSIGN_OR_RETURN(auto outcome, parse_protobuf<commands::Outcome>(as_byte_view(reply.outcome())));
   if (signer.name == node_name && outcome.command_id() == command_id) return outcome;
   return make_error(ErrorCode::Unauthenticated, "{} signed the outcome of command {:016x}, expected {} and {:016x}",

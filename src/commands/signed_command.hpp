@@ -30,9 +30,11 @@ Bytes sign_command(const Credentials& signer, const commands::Command& command);
 Result<VerifiedCommand> verify_command(const SignatureVerifier& verifier, ByteView document);
 /// Returns the bytes that a ground node appends to a command's document, so that the command can start in one
 /// `instance` of its satellite. No restored state directory has that instance, so a recorded copy cannot run again.
-std::string sign_permit(const Credentials& ground_node, std::uint64_t command_id, std::uint32_t instance);
-Result<> verify_permit(const SignatureVerifier& verifier, ByteView document, std::uint64_t command_id,
-                       std::uint32_t instance);
+std::string sign_permit(const Credentials& ground_node, std::uint64_t command_id, std::uint32_t instance,
+                        Duration command_age = {});
+/// Returns the command's age.
+Result<Duration> verify_permit(const SignatureVerifier& verifier, ByteView document, std::uint64_t command_id,
+                               std::uint32_t instance);
 /// Returns true if later commands need only wait for the start of `command`, not for its end.
 bool is_long_running(const commands::Command& command);
 /// Returns true if `command` cancels or discards a transfer or a product.
@@ -48,6 +50,9 @@ FileKey get_changed_key(const commands::Command& command);
 /// A hash of the state that a command overwrites. It is 0 if the command's effect does not depend on its order.
 using CommandResource = std::uint64_t;
 CommandResource get_resource(const commands::Command& command);
+CommandResource get_file_resource(const FileKey& key);
+/// Narrower than get_resource() of the product's command, which covers all transfers of its tenant.
+CommandResource get_product_resource(const FileKey& product);
 bool have_common_state(CommandResource first, CommandResource second);
 
 /// Returns one line for people.
@@ -58,6 +63,7 @@ Result<> validate_upload(const commands::UploadFile& upload);
 commands::Outcome to_outcome(const Result<std::string>& result);
 Result<std::string> to_result(const commands::Outcome& outcome);
 commands::Reply sign_outcome(const Credentials& satellite, std::uint64_t command_id, commands::Outcome outcome);
+Result<NodeIdentity> verify_reply_signer(const SignatureVerifier& verifier, const commands::Reply& reply);
 /// Succeeds if the satellite `node_name` signed the outcome of the command `command_id`.
 Result<commands::Outcome> verify_outcome(const SignatureVerifier& verifier, const commands::Reply& reply,
                                          std::string_view node_name, std::uint64_t command_id);

@@ -33,8 +33,16 @@ void OperationsRouter::handle_session_change(PortIndex port, std::optional<Role>
   peer_roles_.erase(port);
   if (peer_role) peer_roles_.emplace(port, *peer_role);
   if (identity_.role == Role::Satellite) return;
+  station_ground_ids_.erase(port);
+  are_ground_peers_due_ |= ground_peer_ids_.erase(port) > 0 && !ground_peer_ids_.empty();
   std::erase(next_hops_, port);
   if (peer_role == (identity_.role == Role::Ground ? Role::Station : Role::Ground)) next_hops_.push_back(port);
+}
+
+void OperationsRouter::set_ground_peer_id(PortIndex port, NodeId id) {
+  if (identity_.role != Role::Station) return;
+  ground_peer_ids_[port] = id;
+  are_ground_peers_due_ |= ground_peer_ids_.size() > 1;
 }
 
 void OperationsRouter::set_port_to_ground(std::optional<PortIndex> port) {
@@ -51,13 +59,15 @@ void OperationsRouter::handle_envelope(PortIndex port, const fleet::OperationsEn
       {static_cast<OperationsTopic>(encoded.topic()),
        encoded.payload(),
        {encoded.node_name(), encoded.instance(), {encoded.arrival_ports().begin(), encoded.arrival_ports().end()}}},
-      port};
+      port,
+      {encoded.served_ground_ids().begin(), encoded.served_ground_ids().end()}};
+  envelope.message.receive_delay = std::max(receive_delay_, Duration());
   received_.emplace_back(std::move(envelope), std::chrono::milliseconds(std::min(encoded.age_ms(), kMaxAgeMs)));
 }
 
 void OperationsRouter::poll(TimePoint now) {
   for (auto& [envelope, age] : std::exchange(received_, {})) {
-    envelope.message.creation_time = now - age;
+    envelope.message.creation_time = now - age - envelope.message.receive_delay;
     route_envelope(std::move(envelope), now);
   }
   if (identity_.role == Role::Satellite && !endpoints_.empty()) {
@@ -65,6 +75,7 @@ void OperationsRouter::poll(TimePoint now) {
     is_route_due_ |= next_hops_.empty();
     if (is_route_due_) is_route_due_ = !send_to_ground(OperationsTopic::Route, "", now);
   }
+  if (are_ground_peers_due_) announce_ground_peers(now);
   for (OperationsEndpoint* endpoint : endpoints_) endpoint->poll(now);
   send_snapshots(now);
 }
@@ -141,7 +152,23 @@ void OperationsRouter::route_envelope(Envelope envelope, TimePoint now) {
     return deliver_message(message, now);
   }
   message.route.arrival_ports.push_back(*envelope.arrival_port);
-  if (identity_.role == Role::Ground) return deliver_message(message, now);
+  if (identity_.role == Role::Ground) {
+    const PortIndex port = *envelope.arrival_port;
+    if (message.topic == OperationsTopic::GroundPeers) {
+      station_ground_ids_[port] = std::move(envelope.served_ground_ids);
+      return;
+    }
+    deliver_message(message, now);
+    // One of the station's ground nodes relays the message, once.
+    const std::set<NodeId> served_ids = get_ground_ids(port);
+    const auto is_served = [&](const auto& station) { return std::ranges::includes(served_ids, station.second); };
+    if (!envelope.served_ground_ids.empty() || *served_ids.begin() != identity_.id ||
+        std::ranges::all_of(station_ground_ids_, is_served))
+      return;
+    if (envelope.addressing == Addressing::Periodic) return enqueue_snapshot(std::move(envelope));
+    relay_envelope(std::move(envelope), port, now);
+    return;
+  }
   // A route that has changed may lead back through the arrival port.
   if (identity_.role == Role::Satellite) envelope.arrival_port.reset();
   if (envelope.addressing == Addressing::Periodic) return enqueue_snapshot(std::move(envelope));
@@ -187,7 +214,7 @@ bool OperationsRouter::flood_envelope(const Envelope& envelope, TimePoint now) {
 
 std::size_t OperationsRouter::send_envelope(const Envelope& envelope, std::span<const PortIndex> ports, TimePoint now) {
   if (ports.empty()) return 0;
-  const auto& [topic, payload, route, creation_time] = envelope.message;
+  const auto& [topic, payload, route, creation_time, receive_delay] = envelope.message;
   fleet::Message message;
   fleet::OperationsEnvelope& encoded = *message.mutable_operations_envelope();
   encoded.set_addressing(static_cast<std::uint32_t>(envelope.addressing));
@@ -196,14 +223,44 @@ std::size_t OperationsRouter::send_envelope(const Envelope& envelope, std::span<
   encoded.set_node_name(route.node_name);
   encoded.set_instance(route.instance);
   encoded.mutable_arrival_ports()->Add(route.arrival_ports.begin(), route.arrival_ports.end());
+  encoded.mutable_served_ground_ids()->Add(envelope.served_ground_ids.begin(), envelope.served_ground_ids.end());
   std::size_t copy_count = 0;
   for (const PortIndex port : ports) {
     const std::optional<OperationsLink> link = transport_.get_operations_link(port);
     if (!link || port == envelope.arrival_port) continue;
+    if (ground_peer_ids_.contains(port) && envelope.message.topic != OperationsTopic::GroundPeers &&
+        envelope.served_ground_ids.contains(ground_peer_ids_.at(port)))
+      continue;
     encoded.set_age_ms((now - creation_time + link->round_trip / 2) / 1ms);
     if (transport_.send_fleet_message(port, encode_protobuf(message), now)) ++copy_count;
   }
   return copy_count;
+}
+
+void OperationsRouter::announce_ground_peers(TimePoint now) {
+  Envelope envelope = make_envelope(Addressing::ToGround, OperationsTopic::GroundPeers, "", now);
+  for (const auto& [port, id] : ground_peer_ids_) envelope.served_ground_ids.insert(id);
+  const std::vector<PortIndex> ports = get_ports_to_ground();
+  are_ground_peers_due_ = send_envelope(envelope, ports, now) == 0 && !ports.empty();
+}
+
+std::set<NodeId> OperationsRouter::get_ground_ids(PortIndex port) const {
+  std::set<NodeId> ids = station_ground_ids_.contains(port) ? station_ground_ids_.at(port) : std::set<NodeId>();
+  ids.insert(identity_.id);
+  return ids;
+}
+
+std::optional<Rate> OperationsRouter::relay_envelope(Envelope envelope, PortIndex served_port, TimePoint now) {
+  std::optional<Rate> min_capacity;
+  envelope.served_ground_ids = get_ground_ids(served_port);
+  for (const auto& [port, ids] : station_ground_ids_) {
+    if (std::ranges::includes(envelope.served_ground_ids, ids) || send_envelope(envelope, {&port, 1}, now) == 0)
+      continue;
+    envelope.served_ground_ids.insert(ids.begin(), ids.end());
+    const Rate capacity = transport_.get_operations_link(port)->capacity;
+    min_capacity = std::min(min_capacity.value_or(capacity), capacity);
+  }
+  return min_capacity;
 }
 
 void OperationsRouter::enqueue_snapshot(Envelope envelope) {
@@ -237,7 +294,13 @@ void OperationsRouter::send_snapshots(TimePoint now) {
     const Snapshot snapshot = std::move(snapshots_.extract(first.value().second).mapped());
     snapshot_bytes_ -= snapshot.size;
     last_snapshot_time_ = std::max(*time, now - kMaxBurstDuration);
-    last_snapshot_bytes_ = snapshot.size * send_envelope(snapshot.envelope, get_ports_to_ground(), now);
+    const Envelope& envelope = snapshot.envelope;
+    const std::vector<PortIndex> ports = get_ports_to_ground();
+    const bool is_ground = identity_.role == Role::Ground;
+    last_snapshot_bytes_ = is_ground && envelope.arrival_port ? 0 : snapshot.size * send_envelope(envelope, ports, now);
+    if (!is_ground) continue;
+    const std::optional<Rate> capacity = relay_envelope(envelope, envelope.arrival_port.value_or(ports.front()), now);
+    if (capacity && capacity->is_positive()) last_snapshot_time_ += snapshot.size / (kPeriodicFraction * *capacity);
   }
 }
 

@@ -27,7 +27,8 @@ enum class OperationsTopic : std::uint8_t {
   Command,
   CommandReply,
   ChunkRequest,
-  Chunk
+  Chunk,
+  GroundPeers  ///< From a station to its ground nodes, whose IDs are the envelope's served_ground_ids.
 };
 
 /// The path on which a message reached a ground node. It leads back to the node until one of its links ends.
@@ -43,6 +44,7 @@ struct OperationsMessage {
   NodeRoute route;
   /// In the local clock. Each hop adds its delay to the message's age, so the clocks of the nodes need not agree.
   TimePoint creation_time;
+  Duration receive_delay{};  ///< How long the message has waited in this node's socket.
 };
 
 /// Receives every message for its node, and ignores the topics of other endpoints.
@@ -77,6 +79,10 @@ class OperationsRouter {
   /// These two do not call the transport. `peer_role` is nullopt at the end of a session.
   void handle_session_change(PortIndex port, std::optional<Role> peer_role);
   void handle_envelope(PortIndex port, const fleet::OperationsEnvelope& encoded);
+  /// Call it after the start of a session with a ground node.
+  void set_ground_peer_id(PortIndex port, NodeId id);
+  /// Applies to the following envelopes.
+  void set_receive_delay(Duration delay) { receive_delay_ = delay; }
   void poll(TimePoint now);
   [[nodiscard]] OptionalTime get_wake_time() const;
 
@@ -105,6 +111,7 @@ class OperationsRouter {
     Addressing addressing = Addressing::Periodic;
     OperationsMessage message;  // With ToAll, route.instance identifies the flood.
     std::optional<PortIndex> arrival_port;
+    std::set<NodeId> served_ground_ids;
   };
   using SnapshotKey = std::pair<std::string, OperationsTopic>;
   struct Snapshot {
@@ -124,6 +131,12 @@ class OperationsRouter {
   bool flood_envelope(const Envelope& envelope, TimePoint now);
   /// Skips the arrival port. Returns the number of copies that the links accepted.
   std::size_t send_envelope(const Envelope& envelope, std::span<const PortIndex> ports, TimePoint now);
+  void announce_ground_peers(TimePoint now);
+  /// For a ground node: returns the ground nodes of the station at `port`.
+  [[nodiscard]] std::set<NodeId> get_ground_ids(PortIndex port) const;
+  /// For a ground node: passes `envelope` to the ground nodes that the station at `served_port` lacks. Returns the
+  /// lowest capacity of the links that it has used.
+  std::optional<Rate> relay_envelope(Envelope envelope, PortIndex served_port, TimePoint now);
   void enqueue_snapshot(Envelope envelope);
   void send_snapshots(TimePoint now);
 
@@ -137,6 +150,10 @@ class OperationsRouter {
   std::vector<std::pair<Envelope, Duration>> received_;  // Since the last poll, each with its age.
   std::deque<std::uint32_t> recent_floods_;
   bool is_route_due_ = true;
+  Duration receive_delay_{};
+  std::map<PortIndex, NodeId> ground_peer_ids_;  // Of a station.
+  bool are_ground_peers_due_ = false;
+  std::map<PortIndex, std::set<NodeId>> station_ground_ids_;  // Of a ground node, for the stations that have others.
 
   // Self-clocked fair queueing gives each node and topic the same number of bytes.
   std::map<SnapshotKey, Snapshot> snapshots_;

@@ -4,6 +4,7 @@
 
 #include "fleet_documents/signed_document.hpp"
 #include "storage/store/store_backend.hpp"
+#include "storage/store/store_identity.hpp"
 
 namespace crossflow {
 namespace {
@@ -45,9 +46,16 @@ Result<std::deque<std::uint64_t>> CommandLog::list_indices(StoreBackend& backend
 
 bool CommandLog::needs_snapshot() const { return last_index_ - snapshot_index_ >= kSnapshotInterval; }
 
+Result<bool> CommandLog::has_last_entry(StoreBackend& backend) const {
+  ASSIGN_OR_RETURN(const std::optional<std::string> text, backend.read_record(get_key(last_index_)));
+  return text && hash_text(*text) == last_hash_;
+}
+
 Result<LogUpdate> CommandLog::exchange_entries(StoreBackend& backend,
                                                const std::optional<operations::LogEntry>& entry) {
-  if (entry) {
+  // An entry that followed a lost one would hide the loss.
+  ASSIGN_OR_RETURN(const bool may_append, entry&& last_index_ > 0 ? has_last_entry(backend) : true);
+  if (entry && may_append) {
     const std::string text = encode_entry(*entry);
     const Result<> created = backend.create_record(get_key(last_index_ + 1), text);
     RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, created));
@@ -61,8 +69,7 @@ Result<LogUpdate> CommandLog::exchange_entries(StoreBackend& backend,
   while (last_index_ > 0) {
     ASSIGN_OR_RETURN(std::optional<std::string> text, backend.read_record(get_key(last_index_ + 1 + texts.size())));
     if (!text) {
-      ASSIGN_OR_RETURN(text, backend.read_record(get_key(last_index_)));
-      is_continuous = text && hash_text(*text) == last_hash_;
+      ASSIGN_OR_RETURN(is_continuous, has_last_entry(backend));
       break;
     }
     texts.push_back(std::move(*text));
@@ -95,9 +102,15 @@ Result<LogUpdate> CommandLog::read_all_entries(StoreBackend& backend) {
     is_snapshot = entry && entry->is_snapshot();
     texts.emplace(index, std::move(*text));
   }
-  *this = CommandLog(directory_);
+  const CommandLog previous = std::exchange(*this, CommandLog(directory_));
   LogUpdate update{.is_complete = true};
   for (const auto& [index, text] : texts) accept_entry(index, text, update);
+  if (previous.last_index_ == 0 && texts.empty()) return update;
+  ASSIGN_OR_RETURN(const std::optional<StoreIdentity> identity, read_store_identity(backend));
+  store_id_ = identity ? identity->id : 0;
+  const bool has_gap = texts.size() != last_index_ + 1 - std::max<std::uint64_t>(snapshot_index_, 1);
+  update.has_lost_entries =
+      previous.last_index_ > 0 && previous.store_id_ == store_id_ && (has_gap || last_index_ < previous.last_index_);
   return update;
 }
 

@@ -16,6 +16,8 @@ using StoreAccess = std::function<Result<>(const std::function<Result<>(StoreBac
 struct LogUpdate {
   /// The entries describe the whole log, and not only what follows the previous update.
   bool is_complete = false;
+  /// The store is the one of the previous update, but the log has gaps, or ends earlier than it did.
+  bool has_lost_entries = false;
   bool has_appended = false;  ///< False if another ground node has appended first.
   std::vector<operations::LogEntry> entries;
   std::vector<Error> errors;  ///< One for each entry that is skipped because of damage.
@@ -39,6 +41,7 @@ class CommandLog {
  private:
   [[nodiscard]] std::string get_key(std::uint64_t index) const;
   Result<std::deque<std::uint64_t>> list_indices(StoreBackend& backend) const;
+  Result<bool> has_last_entry(StoreBackend& backend) const;
   Result<LogUpdate> read_all_entries(StoreBackend& backend);
   void accept_entry(std::uint64_t index, const std::string& text, LogUpdate& update);
   Result<> remove_obsolete_entries(StoreBackend& backend);
@@ -47,6 +50,7 @@ class CommandLog {
   std::uint64_t last_index_ = 0;  // 0 until an entry has been read.
   std::uint64_t last_hash_ = 0;
   std::uint64_t snapshot_index_ = 0;
+  std::uint64_t store_id_ = 0;                                 // At the latest read of the whole log.
   std::optional<std::deque<std::uint64_t>> obsolete_indices_;  // nullopt until they are listed.
 };
 

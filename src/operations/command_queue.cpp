@@ -142,6 +142,11 @@ void CommandQueue::handle_record_change(const CommandRecord& record) {
     destination.transmissions[key] = {record.command.id};
     destination.route_request_count = 0;
   }
+  if (commands::Reply reply; body.has_install_certificate() && record.state == CommandState::Succeeded &&
+                             reply.ParseFromString(record.reply)) {
+    if (const Result<NodeIdentity> signer = verify_reply_signer(environment_.credentials, reply))
+      destination.rotated_id = signer->id;
+  }
   if (record.needs_ledger_record()) cancellations_.add_command(record.command.id);
   set_wake_time(body.node_name(), TimePoint::min());
 }
@@ -211,9 +216,16 @@ void CommandQueue::update_targets(const FleetSnapshot& snapshot) {
 std::vector<operations::CommandTarget> CommandQueue::list_targets() const {
   std::vector<operations::CommandTarget> targets;
   for (const auto& [name, target] : table_.get_targets()) {
-    if (target.has_node_id() && !environment_.credentials.is_revoked(target.node_id())) targets.push_back(target);
+    if (target.has_node_id() && (!environment_.credentials.is_revoked(target.node_id()) || has_rotated_key(name)))
+      targets.push_back(target);
   }
   return targets;
+}
+
+bool CommandQueue::has_rotated_key(const std::string& node_name) const {
+  const auto entry = destinations_.find(node_name);
+  const std::optional<NodeId> id = entry == destinations_.end() ? std::nullopt : entry->second.rotated_id;
+  return id && !environment_.credentials.is_revoked(*id);
 }
 
 void CommandQueue::handle_message(const OperationsMessage& message, TimePoint now) {
@@ -436,7 +448,8 @@ bool CommandQueue::serve_destination(const std::string& node_name, TimePoint now
     if (now >= transmission.retry_time && destination.route_time > transmission.send_time) {
       if (!check_log(transmission, record)) continue;
       transmission.log_check = Transmission::LogCheck::Needed;
-      const std::string permit = sign_permit(environment_.credentials, transmission.id, destination.route.instance);
+      const std::string permit = sign_permit(environment_.credentials, transmission.id, destination.route.instance,
+                                             wall_clock_.to_wall_time(now) - to_wall_time(body.issue_time_ms()));
       environment_.router.send_to_node(OperationsTopic::Command, record.document + permit, destination.route, now);
       transmission.send_time = now;
       transmission.retry_time = now + transmission.backoff.take_delay();

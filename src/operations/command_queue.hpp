@@ -31,6 +31,8 @@ class CommandQueue final : public OperationsEndpoint {
   void update_targets(const FleetSnapshot& snapshot);
   /// Returns the satellites that have ever reported to a ground node, and are not revoked.
   [[nodiscard]] std::vector<operations::CommandTarget> list_targets() const;
+  /// Returns true if the latest key that a command has installed on the satellite is not revoked.
+  [[nodiscard]] bool has_rotated_key(const std::string& node_name) const;
   [[nodiscard]] CommandTable& get_table() { return table_; }
 
   void handle_message(const OperationsMessage& message, TimePoint now) override;
@@ -58,6 +60,7 @@ class CommandQueue final : public OperationsEndpoint {
     std::map<OrderKey, std::uint64_t, std::greater<>> recovery_ids;
     // For each command that has ended without a reply, how many more times the satellite is asked whether it has run.
     std::map<std::uint64_t, int> inquiry_counts;
+    std::optional<NodeId> rotated_id;
     NodeRoute route;
     TimePoint route_time = TimePoint::min();
     int route_request_count = 0;  // Since `route_time`.

@@ -11,6 +11,8 @@ constexpr Duration kExchangeInterval = 2s;
 constexpr Duration kExchangeTimeout = 5s;
 /// Contents that no command needs for this long belong to a submission that was interrupted.
 constexpr Duration kCollectionInterval = 6h;
+/// A restore can bring the log back this long after the records that make the store usable.
+constexpr Duration kRestoreTimeout = 1h;
 constexpr std::size_t kMaxFinishedBytes = 16 << 20;
 constexpr std::size_t kRecordOverheadBytes = 512;
 
@@ -151,6 +153,18 @@ Result<> CommandTable::run_exchange(Exchange& exchange) const {
   return {};
 }
 
+Result<> CommandTable::check_restore(const LogUpdate& update, TimePoint now) {
+  loss_time_ = loss_time_.value_or(now);
+  if (update.has_lost_entries && now < *loss_time_ + kRestoreTimeout) {
+    return make_error(ErrorCode::Unavailable,
+                      "it has lost entries, and the node waits {} min for their restore; restart the ground nodes to "
+                      "continue without them",
+                      kRestoreTimeout / 1min);
+  }
+  loss_time_.reset();
+  return {};
+}
+
 void CommandTable::apply_exchange(Exchange& exchange) {
   log_ = std::move(exchange.log);
   for (const Error& error : exchange.update.errors) environment_.on_error(error);
@@ -213,7 +227,8 @@ void CommandTable::poll(TimePoint now, WallTime wall_time) {
     return set_log_status(make_error(ErrorCode::Unavailable, "it has not answered for {} s", kExchangeTimeout / 1s));
   const auto exchange = std::make_shared<Exchange>(Exchange{log_, make_entry(), local_records_});
   environment_.executor.submit_work([this, exchange] { return run_exchange(*exchange); },
-                                    [this, exchange](const Result<>& result, TimePoint completion_time) {
+                                    [this, exchange](Result<> result, TimePoint completion_time) {
+                                      if (result) result = check_restore(exchange->update, completion_time);
                                       is_exchanging_ = is_overdue_ = false;
                                       exchange_time_ = completion_time + kExchangeInterval;
                                       if (result) apply_exchange(*exchange);

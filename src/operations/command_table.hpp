@@ -53,6 +53,8 @@ class CommandTable {
   void load_local_records();
   [[nodiscard]] std::optional<operations::LogEntry> make_entry();
   Result<> run_exchange(Exchange& exchange) const;
+  /// Fails while the entries that the log has lost may still return.
+  Result<> check_restore(const LogUpdate& update, TimePoint now);
   void apply_exchange(Exchange& exchange);
   void set_log_status(const Result<>& status);
   void retire_record(const CommandRecord& record);
@@ -80,6 +82,7 @@ class CommandTable {
 
   CommandLog log_{"commands/log.1"};
   Result<> log_status_ = make_error(ErrorCode::Unavailable, "the command log has not been read yet");
+  OptionalTime loss_time_;  // Since when the log has lacked entries.
   bool is_exchanging_ = false;
   bool is_overdue_ = false;
   TimePoint exchange_time_ = TimePoint::min();  // When the next exchange starts, or the running one times out.

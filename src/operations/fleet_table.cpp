@@ -62,7 +62,8 @@ FleetTable::FleetTable(OperationsEnvironment environment, const WallClock& wall_
 
 void FleetTable::handle_message(const OperationsMessage& message, TimePoint now) {
   const std::string& name = message.route.node_name;
-  if (message.topic == OperationsTopic::Summary) update_summary(name, message.payload, message.creation_time, now);
+  if (message.topic == OperationsTopic::Summary)
+    update_summary(name, message.payload, message.creation_time, now - message.receive_delay);
   if (message.topic == OperationsTopic::Details) update_details(name, message.payload, message.creation_time);
   if (message.topic == OperationsTopic::SearchAnswer) handle_search_answer(message, now);
 }
@@ -143,13 +144,16 @@ void FleetTable::update_details(const std::string& name, const std::string& payl
   entry->telemetry.details_time = creation_time;
 }
 
+bool FleetTable::is_revoked(const NodeTelemetry& node) const {
+  return environment_.credentials.is_revoked(node.summary->id()) && !(has_rotated_key_ && has_rotated_key_(node.name));
+}
+
 FleetSnapshot FleetTable::get_snapshot(TimePoint now) const {
   FleetSnapshot snapshot{.time = now, .tenant_counters = tenant_counters_};
   snapshot.nodes.reserve(entries_.size());
   for (const auto& [name, entry] : entries_) {
     const NodeTelemetry& node = entry.telemetry;
-    if (node.summary_time != TimePoint::min() && !environment_.credentials.is_revoked(node.summary->id()))
-      snapshot.nodes.push_back(node);
+    if (node.summary_time != TimePoint::min() && !is_revoked(node)) snapshot.nodes.push_back(node);
   }
   return snapshot;
 }
@@ -162,7 +166,7 @@ void FleetTable::find_transfers(const FileKey& key, Duration timeout, SearchCall
       if (transfer.file_id() == key.file_id && (key.tenant.empty() || transfer.tenant() == key.tenant))
         *matching.add_transfers() = transfer;
     }
-    if (matching.transfers().empty() || environment_.credentials.is_revoked(entry.telemetry.summary->id())) continue;
+    if (matching.transfers().empty() || is_revoked(entry.telemetry)) continue;
     NodeTelemetry& match = search.matches.emplace(name, entry.telemetry).first->second;
     match.details = std::make_shared<telemetry::Details>(std::move(matching));
     if (now - match.details_time <= kMaxListAge) search.end_time = now;

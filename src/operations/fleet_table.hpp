@@ -57,6 +57,10 @@ class FleetTable final : public OperationsEndpoint {
   /// the answers.
   void search_transfers(const std::string& tenant, const std::string& text, Duration timeout, SearchCallback callback,
                         TimePoint now);
+  /// A report with a revoked ID stays visible while `has_rotated_key` is true for its node's name.
+  void set_rotation_check(std::function<bool(const std::string&)> has_rotated_key) {
+    has_rotated_key_ = std::move(has_rotated_key);
+  }
 
  private:
   struct Entry {
@@ -82,10 +86,12 @@ class FleetTable final : public OperationsEndpoint {
   void start_search(const FileKey& key, Search search, TimePoint now);
   void send_search(Search& search, TimePoint now);
   void handle_search_answer(const OperationsMessage& message, TimePoint now);
+  [[nodiscard]] bool is_revoked(const NodeTelemetry& node) const;
   void store_table(TimePoint now);
 
   OperationsEnvironment environment_;
   const WallClock& wall_clock_;
+  std::function<bool(const std::string&)> has_rotated_key_;
   Random random_;
   std::map<std::string, Entry> entries_;
   std::map<std::uint64_t, Search> searches_;

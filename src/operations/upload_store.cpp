@@ -46,6 +46,10 @@ UploadStore::UploadStore(FileSystem& file_system, const std::string& state_direc
       access_store_(std::move(access_store)) {}
 
 Result<Digest> UploadStore::add_contents(ContentReader& contents, std::uint64_t nonce) const {
+  return copy_contents(contents, nonce, /*is_staged=*/true);
+}
+
+Result<Digest> UploadStore::copy_contents(ContentReader& contents, std::uint64_t nonce, bool is_staged) const {
   RETURN_IF_ERROR(create_durable_directory(file_system_, local_directory_));
   const std::string path = fmt::format("{}/{:016x}.tmp", local_directory_, nonce);
   ASSIGN_OR_RETURN(auto writer, AtomicFileWriter::create(file_system_, path, OpenMode::CreateExclusive));
@@ -55,6 +59,10 @@ Result<Digest> UploadStore::add_contents(ContentReader& contents, std::uint64_t 
     ASSIGN_OR_RETURN(const std::size_t size, contents.read_bytes(*buffer));
     if (size == 0) {
       const Digest digest = hash.finish();
+      if (is_staged) {
+        const std::scoped_lock lock(mutex_);
+        staged_names_.emplace(to_hex(digest), listing_count_);
+      }
       return std::move(writer).commit_file(local_directory_ + '/' + to_hex(digest)).map([&] { return digest; });
     }
     hash.update(ByteView(*buffer).first(size));
@@ -89,6 +97,12 @@ Result<> UploadStore::publish_contents(std::span<const CommandRecord> records) c
     if (!is_published)
       RETURN_IF_ERROR(access_store_([](StoreBackend& backend) { return backend.sync_records(kStoreDirectory); }));
   }
+  std::set<std::string> names;
+  for (const CommandRecord& record : records) names.insert(get_contents_names(record.command.body)[0]);
+  const std::scoped_lock lock(mutex_);
+  for (const std::string& name : names) {
+    if (staged_names_.contains(name)) staged_names_.erase(staged_names_.lower_bound(name));
+  }
   return {};
 }
 
@@ -96,7 +110,7 @@ Result<> UploadStore::fetch_contents(const commands::Command& upload, std::uint6
   Digest digest{};
   RETURN_IF_ERROR(access_store_([&](StoreBackend& backend) {
     BlockReader reader(backend, upload);
-    return add_contents(reader, nonce).map([&](const Digest& computed) { digest = computed; });
+    return copy_contents(reader, nonce, /*is_staged=*/false).map([&](const Digest& computed) { digest = computed; });
   }));
   const commands::UploadFile& file = upload.upload_file();
   if (as_string_view(digest) == file.sha256()) return read_contents(file, file.size() - 1, 1).map([](const Bytes&) {});
@@ -119,12 +133,16 @@ std::set<std::string> UploadStore::list_contents() const {
   std::ignore = file_system_.list_directory(local_directory_).map(add_names);
   std::ignore =
       access_store_([&](StoreBackend& backend) { return backend.list_entries(kStoreDirectory).map(add_names); });
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(staged_names_, [this](const auto& entry) { return entry.second < listing_count_; });
+  ++listing_count_;
   return names;
 }
 
 Result<> UploadStore::remove_contents(const std::string& name) const {
   if (name.empty()) return {};
-  RETURN_IF_ERROR(remove_tree(file_system_, local_directory_ + '/' + name));
+  if (const std::scoped_lock lock(mutex_); !staged_names_.contains(name))
+    RETURN_IF_ERROR(remove_tree(file_system_, local_directory_ + '/' + name));
   return access_store_(
       [&](StoreBackend& backend) { return backend.remove_directory(fmt::format("{}/{}", kStoreDirectory, name)); });
 }

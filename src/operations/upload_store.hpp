@@ -1,6 +1,8 @@
 // The contents of uploads. They are durable in the delivery store, and each ground node serves them from a local copy.
 #pragma once
 
+#include <map>
+#include <mutex>
 #include <set>
 
 #include "base/content_reader.hpp"
@@ -19,7 +21,7 @@ class UploadStore {
   UploadStore(FileSystem& file_system, const std::string& state_directory, StoreAccess access_store);
 
   /// Makes a local copy of `contents`, whose name is known only at their end. `nonce` must differ between concurrent
-  /// calls.
+  /// calls. The copy cannot be removed before its publish_contents(), or the second list_contents().
   Result<Digest> add_contents(ContentReader& contents, std::uint64_t nonce) const;
   /// Copies the contents of each unfinished upload to the store. Fails with NotFound without a local copy.
   Result<> publish_contents(std::span<const CommandRecord> records) const;
@@ -34,9 +36,14 @@ class UploadStore {
   Result<> remove_contents(const std::string& name) const;
 
  private:
+  Result<Digest> copy_contents(ContentReader& contents, std::uint64_t nonce, bool is_staged) const;
+
   FileSystem& file_system_;
   std::string local_directory_;
   StoreAccess access_store_;
+  mutable std::mutex mutex_;  // Guards the members below, and is held during the removal of a local copy.
+  mutable std::multimap<std::string, std::uint64_t> staged_names_;  // Each with the listing_count_ of its addition.
+  mutable std::uint64_t listing_count_ = 0;
 };
 
 }  // namespace crossflow

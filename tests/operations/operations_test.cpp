@@ -1,57 +1,9 @@
-#include <gtest/gtest.h>
-
-#include "testbed/virtual_fleet/operated_fleet.hpp"
+#include "operations_fixture.hpp"
 
 namespace crossflow {
 namespace {
 
 using enum CommandState;
-
-/// Satellite 0 reaches the station through satellite 1 or 2, and then 3.
-class OperationsTest : public testing::Test, protected OperatedFleet {
- protected:
-  static constexpr NodeId kGateway = 3;
-  static constexpr NodeId kStation = 4;
-
-  OperationsTest() : OperatedFleet(4, 1) {
-    for (const NodeId relay : {1, 2}) {
-      mesh.connect_nodes(0, relay, 1000);
-      mesh.connect_nodes(relay, kGateway, 1000);
-    }
-    set_downlink(1000);
-    run_for(3s);
-  }
-
-  /// A rate of 0 ends the link.
-  void set_downlink(double rate_mbps) {
-    mesh.disconnect_nodes(kGateway, kStation);
-    if (rate_mbps > 0) mesh.connect_nodes(kGateway, kStation, rate_mbps);
-    update_routes();
-  }
-
-  /// Bypasses the queue and its checks.
-  void deliver_document(const Bytes& document) {
-    get_ground().router.send_to_node(OperationsTopic::Command, to_field(document), get_ground().routes.at("node-0"),
-                                     mesh.now);
-    run_for(1s);
-  }
-
-  commands::Command make_cancellation(const std::string& file_id) {
-    commands::Command command = make_command(0);
-    command.mutable_change_transfer()->set_change("cancel");
-    command.mutable_change_transfer()->set_tenant("acme");
-    command.mutable_change_transfer()->set_file_id(file_id);
-    return command;
-  }
-  bool is_confirmed(std::uint64_t id) { return get_ground().queue->get_command(id).value().is_confirmed(); }
-
-  Bytes make_contents(std::size_t size) {
-    Bytes contents(size);
-    std::ranges::generate(contents, std::ref(random));
-    return contents;
-  }
-  std::vector<std::string> list_uploads() { return mesh.nodes[0].file_system->list_directory("state/uploads").value(); }
-};
 
 TEST_F(OperationsTest, ThinDownlinkSlowsTelemetryOfAllSatellitesEqually) {
   set_load(/*transfer_count=*/5);
@@ -167,40 +119,6 @@ TEST_F(OperationsTest, IdempotencyKeyYieldsTheFirstCommandEvenOnAReplacedGroundN
   EXPECT_EQ(submit_with_key("first"), id);
   ASSERT_EQ(wait_for_command(submit_with_key("second"), 60s), Succeeded);
   EXPECT_EQ(attempts.size(), 2);
-}
-
-TEST_F(OperationsTest, OrderedCommandThatTheLogCannotTakeNeverRuns) {
-  ASSERT_EQ(wait_for_command(submit_ordered_command(make_command(0)).value(), 5s), Succeeded);
-  run_for(3s);
-  store_disk.set_faults({.is_full = true});
-  EXPECT_FALSE(submit_ordered_command(make_command(0)));
-  EXPECT_EQ(wait_for_command(submit_command(make_cancellation("scene")).value(), 5s), Succeeded);
-  store_disk.set_faults({});
-  run_for(20s);
-  EXPECT_EQ(attempts.size(), 2);
-}
-
-TEST_F(OperationsTest, ProductCancellationDependsOnlyOnRecentCopiesOfItsTenant) {
-  commands::Command copy = make_command(0);
-  copy.mutable_recover_spool()->set_step("export");
-  copy.mutable_recover_spool()->set_tenant("acme");
-  copy.mutable_recover_spool()->set_name("scene");
-  copy.set_expiry_time_ms(copy.issue_time_ms() + 10'000);
-  const auto cancel_product = [&](const std::string& product_id) {
-    commands::Command command = make_cancellation(product_id);
-    command.set_allocated_change_product(command.release_change_transfer());
-    return submit_ordered_command(command).value();
-  };
-  set_downlink(0);
-  ASSERT_TRUE(submit_ordered_command(copy));
-  EXPECT_EQ(wait_for_command(cancel_product("first"), 20s), Failed);
-  set_downlink(1000);
-  EXPECT_EQ(wait_for_command(submit_ordered_command(make_cancellation("other")).value(), 10s), Succeeded);
-  run_for(11min);
-  EXPECT_EQ(wait_for_command(cancel_product("second"), 10s), Succeeded);
-  restart_node(ground_id, [](SimulatedDisk& disk) { disk = SimulatedDisk(2); });
-  for (const CommandState expected : {Failed, Succeeded})
-    EXPECT_EQ(wait_for_command(submit_ordered_command(make_cancellation("scene")).value(), 10s), expected);
 }
 
 TEST_F(OperationsTest, ReplayedCommandDoesNothing) {

@@ -4,6 +4,7 @@ import os
 
 import pytest
 
+from clock_offset import make_clock_environment
 from fleet_operator import configure_commanded_fleet, start_commanded_fleet
 from local_fleet import TENANT, LocalFleet
 from watching import wait_for_entries
@@ -31,9 +32,11 @@ def test_link_cannot_replace_a_configured_directory(fleet: LocalFleet, restarts:
     assert os.listdir(other_directory) == ["forecast"]
 
 
-def test_declaration_of_one_watched_file_does_not_cover_a_later_version(fleet: LocalFleet) -> None:
+@pytest.mark.parametrize("clock_offset", ["+0", "-1d"])
+def test_declaration_of_one_watched_file_does_not_cover_a_later_version(fleet: LocalFleet, clock_offset: str) -> None:
     configure_commanded_fleet(fleet)
     source, path = fleet.nodes["source"], fleet.directory / "outgoing/scene"
+    source.environment = make_clock_environment(clock_offset)
     path.parent.mkdir()
     path.write_text("a complete version")
     source.settings["watch"] = [{"directory": path.parent, "tenant": TENANT, "move": True}]

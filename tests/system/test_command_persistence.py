@@ -1,10 +1,12 @@
 """Confirmed commands, withdrawals and policy changes survive a lost node, an upgrade and a restore."""
 
+import os
 import shutil
 from typing import Any
 
 import pytest
 
+from clock_offset import make_clock_environment
 from fleet_operator import configure_commanded_fleet, start_commanded_fleet
 from local_fleet import PREVIOUS_BINARY, TENANT, LocalFleet, Node, run_crossflow, wait_until
 
@@ -47,6 +49,14 @@ def test_revocation_keeps_the_settings_that_only_the_store_has_shared(fleet: Loc
     assert get_weights(second).get("radar") == 3
 
 
+def test_revocation_from_a_slow_workstation_keeps_earlier_releases_valid(fleet: LocalFleet) -> None:
+    source, other = fleet.add_chain(), fleet.add_node("other", "ground")
+    fleet.start_nodes()
+    source.send_files("--wait", "-", input="contents")
+    publish_change(fleet, other, "keys", "revoke", "ground", env=os.environ | make_clock_environment("-600"))
+    run_crossflow("releases", "verify", "--store", fleet.store_directory, "--ca", fleet.directory / "keys/ca.crt")
+
+
 @pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="run scripts/build-released.sh")
 def test_upgrade_keeps_a_command_that_it_cannot_read(fleet: LocalFleet) -> None:
     configure_commanded_fleet(fleet)
@@ -67,3 +77,21 @@ def test_upgrade_keeps_a_command_that_it_cannot_read(fleet: LocalFleet) -> None:
     fleet.start_nodes()
     for command_id in command_ids:
         operator.run_command("result", command_id)
+
+
+@pytest.mark.parametrize("is_withdrawal", [False, True])
+def test_store_that_has_lost_a_command_or_withdrawal_is_refused(fleet: LocalFleet, is_withdrawal: bool) -> None:
+    operator = start_commanded_fleet(fleet)
+    fleet.nodes["source"].stop()
+    command_id = operator.queue_command("set", "source", "log.level=debug")
+    operator.ground.stop()
+    backup_directory = shutil.copytree(fleet.store_directory, fleet.directory / "backup")
+    operator.ground.start()
+    operator.run_command(*(["withdraw", command_id] if is_withdrawal else ["set", "source", "log.level=", "--no-wait"]))
+    operator.run_command("logs", "relay-0")  # The other nodes learn how far the store has advanced.
+    operator.ground.stop()
+    shutil.rmtree(fleet.store_directory)
+    backup_directory.rename(fleet.store_directory)
+    fleet.start_nodes()
+    wait_until(lambda: "store" in operator.ground.get_faults() or operator.get_command(command_id).get("finished_time"))
+    assert operator.get_command(command_id).get("state") != "succeeded"

@@ -95,6 +95,16 @@ def test_ground_node_without_the_log_cannot_delete_an_undeliverable_copy(fleet: 
     operator.run_command("result", resend_id)
 
 
+def test_status_keeps_a_conflict_after_the_contact(fleet: LocalFleet) -> None:
+    operator = start_fleet_with_conflict(fleet)
+    wait_until(lambda: "conflict" in operator.run_command("transfers").stdout)
+    fleet.nodes["station"].stop()
+    wait_until(lambda: min(operator.get_node(name)["age_s"] for name in ("source", "relay-0")) > 6)
+    matches = operator.ground.send_request("GET", "/v1/fleet/transfers/order").json["transfers"]
+    assert {match["node"]: match["state"] for match in matches} == {"relay-0": "acknowledged", "source": "conflict"}
+    assert "--node" in operator.run_command("resend", ORDER, "--no-wait", exit_code=2).stderr
+
+
 def test_deferred_cancellation_blocks_neither_an_upload_nor_the_adoption(fleet: LocalFleet) -> None:
     operator = start_commanded_fleet(fleet)
     source = fleet.nodes["source"]

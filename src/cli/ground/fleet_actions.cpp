@@ -165,7 +165,11 @@ Result<std::string> find_transfer_node(const FleetActionOptions& options) {
   if (!matches && matches.error().code == ErrorCode::NotFound)
     return make_error(ErrorCode::NotFound, "{}; if its satellite is cut off, add --node", matches.error().message);
   RETURN_IF_ERROR(matches);
-  if (matches->size() == 1) return matches->front().value("node", "");
+  if (matches->size() == 1) {
+    if (std::string node = matches->front().value("node", ""); !node.empty()) return node;
+    return make_error(ErrorCode::NotFound, "only the ledger knows {}, which is cancelled; add --node",
+                      options.transfer);
+  }
   return make_error(ErrorCode::InvalidArgument, "{} satellites have {}; add --node", matches->size(), options.transfer);
 }
 

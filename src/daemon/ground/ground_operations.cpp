@@ -7,6 +7,7 @@
 #include "crypto/secure_random.hpp"
 #include "daemon/configuration/configuration.hpp"
 #include "daemon/ground/fleet_metrics.hpp"
+#include "daemon/ground/ledger_status.hpp"
 #include "daemon/ground/maintenance_scheduler.hpp"
 #include "daemon/ground/policy_publisher.hpp"
 #include "daemon/ground/store_caller.hpp"
@@ -22,6 +23,7 @@
 #include "operations/command_queue.hpp"
 #include "operations/operations_json.hpp"
 #include "releases/usage_report.hpp"
+#include "storage/release_protocol/history_event.hpp"
 #include "storage/store/store_identity.hpp"
 
 namespace crossflow {
@@ -67,44 +69,6 @@ void cancel_in_ledger(StoreSupervisor& stores, const commands::Command& command,
   });
 }
 
-/// Returns the published releases and the cancellations of a file ID. An empty `key.tenant` selects all tenants.
-Result<std::vector<LedgerRecord>> read_final_records(DeliveryStore& store, const FileKey& key) {
-  DeliveryStore& selected = store.get_store(store.get_store_index(key));
-  ASSIGN_OR_RETURN(const auto tenants, key.tenant.empty() ? selected.list_tenants() : std::vector{key.tenant});
-  std::vector<LedgerRecord> records;
-  for (const std::string& tenant : tenants) {
-    ASSIGN_OR_RETURN(auto record, selected.read_record({tenant, key.file_id}));
-    ASSIGN_OR_RETURN(const bool is_final, record && record->release ? selected.is_published(*record) : true);
-    if (record && is_final) records.push_back(std::move(*record));
-  }
-  return records;
-}
-
-/// Describes a decided file as its satellite will once it has the receipt.
-NodeTelemetry to_telemetry(const LedgerRecord& record, const FleetSnapshot& matches) {
-  ReleaseInfo release = record.release.value_or(ReleaseInfo());
-  const auto details = std::make_shared<telemetry::Details>();
-  telemetry::TransferEntry& entry = *details->add_transfers();
-  entry.set_name(release.name);
-  entry.set_size_bytes(release.size);
-  entry.set_sent_bytes(release.size);
-  entry.set_confirmed_bytes(release.size);
-  entry.set_accepted_time_s(static_cast<std::uint32_t>(release.accept_time.time_since_epoch() / 1s));
-  // Only the satellite's last report describes a cancelled file.
-  for (const NodeTelemetry& node : matches.nodes) {
-    for (const telemetry::TransferEntry& reported : node.details->transfers()) {
-      if (record.release || reported.tenant() != record.key.file.tenant) continue;
-      entry = reported;
-      entry.clear_wait_reason();
-      release.satellite = node.name;
-    }
-  }
-  entry.set_tenant(record.key.file.tenant);
-  entry.set_file_id(record.key.file.file_id);
-  entry.set_state(std::string(to_string(record.release ? TransferState::Acknowledged : TransferState::Cancelled)));
-  return {.name = release.satellite, .details = details, .details_time = matches.time};
-}
-
 }  // namespace
 
 /// The handlers run on the connections' threads. They format copies, so that a large response does not stall the node.
@@ -127,6 +91,13 @@ struct GroundOperations::State {
   Result<> synchronize_log() {
     return tasks.await_callback<void>(
         [&](auto finish, TimePoint /*now*/) { queue.get_table().synchronize_log(finish); });
+  }
+
+  /// Makes the ground nodes refuse a restored store whose command log lacks the event.
+  Result<> record_history_event(std::string_view event, std::uint64_t command_id) {
+    return store_caller.run_call([&store = stores.get_store(), name = fmt::format("{}/{:016x}", event, command_id)] {
+      return advance_history(store, /*store_index=*/0, name);
+    });
   }
 
   Result<FleetSnapshot> get_snapshot() {
@@ -202,7 +173,7 @@ struct GroundOperations::State {
     const FileKey key{request.find_parameter("tenant").value_or(""), request.path_arguments[0]};
     RETURN_IF_ERROR(key.tenant.empty() ? validate_file_id(key.file_id) : validate_file_key(key));
     FleetSnapshot matches;
-    Result<std::vector<NodeTelemetry>> decided;
+    Result<std::vector<LedgerRecord>> decided;
     for (const Duration timeout : {kFirstSearchTimeout, kSearchTimeout}) {
       ASSIGN_OR_RETURN(matches, tasks.await_callback<FleetSnapshot>([&](auto finish, TimePoint now) {
         table.find_transfers(key, timeout, finish, now);
@@ -213,23 +184,17 @@ struct GroundOperations::State {
       };
       if (std::ranges::any_of(matches.nodes, is_current)) break;
       // A store that has failed the first read must not delay the answer twice.
-      if (decided) decided = find_decided_files(key, matches);
-      if (decided && !decided->empty()) matches.nodes = *decided;
+      if (decided) decided = find_decided_files(key);
+      if (decided && !decided->empty()) merge_ledger_records(*decided, matches);
       if (decided && !decided->empty()) break;
     }
     if (matches.nodes.empty()) RETURN_IF_ERROR(decided);
     return make_json_response(encode_fleet_transfers(matches, {}));
   }
 
-  Result<std::vector<NodeTelemetry>> find_decided_files(const FileKey& key, const FleetSnapshot& matches) {
+  Result<std::vector<LedgerRecord>> find_decided_files(const FileKey& key) {
     RETURN_IF_ERROR(synchronize_log());  // A volume that has just been unmounted fails here.
-    ASSIGN_OR_RETURN(const auto records, store_caller.run_call([&store = stores.get_store(), key] {
-      return read_final_records(store, key);
-    }));
-    std::vector<NodeTelemetry> decided;
-    decided.reserve(records.size());
-    for (const LedgerRecord& record : records) decided.push_back(to_telemetry(record, matches));
-    return decided;
+    return store_caller.run_call([&store = stores.get_store(), key] { return read_final_records(store, key); });
   }
 
   Result<HttpResponse> log_policy_change(const HttpRequest& request) {
@@ -260,6 +225,9 @@ struct GroundOperations::State {
     ASSIGN_OR_RETURN(auto accepted, tasks.await_callback<std::vector<CommandRecord>>([&](auto finish, TimePoint now) {
       queue.submit_commands(records, finish, now);
     }));
+    // The commands will run even if this fails, so a failure must not be reported as a refusal.
+    if (!accepted.empty() && accepted.back().is_confirmed() && !accepted.back().command.body.has_fetch_logs())
+      std::ignore = record_history_event("command", accepted.back().command.id);
     return make_json_response(encode_commands(accepted));
   }
 
@@ -290,6 +258,8 @@ struct GroundOperations::State {
     std::ignore = synchronize_log();
     RETURN_IF_ERROR(
         tasks.await_callback<void>([&](auto finish, TimePoint now) { queue.withdraw_command(id, finish, now); }));
+    if (const Result<> recorded = record_history_event("withdrawal", id); !recorded)
+      return make_error(ErrorCode::Unavailable, "the withdrawal is not confirmed: {}", recorded.error().message);
     return get_record(id).map(encode_command).map(make_json_response);
   }
 
@@ -302,7 +272,9 @@ struct GroundOperations::State {
 
 GroundOperations::GroundOperations(Node& node, StoreSupervisor& stores, const RoleEnvironment& environment)
     : state_(new State{make_operations_environment(node, environment.node), environment.tasks, stores,
-                       node.get_fleet_agent(), environment.configuration.store.locations}) {}
+                       node.get_fleet_agent(), environment.configuration.store.locations}) {
+  state_->table.set_rotation_check(std::bind_front(&CommandQueue::has_rotated_key, &state_->queue));
+}
 
 GroundOperations::~GroundOperations() = default;
 

@@ -13,6 +13,7 @@
 #include "daemon/process/change_supervisor.hpp"
 #include "daemon/process/fleet_routes.hpp"
 #include "daemon/process/metrics.hpp"
+#include "daemon/process/restart_watchdog.hpp"
 #include "daemon/process/state_directory.hpp"
 #include "daemon/runtime/clock.hpp"
 #include "daemon/runtime/event_loop.hpp"
@@ -315,9 +316,11 @@ Result<> run_until_stop_signal(NodeConfiguration& configuration, std::unique_ptr
   for (std::atomic<bool> is_stopping = false; !is_stopping;) {
     change_supervisor.prepare_start(state_directory.get_access_path(), TimePoint::clock::now());
     configure_log(configuration.log);
-    Result<> result =
-        Daemon(configuration, *credentials, components, state_directory, change_supervisor, is_stopping).run();
+    std::jthread watchdog;  // Outlives the daemon, whose destructor waits for its threads.
+    Daemon daemon(configuration, *credentials, components, state_directory, change_supervisor, is_stopping);
+    Result<> result = daemon.run();
     if (!result && !change_supervisor.handle_start_failure(result.error())) return result;
+    if (!is_stopping) watchdog = start_restart_watchdog();
   }
   return {};
 }

@@ -9,6 +9,7 @@ namespace crossflow {
 
 class DirectoryWatcher;
 class ProtectedFiles;
+class Spool;
 class TaskQueue;
 class TransferService;
 class ChangeSupervisor;
@@ -23,6 +24,7 @@ struct CommandResources {
   std::list<DirectoryWatcher>& watchers;
   /// The results of resolve_trusted_links() at the node's start, so that no later link can replace a directory.
   std::vector<Result<std::string>> send_directories;
+  Spool& spool;
 };
 
 /// Blocks. Returns the argument for a CommandCallback. Repeating an interrupted action adds no second effect.

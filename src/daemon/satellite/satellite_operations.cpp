@@ -31,6 +31,7 @@ Result<std::shared_ptr<const std::string>> pin_canonical_directory(const std::st
 OperationsEnvironment make_satellite_environment(SatelliteNode& node, const RoleEnvironment& role_environment) {
   OperationsEnvironment environment = make_operations_environment(node, role_environment.node);
   environment.run_with_reserve = [&node](const auto& write) { return node.get_spool().run_with_reserve(write); };
+  environment.read_wall_time = [] { return WallTime::clock::now(); };
   if (const auto& directory = role_environment.configuration.operations.upload_directory) {
     environment.pin_upload_directory = [resolved = resolve_trusted_links(*directory)](const std::string& /*path*/) {
       return resolved.and_then(pin_canonical_directory);
@@ -129,7 +130,8 @@ SatelliteOperations::SatelliteOperations(SatelliteNode& node, TransferService& t
     : state_(std::make_unique<State>(
           node,
           CommandResources{environment.configuration, environment.tasks, environment.change_supervisor, transfers,
-                           protected_files, watchers, resolve_send_directories(environment.configuration)},
+                           protected_files, watchers, resolve_send_directories(environment.configuration),
+                           node.get_spool()},
           make_satellite_environment(node, environment))) {}
 
 SatelliteOperations::~SatelliteOperations() = default;

@@ -22,6 +22,7 @@ Node::Node(const NodeSettings& settings, const NodeEnvironment& environment, Tim
 Node::~Node() = default;
 
 void Node::handle_datagram(PortIndex port, ByteView datagram, TimePoint arrival, TimePoint now) {
+  fleet_agent_->get_operations_router().set_receive_delay(now - arrival);
   ports_->handle_datagram(port, datagram, arrival, now);
 }
 
@@ -79,6 +80,8 @@ NodeId Node::get_id() const { return ports_->get_identity().id; }
 void Node::on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint /*now*/) {
   fleet_agent_->handle_session_change(port, peer != nullptr ? std::optional(peer->role) : std::nullopt);
   fleet_agent_->get_registry().set_neighbor_id(port, peer != nullptr ? std::optional(peer->id) : std::nullopt);
+  if (peer != nullptr && peer->role == Role::Ground)
+    fleet_agent_->get_operations_router().set_ground_peer_id(port, peer->id);
 }
 
 void Node::on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) {

@@ -1,0 +1,130 @@
+#include <gtest/gtest-spi.h>
+
+#include "operations_fixture.hpp"
+
+namespace crossflow {
+namespace {
+
+using enum CommandState;
+
+TEST_F(OperationsTest, OrderedCommandThatTheLogCannotTakeNeverRuns) {
+  ASSERT_EQ(wait_for_command(submit_ordered_command(make_command(0)).value(), 5s), Succeeded);
+  run_for(3s);
+  store_disk.set_faults({.is_full = true});
+  EXPECT_FALSE(submit_ordered_command(make_command(0)));
+  EXPECT_EQ(wait_for_command(submit_command(make_cancellation("scene")).value(), 5s), Succeeded);
+  store_disk.set_faults({});
+  run_for(20s);
+  EXPECT_EQ(attempts.size(), 2);
+}
+
+TEST_F(OperationsTest, ProductCancellationDependsOnlyOnRecentCopiesOfItsTenant) {
+  commands::Command copy = make_command(0);
+  copy.mutable_recover_spool()->set_step("export");
+  copy.mutable_recover_spool()->set_tenant("acme");
+  copy.mutable_recover_spool()->set_name("scene");
+  copy.set_expiry_time_ms(copy.issue_time_ms() + 10'000);
+  const auto cancel_product = [&](const std::string& product_id) {
+    commands::Command command = make_cancellation(product_id);
+    command.set_allocated_change_product(command.release_change_transfer());
+    return submit_ordered_command(command).value();
+  };
+  set_downlink(0);
+  ASSERT_TRUE(submit_ordered_command(copy));
+  EXPECT_EQ(wait_for_command(cancel_product("first"), 20s), Failed);
+  set_downlink(1000);
+  EXPECT_EQ(wait_for_command(submit_ordered_command(make_cancellation("other")).value(), 10s), Succeeded);
+  run_for(11min);
+  EXPECT_EQ(wait_for_command(cancel_product("second"), 10s), Succeeded);
+  restart_node(ground_id, [](SimulatedDisk& disk) { disk = SimulatedDisk(2); });
+  for (const CommandState expected : {Failed, Succeeded})
+    EXPECT_EQ(wait_for_command(submit_ordered_command(make_cancellation("scene")).value(), 10s), expected);
+}
+
+TEST_F(OperationsTest, OnlyItsOwnProductSupersedesACommand) {
+  const auto pause_product = [&](const std::string& product_id, std::uint64_t sequence) {
+    commands::Command command = make_command(0);
+    command.set_sequence(sequence);
+    command.mutable_change_product()->set_change("pause");
+    command.mutable_change_product()->set_tenant("acme");
+    command.mutable_change_product()->set_file_id(product_id);
+    return wait_for_command(submit_command(command).value(), 5s);
+  };
+  EXPECT_EQ(pause_product("first", 4), Succeeded);
+  EXPECT_EQ(pause_product("second", 3), Succeeded);
+  EXPECT_EQ(pause_product("first", 2), Failed);
+  commands::Command command = make_cancellation("scene");
+  command.set_sequence(1);
+  command.mutable_change_transfer()->set_change("resume");
+  EXPECT_EQ(wait_for_command(submit_command(command).value(), 5s), Succeeded);
+  EXPECT_TRUE(attempts.back().superseded_resources.contains(get_product_resource({"acme", "first"})));
+}
+
+TEST_F(OperationsTest, UploadResumesAfterUnrelatedCommandsHaveLeftTheJournal) {
+  set_downlink(0.25);
+  const std::uint64_t id = submit_ordered_command(make_upload(0, make_contents(30'000'000))).value();
+  for (int index = 0; index < 1030; ++index)
+    ASSERT_EQ(wait_for_command(submit_ordered_command(make_cancellation("scene")).value(), 20s), Succeeded);
+  ASSERT_EQ(get_state(id), Running);
+  restart_node(0);
+  set_downlink(1000);
+  EXPECT_EQ(wait_for_command(id, 120s), Succeeded);
+}
+
+TEST_F(OperationsTest, EndOfAnUploadKeepsTheContentsOfTheNextSubmission) {
+  const Bytes contents = make_contents(100'000);
+  const std::uint64_t id = submit_ordered_command(make_upload(0, contents)).value();
+  const commands::Command next = make_upload(0, contents);
+  ASSERT_EQ(wait_for_command(id, 10s), Succeeded);
+  run_for(5s);
+  EXPECT_TRUE(submit_ordered_command(next));
+}
+
+TEST_F(OperationsTest, ConfirmedCommandWaitsForTheRestoreOfTheLog) {
+  const auto file_system = store_disk.mount_file_system();
+  for (const bool is_restored : {true, false}) {
+    set_downlink(0);
+    const std::uint64_t id = submit_ordered_command(make_command(0)).value();
+    ASSERT_TRUE(file_system->rename_path("store/.crossflow/commands", "backup"));
+    run_for(1min);
+    set_downlink(1000);
+    if (is_restored) {
+      ASSERT_TRUE(file_system->rename_path("backup", "store/.crossflow/commands"));
+    }
+    EXPECT_EQ(wait_for_command(id, 61min) == Succeeded, is_restored);
+  }
+  run_for(1min);
+  EXPECT_EQ(wait_for_command(submit_ordered_command(make_command(0)).value(), 10s), Succeeded);
+}
+
+// The following tests are expected to fail. README.md describes these known issues.
+
+TEST_F(OperationsTest, CommandWhoseReplyWasLostDoesNotRunAgainAfterARestore) {
+  const SimulatedDisk backup = mesh.nodes[0].disk.take_snapshot();
+  ASSERT_TRUE(submit_ordered_command(make_command(0)));
+  ASSERT_TRUE(run_until([&] { return !attempts.empty(); }, 5s));
+  restart_node(0, [&](SimulatedDisk& disk) { disk = backup; });
+  run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(attempts.size(), 1), "attempts");
+}
+
+TEST_F(OperationsTest, CommandWithoutASequenceNumberCannotBeReplayedAfterARestore) {
+  const SimulatedDisk backup = mesh.nodes[0].disk.take_snapshot();
+  const Bytes document = sign_command(*signer, make_command(0));
+  deliver_document(document);
+  restart_node(0, [&](SimulatedDisk& disk) { disk = backup; });
+  run_for(1s);
+  deliver_document(document);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(attempts.size(), 1), "attempts");
+}
+
+TEST(CommandExpiryTest, OneFastClockExpiresNoCommand) {
+  OperatedFleet fleet(1, 1, 2);
+  const std::uint64_t id = fleet.submit_command(fleet.make_command(0)).value();
+  fleet.processes[fleet.ground_id + 1]->wall_clock.offset += 24h;
+  fleet.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fleet.get_state(id), Waiting), "Waiting");
+}
+
+}  // namespace
+}  // namespace crossflow

@@ -1,0 +1,122 @@
+"""Commands that a crash, a bad file or a blocked thread interrupts."""
+
+import fcntl
+import signal
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from fleet_operator import configure_commanded_fleet, start_commanded_fleet
+from local_fleet import TENANT, LocalFleet, Node, run_crossflow, wait_until
+from watching import list_transfers
+
+ORDER = f"{TENANT}/order"
+
+
+@contextmanager
+def inject_fault(node: Node, path: Path, calls: str, action: str) -> Iterator[Path]:
+    """Applies strace's `action` to the node's `calls` on `path`. Yields the path of the trace."""
+    assert node.process
+    trace_path = node.log_path.with_suffix(".trace")
+    options = ["-f", "-p", str(node.process.pid), "-P", str(path), "-e", f"trace={calls}"]
+    with trace_path.open("w") as trace:
+        tracer = subprocess.Popen(["strace", *options, "-e", f"inject={calls}:{action}"], stderr=trace)
+    try:
+        wait_until(lambda: "attached" in trace_path.read_text())
+        yield trace_path
+    finally:
+        tracer.kill()
+        tracer.wait()
+
+
+def get_states(source: Node) -> list[str]:
+    return [transfer["state"] for transfer in list_transfers(source)]
+
+
+def test_pause_runs_after_a_crash_before_its_effect(fleet: LocalFleet) -> None:
+    operator = start_commanded_fleet(fleet)
+    source = fleet.nodes["source"]
+    source.send_files("--file-id", "order", "-", input="contents")
+    with inject_fault(source, fleet.directory / "source/commands.1", "fdatasync", "error=EIO") as trace_path:
+        command_id = operator.queue_command("pause", ORDER, "--node", "source")
+        wait_until(lambda: "INJECTED" in trace_path.read_text())
+        source.stop(signal.SIGKILL)
+    source.start()
+    operator.run_command("result", command_id)
+    assert get_states(source) == ["paused"]
+
+
+def test_pause_does_not_run_again_after_a_crash_before_its_record(fleet: LocalFleet) -> None:
+    operator = start_commanded_fleet(fleet)
+    source = fleet.nodes["source"]
+    source.send_files("--file-id", "order", "-", input="contents")
+    with inject_fault(source, fleet.directory / "source/commands.1", "pwrite64", "delay_enter=8s"):
+        command_id = operator.queue_command("pause", ORDER, "--node", "source")
+        wait_until(lambda: get_states(source) == ["paused"])
+        fleet.nodes["relay-0"].stop(signal.SIGKILL)
+        assert source.process
+        source.process.kill()
+    source.stop()
+    source.start()
+    wait_until(lambda: source.send_request("POST", f"/v1/transfers/{ORDER}/resume").status == 200)
+    fleet.start_nodes()
+    wait_until(lambda: operator.get_command(command_id)["finished_time"])
+    assert get_states(source) == ["queued"]
+
+
+def test_directory_with_a_bad_entry_starts_no_product(fleet: LocalFleet) -> None:
+    operator = start_commanded_fleet(fleet)
+    directory = fleet.directory / "archive"
+    (directory / "a").write_text("a")
+    (directory / "b").symlink_to("absent")
+    operator.run_command("send", "source", directory, "--tenant", TENANT, exit_code=2)
+    assert not list_transfers(fleet.nodes["source"])
+
+
+def test_repeated_send_completes_its_product_without_later_files(fleet: LocalFleet) -> None:
+    configure_commanded_fleet(fleet)
+    source, directory = fleet.nodes["source"], fleet.directory / "archive"
+    source.settings["spool_bytes"] = 5_000_000
+    operator = start_commanded_fleet(fleet)
+    for name, size in ("b", 1), ("c", 6_000_000), ("d", 1):
+        (directory / name).write_bytes(bytes(size))
+    arguments = "send", "source", directory, "--tenant", TENANT, "--file-id", "orbit"
+    source.stop()
+    command_id = operator.queue_command(*arguments)
+    source.start()
+    wait_until(lambda: operator.get_command(command_id)["error"])
+    assert sorted(transfer["name"] for transfer in list_transfers(source)) == ["b", "d"]
+    (directory / "c").write_text("smaller")
+    operator.run_command("logs", "source")  # The next file gets a later timestamp.
+    (directory / "a").write_text("added")
+    assert "omits 1" in operator.run_command(*arguments, exit_code=6).stderr
+    assert sorted(transfer["name"] for transfer in list_transfers(source)) == ["b", "c", "d"]
+
+
+def test_change_is_refused_while_the_read_of_a_watched_file_hangs(fleet: LocalFleet) -> None:
+    configure_commanded_fleet(fleet)
+    source, path = fleet.nodes["source"], fleet.directory / "outgoing/scene"
+    path.parent.mkdir()
+    source.settings["watch"] = [{"directory": path.parent, "tenant": TENANT, "completion": "rename"}]
+    operator = start_commanded_fleet(fleet)
+    with inject_fault(source, path, "read,pread64,preadv,copy_file_range", "delay_enter=600s") as trace_path:
+        (fleet.directory / "scene").write_text("contents")
+        (fleet.directory / "scene").rename(path)
+        wait_until(lambda: "(" in trace_path.read_text())
+        result = operator.run_command("set", "source", "log.level=debug", "--timeout", "90", exit_code=1)
+    assert "nothing has changed" in result.stderr
+
+
+def test_change_is_rolled_back_if_a_thread_blocks_the_restart(fleet: LocalFleet) -> None:
+    operator = start_commanded_fleet(fleet)
+    source, leased_path = fleet.nodes["source"], fleet.directory / "source/fleet/policy.1.tmp"
+    leased_path.parent.mkdir(exist_ok=True)
+    leased_path.touch()
+    with leased_path.open() as leased_file:
+        fcntl.fcntl(leased_file, fcntl.F_SETSIG, signal.SIGURG)  # This signal is ignored by default.
+        fcntl.fcntl(leased_file, fcntl.F_SETLEASE, fcntl.F_RDLCK)  # Blocks the node's open() for 45 s.
+        run_crossflow("policy", "set", TENANT, "--weight", "2", env=operator.environment)
+        wait_until(lambda: fcntl.fcntl(leased_file, fcntl.F_GETLEASE) != fcntl.F_RDLCK)
+        assert "rolled back" in operator.run_command("set", "source", "log.level=debug", exit_code=1).stderr
+    assert source.read_log_events("process_restarting")
