@@ -167,6 +167,7 @@ def test_default_watch_does_not_send_a_touched_file_again(fleet: LocalFleet) -> 
 
 @needs_mounts
 @needs_other_users
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without CAP_CHOWN, another user's file needs a copy")
 def test_file_of_another_user_drains_although_no_copy_fits(fleet: LocalFleet) -> None:
     source, volume = add_watching_source(fleet, move=True)
     source.socket_path = fleet.directory / "api.sock"
@@ -184,6 +185,8 @@ def test_file_of_another_user_drains_although_no_copy_fits(fleet: LocalFleet) ->
     with open_as_producer(staging / "scene") as writer:
         writer.write(contents)
     directory = staging.rename(staging.with_name("watched"))
+    wait_until(lambda: list_transfers(source) or source.read_log_events("watch_delayed"))
+    assert list_transfers(source)
     wait_until(lambda: source.get_report()["sender"]["acknowledged_files"] == 1)
     assert fleet.get_release_path(list_transfers(source)[0]).read_bytes() == contents
     assert os.listdir(directory) == []
@@ -225,13 +228,15 @@ def test_markers_release_files_and_products(fleet: LocalFleet) -> None:
     assert wait_for_names(source, 5) == ["inner/2", "inner/a/1", "outer.done", "outer/1", "single"]
 
 
-def test_interrupted_removal_is_finished_without_a_second_transfer(fleet: LocalFleet) -> None:
+@pytest.mark.parametrize("private_name", [".crossflow-removing.scene", ".crossflow-removing.0123456789abcdef/scene"])
+def test_interrupted_removal_is_finished_without_a_second_transfer(fleet: LocalFleet, private_name: str) -> None:
     source, directory = add_watching_source(fleet)
     (directory / "scene").write_text("contents")
     source.start()
     wait_for_names(source, 1)
     source.stop(signal.SIGKILL)
-    (directory / "scene").rename(directory / ".crossflow-removing.scene")
+    (directory / private_name).parent.mkdir(exist_ok=True)
+    (directory / "scene").rename(directory / private_name)
     source.settings["watch"][0]["move"] = True
     source.start()
     wait_until(lambda: not os.listdir(directory))

@@ -32,7 +32,7 @@ bool remove_empty_directory(const WatchSettings& settings, const std::string& na
 }
 
 bool is_ignored(const WatchSettings& settings, std::string_view name) {
-  if (find_marker_target(settings, name) || find_name_before_removal(name)) return false;
+  if (find_marker_target(settings, name) || find_path_before_removal(name)) return false;
   const std::string component(get_last_component(name));
   bool is_match = false;
   for (const std::string& pattern : settings.ignore_patterns) {
@@ -41,12 +41,6 @@ bool is_ignored(const WatchSettings& settings, std::string_view name) {
       is_match = !is_exception;
   }
   return is_match;
-}
-
-std::optional<std::string> find_name_before_removal(std::string_view name) {
-  const std::string_view component = get_last_component(name);
-  if (!component.starts_with(kRemovalPrefix)) return std::nullopt;
-  return std::string(name).erase(name.size() - component.size(), kRemovalPrefix.size());
 }
 
 std::optional<std::string> find_marker_target(const WatchSettings& settings, std::string_view name) {

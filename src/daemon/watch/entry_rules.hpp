@@ -16,9 +16,6 @@ bool remove_empty_directory(const WatchSettings& settings, const std::string& na
 /// Tests only the last component. A marker and a name with kRemovalPrefix are never ignored.
 bool is_ignored(const WatchSettings& settings, std::string_view name);
 
-/// Returns the original name of a file whose removal was interrupted, or nullopt for any other `name`.
-std::optional<std::string> find_name_before_removal(std::string_view name);
-
 /// Returns the file or directory that the marker `name` declares finished, or nullopt if `name` is no marker. With the
 /// marker ".done", both "a/b.done" and "a/b/.done" give "a/b".
 std::optional<std::string> find_marker_target(const WatchSettings& settings, std::string_view name);

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "api/guarded_file.hpp"
 #include "api/trusted_path.hpp"
 #include "crypto/sha256.hpp"
 #include "daemon/runtime/log.hpp"
@@ -167,8 +168,8 @@ class WatchSession final : private TreeObserver {
 
   void on_renamed_entry(const std::string& name, const std::string& previous_name, bool is_ancestor_renamed) override {
     // The renames of GuardedFile say nothing about the producer.
-    if (find_name_before_removal(name)) return;
-    if (find_name_before_removal(previous_name)) return on_entry(name, Change::Touched);
+    if (find_path_before_removal(name)) return;
+    if (find_path_before_removal(previous_name)) return on_entry(name, Change::Touched);
     status_.erase_entry(get_parent_name(name));
     const auto entry = add_entry(name);
     if (entry == pending_.end()) return;
@@ -295,7 +296,7 @@ class WatchSession final : private TreeObserver {
   /// Also returns true for an entry that needs no declaration.
   bool is_declared_finished(const std::string& name, const struct stat& status) {
     if (!settings_.accepts_markers() || !S_ISREG(status.st_mode) || find_marker_target(settings_, name) ||
-        find_name_before_removal(name))
+        find_path_before_removal(name))
       return true;
     // Timestamps say nothing about contents that have replaced the accepted ones without changing them.
     const Digest fingerprint = compute_fingerprint(name, status);
@@ -324,12 +325,14 @@ class WatchSession final : private TreeObserver {
     if (!status || !needs_processing(name, status)) return erase_entry(entry);
     if (S_ISLNK(status->st_mode)) return reject_entry(entry, "symbolic links are not followed");
     if (!S_ISREG(status->st_mode)) return reject_entry(entry, "it is not a regular file");
-    if (const std::optional<std::string> original = find_name_before_removal(name)) {
+    if (const std::optional<std::string> original = find_path_before_removal(name)) {
       const Result<> result =
           rename_without_replacing(settings_.directory + '/' + name, settings_.directory + '/' + *original);
-      if (result) declare_finished(*original);  // Only a finished file gets such a name.
-      return result ? erase_entry(entry)
-                    : reject_entry(entry, "its removal was interrupted: " + result.error().message);
+      if (!result) return reject_entry(entry, "its removal was interrupted: " + result.error().message);
+      declare_finished(*original);  // Only a finished file gets such a name.
+      if (const std::string parent(get_parent_name(name)); parent != get_parent_name(*original))
+        remove_empty_directory(settings_, parent);
+      return erase_entry(entry);
     }
     if (const std::optional<std::string> target = find_marker_target(settings_, name)) {
       // A marker goes last, so that it still exists after a restart for the files that remain.
