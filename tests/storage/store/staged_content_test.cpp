@@ -330,6 +330,16 @@ TEST_P(CommittedContentTest, ClearedStagingAfterACrashAfterTheRenameGivesNoSecon
   EXPECT_FALSE(is_visible());
 }
 
+TEST_P(CommittedContentTest, TombstoneIsSyncedBeforeTheDirectoryOfTheTenant) {
+  std::string first_path;
+  processes_[0]->set_operation_hook([&](std::string_view operation, const std::string& path) {
+    if (operation == "sync_directory" && first_path.empty() && is_visible()) first_path = path;
+    return Result<>();
+  });
+  require_value(file_.deliver_file(*store_));
+  EXPECT_THAT(first_path, StartsWith("store/.crossflow/"));
+}
+
 TEST_P(CommittedContentTest, WriteAfterTheReadBackIsNotReleased) {
   intercept_operation("sync_directory", ".intents", [&] { damage_staged_file(); });
   EXPECT_THAT(describe_result(file_.deliver_file(*store_)), HasSubstr("acme/scene was lost"));

@@ -1,4 +1,6 @@
 // Stores that fail in part: one of several, a nearly full one, or one that refuses a tenant.
+#include <gtest/gtest-spi.h>
+
 #include <utility>
 
 #include "tests/transfer/transfer_network.hpp"
@@ -167,6 +169,19 @@ TEST_F(StoreIsolationTest, FailedStoreRecoversWhileAnotherHangs) {
   set_faults("store-a");
   network_.run_for(20s);
   expect_delivery_to_store(1, files);
+}
+
+// Expected to fail: a source retries the deferred files of all stores in one rotation.
+TEST_F(StoreIsolationTest, DeferredFilesOfOneStoreDoNotDelayTheRecoveryOfAnother) {
+  set_faults(std::nullopt, "store-a");
+  submit_files_to_store(network_, 0, 4000, 10);
+  network_.run_for(60s);
+  set_faults("store-b", "store-a");
+  const TestFile file = submit_files_to_store(network_, 1, 1, 5000).front();
+  network_.run_for(40s);
+  set_faults(std::nullopt, "store-a");
+  ground_.blocking_executor->complete_jobs(TimePoint::max(), network_.now);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(network_.deliver_file(file, 15s)), "deliver_file");
 }
 
 TEST_F(StoreIsolationTest, HangOfAllStoresCausesBackpressureInsteadOfRetransmission) {

@@ -1,0 +1,20 @@
+# A restored proof gave a receipt for an absent file
+
+**Found by.** The tester of the operator's tools, a model.
+
+**Symptom.** `tar` read a tenant's directory before a release and `.crossflow/` after it. The restored store acknowledged the
+file.
+
+**Cause.** A proof without a file counted as a file that its tenant had taken.
+
+**Fix.** The record `origin` holds its own inode number and birth time, so a copy of the store is recognized. Proofs and intents
+that are written in a copy name that copy. Any other proof needs the intact file, or an operator. The inode of each proof cannot
+serve, because compaction replaces it. Open: a restore that keeps the inode of `origin`, and a backup from before that record
+existed. A receipt that was signed before the restore and is still queued on a link also arrives, which the first reproduction
+relied on by accident.
+
+**Cost.** After a restore or a move of the store, each taken file that a satellite asks for again needs `store resolve`, and a
+batch of proofs takes a block.
+
+**Tests.** `test_restored_proof_gives_no_receipt_for_an_absent_file`. `test_restore_in_place_gives_no_receipt_for_an_absent_file`
+is expected to fail.
