@@ -71,11 +71,19 @@ struct EntitlementRecorder::State {
     if (!writer) {
       ASSIGN_OR_RETURN(writer, open_store_backend(location, {.seed = draw_secure_seed()}));
     }
-    DaySlots slots = new_slots;
+    DaySlots slots;
     RETURN_IF_ERROR(visit_slots(*writer, date, [&](const std::string& tenant, const Slot& stored_slot) {
       Slot& slot = slots[{tenant, stored_slot.first_s / kSlotSeconds}];
       slot = std::max(slot, stored_slot);
     }));
+    for (auto [key, slot] : new_slots) {
+      // A sum that ended before this process's first sample, as before a restart, covers other bytes.
+      if (slots.contains(key) && slots[key].last_s < slot.first_s)
+        earlier_slots[key] = std::max(earlier_slots[key], slots[key]);
+      if (const auto earlier = earlier_slots.find(key); earlier != earlier_slots.end())
+        slot = {earlier->second.byte_count + slot.byte_count, earlier->second.first_s, slot.last_s};
+      slots[key] = std::max(slots[key], slot);
+    }
     std::string text;
     for (const auto& [key, slot] : slots)
       text += fmt::format("{} {} {} {}\n", slot.first_s, slot.last_s, slot.byte_count, key.first);
@@ -90,7 +98,9 @@ struct EntitlementRecorder::State {
       const Result<> result = write_slots(date, slots);
       lock.lock();
       for (const auto& [key, slot] : slots) {
-        if (result && key.second != current_number) days[date].erase(key);
+        if (!result || key.second == current_number) continue;
+        days[date].erase(key);
+        earlier_slots.erase(key);
       }
       if (days[date].empty()) days.erase(date);
     }
@@ -102,6 +112,7 @@ struct EntitlementRecorder::State {
   std::unique_ptr<StoreBackend> reader;
   std::unique_ptr<StoreCheck> check;
   std::unique_ptr<StoreBackend> writer;
+  DaySlots earlier_slots;
 
   std::mutex mutex;
   std::map<std::string, DaySlots> days;  // By date.

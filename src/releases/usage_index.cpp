@@ -2,14 +2,18 @@
 // queries therefore cannot mix their updates.
 #include "releases/usage_index.hpp"
 
+#include <numeric>
 #include <set>
 #include <tuple>
 
 #include "crypto/secure_random.hpp"
+#include "releases/release_selection.hpp"
+#include "storage/store/store_identity.hpp"
 
 namespace crossflow {
 namespace {
 
+constexpr std::uint64_t kFormatVersion = 2;
 constexpr std::int64_t kHourMicroseconds = 1h / 1us;
 constexpr std::int64_t kDayMicroseconds = 24h / 1us;
 /// For one record, and for the samples that wait in memory.
@@ -24,15 +28,50 @@ std::uint64_t compute_checksum(std::string_view text) {
   return compute_content_checksum(pieces);
 }
 
-/// A record is a checksum in 16 hexadecimal digits, and a message.
-std::string encode_message(const google::protobuf::MessageLite& message) {
-  const std::string payload = message.SerializeAsString();
-  return fmt::format("{:016x}", compute_checksum(payload)) + payload;
-}
+/// Finds the releases of the log that the ledger lacks, because a backup has copied the log later than the ledger.
+class LostReleaseFilter {
+ public:
+  static Result<LostReleaseFilter> open(const ReleaseOptions& options) {
+    LostReleaseFilter filter;
+    ASSIGN_OR_RETURN(const auto backends, open_read_only_backends(options.stores));
+    bool may_be_adopted = false;
+    for (const auto& backend : backends) {
+      const auto identity = read_store_identity(*backend);  // A tenant may lack access to it.
+      if (!identity && identity.error().code == ErrorCode::Unavailable) return tl::make_unexpected(identity.error());
+      may_be_adopted |= !identity || (*identity && (*identity)->generation > 0);
+      if (identity && *identity) filter.store_ids_.insert((*identity)->id);
+    }
+    ASSIGN_OR_RETURN(filter.store_, may_be_adopted ? open_selected_store(options) : nullptr);
+    return filter;
+  }
+
+  [[nodiscard]] const std::set<std::uint64_t>& get_store_ids() const { return store_ids_; }
+
+  Result<> remove_lost_releases(std::vector<LedgerRecord>& releases) const {
+    if (!store_) return {};
+    const auto check_release = [&](std::size_t index) -> Result<> {
+      LedgerRecord& record = releases[index];
+      if (record.log_position && store_ids_.contains(record.log_position->store_id)) return {};
+      const Result<> result = store_->read_record(record.key.file).map([&](const auto& stored) {
+        if (!stored || !stored->release || stored->release->release_time != record.release->release_time)
+          record.release.reset();
+      });
+      return ignore_error(ErrorCode::Corrupt, result);
+    };
+    RETURN_IF_ERROR(run_in_parallel(releases.size(), check_release).get_first_failure());
+    std::erase_if(releases, [](const LedgerRecord& record) { return !record.release; });
+    return {};
+  }
+
+ private:
+  std::set<std::uint64_t> store_ids_;
+  std::unique_ptr<DeliveryStore> store_;  // Null if no store was adopted.
+};
 
 class UsageIndex {
  public:
-  UsageIndex(const ReleaseOptions& options, StoreBackend* records) : options_(options), records_(records) {}
+  UsageIndex(const ReleaseOptions& options, StoreBackend* records, const LostReleaseFilter& filter)
+      : options_(options), records_(records), filter_(filter) {}
 
   Result<> load_index() { return read_message(directory_ + "index", index_); }
 
@@ -43,7 +82,9 @@ class UsageIndex {
     const bool may_save = records_ != nullptr && options.min_usage_update_count;
     const std::size_t min_sample_count = index_.cursor().empty() ? 1 : options.min_usage_update_count.value_or(1);
     for (std::size_t sample_count = 0;;) {
-      ASSIGN_OR_RETURN(const auto releases, feed.read_releases());
+      ASSIGN_OR_RETURN(auto releases, feed.read_releases());
+      const bool is_at_end = releases.empty();
+      RETURN_IF_ERROR(filter_.remove_lost_releases(releases));
       for (const LedgerRecord& record : releases) {
         const std::int64_t time = std::max(record.release->release_time, WallTime()).time_since_epoch() / 1us;
         // The two times come from different clocks.
@@ -56,11 +97,11 @@ class UsageIndex {
       // The index stops before a gap, so that every query reports it.
       if (Result<> result = feed.check_completeness(); !result) {
         completeness = std::move(result);
-      } else if (may_save && sample_count >= (releases.empty() ? min_sample_count : kMaxSampleCount)) {
+      } else if (may_save && sample_count >= (is_at_end ? min_sample_count : kMaxSampleCount)) {
         RETURN_IF_ERROR(save_index(feed.encode_cursor()));
         sample_count = 0;
       }
-      if (releases.empty()) return {};
+      if (is_at_end) return {};
     }
   }
 
@@ -85,6 +126,19 @@ class UsageIndex {
   }
 
  private:
+  /// It covers the format and the stores' IDs, so the index is rebuilt after an upgrade or an adoption.
+  [[nodiscard]] std::string format_checksum(std::string_view payload) const {
+    const std::set<std::uint64_t>& store_ids = filter_.get_store_ids();
+    return fmt::format("{:016x}",
+                       std::accumulate(store_ids.begin(), store_ids.end(), compute_checksum(payload) + kFormatVersion));
+  }
+
+  /// A record is a checksum in 16 hexadecimal digits, and a message.
+  [[nodiscard]] std::string encode_message(const google::protobuf::MessageLite& message) const {
+    const std::string payload = message.SerializeAsString();
+    return format_checksum(payload) + payload;
+  }
+
   [[nodiscard]] std::string get_day_key(std::int64_t day, std::string_view kind) const {
     return fmt::format("{}{}.{:016x}.{}", directory_, day, index_.day_versions().at(day), kind);
   }
@@ -99,9 +153,7 @@ class UsageIndex {
   Result<> read_message(const std::string& key, google::protobuf::MessageLite& message) const {
     ASSIGN_OR_RETURN(const auto text, records_->read_record(key));
     const std::string payload = text && text->size() >= 16 ? text->substr(16) : "";
-    if (text && text->starts_with(fmt::format("{:016x}", compute_checksum(payload))) &&
-        message.ParseFromString(payload))
-      return {};
+    if (text && text->starts_with(format_checksum(payload)) && message.ParseFromString(payload)) return {};
     return make_error(ErrorCode::Corrupt, "the store's record {} is absent or damaged", key);
   }
 
@@ -196,6 +248,7 @@ class UsageIndex {
 
   const ReleaseOptions& options_;
   StoreBackend* const records_;
+  const LostReleaseFilter& filter_;
   const std::string directory_ = "usage/" + *options_.tenant + "/";
   usage::Index index_;
   std::map<std::int64_t, HourSamples> new_samples_;  // By day. The index lacks them.
@@ -205,8 +258,9 @@ class UsageIndex {
 
 Result<usage::Totals> read_usage(const ReleaseOptions& options, StoreBackend* records, WallTime start_time,
                                  WallTime end_time, Result<>& completeness) {
+  ASSIGN_OR_RETURN(const auto filter, LostReleaseFilter::open(options));
   const auto run_query = [&](StoreBackend* index_records, bool should_load) -> Result<usage::Totals> {
-    UsageIndex index(options, index_records);
+    UsageIndex index(options, index_records, filter);
     if (should_load) RETURN_IF_ERROR(index.load_index());
     RETURN_IF_ERROR(index.read_log(completeness));
     return index.read_totals(start_time.time_since_epoch() / 1us, end_time.time_since_epoch() / 1us);

@@ -26,49 +26,63 @@ class LatencyHistogram {
   std::vector<std::pair<std::int64_t, std::uint64_t>> buckets_;  // As in usage::Totals.
 };
 
+class BacklogPeriods {
+ public:
+  /// `end_time` must not precede that of an earlier call.
+  void add_period(std::int64_t start_time, std::int64_t end_time) {
+    for (; !periods_.empty() && periods_.back().second >= start_time; periods_.pop_back())
+      start_time = std::min(start_time, periods_.back().first);
+    periods_.emplace_back(start_time, end_time);
+  }
+
+  void write_offsets(usage::Totals& totals) const {
+    for (std::int64_t previous_time = 0; const auto& [start_time, end_time] : periods_) {
+      totals.add_backlog_offsets(start_time - previous_time);
+      totals.add_backlog_offsets(end_time - start_time);
+      previous_time = end_time;
+    }
+  }
+
+ private:
+  std::vector<std::pair<std::int64_t, std::int64_t>> periods_;
+};
+
 }  // namespace
 
 usage::Totals compute_totals(std::vector<UsageSample>& samples) {
-  constexpr std::int64_t kMaxJoinedMicroseconds = 300'000'000;
-  std::ranges::sort(samples);
+  std::ranges::sort(samples, {}, [](const UsageSample& sample) { return std::pair(sample.release_time, sample); });
   samples.erase(std::unique(samples.begin(), samples.end()), samples.end());
   usage::Totals totals;
   totals.set_file_count(samples.size());
   LatencyHistogram histogram;
-  std::vector<std::pair<std::int64_t, std::int64_t>> backlogs;
+  BacklogPeriods backlogs;
   for (const UsageSample& sample : samples) {
     totals.set_size_bytes(totals.size_bytes() + sample.size);
     histogram.add_files(sample.release_time - sample.accept_time, /*file_count=*/1);
-    if (backlogs.empty() || sample.accept_time > backlogs.back().second) backlogs.emplace_back(sample.accept_time, 0);
-    backlogs.back().second = std::max(backlogs.back().second, sample.release_time);
+    backlogs.add_period(sample.accept_time, sample.release_time);
   }
   histogram.write_buckets(totals);
-  for (auto backlog = backlogs.begin(); backlog != backlogs.end();) {
-    auto [start_time, end_time] = *backlog;
-    std::int64_t duration = end_time - start_time;
-    while (++backlog != backlogs.end() && backlog->second - start_time <= kMaxJoinedMicroseconds) {
-      end_time = backlog->second;
-      duration += end_time - backlog->first;
-    }
-    totals.add_start_times(start_time);
-    totals.add_end_times(end_time);
-    totals.add_backlogged_durations(duration);
-  }
+  backlogs.write_offsets(totals);
   return totals;
 }
 
 usage::Totals combine_totals(std::span<const usage::Totals> periods) {
   usage::Totals sum;
   LatencyHistogram histogram;
+  BacklogPeriods backlogs;
   for (const usage::Totals& totals : periods) {
     sum.set_file_count(sum.file_count() + totals.file_count());
     sum.set_size_bytes(sum.size_bytes() + totals.size_bytes());
     for (int index = 0; index < totals.latencies_size(); ++index)
       histogram.add_files(totals.latencies(index), totals.latency_counts(index));
-    sum.mutable_start_times()->MergeFrom(totals.start_times());
-    sum.mutable_end_times()->MergeFrom(totals.end_times());
-    sum.mutable_backlogged_durations()->MergeFrom(totals.backlogged_durations());
+    std::int64_t end_time = 0;
+    for (int index = 0; index + 1 < totals.backlog_offsets_size(); index += 2) {
+      const std::int64_t start_time = end_time + totals.backlog_offsets(index);
+      end_time = start_time + totals.backlog_offsets(index + 1);
+      backlogs.add_period(start_time, end_time);
+    }
   }
+  backlogs.write_offsets(sum);
   histogram.write_buckets(sum);
   return sum;
 }
@@ -84,17 +98,8 @@ double get_latency_seconds(const usage::Totals& totals, std::uint64_t percentile
 
 double get_backlogged_seconds(const usage::Totals& totals) {
   double microseconds = 0;
-  // A backlog that starts before its hour covers everything from its start to that hour.
-  std::int64_t covered_time = INT64_MAX;
-  for (int index = totals.start_times_size(); index-- > 0;) {
-    const std::int64_t start_time = totals.start_times(index);
-    const std::int64_t length = totals.end_times(index) - start_time;
-    if (start_time >= covered_time || length == 0) continue;
-    const double fraction =
-        static_cast<double>(std::min(length, covered_time - start_time)) / static_cast<double>(length);
-    microseconds += fraction * static_cast<double>(totals.backlogged_durations(index));
-    covered_time = start_time;
-  }
+  for (int index = 1; index < totals.backlog_offsets_size(); index += 2)
+    microseconds += static_cast<double>(totals.backlog_offsets(index));
   return microseconds / 1e6;
 }
 

@@ -1,4 +1,4 @@
-// Totals of releases. Their size is bounded, and those of consecutive periods can be combined.
+// Totals of releases. Those of consecutive periods can be combined.
 #pragma once
 
 #include <span>

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "storage/rollback_detection/guarded_store.hpp"
+#include "storage/store/store_identity.hpp"
 #include "storage/store_backends/open_store.hpp"
 #include "tests/storage/test_support.hpp"
 
@@ -49,6 +50,30 @@ TEST(UsageIndexTest, AgreesWithTheReleasesForAnyPeriodWhileItGrows) {
       EXPECT_NEAR(get_backlogged_seconds(totals), 600.0 * static_cast<double>(backlogged_slots.size()), 1e-3);
     }
   }
+}
+
+TEST(UsageIndexTest, BackloggedTimeIsExactIfAFileWaitsAcrossPeriods) {
+  std::vector<UsageSample> first_samples{{0, 10'000'000}, {99'000'000, 100'000'000}};
+  std::vector<UsageSample> second_samples{{50'000'000, 110'000'000}};
+  const std::array periods{compute_totals(first_samples), compute_totals(second_samples)};
+  EXPECT_EQ(get_backlogged_seconds(combine_totals(periods)), 70);
+}
+
+TEST(UsageIndexTest, OmitsALoggedReleaseThatAnAdoptedStoreLacks) {
+  const TemporaryDirectory directory;
+  const ReleaseOptions options{.stores = {directory.get_path()}, .tenant = "imaging"};
+  GuardedStore ground(make_directory_location(get_posix_file_system(), directory.get_path()), {}, {.seed = 1}, 1);
+  for (const char* file_id : {"kept", "lost"})
+    require_value(SampleFile({"imaging", file_id}, 1, 10).deliver_file(ground));
+  const auto records = require_value(open_store_backend(directory.get_path(), {.seed = 2}));
+  const auto count_files = [&] {
+    Result<> completeness;
+    return require_value(read_usage(options, records.get(), WallTime(), WallTime::max(), completeness)).file_count();
+  };
+  EXPECT_EQ(count_files(), 2);
+  require_value(records->remove_record("ledger/imaging/lost.json"));
+  require_value(replace_store_identity(*records, {.generation = 1, .creation_time_ms = 1, .id = 2}));
+  EXPECT_EQ(count_files(), 1);
 }
 
 }  // namespace
