@@ -4,11 +4,36 @@
 #include <utility>
 
 #include "base/json_text.hpp"
+#include "releases/line_sorter.hpp"
 #include "releases/store_audit.hpp"
 #include "storage/release_protocol/ledger.hpp"
 #include "storage/store_backends/open_store.hpp"
 
 namespace crossflow {
+namespace {
+
+/// A directory's listing can omit or repeat a record that a compaction replaces during it. Each compaction replaces a
+/// record once, so one of these listings has it even if a ground node and an operator both compact.
+constexpr int kListingCount = 3;
+
+/// As Ledger::visit_file_ids(), but visits each file ID exactly once.
+Result<> visit_distinct_file_ids(StoreBackend& backend, const std::string& tenant, const EntryVisitor& visit) {
+  Ledger ledger(backend);
+  if (!backend.has_free_reads()) return ledger.visit_file_ids(tenant, visit);  // A bucket is never compacted.
+  LineSorter sorter;
+  for (int count = 0; count < kListingCount; ++count) {
+    RETURN_IF_ERROR(ledger.visit_file_ids(
+        tenant, [&](std::string_view file_id) { return sorter.add_line({.text = std::string(file_id)}); }));
+  }
+  Result<> result;
+  std::string previous_id;
+  RETURN_IF_ERROR(sorter.drain_lines([&](const TimedLine& line) {
+    if (result && std::exchange(previous_id, line.text) != line.text) result = visit(line.text);
+  }));
+  return result;
+}
+
+}  // namespace
 
 Result<std::unique_ptr<DeliveryStore>> open_selected_store(const ReleaseOptions& options) {
   if (options.stores.empty()) {
@@ -40,7 +65,7 @@ Result<> ReleaseSelection::visit_keys(const std::function<Result<>(std::span<con
     Ledger ledger(*store.backend);
     ASSIGN_OR_RETURN(const auto tenants, options_.tenant ? std::vector{*options_.tenant} : ledger.list_tenants());
     for (const std::string& tenant : tenants) {
-      RETURN_IF_ERROR(ledger.visit_file_ids(tenant, [&](std::string_view file_id) {
+      RETURN_IF_ERROR(visit_distinct_file_ids(*store.backend, tenant, [&](std::string_view file_id) {
         keys.push_back({tenant, std::string(file_id)});
         return keys.size() < kBatchKeyCount ? Result<>() : visit_batch();
       }));

@@ -64,7 +64,12 @@ Result<std::string> verify_release(const LedgerRecord& record, File& file, const
     return make_error(ErrorCode::Unauthenticated, "{} signed the receipt after its revocation at {}", signer->name,
                       format_timestamp(entry->second));
   }
-  RETURN_IF_ERROR(options.output_directory ? copy_content(file, record, options) : verify_content(file, release));
+  const Result<> result =
+      options.output_directory ? copy_content(file, record, options) : verify_content(file, release);
+  // Only the store can say that a release is absent, and this one was open.
+  if (!result && result.error().code == ErrorCode::NotFound)
+    return make_error(ErrorCode::Io, "{}", result.error().message);
+  RETURN_IF_ERROR(result);
   return signer->name;
 }
 
