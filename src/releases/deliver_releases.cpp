@@ -11,6 +11,7 @@
 #include "releases/delivery_loop.hpp"
 #include "releases/mount_check.hpp"
 #include "releases/release_selection.hpp"
+#include "releases/termination_guard.hpp"
 #include "releases/time_options.hpp"
 #include "releases/webhook.hpp"
 #include "storage/s3/s3_settings.hpp"
@@ -18,6 +19,9 @@
 
 namespace crossflow {
 namespace {
+
+/// Below the 90 s after which systemd kills a service.
+constexpr Duration kStopTimeout = 1min;
 
 /// Lets concurrent callers share one check of the store, provided that it starts after their calls.
 struct SharedStoreCheck {
@@ -59,7 +63,23 @@ Result<DeliveryLoopSettings> make_settings(const ReleaseOptions& options, std::s
     ++failure_count;
     fmt::print(stderr, "crossflow: warning: cannot deliver {}/{} yet: {}\n", *options.tenant, file_id, error.message);
   };
+  settings.report_task_failure = [&](std::string_view task_name, const std::string& file_id, const Error& error) {
+    ++failure_count;
+    fmt::print(stderr, "crossflow: warning: cannot finish the {} step of {}/{} yet: {}\n", task_name, *options.tenant,
+               file_id, error.message);
+  };
   return settings;
+}
+
+/// A publication that the store has not recorded needs an operator if the tenant takes its file.
+void finish_publications(DeliveryLoop& loop) {
+  const TimePoint deadline = TimePoint::clock::now() + kStopTimeout;
+  for (std::string last_warning; TimePoint::clock::now() < deadline;) {
+    const Result<> result = loop.stop_publications();
+    if (result) return;
+    warn_about_retry(result, last_warning);
+    std::this_thread::sleep_for(ReleaseFeed::kPollInterval);
+  }
 }
 
 Result<> follow_log(DeliveryLoop& loop, bool should_follow) {
@@ -87,7 +107,9 @@ Result<std::string> select_start_time(const ReleaseOptions& options, StoreBacken
   ASSIGN_OR_RETURN(const auto option_time, parse_time_option("--since", options.start_time));
   const WallTime start_time = option_time.value_or(WallTime());
   const std::string key = fmt::format("{}/{}", kDeliveryStartArea, *options.tenant);
-  ASSIGN_OR_RETURN(const std::string text, records.register_record(key, format_timestamp(start_time)));
+  ASSIGN_OR_RETURN(const auto stored_text, records.read_record(key));  // A full store refuses even a repeated write.
+  ASSIGN_OR_RETURN(const std::string text,
+                   stored_text ? *stored_text : records.register_record(key, format_timestamp(start_time)));
   RETURN_IF_ERROR(records.sync_records(get_parent_path(key)));
   ASSIGN_OR_RETURN(const auto first_start_time, parse_time_option("the store's record " + key, text));
   return format_timestamp(std::min(start_time, first_start_time.value_or(start_time)));
@@ -101,15 +123,20 @@ Result<> deliver_releases(const ReleaseOptions& options) {
   RETURN_IF_ERROR(validate_tenant_name(*options.tenant));
   std::size_t failure_count = 0;
   ASSIGN_OR_RETURN(DeliveryLoopSettings settings, make_settings(options, failure_count));
+  ASSIGN_OR_RETURN(const auto store, open_selected_store(options));
+  ASSIGN_OR_RETURN(const auto records, open_store_backend(options.stores[0], {.seed = draw_secure_seed()}));
+  SharedStoreCheck check;
+  ASSIGN_OR_RETURN(check.check, StoreCheck::open(*records));
+  // The start record comes first, so that the backlog shows a tenant whose destination or secret is wrong.
+  std::optional<std::string> start_time;
+  if (options.file_ids.empty()) {
+    ASSIGN_OR_RETURN(start_time, select_start_time(options, *records));
+  }
   std::optional<MountCheck> mount_check;
   const auto check_directory = [&](const std::string& directory) { return mount_check->check_directory(directory); };
   ASSIGN_OR_RETURN(const auto destination, make_destination(options, check_directory));
   ASSIGN_OR_RETURN(const auto webhook,
                    options.webhook_url ? Webhook::open(*options.webhook_url, options.webhook_secret_path) : nullptr);
-  ASSIGN_OR_RETURN(const auto store, open_selected_store(options));
-  ASSIGN_OR_RETURN(const auto records, open_store_backend(options.stores[0], {.seed = draw_secure_seed()}));
-  SharedStoreCheck check;
-  ASSIGN_OR_RETURN(check.check, StoreCheck::open(*records));
   DeliveryContext context{*options.tenant, *store, *records, [&] { return check.check_store(); }, destination.get()};
   mount_check.emplace(context);
   // The volume may be unmounted before the first copy. Each copy repeats the check, and reports its error.
@@ -117,15 +144,14 @@ Result<> deliver_releases(const ReleaseOptions& options) {
   const std::string directory = std::filesystem::canonical(options.destination.value_or(""), error);
   if (!error) std::ignore = check_directory(directory);
   if (webhook) context.send_event = std::bind_front(&Webhook::send_event, webhook.get());
-  std::optional<std::string> start_time;
   settings.open_feed = [&](std::string_view cursor, bool reads_whole_log) {
     ReleaseOptions log_options = options;
     log_options.start_time = reads_whole_log ? std::nullopt : start_time;
     return ReleaseFeed::open(log_options, cursor);
   };
   DeliveryLoop loop(context, settings);
+  const TerminationGuard guard([&] { finish_publications(loop); });
   if (options.file_ids.empty()) {
-    ASSIGN_OR_RETURN(start_time, select_start_time(options, *records));
     ASSIGN_OR_RETURN(const auto tenants, store->list_tenants());
     if (!std::ranges::binary_search(tenants, *options.tenant))
       fmt::print(stderr, "crossflow: note: tenant {} has no release log yet; check its spelling\n", *options.tenant);
@@ -134,7 +160,8 @@ Result<> deliver_releases(const ReleaseOptions& options) {
     RETURN_IF_ERROR(loop.deliver_named_files(options.file_ids, options.should_repeat));
   }
   if (failure_count == 0) return {};
-  return make_error(ErrorCode::Io, "{} releases are not delivered; the next run tries them again", failure_count);
+  return make_error(ErrorCode::Io, "the delivery of {} releases is not finished; the next run tries them again",
+                    failure_count);
 }
 
 }  // namespace crossflow

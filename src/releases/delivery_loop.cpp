@@ -1,5 +1,6 @@
 #include "releases/delivery_loop.hpp"
 
+#include <set>
 #include <tuple>
 
 #include "releases/release_selection.hpp"
@@ -7,7 +8,10 @@
 namespace crossflow {
 namespace {
 
-/// An entry of the retry queue has a line for each delayed task that has skipped it, and this one once it is delivered.
+constexpr const char* kProductTask = "product";
+constexpr const char* kRemovalTask = "removal";
+/// An earlier version gave an entry of the retry queue a line with the cursor key of each delayed task that had skipped
+/// it, and this one once it was delivered.
 constexpr const char* kFinishedLine = "/finished/";
 
 bool has_line(const std::optional<std::string>& entry, const std::string& line) {
@@ -17,121 +21,121 @@ bool has_line(const std::optional<std::string>& entry, const std::string& line) 
 }  // namespace
 
 DeliveryLoop::DeliveryLoop(DeliveryContext context, DeliveryLoopSettings settings)
-    : context_(std::move(context)), settings_(std::move(settings)) {
-  const auto add_task = [&](std::string_view name, Duration delay, auto action) {
-    tasks_.push_back({{fmt::format("delivery-{}-cursors/{}", name, context_.tenant)}, delay, action});
+    : context_(std::move(context)),
+      settings_(std::move(settings)),
+      cursor_(context_, get_delivery_cursor_keys(context_.tenant),
+              [this](std::string_view cursor) { return settings_.open_feed(cursor, /*reads_whole_log=*/false); }) {
+  const auto add_task = [&](DelayedTaskSettings task, auto action, bool reads_whole_log = true) {
+    task.apply_action = std::bind_front(action, this);
+    if (settings_.report_task_failure) task.report_failure = std::bind_front(settings_.report_task_failure, task.name);
+    tasks_.emplace_back(context_, std::move(task), [this, reads_whole_log](std::string_view cursor) {
+      return settings_.open_feed(cursor, reads_whole_log);
+    });
   };
-  add_task("product", settings_.product_timeout, &DeliveryLoop::check_product);
+  const auto has_product = [](const LedgerRecord& record) { return find_product(*record.release).has_value(); };
+  add_task({.name = kProductTask, .delay = settings_.product_timeout, .is_selected = has_product},
+           &DeliveryLoop::check_product);
   const std::optional<Duration> content_retention = settings_.content_retention;
-  if (content_retention && *content_retention < settings_.record_retention) {
-    add_task("removal", *content_retention, &DeliveryLoop::remove_content);
-  } else {
-    add_task("expiry", settings_.record_retention, &DeliveryLoop::expire_records);
-  }
+  if (content_retention) add_task({kRemovalTask, *content_retention}, &DeliveryLoop::remove_content);
+  if (!content_retention || *content_retention > settings_.record_retention)
+    add_task({"expiry", settings_.record_retention}, &DeliveryLoop::expire_records);
   // Failures and clock steps can reorder the tasks, so the later one repeats the action of the earlier one.
   if (content_retention)
-    add_task("purge", std::max(*content_retention, settings_.record_retention), &DeliveryLoop::purge_release);
+    add_task({"purge", std::max(*content_retention, settings_.record_retention)}, &DeliveryLoop::purge_release);
+  if (context_.store.get_store_count() > 1) {
+    const auto is_imported = [](const LedgerRecord& record) {
+      return store_format_1::has_started_attempt(record.attempt_id);
+    };
+    add_task({.name = "import", .is_selected = is_imported, .waits_for_retries = false},
+             &DeliveryLoop::enqueue_omitted_release, /*reads_whole_log=*/false);
+  }
 }
 
 Result<> DeliveryLoop::deliver_named_files(std::span<const std::string> file_ids, bool should_repeat) {
-  for (const std::string& file_id : file_ids) {
-    ASSIGN_OR_RETURN(const LedgerRecord record, read_published_record(context_.store, {context_.tenant, file_id}));
-    ASSIGN_OR_RETURN(const bool is_finished, context_.records.has_entry(context_.get_key(file_id, "finished")));
-    // A file whose content has been removed would stay in the retry queue.
-    if (context_.destination != nullptr && (should_repeat || !is_finished))
-      RETURN_IF_ERROR(context_.store.open_release(record));
+  BatchResults results(file_ids.size());
+  std::set<std::string> prepared_ids;
+  results.apply_step([&](std::size_t index) -> Result<> {
+    if (!prepared_ids.contains(file_ids[index])) RETURN_IF_ERROR(prepare_named_file(file_ids[index], should_repeat));
+    prepared_ids.insert(file_ids[index]);
+    return {};
+  });
+  for (std::size_t index = 0; index < file_ids.size(); ++index) {
+    if (!results[index] && file_ids.size() > 1) settings_.report_failure(file_ids[index], results[index].error());
   }
-  for (const std::string& file_id : file_ids) {
-    if (!should_repeat) break;
-    const std::string queue_key = queue_directory_ + "/" + file_id;
-    ASSIGN_OR_RETURN(const auto entry, context_.records.read_record(queue_key));
-    if (has_line(entry, kFinishedLine)) RETURN_IF_ERROR(context_.records.remove_record(queue_key));
-    RETURN_IF_ERROR(delivery_.prepare_repetition(file_id));
-  }
-  return retry_files(file_ids);
+  RETURN_IF_ERROR(retry_files(std::vector(prepared_ids.begin(), prepared_ids.end()), BatchSource::Command));
+  RETURN_IF_ERROR(remove_finished_entries());
+  return results.get_first_failure();
+}
+
+Result<> DeliveryLoop::prepare_named_file(const std::string& file_id, bool should_repeat) {
+  ASSIGN_OR_RETURN(const LedgerRecord record, read_published_record(context_.store, {context_.tenant, file_id}));
+  ASSIGN_OR_RETURN(const bool is_finished, context_.records.has_entry(context_.get_key(file_id, "finished")));
+  // A file whose content has been removed would stay in the retry queue.
+  if (context_.destination != nullptr && (should_repeat || !is_finished))
+    RETURN_IF_ERROR(context_.store.open_release(record));
+  if (!should_repeat) return {};
+  const std::string queue_key = queue_directory_ + "/" + file_id;
+  ASSIGN_OR_RETURN(const auto entry, context_.records.read_record(queue_key));
+  if (has_line(entry, kFinishedLine)) RETURN_IF_ERROR(context_.records.remove_record(queue_key));
+  return delivery_.prepare_repetition(file_id);
 }
 
 Result<bool> DeliveryLoop::run_step(TimePoint now, WallTime wall_time) {
-  wall_time_ = wall_time;
-  Result<bool> has_more = advance_deliveries(now);
-  if (!has_more) cursor_.feed.reset();  // It may have advanced past releases that are not queued.
-  RETURN_IF_ERROR(has_more);
+  const Result<bool> delivery = advance_deliveries(now);
+  if (!delivery) cursor_.close_feed();  // It may have advanced past releases that are not queued.
+  if (retried_ids_.empty() && std::exchange(has_unblocked_tasks_, false))
+    std::ranges::for_each(tasks_, &DelayedTask::request_pass);
+  Result<bool> has_more = delivery;
   for (DelayedTask& task : tasks_) {
-    if (now < task.retry_time) continue;
-    Result<bool> result = advance_task(task);
-    if (!result) {
-      task.cursor.feed.reset();
-      task.retry_time = now + 1min;
-      return result;
-    }
-    *has_more |= *result;
+    // A full store fails every delivery until files are removed. A conflict means a wrong or incomplete store.
+    if (!delivery && (task.get_name() != kRemovalTask || delivery.error().code == ErrorCode::Conflict)) continue;
+    // The rest of the log may have a further file of the product.
+    if (task.get_name() == kProductTask && (!cursor_.is_at_end() || !retried_ids_.empty())) continue;
+    const Result<bool> result = task.run_step(now, wall_time, cursor_.get_saved_heads());
+    if (has_more && result != false) has_more = result;
   }
   return has_more;
 }
 
-Result<std::vector<LedgerRecord>> DeliveryLoop::read_page(Cursor& cursor) {
-  if (!cursor.feed) {
-    RETURN_IF_ERROR(context_.check_store());
-    ASSIGN_OR_RETURN(cursor.saved_text, context_.records.read_record(cursor.key));
-    // An earlier process may have crashed before its sync.
-    for (const std::string& directory : {get_parent_path(cursor.key), queue_directory_})
-      RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, context_.records.sync_records(directory)));
-    ASSIGN_OR_RETURN(cursor.feed, settings_.open_feed(cursor.saved_text.value_or(""), &cursor != &cursor_));
-    RETURN_IF_ERROR(context_.check_store());
-  }
-  return cursor.feed->read_releases();
-}
-
-Result<> DeliveryLoop::save_cursor(Cursor& cursor) const {
-  std::string text = cursor.feed->encode_cursor();
-  if (text == cursor.saved_text) return {};
-  RETURN_IF_ERROR(context_.check_store());
-  RETURN_IF_ERROR(context_.records.replace_record(cursor.key, text));
-  // Records expire once the cursor has passed them, so a write to another store must not count.
-  RETURN_IF_ERROR(context_.check_store());
-  cursor.saved_text = std::move(text);
-  return {};
-}
-
 Result<bool> DeliveryLoop::advance_deliveries(TimePoint now) {
-  finished_keys_.clear();
+  finished_ids_.clear();
+  RETURN_IF_ERROR(cursor_.close_stale_feed());
+  ASSIGN_OR_RETURN(ReleaseFeed* const feed, cursor_.open_feed());
   RETURN_IF_ERROR(advance_retries(now));
-  ASSIGN_OR_RETURN(const auto releases, read_page(cursor_));
-  RETURN_IF_ERROR(deliver_batch(releases, /*are_queued=*/false));
-  if (!cursor_.feed) return true;
-  RETURN_IF_ERROR(save_cursor(cursor_));
-  // Until the cursor has passed a release, its entry may be its only record.
-  if (!finished_keys_.empty()) {
-    RETURN_IF_ERROR(context_.commit_records());
-    RETURN_IF_ERROR(context_.records.remove_records(finished_keys_));
-    RETURN_IF_ERROR(context_.records.sync_records(queue_directory_));
-  }
-  for (DelayedTask& task : tasks_) task.is_page_passed |= releases.empty();
-  return !releases.empty() || (!retried_ids_.empty() && retry_time_ == TimePoint::min());
+  ASSIGN_OR_RETURN(const auto releases, feed->read_releases());
+  RETURN_IF_ERROR(deliver_batch(releases, BatchSource::Log));
+  RETURN_IF_ERROR(cursor_.save_position());
+  // Until the cursor has passed a release, an entry of an earlier version may be its only record.
+  RETURN_IF_ERROR(remove_finished_entries());
+  return !releases.empty() || !retried_ids_.empty() || !cursor_.is_open();
 }
 
 Result<> DeliveryLoop::advance_retries(TimePoint now) {
-  if (now < retry_time_) return {};
   if (retried_ids_.empty()) {
+    if (now < retry_time_) return {};
+    RETURN_IF_ERROR(enqueue_late_releases());
     ASSIGN_OR_RETURN(retried_ids_, context_.records.list_entries(queue_directory_));
+    if (retried_ids_.empty()) retry_backoff_.reset_delay();
+    retry_time_ = settings_.repeats_retries ? now + retry_backoff_.take_delay() : TimePoint::max();
   }
   const std::size_t count = std::min<std::size_t>(retried_ids_.size(), 8 * settings_.thread_count);
-  failure_count_ = 0;
-  RETURN_IF_ERROR(retry_files(std::span(retried_ids_).last(count)));
+  RETURN_IF_ERROR(retry_files(std::span(retried_ids_).last(count), BatchSource::RetryQueue));
   retried_ids_.resize(retried_ids_.size() - count);
-  const bool have_all_failed = count > 0 && failure_count_ == count;
-  if (!have_all_failed) retry_backoff_.reset_delay();
-  if (!retried_ids_.empty() && (!have_all_failed || !settings_.repeats_retries)) {
-    retry_time_ = TimePoint::min();
-  } else {
-    retry_time_ = settings_.repeats_retries ? now + retry_backoff_.take_delay() : TimePoint::max();
+  if (!finished_ids_.empty()) {
+    retry_backoff_.reset_delay();
+    if (settings_.repeats_retries) retry_time_ = std::min(retry_time_, now + retry_backoff_.take_delay());
   }
   return {};
 }
 
-Result<> DeliveryLoop::retry_files(std::span<const std::string> file_ids) {
+Result<> DeliveryLoop::retry_files(std::span<const std::string> file_ids, BatchSource source) {
   std::vector<LedgerRecord> releases(file_ids.size());
   const auto read_release = [&](std::size_t index) -> Result<> {
+    // The operator may have given the file up since the queue was listed.
+    ASSIGN_OR_RETURN(
+        const bool is_requested,
+        source == BatchSource::Command ? true : context_.records.has_entry(queue_directory_ + "/" + file_ids[index]));
+    if (!is_requested) return {};
     ASSIGN_OR_RETURN(releases[index], read_published_record(context_.store, {context_.tenant, file_ids[index]}));
     return {};
   };
@@ -139,11 +143,11 @@ Result<> DeliveryLoop::retry_files(std::span<const std::string> file_ids) {
   for (std::size_t index = 0; index < file_ids.size(); ++index) {
     if (!results[index]) settings_.report_failure(file_ids[index], results[index].error());
   }
-  failure_count_ += std::erase_if(releases, [](const LedgerRecord& record) { return !record.release; });
-  return deliver_batch(releases, /*are_queued=*/true);
+  std::erase_if(releases, [](const LedgerRecord& record) { return !record.release; });
+  return deliver_batch(releases, source);
 }
 
-Result<> DeliveryLoop::deliver_batch(const std::vector<LedgerRecord>& releases, bool are_queued) {
+Result<> DeliveryLoop::deliver_batch(const std::vector<LedgerRecord>& releases, BatchSource source) {
   if (releases.empty()) return {};
   std::vector<std::string> delivered_ids(releases.size());
   const auto deliver_file = [&](std::size_t index) -> Result<> {
@@ -170,76 +174,71 @@ Result<> DeliveryLoop::deliver_batch(const std::vector<LedgerRecord>& releases, 
   RETURN_IF_ERROR(context_.commit_records());
   std::erase(delivered_ids, "");
   std::ignore = delivery_.remove_step_records(delivered_ids);  // The expiry repeats it.
-  return update_queue(releases, results, are_queued);
+  return update_queue(releases, results, source);
 }
 
 Result<> DeliveryLoop::update_queue(const std::vector<LedgerRecord>& releases, const BatchResults& results,
-                                    bool are_queued) {
-  if (!are_queued && !results.get_first_failure()) {
+                                    BatchSource source) {
+  if (source == BatchSource::Log && !results.get_first_failure()) {
     // Another process may have delivered and removed these files.
-    ASSIGN_OR_RETURN(const auto text, context_.records.read_record(cursor_.key));
-    if (text != cursor_.saved_text) {
-      cursor_.feed.reset();
-      return {};
-    }
+    ASSIGN_OR_RETURN(const bool is_stale, cursor_.close_stale_feed());
+    if (is_stale) return {};
   }
-  std::vector<StoreRecord> failed_entries;
+  std::vector<std::string> failed_ids;
   for (std::size_t index = 0; index < releases.size(); ++index) {
     const std::string& file_id = releases[index].key.file.file_id;
-    const std::string key = queue_directory_ + "/" + file_id;
-    if (results[index] && are_queued) RETURN_IF_ERROR(run_skipped_tasks(releases[index], key));
+    if (results[index] && source != BatchSource::Log) finished_ids_.push_back(file_id);
     if (results[index]) continue;
     settings_.report_failure(file_id, results[index].error());
-    failed_entries.push_back({key, ""});
+    if (source != BatchSource::RetryQueue) failed_ids.push_back(file_id);
   }
-  if (failed_entries.empty()) return {};
-  failure_count_ += failed_entries.size();
-  const BatchResults created = context_.records.create_records(failed_entries);
-  for (std::size_t index = 0; index < failed_entries.size(); ++index)
-    RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, created[index]));
+  return context_.enqueue_files(queue_directory_, failed_ids);
+}
+
+Result<> DeliveryLoop::remove_finished_entries() {
+  std::vector<std::string> keys;
+  for (const std::string& file_id : finished_ids_) {
+    const std::string key = queue_directory_ + "/" + file_id;
+    ASSIGN_OR_RETURN(const auto entry, context_.records.read_record(key));
+    if (entry) keys.push_back(key);
+    for (const DelayedTask& task : tasks_) {
+      if (has_line(entry, task.get_cursor_key())) RETURN_IF_ERROR(task.defer_files({&file_id, 1}));
+    }
+  }
+  if (keys.empty()) return {};
+  has_unblocked_tasks_ = true;
+  RETURN_IF_ERROR(context_.commit_records());
+  RETURN_IF_ERROR(context_.records.remove_records(keys));
   return context_.records.sync_records(queue_directory_);
 }
 
-Result<> DeliveryLoop::run_skipped_tasks(const LedgerRecord& record, const std::string& queue_key) {
-  ASSIGN_OR_RETURN(const auto entry, context_.records.read_record(queue_key));
-  if (entry && !entry->empty()) RETURN_IF_ERROR(add_queue_line(queue_key, *entry, kFinishedLine));
-  for (const DelayedTask& task : tasks_) {
-    if (has_line(entry, task.cursor.key)) RETURN_IF_ERROR((this->*task.action)(record));
-  }
-  finished_keys_.push_back(queue_key);
-  return {};
+/// An earlier version passed a release without delivering it if another store had the same attempt ID.
+Result<> DeliveryLoop::enqueue_omitted_release(const LedgerRecord& record) {
+  const std::string& file_id = record.key.file.file_id;
+  ASSIGN_OR_RETURN(const bool is_finished, context_.records.has_entry(context_.get_key(file_id, "finished")));
+  if (is_finished) return {};
+  if (const auto content = context_.store.open_release(record); !content && content.error().code == ErrorCode::NotFound)
+    return {};
+  retry_time_ = TimePoint::min();
+  return context_.enqueue_files(queue_directory_, {&file_id, 1});
 }
 
-Result<> DeliveryLoop::add_queue_line(const std::string& queue_key, const std::string& entry,
-                                      const std::string& line) const {
-  return context_.records.replace_record(queue_key, has_line(entry, line) ? entry : entry + line + "\n");
-}
-
-Result<bool> DeliveryLoop::advance_task(DelayedTask& task) {
-  if (task.page.empty() || !task.cursor.feed) {
-    ASSIGN_OR_RETURN(task.page, read_page(task.cursor));
-    task.is_page_passed = false;
-    return !task.page.empty();
-  }
-  std::vector<LedgerRecord> remaining_releases;
-  for (const LedgerRecord& record : task.page) {
-    if (has_age(record, task.delay)) {
-      const std::string& file_id = record.key.file.file_id;
-      const std::string queue_key = queue_directory_ + "/" + file_id;
-      ASSIGN_OR_RETURN(const auto entry, context_.records.read_record(queue_key));
-      const bool is_queued = entry.has_value();
-      if (entry) RETURN_IF_ERROR(add_queue_line(queue_key, *entry, task.cursor.key));
-      ASSIGN_OR_RETURN(const bool is_finished, context_.records.has_entry(context_.get_key(file_id, "finished")));
-      if ((is_finished || task.is_page_passed) && !is_queued) RETURN_IF_ERROR((this->*task.action)(record));
-      if (is_finished || is_queued || task.is_page_passed) continue;
+Result<> DeliveryLoop::enqueue_late_releases() {
+  const std::string directory = fmt::format("{}/{}", kLateReleaseArea, context_.tenant);
+  const auto move_entries = [&](StoreBackend& backend) -> Result<> {
+    ASSIGN_OR_RETURN(const auto file_ids, backend.list_entries(directory));
+    for (const std::string& file_id : file_ids) {
+      const auto record = read_published_record(context_.store, {context_.tenant, file_id});
+      if (!record || !context_.store.open_release(*record)) continue;
+      RETURN_IF_ERROR(context_.enqueue_files(queue_directory_, {&file_id, 1}).and_then(context_.check_store));
+      RETURN_IF_ERROR(backend.remove_record(fmt::format("{}/{}", directory, file_id)));
     }
-    remaining_releases.push_back(record);
+    return {};
+  };
+  for (std::size_t index = 0; index < context_.store.get_store_count(); ++index) {
+    if (!context_.store.is_remote(index)) RETURN_IF_ERROR(context_.store.get_store(index).access_records(move_entries));
   }
-  if (remaining_releases.size() == task.page.size()) return false;
-  RETURN_IF_ERROR(context_.commit_records());
-  task.page = std::move(remaining_releases);
-  if (task.page.empty()) RETURN_IF_ERROR(save_cursor(task.cursor));
-  return task.page.empty();
+  return {};
 }
 
 Result<> DeliveryLoop::check_product(const LedgerRecord& record) {

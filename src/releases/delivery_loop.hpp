@@ -2,15 +2,16 @@
 #pragma once
 
 #include "base/backoff.hpp"
+#include "releases/delayed_task.hpp"
 #include "releases/product_events.hpp"
-#include "releases/release_feed.hpp"
 
 namespace crossflow {
 
 /// Has a record for each tenant whose delivery has ever started.
 inline constexpr const char* kDeliveryStartArea = "delivery-starts";
-inline std::string get_delivery_cursor_key(const std::string& tenant) { return "delivery-cursors/" + tenant; }
-inline std::string get_retry_queue_directory(const std::string& tenant) { return "delivery-retries/" + tenant; }
+inline CursorKeys get_delivery_cursor_keys(const std::string& tenant) {
+  return {"delivery-cursors/.exact/" + tenant, "delivery-cursors/" + tenant};
+}
 
 struct DeliveryLoopSettings {
   /// An empty `cursor` starts at the tenant's first release if `reads_whole_log`, and otherwise at --since.
@@ -18,6 +19,8 @@ struct DeliveryLoopSettings {
   std::function<void(const LedgerRecord& record, const std::string& location)> report_delivery;
   std::function<void(const Product& product, std::string_view state)> report_product;
   std::function<void(const std::string& file_id, const Error& error)> report_failure;
+  /// For a removal, an expiry or a product's timeout. May be empty.
+  std::function<void(std::string_view task_name, const std::string& file_id, const Error& error)> report_task_failure;
   bool repeats_retries = true;  ///< Otherwise the loop makes one pass over the retry queue.
   std::size_t thread_count = 32;
   // These count from a file's release.
@@ -26,7 +29,7 @@ struct DeliveryLoopSettings {
   Duration record_retention = std::chrono::days(7);
 };
 
-/// Blocking. It reads no clock, and keeps no state that the store lacks.
+/// Blocking. It reads no clock.
 class DeliveryLoop {
  public:
   DeliveryLoop(DeliveryContext context, DeliveryLoopSettings settings);
@@ -35,39 +38,23 @@ class DeliveryLoop {
   Result<bool> run_step(TimePoint now, WallTime wall_time);
   Result<> deliver_named_files(std::span<const std::string> file_ids, bool should_repeat);
   /// Call it after a successful step.
-  [[nodiscard]] Result<> check_completeness() const { return cursor_.feed->check_completeness(); }
+  Result<> check_completeness() { return cursor_.open_feed().and_then(std::mem_fn(&ReleaseFeed::check_completeness)); }
+  /// As TenantDelivery::stop_publications(). Any thread may call it.
+  Result<> stop_publications() { return delivery_.stop_publications(); }
 
  private:
-  struct Cursor {
-    std::string key;
-    std::optional<ReleaseFeed> feed;
-    std::optional<std::string> saved_text;
-  };
-  /// Follows the log with its own cursor, and calls `action` for each delivered release once that is `delay` old.
-  struct DelayedTask {
-    Cursor cursor;
-    Duration delay;
-    Result<> (DeliveryLoop::*action)(const LedgerRecord&);
-    std::vector<LedgerRecord> page;
-    TimePoint retry_time = TimePoint::min();
-    bool is_page_passed = false;  // The delivery has reached the end of the log since `page` was read.
-  };
+  enum class BatchSource : std::uint8_t { Log, RetryQueue, Command };
 
-  Result<std::vector<LedgerRecord>> read_page(Cursor& cursor);
-  Result<> save_cursor(Cursor& cursor) const;
+  Result<> prepare_named_file(const std::string& file_id, bool should_repeat);
   Result<bool> advance_deliveries(TimePoint now);
   Result<> advance_retries(TimePoint now);
-  Result<bool> advance_task(DelayedTask& task);
-  Result<> retry_files(std::span<const std::string> file_ids);
-  /// On success, each release is delivered or is in the retry queue.
-  Result<> deliver_batch(const std::vector<LedgerRecord>& releases, bool are_queued);
-  Result<> update_queue(const std::vector<LedgerRecord>& releases, const BatchResults& results, bool are_queued);
-  Result<> run_skipped_tasks(const LedgerRecord& record, const std::string& queue_key);
-  [[nodiscard]] Result<> add_queue_line(const std::string& queue_key, const std::string& entry,
-                                        const std::string& line) const;
-  [[nodiscard]] bool has_age(const LedgerRecord& record, Duration age) const {
-    return wall_time_ - record.release->release_time >= age;
-  }
+  Result<> retry_files(std::span<const std::string> file_ids, BatchSource source);
+  /// On success, each release is delivered or is in the retry queue, or the cursor's feed is closed.
+  Result<> deliver_batch(const std::vector<LedgerRecord>& releases, BatchSource source);
+  Result<> update_queue(const std::vector<LedgerRecord>& releases, const BatchResults& results, BatchSource source);
+  Result<> remove_finished_entries();
+  Result<> enqueue_omitted_release(const LedgerRecord& record);
+  Result<> enqueue_late_releases();
   Result<> check_product(const LedgerRecord& record);
   Result<> remove_content(const LedgerRecord& record);
   Result<> expire_records(const LedgerRecord& record);
@@ -78,14 +65,13 @@ class DeliveryLoop {
   const std::string queue_directory_ = get_retry_queue_directory(context_.tenant);
   TenantDelivery delivery_{context_};
   ProductEvents products_{context_};
-  Cursor cursor_{get_delivery_cursor_key(context_.tenant)};
+  StoredCursor cursor_;
   std::vector<DelayedTask> tasks_;
-  WallTime wall_time_;
-  std::vector<std::string> retried_ids_;    // What remains of one pass over the queue.
-  std::vector<std::string> finished_keys_;  // Of the queue entries that this step has finished.
-  TimePoint retry_time_ = TimePoint::min();
-  Backoff retry_backoff_{1s, 1min};
-  std::size_t failure_count_ = 0;
+  std::vector<std::string> retried_ids_;     // What remains of one pass over the queue.
+  std::vector<std::string> finished_ids_;    // Of the queue entries that this step has finished.
+  TimePoint retry_time_ = TimePoint::min();  // Of the next pass.
+  bool has_unblocked_tasks_ = false;         // This pass has finished an entry.
+  Backoff retry_backoff_{1s, kMaxRetryDelay};
 };
 
 }  // namespace crossflow

@@ -18,7 +18,7 @@ class Destination {
   virtual ~Destination() = default;
 
   [[nodiscard]] virtual std::string get_location() const = 0;
-  /// Returns whether `path` is unusable: it exists, lies below a file, has files below it, or is too long.
+  /// Returns whether `path` is unusable: it exists, lies below a file, has files below it, or is refused as a name.
   virtual Result<bool> has_path(const std::string& path) = 0;
   /// Returns whether `path` is a file with the content of `release`, and makes such a file durable.
   virtual Result<bool> has_content(const std::string& path, const ReleaseInfo& release) = 0;

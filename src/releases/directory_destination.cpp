@@ -2,6 +2,7 @@
 // private directory of its own. A handle of an earlier version names a plain file instead.
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <cstdio>
 #include <filesystem>
@@ -94,14 +95,19 @@ class DirectoryDestination final : public Destination {
   Result<bool> has_path(const std::string& path) override {
     if (path.starts_with(kStagedPrefix)) return true;
     fs::path current = root_;
+    struct stat root_status{};
+    if (::stat(root_.c_str(), &root_status) != 0) return make_write_error();
     for (const fs::path& name : fs::path(path)) {
-      struct stat status{};
+      struct statx status{};
       current /= name;
-      if (::lstat(current.c_str(), &status) != 0) {
+      if (::statx(AT_FDCWD, current.c_str(), AT_SYMLINK_NOFOLLOW, STATX_TYPE, &status) != 0) {
         if (errno == ENOENT || errno == ENAMETOOLONG) return errno == ENAMETOOLONG;
         return make_errno_error(ErrorCode::Io, "cannot access {}", current.string());
       }
-      if (!S_ISDIR(status.st_mode)) break;
+      // A staged copy cannot be renamed into another mount or subvolume.
+      if (!S_ISDIR(status.stx_mode) || (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 ||
+          makedev(status.stx_dev_major, status.stx_dev_minor) != root_status.st_dev)
+        break;
     }
     return true;
   }

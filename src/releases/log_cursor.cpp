@@ -4,8 +4,27 @@
 
 #include "storage/rollback_detection/file_id_marks.hpp"
 #include "storage/store/entry_chains.hpp"
+#include "storage/store/store_identity.hpp"
 
 namespace crossflow {
+namespace {
+
+/// Completes `heads` without the summary that the store lost before its adoption as `store_id`. The restored chains
+/// are older than that summary, so it covered each that `heads` lacks.
+Result<HistoryHeads> add_restored_chains(HistoryHeads heads, StoreBackend& backend, const std::string& tenant,
+                                         std::uint64_t store_id) {
+  ASSIGN_OR_RETURN(const auto chains, list_log_chains(backend, tenant));
+  for (const auto& [chain, end_number] : chains) {
+    if (heads.contains(chain) || chain == get_log_import_chain(store_id)) continue;
+    ASSIGN_OR_RETURN(const auto text, backend.read_record(get_log_key(tenant, chain, 1)));
+    const ReleaseLogEntry entry = parse_release_log_entry(text.value_or("")).value_or(ReleaseLogEntry());
+    if (entry.releases.empty() || entry.releases[0].log_position.value_or(LogPosition()).store_id == store_id) continue;
+    ASSIGN_OR_RETURN(heads[chain], find_log_head(backend, tenant, chain));
+  }
+  return heads;
+}
+
+}  // namespace
 
 nlohmann::json encode_log_cursor(const LogCursor& cursor) {
   auto json = nlohmann::json::object();
@@ -34,6 +53,13 @@ Result<LogCursor> parse_log_cursor(const nlohmann::json& json, StoreBackend& bac
     if (HistoryChain chain; take_chain_name(fields, chain) && number.is_number_unsigned()) cursor.heads[chain] = number;
   }
   if (json == encode_log_cursor(cursor) || json == encode_mark(cursor.heads)) return cursor;
+  if (cursor.summary_number > 0 && cursor.summary.empty()) {
+    const std::optional<StoreIdentity> identity = read_store_identity(backend).value_or(std::nullopt);
+    if (identity && identity->generation > 0) {
+      ASSIGN_OR_RETURN(HistoryHeads heads, add_restored_chains(cursor.heads, backend, tenant, identity->id));
+      return LogCursor{std::move(heads)};
+    }
+  }
   return make_error(ErrorCode::InvalidArgument, "the cursor of tenant {:?} is damaged{}", tenant,
                     cursor.summary_number > 0 ? ", or newer than the store; start a new one with --since" : "");
 }

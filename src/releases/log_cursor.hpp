@@ -16,7 +16,7 @@ struct LogCursor {
 };
 
 nlohmann::json encode_log_cursor(const LogCursor& cursor);
-/// Fails with InvalidArgument if `json` is damaged, or names a summary that the store does not have.
+/// Fails with InvalidArgument if `json` is damaged, or names a summary that the store lacks without an adoption.
 Result<LogCursor> parse_log_cursor(const nlohmann::json& json, StoreBackend& backend, const std::string& tenant);
 /// Sets cursor.heads, and selects a later summary if the store has one.
 void advance_log_cursor(LogCursor& cursor, const HistoryHeads& heads, StoreBackend& backend, const std::string& tenant);

@@ -1,13 +1,30 @@
 #include "releases/product_events.hpp"
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/field_parser.hpp"
 #include "base/json_text.hpp"
-#include "releases/release_selection.hpp"
 #include "storage/naming/product_metadata.hpp"
 
 namespace crossflow {
+namespace {
+
+constexpr const char* kReplacedIdKey = "crossflow.replaces";
+
+/// `replaced_ids` maps a file ID to the one that it replaces.
+std::size_t count_distinct_files(const std::vector<std::string>& file_ids,
+                                 const std::map<std::string, std::string>& replaced_ids) {
+  std::set<std::string> original_ids;
+  for (std::string file_id : file_ids) {
+    for (std::size_t depth = 0; depth < replaced_ids.size() && replaced_ids.contains(file_id); ++depth)
+      file_id = replaced_ids.at(file_id);
+    original_ids.insert(file_id);
+  }
+  return original_ids.size();
+}
+
+}  // namespace
 
 std::optional<Product> find_product(const ReleaseInfo& release) {
   if (!release.metadata.contains(kProductIdKey) || !release.metadata.contains(kProductFileCountKey))
@@ -18,18 +35,26 @@ std::optional<Product> find_product(const ReleaseInfo& release) {
                                                                                      : std::nullopt;
 }
 
-Result<> ProductEvents::read_members(const std::string& product_id, std::size_t min_file_count) {
+Result<> ProductEvents::read_members(const Product& product, std::size_t min_file_count) {
+  const std::string& product_id = product.id;
   members_ = {};
   ASSIGN_OR_RETURN(const bool is_complete, context_.records.has_entry(context_.get_key(product_id, "completed")));
   if (is_complete) return {};
-  Members members{{product_id}};
+  Members members{product};
   ASSIGN_OR_RETURN(members.file_ids, context_.records.list_entries(context_.get_key(product_id, "members")));
   if (members.file_ids.size() < min_file_count) return {};
+  std::map<std::string, std::string> replaced_ids;
   for (const std::string& file_id : members.file_ids) {
-    ASSIGN_OR_RETURN(const LedgerRecord record, read_published_record(context_.store, {context_.tenant, file_id}));
-    members.product = std::max(members.product, find_product(*record.release).value_or(Product()));
-    members.last_release_time = std::max(members.last_release_time, record.release->release_time);
+    ASSIGN_OR_RETURN(const auto record, context_.store.read_record({context_.tenant, file_id}));
+    if (!record || !record->release) continue;  // The tenant has had it, although a restored store lacks it.
+    const ReleaseInfo& release = *record->release;
+    members.product =
+        std::max(members.product, Product{product_id, find_product(release).value_or(Product()).file_count});
+    members.last_release_time = std::max(members.last_release_time, release.release_time);
+    if (release.metadata.contains(kReplacedIdKey)) replaced_ids[file_id] = release.metadata.at(kReplacedIdKey);
   }
+  RETURN_IF_ERROR(context_.check_store());
+  members.distinct_count = count_distinct_files(members.file_ids, replaced_ids);
   members_ = std::move(members);
   return {};
 }
@@ -50,8 +75,8 @@ Result<bool> ProductEvents::announce_members(const std::string& state) {
 }
 
 Result<bool> ProductEvents::complete_product(const Product& product) {
-  RETURN_IF_ERROR(read_members(product.id, product.file_count));
-  if (members_.file_ids.empty() || members_.file_ids.size() < members_.product.file_count) return false;
+  RETURN_IF_ERROR(read_members(product, product.file_count));
+  if (members_.file_ids.empty() || members_.distinct_count < members_.product.file_count) return false;
   return announce_members("completed");
 }
 
@@ -59,8 +84,8 @@ Result<bool> ProductEvents::report_incomplete_product(const Product& product, Wa
   if (members_.product.id == product.id && members_.last_release_time > time) return false;
   ASSIGN_OR_RETURN(const bool is_reported, context_.records.has_entry(context_.get_key(product.id, "incomplete")));
   if (is_reported) return false;
-  RETURN_IF_ERROR(read_members(product.id, /*min_file_count=*/1));
-  if (members_.file_ids.size() >= members_.product.file_count || members_.last_release_time > time) return false;
+  RETURN_IF_ERROR(read_members(product, /*min_file_count=*/1));
+  if (members_.distinct_count >= members_.product.file_count || members_.last_release_time > time) return false;
   return announce_members("incomplete");
 }
 

@@ -32,10 +32,11 @@ class ProductEvents {
     Product product;
     std::vector<std::string> file_ids;
     WallTime last_release_time;
+    std::size_t distinct_count = 0;  // A file and its replacements count once.
   };
 
   /// Updates members_, which has no file if the product is complete or has fewer than `min_file_count`.
-  Result<> read_members(const std::string& product_id, std::size_t min_file_count);
+  Result<> read_members(const Product& product, std::size_t min_file_count);
   Result<bool> announce_members(const std::string& state);
 
   const DeliveryContext& context_;

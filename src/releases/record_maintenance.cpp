@@ -22,16 +22,19 @@ Result<> update_usage_index(const std::vector<std::string>& stores) {
 Result<> compact_due_records(const std::vector<std::string>& stores, WallTime now) {
   const ReleaseOptions options{.stores = stores};
   ASSIGN_OR_RETURN(const Duration age, parse_age_option("--older-than", options.compaction_age));
-  for (const std::string& location : stores) {
-    if (location.starts_with(kS3Scheme)) continue;
+  BatchResults results(stores.size());
+  results.apply_step([&](std::size_t index) -> Result<> {
+    const std::string& location = stores[index];
+    if (location.starts_with(kS3Scheme)) return {};
     RETURN_IF_ERROR(open_selected_store(options));
     ASSIGN_OR_RETURN(const auto backend, open_store_backend(location, {.seed = draw_secure_seed()}));
     ASSIGN_OR_RETURN(const WallTime first_time,
                      backend->register_record("compaction/start", format_timestamp(now)).and_then(parse_timestamp));
     if (!make_recency_test(now, kCompactionStartDelay)(first_time))
       RETURN_IF_ERROR(compact_records(*backend, make_recency_test(now, age)));
-  }
-  return {};
+    return {};
+  });
+  return results.get_first_failure();
 }
 
 }  // namespace crossflow

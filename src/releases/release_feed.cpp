@@ -6,6 +6,7 @@
 
 #include "base/field_parser.hpp"
 #include "releases/time_options.hpp"
+#include "storage/rollback_detection/file_id_marks.hpp"
 
 namespace crossflow {
 
@@ -51,6 +52,19 @@ std::string ReleaseFeed::encode_cursor() const {
   return uninitialized_cursor_.value_or(json.dump() + "\n");
 }
 
+std::string ReleaseFeed::encode_legacy_cursor() const {
+  auto json = nlohmann::json::object();
+  for (const auto& [key, cursor] : cursors_)
+    json[fmt::format("{}/{}", key.first, key.second)] = encode_mark(cursor.heads);
+  return json.dump() + "\n";
+}
+
+LogHeads ReleaseFeed::get_heads() const {
+  LogHeads heads;
+  for (const auto& [key, cursor] : cursors_) heads[key] = cursor.heads;
+  return heads;
+}
+
 Result<std::vector<std::string>> ReleaseFeed::list_tenants(std::size_t store_index) {
   return tenant_ ? std::vector{*tenant_} : list_log_tenants(*stores_[store_index].backend);
 }
@@ -86,8 +100,11 @@ Result<> ReleaseFeed::read_store(std::size_t store_index, std::vector<LedgerReco
   BatchResults results(tenants.size());
   results.apply_step([&](std::size_t index) {
     const LogKey key(store_index, tenants[index]);
-    return get_reader(key).extend_page(pages[key]);
+    ReleaseLogReader& reader = get_reader(key);
+    if (max_heads_) reader.set_limit((*max_heads_)[key], hold_period_);
+    return reader.is_at_limit() ? Result<>() : reader.extend_page(pages[key]);
   });
+  if (max_heads_ && pages.empty()) return {};
   // The check follows the reads, so that nothing of another store advances the cursor.
   if (Result<> check = stores_[store_index].check->check_store(); !check) {
     for (const auto& [key, page] : pages) readers_.erase(key);
@@ -108,11 +125,14 @@ Result<> ReleaseFeed::read_store(std::size_t store_index, std::vector<LedgerReco
 }
 
 Result<std::vector<LedgerRecord>> ReleaseFeed::read_releases() {
-  if (uninitialized_cursor_) RETURN_IF_ERROR(initialize_cursor());
   std::vector<LedgerRecord> releases;
+  if (has_cursor_ && uninitialized_cursor_ && uninitialized_cursor_->empty() && start_time_ > WallTime::clock::now())
+    return releases;
+  if (uninitialized_cursor_) RETURN_IF_ERROR(initialize_cursor());
   for (has_more_pages_ = true; releases.empty() && std::exchange(has_more_pages_, false);) {
     BatchResults results(stores_.size());
     results.apply_step([&](std::size_t index) { return read_store(index, releases); });
+    is_at_end_ = !has_more_pages_ && results.get_first_failure();
     if (releases.empty()) RETURN_IF_ERROR(results.get_first_failure());
   }
   if (!has_cursor_)

@@ -7,12 +7,16 @@
 
 namespace crossflow {
 
+using LogKey = std::pair<std::size_t, std::string>;  ///< A store's index and a tenant.
+using LogHeads = std::map<LogKey, HistoryHeads>;
+
 class ReleaseFeed {
  public:
   static constexpr Duration kPollInterval = 500ms;
 
   /// `cursor` is a result of encode_cursor(), or is empty for a new one, which starts at options.start_time. A cursor
   /// passes no later release, whatever its time. Without a cursor, options.start_time filters every release.
+  /// A new cursor stays empty, and reads nothing, until options.start_time has come.
   static Result<ReleaseFeed> open(const ReleaseOptions& options, std::optional<std::string_view> cursor);
   /// Reads `backends` instead of options.stores.
   static Result<ReleaseFeed> open(std::vector<std::unique_ptr<StoreBackend>> backends, const ReleaseOptions& options,
@@ -23,12 +27,20 @@ class ReleaseFeed {
   /// of the others.
   Result<std::vector<LedgerRecord>> read_releases();
   [[nodiscard]] std::string encode_cursor() const;
+  /// Returns the cursor as version 0.2.0 reads it. Requires is_at_end().
+  [[nodiscard]] std::string encode_legacy_cursor() const;
+  [[nodiscard]] LogHeads get_heads() const;
+  /// Returns whether the last read_releases() has reached the end of every log.
+  [[nodiscard]] bool is_at_end() const { return is_at_end_; }
+  /// As ReleaseLogReader::set_limit().
+  void set_limit(LogHeads heads, HoldPeriod hold_period) {
+    max_heads_ = std::move(heads);
+    hold_period_ = hold_period;
+  }
   /// Fails with Corrupt if an entry was lost, and with Unavailable if a log is still being imported.
   [[nodiscard]] Result<> check_completeness() const;
 
  private:
-  using LogKey = std::pair<std::size_t, std::string>;  // A store's index and a tenant.
-
   Result<std::vector<std::string>> list_tenants(std::size_t store_index);
   /// Applies start_time_ to a new cursor, and completes one of an earlier version.
   Result<> initialize_cursor();
@@ -45,7 +57,10 @@ class ReleaseFeed {
   std::optional<std::string> uninitialized_cursor_;
   std::map<LogKey, LogCursor> cursors_;
   std::map<LogKey, ReleaseLogReader> readers_;
+  std::optional<LogHeads> max_heads_;
+  HoldPeriod hold_period_;
   bool has_more_pages_ = false;
+  bool is_at_end_ = false;
   std::size_t loss_count_ = 0;
 };
 

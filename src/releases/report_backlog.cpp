@@ -27,7 +27,7 @@ Result<Backlog> read_backlog(const ReleaseOptions& options, DeliveryStore& store
     backlog.age_s = std::max<std::uint64_t>(backlog.age_s, (now - std::min(now, release.release_time)) / 1s);
   };
   // A release enters the queue before the cursor passes it, so this order misses none.
-  ASSIGN_OR_RETURN(const auto cursor, records.read_record(get_delivery_cursor_key(*options.tenant)));
+  ASSIGN_OR_RETURN(const auto cursor, read_cursor_record(records, get_delivery_cursor_keys(*options.tenant)));
   ASSIGN_OR_RETURN(const auto failed_ids, records.list_entries(get_retry_queue_directory(*options.tenant)));
   backlog.failed_count = failed_ids.size();
   for (const std::string& file_id : failed_ids) {
@@ -67,6 +67,7 @@ Result<> report_backlog(const ReleaseOptions& options) {
   std::map<std::string, Backlog> backlogs;
   for (ReleaseOptions tenant_options = options; const std::string& tenant : tenants) {
     tenant_options.tenant = tenant;
+    ASSIGN_OR_RETURN(tenant_options.start_time, records->read_record(fmt::format("{}/{}", kDeliveryStartArea, tenant)));
     ASSIGN_OR_RETURN(backlogs[tenant], read_backlog(tenant_options, *store, *records));
   }
   if (options.is_prometheus) {

@@ -13,6 +13,10 @@ constexpr std::size_t kMaxKeyBytes = 1024;
 /// The delays between the tries of a request add up to 1.55 s.
 constexpr int kMaxTryCount = 6;
 
+bool has_error_text(const auto& result, std::string_view text) {
+  return !result && result.error().message.find(text) != std::string::npos;
+}
+
 class S3Destination final : public Destination {
  public:
   explicit S3Destination(S3Settings settings) : client_(std::move(settings)) {}
@@ -23,8 +27,9 @@ class S3Destination final : public Destination {
     if (get_key(path).size() >= kMaxKeyBytes) return true;
     // MinIO accepts a key below an object, and then omits it from lists.
     for (std::string ancestor = path; ancestor != "."; ancestor = get_parent_path(ancestor)) {
-      ASSIGN_OR_RETURN(const bool exists, probe_existence({.method = "HEAD", .key = get_key(ancestor)}));
-      if (exists) return true;
+      Result<bool> exists = probe_existence({.method = "HEAD", .key = get_key(ancestor)});
+      if (has_error_text(exists, "HTTP 400") && is_name_refused(ancestor)) return true;
+      if (exists != false) return exists;
     }
     return probe_existence(
         {.method = "GET", .query = {{"list-type", "2"}, {"max-keys", "1"}, {"prefix", get_key(path) + "/"}}}, "<Key>");
@@ -67,7 +72,10 @@ class S3Destination final : public Destination {
       part.insert(part.end(), chunk.begin(), chunk.end());
       return {};
     };
-    RETURN_IF_ERROR(verify_content(content, release, write_chunk).and_then(upload_part));
+    Result<> result = verify_content(content, release, write_chunk).and_then(upload_part);
+    if (has_error_text(result, "QuotaExceeded:"))
+      result.error().code = ErrorCode::Unavailable;  // The parts stay valid.
+    RETURN_IF_ERROR(result);
     return staged_handle;
   }
 
@@ -106,6 +114,15 @@ class S3Destination final : public Destination {
 
   S3MultipartUpload get_upload(const std::string& path, const std::string& handle) {
     return {&client_, get_key(path), handle.substr(0, handle.find('\n'))};
+  }
+
+  /// Only the response to GET has a body that names the error.
+  bool is_name_refused(const std::string& path) {
+    const auto response =
+        client_.send_request({.method = "GET", .key = get_key(path), .headers = {"Range: bytes=0-0"}});
+    return std::ranges::any_of(std::array{"400 XMinioInvalidResourceName:", "400 XMinioInvalidObjectName:",
+                                          "400 InvalidURI:", "400 KeyTooLongError:"},
+                               [&](const char* text) { return has_error_text(response, text); });
   }
 
   Result<bool> probe_existence(const S3Request& request, std::string_view expected_text = {}) {

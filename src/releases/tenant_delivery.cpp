@@ -54,6 +54,16 @@ Result<CopyRecord> parse_copy_record(std::string_view text) {
   }
 }
 
+Result<> DeliveryContext::enqueue_files(const std::string& directory, std::span<const std::string> file_ids) const {
+  if (file_ids.empty()) return {};
+  std::vector<StoreRecord> entries;
+  for (const std::string& file_id : file_ids) entries.push_back({fmt::format("{}/{}", directory, file_id), ""});
+  const BatchResults created = records.create_records(entries);
+  for (std::size_t index = 0; index < entries.size(); ++index)
+    RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, created[index]));
+  return records.sync_records(directory);
+}
+
 Result<std::optional<std::string>> TenantDelivery::deliver_release(const LedgerRecord& record) {
   auto location = try_delivery(record);
   return !location && location.error().code == ErrorCode::AlreadyExists ? try_delivery(record) : location;

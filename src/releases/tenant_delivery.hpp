@@ -24,6 +24,10 @@ struct CopyRecord {
 std::string encode_copy_record(const CopyRecord& record);
 Result<CopyRecord> parse_copy_record(std::string_view text);
 
+inline std::string get_retry_queue_directory(const std::string& tenant) { return "delivery-retries/" + tenant; }
+/// Between the starts of two passes over a queue. It leaves slack, so that each file is tried once a minute.
+inline constexpr Duration kMaxRetryDelay = 50s;
+
 /// What one tenant's delivery reads and writes.
 struct DeliveryContext {
   [[nodiscard]] std::string get_key(const std::string& id, std::string_view kind) const {
@@ -33,6 +37,8 @@ struct DeliveryContext {
   [[nodiscard]] Result<> commit_records() const {
     return ignore_error(ErrorCode::NotFound, records.sync_records("deliveries/" + tenant)).and_then(check_store);
   }
+  /// Durably creates the entries that the queue `directory` lacks.
+  [[nodiscard]] Result<> enqueue_files(const std::string& directory, std::span<const std::string> file_ids) const;
 
   std::string tenant;
   DeliveryStore& store;

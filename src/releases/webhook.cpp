@@ -17,6 +17,7 @@ namespace {
 
 constexpr int kMinSecretBytes = 24;
 constexpr int kMaxSecretBytes = 64;
+constexpr std::size_t kMinWrappedLineLength = 60;
 constexpr std::chrono::seconds kTimeout = 15s;
 /// An outage lasts this many times as long as the request that found it.
 constexpr int kOutageFactor = 4;
@@ -26,9 +27,11 @@ Result<std::vector<Bytes>> read_secrets(const std::string& path) {
   ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
   std::istringstream lines(text);
   std::vector<std::string> encodings;
-  for (std::string line; lines >> line;) {
+  bool is_wrapped = false;
+  for (std::string line; lines >> line; is_wrapped = line.size() >= kMinWrappedLineLength) {
     // Encoders wrap a long secret. Its last line is then shorter than any secret.
-    if (encodings.empty() || std::ssize(line) >= kMinSecretBytes * 4 / 3) encodings.emplace_back();
+    if (!is_wrapped || line.starts_with("whsec_") || std::ssize(line) >= kMinSecretBytes * 4 / 3)
+      encodings.emplace_back();
     encodings.back() += line.substr(line.starts_with("whsec_") ? 6 : 0);
   }
   if (encodings.empty()) encodings.emplace_back();

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "storage/release_protocol/release_log_writer.hpp"
+#include "storage/store/store_identity.hpp"
 #include "storage/store_backends/open_store.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 #include "tests/storage/test_support.hpp"
@@ -71,6 +72,19 @@ TEST_F(LogCursorTest, SurvivesTheLossOfTheNewestSummaryAndReportsThatOfItsOwn) {
   EXPECT_TRUE(read_releases().empty());
   require_value(backend_->remove_record(get_chain_summary_key("acme", 1)));
   EXPECT_FALSE(parse_log_cursor(stored_cursor_, *backend_, "acme"));
+}
+
+TEST_F(LogCursorTest, ContinuesInAnAdoptedStoreThatLacksItsSummary) {
+  for (std::uint64_t session = 1; session <= 2 * kChainSummaryInterval + 2; ++session)
+    log_release(commit_release(1, session));
+  read_releases();
+  for (const int number : {1, 2}) require_value(backend_->remove_record(get_chain_summary_key("acme", number)));
+  require_value(replace_store_identity(*backend_, {.generation = 1, .id = 2, .lineage_id = 1}));
+  ReleaseLogWriter writer(*backend_, /*store_id=*/2, {1, 1000});
+  const LedgerRecord record{file_.key, file_.release, "w1000", "", writer.get_position("acme")};
+  require_value(writer.log_releases(std::array{&record}).get_first_failure());
+  ASSERT_TRUE(parse_log_cursor(stored_cursor_, *backend_, "acme"));
+  EXPECT_EQ(read_releases(), std::vector{record});
 }
 
 }  // namespace

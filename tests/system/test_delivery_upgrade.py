@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 from local_fleet import BINARY, REPOSITORY, TENANT, TIMEOUT_S, wait_until
+from test_tenant_delivery import TenantFixture
 
 RELEASED_DIRECTORY = REPOSITORY / "build/released"
 pytestmark = pytest.mark.skipif(not RELEASED_DIRECTORY.exists(), reason="run scripts/build-released.sh")
@@ -16,7 +17,8 @@ def run_binary(fleet, binary, *arguments):
     return subprocess.run(command, cwd=fleet.directory, stdout=subprocess.PIPE, text=True, timeout=TIMEOUT_S)
 
 
-def test_every_release_of_several_format_1_stores_is_delivered_and_billed(fleet):
+@pytest.mark.parametrize("earlier_commits", [[], ["eda05ab"]], ids=["directly", "after_an_omission"])
+def test_every_release_of_several_format_1_stores_is_delivered_and_billed(fleet, earlier_commits):
     source, file_count = fleet.add_chain(), 20
     store_options = "--store", "store", "--store", "store-2"
     fleet.nodes["ground"].settings["store"] = {"locations": [fleet.directory / name for name in store_options[1::2]]}
@@ -35,7 +37,17 @@ def test_every_release_of_several_format_1_stores_is_delivered_and_billed(fleet)
     fleet.start_nodes()
     wait_until(lambda: run_binary(fleet, BINARY, "releases", "list", "--since", "1h", *store_options).returncode == 0)
 
-    for binary in [BINARY]:
+    for binary in [*(RELEASED_DIRECTORY / commit / "crossflow" for commit in earlier_commits), BINARY]:
         run_binary(fleet, binary, "releases", "deliver", "--to", "inbox", *store_options).check_returncode()
         usage = json.loads(run_binary(fleet, binary, "usage", "--json", *store_options).stdout)
     assert (len(os.listdir(fleet.directory / "inbox")), usage["file_count"]) == (file_count, file_count)
+
+
+def test_delivery_continues_after_a_downgrade(fleet):
+    site = TenantFixture(fleet)
+    previous_binary = RELEASED_DIRECTORY / "1357db8/crossflow"
+    for index, binary in enumerate([previous_binary, BINARY, previous_binary, BINARY]):
+        site.send_file(str(index))
+        assert run_binary(fleet, binary, "releases", "deliver", "--store", "store", "--to", "inbox").returncode == 0
+        assert os.listdir(site.inbox) == [str(index)]
+        (site.inbox / str(index)).unlink()

@@ -118,27 +118,55 @@ Result<> ReleaseLogReader::extend_page(ReleaseLogPage& page) {
 
 Result<> ReleaseLogReader::read_chains(ReleaseLogPage& page) {
   std::optional<ParallelLoop> threads;
+  Result<> result;
   const auto read_unread_chains = [&]() -> Result<> {
     while (page.is_last && !unread_chains_.empty()) {
-      RETURN_IF_ERROR(read_chain(unread_chains_.back(), threads, page));
+      Result<> chain_result = read_chain(unread_chains_.back(), threads, page);
+      // An unreadable entry stops only its own chain, but in an outage each chain would wait for a timeout.
+      if (!chain_result && chain_result.error().code == ErrorCode::Unavailable) return chain_result;
+      if (result) result = std::move(chain_result);
       if (page.is_last) unread_chains_.pop_back();
     }
     return {};
   };
   RETURN_IF_ERROR(read_unread_chains());
-  if (!page.is_last) return {};
+  if (!page.is_last) return result;
   ASSIGN_OR_RETURN(const auto chains, list_log_chains(backend_, tenant_));
   for (const auto& [chain, end_number] : chains) {
     if (cursor_[chain] != end_number) unread_chains_.push_back(chain);
   }
   std::ranges::reverse(unread_chains_);
-  return read_unread_chains();
+  RETURN_IF_ERROR(read_unread_chains());
+  return result;
+}
+
+bool ReleaseLogReader::is_at_limit() const {
+  return max_heads_ &&
+         std::ranges::all_of(*max_heads_, [&](const auto& head) { return count_allowed_entries(head.first) == 0; });
+}
+
+std::uint64_t ReleaseLogReader::count_allowed_entries(const HistoryChain& chain) const {
+  if (!max_heads_) return UINT64_MAX;
+  if (!max_heads_->contains(chain)) return 0;
+  if (held_times_.contains(chain) && hold_period_.contains_time(held_times_.at(chain))) return 0;
+  const std::uint64_t head = max_heads_->at(chain);
+  return head - (cursor_.contains(chain) ? std::min(head, cursor_.at(chain)) : 0);
+}
+
+bool ReleaseLogReader::hold_entry(const HistoryChain& chain, const ReleaseLogEntry& entry) {
+  held_times_.erase(chain);
+  for (const LedgerRecord& record : entry.releases) {
+    if (hold_period_.contains_time(record.release->release_time)) held_times_[chain] = record.release->release_time;
+  }
+  return held_times_.contains(chain);
 }
 
 Result<> ReleaseLogReader::read_chain(const HistoryChain& chain, std::optional<ParallelLoop>& threads,
                                       ReleaseLogPage& page) {
   std::uint64_t& number = cursor_[chain];
   for (std::size_t read_count = 1; page.releases.size() < kPageReleaseCount;) {
+    read_count = std::min<std::uint64_t>(read_count, count_allowed_entries(chain));
+    if (read_count == 0) return {};
     std::vector<std::optional<Result<ReleaseLogEntry>>> entries(read_count);
     BatchResults results(read_count);
     const auto read_entry = [&](std::size_t index, std::size_t /*worker_index*/) {
@@ -159,6 +187,7 @@ Result<> ReleaseLogReader::read_chain(const HistoryChain& chain, std::optional<P
         number = gap_end;
         break;
       }
+      if (*entry && hold_entry(chain, **entry)) return {};
       ++number;
       if (!*entry) {
         page.losses.push_back(fmt::format("{}: {}", key, entry->error().message));
@@ -228,9 +257,15 @@ Result<std::uint64_t> ReleaseLogReader::find_gap_end(const HistoryChain& chain, 
     for (std::string_view name : names) {
       HistoryChain other;
       std::uint64_t listed_number = 0;
-      if (take_chain_name(name, other) && other == chain && take_number(name, '-', listed_number) &&
-          listed_number > number)
-        return listed_number - 1;
+      if (!take_chain_name(name, other) || other != chain || !take_number(name, '-', listed_number) ||
+          listed_number <= number)
+        continue;
+      // A listing can omit the entries that a compaction replaces during it.
+      while (--listed_number > number) {
+        ASSIGN_OR_RETURN(const bool exists, backend_.has_entry(get_log_key(tenant_, chain, listed_number)));
+        if (!exists) break;
+      }
+      return listed_number;
     }
   }
   return checked_ends_[chain] = std::max<std::uint64_t>(number, 1);

@@ -11,6 +11,8 @@ class ParallelLoop;
 
 /// Names the chains, so that a reader need not list the entries.
 inline constexpr std::string_view kLogChainArea = "log-chains";
+/// Has TENANT/FILE_ID for a release of format 1 in a directory store that the log may list before its publication.
+inline constexpr std::string_view kLateReleaseArea = "late-releases";
 
 struct ReleaseLogEntry {
   WallTime latest_release_time;  ///< In this entry and its predecessors, so it never decreases.
@@ -40,6 +42,10 @@ Result<HistoryHeads> read_chain_summary(StoreBackend& backend, const std::string
 
 /// Returns the key of the record that exists once a node has completed an import into the store with `store_id`.
 std::string get_log_import_key(std::uint64_t store_id);
+/// Returns the chain to which that import appends.
+inline HistoryChain get_log_import_chain(std::uint64_t store_id) {
+  return {.nonce = static_cast<std::uint32_t>(store_id)};
+}
 
 struct LogChain {
   HistoryChain chain;
@@ -59,6 +65,14 @@ struct ReleaseLogPage {
   bool is_last = true;
 };
 
+/// The release times after `start_time`, up to and including `end_time`.
+struct HoldPeriod {
+  WallTime start_time;
+  WallTime end_time;
+
+  [[nodiscard]] bool contains_time(WallTime time) const { return time > start_time && time <= end_time; }
+};
+
 /// Blocking. Needs only a tenant's access.
 class ReleaseLogReader {
  public:
@@ -70,11 +84,22 @@ class ReleaseLogReader {
   Result<> skip_early_releases(WallTime start_time);
   /// Completes a cursor of an earlier version, which omits all but the last chains of each node.
   Result<> skip_superseded_chains();
+  /// Makes each chain end at its entry in `heads`, or before that at the first entry with a release in `hold_period`.
+  void set_limit(HistoryHeads heads, HoldPeriod hold_period) {
+    max_heads_ = std::move(heads);
+    hold_period_ = hold_period;
+  }
+  /// Returns whether every chain is known to be at that limit. Does not block.
+  [[nodiscard]] bool is_at_limit() const;
   /// Adds a bounded number of releases to `page`. The cursor covers what was added, also after an error.
   Result<> extend_page(ReleaseLogPage& page);
   [[nodiscard]] const HistoryHeads& get_cursor() const { return cursor_; }
 
  private:
+  /// Returns how many more entries of `chain` the limit allows.
+  [[nodiscard]] std::uint64_t count_allowed_entries(const HistoryChain& chain) const;
+  /// Returns whether `entry`, the next of `chain`, has a release in hold_period_.
+  bool hold_entry(const HistoryChain& chain, const ReleaseLogEntry& entry);
   Result<> read_chains(ReleaseLogPage& page);
   /// Starts `threads` at the first read of several entries.
   Result<> read_chain(const HistoryChain& chain, std::optional<ParallelLoop>& threads, ReleaseLogPage& page);
@@ -91,6 +116,9 @@ class ReleaseLogReader {
   const std::size_t thread_count_;
   std::vector<HistoryChain> unread_chains_;  // The rest of the latest listing, in reverse order.
   HistoryHeads checked_ends_;                // Where find_gap_end() has found no gap.
+  std::optional<HistoryHeads> max_heads_;
+  HoldPeriod hold_period_;
+  std::map<HistoryChain, WallTime> held_times_;  // A release time of the next entry.
 };
 
 }  // namespace crossflow

@@ -20,7 +20,7 @@ class ReleaseLogWriter {
   [[nodiscard]] bool has_position(const LedgerRecord& record) const {
     return record.log_position && record.log_position->store_id == store_id_;
   }
-  [[nodiscard]] HistoryChain get_import_chain() const { return {.nonce = static_cast<std::uint32_t>(store_id_)}; }
+  [[nodiscard]] HistoryChain get_import_chain() const { return get_log_import_chain(store_id_); }
 
   /// Makes a durable entry list each of the published `releases`. The first `import_entry_count` entries of the import
   /// chain are known to list none of them.

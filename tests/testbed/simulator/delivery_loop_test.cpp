@@ -45,6 +45,16 @@ class DeliveryLoopTest : public testing::Test {
     for (int step = 0; loop.run_step(TimePoint(uptime), kStartTime + release_age) != false; ++step) ASSERT_LT(step, 20);
   }
 
+  void release_file(DeliveryStore& ground, const std::string& file_id, Duration time,
+                    const std::string& product_id = {}) {
+    SampleFile file({"imaging", file_id}, ++file_count_, 10);
+    file.release.release_time = kStartTime + time;
+    if (!product_id.empty()) file.release.metadata = {{kProductIdKey, product_id}, {kProductFileCountKey, "2"}};
+    require_value(file.deliver_file(ground));
+  }
+
+  bool is_stored(const std::string& file_id) { return file_system_->has_path("store/imaging/" + file_id) == true; }
+
   std::vector<std::string> list_records() { return require_value(records_->list_entries("deliveries/imaging")); }
 
   SimulatedDisk disk_{1};
@@ -54,10 +64,13 @@ class DeliveryLoopTest : public testing::Test {
   GuardedStore ground_{make_directory_location(*file_system_, "store"), {}, {.seed = 1}, /*node=*/0};
   std::unique_ptr<DeliveryStore> store_;
   std::vector<std::string> product_states_;
+  int file_count_ = 1;
   bool expects_failures_ = false;
   Result<> check_result_;
   TrialResult result_;
-  SimulatedTenant tenant_{result_, [] { return Result<>(); }};
+  bool is_tenant_down_ = false;
+  SimulatedTenant tenant_{
+      result_, [this] { return is_tenant_down_ ? make_error(ErrorCode::Io, "the tenant is down") : Result<>(); }};
 };
 
 TEST_F(DeliveryLoopTest, RecordExpiresIfTheRemovalFailsAndTheClockThenStepsBack) {
@@ -170,6 +183,106 @@ TEST_F(DeliveryLoopTest, ProcessThatLosesTheCopyRecordDiscardsItsOwnCopy) {
   run_loop(loop, 0min, 0h);
   tenant.finish_checks();
   EXPECT_TRUE(result_.violations.empty()) << result_.violations.front().message;
+}
+
+TEST_F(DeliveryLoopTest, YoungReleasesOfOneGroundNodeDelayNoRemovalOfAnother) {
+  GuardedStore other_ground(make_directory_location(*file_system_, "store"), {}, {.seed = 3}, /*node=*/1);
+  other_ground.set_known_stores({}, /*is_urgent=*/true, kStartTime);
+  release_file(other_ground, "other", 0h);
+  for (int index = 0; index < 1400; ++index) release_file(ground_, std::to_string(index), 1h);
+  DeliveryLoop loop = make_loop(tenant_, /*content_retention=*/1h);
+  run_loop(loop, 0min, 90min);
+  EXPECT_FALSE(is_stored("other"));
+  EXPECT_TRUE(is_stored("0"));
+}
+
+TEST_F(DeliveryLoopTest, ReleaseWithAFutureTimeDelaysNoLaterRemoval) {
+  release_file(ground_, "future", 24h);
+  DeliveryLoop loop = make_loop(tenant_, /*content_retention=*/1h);
+  run_loop(loop, 0min, 0h);
+  release_file(ground_, "later", 1h);
+  run_loop(loop, 1min, 3h);
+  EXPECT_FALSE(is_stored("later"));
+  EXPECT_TRUE(is_stored("future"));
+  run_loop(loop, 2min, 25h);
+  EXPECT_FALSE(is_stored("future"));
+}
+
+TEST_F(DeliveryLoopTest, ProductIsNotIncompleteWhileTheLogHasItsLastFile) {
+  release_file(ground_, "first", 0h, "product");
+  for (int index = 0; index < 3000; ++index) release_file(ground_, std::to_string(index), 0h);
+  release_file(ground_, "last", 0h, "product");
+  DeliveryLoop loop = make_loop(tenant_);
+  run_loop(loop, 0min, 48h);
+  EXPECT_THAT(product_states_, ElementsAre("completed"));
+}
+
+TEST_F(DeliveryLoopTest, RetriedFileIsRemovedOnlyAtThePresentRetention) {
+  expects_failures_ = is_tenant_down_ = true;
+  DeliveryLoop first_loop = make_loop(tenant_, /*content_retention=*/0h);
+  run_loop(first_loop, 0min, 1h);
+  is_tenant_down_ = false;
+  DeliveryLoop second_loop = make_loop(tenant_, /*content_retention=*/72h);
+  run_loop(second_loop, 0min, 1h);
+  EXPECT_TRUE(is_stored("scene"));
+  run_loop(second_loop, 1min, 73h);
+  EXPECT_FALSE(is_stored("scene"));
+}
+
+TEST_F(DeliveryLoopTest, EveryQueuedFileIsRetriedWithinAMinute) {
+  for (int index = 0; index < 40; ++index) {
+    release_file(ground_, fmt::format("taken-{}", index), 0h);
+    require_value(remove_tree(*file_system_, fmt::format("store/imaging/taken-{}", index)));
+  }
+  expects_failures_ = is_tenant_down_ = true;
+  DeliveryLoop loop = make_loop(tenant_);
+  run_loop(loop, 0min, 0h);
+  is_tenant_down_ = false;
+  run_loop(loop, 1min, 0h);
+  EXPECT_THAT(list_records(), ElementsAre("scene.finished"));
+}
+
+TEST_F(DeliveryLoopTest, FileThatIsGivenUpDuringAPassIsNotQueuedAgain) {
+  for (int index = 0; index < 20; ++index) release_file(ground_, std::to_string(index), 0h);
+  expects_failures_ = is_tenant_down_ = true;
+  DeliveryLoop loop = make_loop(tenant_);
+  run_loop(loop, 0min, 0h);
+  require_value(loop.run_step(TimePoint(1min), kStartTime));
+  for (const std::string& file_id : require_value(records_->list_entries("delivery-retries/imaging")))
+    require_value(records_->remove_record("delivery-retries/imaging/" + file_id));
+  run_loop(loop, 2min, 0h);
+  EXPECT_THAT(require_value(records_->list_entries("delivery-retries/imaging")), IsEmpty());
+}
+
+TEST_F(DeliveryLoopTest, FullStoreDoesNotPreventARemoval) {
+  DeliveryLoop first_loop = make_loop(tenant_, /*content_retention=*/1h);
+  run_loop(first_loop, 0min, 0h);
+  release_file(ground_, "later", 0h);
+  expects_failures_ = true;
+  file_system_->set_operation_hook([](std::string_view /*operation*/, const std::string& path) {
+    return path.find("/temporary/") != std::string::npos ? make_error(ErrorCode::NoSpace, "injected error")
+                                                         : Result<>();
+  });
+  DeliveryLoop second_loop = make_loop(tenant_, /*content_retention=*/1h);
+  for (int step = 0; step < 3; ++step) EXPECT_FALSE(second_loop.run_step(TimePoint(), kStartTime + 2h));
+  EXPECT_FALSE(is_stored("scene"));
+}
+
+TEST_F(DeliveryLoopTest, DeliveryWaitsWhileARestoreLacksItsRecords) {
+  DeliveryLoop loop = make_loop(tenant_);
+  run_loop(loop, 0min, 0h);
+  require_value(file_system_->rename_path("store", "backup"));
+  EXPECT_FALSE(loop.run_step(TimePoint(1min), kStartTime));
+  for (const std::string area : {"deliveries", "delivery-cursors"})
+    require_value(file_system_->rename_path("backup/.crossflow/" + area, area));
+  require_value(file_system_->rename_path("backup", "store"));
+  ASSERT_FALSE(loop.run_step(TimePoint(2min), kStartTime));
+  for (const std::string area : {"deliveries", "delivery-cursors"})
+    require_value(file_system_->rename_path(area, "store/.crossflow/" + area));
+  release_file(ground_, "later", 0h);
+  run_loop(loop, 3min, 0h);
+  EXPECT_THAT(list_records(), ElementsAre("later.finished", "scene.finished"));
+  EXPECT_TRUE(result_.violations.empty());
 }
 
 }  // namespace
