@@ -7,7 +7,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from fleet_operator import configure_commanded_fleet, start_commanded_fleet
+import pytest
+
+from fleet_operator import Operator, configure_commanded_fleet, start_commanded_fleet
 from local_fleet import TENANT, LocalFleet, Node, run_crossflow, wait_until
 from watching import list_transfers
 
@@ -28,6 +30,16 @@ def inject_fault(node: Node, path: Path, calls: str, action: str) -> Iterator[Pa
     finally:
         tracer.kill()
         tracer.wait()
+
+
+@contextmanager
+def block_watched_read(node: Node, path: Path) -> Iterator[None]:
+    with inject_fault(node, path, "read,pread64,preadv,copy_file_range", "delay_enter=600s") as trace_path:
+        unwatched_path = node.log_path.with_name(path.name)
+        unwatched_path.write_text("contents")
+        unwatched_path.rename(path)
+        wait_until(lambda: "(" in trace_path.read_text())
+        yield
 
 
 def get_states(source: Node) -> list[str]:
@@ -74,11 +86,9 @@ def test_directory_with_a_bad_entry_starts_no_product(fleet: LocalFleet) -> None
     assert not list_transfers(fleet.nodes["source"])
 
 
-def test_repeated_send_completes_its_product_without_later_files(fleet: LocalFleet) -> None:
-    configure_commanded_fleet(fleet)
+def start_incomplete_product(fleet: LocalFleet, operator: Operator) -> tuple[str | Path, ...]:
+    """Sends the files b, c and d, of which the spool refuses c once. Returns the command's arguments."""
     source, directory = fleet.nodes["source"], fleet.directory / "archive"
-    source.settings["spool_bytes"] = 5_000_000
-    operator = start_commanded_fleet(fleet)
     for name, size in ("b", 1), ("c", 6_000_000), ("d", 1):
         (directory / name).write_bytes(bytes(size))
     arguments = "send", "source", directory, "--tenant", TENANT, "--file-id", "orbit"
@@ -88,6 +98,15 @@ def test_repeated_send_completes_its_product_without_later_files(fleet: LocalFle
     wait_until(lambda: operator.get_command(command_id)["error"])
     assert sorted(transfer["name"] for transfer in list_transfers(source)) == ["b", "d"]
     (directory / "c").write_text("smaller")
+    return arguments
+
+
+def test_repeated_send_completes_its_product_without_later_files(fleet: LocalFleet) -> None:
+    configure_commanded_fleet(fleet)
+    source, directory = fleet.nodes["source"], fleet.directory / "archive"
+    source.settings["spool_bytes"] = 5_000_000
+    operator = start_commanded_fleet(fleet)
+    arguments = start_incomplete_product(fleet, operator)
     operator.run_command("logs", "source")  # The next file gets a later timestamp.
     (directory / "a").write_text("added")
     assert "omits 1" in operator.run_command(*arguments, exit_code=6).stderr
@@ -100,10 +119,7 @@ def test_change_is_refused_while_the_read_of_a_watched_file_hangs(fleet: LocalFl
     path.parent.mkdir()
     source.settings["watch"] = [{"directory": path.parent, "tenant": TENANT, "completion": "rename"}]
     operator = start_commanded_fleet(fleet)
-    with inject_fault(source, path, "read,pread64,preadv,copy_file_range", "delay_enter=600s") as trace_path:
-        (fleet.directory / "scene").write_text("contents")
-        (fleet.directory / "scene").rename(path)
-        wait_until(lambda: "(" in trace_path.read_text())
+    with block_watched_read(source, path):
         result = operator.run_command("set", "source", "log.level=debug", "--timeout", "90", exit_code=1)
     assert "nothing has changed" in result.stderr
 
@@ -120,3 +136,30 @@ def test_change_is_rolled_back_if_a_thread_blocks_the_restart(fleet: LocalFleet)
         wait_until(lambda: fcntl.fcntl(leased_file, fcntl.F_GETLEASE) != fcntl.F_RDLCK)
         assert "rolled back" in operator.run_command("set", "source", "log.level=debug", exit_code=1).stderr
     assert source.read_log_events("process_restarting")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no restart can end an uninterruptible wait")
+def test_change_is_rolled_back_if_a_volume_hangs_during_its_trial(fleet: LocalFleet) -> None:
+    configure_commanded_fleet(fleet)
+    source, path = fleet.nodes["source"], fleet.directory / "outgoing/scene"
+    path.parent.mkdir()
+    source.settings["watch"] = [{"directory": path.parent, "tenant": TENANT, "completion": "rename"}]
+    operator = start_commanded_fleet(fleet)
+    command_id = operator.queue_command("set", "source", "ports=[]", "--rollback-after", "10")
+    wait_until(lambda: len(source.read_log_events("node_started")) == 2)
+    with block_watched_read(source, path):
+        operator.run_command("result", command_id, "--timeout", "35", exit_code=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="moving a directory does not change its files' times")
+def test_repeated_send_omits_an_older_file_of_a_moved_directory(fleet: LocalFleet) -> None:
+    configure_commanded_fleet(fleet)
+    source, directory = fleet.nodes["source"], fleet.directory / "archive"
+    (fleet.directory / "later").mkdir()
+    (fleet.directory / "later/added").write_text("added")
+    source.settings["spool_bytes"] = 5_000_000
+    operator = start_commanded_fleet(fleet)
+    arguments = start_incomplete_product(fleet, operator)
+    (fleet.directory / "later").rename(directory / "later")
+    operator.run_command(*arguments, exit_code=6)
+    assert sorted(transfer["name"] for transfer in list_transfers(source)) == ["b", "c", "d"]

@@ -129,6 +129,12 @@ def test_adoption_needs_no_state_volume(fleet: LocalFleet) -> None:
     source.stop()
     shutil.rmtree(state_directory)
     state_directory.mkdir()  # An empty mount point.
+    source.settings["state_mount_point"] = state_directory
+    source.start()
+    wait_until(lambda: "no volume is mounted" in operator.run_command("status", "source").stdout)
+    operator.run_command("adopt-spool", "source", exit_code=6)
+    source.stop()
+    del source.settings["state_mount_point"]
     source.start()
     wait_until(lambda: "no longer holds" in operator.run_command("status", "source").stdout)
     operator.run_command("adopt-spool", "source")

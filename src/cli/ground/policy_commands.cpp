@@ -39,9 +39,6 @@ std::string convert_size_to_bytes(const std::string& text) {
   return fmt::format("{:.0f}", number * kUnitBytes[*unit_index]);
 }
 
-/// CLI11 converts an empty argument to the default value.
-std::string check_nonempty(const std::string& text) { return text.empty() ? "expected a nonempty value" : ""; }
-
 Result<> change_policy(const PolicyOptions& options) {
   if (options.values.empty())
     return make_error(ErrorCode::InvalidArgument, "give at least one of --weight, --min-rate-mbps and --spool-quota");
@@ -62,14 +59,13 @@ void add_policy_commands(CLI::App& app, int& exit_code) {
       policy->add_subcommand("unset", "Withdraw published terms, so that the configured ones apply");
   for (const auto& [field, name, description] : kFieldOptions) {
     const auto set_value = [options, key = field](std::optional<double> value) { options->values[key] = value; };
-    set->add_option_function<double>(name, set_value, description)->check(check_nonempty);
+    set->add_option_function<double>(name, set_value, description);
     unset->add_flag_callback(name, [set_value] { set_value(std::nullopt); }, description);
   }
   set->get_option("--spool-quota")->transform(convert_size_to_bytes)->type_name("SIZE (50GB)");
   for (CLI::App* const command : {set, unset}) {
     command->add_option("tenant", options->tenant, "The tenant")->required();
-    command->add_option("--domain", options->domain, "Limit the change to the satellites of this domain")
-        ->check(check_nonempty);
+    command->add_option("--domain", options->domain, "Limit the change to the satellites of this domain");
     command->add_flag("--unordered", options->may_be_unordered,
                       "Publish even without the delivery store, at the risk of overriding a concurrent change");
     add_publishing_options(*command, options->fleet);

@@ -304,12 +304,11 @@ class Daemon {
 /// at the start and the rollback of each change.
 Result<> run_until_stop_signal(NodeConfiguration& configuration, std::unique_ptr<Credentials> credentials,
                                const DaemonComponents& components) {
-  std::vector<std::string> mount_points = list_required_mount_points("/etc/fstab", configuration.state_directory);
-  if (configuration.state_mount_point) mount_points = {*configuration.state_mount_point};
   std::optional<StateBinding> binding;
   if (credentials->get_identity().role == Role::Satellite)
     binding.emplace(get_state_binding_path(configuration.path), configuration.state_directory);
-  StateDirectory state_directory(configuration.state_directory, std::move(mount_points), std::move(binding));
+  StateDirectory state_directory(configuration.state_directory, list_state_mount_points(configuration),
+                                 std::move(binding));
   if (const Result<>& status = state_directory.get_status(); !status && status.error().code == ErrorCode::Conflict)
     return status;
   ChangeSupervisor change_supervisor(configuration, credentials, components.network_driver);
@@ -343,6 +342,11 @@ Result<std::unique_ptr<Credentials>> load_supported_credentials(const NodeConfig
 }
 
 }  // namespace
+
+std::vector<std::string> list_state_mount_points(const NodeConfiguration& configuration) {
+  if (configuration.state_mount_point) return {*configuration.state_mount_point};
+  return list_required_mount_points("/etc/fstab", configuration.state_directory);
+}
 
 Result<> run_daemon(const std::filesystem::path& configuration_path, const DaemonComponents& components) {
   block_control_signals();

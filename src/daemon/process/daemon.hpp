@@ -25,4 +25,7 @@ Result<> run_daemon(const std::filesystem::path& configuration_path, const Daemo
 Result<std::string> check_daemon_configuration(const std::filesystem::path& configuration_path,
                                                const DaemonComponents& components);
 
+/// Returns the mount points without whose volumes the node refuses its state directory.
+std::vector<std::string> list_state_mount_points(const NodeConfiguration& configuration);
+
 }  // namespace crossflow

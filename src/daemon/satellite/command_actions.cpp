@@ -5,8 +5,10 @@
 #include "client/text_table.hpp"
 #include "daemon/configuration/rotated_key.hpp"
 #include "daemon/process/change_supervisor.hpp"
+#include "daemon/process/daemon.hpp"
 #include "daemon/process/restart_watchdog.hpp"
 #include "daemon/process/state_binding.hpp"
+#include "daemon/process/state_directory.hpp"
 #include "daemon/satellite/change_actions.hpp"
 #include "daemon/satellite/send_action.hpp"
 #include "daemon/satellite/transfer_service.hpp"
@@ -76,6 +78,12 @@ Result<std::string> recover_spool(const CommandResources& resources, const Comma
   }
   if (request.step() != "adopt-spool")
     return make_error(ErrorCode::UnsupportedFormat, "this version has no recovery step \"{}\"", request.step());
+  for (const std::string& mount_point : list_state_mount_points(resources.configuration)) {
+    if (has_mounted_volume(mount_point)) continue;
+    return make_error(ErrorCode::Conflict,
+                      "no adoption can replace the volume at {}, which /etc/fstab or state_mount_point requires",
+                      mount_point);
+  }
   RETURN_IF_ERROR(request_spool_adoption(resources.configuration.state_directory));
   return "the satellite adopts the volumes that it has now";
 }
