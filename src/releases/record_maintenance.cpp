@@ -6,6 +6,7 @@
 #include "releases/release_selection.hpp"
 #include "releases/time_options.hpp"
 #include "releases/usage_report.hpp"
+#include "storage/rollback_detection/legacy_writers.hpp"
 #include "storage/s3/s3_settings.hpp"
 #include "storage/store_backends/open_store.hpp"
 
@@ -30,8 +31,10 @@ Result<> compact_due_records(const std::vector<std::string>& stores, WallTime no
     ASSIGN_OR_RETURN(const auto backend, open_store_backend(location, {.seed = draw_secure_seed()}));
     ASSIGN_OR_RETURN(const WallTime first_time,
                      backend->register_record("compaction/start", format_timestamp(now)).and_then(parse_timestamp));
-    if (!make_recency_test(now, kCompactionStartDelay)(first_time))
-      RETURN_IF_ERROR(compact_records(*backend, make_recency_test(now, age)));
+    const auto is_within_delay = make_recency_test(now, kCompactionStartDelay);
+    if (is_within_delay(first_time)) return {};
+    ASSIGN_OR_RETURN(const bool has_legacy_writer, has_recent_legacy_writer(*backend, is_within_delay));
+    if (!has_legacy_writer) RETURN_IF_ERROR(compact_records(*backend, make_recency_test(now, age)));
     return {};
   });
   return results.get_first_failure();

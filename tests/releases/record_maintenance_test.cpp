@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "storage/rollback_detection/guarded_store.hpp"
+#include "storage/store_backends/open_store.hpp"
 #include "tests/storage/test_support.hpp"
 
 namespace crossflow {
@@ -20,6 +21,24 @@ TEST(RecordMaintenanceTest, PacksOldRecordsOnlyAfterTheStartDelay) {
   EXPECT_EQ(count_links(upgrade_time), 1);
   EXPECT_EQ(count_links(upgrade_time + kCompactionStartDelay - 1s), 1);
   EXPECT_GT(count_links(upgrade_time + kCompactionStartDelay), 1);
+}
+
+TEST(RecordMaintenanceTest, PacksNothingWhileALegacyNodeReleasesFiles) {
+  const TemporaryDirectory directory;
+  GuardedStore ground(make_directory_location(get_posix_file_system(), directory.get_path()), {}, {.seed = 1}, 1);
+  for (const char* file_id : {"a", "b"}) require_value(SampleFile({"imaging", file_id}, 1, 10).deliver_file(ground));
+  require_value(compact_due_records({directory.get_path()}, kStartTime));
+  SampleFile legacy_file({"imaging", "legacy"}, 1, 10);
+  const WallTime release_time = legacy_file.release.release_time = kStartTime + 100 * 24h;
+  // As in version 0.2.0, its record has no log position, and the history lists it.
+  require_value(legacy_file.deliver_file(
+      *require_value(open_directory_store(get_posix_file_system(), directory.get_path(), {.seed = 2}))));
+  require_value(legacy_file.deliver_file(ground));
+  const std::string record_path = directory.get_path() + "/.crossflow/ledger/imaging/a.json";
+  require_value(compact_due_records({directory.get_path()}, release_time + 1h));
+  EXPECT_EQ(std::filesystem::hard_link_count(record_path), 1);
+  require_value(compact_due_records({directory.get_path()}, release_time + kCompactionStartDelay));
+  EXPECT_GT(std::filesystem::hard_link_count(record_path), 1);
 }
 
 TEST(RecordMaintenanceTest, WritesNothingIntoAnEmptyMountPoint) {
