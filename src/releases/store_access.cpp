@@ -159,11 +159,37 @@ std::string escape_policy_text(std::string_view text) {
   return escaped;
 }
 
+std::string_view get_aws_partition(std::string_view region) {
+  constexpr std::pair<std::string_view, std::string_view> kPartitions[] = {
+      {"cn-", "aws-cn"},         {"us-gov-", "aws-us-gov"}, {"us-iso-", "aws-iso"}, {"us-isob-", "aws-iso-b"},
+      {"eu-isoe-", "aws-iso-e"}, {"us-isof-", "aws-iso-f"}, {"eusc-", "aws-eusc"}};
+  for (const auto& [prefix, partition] : kPartitions) {
+    if (region.starts_with(prefix)) return partition;
+  }
+  return "aws";
+}
+
+/// `key` is an ID, an alias, or the ARN of either. IAM accepts only a key's ARN as a resource.
+Json make_decryption_statement(const std::string& key, const std::string& region) {
+  const std::string key_prefix = fmt::format("arn:{}:kms:{}:*:key/", get_aws_partition(region), region);
+  Json statement{
+      {"Effect", "Allow"}, {"Action", "kms:Decrypt"}, {"Resource", key.starts_with("arn:") ? key : key_prefix + key}};
+  Json& conditions = statement["Condition"];
+  conditions["StringLike"]["kms:ViaService"] = fmt::format("s3.{}.*", region);
+  if (const std::size_t offset = key.find("alias/"); offset != std::string::npos) {
+    conditions["ForAnyValue:StringEquals"]["kms:ResourceAliases"] = key.substr(offset);
+    statement["Resource"] = key.starts_with("arn:") ? key.substr(0, offset) + "key/*" : key_prefix + "*";
+  }
+  return statement;
+}
+
 Json make_s3_policy(std::string_view location, const std::string& tenant) {
+  const AwsSettings aws{read_aws_profile(std::nullopt).value_or(AwsProfile()), /*uses_environment=*/true};
+  const std::string region = get_s3_region(aws);
   location.remove_prefix(kS3Scheme.size());
   const std::string root =
       fmt::format("{}/{}/", location.substr(0, location.find_last_not_of('/') + 1), kStoreStateDirectory);
-  const std::string bucket = "arn:aws:s3:::" + root.substr(0, root.find('/'));
+  const std::string bucket = fmt::format("arn:{}:s3:::{}", get_aws_partition(region), root.substr(0, root.find('/')));
   const std::string prefix = escape_policy_text(root.substr(root.find('/') + 1));
   const auto make_pattern = [&](std::string_view area) {
     return fmt::format("{}{}/{}/*", prefix, area, escape_policy_text(tenant));
@@ -177,9 +203,10 @@ Json make_s3_policy(std::string_view location, const std::string& tenant) {
   };
   Json listing = make_statement("s3:ListBucket", bucket);
   listing["Condition"]["StringLike"]["s3:prefix"] = patterns;
-  return {{"Version", "2012-10-17"},
-          {"Statement", Json::array({make_statement("s3:GetObject", resources),
-                                     make_statement("s3:DeleteObject", resources.back()), listing})}};
+  Json statements = Json::array(
+      {make_statement("s3:GetObject", resources), make_statement("s3:DeleteObject", resources.back()), listing});
+  if (const auto key = find_kms_key_id(aws)) statements.push_back(make_decryption_statement(*key, region));
+  return {{"Version", "2012-10-17"}, {"Statement", statements}};
 }
 
 }  // namespace

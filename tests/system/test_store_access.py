@@ -141,3 +141,13 @@ def test_printed_policy_confines_a_tenant_on_minio(fleet: LocalFleet, request: p
     assert get_status("GET", "") == get_status("GET", keys[OTHER_TENANT]) == "403"
     assert get_status("DELETE", f"site/.crossflow/ledger/{TENANT}/scene.json") == "403"
     assert get_status("DELETE", keys[TENANT]) == "204"
+
+
+def test_printed_policy_follows_the_region_and_the_key(fleet: LocalFleet, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("AWS_REGION", "us-gov-west-1")
+    monkeypatch.setenv("CROSSFLOW_S3_KMS_KEY_ID", "alias/imagery")
+    statements = json.JSONDecoder().raw_decode(grant_access(fleet, "s3://imagery")[0])[0]["Statement"]
+    resources = {statement["Action"]: statement["Resource"] for statement in statements}
+    assert resources["s3:ListBucket"] == "arn:aws-us-gov:s3:::imagery"
+    assert resources["kms:Decrypt"] == "arn:aws-us-gov:kms:us-gov-west-1:*:key/*"
+    assert statements[-1]["Condition"]["ForAnyValue:StringEquals"] == {"kms:ResourceAliases": "alias/imagery"}

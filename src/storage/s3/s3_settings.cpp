@@ -26,6 +26,14 @@ Result<ObjectLock> parse_object_lock(const std::string& text) {
 
 }  // namespace
 
+std::string get_s3_region(const AwsSettings& aws) {
+  return aws.find_setting("region", {"AWS_REGION", "AWS_DEFAULT_REGION"}).value_or(S3Settings().region);
+}
+
+std::optional<std::string> find_kms_key_id(const AwsSettings& aws) {
+  return aws.find_setting("kms_key_id", {"CROSSFLOW_S3_KMS_KEY_ID"});
+}
+
 Result<S3Settings> read_s3_settings(std::string_view url, const std::optional<std::string>& profile_name) {
   const std::string_view path = url.substr(kS3Scheme.size(), url.find_last_not_of('/') + 1 - kS3Scheme.size());
   S3Settings settings{.bucket = std::string(path.substr(0, path.find('/')))};
@@ -56,11 +64,11 @@ Result<S3Settings> read_s3_settings(std::string_view url, const std::optional<st
                       style);
   settings.is_virtual_hosted = style == "virtual";
   settings.ca_bundle_path = aws.find_setting("ca_bundle", {"AWS_CA_BUNDLE"});
-  settings.kms_key_id = aws.find_setting("kms_key_id", {"CROSSFLOW_S3_KMS_KEY_ID"});
+  settings.kms_key_id = find_kms_key_id(aws);
   if (const auto text = aws.find_setting("object_lock", {"CROSSFLOW_S3_OBJECT_LOCK"})) {
     ASSIGN_OR_RETURN(settings.object_lock, parse_object_lock(*text));
   }
-  settings.region = aws.find_setting("region", {"AWS_REGION", "AWS_DEFAULT_REGION"}).value_or(settings.region);
+  settings.region = get_s3_region(aws);
   ASSIGN_OR_RETURN(AwsCredentialSource source, select_credential_source(aws, settings.region, profile_name));
   settings.credentials = std::make_shared<AwsCredentialCache>(std::move(source));
   return settings;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "storage/s3/aws_credentials.hpp"
+#include "storage/s3/aws_profile.hpp"
 
 namespace crossflow {
 
@@ -33,6 +34,9 @@ struct S3Settings {
   Duration retry_delay = 50ms;
   int max_try_count = 4;
 };
+
+std::string get_s3_region(const AwsSettings& aws);
+std::optional<std::string> find_kms_key_id(const AwsSettings& aws);
 
 /// Combines s3://BUCKET[/PREFIX] with the environment variables and the AWS profile. Sends no request.
 /// With `profile_name`, the bucket belongs to someone else, so its settings come from that profile and not from the
