@@ -10,5 +10,7 @@
   supports `O_TMPFILE`.
 - **Cost:** a directory, one more sync and one more open of the release for each file. An earlier version cannot publish a copy that this
   one has staged, and asks for `--again`.
+- **Side effect:** a recursive scan can meet a staging directory that disappears, which `pathlib.rglob` of Python 3.11 does not tolerate.
+  Linking the unnamed file directly to its path would avoid that, but a crash before the link would then need an operator.
 - **Tests:** `test_incomplete_copy_is_not_visible`, and `DeliveryLoopTest.PausedProcessDoesNotRepeatADeliveryThatAnotherHasPurged` and
   `ProcessThatLosesTheCopyRecordDiscardsItsOwnCopy`.

@@ -21,7 +21,8 @@ constexpr int kDirectoryFlags = O_RDONLY | O_DIRECTORY | O_CLOEXEC;
 constexpr std::string_view kStagedPrefix = ".partial-";
 /// Marks a staged copy that may have been published by a hard link.
 constexpr const char* kLinkedSuffix = ".linked";
-constexpr const char* kStagedName = "content";
+/// A recursive scan that skips hidden file names skips this one too.
+constexpr const char* kStagedName = ".partial-content";
 
 std::string get_descriptor_path(const FileDescriptor& descriptor) {
   return fmt::format("/proc/self/fd/{}", descriptor.get());

@@ -105,7 +105,9 @@ class Customer:
     def list_versions(self) -> set[tuple[str, str]]:
         """Returns the location and the version of each visible file."""
         if not self.history.destination.startswith("s3:"):
-            paths = [path for path in Path(self.history.destination).rglob("[!.]*") if path.is_file()]
+            # Unlike rglob(), os.walk() tolerates a staging directory that disappears during the scan.
+            entries = os.walk(self.history.destination)
+            paths = [Path(directory, name) for directory, _, names in entries for name in names if name[0] != "."]
             return {(str(path), str(path.stat().st_mtime_ns)) for path in paths}
         listing = webhook_receiver.read_location(f"s3://{BUCKET}?list-type=2", self.s3_address)
         return {
