@@ -224,7 +224,7 @@ Result<> DeliveryLoop::enqueue_omitted_release(const LedgerRecord& record) {
 }
 
 Result<> DeliveryLoop::enqueue_late_releases() {
-  const std::string directory = fmt::format("{}/{}", kLateReleaseArea, context_.tenant);
+  const std::string directory = fmt::format("{}/{}", store_format_1::kLateReleaseArea, context_.tenant);
   const auto move_entries = [&](StoreBackend& backend) -> Result<> {
     ASSIGN_OR_RETURN(const auto file_ids, backend.list_entries(directory));
     for (const std::string& file_id : file_ids) {

@@ -11,8 +11,6 @@ class ParallelLoop;
 
 /// Names the chains, so that a reader need not list the entries.
 inline constexpr std::string_view kLogChainArea = "log-chains";
-/// Has TENANT/FILE_ID for a release of format 1 in a directory store that the log may list before its publication.
-inline constexpr std::string_view kLateReleaseArea = "late-releases";
 
 struct ReleaseLogEntry {
   WallTime latest_release_time;  ///< In this entry and its predecessors, so it never decreases.

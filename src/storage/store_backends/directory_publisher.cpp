@@ -344,6 +344,11 @@ Result<> DirectoryPublisher::resolve_publication(const Attempt& attempt, bool wa
   if (was_published) {
     RETURN_IF_ERROR(prove_publication(attempt));
   } else {
+    if (store_format_1::has_started_attempt(attempt.id)) {
+      const std::string key =
+          fmt::format("{}/{}/{}", store_format_1::kLateReleaseArea, attempt.file.tenant, attempt.file.file_id);
+      RETURN_IF_ERROR(backend_.replace_record(key, "\n"));
+    }
     RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists,
                                  backend_.create_record(get_loss_key(attempt), "resolved by an operator\n")));
     RETURN_IF_ERROR(backend_.remove_record(get_proof_key(attempt)));  // A copy of the store can have one.
