@@ -40,7 +40,7 @@ std::uint64_t estimate_disk_bytes(const Deployment& deployment, const EmulationO
   double max_backlog = backlog;
   double delivered_bytes = 0;
   for (std::size_t step = 0; step < arrivals.size(); ++step) {
-    const std::vector<double> downlinks = capacities.build_graph(step * step_s, step * step_s + 1).downlink_capacities;
+    const std::vector<double> downlinks = capacities.build_graph(step * step_s, step * step_s + 1).ground_capacities;
     const double sent_bytes = std::min(backlog + arrivals[step],
                                        kDownlinkUtilization * step_s * std::reduce(downlinks.begin(), downlinks.end()));
     backlog += arrivals[step] - sent_bytes;

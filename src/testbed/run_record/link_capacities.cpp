@@ -63,31 +63,22 @@ CapacityGraph LinkCapacities::build_graph(double start_s, double end_s) const {
   const std::size_t node_count = scenario_.nodes.size();
   const double duration_s = end_s - start_s;
   CapacityGraph graph{std::vector<std::vector<CapacityGraph::Arc>>(node_count), std::vector<double>(node_count)};
-  std::vector<std::pair<NodeIndex, CapacityGraph::Arc>> downlinks;
-  std::vector<double> station_inflows(node_count);
-  for (const NodeIndex node : scenario_.list_nodes(Role::Satellite)) {
-    for (PortIndex terminal = 0; terminal < links_[node].size(); ++terminal) {
-      for (const LinkOverlap& overlap : find_links({node, terminal}, start_s, end_s)) {
-        const CapacityGraph::Arc arc{overlap.peer, overlap.get_capacity_bytes() / duration_s};
-        if (scenario_.nodes[arc.peer].role == Role::Satellite) {
-          graph.crosslinks[node].push_back(arc);
-        } else {
-          downlinks.emplace_back(node, arc);
-          station_inflows[arc.peer] += arc.capacity;
-        }
-      }
-    }
-  }
   double ground_uptime = 0;
   for (const NodeIndex node : scenario_.list_nodes(Role::Ground)) {
     ground_uptime = std::max(ground_uptime, 1 - get_outage_s(node, start_s, end_s) / duration_s);
   }
-  for (const auto& [node, arc] : downlinks) {
-    const double backhaul_fraction =
-        scenario_.backhaul_rate /
-        std::max(scenario_.backhaul_rate, Rate::from_bytes_per_second(station_inflows[arc.peer]));
-    graph.downlink_capacities[node] += arc.capacity * ground_uptime * backhaul_fraction;
+  const double backhaul_capacity = scenario_.backhaul_rate.to_bytes_per_second();
+  for (const NodeIndex node : scenario_.list_nodes(Role::Satellite)) {
+    for (PortIndex terminal = 0; terminal < links_[node].size(); ++terminal) {
+      for (const LinkOverlap& overlap : find_links({node, terminal}, start_s, end_s)) {
+        const double capacity = overlap.get_capacity_bytes() / duration_s;
+        const bool is_downlink = scenario_.nodes[overlap.peer].role != Role::Satellite;
+        graph.arcs[node].push_back({overlap.peer, is_downlink ? capacity * ground_uptime : capacity});
+        if (is_downlink) graph.ground_capacities[overlap.peer] += capacity;
+      }
+    }
   }
+  for (double& capacity : graph.ground_capacities) capacity = std::min(capacity, backhaul_capacity) * ground_uptime;
   return graph;
 }
 

@@ -13,8 +13,9 @@ struct CapacityGraph {
     NodeIndex peer;
     double capacity;
   };
-  std::vector<std::vector<Arc>> crosslinks;
-  std::vector<double> downlink_capacities;  ///< Limited by the backhaul, and zero while no ground node is up.
+  std::vector<std::vector<Arc>> arcs;  ///< From each satellite to satellites and stations.
+  /// What each station can forward: the lower of its backhaul and its downlinks, and zero while no ground node is up.
+  std::vector<double> ground_capacities;
 };
 
 /// One direction of a link during a part of an interval.

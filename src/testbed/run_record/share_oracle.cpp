@@ -4,17 +4,18 @@
 #include <numeric>
 
 #include "bargaining/min_cut.hpp"
+#include "testbed/run_record/minimum_rates.hpp"
 
 namespace crossflow {
 namespace {
 
-// A level is bytes a second per unit of weight.
+// A level up to 1 is the fraction of the minimum rates that is met. Its excess is bytes a second per unit of weight.
 constexpr double kMinLevel = 1e-12;
-constexpr double kMinConnectedLevel = 1e-9;
 constexpr double kInitialLevel = 1e-6;  // No flow is limited by its demand, so the first split is equal.
 constexpr double kMaxLevel = 1e18;
 constexpr double kLevelTolerance = 1e-7;
 constexpr double kFractionTolerance = 2e-3;
+constexpr double kGuaranteeTolerance = 1e-3;
 constexpr int kMaxIterations = 30;
 constexpr std::size_t kMaxSplitNodes = 1000;
 
@@ -25,14 +26,15 @@ class ShareOracle {
   ShareOracle(const CapacityGraph& graph, std::span<const OracleFlow> flows, std::size_t tenant_count)
       : graph_(graph),
         flows_(flows),
-        node_flows_(graph.crosslinks.size()),
-        levels_(graph.crosslinks.size(), kInitialLevel),
+        node_flows_(graph.arcs.size()),
+        levels_(graph.arcs.size(), kInitialLevel),
         fractions_(tenant_count),
-        vertices_(graph.crosslinks.size()) {
+        vertices_(graph.arcs.size()) {
     for (const OracleFlow& flow : flows) node_flows_[flow.node].push_back(flow);
   }
 
-  std::vector<FlowShare> compute_shares(double duration_s) {
+  /// Returns the bytes of one second, and does not set FlowShare::has_path.
+  std::vector<FlowShare> compute_shares() {
     for (int iteration = 0; iteration < kMaxIterations && update_fractions() > kFractionTolerance; ++iteration) {
       assign_levels();
     }
@@ -40,15 +42,23 @@ class ShareOracle {
     shares.reserve(flows_.size());
     for (const OracleFlow& flow : flows_) {
       const double level = levels_[flow.node];
-      shares.push_back({get_rate(flow, level) * duration_s, level > kMinConnectedLevel, level < kMaxLevel / 2});
+      shares.push_back({.bytes = get_rate(flow, level), .is_saturated = level < kMaxLevel / 2});
     }
     return shares;
+  }
+
+  /// Returns whether the flows use their parts of the minimum rate. Call it after compute_shares().
+  [[nodiscard]] bool is_guarantee_met(const RateGuarantee& guarantee) const {
+    double rate = 0;
+    for (const std::size_t index : guarantee.flow_indices)
+      rate += get_rate(flows_[index], std::min(1.0, levels_[flows_[index].node]));
+    return rate >= guarantee.target_rate * (1 - kGuaranteeTolerance);
   }
 
  private:
   /// A level below 1 scales infeasible minimum rates down in proportion.
   static double get_entitlement(const OracleFlow& flow, double level) {
-    return flow.min_rate * std::min(1.0, level) + flow.weight * level;
+    return flow.min_rate * std::min(1.0, level) + flow.weight * std::max(0.0, level - 1);
   }
 
   [[nodiscard]] double get_rate(const OracleFlow& flow, double level) const {
@@ -65,8 +75,9 @@ class ShareOracle {
   double update_fractions() {
     std::vector<std::vector<double>> required_fractions(fractions_.size());
     for (const OracleFlow& flow : flows_) {
-      if (levels_[flow.node] <= kMinConnectedLevel) continue;
-      required_fractions[flow.tenant_index].push_back(flow.demand / get_entitlement(flow, levels_[flow.node]));
+      if (flow.demand <= 0) continue;
+      const double entitlement = get_entitlement(flow, levels_[flow.node]);
+      required_fractions[flow.tenant_index].push_back(flow.demand / std::max(flow.demand, entitlement));
     }
     double max_change = 0;
     for (std::size_t tenant = 0; tenant < fractions_.size(); ++tenant) {
@@ -84,7 +95,7 @@ class ShareOracle {
   }
 
   void assign_levels() {
-    sink_capacities_ = graph_.downlink_capacities;
+    sink_capacities_ = graph_.ground_capacities;
     std::vector<NodeIndex> nodes(levels_.size());
     std::iota(nodes.begin(), nodes.end(), 0);
     for (std::vector<std::span<NodeIndex>> groups{nodes}; !groups.empty();) {
@@ -147,7 +158,7 @@ class ShareOracle {
       const double excess = sum_rates(node_flows_[node], level) - sink_capacities_[node];
       if (excess > 0) solver_.add_arc(source, vertex, excess);
       if (excess < 0) solver_.add_arc(vertex, sink, -excess);
-      for (const auto& [peer, capacity] : graph_.crosslinks[node]) {
+      for (const auto& [peer, capacity] : graph_.arcs[node]) {
         if (vertices_[peer]) solver_.add_arc(vertex, *vertices_[peer], capacity);
       }
     }
@@ -156,7 +167,7 @@ class ShareOracle {
     const auto is_congested = [this](NodeIndex node) { return solver_.is_on_source_side(*vertices_[node]); };
     const std::size_t congested_count = group.size() - std::ranges::stable_partition(group, is_congested).size();
     for (const NodeIndex node : group.first(congested_count)) {
-      for (const auto& [peer, capacity] : graph_.crosslinks[node]) {
+      for (const auto& [peer, capacity] : graph_.arcs[node]) {
         if (!vertices_[peer] || is_congested(peer)) continue;
         // A link in the cut is saturated, so the peer must carry its whole capacity.
         sink_capacities_[node] += capacity;
@@ -177,6 +188,73 @@ class ShareOracle {
   std::vector<OracleFlow> open_flows_;                  // Used by find_common_level(), which reuses the allocation.
   MinCutSolver solver_;
 };
+
+/// Returns, for each node, whether it has a path to the ground.
+std::vector<bool> find_connected_nodes(const CapacityGraph& graph) {
+  std::vector<std::vector<NodeIndex>> senders(graph.arcs.size());
+  std::vector<NodeIndex> pending_nodes;
+  for (NodeIndex node = 0; node < graph.arcs.size(); ++node) {
+    if (graph.ground_capacities[node] > 0) pending_nodes.push_back(node);
+    for (const auto& [peer, capacity] : graph.arcs[node]) {
+      if (capacity > 0) senders[peer].push_back(node);
+    }
+  }
+  std::vector<bool> is_connected(graph.arcs.size());
+  while (!pending_nodes.empty()) {
+    const NodeIndex node = pending_nodes.back();
+    pending_nodes.pop_back();
+    is_connected[node] = true;
+    std::ranges::copy(std::exchange(senders[node], {}), std::back_inserter(pending_nodes));
+  }
+  return is_connected;
+}
+
+/// Makes each guarantee a flow without a weight, at a vertex of its own that has arcs to the tenant's satellites.
+std::vector<FlowShare> compute_guaranteed_shares(CapacityGraph graph, std::vector<OracleFlow> flows,
+                                                 std::span<RateGuarantee> guarantees, std::size_t tenant_count) {
+  assign_max_flow_rates(graph, flows, guarantees);
+  const std::size_t flow_count = flows.size();
+  std::vector<double> parts(flow_count);  // Of the flow's guarantee.
+  for (OracleFlow& flow : flows) flow.min_rate = 0;
+  for (const RateGuarantee& guarantee : guarantees) {
+    flows.push_back({static_cast<NodeIndex>(graph.arcs.size()), tenant_count++, 0, guarantee.min_rate, guarantee.target_rate});
+    graph.ground_capacities.push_back(0);
+    std::vector<CapacityGraph::Arc>& arcs = graph.arcs.emplace_back();
+    double total_capacity = 0;
+    for (const std::size_t index : guarantee.flow_indices) {
+      parts[index] = std::min(flows[index].demand, guarantee.max_flow_rate);
+      arcs.push_back({flows[index].node, parts[index]});
+      flows[index].demand -= parts[index];
+      total_capacity += parts[index];
+    }
+    for (const std::size_t index : guarantee.flow_indices) parts[index] /= total_capacity;
+  }
+  std::vector<FlowShare> shares = ShareOracle(graph, flows, tenant_count).compute_shares();
+  for (std::size_t guarantee_index = 0; guarantee_index < guarantees.size(); ++guarantee_index) {
+    for (const std::size_t index : guarantees[guarantee_index].flow_indices)
+      shares[index].bytes += parts[index] * shares[flow_count + guarantee_index].bytes;
+  }
+  shares.resize(flow_count);
+  return shares;
+}
+
+std::vector<FlowShare> compute_interval_shares(const CapacityGraph& graph, std::vector<OracleFlow> flows,
+                                               std::size_t tenant_count, double duration_s) {
+  const std::vector<bool> is_connected = find_connected_nodes(graph);
+  for (OracleFlow& flow : flows) {
+    if (!is_connected[flow.node]) flow.demand = 0;
+  }
+  ShareOracle oracle(graph, flows, tenant_count);
+  std::vector<FlowShare> shares = oracle.compute_shares();
+  std::vector<RateGuarantee> guarantees = list_rate_guarantees(flows);
+  if (!std::ranges::all_of(guarantees, [&](const RateGuarantee& entry) { return oracle.is_guarantee_met(entry); }))
+    shares = compute_guaranteed_shares(graph, flows, guarantees, tenant_count);
+  for (std::size_t index = 0; index < flows.size(); ++index) {
+    shares[index].bytes *= duration_s;
+    shares[index].has_path = is_connected[flows[index].node];
+  }
+  return shares;
+}
 
 }  // namespace
 
@@ -199,7 +277,7 @@ std::vector<IntervalShares> compute_second_shares(const LinkCapacities& capaciti
           std::max(0.0, flows[index].demand - share_bytes[index]) / (second_end_s - start_s);
     const CapacityGraph graph = capacities.build_graph(start_s, end_s);
     intervals.push_back(
-        {start_s, end_s, ShareOracle(graph, remaining_flows, tenant_count).compute_shares(end_s - start_s)});
+        {start_s, end_s, compute_interval_shares(graph, remaining_flows, tenant_count, end_s - start_s)});
     for (std::size_t index = 0; index < flows.size(); ++index)
       share_bytes[index] += intervals.back().flows[index].bytes;
     start_s = end_s;

@@ -43,6 +43,37 @@ TEST(ShareTest, RespectsBottlenecksDemandsAndOutages) {
   EXPECT_THAT(compute_shares({.faults = "0,ground-0,kill,5\n0,ground-1,isolate,5"}), match_shares(0, 0));
 }
 
+TEST(ShareTest, BackhaulIsDividedByDemandAndWeight) {
+  const SampleScenario sample{.settings = "duration_s = 9\nbackhaul_rate_mbps = 8",
+                              .links = "0,9,far,4,gs,1,8,1,5,0\n0,9,near,4,gs,0,8,1,5,0"};
+  EXPECT_THAT(compute_shares(sample, "0,far,a,1e9"), match_shares(1'000'000, 0));
+  EXPECT_THAT(compute_shares(sample), match_shares(250'000, 750'000));
+}
+
+TEST(ShareTest, SlowSatelliteDoesNotLowerItsTenantsMinimumRate) {
+  // Tenant a gets 650,000 first. Half of its weight is on `near`, so the other 350,000 are divided 0.5 : 3.
+  EXPECT_THAT(compute_shares({.links = "0,9,far,0,near,1,0.4,,5,0\n0,9,near,4,gs,0,8,1,5,0", .tenants = "a,1,5.2\nb,3"},
+                             "0,far,a,1e9\n0,near,a,1e9\n0,near,b,1e9"),
+              match_shares(700'000, 300'000));
+}
+
+TEST(ShareTest, MinimumRatesShrinkOnlyIfNoRoutingMeetsThem) {
+  SampleScenario sample{.links = "0,9,far,4,gs,1,8,1,5,0\n0,9,near,4,gs,0,8,1,5,0", .tenants = "a,1,8\nb,3,6.4"};
+  const char* const transfers = "0,far,a,1e9\n0,near,a,1e9\n0,near,b,1e9";
+  EXPECT_THAT(compute_shares(sample, transfers), match_shares(1'200'000, 800'000));
+  sample.tenants = "a,1,24\nb,3,8";
+  EXPECT_THAT(compute_shares(sample, transfers), match_shares(1'500'000, 500'000));
+}
+
+TEST(ShareTest, MinimumRateOfOneDomainIsNotDividedWithOtherDomains) {
+  EXPECT_THAT(compute_shares({.tenants = "a,1\nb,3\na,1,4.8,outer"}, "0,far,a,1e9\n0,near,a,1e9\n0,near,b,1e9"),
+              match_shares(700'000, 300'000));
+}
+
+TEST(ShareTest, NothingIsDividedByWeightWhileAMinimumRateIsUnmet) {
+  EXPECT_THAT(compute_shares({.tenants = "a,1,16\nb,3"}), ElementsAre(DoubleNear(1'000'000, 1), 0));
+}
+
 TEST(ScoreTest, StarvedTenantViolatesThePromiseExceptUnderABaseline) {
   const Scenario scenario = load_scenario({.transfers = kBacklog});
   const auto evaluate_rate = [&](std::uint64_t bytes_per_second, RoutingMode routing) {
