@@ -151,16 +151,4 @@ Result<Deployment> create_deployment(const Scenario& scenario, const EmulationOp
   return deployment;
 }
 
-void remove_deployment_state(const Deployment& deployment, bool keeps_store) {
-  std::error_code ignored_error;
-  fs::remove_all(deployment.output_directory / kNodesDirectoryName / kRunKeyDirectoryName, ignored_error);
-  for (const NodeIndex node : deployment.local_nodes) {
-    for (const char* name : {kNodeStateName, kNodeBindingName, kNodeSocketName, kNodeDecodeLogName}) {
-      fs::remove_all(deployment.get_node_directory(node) / name, ignored_error);
-    }
-  }
-  if (keeps_store || !deployment.has_local_store()) return;
-  for (const std::string& location : deployment.store_locations) fs::remove_all(location, ignored_error);
-}
-
 }  // namespace crossflow

@@ -37,7 +37,4 @@ struct Deployment {
 /// Assigns hosts and addresses, and creates the directories and keys of this host's nodes.
 Result<Deployment> create_deployment(const Scenario& scenario, const EmulationOptions& options);
 
-/// Removes keys, spools and other state, and the store unless `keeps_store`. Configurations and logs remain.
-void remove_deployment_state(const Deployment& deployment, bool keeps_store);
-
 }  // namespace crossflow

@@ -108,10 +108,10 @@ class DirectoryObserver final : public StoreObserver {
     ++pending_count_;
     context_.loop.get_disk_executor().submit_work(
         [this, directory, sighting] { return consume_release(directory, sighting); },
-        [this, directory](const Result<>& result, TimePoint /*now*/) {
+        [this, directory, sighting](const Result<>& result, TimePoint /*now*/) {
           --pending_count_;
           if (!result) return context_.loop.abort_run(result.error());
-          if (context_.options.keeps_files) return;
+          if (!context_.is_release_removable(sighting.key)) return;
           known_directories_.erase(directory);
           handle_release(directory);  // Finds a second release that followed the removal.
         });
@@ -119,7 +119,7 @@ class DirectoryObserver final : public StoreObserver {
 
   /// Runs on a worker.
   [[nodiscard]] Result<> consume_release(const fs::path& directory, ObservedRelease release) const {
-    const bool keeps_files = context_.options.keeps_files;
+    const bool keeps_files = !context_.is_release_removable(release.key);
     inspect_release(directory, release);
     if (keeps_files) release.path = (directory / release.name).lexically_relative(context_.deployment.output_directory);
     context_.recorder.record_release(release);

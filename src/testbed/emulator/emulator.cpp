@@ -1,5 +1,6 @@
 #include "testbed/emulator/emulator.hpp"
 
+#include "testbed/emulator/deployment_cleanup.hpp"
 #include "testbed/emulator/host_record_file.hpp"
 #include "testbed/emulator/launcher.hpp"
 #include "testbed/report/live_report.hpp"

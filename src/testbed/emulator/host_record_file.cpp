@@ -100,8 +100,9 @@ bool is_same_run(const HostRecord& first, const HostRecord& second) {
 }
 
 Result<> write_host_record(const HostRecord& record, const std::filesystem::path& directory) {
-  return replace_file(get_posix_file_system(), directory / kPartialRecordFileName,
-                      nlohmann::json::to_cbor(encode_members(kFormatVersion, record)));
+  RETURN_IF_ERROR(replace_file(get_posix_file_system(), directory / kPartialRecordFileName,
+                      nlohmann::json::to_cbor(encode_members(kFormatVersion, record))));
+  return mark_run_entry(directory, kPartialRecordFileName);
 }
 
 Result<std::vector<HostRecord>> read_host_records(const std::vector<std::string>& directories) {

@@ -13,6 +13,11 @@ struct RunContext {
   const Deployment& deployment;
   LauncherLoop& loop;
   RunRecorder& recorder;
+
+  /// A released file that is not the scenario's may be the only copy of a user's data.
+  [[nodiscard]] bool is_release_removable(const FileKey& key) const {
+    return !options.keeps_files && scenario.find_row(key.tenant, key.file_id);
+  }
 };
 
 }  // namespace crossflow

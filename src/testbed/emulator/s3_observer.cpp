@@ -71,8 +71,8 @@ class S3Observer final : public StoreObserver {
   void check_file(const FileKey& key) {
     if (!checked_files_.insert(key).second) return;
     run_job([this, key] { return record_release(key); },
-            [this](const std::optional<LedgerRecord>& record) {
-              if (!record || context_.options.keeps_files) return;
+            [this, key](const std::optional<LedgerRecord>& record) {
+              if (!record || !context_.is_release_removable(key)) return;
               run_job([this, record] { return remove_object(*record); }, [](const S3Response&) {});
             });
   }

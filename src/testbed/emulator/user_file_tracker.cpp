@@ -2,7 +2,6 @@
 
 #include "testbed/run_record/run_directory.hpp"
 #include "text/csv_writer.hpp"
-#include "text/text_file.hpp"
 
 namespace crossflow {
 
@@ -82,8 +81,8 @@ Result<> UserFileTracker::write_tables() const {
   CsvWriter progress{"second", "node", "tenant", "decoded_bytes"};
   for (const auto& [key, bytes] : progress_) progress.add_row(get<0>(key), get<1>(key), get<2>(key), bytes);
   const std::filesystem::path& directory = context_.deployment.output_directory;
-  RETURN_IF_ERROR(write_text_file(directory / kUserProgressFileName, progress.get_text()));
-  return write_text_file(directory / kUserFilesFileName, files.get_text());
+  RETURN_IF_ERROR(write_run_file(directory, kUserProgressFileName, progress.get_text()));
+  return write_run_file(directory, kUserFilesFileName, files.get_text());
 }
 
 }  // namespace crossflow

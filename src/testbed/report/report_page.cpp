@@ -2,7 +2,6 @@
 
 #include "pages/common/page_assets.hpp"
 #include "testbed/run_record/run_directory.hpp"
-#include "text/text_file.hpp"
 
 namespace crossflow {
 namespace {
@@ -24,9 +23,8 @@ Result<std::string> render_report_page(const ReportSource& source) {
 
 Result<std::filesystem::path> write_report_page(const ReportSource& source) {
   ASSIGN_OR_RETURN(const std::string page, render_report_page(source));
-  const std::filesystem::path path = source.run_directory / kReportFileName;
-  RETURN_IF_ERROR(write_text_file(path, page));
-  return path;
+  RETURN_IF_ERROR(write_run_file(source.run_directory, kReportFileName, page));
+  return source.run_directory / kReportFileName;
 }
 
 }  // namespace crossflow

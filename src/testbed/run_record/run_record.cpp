@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "testbed/run_record/promise_checker.hpp"
+#include "testbed/run_record/run_directory.hpp"
 #include "testbed/run_record/summary_json.hpp"
 #include "testbed/run_record/traffic_tables.hpp"
 #include "testbed/scenario/scenario_writer.hpp"
@@ -157,13 +158,13 @@ RunRecord evaluate_run(const Scenario& scenario, RunDescription description, Run
 
 Result<> write_run_record(const RunRecord& record, const std::filesystem::path& directory) {
   for (const auto& [name, format_table] : kTables) {
-    RETURN_IF_ERROR(write_text_file(directory / name, format_table(record).get_text()));
+    RETURN_IF_ERROR(write_run_file(directory, name, format_table(record).get_text()));
   }
   if (record.scenario.positions_path) {
     ASSIGN_OR_RETURN(const std::string positions, read_text_file(*record.scenario.positions_path));
-    RETURN_IF_ERROR(write_text_file(directory / kPositionsFileName, positions));
+    RETURN_IF_ERROR(write_run_file(directory, kPositionsFileName, positions));
   }
-  return write_text_file(directory / kSummaryFileName, encode_run_summary(record));
+  return write_run_file(directory, kSummaryFileName, encode_run_summary(record));
 }
 
 std::vector<std::string_view> list_record_file_names() {

@@ -66,8 +66,7 @@ Result<bool> simulate_scenario(const SimulateOptions& options) {
   record.description.figures.emplace_back("ideal_path_delay_s", path_delay_s);
   record.description.figures.emplace_back("wall_seconds", to_seconds(std::chrono::steady_clock::now() - start));
 
-  RETURN_IF_ERROR(
-      replace_file(get_posix_file_system(), options.run.output_directory + "/heap.csv", as_byte_view(heap_table)));
+  RETURN_IF_ERROR(write_run_file(options.run.output_directory, kHeapFileName, heap_table));
   RETURN_IF_ERROR(write_run_record(record, options.run.output_directory));
   fmt::print("{}", format_run_summary(record));
   return record.has_passed();

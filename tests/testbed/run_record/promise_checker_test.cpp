@@ -182,13 +182,17 @@ TEST(RunDirectoryTest, ReplacesOnlyTheFilesOfAnEarlierRun) {
   rename(directory / "nodes.csv", directory / "notes.txt");
   {
     const FileDescriptor lock = require_value(claim_run_directory(directory));
-    require_value(write_text_file(directory / "summary.json", "{}"));
+    require_value(write_run_file(directory, "summary.json", "{}"));
     EXPECT_THAT(describe_result(claim_run_directory(directory)), HasSubstr("another run is using"));
     EXPECT_TRUE(exists(directory / "summary.json"));
   }
   require_value(claim_run_directory(directory));
   EXPECT_FALSE(exists(directory / "summary.json"));
   EXPECT_TRUE(exists(directory / "notes.txt"));
+
+  require_value(write_run_file(directory, "nodes.csv", "a run's file"));
+  require_value(write_text_file(directory / "nodes.csv", "an inventory's file"));
+  EXPECT_THAT(describe_result(claim_run_directory(directory)), HasSubstr("would replace its entry nodes.csv"));
 }
 
 }  // namespace
