@@ -40,11 +40,12 @@ Result<> export_user_files(const Deployment& deployment, NodeIndex node) {
   const Scenario& scenario = deployment.scenario;
   const std::string directory = get_spool_directory(deployment.get_node_directory(node) / kNodeStateName);
   if (std::error_code error; !fs::exists(directory, error) && !error) return {};
-  ASSIGN_OR_RETURN(const std::unique_ptr<Spool> spool,
-                   Spool::open(get_posix_file_system(), {.directory = directory, .capacity_bytes = scenario.spool_bytes}));
+  ASSIGN_OR_RETURN(
+      const std::unique_ptr<Spool> spool,
+      Spool::open(get_posix_file_system(), {.directory = directory, .capacity_bytes = scenario.spool_bytes}));
   ASSIGN_OR_RETURN(const std::vector<SpoolRecord> records,
-                   spool->list_records({.states = {SpoolState::Active, SpoolState::Failed, SpoolState::Conflict},
-                                        .limit = SIZE_MAX}));
+                   spool->list_records(
+                       {.states = {SpoolState::Active, SpoolState::Failed, SpoolState::Conflict}, .limit = SIZE_MAX}));
   for (const SpoolRecord& record : records) {
     if (scenario.find_row(record.key.tenant, record.key.file_id)) continue;
     ASSIGN_OR_RETURN(const fs::path path, export_spooled_file(*spool, record, deployment.output_directory));

@@ -101,7 +101,7 @@ bool is_same_run(const HostRecord& first, const HostRecord& second) {
 
 Result<> write_host_record(const HostRecord& record, const std::filesystem::path& directory) {
   RETURN_IF_ERROR(replace_file(get_posix_file_system(), directory / kPartialRecordFileName,
-                      nlohmann::json::to_cbor(encode_members(kFormatVersion, record))));
+                               nlohmann::json::to_cbor(encode_members(kFormatVersion, record))));
   return mark_run_entry(directory, kPartialRecordFileName);
 }
 

@@ -40,8 +40,7 @@ Scenario make_unloaded_scenario(std::uint64_t seed, const FleetParameters& fleet
 }
 
 double sum_downlink_bytes(const Scenario& scenario) {
-  const std::vector<double> capacities =
-      LinkCapacities(scenario).build_graph(0, scenario.duration_s).ground_capacities;
+  const std::vector<double> capacities = LinkCapacities(scenario).build_graph(0, scenario.duration_s).ground_capacities;
   return std::accumulate(capacities.begin(), capacities.end(), 0.0) * scenario.duration_s;
 }
 

@@ -217,7 +217,8 @@ std::vector<FlowShare> compute_guaranteed_shares(CapacityGraph graph, std::vecto
   std::vector<double> parts(flow_count);  // Of the flow's guarantee.
   for (OracleFlow& flow : flows) flow.min_rate = 0;
   for (const RateGuarantee& guarantee : guarantees) {
-    flows.push_back({static_cast<NodeIndex>(graph.arcs.size()), tenant_count++, 0, guarantee.min_rate, guarantee.target_rate});
+    flows.push_back(
+        {static_cast<NodeIndex>(graph.arcs.size()), tenant_count++, 0, guarantee.min_rate, guarantee.target_rate});
     graph.ground_capacities.push_back(0);
     std::vector<CapacityGraph::Arc>& arcs = graph.arcs.emplace_back();
     double total_capacity = 0;

@@ -16,7 +16,8 @@ struct OracleFlow {
 };
 
 struct FlowShare {
-  /// A tenant's sum is exact. Where links limit its minimum rate, that rate's division between the flows is approximate.
+  /// A tenant's sum is exact. Where links limit its minimum rate, that rate's division between the flows is
+  /// approximate.
   double bytes = 0;
   bool has_path = false;
   bool is_saturated = false;  ///< The flow crosses a cut that the demands fill.
