@@ -14,6 +14,8 @@ constexpr Duration kRebalanceInterval = 100ms;
 constexpr double kWithdrawalHoldTimes = 4;
 constexpr double kMaxWithdrawalSeconds = 1;
 constexpr double kTrafficRetention = 0.7;
+/// Queued symbols add to a port's weight up to this time at its recent rate, so a blocked queue earns no credit.
+constexpr double kMaxWeightedQueueSeconds = 1;
 /// The ports together keep an eighth of the buffer, and sending keeps a sixteenth.
 constexpr std::size_t kPortReserveDivisor = 8;
 constexpr std::size_t kSendReserveDivisor = 16;
@@ -149,7 +151,13 @@ bool CreditPool::rebalance_credit(TimePoint now) {
     total_symbol_seconds += account.recent_symbol_seconds;
   }
   const double idle_weight = kMaxGenerationSymbols * total_symbol_seconds / total_symbols;
-  const auto get_weight = [&](const Account& account) { return account.recent_symbol_seconds + idle_weight; };
+  const auto get_weight = [&](const Account& account) {
+    // A received symbol also holds its credit while it waits in the relay queue.
+    const double queued_symbols = &account == &get_send_account() ? 0 : static_cast<double>(account.held_symbols);
+    const double queued_symbol_seconds = queued_symbols * to_seconds(kRebalanceInterval) / (1 - kTrafficRetention);
+    return account.recent_symbol_seconds +
+           std::min(queued_symbol_seconds, account.recent_symbols * kMaxWeightedQueueSeconds) + idle_weight;
+  };
   // Little's law. A steady rate accumulates to its symbols of one interval, divided by the decay.
   const double mean_held_symbols = total_symbol_seconds * (1 - kTrafficRetention) / to_seconds(kRebalanceInterval);
   required_symbols_ += (mean_held_symbols / kUsableFraction - required_symbols_) * (1 - kTrafficRetention);
@@ -163,11 +171,13 @@ bool CreditPool::rebalance_credit(TimePoint now) {
     reserved_symbols += account.reserve_symbols;
   }
   const std::size_t usable_symbols = subtract_saturating(capacity_symbols_, sessionless_symbols_);
-  const auto shared_symbols = static_cast<double>(subtract_saturating(usable_symbols, reserved_symbols));
+  const auto shared_symbols =
+      static_cast<double>(subtract_saturating(usable_symbols, reserved_symbols + blocked_symbols_));
   std::size_t free_symbols = subtract_saturating(usable_symbols, get_committed_symbols());
 
   const auto get_target = [&](const Account& account) {
-    return account.reserve_symbols + static_cast<std::size_t>(shared_symbols * get_weight(account) / total_weight);
+    return (&account == &get_send_account() ? blocked_symbols_ : 0) + account.reserve_symbols +
+           static_cast<std::size_t>(shared_symbols * get_weight(account) / total_weight);
   };
   std::size_t total_deficit = 0;
   for (const Account& account : accounts_) {

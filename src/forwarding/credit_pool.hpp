@@ -41,6 +41,8 @@ class CreditPool {
   void add_sent(PortIndex port, std::size_t symbol_count);
   /// Reports the symbols that the links hold for handoffs in progress.
   void set_unconfirmed(std::size_t symbol_count);
+  /// Reports how many of those belong to links without feedback. They do not count against the other links' limit.
+  void set_blocked(std::size_t symbol_count) { blocked_symbols_ = symbol_count; }
 
   /// Recomputes the limits if that is due. Returns true if it did.
   bool rebalance_credit(TimePoint now);
@@ -85,7 +87,8 @@ class CreditPool {
 
   std::vector<Account> accounts_;  ///< One for each port, then one for sending.
   std::size_t drain_reserve_symbols_;
-  std::size_t capacity_symbols_;         ///< Without the drain reserve.
+  std::size_t capacity_symbols_;  ///< Without the drain reserve.
+  std::size_t blocked_symbols_ = 0;
   std::size_t sessionless_symbols_ = 0;  ///< Queued, and charged to no account: returned, or of an ended session.
   bool needs_rebalancing_ = false;
   TimePoint next_rebalance_time_;

@@ -27,6 +27,9 @@ class CapacityEstimator {
   LossSample add_feedback(const Feedback& feedback, Duration excess_delay, bool follows_outage, TimePoint now);
 
   [[nodiscard]] bool has_rate_sample() const { return sample_count_ > 0; }
+  [[nodiscard]] std::size_t get_sample_count() const { return sample_count_; }
+  /// True if the estimate is below the planned rate by more than its noise.
+  [[nodiscard]] bool has_bottleneck() const { return bottleneck_rate_ < 0.9 * planned_rate_; }
   [[nodiscard]] bool has_standing_queue() const;
   /// In UDP payload bytes, lost packets included. Always positive.
   [[nodiscard]] Rate get_link_rate() const { return std::min(planned_rate_, bottleneck_rate_); }

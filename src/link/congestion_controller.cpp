@@ -34,6 +34,8 @@ constexpr std::uint64_t kMinMeasuredGaps = 64;
 constexpr double kMaxLaserOdds = kMaxLaserLoss / (1 - kMaxLaserLoss);
 /// A degraded laser link may lose a third of its packets at random.
 constexpr double kMaxRandomLaserOdds = 0.5;
+/// One report of this much lost link time, without a queue, is an outage that was too short for the liveness monitor.
+constexpr Duration kMinOutageDuration = 100ms;
 
 bool is_random_loss(const LossSample& sample) {
   return sample.gap_count >= kMinMeasuredGaps && sample.has_independent_losses();
@@ -84,6 +86,11 @@ void CongestionController::add_report(const Report& report, TimePoint now) {
   queueing_delay_ += (report.queueing_delay - queueing_delay_) / 8;
   if (window_ && report.long_queue_start && !causes_long_queue)
     window_->overflow_packets *= previous_packet_rate / to_rate(1);
+
+  // It would inflate initial_odds_, and the channel's own loss would then look like overflow that has fallen.
+  if (!window_ && !report.has_standing_queue &&
+      report.sample.lost_count * packet_bytes_ > report.link_rate * kMinOutageDuration)
+    return;
 
   const bool has_lasting_queue = causes_long_queue && now >= *report.long_queue_start + kMinLongQueueDuration;
   if (report.previous_send_time > overflow_time_ && delivery_rate > to_rate(kMinWindowPackets / 2) &&
@@ -166,6 +173,8 @@ std::optional<Rate> CongestionController::get_capacity() const {
   const double packets = window_->round_count < kRecoveryRounds ? window_->overflow_packets : window_->get_packets();
   return to_rate(packets) * window_->delivery_ratio;
 }
+
+Rate CongestionController::get_min_rate() const { return to_rate(kMinWindowPackets); }
 
 Rate CongestionController::to_rate(double window_packets) const {
   return window_packets * Rate::from_bytes_and_duration(packet_bytes_, get_round_time());

@@ -43,6 +43,8 @@ class CongestionController {
   [[nodiscard]] const Pacer* get_pacer() const { return window_ ? &pacer_ : nullptr; }
   /// Returns the UDP payload that the bottleneck delivers for these links, without the window's oscillation.
   [[nodiscard]] std::optional<Rate> get_capacity() const;
+  /// Returns the rate of the smallest window. Call it after a report.
+  [[nodiscard]] Rate get_min_rate() const;
   [[nodiscard]] double get_max_channel_loss() const { return max_channel_odds_ / (1 + max_channel_odds_); }
 
  private:

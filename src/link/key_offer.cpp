@@ -12,6 +12,8 @@ constexpr std::size_t kEncapsulationOffset = 1 + sizeof(std::int64_t);
 constexpr std::size_t kCertificateOffset = kEncapsulationOffset + kEncapsulationBytes;
 /// A station receives nothing for this long after its start, so the tolerance is small.
 constexpr Duration kClockTolerance = 2s;
+/// 18 hours of passes, in 4 MB. Only a clock that steps back beyond the oldest of them makes new offers look repeated.
+constexpr std::size_t kMaxRememberedOffers = 1 << 16;
 
 }  // namespace
 
@@ -47,10 +49,10 @@ Result<OneWayKey> KeyOfferAcceptor::accept_offer(ByteView datagram, WallClock wa
                       "the key offer of {} is replayed, or its clock differs by more than {} s", key.peer.name,
                       kClockTolerance / 1s);
   }
-  while (!accepted_offers_.empty() && accepted_offers_.begin()->first < window_start)
+  while (accepted_offers_.size() >= kMaxRememberedOffers && accepted_offers_.begin()->first < window_start)
     forgotten_time_ = accepted_offers_.extract(accepted_offers_.begin()).value().first;
   if (time <= std::max(forgotten_time_, wall_clock.to_wall_time(start_time_) + kClockTolerance) ||
-      !accepted_offers_.emplace(time, to_bytes(encapsulation)).second) {
+      !accepted_offers_.emplace(time, load_little_endian<std::uint64_t>(&encapsulation[1])).second) {
     return make_error(ErrorCode::Unauthenticated, "the key offer of {} is repeated, or too near this station's start",
                       key.peer.name);
   }

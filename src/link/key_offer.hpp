@@ -15,8 +15,9 @@ inline constexpr Duration kKeyOfferLifetime = 1s;
 Bytes encode_key_offer(const OneWayKey& key, ByteView certificate, WallTime time);
 
 /// One for all ports of a station. Without a round trip, only a clock can show that an offer is new. The acceptor
-/// remembers the offers of a short window around its own time, and refuses every offer that an earlier process could
-/// have accepted. It therefore accepts no offer twice and needs no disk, unless its clock steps back across a restart.
+/// takes only offers of a short window around its own time, remembers them, and refuses every offer that an earlier
+/// process could have accepted. It therefore accepts no offer twice and needs no disk, unless its clock steps back
+/// across a restart.
 class KeyOfferAcceptor {
  public:
   KeyOfferAcceptor(const Credentials& credentials, TimePoint now) : credentials_(credentials), start_time_(now) {}
@@ -26,8 +27,8 @@ class KeyOfferAcceptor {
  private:
   const Credentials& credentials_;
   TimePoint start_time_;
-  WallTime forgotten_time_ = WallTime::min();             // Of the newest offer that has left accepted_offers_.
-  std::set<std::pair<WallTime, Bytes>> accepted_offers_;  // With their encapsulations.
+  WallTime forgotten_time_ = WallTime::min();                     // Of the newest offer that has left accepted_offers_.
+  std::set<std::pair<WallTime, std::uint64_t>> accepted_offers_;  // With random bytes of their encapsulations.
 };
 
 }  // namespace crossflow

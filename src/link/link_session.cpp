@@ -20,6 +20,11 @@ constexpr std::size_t kInitialWindowPackets = 8;
 constexpr Duration kInitialWindowTime = 2ms;
 /// Loss can spoil a packet train, and a peer of version 0.2.0 measures none.
 constexpr unsigned kMaxTrainCount = 3;
+/// A link whose data gives no rate samples measures a bottleneck again with a train of this many packets. The interval
+/// has a minimum, and is a multiple of the train's link time.
+constexpr std::size_t kRepeatedTrainPackets = 3;
+constexpr Duration kMinTrainInterval = 2s;
+constexpr int kTrainIntervalInLinkTimes = 10;
 /// The capacity estimator needs pairs.
 constexpr std::size_t kMinBurstPackets = 2;
 /// The size of feedback about a busy link.
@@ -72,6 +77,7 @@ LinkSession::LinkSession(const LinkSettings& settings, Role role, SessionKeys ke
                       ? settings.backhaul_controller
                       : std::make_shared<CongestionController>(settings.symbol_format.get_datagram_bytes(),
                                                                settings.poll_interval, is_backhaul_, now)),
+      policer_(settings.symbol_format.get_datagram_bytes()),
       messages_(settings.port, observer, counters) {
   status_.peer = std::move(keys.peer);
   set_plan(plan, now);
@@ -180,6 +186,7 @@ void LinkSession::handle_feedback(const Feedback& feedback, bool is_current_epoc
     update_estimates(feedback, arrival, now);
   liveness_.record_feedback(arrival);
   messages_.handle_feedback(feedback);
+  update_black_hole_status();
   if (!is_current_epoch) return;
   const std::uint64_t data_packet_count =
       subtract_saturating(sent_packets_.get_acknowledged().data_packet_count, earlier_data_packet_count_);
@@ -195,8 +202,10 @@ void LinkSession::update_estimates(const Feedback& feedback, TimePoint arrival, 
   delay_.add_sample(packet, feedback, arrival, now);
   const std::uint64_t previous_lost_count = capacity_.get_lost_packet_count();
   const Rate previous_link_rate = capacity_.get_link_rate();
+  const std::size_t previous_sample_count = capacity_.get_sample_count();
   const LossSample sample =
       capacity_.add_feedback(feedback, delay_.get_excess_delay(), follows_outage || path_mtu_.is_black_hole(), now);
+  if (capacity_.get_sample_count() > previous_sample_count) measurement_time_ = now;
   // The packets in flight were sent faster than the link has turned out to be, which explains their loss.
   if (capacity_.get_link_rate() < previous_link_rate / 2) outage_packet_number_ = sealer_.get_last_number();
   const bool has_long_queue = is_backhaul_ && capacity_.has_standing_queue() &&
@@ -206,8 +215,9 @@ void LinkSession::update_estimates(const Feedback& feedback, TimePoint arrival, 
       {sample, previous_send_time, delay_.get_min_round_trip() + feedback_scheduler_.get_current_interval(),
        delay_.get_queueing_delay(), capacity_.has_standing_queue(), long_queue_start_, capacity_.get_link_rate()},
       now);
+  policer_.add_sample(sample, congestion_->get_min_rate(), capacity_.get_link_rate(), now);
   counters_.lost_packets += capacity_.get_lost_packet_count() - previous_lost_count;
-  if (carries_data_) update_path_mtu(feedback);
+  if (carries_data_) path_mtu_.add_feedback(feedback);
   apply_estimates();
 
   const auto get_peer_interval = [&](ByteCount feedback_bytes) {
@@ -228,12 +238,11 @@ void LinkSession::update_estimates(const Feedback& feedback, TimePoint arrival, 
   status_.confirmed_send_time = packet.send_time;
 }
 
-void LinkSession::update_path_mtu(const Feedback& feedback) {
-  const bool was_black_hole = path_mtu_.is_black_hole();
-  path_mtu_.add_feedback(feedback);
-  if (path_mtu_.is_black_hole() == was_black_hole) return;
-  status_.is_mtu_black_hole = !was_black_hole;
-  if (was_black_hole) return status_.connection_error.clear();
+/// An uplink may be too narrow for padded probes, so there only its messages reveal a black hole.
+void LinkSession::update_black_hole_status() {
+  const bool is_black_hole = path_mtu_.is_black_hole() || messages_.is_blocked();
+  if (std::exchange(status_.is_mtu_black_hole, is_black_hole) == is_black_hole) return;
+  if (!is_black_hole) return status_.connection_error.clear();
   ++counters_.mtu_black_holes;
   status_.connection_error = fmt::format("the path delivers short packets, but drops the {}-byte datagrams of mtu {}",
                                          settings_.symbol_format.get_datagram_bytes(), settings_.symbol_format.mtu);
@@ -241,17 +250,19 @@ void LinkSession::update_path_mtu(const Feedback& feedback) {
 
 void LinkSession::apply_estimates() {
   const double control_fraction = carries_data_ ? kSharedControlFraction : kExclusiveControlFraction;
-  pacer_.set_rate(capacity_.get_pacing_rate());
-  control_pacer_.set_rate(control_fraction * capacity_.get_pacing_rate());
+  const Rate pacing_rate = policer_.limit_rate(capacity_.get_pacing_rate());
+  pacer_.set_rate(pacing_rate);
+  control_pacer_.set_rate(control_fraction * pacing_rate);
   messages_.set_link_rate(capacity_.get_link_rate());
   status_.message_rate = capacity_.get_link_rate() * (control_fraction - feedback_scheduler_.get_yielding_fraction()) *
                          kMessagePayloadFraction * (1 - capacity_.get_loss());
   const SymbolFormat& format = settings_.symbol_format;
   status_.loss = capacity_.get_loss();
-  const std::optional<Rate> path_capacity = congestion_->get_capacity();
+  const std::optional<Rate> policed_capacity = policer_.get_capacity();
+  const std::optional<Rate> path_capacity = policed_capacity ? policed_capacity : congestion_->get_capacity();
   const double channel_loss = std::min(status_.loss, path_capacity ? congestion_->get_max_channel_loss() : 1);
   const Rate link_capacity = capacity_.get_link_rate() * (1 - channel_loss);
-  is_congested_ = path_capacity && *path_capacity < link_capacity;
+  is_congested_ = policed_capacity || (path_capacity && *path_capacity < link_capacity);
   status_.capacity = (is_congested_ ? *path_capacity : link_capacity) * static_cast<double>(format.get_symbol_bytes()) /
                      static_cast<double>(format.get_datagram_bytes());
   status_.round_trip = delay_.get_min_round_trip();
@@ -262,6 +273,7 @@ void LinkSession::update_schedule(TimePoint now) {
   const bool lacks_mtu_confirmation = carries_data_ && !path_mtu_.is_confirmed();
   if (lacks_mtu_confirmation)
     liveness_.request_probe(path_mtu_.is_black_hole() ? padded_probe_time_ + kBlackHoleProbeInterval : now);
+  if (messages_.is_blocked()) liveness_.request_probe(repetition_time_ + kBlackHoleProbeInterval);
   // An idle downlink is lost goodput, so it sends through a fade. The mesh does better by avoiding a fading crosslink.
   const bool is_interrupted = status_.peer->role == Role::Station ? liveness_.is_silent() : liveness_.is_overdue();
   status_.is_usable = liveness_.has_progress() && !is_interrupted && !lacks_mtu_confirmation;
@@ -303,6 +315,10 @@ void LinkSession::update_schedule(TimePoint now) {
     ready_time_ = std::max(ready_time_, pacer->get_send_time() + pacer->get_link_time(queued_bytes));
   }
   if (status_.is_fading && ready_time_ > now + kMaxFadeQueueTime) status_.is_usable = false;
+  // A fading link must leave half of the send memory to the other links, and it takes no data without credit.
+  if (status_.is_fading && !liveness_.is_only_path() &&
+      (status_.unconfirmed_symbols > send_limit_ / 2 || status_.credit_symbols < kMaxGenerationSymbols))
+    status_.is_usable = false;
   if (sendable_packets > 0) wake_time_ = std::min(wake_time_, send_time);
   if (sendable_packets < queued_packets) ready_time_ = std::max(ready_time_, now + liveness_.get_feedback_timeout());
 }
@@ -316,9 +332,14 @@ void LinkSession::poll_transmit(TimePoint now, DatagramSink& sink) {
   if (must_reset_handoffs()) reset_handoffs(handoff_epoch_ + 1, now);
   // The shorter control packet goes last, where it shares the system call of the data packets.
   send_data_packets(now, sink);
+  const bool needs_train = needs_packet_train(now);
+  if (needs_train && capacity_.has_rate_sample()) liveness_.request_probe(now);
   const bool is_probe = now >= liveness_.get_probe_time();
-  if (is_probe && needs_packet_train()) send_packet_train(now, sink);
-  if (is_probe && !liveness_.has_unanswered_probe()) messages_.repeat_oldest_fragments();
+  if (is_probe && needs_train) send_packet_train(now, sink);
+  if (is_probe && !liveness_.has_unanswered_probe()) {
+    messages_.repeat_oldest_fragments();
+    repetition_time_ = now;
+  }
   if (is_probe || now >= feedback_scheduler_.get_send_time()) send_control_packets(is_probe, now, sink);
   while (can_send_fragment(now)) send_control_packets(/*is_probe=*/false, now, sink);
   if (carries_data_) path_mtu_.record_sent(sealer_.get_last_largest_number());  // The first probe has the full size.
@@ -400,8 +421,16 @@ std::pair<std::size_t, TimePoint> LinkSession::seal_control_packet(const Control
   return {packet_bytes, departure};
 }
 
-bool LinkSession::needs_packet_train() const {
-  return carries_data_ && !is_backhaul_ && !capacity_.has_rate_sample() && train_count_ < kMaxTrainCount &&
+bool LinkSession::needs_packet_train(TimePoint now) const {
+  if (!carries_data_) return false;
+  // Rounds avoid a link with a low estimate, so its data cannot be relied on to correct it.
+  if (capacity_.has_rate_sample()) {
+    const Duration train_time =
+        pacer_.get_link_time(kRepeatedTrainPackets * settings_.symbol_format.get_datagram_bytes());
+    return capacity_.has_bottleneck() && !liveness_.is_standby() && !liveness_.has_unanswered_probe() &&
+           now >= measurement_time_ + std::max(kMinTrainInterval, kTrainIntervalInLinkTimes * train_time);
+  }
+  return !is_backhaul_ && train_count_ < kMaxTrainCount &&
          pacer_.get_link_time(kInitialWindowPackets * settings_.symbol_format.get_datagram_bytes()) <=
              pacer_.get_queue_target();
 }
@@ -410,8 +439,10 @@ bool LinkSession::needs_packet_train() const {
 /// the peer counts only the others as sent back to back.
 void LinkSession::send_packet_train(TimePoint now, DatagramSink& sink) {
   ++train_count_;
+  measurement_time_ = now;
+  const std::size_t packet_count = capacity_.has_rate_sample() ? kRepeatedTrainPackets : kInitialWindowPackets;
   ControlPacket packet{.handoff_epoch = handoff_epoch_, .features = settings_.features};
-  for (std::size_t index = 0; index <= kInitialWindowPackets; ++index) {
+  for (std::size_t index = 0; index <= packet_count; ++index) {
     seal_control_packet(packet, now, sink);
     packet.padded_bytes = settings_.symbol_format.get_datagram_bytes() - kSealingOverheadBytes;
   }

@@ -17,6 +17,7 @@
 #include "link/packet_opener.hpp"
 #include "link/path_mtu_monitor.hpp"
 #include "link/planned_end.hpp"
+#include "link/policer_limit.hpp"
 #include "link/session.hpp"
 
 namespace crossflow {
@@ -57,13 +58,13 @@ class LinkSession final : public Session {
   void reset_handoffs(std::uint32_t epoch, TimePoint now);
   void handle_feedback(const Feedback& feedback, bool is_current_epoch, TimePoint arrival, TimePoint now);
   void update_estimates(const Feedback& feedback, TimePoint arrival, TimePoint now);
-  void update_path_mtu(const Feedback& feedback);
+  void update_black_hole_status();
   void apply_estimates();
   void update_schedule(TimePoint now);
 
   /// Returns the size of the datagram, and its departure time by the pacer's model.
   std::pair<std::size_t, TimePoint> seal_control_packet(const ControlPacket& packet, TimePoint now, DatagramSink& sink);
-  [[nodiscard]] bool needs_packet_train() const;
+  [[nodiscard]] bool needs_packet_train(TimePoint now) const;
   void send_packet_train(TimePoint now, DatagramSink& sink);
   void send_data_packets(TimePoint now, DatagramSink& sink);
   void send_control_packets(bool is_probe, TimePoint now, DatagramSink& sink);
@@ -97,11 +98,14 @@ class LinkSession final : public Session {
   DelayEstimator delay_;
   CapacityEstimator capacity_;
   std::shared_ptr<CongestionController> congestion_;
+  PolicerLimit policer_;
   OptionalTime long_queue_start_;
-  bool is_congested_ = false;  // congestion_ allows less than capacity_.
+  bool is_congested_ = false;  // congestion_ or policer_ allows less than capacity_.
   PathMtuMonitor path_mtu_;
   unsigned train_count_ = 0;
+  TimePoint measurement_time_;  // Of the last rate sample or packet train.
   TimePoint padded_probe_time_;
+  TimePoint repetition_time_;  // When a probe last repeated the oldest message fragments.
   Rate receive_rate_;
   ByteCount peer_feedback_bytes_ = 0;
   Duration round_time_{};                     // From the start of a round of a handoff to its feedback.

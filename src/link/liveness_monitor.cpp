@@ -19,7 +19,7 @@ constexpr Duration kFadeHistoryDuration = 5min;
 constexpr int kFadeAllowanceMultiple = 8;
 constexpr Duration kMaxFadeAllowance = 8s;
 constexpr unsigned kOverdueProbeCount = 5;
-/// These two count from the start of silence.
+/// The first counts from when feedback is overdue, and the second from the start of silence.
 constexpr Duration kStallDelay = 1500ms;
 constexpr Duration kFailureDelay = 30s;
 constexpr unsigned kStallProbeCount = 16;
@@ -62,7 +62,7 @@ LivenessMonitor::Stage LivenessMonitor::get_stage(TimePoint now) const {
   const bool is_send_direction_down =
       feedback_time_ > std::max<TimePoint>(*waiting_since_ + 2 * feedback_timeout_, now - IdleIntervals(1) - 50ms);
   if (now < silence_time) return is_send_direction_down ? Stage::Silent : Stage::Overdue;
-  if (probe_count_ < kStallProbeCount || now < silence_time + kStallDelay) return Stage::Silent;
+  if (probe_count_ < kStallProbeCount || now < overdue_time + kStallDelay) return Stage::Silent;
   return can_fade_ && now < silence_time + kFailureDelay ? Stage::Stalled : Stage::Failed;
 }
 

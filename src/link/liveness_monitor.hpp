@@ -24,6 +24,7 @@ class LivenessMonitor {
 
   /// An early verdict serves to move data to another path. Without one, it would only idle the link after each fade.
   void set_only_path(bool is_only_path) { is_only_path_ = is_only_path; }
+  [[nodiscard]] bool is_only_path() const { return is_only_path_; }
 
   /// Standby delays the probe of a peer without keepalives. When it ends, that probe may be due at once.
   void set_standby(bool is_standby);

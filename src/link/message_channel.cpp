@@ -32,6 +32,7 @@ std::optional<MessageFragment> MessageSender::take_fragment(std::size_t max_byte
     index = static_cast<std::size_t>(std::countr_zero(lost_mask_));
     if (fragments_[index].bytes.size() > max_bytes) return std::nullopt;
     lost_mask_ &= lost_mask_ - 1;
+    ++fragments_[index].repetition_count;
   } else {
     const std::size_t size = std::min({max_bytes, max_new_bytes, unsent_bytes_.size() - unsent_offset_});
     fragments_.push_back({to_bytes(ByteView(unsent_bytes_).subspan(unsent_offset_, size))});
@@ -52,6 +53,10 @@ void MessageSender::handle_acknowledgement(const FragmentAcknowledgement& acknow
   first_sequence_ = acknowledgement.next_sequence;
 
   lost_mask_ = 0;
+  if (delivered_count > 0) {
+    for (SentFragment& fragment : fragments_) fragment.repetition_count = 0;
+  }
+  if (is_blocked()) return;
   for (std::size_t index = 0; index < fragments_.size(); ++index) {
     if (fragments_[index].packet_number <= highest_packet_number) lost_mask_ |= std::uint64_t{1} << index;
   }

@@ -27,6 +27,11 @@ class MessageSender {
   [[nodiscard]] bool has_fragment() const {
     return lost_mask_ != 0 || (!unsent_bytes_.empty() && fragments_.size() < kWindowFragments);
   }
+  /// True if the oldest fragment is lost every time, although later packets arrive. Only repeat_oldest_fragment()
+  /// then causes a retransmission.
+  [[nodiscard]] bool is_blocked() const {
+    return !fragments_.empty() && fragments_.front().repetition_count >= kMaxRepetitionCount;
+  }
   /// Returns the bytes that are unsent or unacknowledged.
   [[nodiscard]] std::size_t get_queued_bytes() const { return queued_bytes_; }
 
@@ -34,9 +39,13 @@ class MessageSender {
   static constexpr std::size_t kWindowFragments = 64;
 
  private:
+  /// At 60% loss, one in 12 million fragments is lost this often.
+  static constexpr unsigned kMaxRepetitionCount = 32;
+
   struct SentFragment {
     Bytes bytes;
     std::uint64_t packet_number = 0;
+    unsigned repetition_count = 0;  // Since the channel last made progress.
   };
 
   std::uint64_t lost_mask_ = 0;  // Bit i refers to fragments_[i].

@@ -27,6 +27,7 @@ class MessageMultiplexer {
   void fill_feedback(Feedback& feedback) const;
 
   [[nodiscard]] bool has_fragment() const { return std::ranges::any_of(senders_, &MessageSender::has_fragment); }
+  [[nodiscard]] bool is_blocked() const { return std::ranges::any_of(senders_, &MessageSender::is_blocked); }
   [[nodiscard]] ByteCount get_queued_bytes(MessageChannel channel) const {
     return senders_[static_cast<std::size_t>(channel)].get_queued_bytes();
   }

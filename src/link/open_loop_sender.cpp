@@ -185,7 +185,11 @@ void OpenLoopSender::update_schedule(TimePoint now) {
   const std::size_t symbol_bytes = settings_.symbol_format.get_symbol_bytes();
   const auto max_symbols =
       std::clamp<std::size_t>(status_.capacity * kMergeTime / symbol_bytes, kMinMergeSymbols, kMaxMergeSymbols);
-  ready_time_ = waiting_symbols_ < max_symbols ? now : std::max(send_time, now + 1ns);
+  ready_time_ = now;
+  if (waiting_symbols_ >= max_symbols) {
+    const Duration excess_time = (waiting_symbols_ - max_symbols) * symbol_bytes / status_.capacity;
+    ready_time_ = std::max(send_time + excess_time, now + 1ns);
+  }
 
   const Duration drain_time =
       2 * pacer_.get_queue_target() + (max_symbols + kMaxGenerationSymbols) * symbol_bytes / status_.capacity;

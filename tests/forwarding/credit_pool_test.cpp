@@ -38,6 +38,33 @@ TEST(CreditPoolTest, ASourceUsesMostOfItsBufferForSending) {
   EXPECT_GE(pool.get_limit(0), kMaxGenerationSymbols);
 }
 
+TEST(CreditPoolTest, AShortLinkGetsCreditForTheTimeThatItsSymbolsAreQueued) {
+  CreditPool pool(/*port_count=*/2, kCapacity);
+  pool.open_session(0);
+  pool.add_received(0, 300);
+  for (TimePoint now{1s}; now < TimePoint{5s}; now += 100ms) {
+    pool.set_link_timing(0, 5ms, 5ms, now);
+    pool.set_link_timing(1, 100ms, 100ms, now);
+    pool.remove_queued(pool.add_received(0, 200), 200);
+    pool.add_sent(/*port=*/1, 200);
+    pool.set_unconfirmed(0);
+    pool.rebalance_credit(now);
+  }
+  EXPECT_GT(pool.get_limit(0), 2 * 300);
+}
+
+TEST(CreditPoolTest, SymbolsOfALinkWithoutFeedbackLeaveSendMemoryToTheOthers) {
+  CreditPool pool = run_traffic(0, 500);
+  pool.add_sent(/*port=*/1, kCapacity / 2);
+  pool.set_blocked(kCapacity / 2);
+  for (TimePoint now{10s}; now < TimePoint{13s}; now += 100ms) {
+    pool.remove_queued(pool.add_received(0, 100), 100);
+    pool.rebalance_credit(now);
+  }
+  EXPECT_GT(pool.get_free_send_symbols(), kMaxGenerationSymbols);
+  EXPECT_LE(pool.get_limit(0) + pool.get_limit(1) + pool.get_free_send_symbols(), kCapacity / 2);
+}
+
 TEST(CreditPoolTest, ALongLinkGetsMoreThanAShortOneOfTheSameRate) {
   CreditPool pool(/*port_count=*/2, kCapacity);
   pool.open_session(0);

@@ -46,6 +46,50 @@ TEST(MtuBlackHoleTest, BusyLinkReturnsItsDataAndRecoversInTheSameSession) {
   EXPECT_EQ(pair.sender.down_count + pair.receiver.invalid_symbols, 0);
 }
 
+TEST(MtuBlackHoleTest, UplinkReportsItAndRepeatsItsMessageSlowly) {
+  LinkPair pair({.settings = {.poll_interval = 10ms}, .receiver_role = Role::Station});
+  pair.reverse.filter = [](ByteView datagram) { return datagram.size() <= 1200; };
+  ASSERT_TRUE(pair.run_until_usable());
+  ASSERT_TRUE(pair.receiver.link->send_message(MessageChannel::Control, Bytes(11'000), pair.now));
+  pair.run_for(10s);
+  EXPECT_TRUE(pair.receiver.get_status().is_mtu_black_hole);
+  const ByteCount initial_bytes = pair.receiver.get_counters().sent_bytes;
+  pair.run_for(10s);
+  EXPECT_LT(pair.receiver.get_counters().sent_bytes - initial_bytes, 100'000);
+  EXPECT_GT(pair.measure_efficiency(5s), 0.95);
+
+  pair.reverse.filter = nullptr;
+  pair.run_for(2s);
+  EXPECT_EQ(pair.sender.messages[0].size(), 1);
+  EXPECT_FALSE(pair.receiver.get_status().is_mtu_black_hole);
+}
+
+/// Gives a busy downlink one short outage, so that it tolerates a fade of seconds, and then ends it.
+void fail_after_short_outage(LinkPair& pair) {
+  for (ImpairedChannel* channel : {&pair.forward, &pair.reverse}) {
+    *channel = ImpairedChannel({{kStartTime, kStartTime + 2s, 0, pair.options.conditions},
+                                {kStartTime + 2400ms, kStartTime + 5s, 0, pair.options.conditions}},
+                               /*seed=*/1);
+  }
+  pair.measure_efficiency(5s);
+}
+
+TEST(LongFadeTest, FadingLinkStopsAtHalfOfTheSendMemory) {
+  LinkPair pair({.receiver_role = Role::Station});
+  fail_after_short_outage(pair);
+  pair.sender.link->set_send_limit(2000);
+  pair.run_for(2s);
+  EXPECT_LT(pair.sender.get_status().unconfirmed_symbols, 1100);
+}
+
+TEST(LongFadeTest, DeadLinkReturnsItsDataOnceNoFadeExplainsIt) {
+  LinkPair pair({.receiver_role = Role::Station});
+  fail_after_short_outage(pair);
+  ASSERT_TRUE(pair.run_until([&] { return pair.sender.get_status().is_silent; }, 10s));
+  pair.run_for(100ms);
+  EXPECT_GT(pair.sender.returned_symbols, 0);
+}
+
 TEST(LongFadeTest, LinkKeepsItsSessionAndSendsThroughFadesOfTheFeedback) {
   for (const Duration mean_fade : {500ms, 2000ms}) {
     LinkPair pair({.conditions = {2_mbps, 5ms, 0.2, mean_fade}, .receiver_role = Role::Station});

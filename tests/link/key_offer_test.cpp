@@ -35,6 +35,15 @@ TEST_F(KeyOfferTest, OfferIsAcceptedOnceWhateverTheSkewAndTheRestartTime) {
   }
 }
 
+TEST_F(KeyOfferTest, OnlyFreshOffersAreAcceptedAfterBothClocksStepBack) {
+  KeyOfferAcceptor acceptor(*station_, TimePoint(0s));
+  const Bytes first_offer = make_offer(400s);
+  ASSERT_TRUE(acceptor.accept_offer(first_offer, {}, TimePoint(400s)));
+  ASSERT_TRUE(acceptor.accept_offer(make_offer(500s), {}, TimePoint(500s)));
+  EXPECT_TRUE(acceptor.accept_offer(make_offer(201s), {.offset = -300s}, TimePoint(501s)));
+  EXPECT_FALSE(acceptor.accept_offer(first_offer, {.offset = -300s}, TimePoint(700s)));
+}
+
 TEST_F(KeyOfferTest, RevocationAppliesToAnOfferInFlightAndToTheNextKey) {
   const Bytes offer = make_offer(100s);
   station_->add_revoked(1);

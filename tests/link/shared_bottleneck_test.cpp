@@ -90,11 +90,16 @@ class SharedBottleneck {
     };
   }
 
-  void add_backhaul_links(double loss = 0) {
+  /// With a `slow_path`, the last link crosses that queue instead.
+  void add_backhaul_links(double loss = 0, std::optional<DropTailQueue> slow_path = {}) {
     LinkPairOptions options{.conditions = {1000_mbps, kBackhaulDelay, loss}, .receiver_role = Role::Ground};
     options.settings.backhaul_controller =
         std::make_shared<CongestionController>(kPacketBytes, 1ms, /*is_backhaul=*/true, kStartTime);
     for (int index = 0; index < 4; ++index) add_link(options);
+    if (!slow_path) return;
+    pairs_.back()->forward.next_hop = [path = *slow_path](ByteCount byte_count, TimePoint now) mutable {
+      return path.is_full(now) ? std::nullopt : std::optional(now + kBackhaulDelay + path.add_packet(byte_count, now));
+    };
   }
 
   Measurement run_for(Duration duration) {
@@ -157,6 +162,15 @@ TEST(SharedBottleneckTest, BackhaulLinksFillTheBottleneckAndLeaveRoomForTcp) {
   }
 }
 
+TEST(SharedBottleneckTest, SlowPathDoesNotSlowSeparateBackhauls) {
+  SharedBottleneck network({3300_mbps, 4'000'000});
+  network.add_backhaul_links(/*loss=*/0, DropTailQueue{100_mbps, 20'000});
+  network.run_for(1s);
+  const Measurement measurement = network.run_for(1s);
+  EXPECT_GT(measurement.goodput - measurement.min_link_goodput, 0.9 * 3000 / 3300);
+  EXPECT_GT(measurement.min_link_goodput, 0.5 * 100 / 3300);
+}
+
 TEST(SharedBottleneckTest, BackhaulTellsOverflowFromRandomLoss) {
   for (const double loss : {0.001, 0.01, 0.1}) {
     SCOPED_TRACE(loss);
@@ -195,6 +209,69 @@ TEST(SharedBottleneckTest, ShortPauseOfBackhaulIsNotOverflow) {
     network.queue.busy_until += pause;
     network.run_for(200ms);
     EXPECT_GT(network.run_for(300ms).goodput, 0.98 * initial_goodput);
+  }
+}
+
+TEST(SharedBottleneckTest, JitterDoesNotLowerTheCapacity) {
+  LinkPairOptions options{.conditions = {400_mbps, kBackhaulDelay}};
+  options.settings.poll_interval = 1ms;
+  LinkPair pair(options);
+  // A faster router pauses for 4 ms before one packet in a hundred, and then catches up.
+  pair.forward.next_hop = [random = Random(1), router = DropTailQueue{2000_mbps}](ByteCount byte_count,
+                                                                                  TimePoint now) mutable {
+    if (random.draw_below(100) == 0) router.busy_until = std::max(router.busy_until, now + 4ms);
+    return std::optional(now + kBackhaulDelay + router.add_packet(byte_count, now));
+  };
+  pair.measure_efficiency(1s);
+  Rate min_capacity = 400_mbps;
+  for (int step = 0; step < 5000; ++step) {
+    pair.sender.backlog_symbols = 8;
+    pair.run_step();
+    min_capacity = std::min(min_capacity, pair.sender.get_status().capacity);
+  }
+  EXPECT_GT(min_capacity.to_megabits_per_second(), 150);
+}
+
+TEST(SharedBottleneckTest, PolicerBelowTheSmallestWindowIsNotFlooded) {
+  for (const Role role : {Role::Ground, Role::Station}) {
+    for (const ByteCount bucket_bytes : {10'000, 250'000}) {
+      SCOPED_TRACE(testing::Message() << to_string(role) << ", " << bucket_bytes << " bytes");
+      LinkPairOptions options{.conditions = {20_mbps, 5ms}, .receiver_role = role};
+      options.settings.poll_interval = 1ms;
+      LinkPair pair(options);
+      pair.forward.next_hop = [bucket = DropTailQueue{2_mbps, bucket_bytes}](ByteCount byte_count,
+                                                                             TimePoint now) mutable {
+        if (bucket.is_full(now)) return OptionalTime();
+        bucket.add_packet(byte_count, now);
+        return OptionalTime(now);
+      };
+      pair.measure_efficiency(5s);
+      const ByteCount initial_bytes = pair.sender.get_counters().sent_bytes;
+      EXPECT_GT(pair.measure_efficiency(30s), 0.09);
+      EXPECT_LT(pair.sender.get_counters().sent_bytes - initial_bytes, 3_mbps * 30s);
+      pair.forward.next_hop = nullptr;
+      pair.run_for(10s);
+      EXPECT_GT(pair.measure_efficiency(5s), 0.9);
+    }
+  }
+}
+
+TEST(SharedBottleneckTest, SlowChannelThatLosesMostPacketsKeepsItsRate) {
+  LinkPair pair({.conditions = {4_mbps, 10ms}, .receiver_role = Role::Station});
+  ASSERT_TRUE(pair.run_until_usable());
+  pair.forward.filter = [random = Random(1)](ByteView /*datagram*/) mutable { return random.draw_fraction() < 0.4; };
+  pair.measure_efficiency(20s);
+  EXPECT_GT(pair.measure_efficiency(120s), 0.85 * 0.4);
+}
+
+TEST(SharedBottleneckTest, ShortOutageOfALossyLinkIsNotOverflow) {
+  for (const std::uint64_t seed : {1, 2, 3, 4}) {
+    LinkPair pair({.conditions = {100_mbps, 10ms}, .receiver_role = Role::Station, .seed = seed});
+    pair.forward = ImpairedChannel({{kStartTime, kStartTime + 5s, 0, {100_mbps, 10ms, 0.03}},
+                                    {kStartTime + 5125ms, kEndOfTime, 0, {100_mbps, 10ms, 0.13}}},
+                                   seed);
+    pair.measure_efficiency(5200ms);
+    EXPECT_GT(pair.measure_efficiency(8s), 0.95 * 0.87) << seed;
   }
 }
 

@@ -259,6 +259,19 @@ TEST(LinkCapacityTest, FollowsARateThatFallsAndRecovers) {
   EXPECT_EQ(pair.sender.down_count, 0);
 }
 
+TEST(LinkCapacityTest, IdleLinkFindsThatItsBottleneckHasGone) {
+  for (const Rate slow_rate : {0.015_mbps, 2_mbps}) {
+    LinkPair pair({.conditions = {100_mbps, 10ms}});
+    pair.forward = ImpairedChannel({{kStartTime, kStartTime + 12s, 0, {slow_rate, 10ms}},
+                                    {kStartTime + 12s, kEndOfTime, 0, pair.options.conditions}},
+                                   1);
+    pair.run_for(12s);
+    ASSERT_LT(pair.sender.get_status().capacity, 2 * slow_rate);
+    pair.run_for(30s);
+    EXPECT_GT(pair.sender.get_status().capacity / 100_mbps, 0.9);
+  }
+}
+
 TEST(LinkCapacityTest, FindsAHiddenBottleneckBeforeAnyData) {
   for (const Rate planned_rate : {50_mbps, 2500_mbps}) {
     const Rate rate = 0.04 * planned_rate;

@@ -80,7 +80,10 @@ void read_node_settings(ConfigurationTable& root, WallTime time_origin, NodeSett
   settings.striped_file_bytes = root.get_integer("striped_file_bytes", 0).value_or(settings.striped_file_bytes);
   settings.min_segment_bytes =
       root.get_integer("min_segment_bytes", 64 << 10, 16 << 20).value_or(settings.min_segment_bytes);
-  settings.poll_interval = root.get_duration("poll_interval_ms", 1ms, 0.1, 100).value_or(settings.poll_interval);
+  // One poll may queue 40 ms of data in a terminal, so a longer interval would leave every link idle after a late poll.
+  constexpr Duration kMaxPollInterval = 20ms;
+  settings.poll_interval =
+      std::min(root.get_duration("poll_interval_ms", 1ms, 0.1, 100).value_or(settings.poll_interval), kMaxPollInterval);
   settings.transmit_start = root.get_time("transmit_start", time_origin);
   settings.symbol_format.mtu = root.get_integer("mtu", kMinMtu, kMaxMtu).value_or(settings.symbol_format.mtu);
   settings.path_count = root.get_integer("path_count", 1, kMaxPathCount).value_or(settings.path_count);

@@ -46,7 +46,10 @@ bool RepairTimeout::allows_early_repair(const std::string& tenant, TimePoint now
 }
 
 bool RepairTimeout::is_overtaken(const std::string& tenant, TimePoint deadline) const {
-  return !backlog_start_times_.contains(tenant) && get_lateness(deadline, arrived_deadline_) > kMaxReordering;
+  // The repair of one stream starts a backlog, which must not defer the repairs of the tenant's other streams.
+  const auto backlog = backlog_start_times_.find(tenant);
+  const bool has_backlog = backlog != backlog_start_times_.end() && backlog->second <= arrived_deadline_;
+  return !has_backlog && get_lateness(deadline, arrived_deadline_) > kMaxReordering;
 }
 
 void RepairTimeout::record_sent(const std::string& tenant, std::size_t symbol_count, TimePoint now) {

@@ -23,7 +23,7 @@ class RepairTimeout {
   }
 
   /// True if a symbol with a much later deadline has arrived, so that no queue explains the absence of this one.
-  /// Always false while `tenant` has a backlog, because waiting then costs it nothing of its share.
+  /// Always false if `tenant` has had a backlog since that deadline, because waiting costs it nothing of its share.
   [[nodiscard]] bool is_overtaken(const std::string& tenant, TimePoint deadline) const;
 
   void record_arrival(TimePoint deadline) { arrived_deadline_ = std::max(arrived_deadline_, deadline); }
