@@ -15,18 +15,21 @@ void MinCutSolver::reset_network(std::uint32_t vertex_count) {
   first_arcs_.assign(vertex_count, kNone);
 }
 
-void MinCutSolver::add_arc(std::uint32_t from, std::uint32_t to, double capacity) {
+std::size_t MinCutSolver::add_arc(std::uint32_t from, std::uint32_t to, double capacity) {
   arcs_.push_back({to, first_arcs_[from], capacity});
   arcs_.push_back({from, first_arcs_[to], 0});
   first_arcs_[from] = arcs_.size() - 2;
   first_arcs_[to] = arcs_.size() - 1;
+  return arcs_.size() - 2;
 }
 
-void MinCutSolver::solve_cut(std::uint32_t source, std::uint32_t sink) {
+double MinCutSolver::solve_cut(std::uint32_t source, std::uint32_t sink) {
+  double increase = 0;
   for (compute_depths(source); is_on_source_side(sink); compute_depths(source)) {
     current_arcs_ = first_arcs_;
-    push_flow(source, sink, std::numeric_limits<double>::infinity());
+    increase += push_flow(source, sink, std::numeric_limits<double>::infinity());
   }
+  return increase;
 }
 
 void MinCutSolver::compute_depths(std::uint32_t source) {

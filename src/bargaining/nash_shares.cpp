@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "bargaining/min_cut.hpp"
+#include "bargaining/minimum_rates.hpp"
 
 namespace crossflow {
 namespace {
@@ -21,8 +22,10 @@ constexpr int kMaxFractionUpdates = 20;
 /// cuts divide the satellites into groups, and the flows of a group fill its capacity to one level.
 class BargainingSolver {
  public:
-  explicit BargainingSolver(const BargainingProblem& problem)
+  /// If `has_divided_min_rates`, each flow's min_rate is its own, and not its tenant's.
+  BargainingSolver(const BargainingProblem& problem, bool has_divided_min_rates)
       : problem_(problem),
+        has_divided_min_rates_(has_divided_min_rates),
         satellite_flows_(problem.downlink_capacities.size()),
         satellite_links_(satellite_flows_.size()),
         group_indices_(satellite_flows_.size(), kOutsideGroup),
@@ -44,8 +47,19 @@ class BargainingSolver {
         if (update_fractions() < kFractionTolerance / 2) break;
       }
     }
-    for (const Flow& flow : problem_.flows) solution_.flow_rates.push_back(get_rate(flow));
-    return std::move(solution_);
+    for (const Flow& flow : problem_.flows) {
+      solution_.flow_rates.push_back(get_rate(flow));
+      solution_.flow_terms.push_back(get_used_terms(flow));
+    }
+    return solution_;
+  }
+
+  /// Returns the part of each tenant's bargaining power that its remote flows leave.
+  [[nodiscard]] std::vector<double> list_local_fractions() const {
+    std::vector<double> local_fractions;
+    for (std::size_t tenant = 0; const TenantUsage& remote : problem_.remote_usage)
+      local_fractions.push_back(get_unsatisfied_fraction(remote) - remote.limited_flow_count * fractions_[tenant++]);
+    return local_fractions;
   }
 
  private:
@@ -54,21 +68,47 @@ class BargainingSolver {
   using Group = std::vector<std::uint32_t>;
   static constexpr std::uint32_t kOutsideGroup = UINT32_MAX;
 
-  static BytesPerSecond get_entitlement(const Flow& flow, double level) {
-    return level < 0 ? flow.min_rate * (1 + level) : flow.min_rate + flow.weight * level;
+  using Terms = BargainingSolution::FlowTerms;
+
+  /// The remote usage is older than this problem, so it must not leave nothing.
+  static double get_unsatisfied_fraction(const TenantUsage& remote) {
+    return std::max(1 - remote.satisfied_fraction, 0.1);
+  }
+
+  static BytesPerSecond get_entitlement(const Terms& terms, double level) {
+    return level < 0 ? terms.min_rate * (1 + level) : terms.min_rate + terms.weight * level;
+  }
+
+  [[nodiscard]] Terms get_terms(const Flow& flow) const {
+    const double fraction = fractions_[flow.tenant];
+    return {fraction * flow.weight, (has_divided_min_rates_ ? 1 : fraction) * flow.min_rate};
   }
 
   [[nodiscard]] BytesPerSecond get_rate(const Flow& flow) const {
-    return std::min(flow.demand, fractions_[flow.tenant] * get_entitlement(flow, solution_.levels[flow.satellite]));
+    return std::min(flow.demand, get_entitlement(get_terms(flow), solution_.levels[flow.satellite]));
+  }
+
+  [[nodiscard]] Terms get_used_terms(const Flow& flow) const {
+    Terms terms = get_terms(flow);
+    terms.min_rate = std::min(terms.min_rate, flow.demand);
+    if (const double level = solution_.levels[flow.satellite]; level > 0 && level < kInfinity)
+      terms.weight = std::min(terms.weight, (flow.demand - terms.min_rate) / level);
+    return terms;
+  }
+
+  /// Returns the fraction at which the flow gets its demand.
+  [[nodiscard]] double get_required_fraction(const Flow& flow) const {
+    const BytesPerSecond own_rate = has_divided_min_rates_ ? flow.min_rate : 0;
+    if (own_rate > 0 && flow.demand < own_rate + 1) return 0;
+    const BytesPerSecond entitlement =
+        get_entitlement({flow.weight, flow.min_rate - own_rate}, solution_.levels[flow.satellite]);
+    return entitlement > 0 ? (flow.demand - own_rate) / entitlement : kInfinity;
   }
 
   /// Divides each tenant's bargaining power between its flows. Returns the largest relative change.
   double update_fractions() {
     std::vector<std::vector<double>> required_fractions(fractions_.size());
-    for (const Flow& flow : problem_.flows) {
-      const BytesPerSecond entitlement = get_entitlement(flow, solution_.levels[flow.satellite]);
-      required_fractions[flow.tenant].push_back(entitlement > 0 ? flow.demand / entitlement : kInfinity);
-    }
+    for (const Flow& flow : problem_.flows) required_fractions[flow.tenant].push_back(get_required_fraction(flow));
     double max_change = 0;
     for (std::size_t tenant = 0; tenant < fractions_.size(); ++tenant) {
       std::vector<double>& required = required_fractions[tenant];
@@ -76,8 +116,7 @@ class BargainingSolver {
       const TenantUsage& remote = problem_.remote_usage[tenant];
       TenantUsage& usage = solution_.usage[tenant] = {static_cast<double>(required.size())};
       const auto get_fraction = [&] {
-        // The remote usage is older than this problem, so it must not leave nothing.
-        return (std::max(1 - remote.satisfied_fraction, 0.1) - usage.satisfied_fraction) /
+        return (get_unsatisfied_fraction(remote) - usage.satisfied_fraction) /
                (usage.limited_flow_count + remote.limited_flow_count);
       };
       for (const double required_fraction : required) {
@@ -98,9 +137,10 @@ class BargainingSolver {
       double slope = 0;
       for (const std::uint32_t satellite : group) {
         for (const Flow& flow : satellite_flows_[satellite]) {
-          const BytesPerSecond rate = fractions_[flow.tenant] * get_entitlement(flow, level);
+          const Terms terms = get_terms(flow);
+          const BytesPerSecond rate = get_entitlement(terms, level);
           total_rate += std::min(rate, flow.demand);
-          if (rate < flow.demand) slope += fractions_[flow.tenant] * (level < 0 ? flow.min_rate : flow.weight);
+          if (rate < flow.demand) slope += level < 0 ? terms.min_rate : terms.weight;
         }
       }
       if (total_rate >= capacity * (1 - 1e-9)) return level;
@@ -167,6 +207,7 @@ class BargainingSolver {
   }
 
   const BargainingProblem& problem_;
+  bool has_divided_min_rates_;
   std::vector<std::vector<Flow>> satellite_flows_;
   std::vector<std::vector<Crosslink>> satellite_links_;
   std::vector<std::uint32_t> group_indices_;
@@ -177,10 +218,39 @@ class BargainingSolver {
   BargainingSolution solution_;
 };
 
+bool is_short(BytesPerSecond rate, const Guarantee& guarantee) {
+  return rate < (1 - 2 * kFractionTolerance) * guarantee.owed_rate;
+}
+
 }  // namespace
 
 BargainingSolution solve_bargaining(const BargainingProblem& problem) {
-  return BargainingSolver(problem).solve_problem();
+  BargainingSolver solver(problem, /*has_divided_min_rates=*/false);
+  BargainingSolution equal_split = solver.solve_problem();
+  const std::vector<double> local_fractions = solver.list_local_fractions();
+  const std::vector<Guarantee> guarantees = list_guarantees(problem, local_fractions);
+  const auto is_unmet = [&](const Guarantee& guarantee) {
+    BytesPerSecond rate = 0;
+    for (const std::size_t index : guarantee.flow_indices)
+      rate += std::min(equal_split.flow_rates[index], equal_split.flow_terms[index].min_rate);
+    return is_short(rate, guarantee);
+  };
+  if (std::ranges::none_of(guarantees, is_unmet)) return equal_split;
+
+  const std::vector<BytesPerSecond> totals =
+      solve_bargaining(make_guarantee_problem(problem, guarantees, local_fractions)).flow_rates;
+  const std::vector<BytesPerSecond> min_rates = divide_guarantees(problem, guarantees, totals);
+  BargainingProblem divided = problem;
+  for (std::size_t index = 0; BargainingProblem::Flow & flow : divided.flows) flow.min_rate = min_rates[index++];
+  BargainingSolution solution = BargainingSolver(divided, /*has_divided_min_rates=*/true).solve_problem();
+
+  // Other groups read the usage as a fraction of both terms. They take over what these links cannot carry.
+  solution.usage = std::move(equal_split.usage);
+  for (std::size_t index = 0; index < guarantees.size(); ++index) {
+    const Guarantee& guarantee = guarantees[index];
+    if (is_short(totals[index], guarantee)) solution.usage[guarantee.tenant] = {0, totals[index] / guarantee.min_rate};
+  }
+  return solution;
 }
 
 }  // namespace crossflow

@@ -38,7 +38,14 @@ struct BargainingProblem {
 };
 
 struct BargainingSolution {
+  /// The part of its tenant's terms that a flow uses at its level.
+  struct FlowTerms {
+    double weight = 0;
+    BytesPerSecond min_rate = 0;
+  };
+
   std::vector<BytesPerSecond> flow_rates;
+  std::vector<FlowTerms> flow_terms;
   /// By satellite: the rate that a unit of weight gets beyond the minimum rates, or infinity if every demand is met.
   /// From -1 to 0, the minimum rates are met to the fraction 1 + level. A link to a higher level is saturated.
   std::vector<double> levels;
@@ -46,7 +53,8 @@ struct BargainingSolution {
 };
 
 /// Each flow gets min(demand, fraction x (min_rate + weight x level)), where the fractions that a tenant's flows use
-/// add up to 1. The sum of the rates is the maximum flow.
+/// add up to 1. If that leaves a tenant short of its minimum rate, the minimum rates are divided first
+/// (minimum_rates.hpp), and the fractions apply only to the weights. The sum of the rates is the maximum flow.
 BargainingSolution solve_bargaining(const BargainingProblem& problem);
 
 }  // namespace crossflow

@@ -12,9 +12,9 @@ std::pair<bool, std::uint64_t> score_ground_node(NodeId node, GroundAddress addr
 
 std::optional<PortIndex> GroundSelector::select_port(GroundAddress address) const {
   std::optional<PortIndex> best_port;
-  std::tuple<int, std::pair<bool, std::uint64_t>> best_score;
+  std::tuple<bool, int, std::pair<bool, std::uint64_t>> best_score;
   for (const auto& [port, node] : nodes_) {
-    const std::tuple score(-node.fault_level, score_ground_node(node.id, address));
+    const std::tuple score(!node.is_blocked, -node.fault_level, score_ground_node(node.id, address));
     if (!best_port || score >= best_score) {
       best_score = score;
       best_port = port;

@@ -21,6 +21,10 @@ class GroundSelector {
   [[nodiscard]] bool has_port(PortIndex port) const { return nodes_.contains(port); }
   /// A node is selected only if none has a lower level, even by its own ID. Requires has_port().
   void set_fault_level(PortIndex port, int fault_level) { nodes_.at(port).fault_level = fault_level; }
+  /// A blocked node, whose link carries no data, is selected only if all are. Returns whether that has changed.
+  bool set_blocked(PortIndex port, bool is_blocked) {
+    return has_port(port) && std::exchange(nodes_.at(port).is_blocked, is_blocked) != is_blocked;
+  }
 
   /// Returns nullopt if no ground node is reachable.
   [[nodiscard]] std::optional<PortIndex> select_port(GroundAddress address) const;
@@ -33,6 +37,7 @@ class GroundSelector {
   struct Candidate {
     NodeId id = 0;
     int fault_level = 0;
+    bool is_blocked = false;
   };
 
   std::map<PortIndex, Candidate> nodes_;

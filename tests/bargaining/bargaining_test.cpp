@@ -31,6 +31,25 @@ TEST(BargainingTest, InfeasibleMinimumRatesShrinkInProportion) {
   EXPECT_THAT(solve_bargaining(problem).flow_rates, has_rates({300, 100, 0}));
 }
 
+TEST(BargainingTest, SlowFlowsPassOnTheMinimumRateThatTheyCannotUse) {
+  const BargainingProblem problem = make_problem(
+      {2000, 0, 0}, {{1, 0, 100}, {2, 0, 100}},
+      {{0, 0, 1, 1500, kBacklog}, {1, 0, 1, 1500, kBacklog}, {2, 0, 1, 1500, kBacklog}, {0, 1, 3, 0, kBacklog}});
+  EXPECT_THAT(solve_bargaining(problem).flow_rates, has_rates({1350, 100, 100, 450}));
+}
+
+TEST(BargainingTest, AMinimumRateYieldsWhereAnotherSatelliteCanMeetIt) {
+  const BargainingProblem problem = make_problem(
+      {12'000, 2000}, {}, {{0, 0, 1, 8000, kBacklog}, {1, 0, 1, 8000, kBacklog}, {1, 1, 1, 1500, kBacklog}});
+  EXPECT_THAT(solve_bargaining(problem).flow_rates, has_rates({12'000, 500, 1500}));
+}
+
+TEST(BargainingTest, FlowsOfOtherDomainsDoNotDiluteADomainsMinimumRate) {
+  const BargainingProblem problem = make_problem(
+      {4000, 0}, {{1, 0, 9000}}, {{0, 0, 1, 3000, kBacklog}, {1, 0, 1, 0, kBacklog}, {0, 1, 9, 0, kBacklog}});
+  EXPECT_THAT(solve_bargaining(problem).flow_rates, has_rates({3050, 50, 900}));
+}
+
 TEST(BargainingTest, TenantsCompeteOnlyAtACommonBottleneck) {
   const BargainingSolution solution =
       solve_bargaining(make_problem({0, 1000}, {{0, 1, 300}}, {{0, 0, 3, 0, kBacklog}, {1, 1, 1, 0, kBacklog}}));

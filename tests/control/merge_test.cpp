@@ -44,6 +44,38 @@ TEST(MergeTest, ADistantDomainSendsACompleteSummaryBeforeItHearsOfItsNewReader) 
   EXPECT_LT(measure_mean_merge_seconds(/*chain_size=*/6, "second"), 0.45);  // 0.47 s with deltas.
 }
 
+TEST(MergeTest, AJoiningSatelliteReplacesAnIdleCoordinatorThatIsLost) {
+  for (const char* joining_domain : {"first", "second"}) {
+    ControlMesh mesh;
+    for (const char* domain : {"first", "first", joining_domain}) mesh.add_satellite(domain);
+    mesh.connect_nodes(0, 1, kLinkRate);
+    mesh.connect_nodes(1, 2, kLinkRate);
+    mesh.connect_nodes(2, mesh.add_station(), kLinkRate);
+    mesh.run_for(9s);
+    mesh.isolate_node(1);
+    mesh.connect_nodes(1, mesh.add_station(), kLinkRate);
+    mesh.add_flow(1, /*tenant=*/1);
+    mesh.run_for(3s);
+    mesh.connect_nodes(1, 2, kLinkRate);
+    mesh.run_for(2s);
+    EXPECT_GT(mesh.get_planned_rate(2, 3), 0.9 * kLinkRate) << joining_domain;
+  }
+}
+
+TEST(MergeTest, AnIdleCoordinatorThatReturnsDeposesItsSuccessor) {
+  ControlMesh mesh;
+  mesh.add_satellite();
+  mesh.connect_nodes(0, mesh.add_satellite(), kLinkRate);
+  for (const NodeId id : {0, 1}) mesh.connect_nodes(id, mesh.add_station(), kLinkRate);
+  mesh.run_for(9s);
+  mesh.disconnect_nodes(0, 1);
+  mesh.add_flow(1, /*tenant=*/1);
+  mesh.run_for(3s);
+  mesh.connect_nodes(0, 1, kLinkRate);
+  mesh.run_for(2s);
+  EXPECT_GT(mesh.get_granted_rate(1), 1.9 * kLinkRate);
+}
+
 TEST(MergeTest, AMemberThatNoRoundCanIncludeDoesNotShortenEveryRound) {
   ControlMesh mesh;
   mesh.add_satellite("first");

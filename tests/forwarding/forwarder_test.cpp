@@ -59,7 +59,7 @@ class ForwarderTest : public testing::Test, public Egress, public GroundRoutes, 
   Rate get_route_rate(PortIndex port) const override { return scale_capacity(links[port].is_closer ? 1 : 0); }
   std::span<const FlowBacklog> get_flows() const override { return flows; }
   void visit_files(std::size_t flow_index, const FileVisitor& visit) const override {
-    visit(1, flows[flow_index].unsent_bytes);
+    if (visit(1, flows[flow_index].unsent_bytes - last_file_bytes) && last_file_bytes > 0) visit(1, last_file_bytes);
   }
   std::optional<WallTime> find_oldest_file_time(std::size_t, TimePoint) const override { return std::nullopt; }
   SymbolBatch take_batch(std::size_t flow_index, FileChoice, std::size_t max_symbol_count, TimePoint,
@@ -90,6 +90,7 @@ class ForwarderTest : public testing::Test, public Egress, public GroundRoutes, 
 
   std::array<FakeLink, 2> links;
   std::vector<FlowBacklog> flows;
+  ByteCount last_file_bytes = 0;  ///< If positive, each flow has a second file.
   std::map<std::uint64_t, double> stream_bytes;
   std::vector<BatchHeader> sent_headers;
   std::size_t released_symbols = 0;
@@ -103,6 +104,13 @@ TEST_F(ForwarderTest, FlowsSendTheirGrantsEvenBelowOneSymbolARound) {
   run_rounds(100, {.ports = {{0, scale_capacity(0.801)}}, .grants = {make_grant(0, 0.001), make_grant(1, 0.8)}});
   EXPECT_NEAR(stream_bytes[0], 20 * 0.001 * kCapacity, kSymbolBytes);
   EXPECT_NEAR(stream_bytes[1] / (20 * kCapacity), 0.8, 0.002);
+}
+
+TEST_F(ForwarderTest, AShortFileBehindALongOneHasTheRankOfTheLongOne) {
+  add_flow();
+  last_file_bytes = 500'000;
+  const std::vector<DemandClass> classes = forwarder.sample_load(now).flows.at(0).classes;
+  EXPECT_EQ(classes.back().rank, classes.front().rank);
 }
 
 TEST_F(ForwarderTest, LinksCarryTheirQuotas) {

@@ -55,10 +55,11 @@ def network() -> Iterator[tuple[Namespace, Namespace, Namespace]]:
         yield space, router, site
 
 
-def start_chain(fleet: LocalFleet, space: Namespace, site: Namespace, listen_host: str) -> Node:
-    def make_ports(*peers: str) -> list[dict[str, object]]:
-        return [{"peer": peer, "rate_mbps": 100} for peer in peers]
+def make_ports(*peers: str) -> list[dict[str, object]]:
+    return [{"peer": peer, "rate_mbps": 100} for peer in peers]
 
+
+def start_chain(fleet: LocalFleet, space: Namespace, site: Namespace, listen_host: str) -> Node:
     source = fleet.add_node("source", "satellite", listen=f"{listen_host}:7000", ports=make_ports("10.0.2.2:7000"))
     station = fleet.add_node("station", "station", listen="10.0.2.2:7000",
                              ports=make_ports("10.0.1.3:7000", "10.0.2.2:7001"))
@@ -69,7 +70,7 @@ def start_chain(fleet: LocalFleet, space: Namespace, site: Namespace, listen_hos
 
 
 def deliver_file(fleet: LocalFleet, source: Node, size: int) -> None:
-    path = fleet.directory / "scene.raw"
+    path = fleet.directory / f"scene-{size}.raw"
     path.write_bytes(os.urandom(size))
     transfer = source.send_files("--wait", path)[-1]
     assert fleet.get_release_path(transfer).read_bytes() == path.read_bytes()
@@ -82,6 +83,21 @@ def test_file_crosses_a_shaper_at_a_quarter_of_the_planned_rate(fleet, network, 
     source = start_chain(fleet, space, site, listen_host)
     deliver_file(fleet, source, 8_000_000)
     assert source.get_report()["ports"][0]["capacity_bytes_per_second"] < 50e6 / 8
+
+
+def test_station_avoids_the_ground_node_behind_an_mtu_black_hole(fleet, network):
+    space, router, site = network
+    router.run_script("tc qdisc add dev veth2 root tbf rate 100mbit burst 1400 latency 50ms")
+    source = fleet.add_node("source", "satellite", listen="10.0.1.2:7000", ports=make_ports("10.0.1.2:7001"))
+    station = fleet.add_node("station", "station", listen="10.0.1.2:7001",
+                             ports=make_ports("10.0.1.2:7000", "10.0.1.2:7002", "10.0.2.2:7002"))
+    space.start_node(fleet.add_node("near", "ground", listen="10.0.1.2:7002", ports=make_ports("10.0.1.2:7001")))
+    site.start_node(fleet.add_node("far", "ground", listen="10.0.2.2:7002", ports=make_ports("10.0.1.2:7001")))
+    space.start_node(station)
+    space.start_node(source)
+    wait_until(lambda: "port 2" in station.get_faults())
+    for size in range(10_000, 10_012):
+        deliver_file(fleet, source, size)
 
 
 def test_mtu_black_hole_is_reported_until_the_path_is_repaired(fleet, network):

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kStandbyDelay = 30s;
 /// Exceeds the usual round period, so no satellite is in standby while its fleet has demand.
 constexpr Duration kStandbyDelayAfterMessage = 1s;
+/// A return path that has given a contact no session after this long is broken or too narrow.
+constexpr Duration kReturnPathTimeout = 4s;
 
 /// A ground node relays nothing, so its credit bounds only the data that arrives after its store has become slow.
 constexpr std::uint64_t kGroundCreditMultiple = 4;
@@ -80,6 +82,7 @@ void PortSet::set_wall_clock(WallClock wall_clock, TimePoint now) {
 
 void PortSet::set_contacts(std::vector<PlannedContact> contacts, TimePoint now) {
   schedule_ = make_schedule(std::move(contacts));
+  schedule_time_ = now;
   apply_contact_plan(now);
 }
 
@@ -170,10 +173,13 @@ void PortSet::update_standby(TimePoint now) {
 }
 
 void PortSet::rebalance_credit(TimePoint now) {
+  std::size_t blocked_symbols = 0;
   for (PortIndex port = 0; port < size(); ++port) {
     const LinkStatus& status = get_status(port);
+    if (status.is_fading || status.is_silent) blocked_symbols += status.unconfirmed_symbols;
     credit_pool_.set_link_timing(port, status.send_hold_time, status.receive_hold_time, status.confirmed_send_time);
   }
+  credit_pool_.set_blocked(blocked_symbols);
   credit_pool_.rebalance_credit(now);
   const std::size_t free_send_symbols = credit_pool_.get_free_send_symbols();
   for (PortIndex port = 0; port < size(); ++port) {
@@ -325,9 +331,17 @@ void PortSet::apply_contact_plan(TimePoint now) {
       plan_update_time_ = get_earliest(plan_update_time_, now < start ? start : end);
       // The contact does not describe a session with another peer, or one that precedes it.
       if (!peer || (peer->name == contact->peer_name && now >= start)) {
-        plan = {std::min(contact->send_rate, ports_[port].settings.send_rate),
-                std::min(contact->receive_rate, ports_[port].settings.receive_rate), start,
-                schedule_.is_continued(*contact) ? std::nullopt : OptionalTime(end)};
+        plan.start = start;
+        if (!schedule_.is_continued(*contact)) plan.end = end;
+      }
+      if (defers_contact(port, *contact)) {
+        ports_[port].link.set_plan(plan, now);
+        continue;
+      }
+      // Until the contact starts, a handshake is that of an unplanned link.
+      if (plan.start && now >= start) {
+        plan.send_rate = std::min(plan.send_rate, contact->send_rate);
+        plan.receive_rate = std::min(plan.receive_rate, contact->receive_rate);
       }
     }
     apply_one_way_plan(port, contact, plan, now);
@@ -335,6 +349,15 @@ void PortSet::apply_contact_plan(TimePoint now) {
     plan.is_only_path = session_count == 1 && peer && peer->role == Role::Station && !plan.is_one_way;
     ports_[port].link.set_plan(plan, now);
   }
+}
+
+/// A new plan may make a running contact receive-only. Its two-way session then continues for as long as it has
+/// feedback, because the peer may depend on it for that plan.
+bool PortSet::defers_contact(PortIndex port, const PlannedContact& contact) const {
+  const LinkStatus& status = get_status(port);
+  return status.peer && !status.is_one_way && !status.is_silent &&
+         std::min(contact.send_rate, contact.receive_rate) < kMinLinkRate &&
+         wall_clock_.to_time_point(contact.start) <= schedule_time_;
 }
 
 /// The contact in progress, or else the port's configuration, says whether the station can transmit.
@@ -352,6 +375,7 @@ void PortSet::apply_one_way_plan(PortIndex port, const PlannedContact* contact, 
   plan.wall_clock = wall_clock_;
   state.uncertified_station.reset();
   if (!is_sender) state.tunnel_requester.reset();
+  if (!is_sender || !is_in_contact) state.open_loop_time.reset();
   if (!is_receiver) state.tunnel_sink.reset();
   if (is_receiver) {
     if (!state.tunnel_sink) state.tunnel_sink = std::make_unique<TunnelSink>();
@@ -360,13 +384,21 @@ void PortSet::apply_one_way_plan(PortIndex port, const PlannedContact* contact, 
     if (!state.tunnel_requester)
       state.tunnel_requester = std::make_unique<TunnelRequester>(get_identity().id, port, now);
     plan.receive_rate = kMaxTunnelRate;
-    const auto certificate =
-        is_in_contact ? station_certificates_.find(contact->peer_name) : station_certificates_.end();
-    if (!is_uplink_reachable_ && certificate != station_certificates_.end())
-      plan.peer_certificate = certificate->second;
-    if (!is_uplink_reachable_ && is_in_contact && plan.peer_certificate.empty())
-      state.uncertified_station = contact->peer_name;
+    if (is_in_contact) apply_open_loop_plan(state, *contact, plan, now);
     state.tunnel_requester->set_active(is_in_contact || status.is_usable, now);
+  }
+}
+
+void PortSet::apply_open_loop_plan(Port& port, const PlannedContact& contact, LinkPlan& plan, TimePoint now) {
+  if (!port.open_loop_time) port.open_loop_time = now + kReturnPathTimeout;
+  if (!is_uplink_reachable_) port.open_loop_time = now;
+  if (now < *port.open_loop_time) {
+    plan_update_time_ = get_earliest(plan_update_time_, port.open_loop_time);
+  } else if (const auto certificate = station_certificates_.find(contact.peer_name);
+             certificate != station_certificates_.end()) {
+    plan.peer_certificate = certificate->second;
+  } else if (!is_uplink_reachable_) {
+    port.uncertified_station = contact.peer_name;
   }
 }
 

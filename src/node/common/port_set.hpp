@@ -76,6 +76,8 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
     /// One of these is set while the plan says that the link is a receive-only downlink.
     std::unique_ptr<TunnelRequester> tunnel_requester;
     std::unique_ptr<TunnelSink> tunnel_sink;
+    /// From when the current contact is sent open loop whenever it has no feedback.
+    OptionalTime open_loop_time;
     std::optional<std::string> uncertified_station;  ///< Set while only its missing certificate prevents sending.
   };
   struct ReceivedMessage {
@@ -95,6 +97,8 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
   void rebalance_credit(TimePoint now);
   void apply_contact_plan(TimePoint now);
   void apply_one_way_plan(PortIndex port, const PlannedContact* contact, LinkPlan& plan, TimePoint now);
+  void apply_open_loop_plan(Port& port, const PlannedContact& contact, LinkPlan& plan, TimePoint now);
+  [[nodiscard]] bool defers_contact(PortIndex port, const PlannedContact& contact) const;
   void delay_standby(TimePoint time) { standby_time_ = std::max(standby_time_, time); }
   void update_standby(TimePoint now);
 
@@ -105,6 +109,7 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
   ByteCount relay_buffer_bytes_;
   CreditPool credit_pool_;
   ContactSchedule schedule_;
+  TimePoint schedule_time_ = TimePoint::min();  ///< When schedule_ replaced an earlier one.
   WallClock wall_clock_;
   std::map<std::string, Bytes> station_certificates_;
   KeyOfferAcceptor key_offer_acceptor_;

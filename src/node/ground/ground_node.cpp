@@ -144,6 +144,11 @@ void GroundNode::route_tunnel_request(RoutedMessage request, TimePoint now) {
 
 void GroundNode::on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) {
   if (channel != MessageChannel::Control) return Node::on_message(port, channel, message, now);
+  const std::optional<NodeId> owner = relay_.find_missed_owner(port, /*address=*/{});
+  const std::optional<PortIndex> owner_port = owner ? relay_.find_station(*owner) : std::nullopt;
+  for (auto& [next_port, part] : relay_ground_usage(port, owner_port, get_ports().size(), message))
+    get_ports().get_link(next_port).send_message(channel, std::move(part), now);
+  if (owner_port) return;
   if (std::optional<Bytes> answer = usage_aggregator_.handle_message(message, now))
     get_ports().get_link(port).send_message(channel, std::move(*answer), now);
 }

@@ -28,6 +28,11 @@ void StationNode::add_port(const PortSettings& port, TimePoint now) {
 }
 
 void StationNode::poll_role(TimePoint now) {
+  for (PortIndex port = 0; port < get_ports().size(); ++port) {
+    if (!selector_.set_blocked(port, get_ports().get_status(port).is_mtu_black_hole)) continue;
+    forwarder_.reassign_batches();
+    get_controller().handle_input_change(now);
+  }
   poll_controller(now);
   reporter_.poll(now);
   const Rate capacity = get_backhaul_capacity();
@@ -55,6 +60,7 @@ void StationNode::route_tunnel_request(RoutedMessage request, TimePoint now) {
 
 void StationNode::on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) {
   MeshNode::on_session_change(port, peer, now);
+  reporter_.handle_session_change(port);
   selector_.remove_port(port);
   if (peer != nullptr && peer->role == Role::Ground) selector_.add_ground_node(port, peer->id);
   forwarder_.reassign_batches();
@@ -74,7 +80,8 @@ Rate StationNode::get_backhaul_capacity() const {
   Rate capacity;  // The ground nodes share one backhaul, so their capacities do not add.
   for (PortIndex port = 0; port < get_ports().size(); ++port) {
     const LinkStatus& status = get_ports().get_status(port);
-    if (status.peer && status.peer->role == Role::Ground) capacity = std::max(capacity, status.capacity);
+    if (status.peer && status.peer->role == Role::Ground && !status.is_mtu_black_hole)
+      capacity = std::max(capacity, status.capacity);
   }
   return capacity;
 }

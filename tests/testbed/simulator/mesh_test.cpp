@@ -183,6 +183,15 @@ NodeIndex find_busiest_relay(const Scenario& scenario, double time_s) {
   });
 }
 
+TenantSecond sum_tenants(const RunRecord& record, std::size_t second) {
+  TenantSecond sum;
+  for (const TenantSecond& tenant : record.scores.seconds[second]) {
+    sum.decoded += tenant.decoded;
+    sum.share += tenant.share;
+  }
+  return sum;
+}
+
 class RecoveryTest : public testing::TestWithParam<RecoveryCase> {};
 
 TEST_P(RecoveryTest, GoodputReturnsTo90PercentOfWhatRemainsPossible) {
@@ -207,15 +216,10 @@ TEST_P(RecoveryTest, GoodputReturnsTo90PercentOfWhatRemainsPossible) {
   std::size_t recovery_s = 0;
   std::string ratios;
   for (std::size_t second = kFaultSecond; second < record.scores.seconds.size(); ++second) {
-    double decoded_bytes = 0;
-    double possible_bytes = 0;
-    for (const TenantSecond& tenant : record.scores.seconds[second]) {
-      decoded_bytes += tenant.decoded;
-      possible_bytes += tenant.share;
-    }
-    ASSERT_GT(possible_bytes, 3 * kTestLink.rate.to_bytes_per_second());
-    if (decoded_bytes < 0.9 * possible_bytes) recovery_s = second + 1 - kFaultSecond;
-    ratios += fmt::format(" {:.2f}", decoded_bytes / possible_bytes);
+    const TenantSecond sum = sum_tenants(record, second);
+    ASSERT_GT(sum.share, 3 * kTestLink.rate.to_bytes_per_second());
+    if (sum.decoded < 0.9 * sum.share) recovery_s = second + 1 - kFaultSecond;
+    ratios += fmt::format(" {:.2f}", sum.decoded / sum.share);
   }
   RecordProperty("ratios", ratios);
   EXPECT_LE(recovery_s, GetParam().max_recovery_s) << "goodput / bound in each second:" << ratios;
@@ -224,8 +228,46 @@ TEST_P(RecoveryTest, GoodputReturnsTo90PercentOfWhatRemainsPossible) {
 INSTANTIATE_TEST_SUITE_P(SingleFaults, RecoveryTest,
                          testing::Values(RecoveryCase{"Relay", std::nullopt, 3},
                                          RecoveryCase{"RelayWithDownlink", 8, 3}, RecoveryCase{"Coordinator", 0, 3},
-                                         RecoveryCase{"Station", 25, 3}, RecoveryCase{"GroundNode", 30, 10}),
+                                         RecoveryCase{"Station", 25, 3}),
                          [](const auto& test) { return test.param.name; });
+
+// The scores count a byte once, although the incomplete segments of a dead ground node must be sent again. Each second
+// is therefore judged by the innovative symbols of the surviving nodes, and the whole period by the scores.
+TEST(MeshTest, GoodputReturnsTo90PercentAfterTheLossOfAGroundNode) {
+  constexpr std::size_t kFaultSecond = 10;
+  constexpr std::size_t kRecoverySecond = kFaultSecond + 4;
+  for (const std::uint64_t seed : {1, 2, 3}) {
+    SCOPED_TRACE(seed);
+    TestScenario scenario = make_grid_scenario(100'000'000);
+    scenario.seed = seed;
+    scenario.drain_s = 0;
+    scenario.must_drain = false;
+    scenario.faults.push_back({kFaultSecond, scenario.get_ground_node(0), FaultAction::Kill, 1000});
+    Simulation simulation(scenario, make_simulation_setup(scenario, {}, /*has_payload=*/false));
+    std::vector<double> innovative_bytes(static_cast<std::size_t>(scenario.duration_s) + 1);
+    for (std::size_t second = 1; second < innovative_bytes.size(); ++second) {
+      simulation.run_until(static_cast<double>(second));
+      for (const std::size_t index : {1, 2}) {
+        const ReceiverCounters counters =
+            simulation.get_hosts()[scenario.get_ground_node(index)].get_report()->node.receiver;
+        innovative_bytes[second] += static_cast<double>((counters.received_symbols - counters.non_innovative_symbols) *
+                                                        SymbolFormat().get_symbol_bytes());
+      }
+    }
+    const RunRecord record = simulation.finish_run();
+    ASSERT_TRUE(has_kept_promises(record));
+
+    TenantSecond total;
+    for (std::size_t second = kRecoverySecond; second < record.scores.seconds.size(); ++second) {
+      const TenantSecond sum = sum_tenants(record, second);
+      ASSERT_GT(sum.share, 3 * kTestLink.rate.to_bytes_per_second());
+      EXPECT_GT(innovative_bytes.at(second + 1) - innovative_bytes[second], 0.9 * sum.share) << second;
+      total.decoded += sum.decoded;
+      total.share += sum.share;
+    }
+    EXPECT_GT(total.decoded, 0.93 * total.share);
+  }
+}
 
 }  // namespace
 }  // namespace crossflow
