@@ -1,6 +1,7 @@
 """A satellite whose spool is damaged, missing or replaced."""
 
 import os
+import shutil
 import signal
 import subprocess
 
@@ -51,6 +52,20 @@ def test_node_without_its_spool_relays_and_resumes_when_the_volume_returns(fleet
     volume.rename(mount_point)
     wait_until(fleet.get_release_path(transfer).exists)
     assert list_spool_faults(relay) == []
+
+
+def test_receipts_reach_the_index_of_a_volume_that_was_mounted_again(fleet):
+    source = fleet.add_chain()
+    fleet.start_nodes()
+    source.send_files("--wait", "-", input="first")
+    mount_point = fleet.directory / "source/spool"
+    shutil.copytree(mount_point, fleet.directory / "new-mount")
+    mount_point.rename(fleet.directory / "old-mount")
+    (fleet.directory / "new-mount").rename(mount_point)
+    source.send_files("--wait", "--file-id", "second", source.configuration_path)
+    source.stop()
+    source.start()
+    assert source.send_request("GET", f"/v1/transfers/{TENANT}/second").json.get("state") == "acknowledged"
 
 
 def test_operator_adopts_a_new_spool_while_the_node_runs(fleet):

@@ -54,3 +54,17 @@ def test_submission_of_a_cancelled_file_id_is_refused(fleet):
         response = source.send_request("POST", SUBMISSION_TARGET, b"contents")
         assert response.status == 409 and state in response.text
         fleet.start_nodes()
+
+
+def test_resend_releases_a_file_of_a_cancelled_product(fleet):
+    source = fleet.add_chain(relay_count=1)
+    fleet.start_nodes()
+    operator = Operator(fleet)
+    operator.wait_for_nodes("source", "relay-0")
+    (fleet.directory / "bands").mkdir()
+    (fleet.directory / "bands/red").write_text("red")
+    operator.run_command("cancel", f"{TENANT}/orbit", "--product", "--node", "relay-0", exit_code=5)
+    [transfer] = source.send_files("--product", "orbit", fleet.directory / "bands")
+    wait_for_state(source, transfer["file_id"], "conflict")
+    operator.run_command("resend", f"{TENANT}/{transfer['file_id']}", "--node", "source", "--file-id", "copy")
+    source.run_client("status", "--wait", "copy")

@@ -7,6 +7,7 @@
 #include "api/protected_files.hpp"
 #include "base/posix.hpp"
 #include "daemon/runtime/log.hpp"
+#include "storage/spool/spool_identity.hpp"
 
 namespace crossflow {
 
@@ -40,8 +41,9 @@ StateDirectory::StateDirectory(std::string path, std::vector<std::string> mount_
 bool StateDirectory::refresh_lock() {
   if (lock_ && find_file_identity(path_) == locked_identity_) {
     handle_adoption_request();  // A refused spool opens again by itself, so the node keeps relaying.
+    const std::optional<FileIdentity> previous_identity = spool_lock_identity_;
     refresh_binding();
-    return false;
+    return previous_identity && previous_identity != spool_lock_identity_;
   }
   const bool had_lock = std::exchange(lock_, nullptr) != nullptr;
   const Result<> volume_status = check_volume();
@@ -58,6 +60,8 @@ void StateDirectory::handle_adoption_request() {
 
 void StateDirectory::refresh_binding() {
   if (!binding_ || !lock_) return;
+  if (const auto identity = find_file_identity(get_spool_lock_path(get_spool_directory(path_))))
+    spool_lock_identity_ = identity;
   binding_status_ = binding_->bind_directory();
   if (binding_status_ || binding_status_.error().code == ErrorCode::Conflict) return;
   const Error error = std::exchange(binding_status_, {}).error();

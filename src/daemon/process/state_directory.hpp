@@ -38,7 +38,8 @@ class StateDirectory {
   std::vector<std::string> mount_points_;
   std::optional<StateBinding> binding_;
   std::unique_ptr<File> lock_;
-  std::optional<FileIdentity> locked_identity_;  // Of the directory that was locked last.
+  std::optional<FileIdentity> locked_identity_;      // Of the directory that was locked last.
+  std::optional<FileIdentity> spool_lock_identity_;  // Changes when the spool is replaced or mounted again.
   Result<> status_;
   Result<> binding_status_;
   bool is_accessible_ = false;

@@ -60,8 +60,7 @@ class DamagedContentReader final : public ContentReader {
     for (; !buffer.empty(); buffer = buffer.first(buffer.size() / 2)) {
       const Result<> result = spool_.read_content(record_.handle, offset_, {&buffer, 1});
       if (result) break;
-      const bool is_damaged = result.error().code == ErrorCode::Corrupt || result.error().code == ErrorCode::Io;
-      if (!is_damaged || offset_ + buffer.size() == 1) RETURN_IF_ERROR(result);
+      if (result.error().code != ErrorCode::Corrupt || offset_ + buffer.size() == 1) RETURN_IF_ERROR(result);
     }
     if (buffer.empty()) RETURN_IF_ERROR(check_not_deleted());
     offset_ += buffer.size();
@@ -86,12 +85,8 @@ class DamagedContentReader final : public ContentReader {
 
 /// Leaves `metadata` unchanged if a failed transfer has lost its manifest.
 Result<> load_metadata(Spool& spool, const SpoolRecord& record, FileMetadata& metadata) {
-  Result<Manifest> manifest = spool.read_manifest(record.handle).and_then([&](Bytes spooled) {
-    return parse_spooled_manifest(spooled, record.manifest_hash);
-  });
-  if (!manifest && record.status.state == SpoolState::Failed &&
-      (manifest.error().code == ErrorCode::Corrupt || manifest.error().code == ErrorCode::NotFound))
-    return {};
+  Result<Manifest> manifest = load_spooled_manifest(spool, record);
+  if (!manifest && record.status.state == SpoolState::Failed && is_spool_damage(manifest.error())) return {};
   RETURN_IF_ERROR(manifest);
   metadata = std::move(manifest->metadata);
   return {};
@@ -131,14 +126,17 @@ Result<SubmitResponse> TransferService::submit_file(const SubmitRequest& request
     if (file) node_.get_sender().handle_accepted(*file, now);
     node_.get_sender().end_upload(upload_id, now);
   });
+  if (const std::optional<DamagedCopy>& copy = upload->get_damaged_copy()) {
+    RETURN_IF_ERROR(change_transfer(copy->key, [&](Sender& sender, const TransferKey&, auto callback, TimePoint now) {
+      sender.fail_transfer(*copy, std::move(callback), now);
+    }));
+  }
   RETURN_IF_ERROR(file);
   SubmitResponse response{file->status, file->is_duplicate};
   log_event(LogLevel::Debug, "transfer_accepted",
             {{"tenant", request.tenant}, {"file_id", file->status.key.file_id}, {"bytes", file->status.size}});
   if (response.is_duplicate) {
-    // For a moment, the sender can still have the record that this submission has replaced.
-    if (Result<TransferReport> current = get_transfer(response.status.key);
-        current && current->status.accepted_time == response.status.accepted_time)
+    if (Result<TransferReport> current = get_transfer(response.status.key))
       response.status = std::move(current->status);
     if (const Result<> deliverable = check_deliverable(response.status); !deliverable)
       return make_error(ErrorCode::Conflict, "the file is not accepted, because {}", deliverable.error().message);
@@ -220,6 +218,11 @@ Result<SubmitResponse> TransferService::resend_transfer(const TransferKey& key, 
   ASSIGN_OR_RETURN(const SpoolRecord record, find_copied_record(key, new_file_id));
   SubmitRequest request{key.tenant, new_file_id, record.name, get_priority(record), record.size};
   RETURN_IF_ERROR(load_metadata(node_.get_spool(), record, request.metadata));
+  // The ground would also refuse the new file if the cancellation was that of its product.
+  if (record.status.failure_reason == kGroundCancellationReason) {
+    request.metadata.erase(kProductIdKey);
+    request.metadata.erase(kProductFileCountKey);
+  }
   SpooledContentReader contents(node_.get_spool(), record);
   return submit_file(request, contents).map_error([](Error error) {
     if (error.code == ErrorCode::Corrupt) error.message += "; 'crossflow fleet export' sends the readable bytes";

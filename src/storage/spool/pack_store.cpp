@@ -10,6 +10,8 @@ namespace crossflow {
 namespace {
 /// A pack may exceed this by one group. It bounds what one file pins on a volume that cannot free parts of a file.
 constexpr std::uint64_t kTargetPackBytes = 1 << 20;
+/// A file is unreadable if it fails this often while the probe succeeds. Random failures do that once in 4 billion.
+constexpr int kReadAttemptCount = 16;
 }  // namespace
 
 std::string format_spool_name(std::uint64_t number, std::string_view suffix) {
@@ -191,10 +193,39 @@ Result<> PackStore::rewrite_entry(const SpoolHandle& handle) {
   return marker_offset > handle.entry_offset ? sync_commit_marker(*file, marker_offset) : Result<>();
 }
 
+bool PackStore::has_unreadable_status(const SpoolHandle& handle) {
+  Bytes slots(get_description_offset(handle) - handle.entry_offset);
+  const Result<> result = read_entry(handle, handle.entry_offset, std::array{MutableByteView(slots)});
+  return !result && result.error().code == ErrorCode::Corrupt;
+}
+
+Result<> PackStore::probe_volume() {
+  // A read alone would not reach the device. A start removes this file as an interrupted upload.
+  const std::string path = get_path(draw_number(), kPartialSuffix);
+  const Result<> result =
+      file_system_.open_file(path, OpenMode::CreateExclusive).and_then([&](const std::unique_ptr<File>& file) {
+        Bytes byte(1);
+        Result<> written = sync_commit_marker(*file, 0).and_then([&] { return file->read_bytes(0, byte); });
+        std::ignore = file_system_.remove_path(path);
+        return written;
+      });
+  return ignore_error(ErrorCode::NoSpace, result);
+}
+
+Result<> PackStore::retry_read(const std::function<Result<>()>& read) {
+  for (int attempt = 1;; ++attempt) {
+    Result<> result = read();
+    if (result || result.error().code != ErrorCode::Io || !probe_volume()) return result;
+    if (attempt == kReadAttemptCount) return make_error(ErrorCode::Corrupt, "{}", result.error().message);
+  }
+}
+
 Result<> PackStore::read_entry(const SpoolHandle& handle, std::uint64_t pack_offset,
                                std::span<const MutableByteView> buffers) {
-  ASSIGN_OR_RETURN(const auto file, open_pack(handle.pack, OpenMode::Read));
-  RETURN_IF_ERROR(file->read_vectored(pack_offset, buffers));
+  RETURN_IF_ERROR(retry_read([&]() -> Result<> {
+    ASSIGN_OR_RETURN(const auto file, open_pack(handle.pack, OpenMode::Read));
+    return file->read_vectored(pack_offset, buffers);
+  }));
   // Checked after the read, because an erased entry reads as zeros.
   const std::lock_guard lock(mutex_);
   const auto layout = layouts_.find(handle.pack);
@@ -223,12 +254,13 @@ Result<> PackStore::read_content(const SpoolHandle& handle, std::uint64_t offset
   if (handle.content_file != 0) {
     std::unique_lock lock(mutex_);
     const auto upload = upload_files_.find(handle.content_file);
-    std::shared_ptr<File> file = upload == upload_files_.end() ? nullptr : upload->second;
+    const std::shared_ptr<File> upload_file = upload == upload_files_.end() ? nullptr : upload->second;
     lock.unlock();
-    if (!file) {
-      ASSIGN_OR_RETURN(file, file_system_.open_file(get_path(handle.content_file), OpenMode::Read));
-    }
-    return file->read_vectored(offset, buffers);
+    if (upload_file) return upload_file->read_vectored(offset, buffers);
+    return retry_read([&]() -> Result<> {
+      ASSIGN_OR_RETURN(const auto file, file_system_.open_file(get_path(handle.content_file), OpenMode::Read));
+      return file->read_vectored(offset, buffers);
+    });
   }
   const std::size_t size = BufferCursor(buffers).get_remaining_bytes();
   if (offset > handle.inline_bytes || size > handle.inline_bytes - offset) {

@@ -58,12 +58,19 @@ class PackStore {
   /// Makes read_content() use `file` for a content file that does not have its name yet. Null ends that.
   void set_upload_file(std::uint64_t content_file, std::shared_ptr<File> file);
 
-  /// These fail with NotFound once the entry is erased.
+  /// Fails if the volume cannot write and sync a new file, unless it is only full.
+  Result<> probe_volume();
+  /// Repeats `read` after an I/O error. Fails with Corrupt if the error persists although the volume works.
+  Result<> retry_read(const std::function<Result<>()>& read);
+
+  /// These fail with NotFound once the entry is erased, and with Corrupt for a bad block.
   Result<Bytes> read_manifest(const SpoolHandle& handle);
   Result<> read_content(const SpoolHandle& handle, std::uint64_t offset, std::span<const MutableByteView> buffers);
 
   /// Durably overwrites the status slots.
   Result<> write_statuses(std::span<const StoredRecord> records);
+  /// Returns whether a bad block holds the status slots.
+  bool has_unreadable_status(const SpoolHandle& handle);
   /// Durably writes the entry and its commit marker again. It must not overlap a change or an erasure of the entry.
   Result<> rewrite_entry(const SpoolHandle& handle);
   void erase_inline_content(const SpoolHandle& handle);

@@ -58,9 +58,27 @@ void RecordTable::erase_oldest_final_records(std::uint64_t max_count) {
     erase_record(history_.front());
 }
 
-void RecordTable::prune_history(std::uint64_t max_count) {
+bool RecordTable::prune_history(std::uint64_t kept_count, std::uint64_t max_index_bytes) {
   const std::lock_guard lock(mutex_);
-  erase_oldest_final_records(max_count);
+  std::map<std::pair<std::string_view, std::string_view>, std::uint64_t> member_counts;  // By tenant and product.
+  std::uint64_t index_bytes = 0;
+  for (const auto& [sequence, stored] : records_) {
+    ++member_counts[{stored.record.key.tenant, stored.record.product.id}];
+    index_bytes += estimate_index_frame_bytes(stored.record);
+  }
+  std::vector<std::int64_t> pruned_sequences;
+  for (std::size_t index = 0; index + kept_count < history_.size(); ++index) {
+    const auto position = records_.find(history_[index]);
+    if (position == records_.end()) continue;
+    const SpoolRecord& record = position->second.record;
+    if (member_counts[{record.key.tenant, record.product.id}] < record.product.file_count) continue;
+    pruned_sequences.push_back(position->first);
+    index_bytes -= estimate_index_frame_bytes(record);
+  }
+  if (index_bytes > max_index_bytes) return false;
+  for (const std::int64_t sequence : pruned_sequences) erase_record(sequence);
+  std::erase_if(history_, [this](std::int64_t sequence) { return !records_.contains(sequence); });
+  return true;
 }
 
 std::int64_t RecordTable::allocate_sequence() {
@@ -88,9 +106,14 @@ void RecordTable::unlock_key(const FileKey& key) {
 }
 
 std::optional<SpoolRecord> RecordTable::find_record(const FileKey& key) const {
+  std::optional<StoredRecord> stored = find_stored_record(key);
+  return stored ? std::optional(std::move(stored->record)) : std::nullopt;
+}
+
+std::optional<StoredRecord> RecordTable::find_stored_record(const FileKey& key) const {
   const std::lock_guard lock(mutex_);
   const auto position = records_by_key_.find(key);
-  return position == records_by_key_.end() ? std::nullopt : std::optional(position->second->record);
+  return position == records_by_key_.end() ? std::nullopt : std::optional(*position->second);
 }
 
 std::vector<SpoolRecord> RecordTable::list_records(const SpoolQuery& query) const {

@@ -17,7 +17,9 @@ class RecordTable {
 
   /// Adds `stored`, or replaces the record with its key. Beyond the limit, the oldest final record is forgotten.
   void put_record(StoredRecord stored);
-  void prune_history(std::uint64_t max_count);
+  /// Forgets the final records, except the newest `kept_count` and those of incomplete products. Changes nothing and
+  /// returns false if the index would still exceed `max_index_bytes`.
+  bool prune_history(std::uint64_t kept_count, std::uint64_t max_index_bytes);
   std::int64_t allocate_sequence();
   /// Returns the record of `key` with a status version that no earlier call has returned, unless it is absent or final.
   std::optional<StoredRecord> start_update(const FileKey& key);
@@ -26,6 +28,7 @@ class RecordTable {
   void unlock_key(const FileKey& key);
 
   [[nodiscard]] std::optional<SpoolRecord> find_record(const FileKey& key) const;
+  [[nodiscard]] std::optional<StoredRecord> find_stored_record(const FileKey& key) const;
   [[nodiscard]] std::vector<SpoolRecord> list_records(const SpoolQuery& query) const;
   [[nodiscard]] bool has_active_files(const std::string& tenant) const;
   /// Returns an index that restores the table.

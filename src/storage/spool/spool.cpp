@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "base/arithmetic.hpp"
 #include "storage/spool/migration_target.hpp"
 #include "storage/spool/record_table.hpp"
 #include "storage/spool/spool_health.hpp"
@@ -30,6 +31,11 @@ SpoolSpace::Amount get_charge(const StoredRecord& stored) {
           .memory_bytes = stored.record.estimate_memory_bytes()};
 }
 
+/// Any other change is an outcome, which the ground's ledger or the damaged copy repeats after a restart.
+bool is_client_request(const SpoolStatus& previous, const SpoolStatus& status) {
+  return (status.state == SpoolState::Active || status.state == SpoolState::Cancelling) && status != previous;
+}
+
 struct FreedFile {
   SpoolHandle handle;
   SpoolSpace::Amount charge;
@@ -43,6 +49,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
         settings_(std::move(settings)),
         packs_(file_system, get_spool_content_directory(settings_.directory)),
         index_(file_system, settings_.directory + "/index"),
+        markers_(file_system, settings_.directory),
         table_(settings_.get_history_limit()),
         space_({settings_.capacity_bytes, settings_.max_file_count, settings_.get_admission_memory_bytes()}),
         volume_(file_system, packs_.get_directory(), settings_.reserve_file_bytes),
@@ -50,10 +57,11 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
 
   Result<> recover_state() override {
     const std::lock_guard lock(update_mutex_);
-    Result<> result = is_open_ ? check_identity() : open_volume();
+    Result<> result = is_open_ ? check_open_volume() : open_volume();
     if (result && settings_.migrate_spool != nullptr)
       result = settings_.migrate_spool(file_system_, settings_.directory, *this);
     if (result) result = prune_missing_names();
+    if (const Result<std::uint64_t> free_bytes = volume_.get_free_bytes()) space_.set_free_volume_bytes(*free_bytes);
     health_.edit_state([&](SpoolHealth::State& state) {
       state.error = result ? std::nullopt : std::optional(result.error());
       state.has_lost_files = table_.get_totals().lost_record_count > 0;
@@ -62,10 +70,17 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
   }
 
   Result<std::unique_ptr<SpoolWriter>> create_writer(const std::string& tenant, std::optional<std::uint64_t> size,
-                                                     ImportableFile* file) override {
+                                                     ImportableFile* file, const std::string& file_id) override {
     RETURN_IF_ERROR(validate_tenant_name(tenant));
     RETURN_IF_ERROR(health_.check_available());
-    return create_upload_writer({file_system_, packs_, space_, volume_, *this}, tenant, size, file);
+    const std::optional<StoredRecord> known = table_.find_stored_record({tenant, file_id});
+    const bool is_failed = known && known->record.status.state == SpoolState::Failed;
+    return create_upload_writer({file_system_, packs_, space_, volume_, *this}, tenant, size, file,
+                                is_failed ? get_charge(*known).bytes : 0);
+  }
+
+  Result<std::shared_ptr<void>> reserve_memory(const std::string& tenant, std::uint64_t byte_count) override {
+    return space_.reserve_memory(tenant, byte_count);
   }
 
   Result<> confirm_file(const FileKey& key) override {
@@ -93,7 +108,9 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     return table_.list_records(query);
   }
   Result<Bytes> read_manifest(const SpoolHandle& handle) override {
-    return explain_error(packs_.read_manifest(handle));
+    Result<Bytes> manifest = packs_.read_manifest(handle);
+    if (!manifest) RETURN_IF_ERROR(explain_error(tl::make_unexpected(manifest.error())));
+    return manifest;
   }
   Result<> read_content(const SpoolHandle& handle, std::uint64_t offset,
                         std::span<const MutableByteView> buffers) override {
@@ -106,6 +123,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     std::vector<StoredRecord> changed_records;
     std::vector<StoredRecord> open_records;
     std::map<FileKey, FreedFile> freed_files;
+    std::set<FileKey> requested_keys;
     for (const SpoolUpdate& update : updates) {
       std::optional<StoredRecord> stored = table_.start_update(update.key);
       if (!stored || (freed_files.contains(update.key) && freed_files[update.key].is_final)) continue;
@@ -115,14 +133,17 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
                                                                    : !stored->record.status.is_discarded));
       if (becomes_final || update.status.is_discarded)
         freed_files[update.key] = {stored->record.handle, get_charge(*stored), becomes_final};
+      if (is_client_request(stored->record.status, update.status)) requested_keys.insert(update.key);
       stored->record.status = update.status;
       changed_records.push_back(*stored);
       if (!becomes_final) open_records.push_back(std::move(*stored));
     }
     if (changed_records.empty()) return {};
-    RETURN_IF_ERROR(volume_.run_with_reserve([&] {
-      return packs_.write_statuses(open_records).and_then([&] { return index_.commit_records(changed_records); });
-    }));
+    RETURN_IF_ERROR(explain_error(write_statuses(open_records, requested_keys)));
+    Result<> result = commit_to_index(changed_records);
+    if (!result && result.error().code == ErrorCode::NoSpace && requested_keys.empty() && !freed_files.empty())
+      result = markers_.add_records(changed_records);
+    RETURN_IF_ERROR(result);
     for (StoredRecord& stored : changed_records) table_.put_record(std::move(stored));
     free_contents(freed_files);
     if (index_.get_frame_count() > 2 * table_.get_totals().record_count + kMaxSurplusFrameCount) compact_index();
@@ -165,8 +186,11 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
  private:
   Result<> open_volume() {
     ASSIGN_OR_RETURN(SpoolClaim claim, claim_spool(file_system_, settings_));
-    ASSIGN_OR_RETURN(RecoveredSpool recovered,
-                     recover_spool(file_system_, index_, packs_, claim.identity_path, settings_.seed));
+    RecoveredSpool recovered;
+    RETURN_IF_ERROR(volume_.run_with_reserve([&]() -> Result<> {
+      ASSIGN_OR_RETURN(recovered, recover_spool(file_system_, index_, markers_, packs_, settings_.seed));
+      return {};
+    }));
     for (StoredRecord& stored : recovered.records) {
       if (!is_final(stored.record.status.state)) space_.restore_amount(stored.record.key.tenant, get_charge(stored));
       table_.put_record(std::move(stored));
@@ -186,18 +210,38 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     return {};
   }
 
-  Result<> check_identity() {
-    for (const std::string* path : std::array<const std::string*, 2>{&claim_.identity_path, &packs_.get_directory()}) {
-      ASSIGN_OR_RETURN(const bool exists, file_system_.has_path(*path));
-      if (!exists)
-        return make_error(ErrorCode::Unavailable, "{} has disappeared; mount its volume again, or restart the node",
-                          *path);
+  Result<> check_identity() { return check_spool_claim(file_system_, settings_.directory, claim_); }
+
+  /// Tells a failed volume from a single error, and repairs the index. Requires update_mutex_.
+  Result<> check_open_volume() {
+    RETURN_IF_ERROR(check_identity());
+    if (has_io_error_) RETURN_IF_ERROR(packs_.probe_volume());
+    has_io_error_ = false;
+    if (has_index_error_.exchange(false)) compact_index();  // The new file avoids a bad block.
+    if (const auto records = markers_.get_unindexed_records(); records.empty() || commit_to_index(records))
+      markers_.remove_markers();
+    return {};
+  }
+
+  Result<> commit_to_index(std::span<const StoredRecord> records) {
+    Result<> result = volume_.run_with_reserve([&] { return index_.commit_records(records); });
+    if (!result && result.error().code == ErrorCode::Io) has_io_error_ = has_index_error_ = true;
+    return result;
+  }
+
+  /// An entry that cannot be written fails only a client's request, which the loss of the index could otherwise undo.
+  Result<> write_statuses(std::span<const StoredRecord> records, const std::set<FileKey>& requested_keys) {
+    if (volume_.run_with_reserve([&] { return packs_.write_statuses(records); })) return {};
+    for (const StoredRecord& stored : records) {
+      Result<> result = packs_.write_statuses({&stored, 1});
+      if (!result && requested_keys.contains(stored.record.key) && !packs_.has_unreadable_status(stored.record.handle))
+        return result;
     }
     return {};
   }
 
   /// After a failure, the spool refuses files until recover_state() finds its volume again.
-  Result<> require_volume() override {
+  Result<> require_volume() {
     if (is_open_) {
       const Result<> result = check_identity();
       if (result) return {};
@@ -207,9 +251,10 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
   }
 
   /// A file that is missing with its whole volume is not damaged, so that failure must be one that callers retry.
-  template <typename Value>
-  Result<Value> explain_error(Result<Value> result) {
-    if (!result) RETURN_IF_ERROR(require_volume());
+  Result<> explain_error(Result<> result) override {
+    if (result) return {};
+    if (result.error().code == ErrorCode::Io) has_io_error_ = true;
+    RETURN_IF_ERROR(require_volume());
     return result;
   }
 
@@ -251,6 +296,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
   Result<> store_upload(NewSpoolFile& file) {
     const FileKey& key = file.record.key;
     const std::optional<StoredRecord> damaged = table_.start_update(key);
+    if (damaged) file.record.status.is_paused = damaged->record.status.is_paused;
     RETURN_IF_ERROR(volume_.run_with_reserve([&] { return store_files({&file, 1}); }));
     file.is_stored = true;
     space_.restore_amount(key.tenant, {.memory_bytes = file.record.estimate_memory_bytes()});
@@ -277,7 +323,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
   Result<> finish_confirmation(const StoredRecord& stored, const Result<>& marker_result) {
     Result<> result = marker_result;
     if (result && stored.record.handle.content_file != 0) result = file_system_.sync_directory(packs_.get_directory());
-    if (result) result = volume_.run_with_reserve([&] { return index_.commit_records({&stored, 1}); });
+    if (result) result = commit_to_index({&stored, 1});
     const std::lock_guard lock(mutex_);
     unconfirmed_keys_.erase(stored.record.key);
     if (result) return {};
@@ -385,28 +431,39 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     return {};
   }
 
-  Result<> reserve_volume_space(std::uint64_t byte_count, std::uint64_t margin_bytes) override {
+  Result<> reserve_volume_space(const std::string& tenant, std::uint64_t byte_count, bool keeps_margin) override {
+    const std::uint64_t margin_bytes = keeps_margin ? kVolumeMarginBytes + space_.get_volume_headroom_bytes(tenant) : 0;
     const auto reserve_bytes = [&] { return explain_error(volume_.reserve_bytes(byte_count, margin_bytes)); };
     Result<> result = reserve_bytes();
     if (result || result.error().code != ErrorCode::NoSpace) return result;
     reclaim_space();
-    // Nothing will drain from an empty spool, so its history yields to the file.
-    if (const RecordTable::Totals totals = table_.get_totals();
-        totals.pending_index_bytes == 0 && totals.record_count > kMinFinalRecordCount) {
-      if (reserve_bytes()) return {};
-      const std::lock_guard lock(update_mutex_);
-      table_.prune_history(kMinFinalRecordCount);
-      compact_index();
-    }
-    return reserve_bytes();
+    prune_history(byte_count + margin_bytes);
+    result = reserve_bytes();
+    if (!result) space_.add_volume_refusal(tenant, byte_count + margin_bytes);
+    return result;
+  }
+
+  /// Nothing will drain from an empty spool, so its history yields if that leaves `required_bytes` free.
+  void prune_history(std::uint64_t required_bytes) {
+    const RecordTable::Totals totals = table_.get_totals();
+    if (totals.open_record_count > 0 || totals.record_count <= kMinFinalRecordCount) return;
+    const std::uint64_t missing_bytes =
+        subtract_saturating(required_bytes, volume_.get_free_bytes().value_or(UINT64_MAX));
+    const std::uint64_t index_bytes = index_.get_allocated_bytes();
+    if (missing_bytes == 0 || missing_bytes > index_bytes) return;
+    const std::lock_guard lock(update_mutex_);
+    if (table_.prune_history(kMinFinalRecordCount, index_bytes - missing_bytes)) compact_index();
   }
 
   FileSystem& file_system_;
   const SpoolSettings settings_;
   SpoolClaim claim_;  // Constant once is_open_ is set.
   std::atomic<bool> is_open_ = false;
+  std::atomic<bool> has_io_error_ = false;     // Since the last successful probe.
+  std::atomic<bool> has_index_error_ = false;  // Since the last compaction that such an error has caused.
   PackStore packs_;
   SpoolIndex index_;
+  OutcomeMarkers markers_;  // Guarded by update_mutex_.
   RecordTable table_;
   SpoolSpace space_;
   VolumeSpace volume_;

@@ -72,6 +72,7 @@ struct SpoolRecord {
   SpoolHandle handle;           ///< Set by SpoolWriter::commit_file().
   std::uint64_t upload_id = 0;  ///< See make_staging_key().
   ProductMembership product;
+  std::uint64_t segment_bytes = 0;  ///< Of the manifest. 0 if an earlier version has spooled the file.
 
   [[nodiscard]] std::uint64_t count_text_bytes() const {
     return key.tenant.size() + key.file_id.size() + name.size() + product.id.size();
@@ -182,12 +183,17 @@ class Spool {
   /// after a failure, which can add records, and end the faults that an operator has resolved.
   virtual Result<> recover_state() = 0;
 
-  /// Reserves `size` bytes, or refuses with NoSpace and the reason. A `size` above the capacity of the empty spool is
-  /// InvalidArgument. With an unknown size, the reservation grows as bytes arrive. If it can, the writer takes the
-  /// content from `file` by reflink or rename; all bytes must still be appended.
+  /// Reserves `size` bytes, or refuses with NoSpace and the reason. A `size` above the capacity of the empty spool, or
+  /// above 90% of it without a quota, is InvalidArgument. With an unknown size, the reservation grows as bytes arrive.
+  /// If it can, the writer takes the content from `file` by reflink or rename; all bytes must still be appended. A
+  /// Failed copy of `file_id` does not count against the limits.
   virtual Result<std::unique_ptr<SpoolWriter>> create_writer(const std::string& tenant,
                                                              std::optional<std::uint64_t> size,
-                                                             ImportableFile* file = nullptr) = 0;
+                                                             ImportableFile* file = nullptr,
+                                                             const std::string& file_id = "") = 0;
+  /// Does not block. Reserves memory for an upload without a writer until the result is destroyed, or refuses with
+  /// NoSpace. One such upload is always admitted, so that a full spool can answer a repeated submission.
+  virtual Result<std::shared_ptr<void>> reserve_memory(const std::string& tenant, std::uint64_t byte_count) = 0;
 
   /// Succeeds once the file's entry, commit marker, name and index record are all durable, so that no single damage can
   /// hide its acceptance. Otherwise fails with Unavailable. A repeated submission needs this before it succeeds.
@@ -202,7 +208,8 @@ class Spool {
   /// Fails with NotFound once the file is final.
   virtual Result<Bytes> read_manifest(const SpoolHandle& handle) = 0;
   /// Fills `buffers` (any number) in order. Fails with NotFound if the content is absent, and with Corrupt if it is too
-  /// short. Reads of 1 MiB or more cost the least CPU; they have no read-ahead, so a fast sender overlaps several.
+  /// short or has a bad block. Reads of 1 MiB or more cost the least CPU; they have no read-ahead, so a fast sender
+  /// overlaps several.
   virtual Result<> read_content(const SpoolHandle& handle, std::uint64_t offset,
                                 std::span<const MutableByteView> buffers) = 0;
   /// Applies `updates` in order and durably, then deletes the content and manifest of each file that became
@@ -218,7 +225,7 @@ class Spool {
   [[nodiscard]] virtual Result<std::string> find_unidentified_path(const std::string& name) const = 0;
 
   /// Does not block. Replaces all quotas; files already accepted stay. A tenant without a quota may use 90% of the
-  /// bytes that the other tenants leave, and may always store one file that fits.
+  /// bytes that the other tenants leave, of the capacity and of the volume.
   virtual void set_quotas(TenantQuotas quotas) = 0;
   /// This and the following members do not block.
   [[nodiscard]] virtual SpoolUsage get_usage() const = 0;

@@ -157,6 +157,7 @@ spool_format::Record to_message(const SpoolRecord& record) {
   message.set_upload_id(record.upload_id);
   message.set_product_id(record.product.id);
   message.set_product_file_count(record.product.file_count);
+  message.set_segment_bytes(record.segment_bytes);
   message.set_has_content_file(record.handle.content_file != 0);
   return message;
 }
@@ -175,7 +176,8 @@ SpoolRecord to_record(const spool_format::Record& message, Location location, st
                      .frame_bytes = static_cast<std::uint32_t>(frame_bytes),
                      .inline_bytes = static_cast<std::uint32_t>(message.has_content_file() ? 0 : message.size())},
           .upload_id = message.upload_id(),
-          .product = {message.product_id(), message.product_file_count()}};
+          .product = {message.product_id(), message.product_file_count()},
+          .segment_bytes = message.segment_bytes()};
 }
 
 /// Makes both halves of `copies` equal to that with `intact_index`. Returns whether they differed.
@@ -312,7 +314,7 @@ void append_index_frame(const StoredRecord& stored, Bytes& output) {
 }
 
 std::uint64_t estimate_index_frame_bytes(const SpoolRecord& record) {
-  constexpr std::uint64_t kMaxFixedBytes = 192;
+  constexpr std::uint64_t kMaxFixedBytes = 200;
   constexpr std::uint64_t kMaxFixedProductBytes = 16;
   return kMaxFixedBytes + (record.product.id.empty() ? 0 : kMaxFixedProductBytes) + record.count_text_bytes();
 }

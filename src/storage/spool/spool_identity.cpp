@@ -64,7 +64,7 @@ Result<SpoolClaim> claim_spool(FileSystem& file_system, const SpoolSettings& set
   ASSIGN_OR_RETURN(const std::uint64_t id, select_spool_id(file_system, settings, bound_id));
   RETURN_IF_ERROR(create_directories(file_system, get_spool_content_directory(settings.directory)));
   SpoolClaim claim{.identity_path = fmt::format("{}/{}{}", settings.directory, kIdentityPrefix, format_spool_name(id))};
-  ASSIGN_OR_RETURN(claim.lock, file_system.open_file(settings.directory + "/lock", OpenMode::Lock));
+  ASSIGN_OR_RETURN(claim.lock, file_system.open_file(get_spool_lock_path(settings.directory), OpenMode::Lock));
   const std::string binding = format_binding(id);
   ASSIGN_OR_RETURN(const bool has_identity, file_system.has_path(claim.identity_path));
   RETURN_IF_ERROR(has_identity ? file_system.sync_directory(settings.directory)
@@ -74,5 +74,21 @@ Result<SpoolClaim> claim_spool(FileSystem& file_system, const SpoolSettings& set
     std::ignore = replace_file(file_system, *settings.binding_path, as_byte_view(binding));
   return claim;
 }
+
+Result<> check_spool_claim(FileSystem& file_system, const std::string& directory, const SpoolClaim& claim) {
+  for (const std::string& path : {claim.identity_path, get_spool_content_directory(directory)}) {
+    ASSIGN_OR_RETURN(const bool exists, file_system.has_path(path));
+    if (!exists)
+      return make_error(ErrorCode::Unavailable, "{} has disappeared; mount its volume again, or restart the node",
+                        path);
+  }
+  // The path conflicts with claim.lock exactly while it names the same file.
+  const auto lock = file_system.open_file(get_spool_lock_path(directory), OpenMode::Lock);
+  if (!lock) return ignore_error(ErrorCode::Conflict, tl::make_unexpected(lock.error()));
+  return make_error(ErrorCode::Unavailable, "{} was replaced or mounted again, so the node must load it again",
+                    directory);
+}
+
+std::string get_spool_lock_path(const std::string& spool_directory) { return spool_directory + "/lock"; }
 
 }  // namespace crossflow

@@ -21,5 +21,9 @@ Result<std::optional<std::uint64_t>> read_spool_binding(FileSystem& file_system,
 /// Locks the spool, and creates it if the node has never had one. Changes nothing and fails with Unavailable if
 /// settings.binding_path names another spool than the directory holds.
 Result<SpoolClaim> claim_spool(FileSystem& file_system, const SpoolSettings& settings);
+/// Fails if the claimed spool is no longer at `directory`, or is read-only. Another mount of the same spool fails too,
+/// because it can lack what was not synced, and the open files belong to the earlier one.
+Result<> check_spool_claim(FileSystem& file_system, const std::string& directory, const SpoolClaim& claim);
+std::string get_spool_lock_path(const std::string& spool_directory);
 
 }  // namespace crossflow

@@ -88,6 +88,11 @@ Result<> SpoolIndex::replace_records(std::uint64_t frame_count, const std::funct
   return result;
 }
 
+std::uint64_t SpoolIndex::get_allocated_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return allocated_bytes_;
+}
+
 std::uint64_t SpoolIndex::get_frame_count() const {
   const std::lock_guard lock(mutex_);
   return frame_count_;

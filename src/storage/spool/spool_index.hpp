@@ -23,6 +23,7 @@ class SpoolIndex {
   /// Atomically replaces the file by the `frame_count` frames that `encode_frames` returns.
   Result<> replace_records(std::uint64_t frame_count, const std::function<Bytes()>& encode_frames);
   [[nodiscard]] std::uint64_t get_frame_count() const;
+  [[nodiscard]] std::uint64_t get_allocated_bytes() const;
 
  private:
   Result<> open_file();

@@ -7,9 +7,6 @@
 namespace crossflow {
 namespace {
 
-/// A file is unreadable if it fails this often while the probe succeeds. Random failures do that once in a million.
-constexpr int kReadAttemptCount = 10;
-
 /// What the index and a pack say about one entry.
 struct Candidate {
   StoredRecord stored;
@@ -33,10 +30,11 @@ EntryId make_entry_id(const SpoolRecord& record) {
 
 class Recovery {
  public:
-  Recovery(FileSystem& file_system, SpoolIndex& index, PackStore& packs, const std::string& probe_path)
-      : file_system_(file_system), index_(index), packs_(packs), probe_path_(probe_path) {}
+  Recovery(FileSystem& file_system, SpoolIndex& index, OutcomeMarkers& markers, PackStore& packs)
+      : file_system_(file_system), index_(index), markers_(markers), packs_(packs) {}
 
   Result<RecoveredSpool> run(std::uint64_t seed) {
+    packs_.restore_layouts({}, seed);
     RETURN_IF_ERROR(close_growing_packs());
     RETURN_IF_ERROR(file_system_.sync_directory(packs_.get_directory()));
     ASSIGN_OR_RETURN(names_, file_system_.list_directory(packs_.get_directory()));
@@ -75,7 +73,7 @@ class Recovery {
       const std::string final_path = packs_.get_path(pack, kPackSuffix);
       ASSIGN_OR_RETURN(const bool has_newer_version, file_system_.has_path(final_path));
       if (has_newer_version) {
-        std::ignore = restore_entries(path, end, final_path);  // Otherwise the file is kept and reported.
+        std::ignore = restore_entries(path, pack, end, final_path);  // Otherwise the file is kept and reported.
       } else {
         RETURN_IF_ERROR(file_system_.rename_path(path, final_path));
       }
@@ -83,11 +81,21 @@ class Recovery {
     return {};
   }
 
-  /// Moves the entries before `end` into the newer pack, as the restore would have, and keeps its later entries.
-  Result<> restore_entries(const std::string& path, std::uint64_t end, const std::string& newer_path) {
-    ASSIGN_OR_RETURN(const Bytes bytes, read_file(path));
+  /// Moves the entries before `end` into the newer pack, as the restore would have, and keeps its intact entries.
+  Result<> restore_entries(const std::string& path, std::uint64_t pack, std::uint64_t end,
+                           const std::string& newer_path) {
+    ASSIGN_OR_RETURN(Bytes bytes, read_file(path));
+    ASSIGN_OR_RETURN(Bytes newer_bytes, read_file(newer_path));
+    bytes.resize(std::min<std::uint64_t>(end, bytes.size()));
+    for (const ScannedEntry& entry : scan_pack(newer_bytes, pack).entries) {
+      const SpoolHandle& handle = entry.stored.record.handle;
+      const std::uint64_t entry_end =
+          std::min<std::uint64_t>({get_entry_end(handle), bytes.size(), newer_bytes.size()});
+      if (handle.entry_offset < entry_end && entry.has_status && entry.has_intact_content(newer_bytes))
+        std::copy_n(&newer_bytes[handle.entry_offset], entry_end - handle.entry_offset, &bytes[handle.entry_offset]);
+    }
     ASSIGN_OR_RETURN(const auto file, file_system_.open_file(newer_path, OpenMode::Write));
-    RETURN_IF_ERROR(file->write_bytes(0, ByteView(bytes).first(std::min<std::uint64_t>(end, bytes.size()))));
+    RETURN_IF_ERROR(file->write_bytes(0, bytes));
     RETURN_IF_ERROR(file->sync_data());
     return file_system_.remove_path(path);
   }
@@ -103,12 +111,12 @@ class Recovery {
 
   /// Fails with Corrupt if the volume works, but cannot read this file.
   Result<Bytes> read_file(const std::string& path) {
-    for (int attempt = 1;; ++attempt) {
-      Result<Bytes> contents = read_whole_file(file_system_, path);
-      if (contents || contents.error().code != ErrorCode::Io) return contents;
-      RETURN_IF_ERROR(read_whole_file(file_system_, probe_path_));
-      if (attempt == kReadAttemptCount) return make_error(ErrorCode::Corrupt, "{}", contents.error().message);
-    }
+    Bytes contents;
+    RETURN_IF_ERROR(packs_.retry_read([&]() -> Result<> {
+      ASSIGN_OR_RETURN(contents, read_whole_file(file_system_, path));
+      return {};
+    }));
+    return contents;
   }
 
   Result<> load_index() {
@@ -127,6 +135,8 @@ class Recovery {
           is_final(stored.record.status.state) || stored.status_version >= known.stored.status_version;
       if (is_newer && !known.has_final_state()) known = {std::move(stored), ++position};
     });
+    RETURN_IF_ERROR(markers_.load_markers());
+    for (auto& [id, candidate] : candidates_) markers_.apply_marker(candidate.stored);
     return {};
   }
 
@@ -389,8 +399,8 @@ class Recovery {
 
   FileSystem& file_system_;
   SpoolIndex& index_;
+  OutcomeMarkers& markers_;
   PackStore& packs_;
-  const std::string& probe_path_;
 
   std::vector<std::string> names_;  ///< Of the content directory, sorted.
   std::map<EntryId, Candidate> candidates_;
@@ -404,9 +414,9 @@ class Recovery {
 
 }  // namespace
 
-Result<RecoveredSpool> recover_spool(FileSystem& file_system, SpoolIndex& index, PackStore& packs,
-                                     const std::string& probe_path, std::uint64_t seed) {
-  return Recovery(file_system, index, packs, probe_path).run(seed);
+Result<RecoveredSpool> recover_spool(FileSystem& file_system, SpoolIndex& index, OutcomeMarkers& markers,
+                                     PackStore& packs, std::uint64_t seed) {
+  return Recovery(file_system, index, markers, packs).run(seed);
 }
 
 }  // namespace crossflow

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "storage/spool/outcome_markers.hpp"
 #include "storage/spool/pack_store.hpp"
 #include "storage/spool/spool_index.hpp"
 
@@ -19,9 +20,8 @@ struct RecoveredSpool {
 };
 
 /// Loads `index` and `packs`. Every open record that it returns is durable or unconfirmed. It deletes only the content
-/// of a final record, a second copy of a file, and an upload that was never committed. `probe_path` is a file on the
-/// same volume, which tells one unreadable file from a failing volume.
-Result<RecoveredSpool> recover_spool(FileSystem& file_system, SpoolIndex& index, PackStore& packs,
-                                     const std::string& probe_path, std::uint64_t seed);
+/// of a final record, a second copy of a file, and an upload that was never committed.
+Result<RecoveredSpool> recover_spool(FileSystem& file_system, SpoolIndex& index, OutcomeMarkers& markers,
+                                     PackStore& packs, std::uint64_t seed);
 
 }  // namespace crossflow

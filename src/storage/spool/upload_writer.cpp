@@ -8,8 +8,6 @@ namespace crossflow {
 namespace {
 
 constexpr std::size_t kWriteChunkBytes = 1 << 20;
-/// Free space that admission leaves on the volume, for the entries, the index and the node's other state.
-constexpr std::uint64_t kVolumeMarginBytes = 16 << 20;
 
 /// Covers the buffers of the connection, the reader and the writer, and the record that follows them.
 std::uint64_t estimate_upload_memory_bytes(std::optional<std::uint64_t> size) {
@@ -18,10 +16,12 @@ std::uint64_t estimate_upload_memory_bytes(std::optional<std::uint64_t> size) {
 
 class UploadWriter final : public SpoolWriter {
  public:
-  UploadWriter(const UploadEnvironment& environment, std::string tenant, std::optional<std::uint64_t> declared_size)
+  UploadWriter(const UploadEnvironment& environment, std::string tenant, std::optional<std::uint64_t> declared_size,
+               std::uint64_t replaced_bytes)
       : spool_(environment),
         tenant_(std::move(tenant)),
         reserved_bytes_(declared_size.value_or(0)),
+        replaced_bytes_(replaced_bytes),
         is_size_known_(declared_size.has_value()),
         memory_bytes_(estimate_upload_memory_bytes(declared_size)) {}
   ~UploadWriter() override {
@@ -38,7 +38,7 @@ class UploadWriter final : public SpoolWriter {
 
   /// Selects a rename, a reflink or a copy, and reserves the blocks that this needs. `file` may be null.
   Result<> prepare_content(ImportableFile* file) {
-    if (file == nullptr) return reserve_volume_space(reserved_bytes_, kVolumeMarginBytes);
+    if (file == nullptr) return reserve_volume_space(reserved_bytes_);
     // The copy of a small file costs less than a further sync.
     if (reserved_bytes_ >= kWriteChunkBytes) {
       if (prepare_move(*file)) return {};
@@ -46,12 +46,12 @@ class UploadWriter final : public SpoolWriter {
       is_imported_ = file->clone_file(get_partial_path());
     }
     const std::uint64_t copied_bytes = is_imported_ ? 0 : reserved_bytes_;
-    Result<> result = reserve_volume_space(copied_bytes, kVolumeMarginBytes);
+    Result<> result = reserve_volume_space(copied_bytes);
     if (result || result.error().code != ErrorCode::NoSpace ||
         !file->is_removed_from_volume(spool_.packs.get_directory()))
       return result;
     // Only the delivery of such files frees a volume that their producer has filled.
-    return !file_ && prepare_move(*file) ? Result<>() : reserve_volume_space(copied_bytes, /*margin_bytes=*/0);
+    return !file_ && prepare_move(*file) ? Result<>() : reserve_volume_space(copied_bytes, /*keeps_margin=*/false);
   }
 
   Result<SpoolHandle> share_content() override {
@@ -87,7 +87,7 @@ class UploadWriter final : public SpoolWriter {
     }
     if (file_ || !spool_.target.should_inline(record.size)) {
       RETURN_IF_ERROR(flush_buffer());
-      RETURN_IF_ERROR(file_->sync_data());
+      RETURN_IF_ERROR(spool_.target.explain_error(file_->sync_data()));
     }
     record.handle.content_file = content_file_;
     NewSpoolFile file{std::move(record), to_bytes(manifest), std::move(buffer_), [this] { return move_content(); }};
@@ -114,8 +114,8 @@ class UploadWriter final : public SpoolWriter {
     return true;
   }
 
-  Result<> reserve_volume_space(std::uint64_t byte_count, std::uint64_t margin_bytes) {
-    RETURN_IF_ERROR(spool_.target.reserve_volume_space(byte_count, margin_bytes));
+  Result<> reserve_volume_space(std::uint64_t byte_count, bool keeps_margin = true) {
+    RETURN_IF_ERROR(spool_.target.reserve_volume_space(tenant_, byte_count, keeps_margin));
     unwritten_bytes_ += byte_count;
     return {};
   }
@@ -137,8 +137,8 @@ class UploadWriter final : public SpoolWriter {
     if (is_size_known_) {
       return make_error(ErrorCode::InvalidArgument, "the content exceeds the declared {} bytes", reserved_bytes_);
     }
-    RETURN_IF_ERROR(reserve_volume_space(count, kVolumeMarginBytes));
-    RETURN_IF_ERROR(spool_.space.reserve_amount(tenant_, {.bytes = count}, reserved_bytes_));
+    RETURN_IF_ERROR(reserve_volume_space(count));
+    RETURN_IF_ERROR(spool_.space.reserve_amount(tenant_, {.bytes = count}, reserved_bytes_, replaced_bytes_));
     reserved_bytes_ += count;
     return {};
   }
@@ -162,7 +162,7 @@ class UploadWriter final : public SpoolWriter {
     while (!file_) RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, create_content_file()));
     std::vector<ByteView> pieces{buffer_, suffix};
     std::erase_if(pieces, [](ByteView piece) { return piece.empty(); });
-    if (!pieces.empty()) RETURN_IF_ERROR(file_->write_vectored(written_bytes_, pieces));
+    if (!pieces.empty()) RETURN_IF_ERROR(spool_.target.explain_error(file_->write_vectored(written_bytes_, pieces)));
     written_bytes_ += buffer_.size() + suffix.size();
     buffer_.clear();
     release_written_space();
@@ -173,8 +173,8 @@ class UploadWriter final : public SpoolWriter {
     const std::uint64_t content_file = spool_.packs.draw_number();
     auto file =
         spool_.file_system.open_file(spool_.packs.get_path(content_file, kPartialSuffix), OpenMode::CreateExclusive);
-    if (!file) RETURN_IF_ERROR(spool_.target.require_volume());
-    ASSIGN_OR_RETURN(file_, std::move(file));
+    if (!file) return spool_.target.explain_error(tl::make_unexpected(file.error()));
+    file_ = std::move(*file);
     content_file_ = content_file;
     return {};
   }
@@ -184,6 +184,7 @@ class UploadWriter final : public SpoolWriter {
   std::uint64_t reserved_bytes_;
   std::uint64_t content_file_ = 0;
   std::optional<std::int64_t> replaced_sequence_;
+  const std::uint64_t replaced_bytes_;
   const bool is_size_known_;
   const std::uint64_t memory_bytes_;
   std::uint64_t unwritten_bytes_ = 0;  ///< Reserved on the volume.
@@ -201,12 +202,13 @@ class UploadWriter final : public SpoolWriter {
 Result<std::unique_ptr<SpoolWriter>> create_upload_writer(const UploadEnvironment& environment,
                                                           const std::string& tenant,
                                                           std::optional<std::uint64_t> declared_size,
-                                                          ImportableFile* file) {
-  RETURN_IF_ERROR(
-      environment.space.reserve_amount(tenant, {.bytes = declared_size.value_or(0),
-                                                .file_count = 1,
-                                                .memory_bytes = estimate_upload_memory_bytes(declared_size)}));
-  auto writer = std::make_unique<UploadWriter>(environment, tenant, declared_size);
+                                                          ImportableFile* file, std::uint64_t replaced_bytes) {
+  RETURN_IF_ERROR(environment.space.reserve_amount(tenant,
+                                                   {.bytes = declared_size.value_or(0),
+                                                    .file_count = 1,
+                                                    .memory_bytes = estimate_upload_memory_bytes(declared_size)},
+                                                   /*old_size=*/0, replaced_bytes));
+  auto writer = std::make_unique<UploadWriter>(environment, tenant, declared_size, replaced_bytes);
   RETURN_IF_ERROR(writer->prepare_content(file));
   return writer;
 }

@@ -11,10 +11,11 @@ class UploadTarget {
  public:
   virtual ~UploadTarget() = default;
 
-  /// As VolumeSpace::reserve_bytes(), but frees what it can before it refuses.
-  virtual Result<> reserve_volume_space(std::uint64_t byte_count, std::uint64_t margin_bytes) = 0;
-  /// Fails with Unavailable if the volume has disappeared.
-  virtual Result<> require_volume() = 0;
+  /// As VolumeSpace::reserve_bytes(), but frees what it can before it refuses. The margin is
+  /// kVolumeMarginBytes and the space that `tenant` must leave for others.
+  virtual Result<> reserve_volume_space(const std::string& tenant, std::uint64_t byte_count, bool keeps_margin) = 0;
+  /// Returns the `result` of an access to the volume, or Unavailable if it has failed with the whole volume.
+  virtual Result<> explain_error(Result<> result) = 0;
   /// Returns whether a file of `size` bytes that is committed now belongs into a shared pack.
   [[nodiscard]] virtual bool should_inline(std::uint64_t size) const = 0;
   /// A content file is synced, and still has kPartialSuffix. If file.is_stored is set, its record has taken over the
@@ -30,10 +31,10 @@ struct UploadEnvironment {
   UploadTarget& target;
 };
 
-/// See Spool::create_writer().
+/// See Spool::create_writer() and SpoolSpace::reserve_amount().
 Result<std::unique_ptr<SpoolWriter>> create_upload_writer(const UploadEnvironment& environment,
                                                           const std::string& tenant,
                                                           std::optional<std::uint64_t> declared_size,
-                                                          ImportableFile* file);
+                                                          ImportableFile* file, std::uint64_t replaced_bytes);
 
 }  // namespace crossflow

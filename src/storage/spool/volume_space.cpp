@@ -11,8 +11,7 @@ constexpr std::uint64_t kRefillStepBytes = 64 << 10;
 
 Result<> VolumeSpace::reserve_bytes(std::uint64_t byte_count, std::uint64_t margin_bytes) {
   const std::lock_guard lock(mutex_);
-  ASSIGN_OR_RETURN(const std::uint64_t available_bytes, file_system_.get_available_bytes(directory_));
-  const std::uint64_t free_bytes = subtract_saturating(available_bytes, unwritten_bytes_);
+  ASSIGN_OR_RETURN(const std::uint64_t free_bytes, read_free_bytes());
   if (free_bytes < margin_bytes || free_bytes - margin_bytes < byte_count) {
     return make_error(ErrorCode::NoSpace,
                       "the spool's volume is full: {} bytes are free, {} must stay free, and the file needs {}",
@@ -20,6 +19,16 @@ Result<> VolumeSpace::reserve_bytes(std::uint64_t byte_count, std::uint64_t marg
   }
   unwritten_bytes_ += byte_count;
   return {};
+}
+
+Result<std::uint64_t> VolumeSpace::get_free_bytes() {
+  const std::lock_guard lock(mutex_);
+  return read_free_bytes();
+}
+
+Result<std::uint64_t> VolumeSpace::read_free_bytes() {
+  ASSIGN_OR_RETURN(const std::uint64_t available_bytes, file_system_.get_available_bytes(directory_));
+  return subtract_saturating(available_bytes, unwritten_bytes_);
 }
 
 void VolumeSpace::release_bytes(std::uint64_t byte_count) {

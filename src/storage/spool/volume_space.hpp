@@ -8,6 +8,9 @@
 
 namespace crossflow {
 
+/// Free space that admission leaves on the volume, for the entries, the index and the node's other state.
+inline constexpr std::uint64_t kVolumeMarginBytes = 16 << 20;
+
 /// Blocking and thread-safe.
 class VolumeSpace {
  public:
@@ -16,6 +19,8 @@ class VolumeSpace {
 
   /// Fails with NoSpace unless `margin_bytes` stay free once these and all other reserved bytes are written.
   Result<> reserve_bytes(std::uint64_t byte_count, std::uint64_t margin_bytes);
+  /// Returns the free bytes that are not reserved.
+  Result<std::uint64_t> get_free_bytes();
   /// Call it when reserved bytes are written or abandoned.
   void release_bytes(std::uint64_t byte_count);
 
@@ -25,6 +30,8 @@ class VolumeSpace {
   void refill_reserve();
 
  private:
+  /// Requires mutex_.
+  Result<std::uint64_t> read_free_bytes();
   Result<std::unique_ptr<File>> open_reserve(OpenMode mode);
 
   FileSystem& file_system_;

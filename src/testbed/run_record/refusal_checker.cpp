@@ -100,19 +100,19 @@ LoadHistories build_load_histories(const Scenario& scenario, const RunObservatio
 
 bool has_cause(const Scenario& scenario, const ObservedSubmission& refusal, LoadHistories& histories) {
   const ScenarioTransfer& transfer = scenario.transfers[refusal.row];
-  if (transfer.size_bytes > scenario.spool_bytes) return true;
+  const std::optional<std::uint64_t> quota =
+      scenario.policy.at(transfer.tenant).get_terms(scenario.nodes[transfer.node].domain).spool_quota_bytes;
+  if (transfer.size_bytes > (quota ? 1 : kDefaultQuotaFraction) * scenario.spool_bytes) return true;
   if (refusal.outcome == SubmissionOutcome::Rejected) return false;
 
   const SpoolLoad total = histories[{transfer.node, {}}].get_max_load(refusal.start_s, refusal.end_s);
   const SpoolLoad tenant = histories[{transfer.node, transfer.tenant}].get_max_load(refusal.start_s, refusal.end_s);
-  const std::optional<std::uint64_t> quota =
-      scenario.policy.at(transfer.tenant).get_terms(scenario.nodes[transfer.node].domain).spool_quota_bytes;
   const double max_bytes =
       quota ? *quota : kDefaultQuotaFraction * (scenario.spool_bytes - (total.bytes - tenant.bytes));
   const double max_file_count =
       kDefaultQuotaFraction * (SpoolSettings().max_file_count - (total.file_count - tenant.file_count));
   if (total.bytes + transfer.size_bytes > scenario.spool_bytes || tenant.file_count + 1 > max_file_count) return true;
-  if ((quota || tenant.file_count > 0) && tenant.bytes + transfer.size_bytes > max_bytes) return true;
+  if (tenant.bytes + transfer.size_bytes > max_bytes) return true;
   return std::ranges::any_of(scenario.faults, [&](const ScenarioFault& fault) {
     return fault.action == FaultAction::DiskFull && fault.node == transfer.node && fault.at_s <= refusal.end_s &&
            fault.get_end_s() >= refusal.start_s;

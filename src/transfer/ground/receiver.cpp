@@ -187,7 +187,7 @@ class Receiver::Implementation final : public StoreListener {
       RETURN_IF_ERROR(validate_file_key(key));
       ASSIGN_OR_RETURN(const Digest manifest_hash, to_digest(as_byte_view(query.file().manifest_hash())));
       if (scheduler_.is_store_failed(key)) {
-        outbox_.add_deferral(source, query.query_id());
+        outbox_.add_deferral(source, query.query_id(), store_.get_store_index(key));
         if (!query.file().is_cancellation()) return {};  // A cancellation can free a full store.
       }
       StoreQuery store_query{source,
@@ -216,7 +216,7 @@ class Receiver::Implementation final : public StoreListener {
     report.set_query_id(query_id);
     if (const FinishedStreams::Record* record = finished_.find_record(query.stream_id(), now)) {
       if (record->receipt_entry) return outbox_.add_receipt_entry(source, *record->receipt_entry);
-      if (record->is_store_failed) return outbox_.add_deferral(source, query_id);
+      if (record->is_store_failed) return outbox_.add_deferral(source, query_id, record->store_index);
       report.set_state(record->state);
       report.set_has_outcome(record->has_outcome);
     } else if (AssemblyTable::Entry* entry = assemblies_.find_entry(query.stream_id())) {

@@ -67,9 +67,10 @@ void ReplyOutbox::remove_stream_report(NodeId source, std::uint64_t stream_id) {
   sources_[source].reports.erase(stream_id);
 }
 
-void ReplyOutbox::add_deferral(NodeId source, std::uint32_t query_id) {
+void ReplyOutbox::add_deferral(NodeId source, std::uint32_t query_id, std::size_t store_index) {
   status_format::Reply reply;
   reply.add_deferred_query_ids(query_id);
+  reply.add_deferred_store_indices(static_cast<std::uint32_t>(store_index));
   add_report(source, /*subject=*/query_id, std::move(reply));
 }
 

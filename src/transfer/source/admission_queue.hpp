@@ -15,13 +15,19 @@ class AdmissionQueue {
 
   /// As Spool::create_writer(), but also fails with NoSpace while a file of higher priority waits.
   Result<std::unique_ptr<SpoolWriter>> admit_file(const SubmitRequest& request, ImportableFile* source, WallTime now);
+  /// Ends the wait of the requests for `key` that were refused while another one was admitted.
+  void handle_accepted(const FileKey& key);
 
  private:
   using WaitingFile = std::pair<Priority, std::string>;  ///< With the file's name.
+  struct Refusal {
+    WallTime time;
+    std::optional<std::string> file_id;
+  };
 
   Spool& spool_;
   std::mutex mutex_;
-  std::map<std::string, std::map<WaitingFile, WallTime, std::greater<>>> refusal_times_;  ///< By tenant.
+  std::map<std::string, std::map<WaitingFile, Refusal, std::greater<>>> refusals_;  ///< By tenant.
 };
 
 }  // namespace crossflow

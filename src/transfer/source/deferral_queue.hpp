@@ -1,19 +1,18 @@
 // Decides when a transfer whose store has failed asks the ground again.
 #pragma once
 
-#include <array>
 #include <map>
 
 #include "transfer/source/transfer_table.hpp"
 
 namespace crossflow {
 
-/// The source does not know a file's store, so it retries all deferred files in rotation. Each priority has its own
-/// rotation, so that an urgent file never waits behind the others.
+/// Retries the deferred files in rotation. Each store and priority has its own rotation, so that a file never waits
+/// behind those of another store or of a lower priority.
 class DeferralQueue {
  public:
   /// Sets transfer.deferral_end_time.
-  void add_transfer(Transfer& transfer, TimePoint now);
+  void add_transfer(Transfer& transfer, TimePoint now, std::uint32_t store_index = 0);
   /// Moves the transfer to the rotation of its present priority.
   void update_priority(Transfer& transfer, TimePoint now);
   void remove_transfer(const Transfer& transfer);
@@ -21,8 +20,9 @@ class DeferralQueue {
   [[nodiscard]] Transfer* find_next_transfer() const;
 
  private:
-  /// By priority, then by deferral_end_time. All are in progress, so the TransferTable forgets none of them.
-  std::array<std::map<TimePoint, Transfer*>, 3> rotations_;
+  /// By store index and priority, then by deferral_end_time. All are in progress, so the TransferTable forgets none of
+  /// them.
+  std::map<std::pair<std::uint32_t, Priority>, std::map<TimePoint, Transfer*>> rotations_;
 };
 
 }  // namespace crossflow

@@ -25,8 +25,18 @@ AcceptedFile to_accepted_file(SpoolRecord record, bool is_duplicate) {
 
 }  // namespace
 
-Result<bool> FileUpload::copy_segment(std::vector<UploadSegment>& segments) {
+Result<> FileUpload::read_segment() {
+  const std::uint64_t offset = get_copied_bytes();
   ASSIGN_OR_RETURN(has_more_segments_, copier_->copy_segment());
+  if (!known_record_ || known_record_->status.state != SpoolState::Active || !comparison_) return {};
+  const Manifest& manifest = copier_->get_manifest();
+  comparison_ = payload_.verify_range(spool_, known_record_->handle, offset, get_copied_bytes() - offset,
+                                      manifest.get_segment_hash(manifest.segmentation.get_segment_count() - 1));
+  return {};
+}
+
+Result<bool> FileUpload::copy_segment(std::vector<UploadSegment>& segments) {
+  RETURN_IF_ERROR(read_segment());
   const Manifest& manifest = copier_->get_manifest();
   const std::uint32_t index = manifest.segmentation.get_segment_count() - 1;
   // Segment 0 carries the manifest. It leaves after the acceptance, so the ground cannot release the file earlier.
@@ -40,9 +50,7 @@ Result<bool> FileUpload::copy_segment(std::vector<UploadSegment>& segments) {
 }
 
 Result<AcceptedFile> FileUpload::accept_file(const std::function<WallTime()>& read_clock) {
-  while (has_more_segments_) {
-    ASSIGN_OR_RETURN(has_more_segments_, copier_->copy_segment());
-  }
+  while (has_more_segments_) RETURN_IF_ERROR(read_segment());
   Manifest manifest = copier_->get_manifest();
   manifest.name = record_.name;
   manifest.metadata = metadata_;
@@ -51,6 +59,12 @@ Result<AcceptedFile> FileUpload::accept_file(const std::function<WallTime()>& re
   record_.size = manifest.segmentation.file_size;
   // The time is part of a stream's ID, so it must have the same precision after a restart.
   record_.status.update_time = record_.accept_time = std::chrono::floor<std::chrono::microseconds>(read_clock());
+  Result<AcceptedFile> file = commit_file(manifest);
+  if (file) admission_.handle_accepted(record_.key);
+  return file;
+}
+
+Result<AcceptedFile> FileUpload::commit_file(const Manifest& manifest) {
   if (known_record_) {
     RETURN_IF_ERROR(check_same_file(*known_record_, record_));
     if (!writer_) return accept_duplicate(*known_record_);
@@ -62,23 +76,23 @@ Result<AcceptedFile> FileUpload::accept_file(const std::function<WallTime()>& re
 
 Result<AcceptedFile> FileUpload::accept_duplicate(const SpoolRecord& known) {
   // The client may delete its copy after this answer, unless the state tells it that the file will not be delivered.
-  const Result<> verified =
-      known.status.state == SpoolState::Active
-          ? payload_.verify_range(spool_, known.handle, 0, known.size, known.sha256).and_then([&] {
-              return spool_.read_manifest(known.handle).and_then([&](const Bytes&) {
-                return spool_.confirm_file(known.key);
-              });
-            })
-          : Result<>();
-  if (verified) return to_accepted_file(known, /*is_duplicate=*/true);
-  // A receipt that has arrived during this call also removes the copy.
-  ASSIGN_OR_RETURN(std::optional<SpoolRecord> current, spool_.find_record(known.key));
-  if (current && current->manifest_hash == known.manifest_hash &&
-      (current->handle != known.handle || is_final(current->status.state)))
-    return to_accepted_file(std::move(*current), /*is_duplicate=*/true);
-  return make_error(verified.error().code == ErrorCode::Unavailable ? ErrorCode::Unavailable : ErrorCode::Io,
-                    "the spool has file ID '{}' of tenant '{}', but cannot verify its copy, so keep yours: {}",
-                    known.key.file_id, known.key.tenant, verified.error().message);
+  Result<> verified = comparison_;
+  if (verified && known.status.state == SpoolState::Active)
+    verified =
+        load_spooled_manifest(spool_, known).and_then([&](const Manifest&) { return spool_.confirm_file(known.key); });
+  // A receipt, a cancellation or a replacement may have arrived during the upload.
+  ASSIGN_OR_RETURN(const std::optional<SpoolRecord> found, spool_.find_record(known.key));
+  const SpoolRecord& current = found && found->manifest_hash == known.manifest_hash ? *found : known;
+  const SpoolState state = current.status.state;
+  if (current.handle != known.handle) verified = spool_.confirm_file(known.key);
+  if (state == SpoolState::Active ? verified.has_value() : state != SpoolState::Failed)
+    return to_accepted_file(current, /*is_duplicate=*/true);
+  if (!verified && is_spool_damage(verified.error()))
+    damaged_copy_ = DamagedCopy{known.key, known.handle.sequence, verified.error()};
+  return make_error(
+      ErrorCode::Unavailable,
+      "the spool has file ID '{}' of tenant '{}', but cannot verify its copy, so keep yours and submit it again: {}",
+      known.key.file_id, known.key.tenant, verified ? current.status.failure_reason : verified.error().message);
 }
 
 }  // namespace crossflow

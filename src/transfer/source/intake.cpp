@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "transfer/source/file_upload.hpp"
+#include "transfer/source/record_status.hpp"
 
 namespace crossflow {
 namespace {
@@ -14,6 +15,21 @@ ProductMembership parse_product(const FileMetadata& metadata) {
   ProductMembership product{id->second};
   std::from_chars(count->second.data(), count->second.data() + count->second.size(), product.file_count);
   return product;
+}
+
+/// Covers the connection, and the buffers of the copier (1 MiB), the verification (4 MiB) and a direct read (2 MiB).
+std::uint64_t estimate_repetition_memory_bytes(std::optional<std::uint64_t> size) {
+  constexpr std::uint64_t kMaxBufferBytes = 7 << 20;
+  return (128 << 10) + std::min(3 * size.value_or(kMaxBufferBytes), kMaxBufferBytes);
+}
+
+/// Returns 0 if neither the record nor its manifest has it.
+Result<std::uint64_t> find_segment_bytes(Spool& spool, const SpoolRecord& record) {
+  if (record.segment_bytes != 0 || is_final(record.status.state)) return record.segment_bytes;
+  const Result<Manifest> manifest = load_spooled_manifest(spool, record);
+  if (!manifest && is_spool_damage(manifest.error())) return 0;
+  RETURN_IF_ERROR(manifest);
+  return manifest->segmentation.segment_bytes;
 }
 
 }  // namespace
@@ -43,7 +59,7 @@ Result<FileUpload> Intake::start_upload(const SubmitRequest& request, ContentRea
                                         bool may_use_threads) {
   RETURN_IF_ERROR(validate_request(request));
   const FileKey key{request.tenant, request.file_id ? *request.file_id : generate_file_id()};
-  FileUpload upload(spool_, *settings_.payload);
+  FileUpload upload(spool_, admission_, *settings_.payload);
   upload.record_ = {.key = key,
                     .name = request.name.empty() ? key.file_id : request.name,
                     .status = {.priority = static_cast<std::uint8_t>(request.priority), .deadline = request.deadline},
@@ -59,8 +75,16 @@ Result<FileUpload> Intake::start_upload(const SubmitRequest& request, ContentRea
   if (!known || known->status.state == SpoolState::Acknowledged || known->status.state == SpoolState::Failed) {
     ASSIGN_OR_RETURN(upload.writer_, admission_.admit_file(request, source, now));
     if (known) upload.writer_->allow_replacement(known->handle.sequence);
+  } else {
+    ASSIGN_OR_RETURN(upload.memory_reservation_,
+                     spool_.reserve_memory(key.tenant, estimate_repetition_memory_bytes(request.size)));
   }
-  const std::uint64_t segment_bytes = select_segment_bytes(request.size.value_or(0), settings_.min_segment_bytes);
+  // The manifest hash covers the segment size, so a repetition keeps it.
+  std::uint64_t& segment_bytes = upload.record_.segment_bytes;
+  if (known && request.size.value_or(known->size) == known->size) {
+    ASSIGN_OR_RETURN(segment_bytes, find_segment_bytes(spool_, *known));
+  }
+  if (segment_bytes == 0) segment_bytes = select_segment_bytes(request.size.value_or(0), settings_.min_segment_bytes);
   if (!known && request.size > 2 * segment_bytes) {
     const std::scoped_lock lock(mutex_);
     upload.streaming_id_ = random_() | 1;

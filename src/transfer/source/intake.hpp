@@ -38,6 +38,13 @@ struct UploadSegment {
   std::optional<Digest> chaining_value;
 };
 
+/// A spooled copy that differs from its original.
+struct DamagedCopy {
+  TransferKey key;
+  std::int64_t sequence = 0;
+  Error cause;
+};
+
 class FileUpload;
 
 /// Blocking and thread-safe.
@@ -53,8 +60,8 @@ class Intake {
   /// - NoSpace: the spool or the tenant's quota is full. If request.size is set, `contents` has not been read.
   /// - InvalidArgument: an unknown tenant, a malformed ID or name, or a size that is wrong or too large.
   /// - Conflict: the spool has this file ID with other contents, another name or other metadata.
-  /// - Unavailable: the spool cannot be opened.
   /// - Any error of `contents` or of the disk.
+  /// Unavailable means that the spool cannot be opened, or that it has a copy which it cannot confirm.
   /// `read_clock` gives the time of acceptance, after the last byte of `contents`.
   Result<AcceptedFile> accept_file(const SubmitRequest& request, ContentReader& contents,
                                    const std::function<WallTime()>& read_clock);

@@ -55,7 +55,9 @@ void OutgoingFile::update_file_digest() { file_digest_ = compute_file_digest({re
 void OutgoingFile::set_manifest(Manifest manifest, Bytes encoded_manifest, TimePoint now) {
   if (phase_ == Phase::Cancelling) return;
   manifest_ = std::move(manifest);
+  manifest_.metadata.clear();
   encoded_manifest_ = std::move(encoded_manifest);
+  context_.manifest_memory_bytes += get_manifest_memory_bytes();
   segments_.resize(manifest_.segmentation.get_segment_count());
   for (std::uint32_t index = 0; index < segments_.size(); ++index) {
     if (segments_[index].state == SegmentState::Withheld) set_segment_state(index, SegmentState::Unsent);

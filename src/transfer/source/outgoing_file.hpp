@@ -44,7 +44,10 @@ class OutgoingFile {
 
   [[nodiscard]] const Digest& get_file_digest() const { return file_digest_; }
   /// Requires set_manifest().
+  /// Omits the metadata.
   [[nodiscard]] const Manifest& get_manifest() const { return manifest_; }
+  /// Covers the encoded manifest, the parsed one, and the copy in the first stream.
+  [[nodiscard]] std::uint64_t get_manifest_memory_bytes() const { return 3 * encoded_manifest_.size(); }
   /// True until a resumed file knows its progress, and during a cancellation.
   [[nodiscard]] bool is_awaiting_ground() const { return phase_ != Phase::Sending; }
   [[nodiscard]] bool has_unsent_data() const;

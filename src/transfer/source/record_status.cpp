@@ -20,6 +20,11 @@ TransferState to_transfer_state(const SpoolStatus& status) {
   return TransferState::Failed;
 }
 
+Result<Manifest> load_spooled_manifest(Spool& spool, const SpoolRecord& record) {
+  ASSIGN_OR_RETURN(Bytes spooled, spool.read_manifest(record.handle));
+  return parse_spooled_manifest(spooled, record.manifest_hash);
+}
+
 Priority get_priority(const SpoolRecord& record) {
   return std::min(static_cast<Priority>(record.status.priority), Priority::Urgent);
 }

@@ -38,8 +38,10 @@ Result<> request_cancellation(SpoolStatus& status) {
   return {};
 }
 
-Result<> mark_replaced(SpoolStatus& status) {
-  status = {.state = SpoolState::Cancelled, .failure_reason = kReplacedReason};
+Result<> mark_damaged(const Error& cause, SpoolStatus& status) {
+  if (status.state != SpoolState::Active) return {};
+  status.state = SpoolState::Failed;
+  status.failure_reason = "the spooled copy is damaged: " + cause.message;
   return {};
 }
 
@@ -54,7 +56,7 @@ void apply_outcome(DeliveryOutcome outcome, SpoolStatus& status) {
     status.state = SpoolState::Conflict;
     status.failure_reason = outcome == DeliveryOutcome::Conflict
                                 ? "the ground has released another file under this file ID"
-                                : "the ground has cancelled this file ID for an operator or another submission";
+                                : kGroundCancellationReason;
   }
 }
 
@@ -71,6 +73,7 @@ class SpoolSender final : public Sender, private TransferListener {
               std::uint64_t seed, TimePoint now)
       : context_{settings, credentials.get_identity(), Random(seed)},
         spool_(spool),
+        max_manifest_memory_bytes_(spool.get_history_limit().memory_bytes / 2),
         table_(spool.get_history_limit()),
         reader_(context_, spool, executor, *this),
         updater_(context_, spool, executor, table_, *this, now),
@@ -86,13 +89,9 @@ class SpoolSender final : public Sender, private TransferListener {
     }
     close_upload(record.upload_id, now);
     may_be_sent |= record.upload_id != 0;
-    if (const Transfer* known = table_.find_transfer(record.key);
-        known != nullptr && !is_final(known->record.status.state) &&
-        known->record.handle.sequence < record.handle.sequence) {
-      // The spool has replaced a damaged copy, and skips this change. It only retires the transfer after earlier
-      // changes.
-      if (known->record.status.state != SpoolState::Active) updater_.add_change(record.key, mark_replaced, nullptr);
-      return successors_.try_emplace(record.key, record).second;
+    if (Transfer* known = table_.find_transfer(record.key); known != nullptr && !is_final(known->record.status.state) &&
+                                                            known->record.handle.sequence < record.handle.sequence) {
+      retire_replaced_transfer(*known, now);
     }
     Transfer* transfer = table_.add_transfer(std::move(record), now);
     if (transfer == nullptr) return false;
@@ -179,6 +178,12 @@ class SpoolSender final : public Sender, private TransferListener {
     add_client_change(key, std::move(callback), now, [](SpoolStatus& status) {
       status.is_discarded = true;
       return request_cancellation(status);
+    });
+  }
+  void fail_transfer(const DamagedCopy& copy, ChangeCallback callback, TimePoint now) override {
+    add_client_change(copy.key, std::move(callback), now, [this, copy](SpoolStatus& status) {
+      const bool has_copy = table_.find_transfer(copy.key)->record.handle.sequence == copy.sequence;
+      return has_copy ? mark_damaged(copy.cause, status) : Result<>();
     });
   }
   void pause_transfer(const TransferKey& key, ChangeCallback callback, TimePoint now) override {
@@ -321,6 +326,7 @@ class SpoolSender final : public Sender, private TransferListener {
     } else if (is_open(previous) && !is_open(phase)) {
       --flow.open_file_count;
       exchange_.remove_transfer(transfer);
+      context_.manifest_memory_bytes -= transfer.file->get_manifest_memory_bytes();
       transfer.file.reset();
       transfer.read_error.reset();
       CROSSFLOW_CHECK(exchange_.get_transfer_count() > 0 || context_.buffered_symbols == 0);
@@ -371,21 +377,15 @@ class SpoolSender final : public Sender, private TransferListener {
     reader_.verify_segment(transfer, segment_index);
   }
 
-  void on_deferred(Transfer& transfer, TimePoint now) override {
+  void on_deferred(Transfer& transfer, std::uint32_t store_index, TimePoint now) override {
     if (transfer.is_upload()) return close_upload(transfer.record.upload_id, now);
     set_phase(transfer, Deferred);
-    deferrals_.add_transfer(transfer, now);
+    deferrals_.add_transfer(transfer, now, store_index);
     on_changed(transfer, now);
   }
 
   void on_damaged(Transfer& transfer, const Error& error, TimePoint now) override {
-    finish_transfer(transfer, now, [reason = "the spooled copy is damaged: " + error.message](SpoolStatus& status) {
-      if (status.state == SpoolState::Active) {
-        status.state = SpoolState::Failed;
-        status.failure_reason = reason;
-      }
-      return Result<>();
-    });
+    finish_transfer(transfer, now, std::bind_front(mark_damaged, error));
   }
 
   void on_receipt(Transfer& transfer, DeliveryOutcome outcome, TimePoint now) override {
@@ -406,8 +406,18 @@ class SpoolSender final : public Sender, private TransferListener {
     if (!is_replaced) count_state_change(transfer.record);
     index_transfer(transfer);
     if (!is_in_progress(state) && !is_replaced && state_listener_) state_listener_(transfer.get_status(), now);
-    if (auto successor = successors_.extract(transfer.record.key))
-      add_record(std::move(successor.mapped()), /*may_be_sent=*/true, now);
+  }
+
+  void on_replaced(SpoolRecord record, TimePoint now) override {
+    if (add_record(std::move(record), /*may_be_sent=*/true, now)) ++context_.counters.accepted_files;
+  }
+
+  /// The spool has replaced a damaged copy, or an acknowledged one whose commit it has not reported yet.
+  void retire_replaced_transfer(Transfer& transfer, TimePoint now) {
+    SpoolStatus status = updater_.take_running_status(transfer.record.key).value_or(SpoolStatus());
+    if (status.state != SpoolState::Acknowledged)
+      status = {.state = SpoolState::Cancelled, .failure_reason = kReplacedReason};
+    on_committed(transfer, std::exchange(transfer.record.status, std::move(status)).state, now);
   }
 
   void index_transfer(Transfer& transfer) {
@@ -498,8 +508,9 @@ class SpoolSender final : public Sender, private TransferListener {
     Flow& flow = flows_[flow_index];
     const std::size_t max_symbols = context_.settings.max_read_ahead_bytes / context_.get_symbol_bytes();
     const bool is_memory_full = context_.buffered_symbols >= max_symbols;
-    const bool may_open_files =
-        exchange_.get_transfer_count() < kMaxOpenFiles || flow.open_file_count < kMinOpenFilesPerFlow;
+    const bool may_open_files = (exchange_.get_transfer_count() < kMaxOpenFiles &&
+                                 context_.manifest_memory_bytes < max_manifest_memory_bytes_) ||
+                                flow.open_file_count < kMinOpenFilesPerFlow;
     const auto targets = flow.queue.select_read_ahead(is_memory_full ? 0 : max_symbols / (backlogged_flow_count_ + 1),
                                                       may_open_files, now);
     if (is_memory_full) {
@@ -513,6 +524,7 @@ class SpoolSender final : public Sender, private TransferListener {
 
   SendContext context_;
   Spool& spool_;
+  const std::uint64_t max_manifest_memory_bytes_;
   TransferTable table_;
   SpoolReader reader_;
   SpoolUpdater updater_;
@@ -530,8 +542,6 @@ class SpoolSender final : public Sender, private TransferListener {
   std::map<std::uint64_t, std::unique_ptr<Transfer>> uploads_;    ///< By upload ID.
   std::map<std::uint64_t, UnacceptedUpload> unaccepted_uploads_;  ///< By upload ID, including closed uploads.
   std::int64_t next_upload_sequence_ = kFirstUploadSequence;
-  /// Records that replace a transfer whose final state the spool has committed, but has not reported yet.
-  std::map<TransferKey, SpoolRecord> successors_;
 };
 
 }  // namespace

@@ -93,6 +93,8 @@ class Sender : public FlowSource {
   virtual void cancel_transfer(const TransferKey& key, ChangeCallback callback, TimePoint now) = 0;
   /// As cancel_transfer(), but deletes the copy without waiting for the ground.
   virtual void discard_transfer(const TransferKey& key, ChangeCallback callback, TimePoint now) = 0;
+  /// Enters the state Failed, unless the transfer is no longer active or has another copy.
+  virtual void fail_transfer(const DamagedCopy& copy, ChangeCallback callback, TimePoint now) = 0;
   virtual void pause_transfer(const TransferKey& key, ChangeCallback callback, TimePoint now) = 0;
   virtual void resume_transfer(const TransferKey& key, ChangeCallback callback, TimePoint now) = 0;
   virtual void set_priority(const TransferKey& key, Priority priority, ChangeCallback callback, TimePoint now) = 0;

@@ -20,6 +20,11 @@ void SpoolUpdater::add_change(TransferKey key, StatusEdit edit, Sender::ChangeCa
                       transfer != nullptr ? transfer->record.handle.sequence : 0});
 }
 
+std::optional<SpoolStatus> SpoolUpdater::take_running_status(const TransferKey& key) {
+  auto entry = running_transaction_.statuses.extract(key);
+  return entry ? std::optional(std::move(entry.mapped())) : std::nullopt;
+}
+
 void SpoolUpdater::poll(TimePoint now) {
   if (get_wake_time().value_or(TimePoint::max()) > now) return;
   earliest_start_time_.reset();  // Before the callbacks, which may call poll().
@@ -41,18 +46,17 @@ void SpoolUpdater::poll(TimePoint now) {
   std::vector<SpoolUpdate> updates;
   for (const auto& [key, status] : transaction.statuses)
     updates.push_back({key, status, table_.find_transfer(key)->record.handle.sequence});
-  executor_.submit_work(
-      [this, updates = std::move(updates)] { return spool_.update_records(updates); },
-      [this, transaction = std::move(transaction)](const Result<>& result, TimePoint finish_time) mutable {
-        finish_transaction(std::move(transaction), result, finish_time);
-      });
+  running_transaction_ = std::move(transaction);
+  executor_.submit_work([this, updates = std::move(updates)] { return spool_.update_records(updates); },
+                        std::bind_front(&SpoolUpdater::finish_transaction, this));
 }
 
-Result<> SpoolUpdater::apply_edit(const Change& change, Transaction& transaction, TimePoint now) const {
+Result<> SpoolUpdater::apply_edit(Change& change, Transaction& transaction, TimePoint now) const {
   const Transfer* transfer = table_.find_transfer(change.key);
   if (transfer == nullptr) return make_not_found_error(change.key);
   // An outcome never applies to a later submission of its file ID.
   if (!change.callback && change.sequence != transfer->record.handle.sequence) return make_not_found_error(change.key);
+  change.sequence = transfer->record.handle.sequence;
   const auto position = transaction.statuses.find(change.key);
   const SpoolStatus& previous = position == transaction.statuses.end() ? transfer->record.status : position->second;
   SpoolStatus status = previous;
@@ -78,7 +82,26 @@ void SpoolUpdater::start_reclaim() {
       });
 }
 
-void SpoolUpdater::finish_transaction(Transaction transaction, const Result<>& result, TimePoint now) {
+/// The spool skips the update of a record that it has replaced.
+void SpoolUpdater::report_replacements(TimePoint now) {
+  std::vector<SpoolRecord> replacements;
+  for (const auto& [key, status] : running_transaction_.statuses) {
+    std::optional<SpoolRecord> record = spool_.find_record(key).value_or(std::nullopt);
+    if (record && record->handle.sequence > table_.find_transfer(key)->record.handle.sequence)
+      replacements.push_back(std::move(*record));
+  }
+  for (SpoolRecord& record : replacements) events_.on_replaced(std::move(record), now);
+}
+
+void SpoolUpdater::finish_transaction(const Result<>& result, TimePoint now) {
+  report_replacements(now);
+  Transaction transaction = std::exchange(running_transaction_, {});
+  const auto repeated_changes = std::ranges::stable_partition(transaction.changes, [this](const Change& change) {
+    const Transfer* transfer = table_.find_transfer(change.key);
+    return transfer == nullptr || transfer->record.handle.sequence == change.sequence;
+  });
+  changes_.insert(changes_.begin(), repeated_changes.begin(), repeated_changes.end());
+  transaction.changes.erase(repeated_changes.begin(), repeated_changes.end());
   earliest_start_time_ = result ? now : now + kRetryDelay;
   if (result) {
     for (auto& [key, status] : transaction.statuses) {

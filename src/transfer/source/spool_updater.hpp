@@ -21,6 +21,9 @@ class SpoolUpdater {
 
   /// A change without a `callback` is retried until it is durable. With one, the callback receives the error.
   void add_change(TransferKey key, StatusEdit edit, Sender::ChangeCallback callback);
+  /// Removes a replaced transfer from the running transaction, and returns its status there. The requests of clients
+  /// are then repeated for its replacement.
+  std::optional<SpoolStatus> take_running_status(const TransferKey& key);
 
   void poll(TimePoint now);
   [[nodiscard]] OptionalTime get_wake_time() const { return changes_.empty() ? std::nullopt : earliest_start_time_; }
@@ -30,16 +33,17 @@ class SpoolUpdater {
     TransferKey key;
     StatusEdit edit;
     Sender::ChangeCallback callback;
-    std::int64_t sequence = 0;  ///< Of the key's record when the change was added.
+    std::int64_t sequence = 0;  ///< Of the key's record when the change was added or last applied.
   };
   struct Transaction {
     std::vector<Change> changes;
     std::map<TransferKey, SpoolStatus> statuses;
   };
 
-  Result<> apply_edit(const Change& change, Transaction& transaction, TimePoint now) const;
+  Result<> apply_edit(Change& change, Transaction& transaction, TimePoint now) const;
+  void report_replacements(TimePoint now);
   void start_reclaim();
-  void finish_transaction(Transaction transaction, const Result<>& result, TimePoint now);
+  void finish_transaction(const Result<>& result, TimePoint now);
 
   SendContext& context_;
   Spool& spool_;
@@ -48,6 +52,7 @@ class SpoolUpdater {
   TransferListener& events_;
   std::deque<Change> changes_;        ///< At most one for each open transfer and each waiting client.
   OptionalTime earliest_start_time_;  ///< nullopt while a transaction runs.
+  Transaction running_transaction_;
   bool needs_reclaim_ = false;
   bool is_reclaiming_ = false;
 };

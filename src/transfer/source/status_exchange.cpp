@@ -181,8 +181,11 @@ Result<> StatusExchange::dispatch_reply(ByteView payload, TimePoint now) {
     transfer->file->handle_file_report(report, query.time, now);
     events_.on_changed(*transfer, now);
   }
-  for (const std::uint32_t query_id : reply.deferred_query_ids()) {
-    if (Transfer* transfer = claim_query(query_id).second) events_.on_deferred(*transfer, now);
+  for (int index = 0; index < reply.deferred_query_ids_size(); ++index) {
+    const std::uint32_t store_index =
+        index < reply.deferred_store_indices_size() ? reply.deferred_store_indices(index) : 0;
+    if (Transfer* transfer = claim_query(reply.deferred_query_ids(index)).second)
+      events_.on_deferred(*transfer, store_index, now);
   }
   return reply.has_receipt() ? handle_receipt(reply.receipt(), reply.ground_node(), now) : Result<>();
 }

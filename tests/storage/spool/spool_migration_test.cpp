@@ -1,5 +1,6 @@
 // Spools of format 1 under faults. tests/system/test_upgrade.py uses those of the released executable.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "storage/spool_format_1/sqlite_vfs.hpp"
 #include "tests/storage/spool/spool_fixture.hpp"
@@ -91,6 +92,15 @@ TEST_F(SpoolMigrationTest, SurvivesAFaultAtEveryOperation) {
       }
     }
   }
+}
+
+// Expected to fail: a file can be sent only after its entry has been written.
+TEST_F(SpoolMigrationTest, ServesAFileOnAFullVolume) {
+  disk.set_faults({.is_full = true, .allows_overwrites = true});
+  process = disk.mount_file_system();
+  spool = Spool::create(*process, settings);
+  std::ignore = spool->recover_state();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(spool->find_record({"acme", "2"}).value_or(std::nullopt)), "find_record");
 }
 
 TEST_F(SpoolMigrationTest, ServesImportedFilesWhileTheRestLacksSpace) {

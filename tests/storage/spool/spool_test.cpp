@@ -93,14 +93,16 @@ TEST_F(SpoolTest, LoneTenantGetsMostOfTheSpoolAndAdmissionResumesAsItDrains) {
       submit_file("acme", 9, kMegabyte),
       "no_space: the default spool quota of tenant \"acme\" is full: 9000000 of 9000000 bytes are in use, and the "
       "file needs 1000000");
-  EXPECT_EQ(submit_file("other", 0, kMegabyte), "ok");
-  EXPECT_THAT(submit_file("third", 0, 1), StartsWith("no_space: the spool is full"));
+  EXPECT_THAT(submit_file("other", 0, 900'001), StartsWith("no_space: the default spool quota"));
+  EXPECT_EQ(submit_file("other", 0, 900'000), "ok");
+  EXPECT_THAT(submit_file("third", 0, 100'001), StartsWith("no_space: the spool is full"));
   require_value(set_spool_state(*spool, {"acme", "0"}, SpoolState::Acknowledged));
   require_value(set_spool_state(*spool, {"acme", "1"}, SpoolState::Acknowledged));
   EXPECT_EQ(submit_file("acme", 9, kMegabyte), "ok");
 }
 
-TEST_F(SpoolTest, OneFileMayFillTheSpoolButNotExceedIt) {
+TEST_F(SpoolTest, OneFileWithAQuotaMayFillTheSpoolButNotExceedIt) {
+  spool->set_quotas({{"acme", 20 * kMegabyte}});
   EXPECT_THAT(describe_result(spool->create_writer("acme", UINT64_MAX)), StartsWith("invalid_argument"));
   EXPECT_THAT(describe_result(spool->create_writer("acme", 10 * kMegabyte + 1)), StartsWith("invalid_argument"));
   EXPECT_EQ(describe_result(spool->create_writer("acme", 10 * kMegabyte)), "ok");
@@ -241,6 +243,7 @@ TEST_F(SpoolTest, HoldsATerabyteFileWithoutPayload) {
   constexpr std::uint64_t kSize = 1'000'000'000'000;
   settings.capacity_bytes = kSize;
   require_value(restart_process());
+  spool->set_quotas({{"acme", kSize}});
   const auto writer = require_value(spool->create_writer("acme", kSize));
   require_value(writer->append_zeros(kSize));
   require_value(writer->commit_file({kKey, "name"}, {}));

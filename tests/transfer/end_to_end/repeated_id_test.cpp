@@ -1,5 +1,6 @@
 // A client may delete its copy after any successful submission, so a repeated file ID must not succeed from history.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/transfer/transfer_network.hpp"
 
@@ -69,6 +70,71 @@ TEST(RepeatedIdTest, RetryFailsIfTheSpooledCopyIsDamaged) {
   const std::uint64_t content_file = network.try_submit_file({}).value().record.handle.content_file;
   ASSERT_TRUE(network.sources[0].disk.flip_bit(fmt::format("spool/content/{:016x}", content_file)));
   EXPECT_THAT(network.try_submit_file({}).error().message, HasSubstr("keep yours"));
+}
+
+TEST(RepeatedIdTest, RetryReadsTheSpooledCopyWhileItReadsTheBody) {
+  TransferNetwork network;
+  const TestFile file = network.submit_file({.size = 4'000'000});
+  TestContentReader contents(file.seed, file.size);
+  std::uint64_t first_read_offset = UINT64_MAX;
+  network.sources[0].file_system->set_operation_hook([&](std::string_view operation, const std::string&) {
+    if (operation == "read") first_read_offset = std::min(first_read_offset, contents.get_offset());
+    return Result<>();
+  });
+  const SubmitRequest request{file.tenant, file.file_id, file.name, file.priority, file.size};
+  EXPECT_TRUE(network.sources[0].intake->accept_file(request, contents, [] { return WallTime(); }));
+  EXPECT_LT(first_read_offset, file.size / 4);
+  network.sources[0].file_system->set_operation_hook({});
+}
+
+TEST(RepeatedIdTest, ChangedSegmentSizeIsNoConflictBeforeOrAfterTheReceipt) {
+  TransferNetwork network;
+  const TestFile file = network.submit_file();
+  for (int count = 0; count < 2; ++count) {
+    network.settings.intake.min_segment_bytes *= 2;
+    network.restart_source();
+    ASSERT_TRUE(network.deliver_file(network.submit_file(file)));
+  }
+}
+
+// Expected to fail: the ledger compares manifest hashes, which cover the segment size.
+TEST(RepeatedIdTest, OtherSegmentSizeIsNoConflictWithoutARecord) {
+  TransferNetwork network({.source_count = 2});
+  ASSERT_TRUE(network.deliver_file(network.submit_file()));
+  network.settings.intake.min_segment_bytes *= 2;
+  network.restart_source(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(network.deliver_file(network.submit_file({.source_index = 1}))), "deliver_file");
+}
+
+TEST(RepeatedIdTest, ReplacementIsVisibleAtOnceAndGetsAConcurrentCancellation) {
+  for (const bool is_concurrent : {false, true}) {
+    TransferNetwork network;
+    const TestFile file;
+    const std::uint64_t content_file = network.try_submit_file(file).value().record.handle.content_file;
+    ASSERT_TRUE(network.sources[0].disk.flip_bit(fmt::format("spool/content/{:016x}", content_file)));
+    ASSERT_EQ(network.run_until_final(file), TransferState::Failed);
+    ASSERT_TRUE(network.apply_change([&](const auto& callback) {
+      if (is_concurrent) network.get_sender().cancel_transfer(file.get_key(), callback, network.now);
+      EXPECT_EQ(network.get_status(network.submit_file(file)).state, TransferState::Queued);
+      if (!is_concurrent) network.get_sender().cancel_transfer(file.get_key(), callback, network.now);
+    }));
+    EXPECT_EQ(network.run_until_final(file), TransferState::Cancelled);
+  }
+}
+
+TEST(IntakeTest, AcceptanceEndsTheWaitOfAConcurrentRequestForTheSameFile) {
+  TransferNetwork network({.spool = {.directory = "spool", .capacity_bytes = 1'500'000}});
+  const TestFile file{.priority = Priority::Urgent};
+  TestContentReader contents(file.seed, file.size);
+  const auto submit_concurrently = [&] {
+    if (contents.get_offset() == file.size) {
+      EXPECT_FALSE(network.try_submit_file(file));
+    }
+    return WallClock{}.to_wall_time(network.now);
+  };
+  const SubmitRequest request{file.tenant, file.file_id, file.name, file.priority, file.size};
+  ASSERT_TRUE(network.sources[0].intake->accept_file(request, contents, submit_concurrently));
+  network.submit_file({.file_id = "tile", .size = 100});
 }
 
 TEST(IntakeTest, AcceptedTimeFollowsTheLastByte) {

@@ -105,6 +105,20 @@ TEST_F(StreamingIntakeTest, AbortIsSentFourTimesAndIsNoCancellation) {
   EXPECT_EQ(abort_count, 4);
 }
 
+TEST_F(StreamingIntakeTest, FailedCommitThatTakesEffectIsDelivered) {
+  stage_segments(4);
+  copy_segments(kSegmentCount - 4);
+  network_.sources[0].file_system->set_operation_hook([](std::string_view operation, const std::string& path) {
+    return operation.starts_with("sync") && path.ends_with("index") ? make_error(ErrorCode::Io, "injected")
+                                                                    : Result<>();
+  });
+  ASSERT_FALSE(upload_.value().accept_file([] { return WallTime(1s); }));
+  end_upload();
+  network_.run_for(5s);
+  network_.restart_source();
+  EXPECT_TRUE(network_.deliver_file(file_));
+}
+
 TEST_F(StreamingIntakeTest, WrongOrMissingChainingValuesDoNotPreventTheRelease) {
   start_upload();
   std::vector<UploadSegment> segments;

@@ -1,5 +1,4 @@
 // Stores that fail in part: one of several, a nearly full one, or one that refuses a tenant.
-#include <gtest/gtest-spi.h>
 
 #include <utility>
 
@@ -171,7 +170,6 @@ TEST_F(StoreIsolationTest, FailedStoreRecoversWhileAnotherHangs) {
   expect_delivery_to_store(1, files);
 }
 
-// Expected to fail: a source retries the deferred files of all stores in one rotation.
 TEST_F(StoreIsolationTest, DeferredFilesOfOneStoreDoNotDelayTheRecoveryOfAnother) {
   set_faults(std::nullopt, "store-a");
   submit_files_to_store(network_, 0, 4000, 10);
@@ -181,7 +179,7 @@ TEST_F(StoreIsolationTest, DeferredFilesOfOneStoreDoNotDelayTheRecoveryOfAnother
   network_.run_for(40s);
   set_faults(std::nullopt, "store-a");
   ground_.blocking_executor->complete_jobs(TimePoint::max(), network_.now);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(network_.deliver_file(file, 15s)), "deliver_file");
+  EXPECT_TRUE(network_.deliver_file(file, 15s));
 }
 
 TEST_F(StoreIsolationTest, HangOfAllStoresCausesBackpressureInsteadOfRetransmission) {
