@@ -23,7 +23,7 @@ pass, but the added syncs also change their random draws.
 
 | Function | Action | Proof |
 | --- | --- | --- |
-| `free_contents`, for a final state | Unlinks the content, erases the entry | A signed outcome and its synced index record. Unless the outcome is a release, also the client's cancellation |
+| `free_contents`, for a final state | Unlinks the content, erases the entry | A signed outcome and its synced index record or marker. Unless the outcome is a release, also the client's cancellation |
 | `free_contents`, for a discard | Unlinks or erases the content | The request, synced in the entry and the index |
 | `free_contents`, for a replacement | Deletes a `failed` copy | A synced copy with the same manifest hash |
 | `PackStore::erase_entries` | Erases a gap, or unlinks a pack | The pack was scanned or written by this process, and no live entry remains there |
@@ -31,7 +31,7 @@ pass, but the added syncs also change their random draws.
 | `PackStore::write_statuses` | Overwrites both status slots | A higher version. No slot spans two sectors |
 | `PackStore::rewrite_entry`, `Recovery::rewrite_entries` | Overwrite an entry | The same bytes, or the copy with the intact checksum |
 | `rename_pack`, `close_growing_packs` | Rename a pack | A start accepts either name, and never renames over another version |
-| `Recovery::restore_entries` | Overwrites the start of a pack with a restored version, and unlinks that | Offsets are never reused, and the write is synced first. **It does not check that the backup is intact** |
+| `Recovery::restore_entries` | Overwrites the start of a pack with a restored version, and unlinks that | Offsets are never reused, intact entries stay, and the write is synced first |
 | `~UploadWriter` | Unlinks `NUMBER.partial` | This writer created it, and stored no record |
 | `move_content` | Renames a partial file or an original into the spool | Its content and entry are synced, and the name is new |
 | `erase_obsolete_entries`, `classify_name` | Delete a final, discarded or redundant copy | A record with an intact checksum that was synced again, or another synced copy with the same manifest hash that is not `failed` |

@@ -1,0 +1,18 @@
+# Bug 408: a spool on a full Btrfs volume never drained
+
+**Found.** By the tester of the spool, a model. After a power loss the spool did not open. Beside a producer that took
+every free block, it recorded no receipt.
+
+**Cause.** On a copy-on-write volume, every write needs a new block, also into allocated space.
+
+**Fix.** A start sends an entry that it cannot write again, and confirms no repetition of it. If the index lacks space,
+the name of an empty file records a final state. Two attempts failed. Deleting first and recording later made a restart
+report lost files, in 8 of 600 fault seeds. Erasing only the content freed nothing for 490 of 500 small files, probably
+because the entry keeps their shared extent. **Still open:** a volume without space for a name, and a spool of 0.1.0 on
+a volume without a free block, whose files would have to be sent from the old database.
+
+**Cost.** An earlier version ignores these names, and asks the ground again.
+
+**Test.** `SpoolVolumeTest.FullCopyOnWriteVolumeDrainsWithoutAReserve` and
+`FullCopyOnWriteVolumeOpensWithoutTheIndexButConfirmsNothing`. `ReceiptNeedsNoMetadataSpaceOnACopyOnWriteVolume` and
+`SpoolMigrationTest.ServesAFileOnAFullVolume` are expected to fail.
