@@ -20,7 +20,7 @@ class LoadHistory {
  public:
   void add_file(double size_bytes, double start_s, std::optional<double> acknowledged_s) {
     additions_.push_back({start_s, {size_bytes, 1}});
-    if (acknowledged_s) removals_.push_back({*acknowledged_s + kDeletionSeconds, {size_bytes, 1}});
+    if (acknowledged_s) removals_.push_back({std::max(start_s, *acknowledged_s + kDeletionSeconds), {size_bytes, 1}});
   }
 
   /// Call it once, between add_file() and get_max_load().
@@ -78,12 +78,15 @@ LoadHistories build_load_histories(const Scenario& scenario, const RunObservatio
   }
   // A duplicate of an acknowledged file is spooled again, and stays until the next receipt.
   const auto find_removal_time = [&](RowIndex row) -> std::optional<double> {
-    const std::optional<RowIndex> original_row = scenario.transfers[row].duplicate_of;
-    if (!original_row || !deliveries[row].accepted_s) return deliveries[row].acknowledged_s;
+    if (!deliveries[row].accepted_s) return deliveries[row].acknowledged_s;
+    const RowIndex original_row = scenario.get_original_row(row);
+    // An original row that starts after its duplicate's receipt is the repetition.
+    if (row == original_row && deliveries[row].acknowledged_s >= start_times.at(row))
+      return deliveries[row].acknowledged_s;
     // That receipt can overtake the answer to the submission.
     for (const double earliest_s : {*deliveries[row].accepted_s, accepted_start_times.at(row)}) {
-      const auto next = acknowledgements.lower_bound({*original_row, earliest_s});
-      if (next != acknowledgements.end() && next->first == *original_row) return next->second;
+      const auto next = acknowledgements.lower_bound({original_row, earliest_s});
+      if (next != acknowledgements.end() && next->first == original_row) return next->second;
     }
     return std::nullopt;
   };
