@@ -43,16 +43,15 @@ Result<> StoredCursor::save_position() {
   std::string text = feed_->encode_cursor();
   // The legacy form implies that the earlier chains of each node have been read.
   std::string legacy_text = keys_.legacy_key && is_at_end() ? feed_->encode_legacy_cursor() : legacy_text_;
-  const bool has_moved = text != saved_text_.value_or("");
-  if (!has_moved && legacy_text == legacy_text_) return {};
+  if (text == saved_text_.value_or("") && legacy_text == legacy_text_) return {};
   RETURN_IF_ERROR(context_.check_store());
   ASSIGN_OR_RETURN(const bool is_stale, close_stale_feed());
   if (is_stale) return {};
-  if (has_moved) RETURN_IF_ERROR(context_.records.replace_record(keys_.key, text));
+  RETURN_IF_ERROR(context_.records.replace_record(keys_.key, text));
   if (legacy_text != legacy_text_) RETURN_IF_ERROR(context_.records.replace_record(*keys_.legacy_key, legacy_text));
   // Records expire once the cursor has passed them, so a write to another store must not count.
   RETURN_IF_ERROR(context_.check_store());
-  if (has_moved) saved_text_ = std::move(text);
+  saved_text_ = std::move(text);
   legacy_text_ = std::move(legacy_text);
   saved_heads_ = feed_->get_heads();
   return {};
