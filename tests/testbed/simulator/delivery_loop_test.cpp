@@ -158,6 +158,9 @@ TEST_F(DeliveryLoopTest, PausedProcessDoesNotRepeatADeliveryThatAnotherHasPurged
       DeliveryLoop other_loop = make_loop(tenant, /*content_retention=*/1h);
       run_loop(other_loop, 0min, 200h);
       EXPECT_THAT(list_records(), IsEmpty());
+      // The event makes the tenant take the file, which it identifies by its content.
+      const std::string content(as_string_view(SampleFile({"imaging", "scene"}, 1, 10).content));
+      require_value(tenant.receive_event("file.delivered", "imaging/" + content, kStartTime, ""));
     }
     return Result<>();
   });
