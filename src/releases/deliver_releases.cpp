@@ -1,4 +1,6 @@
 // The command `releases deliver`.
+#include <sys/stat.h>
+
 #include <atomic>
 #include <filesystem>
 #include <nlohmann/json.hpp>
@@ -92,12 +94,19 @@ Result<> follow_log(DeliveryLoop& loop, bool should_follow) {
   }
 }
 
+/// That user's service has to finish or discard the copies that root has staged.
+std::optional<uid_t> find_store_owner(const std::string& location) {
+  struct stat status{};
+  if (::stat(fmt::format("{}/{}", location, kStoreStateDirectory).c_str(), &status) != 0) return std::nullopt;
+  return status.st_uid;
+}
+
 Result<std::unique_ptr<Destination>> make_destination(const ReleaseOptions& options, DirectoryCheck check_directory) {
   if (!options.destination) return nullptr;
   const std::string& location = *options.destination;
   if (location.starts_with(kS3Scheme)) return make_s3_destination(location, options.aws_profile);
   if (!location.empty() && location.find("://") == std::string::npos)
-    return make_directory_destination(location, std::move(check_directory));
+    return make_directory_destination(location, std::move(check_directory), find_store_owner(options.stores[0]));
   return make_error(ErrorCode::InvalidArgument, "--to is {:?}, expected a directory or s3://BUCKET[/PREFIX]", location);
 }
 

@@ -2,6 +2,8 @@
 // twice.
 #pragma once
 
+#include <sys/types.h>
+
 #include "releases/release_content.hpp"
 
 namespace crossflow {
@@ -45,8 +47,9 @@ inline Result<bool> matches_release(const Result<std::unique_ptr<File>>& file, c
 /// Runs before each use of a directory, with its canonical path.
 using DirectoryCheck = std::function<Result<>(const std::string& directory)>;
 
-/// Neither performs I/O on the destination.
-std::unique_ptr<Destination> make_directory_destination(const std::string& directory, DirectoryCheck check_directory);
+/// Neither performs I/O on the destination. Staging directories get `staging_owner`, if the process may change owners.
+std::unique_ptr<Destination> make_directory_destination(const std::string& directory, DirectoryCheck check_directory,
+                                                        std::optional<uid_t> staging_owner);
 Result<std::unique_ptr<Destination>> make_s3_destination(const std::string& url,
                                                          const std::optional<std::string>& aws_profile);
 

@@ -88,8 +88,8 @@ Result<> move_staged_copy(const std::string& staged_path, const std::string& pat
 
 class DirectoryDestination final : public Destination {
  public:
-  DirectoryDestination(std::string root, DirectoryCheck check_directory)
-      : root_(std::move(root)), check_directory_(std::move(check_directory)) {}
+  DirectoryDestination(std::string root, DirectoryCheck check_directory, std::optional<uid_t> staging_owner)
+      : root_(std::move(root)), check_directory_(std::move(check_directory)), staging_owner_(staging_owner) {}
 
   [[nodiscard]] std::string get_location() const override { return root_; }
 
@@ -134,6 +134,7 @@ class DirectoryDestination final : public Destination {
     if (::mkdirat(root.get(), get_staging_name(handle).c_str(), 0700) != 0) return make_write_error();
     ASSIGN_OR_RETURN(const StagedCopy staged, locate_staged_copy(root, handle));
     const int directory = staged.directory.get();
+    if (staging_owner_) std::ignore = ::fchown(directory, *staging_owner_, static_cast<gid_t>(-1));
     // Where the volume allows it, the copy has no name until it is complete, so not even root can take a part of it.
     FileDescriptor copy(::openat(directory, ".", O_WRONLY | O_TMPFILE | O_CLOEXEC, 0666));
     const bool needs_link = static_cast<bool>(copy);
@@ -204,13 +205,15 @@ class DirectoryDestination final : public Destination {
 
   const std::string root_;
   const DirectoryCheck check_directory_;
+  const std::optional<uid_t> staging_owner_;
 };
 
 }  // namespace
 
-std::unique_ptr<Destination> make_directory_destination(const std::string& directory, DirectoryCheck check_directory) {
+std::unique_ptr<Destination> make_directory_destination(const std::string& directory, DirectoryCheck check_directory,
+                                                        std::optional<uid_t> staging_owner) {
   return std::make_unique<DirectoryDestination>((fs::current_path() / directory / "").lexically_normal().parent_path(),
-                                                std::move(check_directory));
+                                                std::move(check_directory), staging_owner);
 }
 
 }  // namespace crossflow

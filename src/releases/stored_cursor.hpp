@@ -8,7 +8,8 @@ namespace crossflow {
 
 struct CursorKeys {
   std::string key;
-  /// If set, this record has the position in the form of version 0.2.0. It is read only while `key` is absent.
+  /// If set, this record has the position in the form of version 0.2.0. It counts only while `key` is absent, or while
+  /// it has the exact form, which a version without `key` writes.
   std::optional<std::string> legacy_key;
 };
 

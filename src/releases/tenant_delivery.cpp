@@ -147,7 +147,7 @@ Result<std::optional<std::string>> TenantDelivery::copy_release(const LedgerReco
     return std::nullopt;
   }
   ASSIGN_OR_RETURN(const CopyRecord copy, parse_copy_record(*text));
-  RETURN_IF_ERROR(discard_copies(file_id, "staging", copy.handle));
+  std::ignore = discard_copies(file_id, "staging", copy.handle);  // The expiry repeats it.
 
   ASSIGN_OR_RETURN(const bool is_published, publish_copy(record, copy));
   if (is_published) return copy.get_location();

@@ -114,3 +114,11 @@ def test_reply_that_ends_inside_its_header_is_repeated(site, proxy):
     site.send_file("scene")
     [record] = site.read_json("releases", "deliver", "--to", f"s3://{BUCKET}")
     assert record["location"] == f"s3://{BUCKET}/scene"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_copy_that_root_stages_belongs_to_the_owner_of_the_store(site):
+    site.send_file("scene")
+    os.chown(site.directory / "store/.crossflow", 23003, -1)
+    trace_delivery(site, "-e", "trace=write", "-e", "inject=write:signal=KILL")
+    assert [path.stat().st_uid for path in site.inbox.iterdir()] == [23003]

@@ -78,3 +78,13 @@ def test_format_1_release_that_is_published_after_its_log_entry_is_delivered(fle
     wait_until((fleet.store_directory / TENANT / "scene").exists)
     run_binary(fleet, BINARY, *deliver_arguments).check_returncode()
     assert os.listdir(fleet.directory / "inbox") == ["scene"]
+
+
+def test_second_upgrade_continues_after_the_deliveries_of_the_downgrade(fleet):
+    site = TenantFixture(fleet)
+    for index, binary in enumerate([BINARY, RELEASED_DIRECTORY / "eda05ab/crossflow", BINARY]):
+        site.send_file(str(index))
+        assert run_binary(fleet, binary, "releases", "deliver", "--store", "store", "--to", "inbox").returncode == 0
+        # This is the state after the retention period.
+        shutil.rmtree(fleet.store_directory / TENANT / str(index))
+        shutil.rmtree(fleet.store_directory / ".crossflow/deliveries")
