@@ -20,7 +20,6 @@ constexpr Duration kFurtherAnswerTimeout = 100ms;
 /// A link that fails loses a search or its answer. This exceeds the usual round trip across the mesh.
 constexpr Duration kSearchRepeatInterval = 400ms;
 constexpr std::size_t kMaxSearchCount = 16;
-constexpr Duration kMaxShareAge = 5s;
 constexpr std::size_t kMaxCountedTenantCount = 10'000;
 
 std::uint32_t to_unix_seconds(const WallClock& clock, TimePoint time) {
@@ -97,23 +96,12 @@ void FleetTable::update_summary(const std::string& name, const std::string& payl
 }
 
 std::map<std::string, double> FleetTable::sample_entitlements(TimePoint now) {
-  const Duration interval = std::min(kMaxShareAge, now - std::exchange(sample_time_, now).value_or(now));
-  // Each satellite with a tenant's data reports its share in the whole fleet, so the newest report counts.
-  std::map<std::string, std::pair<TimePoint, std::uint64_t>> shares;
-  for (const NodeTelemetry& node : get_snapshot(now).nodes) {
-    for (const telemetry::Summary::Tenant& tenant : node.summary->tenants()) {
-      if (tenant.tenant_share() == 0 || now - node.summary_time > kMaxShareAge) continue;
-      const std::pair share(node.summary_time, tenant.tenant_share());
-      auto& newest_share = shares.try_emplace(tenant.name(), share).first->second;
-      newest_share = std::max(newest_share, share);
-    }
-  }
   std::map<std::string, double> bytes;
-  for (const auto& [name, share] : shares) {
+  for (const auto& [name, byte_count] : entitlement_sampler_.sample_bytes(get_snapshot(now))) {
     TenantCounters* const counters = find_or_add_counters(name);
     if (counters == nullptr) continue;
-    bytes[name] = static_cast<double>(share.second) * to_seconds(interval);
-    counters->entitled_bytes += bytes[name];
+    bytes[name] = byte_count;
+    counters->entitled_bytes += byte_count;
   }
   return bytes;
 }

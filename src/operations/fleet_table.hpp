@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "commands/command_runner.hpp"
+#include "operations/entitlement_sampler.hpp"
 #include "storage/naming/names.hpp"
 #include "telemetry/telemetry.pb.h"
 
@@ -96,7 +97,7 @@ class FleetTable final : public OperationsEndpoint {
   std::map<std::string, Entry> entries_;
   std::map<std::uint64_t, Search> searches_;
   std::map<std::string, TenantCounters> tenant_counters_;
-  OptionalTime sample_time_;
+  EntitlementSampler entitlement_sampler_;
   OptionalTime store_time_;
   bool is_storing_ = false;
 };
