@@ -268,6 +268,7 @@ paths:
         "200":
           description: |
             - node, node_id, neighbor_count: the node, and the number of its sessions.
+            - time_ms: the node's Unix time in milliseconds.
             - policy_hash: covers the published settings and revocations.
             - tenants: the terms in effect, with tenant, domain, weight, min_rate_mbps and spool_quota_bytes.
             - settings: tenant, domain, field, value (null if withdrawn), version, signer and is_overridden.

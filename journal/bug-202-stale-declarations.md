@@ -15,3 +15,10 @@ overflow strands all renames that were in the queue, not only the dropped ones.
 
 **Test.** `test_old_marker_does_not_cover_a_later_write`, `test_rename_does_not_cover_a_write_whose_event_was_dropped`,
 `test_rename_does_not_shorten_the_settle_time`.
+
+**Second round.** A new tester broke the first fix in three ways. `mv a/* b/` renewed a stale marker, so only a rename from
+another kind of name within the tree now creates a marker (`test_moved_marker_does_not_cover_a_later_write`). An ambiguous marker
+was sent and removed without its files, and now stays (`test_ambiguous_marker_stays_with_its_files`). Each append to a marker
+scanned its target, which now happens once for each read of events
+(`test_marker_that_grows_with_each_file_does_not_stall_the_watch`). `rsync -a` copies a hidden marker before the files, so such a
+product needs a new marker.

@@ -9,3 +9,7 @@
 **Cost.** A finished file with that time needs a marker or `completion = "rename"`.
 
 **Test.** `test_partial_file_of_rsync_waits`.
+
+**Second round.** A new tester showed that rsync sets the time 0 only with `--times`. Without it, a partial and a complete file
+give the same events. A rename from `.NAME.XXXXXX` therefore counts only if the modification time was set explicitly, and a plain
+`rsync` into a default watch needs `-t`. Test: `test_rename_of_rsync_counts_only_with_the_original_time`.

@@ -15,3 +15,6 @@ reported.
 **Open.** A rename whose event the kernel has dropped leaves no evidence. `ctime > mtime` was considered again, but a `chmod` of
 an unfinished file looks the same, and a guess breaks promise 3. The file is reported.
 `test_file_is_sent_although_the_event_of_its_rename_was_dropped` is expected to fail.
+
+**Second round.** A new tester showed that a rename on a full volume was never saved. Failed writes are now repeated
+(`FingerprintIndexRepeatsAFailedWrite`).

@@ -6,9 +6,9 @@ five delayed files.
 **Cause.** The marker waited only for the acceptance of its files, and the shortest file is sent first. The entry was recorded
 only with the first log line.
 
-**Fix.** A marker with contents waits until the spool has no open or failed transfer of the tenant within its target. Every
-refused file is recorded.
+**Fix.** Every refused file is recorded, at no cost. Test: `test_delayed_files_are_listed_and_keep_their_renames_through_a_restart`.
 
-**Cost.** Such a marker arrives a round trip later, or in the next contact.
-
-**Test.** `test_markers_release_files_and_products`, `test_delayed_files_are_listed_and_keep_their_renames_through_a_restart`.
+**Failed attempt.** The marker stayed in the directory until its files were acknowledged. A new tester showed that a producer which
+reuses the name between two contacts then overwrites it, and loses it silently. An unrelated paused transfer also blocked it. That is
+worse than the wrong order, so the change was undone. A fix needs a durable dependency between transfers in the spool.
+`test_marker_with_contents_is_released_after_its_file` is expected to fail.

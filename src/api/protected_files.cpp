@@ -81,7 +81,8 @@ Result<> check_ordinary_directory(const fs::path& directory) {
 Result<> ProtectedFiles::check_sendable(const FileReader& file) {
   const struct stat status = file.read_status();
   if (!S_ISREG(status.st_mode)) return {};
-  if (has_secret(read_small_text(file))) return make_error(ErrorCode::InvalidArgument, "it holds a private key");
+  if (has_secret(read_small_text(file)))
+    return make_error(ErrorCode::InvalidArgument, "it holds a private key or an S3 secret");
 
   const fs::path path = file.resolve_path();
   const std::scoped_lock lock(mutex_);

@@ -221,9 +221,6 @@ def test_markers_release_files_and_products(fleet: LocalFleet) -> None:
     (directory / "inner/.done").touch()
     (directory / "outer.done").write_text("checksums")
     (directory / "single.done").touch()
-    assert "receipts" in wait_for_entries(source, "waiting", ["outer.done", "stale"])["outer.done"]
-    assert wait_for_names(source, 4) == ["inner/2", "inner/a/1", "outer/1", "single"]
-    fleet.start_nodes()
     wait_until(lambda: [path for path in directory.rglob("*") if not path.is_dir()] == [stale])
     assert wait_for_names(source, 5) == ["inner/2", "inner/a/1", "outer.done", "outer/1", "single"]
 

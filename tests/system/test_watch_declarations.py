@@ -8,7 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from local_fleet import wait_until
+from clock_offset import make_clock_environment
+from local_fleet import TENANT, wait_until
 from watching import (
     add_watching_source,
     list_transfers,
@@ -67,13 +68,13 @@ def test_old_marker_does_not_cover_a_later_write(fleet, change):
 
 def test_new_marker_counts_after_its_rename_and_through_a_change_of_mode(fleet):
     source, directory = start_watch(fleet, "marker")
-    (fleet.directory / "prepared").touch()
+    (directory / "prepared.tmp").touch()
     wait_for_watch(source, directory)
     for name in "first", "second":
         (directory / name).write_text(name)
     wait_for_entries(source, "waiting", ["first", "second"])
     with pause_node(source):
-        (fleet.directory / "prepared").rename(directory / "first.done")
+        (directory / "prepared.tmp").rename(directory / "first.done")
         marker, path = directory / "second.done", directory / "second"
         marker.touch()
         wait_until(lambda: path.chmod(0o444) or path.stat().st_ctime_ns > marker.stat().st_ctime_ns)
@@ -84,12 +85,7 @@ def test_marker_that_was_ahead_of_the_clock_covers_nothing_later(fleet):
     source, directory = add_watching_source(fleet, completion="marker")
     (directory / "scene").write_text("half")
     (directory / ".done").touch()
-    source.environment = {
-        "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
-        "FAKETIME": time.strftime("%Y-%m-%d %H:%M:%S"),
-        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-        "NO_FAKE_STAT": "1",
-    }
+    source.environment = make_clock_environment(time.strftime("%Y-%m-%d %H:%M:%S")) | {"NO_FAKE_STAT": "1"}
     marker_time = time.time() + 2
     wait_until(lambda: (directory / ".done").touch() or time.time() > marker_time)
     for _ in "the clock is behind the marker", "the clock has passed it":
@@ -150,6 +146,68 @@ def test_partial_file_of_rsync_waits(fleet):
     assert "rsync" in wait_for_entries(source, "waiting", ["scene"])["scene"]
     (directory / "scene.done").touch()
     assert list_sizes(source, directory) == [3]
+
+
+@pytest.mark.parametrize("keeps_times", [False, True])
+def test_rename_of_rsync_counts_only_with_the_original_time(fleet, keeps_times):
+    source, directory = start_watch(fleet)
+    temporary_path = directory / ".scene.tif.Ab3xYz"
+    temporary_path.write_bytes(bytes(3))
+    if keeps_times:
+        os.utime(temporary_path, (1000, 1000))
+    temporary_path.rename(directory / "scene.tif")
+    assert list_sizes(source, directory) == ([3] if keeps_times else [])
+
+
+def write_after(path, marker):
+    wait_until(lambda: path.write_text("half") and path.stat().st_ctime_ns > marker.stat().st_ctime_ns)
+
+
+def test_moved_marker_does_not_cover_a_later_write(fleet):
+    source, directory = start_watch(fleet, "marker")
+    (fleet.directory / "scene.done").touch()
+    write_after(fleet.directory / "scene", fleet.directory / "scene.done")
+    for name in "scene", "scene.done":
+        (fleet.directory / name).rename(directory / name)
+    assert list_sizes(source, directory) == []
+
+
+def test_ambiguous_marker_stays_with_its_files(fleet):
+    source, directory = add_watching_source(fleet, completion="marker", move=True)
+    (directory / "scene.done").write_text("checksum")
+    write_after(directory / "scene", directory / "scene.done")
+    os.utime(directory / "scene", (1000, 1000))
+    source.start()
+    assert list_sizes(source, directory) == []
+    assert source.get_report()["intake"]["watch_blocked_entries"] == 1
+
+
+def test_marker_that_grows_with_each_file_does_not_stall_the_watch(fleet):
+    source, directory = start_watch(fleet, "marker")
+    (directory / "pass").mkdir()
+    wait_for_watch(source, directory)
+    with pause_node(source):
+        for index in range(3000):
+            (directory / "pass" / str(index)).write_text("pixels")
+            with (directory / "pass.done").open("a") as marker:
+                print(index, file=marker)
+    wait_until(lambda: source.get_report()["intake"]["watch_accepted_files"] == 3001)
+    user_ticks, system_ticks = Path(f"/proc/{source.process.pid}/stat").read_text().split()[13:15]
+    assert int(user_ticks) + int(system_ticks) < 15 * os.sysconf("SC_CLK_TCK")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the shortest file is sent first")
+def test_marker_with_contents_is_released_after_its_file(fleet):
+    source, directory = start_watch(fleet, "marker")
+    (directory / "scene").write_bytes(bytes(10))
+    (directory / "scene.done").write_text("checksum")
+    wait_for_names(source, 2)
+    [file_id] = [transfer["file_id"] for transfer in list_transfers(source) if transfer["name"] == "scene"]
+    source.run_client("pause", f"{TENANT}/{file_id}")
+    fleet.start_nodes()
+    for _ in range(2):
+        source.send_files("--wait", "-", input="x" * 1_000_000)
+    assert not list(fleet.store_directory.glob(f"{TENANT}/*/scene.done"))
 
 
 def test_delayed_files_are_listed_and_keep_their_renames_through_a_restart(fleet):

@@ -2,7 +2,7 @@
 
 #include <sys/stat.h>
 
-#include "client/text_table.hpp"
+#include "api/control_characters.hpp"
 #include "daemon/configuration/rotated_key.hpp"
 #include "daemon/process/change_supervisor.hpp"
 #include "daemon/process/daemon.hpp"

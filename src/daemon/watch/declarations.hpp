@@ -17,6 +17,10 @@ enum class MarkerCoverage : std::uint8_t {
 /// Returns the earliest time at which the entry can have got its contents, or nullopt if it is no regular file.
 std::optional<Duration> find_write_time(const WatchSettings& settings, const std::string& name);
 
+/// Returns true if a rename from `previous_name` can be that of an interrupted `rsync --partial`. rsync renames a
+/// complete file in the same way, but with --times first gives it the original's modification time.
+bool may_be_partial_copy(const WatchSettings& settings, const std::string& name, std::string_view previous_name);
+
 /// A file whose record is lost waits for a new declaration, and is reported. Write errors are therefore only logged.
 class Declarations {
  public:
@@ -25,6 +29,8 @@ class Declarations {
   bool has_fingerprint(const Digest& fingerprint) { return index_.mark_fingerprint(fingerprint) != nullptr; }
   void add_fingerprint(const Digest& fingerprint);
   void erase_fingerprint(const Digest& fingerprint) { index_.erase_fingerprint(fingerprint); }
+  /// Repeats the writes that have failed, as on a full volume.
+  void write_missing_entries() { std::ignore = index_.write_missing_entries(); }
   /// Call it after a complete scan. It can drop the records that the scan has not used.
   void sweep_fingerprints();
 

@@ -38,11 +38,18 @@ Result<> FingerprintIndex::add_fingerprint(const Digest& fingerprint, const Byte
   if (const Bytes* known = mark_fingerprint(fingerprint); known != nullptr && *known == value) return {};
   entries_[fingerprint] = {value, true};
   ++file_entry_count_;
-  Bytes entry;
-  append_entry(fingerprint, value, entry);
+  append_entry(fingerprint, value, unwritten_entries_);
+  return write_missing_entries();
+}
+
+Result<> FingerprintIndex::write_missing_entries() {
+  if (unwritten_entries_.empty()) return {};
   ASSIGN_OR_RETURN(const std::unique_ptr<File> file, file_system_->open_file(path_, OpenMode::Create));
   ASSIGN_OR_RETURN(const std::uint64_t size, file->get_size());
-  return file->write_bytes(size / entry_bytes_ * entry_bytes_, entry);  // Overwrites a torn last entry.
+  // This overwrites a torn last entry.
+  RETURN_IF_ERROR(file->write_bytes(size / entry_bytes_ * entry_bytes_, unwritten_entries_));
+  unwritten_entries_.clear();
+  return {};
 }
 
 Result<> FingerprintIndex::sweep_fingerprints() {
@@ -56,6 +63,7 @@ Result<> FingerprintIndex::sweep_fingerprints() {
   for (const auto& [fingerprint, entry] : entries_) append_entry(fingerprint, entry.value, contents);
   RETURN_IF_ERROR(replace_file(*file_system_, path_, contents));
   file_entry_count_ = entries_.size();
+  unwritten_entries_.clear();
   return {};
 }
 

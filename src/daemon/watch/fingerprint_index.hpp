@@ -15,8 +15,9 @@ class FingerprintIndex {
 
   /// Returns the value of `fingerprint` and marks it, or returns nullptr.
   const Bytes* mark_fingerprint(const Digest& fingerprint);
-  /// Adds or replaces a marked entry. After an error, the entry is in memory only.
+  /// Adds or replaces a marked entry. After an error, the entry is in memory only, until a later write succeeds.
   Result<> add_fingerprint(const Digest& fingerprint, const Bytes& value = {});
+  Result<> write_missing_entries();
   /// The file keeps the entry until a sweep rewrites it.
   void erase_fingerprint(const Digest& fingerprint) { entries_.erase(fingerprint); }
   /// Clears all marks. If many entries of the file are not marked, first removes those.
@@ -36,6 +37,7 @@ class FingerprintIndex {
   std::size_t entry_bytes_;
   std::size_t file_entry_count_ = 0;
   std::map<Digest, Entry> entries_;
+  Bytes unwritten_entries_;
 };
 
 }  // namespace crossflow

@@ -10,7 +10,6 @@
 #include "daemon/watch/declarations.hpp"
 #include "daemon/watch/entry_rules.hpp"
 #include "daemon/watch/sent_files.hpp"
-#include "daemon/watch/spooled_names.hpp"
 #include "daemon/watch/tree_monitor.hpp"
 
 namespace crossflow {
@@ -32,7 +31,7 @@ constexpr Duration kDeclaredSettleTime = 1s;
 constexpr Duration kRootCheckInterval = 1s;
 constexpr const char* kUndeclaredReason =
     "the node has seen neither a rename nor a marker since its last write; rename it, create NAME.done, run "
-    "'crossflow fleet send-watched', or set the watch's key completion";
+    "'crossflow fleet send-watched', or set the watch's key completion. rsync needs --times";
 constexpr const char* kPartialFileReason =
     "its modification time is 0, which rsync gives a partial file; finish the copy, or create NAME.done";
 constexpr const char* kAmbiguousMarkerReason =
@@ -106,6 +105,8 @@ class WatchSession final : private TreeObserver {
   /// Returns false if the kernel has dropped events.
   bool read_changes() {
     std::set<std::string> names = std::exchange(unsaved_names_, {});
+    applied_markers_.clear();
+    declarations_.write_missing_entries();
     const bool is_complete = monitor_.read_changes(*this);
     if (!is_complete) {
       log_event(LogLevel::Warning, "watch_events_dropped", {{"directory", settings_.directory}});
@@ -124,8 +125,7 @@ class WatchSession final : private TreeObserver {
   void scan_tree() {
     has_skipped_files_ = false;
     if (!settings_.removes_files)
-      damaged_names_ =
-          list_spooled_names(environment_, settings_.tenant, {SpoolState::Failed}).value_or(SpooledNames());
+      damaged_names_ = list_failed_names(environment_, settings_.tenant).value_or(damaged_names_);
     if (monitor_.scan_entry("", *this)) {
       sent_files_.sweep_files();
       declarations_.sweep_fingerprints();
@@ -145,7 +145,7 @@ class WatchSession final : private TreeObserver {
       if (observed_marker_time_ &&
           find_write_time(settings_, name).value_or(Duration::max()) <= *observed_marker_time_ &&
           !find_marker_target(settings_, name))
-        return declare_finished(name);
+        return has_observed_declaration(name) ? void() : declare_finished(name);
       // This also keeps the records of a pending file through the next sweep.
       if (!needs_processing(name, read_entry_status(settings_, name)) && !pending_.contains(name)) return;
     }
@@ -178,14 +178,18 @@ class WatchSession final : private TreeObserver {
         .check_time = entry->second.check_time,
         .settle_time = get_settle_time(),
         .unclosed_write_time = previous == pending_.end() ? std::nullopt : previous->second.unclosed_write_time,
-        .is_renamed = true};
+        .is_renamed = is_ancestor_renamed || settings_.completion != CompletionMode::Observed ||
+                      !may_be_partial_copy(settings_, name, previous_name)};
     const TimePoint now = TimePoint::clock::now();
     if (previous != pending_.end() && previous->second.check_time && !read_entry_status(settings_, previous_name))
       schedule_check(previous, now);
     const std::optional<struct stat> status = read_entry_status(settings_, name);
     restart_if_changed(entry, status, now);
+    // The move of an existing marker is no new declaration.
+    const bool creates_marker =
+        !is_ancestor_renamed && !previous_name.empty() && !find_marker_target(settings_, previous_name);
     if (status && S_ISREG(status->st_mode))
-      apply_new_marker(name, is_ancestor_renamed ? find_write_time(settings_, name) : to_duration(status->st_ctim));
+      apply_new_marker(name, creates_marker ? to_duration(status->st_ctim) : find_write_time(settings_, name));
   }
 
   /// If `name` is a marker, declares the files finished that were written up to `time`. From now on, events tell a
@@ -194,6 +198,8 @@ class WatchSession final : private TreeObserver {
     const std::optional<std::string> target = find_marker_target(settings_, name);
     const std::optional<struct stat> status = target ? read_entry_status(settings_, name) : std::nullopt;
     if (!target || !status || declarations_.is_future_marker(name, *status)) return;
+    // The timestamps already include all events of one read.
+    if (!applied_markers_.insert(name).second) return;
     observed_marker_time_ = time;
     monitor_.scan_entry(*target, *this);
     observed_marker_time_.reset();
@@ -281,7 +287,7 @@ class WatchSession final : private TreeObserver {
     }
     if (is_declared_finished(name, *status) || sent_files_.find_version(name, *status)) return true;
     if (declarations_.find_marker_coverage(name, *status) == MarkerCoverage::Ambiguous) {
-      status_.record_entry(name, EntryState::Undeclared, kAmbiguousMarkerReason);
+      status_.record_entry(name, EntryState::Ambiguous, kAmbiguousMarkerReason);
     } else if (is_partial_copy(FileVersion::from_status(*status))) {
       status_.record_entry(name, EntryState::Undeclared, kPartialFileReason);
     } else if (settings_.completion == CompletionMode::Observed) {
@@ -340,19 +346,8 @@ class WatchSession final : private TreeObserver {
       if (!std::exchange(entry->second.has_scanned_target, true)) monitor_.scan_entry(*target, *this);
       if (has_skipped_files_ || has_entry_within(pending_, *target, name)) return;
       if (status_.has_rejected_entry(*target, name)) return erase_entry(entry);
-      if (status->st_size > 0 && has_undelivered_file(*target, name, now))
-        return status_.record_entry(name, EntryState::Waiting,
-                                    "a marker with contents waits for the receipts of its files");
     }
     start_submission(entry, *status, now);
-  }
-
-  bool has_undelivered_file(const std::string& target, const std::string& marker_name, TimePoint now) {
-    if (now >= spool_listing_time_) {
-      undelivered_names_ = list_spooled_names(environment_, settings_.tenant, {SpoolState::Active, SpoolState::Failed});
-      spool_listing_time_ = now + kDeclaredSettleTime;
-    }
-    return !undelivered_names_ || has_entry_within(*undelivered_names_, target, marker_name);
   }
 
   void start_submission(Entry entry, const struct stat& status, TimePoint now) {
@@ -389,10 +384,7 @@ class WatchSession final : private TreeObserver {
     if (outcome == WatchOutcome::Undeclared) return sent_files_.erase_file(name, file->status);
     if (outcome) {
       is_delayed_ = false;
-      if (outcome != WatchOutcome::Skipped) {
-        ++status_.accepted_count;
-        if (undelivered_names_ && now < spool_listing_time_) undelivered_names_->emplace(name, SpoolState::Active);
-      }
+      if (outcome != WatchOutcome::Skipped) ++status_.accepted_count;
       damaged_names_.erase(name);
       status_.erase_entry(name);
       if (settings_.removes_files) {
@@ -472,9 +464,8 @@ class WatchSession final : private TreeObserver {
   Declarations declarations_;
   std::set<std::string> unsaved_names_;  // Their declarations are saved once the next events show no later write.
   std::optional<Duration> observed_marker_time_;  // Set during the scan of a new marker's target.
-  SpooledNames damaged_names_;                    // Of the transfers whose spooled copy an original could replace.
-  Result<SpooledNames> undelivered_names_;
-  TimePoint spool_listing_time_;  // When undelivered_names_ expires.
+  std::set<std::string> applied_markers_;         // Since the last read of events.
+  std::set<std::string> damaged_names_;           // Of the transfers whose spooled copy an original could replace.
   PendingEntries pending_;
   std::set<std::pair<TimePoint, std::string_view>> schedule_;  // The names are keys of pending_.
   std::size_t submission_count_ = 0;

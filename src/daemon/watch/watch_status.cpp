@@ -9,8 +9,9 @@
 namespace crossflow {
 namespace {
 
-constexpr const char* kStateNames[] = {"rejected", "waiting", "waiting", "ignored"};
-constexpr LogLevel kStateLevels[] = {LogLevel::Error, LogLevel::Info, LogLevel::Warning, LogLevel::Info};
+constexpr const char* kStateNames[] = {"rejected", "waiting", "waiting", "waiting", "ignored"};
+constexpr LogLevel kStateLevels[] = {LogLevel::Error, LogLevel::Info, LogLevel::Warning, LogLevel::Warning,
+                                     LogLevel::Info};
 
 std::size_t to_index(EntryState state) { return static_cast<std::size_t>(state); }
 
@@ -44,7 +45,8 @@ void WatchStatus::erase_entries(const std::string& prefix) {
 
 bool WatchStatus::has_rejected_entry(const std::string& name, const std::string& excluded_name) const {
   const std::scoped_lock lock(mutex_);
-  return has_entry_within(reasons_[to_index(EntryState::Rejected)], name, excluded_name);
+  return has_entry_within(reasons_[to_index(EntryState::Rejected)], name, excluded_name) ||
+         has_entry_within(reasons_[to_index(EntryState::Ambiguous)], name, excluded_name);
 }
 
 std::vector<std::string> WatchStatus::list_names() const {
@@ -62,7 +64,7 @@ std::size_t WatchStatus::declare_finished(const std::string& path,
   if (!prefix.starts_with(directory_)) return 0;
   std::vector<std::string> names;
   std::unique_lock lock(mutex_);
-  for (const EntryState state : {EntryState::Waiting, EntryState::Undeclared})
+  for (const EntryState state : {EntryState::Waiting, EntryState::Undeclared, EntryState::Ambiguous})
     std::ranges::copy(std::views::keys(reasons_[to_index(state)]), std::back_inserter(names));
   lock.unlock();
   std::map<std::string, Digest> files;
@@ -84,10 +86,11 @@ std::map<std::string, Digest> WatchStatus::take_declared_files() {
 
 WatchReport WatchStatus::get_report() const {
   const std::scoped_lock lock(mutex_);
-  WatchReport report{
-      directory_, tenant_, pending_count,
-      reasons_[to_index(EntryState::Rejected)].size() + reasons_[to_index(EntryState::Undeclared)].size(),
-      reasons_[to_index(EntryState::Ignored)].size()};
+  WatchReport report{directory_, tenant_, pending_count,
+                     reasons_[to_index(EntryState::Rejected)].size() +
+                         reasons_[to_index(EntryState::Undeclared)].size() +
+                         reasons_[to_index(EntryState::Ambiguous)].size(),
+                     reasons_[to_index(EntryState::Ignored)].size()};
   for (std::size_t index = 0; index < reasons_.size(); ++index) {
     for (const auto& [name, reason] : reasons_[index] | std::views::take(kMaxListedEntries))
       report.entries.push_back({name, kStateNames[index], reason});

@@ -16,6 +16,7 @@ enum class EntryState : std::uint8_t {
   Rejected,    ///< It needs an operator. Each scan tries it again.
   Waiting,     ///< Its producer has not finished it.
   Undeclared,  ///< As Waiting, but it needs an operator if its producer neither renames nor marks it.
+  Ambiguous,   ///< Its marker may be older than its contents, so it needs a new marker or an operator.
   Ignored      ///< It matches an ignore pattern, or is an empty directory.
 };
 
@@ -34,7 +35,7 @@ class WatchStatus {
   void erase_entry(std::string_view name);
   /// Erases each entry whose name starts with `prefix`.
   void erase_entries(const std::string& prefix);
-  /// Considers `name` and the entries below it, except `excluded_name`.
+  /// Also counts an Ambiguous entry. Considers `name` and the entries below it, except `excluded_name`.
   [[nodiscard]] bool has_rejected_entry(const std::string& name, const std::string& excluded_name) const;
   [[nodiscard]] std::vector<std::string> list_names() const;
   [[nodiscard]] WatchReport get_report() const;
@@ -54,7 +55,7 @@ class WatchStatus {
   const std::string directory_;
   const std::string tenant_;
   mutable std::mutex mutex_;
-  std::array<Reasons, 4> reasons_;  // By state and name.
+  std::array<Reasons, 5> reasons_;  // By state and name.
   std::map<std::string, Digest> declared_files_;
 };
 

@@ -111,6 +111,14 @@ class Submission {
 
 }  // namespace
 
+Result<std::set<std::string>> list_failed_names(const WatchEnvironment& environment, const std::string& tenant) {
+  const SpoolQuery query{.tenant = tenant, .states = {SpoolState::Failed}, .limit = SIZE_MAX};
+  ASSIGN_OR_RETURN(const std::vector<SpoolRecord> records, environment.list_records(query));
+  std::set<std::string> names;
+  for (const SpoolRecord& record : records) names.insert(record.name);
+  return names;
+}
+
 Result<WatchOutcome> submit_watched_file(const WatchSettings& settings, const WatchEnvironment& environment,
                                          WatchedFile& file, const std::stop_token& stop_token) {
   const std::string path = settings.directory + '/' + file.name;

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <functional>
+#include <set>
 #include <stop_token>
 
 #include "api/api_types.hpp"
@@ -45,6 +46,9 @@ enum class WatchOutcome : std::uint8_t {
   Unfinished,  ///< The file has a writer, or has changed.
   Undeclared   ///< The file has new contents, and no declaration.
 };
+
+/// Returns the names of the transfers whose spooled copy is damaged.
+Result<std::set<std::string>> list_failed_names(const WatchEnvironment& environment, const std::string& tenant);
 
 /// Blocks. Fails with Unavailable if a stop is requested.
 Result<WatchOutcome> submit_watched_file(const WatchSettings& settings, const WatchEnvironment& environment,

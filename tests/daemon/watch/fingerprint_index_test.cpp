@@ -16,6 +16,16 @@ TEST_F(TemporaryFileTest, FingerprintIndexSurvivesATornEntry) {
   EXPECT_FALSE(index.mark_fingerprint({2}));
 }
 
+TEST_F(TemporaryFileTest, FingerprintIndexRepeatsAFailedWrite) {
+  FileSystem& file_system = get_posix_file_system();
+  FingerprintIndex index = FingerprintIndex::open(file_system, path).value();
+  ASSERT_TRUE(file_system.remove_path(path) && file_system.create_directory(path));
+  ASSERT_FALSE(index.add_fingerprint({1}));
+  ASSERT_TRUE(file_system.remove_path(path));
+  ASSERT_TRUE(index.write_missing_entries());
+  EXPECT_TRUE(FingerprintIndex::open(file_system, path)->mark_fingerprint({1}));
+}
+
 TEST_F(TemporaryFileTest, FingerprintSweepKeepsOnlyMarkedEntries) {
   std::string entries(sizeof(Digest), '\0');
   for (int index = 0; index < 20'000; ++index) entries += fmt::format("{:32}", index);
