@@ -13,6 +13,12 @@ namespace {
 constexpr double kMaxTimeSeconds = 1e9;
 constexpr std::uint64_t kMaxPort = 65'535;
 
+/// A row's planned values, and its start_s and end_s.
+struct LinkRow : PlannedLink {
+  std::uint64_t actual_start_ms = 0;
+  std::uint64_t actual_end_ms = 0;
+};
+
 class PlanReader {
  public:
   explicit PlanReader(WallTime epoch) : epoch_(epoch) {}
@@ -21,7 +27,6 @@ class PlanReader {
     static constexpr std::string_view kUnplanned[] = {"none"};
     const std::string_view planned_end = row.get_text("planned_end_s");
     if (planned_end.size() == kUnplanned[0].size() && find_name_index("planned_end_s", kUnplanned, planned_end)) return;
-    has_planned_times_ |= !planned_end.empty() || !row.get_text("planned_start_s").empty();
     const char* const end_column = select_column(row, "planned_end_s", "end_s");
     const float rate = get_rate(row, select_column(row, "planned_rate_mbps", "rate_mbps")).value_or(0);
     const PlannedLink link{
@@ -32,26 +37,29 @@ class PlanReader {
     if (link.end_ms < link.start_ms) row.reject_cell(end_column, "the link ends before its start");
     if (link.ends[0].node_index == link.ends[1].node_index)
       row.reject_cell("node_b", "a link needs two different nodes");
-    if (link.start_ms < link.end_ms) plan_.links.push_back(link);
+    if (link.start_ms < link.end_ms) rows_.push_back({link, get_time_ms(row, "start_s"), get_time_ms(row, "end_s")});
   }
 
   Result<FleetPlan> take_plan() {
-    std::ranges::stable_sort(plan_.links, {}, &PlannedLink::start_ms);
-    std::unordered_map<std::uint64_t, PlannedLink*> latest_links;  // Keyed by node index and port.
-    const auto get_latest_link = [&](const PlannedLink::End& end) -> PlannedLink*& {
+    std::ranges::stable_sort(rows_, {}, &PlannedLink::start_ms);
+    std::unordered_map<std::uint64_t, LinkRow*> latest_links;  // Keyed by node index and port.
+    const auto get_latest_link = [&](const PlannedLink::End& end) -> LinkRow*& {
       return latest_links[end.node_index * (kMaxPort + 1) + end.port];
     };
-    for (PlannedLink& link : plan_.links) {
-      PlannedLink* const previous = get_latest_link(link.ends[0]);
+    for (LinkRow& link : rows_) {
+      LinkRow* const previous = get_latest_link(link.ends[0]);
       if (previous != nullptr && previous == get_latest_link(link.ends[1]) && previous->end_ms == link.start_ms &&
           std::ranges::is_permutation(previous->ends, link.ends)) {
         previous->end_ms = std::exchange(link.end_ms, link.start_ms);
+        previous->actual_end_ms = link.actual_end_ms;
         continue;
       }
       for (const PlannedLink::End& end : link.ends)
-        RETURN_IF_ERROR(resolve_overlap(std::exchange(get_latest_link(end), &link), link.start_ms, end));
+        RETURN_IF_ERROR(resolve_overlap(std::exchange(get_latest_link(end), &link), link, end));
     }
-    std::erase_if(plan_.links, [](const PlannedLink& link) { return link.start_ms == link.end_ms; });
+    for (const PlannedLink& link : rows_) {
+      if (link.start_ms < link.end_ms) plan_.links.push_back(link);
+    }
     return std::move(plan_);
   }
 
@@ -83,9 +91,10 @@ class PlanReader {
   }
 
   /// In a scenario, the planned times of a link that fails early may overlap its successor, which then ends it.
-  Result<> resolve_overlap(PlannedLink* previous, std::uint64_t start_ms, const PlannedLink::End& end) const {
+  Result<> resolve_overlap(LinkRow* previous, const LinkRow& link, const PlannedLink::End& end) const {
+    const std::uint64_t start_ms = link.start_ms;
     if (previous == nullptr || previous->end_ms <= start_ms) return {};
-    if (!has_planned_times_) {
+    if (previous->actual_start_ms < link.actual_end_ms && link.actual_start_ms < previous->actual_end_ms) {
       return make_error(ErrorCode::InvalidArgument, "terminal {} of {} is in two links at {:.3f} s", end.port,
                         plan_.node_names[end.node_index], to_seconds(WallTime(start_ms * 1ms) - epoch_));
     }
@@ -96,7 +105,7 @@ class PlanReader {
   WallTime epoch_;
   FleetPlan plan_;
   std::unordered_map<std::string, std::uint32_t> node_indexes_;
-  bool has_planned_times_ = false;
+  std::vector<LinkRow> rows_;
 };
 
 }  // namespace

@@ -49,9 +49,18 @@ std::optional<std::size_t> CsvHeader::find_cell_index(std::string_view column) c
   return entry->cell_index;
 }
 
+bool CsvHeader::is_cell_ignored(std::size_t cell_index) const {
+  return std::ranges::find(columns_, std::optional(cell_index), &Column::cell_index) == columns_.end();
+}
+
+bool CsvHeader::is_percentage(std::string_view column) const {
+  const std::optional<std::size_t> index = find_cell_index(column);
+  return index && cells_[*index].find('%') != std::string::npos;
+}
+
 Result<> CsvHeader::check_names() const {
   for (std::size_t index = 0; index < cells_.size(); ++index) {
-    if (std::ranges::find(columns_, std::optional(index), &Column::cell_index) != columns_.end()) continue;
+    if (!is_cell_ignored(index)) continue;
     const std::string name = normalize_name(cells_[index]);
     for (const Column& column : columns_) {
       if (name == normalize_name(column.name)) {

@@ -15,6 +15,8 @@ class CsvHeader {
   [[nodiscard]] const std::vector<std::string_view>& get_missing_columns() const { return missing_columns_; }
   [[nodiscard]] const std::vector<std::string>& get_cells() const { return cells_; }
   [[nodiscard]] std::optional<std::size_t> find_cell_index(std::string_view column) const;
+  [[nodiscard]] bool is_cell_ignored(std::size_t cell_index) const;
+  [[nodiscard]] bool is_percentage(std::string_view column) const;
   /// Fails on a column that occurs twice, and on a probable misspelling of an optional column.
   [[nodiscard]] Result<> check_names() const;
 

@@ -52,6 +52,14 @@ class RowSplitter {
     return !is_inside_row_;
   }
 
+  /// Skips the next line without parsing its quotes if `is_skipped` is true for it, and returns whether it did.
+  bool skip_line_if(const std::function<bool(std::string_view)>& is_skipped) {
+    const std::string_view line = text_.substr(0, text_.find_first_of("\r\n"));
+    if (!is_skipped(line)) return false;
+    text_.remove_prefix(line.size());
+    return read_row();
+  }
+
   [[nodiscard]] const std::vector<std::string>& get_cells() const { return cells_; }
   [[nodiscard]] std::size_t get_row_number() const { return row_number_; }
   [[nodiscard]] bool has_open_quote() const { return is_inside_row_; }
@@ -75,6 +83,14 @@ class RowSplitter {
   std::size_t row_number_ = 0;
   bool is_inside_row_ = false;
 };
+
+/// A spreadsheet's error value is no comment. In an ignored column, "#12" may be the label of a data row.
+bool is_comment_line(std::string_view line, bool is_first_column_ignored) {
+  constexpr std::string_view kErrorValues[] = {"#N/A", "#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!", "#NULL!"};
+  line.remove_prefix(std::min(line.size(), line.find_first_not_of(' ')));
+  return line.starts_with(is_first_column_ignored ? "# " : "#") &&
+         std::ranges::none_of(kErrorValues, [line](std::string_view value) { return line.starts_with(value); });
+}
 
 struct HeaderLocation {
   CsvHeader header;
@@ -121,7 +137,8 @@ std::string_view CsvRow::get_text(std::string_view column) const {
 
 std::optional<double> CsvRow::get_number(std::string_view column, double minimum, double maximum) {
   return get_parsed(column, [&](std::string_view text) -> Result<double> {
-    ASSIGN_OR_RETURN(const double value, state_.number_parser.parse_number(text));
+    ASSIGN_OR_RETURN(double value, state_.number_parser.parse_number(text));
+    if (state_.header.is_percentage(column) && !text.ends_with('%')) value /= 100;
     if (value >= minimum && value <= maximum) return value;
     return make_error(ErrorCode::InvalidArgument, "{} is outside the range {} to {}", value, minimum, maximum);
   });
@@ -150,13 +167,24 @@ Result<> read_csv_file(const std::filesystem::path& path, const CsvColumns& colu
   if (const Result<> result = header.check_names(); !result)
     return make_row_error(header_row_number, result.error().message);
 
-  CsvRow::State state{header, {text, separator}, NumberParser(/*prefers_decimal_comma=*/separator == ';')};
+  CsvRow::State state{header, {text, separator}, NumberParser(/*assumes_decimal_point=*/separator == ',')};
   CsvRow row(state);
-  while (state.splitter.read_row()) {
+  const bool is_first_column_ignored = header.is_cell_ignored(0);
+  while (true) {
+    if (state.splitter.skip_line_if(
+            [&](std::string_view line) { return is_comment_line(line, is_first_column_ignored); }))
+      continue;
+    if (!state.splitter.read_row()) break;
     const std::vector<std::string>& cells = state.splitter.get_cells();
     const bool is_comment = cells.size() == 1 && cells.front().starts_with('#');
     if (row.get_row_number() <= header_row_number || cells.empty() || is_comment || cells == header.get_cells())
       continue;
+    if (is_first_column_ignored && cells.front().starts_with('#')) {
+      return make_row_error(
+          row.get_row_number(),
+          fmt::format(R"("{:.60}" is ambiguous; start a comment with "# ", or remove the # from a data row)",
+                      cells.front()));
+    }
     if (cells.size() > header.get_cells().size()) {
       return make_row_error(row.get_row_number(),
                             fmt::format("{} cells, but the header has {}; quote any value that contains the separator",

@@ -54,8 +54,8 @@ class CsvRow {
 ///
 /// The header is the first row that has every required column; it also determines the separator (',', ';', tab or '|').
 /// Column names are compared without letter case, spaces and punctuation. Rows above the header, empty rows, repeated
-/// headers and comments (one cell that starts with '#') are skipped. An unknown column is ignored, unless its name
-/// resembles that of an absent one.
+/// headers and comments (lines that start with '#') are skipped. An unknown column is ignored, unless its name
+/// resembles that of an absent one. The numbers of a column whose name has a '%' are percentages.
 Result<> read_csv_file(const std::filesystem::path& path, const CsvColumns& columns,
                        const std::function<void(CsvRow&)>& handler);
 

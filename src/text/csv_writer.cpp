@@ -20,7 +20,7 @@ CsvWriter::CsvWriter(std::initializer_list<std::string_view> columns)
 
 void CsvWriter::add_cell(std::string_view text) {
   const std::string cell = (needs_text_prefix(text) ? "'" : "") + std::string(text);
-  if (std::ranges::find_first_of(cell, std::string_view(",;\"\t\r\n")) == cell.end()) {
+  if (!cell.starts_with('#') && std::ranges::find_first_of(cell, std::string_view(",;\"\t\r\n")) == cell.end()) {
     text_ += cell;
   } else {
     std::string quoted(2 * cell.size() + 2, '\0');

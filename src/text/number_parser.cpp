@@ -67,7 +67,7 @@ Result<double> NumberParser::parse_number(std::string_view text) {
   if (mark && mark != decimal_mark_) {
     if (decimal_mark_) return make_ambiguity_error(ambiguous_text_.value_or(std::string(text)));
     decimal_mark_ = mark;
-    if ((mark == ',') != prefers_decimal_comma_) ambiguous_text_ = text;
+    if (mark == ',' || !assumes_decimal_point_) ambiguous_text_ = text;
   }
   if (mark && !is_ambiguous) ambiguous_text_.reset();
   return (text.starts_with('-') ? -value : value) / (is_percentage ? 100 : 1);
@@ -76,7 +76,7 @@ Result<double> NumberParser::parse_number(std::string_view text) {
 Result<double> NumberParser::parse_integer(std::string_view text) {
   const auto [digits, is_ambiguous] = remove_group_separators(text);
   const bool has_one_group = is_ambiguous && count_leading_digits(digits) == digits.size();
-  if (has_one_group && text.ends_with(prefers_decimal_comma_ ? "000" : ".000")) return make_ambiguity_error(text);
+  if (has_one_group && text.ends_with(assumes_decimal_point_ ? ".000" : "000")) return make_ambiguity_error(text);
   ASSIGN_OR_RETURN(const double value, parse_number(has_one_group ? digits : text));
   if (value != std::floor(value)) return make_error(ErrorCode::InvalidArgument, R"("{:.60}" is not an integer)", text);
   return value;

@@ -201,6 +201,9 @@ TEST_F(ContactPlanTest, PublishedLinksUsePlannedValuesAndJoinConsecutiveRows) {
 TEST_F(ContactPlanTest, InvalidLinksAreNotPublished) {
   EXPECT_THAT(read_links("0,10,a,0,b,0,8,,\n5,20,c,0,b,0,8,,\n").error().message,
               HasSubstr("terminal 0 of b is in two links at 5.000 s"));
+  for (const char* rows :
+       {"0,480,a,0,b,0,8,,\n0,10,a,0,b,0,1,,\n900,940,a,0,b,0,8,,948\n", "0,480,a,0,b,0,8,,490\n0,10,a,0,b,0,1,,\n"})
+    EXPECT_THAT(describe_result(read_links(rows)), HasSubstr("terminal 0 of a is in two links"));
   EXPECT_THAT(read_links("10,0,a,0,b,0,8,,\n").error().message, HasSubstr("ends before its start"));
   EXPECT_THAT(read_links("0,10,a,0,a,1,8,,\n").error().message, HasSubstr("two different nodes"));
   EXPECT_THAT(read_links("0,10,a/b,0,c,1,8,,\n").error().message, HasSubstr("node_a"));

@@ -60,12 +60,33 @@ TEST(NumberParserTest, RefusesToGuess) {
   EXPECT_THAT(read_table("name,size_bytes,weight\na,1,\"1,234\""), HasSubstr(R"(table.csv: "1,234" is ambiguous)"));
   EXPECT_THAT(read_table("name;size_bytes;weight\na;1;1.234"), HasSubstr(R"("1.234" is ambiguous)"));
   EXPECT_EQ(read_table("name;size_bytes;weight\na;1;1.234\nb;1;0.5"), "a|1|1.234;b|1|0.5;");
-  EXPECT_FALSE(NumberParser(/*prefers_decimal_comma=*/false).parse_integer("1.000"));
-  EXPECT_EQ(NumberParser(/*prefers_decimal_comma=*/false).parse_integer("1,000"), 1000);
-  NumberParser parser(/*prefers_decimal_comma=*/true);
+  EXPECT_FALSE(NumberParser(/*assumes_decimal_point=*/true).parse_integer("1.000"));
+  EXPECT_EQ(NumberParser(/*assumes_decimal_point=*/true).parse_integer("1,000"), 1000);
+  NumberParser parser(/*assumes_decimal_point=*/false);
   EXPECT_EQ(parser.parse_number("-1,234"), -1.234);
   EXPECT_EQ(parser.parse_number("1.234,5"), 1234.5);
   EXPECT_THAT(describe_result(parser.parse_number("2.500")), HasSubstr("ambiguous"));
+}
+
+TEST(NumberParserTest, OnlyCommaSeparatorImpliesADecimalMark) {
+  EXPECT_THAT(read_table("name;size_bytes;weight\na;1;1,500"), HasSubstr(R"("1,500" is ambiguous)"));
+  EXPECT_THAT(read_table("name\tsize_bytes\tweight\na\t1\t1.500"), HasSubstr(R"("1.500" is ambiguous)"));
+  EXPECT_EQ(read_table("name;size_bytes;weight\na;1;1,500\nb;1;0,5"), "a|1|1.5;b|1|0.5;");
+  EXPECT_EQ(read_table("name,size_bytes,weight\na,1,1.500"), "a|1|1.5;");
+}
+
+TEST(CsvReaderTest, PercentSignInTheHeaderAppliesOnce) {
+  EXPECT_EQ(read_table("name,size_bytes,Weight (%)\na,1,0.5\nb,1,0.5%"), "a|1|0.005;b|1|0.005;");
+}
+
+TEST(CsvReaderTest, CommentMayContainSeparatorsAndQuotes) {
+  EXPECT_EQ(read_table("# name,size_bytes\r\n#a,1\r\n# b,\"c,d\r\n\"#e\",2\r\n#f,3"), "#e|2|1;");
+  EXPECT_EQ(read_table("pass,name,size_bytes\n# P1,a,1\nP2,b,2"), "b|2|1;");
+  EXPECT_THAT(read_table("pass,name,size_bytes\n# P1,a,1\n#2,b,2"), HasSubstr(R"(row 3: "#2" is ambiguous)"));
+  EXPECT_THAT(read_table("size_bytes,name\n#N/A,a"), HasSubstr("is not a number"));
+  CsvWriter table{"name", "size_bytes"};
+  table.add_row("#a", 1);
+  EXPECT_EQ(read_table(table.get_text()), "#a|1|1;");
 }
 
 TEST(CsvWriterTest, TextStaysTextAndReadsBackUnchanged) {

@@ -185,3 +185,15 @@ def test_file_created_during_generation_is_not_replaced(tmp_path: Path, name: st
     result = run_generator(output_directory, "--orbits", orbits_path, "--random-stations", 2)
     assert result.returncode == 2 and "File exists" in result.stderr
     assert (output_directory / name).read_text() == "concurrent"
+
+
+@pytest.mark.parametrize("old_text, new_text, exit_code", [(" ", "\u00a0", 0), ("\n", '"\n"', 0), ("\n", "\n> ", 2)])
+def test_reformatted_element_set_is_read_or_refused(tmp_path, old_text, new_text, exit_code):
+    first_half, separator, second_half = make_tle_text().partition("TEST-6")
+    (tmp_path / "orbits.tle").write_text(first_half + separator + second_half.replace(old_text, new_text))
+    result = run_generator(tmp_path / "scenario", "--orbits", tmp_path / "orbits.tle", "--random-stations", 30)
+    assert result.returncode == exit_code, result.stderr
+    if exit_code == 0:
+        assert (tmp_path / "scenario/nodes.csv").read_text().count(",satellite") == 12
+    else:
+        assert "line 20" in result.stderr

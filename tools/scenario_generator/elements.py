@@ -2,6 +2,7 @@
 
 import math
 import re
+import unicodedata
 from datetime import datetime, timedelta
 from pathlib import Path
 from typing import Any
@@ -16,6 +17,7 @@ from .omm import parse_omm
 SGP4_EPOCH = datetime(1949, 12, 31)
 SGP4_EPOCH_JULIAN_DATE = 2433281.5
 MAX_SATELLITE_COUNT = 20_000
+MAX_TLE_NAME_LENGTH = 24
 
 Constellation = dict[str, Any]
 """Maps each node name to its sgp4 Satrec."""
@@ -31,8 +33,13 @@ def get_epoch(satellite: Any) -> datetime:
 
 def parse_tle(text: str, path: Path) -> list[Any]:
     """Accepts the two-line and three-line formats."""
-    lines = [(number, line.strip()) for number, line in enumerate(text.splitlines(), 1)]
-    lines = [(number, line) for number, line in lines if re.match(r"[12] [ \dA-Z][ \d]{3}\d", line)]
+    lines = []
+    for number, line in enumerate(unicodedata.normalize("NFKC", text).splitlines(), 1):
+        line = line.strip(" \t\"',;\ufeff")
+        if re.match(r"[12] [ \dA-Z][ \d]{3}\d", line):
+            lines.append((number, line))
+        elif not line.startswith("#") and sum(map(str.isdigit, line)) > MAX_TLE_NAME_LENGTH:
+            raise InputError(f"{path}, line {number}: expected a satellite's name, or a TLE line 1 or 2")
     satellites = []
     for (number, first), (_, second) in zip(lines[::2], [*lines[1::2], (0, "")]):
         try:
