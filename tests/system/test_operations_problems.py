@@ -196,3 +196,61 @@ def test_delivered_bytes_and_latency_cover_every_file_of_a_period(fleet: LocalFl
         assert show_period("yesterday", "") == [] and 'since is "yesterday"' in browser.get_text("period")
         fleet.store_directory.rename(fleet.directory / "unmounted")
         assert show_period("2h", "") == [] and "The usage is unknown" in browser.get_text("period")
+
+
+def test_double_click_withdraws_one_command(fleet: LocalFleet, browser: Browser) -> None:
+    source = fleet.add_chain()
+    with open_page(fleet, browser) as operator:
+        source.stop()
+        for file_id in "first", "other":
+            submit_command(browser, "pause", node="source", tenant=TENANT, file_id=file_id)
+        wait_until(lambda: len(browser.read_table("commands")) == 2)
+        for click_count in 1, 2:
+            browser.run_script("document.querySelector('[data-action=withdrawCommand]').dispatchEvent("
+                               "new MouseEvent('click', {bubbles: true, detail: arguments[0]}))", click_count)
+            browser.wait_for_text("commands", "Withdrawn")
+            browser.wait_for_text("command-note", "recorded")
+        assert sorted(row["state"] for row in operator.run_json("commands")["commands"]) == ["waiting", "withdrawn"]
+
+
+def test_repeated_enter_key_submits_one_command(fleet: LocalFleet, browser: Browser) -> None:
+    fleet.add_chain()
+    with open_page(fleet, browser) as operator:
+        browser.fill_field("#command-action", "logs")
+        browser.fill_field("#command-form [name=node]", "source")
+        start_time = datetime.now(UTC).timestamp()
+        for delay_s in 0, 0.2:
+            event = {"type": "keyDown", "key": "Enter", "text": "\r", "timestamp": start_time + delay_s}
+            browser.driver.execute_cdp_cmd("Input.dispatchKeyEvent", event)
+            browser.wait_for_text("command-note", "recorded")
+        assert len(operator.run_json("commands")["commands"]) == 1
+
+
+def test_pause_after_a_lost_response_and_a_resume_takes_effect(fleet: LocalFleet, browser: Browser) -> None:
+    source = fleet.add_chain()
+    source.settings["transmit_start"] = 4e9
+    with open_page(fleet, browser) as operator:
+        source.send_files("--file-id", "order", "-", input="x")
+        browser.run_script(LOSE_NEXT_RESPONSE)
+        for action in "pause", "resume", "pause":
+            submit_command(browser, action, node="source", tenant=TENANT, file_id="order")
+        assert len(operator.run_json("commands")["commands"]) == 3
+        browser.wait_for_text("transfers", "Paused")
+
+
+def test_cancellation_for_a_stopped_satellite_shows_the_ledger(fleet: LocalFleet, browser: Browser) -> None:
+    source = fleet.add_chain()
+    source.settings["transmit_start"] = 4e9
+    with open_page(fleet, browser):
+        source.send_files("--file-id", "order", "--name", "Örebro.tif", "-", input="x")
+        browser.fill_field("#search-text", "öREBRO\n")
+        browser.wait_for_text("search-note", "were asked")
+        browser.wait_for_text("transfers", "Örebro.tif")
+        browser.fill_field("#search-text", "\n")
+        wait_until(lambda: browser.get_text("search-note") == "" and "order" in browser.get_text("transfers"))
+        source.stop()
+        submit_command(browser, "cancel", node="source", tenant=TENANT, file_id="order")
+        browser.wait_for_text("commands", "The ledger has cancelled this ID")
+        assert "Withdraw" not in browser.get_text("commands")
+        browser.fill_field("#search-text", "order\n")
+        wait_until(lambda: [row["State"] for row in browser.read_table("transfers")] == ["Cancelled"])

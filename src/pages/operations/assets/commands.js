@@ -15,6 +15,15 @@ const CONFIRMATIONS = new Map([
   ],
   ['set', (fields) => `Restart the node on ${fields.node} with these settings?\n\n${fields.settings}`],
 ]);
+// Repeating one of these is harmless, whereas reusing its key would ignore it after a later change of the file.
+const IDEMPOTENT_ACTIONS = ['pause', 'resume', 'priority'];
+const LEDGER_NOTES = new Map([
+  ['cancelled', 'The ledger has cancelled this ID, so no satellite can deliver it'],
+  ['released', 'This ID has already been released, which a cancellation cannot undo'],
+]);
+const UNCONFIRMED_NOTE = 'it is not in the delivery store, so a restart of the ground node loses it';
+const DOUBLE_PRESS_INTERVAL_MS = 500;
+let previousEnterTime = -Infinity;
 let listedCommands = [];
 
 // Returns every pending command, oldest first, and then the newest final ones. The API omits final commands first.
@@ -32,7 +41,7 @@ async function submitCommand(action, fields, file) {
   const storageKey = `command:${JSON.stringify([action, fields])}`;
   const drawKey = () => crypto.getRandomValues(new BigUint64Array(2)).join('-');
   const key = sessionStorage.getItem(storageKey) ?? drawKey();
-  sessionStorage.setItem(storageKey, key);
+  if (!IDEMPOTENT_ACTIONS.includes(action)) sessionStorage.setItem(storageKey, key);
   if (await postCommand(`commands/${action}`, { ...fields, idempotency_key: key }, file))
     sessionStorage.removeItem(storageKey);
 }
@@ -43,12 +52,21 @@ function createCommandResult(command, allowsCommands) {
       command.size_bytes === null
         ? ''
         : `${formatBytes(command.uploaded_bytes)} of ${formatBytes(command.size_bytes)} `;
-    return createElement('span', progress, allowsCommands ? createLink('Withdraw', 'withdrawCommand', command.id) : '');
+    const isWithdrawable = allowsCommands && !/^(cancel|discard) /.test(command.description);
+    return createElement('span', progress, isWithdrawable ? createLink('Withdraw', 'withdrawCommand', command.id) : '');
   }
   const text = command.error?.message ?? command.output ?? ABSENT;
   return command.error || text.length <= MAX_INLINE_OUTPUT_LENGTH
     ? text
     : createLink('Show the output', 'showOutput', command.id);
+}
+
+const isUnconfirmed = (command) => command.finished_time === null && command.is_confirmed === false;
+
+function createCommandState(state, command) {
+  return isUnconfirmed(command)
+    ? createAnnotated(createStatus('Not confirmed', 'warning'), UNCONFIRMED_NOTE)
+    : createStatus(formatIdentifier(state), COMMAND_TONES.get(state));
 }
 
 function drawCommands(commands, allowsCommands) {
@@ -62,15 +80,11 @@ function drawCommands(commands, allowsCommands) {
         (text, row) => createAnnotated(text, row.id),
       ),
       makeTextColumn('Satellite', (row) => row.node, createNodeLink),
-      makeTextColumn(
-        'State',
-        (row) => row.state,
-        (state) => createStatus(formatIdentifier(state), COMMAND_TONES.get(state)),
-      ),
+      makeTextColumn('State', (row) => row.state, createCommandState),
       makeTextColumn(
         'Result',
         (row) => row.output,
-        (_, row) => createCommandResult(row, allowsCommands),
+        (_, row) => createAnnotated(createCommandResult(row, allowsCommands), LEDGER_NOTES.get(row.ledger_outcome)),
       ),
       makeTextColumn('Signed by', (row) => row.signer),
       makeNumberColumn('Issued', (row) => Date.parse(row.issue_time), formatClockTime),
@@ -90,7 +104,7 @@ function showCommandFields() {
   }
 }
 
-// Returns whether the ground node has recorded the command.
+// Returns whether the ground node has confirmed the command.
 async function postCommand(path, parameters, body) {
   getElement('command-submit').disabled = true;
   setContent('command-note', 'Sending…');
@@ -99,14 +113,16 @@ async function postCommand(path, parameters, body) {
     const command = await callApi(path, parameters, { method: 'POST', body, signal: null });
     setContent(
       'command-note',
-      `The ground node has recorded command ${command.id} for ${command.node}, issued at ${formatClockTime(command.issue_time)}. The list shows its state.`,
+      isUnconfirmed(command)
+        ? createStatus(`Command ${command.id} for ${command.node} is not confirmed: ${UNCONFIRMED_NOTE}.`, 'bad')
+        : `The ground node has recorded command ${command.id} for ${command.node}, issued at ${formatClockTime(command.issue_time)}. The list shows its state.`,
     );
-    return true;
+    return !isUnconfirmed(command);
   } catch (error) {
-    const isRefused = error.status < 500;
+    const isRefused = error.status < 500 || error.message.startsWith('the command was not issued');
     const text = isRefused
       ? `Refused: ${error.message}.`
-      : `The outcome is unknown: ${error.message}. You can repeat it in this tab: it runs at most once.`;
+      : `The outcome is unknown: ${error.message}. You can repeat it in this tab: it takes effect at most once.`;
     setContent('command-note', createStatus(text, 'bad'));
     return false;
   } finally {
@@ -117,6 +133,15 @@ async function postCommand(path, parameters, body) {
 
 // The second click of a double click can come after the first command has been recorded.
 getElement('command-submit').addEventListener('click', (event) => event.detail > 1 && event.preventDefault());
+// By then, another command's row can also be under the pointer.
+getElement('commands').addEventListener('click', (event) => {
+  if (event.detail > 1 && event.target.closest('[data-action=withdrawCommand]')) event.stopPropagation();
+});
+getElement('command-form').addEventListener('keydown', (event) => {
+  if (event.key !== 'Enter' || event.target.matches('textarea, select')) return;
+  if (event.repeat || event.timeStamp - previousEnterTime < DOUBLE_PRESS_INTERVAL_MS) event.preventDefault();
+  previousEnterTime = event.timeStamp;
+});
 
 onSubmit('command-form', () => {
   const action = getElement('command-action').value;

@@ -1,6 +1,7 @@
 // The search for a file.
 const MAX_LISTED_TRANSFERS = 200;
 const MAX_CURRENT_AGE_SECONDS = 15;
+const MAX_NAMED_SATELLITES = 10;
 const SEARCH_INTERVAL_MS = 5000;
 const WAIT_REASONS = new Map([
   ['transmit_start', 'before its transmit window'],
@@ -16,6 +17,18 @@ const WAIT_REASONS = new Map([
 let fileSearch = { text: '', tenant: '', node: '', answers: new Map() };
 
 const isUndeliverable = (transfer) => ['conflict', 'failed'].includes(transfer.state);
+
+const isFinal = (transfer) => ['acknowledged', 'cancelled'].includes(transfer.state);
+
+// Returns a sentence that names the satellites that a search cannot reach, or ''.
+function describeUnreachedSatellites(node) {
+  const names = (snapshot?.fleet.satellites ?? [])
+    .filter((satellite) => satellite.is_stale && ['', satellite.name].includes(node))
+    .map((satellite) => satellite.name);
+  if (names.length === 0) return '';
+  const omittedCount = names.splice(MAX_NAMED_SATELLITES).length;
+  return ` Out of contact, so their files may be missing: ${names.join(', ')}${omittedCount > 0 ? ` and ${omittedCount} more` : ''}.`;
+}
 
 // Returns { transfers, note }. An exact ID also finds a file that has left its spool.
 async function askSatellites(text, tenant, node, searchesParts) {
@@ -39,14 +52,13 @@ async function askSatellites(text, tenant, node, searchesParts) {
   };
 }
 
-// Telemetry lists only some transfers. If none has the exact ID, all satellites are asked, at most every SEARCH_INTERVAL_MS.
+// Telemetry lists only some transfers, so all satellites are asked, at most every SEARCH_INTERVAL_MS.
 async function findMatches({ node, answers }, text, tenant) {
   const listing = await callApi('v1/fleet/transfers', { contains: text, tenant, node, limit: MAX_LISTED_TRANSFERS });
   if (!text) {
     const note = `Telemetry omits ${formatQuantity(listing.unlisted_count, 'open files')}. A search finds them.`;
     return { ...listing, note: listing.unlisted_count > 0 && note };
   }
-  if (listing.transfers.some((transfer) => transfer.file_id === text)) return listing;
   if (listing.match_count >= MAX_LISTED_TRANSFERS)
     return { ...listing, note: 'More files match, so narrow the search.' };
   if (performance.now() >= (answers.get(text)?.expiryTime ?? 0)) {
@@ -54,11 +66,17 @@ async function findMatches({ node, answers }, text, tenant) {
     answers.set(text, { promise, expiryTime: performance.now() + SEARCH_INTERVAL_MS });
   }
   const { transfers, note } = await answers.get(text).promise;
-  // Telemetry's entry replaces an answer's, which may be older.
-  const matches = new Map(
-    [...transfers, ...listing.transfers].map((row) => [`${row.node}/${row.tenant}/${row.file_id}`, row]),
-  );
-  return { transfers: [...matches.values()], match_count: matches.size, note };
+  // Telemetry's entry replaces an answer's, which may be older, unless that is the same transfer's final state.
+  const matches = new Map();
+  for (const row of [...transfers, ...listing.transfers]) {
+    const key = `${row.node}/${row.tenant}/${row.file_id}`;
+    if (!matches.has(key) || !isFinal(matches.get(key)) || isUndeliverable(row)) matches.set(key, row);
+  }
+  return {
+    transfers: [...matches.values()],
+    match_count: matches.size,
+    note: note + describeUnreachedSatellites(node),
+  };
 }
 
 // A text with a slash is a part of a name or, if no name has it, TENANT/FILE_ID.
@@ -85,7 +103,7 @@ function createTransferSource(node, { age_s: age }) {
 function drawTransfers(listing, allowsCommands) {
   setContent('search-note', [listing.error, listing.note].filter(Boolean).join(' '));
   const createChangeLink = (_, { node, tenant, file_id: fileId, priority, state }) =>
-    ['acknowledged', 'cancelled'].includes(state)
+    isFinal({ state })
       ? ABSENT
       : createLink('Change…', 'prepareCommand', 'priority', { node, tenant, file_id: fileId, priority });
   drawTable('transfers', {

@@ -130,6 +130,16 @@ function drawFleetFigures(fleet, tenants) {
 }
 
 // The spools that are nearly full for any tenant come first, then those that fill within an hour, and then the others by their use.
+// Only a current report can state that a satellite refuses files.
+function createRefusalTime(seconds, node) {
+  if (isAbsent(seconds)) return ABSENT;
+  if (node.seconds_until_full < 1 && !node.is_stale) return createStatus('now', 'bad');
+  return createAnnotated(
+    seconds < 1 ? createStatus('possibly now', 'warning') : `in ${formatDuration(Math.floor(seconds))}`,
+    node.is_stale && 'estimated',
+  );
+}
+
 function drawSpools({ satellites }) {
   const getUrgency = (node) =>
     isSpoolFull(node) ? -1 : Math.min(NEARLY_FULL_SECONDS, getSecondsUntilFull(node) ?? Infinity);
@@ -138,13 +148,7 @@ function drawSpools({ satellites }) {
       makeTextColumn('Satellite', (node) => node.name, createDatedNodeLink),
       makeMeterColumn('Used', getSpoolFraction, (_, node) => (isSpoolFull(node) ? 'bad' : '')),
       makeNumberColumn('Free', (node) => Math.max(0, node.spool_capacity_bytes - node.spool_used_bytes), formatBytes),
-      makeNumberColumn('Refuses files', getSecondsUntilFull, (seconds) =>
-        isAbsent(seconds)
-          ? ABSENT
-          : seconds < 1
-            ? createStatus('now', 'bad')
-            : `in ${formatDuration(Math.floor(seconds))}`,
-      ),
+      makeNumberColumn('Refuses files', getSecondsUntilFull, createRefusalTime),
     ],
     rows: [...satellites].sort(
       (first, second) => getUrgency(first) - getUrgency(second) || getSpoolFraction(second) - getSpoolFraction(first),
