@@ -140,6 +140,8 @@ def test_tables_can_show_all_rows(tmp_path: Path, browser: Browser) -> None:
         ("", "", []),
         ("", "spool_bytes = 100000000", [("sat-0", "Full spool")]),
         ("5,sat-0,isolate,10\n", "", [("sat-0", "No path")]),
+        ("5,sat-0,kill,10\n", "", [("sat-0", "Satellite down")]),
+        ("5,ground-0,kill,11\n5,ground-1,kill,11\n", "", [("sat-0", "Ground down")]),
         ("", "store_rate_mbps = 4", [("ground-0", "Slow store"), ("ground-1", "Slow store")]),
     ],
 )
@@ -158,6 +160,20 @@ def test_cause_of_delay_is_named(
         assert browser.get_text("backlog-note").endswith("MB, 1 unreleased file, and 2 refused files")
         assert float(browser.read_table("satellites")[0]["Backlog"].removesuffix(" MB")) < 80
     browser.check_other_displays([cause for _, cause in expected_delays])
+
+
+def test_file_for_a_dead_satellite_is_no_backlog(tmp_path: Path, browser: Browser) -> None:
+    settings = "duration_s = 5\ndrain_s = 0\nmust_drain = false"
+    load_report(browser, simulate(write_scenario(tmp_path, "2,sat-0,imaging,7000000,", "1,sat-0,kill,99", settings)))
+    assert "7 MB" not in browser.get_text("backlog-note")
+
+
+def test_comparison_names_different_protocol_options(tmp_path: Path, browser: Browser) -> None:
+    scenario = write_scenario(tmp_path, TRANSFERS)
+    options = ["--generation-size 32", "--path-count 2", "--round-period-ms 500"]
+    other_output = simulate(scenario, *" ".join(options).split(), name="other")
+    load_report(browser, simulate(scenario), "--compare", other_output)
+    assert " · ".join(options) in browser.get_text("comparison-note")
 
 
 def test_dead_satellite_sends_nothing(tmp_path: Path, browser: Browser) -> None:

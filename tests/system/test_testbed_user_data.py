@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from emulation import read_until, run_emulation, start_emulation, wait_for_exit, write_scenario
+from emulation import read_summary, read_until, run_emulation, start_emulation, wait_for_exit, write_scenario
 from local_fleet import BINARY
 
 SATELLITE_ISOLATION = "0,sat-0,isolate,900"
@@ -58,4 +58,15 @@ def test_next_emulation_preserves_a_delivered_file(tmp_path: Path) -> None:
         process.send_signal(signal.SIGINT)
         wait_for_exit(process)
     assert "would replace its entry store" in run_emulation(scenario, output, exit_code=2)
+    assert (output / "store/imaging/scene/scene.tif").read_bytes() == content
+
+
+def test_user_file_in_a_finite_run_is_kept_and_is_no_violation(tmp_path: Path) -> None:
+    scenario, output = write_scenario(tmp_path, "", settings="duration_s = 900"), tmp_path / "run"
+    with start_emulation(scenario, output, "--warm-up", "0") as process:
+        read_until(process, " files: ")
+        content = move_user_file(output, "--wait")
+        process.send_signal(signal.SIGINT)
+        process.communicate(timeout=120)
+    assert read_summary(output)["violations"] == []
     assert (output / "store/imaging/scene/scene.tif").read_bytes() == content

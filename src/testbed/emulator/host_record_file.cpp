@@ -67,7 +67,7 @@ CROSSFLOW_DEFINE_JSON_ARRAY(ObservedOutcome, row, time_s, is_acknowledged, probl
 CROSSFLOW_DEFINE_JSON_ARRAY(ObservedDecode, row, second, offset, length)
 CROSSFLOW_DEFINE_JSON_ARRAY(ResourceSample, node, time_s, cpu_seconds, rss_bytes, open_descriptors, relay_buffer_bytes,
                             spool_bytes, wait_cause)
-CROSSFLOW_DEFINE_JSON_ARRAY(UserProgress, second, node, tenant, decoded_bytes)
+CROSSFLOW_DEFINE_JSON_ARRAY(UserProgress, second, node, tenant, decoded_bytes, waiting_bytes)
 CROSSFLOW_DEFINE_JSON_ARRAY(ObservedCrash, node, time_s, duration_s)
 CROSSFLOW_DEFINE_JSON_ARRAY(TrafficSample, sender, start_s, end_s, sent_bytes, estimated_capacity, planned_rate)
 CROSSFLOW_DEFINE_JSON_ARRAY(StagingSample, time_s, staging_bytes)

@@ -130,7 +130,7 @@ class Launcher {
                                        .protocol = options_.run.protocol,
                                        .end_s = std::max(0.0, loop_.get_time_s() - kLiveReportLagSeconds),
                                        .is_finished = false,
-                                       .has_other_clients = options_.keeps_running,
+                                       .has_other_clients = has_other_clients(),
                                        .process_count = scenario_.nodes.size(),
                                        .warnings = processes_.get_unexpected_exits()};
       return write_run_record(evaluate_run(scenario_, description, get_settled_observations()), directory);
@@ -143,7 +143,14 @@ class Launcher {
   [[nodiscard]] RunObservations get_observations() const {
     RunObservations observations = recorder_.get_observations();
     observations.user_progress = user_files_.list_progress();
+    const std::set<FileKey> user_keys = user_files_.list_accepted_keys();
+    std::erase_if(observations.releases,
+                  [&](const ObservedRelease& release) { return user_keys.contains(release.key); });
     return observations;
+  }
+
+  [[nodiscard]] bool has_other_clients() const {
+    return options_.keeps_running || !user_files_.list_accepted_keys().empty();
   }
 
   /// Omits each acknowledgement whose file is still being hashed, which would look like a violation.
@@ -172,6 +179,7 @@ class Launcher {
     listener_->stop_listening();
     processes_.stop_faults();
     monitor_.stop_sampling();
+    monitor_.read_decode_logs();
     user_files_.stop_polling();
     const double timeout_s = loop_.get_time_s() + kReportTimeoutSeconds;
     RETURN_IF_ERROR(loop_.finish_tasks(
@@ -204,7 +212,7 @@ class Launcher {
     HostRecord record = history_;
     record.end_s = end_s;
     record.is_finished = is_finished;
-    record.has_other_clients = options_.keeps_running;
+    record.has_other_clients = has_other_clients();
     record.process_count = context_.deployment.local_nodes.size();
     accumulate_host_record(record, {.cpu_seconds = processes_.get_cpu_seconds(),
                                     .setup_cpu_seconds = setup_cpu_seconds_,

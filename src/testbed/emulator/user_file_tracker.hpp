@@ -1,16 +1,17 @@
-// Follows the files that a user sends during `emulate --keep-running`, so that the report can show them.
+// Follows the files that a user sends during `emulate`, so that the report can show them.
 #pragma once
 
 #include <boost/icl/interval_set.hpp>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "testbed/emulator/node_clients.hpp"
 
 namespace crossflow {
 
-/// These files are not checked, because their user may pause, cancel or remove them. The scores count only their
-/// decoded bytes, which the scenario's files could not use.
+/// These files are not checked, because their user may pause, cancel or remove them. The scores count only the
+/// bytes that are decoded by the end of the run.
 class UserFileTracker {
  public:
   UserFileTracker(const RunContext& context, NodeClients& clients)
@@ -25,6 +26,8 @@ class UserFileTracker {
   void record_decode(const DecodedRange& range, double time_s);
   /// Thread-safe.
   [[nodiscard]] std::vector<UserProgress> list_progress() const;
+  /// Returns the files that a satellite has listed. Thread-safe.
+  [[nodiscard]] std::set<FileKey> list_accepted_keys() const;
   /// Writes the tables of docs/testbed.md if there is a file. Thread-safe.
   [[nodiscard]] Result<> write_tables() const;
 
@@ -35,6 +38,8 @@ class UserFileTracker {
   struct UserFile {
     std::optional<TransferStatus> status;  // nullopt until the satellite has listed the file.
     boost::icl::interval_set<std::uint64_t> decoded_ranges;
+    std::map<std::int32_t, std::uint64_t> decoded_bytes;  // By second.
+    bool was_paused = false;
   };
 
   void poll_satellite(NodeIndex node);
@@ -44,9 +49,8 @@ class UserFileTracker {
   std::vector<bool> is_polling_;
   std::size_t pending_count_ = 0;
   bool is_stopped_ = false;
-  mutable std::mutex mutex_;  // Guards the next two members.
+  mutable std::mutex mutex_;  // Guards `files_`, which only the loop's thread changes.
   std::map<SourceKey, UserFile> files_;
-  std::map<std::tuple<std::int32_t, std::string, std::string>, std::uint64_t> progress_;  // By second, node and tenant.
 };
 
 }  // namespace crossflow

@@ -4,14 +4,17 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "testbed/report/mesh_data.hpp"
+
 namespace crossflow {
 namespace {
 
 using Path = std::filesystem::path;
 using TimeInterval = boost::icl::right_open_interval<double>;
+using TimeSet = boost::icl::interval_set<double, std::less, TimeInterval>;
 
 struct Delay {
-  boost::icl::interval_set<double, std::less, TimeInterval> times;
+  TimeSet times;
   std::size_t refused_count = 0;
   std::string refusal_reason;
 };
@@ -42,12 +45,55 @@ Result<> read_wait_causes(const Path& path, Delays& delays) {
   });
 }
 
+/// Returns, by node, the times at which its process did not run.
+Result<std::map<std::string, TimeSet>> read_outages(const Path& directory) {
+  std::map<std::string, TimeSet> outages;
+  ASSIGN_OR_RETURN(const nlohmann::json faults, read_fault_data(directory));
+  for (const nlohmann::json& fault : faults) {
+    constexpr std::string_view kActions[] = {"crash", "kill", "pause", "wipe", "power_loss"};
+    if (std::ranges::count(kActions, fault.at("action").get<std::string>()) == 0) continue;
+    const double start_s = fault.at("at_s");
+    outages[fault.at("node")] += TimeInterval(start_s, start_s + fault.at("duration_s").get<double>());
+  }
+  return outages;
+}
+
+/// While a satellite or every ground node is down, that outage replaces the cause that the samples suggest.
+Result<> add_outages(const Path& directory, double end_s, Delays& delays) {
+  ASSIGN_OR_RETURN(auto outages, read_outages(directory));
+  if (outages.empty() || !exists(directory / "nodes.csv")) return {};
+  std::optional<TimeSet> ground_outages;
+  RETURN_IF_ERROR(read_csv_file(directory / "nodes.csv", {{"node", "role"}}, [&](CsvRow& row) {
+    if (row.get_text("role") != "ground") return;
+    const TimeSet& times = outages[std::string(row.get_text("node"))];
+    ground_outages = ground_outages.value_or(times) & times;
+  }));
+  const TimeSet ground_times = ground_outages.value_or(TimeSet());
+  for (auto& [key, delay] : delays) {
+    if (key.first != "full_spool") delay.times -= outages[key.second];
+    if (key.first == "no_path") delay.times -= ground_times;
+  }
+  std::map<std::string, TimeSet> waiting_times;
+  RETURN_IF_ERROR(read_csv_file(directory / "deliveries.csv", {{"node", "start_s"}, {"released_s"}}, [&](CsvRow& row) {
+    waiting_times[std::string(row.get_text("node"))] += TimeInterval(
+        get_number(row, "start_s"), row.get_text("released_s").empty() ? end_s : get_number(row, "released_s"));
+  }));
+  for (const auto& [node, times] : waiting_times) {
+    delays[{"satellite_down", node}].times = times & outages[node];
+    delays[{"ground_down", node}].times = (times & ground_times) - outages[node];
+  }
+  std::erase_if(delays,
+                [](const auto& entry) { return entry.second.times.empty() && entry.second.refused_count == 0; });
+  return {};
+}
+
 }  // namespace
 
 Result<nlohmann::json> read_delay_causes(const Path& directory, double end_s) {
   Delays delays;
   RETURN_IF_ERROR(read_refusals(directory / "deliveries.csv", end_s, delays));
   if (exists(directory / "resources.csv")) RETURN_IF_ERROR(read_wait_causes(directory / "resources.csv", delays));
+  RETURN_IF_ERROR(add_outages(directory, end_s, delays));
   nlohmann::json rows = nlohmann::json::array();
   for (const auto& [key, delay] : delays) {
     rows.push_back({{"cause", key.first},

@@ -247,9 +247,9 @@ class TenantReader {
                    : is_accepted    ? "waiting"
                    : was_refused    ? kRefusedState
                                     : "not_accepted";
-      // As in the scores, a refused file counts from its acceptance.
-      if (is_accepted || !was_refused)
-        change_backlog(row, was_refused ? get_number(row, "accepted_s") : file.start_s, file.size_bytes);
+      // A released file without accepted_s was accepted too, but its client got no answer.
+      if (is_accepted || file.is_released)
+        change_backlog(row, std::max(file.start_s, get_number(row, "accepted_s")), file.size_bytes);
       add_latency(row, file);
     });
   }

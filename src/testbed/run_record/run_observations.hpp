@@ -72,6 +72,7 @@ struct UserProgress {
   NodeIndex node = 0;
   std::string tenant;
   std::uint64_t decoded_bytes = 0;
+  std::uint64_t waiting_bytes = 0;  ///< Accepted before this second, never seen paused, and decoded after it.
 };
 
 /// An exit of a node's process that no fault caused.

@@ -151,7 +151,7 @@ RunRecord evaluate_run(const Scenario& scenario, RunDescription description, Run
       std::ranges::count(record.observations.submissions, SubmissionOutcome::Refused, &ObservedSubmission::outcome) >
           0) {
     record.description.warnings.emplace_back(
-        "refusals for lack of space are not checked with --keep-running, because your own files share the spools.");
+        "refusals for lack of space are not checked, because your own files can share the spools.");
   }
   return record;
 }

@@ -89,11 +89,11 @@ std::vector<std::vector<OracleFlow>> tabulate_demands(const Scenario& scenario, 
   return demands;
 }
 
-/// A user may pause a file, so its backlog is no demand.
 void add_user_progress(const Scenario& scenario, std::span<const UserProgress> user_progress,
                        std::span<std::vector<OracleFlow>> demands, RunScores& scores) {
-  for (const auto& [second, node, tenant, decoded_bytes] : user_progress) {
-    if (second < 0 || second >= std::ssize(demands) || decoded_bytes == 0 || !scenario.policy.contains(tenant))
+  for (const auto& [second, node, tenant, decoded_bytes, waiting_bytes] : user_progress) {
+    if (second < 0 || second >= std::ssize(demands) || decoded_bytes + waiting_bytes == 0 ||
+        !scenario.policy.contains(tenant))
       continue;
     std::vector<OracleFlow>& flows = demands[second];
     if (flows.empty()) continue;
@@ -101,7 +101,7 @@ void add_user_progress(const Scenario& scenario, std::span<const UserProgress> u
     auto flow =
         std::ranges::find(flows, key, [](const OracleFlow& entry) { return FlowKey(entry.node, entry.tenant_index); });
     if (flow == flows.end()) flow = flows.insert(flow, make_oracle_flow(scenario, scores.tenants, key, 0));
-    flow->demand += decoded_bytes;
+    flow->demand += decoded_bytes + waiting_bytes;
     scores.seconds[second][key.second].decoded += decoded_bytes;
   }
 }

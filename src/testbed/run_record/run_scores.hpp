@@ -37,7 +37,7 @@ struct RunScores : WindowScores {
 };
 
 /// Scores the first `second_count` seconds. In a second in which the scenario's files have a demand, `user_progress`
-/// counts as a demand that was met: it can lower the other tenants' shares to the bargained ones, but no further.
+/// counts as a demand too: it can lower the other tenants' shares to the bargained ones, but no further.
 RunScores compute_scores(const Scenario& scenario, std::span<const Delivery> deliveries,
                          std::span<const ObservedDecode> decodes, std::size_t second_count,
                          std::span<const UserProgress> user_progress = {});

@@ -51,6 +51,13 @@ void add_description(const RunRecord& record, Json& summary) {
   summary["backhaul_rate_mbps"] = scenario.backhaul_rate.to_megabits_per_second();
   summary["routing"] = to_string(description.protocol.routing);
   summary["coding"] = to_string(description.protocol.coding);
+  const auto encode_milliseconds = [](std::optional<Duration> time) {
+    return time ? Json(1000 * to_seconds(*time)) : Json();
+  };
+  summary["generation_size"] = encode_optional(description.protocol.generation_size);
+  summary["path_count"] = encode_optional(description.protocol.path_count);
+  summary["round_period_ms"] = encode_milliseconds(description.protocol.round_period);
+  summary["poll_interval_ms"] = encode_milliseconds(description.protocol.poll_interval);
   summary["has_payload"] = description.has_payload;
   summary["is_finished"] = description.is_finished;
   summary["duration_s"] = scenario.duration_s;

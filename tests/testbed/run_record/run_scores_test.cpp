@@ -111,6 +111,16 @@ TEST(ScoreTest, UserFileExcusesOnlyItsTenantsBargainedShare) {
   EXPECT_FALSE(evaluate_rate(199'000, /*has_user_files=*/true).has_passed());
 }
 
+TEST(ScoreTest, UserFilesBacklogIsADemand) {
+  const Scenario scenario = load_scenario({.transfers = "0,far,a,1e9"});
+  RunObservations observations;
+  for (std::int32_t second = 0; second < 100; ++second) {  // Both tenants get 90% of their shares.
+    observations.decodes.push_back({0, second, second * 225'000ULL, 225'000});
+    observations.user_progress.push_back({second, 1, "b", 675'000, /*waiting_bytes=*/10'000'000});
+  }
+  EXPECT_NEAR(evaluate_run(scenario, {}, observations).scores.worst_window.value().ratio, 0.9, 1e-3);
+}
+
 TEST(ShareTest, LinksThatAreNeverUpTogetherFormNoPath) {
   EXPECT_THAT(compute_shares({.links = "0,0.5,far,0,near,1,80,,5,0\n0.5,1,near,4,gs,0,8,1,5,0"}),
               match_shares(0, 500'000));

@@ -1,6 +1,8 @@
 // The table that compares the run with another.
 // Smaller relative changes are not colored.
 const MIN_NOTABLE_CHANGE = 0.01;
+// The keys of summary.json that describeSetup() omits. Null selects the default.
+const PROTOCOL_OPTIONS = ['generation_size', 'path_count', 'round_period_ms', 'poll_interval_ms'];
 
 // Each measure has `getValue(run)`, `format(value, run)`, and the `sign` of a change for the better.
 function listMeasures(run) {
@@ -56,10 +58,14 @@ function drawComparison(run) {
   if (!other) return;
   const setup = [run.summary.scenario, ...describeSetup(run)];
   const differences = [other.summary.scenario, ...describeSetup(other)].filter((text, index) => text !== setup[index]);
+  for (const key of PROTOCOL_OPTIONS) {
+    if (key in run.summary && key in other.summary && run.summary[key] !== other.summary[key])
+      differences.push(`--${key.replaceAll('_', '-')} ${other.summary[key] ?? 'unset'}`);
+  }
   setContent(
     'comparison-note',
     `This run is “${run.name}”. The other is “${other.name}”, `,
-    differences.length > 0 ? `which differs in: ${differences.join(' · ')}. ` : 'with the same options. ',
+    differences.length > 0 ? `which differs in: ${differences.join(' · ')}. ` : 'with the same recorded options. ',
     `Its verdict: ${getVerdict(other)[0]}.`,
   );
   const makeRunColumn = (label, entry) =>

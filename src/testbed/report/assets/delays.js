@@ -2,6 +2,8 @@
 const DELAY_CAUSES = new Map([
   ['full_spool', { label: 'Full spool', noun: 'satellites', describe: describeRefusals }],
   ['no_path', { label: 'No path', noun: 'satellites', describe: () => 'It held files without a path to a station' }],
+  ['satellite_down', { label: 'Satellite down', noun: 'satellites', describe: () => 'Its node was not running' }],
+  ['ground_down', { label: 'Ground down', noun: 'satellites', describe: () => 'No ground node was running' }],
   ['slow_store', { label: 'Slow store', noun: 'ground nodes', describe: () => 'Decoded data waited to be written' }],
   ['store_down', { label: 'Store down', noun: 'ground nodes', describe: () => 'Its delivery store failed' }],
 ]);
