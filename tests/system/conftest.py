@@ -1,11 +1,29 @@
 """Fixtures that several system tests use."""
 
-from collections.abc import Iterator
+import os
+import re
+from collections.abc import Generator, Iterator
+from typing import Any
 
 import pytest
 
 from browser import Browser, start_browser
-from local_fleet import LocalFleet, create_fleet
+from local_fleet import REPOSITORY, LocalFleet, create_fleet
+
+
+def names_installable_tool(skip_reason: str) -> bool:
+    """A test that lacks a tool must name the script or the package that installs it."""
+    packages = {line for path in REPOSITORY.glob("scripts/packages-*.txt") for line in path.read_text().splitlines()}
+    return "scripts/" in skip_reason or not packages.isdisjoint(re.findall(r"[\w+-]+", skip_reason))
+
+
+@pytest.hookimpl(hookwrapper=True, tryfirst=True)
+def pytest_runtest_makereport() -> Generator[None, Any, None]:
+    """With CI=true, fails each test that skips itself for a tool that .ci/run installs."""
+    report = (yield).get_result()
+    is_skipped = report.skipped and not hasattr(report, "wasxfail")
+    if is_skipped and os.environ.get("CI") == "true" and names_installable_tool(report.longrepr[2]):
+        report.outcome, report.longrepr = "failed", f"CI=true requires this test. {report.longrepr[2]}"
 
 
 @pytest.fixture

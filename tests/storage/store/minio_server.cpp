@@ -22,7 +22,12 @@ std::uint16_t find_free_port() {
 
 }  // namespace
 
-bool MinioServer::is_installed() { return ::access(MINIO_PROGRAM, X_OK) == 0; }
+bool MinioServer::is_installed() {
+  const bool is_executable = ::access(MINIO_PROGRAM, X_OK) == 0;
+  const char* const ci_value = std::getenv("CI");
+  if (ci_value != nullptr && std::string_view(ci_value) == "true") CROSSFLOW_CHECK(is_executable);
+  return is_executable;
+}
 
 MinioServer::MinioServer() {
   const std::string address = fmt::format("127.0.0.1:{}", find_free_port());

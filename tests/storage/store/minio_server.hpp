@@ -10,6 +10,7 @@ namespace crossflow {
 /// A real MinIO on loopback, with one empty bucket.
 class MinioServer {
  public:
+  /// With CI=true, aborts instead of returning false, so that no test skips itself.
   static bool is_installed();
 
   MinioServer();
