@@ -10,9 +10,14 @@ work_directory=$PWD/build/planted-defects
 run_check() {
   local log_path=$1 check
   read -ra check <<<"$2"
-  cmake --build --preset release --parallel "$(get_job_count)" --target "${check[0]}" >"$log_path" ||
+  local target=${check[0]} program=("build/release/${check[0]}")
+  if [[ $target == *.py ]]; then
+    program=("$PYTHON" "tests/system/$target")
+    target=crossflow
+  fi
+  cmake --build --preset release --parallel "$(get_job_count)" --target "$target" >"$log_path" ||
     { cat "$log_path" >&2 && exit 1; }
-  "build/release/${check[0]}" "${check[@]:1}" >"$log_path" 2>&1
+  "${program[@]}" "${check[@]:1}" >"$log_path" 2>&1
 }
 
 install_packages build test

@@ -61,15 +61,17 @@ def main() -> int:
     parser.add_argument("--fault-interval", type=float, default=10, help="mean seconds between one node's faults")
     parser.add_argument("--skip-shares", action="store_true", help="omit the 70 s measurement of the tenants' shares")
     parser.add_argument("--only-shares", action="store_true", help="run only that measurement")
+    parser.add_argument("--only-commands", action="store_true", help="check only commands and the release log")
     arguments = parser.parse_args()
     seed, interval_s = arguments.seed, arguments.fault_interval
     has_passed = True
-    if not arguments.only_shares:
+    if not arguments.only_shares and not arguments.only_commands:
         has_passed &= audit_run(lambda fleet: record_fault_run(fleet, seed, arguments.duration, interval_s))
         has_passed &= audit_run(lambda fleet: record_mistake_run(fleet, seed, interval_s))
+    if not arguments.only_shares:
         has_passed &= audit_run(lambda fleet: record_command_run(fleet, seed, arguments.duration / 2, interval_s),
                                 find_command_violations)
-    has_passed &= arguments.skip_shares or audit_shares()
+    has_passed &= arguments.skip_shares or arguments.only_commands or audit_shares()
     print("PASSED" if has_passed else "FAILED")
     return 0 if has_passed else 1
 
