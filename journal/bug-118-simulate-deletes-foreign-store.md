@@ -8,7 +8,8 @@
 
 **Fix.** The marker lists each entry that a run wrote, with a fingerprint of the names, sizes and modification times of its files. The next run removes
 only entries that still match, or that hold no file, and otherwise refuses before it removes anything. A list of names alone was rejected: a user
-can send files into a store that a run created, or replace `nodes.csv`.
+can send files into a store that a run created, or replace `nodes.csv`. The first version marked all of `nodes/`, and the tester of the fixes lost a file that
+it had put there during the run. That directory is now marked only if it holds nothing but configurations and logs.
 
 **Cost.** The output of an earlier release, of a killed `emulate`, or a copy with new modification times must be removed by hand before its directory is reused.
 

@@ -13,7 +13,9 @@ The last fix leaves a connected flow without an entitlement, so a graph search n
 
 One vertex per tenant for the weight as well would be simpler. It was rejected because docs/tenants.md splits the weight between a tenant's satellites.
 Fixed minimum rates per flow fail where two tenants' minimum rates share one of several bottlenecks.
+The first version's arc capacities preserved only the sum of all minimum rates. The tester of the fixes showed 4.2 : 1.8 where 3 : 3 is right, so
+infeasible rates now shrink in proportion first.
 
 **Cost.** About 20 further minimum cuts for each unmet minimum rate in an interval.
 
-**Tests.** Five cases of `ShareTest`, with shares computed by hand from docs/tenants.md.
+**Tests.** Six cases of `ShareTest`, with shares computed by hand from docs/tenants.md.

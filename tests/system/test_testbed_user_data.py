@@ -70,3 +70,15 @@ def test_user_file_in_a_finite_run_is_kept_and_is_no_violation(tmp_path: Path) -
         process.communicate(timeout=120)
     assert read_summary(output)["violations"] == []
     assert (output / "store/imaging/scene/scene.tif").read_bytes() == content
+
+
+def test_next_run_preserves_a_file_in_a_node_directory(tmp_path: Path) -> None:
+    scenario, output = write_scenario(tmp_path, ""), tmp_path / "run"
+    path = output / "nodes/sat-0/notes.txt"
+    with start_emulation(scenario, output, "--keep-running", "--warm-up", "0") as process:
+        read_until(process, " send --socket ")
+        path.write_text("user data")
+        process.send_signal(signal.SIGINT)
+        wait_for_exit(process)
+    assert run_simulation(scenario, output) == 2
+    assert path.exists()

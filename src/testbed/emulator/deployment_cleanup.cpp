@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <set>
+
 #include "storage/spool/spool.hpp"
 #include "storage/store/delivery_store.hpp"
 #include "testbed/run_record/run_directory.hpp"
@@ -77,6 +79,21 @@ void print_preserved_path(const fs::path& path, const Error& cause) {
   fmt::print("Keeping {}: {}\n", path.string(), cause.message);
 }
 
+/// Returns whether the nodes' directories hold only their configurations and logs.
+bool has_only_node_files(const Deployment& deployment) {
+  std::set<fs::path> generated_paths;
+  for (const NodeIndex node : deployment.local_nodes) {
+    const fs::path directory = deployment.get_node_directory(node);
+    generated_paths.insert({directory, directory / kNodeConfigurationName, directory / kNodeLogName});
+  }
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(deployment.output_directory / kNodesDirectoryName, error);
+       !error && entry != fs::recursive_directory_iterator(); entry.increment(error)) {
+    if (!generated_paths.contains(entry->path())) return false;
+  }
+  return !error;
+}
+
 void remove_node_states(const Deployment& deployment) {
   std::error_code ignored_error;
   bool has_preserved_spool = false;
@@ -92,6 +109,7 @@ void remove_node_states(const Deployment& deployment) {
   }
   if (has_preserved_spool) return;  // Its node needs the keys to start.
   fs::remove_all(deployment.output_directory / kNodesDirectoryName / kRunKeyDirectoryName, ignored_error);
+  if (!has_only_node_files(deployment)) return;
   std::ignore = mark_run_entry(deployment.output_directory, kNodesDirectoryName);  // Otherwise the next run refuses.
 }
 

@@ -16,6 +16,7 @@ constexpr double kMaxLevel = 1e18;
 constexpr double kLevelTolerance = 1e-7;
 constexpr double kFractionTolerance = 2e-3;
 constexpr double kGuaranteeTolerance = 1e-3;
+constexpr double kFlowRateMargin = 1e-5;  // Keeps a rounding error from becoming a share beside an unmet minimum rate.
 constexpr int kMaxIterations = 30;
 constexpr std::size_t kMaxSplitNodes = 1000;
 
@@ -210,9 +211,9 @@ std::vector<bool> find_connected_nodes(const CapacityGraph& graph) {
 }
 
 /// Makes each guarantee a flow without a weight, at a vertex of its own that has arcs to the tenant's satellites.
-std::vector<FlowShare> compute_guaranteed_shares(CapacityGraph graph, std::vector<OracleFlow> flows,
-                                                 std::span<RateGuarantee> guarantees, std::size_t tenant_count) {
-  assign_max_flow_rates(graph, flows, guarantees);
+/// Returns the flows' shares, followed by the rate that each guarantee gets.
+std::vector<FlowShare> solve_with_guarantees(CapacityGraph graph, std::vector<OracleFlow> flows,
+                                             std::span<const RateGuarantee> guarantees, std::size_t tenant_count) {
   const std::size_t flow_count = flows.size();
   std::vector<double> parts(flow_count);  // Of the flow's guarantee.
   for (OracleFlow& flow : flows) flow.min_rate = 0;
@@ -235,7 +236,22 @@ std::vector<FlowShare> compute_guaranteed_shares(CapacityGraph graph, std::vecto
     for (const std::size_t index : guarantees[guarantee_index].flow_indices)
       shares[index].bytes += parts[index] * shares[flow_count + guarantee_index].bytes;
   }
-  shares.resize(flow_count);
+  return shares;
+}
+
+std::vector<FlowShare> compute_guaranteed_shares(const CapacityGraph& graph, const std::vector<OracleFlow>& flows,
+                                                 std::span<RateGuarantee> guarantees, std::size_t tenant_count) {
+  // Minimum rates shrink in proportion before any is divided, so that a division moves no rate between tenants.
+  for (RateGuarantee& guarantee : guarantees) guarantee.max_flow_rate = guarantee.target_rate;
+  std::vector<FlowShare> shares = solve_with_guarantees(graph, flows, guarantees, tenant_count);
+  std::vector<RateGuarantee> feasible_guarantees(guarantees.begin(), guarantees.end());
+  for (std::size_t index = 0; index < guarantees.size(); ++index)
+    feasible_guarantees[index].target_rate = shares[flows.size() + index].bytes;
+  assign_max_flow_rates(graph, flows, feasible_guarantees);
+  for (std::size_t index = 0; index < guarantees.size(); ++index)
+    guarantees[index].max_flow_rate = feasible_guarantees[index].max_flow_rate * (1 + kFlowRateMargin);
+  shares = solve_with_guarantees(graph, flows, guarantees, tenant_count);
+  shares.resize(flows.size());
   return shares;
 }
 

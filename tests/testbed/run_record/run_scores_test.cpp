@@ -65,6 +65,12 @@ TEST(ShareTest, MinimumRatesShrinkOnlyIfNoRoutingMeetsThem) {
   EXPECT_THAT(compute_shares(sample, transfers), match_shares(1'500'000, 500'000));
 }
 
+TEST(ShareTest, MinimumRatesShrinkInProportionBesideASlowSatellite) {
+  EXPECT_THAT(compute_shares({.links = "0,9,far,0,near,1,0.4,,5,0\n0,9,near,4,gs,0,8,1,5,0", .tenants = "a,1,8\nb,3,4"},
+                             "0,far,a,1e9\n0,near,a,1e9\n0,near,b,1e9"),
+              match_shares(666'667, 333'333));
+}
+
 TEST(ShareTest, MinimumRateOfOneDomainIsNotDividedWithOtherDomains) {
   EXPECT_THAT(compute_shares({.tenants = "a,1\nb,3\na,1,4.8,outer"}, "0,far,a,1e9\n0,near,a,1e9\n0,near,b,1e9"),
               match_shares(700'000, 300'000));
