@@ -41,9 +41,13 @@ TEST(BlockedTenantTest, DoesNotCauseBackpressureOrRetransmission) {
   files.push_back(network.submit_file());
   network.run_for(10s);
   const std::uint64_t sent_symbols = network.sent_symbols;
+  const ReceiverCounters& counters = network.grounds[0].receiver->get_counters();
+  const std::uint64_t error_count = counters.store_errors;
   network.run_for(60s);
   EXPECT_FALSE(network.grounds[0].receiver->is_backlogged());
-  EXPECT_TRUE(network.get_sender().get_ground_condition().is_store_down);
+  EXPECT_FALSE(network.get_sender().get_ground_condition().is_store_down);
+  EXPECT_GT(counters.store_errors, error_count);
+  EXPECT_EQ(counters.last_store_error, "store/alpha: Not a directory");
   EXPECT_TRUE(network.finished_file_ids.empty());
 
   ASSERT_TRUE(network.store_disk.mount_observer()->remove_path("store/alpha"));
