@@ -9,12 +9,16 @@ file.
 
 **Fix.** The record `origin` holds its own inode number and birth time, so a copy of the store is recognized. Proofs and intents
 that are written in a copy name that copy. Any other proof needs the intact file, or an operator. The inode of each proof cannot
-serve, because compaction replaces it. Open: a restore that keeps the inode of `origin`, and a backup from before that record
-existed. A receipt that was signed before the restore and is still queued on a link also arrives, which the first reproduction
+serve, because compaction replaces it. An adoption renews `origin`, and a store without that record is a copy if its `format` was
+modified before its birth time. Open: a restore in place that needs no adoption, which leaves the same state as a tenant's removal,
+and an older backup that is restored without its modification times.
+A receipt that was signed before the restore and is still queued on a link also arrives, which the first reproduction
 relied on by accident.
 
 **Cost.** After a restore or a move of the store, each taken file that a satellite asks for again needs `store resolve`, and a
 batch of proofs takes a block.
 
-**Tests.** `test_restored_proof_gives_no_receipt_for_an_absent_file`. `test_restore_in_place_gives_no_receipt_for_an_absent_file`
+**Tests.** `test_restored_proof_gives_no_receipt_for_an_absent_file`,
+`test_adopted_restore_in_place_gives_no_receipt_for_an_absent_file` and
+`test_proof_of_an_earlier_version_counts_only_in_the_original_store`. `test_restore_in_place_gives_no_receipt_for_an_absent_file`
 is expected to fail.

@@ -10,6 +10,7 @@
 deferred instead of failing the store, because withheld credit would stop that upload too.
 
 **Cost.** An interrupted upload holds its whole size until its lease expires. Refused segments are sent again while one exists.
+So are those of a file that does not fit although a segment would: `StoreHealthTest.FileThatCannotBeAllocatedIsSentOnce` is expected to fail.
 Other programs can still take the reserve.
 
 **Tests.** `test_files_that_fit_only_one_at_a_time_all_arrive`.

@@ -1,5 +1,6 @@
 #include "releases/record_maintenance.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "storage/rollback_detection/guarded_store.hpp"
@@ -23,7 +24,8 @@ TEST(RecordMaintenanceTest, PacksOldRecordsOnlyAfterTheStartDelay) {
   EXPECT_GT(count_links(upgrade_time + kCompactionStartDelay), 1);
 }
 
-TEST(RecordMaintenanceTest, PacksNothingWhileALegacyNodeReleasesFiles) {
+/// Returns whether a compaction packs old records `idle_duration` after the last release of a node of version 0.2.0.
+bool is_packed_after_legacy_release(Duration idle_duration) {
   const TemporaryDirectory directory;
   GuardedStore ground(make_directory_location(get_posix_file_system(), directory.get_path()), {}, {.seed = 1}, 1);
   for (const char* file_id : {"a", "b"}) require_value(SampleFile({"imaging", file_id}, 1, 10).deliver_file(ground));
@@ -35,10 +37,18 @@ TEST(RecordMaintenanceTest, PacksNothingWhileALegacyNodeReleasesFiles) {
       *require_value(open_directory_store(get_posix_file_system(), directory.get_path(), {.seed = 2}))));
   require_value(legacy_file.deliver_file(ground));
   const std::string record_path = directory.get_path() + "/.crossflow/ledger/imaging/a.json";
-  require_value(compact_due_records({directory.get_path()}, release_time + 1h));
-  EXPECT_EQ(std::filesystem::hard_link_count(record_path), 1);
-  require_value(compact_due_records({directory.get_path()}, release_time + kCompactionStartDelay));
-  EXPECT_GT(std::filesystem::hard_link_count(record_path), 1);
+  require_value(compact_due_records({directory.get_path()}, release_time + idle_duration));
+  return std::filesystem::hard_link_count(record_path) > 1;
+}
+
+TEST(RecordMaintenanceTest, PacksNothingWhileALegacyNodeReleasesFiles) {
+  EXPECT_FALSE(is_packed_after_legacy_release(1h));
+  EXPECT_TRUE(is_packed_after_legacy_release(kCompactionStartDelay));
+}
+
+// Expected to fail: an idle node of version 0.2.0 adds no history entry, so it looks like one that has been removed.
+TEST(RecordMaintenanceTest, PacksNothingWhileALegacyNodeIsIdle) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_packed_after_legacy_release(kCompactionStartDelay + 24h)), "is_packed");
 }
 
 TEST(RecordMaintenanceTest, WritesNothingIntoAnEmptyMountPoint) {

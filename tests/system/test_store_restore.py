@@ -2,10 +2,23 @@
 
 import os
 import shutil
+import subprocess
 
 import pytest
-from local_fleet import TENANT, LocalFleet, create_fleet, run_crossflow, wait_until
+from local_fleet import PREVIOUS_BINARY, TENANT, LocalFleet, create_fleet, link_nodes, run_crossflow, wait_until
 from test_store_identity import list_released_ids, send_file, wait_for_fault, wait_for_receipt
+from unix_users import can_run
+
+needs_previous_release = pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="run scripts/build-released.sh")
+
+
+def assert_unresolved(fleet: LocalFleet, file_id: str) -> None:
+    """Submits file_id again, and checks that the ground node reports it instead of signing a receipt."""
+    source, ground = fleet.nodes["source"], fleet.nodes["ground"]
+    send_file(fleet, file_id)
+    command = "status", "--json", f"{TENANT}/{file_id}"
+    wait_until(lambda: "publication" in ground.get_faults() or '"acknowledged"' in source.run_client(*command).stdout)
+    assert "publication" in ground.get_faults()
 
 
 def test_descriptor_of_a_staging_directory_does_not_reach_the_release(fleet: LocalFleet) -> None:
@@ -68,7 +81,7 @@ def test_restored_proof_gives_no_receipt_for_an_absent_file(fleet: LocalFleet) -
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore in place looks like a tenant's removal")
 def test_restore_in_place_gives_no_receipt_for_an_absent_file(fleet: LocalFleet) -> None:
-    source = fleet.add_chain()
+    fleet.add_chain()
     fleet.start_nodes()
     ground = fleet.nodes["ground"]
     send_file(fleet, "scene", "--wait")
@@ -76,10 +89,96 @@ def test_restore_in_place_gives_no_receipt_for_an_absent_file(fleet: LocalFleet)
     # All that `rsync --delete` changes if its backup has the proof of the file without the file.
     shutil.rmtree(fleet.store_directory / TENANT / "scene")
     ground.start()
-    send_file(fleet, "scene")
-    status_command = "status", "--json", f"{TENANT}/scene"
-    wait_until(lambda: ground.get_faults() or '"acknowledged"' in source.run_client(*status_command).stdout)
-    assert "publication" in ground.get_faults()
+    assert_unresolved(fleet, "scene")
+
+
+def test_resolution_continues_after_an_error(fleet: LocalFleet) -> None:
+    fleet.add_chain()
+    fleet.start_nodes()
+    send_file(fleet, "scene", "--wait")
+    shutil.rmtree(fleet.store_directory / TENANT / "scene")
+    next(fleet.store_directory.glob(".crossflow/ledger/*/.scene.*.published")).unlink()
+    assert_unresolved(fleet, "scene")
+    command = "store", "resolve", "--socket", fleet.nodes["ground"].socket_path, "--as", "lost"
+    result = run_crossflow(*command, f"{TENANT}/absent", f"{TENANT}/scene", exit_code=6)
+    assert f"{TENANT}/absent" in result.stderr and f"Resolved {TENANT}/scene" in result.stdout
+
+
+def test_adopted_restore_in_place_gives_no_receipt_for_an_absent_file(fleet: LocalFleet) -> None:
+    fleet.add_chain()
+    fleet.start_nodes()
+    ground = fleet.nodes["ground"]
+    send_file(fleet, "scene", "--wait")
+    ground.stop()
+    backup_paths = set(fleet.store_directory.glob(".crossflow/**/*"))
+    ground.start()
+    send_file(fleet, "later", "--wait")
+    ground.stop()
+    shutil.rmtree(fleet.store_directory / TENANT)
+    subprocess.run(["rm", "-rf", *set(fleet.store_directory.glob(".crossflow/**/*")) - backup_paths], check=True)
+    ground.start()
+    wait_for_fault(ground, "store adopt")
+    wait_until(lambda: ground.send_request("POST", "/v1/stores/adopt").status == 200)
+    assert_unresolved(fleet, "scene")
+
+
+@needs_previous_release
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_proof_of_an_earlier_version_counts_only_in_the_original_store(fleet: LocalFleet, is_restored: bool) -> None:
+    fleet.add_chain()
+    ground = fleet.nodes["ground"]
+    ground.binary = PREVIOUS_BINARY
+    fleet.start_nodes()
+    send_file(fleet, "scene", "--wait")
+    ground.stop()
+    shutil.rmtree(fleet.store_directory / TENANT / "scene")
+    if is_restored:
+        original_path = fleet.store_directory.rename(fleet.directory / "original")
+        subprocess.run(["cp", "-a", original_path, fleet.store_directory], check=True)
+    ground.binary = None
+    ground.start()
+    if is_restored:
+        assert_unresolved(fleet, "scene")
+    else:
+        send_file(fleet, "scene", "--wait")
+
+
+@needs_previous_release
+def test_added_ground_node_accepts_the_store_of_an_earlier_version(fleet: LocalFleet) -> None:
+    source = fleet.add_chain()
+    fleet.nodes["ground"].binary = PREVIOUS_BINARY
+    fleet.start_nodes()
+    send_file(fleet, "first", "--wait")
+    added_source = fleet.add_node("source-2", "satellite", tenants=source.settings["tenants"])
+    added_ground = fleet.add_node("ground-2", "ground")
+    station = fleet.add_node("station-2", "station")
+    link_nodes(added_source, station, 200)
+    link_nodes(station, added_ground, 200)
+    for node in added_source, station, added_ground:
+        node.start()
+    added_source.send_files("--file-id", "scene", "-", input="scene")
+    wait_until(lambda: "store" in added_ground.get_faults() or "scene" in list_released_ids(fleet.store_directory))
+    assert "scene" in list_released_ids(fleet.store_directory)
+
+
+@pytest.mark.skipif(not shutil.which("mkfs.xfs"), reason="needs xfsprogs")
+def test_file_is_released_within_the_quota_project_of_its_tenant(fleet: LocalFleet) -> None:
+    fleet.add_chain()
+    image = fleet.directory / "image"
+    subprocess.run(["mkfs.xfs", "-q", "-d", f"file,name={image},size=300m"], check=True)
+    prefix = ["unshare", "--mount", "sh", "-ec", 'mount "$0" "$1"; shift; exec "$@"']
+    prefix += [str(image), str(fleet.store_directory)]
+    if not can_run([*prefix, "true"]):
+        pytest.skip("cannot mount XFS")
+    ground = fleet.nodes["ground"]
+    ground.command_prefix = prefix
+    fleet.start_nodes()
+    send_file(fleet, "first", "--wait")
+    assert ground.process
+    for name in TENANT, f".crossflow/staging/{TENANT}":
+        path = f"/proc/{ground.process.pid}/root{fleet.store_directory}/{name}"
+        subprocess.run(["xfs_io", "-c", "chproj 7", "-c", "chattr +P", path], check=True)
+    send_file(fleet, "scene", "--wait", "--timeout", "40")
 
 
 def test_fleet_without_a_store_refuses_that_of_another_fleet(fleet: LocalFleet) -> None:

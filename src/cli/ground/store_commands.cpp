@@ -59,15 +59,27 @@ Result<std::string> adopt_stores(const StoreOptions& options) {
          "with 'crossflow send --replaces'.\n";
 }
 
+Result<> resolve_publication(const StoreOptions& options, const std::string& file) {
+  ASSIGN_OR_RETURN(const TransferKey key, parse_transfer_key(file));
+  const std::string target =
+      fmt::format("/v1/stores/resolve?tenant={}&file_id={}&outcome={}", encode_url_component(key.tenant),
+                  encode_url_component(key.file_id), options.outcome);
+  ASSIGN_OR_RETURN(const std::string response, HttpClient(options.fleet.socket_path, kTimeout).send_post(target));
+  fmt::print("{}", options.fleet.prints_json ? response : fmt::format("Resolved {} as {}\n", file, options.outcome));
+  return {};
+}
+
+/// Continues after an error of one file. Prints every error but the last, which it returns.
 Result<std::string> resolve_publications(const StoreOptions& options) {
+  Result<> last_failure;
   for (const std::string& file : options.files) {
-    ASSIGN_OR_RETURN(const TransferKey key, parse_transfer_key(file));
-    const std::string target =
-        fmt::format("/v1/stores/resolve?tenant={}&file_id={}&outcome={}", encode_url_component(key.tenant),
-                    encode_url_component(key.file_id), options.outcome);
-    ASSIGN_OR_RETURN(const std::string response, HttpClient(options.fleet.socket_path, kTimeout).send_post(target));
-    fmt::print("{}", options.fleet.prints_json ? response : fmt::format("Resolved {} as {}\n", file, options.outcome));
+    Result<> result = resolve_publication(options, file);
+    if (result) continue;
+    report_result(last_failure);
+    last_failure = std::move(result);
+    if (last_failure.error().code == ErrorCode::Unavailable) break;
   }
+  RETURN_IF_ERROR(last_failure);
   return "";
 }
 

@@ -1,6 +1,8 @@
 #include "storage/file_system/path_attributes.hpp"
 
 #include <fcntl.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
 #include <unistd.h>
@@ -62,6 +64,11 @@ Result<std::string> read_inode_identity(const std::string& path) {
                      (status.stx_mask & STATX_BTIME) != 0 ? to_nanoseconds(status.stx_btime) : 0);
 }
 
+Result<bool> has_copied_modification_time(const std::string& path) {
+  ASSIGN_OR_RETURN(const auto status, read_status(path));
+  return (status.stx_mask & STATX_BTIME) != 0 && to_nanoseconds(status.stx_mtime) < to_nanoseconds(status.stx_btime);
+}
+
 Result<> check_writable_directory(FileSystem& file_system, const std::string& path) {
   if (is_posix(file_system)) {
     if (::access((path + "/.").c_str(), W_OK) != 0) return make_path_error("write to the directory", path);
@@ -80,6 +87,26 @@ Result<> copy_directory_permissions(FileSystem& file_system, const std::string& 
   if (::chmod(target.c_str(), status.stx_mode & ALLPERMS) != 0) return make_path_error("set the mode of", target);
   RETURN_IF_ERROR(copy_acl(source, kAccessAclName, target, kAccessAclName));
   return copy_acl(source, kDefaultAclName, target, kDefaultAclName);
+}
+
+Result<> copy_quota_project(FileSystem& file_system, const std::string& source, const std::string& target) {
+  if (!is_posix(file_system)) return {};
+  const FileDescriptor source_directory(::open(source.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!source_directory) return make_path_error("open", source);
+  fsxattr source_attributes{};
+  // The call fails on a file system without projects.
+  if (::ioctl(source_directory.get(), FS_IOC_FSGETXATTR, &source_attributes) != 0 ||
+      (source_attributes.fsx_xflags & FS_XFLAG_PROJINHERIT) == 0)
+    return {};
+  const FileDescriptor directory(::open(target.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  fsxattr attributes{};
+  if (!directory || ::ioctl(directory.get(), FS_IOC_FSGETXATTR, &attributes) != 0)
+    return make_path_error("read the quota project of", target);
+  attributes.fsx_projid = source_attributes.fsx_projid;
+  attributes.fsx_xflags |= FS_XFLAG_PROJINHERIT;
+  if (::ioctl(directory.get(), FS_IOC_FSSETXATTR, &attributes) != 0)
+    return make_path_error("set the quota project of", target);
+  return {};
 }
 
 Result<> initialize_default_acl(FileSystem& file_system, const std::string& source, const std::string& target) {

@@ -11,11 +11,16 @@ namespace crossflow {
 Result<std::uint64_t> read_modification_time(FileSystem& file_system, const std::string& path);
 /// Returns the inode number and the birth time of a path of the operating system. No copy of a file preserves them.
 Result<std::string> read_inode_identity(const std::string& path);
+/// Returns whether a path of the operating system was modified before its birth time, as a copy by `tar` or `cp -a` is.
+Result<bool> has_copied_modification_time(const std::string& path);
 /// Fails unless the process may create entries in the directory `path`.
 Result<> check_writable_directory(FileSystem& file_system, const std::string& path);
 
 /// Gives the directory `target` the group, the mode and the ACLs of the directory `source`.
 Result<> copy_directory_permissions(FileSystem& file_system, const std::string& source, const std::string& target);
+/// Gives the directory `target` the quota project that the entries of the directory `source` inherit, if any. A link or
+/// a rename into another project fails with EXDEV.
+Result<> copy_quota_project(FileSystem& file_system, const std::string& source, const std::string& target);
 /// Makes the access ACL of `source`, if it has one, the default ACL of the directory `target`, unless that has one.
 Result<> initialize_default_acl(FileSystem& file_system, const std::string& source, const std::string& target);
 /// Makes the default ACL of `source`, if it has one, the access ACL of the directory `target`.

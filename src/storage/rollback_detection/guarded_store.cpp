@@ -7,6 +7,7 @@
 #include "storage/rollback_detection/store_owner.hpp"
 #include "storage/store/store_identity.hpp"
 #include "storage/store_backends/open_store.hpp"
+#include "storage/store_backends/store_origin.hpp"
 
 namespace crossflow {
 namespace {
@@ -142,8 +143,12 @@ auto GuardedStore::open_session(const KnownStores& known, WallTime now) -> Resul
     if (!contents.has_format) result.error().message.insert(0, "it holds no delivery store, and ");
     return tl::make_unexpected(result.error());
   }
-  if (contents.identity && !contents.has_trusted_owner && !known.contains(identity))
-    return make_error(ErrorCode::Conflict, "no ground node of this fleet has signed it, and no neighbor knows it");
+  if (contents.identity && !contents.has_trusted_owner && !known.contains(identity)) {
+    ASSIGN_OR_RETURN(const auto reader, location_.open_backend({.is_read_only = true}));
+    ASSIGN_OR_RETURN(const bool is_trusted, has_trusted_legacy_release(*reader, *credentials_));
+    if (!is_trusted)
+      return make_error(ErrorCode::Conflict, "no ground node of this fleet has signed it, and no neighbor knows it");
+  }
   if (!contents.has_format && location_.authorize_creation)
     RETURN_IF_ERROR(location_.authorize_creation(/*is_adoption=*/false));
 
@@ -276,6 +281,7 @@ Result<bool> GuardedStore::adopt_store(bool may_create) {
   ASSIGN_OR_RETURN(const auto backend, location_.open_backend(draw_settings()));
   RETURN_IF_ERROR(open_store_format(*backend, position_, /*is_read_only=*/false));
   if (!contents.has_trusted_owner) RETURN_IF_ERROR(write_store_owner(*backend, *credentials_));
+  if (contents.has_ledger && backend->has_free_reads()) RETURN_IF_ERROR(mark_store_as_copy(*backend));
   RETURN_IF_ERROR(replace_store_identity(*backend, identity));
   RETURN_IF_ERROR(refresh_session());
   return true;

@@ -1,20 +1,28 @@
 #include "storage/rollback_detection/legacy_writers.hpp"
 
 #include "storage/release_protocol/ledger.hpp"
-#include "storage/rollback_detection/store_history.hpp"
 
 namespace crossflow {
+
+Result<std::vector<LedgerRecord>> read_last_releases(StoreBackend& backend, const HistoryDirectory& directory) {
+  ASSIGN_OR_RETURN(const std::uint64_t head, find_history_head(backend, directory));
+  ASSIGN_OR_RETURN(const auto entry, read_history_entry(backend, directory, head));
+  std::vector<LedgerRecord> records;
+  if (!entry) return records;
+  for (const HistoryFile& file : entry->get_new_files()) {
+    ASSIGN_OR_RETURN(const auto text, backend.read_record(get_ledger_record_key(file.key)));
+    Result<LedgerRecord> record = parse_ledger_record(text.value_or(""));
+    if (record && record->release) records.push_back(std::move(*record));
+  }
+  return records;
+}
 
 Result<bool> has_recent_legacy_writer(StoreBackend& backend, const std::function<bool(WallTime)>& is_recent) {
   ASSIGN_OR_RETURN(const auto directories, list_history_directories(backend));
   for (const HistoryDirectory& directory : directories) {
-    ASSIGN_OR_RETURN(const std::uint64_t head, find_history_head(backend, directory));
-    ASSIGN_OR_RETURN(const auto entry, read_history_entry(backend, directory, head));
-    if (!entry) continue;
-    for (const HistoryFile& file : entry->get_new_files()) {
-      ASSIGN_OR_RETURN(const auto text, backend.read_record(get_ledger_record_key(file.key)));
-      const Result<LedgerRecord> record = parse_ledger_record(text.value_or(""));
-      if (record && record->release && !record->log_position && is_recent(record->release->release_time)) return true;
+    ASSIGN_OR_RETURN(const auto records, read_last_releases(backend, directory));
+    for (const LedgerRecord& record : records) {
+      if (!record.log_position && is_recent(record.release->release_time)) return true;
     }
   }
   return false;

@@ -2,6 +2,7 @@
 
 #include "base/field_parser.hpp"
 #include "crypto/credentials.hpp"
+#include "storage/rollback_detection/legacy_writers.hpp"
 
 namespace crossflow {
 namespace {
@@ -9,6 +10,7 @@ namespace {
 constexpr const char* kOwnerKey = "identity/owner";
 /// Shorter than every result of encode_release_statement(), which is signed for the same purpose.
 constexpr std::string_view kStatement = "crossflow store owner";
+constexpr std::size_t kMaxSampledChainCount = 32;
 
 }  // namespace
 
@@ -20,6 +22,23 @@ Result<bool> has_trusted_owner(StoreBackend& backend, const Credentials& credent
   const auto certificate = parse_hex(take_field(fields, '\n'));
   return signature && certificate &&
          credentials.verify(SignaturePurpose::Release, as_byte_view(kStatement), *signature, *certificate).has_value();
+}
+
+Result<bool> has_trusted_legacy_release(StoreBackend& backend, const Credentials& credentials) {
+  ASSIGN_OR_RETURN(const bool has_owner, backend.has_entry(kOwnerKey));
+  if (has_owner) return false;
+  ASSIGN_OR_RETURN(const auto directories, list_history_directories(backend));
+  for (const HistoryDirectory& directory :
+       std::span(directories).last(std::min(directories.size(), kMaxSampledChainCount))) {
+    ASSIGN_OR_RETURN(const auto records, read_last_releases(backend, directory));
+    for (const LedgerRecord& record : records) {
+      const ReleaseInfo& release = *record.release;
+      if (credentials.verify(SignaturePurpose::Release, encode_release_statement(record.key, release),
+                             release.signature, release.certificate))
+        return true;
+    }
+  }
+  return false;
 }
 
 Result<> write_store_owner(StoreBackend& backend, const Credentials& credentials) {

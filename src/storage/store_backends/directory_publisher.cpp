@@ -28,6 +28,11 @@ std::string get_replacement_key(const Attempt& attempt) { return get_marker_key(
 /// that finds a committed attempt unpublished records that.
 std::string get_unpublished_key(const Attempt& attempt) { return get_marker_key(attempt, "unpublished"); }
 
+/// The intent of a claim has the nonce of its `workspace`.
+std::string get_claim_intent_key(const Attempt& attempt, const std::string& workspace) {
+  return fmt::format("{}/{}{}", kIntentDirectory, attempt.id, workspace.substr(workspace.rfind('-')));
+}
+
 bool is_damage(const Error& error) { return error.code == ErrorCode::Corrupt || error.code == ErrorCode::NotFound; }
 
 }  // namespace
@@ -123,15 +128,18 @@ void DirectoryPublisher::claim_attempts(Batch& batch) {
   std::map<std::string, std::vector<std::string>> changed_directories;  // By workspace.
   std::string first_intent_key;
   batch.apply_step([&](Job& job) -> Result<> {
-    job.intent_key = fmt::format("{}/{}-{}", kIntentDirectory, job.attempt.id, intent_names_.draw_name());
+    if (job.is_resumed) {
+      job.intent_key = fmt::format("{}/{}-{}", kIntentDirectory, job.attempt.id, intent_names_.draw_name());
+    } else {
+      job.intent_key = get_claim_intent_key(job.attempt, job.workspace);
+      ASSIGN_OR_RETURN(changed_directories[job.workspace], area_.create_workspace(job.attempt, job.workspace));
+    }
     // A link is cheaper than an inode.
     if (first_intent_key.empty() || !file_system_.link_file(get_path(first_intent_key), get_path(job.intent_key))) {
       ASSIGN_OR_RETURN(const std::string copy_id, origin_.read_copy_id());
       RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, backend_.create_record(job.intent_key, copy_id)));
       first_intent_key = job.intent_key;
     }
-    if (job.is_resumed) return {};
-    ASSIGN_OR_RETURN(changed_directories[job.workspace], area_.create_workspace(job.attempt, job.workspace));
     return {};
   });
   batch.apply_tenant_step([&](const Attempt&) { return backend_.sync_records(std::string(kIntentDirectory)); });
@@ -173,6 +181,10 @@ Result<> DirectoryPublisher::rename_to_tenant(Job& job) {
   if (!content) return withdraw(content.error());
   if (const Result<> result = check_change_time(**content, directory, attempt.verified_change_time); !result)
     return withdraw(result.error());
+  // A node of an earlier version sees no workspace, so an operator can resolve a claimed attempt as lost through it.
+  const Result<bool> is_lost = backend_.has_entry(get_loss_key(attempt));
+  if (!is_lost) return withdraw(is_lost.error());
+  if (*is_lost) return withdraw({ErrorCode::NotFound, directory + " belongs to an attempt that is recorded as lost"});
 
   if (const Result<> result =
           file_system_.rename_directory(directory, get_published_path(attempt), /*leaves_tombstone=*/true);
@@ -364,6 +376,7 @@ Result<PublicationState> DirectoryPublisher::infer_state(const CommittedAttempt&
   // The tombstone and the intent remain until the proof exists, so this order of reads cannot miss a publication.
   ASSIGN_OR_RETURN(const PathKind kind, file_system_.get_path_kind(directory));
   ASSIGN_OR_RETURN(const auto intent_keys, list_intent_keys(attempt));
+  ASSIGN_OR_RETURN(const std::size_t unclaimed_count, count_unclaimed_intents(attempt, intent_keys));
   ASSIGN_OR_RETURN(const bool was_unpublished, backend_.has_entry(get_unpublished_key(attempt)));
   // An intent shows in which copy of the store the tombstone was created.
   std::vector<std::string> evidence_keys = kind == PathKind::Other ? intent_keys : std::vector<std::string>();
@@ -375,8 +388,25 @@ Result<PublicationState> DirectoryPublisher::infer_state(const CommittedAttempt&
   ASSIGN_OR_RETURN(const bool is_released, has_intact_release(attempt));
   if (is_released) return PublicationState::Complete;
   const bool was_never_claimed =
-      kind == PathKind::Absent && directory == get_staging_path(attempt) && intent_keys.empty();
-  return was_unpublished && was_never_claimed ? PublicationState::Lost : PublicationState::Unknown;
+      kind == PathKind::Absent && directory == get_staging_path(attempt) && unclaimed_count == intent_keys.size();
+  return was_never_claimed && (was_unpublished || unclaimed_count > 0) ? PublicationState::Lost
+                                                                       : PublicationState::Unknown;
+}
+
+Result<std::size_t> DirectoryPublisher::count_unclaimed_intents(const Attempt& attempt,
+                                                                std::span<const std::string> intent_keys) {
+  ASSIGN_OR_RETURN(const auto workspaces, area_.list_workspaces(attempt));
+  std::size_t unclaimed_count = 0;
+  for (const std::string& workspace : workspaces) {
+    const std::string key = get_claim_intent_key(attempt, workspace);
+    if (std::ranges::count(intent_keys, key) == 0) continue;
+    ASSIGN_OR_RETURN(const bool is_claimed, area_.has_claim(workspace));
+    ASSIGN_OR_RETURN(const PathKind kind,
+                     file_system_.get_path_kind(PublicationArea::get_release_directory(workspace)));
+    ASSIGN_OR_RETURN(const bool is_original, is_original_evidence(key));
+    if (!is_claimed && kind == PathKind::Directory && is_original) ++unclaimed_count;
+  }
+  return unclaimed_count;
 }
 
 Result<std::vector<std::string>> DirectoryPublisher::list_intent_keys(const Attempt& attempt) {

@@ -72,6 +72,8 @@ class DirectoryPublisher {
                                               const std::string& problem);
   Result<PublicationState> infer_state(const CommittedAttempt& attempt, const std::string& directory);
   Result<std::vector<std::string>> list_intent_keys(const Attempt& attempt);
+  /// Returns the number of `intent_keys` whose workspace shows that the claim has not happened.
+  Result<std::size_t> count_unclaimed_intents(const Attempt& attempt, std::span<const std::string> intent_keys);
   void mark_unpublished(const Attempt& attempt);
   /// Requires a durable proof or record of the loss.
   void remove_obsolete_markers(const Attempt& attempt);

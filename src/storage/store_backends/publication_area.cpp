@@ -38,6 +38,7 @@ Result<std::vector<std::string>> PublicationArea::create_workspace(CommittedAtte
   const std::string directory = get_release_directory(workspace);
   RETURN_IF_ERROR(create_name_directories(file_system_, state_path_, attempt.get_key(kPublicationArea)));
   RETURN_IF_ERROR(file_system_.create_private_directory(workspace));
+  RETURN_IF_ERROR(copy_quota_project(file_system_, staging_path, workspace));
   RETURN_IF_ERROR(file_system_.create_directory(directory));
   RETURN_IF_ERROR(copy_directory_permissions(file_system_, staging_path, directory));
   RETURN_IF_ERROR(create_name_directories(file_system_, directory, attempt.release->name));

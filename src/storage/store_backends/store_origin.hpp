@@ -9,6 +9,9 @@
 
 namespace crossflow {
 
+/// Gives a directory store a new copy ID. A restore in place needs this, because it can keep the inode of `origin`.
+Result<> mark_store_as_copy(StoreBackend& backend);
+
 /// Blocking and thread-safe.
 class StoreOrigin {
  public:

@@ -96,9 +96,11 @@ std::vector<SegmentResult> ReleaseProtocol::store_segments(std::span<const Decod
       results[index] = tl::make_unexpected(std::move(segment.error()));
     } else if (header.segmentation.get_segment_count() > 1) {
       set_store_result(index, stage_segment(header, *segment, now));
+    } else if (auto release = sign_release(header, segment->manifest, now); !release) {
+      set_store_result(index, tl::make_unexpected(release.error()));
     } else {
       const VerifiedSegment& retained = whole_segments[index] = std::move(*segment);
-      whole_files.push_back({header.key, sign_release(header, retained.manifest, now), retained.content});
+      whole_files.push_back({header.key, std::move(*release), retained.content});
     }
   }
   if (whole_files.empty()) return results;
@@ -208,14 +210,17 @@ Result<FileProgress> ReleaseProtocol::commit_if_complete(const DeliveryKey& key,
 
   std::vector<Digest> hashes(segmentation.get_segment_count());
   for (std::uint32_t index = 0; index < hashes.size(); ++index) hashes[index] = prefix.manifest.get_segment_hash(index);
-  const ReleaseInfo release = sign_release(prefix.header, prefix.manifest, now);
+  ASSIGN_OR_RETURN(const ReleaseInfo release, sign_release(prefix.header, prefix.manifest, now));
   const StagedFile file{staging_key, segmentation.file_size, segmentation.segment_bytes,
                         prefix.header.key.manifest_hash};
   ASSIGN_OR_RETURN(status, store_.commit_file(file, hashes, release, now));
   return to_progress(key, std::move(status), &release);
 }
 
-ReleaseInfo ReleaseProtocol::sign_release(const StreamHeader& header, const Manifest& manifest, WallTime now) const {
+Result<ReleaseInfo> ReleaseProtocol::sign_release(const StreamHeader& header, const Manifest& manifest,
+                                                  WallTime now) const {
+  if (const NodeId id = credentials_.get_identity().id; credentials_.is_revoked(id))
+    return make_error(ErrorCode::Unauthenticated, "cannot sign a release, because this node's ID {} is revoked", id);
   ReleaseInfo release{.name = manifest.name,
                       .size = manifest.segmentation.file_size,
                       .sha256 = manifest.content_hash,

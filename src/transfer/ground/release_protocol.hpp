@@ -58,7 +58,9 @@ class ReleaseProtocol {
                                                    WallTime now) const;
   [[nodiscard]] Result<FileProgress> commit_if_complete(const DeliveryKey& key, std::uint64_t upload_id,
                                                         DeliveryStatus status, bool may_commit, WallTime now) const;
-  [[nodiscard]] ReleaseInfo sign_release(const StreamHeader& header, const Manifest& manifest, WallTime now) const;
+  /// Fails if this node is revoked, because no tenant would accept the release, and its file ID would be used up.
+  [[nodiscard]] Result<ReleaseInfo> sign_release(const StreamHeader& header, const Manifest& manifest,
+                                                 WallTime now) const;
 
   DeliveryStore& store_;
   FileSystem& scratch_;

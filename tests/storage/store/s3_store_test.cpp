@@ -1,5 +1,6 @@
 // The S3 store against the failures that AWS documents.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <atomic>
 #include <latch>
@@ -68,6 +69,16 @@ TEST_F(S3StoreTest, RefusesAStoreThatCannotList) {
   EXPECT_THAT(describe_result(open_s3_store(server.get_settings(), 2)), HasSubstr("its list omits"));
   fail_requests("ListMultipartUploads", 1, MockS3Server::make_failure(403, "AccessDenied"));
   EXPECT_THAT(describe_result(open_s3_store(server.get_settings(), 3)), StartsWith("invalid_argument"));
+}
+
+// Expected to fail: no S3 request forces a sync, or shows that the server has replied before one.
+TEST_F(S3StoreTest, ReleaseSurvivesThePowerLossOfAServerThatRepliesBeforeItsSync) {
+  const std::vector<std::string> synced_keys = server.list_keys();
+  const Result<LedgerRecord> record = file.deliver_file(*store);
+  for (const std::string& key : server.list_keys()) {
+    if (std::ranges::count(synced_keys, key) == 0) server.remove_object(key);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(!record || read_release(*store, *record) == file.content), "read_release");
 }
 
 TEST_F(S3StoreTest, SmallFileTakesThreeRequests) {

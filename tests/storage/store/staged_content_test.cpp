@@ -107,6 +107,17 @@ class StagedContentTest : public testing::Test {
     EXPECT_THAT(file_system_->list_directory(kPublicationPath).value_or(std::vector<std::string>()), IsEmpty());
   }
 
+  /// Records the loss of the committed attempt as a node of an earlier version does, which sees no workspace. The file
+  /// is then sent again, and its tenant takes it.
+  void replace_claimed_attempt() {
+    const auto store = open_store();
+    const std::string attempt_id = require_value(store->read_record(file_.key.file)).value().attempt_id;
+    write_file(fmt::format("store/.crossflow/ledger/acme/.scene.{}.lost", attempt_id), {});
+    require_value(file_.deliver_file(*store));
+    ASSERT_TRUE(is_visible());
+    require_value(remove_tree(*file_system_, "store/acme/scene"));
+  }
+
   bool is_visible() { return require_value(file_system_->has_path("store/acme/scene")); }
 
   void write_file(const std::string& path, ByteView content) {
@@ -328,6 +339,63 @@ TEST_P(CommittedContentTest, ClearedStagingAfterACrashAfterTheRenameGivesNoSecon
   resolve_publication(/*was_published=*/true);
   EXPECT_TRUE(require_value(file_.deliver_file(*store_)).release);
   EXPECT_FALSE(is_visible());
+}
+
+TEST_P(CommittedContentTest, ClaimedAttemptThatIsResolvedAsLostIsNotPublished) {
+  intercept_operation("remove", "/claim/", [&] { replace_claimed_attempt(); });
+  require_value(file_.deliver_file(*store_));
+  EXPECT_FALSE(is_visible());
+}
+
+// Expected to fail: the check of the loss marker is not atomic with the rename.
+TEST_P(CommittedContentTest, AttemptThatIsResolvedAsLostDuringItsRenameIsNotPublished) {
+  intercept_operation("rename", "store/acme/scene", [&] { replace_claimed_attempt(); });
+  require_value(file_.deliver_file(*store_));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_visible()), "is_visible");
+}
+
+TEST_P(CommittedContentTest, ClearedStagingAfterACrashBeforeTheClaimNeedsNoOperator) {
+  crash_during_delivery("rename", "/claim");
+  require_value(remove_tree(*file_system_, kStagingPath));
+  ASSERT_THAT(describe_result(store_->get_status(file_.key, kStartTime)), HasSubstr("acme/scene was lost"));
+  expect_one_release();
+}
+
+// Expected to fail: a ledger record without any marker looks like that of a release whose proof was deleted.
+TEST_P(CommittedContentTest, ClearedStagingAfterACrashBeforeTheIntentNeedsNoOperator) {
+  crash_during_delivery("create_directory", "/publishing");
+  require_value(remove_tree(*file_system_, kStagingPath));
+  std::ignore = store_->get_status(file_.key, kStartTime);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(store_->list_unresolved_files(), IsEmpty()), "list_unresolved_files");
+}
+
+// Expected to fail: a tenant's ledger is one directory, whose size ext4 without `large_dir` limits.
+TEST_F(StagedContentTest, ReleasesMoreFilesThanOneDirectoryHolds) {
+  constexpr std::size_t kMaxEntryCount = 300;
+  processes_[0]->set_operation_hook([&](std::string_view operation, const std::string& path) -> Result<> {
+    if (operation != "link" && operation != "rename" && operation != "create_directory") return {};
+    const auto names = file_system_->list_directory(get_parent_path(path));
+    if (!names || names->size() < kMaxEntryCount || file_system_->has_path(path) == true) return {};
+    return make_error(ErrorCode::NoSpace, "the directory index of {} is full", path);
+  });
+  Result<LedgerRecord> record;
+  for (std::size_t index = 0; record && index <= kMaxEntryCount; ++index) {
+    record = SampleFile({"acme", std::to_string(index)}, 1, 10).deliver_file(*store_);
+    if (record) require_value(store_->remove_release(*record));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(record) << describe_result(record), "index of store/.crossflow/ledger/acme/");
+}
+
+TEST_F(StagedContentTest, AttemptWithoutARegistrationDoesNotKeepTheSpaceOfItsFile) {
+  crash_during_delivery("link", "/elections/");
+  // The volume has space for one attempt.
+  processes_.back()->set_operation_hook([&](std::string_view operation, const std::string& path) -> Result<> {
+    if (operation != "resize" || file_system_->list_directory(kStagingPath)->size() == 1) return {};
+    return make_error(ErrorCode::NoSpace, "cannot allocate {}", path);
+  });
+  require_value(store_->collect_staging(kStartTime));
+  std::ignore = file_.write_segment(*store_, 0);
+  EXPECT_TRUE(file_.deliver_file(*store_));
 }
 
 TEST_P(CommittedContentTest, TombstoneIsSyncedBeforeTheDirectoryOfTheTenant) {

@@ -1,5 +1,7 @@
 #include "transfer/ground/store_health.hpp"
 
+#include <gtest/gtest-spi.h>
+
 #include "tests/transfer/transfer_network.hpp"
 #include "transfer/ground/store_monitor.hpp"
 
@@ -189,6 +191,29 @@ TEST(StoreHealthTest, ReadingTheRecordOfAnotherNodeDoesNotEndAStall) {
   network.restart_ground(1);
   ASSERT_TRUE(network.grounds[1].store->cancel_file({file.get_key()}));
   EXPECT_FALSE(network.run_until(is_working));
+}
+
+// Expected to fail: the store passes a probe of one segment, so the node drops the segments of the file.
+TEST(StoreHealthTest, FileThatCannotBeAllocatedIsSentOnce) {
+  TransferNetwork network({.ground_count = 1});
+  network.grounds[0].store_file_system->set_operation_hook([](std::string_view operation, const std::string& path) {
+    return operation == "resize" ? make_error(ErrorCode::NoSpace, "cannot allocate {}", path) : Result<>();
+  });
+  network.submit_file();
+  network.run_for(5s);
+  const std::uint64_t sent_symbols = network.sent_symbols;
+  network.run_for(5min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(network.sent_symbols, sent_symbols), "sent_symbols");
+}
+
+TEST(StoreHealthTest, RevokedNodeReleasesNothing) {
+  for (const std::uint64_t size : {1000, 1'000'000}) {
+    TransferNetwork network({.ground_count = 1});
+    Credentials& credentials = *network.grounds[0].credentials;
+    credentials.add_revoked(credentials.get_identity().id);
+    const TestFile file = network.submit_file({"scene", size});
+    EXPECT_FALSE(network.run_until([&] { return network.is_visible(file); })) << size;
+  }
 }
 
 TEST(StoreHealthTest, ThrottlingOfOnePrefixCausesNoRetransmission) {
