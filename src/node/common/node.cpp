@@ -29,7 +29,7 @@ void Node::handle_datagram(PortIndex port, ByteView datagram, TimePoint arrival,
 Link& Node::get_link(PortIndex port) { return ports_->get_link(port); }
 
 void Node::poll(TimePoint now, DatagramSink& sink) {
-  poll_fleet_agent(now);
+  poll_fleet_agent(now, sink);
   ports_->update_links(now);
   poll_role(now);
   ports_->transmit_datagrams(now, sink);
@@ -37,11 +37,14 @@ void Node::poll(TimePoint now, DatagramSink& sink) {
     message.is_request() ? route_tunnel_request(std::move(message), now) : forward_reply(std::move(message), now);
 }
 
-void Node::poll_fleet_agent(TimePoint now) {
+void Node::poll_fleet_agent(TimePoint now, DatagramSink& sink) {
   FleetChanges changes = fleet_agent_->poll(now);
   if (changes.policy) set_policy(changes.policy);
   if (changes.contacts) ports_->set_contacts(std::move(*changes.contacts), now);
-  if (changes.has_new_revocations) ports_->close_revoked_sessions(now);
+  if (!changes.has_new_revocations) return;
+  // The revocation is queued for each neighbor. A revoked ground node that receives it signs no further release.
+  ports_->transmit_datagrams(now, sink);
+  ports_->close_revoked_sessions(now);
 }
 
 OptionalTime Node::get_wake_time() const {

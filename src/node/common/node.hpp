@@ -84,7 +84,7 @@ class Node : protected PortObserver {
   [[nodiscard]] PortSet& get_ports() const { return *ports_; }
 
  private:
-  void poll_fleet_agent(TimePoint now);
+  void poll_fleet_agent(TimePoint now, DatagramSink& sink);
 
   std::unique_ptr<PortSet> ports_;
   std::unique_ptr<FleetAgent> fleet_agent_;
