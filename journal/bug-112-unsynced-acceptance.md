@@ -11,6 +11,7 @@ were not, and only these tell damage from an interrupted upload.
 the client gets 503, and a repetition succeeds only after they have been written again. A rollback was rejected: a moved
 original is already gone, and a partial rollback reports the loss of a file that was refused. The first version released
 the charge of such a file twice, and then exposed bug 821.
+It also passed such a file to the sender only during a fault, which seeds 100041, 101133 and 101634 found.
 
 **Cost.** A small file takes three syncs instead of one, which concurrent files share. A large file takes six instead of
 three.

@@ -68,6 +68,18 @@ def test_receipts_reach_the_index_of_a_volume_that_was_mounted_again(fleet):
     assert source.send_request("GET", f"/v1/transfers/{TENANT}/second").json.get("state") == "acknowledged"
 
 
+@needs_mounts
+def test_running_node_reports_a_spool_that_fails_writes(fleet):
+    source = fleet.add_chain()
+    source.command_prefix = ["unshare", "--mount"]
+    source.start()
+    directory = fleet.directory / "source/spool/content"
+    mount_command = ["mount", "-o", "bind,ro", directory, directory]
+    subprocess.run(["nsenter", "--mount", f"--target={source.process.pid}", *mount_command], check=True)
+    assert source.send_request("POST", f"/v1/transfers?tenant={TENANT}", b"new").status >= 500
+    wait_until(lambda: list_spool_faults(source), timeout_s=60)
+
+
 def test_operator_adopts_a_new_spool_while_the_node_runs(fleet):
     source = fleet.add_chain()
     source.start()

@@ -21,10 +21,10 @@ class FileSource {
   /// Fails with Unavailable and the cause while the sender may not know every transfer.
   [[nodiscard]] const Result<>& check_loaded() const { return load_result_; }
 
-  /// Checks the spool again while it has a fault.
+  /// Checks the spool again while it needs that.
   void poll(TimePoint now);
   [[nodiscard]] OptionalTime get_wake_time() const {
-    return spool_->has_faults() || !load_result_ ? check_time_ : std::nullopt;
+    return spool_->needs_check() || !load_result_ ? check_time_ : std::nullopt;
   }
   void add_statistics(NodeStatistics& statistics) const;
 

@@ -57,11 +57,13 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
 
   Result<> recover_state() override {
     const std::lock_guard lock(update_mutex_);
+    needs_check_ = false;
     Result<> result = is_open_ ? check_open_volume() : open_volume();
     if (result && settings_.migrate_spool != nullptr)
       result = settings_.migrate_spool(file_system_, settings_.directory, *this);
-    if (result) result = prune_missing_names();
-    if (const Result<std::uint64_t> free_bytes = volume_.get_free_bytes()) space_.set_free_volume_bytes(*free_bytes);
+    if (result && health_.has_faults()) result = prune_missing_names();
+    measure_volume();
+    if (!markers_.get_unindexed_records().empty()) needs_check_ = true;
     health_.edit_state([&](SpoolHealth::State& state) {
       state.error = result ? std::nullopt : std::optional(result.error());
       state.has_lost_files = table_.get_totals().lost_record_count > 0;
@@ -73,6 +75,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
                                                      ImportableFile* file, const std::string& file_id) override {
     RETURN_IF_ERROR(validate_tenant_name(tenant));
     RETURN_IF_ERROR(health_.check_available());
+    measure_volume();
     const std::optional<StoredRecord> known = table_.find_stored_record({tenant, file_id});
     const bool is_failed = known && known->record.status.state == SpoolState::Failed;
     return create_upload_writer({file_system_, packs_, space_, volume_, *this}, tenant, size, file,
@@ -179,6 +182,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
   [[nodiscard]] bool has_active_files(const std::string& tenant) const override {
     return table_.has_active_files(tenant);
   }
+  [[nodiscard]] bool needs_check() const override { return needs_check_ || has_io_error_ || has_faults(); }
   [[nodiscard]] bool has_faults() const override { return health_.has_faults(); }
   [[nodiscard]] std::vector<std::string> list_faults() const override { return health_.list_faults(); }
   std::vector<std::string> take_warnings() override { return health_.take_warnings(); }
@@ -223,9 +227,15 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     return {};
   }
 
+  void measure_volume() {
+    const Result<std::uint64_t> free_bytes = volume_.get_free_bytes();
+    if (!free_bytes || space_.set_free_volume_bytes(*free_bytes)) needs_check_ = true;
+  }
+
   Result<> commit_to_index(std::span<const StoredRecord> records) {
     Result<> result = volume_.run_with_reserve([&] { return index_.commit_records(records); });
     if (!result && result.error().code == ErrorCode::Io) has_io_error_ = has_index_error_ = true;
+    if (!result) needs_check_ = true;
     return result;
   }
 
@@ -304,7 +314,9 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     if (damaged) free_contents({{key, {damaged->record.handle, get_charge(*damaged), /*is_final=*/true}}});
     volume_.refill_reserve();
     const std::lock_guard lock(mutex_);
-    if (!result) unreported_keys_.insert(key);
+    if (result) return {};
+    unreported_keys_.insert(key);
+    needs_check_ = true;
     return result;
   }
 
@@ -439,7 +451,9 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     reclaim_space();
     prune_history(byte_count + margin_bytes);
     result = reserve_bytes();
-    if (!result) space_.add_volume_refusal(tenant, byte_count + margin_bytes);
+    if (result) return {};
+    space_.add_volume_refusal(tenant, byte_count + margin_bytes);
+    needs_check_ = true;
     return result;
   }
 
@@ -459,6 +473,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
   const SpoolSettings settings_;
   SpoolClaim claim_;  // Constant once is_open_ is set.
   std::atomic<bool> is_open_ = false;
+  std::atomic<bool> needs_check_ = false;
   std::atomic<bool> has_io_error_ = false;     // Since the last successful probe.
   std::atomic<bool> has_index_error_ = false;  // Since the last compaction that such an error has caused.
   PackStore packs_;

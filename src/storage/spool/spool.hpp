@@ -232,7 +232,9 @@ class Spool {
   [[nodiscard]] virtual HistoryLimit get_history_limit() const = 0;
   /// Returns whether `tenant` has a file that will leave the spool without an operator.
   [[nodiscard]] virtual bool has_active_files(const std::string& tenant) const = 0;
-  /// Cheap enough for each poll of a node.
+  /// Returns whether recover_state() has work: a fault, an I/O error, an unreported record, or a volume whose free
+  /// space limits the spool. Cheap enough for each poll of a node.
+  [[nodiscard]] virtual bool needs_check() const = 0;
   [[nodiscard]] virtual bool has_faults() const = 0;
   /// Returns the cause and the remedy of each problem that needs an operator.
   [[nodiscard]] virtual std::vector<std::string> list_faults() const = 0;

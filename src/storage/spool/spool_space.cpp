@@ -145,7 +145,7 @@ void SpoolSpace::add_volume_refusal(const std::string& tenant, std::uint64_t req
   volume_refusals_[tenant] = required_bytes;
 }
 
-void SpoolSpace::set_free_volume_bytes(std::uint64_t free_bytes) {
+bool SpoolSpace::set_free_volume_bytes(std::uint64_t free_bytes) {
   const std::lock_guard lock(mutex_);
   // A capacity of 0 would mean a node without a spool.
   volume_capacity_bytes_ =
@@ -153,6 +153,7 @@ void SpoolSpace::set_free_volume_bytes(std::uint64_t free_bytes) {
   // A file that an empty spool refuses too says nothing about the free space, unless none is usable.
   const bool is_empty = total_.file_count == 0 && free_bytes > kVolumeMarginBytes;
   std::erase_if(volume_refusals_, [&](const auto& entry) { return is_empty || entry.second <= free_bytes; });
+  return volume_capacity_bytes_ < capacity_.bytes || !volume_refusals_.empty();
 }
 
 void SpoolSpace::set_quotas(TenantQuotas quotas) {

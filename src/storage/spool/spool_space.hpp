@@ -34,8 +34,8 @@ class SpoolSpace {
   [[nodiscard]] std::uint64_t get_volume_headroom_bytes(const std::string& tenant) const;
   /// Reports a refusal until the volume has `required_bytes` free.
   void add_volume_refusal(const std::string& tenant, std::uint64_t required_bytes);
-  /// Limits the capacity that get_usage() reports.
-  void set_free_volume_bytes(std::uint64_t free_bytes);
+  /// Limits the capacity that get_usage() reports. Returns whether the volume limits it, or still refuses a file.
+  bool set_free_volume_bytes(std::uint64_t free_bytes);
 
   void set_quotas(TenantQuotas quotas);
   [[nodiscard]] SpoolUsage get_usage() const;
