@@ -33,7 +33,7 @@ std::string get_descriptor_path(const FileDescriptor& descriptor) {
   return fmt::format("/proc/self/fd/{}", descriptor.get());
 }
 
-/// Sets errno and returns false on failure.
+/// Removes the entry if `permissions` is null. Sets errno and returns false on failure.
 bool set_group_entry(const std::string& path, acl_type_t type, gid_t group, const char* permissions) {
   const AclPointer current(acl_get_file(path.c_str(), type));
   if (!current) return false;
@@ -41,10 +41,11 @@ bool set_group_entry(const std::string& path, acl_type_t type, gid_t group, cons
   if (!current_text) return false;
   std::string text = *current_text == '\0' ? "user::rwx,group::---,other::---" : current_text.get();
   const std::string prefix = fmt::format(",group:{}:", group);
-  const std::string entry = prefix + permissions;
-  text.replace(std::min(text.find(prefix), text.size()), entry.size(), entry);
+  const std::size_t offset = std::min(text.find(prefix), text.size());
+  if (permissions == nullptr && offset == text.size()) return true;
+  text.replace(offset, text.find(',', offset + 1) - offset, permissions == nullptr ? "" : prefix + permissions);
   acl_t acl = acl_from_text(text.c_str());
-  const bool is_valid = acl != nullptr && acl_calc_mask(&acl) == 0;
+  const bool is_valid = acl != nullptr && (permissions == nullptr || acl_calc_mask(&acl) == 0);
   const AclPointer updated(acl);
   return is_valid && acl_set_file(path.c_str(), type, acl) == 0;
 }
@@ -112,6 +113,27 @@ void warn_about_ancestors(const std::string& location) {
   }
 }
 
+/// On the store's previous host, the ID `group` may have belonged to another tenant.
+Result<> revoke_foreign_access(const std::string& location, const std::string& tenant, gid_t group) {
+  std::vector<std::string> directories{location};
+  for (const std::string_view area : {kStagingArea, kLedgerArea, kLogArea, kLogChainArea})
+    directories.push_back(fmt::format("{}/{}/{}", location, kStoreStateDirectory, area));
+  for (const std::string& directory : directories) {
+    const auto names = get_posix_file_system().list_directory(directory);
+    if (!names && names.error().code == ErrorCode::NotFound) continue;
+    RETURN_IF_ERROR(names);
+    for (const std::string& name : *names) {
+      const std::string path = fmt::format("{}/{}", directory, name);
+      std::error_code error;
+      if (name == tenant || !validate_tenant_name(name) || !std::filesystem::is_directory(path, error)) continue;
+      if (!set_group_entry(path, ACL_TYPE_ACCESS, group, nullptr) ||
+          !set_group_entry(path, ACL_TYPE_DEFAULT, group, nullptr))
+        return make_errno_error(ErrorCode::Io, "cannot set the ACL of {}", path);
+    }
+  }
+  return {};
+}
+
 Result<> grant_directory_access(const std::string& location, const std::string& tenant, gid_t group) {
   const std::string state(kStoreStateDirectory);
   const std::string format_path = fmt::format("{}/{}/format", location, state);
@@ -120,6 +142,7 @@ Result<> grant_directory_access(const std::string& location, const std::string& 
     return make_errno_error(ErrorCode::NotFound, "a ground node must create the store first; cannot access {}",
                             format_path);
   }
+  RETURN_IF_ERROR(revoke_foreign_access(location, tenant, group));
   const DirectoryGrant grant(location, owner, group);
   const std::string staging = fmt::format("{}/{}", state, kStagingArea);
   const std::string ledger = fmt::format("{}/ledger/{}", state, tenant);

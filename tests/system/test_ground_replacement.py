@@ -11,7 +11,6 @@ from unix_users import get_user_prefix, needs_mounts
 
 
 @needs_mounts
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="tenant grant only adds ACL entries")
 def test_group_loses_the_access_that_its_id_had_on_another_host(fleet: LocalFleet, monkeypatch) -> None:
     fleet.add_chain().settings["tenants"].append({"name": OTHER_TENANT})
     fleet.start_nodes()
