@@ -34,15 +34,16 @@ void OperationsRouter::handle_session_change(PortIndex port, std::optional<Role>
   if (peer_role) peer_roles_.emplace(port, *peer_role);
   if (identity_.role == Role::Satellite) return;
   station_ground_ids_.erase(port);
-  are_ground_peers_due_ |= ground_peer_ids_.erase(port) > 0 && !ground_peer_ids_.empty();
+  announcement_ports_.erase(port);
   std::erase(next_hops_, port);
+  if (ground_peer_ids_.erase(port) > 0) announcement_ports_.insert(next_hops_.begin(), next_hops_.end());
   if (peer_role == (identity_.role == Role::Ground ? Role::Station : Role::Ground)) next_hops_.push_back(port);
 }
 
 void OperationsRouter::set_ground_peer_id(PortIndex port, NodeId id) {
   if (identity_.role != Role::Station) return;
   ground_peer_ids_[port] = id;
-  are_ground_peers_due_ |= ground_peer_ids_.size() > 1;
+  if (ground_peer_ids_.size() > 1) announcement_ports_.insert(next_hops_.begin(), next_hops_.end());
 }
 
 void OperationsRouter::set_port_to_ground(std::optional<PortIndex> port) {
@@ -75,7 +76,7 @@ void OperationsRouter::poll(TimePoint now) {
     is_route_due_ |= next_hops_.empty();
     if (is_route_due_) is_route_due_ = !send_to_ground(OperationsTopic::Route, "", now);
   }
-  if (are_ground_peers_due_) announce_ground_peers(now);
+  announce_ground_peers(now);
   for (OperationsEndpoint* endpoint : endpoints_) endpoint->poll(now);
   send_snapshots(now);
 }
@@ -238,10 +239,13 @@ std::size_t OperationsRouter::send_envelope(const Envelope& envelope, std::span<
 }
 
 void OperationsRouter::announce_ground_peers(TimePoint now) {
-  Envelope envelope = make_envelope(Addressing::ToGround, OperationsTopic::GroundPeers, "", now);
-  for (const auto& [port, id] : ground_peer_ids_) envelope.served_ground_ids.insert(id);
-  const std::vector<PortIndex> ports = get_ports_to_ground();
-  are_ground_peers_due_ = send_envelope(envelope, ports, now) == 0 && !ports.empty();
+  std::erase_if(announcement_ports_, [&](PortIndex port) {
+    // A new session has no OperationsLink until its first control packet.
+    if (!transport_.get_operations_link(port)) return false;
+    Envelope envelope = make_envelope(Addressing::ToGround, OperationsTopic::GroundPeers, "", now);
+    for (const auto& [peer_port, id] : ground_peer_ids_) envelope.served_ground_ids.insert(id);
+    return send_envelope(envelope, {&port, 1}, now) > 0;
+  });
 }
 
 std::set<NodeId> OperationsRouter::get_ground_ids(PortIndex port) const {

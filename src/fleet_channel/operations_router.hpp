@@ -151,8 +151,8 @@ class OperationsRouter {
   std::deque<std::uint32_t> recent_floods_;
   bool is_route_due_ = true;
   Duration receive_delay_{};
-  std::map<PortIndex, NodeId> ground_peer_ids_;  // Of a station.
-  bool are_ground_peers_due_ = false;
+  std::map<PortIndex, NodeId> ground_peer_ids_;               // Of a station.
+  std::set<PortIndex> announcement_ports_;                    // Their ground nodes lack the current ground_peer_ids_.
   std::map<PortIndex, std::set<NodeId>> station_ground_ids_;  // Of a ground node, for the stations that have others.
 
   // Self-clocked fair queueing gives each node and topic the same number of bytes.

@@ -19,6 +19,31 @@ TEST(PartialBackhaulTest, GroundNodeReachesASatelliteThroughAnotherGroundNode) {
   EXPECT_EQ(fleet.wait_for_command(id, 5s), CommandState::Succeeded);
 }
 
+TEST(PartialBackhaulTest, StationAnnouncesItsGroundNodesToASessionWhoseFeaturesArriveLate) {
+  struct Transport final : FleetTransport {
+    bool send_fleet_message(PortIndex port, Bytes /*message*/, TimePoint /*now*/) override {
+      sent_ports.push_back(port);
+      return true;
+    }
+    [[nodiscard]] std::size_t get_queued_fleet_bytes(PortIndex /*port*/) const override { return 0; }
+    [[nodiscard]] std::optional<OperationsLink> get_operations_link(PortIndex port) const override {
+      return port < link_count ? std::optional(OperationsLink()) : std::nullopt;
+    }
+    PortIndex link_count = 0;
+    std::vector<PortIndex> sent_ports;
+  } transport;
+  OperationsRouter router({9, Role::Station, "station"}, transport, /*seed=*/1);
+  for (const PortIndex port : {0, 1}) {
+    router.handle_session_change(port, Role::Ground);
+    router.set_ground_peer_id(port, port + 1);
+  }
+  for (const PortIndex link_count : {1, 1, 2, 2}) {
+    transport.link_count = link_count;
+    router.poll(TimePoint());
+  }
+  EXPECT_EQ(transport.sent_ports, (std::vector<PortIndex>{0, 1}));
+}
+
 TEST_F(OperationsTest, TimeInTheSocketCountsTowardTheAgeOfAReport) {
   get_ground().router.set_receive_delay(20s);
   run_for(60s);
