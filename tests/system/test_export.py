@@ -1,13 +1,10 @@
 """`crossflow export` returns the spooled copy of a transfer that cannot be delivered."""
 
 import os
-import select
-import socket
-import socketserver
-import threading
 
 import pytest
 
+from api_proxy import intercept_requests
 from local_fleet import TENANT, LocalFleet, run_crossflow
 
 
@@ -54,28 +51,9 @@ def test_file_created_during_the_copy_is_not_replaced(fleet: LocalFleet) -> None
     fleet.start_nodes()
     fleet.nodes["relay-0"].send_files("--wait", "--file-id", "scene", "-", input="released")
     source.send_files("--wait", "--file-id", "scene", "-", input="spooled", exit_code=6)
-    path, proxy_path = fleet.directory / "scene.tif", fleet.directory / "proxy.sock"
-
-    class ProxyHandler(socketserver.BaseRequestHandler):
-        """Forwards a connection to the source's API, and creates `path` at a request for content."""
-
-        def handle(self) -> None:
-            with socket.socket(socket.AF_UNIX) as upstream:
-                upstream.connect(str(source.socket_path))
-                while True:
-                    readable = select.select([self.request, upstream], [], [])[0][0]
-                    if not (data := readable.recv(1 << 16)):
-                        return
-                    if b"/content" in data:
-                        path.write_text("concurrent")
-                    (self.request if readable is upstream else upstream).sendall(data)
-
-    with socketserver.ThreadingUnixStreamServer(str(proxy_path), ProxyHandler) as proxy:
-        threading.Thread(target=proxy.serve_forever).start()
-        try:
-            result = run_crossflow("export", "scene", "--socket", proxy_path, "--output", path, exit_code=6)
-        finally:
-            proxy.shutdown()
+    path = fleet.directory / "scene.tif"
+    with intercept_requests(source, b"/content", lambda: path.write_text("concurrent")) as proxy_path:
+        result = run_crossflow("export", "scene", "--socket", proxy_path, "--output", path, exit_code=6)
     assert path.read_text() == "concurrent"
     assert "scene.tif.partial holds the verified copy" in result.stderr
     assert (fleet.directory / "scene.tif.partial").read_text() == "spooled"

@@ -7,6 +7,7 @@ import signal
 import time
 
 import pytest
+from api_proxy import intercept_requests
 from local_fleet import TENANT, create_fleet, link_nodes, run_crossflow, wait_until
 
 LINKS_HEADER = "start_s,end_s,node_a,terminal_a,node_b,terminal_b,rate_mbps\n"
@@ -90,6 +91,22 @@ def test_store_orders_the_changes_of_ground_nodes_that_have_no_link(fleet):
     assert len(list(fleet.store_directory.glob(".crossflow/commands/policy.1/*"))) == 1
 
 
+@pytest.mark.parametrize("node_name", ["ground", "other"])
+def test_policy_set_exits_with_6_after_a_concurrent_change(fleet, node_name):
+    fleet.add_node("other", "ground").start()
+    node = fleet.nodes[node_name]
+    command = "policy", "set", TENANT, "--weight", "3", "--keys", fleet.directory / "keys", "--socket"
+
+    def publish_concurrent_change():
+        publish_change(fleet, "policy", "set", TENANT, "--weight", "2")
+
+    with intercept_requests(node, b"POST /v1/fleet/policy-log", publish_concurrent_change) as proxy_path:
+        assert "has just changed" in run_crossflow(*command, proxy_path, exit_code=6).stderr
+    assert [setting["value"] for setting in get_state(fleet, node_name)["settings"]] == [2]
+    run_crossflow(*command, node.socket_path)
+    assert [setting["value"] for setting in get_state(fleet, node_name)["settings"]] == [3]
+
+
 def test_only_an_unordered_change_or_a_revocation_is_published_while_the_store_hangs(fleet):
     fleet.issue_keys("operator", "former")
     publish_change(fleet, "policy", "set", TENANT, "--weight", "2")
@@ -157,6 +174,17 @@ def test_revocation_of_the_signer_of_the_plan_asks_for_a_new_plan(fleet):
     fleet.issue_keys("operator", "former")
     assert "plan publish" not in publish_change(fleet, "keys", "revoke", "former").stderr
     assert "plan publish" in publish_change(fleet, "keys", "revoke", "operator").stderr
+
+
+def test_plan_is_published_through_a_node_that_lacks_a_revocation(fleet):
+    fleet.issue_keys("operator", "former")
+    publish_change(fleet, "policy", "set", TENANT, "--weight", "2", "--operator", "former")
+    isolated = fleet.add_node("isolated", "station")
+    isolated.start()
+    run_crossflow("keys", "revoke", "former", "--keys", fleet.directory / "keys", "--socket", isolated.socket_path)
+    path = fleet.directory / "links.csv"
+    path.write_text(LINKS_HEADER + "0,3600,source,0,relay-0,0,100\n")
+    publish_change(fleet, "plan", "publish", path, "--epoch", "now")
 
 
 def test_changed_row_travels_as_a_difference(fleet):
