@@ -9,6 +9,6 @@ cancellation deleted the only copy. `export` and `send-unidentified` had the sam
 cannot know those commands, so the client marks what it signs during an outage, and the satellite then keeps `conflict`, `failed` and unidentified content.
 We did not make all commands wait for a recovery: it shares a worker with `send`, for which no command may wait.
 
-**Cost.** Such content cannot be deleted from the ground while the store is down. A ground node of an earlier version still sends the deletion early.
+**Cost.** Such content cannot be deleted from the ground while the store is down.
 
 **Test.** `tests/system/test_queued_recovery.py`.

@@ -69,8 +69,14 @@ void CommandRunner::handle_message(const OperationsMessage& message, TimePoint n
           {permit.error().code, "ignored a command without a valid permit: " + permit.error().message});
     issue_time = std::min(issue_time, environment_.read_wall_time() - (now - message.creation_time) - *permit);
   }
-  admit_attempt(
-      {.command = std::move(*command), .has_round_trip = message.route.instance == instance, .issue_time = issue_time});
+  const bool is_guarded = is_deletion(command->body) &&
+                          verify_deletion_guard(environment_.credentials, as_byte_view(message.payload), command->id);
+  // A ground node of a release without the guard sends every deletion that it finds in the log.
+  if (command->body.needs_deletion_guard() && !is_guarded) return;
+  admit_attempt({.command = std::move(*command),
+                 .has_round_trip = message.route.instance == instance,
+                 .is_guarded = is_guarded,
+                 .issue_time = issue_time});
 }
 
 void CommandRunner::admit_attempt(CommandAttempt attempt) {

@@ -14,6 +14,8 @@ struct CommandAttempt {
   bool is_resumed = false;
   /// The ground sent the command after it had heard from the current instance of the node.
   bool has_round_trip = false;
+  /// The command is a deletion that passes verify_deletion_guard().
+  bool is_guarded = false;
   /// By the satellite's clock, if that is behind the ground's.
   WallTime issue_time;
   WallTime start_time;  ///< Of the first attempt.

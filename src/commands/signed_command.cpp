@@ -11,6 +11,8 @@ namespace {
 /// The high bits of a CommandResource name a scope. These name one item of it, or all items if they are 0.
 constexpr CommandResource kItemMask = (CommandResource{1} << 40) - 1;
 
+constexpr std::string_view kProductSeparator = ", in ";
+
 CommandResource make_resource(const std::string& scope, const std::string& item = "") {
   return ((compute_short_hash(as_byte_view(scope)) | (kItemMask + 1)) & ~kItemMask) |
          (item.empty() ? 0 : compute_short_hash(as_byte_view(item)) & kItemMask);
@@ -23,6 +25,8 @@ const commands::ChangeTransfer& get_change(const commands::Command& command) {
 std::string encode_permit_statement(std::uint64_t command_id, std::uint32_t instance) {
   return fmt::format("{:016x} {:08x}", command_id, instance);
 }
+
+std::string encode_guard_statement(std::uint64_t command_id) { return fmt::format("{:016x} guarded", command_id); }
 
 }  // namespace
 
@@ -70,6 +74,20 @@ Result<Duration> verify_permit(const SignatureVerifier& verifier, ByteView docum
                                   as_byte_view(encode_permit_statement(command_id, instance)),
                                   as_byte_view(permit.signature()), as_byte_view(permit.certificate())));
   return std::chrono::milliseconds(std::min(permit.command_age_ms(), kMaxPlanTimeMs));
+}
+
+std::string sign_deletion_guard(const Credentials& ground_node, std::uint64_t command_id) {
+  commands::Permit permit;
+  permit.set_guard_signature(
+      to_field(ground_node.sign(SignaturePurpose::CommandPermit, as_byte_view(encode_guard_statement(command_id)))));
+  return permit.SerializeAsString();
+}
+
+Result<> verify_deletion_guard(const SignatureVerifier& verifier, ByteView document, std::uint64_t command_id) {
+  ASSIGN_OR_RETURN(const auto permit, parse_protobuf<commands::Permit>(document));
+  RETURN_IF_ERROR(verifier.verify(SignaturePurpose::CommandPermit, as_byte_view(encode_guard_statement(command_id)),
+                                  as_byte_view(permit.guard_signature()), as_byte_view(permit.certificate())));
+  return {};
 }
 
 bool is_long_running(const commands::Command& command) {
@@ -149,6 +167,15 @@ std::string describe_command(const commands::Command& command) {
       break;
   }
   return "an action of a later version";
+}
+
+std::string describe_copy_product(std::string_view product_id) {
+  return fmt::format("{}{}{}", kProductSeparator, product_id.empty() ? "no product" : "product ", product_id);
+}
+
+bool may_be_in_product(const commands::Outcome& resend_outcome, std::string_view product_id) {
+  const std::string& text = resend_outcome.text();
+  return text.find(kProductSeparator) == std::string::npos || text.ends_with(describe_copy_product(product_id));
 }
 
 Result<> validate_upload(const commands::UploadFile& upload) {

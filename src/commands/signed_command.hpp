@@ -35,6 +35,10 @@ std::string sign_permit(const Credentials& ground_node, std::uint64_t command_id
 /// Returns the command's age.
 Result<Duration> verify_permit(const SignatureVerifier& verifier, ByteView document, std::uint64_t command_id,
                                std::uint32_t instance);
+/// Returns the bytes that follow a deletion's permit if the ground node has checked it against all earlier copy
+/// commands of the log.
+std::string sign_deletion_guard(const Credentials& ground_node, std::uint64_t command_id);
+Result<> verify_deletion_guard(const SignatureVerifier& verifier, ByteView document, std::uint64_t command_id);
 /// Returns true if later commands need only wait for the start of `command`, not for its end.
 bool is_long_running(const commands::Command& command);
 /// Returns true if `command` cancels or discards a transfer or a product.
@@ -57,6 +61,10 @@ bool have_common_state(CommandResource first, CommandResource second);
 
 /// Returns one line for people.
 std::string describe_command(const commands::Command& command);
+/// Returns the suffix of a resend's output. An empty `product_id` means that the copy is in no product.
+std::string describe_copy_product(std::string_view product_id);
+/// Also returns true if `resend_outcome` lacks the suffix of describe_copy_product().
+bool may_be_in_product(const commands::Outcome& resend_outcome, std::string_view product_id);
 /// An upload's name is one path component that does not start with a dot.
 Result<> validate_upload(const commands::UploadFile& upload);
 

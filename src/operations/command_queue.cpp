@@ -228,6 +228,15 @@ bool CommandQueue::has_rotated_key(const std::string& node_name) const {
   return id && !environment_.credentials.is_revoked(*id);
 }
 
+bool CommandQueue::needs_deletion_guard(const std::string& node_name, TimePoint now) const {
+  const auto destination = destinations_.find(node_name);
+  if (destination == destinations_.end()) return false;
+  return std::ranges::any_of(destination->second.recovery_ids, [&](const auto& entry) {
+    const auto record = table_.get_records().find(entry.second);
+    return record != table_.get_records().end() && may_block_deletion(record->second, wall_clock_.to_wall_time(now));
+  });
+}
+
 void CommandQueue::handle_message(const OperationsMessage& message, TimePoint now) {
   if (message.route.arrival_ports.empty()) return;
   update_route(message, now);
@@ -403,8 +412,9 @@ std::set<std::uint64_t> CommandQueue::guard_deletions(Destination& destination, 
     const commands::Command& body = table_.find_record(transmission.id)->command.body;
     if (!is_deletion(body)) continue;
     std::vector<const CommandRecord*> history;
-    for (const auto& [earlier_key, id] : destination.recovery_ids) {
-      if (earlier_key < key) history.push_back(table_.find_record(id));
+    for (const auto& [other_key, id] : destination.recovery_ids) {
+      const CommandRecord* other = table_.find_record(id);
+      if (other_key < key || (body.is_unordered() && is_recovery_copy(other->command.body))) history.push_back(other);
     }
     const Result<bool> may_send = check_deletion(body, history);
     if (may_send == false) held_ids.insert(transmission.id);
@@ -424,6 +434,7 @@ bool CommandQueue::serve_destination(const std::string& node_name, TimePoint now
   bool has_waiting_command = false;
   std::vector<CommandResource> running_resources;
   for (auto& [key, transmission] : destination.transmissions) {
+    if (held_ids.contains(transmission.id)) continue;
     const CommandRecord& record = *table_.find_record(transmission.id);
     const commands::Command& body = record.command.body;
     const CommandResource resource = get_resource(body);
@@ -439,7 +450,6 @@ bool CommandQueue::serve_destination(const std::string& node_name, TimePoint now
     const bool is_stalled = is_cancellation(body) && transmission.backoff.get_delay() == kMaxTimeout;
     has_stalled_cancellation |= is_stalled;
     has_waiting_command |= !is_independent && !is_stalled && record.state == CommandState::Waiting;
-    if (held_ids.contains(transmission.id)) continue;
     if (needs_log_check(record) && !table_.get_log_status()) {
       wake_time = get_earliest(wake_time, now + kInitialTimeout);
       continue;
@@ -448,8 +458,10 @@ bool CommandQueue::serve_destination(const std::string& node_name, TimePoint now
     if (now >= transmission.retry_time && destination.route_time > transmission.send_time) {
       if (!check_log(transmission, record)) continue;
       transmission.log_check = Transmission::LogCheck::Needed;
-      const std::string permit = sign_permit(environment_.credentials, transmission.id, destination.route.instance,
-                                             wall_clock_.to_wall_time(now) - to_wall_time(body.issue_time_ms()));
+      std::string permit = sign_permit(environment_.credentials, transmission.id, destination.route.instance,
+                                       wall_clock_.to_wall_time(now) - to_wall_time(body.issue_time_ms()));
+      if (is_deletion(body) && (!body.is_unordered() || record.logged_rank))
+        permit += sign_deletion_guard(environment_.credentials, transmission.id);
       environment_.router.send_to_node(OperationsTopic::Command, record.document + permit, destination.route, now);
       transmission.send_time = now;
       transmission.retry_time = now + transmission.backoff.take_delay();

@@ -1,5 +1,7 @@
 #include "operations/deletion_guard.hpp"
 
+#include <fmt/ranges.h>
+
 #include <set>
 
 namespace crossflow {
@@ -16,37 +18,60 @@ FileKey get_content_key(const commands::Command& command) {
   return {recovery.step().ends_with("-unidentified") ? "" : recovery.tenant(), recovery.name()};
 }
 
+bool is_recent(const CommandRecord& copy, WallTime issue_time) {
+  return !is_final(copy.state) || copy.finished_time + kProductDependencyPeriod > issue_time;
+}
+
+bool is_resend(const CommandRecord& copy) { return copy.command.body.recover_spool().step() == "resend"; }
+
+bool may_delete_copy(const commands::Command& deletion, const CommandRecord& copy) {
+  return deletion.has_change_product() && is_resend(copy) &&
+         may_be_in_product(copy.outcome, deletion.change_product().file_id());
+}
+
 bool may_delete_source(const commands::Command& deletion, const CommandRecord& copy) {
   const FileKey source = get_content_key(copy.command.body);
   if (!deletion.has_change_product()) return source == get_content_key(deletion);
   const WallTime issue_time{std::chrono::milliseconds(deletion.issue_time_ms())};
-  return source.tenant == deletion.change_product().tenant() &&
-         (!is_final(copy.state) || copy.finished_time + kProductDependencyPeriod > issue_time);
+  return source.tenant == deletion.change_product().tenant() && is_recent(copy, issue_time);
 }
 
 }  // namespace
 
+bool may_block_deletion(const CommandRecord& record, WallTime issue_time) {
+  if (record.state == CommandState::Succeeded) return is_resend(record) && is_recent(record, issue_time);
+  return is_recovery_copy(record.command.body);
+}
+
 Result<bool> check_deletion(const commands::Command& command, std::span<const CommandRecord* const> history) {
   std::set<FileKey> settled_keys;
-  bool has_failed_before = false;
+  std::string earlier_refusals;
+  std::vector<std::string> reasons;
   for (const CommandRecord* earlier : history) {
     const commands::Command& body = earlier->command.body;
     if (is_deletion(body)) {
-      has_failed_before |= earlier->state == CommandState::Failed &&
-                           get_content_key(body) == get_content_key(command) &&
-                           body.has_change_product() == command.has_change_product();
+      if (earlier->state == CommandState::Failed && get_content_key(body) == get_content_key(command) &&
+          body.has_change_product() == command.has_change_product())
+        earlier_refusals += earlier->outcome.text();
       continue;
     }
     if (!may_delete_source(command, *earlier)) continue;
     if (!is_final(earlier->state)) return false;
     const bool is_latest = settled_keys.insert(get_content_key(body)).second;
-    if (!is_latest || has_failed_before || earlier->state == CommandState::Succeeded) continue;
-    return make_error(ErrorCode::Conflict,
-                      "the content was kept, because the earlier command {:016x} ({}) has the state {} and may have "
-                      "made no copy; issue this command again to delete the content without one",
-                      earlier->command.id, describe_command(body), to_string(earlier->state));
+    const std::string subject = fmt::format("the earlier command {:016x}", earlier->command.id);
+    if (!is_latest || earlier_refusals.find(subject) != std::string::npos) continue;
+    if (earlier->state != CommandState::Succeeded) {
+      reasons.push_back(fmt::format("{} ({}) has the state {} and may have made no copy", subject,
+                                    describe_command(body), to_string(earlier->state)));
+    } else if (may_delete_copy(command, *earlier)) {
+      reasons.push_back(fmt::format("{} ({}) may have put its copy in this product, so that the copy needs a resend",
+                                    subject, describe_command(body)));
+    }
   }
-  return true;
+  if (reasons.empty()) return true;
+  return make_error(ErrorCode::Conflict,
+                    "the content was kept, because {}; issue this command again to delete the content without a copy",
+                    fmt::join(reasons, ", and "));
 }
 
 }  // namespace crossflow

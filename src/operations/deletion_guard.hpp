@@ -5,9 +5,12 @@
 
 namespace crossflow {
 
+/// Returns true if `record` is a copy command for which check_deletion() may hold or refuse a deletion of `issue_time`.
+bool may_block_deletion(const CommandRecord& record, WallTime issue_time);
+
 /// Returns true if `command` may be sent, and false while it must wait. Fails if it deletes content whose latest copy
-/// command has not succeeded, unless the same deletion has failed since. `history` has the satellite's earlier commands
-/// that copy or delete content, newest first.
+/// command has not succeeded, or also deletes the copy, unless a refusal of the same deletion has named that command.
+/// `history` has the satellite's earlier commands that copy or delete content, newest first.
 Result<bool> check_deletion(const commands::Command& command, std::span<const CommandRecord* const> history);
 
 }  // namespace crossflow

@@ -1,6 +1,7 @@
 """Commands whose paths change between their signature and their execution."""
 
 import os
+import time
 
 import pytest
 
@@ -49,3 +50,39 @@ def test_declaration_of_one_watched_file_does_not_cover_a_later_version(fleet: L
     wait_for_entries(source, "waiting", ["scene"])
     fleet.start_nodes()
     assert "omits 1" in operator.run_command("result", command_id, exit_code=6).stderr
+
+
+def test_trusted_link_may_appear_after_the_start(fleet: LocalFleet) -> None:
+    configure_commanded_fleet(fleet)
+    source, volume = fleet.nodes["source"], fleet.directory / "volume"
+    source.settings["operations"] = {"send_directories": ["payload/archive"], "upload_directory": "payload/uploads"}
+    operator = start_commanded_fleet(fleet)
+    for name in "archive", "uploads":
+        (volume / name).mkdir(parents=True)
+    (volume / "archive/scene").write_text("contents")
+    (fleet.directory / "payload").symlink_to(volume)
+    operator.run_command("send", "source", fleet.directory / "payload/archive/scene", "--tenant", TENANT)
+    operator.run_command("upload", source.configuration_path, "source")
+    assert (volume / "uploads" / source.configuration_path.name).exists()
+
+
+unobserved_file = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only commands observe a file's version")
+
+
+@pytest.mark.parametrize("first_step", ["list-watched", "send-watched", pytest.param(None, marks=unobserved_file)])
+def test_declaration_covers_an_unchanged_file_after_a_clock_reset(fleet: LocalFleet, first_step: str | None) -> None:
+    configure_commanded_fleet(fleet)
+    source, path = fleet.nodes["source"], fleet.directory / "outgoing/scene"
+    source.environment = make_clock_environment("-30d") | {"NO_FAKE_STAT": "1"}
+    path.parent.mkdir()
+    path.write_text("first version")
+    source.settings["watch"] = [{"directory": path.parent, "tenant": TENANT, "move": True}]
+    operator = start_commanded_fleet(fleet)
+    wait_for_entries(source, "waiting", ["scene"])
+    if first_step:
+        operator.run_command("list-watched", "source")
+    if first_step == "send-watched":
+        path.write_text("second version")
+        operator.run_command("send-watched", "source", path, exit_code=6)
+    time.sleep(1)  # Exceeds the error of the command's age, which includes estimated link delays.
+    operator.run_command("send-watched", "source", path)

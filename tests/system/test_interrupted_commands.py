@@ -113,6 +113,25 @@ def test_repeated_send_completes_its_product_without_later_files(fleet: LocalFle
     assert sorted(transfer["name"] for transfer in list_transfers(source)) == ["b", "c", "d"]
 
 
+@pytest.mark.parametrize("has_listing", [True, False])
+def test_repeated_send_replaces_no_member_by_a_later_file(fleet: LocalFleet, has_listing: bool) -> None:
+    configure_commanded_fleet(fleet)
+    source, directory = fleet.nodes["source"], fleet.directory / "archive"
+    source.settings["spool_bytes"] = 5_000_000
+    operator = start_commanded_fleet(fleet)
+    arguments = start_incomplete_product(fleet, operator)
+    (directory / "a").write_text("added")
+    operator.run_command("logs", "source")  # The next file gets a later timestamp.
+    (directory / "c.new").write_text("replaced")
+    (directory / "c.new").rename(directory / "c")
+    if not has_listing:
+        for path in fleet.directory.glob("source/product-*"):
+            path.unlink()
+    operator.run_command(*arguments, exit_code=6 if has_listing else 5)
+    assert sorted(transfer["name"] for transfer in list_transfers(source)) == list("bcd" if has_listing else "bd")
+    assert not list(fleet.directory.glob("source/product-*"))
+
+
 def test_change_is_refused_while_the_read_of_a_watched_file_hangs(fleet: LocalFleet) -> None:
     configure_commanded_fleet(fleet)
     source, path = fleet.nodes["source"], fleet.directory / "outgoing/scene"
@@ -151,7 +170,6 @@ def test_change_is_rolled_back_if_a_volume_hangs_during_its_trial(fleet: LocalFl
         operator.run_command("result", command_id, "--timeout", "35", exit_code=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="moving a directory does not change its files' times")
 def test_repeated_send_omits_an_older_file_of_a_moved_directory(fleet: LocalFleet) -> None:
     configure_commanded_fleet(fleet)
     source, directory = fleet.nodes["source"], fleet.directory / "archive"

@@ -6,20 +6,23 @@ from pathlib import Path
 import pytest
 
 from fleet_operator import Operator, configure_commanded_fleet, start_commanded_fleet
-from local_fleet import TENANT, LocalFleet, wait_until
+from local_fleet import REPOSITORY, TENANT, LocalFleet, link_nodes, wait_until
+from test_interrupted_commands import inject_fault
 
 ORDER = f"{TENANT}/order"
+UNGUARDED_BINARY = REPOSITORY / "build/released/eda05ab/crossflow"
 CONTENTS = "second" * 1_000_000
 
 
-def start_fleet_with_conflict(fleet: LocalFleet, spool_bytes: int = 100_000_000) -> Operator:
+def start_fleet_with_conflict(fleet: LocalFleet, *send_options: str, spool_bytes: int = 100_000_000) -> Operator:
     configure_commanded_fleet(fleet)
     source = fleet.nodes["source"]
     del source.settings["transmit_start"]
     source.settings["spool_bytes"] = spool_bytes
     operator = start_commanded_fleet(fleet)
     fleet.nodes["relay-0"].send_files("--wait", "--file-id", "order", "-", input="first")
-    source.send_files("--wait", "--file-id", "order", "--name", "scene", "-", input=CONTENTS, exit_code=6)
+    options = "--wait", "--file-id", "order", "--name", "scene", *send_options
+    source.send_files(*options, "-", input=CONTENTS, exit_code=6)
     return operator
 
 
@@ -63,6 +66,67 @@ def test_deletions_after_a_refused_resend_fail_until_one_is_repeated(fleet: Loca
         assert resend_id in operator.run_command("result", command_id, exit_code=6).stderr
     assert get_state(fleet) == "conflict"
     operator.run_command("cancel", ORDER, "--node", "source")
+
+
+@pytest.mark.skipif(not UNGUARDED_BINARY.exists(), reason="run scripts/build-released.sh")
+def test_ground_node_of_an_earlier_release_cannot_start_a_guarded_deletion(fleet: LocalFleet) -> None:
+    operator = start_fleet_with_conflict(fleet, spool_bytes=10_000_000)
+    fleet.nodes["station"].stop()
+    resend_id, deletion_id = (operator.queue_command(step, ORDER, "--node", "source") for step in ("resend", "cancel"))
+    operator.ground.stop()
+    old_ground = fleet.add_node("old-ground", "ground")
+    old_ground.binary = UNGUARDED_BINARY
+    link_nodes(fleet.nodes["station"], old_ground, 100)
+    old_ground.start()
+    fleet.nodes["station"].start()
+    old_operator = Operator(fleet, "old-ground")
+    old_operator.run_command("result", resend_id, exit_code=3)
+    old_operator.run_command("logs", "source")
+    assert get_state(fleet) == "conflict"
+    operator.ground.start()
+    operator.run_command("result", deletion_id, exit_code=6)
+
+
+def test_product_cancellation_keeps_the_resent_copy(fleet: LocalFleet) -> None:
+    operator = start_fleet_with_conflict(fleet, "--product", "orbit")
+    source = fleet.nodes["source"]
+    source.send_files("--product", "other", "-", input="contents")
+    fleet.nodes["relay-0"].stop()
+    resend_id = operator.queue_command("resend", ORDER, "--node", "source", "--file-id", "copy")
+    cancellation_id, unrelated_id = (
+        operator.queue_command("cancel", "--product", f"{TENANT}/{product_id}", "--node", "source")
+        for product_id in ("orbit", "other")
+    )
+    fleet.start_nodes()
+    assert resend_id in operator.run_command("result", cancellation_id, exit_code=6).stderr
+    operator.run_command("result", unrelated_id)
+    wait_until(lambda: source.send_request("GET", f"/v1/transfers/{TENANT}/copy").json["state"] == "conflict")
+    operator.run_command("resend", f"{TENANT}/copy", "--node", "source", "--file-id", "second-copy")
+    operator.run_command("cancel", "--product", f"{TENANT}/orbit", "--node", "source")
+    release_path = fleet.store_directory / TENANT / "second-copy/scene"
+    wait_until(release_path.exists)
+    assert release_path.read_text() == CONTENTS
+
+
+def test_cancellation_of_a_store_outage_deletes_the_conflict_that_it_causes(fleet: LocalFleet) -> None:
+    operator = start_commanded_fleet(fleet)
+    source = fleet.nodes["source"]
+    source.send_files("--file-id", "order", "-", input="contents")
+    source.stop()
+    # The cancellation waits for this command, which the blocked journal delays until the conflict exists.
+    operator.queue_command("list-watched", "source")
+    hidden_path = hide_store(fleet)
+    cancellation_id = operator.run_json("cancel", ORDER, "--node", "source", "--no-wait", exit_code=4)["id"]
+    hidden_path.rename(fleet.store_directory)
+    wait_until(lambda: operator.get_command(cancellation_id)["is_confirmed"])
+    fleet.nodes["relay-0"].stop()
+    del source.settings["transmit_start"]
+    source.start()
+    with inject_fault(source, fleet.directory / "source/commands.1", "fdatasync", "error=EIO"):
+        fleet.start_nodes()
+        wait_until(lambda: get_state(fleet) == "conflict")
+    operator.run_command("result", cancellation_id)
+    wait_until(lambda: get_state(fleet) == "cancelled")
 
 
 def test_removal_fails_after_a_failed_copy_of_unidentified_content(fleet: LocalFleet) -> None:
@@ -117,6 +181,18 @@ def test_deferred_cancellation_blocks_neither_an_upload_nor_the_adoption(fleet: 
     operator.queue_command("pause", ORDER, "--node", "source")
     operator.run_command("adopt-spool", "source", "--timeout", "60")
     operator.run_command("result", cancellation_id, exit_code=5)
+
+
+def test_cancellation_that_waits_for_a_copy_blocks_no_upload(fleet: LocalFleet) -> None:
+    operator = start_fleet_with_conflict(fleet)
+    source = fleet.nodes["source"]
+    source.stop()
+    shutil.rmtree(fleet.directory / "source/spool")
+    operator.queue_command("resend", ORDER, "--node", "source")
+    cancellation_id = operator.queue_command("cancel", ORDER, "--node", "source")
+    source.start()
+    operator.run_command("upload", source.configuration_path, "source", "--timeout", "40")
+    assert operator.get_command(cancellation_id)["state"] == "waiting"
 
 
 def test_adoption_needs_no_state_volume(fleet: LocalFleet) -> None:

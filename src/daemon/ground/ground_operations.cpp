@@ -205,17 +205,19 @@ struct GroundOperations::State {
 
   Result<HttpResponse> list_targets(const HttpRequest& /*request*/) {
     const Result<> is_current = synchronize_log();
-    ASSIGN_OR_RETURN(const auto targets, tasks.await_result<std::vector<operations::CommandTarget>>([&](TimePoint now) {
+    ASSIGN_OR_RETURN(const auto nodes, tasks.await_result<std::vector<nlohmann::json>>([&](TimePoint now) {
       queue.update_targets(table.get_snapshot(now));
-      return queue.list_targets();
+      std::vector<nlohmann::json> targets;
+      for (const operations::CommandTarget& target : queue.list_targets()) {
+        targets.push_back({{"name", target.name()},
+                           {"journal_id", format_short_hash(target.journal_id())},
+                           {"next_sequence", target.sequence() + 1},
+                           {"needs_deletion_guard", queue.needs_deletion_guard(target.name(), now)}});
+      }
+      return targets;
     }));
-    nlohmann::json response{{"nodes", nlohmann::json::array()}};
+    nlohmann::json response{{"nodes", nodes}};
     if (!is_current) response["log_error"] = is_current.error().message;
-    for (const operations::CommandTarget& target : targets) {
-      response["nodes"].push_back({{"name", target.name()},
-                                   {"journal_id", format_short_hash(target.journal_id())},
-                                   {"next_sequence", target.sequence() + 1}});
-    }
     return make_json_response(dump_json(response) + '\n');
   }
 

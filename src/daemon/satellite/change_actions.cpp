@@ -2,6 +2,7 @@
 
 #include "daemon/satellite/transfer_service.hpp"
 #include "storage/spool/spool.hpp"
+#include "transfer/source/record_status.hpp"
 
 namespace crossflow {
 namespace {
@@ -43,6 +44,8 @@ Result<> check_change(Spool& spool, const CommandAttempt& attempt, const command
   if (is_cancellation(attempt.command.body)) {
     // Only a transfer that cannot be delivered can be the source of a recovery.
     if (status.state != TransferState::Conflict && status.state != TransferState::Failed) return {};
+    // The ledger can report this cancellation to the transfer before the command arrives.
+    if (attempt.is_guarded && status.failure_reason == kGroundCancellationReason) return {};
     return check_ordered_deletion(attempt.command.body, fmt::format("{}/{}", tenant, file_id));
   }
   if (attempt.superseded_resources.contains(get_file_resource({tenant, file_id})) ||

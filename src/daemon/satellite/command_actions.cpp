@@ -1,7 +1,5 @@
 #include "daemon/satellite/command_actions.hpp"
 
-#include <sys/stat.h>
-
 #include "api/control_characters.hpp"
 #include "daemon/configuration/rotated_key.hpp"
 #include "daemon/process/change_supervisor.hpp"
@@ -19,13 +17,16 @@ namespace crossflow {
 namespace {
 
 std::string list_watched_entries(const CommandResources& resources) {
+  resources.watched_files->erase_absent_files();
   std::string text;
   for (DirectoryWatcher& watcher : resources.watchers) {
     const WatchReport report = watcher.get_status().get_report();
     text += fmt::format("{} has {} pending, {} blocked and {} ignored entries\n", report.directory,
                         report.pending_count, report.rejected_count, report.ignored_count);
-    for (const auto& [name, state, reason] : report.entries)
+    for (const auto& [name, state, reason] : report.entries) {
+      resources.watched_files->observe_file(report.directory + '/' + name);
       text += mask_control_characters(fmt::format("{} {}/{}: {}", state, report.directory, name, reason)) + '\n';
+    }
   }
   return text.empty() ? "the satellite watches no directory\n" : text;
 }
@@ -33,12 +34,12 @@ std::string list_watched_entries(const CommandResources& resources) {
 /// A command can wait hours for a contact. Its statement cannot cover what is written meanwhile.
 Result<std::string> send_watched_files(const CommandResources& resources, const CommandAttempt& attempt) {
   const std::string& path = attempt.command.body.recover_spool().name();
+  resources.watched_files->erase_absent_files();
   std::size_t changed_count = 0;
   const auto is_selected = [&](const std::string& file_path) {
-    struct stat status{};
-    if (lstat(file_path.c_str(), &status) != 0) return false;
-    const auto change_time_ms = status.st_ctim.tv_sec * 1000 + status.st_ctim.tv_nsec / 1'000'000;
-    const bool has_changed = change_time_ms > attempt.issue_time.time_since_epoch() / 1ms;
+    const std::optional<WallTime> change_time = resources.watched_files->observe_file(file_path);
+    if (!change_time) return false;
+    const bool has_changed = std::chrono::floor<std::chrono::milliseconds>(*change_time) > attempt.issue_time;
     if (has_changed) ++changed_count;
     return !has_changed;
   };
@@ -50,7 +51,11 @@ Result<std::string> send_watched_files(const CommandResources& resources, const 
                       "no watched file waits at {}; 'crossflow fleet list-watched' shows the paths", path);
   }
   std::string text = fmt::format("the watch now treats {} files as finished", file_count);
-  if (changed_count > 0) text += fmt::format(", and omits {} that changed after the command was signed", changed_count);
+  if (changed_count > 0) {
+    text += fmt::format(
+        ", and omits {} whose change time is after the command's signature; issue it again if they are finished",
+        changed_count);
+  }
   if (file_count == 0) return make_error(ErrorCode::Conflict, "{}", text);
   return text;
 }
@@ -61,8 +66,10 @@ Result<std::string> recover_spool(const CommandResources& resources, const Comma
   const std::string file_id = request.new_file_id().empty() ? format_short_hash(command.id) : request.new_file_id();
   const auto describe_response = [](const SubmitResponse& response) { return describe_transfer(response.status); };
   TransferService& transfers = resources.transfers;
-  if (request.step() == "resend")
-    return transfers.resend_transfer({request.tenant(), request.name()}, file_id).map(describe_response);
+  if (request.step() == "resend") {
+    ASSIGN_OR_RETURN(const SubmitResponse copy, transfers.resend_transfer({request.tenant(), request.name()}, file_id));
+    return describe_response(copy) + describe_copy_product(copy.status.product.id);
+  }
   if (request.step() == "export")
     return transfers.export_transfer({request.tenant(), request.name()}, file_id).map(describe_response);
   if (request.step() == "list-watched") return list_watched_entries(resources);

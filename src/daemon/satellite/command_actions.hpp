@@ -4,6 +4,8 @@
 #include <list>
 
 #include "commands/command_runner.hpp"
+#include "daemon/satellite/configured_directory.hpp"
+#include "daemon/satellite/file_observations.hpp"
 
 namespace crossflow {
 
@@ -22,9 +24,9 @@ struct CommandResources {
   TransferService& transfers;
   ProtectedFiles& protected_files;
   std::list<DirectoryWatcher>& watchers;
-  /// The results of resolve_trusted_links() at the node's start, so that no later link can replace a directory.
-  std::vector<Result<std::string>> send_directories;
+  std::vector<std::shared_ptr<ConfiguredDirectory>> send_directories;
   Spool& spool;
+  std::shared_ptr<FileObservations> watched_files = std::make_shared<FileObservations>();
 };
 
 /// Blocks. Returns the argument for a CommandCallback. Repeating an interrupted action adds no second effect.

@@ -33,17 +33,18 @@ OperationsEnvironment make_satellite_environment(SatelliteNode& node, const Role
   environment.run_with_reserve = [&node](const auto& write) { return node.get_spool().run_with_reserve(write); };
   environment.read_wall_time = [] { return WallTime::clock::now(); };
   if (const auto& directory = role_environment.configuration.operations.upload_directory) {
-    environment.pin_upload_directory = [resolved = resolve_trusted_links(*directory)](const std::string& /*path*/) {
-      return resolved.and_then(pin_canonical_directory);
-    };
+    environment.pin_upload_directory =
+        [configured = std::make_shared<ConfiguredDirectory>(*directory)](const std::string& /*path*/) {
+          return configured->resolve_path().and_then(pin_canonical_directory);
+        };
   }
   return environment;
 }
 
-std::vector<Result<std::string>> resolve_send_directories(const NodeConfiguration& configuration) {
-  std::vector<Result<std::string>> directories;
+std::vector<std::shared_ptr<ConfiguredDirectory>> resolve_send_directories(const NodeConfiguration& configuration) {
+  std::vector<std::shared_ptr<ConfiguredDirectory>> directories;
   std::ranges::transform(configuration.operations.send_directories, std::back_inserter(directories),
-                         resolve_trusted_links);
+                         [](const std::string& path) { return std::make_shared<ConfiguredDirectory>(path); });
   return directories;
 }
 

@@ -3,8 +3,11 @@
 #include <fcntl.h>
 #include <fmt/ranges.h>
 
+#include <sstream>
+
 #include "api/guarded_file.hpp"
 #include "api/protected_files.hpp"
+#include "daemon/configuration/configuration.hpp"
 #include "daemon/satellite/change_actions.hpp"
 #include "daemon/satellite/transfer_service.hpp"
 #include "fleet_documents/signed_document.hpp"
@@ -16,8 +19,9 @@ constexpr std::size_t kMaxDirectoryFileCount = 10'000;
 
 /// Returns `path` relative to the allowed directory that contains it.
 Result<std::string> find_allowed_name(const CommandResources& resources, const std::filesystem::path& path) {
-  std::vector<std::string_view> descriptions;
-  for (const Result<std::string>& directory : resources.send_directories) {
+  std::vector<std::string> descriptions;
+  for (const auto& configured : resources.send_directories) {
+    const Result<std::string> directory = configured->resolve_path();
     if (directory && is_within_directory(path, *directory)) return path.lexically_relative(*directory).string();
     descriptions.emplace_back(directory ? *directory : directory.error().message);
   }
@@ -68,25 +72,23 @@ std::string get_member_id(const std::string& product_id, const std::string& path
          format_short_hash(compute_short_hash(as_byte_view(path)));
 }
 
-/// Removes and returns those of `paths` that exceed the file count with which `members` were submitted. Those are the
-/// ones that have changed last.
-std::vector<std::string> take_added_paths(std::set<std::string>& paths, std::span<const TransferReport> members) {
-  const ProductMembership& product = members.back().status.product;
-  std::set<std::string> member_ids;
-  for (const TransferReport& member : members) member_ids.insert(member.status.key.file_id);
-  std::set<std::tuple<bool, std::time_t, long, std::string>> candidates;
-  for (const std::string& path : paths) {
-    if (member_ids.contains(get_member_id(product.id, path))) continue;
-    struct stat status{};
-    const bool is_absent = lstat(path.c_str(), &status) != 0;
-    candidates.emplace(is_absent, status.st_ctim.tv_sec, status.st_ctim.tv_nsec, path);
-  }
-  std::vector<std::string> added_paths;
-  while (!candidates.empty() && members.size() + candidates.size() > product.file_count) {
-    added_paths.push_back(std::get<std::string>(candidates.extract(std::prev(candidates.end())).value()));
-    paths.erase(added_paths.back());
-  }
-  return added_paths;
+/// The file has the file IDs of an incomplete product, one on each line.
+std::string get_listing_path(const CommandResources& resources, const FileKey& product) {
+  return fmt::format("{}/product-{:016x}.1", resources.configuration.state_directory,
+                     compute_short_hash(as_byte_view(product.tenant + '/' + product.file_id)));
+}
+
+/// Returns the IDs of the files with which the product started. Without an intact listing, `present_ids` qualify only
+/// if they fit into `file_count` together with `sent_ids`.
+std::set<std::string> load_member_ids(const std::string& listing_path, std::uint64_t file_count,
+                                      const std::set<std::string>& sent_ids, std::set<std::string> present_ids) {
+  const Bytes listing = read_whole_file(get_posix_file_system(), listing_path).value_or(Bytes());
+  std::istringstream lines{std::string(as_string_view(listing))};
+  std::set<std::string> listed_ids;
+  for (std::string id; std::getline(lines, id);) listed_ids.insert(id);
+  if (listed_ids.size() == file_count) return listed_ids;
+  present_ids.insert(sent_ids.begin(), sent_ids.end());
+  return present_ids.size() <= file_count ? present_ids : sent_ids;
 }
 
 /// Starts a product only if all of its files can be opened, and then sends as many as it can.
@@ -98,22 +100,36 @@ Result<std::string> send_directory(const CommandResources& resources, const Comm
   ASSIGN_OR_RETURN(std::set<std::string> paths, list_product_files(directory));
   ASSIGN_OR_RETURN(const auto members, list_product_transfers(resources.transfers, {submission.tenant, product_id}));
   std::uint64_t file_count = paths.size();
-  std::vector<std::string> added_paths;
+  const std::string listing_path = get_listing_path(resources, {submission.tenant, product_id});
+  FileSystem& file_system = get_posix_file_system();
+  std::set<std::string> member_ids;
+  for (const std::string& path : paths) member_ids.insert(get_member_id(product_id, path));
+  std::set<std::string> sent_ids;
+  for (const TransferReport& member : members) sent_ids.insert(member.status.key.file_id);
   if (members.empty()) {
     for (const std::string& path : paths) {
       if (const auto file = open_sendable_file(resources, path, submission.name); !file)
         return make_error(file.error().code, "nothing was sent, because of {:?}: {}", path, file.error().message);
     }
+    // A full state volume must not prevent the command.
+    const std::string listing = fmt::to_string(fmt::join(member_ids, "\n"));
+    if (!replace_file(file_system, listing_path, as_byte_view(listing)))
+      std::ignore = file_system.remove_path(listing_path);
   } else {
     file_count = members.back().status.product.file_count;
-    added_paths = take_added_paths(paths, members);
+    member_ids = load_member_ids(listing_path, file_count, sent_ids, member_ids);
+    // A resent copy replaces a member, so it does not count.
+    std::erase_if(sent_ids, [&](const std::string& id) { return !member_ids.contains(id); });
   }
   submission.metadata = {{kProductIdKey, product_id}, {kProductFileCountKey, std::to_string(file_count)}};
-  std::set<std::string> sent_ids;
-  for (const TransferReport& member : members) sent_ids.insert(member.status.key.file_id);
+  std::vector<std::string> added_paths;
   Result<> first_failure;
   for (const std::string& path : paths) {
     submission.file_id = get_member_id(product_id, path);
+    if (!member_ids.contains(*submission.file_id)) {
+      added_paths.push_back(path);
+      continue;
+    }
     const Result<std::string> sent = send_file(resources, path, submission);
     if (sent) sent_ids.insert(*submission.file_id);
     if (!sent && sent.error().code == ErrorCode::Unavailable) RETURN_IF_ERROR(sent);
@@ -125,8 +141,9 @@ Result<std::string> send_directory(const CommandResources& resources, const Comm
   RETURN_IF_ERROR(first_failure);
   std::string text = fmt::format("product {}/{} has {} files", submission.tenant, product_id, file_count);
   if (sent_ids.size() < file_count)
-    return make_error(ErrorCode::NotFound, "{}, of which {} have left {}", text, file_count - sent_ids.size(),
-                      directory);
+    return make_error(ErrorCode::NotFound, "{}, of which {} have left {} or cannot be identified in it", text,
+                      file_count - sent_ids.size(), directory);
+  std::ignore = file_system.remove_path(listing_path);
   if (added_paths.empty()) return text;
   text += fmt::format(", and omits {} that appeared after its start: {}", added_paths.size(), added_paths);
   if (attempt.is_resumed) return text;

@@ -1,0 +1,59 @@
+#include "operations_fixture.hpp"
+
+namespace crossflow {
+namespace {
+
+using enum CommandState;
+
+class DeletionGuardTest : public OperationsTest {
+ protected:
+  /// The command expires after 10 s.
+  commands::Command make_export(const std::string& file_id) {
+    commands::Command copy = make_command(0);
+    copy.mutable_recover_spool()->set_step("export");
+    copy.mutable_recover_spool()->set_tenant("acme");
+    copy.mutable_recover_spool()->set_name(file_id);
+    copy.set_expiry_time_ms(copy.issue_time_ms() + 10'000);
+    return copy;
+  }
+
+  std::string get_output(std::uint64_t id) { return get_ground().queue->get_command(id).value().outcome.text(); }
+};
+
+TEST_F(DeletionGuardTest, FailureForAnotherReasonDoesNotPermitTheNextDeletion) {
+  for (const NodeId relay : {1, 2}) mesh.disconnect_nodes(0, relay);
+  update_routes();
+  ASSERT_TRUE(submit_ordered_command(make_export("scene")));
+  const std::uint64_t id = submit_ordered_command(make_cancellation("scene")).value();
+  const commands::Reply reply =
+      sign_outcome(*mesh.nodes[0].credentials, id, to_outcome(make_error(ErrorCode::Conflict, "another reason")));
+  processes[1]->router.send_to_ground(OperationsTopic::CommandReply, reply.SerializeAsString(), mesh.now);
+  ASSERT_EQ(wait_for_command(id, 5s), Failed);
+  EXPECT_EQ(wait_for_command(submit_ordered_command(make_cancellation("scene")).value(), 20s), Failed);
+}
+
+TEST_F(DeletionGuardTest, RefusalOfAProductCancellationNamesEveryFailedCopy) {
+  set_downlink(0);
+  const std::array copy_ids{submit_ordered_command(make_export("first")).value(),
+                            submit_ordered_command(make_export("second")).value()};
+  commands::Command command = make_cancellation("orbit");
+  command.set_allocated_change_product(command.release_change_transfer());
+  const std::uint64_t id = submit_ordered_command(command).value();
+  ASSERT_EQ(wait_for_command(id, 20s), Failed);
+  for (const std::uint64_t copy_id : copy_ids)
+    EXPECT_NE(get_output(id).find(fmt::format("{:016x}", copy_id)), std::string::npos);
+}
+
+TEST_F(DeletionGuardTest, UnorderedDeletionDependsOnACopyWithAHigherSequenceNumber) {
+  set_downlink(0);
+  commands::Command copy = make_export("scene");
+  copy.set_sequence(2);
+  ASSERT_TRUE(submit_command(copy));
+  commands::Command deletion = make_cancellation("scene");
+  deletion.set_sequence(1);
+  deletion.set_is_unordered(true);
+  EXPECT_EQ(wait_for_command(submit_command(deletion).value(), 20s), Failed);
+}
+
+}  // namespace
+}  // namespace crossflow
