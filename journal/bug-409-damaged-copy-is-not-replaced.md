@@ -9,6 +9,7 @@ Admission counted both copies.
 **Fix.** A read that fails 16 times, while the volume can write and sync a probe file, is damage. A repetition compares
 each segment as it arrives. On damage the transfer becomes `failed`, the answer is 503, and the next submission replaces
 the copy and keeps its pause. Admission ignores the copy that a file replaces.
+The first version also took a failed open for damage, so a wrong owner failed an intact file. A tester, a model, found it.
 
 **Cost.** The spool can exceed its limit by the damaged copy until the replacement is durable.
 

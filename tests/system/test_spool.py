@@ -123,6 +123,15 @@ def test_ground_tells_delivered_from_lost_files_after_an_old_index_is_restored(f
     assert source.send_request("GET", f"/v1/transfers/{TENANT}/lost").json["state"] == "failed"
 
 
+def test_node_reports_a_state_directory_that_was_moved_away(fleet):
+    source = fleet.add_chain()
+    source.start()
+    source.stop()
+    (fleet.directory / "source").rename(fleet.directory / "old-state")
+    source.start()
+    wait_until(lambda: "had other state" in source.get_faults().get("state_directory", ""))
+
+
 def test_empty_mount_point_of_the_state_directory_accepts_no_file_until_it_is_adopted(fleet):
     source = fleet.add_chain()
     source.start()

@@ -124,6 +124,7 @@ Result<SubmitResponse> TransferService::submit_file(const SubmitRequest& request
   // Tasks run in order, so the response need not wait. If the node stops first, its next start loads the file.
   tasks_.post_task([this, file, upload_id = upload->get_id()](TimePoint now) {
     if (file) node_.get_sender().handle_accepted(*file, now);
+    if (!file) node_.get_sender().load_records(node_.get_spool().take_unreported_records(), now);
     node_.get_sender().end_upload(upload_id, now);
   });
   if (const std::optional<DamagedCopy>& copy = upload->get_damaged_copy()) {

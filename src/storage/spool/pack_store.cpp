@@ -222,10 +222,9 @@ Result<> PackStore::retry_read(const std::function<Result<>()>& read) {
 
 Result<> PackStore::read_entry(const SpoolHandle& handle, std::uint64_t pack_offset,
                                std::span<const MutableByteView> buffers) {
-  RETURN_IF_ERROR(retry_read([&]() -> Result<> {
-    ASSIGN_OR_RETURN(const auto file, open_pack(handle.pack, OpenMode::Read));
-    return file->read_vectored(pack_offset, buffers);
-  }));
+  // A file that cannot be opened, as with a wrong owner, is not damaged.
+  ASSIGN_OR_RETURN(const auto file, open_pack(handle.pack, OpenMode::Read));
+  RETURN_IF_ERROR(retry_read([&] { return file->read_vectored(pack_offset, buffers); }));
   // Checked after the read, because an erased entry reads as zeros.
   const std::lock_guard lock(mutex_);
   const auto layout = layouts_.find(handle.pack);
@@ -257,10 +256,8 @@ Result<> PackStore::read_content(const SpoolHandle& handle, std::uint64_t offset
     const std::shared_ptr<File> upload_file = upload == upload_files_.end() ? nullptr : upload->second;
     lock.unlock();
     if (upload_file) return upload_file->read_vectored(offset, buffers);
-    return retry_read([&]() -> Result<> {
-      ASSIGN_OR_RETURN(const auto file, file_system_.open_file(get_path(handle.content_file), OpenMode::Read));
-      return file->read_vectored(offset, buffers);
-    });
+    ASSIGN_OR_RETURN(const auto file, file_system_.open_file(get_path(handle.content_file), OpenMode::Read));
+    return retry_read([&] { return file->read_vectored(offset, buffers); });
   }
   const std::size_t size = BufferCursor(buffers).get_remaining_bytes();
   if (offset > handle.inline_bytes || size > handle.inline_bytes - offset) {

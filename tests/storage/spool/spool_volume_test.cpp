@@ -58,6 +58,11 @@ TEST_F(SpoolVolumeTest, BadBlockIsDamageButAFailedDeviceIsNot) {
   EXPECT_THAT(read_first_byte(), StartsWith("io"));
 }
 
+TEST_F(SpoolVolumeTest, FileThatCannotBeOpenedIsNotDamaged) {
+  inject_errors({"open"}, content_path_);
+  EXPECT_THAT(read_first_byte(), StartsWith("io"));
+}
+
 TEST_F(SpoolVolumeTest, UnwritableEntryBlocksNoOutcomeAndConfirmsNoPause) {
   require_value(spool_file(*spool, kOtherKey, {}));
   inject_errors({"write"}, content_path_ + ".pack");
