@@ -13,3 +13,6 @@ a round when an idle satellite starts. A satellite of an earlier release keeps i
 
 **Test.** `TenantRateTest.IdleSatellitesReserveNoBackhaul`, `BackhaulIsDividedByMinimumRateAndWeight` and
 `RelayClaimsBackhaulWithTheWeightOfItsSource`.
+
+**A second defect.** The tester of this fix, a model, found that a claim stated only the minimum rate that its offer could carry, so the
+offer never grew. It now includes the unmet part (`BackhaulMeetsAMinimumRateAboveTheFirstOffer`).

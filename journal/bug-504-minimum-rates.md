@@ -13,3 +13,7 @@ reproduce that.
 **Cost.** Up to three solutions instead of one in such rounds. The solver version is 3.
 
 **Test.** Three cases of `BargainingTest`, `TenantRateTest.SlowCrosslinksDoNotLowerAMinimumRate` and `SlowPartitionsDoNotLowerAMinimumRate`.
+
+**Between partitions.** The tester of this fix, a model, found the last two cases again without crosslinks. A short partition now serves
+last the tenants whose remote flows can take over, and the usage exchange carries those flows' minimum rates
+(`MinimumRateYieldsToAnotherInItsPartition`, `PartitionsOfOtherDomainsDoNotDiluteADomainsMinimumRate`).

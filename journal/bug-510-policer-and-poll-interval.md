@@ -10,8 +10,11 @@ because a terminal holds 50.
 link to 1.15 times its delivery, and withdraws if the delivery falls too. An interval above 20 ms acts as 20 ms; refusing it would have
 stopped upgraded nodes.
 
-**Cost.** About 13% loss at such a policer, and a second at the full rate every two minutes. A slow channel with over 50% loss is slowed for
+**Cost.** Such a policer gets up to 1.5 times its rate on average. A slow channel with over 50% loss is slowed for
 a second each minute.
 
 **Test.** `SharedBottleneckTest.PolicerBelowTheSmallestWindowIsNotFlooded` and `test_longest_poll_interval_fills_a_link`.
 `SlowChannelThatLosesMostPacketsKeepsItsRate` guards the withdrawal.
+
+**The first fix caused a bug.** Its tester, a model, found that a burst of loss left a limit on a link with 10% loss, which then got half of
+its rate for a minute. The limit now doubles from the third second after each reduction (`BurstOfLossLeavesNoLimitOnALossyLink`).

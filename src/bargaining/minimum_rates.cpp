@@ -10,6 +10,8 @@ namespace {
 
 /// Each step raises the limit of every flow by this factor, which is therefore the precision of the equal split.
 constexpr double kLimitGrowth = 1.1;
+/// Scales the weight of a guarantee with remote flows that meet their part and have a backlog, and so can take over.
+constexpr double kYieldingWeightRatio = 1e-3;
 
 }  // namespace
 
@@ -41,9 +43,11 @@ BargainingProblem make_guarantee_problem(const BargainingProblem& problem, std::
     result.downlink_capacities.push_back(0);
     for (const std::size_t index : guarantee.flow_indices)
       result.crosslinks.push_back({vertex, problem.flows[index].satellite, problem.flows[index].demand});
+    const double weight_ratio =
+        problem.remote_usage[guarantee.tenant].limited_flow_count > 0 ? kYieldingWeightRatio : 1;
     result.flows.push_back({.satellite = vertex,
                             .tenant = static_cast<std::uint32_t>(result.remote_usage.size()),
-                            .weight = local_fractions[guarantee.tenant] * guarantee.min_rate,
+                            .weight = weight_ratio * local_fractions[guarantee.tenant] * guarantee.min_rate,
                             .demand = guarantee.owed_rate});
     result.remote_usage.emplace_back();
   }

@@ -50,15 +50,21 @@ class BargainingSolver {
     for (const Flow& flow : problem_.flows) {
       solution_.flow_rates.push_back(get_rate(flow));
       solution_.flow_terms.push_back(get_used_terms(flow));
+      if (get_rate(flow) < flow.demand) solution_.usage[flow.tenant].limited_min_rate += flow.min_rate;
     }
     return solution_;
   }
 
-  /// Returns the part of each tenant's bargaining power that its remote flows leave.
+  /// Returns the part of each tenant's highest minimum rate that its remote flows leave.
   [[nodiscard]] std::vector<double> list_local_fractions() const {
+    std::vector<BytesPerSecond> min_rates(fractions_.size(), 1);
+    for (const Flow& flow : problem_.flows) min_rates[flow.tenant] = std::max(min_rates[flow.tenant], flow.min_rate);
     std::vector<double> local_fractions;
-    for (std::size_t tenant = 0; const TenantUsage& remote : problem_.remote_usage)
-      local_fractions.push_back(get_unsatisfied_fraction(remote) - remote.limited_flow_count * fractions_[tenant++]);
+    for (std::size_t tenant = 0; const TenantUsage& remote : problem_.remote_usage) {
+      // A flow in a domain with a lower minimum rate covers less than its fraction.
+      const double flow_count = std::min(remote.limited_flow_count, remote.limited_min_rate / min_rates[tenant]);
+      local_fractions.push_back(get_unsatisfied_fraction(remote) - flow_count * fractions_[tenant++]);
+    }
     return local_fractions;
   }
 
@@ -248,7 +254,12 @@ BargainingSolution solve_bargaining(const BargainingProblem& problem) {
   solution.usage = std::move(equal_split.usage);
   for (std::size_t index = 0; index < guarantees.size(); ++index) {
     const Guarantee& guarantee = guarantees[index];
-    if (is_short(totals[index], guarantee)) solution.usage[guarantee.tenant] = {0, totals[index] / guarantee.min_rate};
+    if (!is_short(totals[index], guarantee)) continue;
+    solution.usage[guarantee.tenant] = {0, totals[index] / guarantee.min_rate};
+    for (const std::size_t flow : guarantee.flow_indices) {
+      solution.flow_terms[flow].min_rate +=
+          (guarantee.owed_rate - totals[index]) / static_cast<double>(guarantee.flow_indices.size());
+    }
   }
   return solution;
 }

@@ -10,8 +10,9 @@ namespace crossflow {
 
 /// How much of a tenant's bargaining power some of its flows use.
 struct TenantUsage {
-  double limited_flow_count = 0;  ///< Flows that get less than their demand. They have equal fractions.
-  double satisfied_fraction = 0;  ///< The sum of the fractions that the other flows need.
+  double limited_flow_count = 0;        ///< Flows that get less than their demand. They have equal fractions.
+  double satisfied_fraction = 0;        ///< The sum of the fractions that the other flows need.
+  BytesPerSecond limited_min_rate = 0;  ///< The sum of the undivided minimum rates of the limited flows.
 
   bool operator==(const TenantUsage&) const = default;
 };
@@ -38,7 +39,7 @@ struct BargainingProblem {
 };
 
 struct BargainingSolution {
-  /// The part of its tenant's terms that a flow uses at its level.
+  /// The part of its tenant's terms that a flow uses at its level. The minimum rate includes what is unmet.
   struct FlowTerms {
     double weight = 0;
     BytesPerSecond min_rate = 0;

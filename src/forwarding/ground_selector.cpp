@@ -12,9 +12,10 @@ std::pair<bool, std::uint64_t> score_ground_node(NodeId node, GroundAddress addr
 
 std::optional<PortIndex> GroundSelector::select_port(GroundAddress address) const {
   std::optional<PortIndex> best_port;
-  std::tuple<bool, int, std::pair<bool, std::uint64_t>> best_score;
+  std::tuple<bool, int, bool, std::pair<bool, std::uint64_t>> best_score;
   for (const auto& [port, node] : nodes_) {
-    const std::tuple score(!node.is_blocked, -node.fault_level, score_ground_node(node.id, address));
+    const std::tuple score(node.path_state != PathState::Blocked, -node.fault_level, node.path_state != PathState::Slow,
+                           score_ground_node(node.id, address));
     if (!best_port || score >= best_score) {
       best_score = score;
       best_port = port;

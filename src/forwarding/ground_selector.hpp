@@ -12,6 +12,9 @@ namespace crossflow {
 /// `address` belongs to the candidate ground node with the highest score.
 std::pair<bool, std::uint64_t> score_ground_node(NodeId node, GroundAddress address);
 
+/// A slow path ranks below the others of its fault level. A blocked one carries no data, and ranks below all.
+enum class PathState : std::uint8_t { Working, Slow, Blocked };
+
 /// Rendezvous hashing: stations that reach the same ground nodes agree without communicating, and the loss of a ground
 /// node moves only that node's keys.
 class GroundSelector {
@@ -21,9 +24,9 @@ class GroundSelector {
   [[nodiscard]] bool has_port(PortIndex port) const { return nodes_.contains(port); }
   /// A node is selected only if none has a lower level, even by its own ID. Requires has_port().
   void set_fault_level(PortIndex port, int fault_level) { nodes_.at(port).fault_level = fault_level; }
-  /// A blocked node, whose link carries no data, is selected only if all are. Returns whether that has changed.
-  bool set_blocked(PortIndex port, bool is_blocked) {
-    return has_port(port) && std::exchange(nodes_.at(port).is_blocked, is_blocked) != is_blocked;
+  /// Returns whether the state has changed. Requires has_port().
+  bool set_path_state(PortIndex port, PathState state) {
+    return std::exchange(nodes_.at(port).path_state, state) != state;
   }
 
   /// Returns nullopt if no ground node is reachable.
@@ -37,7 +40,7 @@ class GroundSelector {
   struct Candidate {
     NodeId id = 0;
     int fault_level = 0;
-    bool is_blocked = false;
+    PathState path_state = PathState::Working;
   };
 
   std::map<PortIndex, Candidate> nodes_;

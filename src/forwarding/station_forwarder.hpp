@@ -25,6 +25,9 @@ class StationForwarder {
   void poll(Rate backhaul_rate, TimePoint now);
   [[nodiscard]] OptionalTime get_wake_time() const { return retry_time_; }
   [[nodiscard]] ByteCount count_queued_bytes() const;
+  [[nodiscard]] ByteCount get_queued_bytes(PortIndex port) const {
+    return queues_[port].get_symbol_count() * symbol_bytes_;
+  }
   [[nodiscard]] ByteCount get_sent_bytes() const { return sent_bytes_; }
 
  private:

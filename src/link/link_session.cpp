@@ -262,6 +262,7 @@ void LinkSession::apply_estimates() {
   const std::optional<Rate> path_capacity = policed_capacity ? policed_capacity : congestion_->get_capacity();
   const double channel_loss = std::min(status_.loss, path_capacity ? congestion_->get_max_channel_loss() : 1);
   const Rate link_capacity = capacity_.get_link_rate() * (1 - channel_loss);
+  status_.unshared_rate = policed_capacity.value_or(link_capacity);
   is_congested_ = policed_capacity || (path_capacity && *path_capacity < link_capacity);
   status_.capacity = (is_congested_ ? *path_capacity : link_capacity) * static_cast<double>(format.get_symbol_bytes()) /
                      static_cast<double>(format.get_datagram_bytes());

@@ -61,12 +61,13 @@ inline constexpr std::size_t kMessageChannelCount = 4;
 inline constexpr std::size_t kMaxLinkMessageBytes = 64 << 10;
 
 struct LinkStatus {
-  std::optional<NodeIdentity> peer;     ///< Set while a session is up.
-  bool is_usable = false;               ///< Up, not silent and not draining: new handoffs may start.
-  bool is_silent = false;               ///< Up, but feedback is overdue.
-  Rate capacity;                        ///< Estimated symbol bytes a second, net of loss and framing.
-  double loss = 0;                      ///< Estimated fraction of sent packets that are lost.
-  Duration round_trip{};                ///< The minimum, without queueing.
+  std::optional<NodeIdentity> peer;  ///< Set while a session is up.
+  bool is_usable = false;            ///< Up, not silent and not draining: new handoffs may start.
+  bool is_silent = false;            ///< Up, but feedback is overdue.
+  Rate capacity;                     ///< Estimated symbol bytes a second, net of loss and framing.
+  Rate unshared_rate;     ///< UDP payload that the path delivers, without the congestion window that backhauls share.
+  double loss = 0;        ///< Estimated fraction of sent packets that are lost.
+  Duration round_trip{};  ///< The minimum, without queueing.
   std::size_t outstanding_symbols = 0;  ///< Handed to this link and not yet released by the peer.
   std::size_t unconfirmed_symbols = 0;  ///< Held by this link until the peer confirms them.
   std::size_t receiving_symbols = 0;    ///< Held by this link until Link::deliver_received_rows().

@@ -18,8 +18,9 @@ constexpr double kHeadroomRatio = 1.15;
 /// After a reduction, a channel with kReductionOdds delivers 0.79 as much, and a policer all of it.
 constexpr double kMinPolicedDeliveryRatio = 0.85;
 constexpr Duration kRetryDelay = 1min;
-/// Channel loss just below kReductionOdds would otherwise keep the limit of a policer that has gone.
-constexpr Duration kLimitLifetime = 2min;
+/// From this many intervals after a reduction, the limit doubles until the next one. Channel loss would otherwise keep
+/// the limit of a policer that has gone, or of a burst of loss.
+constexpr unsigned kProbeIntervalCount = 3;
 
 }  // namespace
 
@@ -40,25 +41,24 @@ void PolicerLimit::add_sample(const LossSample& sample, Rate max_policed_rate, R
   if (limit_) {
     update_limit(interval, delivery_rate, now);
   } else if (interval.get_odds() > kStartOdds && delivery_rate < max_policed_rate && now >= retry_time_) {
-    reduce_limit(delivery_rate, now);
+    reduce_limit(delivery_rate);
   }
-  if (limit_ && (limit_->rate >= link_rate || now >= limit_->expiry_time)) limit_.reset();
+  if (limit_ && limit_->rate >= link_rate) limit_.reset();
 }
 
-void PolicerLimit::reduce_limit(Rate delivery_rate, TimePoint now) {
-  limit_ = Limit{kHeadroomRatio * delivery_rate, delivery_rate, now + kLimitLifetime};
-}
+void PolicerLimit::reduce_limit(Rate delivery_rate) { limit_ = Limit{kHeadroomRatio * delivery_rate, delivery_rate}; }
 
 void PolicerLimit::update_limit(const LossSample& sample, Rate delivery_rate, TimePoint now) {
-  const bool follows_reduction = std::exchange(limit_->is_new, false);
+  const bool follows_reduction = ++limit_->interval_count == 1;
   if (sample.get_odds() < kReductionOdds) {
-    limit_->rate = std::max(limit_->rate, (sample.get_odds() < kNegligibleOdds ? 2 : kHeadroomRatio) * delivery_rate);
+    const bool is_probe = sample.get_odds() < kNegligibleOdds || limit_->interval_count >= kProbeIntervalCount;
+    limit_->rate = std::max(limit_->rate, (is_probe ? 2 : kHeadroomRatio) * delivery_rate);
     limit_->capacity = limit_->rate / (1 + sample.get_odds());
   } else if (follows_reduction && delivery_rate < kMinPolicedDeliveryRatio * limit_->capacity) {
     limit_.reset();
     retry_time_ = now + kRetryDelay;
   } else {
-    reduce_limit(delivery_rate, now);
+    reduce_limit(delivery_rate);
   }
 }
 

@@ -29,11 +29,10 @@ class PolicerLimit {
   struct Limit {
     Rate rate;
     Rate capacity;
-    TimePoint expiry_time;
-    bool is_new = true;  ///< The current interval is the first after a reduction.
+    unsigned interval_count = 0;  ///< Since the last reduction.
   };
 
-  void reduce_limit(Rate delivery_rate, TimePoint now);
+  void reduce_limit(Rate delivery_rate);
   void update_limit(const LossSample& sample, Rate delivery_rate, TimePoint now);
 
   ByteCount packet_bytes_;

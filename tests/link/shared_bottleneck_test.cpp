@@ -1,4 +1,5 @@
 // Links that cross one drop-tail queue, alone and beside TCP.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "link/congestion_controller.hpp"
@@ -23,6 +24,16 @@ struct DropTailQueue {
     return busy_until - now;
   }
 };
+
+using NextHop = decltype(ImpairedChannel::next_hop);
+
+NextHop make_policer(Rate rate, ByteCount bucket_bytes) {
+  return [bucket = DropTailQueue{rate, bucket_bytes}](ByteCount byte_count, TimePoint now) mutable {
+    if (bucket.is_full(now)) return OptionalTime();
+    bucket.add_packet(byte_count, now);
+    return OptionalTime(now);
+  };
+}
 
 /// TCP Reno with selective acknowledgements.
 class RenoFlow {
@@ -90,16 +101,13 @@ class SharedBottleneck {
     };
   }
 
-  /// With a `slow_path`, the last link crosses that queue instead.
-  void add_backhaul_links(double loss = 0, std::optional<DropTailQueue> slow_path = {}) {
+  /// With a `slow_path`, the last link takes that hop instead.
+  void add_backhaul_links(double loss = 0, NextHop slow_path = nullptr) {
     LinkPairOptions options{.conditions = {1000_mbps, kBackhaulDelay, loss}, .receiver_role = Role::Ground};
     options.settings.backhaul_controller =
         std::make_shared<CongestionController>(kPacketBytes, 1ms, /*is_backhaul=*/true, kStartTime);
     for (int index = 0; index < 4; ++index) add_link(options);
-    if (!slow_path) return;
-    pairs_.back()->forward.next_hop = [path = *slow_path](ByteCount byte_count, TimePoint now) mutable {
-      return path.is_full(now) ? std::nullopt : std::optional(now + kBackhaulDelay + path.add_packet(byte_count, now));
-    };
+    if (slow_path) pairs_.back()->forward.next_hop = std::move(slow_path);
   }
 
   Measurement run_for(Duration duration) {
@@ -164,11 +172,23 @@ TEST(SharedBottleneckTest, BackhaulLinksFillTheBottleneckAndLeaveRoomForTcp) {
 
 TEST(SharedBottleneckTest, SlowPathDoesNotSlowSeparateBackhauls) {
   SharedBottleneck network({3300_mbps, 4'000'000});
-  network.add_backhaul_links(/*loss=*/0, DropTailQueue{100_mbps, 20'000});
+  network.add_backhaul_links(/*loss=*/0, [path = DropTailQueue{100_mbps, 20'000}](ByteCount byte_count,
+                                                                                  TimePoint now) mutable {
+    return path.is_full(now) ? std::nullopt : std::optional(now + kBackhaulDelay + path.add_packet(byte_count, now));
+  });
   network.run_for(1s);
   const Measurement measurement = network.run_for(1s);
   EXPECT_GT(measurement.goodput - measurement.min_link_goodput, 0.9 * 3000 / 3300);
   EXPECT_GT(measurement.min_link_goodput, 0.5 * 100 / 3300);
+}
+
+TEST(SharedBottleneckTest, PolicedPathDoesNotSlowSeparateBackhauls) {
+  SharedBottleneck network({3300_mbps, 4'000'000});
+  network.add_backhaul_links(/*loss=*/0, make_policer(100_mbps, 20'000));
+  network.run_for(1s);
+  const Measurement measurement = network.run_for(1s);
+  // Expected to fail: only loss reveals a policer, and all backhauls share one congestion window.
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(measurement.goodput - measurement.min_link_goodput, 0.9 * 3000 / 3300), "actual");
 }
 
 TEST(SharedBottleneckTest, BackhaulTellsOverflowFromRandomLoss) {
@@ -239,12 +259,7 @@ TEST(SharedBottleneckTest, PolicerBelowTheSmallestWindowIsNotFlooded) {
       LinkPairOptions options{.conditions = {20_mbps, 5ms}, .receiver_role = role};
       options.settings.poll_interval = 1ms;
       LinkPair pair(options);
-      pair.forward.next_hop = [bucket = DropTailQueue{2_mbps, bucket_bytes}](ByteCount byte_count,
-                                                                             TimePoint now) mutable {
-        if (bucket.is_full(now)) return OptionalTime();
-        bucket.add_packet(byte_count, now);
-        return OptionalTime(now);
-      };
+      pair.forward.next_hop = make_policer(2_mbps, bucket_bytes);
       pair.measure_efficiency(5s);
       const ByteCount initial_bytes = pair.sender.get_counters().sent_bytes;
       EXPECT_GT(pair.measure_efficiency(30s), 0.09);
@@ -262,6 +277,17 @@ TEST(SharedBottleneckTest, SlowChannelThatLosesMostPacketsKeepsItsRate) {
   pair.forward.filter = [random = Random(1)](ByteView /*datagram*/) mutable { return random.draw_fraction() < 0.4; };
   pair.measure_efficiency(20s);
   EXPECT_GT(pair.measure_efficiency(120s), 0.85 * 0.4);
+}
+
+TEST(SharedBottleneckTest, BurstOfLossLeavesNoLimitOnALossyLink) {
+  LinkPairOptions options{.conditions = {10_mbps, 5ms, 0.1}, .receiver_role = Role::Station};
+  options.settings.poll_interval = 1ms;
+  LinkPair pair(options);
+  pair.measure_efficiency(5s);
+  pair.forward.filter = [random = Random(1)](ByteView /*datagram*/) mutable { return random.draw_fraction() < 0.15; };
+  ASSERT_TRUE(pair.run_until([&] { return pair.sender.get_status().unshared_rate < 2_mbps; }, 4s));
+  pair.forward.filter = nullptr;
+  EXPECT_GT(pair.measure_efficiency(60s), 0.88);
 }
 
 TEST(SharedBottleneckTest, ShortOutageOfALossyLinkIsNotOverflow) {
@@ -350,6 +376,8 @@ TEST(SharedBottleneckTest, LaserLinksOfSeveralNodesShareAnUplinkThatDropsPackedD
   const Measurement result = network.run_for(20s);
   EXPECT_GT(result.goodput, 0.92);
   EXPECT_GT(result.min_link_goodput, 0.1 / kLinkCount);
+  // Expected to fail: each link takes a different part of the overflow for the loss of its own channel.
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(result.min_link_goodput, 0.8 / kLinkCount), "min_link_goodput");
   EXPECT_LT(result.overflow, 0.065);
   EXPECT_NEAR(result.mean_capacity * kLinkCount, result.goodput, 0.15);
 

@@ -5,17 +5,18 @@
 namespace crossflow {
 namespace {
 
-/// About the time in which a new limit takes effect. Without a queue, the estimate doubles in each interval.
+/// Without a queue, the estimate doubles in each interval.
 constexpr Duration kInterval = 500ms;
-/// A queue drains over this many intervals, which keeps the loop from ringing.
-constexpr int kDrainIntervals = 6;
+/// A queue drains over this time, or this multiple of the reaction time, which keeps the loop from ringing.
+constexpr Duration kMinDrainTime = 3s;
+constexpr int kDrainReactionTimes = 3;
 /// A stalled store must not end the route, because queries and their error replies use it.
 constexpr double kMinDrainRatio = 1e-4;
 
 }  // namespace
 
 bool BackhaulMeter::update_limit(ByteCount queued_bytes, ByteCount total_sent_bytes, Rate link_capacity,
-                                 TimePoint now) {
+                                 Duration reaction_time, TimePoint now) {
   min_queued_bytes_ = std::min(min_queued_bytes_, queued_bytes);
   const Duration elapsed = now - interval_start_.value_or(now - kInterval);
   if (elapsed < kInterval) return false;
@@ -33,7 +34,8 @@ bool BackhaulMeter::update_limit(ByteCount queued_bytes, ByteCount total_sent_by
         is_drain_limited ? sent_rate / link_capacity : 2 * std::max(drain_ratio_, sent_rate / link_capacity);
     drain_ratio_ = std::clamp(measured_ratio, kMinDrainRatio, 1.0);
     const Duration queue_time = standing_bytes / (link_capacity * drain_ratio_);
-    queue_ratio_ = std::max(0.5, 1 - to_seconds(queue_time) / to_seconds(kDrainIntervals * kInterval));
+    const Duration drain_time = std::max(kMinDrainTime, kDrainReactionTimes * reaction_time);
+    queue_ratio_ = std::max(0.5, 1 - to_seconds(queue_time) / to_seconds(drain_time));
   }
   return drain_ratio_ * queue_ratio_ != previous_ratio;
 }

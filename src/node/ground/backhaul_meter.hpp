@@ -11,8 +11,10 @@ namespace crossflow {
 /// proportion to the queue, so that the backlog returns to the spools, where it is divided fairly.
 class BackhaulMeter {
  public:
-  /// Call after each poll of the forwarder. `total_sent_bytes` never decreases. Returns true if the limit has changed.
-  bool update_limit(ByteCount queued_bytes, ByteCount total_sent_bytes, Rate link_capacity, TimePoint now);
+  /// Call after each poll of the forwarder. `total_sent_bytes` never decreases, and a new limit takes effect after
+  /// `reaction_time`. Returns true if the limit has changed.
+  bool update_limit(ByteCount queued_bytes, ByteCount total_sent_bytes, Rate link_capacity, Duration reaction_time,
+                    TimePoint now);
   /// The result is positive if `link_capacity` is.
   [[nodiscard]] Rate get_capacity(Rate link_capacity) const { return link_capacity * drain_ratio_ * queue_ratio_; }
 

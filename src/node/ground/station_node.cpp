@@ -28,17 +28,31 @@ void StationNode::add_port(const PortSettings& port, TimePoint now) {
 }
 
 void StationNode::poll_role(TimePoint now) {
-  for (PortIndex port = 0; port < get_ports().size(); ++port) {
-    if (!selector_.set_blocked(port, get_ports().get_status(port).is_mtu_black_hole)) continue;
-    forwarder_.reassign_batches();
-    get_controller().handle_input_change(now);
-  }
+  update_path_states(now);
   poll_controller(now);
   reporter_.poll(now);
   const Rate capacity = get_backhaul_capacity();
   forwarder_.poll(capacity, now);
-  if (meter_.update_limit(forwarder_.count_queued_bytes(), forwarder_.get_sent_bytes(), capacity, now))
+  if (meter_.update_limit(forwarder_.count_queued_bytes(), forwarder_.get_sent_bytes(), capacity,
+                          get_controller().get_reaction_time(), now))
     get_controller().handle_input_change(now);
+}
+
+void StationNode::update_path_states(TimePoint now) {
+  if (slow_paths_.empty()) return;
+  Rate max_rate;
+  for (const auto& [port, detector] : slow_paths_)
+    max_rate = std::max(max_rate, get_ports().get_status(port).unshared_rate);
+  const Rate equal_part = max_rate / static_cast<double>(slow_paths_.size());
+  for (auto& [port, detector] : slow_paths_) {
+    const LinkStatus& status = get_ports().get_status(port);
+    const bool is_slow =
+        detector.update_verdict(status.unshared_rate, equal_part, forwarder_.get_queued_bytes(port), now);
+    const PathState usable_state = is_slow ? PathState::Slow : PathState::Working;
+    if (!selector_.set_path_state(port, status.is_mtu_black_hole ? PathState::Blocked : usable_state)) continue;
+    forwarder_.reassign_batches();
+    get_controller().handle_input_change(now);
+  }
 }
 
 void StationNode::handle_routed_message(RoutedMessage message, TimePoint now) {
@@ -62,7 +76,11 @@ void StationNode::on_session_change(PortIndex port, const NodeIdentity* peer, Ti
   MeshNode::on_session_change(port, peer, now);
   reporter_.handle_session_change(port);
   selector_.remove_port(port);
-  if (peer != nullptr && peer->role == Role::Ground) selector_.add_ground_node(port, peer->id);
+  slow_paths_.erase(port);
+  if (peer != nullptr && peer->role == Role::Ground) {
+    selector_.add_ground_node(port, peer->id);
+    slow_paths_.try_emplace(port);
+  }
   forwarder_.reassign_batches();
   get_controller().handle_input_change(now);
 }

@@ -4,6 +4,7 @@
 #include "forwarding/station_forwarder.hpp"
 #include "node/common/mesh_node.hpp"
 #include "node/ground/backhaul_meter.hpp"
+#include "node/ground/slow_path_detector.hpp"
 #include "node/ground/station_reporter.hpp"
 
 namespace crossflow {
@@ -31,8 +32,10 @@ class StationNode final : public MeshNode {
   Rate get_ground_capacity() override { return meter_.get_capacity(get_backhaul_capacity()); }
   [[nodiscard]] std::optional<PortIndex> select_ground_port() const override { return selector_.select_port({}); }
   [[nodiscard]] Rate get_backhaul_capacity() const;
+  void update_path_states(TimePoint now);
 
   GroundSelector selector_;
+  std::map<PortIndex, SlowPathDetector> slow_paths_;  ///< For each session with a ground node.
   StationForwarder forwarder_;
   StationReporter reporter_;
   std::uint32_t tunnel_request_count_ = 0;

@@ -172,6 +172,7 @@ struct RecoveryCase {
   std::string name;
   std::optional<NodeIndex> node;  ///< nullopt for the busiest satellite that has neither files nor a downlink.
   std::size_t max_recovery_s;
+  std::uint64_t seed = 1;
 };
 
 NodeIndex find_busiest_relay(const Scenario& scenario, double time_s) {
@@ -194,16 +195,39 @@ TenantSecond sum_tenants(const RunRecord& record, std::size_t second) {
 
 class RecoveryTest : public testing::TestWithParam<RecoveryCase> {};
 
+/// Runs to the end. Returns the bytes of the innovative symbols that reach the ground nodes in each second, other than
+/// `killed_node`.
+std::vector<double> measure_innovative_bytes(Simulation& simulation, const Scenario& scenario, NodeIndex killed_node) {
+  std::vector<double> byte_counts;
+  std::uint64_t previous_count = 0;
+  while (static_cast<double>(byte_counts.size()) < scenario.duration_s) {
+    simulation.run_until(static_cast<double>(byte_counts.size() + 1));
+    std::uint64_t symbol_count = 0;
+    for (const NodeIndex node : scenario.list_nodes(Role::Ground)) {
+      if (node == killed_node) continue;
+      const ReceiverCounters counters = simulation.get_hosts()[node].get_report()->node.receiver;
+      symbol_count += counters.received_symbols - counters.non_innovative_symbols;
+    }
+    byte_counts.push_back(static_cast<double>((symbol_count - previous_count) * SymbolFormat().get_symbol_bytes()));
+    previous_count = symbol_count;
+  }
+  return byte_counts;
+}
+
+// The decoded bytes of one second vary by 8% at a constant arrival rate, and exclude what a dead ground node has lost.
+// Each second is therefore judged by its innovative symbols, and the whole period by its decoded bytes.
 TEST_P(RecoveryTest, GoodputReturnsTo90PercentOfWhatRemainsPossible) {
   constexpr std::size_t kFaultSecond = 10;
   TestScenario scenario = make_grid_scenario(100'000'000);
   scenario.drain_s = 0;
   scenario.must_drain = false;
+  scenario.seed = GetParam().seed;
   const std::optional<NodeIndex> fixed_node = GetParam().node;
   const NodeIndex node = fixed_node ? *fixed_node : find_busiest_relay(scenario, kFaultSecond);
   scenario.faults.push_back({kFaultSecond, node, FaultAction::Kill, 1000});
-  const RunRecord record =
-      Simulation(scenario, make_simulation_setup(scenario, {}, /*has_payload=*/false)).finish_run();
+  Simulation simulation(scenario, make_simulation_setup(scenario, {}, /*has_payload=*/false));
+  const std::vector<double> innovative_bytes = measure_innovative_bytes(simulation, scenario, node);
+  const RunRecord record = simulation.finish_run();
 
   ASSERT_TRUE(has_kept_promises(record));
   const NodeStatistics killed_node = list_statistics(record, node).at(0);
@@ -215,12 +239,17 @@ TEST_P(RecoveryTest, GoodputReturnsTo90PercentOfWhatRemainsPossible) {
   }
   std::size_t recovery_s = 0;
   std::string ratios;
+  TenantSecond total;
   for (std::size_t second = kFaultSecond; second < record.scores.seconds.size(); ++second) {
     const TenantSecond sum = sum_tenants(record, second);
     ASSERT_GT(sum.share, 3 * kTestLink.rate.to_bytes_per_second());
-    if (sum.decoded < 0.9 * sum.share) recovery_s = second + 1 - kFaultSecond;
-    ratios += fmt::format(" {:.2f}", sum.decoded / sum.share);
+    if (innovative_bytes.at(second) < 0.9 * sum.share) recovery_s = second + 1 - kFaultSecond;
+    ratios += fmt::format(" {:.2f}", innovative_bytes[second] / sum.share);
+    if (second < kFaultSecond + GetParam().max_recovery_s) continue;
+    total.decoded += sum.decoded;
+    total.share += sum.share;
   }
+  EXPECT_GT(total.decoded, 0.93 * total.share);
   RecordProperty("ratios", ratios);
   EXPECT_LE(recovery_s, GetParam().max_recovery_s) << "goodput / bound in each second:" << ratios;
 }
@@ -228,46 +257,10 @@ TEST_P(RecoveryTest, GoodputReturnsTo90PercentOfWhatRemainsPossible) {
 INSTANTIATE_TEST_SUITE_P(SingleFaults, RecoveryTest,
                          testing::Values(RecoveryCase{"Relay", std::nullopt, 3},
                                          RecoveryCase{"RelayWithDownlink", 8, 3}, RecoveryCase{"Coordinator", 0, 3},
-                                         RecoveryCase{"Station", 25, 3}),
+                                         RecoveryCase{"Station", 25, 3}, RecoveryCase{"GroundNode", 30, 4},
+                                         RecoveryCase{"GroundNodeSeed2", 30, 4, 2},
+                                         RecoveryCase{"GroundNodeSeed3", 30, 4, 3}),
                          [](const auto& test) { return test.param.name; });
-
-// The scores count a byte once, although the incomplete segments of a dead ground node must be sent again. Each second
-// is therefore judged by the innovative symbols of the surviving nodes, and the whole period by the scores.
-TEST(MeshTest, GoodputReturnsTo90PercentAfterTheLossOfAGroundNode) {
-  constexpr std::size_t kFaultSecond = 10;
-  constexpr std::size_t kRecoverySecond = kFaultSecond + 4;
-  for (const std::uint64_t seed : {1, 2, 3}) {
-    SCOPED_TRACE(seed);
-    TestScenario scenario = make_grid_scenario(100'000'000);
-    scenario.seed = seed;
-    scenario.drain_s = 0;
-    scenario.must_drain = false;
-    scenario.faults.push_back({kFaultSecond, scenario.get_ground_node(0), FaultAction::Kill, 1000});
-    Simulation simulation(scenario, make_simulation_setup(scenario, {}, /*has_payload=*/false));
-    std::vector<double> innovative_bytes(static_cast<std::size_t>(scenario.duration_s) + 1);
-    for (std::size_t second = 1; second < innovative_bytes.size(); ++second) {
-      simulation.run_until(static_cast<double>(second));
-      for (const std::size_t index : {1, 2}) {
-        const ReceiverCounters counters =
-            simulation.get_hosts()[scenario.get_ground_node(index)].get_report()->node.receiver;
-        innovative_bytes[second] += static_cast<double>((counters.received_symbols - counters.non_innovative_symbols) *
-                                                        SymbolFormat().get_symbol_bytes());
-      }
-    }
-    const RunRecord record = simulation.finish_run();
-    ASSERT_TRUE(has_kept_promises(record));
-
-    TenantSecond total;
-    for (std::size_t second = kRecoverySecond; second < record.scores.seconds.size(); ++second) {
-      const TenantSecond sum = sum_tenants(record, second);
-      ASSERT_GT(sum.share, 3 * kTestLink.rate.to_bytes_per_second());
-      EXPECT_GT(innovative_bytes.at(second + 1) - innovative_bytes[second], 0.9 * sum.share) << second;
-      total.decoded += sum.decoded;
-      total.share += sum.share;
-    }
-    EXPECT_GT(total.decoded, 0.93 * total.share);
-  }
-}
 
 }  // namespace
 }  // namespace crossflow

@@ -1,6 +1,4 @@
 // The rates of small fleets, compared with shares that are computed by hand from docs/tenants.md.
-#include <gtest/gtest-spi.h>
-
 #include "node/common/node.hpp"
 #include "tests/testbed/simulator/test_scenario.hpp"
 
@@ -14,6 +12,8 @@ LinkConditions make_lossless_link(Rate rate) { return {.rate = rate, .delay = 5m
 class TenantRateTest : public testing::Test {
  protected:
   TestScenario& create_scenario(std::size_t satellite_count, std::size_t station_count, std::size_t ground_node_count) {
+    simulation_.reset();
+    setup_ = {};
     scenario_ = TestScenario(satellite_count, station_count, ground_node_count);
     scenario_.duration_s = 200;
     return scenario_;
@@ -106,6 +106,23 @@ TEST_F(TenantRateTest, BackhaulIsDividedByMinimumRateAndWeight) {
   EXPECT_GT(measure_mbps("beta", {}, /*start_s=*/40), 0.9 * 0.6);
 }
 
+TEST_F(TenantRateTest, BackhaulMeetsAMinimumRateAboveTheFirstOffer) {
+  TestScenario& scenario = create_shared_backhaul();
+  scenario.add_file(0, kBacklogBytes, 0, "alpha");
+  scenario.add_file(1, kBacklogBytes, 0, "beta");
+  scenario.policy["alpha"].fleet_terms.min_rate = 1.7_mbps;
+  scenario.policy["beta"].fleet_terms.weight = 50;
+  EXPECT_GT(measure_mbps("alpha"), 0.9 * 1.7);
+}
+
+TEST_F(TenantRateTest, PartitionsOfOtherDomainsDoNotDiluteADomainsMinimumRate) {
+  TestScenario& scenario = create_partitions(/*ground_node_count=*/1);
+  scenario.nodes[0].domain = "polar";
+  scenario.policy["alpha"].domain_terms["polar"].min_rate = 0.8_mbps;
+  scenario.policy["beta"].fleet_terms.weight = 9;
+  EXPECT_GT(measure_mbps("alpha", /*source=*/0), 0.9 * 0.8);
+}
+
 TEST_F(TenantRateTest, RelayClaimsBackhaulWithTheWeightOfItsSource) {
   TestScenario& scenario = create_shared_backhaul();
   scenario.links.pop_back();
@@ -115,6 +132,40 @@ TEST_F(TenantRateTest, RelayClaimsBackhaulWithTheWeightOfItsSource) {
   scenario.policy["beta"].fleet_terms.weight = 3;
   EXPECT_GT(measure_mbps("alpha"), 0.9 * 1.8);
   EXPECT_GT(measure_mbps("beta", {}, /*start_s=*/42), 0.9 * 1.5);
+}
+
+TEST_F(TenantRateTest, SlowPathToOneGroundNodeDoesNotLimitTheStation) {
+  TestScenario& scenario = create_scenario(1, 1, 2);
+  scenario.add_link(0, scenario.get_station(0), make_lossless_link(3_mbps));
+  for (int index = 0; index < 12; ++index) scenario.add_file(0, 11'000'000, 0, fmt::format("t{}", index));
+  SimulatedPort& slow_port = get_setup().hosts[scenario.get_station(0)].ports.back();
+  slow_port.shared_port.reset();
+  slow_port.intervals.at(0).conditions.rate = 0.48_mbps;
+  EXPECT_GT(measure_mbps("t0"), 0.9 * 3 / 12);
+}
+
+TEST_F(TenantRateTest, MinimumRateYieldsToAnotherInItsPartition) {
+  TestScenario& scenario = create_partitions(/*ground_node_count=*/1);
+  scenario.links[1].conditions.rate = 10_mbps;
+  scenario.policy["alpha"].fleet_terms.min_rate = 9_mbps;
+  scenario.policy["beta"].fleet_terms.min_rate = 0.8_mbps;
+  scenario.add_file(1, kBacklogBytes, 0, "gamma");
+  EXPECT_GT(measure_mbps("beta"), 0.9 * 0.8);
+  EXPECT_GT(measure_mbps("alpha", {}, /*start_s=*/40), 0.9 * 9);
+}
+
+TEST_F(TenantRateTest, DataThatAFastDownlinkLeavesInARelayStarvesNoTenant) {
+  for (const NodeIndex source : {0, 2}) {
+    TestScenario& scenario = create_star(3, 100_mbps, 100_mbps);
+    scenario.relay_buffer_bytes = 16 << 20;
+    scenario.links[0].end_s = 2;
+    scenario.links[0].planned_end_s = 100;
+    scenario.links[1].end_s = 3;
+    scenario.add_link(0, scenario.get_station(0), make_lossless_link(1_mbps)).start_s = 5;
+    scenario.add_file(1, kBacklogBytes, 0, "alpha");
+    scenario.add_file(source, kBacklogBytes, /*start_s=*/4, "beta");
+    EXPECT_GT(measure_mbps("beta"), 0.85) << source;
+  }
 }
 
 TEST_F(TenantRateTest, SlowCrosslinksDoNotLowerAMinimumRate) {
@@ -184,15 +235,18 @@ TEST_F(TenantRateTest, ReturnPathSurvivesQuickRestartsOfTheGroundNode) {
 }
 
 TEST_F(TenantRateTest, FutureReceiveOnlyContactDoesNotSlowAnUnplannedLink) {
-  TestScenario& scenario = create_star(1, 2_mbps, {});
-  scenario.add_file(0, kBacklogBytes);
-  get_setup().hosts[0].node.contacts.clear();
-  // The uplink starts first, so the satellite initiates the handshake.
-  get_setup().hosts[0].ports[0].intervals.at(0).start = to_virtual_time(0);
-  PlannedContact& contact = get_setup().hosts[scenario.get_station(0)].node.contacts.at(0);
-  contact.start += 1h;
-  contact.send_rate = Rate();
-  EXPECT_GT(measure_mbps("alpha", {}, /*start_s=*/1), 0.9 * 2);
+  // Only a handshake that the satellite initiates is affected, which depends on when its downlink starts.
+  for (const double start_s : {0.0, 0.1, 0.2, 0.3, 0.4}) {
+    TestScenario& scenario = create_star(1, 2_mbps, {});
+    scenario.add_file(0, kBacklogBytes);
+    get_setup().hosts[0].node.contacts.clear();
+    get_setup().hosts[0].ports[0].intervals.at(0).start = to_virtual_time(start_s);
+    PlannedContact& contact = get_setup().hosts[scenario.get_station(0)].node.contacts.at(0);
+    contact.start += 1h;
+    contact.send_rate = Rate();
+    run_until(2);
+    EXPECT_TRUE(get_host(0).get_node()->get_statistics().ports[0].status.is_usable) << start_s;
+  }
 }
 
 TEST_F(TenantRateTest, PlanThatMakesAContactReceiveOnlyEndsNoSession) {

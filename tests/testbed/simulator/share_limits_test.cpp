@@ -1,0 +1,35 @@
+// Fleets in which the mesh is known to miss a promise. Each test states the right result, and is expected to fail.
+#include <gtest/gtest-spi.h>
+
+#include "tests/testbed/simulator/test_scenario.hpp"
+
+namespace crossflow {
+namespace {
+
+TEST(ShareLimitsTest, SmallRelayBuffersLeaveEachTenantItsShare) {
+  TestScenario scenario = make_grid_scenario(100'000'000);
+  scenario.relay_buffer_bytes = 64 << 10;
+  scenario.duration_s = 62;
+  scenario.drain_s = 0;
+  scenario.must_drain = false;
+  const RunRecord record =
+      Simulation(scenario, make_simulation_setup(scenario, {}, /*has_payload=*/false)).finish_run();
+  const double ratio = record.scores.worst_window.value().ratio;
+  RecordProperty("ratio", fmt::format("{:.3f}", ratio));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(ratio, 0.8), "ratio");
+}
+
+TEST(ShareLimitsTest, StationsWithoutACommonGroundNodeCauseNoRepair) {
+  TestScenario scenario(1, 2, 2);
+  for (const std::size_t index : {0, 1}) scenario.add_link(0, scenario.get_station(index));
+  scenario.add_file(0, 11'000'000);
+  SimulationSetup setup = make_simulation_setup(scenario, {}, /*has_payload=*/false);
+  for (const std::size_t index : {0, 1}) setup.hosts[scenario.get_ground_node(index)].ports[index].intervals.clear();
+  const RunRecord record = Simulation(scenario, std::move(setup)).finish_run();
+  const std::uint64_t repair_symbols = list_statistics(record, 0).at(0).sender.repair_symbols;
+  RecordProperty("repair_symbols", std::to_string(repair_symbols));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repair_symbols, 0U), "repair_symbols");
+}
+
+}  // namespace
+}  // namespace crossflow
