@@ -5,7 +5,9 @@ import shutil
 import signal
 import subprocess
 
-from local_fleet import BINARY, TENANT, run_crossflow, wait_until
+import pytest
+
+from local_fleet import BINARY, PREVIOUS_BINARY, TENANT, run_crossflow, wait_until
 from unix_users import needs_mounts
 
 
@@ -130,6 +132,17 @@ def test_node_reports_a_state_directory_that_was_moved_away(fleet):
     (fleet.directory / "source").rename(fleet.directory / "old-state")
     source.start()
     wait_until(lambda: "had other state" in source.get_faults().get("state_directory", ""))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 expects the ID of state.id in the binding file")
+def test_downgraded_satellite_recognizes_its_state(fleet):
+    source = fleet.add_chain()
+    for binary in PREVIOUS_BINARY, BINARY, PREVIOUS_BINARY:
+        source.binary = binary
+        source.start()
+        faults = source.get_faults()
+        source.stop()
+    assert faults == {}
 
 
 def test_empty_mount_point_of_the_state_directory_accepts_no_file_until_it_is_adopted(fleet):
