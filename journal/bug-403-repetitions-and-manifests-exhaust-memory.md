@@ -9,6 +9,7 @@ manifests.
 **Fix.** A repetition reserves its buffers, but no bytes. One is always admitted, so a full spool still answers it. The
 sender drops parsed metadata, and opens no further file while manifests take a sixteenth of the memory. Each tenant may
 still open 256.
+The verification reads into aligned memory, because each connection's thread otherwise kept a buffer of 2 MiB.
 
 **Cost.** Concurrent repetitions can get 507, and a small satellite has fewer files in flight.
 

@@ -17,7 +17,7 @@ ProductMembership parse_product(const FileMetadata& metadata) {
   return product;
 }
 
-/// Covers the connection, and the buffers of the copier (1 MiB), the verification (4 MiB) and a direct read (2 MiB).
+/// Covers the connection, and the buffers of the copier and the verification, with a margin for the allocator.
 std::uint64_t estimate_repetition_memory_bytes(std::optional<std::uint64_t> size) {
   constexpr std::uint64_t kMaxBufferBytes = 7 << 20;
   return (128 << 10) + std::min(3 * size.value_or(kMaxBufferBytes), kMaxBufferBytes);

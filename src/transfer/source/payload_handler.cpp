@@ -1,6 +1,6 @@
 #include "transfer/source/payload_handler.hpp"
 
-#include "storage/file_system/file_hash.hpp"
+#include "crypto/sha256.hpp"
 #include "transfer/source/content_copier.hpp"
 #include "wire/symbol_batch.hpp"
 
@@ -15,11 +15,16 @@ class SpooledPayloadHandler final : public PayloadHandler {
 
   Result<> verify_range(Spool& spool, const SpoolHandle& handle, std::uint64_t offset, std::uint64_t length,
                         const Digest& expected_hash) const override {
-    const auto read_chunk = [&](std::uint64_t chunk_offset, MutableByteView chunk) {
-      return spool.read_content(handle, offset + chunk_offset, {&chunk, 1});
-    };
-    ASSIGN_OR_RETURN(const Digest hash, compute_content_sha256(length, read_chunk));
-    if (hash == expected_hash) return {};
+    // An unaligned read would allocate a buffer that its thread keeps, beyond the upload's reservation.
+    constexpr std::uint64_t kChunkBytes = 1 << 20;
+    const AlignedBuffer buffer(std::min(length, kChunkBytes));
+    Sha256 hash;
+    for (std::uint64_t chunk_offset = 0; chunk_offset < length; chunk_offset += kChunkBytes) {
+      const MutableByteView chunk = buffer.get_bytes().first(std::min(kChunkBytes, length - chunk_offset));
+      RETURN_IF_ERROR(spool.read_content(handle, offset + chunk_offset, {&chunk, 1}));
+      hash.update(chunk);
+    }
+    if (hash.finish() == expected_hash) return {};
     return make_error(ErrorCode::Corrupt, "the {} bytes at offset {} no longer match their SHA-256", length, offset);
   }
 
