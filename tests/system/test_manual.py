@@ -51,3 +51,12 @@ def test_recovery_procedure_copies_a_conflicting_file_from_the_spool(fleet: Loca
     subprocess.run(["bash", "-ec", script], cwd=fleet.directory, env=environment, check=True)
     assert (fleet.directory / "recovered").read_text() == "x" * size_bytes
     assert "cancelled" in source.run_client("cancel", "--wait", "scene").stdout
+
+
+def test_every_known_issue_names_an_existing_test():
+    section = (REPOSITORY / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
+    cells = re.findall(r"\| (`[^|]*) \|$", section, re.MULTILINE)
+    names = re.findall(r"`(\w+)`", " ".join(cells))
+    paths = [path for path in (REPOSITORY / "tests").rglob("*") if path.suffix in (".py", ".cpp")]
+    identifiers = set(re.findall(r"\w+", "".join(path.read_text() for path in paths)))
+    assert names and set(names) - identifiers == set()
