@@ -1,0 +1,32 @@
+"""A ground node that is added to a store of an earlier release, which has no owner record."""
+
+import pytest
+from local_fleet import PREVIOUS_BINARY, TENANT, LocalFleet, link_nodes, wait_until
+from test_store_identity import list_released_ids, send_file
+from test_store_restore import needs_previous_release
+
+last_entry_only = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the last entry of each history chain is searched for a release"
+)
+
+
+@needs_previous_release
+@pytest.mark.parametrize("has_cancellation", [False, pytest.param(True, marks=last_entry_only)])
+def test_added_ground_node_accepts_the_store_after_a_cancellation(fleet: LocalFleet, has_cancellation: bool) -> None:
+    source = fleet.add_chain()
+    fleet.nodes["ground"].binary = PREVIOUS_BINARY
+    source.start()
+    send_file(fleet, "obsolete")
+    source.run_client("pause", f"{TENANT}/obsolete")
+    fleet.start_nodes()
+    send_file(fleet, "first", "--wait")
+    if has_cancellation:
+        source.run_client("cancel", "--wait", f"{TENANT}/obsolete")
+    added_source, added_ground = fleet.add_node("source-2", "satellite"), fleet.add_node("ground-2", "ground")
+    station = fleet.add_node("station-2", "station")
+    link_nodes(added_source, station, 200)
+    link_nodes(station, added_ground, 200)
+    fleet.start_nodes()
+    added_source.send_files("--file-id", "scene", "-", input="scene")
+    wait_until(lambda: "store" in added_ground.get_faults() or "scene" in list_released_ids(fleet.store_directory))
+    assert "scene" in list_released_ids(fleet.store_directory), added_ground.get_faults()
