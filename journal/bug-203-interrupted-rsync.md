@@ -13,3 +13,6 @@
 **Second round.** A new tester showed that rsync sets the time 0 only with `--times`. Without it, a partial and a complete file
 give the same events. A rename from `.NAME.XXXXXX` therefore counts only if the modification time was set explicitly, and a plain
 `rsync` into a default watch needs `-t`. Test: `test_rename_of_rsync_counts_only_with_the_original_time`.
+
+**Open.** With `--temp-dir`, the rename comes from outside the tree, like any `mv`. And a suffix such as `.upload` is taken for rsync's.
+Exempting lower-case suffixes would pass one partial file in 200. `test_watch_temporary_names.py` has both as expected failures.

@@ -10,3 +10,5 @@
 node that knows it has been upgraded.
 
 **Tests.** `test_added_ground_node_accepts_the_store_of_an_earlier_version`.
+
+**Open.** Only the last entry of each chain is searched, and it can be a cancellation. `test_unsigned_store.py` is expected to fail.

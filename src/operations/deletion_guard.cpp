@@ -18,6 +18,10 @@ FileKey get_content_key(const commands::Command& command) {
   return {recovery.step().ends_with("-unidentified") ? "" : recovery.tenant(), recovery.name()};
 }
 
+WallTime get_issue_time(const commands::Command& command) {
+  return WallTime(std::chrono::milliseconds(command.issue_time_ms()));
+}
+
 bool is_recent(const CommandRecord& copy, WallTime issue_time) {
   return !is_final(copy.state) || copy.finished_time + kProductDependencyPeriod > issue_time;
 }
@@ -32,8 +36,7 @@ bool may_delete_copy(const commands::Command& deletion, const CommandRecord& cop
 bool may_delete_source(const commands::Command& deletion, const CommandRecord& copy) {
   const FileKey source = get_content_key(copy.command.body);
   if (!deletion.has_change_product()) return source == get_content_key(deletion);
-  const WallTime issue_time{std::chrono::milliseconds(deletion.issue_time_ms())};
-  return source.tenant == deletion.change_product().tenant() && is_recent(copy, issue_time);
+  return source.tenant == deletion.change_product().tenant() && is_recent(copy, get_issue_time(deletion));
 }
 
 }  // namespace
@@ -50,7 +53,8 @@ Result<bool> check_deletion(const commands::Command& command, std::span<const Co
   for (const CommandRecord* earlier : history) {
     const commands::Command& body = earlier->command.body;
     if (is_deletion(body)) {
-      if (earlier->state == CommandState::Failed && get_content_key(body) == get_content_key(command) &&
+      if (earlier->state == CommandState::Failed && earlier->finished_time <= get_issue_time(command) &&
+          get_content_key(body) == get_content_key(command) &&
           body.has_change_product() == command.has_change_product())
         earlier_refusals += earlier->outcome.text();
       continue;

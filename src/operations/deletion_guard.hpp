@@ -9,8 +9,9 @@ namespace crossflow {
 bool may_block_deletion(const CommandRecord& record, WallTime issue_time);
 
 /// Returns true if `command` may be sent, and false while it must wait. Fails if it deletes content whose latest copy
-/// command has not succeeded, or also deletes the copy, unless a refusal of the same deletion has named that command.
-/// `history` has the satellite's earlier commands that copy or delete content, newest first.
+/// command has not succeeded, or also deletes the copy, unless a refusal of the same deletion had named that command
+/// before `command` was signed. `history` has the satellite's earlier commands that copy or delete content, newest
+/// first.
 Result<bool> check_deletion(const commands::Command& command, std::span<const CommandRecord* const> history);
 
 }  // namespace crossflow

@@ -4,12 +4,8 @@ import pytest
 from local_fleet import TENANT, LocalFleet, wait_until
 from test_queued_recovery import ORDER, get_state, start_fleet_with_conflict
 
-unseen_refusal = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a refusal also permits a deletion that was issued before it"
-)
 
-
-@pytest.mark.parametrize("has_second_copy", [False, pytest.param(True, marks=unseen_refusal)])
+@pytest.mark.parametrize("has_second_copy", [False, True])
 def test_refusal_permits_no_deletion_that_was_queued_before_it(fleet: LocalFleet, has_second_copy: bool) -> None:
     operator = start_fleet_with_conflict(fleet, "--product", "orbit", spool_bytes=10_000_000)
     fleet.nodes["relay-0"].send_files("--wait", "--file-id", "other", "-", input="first")

@@ -1,11 +1,9 @@
 """The exit code of `crossflow store resolve` with several files."""
 
-import pytest
 from local_fleet import TENANT, LocalFleet, run_crossflow
 from test_store_identity import send_file
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="resolve_publications() returns the last error")
 def test_resolution_exits_with_the_code_of_its_first_error(fleet: LocalFleet) -> None:
     fleet.add_chain()
     fleet.start_nodes()

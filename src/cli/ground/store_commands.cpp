@@ -69,15 +69,16 @@ Result<> resolve_publication(const StoreOptions& options, const std::string& fil
   return {};
 }
 
-/// Continues after an error of one file. Prints every error but the last, which it returns.
+/// Continues after an error of one file. Prints every error but the last, which it returns with the first one's code.
 Result<std::string> resolve_publications(const StoreOptions& options) {
   Result<> last_failure;
   for (const std::string& file : options.files) {
     Result<> result = resolve_publication(options, file);
     if (result) continue;
     report_result(last_failure);
-    last_failure = std::move(result);
-    if (last_failure.error().code == ErrorCode::Unavailable) break;
+    const ErrorCode first_code = (last_failure ? result : last_failure).error().code;
+    last_failure = make_error(first_code, "{}", result.error().message);
+    if (result.error().code == ErrorCode::Unavailable) break;
   }
   RETURN_IF_ERROR(last_failure);
   return "";
