@@ -1,13 +1,29 @@
-"""A ground node that is added to a store of an earlier release, which has no owner record."""
+"""A ground node that is added to a store without a trusted owner record."""
 
 import pytest
-from local_fleet import PREVIOUS_BINARY, TENANT, LocalFleet, link_nodes, wait_until
+from local_fleet import PREVIOUS_BINARY, TENANT, LocalFleet, link_nodes, run_crossflow, wait_until
 from test_store_identity import list_released_ids, send_file
 from test_store_restore import needs_previous_release
 
 last_entry_only = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="only the last entry of each history chain is searched for a release"
 )
+revoked_owner = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a running node does not replace the owner record of a revoked signer"
+)
+
+
+def assert_added_chain_delivers(fleet: LocalFleet) -> None:
+    """Starts a satellite, a station and a ground node that share only the store with the other nodes."""
+    added_source, added_ground = fleet.add_node("source-2", "satellite"), fleet.add_node("ground-2", "ground")
+    station = fleet.add_node("station-2", "station")
+    link_nodes(added_source, station, 200)
+    link_nodes(station, added_ground, 200)
+    for node in added_source, station, added_ground:
+        node.start()
+    added_source.send_files("--file-id", "scene", "-", input="scene")
+    wait_until(lambda: "store" in added_ground.get_faults() or "scene" in list_released_ids(fleet.store_directory))
+    assert "scene" in list_released_ids(fleet.store_directory), added_ground.get_faults()
 
 
 @needs_previous_release
@@ -22,11 +38,22 @@ def test_added_ground_node_accepts_the_store_after_a_cancellation(fleet: LocalFl
     send_file(fleet, "first", "--wait")
     if has_cancellation:
         source.run_client("cancel", "--wait", f"{TENANT}/obsolete")
-    added_source, added_ground = fleet.add_node("source-2", "satellite"), fleet.add_node("ground-2", "ground")
-    station = fleet.add_node("station-2", "station")
-    link_nodes(added_source, station, 200)
-    link_nodes(station, added_ground, 200)
-    fleet.start_nodes()
-    added_source.send_files("--file-id", "scene", "-", input="scene")
-    wait_until(lambda: "store" in added_ground.get_faults() or "scene" in list_released_ids(fleet.store_directory))
-    assert "scene" in list_released_ids(fleet.store_directory), added_ground.get_faults()
+    assert_added_chain_delivers(fleet)
+
+
+@pytest.mark.parametrize("is_revoked", [False, pytest.param(True, marks=revoked_owner)])
+def test_added_ground_node_accepts_the_store_of_a_revoked_creator(fleet: LocalFleet, is_revoked: bool) -> None:
+    fleet.add_chain()
+    remaining_ground = fleet.add_node("remaining-ground", "ground")
+    link_nodes(fleet.nodes["station"], remaining_ground, 200)
+    for name in "source", "station", "ground":
+        fleet.nodes[name].start()
+    send_file(fleet, "first", "--wait")
+    fleet.nodes["ground"].stop()
+    remaining_ground.start()
+    send_file(fleet, "second", "--wait")
+    if is_revoked:
+        options = "--keys", fleet.directory / "keys", "--socket", remaining_ground.socket_path
+        run_crossflow("keys", "revoke", "ground", *options)
+    send_file(fleet, "third", "--wait")
+    assert_added_chain_delivers(fleet)
