@@ -28,11 +28,7 @@ class GatewayHandler(test_tenant_delivery.ProxyHandler):
     do_DELETE = do_POST
 
 
-def mark_defect(reason):
-    return pytest.param(1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-
-
-@pytest.mark.parametrize("page_count", [0, mark_defect("assemble_parts() accepts any well-formed XML document")])
+@pytest.mark.parametrize("page_count", [0, 1])
 def test_page_instead_of_a_completion_loses_no_file(site, proxy, page_count):
     proxy.RequestHandlerClass, proxy.request_pattern, proxy.page_count = GatewayHandler, "POST .*uploadId", page_count
     site.send_file("scene")
@@ -42,7 +38,7 @@ def test_page_instead_of_a_completion_loses_no_file(site, proxy, page_count):
     assert is_in_bucket or is_in_store
 
 
-@pytest.mark.parametrize("page_count", [0, mark_defect("check_response() accepts any 2xx reply to a DELETE")])
+@pytest.mark.parametrize("page_count", [0, 1])
 def test_page_instead_of_a_deletion_skips_no_removal(site, proxy, page_count):
     proxy.RequestHandlerClass, proxy.request_pattern, proxy.page_count = GatewayHandler, "DELETE .*objects", page_count
     with create_fleet() as fleet:

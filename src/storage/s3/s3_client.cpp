@@ -52,21 +52,32 @@ ErrorCode classify_failure(const S3Request& request, long status, std::string_vi
   return is_transient ? ErrorCode::Unavailable : ErrorCode::Io;
 }
 
+/// Returns whether a 2xx `response`, whose XML root is `root`, has the result of `request`. A gateway's page does not.
+bool has_operation_result(const S3Request& request, const S3Response& response, pugi::xml_node root) {
+  const bool has_upload_id = request.query.contains("uploadId");
+  // A false success of AbortMultipartUpload leaves only unused parts, so an empty 200 is accepted for it.
+  if (request.method == "DELETE") return response.status == 204 || (has_upload_id && response.body.empty());
+  if (request.method == "PUT" || request.query.empty()) return request.key.empty() || !response.entity_tag.empty();
+  if (request.method == "GET") return !root.child("IsTruncated").empty();
+  if (request.query.contains("uploads")) return !root.child("UploadId").empty();
+  return std::string_view(root.name()) == (has_upload_id ? "CompleteMultipartUploadResult" : "DeleteResult");
+}
+
 Result<S3Response> check_response(const S3Request& request, const std::string& bucket, S3Response response) {
   const bool has_success_status = response.status / 100 == 2;
-  const bool concerns_object = !request.key.empty() && request.query.empty() && request.method != "DELETE";
-  // Each reply about an object has an entity tag, and a gateway's own page does not.
-  if (has_success_status && concerns_object && response.entity_tag.empty()) {
-    return make_error(ErrorCode::Unavailable,
-                      "{} {}{}/{} got HTTP {} without an ETag, which is no reply of an S3 server", request.method,
-                      kS3Scheme, bucket, request.key, response.status);
-  }
-  // CompleteMultipartUpload and lists can send their 200 before they know the outcome.
-  if (has_success_status && request.query.empty()) return response;
   pugi::xml_document document;
-  const bool is_xml = document.load_buffer(response.body.data(), response.body.size());
+  // CompleteMultipartUpload and lists can send their 200 before they know the outcome.
+  const bool is_xml = (!has_success_status || !request.query.empty()) &&
+                      document.load_buffer(response.body.data(), response.body.size());
   const pugi::xml_node error = document.child("Error");
-  if (has_success_status && (is_xml || request.method != "POST") && !error) return response;
+  if (has_success_status && !error) {
+    if (has_operation_result(request, response, is_xml ? document.document_element() : pugi::xml_node()))
+      return response;
+    return make_error(
+        ErrorCode::Unavailable,
+        "{} {}{}/{} got HTTP {} without an ETag or the operation's result, which is no reply of an S3 server",
+        request.method, kS3Scheme, bucket, request.key, response.status);
+  }
   return make_error(classify_failure(request, response.status, error.child_value("Code")),
                     "{} {}{}/{} failed with HTTP {} {}: {}", request.method, kS3Scheme, bucket, request.key,
                     response.status, error.child_value("Code"), error.child_value("Message"));

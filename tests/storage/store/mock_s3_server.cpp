@@ -176,7 +176,9 @@ struct Bucket {
       objects[request.key] = std::move(content);
     }
     uploads.erase(upload);
-    return {200, fmt::format("<Result>{}</Result>", make_element("ChecksumSHA256", checksums[request.key]))};
+    if (request.operation == "AbortMultipartUpload") return {204};
+    return {200, fmt::format("<{0}>{1}</{0}>", "CompleteMultipartUploadResult",
+                             make_element("ChecksumSHA256", checksums[request.key]))};
   }
 
   std::map<std::string, std::string> objects;

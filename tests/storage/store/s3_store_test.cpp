@@ -183,7 +183,8 @@ TEST_F(S3StoreTest, RefusedReadBackOfAStoreWithoutChecksumsKeepsTheProgress) {
     request.checksum.clear();
     Response response = execute();
     response.checksum.clear();
-    if (request.operation == "CompleteMultipartUpload" && response.status == 200) response.body = "<Result/>";
+    if (request.operation == "CompleteMultipartUpload" && response.status == 200)
+      response.body = "<CompleteMultipartUploadResult/>";
     return response;
   });
   for (int count = 0; count < 5; ++count)
