@@ -110,8 +110,8 @@ Result<std::unique_ptr<Destination>> make_destination(const ReleaseOptions& opti
   return make_error(ErrorCode::InvalidArgument, "--to is {:?}, expected a directory or s3://BUCKET[/PREFIX]", location);
 }
 
-/// Returns the time of --since, or that of the tenant's first run if it is earlier. An age such as 1h would otherwise
-/// advance with each restart until the first cursor is saved.
+/// Returns the start time of the tenant's first run, or --since if it is given and earlier. An age such as 1h would
+/// otherwise advance with each restart until the first cursor is saved.
 Result<std::string> select_start_time(const ReleaseOptions& options, StoreBackend& records) {
   ASSIGN_OR_RETURN(const auto option_time, parse_time_option("--since", options.start_time));
   const WallTime start_time = option_time.value_or(WallTime());
@@ -121,7 +121,7 @@ Result<std::string> select_start_time(const ReleaseOptions& options, StoreBacken
                    stored_text ? *stored_text : records.register_record(key, format_timestamp(start_time)));
   RETURN_IF_ERROR(records.sync_records(get_parent_path(key)));
   ASSIGN_OR_RETURN(const auto first_start_time, parse_time_option("the store's record " + key, text));
-  return format_timestamp(std::min(start_time, first_start_time.value_or(start_time)));
+  return format_timestamp(std::min(option_time.value_or(WallTime::max()), first_start_time.value_or(start_time)));
 }
 
 }  // namespace
@@ -136,16 +136,23 @@ Result<> deliver_releases(const ReleaseOptions& options) {
   ASSIGN_OR_RETURN(const auto records, open_store_backend(options.stores[0], {.seed = draw_secure_seed()}));
   SharedStoreCheck check;
   ASSIGN_OR_RETURN(check.check, StoreCheck::open(*records));
-  // The start record comes first, so that the backlog shows a tenant whose destination or secret is wrong.
+  std::optional<MountCheck> mount_check;
+  const auto check_directory = [&](const std::string& directory) { return mount_check->check_directory(directory); };
+  const auto record_refusal = [&](const Error& refusal) {
+    if (options.file_ids.empty())
+      std::ignore = records->create_record(fmt::format("{}/{}", kDeliveryRefusalArea, *options.tenant), "");
+    return refusal;
+  };
+  ASSIGN_OR_RETURN(const auto destination, make_destination(options, check_directory).map_error(record_refusal));
+  std::unique_ptr<Webhook> webhook;
+  if (options.webhook_url) {
+    ASSIGN_OR_RETURN(webhook,
+                     Webhook::open(*options.webhook_url, options.webhook_secret_path).map_error(record_refusal));
+  }
   std::optional<std::string> start_time;
   if (options.file_ids.empty()) {
     ASSIGN_OR_RETURN(start_time, select_start_time(options, *records));
   }
-  std::optional<MountCheck> mount_check;
-  const auto check_directory = [&](const std::string& directory) { return mount_check->check_directory(directory); };
-  ASSIGN_OR_RETURN(const auto destination, make_destination(options, check_directory));
-  ASSIGN_OR_RETURN(const auto webhook,
-                   options.webhook_url ? Webhook::open(*options.webhook_url, options.webhook_secret_path) : nullptr);
   DeliveryContext context{*options.tenant, *store, *records, [&] { return check.check_store(); }, destination.get()};
   mount_check.emplace(context);
   // The volume may be unmounted before the first copy. Each copy repeats the check, and reports its error.

@@ -9,6 +9,8 @@ namespace crossflow {
 
 /// Has a record for each tenant whose delivery has ever started.
 inline constexpr const char* kDeliveryStartArea = "delivery-starts";
+/// Has an empty record for each tenant whose destination or secret was refused, so that the backlog shows the tenant.
+inline constexpr const char* kDeliveryRefusalArea = "delivery-refusals";
 inline CursorKeys get_delivery_cursor_keys(const std::string& tenant) {
   return {"delivery-cursors/.exact/" + tenant, "delivery-cursors/" + tenant};
 }

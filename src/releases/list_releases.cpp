@@ -7,12 +7,15 @@
 #include "releases/line_sorter.hpp"
 #include "releases/release_feed.hpp"
 #include "releases/release_selection.hpp"
+#include "releases/time_options.hpp"
 #include "storage/store/batch_results.hpp"
 
 namespace crossflow {
 namespace {
 
 constexpr std::string_view kRowFormat = "{:<27}  {:<12}  {:<32}  {:>9}  {:<10}  {}\n";
+/// A cursor file has this prefix and the start time until it has a position.
+constexpr std::string_view kStartTimePrefix = "since ";
 
 std::string format_release(const DeliveryStore& store, const LedgerRecord& record, bool is_json) {
   if (is_json) return encode_located_record(record, store.get_location(record));
@@ -82,23 +85,30 @@ void print_records(const DeliveryStore& store, bool is_json, const std::vector<L
 }
 
 /// The cursor is saved after the output that it covers, so an interruption can repeat releases but not omit them.
-Result<> print_release_log(const DeliveryStore& store, const ReleaseOptions& options) {
+Result<> print_release_log(const DeliveryStore& store, ReleaseOptions options) {
   FileSystem& file_system = get_posix_file_system();
   std::string cursor;
   if (options.cursor_path && file_system.has_path(*options.cursor_path) != false) {
     ASSIGN_OR_RETURN(const Bytes bytes, read_whole_file(file_system, *options.cursor_path));
     cursor = as_string_view(bytes);
   }
-  ASSIGN_OR_RETURN(
-      ReleaseFeed feed,
-      ReleaseFeed::open(options, options.cursor_path ? std::optional<std::string_view>(cursor) : std::nullopt));
+  std::optional<std::string> position;
+  if (options.cursor_path) position = cursor;
+  if (cursor.starts_with(kStartTimePrefix)) {
+    if (!options.start_time) options.start_time = cursor.substr(kStartTimePrefix.size());
+    position = "";
+  }
+  ASSIGN_OR_RETURN(const auto start_time, parse_time_option("--since", options.start_time));
+  ASSIGN_OR_RETURN(ReleaseFeed feed, ReleaseFeed::open(options, position));
   for (std::string last_warning;;) {
     const auto releases = feed.read_releases();
     if (!options.should_follow) RETURN_IF_ERROR(releases);
     warn_about_retry(releases.map(std::bind_front(print_records, std::cref(store), options.is_json)), last_warning);
     if (std::fflush(stdout) != 0) return make_errno_error(ErrorCode::Io, "cannot write to standard output");
-    if (options.cursor_path && cursor != feed.encode_cursor()) {
-      cursor = feed.encode_cursor();
+    std::string next_cursor = options.cursor_path ? feed.encode_cursor() : "";
+    if (next_cursor.empty() && start_time) next_cursor = std::string(kStartTimePrefix) + format_timestamp(*start_time);
+    if (options.cursor_path && cursor != next_cursor) {
+      cursor = std::move(next_cursor);
       RETURN_IF_ERROR(replace_file(file_system, *options.cursor_path, as_byte_view(cursor)));
     }
     if (releases && !releases->empty()) continue;

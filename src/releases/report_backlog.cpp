@@ -1,5 +1,6 @@
 // The command `releases backlog`. It reads the store, so it also shows the backlog of a delivery process that is down.
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/format_units.hpp"
 #include "base/json_text.hpp"
@@ -18,6 +19,15 @@ struct Backlog {
   std::uint64_t failed_count = 0;
   std::uint64_t age_s = 0;
 };
+
+Result<std::set<std::string>> list_delivery_tenants(StoreBackend& records) {
+  std::set<std::string> tenants;
+  for (const char* area : {kDeliveryStartArea, kDeliveryRefusalArea}) {
+    ASSIGN_OR_RETURN(const auto names, records.list_entries(area));
+    tenants.insert(names.begin(), names.end());
+  }
+  return tenants;
+}
 
 Result<Backlog> read_backlog(const ReleaseOptions& options, DeliveryStore& store, StoreBackend& records) {
   Backlog backlog;
@@ -62,8 +72,7 @@ Result<> report_backlog(const ReleaseOptions& options) {
   if (options.tenant) RETURN_IF_ERROR(validate_tenant_name(*options.tenant));
   ASSIGN_OR_RETURN(const auto store, open_selected_store(options));
   ASSIGN_OR_RETURN(const auto records, open_store_backend(options.stores[0], {.is_read_only = true}));
-  ASSIGN_OR_RETURN(const auto tenants,
-                   options.tenant ? std::vector{*options.tenant} : records->list_entries(kDeliveryStartArea));
+  ASSIGN_OR_RETURN(const auto tenants, options.tenant ? std::set{*options.tenant} : list_delivery_tenants(*records));
   std::map<std::string, Backlog> backlogs;
   for (ReleaseOptions tenant_options = options; const std::string& tenant : tenants) {
     tenant_options.tenant = tenant;

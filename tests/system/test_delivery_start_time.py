@@ -10,19 +10,15 @@ from test_delivery_upgrade import RELEASED_DIRECTORY, restart_nodes, run_binary
 site = test_tenant_delivery.site
 
 
-def mark_defect(value, reason):
-    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-
-
 @pytest.mark.parametrize("arguments", [("deliver", "--to", "inbox"), ("list", "--cursor", "cursor")])
-@pytest.mark.parametrize("start_time", ["0s", mark_defect("2100-01-01", "a future --since saves no position")])
+@pytest.mark.parametrize("start_time", ["0s", "2100-01-01"])
 def test_run_without_a_start_time_continues_the_first_run(site, arguments, start_time):
     site.send_file("excluded")
     assert site.run_releases(*arguments, "--since", start_time) == []
     assert site.run_releases(*arguments) == []
 
 
-@pytest.mark.parametrize("has_refused_run", [False, mark_defect(True, "a refused command writes the start record")])
+@pytest.mark.parametrize("has_refused_run", [False, True])
 def test_start_time_applies_after_a_refused_command(site, has_refused_run):
     site.send_file("excluded")
     if has_refused_run:
@@ -31,7 +27,7 @@ def test_start_time_applies_after_a_refused_command(site, has_refused_run):
 
 
 @pytest.mark.skipif(not (RELEASED_DIRECTORY / "eda05ab").exists(), reason="run scripts/build-released.sh")
-@pytest.mark.parametrize("store_count", [1, mark_defect(2, "the import task ignores the stored start time")])
+@pytest.mark.parametrize("store_count", [1, 2])
 def test_upgrade_delivers_no_excluded_release_of_format_1(fleet, store_count):
     source, store_names = fleet.add_chain(), ["store", "store-2"][:store_count]
     store_options = [f"--store={name}" for name in store_names]
