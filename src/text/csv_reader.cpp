@@ -84,12 +84,19 @@ class RowSplitter {
   bool is_inside_row_ = false;
 };
 
+/// Spreadsheets translate their error values, so this tests the form: #VALUE!, #NAME? or #N/A.
+bool is_error_value(std::string_view cell) {
+  constexpr std::string_view kIrregularValues[] = {"#NV", "#YOK", "#HIÁNYZIK", "#NENÍ_K_DISPOZICI", "#GETTING_DATA"};
+  if (std::ranges::any_of(cell, [](char character) { return character >= 'a' && character <= 'z'; })) return false;
+  return cell.ends_with('!') || cell.ends_with('?') || std::ranges::count(kIrregularValues, cell) != 0 ||
+         (cell.find('/') != std::string_view::npos && cell.find_first_of("0123456789") == std::string_view::npos);
+}
+
 /// A spreadsheet's error value is no comment. In an ignored column, "#12" may be the label of a data row.
 bool is_comment_line(std::string_view line, bool is_first_column_ignored) {
-  constexpr std::string_view kErrorValues[] = {"#N/A", "#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!", "#NULL!"};
   line.remove_prefix(std::min(line.size(), line.find_first_not_of(' ')));
   return line.starts_with(is_first_column_ignored ? "# " : "#") &&
-         std::ranges::none_of(kErrorValues, [line](std::string_view value) { return line.starts_with(value); });
+         !is_error_value(line.substr(0, line.find_first_of(",;| \t\r\n")));
 }
 
 struct HeaderLocation {

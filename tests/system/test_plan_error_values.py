@@ -6,13 +6,11 @@ import pytest
 from local_fleet import BINARY, TIMEOUT_S
 
 HEADER = "start_s;end_s;node_a;terminal_a;node_b;terminal_b;rate_mbps"
-COMMENT_DEFECT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="is_comment_line() knows only seven English error values")
 # Of Google Sheets, and of Excel in English, German and French.
-UNKNOWN_VALUES = ["#ERROR!", "#SPILL!", "#WERT!", "#VALEUR!"]
+ERROR_VALUES = ["#ERROR!", "#VALUE!", "#SPILL!", "#WERT!", "#VALEUR!"]
 
 
-@pytest.mark.parametrize("value", ["#VALUE!", *(pytest.param(value, marks=COMMENT_DEFECT) for value in UNKNOWN_VALUES)])
+@pytest.mark.parametrize("value", ERROR_VALUES)
 def test_error_value_in_the_first_column_is_refused(fleet, value):
     fleet.add_chain()
     ground = fleet.nodes["ground"]
