@@ -6,17 +6,13 @@ from operations_page import submit_command
 from test_operations_problems import LOSE_NEXT_RESPONSE, open_page
 
 
-def mark_defect(reason):
-    return pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-
-
 def wait_for_commands(operator):
     """Returns all commands once each is final."""
     wait_until(lambda: all(command["finished_time"] for command in operator.run_json("commands")["commands"]))
     return operator.run_json("commands")["commands"]
 
 
-@pytest.mark.parametrize("has_outage", [False, mark_defect("the page keeps the key of an unconfirmed command")])
+@pytest.mark.parametrize("has_outage", [False, True])
 def test_second_log_request_runs_after_the_first_has_succeeded(fleet, browser, has_outage):
     source = fleet.add_chain()
     with open_page(fleet, browser) as operator:
@@ -34,7 +30,7 @@ def test_second_log_request_runs_after_the_first_has_succeeded(fleet, browser, h
         assert len(wait_for_commands(operator)) == command_count + 1, browser.get_text("command-note")
 
 
-@pytest.mark.parametrize("has_later_command", [False, mark_defect("the retry of a pause gets a new idempotency key")])
+@pytest.mark.parametrize("has_later_command", [False, True])
 def test_retried_pause_takes_effect_once(fleet, browser, has_later_command):
     source = fleet.add_chain()
     source.settings["transmit_start"] = 4e9

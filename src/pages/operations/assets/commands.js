@@ -15,8 +15,9 @@ const CONFIRMATIONS = new Map([
   ],
   ['set', (fields) => `Restart the node on ${fields.node} with these settings?\n\n${fields.settings}`],
 ]);
-// Repeating one of these is harmless, whereas reusing its key would ignore it after a later change of the file.
-const IDEMPOTENT_ACTIONS = ['pause', 'resume', 'priority'];
+// After another of these for the same file, a repeated command is a new command and no retry.
+const REVERSIBLE_ACTIONS = ['pause', 'resume', 'priority'];
+const COMMAND_KEY_PREFIX = 'command:';
 const LEDGER_NOTES = new Map([
   ['cancelled', 'The ledger has cancelled this ID, so no satellite can deliver it'],
   ['released', 'This ID has already been released, which a cancellation cannot undo'],
@@ -36,14 +37,34 @@ async function fetchCommands() {
   }
 }
 
+function removeSupersededKeys(currentStorageKey, { tenant, file_id: fileId }) {
+  for (const storageKey of Object.keys(sessionStorage)) {
+    if (!storageKey.startsWith(COMMAND_KEY_PREFIX) || storageKey === currentStorageKey) continue;
+    const [action, fields] = JSON.parse(storageKey.slice(COMMAND_KEY_PREFIX.length));
+    if (REVERSIBLE_ACTIONS.includes(action) && fields.tenant === tenant && fields.file_id === fileId)
+      sessionStorage.removeItem(storageKey);
+  }
+}
+
 // A command keeps its key, also across a reload, until the ground node has confirmed it. So a retry cannot run it twice.
 async function submitCommand(action, fields, file) {
-  const storageKey = `command:${JSON.stringify([action, fields])}`;
+  const storageKey = COMMAND_KEY_PREFIX + JSON.stringify([action, fields]);
   const drawKey = () => crypto.getRandomValues(new BigUint64Array(2)).join('-');
   const key = sessionStorage.getItem(storageKey) ?? drawKey();
-  if (!IDEMPOTENT_ACTIONS.includes(action)) sessionStorage.setItem(storageKey, key);
-  if (await postCommand(`commands/${action}`, { ...fields, idempotency_key: key }, file))
-    sessionStorage.removeItem(storageKey);
+  if (REVERSIBLE_ACTIONS.includes(action)) removeSupersededKeys(storageKey, fields);
+  sessionStorage.setItem(storageKey, key);
+  const unconfirmedKey = `unconfirmed:${key}`;
+  const unconfirmedId = sessionStorage.getItem(unconfirmedKey);
+  sessionStorage.removeItem(unconfirmedKey);
+  const command = await postCommand(`commands/${action}`, { ...fields, idempotency_key: key }, file);
+  if (!command) return;
+  if (isUnconfirmed(command)) {
+    sessionStorage.setItem(unconfirmedKey, command.id);
+    return;
+  }
+  sessionStorage.removeItem(storageKey);
+  // The page has already reported that command, and it has finished since, so this submission is a new command.
+  if (command.id === unconfirmedId && command.finished_time !== null) await submitCommand(action, fields, file);
 }
 
 function createCommandResult(command, allowsCommands) {
@@ -104,7 +125,7 @@ function showCommandFields() {
   }
 }
 
-// Returns whether the ground node has confirmed the command.
+// Returns the command, or null if the request has failed.
 async function postCommand(path, parameters, body) {
   getElement('command-submit').disabled = true;
   setContent('command-note', 'Sending…');
@@ -117,14 +138,14 @@ async function postCommand(path, parameters, body) {
         ? createStatus(`Command ${command.id} for ${command.node} is not confirmed: ${UNCONFIRMED_NOTE}.`, 'bad')
         : `The ground node has recorded command ${command.id} for ${command.node}, issued at ${formatClockTime(command.issue_time)}. The list shows its state.`,
     );
-    return !isUnconfirmed(command);
+    return command;
   } catch (error) {
     const isRefused = error.status < 500 || error.message.startsWith('the command was not issued');
     const text = isRefused
       ? `Refused: ${error.message}.`
       : `The outcome is unknown: ${error.message}. You can repeat it in this tab: it takes effect at most once.`;
     setContent('command-note', createStatus(text, 'bad'));
-    return false;
+    return null;
   } finally {
     getElement('command-submit').disabled = false;
     refreshNow();
