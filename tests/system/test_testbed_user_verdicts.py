@@ -16,8 +16,7 @@ def mark_defect(reason):
     pytest.param(LATE_TRANSFER, "", ["--wait"], id="no_fault"),
     pytest.param("", "10,sat-0,kill,900", ["--wait"], id="killed_source",
                  marks=mark_defect("a finite run lists the satellites' files only at its end")),
-    pytest.param(LATE_TRANSFER, SATELLITE_ISOLATION, [], id="waiting_file",
-                 marks=mark_defect("a finite run notices a user's file only after a decode")),
+    pytest.param(LATE_TRANSFER, SATELLITE_ISOLATION, [], id="waiting_file"),
 ])
 def test_user_file_is_no_violation(tmp_path, transfers, faults, send_options):
     scenario, output = write_scenario(tmp_path, transfers, faults, SETTINGS), tmp_path / "run"

@@ -21,7 +21,6 @@ void UserFileTracker::start_polling() {
 
 void UserFileTracker::stop_polling() {
   is_stopped_ = true;
-  if (!context_.options.keeps_running && files_.empty()) return;
   for (const NodeIndex node : context_.scenario.list_nodes(Role::Satellite)) poll_satellite(node);
 }
 
