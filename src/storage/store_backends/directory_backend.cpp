@@ -297,8 +297,9 @@ class DirectoryBackend final : public StoreBackend {
     RETURN_IF_ERROR(create_parent_directories(removed.get_key(kStagingArea)));
     const Result<> result = file_system_.rename_directory(tenant_path + "/" + attempt.file.file_id,
                                                           get_staging_path(removed), /*leaves_tombstone=*/false);
-    if (!result) return ignore_error(ErrorCode::NotFound, result);
-    RETURN_IF_ERROR(file_system_.sync_directory(tenant_path));
+    // NotFound can follow a call that failed after its rename, so the remaining steps run in both cases.
+    RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, result));
+    RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, file_system_.sync_directory(tenant_path)));
     return abort_attempt(removed);
   }
 
