@@ -195,36 +195,37 @@ Result<> PackStore::rewrite_entry(const SpoolHandle& handle) {
 
 bool PackStore::has_unreadable_status(const SpoolHandle& handle) {
   Bytes slots(get_description_offset(handle) - handle.entry_offset);
-  const Result<> result = read_entry(handle, handle.entry_offset, std::array{MutableByteView(slots)});
+  const Result<> result =
+      read_entry(handle, handle.entry_offset, std::array{MutableByteView(slots)}, /*allows_full_volume=*/true);
   return !result && result.error().code == ErrorCode::Corrupt;
 }
 
-Result<> PackStore::probe_volume() {
+Result<> PackStore::probe_volume() { return ignore_error(ErrorCode::NoSpace, write_probe_file()); }
+
+Result<> PackStore::write_probe_file() {
   // A read alone would not reach the device. A start removes this file as an interrupted upload.
   const std::string path = get_path(draw_number(), kPartialSuffix);
-  const Result<> result =
-      file_system_.open_file(path, OpenMode::CreateExclusive).and_then([&](const std::unique_ptr<File>& file) {
-        Bytes byte(1);
-        Result<> written = sync_commit_marker(*file, 0).and_then([&] { return file->read_bytes(0, byte); });
-        std::ignore = file_system_.remove_path(path);
-        return written;
-      });
-  return ignore_error(ErrorCode::NoSpace, result);
+  ASSIGN_OR_RETURN(const auto file, file_system_.open_file(path, OpenMode::CreateExclusive));
+  Bytes byte(1);
+  Result<> result = sync_commit_marker(*file, 0).and_then([&] { return file->read_bytes(0, byte); });
+  std::ignore = file_system_.remove_path(path);
+  return result;
 }
 
-Result<> PackStore::retry_read(const std::function<Result<>()>& read) {
+Result<> PackStore::retry_read(const std::function<Result<>()>& read, bool allows_full_volume) {
   for (int attempt = 1;; ++attempt) {
     Result<> result = read();
-    if (result || result.error().code != ErrorCode::Io || !probe_volume()) return result;
+    if (result || result.error().code != ErrorCode::Io) return result;
+    if (!(allows_full_volume ? probe_volume() : write_probe_file())) return result;
     if (attempt == kReadAttemptCount) return make_error(ErrorCode::Corrupt, "{}", result.error().message);
   }
 }
 
 Result<> PackStore::read_entry(const SpoolHandle& handle, std::uint64_t pack_offset,
-                               std::span<const MutableByteView> buffers) {
+                               std::span<const MutableByteView> buffers, bool allows_full_volume) {
   // A file that cannot be opened, as with a wrong owner, is not damaged.
   ASSIGN_OR_RETURN(const auto file, open_pack(handle.pack, OpenMode::Read));
-  RETURN_IF_ERROR(retry_read([&] { return file->read_vectored(pack_offset, buffers); }));
+  RETURN_IF_ERROR(retry_read([&] { return file->read_vectored(pack_offset, buffers); }, allows_full_volume));
   // Checked after the read, because an erased entry reads as zeros.
   const std::lock_guard lock(mutex_);
   const auto layout = layouts_.find(handle.pack);

@@ -61,7 +61,9 @@ class PackStore {
   /// Fails if the volume cannot write and sync a new file, unless it is only full.
   Result<> probe_volume();
   /// Repeats `read` after an I/O error. Fails with Corrupt if the error persists although the volume works.
-  Result<> retry_read(const std::function<Result<>()>& read);
+  /// A full volume cannot be probed, so it counts as working only with `allows_full_volume`, which is for callers that
+  /// fail no transfer and that a full volume needs in order to drain.
+  Result<> retry_read(const std::function<Result<>()>& read, bool allows_full_volume = false);
 
   /// These fail with NotFound once the entry is erased, and with Corrupt for a bad block.
   Result<Bytes> read_manifest(const SpoolHandle& handle);
@@ -88,7 +90,10 @@ class PackStore {
   /// Writes and syncs `files` at `offset`, runs `finish`, and adds a commit marker. Returns the marker's end.
   Result<std::uint64_t> write_entries(std::uint64_t pack, std::uint64_t offset, std::span<NewSpoolFile* const> files,
                                       const std::function<Result<>()>& finish);
-  Result<> read_entry(const SpoolHandle& handle, std::uint64_t pack_offset, std::span<const MutableByteView> buffers);
+  Result<> read_entry(const SpoolHandle& handle, std::uint64_t pack_offset, std::span<const MutableByteView> buffers,
+                      bool allows_full_volume = false);
+  /// Writes, syncs, reads and removes a new file.
+  Result<> write_probe_file();
   /// Requires name_mutex_.
   [[nodiscard]] std::string get_pack_path(std::uint64_t pack) const;
   Result<std::unique_ptr<File>> open_pack(std::uint64_t pack, OpenMode mode);

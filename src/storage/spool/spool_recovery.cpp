@@ -112,10 +112,11 @@ class Recovery {
   /// Fails with Corrupt if the volume works, but cannot read this file.
   Result<Bytes> read_file(const std::string& path) {
     Bytes contents;
-    RETURN_IF_ERROR(packs_.retry_read([&]() -> Result<> {
+    const auto read_contents = [&]() -> Result<> {
       ASSIGN_OR_RETURN(contents, read_whole_file(file_system_, path));
       return {};
-    }));
+    };
+    RETURN_IF_ERROR(packs_.retry_read(read_contents, /*allows_full_volume=*/true));
     return contents;
   }
 
