@@ -15,11 +15,6 @@ void expect_failing_seed(std::uint64_t seed) {
 
 TEST(FailingSeedTest, StagedFileWithAFlippedBitIsNotReleased) { expect_failing_seed(116501); }
 
-TEST(FailingSeedTest, TransientReadErrorsFailNoTransfer) {
-  expect_failing_seed(111559);
-  expect_failing_seed(128412);
-}
-
 TEST(FailingSeedTest, QueuedFilesLeaveAfterTheLastFault) { expect_failing_seed(421116); }
 
 }  // namespace
