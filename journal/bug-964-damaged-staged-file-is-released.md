@@ -6,7 +6,13 @@ real processes.
 **How it shows.** The store has read errors, and both ground nodes are killed. At 6.3 s a bit of the staged file flips, and then bits of
 two `claim_` records and an election record. The file is released at 9.5 s with another SHA-256.
 
-**Cause.** Not traced. Earlier builds pass the seed, but their random draws differ, so it may or may not be a regression.
-The best lead: `ReadBack::verify_segments` keeps its progress after a read error, and so trusts segments that it read before the flip.
+**Cause.** The read-back kept its progress after a read error. It read segments 0 to 3 until 5.9 s, and only segments 4 and 5 at 9.5 s.
+The flip in between kept the change time, as decay on a disk does. The 30-minute limit on such a gap was also missing for a
+publication that is resumed, which passed no time. Both were in eda05ab.
 
-**Test.** `StagedFileWithAFlippedBitIsNotReleased` is expected to fail. No fix has been tried.
+**Fix.** A verification is one pass without an error: every error restarts it. A segment still counts as lost only if three consecutive
+passes fail at it. A resumed publication passes the current time; that part has no test of its own.
+
+**Cost.** After a read error, the file is read again from its start. Counted, not timed.
+
+**Test.** `StagedContentTest.ReadBackStartsAgainAfterAReadError` failed before the fix. The seed passes.

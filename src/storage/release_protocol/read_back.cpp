@@ -1,5 +1,7 @@
 #include "storage/release_protocol/read_back.hpp"
 
+#include <utility>
+
 #include "storage/file_system/file_hash.hpp"
 
 namespace crossflow {
@@ -56,8 +58,35 @@ Result<std::optional<ChangeTime>> ReadBack::verify_segments(const Attempt& attem
                                                             const FileHashCheck* check) {
   const Key key{attempt.id, segments.size()};
   Progress progress = get_progress(key, now);
+  const Result<> result = advance_pass(progress, content, segments, check);
+  progress.time = now;
+  if (result) {
+    const bool is_complete = progress.next_index >= segments.size();
+    set_progress(key, is_complete ? std::nullopt : std::optional(progress));
+    return is_complete ? std::optional(progress.change_time) : std::nullopt;
+  }
+  const Error& error = result.error();
+  if (progress.unreadable_index != progress.next_index) progress.read_error_count = 0;
+  const bool is_unreadable = error.code == ErrorCode::Io && ++progress.read_error_count == kMaxReadErrorCount;
+  if (error.code != ErrorCode::Corrupt && !is_unreadable) {
+    // The next call can come much later, and a failing store may damage what it has already returned.
+    set_progress(
+        key,
+        Progress{.unreadable_index = progress.next_index, .read_error_count = progress.read_error_count, .time = now});
+    return tl::make_unexpected(error);
+  }
+  set_progress(key, std::nullopt);
+  return make_error(ErrorCode::Corrupt, "segment {} of {} is damaged, so its source must send the file again: {}",
+                    progress.next_index, attempt.get_key(kStagingArea), error.message);
+}
+
+Result<> ReadBack::advance_pass(Progress& progress, File& content, std::span<const ContentRange> segments,
+                                const FileHashCheck* check) const {
   ASSIGN_OR_RETURN(const ChangeTime change_time, content.get_change_time());
-  if (progress.change_time != change_time) progress = {.time = now, .change_time = change_time};
+  if (std::exchange(progress.change_time, change_time) != change_time) {
+    progress.next_index = 0;
+    progress.file_hash = Sha256();
+  }
   const std::size_t first_index = progress.next_index;
   std::size_t count = 0;
   for (std::uint64_t size = 0; first_index + count < segments.size() && size < bytes_per_call_; ++count)
@@ -72,28 +101,12 @@ Result<std::optional<ChangeTime>> ReadBack::verify_segments(const Attempt& attem
                              ? BatchResults(count)
                              : run_in_parallel(count, verify_segment, content.get_max_reader_count());
   for (std::size_t index = 0; index < count; ++index) {
-    if (results[index] && check != nullptr)
-      results[index] = advance_file_hash(progress.file_hash, content, segments.subspan(first_index + index), *check);
-    if (results[index]) {
-      progress = {.next_index = progress.next_index + 1,
-                  .time = now,
-                  .change_time = change_time,
-                  .file_hash = progress.file_hash};
-      continue;
-    }
-    const Error& error = results[index].error();
-    const bool is_unreadable = error.code == ErrorCode::Io && ++progress.read_error_count == kMaxReadErrorCount;
-    if (error.code != ErrorCode::Corrupt && !is_unreadable) {
-      set_progress(key, progress);
-      return tl::make_unexpected(error);
-    }
-    set_progress(key, std::nullopt);
-    return make_error(ErrorCode::Corrupt, "segment {} of {} is damaged, so its source must send the file again: {}",
-                      progress.next_index, attempt.get_key(kStagingArea), error.message);
+    RETURN_IF_ERROR(results[index]);
+    if (check != nullptr)
+      RETURN_IF_ERROR(advance_file_hash(progress.file_hash, content, segments.subspan(first_index + index), *check));
+    ++progress.next_index;
   }
-  const bool is_complete = progress.next_index >= segments.size();
-  set_progress(key, is_complete ? std::nullopt : std::optional(progress));
-  return is_complete ? std::optional(change_time) : std::nullopt;
+  return {};
 }
 
 ReadBack::Progress ReadBack::get_progress(const Key& key, WallTime now) {

@@ -18,6 +18,7 @@ std::uint64_t to_milliseconds(WallTime time) { return std::max<std::int64_t>(1, 
 /// What a location holds, found without writing to it.
 struct StoreContents {
   std::optional<StoreIdentity> identity;
+  bool has_history = false;
   bool has_ledger = false;
   bool has_format = false;
   bool has_trusted_owner = false;
@@ -42,6 +43,8 @@ Result<StoreContents> inspect_store(const StoreLocation& location, const Credent
                                     bool ignores_damage) {
   ASSIGN_OR_RETURN(const auto backend, location.open_backend({.is_read_only = true}));
   StoreContents contents;
+  ASSIGN_OR_RETURN(const auto history_directories, list_history_directories(*backend));
+  contents.has_history = !history_directories.empty();
   ASSIGN_OR_RETURN(contents.has_ledger, has_ledger(*backend));
   const auto identity = read_store_identity(*backend);
   if (!identity && (!ignores_damage || identity.error().code != ErrorCode::Conflict))
@@ -143,6 +146,9 @@ auto GuardedStore::open_session(const KnownStores& known, WallTime now) -> Resul
     if (!contents.has_format) result.error().message.insert(0, "it holds no delivery store, and ");
     return tl::make_unexpected(result.error());
   }
+  // Only a store without a history is new or of format 1. A second identity would displace the first after its repair.
+  if (!contents.identity && contents.has_history)
+    return make_error(ErrorCode::Conflict, "{}/identity/current has disappeared", kStoreStateDirectory);
   if (contents.identity && !contents.has_trusted_owner && !known.contains(identity)) {
     ASSIGN_OR_RETURN(const auto reader, location_.open_backend({.is_read_only = true}));
     ASSIGN_OR_RETURN(const bool is_trusted, has_trusted_legacy_release(*reader, *credentials_));

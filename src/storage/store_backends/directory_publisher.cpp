@@ -305,7 +305,7 @@ Result<std::optional<ChangeTime>> DirectoryPublisher::read_back_attempt(const Co
     size += segment.size;
   }
   if (size != attempt.release->size) ranges = {{.size = attempt.release->size, .sha256 = attempt.release->sha256}};
-  return read_back_.verify_segments(attempt, *content, ranges);
+  return read_back_.verify_segments(attempt, *content, ranges, WallTime::clock::now());
 }
 
 Result<> DirectoryPublisher::publish_verified_attempt(Job job) {
@@ -433,7 +433,7 @@ void DirectoryPublisher::remove_obsolete_markers(const Attempt& attempt) {
 Result<bool> DirectoryPublisher::verify_content(const CommittedAttempt& attempt, File& content) {
   const ContentRange range{.size = attempt.release->size, .sha256 = attempt.release->sha256};
   const auto result = check_staged_size(content, attempt, range.size).and_then([&] {
-    return read_back_.verify_segments(attempt, content, {&range, 1});
+    return read_back_.verify_segments(attempt, content, {&range, 1}, WallTime::clock::now());
   });
   if (!result && !is_damage(result.error())) return tl::make_unexpected(result.error());
   return result.has_value();

@@ -77,6 +77,20 @@ TEST_F(GuardedStoreTest, RefusesEmptyLocationUntilItIsAdopted) {
   EXPECT_TRUE(TestNode(empty_disk, stale_known, 3, 3).release_file("third"));
 }
 
+TEST_F(GuardedStoreTest, NodeWithoutMemoryWaitsForADeletedIdentity) {
+  ASSERT_TRUE(node_.release_file("first"));
+  const std::string path = "store/.crossflow/identity/current";
+  const Bytes identity = require_value(read_whole_file(*disk_.mount_observer(), path));
+  remove_path(path);
+  KnownStores no_stores;
+  TestNode other(disk_, no_stores, 2, 2);
+  EXPECT_THAT(other.check_store(), HasSubstr("identity/current has disappeared"));
+  EXPECT_FALSE(other.release_file("second"));
+  require_value(replace_file(*disk_.mount_observer(), path, identity));
+  EXPECT_EQ(other.check_store(), "");
+  EXPECT_TRUE(other.release_file("second"));
+}
+
 TEST_F(GuardedStoreTest, RefusesAdditionalStore) {
   ASSERT_TRUE(node_.release_file("first"));
   SimulatedDisk empty_disk(2);

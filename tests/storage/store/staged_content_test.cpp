@@ -180,6 +180,21 @@ TEST_F(StagedContentTest, InterruptedReadBackStartsAgain) {
               StartsWith("corrupt: segment 0 of"));
 }
 
+TEST_F(StagedContentTest, ReadBackStartsAgainAfterAReadError) {
+  store_ = open_store({.read_back_bytes_per_call = 2 * kSegmentBytes});
+  write_all_segments();
+  require_value(file_.commit_file(*store_));
+  processes_.back()->set_operation_hook([](std::string_view operation, const std::string& path) -> Result<> {
+    if (operation != "read" || !path.starts_with(kStagingPath)) return {};
+    return make_error(ErrorCode::Io, "transient error");
+  });
+  EXPECT_THAT(describe_result(file_.commit_file(*store_)), StartsWith("io"));
+  processes_.back()->set_operation_hook(nullptr);
+  require_value(disk_.flip_bit(find_staged_file()));  // Unlike a write, this keeps the change time.
+  EXPECT_THAT(describe_result(file_.commit_file(*store_)), HasSubstr("corrupt: segment"));
+  expect_one_release();
+}
+
 TEST_F(StagedContentTest, OnlyARepeatedReadErrorDiscardsTheProgress) {
   write_all_segments();
   processes_[0]->set_operation_hook([](std::string_view operation, const std::string& path) -> Result<> {
