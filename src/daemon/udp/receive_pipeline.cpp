@@ -11,12 +11,21 @@ namespace {
 /// Small enough that the datagrams of one call are still in the cache when they are decrypted (journal/node-speed.md).
 constexpr std::size_t kReceiveCallBytes = 2 * ReceivedBatch::kBufferBytes;
 constexpr std::size_t kMaxUndeliveredJobs = 32;
+/// The kernel takes a datagram's timestamp shortly before it queues the datagram.
+constexpr Duration kMaxEnqueueDelay = 1s;
 
 /// Returns how many batches of the largest size in `batches` fit in kReceiveCallBytes and in a ReceiveSlots.
 std::size_t choose_slot_count(std::span<const ReceivedBatch> batches) {
   std::size_t batch_bytes = kReceiveCallBytes / std::tuple_size_v<ReceiveSlots>;
   for (const ReceivedBatch& batch : batches) batch_bytes = std::max(batch_bytes, batch.total_bytes);
   return kReceiveCallBytes / batch_bytes;
+}
+
+/// The kernel's timestamp is of the wall clock. One that is outside the time since `empty_time` predates a clock step.
+TimePoint get_arrival_time(const ReceivedBatch& batch, const WallClock& wall_clock, TimePoint empty_time) {
+  const TimePoint now = TimePoint::clock::now();
+  const TimePoint time = batch.timestamp ? wall_clock.to_time_point(*batch.timestamp) : now;
+  return time < empty_time - kMaxEnqueueDelay ? now : std::min(now, time);
 }
 
 bool is_data_packet_of_key(ByteView datagram, const NumberedKey* key) {
@@ -59,10 +68,13 @@ bool ReceivePipeline::run_job(Lock& lock, std::size_t thread_index) {
   ThreadState& thread = threads_[thread_index];
   const std::span<ReceivedBatch> slots = std::span(thread.slots).first(listener_->slot_count);
   std::span<ReceivedBatch> batches;
+  const TimePoint call_time = TimePoint::clock::now();
+  const TimePoint empty_time = listener_->empty_time;
   is_reading_ = true;
   pool_.run_unlocked(lock, [&] { batches = listener_->socket.receive_batches(slots); });
   is_reading_ = false;
   const bool is_full = batches.size() == slots.size();
+  if (!is_full) listener_->empty_time = call_time;
   remaining_batch_count_ = is_full ? subtract_saturating(remaining_batch_count_, batches.size()) : 0;
   if (batches.empty()) return true;
 
@@ -70,14 +82,15 @@ bool ReceivePipeline::run_job(Lock& lock, std::size_t thread_index) {
   listener_->slot_count = choose_slot_count(batches);
   Job& job = *jobs_.emplace_back(take_or_create(free_jobs_));
   pool_.run_unlocked(lock, [&] {
-    for (const ReceivedBatch& batch : batches) decrypt_batch(batch, thread.decryptor, job);
+    for (const ReceivedBatch& batch : batches) decrypt_batch(batch, empty_time, thread.decryptor, job);
   });
   job.is_finished = true;
   return true;
 }
 
 /// Copies each datagram that it cannot decrypt, so that the link decides about it as it would without this pipeline.
-void ReceivePipeline::decrypt_batch(const ReceivedBatch& batch, DataPacketDecryptor& decryptor, Job& job) const {
+void ReceivePipeline::decrypt_batch(const ReceivedBatch& batch, TimePoint empty_time, DataPacketDecryptor& decryptor,
+                                    Job& job) const {
   if (batch.total_bytes == 0) return;
   const auto port = listener_->accepts_any_sender ? listener_->ports.begin() : listener_->ports.find(batch.sender);
   if (port == listener_->ports.end()) {
@@ -85,9 +98,8 @@ void ReceivePipeline::decrypt_batch(const ReceivedBatch& batch, DataPacketDecryp
     log_event(LogLevel::Warning, "unknown_sender", {{"address", to_string(batch.sender)}});
     return;
   }
-  const TimePoint now = TimePoint::clock::now();
   const ReceivedRun empty_run{port->second, batch.sender == port->first, batch.local_address,
-                              batch.timestamp ? std::min(now, wall_clock_.to_time_point(*batch.timestamp)) : now};
+                              get_arrival_time(batch, wall_clock_, empty_time)};
   const auto& [key, format] = keys_[port->second];
   std::unique_ptr<PacketCipher> cipher;
   for (std::size_t offset = 0; offset < batch.total_bytes; offset += batch.datagram_bytes) {

@@ -17,6 +17,7 @@ struct Listener {
   bool accepts_any_sender = false;
   std::size_t slot_count = std::tuple_size_v<ReceiveSlots>;  ///< For the next receive call.
   std::size_t drained_bytes = 0;                             ///< By the current or last drain.
+  TimePoint empty_time = TimePoint::clock::now();            ///< When a receive call last emptied the socket.
 };
 
 /// Consecutive decrypted data packets of one batch, or else one datagram as it arrived.
@@ -61,7 +62,7 @@ class ReceivePipeline {
     DataPacketDecryptor decryptor;
   };
 
-  void decrypt_batch(const ReceivedBatch& batch, DataPacketDecryptor& decryptor, Job& job) const;
+  void decrypt_batch(const ReceivedBatch& batch, TimePoint empty_time, DataPacketDecryptor& decryptor, Job& job) const;
   static void deliver_runs(Job& job, const RunHandler& handler);
 
   CooperativePool& pool_;
