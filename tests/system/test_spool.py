@@ -134,15 +134,25 @@ def test_node_reports_a_state_directory_that_was_moved_away(fleet):
     wait_until(lambda: "had other state" in source.get_faults().get("state_directory", ""))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 expects the ID of state.id in the binding file")
-def test_downgraded_satellite_recognizes_its_state(fleet):
+def test_node_reports_a_spool_that_was_removed_with_its_id_file(fleet):
     source = fleet.add_chain()
-    for binary in PREVIOUS_BINARY, BINARY, PREVIOUS_BINARY:
+    source.start()
+    source.stop()
+    shutil.rmtree(fleet.directory / "source/spool")
+    (fleet.directory / "source/spool.id").unlink()
+    source.start()
+    wait_until(lambda: "had other state" in source.get_faults().get("state_directory", ""))
+
+
+@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="run scripts/build-released.sh")
+@pytest.mark.parametrize("first_binary", [PREVIOUS_BINARY, BINARY], ids=["upgraded", "new"])
+def test_downgraded_satellite_recognizes_its_state(fleet, first_binary):
+    source = fleet.add_chain()
+    for binary in first_binary, BINARY, PREVIOUS_BINARY, BINARY:
         source.binary = binary
         source.start()
-        faults = source.get_faults()
+        assert source.get_faults() == {}
         source.stop()
-    assert faults == {}
 
 
 def test_empty_mount_point_of_the_state_directory_accepts_no_file_until_it_is_adopted(fleet):
@@ -182,3 +192,20 @@ def test_node_learns_its_mount_point_and_accepts_no_file_on_another_volume(fleet
     source.command_prefix = []
     source.start()
     assert "mount its volume" in source.get_faults()["state_directory"]
+
+
+@needs_mounts
+@pytest.mark.parametrize("first_source, second_source", [("right", "wrong"), ("right", None), (None, "wrong")])
+def test_node_accepts_no_file_under_another_bind_mount_of_the_same_device(fleet, first_source, second_source):
+    source = fleet.add_chain()
+    for name in "right", "wrong", "mount":
+        (fleet.directory / name).mkdir()
+    source.socket_path = fleet.directory / "api.sock"
+    source.settings |= {"api": {"socket": source.socket_path}, "state_directory": fleet.directory / "mount/state"}
+    script = 'mount --bind "$0" "$1"; shift; exec "$@"'
+    for name, expected_status in (first_source, 201), (second_source, 503), (first_source, 201):
+        paths = [str(fleet.directory / str(name)), str(fleet.directory / "mount")]
+        source.command_prefix = ["unshare", "--mount", "sh", "-ec", script, *paths] if name else []
+        source.start()
+        assert source.send_request("POST", f"/v1/transfers?tenant={TENANT}", b"new").status == expected_status
+        source.stop()

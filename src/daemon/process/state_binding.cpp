@@ -1,5 +1,8 @@
 #include "daemon/process/state_binding.hpp"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include <fstream>
 
 #include "api/protected_files.hpp"
@@ -11,8 +14,10 @@
 namespace crossflow {
 namespace {
 
-/// Earlier versions recorded the contents of this file instead of the spool's ID.
+/// Earlier versions compare the record's first line with this file, so it holds a copy of the spool's ID.
 constexpr const char* kLegacyIdFileName = "/state.id";
+/// The last line of a record that names a spool. Without it, the record can name only the contents of that file.
+constexpr std::string_view kSpoolRecordMarker = "spool";
 
 std::string get_adoption_request_path(const std::string& state_directory) {
   return get_spool_directory(state_directory) + "/adoption-request";
@@ -25,9 +30,16 @@ Result<> remove_durably(const std::string& path) {
   return file_system.sync_directory(get_parent_path(path));
 }
 
+/// Also recognizes a bind mount, which has no device of its own. That needs Linux 5.8.
+bool is_mount_point(const std::string& path) {
+  struct statx status{};
+  return has_mounted_volume(path) ||
+         (statx(AT_FDCWD, path.c_str(), 0, 0, &status) == 0 && (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0);
+}
+
 std::string find_mount_point(const std::string& directory) {
   std::filesystem::path path = resolve_links(std::filesystem::absolute(directory));
-  while (path.has_relative_path() && !has_mounted_volume(path)) path = path.parent_path();
+  while (path.has_relative_path() && !is_mount_point(path)) path = path.parent_path();
   return path;
 }
 
@@ -69,7 +81,7 @@ Result<> StateBinding::adopt_spool() const {
 Result<> StateBinding::check_volume() const {
   const std::optional<Record> record = read_record();
   if (!record || record->directory != state_directory_ || has_spool_of(*record)) return {};
-  // A bind mount of the same volume has no device of its own, so only the directory that it leaves behind reveals it.
+  // A record of an earlier version or kernel omits a bind mount, which leaves an empty directory behind.
   const bool is_empty_mount_point = has_entry("") && !has_entry(kStateLockName) && !has_entry("spool");
   if (record->mount_point.empty() && find_separate_mount_point().empty() && !is_empty_mount_point) return {};
   return make_error(ErrorCode::Unavailable,
@@ -89,10 +101,20 @@ Result<> StateBinding::bind_directory() {
                       "that directory, or run `crossflow spool adopt` to continue without it",
                       previous->directory);
   }
-  if (previous == current) bound_versions_ = versions;
-  if (current.spool_id.empty() || previous == current) return {};
-  const std::string text = fmt::format("{}\n{}\n{}\n", current.spool_id, current.directory, current.mount_point);
-  return replace_file(get_posix_file_system(), path_, as_byte_view(text));
+  if (current.spool_id.empty()) return {};
+  FileSystem& file_system = get_posix_file_system();
+  if (previous != current) {
+    const std::string text =
+        fmt::format("{}\n{}\n{}\n{}\n", current.spool_id, current.directory, current.mount_point, kSpoolRecordMarker);
+    RETURN_IF_ERROR(replace_file(file_system, path_, as_byte_view(text)));
+  }
+  // This follows the record, which may have named the old contents. Only a downgrade needs it, so an error is no fault.
+  if (read_legacy_id() != current.spool_id) {
+    std::ignore = replace_file(file_system, state_directory_ + kLegacyIdFileName, as_byte_view(current.spool_id));
+  } else if (previous == current) {
+    bound_versions_ = versions;
+  }
+  return {};
 }
 
 StateBinding::FileVersion StateBinding::read_file_version(const std::string& path) {
@@ -113,19 +135,28 @@ std::string StateBinding::read_spool_id() const {
   return id ? fmt::format("{:016x}", *id) : "";
 }
 
+std::string StateBinding::read_legacy_id() const {
+  std::string id;
+  std::ifstream(state_directory_ + kLegacyIdFileName) >> id;
+  return id;
+}
+
 bool StateBinding::has_spool_of(const Record& record) const {
-  std::string legacy_id;
   const auto ids = list_spool_ids(get_posix_file_system(), get_spool_directory(state_directory_));
   return read_spool_id() == record.spool_id ||
          (ids && std::ranges::count(*ids, parse_spool_name(record.spool_id)) > 0) ||
-         (std::ifstream(state_directory_ + kLegacyIdFileName) >> legacy_id && legacy_id == record.spool_id);
+         (record.may_name_legacy_id && read_legacy_id() == record.spool_id);
 }
 
 std::optional<StateBinding::Record> StateBinding::read_record() const {
   Record record;
   std::ifstream file(path_);
   for (std::string* field : {&record.spool_id, &record.directory, &record.mount_point}) std::getline(file, *field);
-  return file.good() && !has_adoption_request() ? std::optional(record) : std::nullopt;
+  if (!file.good() || has_adoption_request()) return std::nullopt;
+  std::string marker;
+  std::getline(file, marker);
+  record.may_name_legacy_id = marker != kSpoolRecordMarker;
+  return record;
 }
 
 bool StateBinding::has_entry(std::string_view name) const {

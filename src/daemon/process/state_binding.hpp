@@ -33,7 +33,8 @@ class StateBinding {
   struct Record {
     std::string spool_id;
     std::string directory;
-    std::string mount_point;  ///< Of the directory's volume; empty if that also holds the record.
+    std::string mount_point;          ///< Of the directory's volume or bind mount; empty if that also holds the record.
+    bool may_name_legacy_id = false;  ///< An earlier version has written the record.
 
     bool operator==(const Record&) const = default;
   };
@@ -48,6 +49,7 @@ class StateBinding {
   [[nodiscard]] std::string find_separate_mount_point() const;
   /// Returns "" until the spool has been opened for the first time.
   [[nodiscard]] std::string read_spool_id() const;
+  [[nodiscard]] std::string read_legacy_id() const;
   [[nodiscard]] bool has_spool_of(const Record& record) const;
   [[nodiscard]] bool has_entry(std::string_view name) const;
 
