@@ -26,7 +26,7 @@ constexpr bool is_valid_transition(TransferPhase from, TransferPhase to) {
     case Idle:
       return to == Queued || to == AwaitingQuery;
     case Queued:
-      return to == Sending || to == AwaitingQuery;
+      return to == Sending || to == AwaitingQuery || to == Idle;  // A repeated submission can find its copy damaged.
     case AwaitingQuery:
       return to == Querying || to == Idle;
     case Querying:
