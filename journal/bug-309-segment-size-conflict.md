@@ -6,10 +6,14 @@
 **Cause.** The manifest hash covers the segment size, and a repetition used the present setting.
 
 **Fix.** A record stores its segment size, and a repetition uses it. An open record of an earlier version has it in its
-manifest. **Still open:** a satellite without the record, or with a final record of an earlier version, computes another
-hash. Stored ledger records have that hash, so its definition cannot change.
+manifest.
 
-**Cost.** One optional field in each record.
+A satellite without the record computes another hash, and stored ledger records fix the hash's definition. So the ground adds an entry to the
+receipt of a conflict: the digest of the released file's manifest without its segmentation. The source compares that with its own manifest.
+Sending the source's digest in the query was rejected, because queries are unsigned, so a relay could have obtained a false receipt.
 
-**Test.** `RepeatedIdTest.ChangedSegmentSizeIsNoConflictBeforeOrAfterTheReceipt`.
-`OtherSegmentSizeIsNoConflictWithoutARecord` is expected to fail.
+**Cost.** One optional field in each record, and 33 bytes and a read of the manifest for each conflict. If an earlier version has recorded the
+receipt, a repetition with other metadata is accepted and then becomes `conflict`, instead of being refused at once.
+
+**Test.** `RepeatedIdTest.ChangedSegmentSizeIsNoConflictBeforeOrAfterTheReceipt`, `OtherSegmentSizeIsNoConflictWithoutARecord`,
+`OtherSegmentSizeHidesNoOtherDifference` and `GroundDecidesForAnAcknowledgedRecordWithoutASegmentSize`.

@@ -13,13 +13,21 @@ Digest compute_file_digest(const DeliveryKey& key) {
   return compute_sha256(as_byte_view(text));
 }
 
+Digest compute_unsegmented_digest(const FileKey& key, Manifest manifest) {
+  manifest.segmentation.segment_bytes = 0;
+  manifest.segment_hashes.clear();
+  return compute_file_digest({key, compute_sha256(encode_manifest(manifest))});
+}
+
 Bytes encode_receipt_statement(std::span<const ReceiptEntry> entries) {
-  Bytes statement(1 + entries.size() * kReceiptEntryBytes);
-  auto output = statement.begin();
-  *output++ = kReceiptVersion;
+  Bytes statement{kReceiptVersion};
+  const auto append_entry = [&](const Digest& digest, DeliveryOutcome outcome) {
+    std::ranges::copy(digest, std::back_inserter(statement));
+    statement.push_back(static_cast<std::uint8_t>(outcome));
+  };
   for (const ReceiptEntry& entry : entries) {
-    output = std::ranges::copy(entry.file_digest, output).out;
-    *output++ = static_cast<std::uint8_t>(entry.outcome);
+    append_entry(entry.file_digest, entry.outcome);
+    if (entry.released_digest) append_entry(*entry.released_digest, DeliveryOutcome::Released);
   }
   return statement;
 }

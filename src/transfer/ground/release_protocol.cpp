@@ -8,9 +8,17 @@ namespace crossflow {
 namespace {
 
 /// Returns what the ledger's `record` for a file ID means for the file with `key`.
-DeliveryOutcome get_delivery_outcome(const LedgerRecord& record, const DeliveryKey& key) {
-  if (!record.release) return DeliveryOutcome::Cancelled;
-  return record.key == key ? DeliveryOutcome::Released : DeliveryOutcome::Conflict;
+ReceiptEntry make_receipt_entry(const LedgerRecord& record, const DeliveryKey& key) {
+  const Digest digest = compute_file_digest(key);
+  if (!record.release) return {digest, DeliveryOutcome::Cancelled};
+  if (record.key == key) return {digest, DeliveryOutcome::Released};
+  // Only the source can tell whether its manifest differs in more than the segmentation.
+  const ReleaseInfo& release = *record.release;
+  Manifest manifest{.name = release.name,
+                    .segmentation = {.file_size = release.size},
+                    .content_hash = release.sha256,
+                    .metadata = {release.metadata.begin(), release.metadata.end()}};
+  return {digest, DeliveryOutcome::Conflict, compute_unsegmented_digest(record.key.file, std::move(manifest))};
 }
 
 /// The prefix of segment 0, which is what the store keeps as the file's manifest.
@@ -40,7 +48,7 @@ FileProgress to_progress(const DeliveryKey& key, DeliveryStatus status, const Re
   FileProgress progress{.has_outcome = true};
   const std::optional<ReleaseInfo>& release = status.record->release;
   if (!is_upload_key(key)) {
-    progress.receipt_entry = {compute_file_digest(key), get_delivery_outcome(*status.record, key)};
+    progress.receipt_entry = make_receipt_entry(*status.record, key);
   } else if (release) {
     progress.receipt_entry = {compute_file_digest(status.record->key), DeliveryOutcome::Released};
   }

@@ -130,7 +130,7 @@ GroundReply ReplyOutbox::send_next_reply(Uplink& uplink) {
   byte_count = std::min(byte_count, target_bytes - reserved_bytes);
   for (; !source.receipts.empty() && byte_count < target_bytes; source.receipts.pop()) {
     entries.push_back(source.receipts.front());
-    byte_count += kReceiptEntryBytes;
+    byte_count += (entries.back().released_digest ? 2 : 1) * kReceiptEntryBytes;
   }
   if (!entries.empty()) sign_receipt(source, entries, *message.mutable_receipt());
   message.set_ground_node(credentials_.get_identity().id);

@@ -15,6 +15,10 @@ Result<> check_same_file(const SpoolRecord& known, const SpoolRecord& submitted)
                       known.size, to_hex(known.sha256));
   }
   if (known.manifest_hash == submitted.manifest_hash) return {};
+  // Such a record of an earlier version cannot tell other metadata from another segment size, so the ground decides.
+  if (known.status.state == SpoolState::Acknowledged && known.segment_bytes == 0 && known.name == submitted.name &&
+      known.product == submitted.product)
+    return {};
   return make_error(ErrorCode::Conflict, "file ID '{}' of tenant '{}' already has these contents with {}", file_id,
                     tenant, known.name != submitted.name ? fmt::format("the name '{}'", known.name) : "other metadata");
 }

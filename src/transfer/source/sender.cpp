@@ -388,8 +388,9 @@ class SpoolSender final : public Sender, private TransferListener {
     finish_transfer(transfer, now, std::bind_front(mark_damaged, error));
   }
 
-  void on_receipt(Transfer& transfer, DeliveryOutcome outcome, TimePoint now) override {
-    finish_transfer(transfer, now, [outcome](SpoolStatus& status) {
+  void on_receipt(Transfer& transfer, const ReceiptEntry& entry, TimePoint now) override {
+    if (entry.released_digest && !transfer.is_upload()) return reader_.compare_with_release(transfer, entry);
+    finish_transfer(transfer, now, [outcome = entry.outcome](SpoolStatus& status) {
       apply_outcome(outcome, status);
       return Result<>();
     });

@@ -1,6 +1,7 @@
 #include "transfer/source/spool_reader.hpp"
 
 #include "coding/encoder.hpp"
+#include "transfer/source/record_status.hpp"
 
 namespace crossflow {
 namespace {
@@ -136,6 +137,21 @@ void SpoolReader::verify_segment(Transfer& transfer, std::uint32_t segment_index
   };
   submit_task({&transfer, transfer.file, run,
                [segment_index](OutgoingFile& file, TimePoint now) { file.restart_segment(segment_index, now); }});
+}
+
+void SpoolReader::compare_with_release(Transfer& transfer, const ReceiptEntry& conflict) {
+  if (transfer.read_error) return;  // The next query brings the receipt again.
+  auto entry = std::make_shared<ReceiptEntry>(ReceiptEntry{conflict.file_digest, DeliveryOutcome::Conflict});
+  const auto run = [this, entry, record = transfer.record, digest = conflict.released_digest]() -> Result<> {
+    Result<Manifest> manifest = load_spooled_manifest(spool_, record);
+    if (!manifest && record.status.state != SpoolState::Active) return {};  // A cancellation needs no readable copy.
+    RETURN_IF_ERROR(manifest);
+    if (compute_unsegmented_digest(record.key, std::move(*manifest)) == digest)
+      entry->outcome = DeliveryOutcome::Released;
+    return {};
+  };
+  submit_task({&transfer, transfer.file, run,
+               [this, &transfer, entry](OutgoingFile&, TimePoint now) { events_.on_receipt(transfer, *entry, now); }});
 }
 
 void SpoolReader::verify_file(Transfer& transfer) {

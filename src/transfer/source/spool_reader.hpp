@@ -16,6 +16,8 @@ class SpoolReader {
   void read_ahead(Transfer& transfer, std::size_t target_symbols);
   /// Restarts the segment if the spooled copy matches its hash, and otherwise reports the file as damaged.
   void verify_segment(Transfer& transfer, std::uint32_t segment_index);
+  /// Reports the receipt again without conflict.released_digest: as a release if the file has that digest.
+  void compare_with_release(Transfer& transfer, const ReceiptEntry& conflict);
 
   void poll(TimePoint now);
   [[nodiscard]] OptionalTime get_wake_time() const;

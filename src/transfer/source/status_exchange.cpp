@@ -193,6 +193,11 @@ Result<> StatusExchange::dispatch_reply(ByteView payload, TimePoint now) {
 Result<> StatusExchange::handle_receipt(const status_format::Receipt& receipt, NodeId ground_node, TimePoint now) {
   const ByteView statement = as_byte_view(receipt.statement());
   ASSIGN_OR_RETURN(std::vector<ReceiptEntry> entries, parse_receipt_statement(statement));
+  // After a conflict from an earlier version, the next entry is another file's, so the comparison finds a difference.
+  for (std::size_t index = 1; index < entries.size(); ++index) {
+    if (entries[index - 1].outcome == DeliveryOutcome::Conflict && entries[index].outcome == DeliveryOutcome::Released)
+      entries[index - 1].released_digest = entries[index].file_digest;
+  }
   std::erase_if(entries, [&](const ReceiptEntry& entry) { return find_transfer(entry.file_digest) == nullptr; });
   if (entries.empty()) return {};
 
@@ -220,7 +225,7 @@ Result<> StatusExchange::handle_receipt(const status_format::Receipt& receipt, N
     Transfer* transfer = find_transfer(entry.file_digest);
     if (transfer == nullptr) continue;
     if (entry.outcome == DeliveryOutcome::Released) transfer->file->record_release(signer->id, now);
-    events_.on_receipt(*transfer, entry.outcome, now);
+    events_.on_receipt(*transfer, entry, now);
   }
   return {};
 }

@@ -50,8 +50,8 @@ class TransferListener {
   /// The file's store has failed while another one works. The transfer is closed during the call.
   virtual void on_deferred(Transfer& transfer, std::uint32_t store_index, TimePoint now) = 0;
   virtual void on_damaged(Transfer& transfer, const Error& error, TimePoint now) = 0;
-  /// `outcome` has a verified signature.
-  virtual void on_receipt(Transfer& transfer, DeliveryOutcome outcome, TimePoint now) = 0;
+  /// `entry` has a verified signature.
+  virtual void on_receipt(Transfer& transfer, const ReceiptEntry& entry, TimePoint now) = 0;
   /// A change of transfer.record.status is durable.
   virtual void on_committed(Transfer& transfer, SpoolState previous_state, TimePoint now) = 0;
   /// The spool has `record` instead of the transfer with its key.

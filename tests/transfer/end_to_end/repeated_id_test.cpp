@@ -1,6 +1,5 @@
 // A client may delete its copy after any successful submission, so a repeated file ID must not succeed from history.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/transfer/transfer_network.hpp"
 
@@ -8,6 +7,16 @@ namespace crossflow {
 namespace {
 
 using testing::HasSubstr;
+
+Result<AcceptedFile> submit_with_metadata(TransferNetwork& network, const TestFile& file, FileMetadata metadata) {
+  TestContentReader contents(file.seed, file.size);
+  const SubmitRequest request{
+      .tenant = file.tenant, .file_id = file.file_id, .name = file.name, .metadata = std::move(metadata)};
+  TransferNetwork::Source& source = network.sources[file.source_index];
+  ASSIGN_OR_RETURN(AcceptedFile accepted, source.intake->accept_file(request, contents, [] { return WallTime(); }));
+  source.sender->handle_accepted(accepted, network.now);
+  return accepted;
+}
 
 TEST(RepeatedIdTest, ReleasedFileIsAcknowledgedByTheGroundWithoutBeingSentAgain) {
   TransferNetwork network;
@@ -56,11 +65,7 @@ TEST(RepeatedIdTest, OtherNameOrMetadataIsAConflictBeforeAndAfterTheReceipt) {
     const Error error = network.try_submit_file({.size = 1000, .name = "other.raw"}).error();
     EXPECT_EQ(error.code, ErrorCode::Conflict);
     EXPECT_THAT(error.message, HasSubstr("the name 'image.raw'"));
-    TestContentReader contents(file.seed, file.size);
-    const SubmitRequest request{
-        .tenant = file.tenant, .file_id = file.file_id, .name = file.name, .metadata = {{"orbit", "2"}}};
-    EXPECT_THAT(network.sources[0].intake->accept_file(request, contents, [] { return WallTime(); }).error().message,
-                HasSubstr("other metadata"));
+    EXPECT_THAT(submit_with_metadata(network, file, {{"orbit", "2"}}).error().message, HasSubstr("other metadata"));
     ASSERT_TRUE(network.deliver_file(file));
   }
 }
@@ -97,13 +102,55 @@ TEST(RepeatedIdTest, ChangedSegmentSizeIsNoConflictBeforeOrAfterTheReceipt) {
   }
 }
 
-// Expected to fail: the ledger compares manifest hashes, which cover the segment size.
 TEST(RepeatedIdTest, OtherSegmentSizeIsNoConflictWithoutARecord) {
-  TransferNetwork network({.source_count = 2});
-  ASSERT_TRUE(network.deliver_file(network.submit_file()));
-  network.settings.intake.min_segment_bytes *= 2;
-  network.restart_source(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(network.deliver_file(network.submit_file({.source_index = 1}))), "deliver_file");
+  for (const std::uint64_t size : {0, 1000, 400'000, 3'000'000}) {
+    for (const bool is_cancelled : {false, true}) {
+      TransferNetwork network({.source_count = 2});
+      ASSERT_TRUE(network.deliver_file(network.submit_file({.size = size, .source_index = 1})));
+      network.settings.intake.min_segment_bytes *= 2;
+      network.restart_source();
+      const TestFile file = network.submit_file({.size = size});
+      if (is_cancelled) network.get_sender().cancel_transfer(file.get_key(), [](const auto&) {}, network.now);
+      EXPECT_TRUE(network.deliver_file(file)) << size << ", " << is_cancelled;
+      EXPECT_EQ(network.release_counts[file.file_id], 1);
+    }
+  }
+}
+
+TEST(RepeatedIdTest, OtherSegmentSizeHidesNoOtherDifference) {
+  const std::tuple<TestFile, std::string, TransferState> cases[] = {
+      {{}, "1", TransferState::Acknowledged},
+      {{}, "2", TransferState::Conflict},
+      {{.seed = 2}, "1", TransferState::Conflict},
+      {{.size = 999'999}, "1", TransferState::Conflict},
+      {{.name = "other.raw"}, "1", TransferState::Conflict}};
+  for (const auto& [file, orbit, expected_state] : cases) {
+    TransferNetwork network({.source_count = 2});
+    ASSERT_TRUE(submit_with_metadata(network, {.source_index = 1}, {{"orbit", "1"}}));
+    ASSERT_TRUE(network.deliver_file({.source_index = 1}));
+    network.settings.intake.min_segment_bytes *= 2;
+    network.restart_source();
+    ASSERT_TRUE(submit_with_metadata(network, file, {{"orbit", orbit}}));
+    EXPECT_EQ(network.run_until_final(file), expected_state);
+  }
+}
+
+TEST(RepeatedIdTest, GroundDecidesForAnAcknowledgedRecordWithoutASegmentSize) {
+  for (const bool has_other_metadata : {false, true}) {
+    TransferNetwork network({.source_count = 2});
+    SpoolRecord record = network.try_submit_file({.size = 0, .source_index = 1}).value().record;
+    ASSERT_TRUE(network.deliver_file({.size = 0, .source_index = 1}));
+    record.segment_bytes = 0;  // As an earlier version has stored it.
+    Spool& spool = *network.sources[0].spool;
+    ASSERT_TRUE(spool.create_writer(record.key.tenant, 0).value()->commit_file(record, {}));
+    ASSERT_TRUE(spool.update_records({{SpoolUpdate{record.key, {SpoolState::Acknowledged}}}}));
+    network.settings.intake.min_segment_bytes *= 2;
+    network.restart_source();
+    EXPECT_FALSE(network.try_submit_file({.size = 0, .name = "other.raw"}));
+    ASSERT_TRUE(
+        submit_with_metadata(network, {.size = 0}, has_other_metadata ? FileMetadata{{"orbit", "2"}} : FileMetadata()));
+    EXPECT_EQ(network.run_until_final({}), has_other_metadata ? TransferState::Conflict : TransferState::Acknowledged);
+  }
 }
 
 TEST(RepeatedIdTest, ReplacementIsVisibleAtOnceAndGetsAConcurrentCancellation) {
@@ -120,6 +167,22 @@ TEST(RepeatedIdTest, ReplacementIsVisibleAtOnceAndGetsAConcurrentCancellation) {
     }));
     EXPECT_EQ(network.run_until_final(file), TransferState::Cancelled);
   }
+}
+
+TEST(RepeatedIdTest, DamagedCopyOfAFileThatIsNotOpenFailsAndIsReplaced) {
+  TransferNetwork network;
+  const TestFile file;
+  const SpoolRecord record = network.try_submit_file(file).value().record;
+  ASSERT_TRUE(network.apply_change(
+      [&](const auto& callback) { network.get_sender().pause_transfer(file.get_key(), callback, network.now); }));
+  network.restart_source();  // Closes the file after its query.
+  network.run_for(5s);
+  ASSERT_TRUE(network.apply_change([&](const auto& callback) {
+    network.get_sender().fail_transfer({file.get_key(), record.handle.sequence, {ErrorCode::Corrupt, "injected"}},
+                                       callback, network.now);
+  }));
+  EXPECT_EQ(network.get_status(file).state, TransferState::Failed);
+  EXPECT_EQ(network.get_status(network.submit_file(file)).state, TransferState::Paused);
 }
 
 TEST(IntakeTest, AcceptanceEndsTheWaitOfAConcurrentRequestForTheSameFile) {
