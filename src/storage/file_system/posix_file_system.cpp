@@ -13,9 +13,11 @@
 #include <cstdio>
 #include <filesystem>
 #include <mutex>
+#include <thread>
 #include <tuple>
 
 #include "base/posix.hpp"
+#include "base/random.hpp"
 #include "storage/file_system/buffer_cursor.hpp"
 #include "storage/file_system/file_system.hpp"
 
@@ -73,6 +75,26 @@ bool is_block_aligned(std::uint64_t offset, ByteView buffer) {
   return (offset | buffer.size() | reinterpret_cast<std::uintptr_t>(buffer.data())) % kBlockBytes == 0;
 }
 
+std::chrono::nanoseconds to_duration(const statx_timestamp& time) {
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+/// Returns once a write would get a later timestamp than `time`. The kernel takes it from the coarse clock, except on
+/// some file systems since Linux 6.13, and a volume may round it down to a second. See inode(7) and clock_gettime(2).
+void wait_for_next_timestamp(const statx_timestamp& time) {
+  constexpr auto kMaxClockTick = 10ms;
+  const std::chrono::nanoseconds resolution = time.tv_nsec == 0 ? 1s : 1ns;
+  while (true) {
+    timespec now{};
+    ::clock_gettime(CLOCK_REALTIME_COARSE, &now);
+    const auto remaining =
+        to_duration(time) + resolution - std::chrono::seconds(now.tv_sec) - std::chrono::nanoseconds(now.tv_nsec);
+    // A time that is further in the future precedes a step of the clock, so it differs from that of any write now.
+    if (remaining <= 0s || remaining > resolution + 2 * kMaxClockTick) return;
+    std::this_thread::sleep_for(500us);
+  }
+}
+
 class PosixFile final : public File {
  public:
   PosixFile(int descriptor, std::string path) : descriptor_(descriptor), path_(std::move(path)) {}
@@ -82,9 +104,11 @@ class PosixFile final : public File {
     return status.stx_size;
   }
 
+  /// A link sets only the change time, after which a write in the same clock tick sets only the modification time.
   Result<ChangeTime> get_change_time() override {
-    ASSIGN_OR_RETURN(const auto status, read_status(STATX_CTIME));
-    return static_cast<ChangeTime>(status.stx_ctime.tv_sec) * std::nano::den + status.stx_ctime.tv_nsec;
+    ASSIGN_OR_RETURN(const auto status, read_status(STATX_CTIME | STATX_MTIME));
+    wait_for_next_timestamp(status.stx_mtime);
+    return mix_bits(to_duration(status.stx_ctime).count()) ^ to_duration(status.stx_mtime).count();
   }
 
   Result<> allow_all_readers() override {
