@@ -9,9 +9,10 @@ directory was read-only.
 ends with its directory.
 
 **Fix.** The node creates the directory again, and the marks and the history detect lost records. A process cannot repair its
-sandbox, so the manual names the volume's mount point; a unit that names the store itself still needs a restart.
+sandbox, so under the packaged unit it exits once a store, or the directory of a moving watch, is read-only and has another inode than at the
+start. systemd then mounts it anew. A directory that stays read-only causes no second exit.
 
-**Cost.** None.
+**Cost.** One restart for each replacement, and one `access` a second for each directory.
 
-**Tests.** `GuardedStoreTest.ResumesAfterARestoreThatLosesOnlyUnacknowledgedRecords` and
-`test_sandboxed_node_resumes_after_a_restore`, whose second case is expected to fail.
+**Tests.** `GuardedStoreTest.ResumesAfterARestoreThatLosesOnlyUnacknowledgedRecords`, `test_sandboxed_node_resumes_after_a_restore` and
+`test_sandboxed_watch_removes_files_from_a_late_directory`. They create the unit's mounts themselves, without systemd.

@@ -14,6 +14,7 @@
 #include "daemon/process/fleet_routes.hpp"
 #include "daemon/process/metrics.hpp"
 #include "daemon/process/restart_watchdog.hpp"
+#include "daemon/process/sandbox_monitor.hpp"
 #include "daemon/process/state_directory.hpp"
 #include "daemon/runtime/clock.hpp"
 #include "daemon/runtime/event_loop.hpp"
@@ -356,6 +357,7 @@ Result<> run_daemon(const std::filesystem::path& configuration_path, const Daemo
   configure_log(configuration.log);
   ASSIGN_OR_RETURN(std::unique_ptr<Credentials> credentials, load_supported_credentials(configuration, components));
   start_log_thread();
+  start_sandbox_monitor(configuration);
   Result<> result = run_until_stop_signal(configuration, std::move(credentials), components);
   flush_log();
   return result;

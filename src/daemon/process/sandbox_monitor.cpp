@@ -1,0 +1,47 @@
+#include "daemon/process/sandbox_monitor.hpp"
+
+#include <unistd.h>
+
+#include <cerrno>
+#include <csignal>
+#include <cstdlib>
+#include <thread>
+
+#include "daemon/runtime/log.hpp"
+#include "storage/file_system/path_attributes.hpp"
+#include "storage/s3/s3_settings.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr Duration kCheckInterval = 1s;
+
+/// A directory that is still read-only after the restart has its initial identity, so it causes no further one.
+void monitor_directory(const std::string& path) {
+  const std::string initial_identity = read_inode_identity(path).value_or("");
+  while (::access(path.c_str(), W_OK) == 0 || errno != EROFS ||
+         read_inode_identity(path).value_or(initial_identity) == initial_identity)
+    std::this_thread::sleep_for(kCheckInterval);
+  log_event(LogLevel::Error, "process_restarting", {{"reason", path + " is a new directory, and is read-only"}});
+  ::kill(::getpid(), SIGTERM);
+}
+
+}  // namespace
+
+void start_sandbox_monitor(const NodeConfiguration& configuration) {
+  const char* const value = std::getenv("CROSSFLOW_RESTARTS_ON_EXIT");
+  if (value == nullptr || std::string_view(value) != "1") return;
+  std::vector<std::string> paths = configuration.store.locations;
+  std::erase_if(paths, [](const std::string& location) { return location.starts_with(kS3Scheme); });
+  for (const WatchSettings& watch : configuration.watches) {
+    if (watch.removes_files) paths.push_back(watch.directory);
+  }
+  try {
+    // A volume that hangs must delay neither the other directories nor the exit.
+    for (const std::string& path : paths) std::thread(monitor_directory, path).detach();
+  } catch (const std::system_error& error) {
+    log_event(LogLevel::Error, "sandbox_monitor_failed", {{"error", error.what()}});
+  }
+}
+
+}  // namespace crossflow
