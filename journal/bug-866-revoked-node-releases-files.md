@@ -7,7 +7,14 @@
 **Cause.** The node ignored its own revocation. Its neighbors also closed their sessions before they had sent it the revocation.
 
 **Fix.** A revoked node signs no release. That alone left the case failing, so a neighbor now transmits once before it closes the
-session. Open: a node that misses this transmission signs until it reads the revocation from the store's policy log.
+session. A node can miss that transmission, but it then has no session, so a node that hears no neighbor starts no job that could sign.
 
-**Tests.** `StoreHealthTest.RevokedNodeReleasesNothing` and `test_ground_node_without_its_store_learns_of_its_revocation`, whose
-disconnected case is expected to fail.
+**Cost.** Decoded files wait while all backhauls of their ground node are down.
+
+**What cannot be fixed.** The revocation's date is set on the operator's workstation. Until a message arrives, a ground node and its
+neighbors have the same state with and without a revocation elsewhere, and they must release files during a partition. Reading the store's policy log
+before each signature does not help, since a revocation during a store outage is not in it. Such files are intact; their tenant can fetch them with the
+earlier `ca.crt`. Stopping the node before its revocation avoids this.
+
+**Tests.** `StoreHealthTest.RevokedNodeReleasesNothing`, `test_ground_node_without_its_store_learns_of_its_revocation` and
+`test_ground_node_that_is_revoked_while_it_has_no_link_signs_nothing`. `test_ground_node_that_is_revoked_in_another_partition_signs_nothing` is expected to fail.

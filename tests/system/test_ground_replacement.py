@@ -1,12 +1,14 @@
 """A ground node that is revoked, or whose store moves to another host."""
 
+import signal
 import subprocess
+import time
 
 import pytest
-from local_fleet import TENANT, TIMEOUT_S, LocalFleet, link_nodes, wait_until
+from local_fleet import TENANT, LocalFleet, Node, link_nodes, run_crossflow, wait_until
 from test_fleet_policy import get_state, publish_change
 from test_store_access import OTHER_TENANT, USER_ID, deliver_files, grant_access
-from test_store_identity import send_file
+from test_store_identity import list_released_ids, send_file
 from unix_users import get_user_prefix, needs_mounts
 
 
@@ -27,11 +29,7 @@ def test_group_loses_the_access_that_its_id_had_on_another_host(fleet: LocalFlee
             assert (subprocess.run(command, capture_output=True).returncode == 0) == (tenant == TENANT), command
 
 
-@pytest.mark.parametrize(
-    "is_connected",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="has no session"))],
-)
-def test_ground_node_without_its_store_learns_of_its_revocation(fleet: LocalFleet, is_connected: bool) -> None:
+def test_ground_node_without_its_store_learns_of_its_revocation(fleet: LocalFleet) -> None:
     fleet.add_chain()
     revoked_node = fleet.add_node("ground-2", "ground", store={"locations": [fleet.directory / "unmounted"]})
     link_nodes(fleet.nodes["station"], revoked_node, 200)
@@ -39,10 +37,49 @@ def test_ground_node_without_its_store_learns_of_its_revocation(fleet: LocalFlee
     send_file(fleet, "first", "--wait")
     publish_change(fleet, "policy", "set", TENANT, "--weight", "2")
     wait_until(lambda: get_state(fleet, "ground-2")["settings"])
-    if not is_connected:
-        revoked_node.stop()
     publish_change(fleet, "keys", "revoke", "ground-2")
-    wait_until(lambda: get_state(fleet, "source")["revoked"])
-    if not is_connected:
-        revoked_node.start()
-    wait_until(lambda: get_state(fleet, "ground-2")["revoked"], TIMEOUT_S if is_connected else 10)
+    wait_until(lambda: get_state(fleet, "ground-2")["revoked"])
+
+
+def add_unconnected_ground(fleet: LocalFleet) -> Node:
+    """Adds a ground node whose revocations reach the others neither through a link nor through the store."""
+    return fleet.add_node("ground-2", "ground", store={"locations": [fleet.directory / "unmounted"]})
+
+
+def revoke_ground(fleet: LocalFleet, node: Node) -> None:
+    options = "--keys", fleet.directory / "keys", "--socket", node.socket_path
+    run_crossflow("keys", "revoke", "ground", *options)
+
+
+def assert_valid_receipts(fleet: LocalFleet) -> None:
+    run_crossflow("releases", "verify", "--store", fleet.store_directory, "--ca", fleet.directory / "keys/ca.crt")
+
+
+def test_ground_node_that_is_revoked_while_it_has_no_link_signs_nothing(fleet: LocalFleet) -> None:
+    fleet.add_chain()
+    ground, station = fleet.nodes["ground"], fleet.nodes["station"]
+    other_ground = add_unconnected_ground(fleet)
+    fleet.start_nodes()
+    send_file(fleet, "first", "--wait")
+    unavailable_path = fleet.store_directory.rename(fleet.directory / "unavailable")
+    send_file(fleet, "scene")
+    wait_until(lambda: ground.get_report()["receiver"]["store_backlog_bytes"])
+    station.stop(signal.SIGKILL)
+    wait_until(lambda: not any(port["peer"] for port in ground.get_report()["ports"]))
+    revoke_ground(fleet, other_ground)
+    unavailable_path.rename(fleet.store_directory)
+    wait_until(lambda: "store" not in ground.get_faults())
+    deadline = time.monotonic() + 4  # Exceeds the longest interval between two writes of a segment.
+    wait_until(lambda: time.monotonic() > deadline or "scene" in list_released_ids(fleet.store_directory))
+    assert_valid_receipts(fleet)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no message tells the partition of the revocation")
+def test_ground_node_that_is_revoked_in_another_partition_signs_nothing(fleet: LocalFleet) -> None:
+    fleet.add_chain()
+    other_ground = add_unconnected_ground(fleet)
+    fleet.start_nodes()
+    send_file(fleet, "first", "--wait")
+    revoke_ground(fleet, other_ground)
+    send_file(fleet, "scene", "--wait")
+    assert_valid_receipts(fleet)

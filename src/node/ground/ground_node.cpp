@@ -9,6 +9,13 @@
 namespace crossflow {
 namespace {
 
+bool is_isolated(const PortSet& ports) {
+  for (PortIndex port = 0; port < ports.size(); ++port) {
+    if (const LinkStatus& status = ports.get_status(port); status.peer && !status.is_silent) return false;
+  }
+  return true;
+}
+
 /// For one port. The source of a dropped request asks again.
 constexpr std::size_t kMaxEarlyRequestCount = 64;
 
@@ -68,6 +75,7 @@ void GroundNode::poll_role(TimePoint now) {
   supervisor_.poll(now, wall_clock_.to_wall_time(now));
   admit_early_inputs(now);
   for (RelayedBatch& entry : relay_.poll(now)) decode_batch(std::move(entry), now);
+  receiver_.set_isolated(is_isolated(get_ports()));
   receiver_.poll(now);
   while (std::optional<GroundReply> reply = receiver_.poll_reply()) {
     // The station that carries a receipt learns of the history entry behind it.

@@ -17,24 +17,29 @@ class FinishedStreams {
     std::optional<ReceiptEntry> receipt_entry;
     TimePoint expiry_time = TimePoint::max();
     Backoff deferral{2s, 15min, /*factor=*/4};
-    std::size_t store_index = 0;  ///< Of a deferred stream.
+    std::size_t store_index = 0;                       ///< Of a deferred stream.
+    std::weak_ptr<const StreamAssembly> space_waiter;  ///< A deferral lasts at least as long as this segment.
     bool is_store_failed = false;
     bool has_outcome = false;
   };
 
   [[nodiscard]] const Record* find_record(std::uint64_t stream_id, TimePoint now) const {
     const auto position = records_.find(stream_id);
-    return position == records_.end() || now >= position->second.expiry_time ? nullptr : &position->second;
+    if (position == records_.end()) return nullptr;
+    const Record& record = position->second;
+    return now >= record.expiry_time && record.space_waiter.expired() ? nullptr : &record;
   }
   /// Reports a dropped stream as decoded for an exponentially growing time, which delays its retransmission.
-  void defer_stream(std::uint64_t stream_id, std::size_t store_index, TimePoint now) {
+  void defer_stream(std::uint64_t stream_id, std::size_t store_index, std::weak_ptr<const StreamAssembly> space_waiter,
+                    TimePoint now) {
     const auto position = records_.find(stream_id);
     Backoff deferral = position == records_.end() ? Record().deferral : position->second.deferral;
     const TimePoint expiry_time = now + deferral.take_delay();
     add_record(stream_id, {.state = status_format::DECODED,
                            .expiry_time = expiry_time,
                            .deferral = deferral,
-                           .store_index = store_index});
+                           .store_index = store_index,
+                           .space_waiter = std::move(space_waiter)});
   }
   /// Defers the file of a dropped stream until end_deferrals().
   void defer_stream_indefinitely(std::uint64_t stream_id, std::size_t store_index) {
@@ -112,7 +117,8 @@ class Receiver::Implementation final : public StoreListener {
     } else if (result.error().step == SegmentFailure::Step::Store) {
       // The source still has the file, so the segment need not occupy the backlog that all tenants share.
       ++counters_.deferred_segments;
-      finished_.defer_stream(assembly.get_stream_id(), store_.get_store_index(header.key.file), now);
+      finished_.defer_stream(assembly.get_stream_id(), store_.get_store_index(header.key.file),
+                             scheduler_.find_space_waiter(header.key.file), now);
       assemblies_.remove_entry(assembly.get_stream_id());
     } else {
       ++counters_.scratch_errors;
@@ -281,6 +287,8 @@ Receiver::Receiver(const ReceiverSettings& settings, DeliveryStore& store, FileS
 Receiver::~Receiver() = default;
 
 void Receiver::set_wall_clock(WallClock wall_clock) { implementation_->settings_.wall_clock = wall_clock; }
+
+void Receiver::set_isolated(bool is_isolated) { implementation_->scheduler_.set_isolated(is_isolated); }
 
 void Receiver::handle_batch(SymbolBatch batch, TimePoint now) {
   const std::size_t symbol_count = batch.get_symbol_count();

@@ -72,6 +72,8 @@ class Receiver {
   ~Receiver();
 
   void set_wall_clock(WallClock wall_clock);
+  /// A node that hears no neighbor may have been revoked, so it keeps its decoded segments and signs no release.
+  void set_isolated(bool is_isolated);
 
   void handle_batch(SymbolBatch batch, TimePoint now);
   /// `payloads` are those of one GroundRequest that a station has assigned to this node.

@@ -17,6 +17,8 @@ constexpr std::size_t kMaxRetainedSegments = 32;
 constexpr Duration kRetainedRetryDelay = 10s;
 /// Exceeds the interval at which a source sends a refused segment again, which replaces the retained one.
 constexpr Duration kRetentionDuration = 30min;
+/// The source of such a segment sends nothing again meanwhile.
+constexpr Duration kSpaceWaitDuration = 24h;
 constexpr double kMeanCollectionIntervalSeconds = 300;
 /// After an error, a collection this much later finds out whether the store works again, even if there is no traffic.
 constexpr Duration kRecoveryCheckDelay = 10s;
@@ -70,7 +72,7 @@ void StoreScheduler::poll(TimePoint now, WallTime wall_time, bool is_backlogged)
     monitor_.poll_store(index, is_backlogged && queues.has_segments(), now);
     while (queues.queries.can_start_job()) start_query_job(index, queues.queries, now, wall_time);
     if (queues.collection_time.value_or(TimePoint::max()) <= now) start_collection_job(index, now, wall_time);
-    if (monitor_.is_failed(index)) continue;
+    if (is_isolated_ || monitor_.is_failed(index)) continue;
     for (SegmentQueue* queue : {&queues.small_files, &queues.large_segments}) {
       while (queue->get_start_time().value_or(TimePoint::max()) <= now)
         start_segment_job(index, *queue, now, wall_time);
@@ -92,7 +94,7 @@ OptionalTime StoreScheduler::get_wake_time() const {
   OptionalTime wake_time = monitor_.get_wake_time();
   for (std::size_t index = 0; index < queues_.size(); ++index) {
     wake_time = get_earliest(wake_time, queues_[index].collection_time);
-    if (monitor_.is_failed(index)) continue;
+    if (is_isolated_ || monitor_.is_failed(index)) continue;
     for (const SegmentQueue* queue : {&queues_[index].small_files, &queues_[index].large_segments})
       wake_time = get_earliest(wake_time, queue->get_start_time());
   }
@@ -102,6 +104,7 @@ OptionalTime StoreScheduler::get_wake_time() const {
 void StoreScheduler::handle_store_change(std::size_t store_index, TimePoint now) {
   if (!monitor_.is_failed(store_index)) return listener_.on_store_recovered(store_index, now);
   std::erase_if(retained_segments_, [&](const auto& entry) { return entry.first.first == store_index; });
+  std::erase_if(space_waiters_, [&](const auto& entry) { return store_.get_store_index(entry.first) == store_index; });
   listener_.on_store_failed(store_index);
 }
 
@@ -189,7 +192,7 @@ void StoreScheduler::finish_segment_job(SegmentQueue& queue, SegmentJob job, Tim
       continue;
     }
     release_backlog_bytes(task);
-    if (is_store_failure(result)) retain_segment(queue, std::move(task), job.streams[index], now);
+    if (is_store_failure(result)) retain_segment(queue, std::move(task), job.streams[index], result.error().error, now);
     listener_.on_segment_finished(assembly, result, now);
   }
 }
@@ -224,8 +227,17 @@ std::uint64_t StoreScheduler::get_exempt_backlog_bytes() const {
   return exempt_backlog_bytes_ + std::min(throttled_bytes_, kMaxThrottledBytes);
 }
 
-void StoreScheduler::retain_segment(SegmentQueue& queue, SegmentTask task, const DecodedStream& stream, TimePoint now) {
+void StoreScheduler::retain_segment(SegmentQueue& queue, SegmentTask task, const DecodedStream& stream,
+                                    const Error& error, TimePoint now) {
   if (stream.assembly->get_spilled_bytes() > 0) return;  // The listener removes its scratch file.
+  const StreamHeader& header = *stream.assembly->get_header();
+  if (space_waiters_.contains(header.key.file)) return;
+  if (error.code == ErrorCode::NoSpace && header.segmentation.get_segment_count() > 1 && !is_upload_key(header.key) &&
+      space_waiters_.size() < kMaxRetainedSegments) {
+    space_waiters_[header.key.file] = stream.assembly;
+    task.retention_end_time = now + kSpaceWaitDuration;
+    return queue.add_task(std::move(task), now + kRetainedRetryDelay);
+  }
   const RetentionKey key = get_retention_key(*stream.assembly);
   if (retained_segments_.size() == kMaxRetainedSegments && !retained_segments_.contains(key)) return;
   retained_segments_[key] = stream.assembly;
@@ -239,9 +251,16 @@ void StoreScheduler::finish_retained_segment(SegmentQueue& queue, SegmentTask ta
     queue.add_task(std::move(task), now + kRetainedRetryDelay);
     return;
   }
-  std::erase_if(retained_segments_, [&](const auto& entry) { return entry.second.get() == &assembly; });
+  const auto holds_assembly = [&](const auto& entry) { return entry.second.get() == &assembly; };
+  std::erase_if(retained_segments_, holds_assembly);
+  std::erase_if(space_waiters_, holds_assembly);
   if (!is_store_failure(result)) listener_.on_store_recovered(get_store_index(assembly), now);
   if (result) listener_.on_segment_finished(assembly, result, now);
+}
+
+std::weak_ptr<const StreamAssembly> StoreScheduler::find_space_waiter(const FileKey& file) const {
+  const auto position = space_waiters_.find(file);
+  return position == space_waiters_.end() ? nullptr : position->second;
 }
 
 auto StoreScheduler::get_retention_key(const StreamAssembly& assembly) const -> RetentionKey {

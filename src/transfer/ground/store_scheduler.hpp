@@ -42,6 +42,11 @@ class StoreScheduler {
   /// for the latency of a remote store.
   [[nodiscard]] std::uint64_t get_exempt_backlog_bytes() const;
 
+  /// While this is set, no job starts that could sign a release.
+  void set_isolated(bool is_isolated) { is_isolated_ = is_isolated; }
+  /// Returns the segment whose retries wait for the space of `file`, if any. It expires when they end.
+  [[nodiscard]] std::weak_ptr<const StreamAssembly> find_space_waiter(const FileKey& file) const;
+
   [[nodiscard]] StoreMonitor& get_monitor() { return monitor_; }
 
   void poll(TimePoint now, WallTime wall_time, bool is_backlogged);
@@ -88,7 +93,8 @@ class StoreScheduler {
   bool record_write_failure(SegmentTask& task, const Error& error, bool has_passed_probe, TimePoint now);
   void set_throttled(SegmentTask& task, bool is_throttled);
   void release_backlog_bytes(SegmentTask& task);
-  void retain_segment(SegmentQueue& queue, SegmentTask task, const DecodedStream& stream, TimePoint now);
+  void retain_segment(SegmentQueue& queue, SegmentTask task, const DecodedStream& stream, const Error& error,
+                      TimePoint now);
   void finish_retained_segment(SegmentQueue& queue, SegmentTask task, const StreamAssembly& assembly,
                                const SegmentResult& result, TimePoint now);
   [[nodiscard]] RetentionKey get_retention_key(const StreamAssembly& assembly) const;
@@ -111,11 +117,14 @@ class StoreScheduler {
   /// The latest segments that a working store has refused. They are retried outside the backlog, so the end of the
   /// refusal is detected without a retransmission.
   std::map<RetentionKey, std::shared_ptr<const StreamAssembly>> retained_segments_;
+  /// As above, but one for each large file that does not fit its store, since another file tells nothing about it.
+  std::map<FileKey, std::shared_ptr<const StreamAssembly>> space_waiters_;
   /// The start of the write failures of each tenant, until one of its segments is stored.
   std::map<RetentionKey, TimePoint> first_failure_times_;
   std::uint64_t task_backlog_bytes_ = 0;  ///< Of the tasks that wait or run.
   std::uint64_t throttled_bytes_ = 0;     ///< Of those that are throttled.
   std::uint64_t exempt_backlog_bytes_ = 0;
+  bool is_isolated_ = false;
 };
 
 }  // namespace crossflow

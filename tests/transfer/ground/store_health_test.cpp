@@ -1,7 +1,5 @@
 #include "transfer/ground/store_health.hpp"
 
-#include <gtest/gtest-spi.h>
-
 #include "tests/transfer/transfer_network.hpp"
 #include "transfer/ground/store_monitor.hpp"
 
@@ -193,17 +191,19 @@ TEST(StoreHealthTest, ReadingTheRecordOfAnotherNodeDoesNotEndAStall) {
   EXPECT_FALSE(network.run_until(is_working));
 }
 
-// Expected to fail: the store passes a probe of one segment, so the node drops the segments of the file.
 TEST(StoreHealthTest, FileThatCannotBeAllocatedIsSentOnce) {
   TransferNetwork network({.ground_count = 1});
   network.grounds[0].store_file_system->set_operation_hook([](std::string_view operation, const std::string& path) {
     return operation == "resize" ? make_error(ErrorCode::NoSpace, "cannot allocate {}", path) : Result<>();
   });
-  network.submit_file();
+  const TestFile files[] = {network.submit_file(), network.submit_file({"second", 1'000'000})};
   network.run_for(5s);
   const std::uint64_t sent_symbols = network.sent_symbols;
-  network.run_for(5min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(network.sent_symbols, sent_symbols), "sent_symbols");
+  network.run_for(1h);
+  EXPECT_EQ(network.sent_symbols, sent_symbols);
+  EXPECT_TRUE(network.deliver_file(network.submit_file({"small", 1000}), 10s));
+  network.grounds[0].store_file_system->set_operation_hook(nullptr);
+  for (const TestFile& file : files) EXPECT_TRUE(network.deliver_file(file, 1min));
 }
 
 TEST(StoreHealthTest, RevokedNodeReleasesNothing) {
