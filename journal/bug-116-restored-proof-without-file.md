@@ -15,6 +15,11 @@ and an older backup that is restored without its modification times.
 A receipt that was signed before the restore and is still queued on a link also arrives, which the first reproduction
 relied on by accident.
 
+**Why the rest cannot be fixed.** Take a store with one release whose receipt was lost. In one history its tenant removes `TENANT/`, as it may. In the
+other, `rsync --delete` restores a backup that read the store's root before the release and `.crossflow/` after it; that removes `TENANT/` and
+touches nothing else. The states are identical, including every inode of `.crossflow/`. The first needs a receipt without an operator, and the second must not get one.
+A witness file in the tenant's directory disappears in both. That directory's modification time differs only if the restore sets it, and only until the next change.
+
 **Cost.** After a restore or a move of the store, each taken file that a satellite asks for again needs `store resolve`, and a
 batch of proofs takes a block.
 

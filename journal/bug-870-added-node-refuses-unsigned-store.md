@@ -9,6 +9,6 @@
 **Fix.** Without that record, the signature of a recent release shows the owner. A store without one is still refused until a
 node that knows it has been upgraded.
 
-**Tests.** `test_added_ground_node_accepts_the_store_of_an_earlier_version`.
+The search skips up to 256 entries without a release at the end of a chain, such as cancellations.
 
-**Open.** Only the last entry of each chain is searched, and it can be a cancellation. `test_unsigned_store.py` is expected to fail.
+**Tests.** `test_added_ground_node_accepts_the_store_of_an_earlier_version` and `test_added_ground_node_accepts_the_store_after_a_cancellation`.

@@ -6,8 +6,10 @@
 
 **Cause.** Every intent counted as a possible publication.
 
-**Fix.** An intent follows its workspace and has its nonce, so an unclaimed workspace refutes it. Open: a crash between the
-ledger record and the intent leaves no evidence.
+**Fix.** An intent follows its workspace and has its nonce, so an unclaimed workspace refutes it. A crash between the
+ledger record and the intent left no evidence, so the marker `unpublished` now precedes the ledger record. It is removed durably before the
+intent, and counts only in the copy of the store in which it was written, because a live backup can hold it without the proof.
 
-**Tests.** `CommittedContentTest.ClearedStagingAfterACrashBeforeTheClaimNeedsNoOperator`.
-`ClearedStagingAfterACrashBeforeTheIntentNeedsNoOperator` is expected to fail.
+**Cost.** One empty file for each release, until its proof.
+
+**Tests.** `ClearedStagingAfterACrashBeforeTheClaimNeedsNoOperator` and `ClearedStagingAfterACrashBeforeTheIntentNeedsNoOperator`.

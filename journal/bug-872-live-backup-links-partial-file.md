@@ -7,7 +7,11 @@ that it also dropped the tenants' ACLs.
 
 **Cause.** With several operands, GNU tar archives a repeated inode as a link, even if it has one name.
 
-**Fix.** The manual gives two commands with one operand each, and `--acls`. The program is unchanged, so the single command
-still has this result.
+**Fix.** The manual gives separate commands with one operand each, and `--acls`.
 
-**Tests.** The tester's script with the two commands. The repository has no test of this procedure.
+**Failed attempt.** The program could publish a copy, so that no release ever has the inode of a partial file. A trial of those steps under GNU tar 1.34
+on ext4 failed: the complete copy got the inode number of a temporary record that had just been deleted, and tar archived it as a link to that record.
+The file system chooses inode numbers, so no program that deletes files is safe from that command.
+
+**Tests.** `test_documented_backup_that_overlaps_a_release_needs_an_adoption` runs the manual's commands.
+`test_one_archive_of_several_operands_holds_no_partial_release` is expected to fail.

@@ -4,5 +4,7 @@
 
 **Cause.** Since the fix of bug 205, an unknown store needs a trusted signature. It is renewed only when a node opens a session.
 
-**Open.** No fix was tried. Nothing is lost, and by reading, a restart of the remaining node signs the store again.
-`test_unsigned_store.py` has the expected failure.
+**Fix.** A recent release with a trusted signature also identifies the store, if it belongs to the store's present identity. The new node then
+signs the store. Until another node has released a file or restarted, the store has no trusted signature and is still refused.
+
+**Test.** `test_added_ground_node_accepts_the_store_of_a_revoked_creator`.

@@ -5,13 +5,6 @@ from local_fleet import PREVIOUS_BINARY, TENANT, LocalFleet, link_nodes, run_cro
 from test_store_identity import list_released_ids, send_file
 from test_store_restore import needs_previous_release
 
-last_entry_only = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the last entry of each history chain is searched for a release"
-)
-revoked_owner = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a running node does not replace the owner record of a revoked signer"
-)
-
 
 def assert_added_chain_delivers(fleet: LocalFleet) -> None:
     """Starts a satellite, a station and a ground node that share only the store with the other nodes."""
@@ -27,7 +20,7 @@ def assert_added_chain_delivers(fleet: LocalFleet) -> None:
 
 
 @needs_previous_release
-@pytest.mark.parametrize("has_cancellation", [False, pytest.param(True, marks=last_entry_only)])
+@pytest.mark.parametrize("has_cancellation", [False, True])
 def test_added_ground_node_accepts_the_store_after_a_cancellation(fleet: LocalFleet, has_cancellation: bool) -> None:
     source = fleet.add_chain()
     fleet.nodes["ground"].binary = PREVIOUS_BINARY
@@ -41,7 +34,7 @@ def test_added_ground_node_accepts_the_store_after_a_cancellation(fleet: LocalFl
     assert_added_chain_delivers(fleet)
 
 
-@pytest.mark.parametrize("is_revoked", [False, pytest.param(True, marks=revoked_owner)])
+@pytest.mark.parametrize("is_revoked", [False, True])
 def test_added_ground_node_accepts_the_store_of_a_revoked_creator(fleet: LocalFleet, is_revoked: bool) -> None:
     fleet.add_chain()
     remaining_ground = fleet.add_node("remaining-ground", "ground")

@@ -80,15 +80,18 @@ void StoreSupervisor::poll(TimePoint now, WallTime wall_time) {
 void StoreSupervisor::start_check(std::size_t index, TimePoint now) {
   SupervisedStore& supervised = stores_[index];
   supervised.check_time.reset();
+  const auto finish_check = [this, &supervised](const Result<>& result, TimePoint finish_time) {
+    if (!result) {
+      monitor_->record_error(
+          {result.error().code, fmt::format("{}: {}", supervised.store->get_name(), result.error().message)});
+    }
+    supervised.check_time = finish_time + (result ? kCheckInterval : kRetryInterval);
+    supervised.version.reset();
+  };
   monitor_->submit_call(
-      index, now, [store = supervised.store] { return store->check_store(); },
-      [this, &supervised](const Result<>& result, TimePoint finish_time) {
-        if (!result) {
-          monitor_->record_error(
-              {result.error().code, fmt::format("{}: {}", supervised.store->get_name(), result.error().message)});
-        }
-        supervised.check_time = finish_time + (result ? kCheckInterval : kRetryInterval);
-        supervised.version.reset();
+      index, now, [store = supervised.store] { return store->check_store(); }, finish_check,
+      [finish_check](const Error& error, TimePoint timeout_time) {
+        finish_check(tl::make_unexpected(error), timeout_time);
       });
 }
 

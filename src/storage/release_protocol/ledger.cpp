@@ -92,18 +92,26 @@ std::vector<Result<LedgerRecord>> Ledger::commit_records(std::vector<LedgerPropo
   if (!announcement_keys)
     return {proposals.size(), Result<LedgerRecord>(tl::make_unexpected(announcement_keys.error()))};
   std::vector<StoreRecord> records;
+  std::vector<Attempt> attempts;
   for (const LedgerProposal& proposal : proposals) {
+    if (proposal.record.release) attempts.push_back(get_released_attempt(proposal.record));
     records.push_back({get_ledger_record_key(proposal.record.key.file), encode_ledger_record(proposal.record)});
   }
+  const std::vector<std::string> marker_keys = backend_.create_unpublished_markers(attempts);
   const BatchResults created = backend_.create_records(records);
   if (!announcement_keys->empty() && created.get_first_failure())
     std::ignore = backend_.remove_records(*announcement_keys);
 
   std::vector<CommittedAttempt> winners;
   std::vector<const LedgerRecord*> winning_records;
-  for (std::size_t index = 0; index < proposals.size(); ++index) {
+  for (std::size_t index = 0, attempt_index = 0; index < proposals.size(); ++index) {
     const auto& [record, verified_change_time] = proposals[index];
-    if (!created[index] || !record.release) continue;
+    if (!record.release) continue;
+    const std::string& marker_key = marker_keys[attempt_index++];
+    if (!created[index]) {
+      if (!marker_key.empty()) std::ignore = backend_.remove_record(marker_key);
+      continue;
+    }
     winners.push_back({get_released_attempt(record), &*record.release, verified_change_time});
     winning_records.push_back(&record);
   }

@@ -1,5 +1,7 @@
 #include "storage/release_protocol/release_log_import.hpp"
 
+#include "crypto/sha256.hpp"
+
 namespace crossflow {
 namespace {
 
@@ -8,14 +10,18 @@ constexpr std::size_t kStepFileCount = 4096;
 
 }  // namespace
 
-Result<> ReleaseLogImport::start_import(std::uint64_t store_id, NodeId node, bool has_earlier_session) {
+Result<> ReleaseLogImport::start_import(std::uint64_t store_id, const std::string& copy_id, NodeId node,
+                                        bool has_earlier_session) {
   const std::string store_key = get_log_import_key(store_id);
   const std::string node_key = fmt::format("{}-{}", store_key, node);
+  const std::string copy_key = fmt::format("{}-copy-{:.16}", store_key, to_hex(compute_sha256(as_byte_view(copy_id))));
+  ASSIGN_OR_RETURN(is_new_copy_, copy_id.empty() ? false : backend_.has_entry(copy_key).map(std::logical_not()));
   ASSIGN_OR_RETURN(const bool has_node_imported, backend_.has_entry(node_key));
-  if (has_node_imported) return {};
+  if (has_node_imported && !is_new_copy_) return {};
   completion_keys_ = {node_key, store_key};
+  if (is_new_copy_) completion_keys_.push_back(copy_key);
   ASSIGN_OR_RETURN(const bool is_store_imported, backend_.has_entry(store_key));
-  if (!is_store_imported || has_earlier_session) {
+  if (!is_store_imported || has_earlier_session || is_new_copy_) {
     ASSIGN_OR_RETURN(remaining_tenants_, store_.list_tenants());
   }
   return {};
@@ -56,7 +62,7 @@ Result<bool> ReleaseLogImport::advance_tenant(const std::string& tenant) {
     // `releases verify` reports a damaged record. It must not stop the others.
     if (!record && (record.error().code == ErrorCode::Unavailable || record.error().code == ErrorCode::Io))
       return tl::make_unexpected(record.error());
-    if (!record || !*record || log_.has_position(**record)) return {};
+    if (!record || !*record || (log_.has_position(**record) && !is_new_copy_)) return {};
     ASSIGN_OR_RETURN(const bool is_published, store_.is_published(**record));
     if (is_published) records[index] = std::move(*record);
     return {};

@@ -1,5 +1,5 @@
-// Adds the releases without a log position that the log lacks: those of earlier versions, and those of an adopted
-// store.
+// Adds the releases that the log lacks: those of earlier versions and of an adopted store, which have no log position,
+// and those that a backup has read from the ledger later than it read the log.
 #pragma once
 
 #include <set>
@@ -8,13 +8,14 @@
 
 namespace crossflow {
 
-/// Blocking. It runs once for each identity of a store, and once for each node that used it with an earlier version.
+/// Blocking. It runs once for each identity and each copy of a store, and once for each node that used it with an
+/// earlier version.
 class ReleaseLogImport {
  public:
   ReleaseLogImport(StoreBackend& backend, DeliveryStore& store, ReleaseLogWriter& log)
       : backend_(backend), store_(store), log_(log) {}
 
-  Result<> start_import(std::uint64_t store_id, NodeId node, bool has_earlier_session);
+  Result<> start_import(std::uint64_t store_id, const std::string& copy_id, NodeId node, bool has_earlier_session);
   /// Makes a bounded number of reads.
   Result<> advance_import();
 
@@ -25,6 +26,7 @@ class ReleaseLogImport {
   StoreBackend& backend_;
   DeliveryStore& store_;
   ReleaseLogWriter& log_;
+  bool is_new_copy_ = false;
   std::vector<std::string> completion_keys_;
   std::vector<std::string> remaining_tenants_;  // The last one is in progress.
   std::optional<ReleaseLogReader> reader_;

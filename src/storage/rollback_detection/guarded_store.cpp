@@ -151,7 +151,7 @@ auto GuardedStore::open_session(const KnownStores& known, WallTime now) -> Resul
     return make_error(ErrorCode::Conflict, "{}/identity/current has disappeared", kStoreStateDirectory);
   if (contents.identity && !contents.has_trusted_owner && !known.contains(identity)) {
     ASSIGN_OR_RETURN(const auto reader, location_.open_backend({.is_read_only = true}));
-    ASSIGN_OR_RETURN(const bool is_trusted, has_trusted_legacy_release(*reader, *credentials_));
+    ASSIGN_OR_RETURN(const bool is_trusted, has_trusted_release(*reader, identity.id, *credentials_));
     if (!is_trusted)
       return make_error(ErrorCode::Conflict, "no ground node of this fleet has signed it, and no neighbor knows it");
   }
@@ -247,16 +247,25 @@ auto GuardedStore::acquire_session() -> Result<SessionPointer> {
 
 Result<> GuardedStore::check_store() {
   std::unique_lock open_lock(open_mutex_);
+  // The audits of one session must not overlap, so the session of one that hangs is abandoned.
+  if (const std::lock_guard lock(mutex_); session_ && session_ == audited_session_) end_session();
   const Result<SessionPointer> session = refresh_session();
   if (!session) {
     const std::lock_guard lock(mutex_);
     fault_ = session.error();
     return tl::make_unexpected(session.error());
   }
+  std::unique_lock lock(mutex_);
+  audited_session_ = *session;
+  lock.unlock();
   open_lock.unlock();
   Result<> result = (*session)->audit_store().map_error(std::bind_front(&GuardedStore::record_failure, this, *session));
-  const std::lock_guard lock(mutex_);
+  // A session caches the ends of its log chains, which a copy may lack.
+  const bool is_replaced = result && (*session)->is_replaced_by_copy();
+  lock.lock();
+  if (audited_session_ == *session) audited_session_.reset();
   if (session_ == *session) fault_ = result ? std::nullopt : std::optional(result.error());
+  if (session_ == *session && is_replaced) end_session();
   return result;
 }
 

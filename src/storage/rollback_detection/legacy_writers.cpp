@@ -3,16 +3,23 @@
 #include "storage/release_protocol/ledger.hpp"
 
 namespace crossflow {
+namespace {
+
+constexpr std::uint64_t kMaxSearchedEntryCount = 256;
+
+}  // namespace
 
 Result<std::vector<LedgerRecord>> read_last_releases(StoreBackend& backend, const HistoryDirectory& directory) {
   ASSIGN_OR_RETURN(const std::uint64_t head, find_history_head(backend, directory));
-  ASSIGN_OR_RETURN(const auto entry, read_history_entry(backend, directory, head));
   std::vector<LedgerRecord> records;
-  if (!entry) return records;
-  for (const HistoryFile& file : entry->get_new_files()) {
-    ASSIGN_OR_RETURN(const auto text, backend.read_record(get_ledger_record_key(file.key)));
-    Result<LedgerRecord> record = parse_ledger_record(text.value_or(""));
-    if (record && record->release) records.push_back(std::move(*record));
+  for (std::uint64_t count = 0; records.empty() && count < std::min(head, kMaxSearchedEntryCount); ++count) {
+    ASSIGN_OR_RETURN(const auto entry, read_history_entry(backend, directory, head - count));
+    if (!entry) break;
+    for (const HistoryFile& file : entry->get_new_files()) {
+      ASSIGN_OR_RETURN(const auto text, backend.read_record(get_ledger_record_key(file.key)));
+      Result<LedgerRecord> record = parse_ledger_record(text.value_or(""));
+      if (record && record->release) records.push_back(std::move(*record));
+    }
   }
   return records;
 }

@@ -5,7 +5,8 @@
 
 namespace crossflow {
 
-/// Returns the readable ledger records of the releases that the last entry of the history chain `directory` adds.
+/// Returns the readable ledger records of the releases of the last entry of the history chain `directory` that adds
+/// any. The search skips a bounded number of entries.
 Result<std::vector<LedgerRecord>> read_last_releases(StoreBackend& backend, const HistoryDirectory& directory);
 
 /// Returns whether a history chain ends with a release that `is_recent` and was committed by version 0.2.0. Such a node

@@ -24,10 +24,12 @@ Result<bool> has_trusted_owner(StoreBackend& backend, const Credentials& credent
          credentials.verify(SignaturePurpose::Release, as_byte_view(kStatement), *signature, *certificate).has_value();
 }
 
-Result<bool> has_trusted_legacy_release(StoreBackend& backend, const Credentials& credentials) {
+Result<bool> has_trusted_release(StoreBackend& backend, std::uint64_t store_id, const Credentials& credentials) {
   ASSIGN_OR_RETURN(const bool has_owner, backend.has_entry(kOwnerKey));
-  if (has_owner) return false;
-  ASSIGN_OR_RETURN(const auto directories, list_history_directories(backend));
+  ASSIGN_OR_RETURN(auto directories, list_history_directories(backend));
+  // Another fleet may have adopted the store, which gives it a new owner and a new ID.
+  std::erase_if(directories,
+                [&](const HistoryDirectory& directory) { return has_owner && directory.store_id != store_id; });
   for (const HistoryDirectory& directory :
        std::span(directories).last(std::min(directories.size(), kMaxSampledChainCount))) {
     ASSIGN_OR_RETURN(const auto records, read_last_releases(backend, directory));

@@ -10,9 +10,9 @@ class Credentials;
 
 /// Returns whether `credentials` trust the signer of the store's owner record.
 Result<bool> has_trusted_owner(StoreBackend& backend, const Credentials& credentials);
-/// Returns whether the store has no owner record, as one of an earlier version, and `credentials` trust the signer of
-/// one of its latest releases.
-Result<bool> has_trusted_legacy_release(StoreBackend& backend, const Credentials& credentials);
+/// Returns whether `credentials` trust the signer of one of the latest releases of the store `store_id`. This
+/// identifies a store whose owner is revoked, or that has none because an earlier version created it.
+Result<bool> has_trusted_release(StoreBackend& backend, std::uint64_t store_id, const Credentials& credentials);
 /// Creates or replaces the owner record.
 Result<> write_store_owner(StoreBackend& backend, const Credentials& credentials);
 

@@ -40,6 +40,8 @@ class StoreSession {
   Result<std::size_t> collect_staging(WallTime now);
   /// Checks the store's own records, and compares a bounded part of the history with the ledger.
   Result<> audit_store();
+  /// Returns whether the location now holds another copy of the store than at open_history().
+  bool is_replaced_by_copy() { return backend_.read_copy_id().value_or(copy_id_) != copy_id_; }
 
   [[nodiscard]] bool is_in_history(const FileKey& key) { return index_.find_outcome_hash(key).has_value(); }
   [[nodiscard]] bool has_free_reads() const { return backend_.has_free_reads(); }
@@ -91,6 +93,7 @@ class StoreSession {
   std::optional<FileKey> newest_key_;
 
   // For open_history() and audit_store().
+  std::string copy_id_;
   HistoryHeads loaded_heads_;
   std::deque<EntryRange> unaudited_ranges_;
   std::vector<HistoryFile> unaudited_files_;

@@ -146,6 +146,8 @@ class StoreBackend {
   [[nodiscard]] std::size_t get_max_caller_count() const { return has_free_reads() ? 1 : 16; }
   /// False if only a BatchJournal lets a collector find `attempt`.
   [[nodiscard]] virtual bool has_staging_entry(const Attempt& /*attempt*/) const { return true; }
+  /// Returns a text that differs for each copy of a store that can be told from its original, and is otherwise empty.
+  virtual Result<std::string> read_copy_id() { return ""; }
   /// Returns the size of the record whose creation shows that the store can take a segment of `byte_count` bytes.
   virtual Result<std::uint64_t> get_probe_size(std::uint64_t byte_count) { return byte_count; }
 
@@ -170,6 +172,11 @@ class StoreBackend {
                                                         const StoredSegments& segments, const std::string& name) = 0;
   /// Returns true, at most once, if this process has recently read back every segment and nothing has changed them.
   virtual bool take_early_read_back(const Attempt& /*attempt*/, std::uint64_t /*segment_count*/) { return false; }
+  /// Precedes the commit of `attempts`, so that a loss before their publication needs no operator. Returns the key of
+  /// each record that it has created, and otherwise an empty string. The caller removes it if the commit fails.
+  virtual std::vector<std::string> create_unpublished_markers(std::span<const Attempt> attempts) {
+    return std::vector<std::string>(attempts.size());
+  }
   /// Durably publishes attempts that this process has just verified and committed. Each state is Complete, or Pending,
   /// which calls for finish_publication().
   virtual std::vector<Result<PublicationState>> publish_attempts(std::span<const CommittedAttempt> attempts) = 0;

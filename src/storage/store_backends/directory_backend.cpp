@@ -162,6 +162,7 @@ class DirectoryBackend final : public StoreBackend {
   }
 
   [[nodiscard]] bool has_free_reads() const override { return true; }
+  Result<std::string> read_copy_id() override { return publisher_.read_copy_id(); }
 
   /// An upload has all its blocks. A store that counted as full would stop it, and with it the only way to free space.
   Result<std::uint64_t> get_probe_size(std::uint64_t byte_count) override {
@@ -235,6 +236,10 @@ class DirectoryBackend final : public StoreBackend {
     return early_read_back_.finish_upload(attempt, segment_count);
   }
 
+  std::vector<std::string> create_unpublished_markers(std::span<const Attempt> attempts) override {
+    return publisher_.create_unpublished_markers(attempts);
+  }
+
   std::vector<Result<PublicationState>> publish_attempts(std::span<const CommittedAttempt> attempts) override {
     const BatchResults results = publisher_.publish_attempts(attempts);
     std::vector<Result<PublicationState>> states;
@@ -259,7 +264,7 @@ class DirectoryBackend final : public StoreBackend {
   Result<> remove_staging_entry(const Attempt& attempt) override { return discard_attempt(attempt); }
 
   Result<> discard_attempt(const Attempt& attempt) override {
-    RETURN_IF_ERROR(publisher_.remove_workspaces(attempt));
+    RETURN_IF_ERROR(publisher_.discard_attempt(attempt));
     return abort_attempt(attempt);
   }
 

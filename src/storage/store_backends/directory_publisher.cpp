@@ -1,5 +1,6 @@
 #include "storage/store_backends/directory_publisher.hpp"
 
+#include <array>
 #include <tuple>
 
 #include "storage/file_system/group_sync.hpp"
@@ -12,6 +13,9 @@ namespace {
 /// A damaged attempt is renamed, which excludes its publication by a node that has verified it earlier.
 constexpr const char* kDamagedSuffix = "-damaged";
 constexpr const char* kCancellationText = "cancelled";
+/// A replacement record with this text is a fence: it excludes a replacement while a workspace can still be published.
+/// Nodes that see no workspace can record a loss, but fail at this text. It is no attempt ID.
+constexpr const char* kFenceText = "";
 constexpr int kMaxReplacementCount = 1000;
 /// While a tenant's directory is unusable, each call reads this much of a waiting file on average.
 constexpr std::uint64_t kRetryBytesPerCall = 32 << 20;
@@ -24,8 +28,11 @@ std::string get_marker_key(const Attempt& attempt, std::string_view kind) {
 
 std::string get_loss_key(const Attempt& attempt) { return get_marker_key(attempt, "lost"); }
 std::string get_replacement_key(const Attempt& attempt) { return get_marker_key(attempt, "replacement"); }
+/// Behind a fence, these take the place of the two records above.
+std::string get_workspace_loss_key(const Attempt& attempt) { return get_marker_key(attempt, "workspace-lost"); }
+std::string get_successor_key(const Attempt& attempt) { return get_marker_key(attempt, "successor"); }
 /// A missing proof shows nothing, because format 1 wrote none and a copy of the ledger may omit hidden files. So a node
-/// that finds a committed attempt unpublished records that.
+/// that commits an attempt, or finds it unpublished, records that.
 std::string get_unpublished_key(const Attempt& attempt) { return get_marker_key(attempt, "unpublished"); }
 
 /// The intent of a claim has the nonce of its `workspace`.
@@ -99,6 +106,10 @@ BatchResults DirectoryPublisher::run_jobs(std::span<Job> jobs) {
     // A rename between directories would take a lock of the whole volume.
     const Result<> result = file_system_.link_file(get_path(job.intent_key), get_path(get_proof_key(job.attempt)));
     return result ? result : prove_publication(job.attempt);
+  });
+  // The intent must outlast the marker, which would otherwise indicate a loss if the proof is deleted.
+  batch.apply_step([&](const Job& job) {
+    return backend_.remove_records(std::array{get_unpublished_key(job.attempt), get_replacement_key(job.attempt)});
   });
   batch.apply_tenant_step([&](const Attempt& attempt) {
     std::unique_lock lock(mutex_);
@@ -182,9 +193,9 @@ Result<> DirectoryPublisher::rename_to_tenant(Job& job) {
   if (const Result<> result = check_change_time(**content, directory, attempt.verified_change_time); !result)
     return withdraw(result.error());
   // A node of an earlier version sees no workspace, so an operator can resolve a claimed attempt as lost through it.
-  const Result<bool> is_lost = backend_.has_entry(get_loss_key(attempt));
-  if (!is_lost) return withdraw(is_lost.error());
-  if (*is_lost) return withdraw({ErrorCode::NotFound, directory + " belongs to an attempt that is recorded as lost"});
+  const Result<std::string> replacement = backend_.register_record(get_replacement_key(attempt), kFenceText);
+  if (!replacement) return withdraw(replacement.error());
+  if (*replacement != kFenceText) return withdraw({ErrorCode::NotFound, directory + " belongs to a replaced attempt"});
 
   if (const Result<> result =
           file_system_.rename_directory(directory, get_published_path(attempt), /*leaves_tombstone=*/true);
@@ -285,6 +296,10 @@ Result<Publication> DirectoryPublisher::read_markers(const Attempt& first_attemp
     if (!is_lost) return Publication{PublicationState::Pending, attempt};
     ASSIGN_OR_RETURN(const auto replacement, backend_.read_record(get_replacement_key(attempt)));
     if (!replacement) return Publication{PublicationState::Lost, attempt};
+    if (replacement == kFenceText) {
+      ASSIGN_OR_RETURN(const bool is_workspace_lost, backend_.has_entry(get_workspace_loss_key(attempt)));
+      return Publication{is_workspace_lost ? PublicationState::Lost : PublicationState::Pending, attempt};
+    }
     if (replacement == kCancellationText) return Publication{PublicationState::Cancelled, attempt};
     if (!validate_file_id(*replacement)) break;
     attempt.id = *replacement;
@@ -342,7 +357,7 @@ Result<Publication> DirectoryPublisher::resolve_missing_attempt(const CommittedA
   Publication publication{state, {attempt.file, attempt.id}, state == PublicationState::Complete};
   if (state == PublicationState::Complete) RETURN_IF_ERROR(resolve_publication(attempt, /*was_published=*/true));
   if (state != PublicationState::Lost) return publication;
-  const Result<> result = backend_.create_record(get_loss_key(attempt), problem + "\n");
+  const Result<> result = record_loss(attempt, problem + "\n");
   // The one call that creates the marker fails, because the operator must learn that the store loses data.
   if (result) {
     return make_error(ErrorCode::Corrupt, "{}/{} was lost between its commit and its publication: {}",
@@ -352,17 +367,25 @@ Result<Publication> DirectoryPublisher::resolve_missing_attempt(const CommittedA
   return publication;
 }
 
+Result<> DirectoryPublisher::record_loss(const Attempt& attempt, const std::string& text) {
+  RETURN_IF_ERROR(
+      ignore_error(ErrorCode::AlreadyExists, backend_.create_record(get_workspace_loss_key(attempt), text)));
+  return backend_.create_record(get_loss_key(attempt), text);
+}
+
 Result<> DirectoryPublisher::resolve_publication(const Attempt& attempt, bool was_published) {
   if (was_published) {
     RETURN_IF_ERROR(prove_publication(attempt));
+    if (const std::string key = get_replacement_key(attempt);
+        backend_.read_record(key).value_or(std::nullopt) == kFenceText)
+      std::ignore = backend_.remove_record(key);
   } else {
     if (store_format_1::has_started_attempt(attempt.id)) {
       const std::string key =
           fmt::format("{}/{}/{}", store_format_1::kLateReleaseArea, attempt.file.tenant, attempt.file.file_id);
       RETURN_IF_ERROR(backend_.replace_record(key, "\n"));
     }
-    RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists,
-                                 backend_.create_record(get_loss_key(attempt), "resolved by an operator\n")));
+    RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, record_loss(attempt, "resolved by an operator\n")));
     RETURN_IF_ERROR(backend_.remove_record(get_proof_key(attempt)));  // A copy of the store can have one.
   }
   remove_obsolete_markers(attempt);
@@ -377,7 +400,7 @@ Result<PublicationState> DirectoryPublisher::infer_state(const CommittedAttempt&
   ASSIGN_OR_RETURN(const PathKind kind, file_system_.get_path_kind(directory));
   ASSIGN_OR_RETURN(const auto intent_keys, list_intent_keys(attempt));
   ASSIGN_OR_RETURN(const std::size_t unclaimed_count, count_unclaimed_intents(attempt, intent_keys));
-  ASSIGN_OR_RETURN(const bool was_unpublished, backend_.has_entry(get_unpublished_key(attempt)));
+  ASSIGN_OR_RETURN(const bool was_unpublished, is_original_evidence(get_unpublished_key(attempt)));
   // An intent shows in which copy of the store the tombstone was created.
   std::vector<std::string> evidence_keys = kind == PathKind::Other ? intent_keys : std::vector<std::string>();
   evidence_keys.push_back(get_proof_key(attempt));
@@ -419,9 +442,29 @@ Result<std::vector<std::string>> DirectoryPublisher::list_intent_keys(const Atte
 }
 
 /// Without the marker, a later loss only needs an operator's answer, so errors are ignored.
+std::vector<std::string> DirectoryPublisher::create_unpublished_markers(std::span<const Attempt> attempts) {
+  std::vector<std::string> keys(attempts.size());
+  const Result<std::string> copy_id = origin_.read_copy_id();
+  if (!copy_id) return keys;
+  std::vector<StoreRecord> records;
+  for (const Attempt& attempt : attempts) records.push_back({get_unpublished_key(attempt), *copy_id});
+  const BatchResults created = backend_.create_records(records);
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    if (created[index]) keys[index] = std::move(records[index].key);
+  }
+  return keys;
+}
+
 void DirectoryPublisher::mark_unpublished(const Attempt& attempt) {
-  if (backend_.has_entry(get_proof_key(attempt)) == false && backend_.create_record(get_unpublished_key(attempt), ""))
-    std::ignore = backend_.sync_records(get_parent_path(get_unpublished_key(attempt)));
+  if (backend_.has_entry(get_proof_key(attempt)) != false) return;
+  const std::string key = get_unpublished_key(attempt);
+  if (backend_.has_entry(key) != true) create_unpublished_markers({&attempt, 1});
+  std::ignore = backend_.sync_records(get_parent_path(key));
+}
+
+Result<> DirectoryPublisher::discard_attempt(const Attempt& attempt) {
+  RETURN_IF_ERROR(backend_.remove_record(get_unpublished_key(attempt)));
+  return area_.remove_workspaces(attempt);
 }
 
 void DirectoryPublisher::remove_obsolete_markers(const Attempt& attempt) {
@@ -463,8 +506,15 @@ Result<> DirectoryPublisher::replace_attempt(const Attempt& lost_attempt,
     if (is_lost) return {};
     mark_unpublished({lost_attempt.file, *attempt_id});
   }
-  return ignore_error(ErrorCode::AlreadyExists, backend_.create_record(get_replacement_key(lost_attempt),
-                                                                       attempt_id.value_or(kCancellationText)));
+  const std::string key = get_replacement_key(lost_attempt);
+  const std::string text = attempt_id.value_or(kCancellationText);
+  ASSIGN_OR_RETURN(const std::string replacement, backend_.register_record(key, text));
+  if (replacement != kFenceText) return {};
+  ASSIGN_OR_RETURN(const bool is_workspace_lost, backend_.has_entry(get_workspace_loss_key(lost_attempt)));
+  if (!is_workspace_lost) return {};
+  // Every node writes the same text here, so a late write changes nothing.
+  ASSIGN_OR_RETURN(const std::string successor, backend_.register_record(get_successor_key(lost_attempt), text));
+  return backend_.replace_record(key, successor);
 }
 
 Result<bool> DirectoryPublisher::is_published(const Attempt& first_attempt) {

@@ -26,7 +26,10 @@ class DirectoryPublisher {
   Result<> replace_attempt(const Attempt& lost_attempt, const std::optional<std::string>& attempt_id);
   Result<bool> is_published(const Attempt& first_attempt);
   Result<> resolve_publication(const Attempt& attempt, bool was_published);
-  Result<> remove_workspaces(const Attempt& attempt) { return area_.remove_workspaces(attempt); }
+  std::vector<std::string> create_unpublished_markers(std::span<const Attempt> attempts);
+  Result<std::string> read_copy_id() { return origin_.read_copy_id(); }
+  /// Removes what the attempt has outside the staging area, except for its permanent records.
+  Result<> discard_attempt(const Attempt& attempt);
 
   /// Changes the error of an access to a staged file to NotFound if a tombstone has replaced its `directory`.
   Result<std::unique_ptr<File>> classify_failure(const std::string& directory, Result<std::unique_ptr<File>> file);
@@ -57,7 +60,7 @@ class DirectoryPublisher {
   /// nullopt if the directory is gone. `problem` then describes any damage.
   Result<std::optional<PublicationState>> publish_directory(Job job, const std::string& directory,
                                                             std::string& problem);
-  /// Returns whether the intent or proof `key` exists, and was written in this copy of the store.
+  /// Returns whether the marker, intent or proof `key` exists, and was written in this copy of the store.
   Result<bool> is_original_evidence(const std::string& key);
   /// Returns the state of an attempt that has a proof.
   Result<Publication> check_proof(const CommittedAttempt& attempt);
@@ -70,6 +73,8 @@ class DirectoryPublisher {
   /// loss.
   Result<Publication> resolve_missing_attempt(const CommittedAttempt& attempt, const std::string& directory,
                                               const std::string& problem);
+  /// Requires that no workspace can publish `attempt`. Fails with AlreadyExists if the loss was recorded before.
+  Result<> record_loss(const Attempt& attempt, const std::string& text);
   Result<PublicationState> infer_state(const CommittedAttempt& attempt, const std::string& directory);
   Result<std::vector<std::string>> list_intent_keys(const Attempt& attempt);
   /// Returns the number of `intent_keys` whose workspace shows that the claim has not happened.

@@ -1,6 +1,5 @@
 #include "node/ground/store_supervisor.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <utility>
@@ -51,13 +50,12 @@ TEST_F(StoreSupervisorTest, StoreThatOpensBeforeTheFirstPollHasItsCreationTime) 
   EXPECT_EQ(supervisor.get_reports()[0].condition.identity.value().creation_time_ms, 5000U);
 }
 
-// Expected to fail: checks of one store must not overlap.
 TEST_F(StoreSupervisorTest, CheckThatHangsIsRepeated) {
   supervisor.poll(now, {});
   const auto hung_jobs = std::exchange(executor.jobs, {});
   for (const TimePoint deadline = now + 2 * StoreMonitor::kCallTimeout; now <= deadline; now += 1s) run_jobs();
   supervisor.poll(now, {});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(executor.jobs.empty()), "jobs");
+  EXPECT_FALSE(executor.jobs.empty());
 }
 
 TEST_F(StoreSupervisorTest, CallsThatHangFailAtTheMonitorsDeadline) {

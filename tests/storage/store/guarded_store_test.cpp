@@ -150,6 +150,20 @@ TEST_F(GuardedStoreTest, ResumesAfterARestoreThatLosesOnlyUnacknowledgedRecords)
   EXPECT_TRUE(node_.release_file("first"));
 }
 
+TEST_F(GuardedStoreTest, CheckDuringAnAuditUsesAnotherSession) {
+  ASSERT_TRUE(node_.release_file("first"));
+  bool has_repeated_check = false;
+  node_.file_system->set_operation_hook([&](std::string_view, const std::string& path) {
+    if (path.ends_with("first.json") && !std::exchange(has_repeated_check, true)) {
+      EXPECT_EQ(node_.check_store(), "");
+    }
+    return Result<>();
+  });
+  for (int count = 0; count < 2; ++count) EXPECT_EQ(node_.check_store(), "");
+  EXPECT_EQ(node_.store.get_closure_count(0), 1U);
+  EXPECT_TRUE(node_.release_file("second"));
+}
+
 TEST_F(GuardedStoreTest, DetectsSwapWhileOpenAndResumesAfterRepair) {
   ASSERT_TRUE(node_.release_file("first"));
   const auto observer = disk_.mount_observer();

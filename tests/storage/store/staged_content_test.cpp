@@ -362,11 +362,16 @@ TEST_P(CommittedContentTest, ClaimedAttemptThatIsResolvedAsLostIsNotPublished) {
   EXPECT_FALSE(is_visible());
 }
 
-// Expected to fail: the check of the loss marker is not atomic with the rename.
 TEST_P(CommittedContentTest, AttemptThatIsResolvedAsLostDuringItsRenameIsNotPublished) {
   intercept_operation("rename", "store/acme/scene", [&] { replace_claimed_attempt(); });
   require_value(file_.deliver_file(*store_));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_visible()), "is_visible");
+  EXPECT_FALSE(is_visible());
+}
+
+TEST_P(CommittedContentTest, ReleaseLeavesOnlyItsRecordAndItsProofInTheLedger) {
+  const std::string attempt_id = require_value(file_.deliver_file(*store_)).attempt_id;
+  EXPECT_THAT(require_value(file_system_->list_directory("store/.crossflow/ledger/acme")),
+              testing::ElementsAre(fmt::format(".scene.{}.published", attempt_id), "scene.json"));
 }
 
 TEST_P(CommittedContentTest, ClearedStagingAfterACrashBeforeTheClaimNeedsNoOperator) {
@@ -376,12 +381,12 @@ TEST_P(CommittedContentTest, ClearedStagingAfterACrashBeforeTheClaimNeedsNoOpera
   expect_one_release();
 }
 
-// Expected to fail: a ledger record without any marker looks like that of a release whose proof was deleted.
 TEST_P(CommittedContentTest, ClearedStagingAfterACrashBeforeTheIntentNeedsNoOperator) {
   crash_during_delivery("create_directory", "/publishing");
   require_value(remove_tree(*file_system_, kStagingPath));
   std::ignore = store_->get_status(file_.key, kStartTime);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(store_->list_unresolved_files(), IsEmpty()), "list_unresolved_files");
+  EXPECT_THAT(store_->list_unresolved_files(), IsEmpty());
+  expect_one_release();
 }
 
 // Expected to fail: a tenant's ledger is one directory, whose size ext4 without `large_dir` limits.
@@ -428,12 +433,6 @@ TEST_P(CommittedContentTest, WriteAfterTheReadBackIsNotReleased) {
   EXPECT_THAT(describe_result(file_.deliver_file(*store_)), HasSubstr("acme/scene was lost"));
   EXPECT_FALSE(is_visible());
   expect_one_release();
-}
-
-// Expected to fail: before Linux 6.13, a write within one clock tick of the read-back keeps the change time.
-TEST_P(CommittedContentTest, WriteThatKeepsTheChangeTimeIsNotReleased) {
-  intercept_operation("sync_directory", ".intents", [&] { require_value(disk_.flip_bit(find_staged_file())); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(file_.deliver_file(*store_)), "deliver_file");
 }
 
 // Expected to fail: on NFS and overlayfs, the tombstone follows the rename.

@@ -1,0 +1,89 @@
+"""Backups of a directory store that are taken while its ground node releases files."""
+
+import os
+import re
+import shutil
+import signal
+import subprocess
+
+import pytest
+from local_fleet import REPOSITORY, TENANT, LocalFleet, run_crossflow, wait_until
+from test_store_identity import list_released_ids, send_file, wait_for_fault, wait_for_receipt
+
+
+def read_log_text(fleet: LocalFleet) -> str:
+    return "".join(path.read_text() for path in fleet.store_directory.glob(f".crossflow/log/{TENANT}/*"))
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_restored_log_gets_the_releases_that_only_the_ledger_has(fleet: LocalFleet, is_running: bool) -> None:
+    fleet.add_chain()
+    fleet.start_nodes()
+    ground = fleet.nodes["ground"]
+    send_file(fleet, "early", "--wait")
+    wait_until(lambda: len(list(fleet.store_directory.glob(".crossflow/log-chains/.imported-*"))) == 2)
+    backup = fleet.directory / "backup"
+    shutil.copytree(fleet.store_directory / ".crossflow/log", backup / ".crossflow/log")
+    send_file(fleet, "late", "--wait")
+    assert ground.process
+    ground.process.send_signal(signal.SIGSTOP) if is_running else ground.stop()
+    shutil.copytree(fleet.store_directory, backup, ignore=shutil.ignore_patterns("log"), dirs_exist_ok=True)
+    fleet.store_directory.rename(fleet.directory / "original")
+    backup.rename(fleet.store_directory)
+    ground.process.send_signal(signal.SIGCONT) if is_running else ground.start()
+    wait_until(lambda: '"late"' in read_log_text(fleet))
+    send_file(fleet, "later", "--wait")
+    assert [read_log_text(fleet).count(f'"file_id":"{name}"') for name in ("early", "late", "later")] == [1, 1, 1]
+
+
+def test_documented_backup_that_overlaps_a_release_needs_an_adoption(fleet: LocalFleet) -> None:
+    fleet.add_chain()
+    fleet.start_nodes()
+    ground = fleet.nodes["ground"]
+    send_file(fleet, "early", "--wait")
+    commands = re.findall(r"^tar --acls .*", (REPOSITORY / "docs/durability.md").read_text(), re.M)
+    for index, command in enumerate(commands):
+        if index == 1:
+            send_file(fleet, "late", "--wait")
+        command = command.replace("/srv/deliveries", str(fleet.store_directory))
+        assert subprocess.run(command.split(), cwd=fleet.directory).returncode in (0, 1)  # 1: a file has changed.
+    ground.stop()
+    fleet.store_directory.rename(fleet.directory / "original")
+    fleet.store_directory.mkdir()
+    for archive in fleet.directory.glob("*.tar"):
+        subprocess.run(["tar", "--acls", "-xf", archive], cwd=fleet.store_directory, check=True)
+    ground.start()
+    wait_for_fault(ground, "store adopt")
+    wait_until(lambda: ground.send_request("POST", "/v1/stores/adopt").status == 200)
+    send_file(fleet, "later", "--wait")
+    assert list_released_ids(fleet.store_directory) == {"early", "late", "later"}
+    run_crossflow("releases", "verify", "--store", fleet.store_directory, "--ca", fleet.directory / "keys/ca.crt")
+
+
+# It is not strict, because the file can be complete before its source is paused.
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="tar takes a repeated inode number for a hard link")
+def test_one_archive_of_several_operands_holds_no_partial_release(fleet: LocalFleet) -> None:
+    source = fleet.add_chain()
+    fleet.start_nodes()
+    send_file(fleet, "early", "--wait")
+    content = os.urandom(15_000_000).hex()
+    source.send_files("--file-id", "scene", "-", input=content)
+    wait_until(lambda: list(fleet.store_directory.glob(".crossflow/progress/*/scene.*")))
+    assert source.process
+    source.process.send_signal(signal.SIGSTOP)
+    (fleet.store_directory / "padding").write_bytes(b"padding" * 1_000_000)
+    command = ["tar", "-cf", "-", ".crossflow", "padding", TENANT]
+    with subprocess.Popen(command, cwd=fleet.store_directory, stdout=subprocess.PIPE) as archiver:
+        assert archiver.stdout
+        chunks = [b""]
+        while b"paddingpadding" not in chunks[-1]:
+            chunks.append(archiver.stdout.read(1 << 20))
+        source.process.send_signal(signal.SIGCONT)
+        wait_for_receipt(fleet, "scene")
+        chunks.append(archiver.stdout.read())
+    backup = fleet.directory / "backup"
+    backup.mkdir()
+    subprocess.run(["tar", "-xf", "-"], cwd=backup, input=b"".join(chunks), check=True)
+    [path] = backup.glob(f"{TENANT}/scene/*")
+    is_intact = path.read_text() == content
+    assert is_intact
