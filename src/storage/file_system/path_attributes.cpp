@@ -14,6 +14,8 @@ namespace {
 
 constexpr const char* kAccessAclName = "system.posix_acl_access";
 constexpr const char* kDefaultAclName = "system.posix_acl_default";
+/// It has no value, so that it fits into an inode of ext4 beside an ACL.
+constexpr const char* kStoreMarkName = "user.crossflow";
 
 bool is_posix(const FileSystem& file_system) { return &file_system == &get_posix_file_system(); }
 
@@ -133,5 +135,11 @@ Result<> inherit_directory_owner(FileSystem& file_system, const std::string& pat
   // Root may lack CAP_CHOWN, and another process may have removed `path`.
   return errno == EPERM || errno == ENOENT ? Result<>() : make_path_error("set the owner of", path);
 }
+
+void mark_store_file(FileSystem& file_system, const std::string& path) {
+  if (is_posix(file_system)) ::lsetxattr(path.c_str(), kStoreMarkName, "", 0, 0);
+}
+
+bool has_store_mark(int descriptor) { return ::fgetxattr(descriptor, kStoreMarkName, nullptr, 0) >= 0; }
 
 }  // namespace crossflow

@@ -28,4 +28,10 @@ Result<> restore_access_acl(FileSystem& file_system, const std::string& source, 
 /// In a process of root, gives `path` the owner of its directory, so that this user's processes can use it.
 Result<> inherit_directory_owner(FileSystem& file_system, const std::string& path);
 
+/// Marks the inode of a store's new file, so that its other hard links can be recognized. A failure is ignored, because
+/// the store needs no extended attributes.
+void mark_store_file(FileSystem& file_system, const std::string& path);
+/// `cp -a` also copies the mark.
+bool has_store_mark(int descriptor);
+
 }  // namespace crossflow

@@ -71,6 +71,7 @@ class DirectoryBackend final : public StoreBackend {
           if (record.text.empty() || repeats_text(index)) return nullptr;
           temporary_paths[index] = get_path(fmt::format("{}/{}", kTemporaryArea, temporary_names_.draw_name()));
           ASSIGN_OR_RETURN(auto file, file_system_.open_file(temporary_paths[index], OpenMode::CreateExclusive));
+          mark_store_file(file_system_, temporary_paths[index]);
           // A link inherits no ACL, so the record's directory alone decides who can read it.
           RETURN_IF_ERROR(file->allow_all_readers());
           RETURN_IF_ERROR(file->write_bytes(0, as_byte_view(record.text)));
@@ -425,8 +426,9 @@ class DirectoryBackend final : public StoreBackend {
     invalidate_missing_directories(result);
     RETURN_IF_ERROR(result);
     RETURN_IF_ERROR(create_name_directories(file_system_, get_staging_path(attempt), name));
-    ASSIGN_OR_RETURN(auto file,
-                     file_system_.open_file(get_staging_path(attempt) + "/" + name, OpenMode::CreateExclusive));
+    const std::string path = get_staging_path(attempt) + "/" + name;
+    ASSIGN_OR_RETURN(auto file, file_system_.open_file(path, OpenMode::CreateExclusive));
+    mark_store_file(file_system_, path);
     const Result<> allocation = space_.allocate_file(*file, size);
     if (allocation) return file;
     std::ignore = abort_attempt(attempt);  // No other node knows it yet.
