@@ -1,6 +1,7 @@
 #include "transfer/source/spool_reader.hpp"
 
 #include "coding/encoder.hpp"
+#include "transfer/source/copy_rechecker.hpp"
 #include "transfer/source/record_status.hpp"
 
 namespace crossflow {
@@ -11,6 +12,8 @@ constexpr std::size_t kMaxReadBytes = 1'700'000;
 /// A flow keeps up to this many reads in progress, or more once they have reached kMaxReadBytes.
 constexpr std::size_t kReadsPerTarget = 4;
 constexpr Duration kRetryDelay = 500ms;
+/// Read errors that end sooner fail no transfer.
+constexpr Duration kMinReadErrorDuration = 10s;
 
 std::vector<Symbol> allocate_symbols(std::size_t count, std::size_t symbol_bytes) {
   std::vector<Symbol> symbols;
@@ -189,9 +192,11 @@ void SpoolReader::finish_task(Task task, const Result<>& result, TimePoint now) 
   }
   ++context_.counters.spool_errors;
   const Error& error = result.error();
-  if (error.code != ErrorCode::Io && error.code != ErrorCode::NoSpace && error.code != ErrorCode::Unavailable) {
-    return events_.on_damaged(transfer, error, now);
-  }
+  task.first_failure_time = task.first_failure_time.value_or(now);
+  const bool may_end =
+      error.code == ErrorCode::Io || error.code == ErrorCode::NoSpace || error.code == ErrorCode::Unavailable ||
+      (is_persistent_read_error(error.message) && now - *task.first_failure_time < kMinReadErrorDuration);
+  if (!may_end) return events_.on_damaged(transfer, error, now);
   transfer.read_error = std::make_unique<Error>(error);
   retries_.emplace_back(now + kRetryDelay, std::move(task));
   events_.on_changed(transfer, now);

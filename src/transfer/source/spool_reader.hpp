@@ -28,6 +28,7 @@ class SpoolReader {
     std::weak_ptr<OutgoingFile> file;
     std::function<Result<>()> run;  ///< On a worker thread, possibly several times.
     std::function<void(OutgoingFile&, TimePoint now)> finish;
+    OptionalTime first_failure_time;
   };
 
   /// Reports the file as damaged unless the spooled copy has its SHA-256. Sending continues meanwhile.
