@@ -39,6 +39,12 @@ Result<> sync_commit_marker(File& pack_file, std::uint64_t offset) {
   return pack_file.sync_data();
 }
 
+Result<> check_inline_range(const SpoolHandle& handle, std::uint64_t offset, std::uint64_t size) {
+  if (offset <= handle.inline_bytes && size <= handle.inline_bytes - offset) return {};
+  return make_error(ErrorCode::Corrupt, "the content of spool record {} is shorter than {} bytes", handle.sequence,
+                    offset + size);
+}
+
 void PackStore::restore_layouts(std::map<std::uint64_t, PackLayout> layouts, std::uint64_t seed) {
   const std::lock_guard lock(mutex_);
   layouts_ = std::move(layouts);
@@ -135,6 +141,11 @@ Result<> PackStore::commit_group(std::span<NewSpoolFile* const> files) {
 
 Result<> PackStore::describe_content_file(NewSpoolFile& file) {
   RETURN_IF_ERROR(write_entries(file.record.handle.content_file, 0, std::array{&file}, file.move_content));
+  return {};
+}
+
+Result<> PackStore::write_own_pack(NewSpoolFile& file) {
+  RETURN_IF_ERROR(write_entries(file.record.handle.pack, 0, std::array{&file}, {}));
   return {};
 }
 
@@ -260,11 +271,7 @@ Result<> PackStore::read_content(const SpoolHandle& handle, std::uint64_t offset
     ASSIGN_OR_RETURN(const auto file, file_system_.open_file(get_path(handle.content_file), OpenMode::Read));
     return retry_read([&] { return file->read_vectored(offset, buffers); });
   }
-  const std::size_t size = BufferCursor(buffers).get_remaining_bytes();
-  if (offset > handle.inline_bytes || size > handle.inline_bytes - offset) {
-    return make_error(ErrorCode::Corrupt, "the content of spool record {} is shorter than {} bytes", handle.sequence,
-                      offset + size);
-  }
+  RETURN_IF_ERROR(check_inline_range(handle, offset, BufferCursor(buffers).get_remaining_bytes()));
   return read_entry(handle, get_inline_offset(handle) + offset, buffers);
 }
 

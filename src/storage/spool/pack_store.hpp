@@ -34,6 +34,8 @@ std::optional<PackVersion> parse_pack_version(std::string_view name);
 
 /// Writes and syncs a commit marker. The entries before `offset` must be durable.
 Result<> sync_commit_marker(File& pack_file, std::uint64_t offset);
+/// Fails with Corrupt unless the content in the entry of `handle` has this range.
+Result<> check_inline_range(const SpoolHandle& handle, std::uint64_t offset, std::uint64_t size);
 
 struct PackLayout {
   std::map<std::uint64_t, std::uint64_t> live_ranges;  ///< The end of each range that must stay, by its offset.
@@ -57,6 +59,8 @@ class PackStore {
   Result<> append_files(std::span<NewSpoolFile> files);
   /// Durably describes a synced content file, and completes its handle. Then calls file.move_content.
   Result<> describe_content_file(NewSpoolFile& file);
+  /// Durably creates the pack that the file's handle names, with only its entry.
+  Result<> write_own_pack(NewSpoolFile& file);
   /// Makes read_content() use `file` for a content file that does not have its name yet. Null ends that.
   void set_upload_file(std::uint64_t content_file, std::shared_ptr<File> file);
 

@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "base/arithmetic.hpp"
+#include "storage/spool/held_imports.hpp"
 #include "storage/spool/migration_target.hpp"
 #include "storage/spool/record_table.hpp"
 #include "storage/spool/spool_health.hpp"
@@ -23,6 +24,7 @@ constexpr std::uint64_t kMinFinalRecordCount = 1000;
 constexpr std::uint64_t kMinBurstUploadCount = 4;
 constexpr std::uint64_t kBurstInlineFactor = 8;
 constexpr std::uint64_t kMaxBurstPackedBytes = 256 << 20;
+constexpr std::uint64_t kMaxHeldImportBytes = 16 << 20;
 
 /// The content of a lost or discarded file is gone, so it must not keep other files out.
 SpoolSpace::Amount get_charge(const StoredRecord& stored) {
@@ -50,6 +52,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
         packs_(file_system, get_spool_content_directory(settings_.directory)),
         index_(file_system, settings_.directory + "/index"),
         markers_(file_system, settings_.directory),
+        held_(std::min(kMaxHeldImportBytes, settings_.memory_limit_bytes / 16)),
         table_(settings_.get_history_limit()),
         space_({settings_.capacity_bytes, settings_.max_file_count, settings_.get_admission_memory_bytes()}),
         volume_(file_system, packs_.get_directory(), settings_.reserve_file_bytes),
@@ -61,6 +64,10 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     Result<> result = is_open_ ? check_open_volume() : open_volume();
     if (result && settings_.migrate_spool != nullptr)
       result = settings_.migrate_spool(file_system_, settings_.directory, *this);
+    if (result) {
+      const std::lock_guard claim_lock(claim_mutex_);
+      result = write_spool_identity(file_system_, settings_, claim_);
+    }
     if (result && health_.has_faults()) result = prune_missing_names();
     measure_volume();
     if (!markers_.get_unindexed_records().empty()) needs_check_ = true;
@@ -111,12 +118,15 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     return table_.list_records(query);
   }
   Result<Bytes> read_manifest(const SpoolHandle& handle) override {
+    if (const auto held = held_.find_file(handle.pack)) return held->manifest;
     Result<Bytes> manifest = packs_.read_manifest(handle);
     if (!manifest) RETURN_IF_ERROR(explain_error(tl::make_unexpected(manifest.error())));
     return manifest;
   }
   Result<> read_content(const SpoolHandle& handle, std::uint64_t offset,
                         std::span<const MutableByteView> buffers) override {
+    if (const auto held = handle.content_file == 0 ? held_.find_file(handle.pack) : nullptr)
+      return read_inline_content(*held, offset, buffers);
     return explain_error(packs_.read_content(handle, offset, buffers));
   }
 
@@ -125,6 +135,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     RETURN_IF_ERROR(require_volume());
     std::vector<StoredRecord> changed_records;
     std::vector<StoredRecord> open_records;
+    std::vector<StoredRecord> held_records;  // Only in memory. After a restart, the ground repeats their outcomes.
     std::map<FileKey, FreedFile> freed_files;
     std::set<FileKey> requested_keys;
     for (const SpoolUpdate& update : updates) {
@@ -136,19 +147,32 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
                                                                    : !stored->record.status.is_discarded));
       if (becomes_final || update.status.is_discarded)
         freed_files[update.key] = {stored->record.handle, get_charge(*stored), becomes_final};
-      if (is_client_request(stored->record.status, update.status)) requested_keys.insert(update.key);
+      if (is_client_request(stored->record.status, update.status)) {
+        requested_keys.insert(update.key);
+        RETURN_IF_ERROR(import_held_file(stored->record.handle.pack));
+      }
       stored->record.status = update.status;
+      if (held_.find_file(stored->record.handle.pack)) {
+        held_records.push_back(std::move(*stored));
+        continue;
+      }
       changed_records.push_back(*stored);
       if (!becomes_final) open_records.push_back(std::move(*stored));
     }
-    if (changed_records.empty()) return {};
-    RETURN_IF_ERROR(explain_error(write_statuses(open_records, requested_keys)));
-    Result<> result = commit_to_index(changed_records);
-    if (!result && result.error().code == ErrorCode::NoSpace && requested_keys.empty() && !freed_files.empty())
-      result = markers_.add_records(changed_records);
-    RETURN_IF_ERROR(result);
+    if (changed_records.empty() && held_records.empty()) return {};
+    if (!changed_records.empty()) {
+      RETURN_IF_ERROR(explain_error(write_statuses(open_records, requested_keys)));
+      Result<> result = commit_to_index(changed_records);
+      if (!result && result.error().code == ErrorCode::NoSpace && requested_keys.empty() && !freed_files.empty())
+        result = markers_.add_records(changed_records);
+      RETURN_IF_ERROR(result);
+    }
+    for (const StoredRecord& stored : held_records) table_.put_record(stored);
     for (StoredRecord& stored : changed_records) table_.put_record(std::move(stored));
     free_contents(freed_files);
+    std::erase_if(held_records, [](const StoredRecord& stored) { return !is_final(stored.record.status.state); });
+    for (const StoredRecord& stored : held_records) held_.remove_file(stored.record.handle.pack);
+    if (!held_records.empty()) std::ignore = commit_to_index(held_records);  // Their content may have made room.
     if (index_.get_frame_count() > 2 * table_.get_totals().record_count + kMaxSurplusFrameCount) compact_index();
     volume_.refill_reserve();
     std::ignore = reserve_index_space(0);
@@ -214,7 +238,10 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     return {};
   }
 
-  Result<> check_identity() { return check_spool_claim(file_system_, settings_.directory, claim_); }
+  Result<> check_identity() {
+    const std::lock_guard lock(claim_mutex_);
+    return check_spool_claim(file_system_, settings_.directory, claim_);
+  }
 
   /// Tells a failed volume from a single error, and repairs the index. Requires update_mutex_.
   Result<> check_open_volume() {
@@ -366,6 +393,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
 
   /// Requires update_mutex_. After a failure, the longer index stays valid.
   void compact_index() {
+    if (held_.find_any_file()) return;  // A start would take its record without an entry for a lost file.
     // The final records that disappear are the proof for removals, which therefore must be durable first.
     if (!file_system_.sync_directory(packs_.get_directory())) return;
     std::ignore = index_.replace_records(table_.get_totals().record_count, [this] { return table_.encode_index(); });
@@ -405,6 +433,38 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
       identify_content_file(file.record.handle.content_file);
     }
     return index_.commit_records(records);
+  }
+
+  bool hold_open_file(NewSpoolFile file) override {
+    SpoolHandle& handle = file.record.handle;
+    if (table_.find_record(file.record.key)) return true;  // Only its index record is missing.
+    if (held_.is_full()) return false;
+    handle.sequence = table_.allocate_sequence();
+    encode_pack_entry(file, handle.content_file != 0 ? handle.content_file : packs_.draw_number(), 0);
+    const StoredRecord stored{file.record};
+    held_.add_file(std::move(file));
+    table_.put_record(stored);
+    space_.restore_amount(stored.record.key.tenant, get_charge(stored));
+    identify_content_file(stored.record.handle.content_file);
+    return true;
+  }
+
+  Result<> import_held_files() override {
+    while (const auto held = held_.find_any_file()) RETURN_IF_ERROR(import_held_file(held->record.handle.pack));
+    return {};
+  }
+
+  /// Keeps the file's handle. Does nothing unless the file is held. Requires update_mutex_.
+  Result<> import_held_file(std::uint64_t pack) {
+    const auto held = held_.find_file(pack);
+    if (!held) return {};
+    const StoredRecord stored = table_.find_stored_record(held->record.key).value();
+    NewSpoolFile file = *held;
+    file.record.status = stored.record.status;
+    RETURN_IF_ERROR(reserve_index_space(2 * estimate_index_frame_bytes(file.record)));
+    RETURN_IF_ERROR(packs_.write_own_pack(file));
+    held_.remove_file(pack);
+    return index_.commit_records({&stored, 1});
   }
 
   Result<> import_final_records(std::vector<SpoolRecord> records) override {
@@ -471,7 +531,8 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
 
   FileSystem& file_system_;
   const SpoolSettings settings_;
-  SpoolClaim claim_;  // Constant once is_open_ is set.
+  std::mutex claim_mutex_;  // Guards claim_ once is_open_ is set.
+  SpoolClaim claim_;
   std::atomic<bool> is_open_ = false;
   std::atomic<bool> needs_check_ = false;
   std::atomic<bool> has_io_error_ = false;     // Since the last successful probe.
@@ -479,6 +540,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
   PackStore packs_;
   SpoolIndex index_;
   OutcomeMarkers markers_;  // Guarded by update_mutex_.
+  HeldImports held_;
   RecordTable table_;
   SpoolSpace space_;
   VolumeSpace volume_;

@@ -63,22 +63,31 @@ Result<SpoolClaim> claim_spool(FileSystem& file_system, const SpoolSettings& set
   ASSIGN_OR_RETURN(const auto bound_id, read_spool_binding(file_system, settings.binding_path));
   ASSIGN_OR_RETURN(const std::uint64_t id, select_spool_id(file_system, settings, bound_id));
   RETURN_IF_ERROR(create_directories(file_system, get_spool_content_directory(settings.directory)));
-  SpoolClaim claim{.identity_path = fmt::format("{}/{}{}", settings.directory, kIdentityPrefix, format_spool_name(id))};
+  SpoolClaim claim{.identity_path = fmt::format("{}/{}{}", settings.directory, kIdentityPrefix, format_spool_name(id)), .id = id};
   ASSIGN_OR_RETURN(claim.lock, file_system.open_file(get_spool_lock_path(settings.directory), OpenMode::Lock));
-  const std::string binding = format_binding(id);
+  // A spool of format 1 must open on a full volume, because only its deliveries free space.
+  RETURN_IF_ERROR(ignore_error(ErrorCode::NoSpace, write_spool_identity(file_system, settings, claim)));
+  return claim;
+}
+
+Result<> write_spool_identity(FileSystem& file_system, const SpoolSettings& settings, SpoolClaim& claim) {
+  if (claim.has_identity) return {};
+  ASSIGN_OR_RETURN(const auto bound_id, read_spool_binding(file_system, settings.binding_path));
+  const std::string binding = format_binding(claim.id);
   ASSIGN_OR_RETURN(const bool has_identity, file_system.has_path(claim.identity_path));
   RETURN_IF_ERROR(has_identity ? file_system.sync_directory(settings.directory)
                                : replace_file(file_system, claim.identity_path, as_byte_view(binding)));
+  claim.has_identity = true;
   // A full state directory must not keep the spool from draining. The next start tries again.
   if (settings.binding_path && !bound_id)
     std::ignore = replace_file(file_system, *settings.binding_path, as_byte_view(binding));
-  return claim;
+  return {};
 }
 
 Result<> check_spool_claim(FileSystem& file_system, const std::string& directory, const SpoolClaim& claim) {
   for (const std::string& path : {claim.identity_path, get_spool_content_directory(directory)}) {
     ASSIGN_OR_RETURN(const bool exists, file_system.has_path(path));
-    if (!exists)
+    if (!exists && (claim.has_identity || path != claim.identity_path))
       return make_error(ErrorCode::Unavailable, "{} has disappeared; mount its volume again, or restart the node",
                         path);
   }

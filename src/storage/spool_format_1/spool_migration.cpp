@@ -10,14 +10,28 @@ namespace {
 /// Small files that share a sync. A batch needs at most about 2 MiB, so a nearly full volume migrates as it drains.
 constexpr std::size_t kMaxBatchFileCount = 64;
 
+bool can_finish_by_itself(const SpoolStatus& status) {
+  return status.state == SpoolState::Cancelling || (status.state == SpoolState::Active && !status.is_paused);
+}
+
 /// Fails with Corrupt if the database has something that was not imported.
 Result<> import_database(FileSystem& file_system, const std::string& path, MigrationTarget& target) {
   std::vector<NewSpoolFile> batch;
   std::vector<SpoolRecord> final_records;
   Result<> conflict;
+  Result<> import_result = target.import_held_files();
+  // On a full volume, only a delivery frees the space for an import.
+  const auto import_files = [&](std::span<NewSpoolFile> files) -> Result<> {
+    if (import_result) import_result = target.import_open_files(files);
+    if (import_result || import_result.error().code != ErrorCode::NoSpace) return import_result;
+    for (NewSpoolFile& file : files) {
+      if (can_finish_by_itself(file.record.status) && !target.hold_open_file(std::move(file))) return import_result;
+    }
+    return {};
+  };
   const auto flush_batch = [&] {
     std::vector<NewSpoolFile> files = std::exchange(batch, {});
-    return files.empty() ? Result<>() : target.import_open_files(files);
+    return files.empty() ? Result<>() : import_files(files);
   };
   const Result<> result = read_legacy_database(file_system, path, [&](NewSpoolFile file) -> Result<> {
     const FileKey& key = file.record.key;
@@ -30,7 +44,7 @@ Result<> import_database(FileSystem& file_system, const std::string& path, Migra
         conflict = make_error(ErrorCode::Corrupt, "{} and the spool differ on {}/{}", path, key.tenant, key.file_id);
     } else if (file.record.handle.content_file != 0) {
       RETURN_IF_ERROR(flush_batch());
-      return target.import_open_files({&file, 1});
+      return import_files({&file, 1});
     } else if (std::ranges::none_of(batch, [&](const NewSpoolFile& other) { return other.record.key == key; })) {
       batch.push_back(std::move(file));
       if (batch.size() == kMaxBatchFileCount) return flush_batch();
@@ -39,6 +53,7 @@ Result<> import_database(FileSystem& file_system, const std::string& path, Migra
   });
   RETURN_IF_ERROR(ignore_error(ErrorCode::Corrupt, result));
   RETURN_IF_ERROR(flush_batch());
+  RETURN_IF_ERROR(import_result);
   RETURN_IF_ERROR(target.import_final_records(std::move(final_records)));
   return result ? conflict : result;
 }

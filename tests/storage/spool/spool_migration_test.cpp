@@ -1,6 +1,5 @@
 // Spools of format 1 under faults. tests/system/test_upgrade.py uses those of the released executable.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "storage/spool_format_1/sqlite_vfs.hpp"
 #include "tests/storage/spool/spool_fixture.hpp"
@@ -21,6 +20,7 @@ class SpoolMigrationTest : public testing::Test, protected SpoolFixture {
   SpoolMigrationTest() {
     const auto old_process = disk.mount_file_system();
     require_value(create_directories(*old_process, get_spool_content_directory(settings.directory)));
+    write_file(settings.directory + "/lock", {});
     SqliteVfs vfs(*old_process);
     sqlite3* connection = nullptr;
     CROSSFLOW_CHECK(vfs.open_connection(kDatabasePath, &connection) == SQLITE_OK);
@@ -50,6 +50,15 @@ class SpoolMigrationTest : public testing::Test, protected SpoolFixture {
 
   static Bytes get_content(int index) { return generate_content(index, index % 2 == 0 ? 40'000 : 1000); }
   static std::string get_content_path(int index) { return "/state/spool/content/" + format_spool_name(index); }
+
+  void start_on_full_volume() {
+    disk.set_faults({.is_full = true, .allows_overwrites = true});
+    if (process) process->kill_process();
+    spool.reset();
+    process = disk.mount_file_system();
+    spool = Spool::create(*process, settings);
+    EXPECT_THAT(describe_result(spool->recover_state()), testing::StartsWith("no_space"));
+  }
 
   static std::string check_migrated_spool(SpoolFixture& machine) {
     if (const Result<> result = machine.restart_process(); !result) return describe_result(result);
@@ -94,13 +103,71 @@ TEST_F(SpoolMigrationTest, SurvivesAFaultAtEveryOperation) {
   }
 }
 
-// Expected to fail: a file can be sent only after its entry has been written.
 TEST_F(SpoolMigrationTest, ServesAFileOnAFullVolume) {
-  disk.set_faults({.is_full = true, .allows_overwrites = true});
-  process = disk.mount_file_system();
-  spool = Spool::create(*process, settings);
-  std::ignore = spool->recover_state();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(spool->find_record({"acme", "2"}).value_or(std::nullopt)), "find_record");
+  start_on_full_volume();
+  EXPECT_FALSE(spool->recover_state());
+  EXPECT_FALSE(spool->create_writer("acme", 1));
+  for (const int index : {1, 2}) {
+    const auto record = spool->find_record({"acme", std::to_string(index)}).value_or(std::nullopt);
+    ASSERT_TRUE(record) << index;
+    EXPECT_EQ(read_spooled_content(*spool, *record), get_content(index));
+    EXPECT_EQ(require_value(spool->read_manifest(record->handle)), Bytes{0x2a});
+    EXPECT_EQ(describe_result(set_spool_state(*spool, record->key, SpoolState::Acknowledged)), "ok");
+  }
+  EXPECT_FALSE(require_value(process->has_path(get_content_path(2))));
+
+  disk.set_faults({});
+  require_value(spool->recover_state());
+  disk.lose_power();
+  require_value(restart_process());
+  EXPECT_EQ(spool->get_usage().used_bytes, 41'000);
+  EXPECT_FALSE(spool->has_faults());
+  EXPECT_FALSE(require_value(process->has_path(kDatabasePath)));
+}
+
+TEST_F(SpoolMigrationTest, FileThatWasServedOnAFullVolumeKeepsItsHandleAndSurvivesAFaultAtEveryOperation) {
+  start_on_full_volume();
+  const SimulatedDisk backup = disk.take_snapshot();
+  bool has_failed = true;
+  for (int fault_index = 0; has_failed; ++fault_index) {
+    process->kill_process();
+    spool.reset();
+    process.reset();
+    disk = backup.take_snapshot();
+    start_on_full_volume();
+    const std::vector<SpoolRecord> records = spool->list_records({}).value_or(std::vector<SpoolRecord>());
+    ASSERT_EQ(records.size(), 2);
+    disk.set_faults({});
+    int operation_count = 0;
+    process->set_operation_hook([&](std::string_view, const std::string&) -> Result<> {
+      return operation_count++ == fault_index ? make_error(ErrorCode::Io, "injected") : Result<>();
+    });
+    std::ignore = spool->recover_state();
+    process->set_operation_hook({});
+    has_failed = operation_count > fault_index;
+    SpoolFixture interrupted = clone_fixture();
+    interrupted.disk.lose_power();
+    ASSERT_EQ(check_migrated_spool(interrupted), "ok") << fault_index;
+
+    require_value(spool->recover_state());
+    for (const SpoolRecord& record : records) {
+      EXPECT_EQ(require_value(spool->find_record(record.key)), record);
+      EXPECT_EQ(read_spooled_content(*spool, record), get_content(std::stoi(record.key.file_id)));
+    }
+    disk.lose_power();
+    ASSERT_EQ(check_migrated_spool(*this), "ok") << fault_index;
+  }
+}
+
+TEST_F(SpoolMigrationTest, ConfirmsNoPauseThatAFullVolumeCannotRecord) {
+  start_on_full_volume();
+  const SpoolUpdate pause{{"acme", "2"}, {.is_paused = true}};
+  EXPECT_THAT(describe_result(spool->update_records({&pause, 1})), testing::StartsWith("no_space"));
+  disk.set_faults({});
+  require_value(spool->update_records({&pause, 1}));
+  disk.lose_power();
+  require_value(restart_process());
+  EXPECT_TRUE(require_value(spool->find_record(pause.key)).value().status.is_paused);
 }
 
 TEST_F(SpoolMigrationTest, ServesImportedFilesWhileTheRestLacksSpace) {
