@@ -98,6 +98,12 @@ class PromiseChecker {
       add_violation(Promise::ExplicitRefusal, refusal->row, "was refused at {:.3f} s although the spool had space: {}",
                     refusal->end_s, refusal->reason);
     }
+    if (record_.description.has_other_clients) return;  // They may have changed the limits.
+    for (const ObservedSubmission* acceptance :
+         find_excessive_acceptances(scenario_, record_.observations, record_.deliveries)) {
+      add_violation(Promise::ExplicitRefusal, acceptance->row, "was accepted at {:.3f} s beyond the spool's limits",
+                    acceptance->end_s);
+    }
   }
 
   void check_drain() {

@@ -1,5 +1,6 @@
 #include "testbed/run_record/refusal_checker.hpp"
 
+#include <cmath>
 #include <set>
 
 namespace crossflow {
@@ -7,23 +8,23 @@ namespace {
 
 /// A source frees a file's space after it has reported the acknowledgement.
 constexpr double kDeletionSeconds = 1;
-/// Without a quota, a tenant may use this fraction of what the other tenants leave.
-constexpr double kDefaultQuotaFraction = 0.9;
+/// The observer of the store may see a release this late.
+constexpr double kReleaseObservationSeconds = 1;
 
 struct SpoolLoad {
   double bytes = 0;
   double file_count = 0;
 };
 
-/// The files that a spool, or one tenant's part of it, may have held over time.
+/// The files of a spool, or of one tenant's part of it, over time.
 class LoadHistory {
  public:
-  void add_file(double size_bytes, double start_s, std::optional<double> acknowledged_s) {
+  void add_file(double size_bytes, double start_s, std::optional<double> end_s) {
     additions_.push_back({start_s, {size_bytes, 1}});
-    if (acknowledged_s) removals_.push_back({std::max(start_s, *acknowledged_s + kDeletionSeconds), {size_bytes, 1}});
+    if (end_s) removals_.push_back({std::max(start_s, *end_s), {size_bytes, 1}});
   }
 
-  /// Call it once, between add_file() and get_max_load().
+  /// Call it once, between add_file() and the queries.
   void accumulate_changes() {
     for (std::vector<Change>* changes : {&additions_, &removals_}) {
       std::ranges::sort(*changes, {}, &Change::time_s);
@@ -38,6 +39,13 @@ class LoadHistory {
     const SpoolLoad added = get_total(additions_, end_s);
     const SpoolLoad removed = get_total(removals_, start_s);
     return {added.bytes - removed.bytes, added.file_count - removed.file_count};
+  }
+
+  /// Counts only files that were present throughout the interval.
+  [[nodiscard]] SpoolLoad get_min_load(double start_s, double end_s) const {
+    const SpoolLoad added = get_total(additions_, start_s);
+    const SpoolLoad removed = get_total(removals_, end_s);
+    return {std::max(added.bytes - removed.bytes, 0.0), std::max(added.file_count - removed.file_count, 0.0)};
   }
 
  private:
@@ -62,6 +70,30 @@ bool is_refusal(const ObservedSubmission& submission) {
   return submission.outcome == SubmissionOutcome::Refused || submission.outcome == SubmissionOutcome::Rejected;
 }
 
+void add_file(LoadHistories& histories, const ScenarioTransfer& transfer, double start_s, std::optional<double> end_s) {
+  for (const std::string_view tenant : {std::string_view(transfer.tenant), std::string_view()})
+    histories[{transfer.node, tenant}].add_file(transfer.size_bytes, start_s, end_s);
+}
+
+/// Returns 90% of what the other tenants leave, rounded up.
+double get_default_limit(double capacity, double usage_of_others) {
+  const double remainder = std::max(capacity - usage_of_others, 0.0);
+  return remainder - std::floor(remainder / 10);
+}
+
+std::optional<std::uint64_t> find_quota(const Scenario& scenario, const ScenarioTransfer& transfer) {
+  return scenario.policy.at(transfer.tenant).get_terms(scenario.nodes[transfer.node].domain).spool_quota_bytes;
+}
+
+/// The admission rules of docs/durability.md. `tenant` includes the file of `transfer`.
+bool exceeds_limits(const Scenario& scenario, const ScenarioTransfer& transfer, SpoolLoad tenant, SpoolLoad others) {
+  const std::optional<std::uint64_t> quota = find_quota(scenario, transfer);
+  return tenant.bytes + others.bytes > scenario.spool_bytes ||
+         tenant.bytes > (quota ? *quota : get_default_limit(scenario.spool_bytes, others.bytes)) ||
+         tenant.file_count > get_default_limit(SpoolSettings().max_file_count, others.file_count);
+}
+
+/// Returns what each spool may have held.
 LoadHistories build_load_histories(const Scenario& scenario, const RunObservations& observations,
                                    std::span<const Delivery> deliveries) {
   std::map<RowIndex, double> start_times;
@@ -92,10 +124,9 @@ LoadHistories build_load_histories(const Scenario& scenario, const RunObservatio
   };
   LoadHistories histories;
   for (const auto& [row, start_s] : start_times) {
-    const ScenarioTransfer& transfer = scenario.transfers[row];
-    for (const std::string_view tenant : {std::string_view(transfer.tenant), std::string_view()}) {
-      histories[{transfer.node, tenant}].add_file(transfer.size_bytes, start_s, find_removal_time(row));
-    }
+    std::optional<double> end_s = find_removal_time(row);
+    if (end_s) *end_s += kDeletionSeconds;
+    add_file(histories, scenario.transfers[row], start_s, end_s);
   }
   for (auto& [key, history] : histories) history.accumulate_changes();
   return histories;
@@ -103,19 +134,15 @@ LoadHistories build_load_histories(const Scenario& scenario, const RunObservatio
 
 bool has_cause(const Scenario& scenario, const ObservedSubmission& refusal, LoadHistories& histories) {
   const ScenarioTransfer& transfer = scenario.transfers[refusal.row];
-  const std::optional<std::uint64_t> quota =
-      scenario.policy.at(transfer.tenant).get_terms(scenario.nodes[transfer.node].domain).spool_quota_bytes;
-  if (transfer.size_bytes > (quota ? 1 : kDefaultQuotaFraction) * scenario.spool_bytes) return true;
-  if (refusal.outcome == SubmissionOutcome::Rejected) return false;
-
+  if (refusal.outcome == SubmissionOutcome::Rejected) {
+    return transfer.size_bytes >
+           (find_quota(scenario, transfer) ? scenario.spool_bytes : get_default_limit(scenario.spool_bytes, 0));
+  }
   const SpoolLoad total = histories[{transfer.node, {}}].get_max_load(refusal.start_s, refusal.end_s);
   const SpoolLoad tenant = histories[{transfer.node, transfer.tenant}].get_max_load(refusal.start_s, refusal.end_s);
-  const double max_bytes =
-      quota ? *quota : kDefaultQuotaFraction * (scenario.spool_bytes - (total.bytes - tenant.bytes));
-  const double max_file_count =
-      kDefaultQuotaFraction * (SpoolSettings().max_file_count - (total.file_count - tenant.file_count));
-  if (total.bytes + transfer.size_bytes > scenario.spool_bytes || tenant.file_count + 1 > max_file_count) return true;
-  if (tenant.bytes + transfer.size_bytes > max_bytes) return true;
+  if (exceeds_limits(scenario, transfer, {tenant.bytes + transfer.size_bytes, tenant.file_count + 1},
+                     {total.bytes - tenant.bytes, total.file_count - tenant.file_count}))
+    return true;
   return std::ranges::any_of(scenario.faults, [&](const ScenarioFault& fault) {
     return fault.action == FaultAction::DiskFull && fault.node == transfer.node && fault.at_s <= refusal.end_s &&
            fault.get_end_s() >= refusal.start_s;
@@ -146,7 +173,70 @@ bool yields_to_waiting_file(const Scenario& scenario, const ObservedSubmission& 
   return false;
 }
 
+/// The first acceptance of a file by a satellite.
+struct Admission {
+  const ObservedSubmission* acceptance = nullptr;
+  double start_s = INFINITY;  ///< An unanswered attempt may already have stored the file.
+  double removal_s = 0;       ///< The spool has certainly held the file from the acceptance until then.
+};
+
+std::vector<Admission> list_admissions(const Scenario& scenario, const RunObservations& observations,
+                                       std::span<const Delivery> deliveries) {
+  std::map<std::pair<NodeIndex, RowIndex>, std::vector<const ObservedSubmission*>> attempts_by_file;
+  for (const ObservedSubmission& attempt : observations.submissions) {
+    if (is_refusal(attempt)) continue;
+    attempts_by_file[{scenario.transfers[attempt.row].node, scenario.get_original_row(attempt.row)}].push_back(&attempt);
+  }
+  std::vector<Admission> admissions;
+  for (auto& [file, attempts] : attempts_by_file) {
+    std::ranges::stable_sort(attempts, {}, &ObservedSubmission::end_s);
+    const auto first = std::ranges::find(attempts, SubmissionOutcome::Accepted, &ObservedSubmission::outcome);
+    if (first == attempts.end()) continue;
+    Admission& admission = admissions.emplace_back(Admission{*first});
+    for (const ObservedSubmission* attempt : attempts) admission.start_s = std::min(admission.start_s, attempt->start_s);
+    // The record does not show when a cancelled or lost copy left, and a repetition may have replaced a lost one.
+    const std::optional<double> released_s = deliveries[file.second].released_s;
+    const bool is_certain = released_s && deliveries[(*first)->row].acknowledged_s &&
+                            std::all_of(std::next(first), attempts.end(), [&](const ObservedSubmission* attempt) {
+                              return attempt->start_s > *released_s;
+                            });
+    admission.removal_s = is_certain ? *released_s - kReleaseObservationSeconds : (*first)->end_s;
+  }
+  return admissions;
+}
+
 }  // namespace
+
+std::vector<const ObservedSubmission*> find_excessive_acceptances(const Scenario& scenario,
+                                                                  const RunObservations& observations,
+                                                                  std::span<const Delivery> deliveries) {
+  const std::vector<Admission> admissions = list_admissions(scenario, observations, deliveries);
+  LoadHistories histories;
+  for (const auto& [acceptance, start_s, removal_s] : admissions) {
+    if (removal_s > acceptance->end_s)
+      add_file(histories, scenario.transfers[acceptance->row], acceptance->end_s, removal_s);
+  }
+  for (auto& [key, history] : histories) history.accumulate_changes();
+  std::vector<const ObservedSubmission*> acceptances;
+  for (const auto& [acceptance, start_s, removal_s] : admissions) {
+    const ScenarioTransfer& transfer = scenario.transfers[acceptance->row];
+    const LoadHistory& spool_history = histories[{transfer.node, {}}];
+    const LoadHistory& tenant_history = histories[{transfer.node, transfer.tenant}];
+    // Equal times do not show an order.
+    const double earlier_s = std::nextafter(start_s, -INFINITY);
+    const double end_s = acceptance->end_s;
+    const SpoolLoad total = spool_history.get_min_load(earlier_s, end_s);
+    SpoolLoad tenant = tenant_history.get_min_load(earlier_s, end_s);
+    const SpoolLoad others{std::max(total.bytes - tenant.bytes, 0.0), std::max(total.file_count - tenant.file_count, 0.0)};
+    // Of the tenant's concurrent files, the one that was admitted last had to fit beside all others.
+    tenant = removal_s > end_s ? tenant_history.get_min_load(end_s, end_s)
+                               : SpoolLoad{tenant.bytes + transfer.size_bytes, tenant.file_count + 1};
+    if (exceeds_limits(scenario, transfer, tenant, others) ||
+        (removal_s > end_s && spool_history.get_min_load(end_s, end_s).bytes > scenario.spool_bytes))
+      acceptances.push_back(acceptance);
+  }
+  return acceptances;
+}
 
 std::vector<const ObservedSubmission*> find_unjustified_refusals(const Scenario& scenario,
                                                                  const RunObservations& observations,

@@ -1,4 +1,5 @@
-// Verifies that each refusal had a cause. A refused file is no demand, so needless refusals would inflate the scores.
+// Verifies a spool's admission in both directions. A refused file is no demand, so needless refusals would inflate the
+// scores.
 #pragma once
 
 #include "testbed/run_record/delivery_table.hpp"
@@ -17,5 +18,11 @@ std::vector<const ObservedSubmission*> find_unjustified_refusals(const Scenario&
                                                                  const RunObservations& observations,
                                                                  std::span<const Delivery> deliveries,
                                                                  bool has_other_clients);
+
+/// Returns each acceptance that the admission rules forbid, given only the files that the spool has certainly held:
+/// those that were acknowledged, from their acceptance until shortly before their release.
+std::vector<const ObservedSubmission*> find_excessive_acceptances(const Scenario& scenario,
+                                                                  const RunObservations& observations,
+                                                                  std::span<const Delivery> deliveries);
 
 }  // namespace crossflow

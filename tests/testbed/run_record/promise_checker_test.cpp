@@ -164,6 +164,51 @@ TEST_F(PromiseCheckerTest, RejectionNeedsAFileLargerThanTheSpool) {
   EXPECT_THAT(find_violations(), IsEmpty());
 }
 
+TEST_F(PromiseCheckerTest, LimitOfAnEmptySpoolIsExactInBothDirections) {
+  scenario_.spool_bytes = 1005;  // Its 90% are rounded up to 905 bytes.
+  scenario_.must_drain = false;
+  for (const bool has_quota : {false, true}) {
+    if (has_quota) scenario_.policy.at("a").fleet_terms.spool_quota_bytes = 1005;
+    const std::uint64_t max_bytes = has_quota ? 1005 : 905;
+    for (const SubmissionOutcome outcome : {Accepted, Refused, Rejected}) {
+      observations_.submissions.push_back({3, 15, 15.1, outcome});
+      for (const std::uint64_t size : {max_bytes, max_bytes + 1}) {
+        scenario_.transfers[3].size_bytes = size;
+        const bool is_correct = (outcome == Accepted) == (size == max_bytes);
+        EXPECT_EQ(find_violations(), is_correct ? std::vector<Promise>() : std::vector{ExplicitRefusal}) << size;
+      }
+      observations_.submissions.pop_back();
+    }
+  }
+}
+
+TEST_F(PromiseCheckerTest, LimitBesideAnotherFileIsExactInBothDirections) {
+  scenario_.must_drain = false;
+  // Row 0 is of the same tenant, and row 1 of another one, which leaves 400 bytes.
+  for (const auto& [start_s, max_bytes] : {std::pair(5.0, 300), std::pair(25.0, 360)}) {
+    for (const SubmissionOutcome outcome : {Accepted, Refused}) {
+      observations_.submissions.push_back({3, start_s, start_s + 0.1, outcome});
+      for (const int size : {max_bytes, max_bytes + 1}) {
+        scenario_.transfers[3].size_bytes = size;
+        const bool is_correct = (outcome == Accepted) == (size == max_bytes);
+        EXPECT_EQ(find_violations(), is_correct ? std::vector<Promise>() : std::vector{ExplicitRefusal}) << size;
+      }
+      observations_.submissions.pop_back();
+    }
+  }
+}
+
+TEST_F(PromiseCheckerTest, CatchesConcurrentAcceptancesThatOverfillTheSpool) {
+  observations_.submissions[1].start_s = 1;
+  observations_.submissions[1].end_s = 2;
+  EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal, ExplicitRefusal));
+}
+
+TEST_F(PromiseCheckerTest, RepetitionNeedsNoSpace) {
+  observations_.submissions.push_back({0, 5, 5.1, Accepted});
+  EXPECT_THAT(find_violations(), IsEmpty());
+}
+
 TEST_F(PromiseCheckerTest, UnacknowledgedFileFailsOnlyAFinishedRunThatMustDrain) {
   observations_.outcomes.pop_back();
   EXPECT_THAT(find_violations(), ElementsAre(Drain));
