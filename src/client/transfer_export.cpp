@@ -1,28 +1,39 @@
 #include "client/transfer_export.hpp"
 
 #include "crypto/sha256.hpp"
+#include "storage/file_system/damaged_file_reader.hpp"
 #include "storage/file_system/file_system.hpp"
 
 namespace crossflow {
 namespace {
 
 Result<> copy_content(ApiClient& client, const TransferStatus& status, File& output) {
-  Sha256 hash;
-  std::uint64_t offset = 0;
-  for (std::size_t length = kMaxContentReadBytes;;) {
-    const Result<std::string> chunk = client.read_content(status.key, offset, length);
-    if (!chunk && chunk.error().code == ErrorCode::Corrupt && length > 1) {
-      length /= 2;  // Finds the end of a truncated copy.
-      continue;
+  RETURN_IF_ERROR(client.read_content(status.key, 0, 0));  // Checks the state even for an empty file.
+  DamagedFileReader reader(status.size, [&](std::uint64_t offset, MutableByteView buffer) -> Result<> {
+    ASSIGN_OR_RETURN(const std::string chunk, client.read_content(status.key, offset, buffer.size()));
+    if (chunk.size() != buffer.size()) {
+      return make_error(ErrorCode::Io, "the node returned {} bytes at offset {}, expected {}", chunk.size(), offset,
+                        buffer.size());
     }
-    RETURN_IF_ERROR(chunk);
-    if (chunk->empty()) break;
-    RETURN_IF_ERROR(output.write_bytes(offset, as_byte_view(*chunk)));
-    hash.update(as_byte_view(*chunk));
-    offset += chunk->size();
+    std::ranges::copy(as_byte_view(chunk), buffer.begin());
+    return {};
+  });
+  Sha256 hash;
+  Bytes buffer(kMaxContentReadBytes);
+  for (std::uint64_t offset = 0;;) {
+    ASSIGN_OR_RETURN(const std::size_t byte_count, reader.read_bytes(buffer));
+    if (byte_count == 0) break;
+    const ByteView chunk = ByteView(buffer).first(byte_count);
+    RETURN_IF_ERROR(output.write_bytes(offset, chunk));
+    hash.update(chunk);
+    offset += byte_count;
   }
   const Digest sha256 = hash.finish();
   if (sha256 == status.content_hash) return {};
+  if (reader.get_unreadable_bytes() > 0) {
+    return make_error(ErrorCode::Corrupt, "{} bytes of the spooled copy are unreadable, and were replaced by zeros",
+                      reader.get_unreadable_bytes());
+  }
   return make_error(ErrorCode::Corrupt, "the spooled copy has SHA-256 {}, expected {}", to_hex(sha256),
                     to_hex(status.content_hash));
 }

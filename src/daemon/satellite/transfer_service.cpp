@@ -6,6 +6,7 @@
 #include "crypto/secure_random.hpp"
 #include "daemon/runtime/log.hpp"
 #include "node/satellite/satellite_node.hpp"
+#include "transfer/source/exported_content_reader.hpp"
 #include "transfer/source/file_upload.hpp"
 #include "transfer/source/record_status.hpp"
 
@@ -48,39 +49,6 @@ class SpooledContentReader final : public ContentReader {
   const SpoolRecord& record_;
   std::uint64_t offset_ = 0;
   Sha256 hash_;
-};
-
-/// Ends before the first byte that is unreadable or absent, unless that is byte 0.
-class DamagedContentReader final : public ContentReader {
- public:
-  DamagedContentReader(Spool& spool, const SpoolRecord& record) : spool_(spool), record_(record) {}
-
-  Result<std::size_t> read_bytes(MutableByteView buffer) override {
-    buffer = buffer.first(std::min<std::uint64_t>(buffer.size(), record_.size - offset_));
-    for (; !buffer.empty(); buffer = buffer.first(buffer.size() / 2)) {
-      const Result<> result = spool_.read_content(record_.handle, offset_, {&buffer, 1});
-      if (result) break;
-      if (result.error().code != ErrorCode::Corrupt || offset_ + buffer.size() == 1) RETURN_IF_ERROR(result);
-    }
-    if (buffer.empty()) RETURN_IF_ERROR(check_not_deleted());
-    offset_ += buffer.size();
-    return buffer.size();
-  }
-
- private:
-  /// Deleted content reads as absent or as zeros, which must not pass for damage.
-  Result<> check_not_deleted() {
-    ASSIGN_OR_RETURN(const std::optional<SpoolRecord> current, spool_.find_record(record_.key));
-    if (current && current->handle == record_.handle && !is_final(current->status.state) &&
-        !current->status.is_discarded)
-      return {};
-    return make_error(ErrorCode::Conflict, "the copy of transfer {}/{} was deleted during its export",
-                      record_.key.tenant, record_.key.file_id);
-  }
-
-  Spool& spool_;
-  const SpoolRecord& record_;
-  std::uint64_t offset_ = 0;
 };
 
 /// Leaves `metadata` unchanged if a failed transfer has lost its manifest.
@@ -236,7 +204,7 @@ Result<SubmitResponse> TransferService::export_transfer(const TransferKey& key, 
   // Neither the name nor the metadata lets a tenant take these bytes for the original, or count them in a product.
   SubmitRequest request{key.tenant, new_file_id, key.file_id + ".partial", get_priority(record)};
   request.metadata = {{"crossflow.unverified_copy_of", key.file_id}};
-  DamagedContentReader contents(node_.get_spool(), record);
+  ExportedContentReader contents(node_.get_spool(), record);
   return submit_file(request, contents);
 }
 

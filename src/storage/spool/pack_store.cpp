@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "storage/file_system/buffer_cursor.hpp"
+#include "storage/file_system/damaged_file_reader.hpp"
 
 namespace crossflow {
 namespace {

@@ -14,8 +14,6 @@ namespace crossflow {
 inline constexpr std::string_view kPackSuffix = ".pack";
 /// A content file has this suffix until its description is durable.
 inline constexpr std::string_view kPartialSuffix = ".partial";
-/// Is in the message of a Corrupt error whose bytes cannot be read. Such an error can end, unlike a wrong checksum.
-inline constexpr std::string_view kPersistentReadErrorText = "reads keep failing although the volume works: ";
 
 std::string format_spool_name(std::uint64_t number, std::string_view suffix = "");
 /// The inverse of format_spool_name().

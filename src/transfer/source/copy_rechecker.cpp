@@ -1,13 +1,9 @@
 #include "transfer/source/copy_rechecker.hpp"
 
-#include "storage/spool/pack_store.hpp"
+#include "storage/file_system/damaged_file_reader.hpp"
 #include "transfer/source/record_status.hpp"
 
 namespace crossflow {
-
-bool is_persistent_read_error(std::string_view message) {
-  return message.find(kPersistentReadErrorText) != std::string_view::npos;
-}
 
 bool has_failed_by_read_errors(const SpoolStatus& status) {
   return status.state == SpoolState::Failed && is_persistent_read_error(status.failure_reason);

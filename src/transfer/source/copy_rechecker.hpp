@@ -6,8 +6,6 @@
 
 namespace crossflow {
 
-/// Returns whether `message`, of an error or a failure_reason, states that the spool could not read a copy.
-bool is_persistent_read_error(std::string_view message);
 bool has_failed_by_read_errors(const SpoolStatus& status);
 
 /// No number of attempts can tell a bad block from an error that will end, so the attempts never stop. One copy is read

@@ -1,0 +1,25 @@
+#include "transfer/source/exported_content_reader.hpp"
+
+namespace crossflow {
+
+ExportedContentReader::ExportedContentReader(Spool& spool, const SpoolRecord& record)
+    : spool_(spool), record_(record), reader_(record.size, [this](std::uint64_t offset, MutableByteView buffer) {
+        return spool_.read_content(record_.handle, offset, {&buffer, 1});
+      }) {}
+
+Result<std::size_t> ExportedContentReader::read_bytes(MutableByteView buffer) {
+  ASSIGN_OR_RETURN(const std::size_t byte_count, reader_.read_bytes(buffer));
+  if (byte_count == 0) RETURN_IF_ERROR(check_not_deleted());
+  return byte_count;
+}
+
+/// Deleted content reads as absent or as zeros, which must not pass for damage.
+Result<> ExportedContentReader::check_not_deleted() {
+  ASSIGN_OR_RETURN(const std::optional<SpoolRecord> current, spool_.find_record(record_.key));
+  if (current && current->handle == record_.handle && !is_final(current->status.state) && !current->status.is_discarded)
+    return {};
+  return make_error(ErrorCode::Conflict, "the copy of transfer {}/{} was deleted during its export", record_.key.tenant,
+                    record_.key.file_id);
+}
+
+}  // namespace crossflow

@@ -1,0 +1,24 @@
+// Reads what is left of a spooled copy, for its export.
+#pragma once
+
+#include "storage/file_system/damaged_file_reader.hpp"
+#include "storage/spool/spool.hpp"
+
+namespace crossflow {
+
+/// As DamagedFileReader. Fails with Conflict at the end if the copy was deleted meanwhile.
+class ExportedContentReader final : public ContentReader {
+ public:
+  ExportedContentReader(Spool& spool, const SpoolRecord& record);
+
+  Result<std::size_t> read_bytes(MutableByteView buffer) override;
+
+ private:
+  Result<> check_not_deleted();
+
+  Spool& spool_;
+  const SpoolRecord& record_;
+  DamagedFileReader reader_;
+};
+
+}  // namespace crossflow
