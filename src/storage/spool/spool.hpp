@@ -14,6 +14,7 @@
 #include "storage/file_system/file_system.hpp"
 #include "storage/naming/names.hpp"
 #include "storage/naming/product_metadata.hpp"
+#include "storage/naming/watch_origin.hpp"
 
 namespace crossflow {
 
@@ -73,6 +74,7 @@ struct SpoolRecord {
   std::uint64_t upload_id = 0;  ///< See make_staging_key().
   ProductMembership product;
   std::uint64_t segment_bytes = 0;  ///< Of the manifest. 0 if an earlier version has spooled the file.
+  WatchOrigin origin;
 
   [[nodiscard]] std::uint64_t count_text_bytes() const {
     return key.tenant.size() + key.file_id.size() + name.size() + product.id.size();

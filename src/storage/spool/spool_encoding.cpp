@@ -158,26 +158,32 @@ spool_format::Record to_message(const SpoolRecord& record) {
   message.set_product_id(record.product.id);
   message.set_product_file_count(record.product.file_count);
   message.set_segment_bytes(record.segment_bytes);
+  message.set_watch_id(record.origin.watch_id);
+  message.set_first_sequence(record.origin.first_sequence);
+  if (record.origin.target_length) message.set_marker_target_length(*record.origin.target_length);
   message.set_has_content_file(record.handle.content_file != 0);
   return message;
 }
 
 SpoolRecord to_record(const spool_format::Record& message, Location location, std::size_t frame_bytes) {
-  return {.key = {message.tenant(), message.file_id()},
-          .name = message.name(),
-          .manifest_hash = to_digest(as_byte_view(message.manifest_hash())).value_or(Digest{}),
-          .sha256 = to_digest(as_byte_view(message.sha256())).value_or(Digest{}),
-          .accept_time = WallTime(Duration(message.accept_time_ns())),
-          .size = message.size(),
-          .handle = {.sequence = message.sequence(),
-                     .content_file = message.has_content_file() ? location.pack : 0,
-                     .pack = location.pack,
-                     .entry_offset = static_cast<std::uint32_t>(location.entry_offset),
-                     .frame_bytes = static_cast<std::uint32_t>(frame_bytes),
-                     .inline_bytes = static_cast<std::uint32_t>(message.has_content_file() ? 0 : message.size())},
-          .upload_id = message.upload_id(),
-          .product = {message.product_id(), message.product_file_count()},
-          .segment_bytes = message.segment_bytes()};
+  return {
+      .key = {message.tenant(), message.file_id()},
+      .name = message.name(),
+      .manifest_hash = to_digest(as_byte_view(message.manifest_hash())).value_or(Digest{}),
+      .sha256 = to_digest(as_byte_view(message.sha256())).value_or(Digest{}),
+      .accept_time = WallTime(Duration(message.accept_time_ns())),
+      .size = message.size(),
+      .handle = {.sequence = message.sequence(),
+                 .content_file = message.has_content_file() ? location.pack : 0,
+                 .pack = location.pack,
+                 .entry_offset = static_cast<std::uint32_t>(location.entry_offset),
+                 .frame_bytes = static_cast<std::uint32_t>(frame_bytes),
+                 .inline_bytes = static_cast<std::uint32_t>(message.has_content_file() ? 0 : message.size())},
+      .upload_id = message.upload_id(),
+      .product = {message.product_id(), message.product_file_count()},
+      .segment_bytes = message.segment_bytes(),
+      .origin = {message.watch_id(), message.first_sequence(),
+                 message.has_marker_target_length() ? std::optional(message.marker_target_length()) : std::nullopt}};
 }
 
 /// Makes both halves of `copies` equal to that with `intact_index`. Returns whether they differed.
@@ -316,7 +322,9 @@ void append_index_frame(const StoredRecord& stored, Bytes& output) {
 std::uint64_t estimate_index_frame_bytes(const SpoolRecord& record) {
   constexpr std::uint64_t kMaxFixedBytes = 200;
   constexpr std::uint64_t kMaxFixedProductBytes = 16;
-  return kMaxFixedBytes + (record.product.id.empty() ? 0 : kMaxFixedProductBytes) + record.count_text_bytes();
+  constexpr std::uint64_t kMaxOriginBytes = 28;
+  return kMaxFixedBytes + (record.product.id.empty() ? 0 : kMaxFixedProductBytes) +
+         (record.origin.watch_id == 0 ? 0 : kMaxOriginBytes) + record.count_text_bytes();
 }
 
 std::uint64_t scan_index(ByteView bytes, const std::function<void(StoredRecord)>& visit_record) {

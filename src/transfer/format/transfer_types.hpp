@@ -12,6 +12,7 @@
 #include "base/time.hpp"
 #include "storage/naming/names.hpp"
 #include "storage/naming/product_metadata.hpp"
+#include "storage/naming/watch_origin.hpp"
 
 namespace crossflow {
 
@@ -56,6 +57,7 @@ struct SubmitRequest {
   std::optional<std::uint64_t> size;  ///< If set, the contents must have exactly this many bytes.
   FileMetadata metadata;
   std::optional<WallTime> deadline;  ///< Orders the files of one priority. A late file is still delivered.
+  WatchOrigin origin;
 };
 
 struct TransferStatus {

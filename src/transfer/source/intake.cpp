@@ -64,10 +64,16 @@ Result<FileUpload> Intake::start_upload(const SubmitRequest& request, ContentRea
                     .name = request.name.empty() ? key.file_id : request.name,
                     .status = {.priority = static_cast<std::uint8_t>(request.priority), .deadline = request.deadline},
                     .size = request.size.value_or(0),
-                    .product = parse_product(request.metadata)};
+                    .product = parse_product(request.metadata),
+                    .origin = request.origin};
   upload.metadata_ = request.metadata;
   ASSIGN_OR_RETURN(upload.known_record_, spool_.find_record(key));
   const std::optional<SpoolRecord>& known = upload.known_record_;
+  // The replacement of a damaged copy stays ahead of the markers that wait for it.
+  if (known && known->status.state == SpoolState::Failed && known->origin.watch_id != 0) {
+    upload.record_.origin = known->origin;
+    if (known->origin.first_sequence == 0) upload.record_.origin.first_sequence = known->handle.sequence;
+  }
   // A repeated file is probably not needed, so its bytes wait for the ground's answer, and its original stays.
   ImportableFile* source = known ? nullptr : contents.get_importable_file();
   // An old receipt does not prove that the store still has the file, so such a file is spooled again, and the ground

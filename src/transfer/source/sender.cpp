@@ -4,6 +4,7 @@
 
 #include "transfer/source/copy_rechecker.hpp"
 #include "transfer/source/deferral_queue.hpp"
+#include "transfer/source/marker_dependencies.hpp"
 #include "transfer/source/record_status.hpp"
 #include "transfer/source/spool_reader.hpp"
 #include "transfer/source/spool_updater.hpp"
@@ -98,7 +99,7 @@ class SpoolSender final : public Sender, private TransferListener {
     Transfer* transfer = table_.add_transfer(std::move(record), now);
     if (transfer == nullptr) return false;
     const SpoolState state = transfer->record.status.state;
-    index_transfer(*transfer);
+    index_transfer(*transfer, now);
     if (state == SpoolState::Failed) {
       // With an index that is older than the content, a delivered file looks like a lost one.
       transfer->needs_ledger_query = true;
@@ -219,7 +220,7 @@ class SpoolSender final : public Sender, private TransferListener {
   [[nodiscard]] std::optional<std::size_t> find_selecting_flow(const TransferKey& key, TimePoint now) const override {
     const auto index = flow_indices_.find(key.tenant);
     const Transfer* transfer = table_.find_transfer(key);
-    if (index == flow_indices_.end() || transfer == nullptr) return std::nullopt;
+    if (index == flow_indices_.end() || transfer == nullptr || dependencies_.is_blocked(*transfer)) return std::nullopt;
     return flows_[index->second].queue.is_behind_others(*transfer, now) ? std::nullopt : std::optional(index->second);
   }
 
@@ -305,6 +306,7 @@ class SpoolSender final : public Sender, private TransferListener {
     upload->file->update_file_digest();
     Transfer& transfer = *table_.insert_transfer(std::move(upload));
     exchange_.add_transfer(transfer);
+    index_transfer(transfer, now);
     reader_.load_manifest(transfer);
     ++context_.counters.open_transfers;
     on_changed(transfer, now);
@@ -358,7 +360,7 @@ class SpoolSender final : public Sender, private TransferListener {
   void on_changed(Transfer& transfer, TimePoint now) override {
     advance_phase(transfer, now);
     if (transfer.phase == Deferred) deferrals_.update_priority(transfer, now);
-    const bool is_paused = transfer.record.status.is_paused;
+    const bool is_paused = transfer.record.status.is_paused || dependencies_.is_blocked(transfer);
     if (transfer.file) {
       if (is_paused) transfer.file->discard_buffers();
       exchange_.update_query_time(transfer);
@@ -415,7 +417,7 @@ class SpoolSender final : public Sender, private TransferListener {
     const bool is_replaced = transfer.record.status.failure_reason == kReplacedReason;
     if (is_in_progress(previous_state)) --context_.counters.open_transfers;
     if (!is_replaced) count_state_change(transfer.record);
-    index_transfer(transfer);
+    index_transfer(transfer, now);
     if (!is_in_progress(state) && !is_replaced && state_listener_) state_listener_(transfer.get_status(), now);
   }
 
@@ -445,7 +447,8 @@ class SpoolSender final : public Sender, private TransferListener {
     on_committed(transfer, std::exchange(transfer.record.status, std::move(status)).state, now);
   }
 
-  void index_transfer(Transfer& transfer) {
+  void index_transfer(Transfer& transfer, TimePoint now) {
+    for (Transfer* marker : dependencies_.update_transfer(transfer)) on_changed(*marker, now);
     table_.index_transfer(transfer);
     context_.counters.undeliverable_transfers = table_.count_undeliverable_transfers();
   }
@@ -565,6 +568,7 @@ class SpoolSender final : public Sender, private TransferListener {
   std::size_t querying_file_count_ = 0;
   std::uint64_t taken_symbol_count_ = 0;
   DeferralQueue deferrals_;
+  MarkerDependencies dependencies_;
   std::map<std::uint64_t, std::unique_ptr<Transfer>> uploads_;    ///< By upload ID.
   std::map<std::uint64_t, UnacceptedUpload> unaccepted_uploads_;  ///< By upload ID, including closed uploads.
   std::int64_t next_upload_sequence_ = kFirstUploadSequence;
