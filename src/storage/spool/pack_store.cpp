@@ -229,7 +229,8 @@ Result<> PackStore::retry_read(const std::function<Result<>()>& read, bool allow
     Result<> result = read();
     if (result || result.error().code != ErrorCode::Io) return result;
     if (!(allows_full_volume ? probe_volume() : write_probe_file())) return result;
-    if (attempt == kReadAttemptCount) return make_error(ErrorCode::Corrupt, "{}{}", kPersistentReadErrorText, result.error().message);
+    if (attempt == kReadAttemptCount)
+      return make_error(ErrorCode::Corrupt, "{}{}", kPersistentReadErrorText, result.error().message);
   }
 }
 

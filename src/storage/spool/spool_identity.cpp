@@ -63,7 +63,8 @@ Result<SpoolClaim> claim_spool(FileSystem& file_system, const SpoolSettings& set
   ASSIGN_OR_RETURN(const auto bound_id, read_spool_binding(file_system, settings.binding_path));
   ASSIGN_OR_RETURN(const std::uint64_t id, select_spool_id(file_system, settings, bound_id));
   RETURN_IF_ERROR(create_directories(file_system, get_spool_content_directory(settings.directory)));
-  SpoolClaim claim{.identity_path = fmt::format("{}/{}{}", settings.directory, kIdentityPrefix, format_spool_name(id)), .id = id};
+  SpoolClaim claim{.identity_path = fmt::format("{}/{}{}", settings.directory, kIdentityPrefix, format_spool_name(id)),
+                   .id = id};
   ASSIGN_OR_RETURN(claim.lock, file_system.open_file(get_spool_lock_path(settings.directory), OpenMode::Lock));
   // A spool of format 1 must open on a full volume, because only its deliveries free space.
   RETURN_IF_ERROR(ignore_error(ErrorCode::NoSpace, write_spool_identity(file_system, settings, claim)));

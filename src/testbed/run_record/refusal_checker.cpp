@@ -185,7 +185,8 @@ std::vector<Admission> list_admissions(const Scenario& scenario, const RunObserv
   std::map<std::pair<NodeIndex, RowIndex>, std::vector<const ObservedSubmission*>> attempts_by_file;
   for (const ObservedSubmission& attempt : observations.submissions) {
     if (is_refusal(attempt)) continue;
-    attempts_by_file[{scenario.transfers[attempt.row].node, scenario.get_original_row(attempt.row)}].push_back(&attempt);
+    attempts_by_file[{scenario.transfers[attempt.row].node, scenario.get_original_row(attempt.row)}].push_back(
+        &attempt);
   }
   std::vector<Admission> admissions;
   for (auto& [file, attempts] : attempts_by_file) {
@@ -193,7 +194,8 @@ std::vector<Admission> list_admissions(const Scenario& scenario, const RunObserv
     const auto first = std::ranges::find(attempts, SubmissionOutcome::Accepted, &ObservedSubmission::outcome);
     if (first == attempts.end()) continue;
     Admission& admission = admissions.emplace_back(Admission{*first});
-    for (const ObservedSubmission* attempt : attempts) admission.start_s = std::min(admission.start_s, attempt->start_s);
+    for (const ObservedSubmission* attempt : attempts)
+      admission.start_s = std::min(admission.start_s, attempt->start_s);
     // The record does not show when a cancelled or lost copy left, and a repetition may have replaced a lost one.
     const std::optional<double> released_s = deliveries[file.second].released_s;
     const bool is_certain = released_s && deliveries[(*first)->row].acknowledged_s &&
@@ -227,7 +229,8 @@ std::vector<const ObservedSubmission*> find_excessive_acceptances(const Scenario
     const double end_s = acceptance->end_s;
     const SpoolLoad total = spool_history.get_min_load(earlier_s, end_s);
     SpoolLoad tenant = tenant_history.get_min_load(earlier_s, end_s);
-    const SpoolLoad others{std::max(total.bytes - tenant.bytes, 0.0), std::max(total.file_count - tenant.file_count, 0.0)};
+    const SpoolLoad others{std::max(total.bytes - tenant.bytes, 0.0),
+                           std::max(total.file_count - tenant.file_count, 0.0)};
     // Of the tenant's concurrent files, the one that was admitted last had to fit beside all others.
     tenant = removal_s > end_s ? tenant_history.get_min_load(end_s, end_s)
                                : SpoolLoad{tenant.bytes + transfer.size_bytes, tenant.file_count + 1};

@@ -274,8 +274,9 @@ class SpoolSender final : public Sender, private TransferListener {
   [[nodiscard]] OptionalTime get_wake_time() const override {
     const Transfer* deferred = deferrals_.find_next_transfer();
     const OptionalTime deferral_end_time = deferred == nullptr ? OptionalTime() : deferred->deferral_end_time;
-    return get_earliest(get_earliest(exchange_.get_wake_time(), deferral_end_time),
-                        get_earliest(get_earliest(reader_.get_wake_time(), rechecker_.get_wake_time()), updater_.get_wake_time()));
+    return get_earliest(
+        get_earliest(exchange_.get_wake_time(), deferral_end_time),
+        get_earliest(get_earliest(reader_.get_wake_time(), rechecker_.get_wake_time()), updater_.get_wake_time()));
   }
 
   [[nodiscard]] GroundCondition get_ground_condition() const override {
@@ -429,7 +430,8 @@ class SpoolSender final : public Sender, private TransferListener {
     const auto edit = [this, key = record.key, sequence = record.handle.sequence](SpoolStatus& status) {
       const Transfer& transfer = *table_.find_transfer(key);
       // A pending outcome may be in the same transaction, and then nothing would end the phase Committing.
-      if (transfer.record.handle.sequence == sequence && !transfer.is_committing() && has_failed_by_read_errors(status)) {
+      if (transfer.record.handle.sequence == sequence && !transfer.is_committing() &&
+          has_failed_by_read_errors(status)) {
         status.state = SpoolState::Active;
         status.failure_reason.clear();
       }
