@@ -7,7 +7,6 @@ The first was refused, and the second deleted the only copy.
 
 **Fix.** A refusal counts only if it ended before the deletion was signed.
 
-**Cost.** That compares two clocks. A workstation that is behind must wait for the difference, and one that is ahead by more than the
-wait for the contact still has the fault.
+**Cost.** That compared two clocks, which [bug 1042](bug-1042-clocks-decide-a-deletion.md) corrects.
 
 **Test.** `test_refusal_permits_no_deletion_that_was_queued_before_it`.

@@ -52,8 +52,8 @@ Result<std::vector<Json>> CommandClient::submit_commands(std::span<const std::st
     }
     command.set_node_name(name);
     command.set_sequence(target.value("next_sequence", std::uint64_t{0}));
-    command.set_needs_deletion_guard(is_deletion(command) && !command.is_unordered() &&
-                                     target.value("needs_deletion_guard", false));
+    if (is_deletion(command) && !command.is_unordered() && target.contains("needs_deletion_guard"))
+      command.set_needs_deletion_guard(target.at("needs_deletion_guard").get<bool>());
     documents.push_back(sign_command(*signer_, command));
   }
   ASSIGN_OR_RETURN(const Json response,

@@ -65,6 +65,8 @@ void CommandQueue::add_records(std::vector<CommandRecord> records, SubmitCallbac
     } else if (const Result<> valid = check_new_record(record, added_counts[record.command.body.node_name()]++, now);
                !valid) {
       return callback(tl::make_unexpected(valid.error()));
+    } else {
+      record.acceptance = make_acceptance(record.command.body, now);
     }
   }
   std::set<std::uint64_t> ids;
@@ -87,6 +89,20 @@ void CommandQueue::add_records(std::vector<CommandRecord> records, SubmitCallbac
                       "'crossflow fleet commands' shows once the store is back: {}",
                       logged.error().message));
   });
+}
+
+operations::Acceptance CommandQueue::make_acceptance(const commands::Command& command, TimePoint now) const {
+  operations::Acceptance acceptance;
+  acceptance.set_time_ms(wall_clock_.to_wall_time(now).time_since_epoch() / 1ms);
+  const auto destination = destinations_.find(command.node_name());
+  if (!is_deletion(command) || destination == destinations_.end()) return acceptance;
+  for (const auto& [key, id] : destination->second.recovery_ids) {
+    const auto earlier = table_.get_records().find(id);
+    if (earlier == table_.get_records().end()) continue;
+    if (is_refusal_of(earlier->second, command)) acceptance.add_refusal_ids(id);
+    if (!is_final(earlier->second.state)) acceptance.add_pending_copy_ids(id);
+  }
+  return acceptance;
 }
 
 void CommandQueue::drop_unordered_commands(const std::set<std::uint64_t>& ids) {
@@ -409,14 +425,17 @@ std::set<std::uint64_t> CommandQueue::guard_deletions(Destination& destination, 
   std::set<std::uint64_t> held_ids;
   std::map<std::uint64_t, Error> refusals;
   for (const auto& [key, transmission] : destination.transmissions) {
-    const commands::Command& body = table_.find_record(transmission.id)->command.body;
+    const CommandRecord& record = *table_.find_record(transmission.id);
+    const commands::Command& body = record.command.body;
     if (!is_deletion(body)) continue;
+    // An older program does not state whether it has signed without the log.
+    const bool may_be_unordered = !body.has_needs_deletion_guard();
     std::vector<const CommandRecord*> history;
     for (const auto& [other_key, id] : destination.recovery_ids) {
       const CommandRecord* other = table_.find_record(id);
-      if (other_key < key || (body.is_unordered() && is_recovery_copy(other->command.body))) history.push_back(other);
+      if (other_key < key || (may_be_unordered && is_recovery_copy(other->command.body))) history.push_back(other);
     }
-    const Result<bool> may_send = check_deletion(body, history);
+    const Result<bool> may_send = check_deletion(record, history);
     if (may_send == false) held_ids.insert(transmission.id);
     if (!may_send) refusals.emplace(transmission.id, may_send.error());
   }
@@ -459,8 +478,8 @@ bool CommandQueue::serve_destination(const std::string& node_name, TimePoint now
       if (!check_log(transmission, record)) continue;
       transmission.log_check = Transmission::LogCheck::Needed;
       std::string permit = sign_permit(environment_.credentials, transmission.id, destination.route.instance,
-                                       wall_clock_.to_wall_time(now) - to_wall_time(body.issue_time_ms()));
-      if (is_deletion(body) && (!body.is_unordered() || record.logged_rank))
+                                       wall_clock_.to_wall_time(now) - record.get_issue_time());
+      if (is_deletion(body) && (body.has_needs_deletion_guard() || record.logged_rank))
         permit += sign_deletion_guard(environment_.credentials, transmission.id);
       environment_.router.send_to_node(OperationsTopic::Command, record.document + permit, destination.route, now);
       transmission.send_time = now;

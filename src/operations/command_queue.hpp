@@ -72,6 +72,7 @@ class CommandQueue final : public OperationsEndpoint {
 
   [[nodiscard]] Result<> check_new_record(const CommandRecord& record, std::size_t earlier_count, TimePoint now) const;
   [[nodiscard]] const CommandRecord* find_repeated_record(const VerifiedCommand& command) const;
+  [[nodiscard]] operations::Acceptance make_acceptance(const commands::Command& command, TimePoint now) const;
   void publish_records(std::vector<CommandRecord> records, SubmitCallback callback, TimePoint now);
   void add_records(std::vector<CommandRecord> records, SubmitCallback callback, TimePoint now);
   /// Forgets those of the new commands `ids` that need an order and are not in the log.

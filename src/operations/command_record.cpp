@@ -15,6 +15,12 @@ int CommandRecord::get_rank() const {
   return is_final(state) ? static_cast<int>(state) + (reply.empty() ? 0 : kStateCount) : 0;
 }
 
+WallTime CommandRecord::get_issue_time() const {
+  const std::uint64_t signed_ms = command.body.issue_time_ms();
+  return WallTime(
+      std::chrono::milliseconds(acceptance.time_ms() == 0 ? signed_ms : std::min(signed_ms, acceptance.time_ms())));
+}
+
 Result<std::vector<CommandRecord>> verify_commands(const SignatureVerifier& verifier,
                                                    std::span<const Bytes> documents) {
   std::vector<CommandRecord> records;
@@ -45,6 +51,7 @@ operations::StoredCommand encode_record(const CommandRecord& record) {
   stored.set_reply(record.reply);
   stored.set_finished_time_s(static_cast<std::uint32_t>(record.finished_time.time_since_epoch() / 1s));
   stored.set_ledger_state(static_cast<std::uint32_t>(record.ledger_state));
+  if (!is_final(record.state)) *stored.mutable_acceptance() = record.acceptance;
   return stored;
 }
 
@@ -58,7 +65,8 @@ Result<CommandRecord> decode_record(const SignatureVerifier& verifier, const ope
                        .reply = stored.reply(),
                        .finished_time = WallTime(std::chrono::seconds(stored.finished_time_s())),
                        .ledger_state = static_cast<LedgerState>(stored.ledger_state()),
-                       .arrival_index = stored.arrival_index()};
+                       .arrival_index = stored.arrival_index(),
+                       .acceptance = stored.acceptance()};
   ASSIGN_OR_RETURN(record.command.body, parse_protobuf<commands::Command>(as_byte_view(stored.command())));
   ASSIGN_OR_RETURN(record.outcome, parse_protobuf<commands::Outcome>(as_byte_view(stored.outcome())));
   if (is_final(record.state)) return record;

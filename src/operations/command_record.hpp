@@ -24,16 +24,19 @@ struct CommandRecord {
   std::string reply;  ///< The encoded commands::Reply with the satellite's signature, if there is one.
   WallTime finished_time;
   LedgerState ledger_state = LedgerState::Unneeded;
-  // The rest is not stored.
+  // The next three are not stored.
   std::uint64_t arrival_index = 0;
   std::uint64_t uploaded_bytes = 0;  ///< The offset of the latest chunk request.
   std::optional<int> logged_rank;    ///< nullopt until the command log has the command.
+  operations::Acceptance acceptance;
 
   /// The satellite's answer or an expiry does not end the need, but the revocation of the signer does.
   [[nodiscard]] bool needs_ledger_record() const {
     return ledger_state == LedgerState::Undecided &&
            outcome.error_code() != static_cast<std::uint32_t>(ErrorCode::Unauthenticated);
   }
+  /// Returns the time of the signature, or that of the acceptance if the signer's clock was ahead.
+  [[nodiscard]] WallTime get_issue_time() const;
   [[nodiscard]] bool is_confirmed() const { return logged_rank && ledger_state != LedgerState::Undecided; }
 
   /// Of two versions of a record, every ground node keeps the one with the higher rank. It is 0 until the state is

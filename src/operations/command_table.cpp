@@ -181,6 +181,8 @@ void CommandTable::apply_exchange(Exchange& exchange) {
     if (is_final(record.state) && record.command.body.has_upload_file()) {
       for (std::string& name : get_contents_names(record.command.body)) released_names.insert(std::move(name));
     }
+    // decode_record() has no clock for the failure of a revoked operator's command.
+    if (is_final(record.state) && record.finished_time == WallTime()) record.finished_time = wall_time_;
     record.logged_rank = record.get_rank();
     merge_record(std::move(record));
   }

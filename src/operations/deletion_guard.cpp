@@ -18,8 +18,10 @@ FileKey get_content_key(const commands::Command& command) {
   return {recovery.step().ends_with("-unidentified") ? "" : recovery.tenant(), recovery.name()};
 }
 
-WallTime get_issue_time(const commands::Command& command) {
-  return WallTime(std::chrono::milliseconds(command.issue_time_ms()));
+/// Returns true if the operator can have seen `refusal` before issuing `deletion`.
+bool is_known_refusal(const CommandRecord& refusal, const CommandRecord& deletion) {
+  if (deletion.acceptance.time_ms() == 0) return refusal.finished_time <= deletion.get_issue_time();
+  return std::ranges::count(deletion.acceptance.refusal_ids(), refusal.command.id) > 0;
 }
 
 bool is_recent(const CommandRecord& copy, WallTime issue_time) {
@@ -33,10 +35,13 @@ bool may_delete_copy(const commands::Command& deletion, const CommandRecord& cop
          may_be_in_product(copy.outcome, deletion.change_product().file_id());
 }
 
-bool may_delete_source(const commands::Command& deletion, const CommandRecord& copy) {
+bool may_delete_source(const CommandRecord& record, const CommandRecord& copy) {
+  const commands::Command& deletion = record.command.body;
   const FileKey source = get_content_key(copy.command.body);
   if (!deletion.has_change_product()) return source == get_content_key(deletion);
-  return source.tenant == deletion.change_product().tenant() && is_recent(copy, get_issue_time(deletion));
+  // The ground node that has ended `copy` may have a slow clock.
+  const bool was_pending = std::ranges::count(record.acceptance.pending_copy_ids(), copy.command.id) > 0;
+  return source.tenant == deletion.change_product().tenant() && (was_pending || is_recent(copy, record.get_issue_time()));
 }
 
 }  // namespace
@@ -46,20 +51,25 @@ bool may_block_deletion(const CommandRecord& record, WallTime issue_time) {
   return is_recovery_copy(record.command.body);
 }
 
-Result<bool> check_deletion(const commands::Command& command, std::span<const CommandRecord* const> history) {
+bool is_refusal_of(const CommandRecord& record, const commands::Command& deletion) {
+  const commands::Command& body = record.command.body;
+  return is_deletion(body) && record.state == CommandState::Failed &&
+         get_content_key(body) == get_content_key(deletion) && body.has_change_product() == deletion.has_change_product();
+}
+
+Result<bool> check_deletion(const CommandRecord& deletion, std::span<const CommandRecord* const> history) {
+  const commands::Command& command = deletion.command.body;
   std::set<FileKey> settled_keys;
   std::string earlier_refusals;
   std::vector<std::string> reasons;
   for (const CommandRecord* earlier : history) {
     const commands::Command& body = earlier->command.body;
     if (is_deletion(body)) {
-      if (earlier->state == CommandState::Failed && earlier->finished_time <= get_issue_time(command) &&
-          get_content_key(body) == get_content_key(command) &&
-          body.has_change_product() == command.has_change_product())
+      if (is_refusal_of(*earlier, command) && is_known_refusal(*earlier, deletion))
         earlier_refusals += earlier->outcome.text();
       continue;
     }
-    if (!may_delete_source(command, *earlier)) continue;
+    if (!may_delete_source(deletion, *earlier)) continue;
     if (!is_final(earlier->state)) return false;
     const bool is_latest = settled_keys.insert(get_content_key(body)).second;
     const std::string subject = fmt::format("the earlier command {:016x}", earlier->command.id);

@@ -8,10 +8,13 @@ namespace crossflow {
 /// Returns true if `record` is a copy command for which check_deletion() may hold or refuse a deletion of `issue_time`.
 bool may_block_deletion(const CommandRecord& record, WallTime issue_time);
 
-/// Returns true if `command` may be sent, and false while it must wait. Fails if it deletes content whose latest copy
+/// Returns true if `record` is a failed deletion of the same content as `deletion`.
+bool is_refusal_of(const CommandRecord& record, const commands::Command& deletion);
+
+/// Returns true if `deletion` may be sent, and false while it must wait. Fails if it deletes content whose latest copy
 /// command has not succeeded, or also deletes the copy, unless a refusal of the same deletion had named that command
-/// before `command` was signed. `history` has the satellite's earlier commands that copy or delete content, newest
+/// before `deletion` was submitted. `history` has the satellite's earlier commands that copy or delete content, newest
 /// first.
-Result<bool> check_deletion(const commands::Command& command, std::span<const CommandRecord* const> history);
+Result<bool> check_deletion(const CommandRecord& deletion, std::span<const CommandRecord* const> history);
 
 }  // namespace crossflow

@@ -97,6 +97,18 @@ TEST_F(OperationsTest, ConfirmedCommandWaitsForTheRestoreOfTheLog) {
   EXPECT_EQ(wait_for_command(submit_ordered_command(make_command(0)).value(), 10s), Succeeded);
 }
 
+TEST_F(OperationsTest, FastClockOfTheSignerDoesNotShortenTheAgeOfACommand) {
+  set_downlink(0);
+  commands::Command command = make_command(0);
+  command.set_issue_time_ms(command.issue_time_ms() + 1h / 1ms);
+  const std::uint64_t id = submit_ordered_command(command).value();
+  restart_node(ground_id, [](SimulatedDisk& disk) { disk = SimulatedDisk(2); });
+  run_for(60s);
+  set_downlink(1000);
+  ASSERT_EQ(wait_for_command(id, 10s), Succeeded);
+  EXPECT_LE(attempts.at(0).issue_time, WallTime() - 60s);  // The satellite's clock always reads WallTime().
+}
+
 // The following tests are expected to fail. README.md describes these known issues.
 
 TEST_F(OperationsTest, CommandWhoseReplyWasLostDoesNotRunAgainAfterARestore) {

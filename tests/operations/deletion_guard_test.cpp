@@ -44,6 +44,42 @@ TEST_F(DeletionGuardTest, RefusalOfAProductCancellationNamesEveryFailedCopy) {
     EXPECT_NE(get_output(id).find(fmt::format("{:016x}", copy_id)), std::string::npos);
 }
 
+TEST_F(DeletionGuardTest, ClockOfTheSignerDoesNotDecideWhetherARefusalWasSeen) {
+  set_downlink(0);
+  const auto cancel_product = [&](Duration clock_error) {
+    commands::Command command = make_cancellation("orbit");
+    command.set_allocated_change_product(command.release_change_transfer());
+    command.set_issue_time_ms(command.issue_time_ms() + clock_error / 1ms);
+    command.set_needs_deletion_guard(true);
+    return submit_ordered_command(command).value();
+  };
+  ASSERT_TRUE(submit_ordered_command(make_export("scene")));
+  cancel_product(0s);
+  commands::Command second_copy = make_export("other");
+  second_copy.set_expiry_time_ms(second_copy.expiry_time_ms() + 50'000);
+  ASSERT_TRUE(submit_ordered_command(second_copy));
+  const std::array ids{cancel_product(5min), cancel_product(1h)};
+  restart_node(ground_id, [](SimulatedDisk& disk) { disk = SimulatedDisk(2); });
+  run_for(30s);
+  set_downlink(1000);
+  for (const std::uint64_t id : ids) EXPECT_EQ(wait_for_command(id, 20s), Failed);
+  EXPECT_EQ(wait_for_command(cancel_product(-5min), 20s), Succeeded);
+}
+
+TEST_F(DeletionGuardTest, ProductCancellationDependsOnAPendingCopyThatASlowClockEnds) {
+  for (const NodeId relay : {1, 2}) mesh.disconnect_nodes(0, relay);
+  update_routes();
+  const std::uint64_t copy_id = submit_ordered_command(make_export("scene")).value();
+  commands::Command command = make_cancellation("orbit");
+  command.set_allocated_change_product(command.release_change_transfer());
+  const std::uint64_t id = submit_ordered_command(command).value();
+  get_ground().wall_clock.offset -= 15min;
+  const commands::Reply reply =
+      sign_outcome(*mesh.nodes[0].credentials, copy_id, to_outcome(make_error(ErrorCode::NoSpace, "spool is full")));
+  processes[1]->router.send_to_ground(OperationsTopic::CommandReply, reply.SerializeAsString(), mesh.now);
+  EXPECT_EQ(wait_for_command(id, 5s), Failed);
+}
+
 TEST_F(DeletionGuardTest, UnorderedDeletionDependsOnACopyWithAHigherSequenceNumber) {
   set_downlink(0);
   commands::Command copy = make_export("scene");

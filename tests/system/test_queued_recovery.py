@@ -36,6 +36,19 @@ def hide_store(fleet: LocalFleet) -> Path:
     return hidden_path
 
 
+def check_cancellation_after_its_conflict(fleet: LocalFleet, cancellation_id: str) -> None:
+    """Starts the source. An earlier command must wait for it, so that its blocked journal delays the cancellation."""
+    source, operator = fleet.nodes["source"], Operator(fleet)
+    fleet.nodes["relay-0"].stop()
+    del source.settings["transmit_start"]
+    source.start()
+    with inject_fault(source, fleet.directory / "source/commands.1", "fdatasync", "error=EIO"):
+        fleet.start_nodes()
+        wait_until(lambda: get_state(fleet) == "conflict")
+    operator.run_command("result", cancellation_id)
+    wait_until(lambda: get_state(fleet) == "cancelled")
+
+
 @pytest.mark.parametrize("step, name", [("resend", "scene"), ("export", "order.partial")])
 def test_cancellation_waits_for_the_copy_during_a_store_outage(fleet: LocalFleet, step: str, name: str) -> None:
     operator = start_fleet_with_conflict(fleet)
@@ -87,6 +100,25 @@ def test_ground_node_of_an_earlier_release_cannot_start_a_guarded_deletion(fleet
     operator.run_command("result", deletion_id, exit_code=6)
 
 
+@pytest.mark.skipif(not UNGUARDED_BINARY.exists(), reason="run scripts/build-released.sh")
+def test_deletion_through_a_ground_node_of_an_earlier_release_keeps_the_only_copy(fleet: LocalFleet) -> None:
+    operator = start_fleet_with_conflict(fleet, spool_bytes=10_000_000)
+    fleet.nodes["station"].stop()
+    operator.ground.stop()
+    old_ground = fleet.add_node("old-ground", "ground")
+    old_ground.binary = UNGUARDED_BINARY
+    link_nodes(fleet.nodes["station"], old_ground, 100)
+    old_ground.start()
+    old_operator = Operator(fleet, "old-ground")
+    resend_id, deletion_id = (
+        old_operator.queue_command(step, ORDER, "--node", "source") for step in ("resend", "cancel")
+    )
+    fleet.nodes["station"].start()
+    old_operator.run_command("result", resend_id, exit_code=3)
+    assert "upgraded ground node" in old_operator.run_command("result", deletion_id, exit_code=6).stderr
+    assert get_state(fleet) == "conflict"
+
+
 def test_product_cancellation_keeps_the_resent_copy(fleet: LocalFleet) -> None:
     operator = start_fleet_with_conflict(fleet, "--product", "orbit")
     source = fleet.nodes["source"]
@@ -108,6 +140,17 @@ def test_product_cancellation_keeps_the_resent_copy(fleet: LocalFleet) -> None:
     assert release_path.read_text() == CONTENTS
 
 
+@pytest.mark.skipif(not UNGUARDED_BINARY.exists(), reason="run scripts/build-released.sh")
+def test_cancellation_through_an_earlier_release_deletes_the_conflict_that_it_causes(fleet: LocalFleet) -> None:
+    configure_commanded_fleet(fleet)
+    fleet.nodes["ground"].binary = UNGUARDED_BINARY
+    operator = start_commanded_fleet(fleet)
+    fleet.nodes["source"].send_files("--file-id", "order", "-", input="contents")
+    fleet.nodes["source"].stop()
+    operator.queue_command("list-watched", "source")
+    check_cancellation_after_its_conflict(fleet, operator.queue_command("cancel", ORDER, "--node", "source"))
+
+
 def test_cancellation_of_a_store_outage_deletes_the_conflict_that_it_causes(fleet: LocalFleet) -> None:
     operator = start_commanded_fleet(fleet)
     source = fleet.nodes["source"]
@@ -119,14 +162,7 @@ def test_cancellation_of_a_store_outage_deletes_the_conflict_that_it_causes(flee
     cancellation_id = operator.run_json("cancel", ORDER, "--node", "source", "--no-wait", exit_code=4)["id"]
     hidden_path.rename(fleet.store_directory)
     wait_until(lambda: operator.get_command(cancellation_id)["is_confirmed"])
-    fleet.nodes["relay-0"].stop()
-    del source.settings["transmit_start"]
-    source.start()
-    with inject_fault(source, fleet.directory / "source/commands.1", "fdatasync", "error=EIO"):
-        fleet.start_nodes()
-        wait_until(lambda: get_state(fleet) == "conflict")
-    operator.run_command("result", cancellation_id)
-    wait_until(lambda: get_state(fleet) == "cancelled")
+    check_cancellation_after_its_conflict(fleet, cancellation_id)
 
 
 def test_removal_fails_after_a_failed_copy_of_unidentified_content(fleet: LocalFleet) -> None:

@@ -38,15 +38,23 @@ Result<> check_repetition(Spool& spool, const CommandAttempt& attempt, const com
       status.key.tenant, status.key.file_id);
 }
 
+/// The ledger can report a cancellation to its transfer before the command arrives. No earlier command can have been
+/// issued for a conflict that is newer than the cancellation.
+Result<bool> is_caused_by_cancellation(Spool& spool, const CommandAttempt& attempt, const TransferStatus& status) {
+  if (status.failure_reason != kGroundCancellationReason) return false;
+  if (attempt.is_guarded || attempt.command.body.is_unordered()) return attempt.is_guarded;
+  ASSIGN_OR_RETURN(const std::optional<SpoolRecord> record, spool.find_record(status.key));
+  return record && record->status.update_time >= attempt.issue_time;
+}
+
 Result<> check_change(Spool& spool, const CommandAttempt& attempt, const commands::ChangeTransfer& request,
                       const TransferStatus& status) {
   const auto& [tenant, file_id] = status.key;
   if (is_cancellation(attempt.command.body)) {
     // Only a transfer that cannot be delivered can be the source of a recovery.
     if (status.state != TransferState::Conflict && status.state != TransferState::Failed) return {};
-    // The ledger can report this cancellation to the transfer before the command arrives.
-    if (attempt.is_guarded && status.failure_reason == kGroundCancellationReason) return {};
-    return check_ordered_deletion(attempt.command.body, fmt::format("{}/{}", tenant, file_id));
+    ASSIGN_OR_RETURN(const bool is_caused, is_caused_by_cancellation(spool, attempt, status));
+    return is_caused ? Result<>() : check_ordered_deletion(attempt, fmt::format("{}/{}", tenant, file_id));
   }
   if (attempt.superseded_resources.contains(get_file_resource({tenant, file_id})) ||
       attempt.superseded_resources.contains(get_product_resource({tenant, status.product.id}))) {
@@ -64,11 +72,18 @@ std::string describe_transfer(const TransferStatus& status) {
                      to_string(status.priority));
 }
 
-Result<> check_ordered_deletion(const commands::Command& command, const std::string& content_name) {
-  if (!command.is_unordered()) return {};
+Result<> check_ordered_deletion(const CommandAttempt& attempt, const std::string& content_name) {
+  const commands::Command& command = attempt.command.body;
+  if (command.is_unordered()) {
+    return make_error(ErrorCode::Conflict,
+                      "{} was kept, because the command was signed without the command log, which may hold an earlier "
+                      "command that copies it; issue this one again once the delivery store is available",
+                      content_name);
+  }
+  if (attempt.is_guarded || command.has_needs_deletion_guard()) return {};
   return make_error(ErrorCode::Conflict,
-                    "{} was kept, because the command was signed without the command log, which may hold an earlier "
-                    "command that copies it; issue this one again once the delivery store is available",
+                    "{} was kept, because no ground node has checked whether an earlier command copies it; issue this "
+                    "one again with an upgraded program, through an upgraded ground node that has its delivery store",
                     content_name);
 }
 

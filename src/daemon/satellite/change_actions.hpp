@@ -15,7 +15,7 @@ Result<std::vector<TransferReport>> list_product_transfers(TransferService& tran
 Result<std::string> run_transfer_change(const CommandResources& resources, const CommandAttempt& attempt);
 /// Changes every file of the product that is still open.
 Result<std::string> run_product_change(const CommandResources& resources, const CommandAttempt& attempt);
-/// Fails if `command` may have overtaken one that copies the content.
-Result<> check_ordered_deletion(const commands::Command& command, const std::string& content_name);
+/// Fails if the command may have overtaken one that copies the content.
+Result<> check_ordered_deletion(const CommandAttempt& attempt, const std::string& content_name);
 
 }  // namespace crossflow

@@ -80,7 +80,7 @@ Result<std::string> recover_spool(const CommandResources& resources, const Comma
                                 {.tenant = request.tenant(), .file_id = file_id, .name = request.name()})
         .map(describe_response);
   if (request.step() == "remove-unidentified") {
-    RETURN_IF_ERROR(check_ordered_deletion(command.body, request.name()));
+    RETURN_IF_ERROR(check_ordered_deletion(attempt, request.name()));
     return transfers.remove_unidentified_file(request.name()).map([&] { return "removed " + request.name(); });
   }
   if (request.step() != "adopt-spool")
