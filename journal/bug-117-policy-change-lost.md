@@ -8,6 +8,13 @@ another ground node.
 **Fix.** The log entry is the publication: every ground node merges the log every 5 s. The log refuses a revocation that would remove a setting, and the
 client then signs again with what the node has just learned. After three refusals it publishes without the log, so that a stolen key cannot prevent its revocation.
 
-**Cost.** Two small reads of the store every 5 s on each ground node. A revocation during a store outage can still remove a setting that its node has not received.
+**Cost.** Two small reads of the store every 5 s on each ground node.
 
-**Test.** The policy tests of `tests/system/test_command_persistence.py`.
+**Without the store.** A revocation must not wait for the store, so it can void a setting that its node has not received. The next append then removed the setting from the log
+as well, and nothing reported it. The log now keeps such a setting until its field changes, and each ground node names it in the fault `policy`.
+
+**What remains, and why.** The tenant lacks that setting until an operator publishes it again. Take two histories: the operator signs a setting before the revocation and a
+cut-off ground node logs it, or a thief signs the same bytes afterwards and that node logs them. Every node and the store end in the same state. The first history needs the
+setting and the second forbids it, so only a person with a valid key can decide. A cutoff time in the revocation does not help, because the thief chooses the version.
+
+**Test.** The policy tests of `tests/system/test_command_persistence.py`. `RevocationWithoutTheStoreKeepsASettingThatItsNodeLacks` is expected to fail.

@@ -10,4 +10,4 @@ stay until their submission, or for 6 to 12 hours.
 
 **Cost.** None.
 
-**Test.** `tests/operations/command_order_test.cpp`.
+**Test.** `tests/operations/command_order_test.cpp`, and `test_only_its_own_product_supersedes_a_late_command` for the action.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `NodeRegistryTest.ReportsClonesInSeparatePassesUntilBothAreSilent`.
+**Test.** `NodeRegistryTest.ReportsClonesInSeparatePassesUntilBothAreSilent` and `IdentityFaultTest.EndsWithTheRevocationOfTheClonedKey`.

@@ -74,6 +74,7 @@ void CommandRunner::handle_message(const OperationsMessage& message, TimePoint n
   // A ground node of a release without the guard sends every deletion that it finds in the log.
   if (command->body.needs_deletion_guard() && !is_guarded) return;
   admit_attempt({.command = std::move(*command),
+                 .has_start_mark = has_start_mark(as_byte_view(message.payload)),
                  .has_round_trip = message.route.instance == instance,
                  .is_guarded = is_guarded,
                  .issue_time = issue_time});
@@ -95,11 +96,13 @@ void CommandRunner::admit_attempt(CommandAttempt attempt) {
   }
   // An adoption that was signed for a journal concerns another fault than the loss of that journal's volume.
   const bool is_volume_adoption = is_spool_adoption(body) && body.journal_id() == 0;
-  if ((is_cancellation(body) || is_volume_adoption) && journal_.id() == 0) return start_attempt(attempt);
+  // If the journal has appeared since then, only the action knows whether this adoption has created it.
+  attempt.is_resumed = is_volume_adoption && journal_.id() != 0;
+  if (is_volume_adoption || (is_cancellation(body) && journal_.id() == 0)) return start_attempt(attempt);
   if (journal_.id() == 0 || active_ids_.size() >= kMaxActiveCount) return;
   attempt.is_resumed = entry != nullptr;
   if (!attempt.is_resumed) {
-    if (const Result<> valid = check_new_command(body); !valid)
+    if (const Result<> valid = check_new_command(attempt); !valid)
       return replies_.push_back(sign_outcome(environment_.credentials, id, to_outcome(tl::unexpected(valid.error()))));
     entry = journal_.add_entries();
     entry->set_command_id(id);
@@ -144,11 +147,17 @@ Result<> CommandRunner::check_order(const commands::Journal::Entry& entry, Comma
                         : "an earlier release signed the command, so it counts as older than the current release's");
 }
 
-Result<> CommandRunner::check_new_command(const commands::Command& command) const {
+Result<> CommandRunner::check_new_command(const CommandAttempt& attempt) const {
+  const commands::Command& command = attempt.command.body;
   if (command.journal_id() != journal_.id()) {
     return make_error(ErrorCode::Conflict,
                       "the satellite has lost or replaced its state directory since the command was signed; issue the "
                       "command again if it is still needed");
+  }
+  if (attempt.has_start_mark) {
+    return make_error(ErrorCode::Conflict,
+                      "the satellite has started the command but no longer has its record, as after a restore, so it "
+                      "may have run; issue it again if it is still needed");
   }
   if (command.sequence() > 0 ? command.sequence() > journal_.forgotten_sequence()
                              : command.issue_time_ms() > journal_.forgotten_time_ms())

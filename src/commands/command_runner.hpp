@@ -12,6 +12,8 @@ struct CommandAttempt {
   VerifiedCommand command;
   /// An earlier attempt ended without an outcome, as in a restart. The action must not repeat its effect.
   bool is_resumed = false;
+  /// The ground has seen the command start.
+  bool has_start_mark = false;
   /// The ground sent the command after it had heard from the current instance of the node.
   bool has_round_trip = false;
   /// The command is a deletion that passes verify_deletion_guard().
@@ -46,7 +48,7 @@ class CommandRunner final : public OperationsEndpoint {
  private:
   Result<commands::Journal> open_journal();
   [[nodiscard]] commands::Journal::Entry* find_entry(std::uint64_t command_id);
-  [[nodiscard]] Result<> check_new_command(const commands::Command& command) const;
+  [[nodiscard]] Result<> check_new_command(const CommandAttempt& attempt) const;
   /// Fills `attempt.superseded_resources`.
   [[nodiscard]] Result<> check_order(const commands::Journal::Entry& entry, CommandAttempt& attempt) const;
   void admit_attempt(CommandAttempt attempt);

@@ -90,6 +90,16 @@ Result<> verify_deletion_guard(const SignatureVerifier& verifier, ByteView docum
   return {};
 }
 
+std::string encode_start_mark() {
+  commands::Permit permit;
+  permit.set_has_started(true);
+  return permit.SerializeAsString();
+}
+
+bool has_start_mark(ByteView document) {
+  return parse_protobuf<commands::Permit>(document).value_or(commands::Permit()).has_started();
+}
+
 bool is_long_running(const commands::Command& command) {
   return command.has_send_file() || command.has_upload_file() || is_recovery_copy(command);
 }

@@ -39,6 +39,9 @@ Result<Duration> verify_permit(const SignatureVerifier& verifier, ByteView docum
 /// commands of the log.
 std::string sign_deletion_guard(const Credentials& ground_node, std::uint64_t command_id);
 Result<> verify_deletion_guard(const SignatureVerifier& verifier, ByteView document, std::uint64_t command_id);
+/// Returns the bytes that follow a permit if the satellite's journal has had the command.
+std::string encode_start_mark();
+bool has_start_mark(ByteView document);
 /// Returns true if later commands need only wait for the start of `command`, not for its end.
 bool is_long_running(const commands::Command& command);
 /// Returns true if `command` cancels or discards a transfer or a product.

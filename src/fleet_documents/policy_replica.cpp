@@ -205,6 +205,29 @@ std::vector<PublishedSetting> PolicyReplica::get_settings() const {
   return settings;
 }
 
+std::vector<VoidedSetting> PolicyReplica::find_voided_settings(std::span<const Bytes> documents) const {
+  std::map<SettingKey, std::pair<std::uint64_t, VoidedSetting>> latest;  // With its version.
+  for (const Bytes& document : documents) {
+    const auto body = fleet::decode_message<fleet::SignedDocument>(document).and_then(
+        [](const auto& envelope) { return fleet::decode_message<fleet::DocumentBody>(as_byte_view(envelope.body())); });
+    if (!body || !body->has_setting() || !revocations_.contains(body->signer_id())) continue;
+    const Result<TenantSetting> setting = read_setting(body->setting());
+    for (const auto& entry : body->setting().version_vector()) {
+      if (setting && entry.version() >= latest[setting->key].first)
+        latest[setting->key] = {entry.version(), {*setting, revocations_.at(body->signer_id()), document}};
+    }
+  }
+  std::vector<VoidedSetting> voided;
+  for (auto& [key, candidate] : latest) {
+    const auto entry = settings_.find(key);
+    const SettingChange current = entry == settings_.end() ? SettingChange() : entry->second.front();
+    // A revocation gives a new version to whichever value its node has, which can be an older one.
+    const bool is_replaced = current.version > candidate.first && current.origin.signer.id != kRevocationSignerId;
+    if (!is_replaced && current.value != candidate.second.setting.value) voided.push_back(std::move(candidate.second));
+  }
+  return voided;
+}
+
 FleetPolicy PolicyReplica::get_effective_policy(const FleetPolicy& configured_policy) const {
   std::vector<TenantSetting> settings;
   for (const auto& [key, changes] : settings_) settings.push_back({key, changes.front().value});

@@ -27,6 +27,13 @@ struct PublishedSetting {
   bool operator==(const PublishedSetting&) const = default;
 };
 
+/// A setting that a revocation has removed without a replacement.
+struct VoidedSetting {
+  TenantSetting setting;
+  std::string signer_name;
+  Bytes document;
+};
+
 /// Replicas that have received the same documents, in any order, are equal. Each setting is a multi-value register: a
 /// change replaces those that its publisher had seen, concurrent changes are all kept, and the highest version applies.
 /// Revocations are permanent, and remove the settings that the revoked key signed.
@@ -61,6 +68,9 @@ class PolicyReplica {
   [[nodiscard]] std::uint64_t find_latest_version() const;
   /// Ordered by key.
   [[nodiscard]] std::vector<PublishedSetting> get_settings() const;
+  /// Returns the settings among `documents` that would be in effect, with another value, if their signers were not
+  /// revoked. Their signatures are not verified, so they may only be shown.
+  [[nodiscard]] std::vector<VoidedSetting> find_voided_settings(std::span<const Bytes> documents) const;
   /// Maps each revoked ID to its name.
   [[nodiscard]] const std::map<NodeId, std::string>& get_revocations() const { return revocations_; }
   /// Returns the version that a plan needs in order to replace a revoked key's plan of a higher version.

@@ -34,7 +34,7 @@ bool uses_spool(const commands::Command& command) {
 CommandQueue::CommandQueue(OperationsEnvironment environment, StoreAccess access_store,
                            CancellationRecorder::CancelFunction cancel, const WallClock& wall_clock)
     : environment_(std::move(environment)),
-      wall_clock_(wall_clock),
+      clock_(wall_clock, environment_.credentials.get_identity().id),
       cancellations_(table_, std::move(cancel)),
       table_(environment_, std::move(access_store), std::bind_front(&CommandQueue::handle_record_change, this)) {
   environment_.router.add_endpoint(*this);
@@ -93,7 +93,7 @@ void CommandQueue::add_records(std::vector<CommandRecord> records, SubmitCallbac
 
 operations::Acceptance CommandQueue::make_acceptance(const commands::Command& command, TimePoint now) const {
   operations::Acceptance acceptance;
-  acceptance.set_time_ms(wall_clock_.to_wall_time(now).time_since_epoch() / 1ms);
+  acceptance.set_time_ms(clock_.get_clock().to_wall_time(now).time_since_epoch() / 1ms);
   const auto destination = destinations_.find(command.node_name());
   if (!is_deletion(command) || destination == destinations_.end()) return acceptance;
   for (const auto& [key, id] : destination->second.recovery_ids) {
@@ -133,7 +133,7 @@ const CommandRecord* CommandQueue::find_repeated_record(const VerifiedCommand& c
 
 Result<> CommandQueue::check_new_record(const CommandRecord& record, std::size_t earlier_count, TimePoint now) const {
   const commands::Command& body = record.command.body;
-  if (to_wall_time(body.expiry_time_ms()) <= wall_clock_.to_wall_time(now))
+  if (to_wall_time(body.expiry_time_ms()) <= clock_.get_clock().to_wall_time(now))
     return make_error(ErrorCode::InvalidArgument, "the command has expired; compare your clock with the ground node's");
   const auto destination = destinations_.find(body.node_name());
   const std::size_t queued_count = destination == destinations_.end() ? 0 : destination->second.transmissions.size();
@@ -180,7 +180,7 @@ void CommandQueue::withdraw_command(std::uint64_t id, CommandTable::Callback cal
 
 void CommandQueue::finish_command(CommandRecord record, CommandState state, TimePoint now) {
   record.state = state;
-  record.finished_time = wall_clock_.to_wall_time(now);
+  record.finished_time = clock_.get_clock().to_wall_time(now);
   record.document = std::string();
   table_.merge_record(std::move(record));
 }
@@ -217,6 +217,7 @@ std::vector<CommandRecord> CommandQueue::list_commands(const std::optional<std::
 }
 
 void CommandQueue::update_targets(const FleetSnapshot& snapshot) {
+  clock_.update_reports(snapshot);
   for (const NodeTelemetry& node : snapshot.nodes) {
     if (node.summary->role() != static_cast<std::uint32_t>(Role::Satellite)) continue;
     operations::CommandTarget target;
@@ -249,7 +250,8 @@ bool CommandQueue::needs_deletion_guard(const std::string& node_name, TimePoint 
   if (destination == destinations_.end()) return false;
   return std::ranges::any_of(destination->second.recovery_ids, [&](const auto& entry) {
     const auto record = table_.get_records().find(entry.second);
-    return record != table_.get_records().end() && may_block_deletion(record->second, wall_clock_.to_wall_time(now));
+    return record != table_.get_records().end() &&
+           may_block_deletion(record->second, clock_.get_clock().to_wall_time(now));
   });
 }
 
@@ -329,6 +331,7 @@ void CommandQueue::handle_chunk_request(const OperationsMessage& message, TimePo
   const commands::Command& body = record->command.body;
   if (body.node_name() != message.route.node_name) return;
   if (is_final(record->state)) return send_chunk({}, now);
+  record->has_requested_chunk = true;
   if (request.is_probe() || request.offset() >= body.upload_file().size()) return;
   // The request shows that the upload is running, so its command need not be repeated.
   record->state = CommandState::Running;
@@ -386,7 +389,7 @@ void CommandQueue::poll(TimePoint now) {
     if (serve_destination(node_name, now)) names += ' ' + node_name;
   }
   if (!names.empty()) environment_.router.send_to_all(OperationsTopic::RouteRequest, names + ' ', now);
-  table_.poll(now, wall_clock_.to_wall_time(now));
+  table_.poll(now, clock_.get_clock().to_wall_time(now));
   cancellations_.poll(now);
 }
 
@@ -405,15 +408,15 @@ OptionalTime CommandQueue::expire_commands(const Destination& destination, TimeP
   OptionalTime next_expiry_time;
   for (const auto& [key, transmission] : std::map(destination.transmissions)) {
     const CommandRecord& record = *table_.find_record(transmission.id);
-    const TimePoint expiry_time = wall_clock_.to_time_point(to_wall_time(record.command.body.expiry_time_ms()));
+    const TimePoint expiry_time = clock_.get_clock().to_time_point(to_wall_time(record.command.body.expiry_time_ms()));
     if (environment_.credentials.is_revoked(record.command.signer.id)) {
       fail_command(
           record,
           {ErrorCode::Unauthenticated, fmt::format("the key of {} has been revoked", record.command.signer.name)}, now);
-    } else if (now >= expiry_time) {
+    } else if (now >= std::max(expiry_time, clock_.get_check_time())) {
       finish_command(record, CommandState::Expired, now);
     } else {
-      next_expiry_time = get_earliest(next_expiry_time, expiry_time);
+      next_expiry_time = get_earliest(next_expiry_time, std::max(expiry_time, clock_.get_check_time()));
     }
   }
   return next_expiry_time;
@@ -469,7 +472,9 @@ bool CommandQueue::serve_destination(const std::string& node_name, TimePoint now
     const bool is_stalled = is_cancellation(body) && transmission.backoff.get_delay() == kMaxTimeout;
     has_stalled_cancellation |= is_stalled;
     has_waiting_command |= !is_independent && !is_stalled && record.state == CommandState::Waiting;
-    if (needs_log_check(record) && !table_.get_log_status()) {
+    // A command that has expired by an unchecked clock is neither sent nor ended.
+    if (to_wall_time(body.expiry_time_ms()) <= clock_.get_clock().to_wall_time(now) ||
+        (needs_log_check(record) && !table_.get_log_status())) {
       wake_time = get_earliest(wake_time, now + kInitialTimeout);
       continue;
     }
@@ -478,9 +483,10 @@ bool CommandQueue::serve_destination(const std::string& node_name, TimePoint now
       if (!check_log(transmission, record)) continue;
       transmission.log_check = Transmission::LogCheck::Needed;
       std::string permit = sign_permit(environment_.credentials, transmission.id, destination.route.instance,
-                                       wall_clock_.to_wall_time(now) - record.get_issue_time());
+                                       clock_.get_clock().to_wall_time(now) - record.get_issue_time());
       if (is_deletion(body) && (body.has_needs_deletion_guard() || record.logged_rank))
         permit += sign_deletion_guard(environment_.credentials, transmission.id);
+      if (record.has_requested_chunk) permit += encode_start_mark();
       environment_.router.send_to_node(OperationsTopic::Command, record.document + permit, destination.route, now);
       transmission.send_time = now;
       transmission.retry_time = now + transmission.backoff.take_delay();

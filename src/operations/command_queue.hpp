@@ -2,7 +2,7 @@
 #pragma once
 
 #include "operations/cancellation_recorder.hpp"
-#include "operations/fleet_table.hpp"
+#include "operations/checked_clock.hpp"
 
 namespace crossflow {
 
@@ -27,7 +27,8 @@ class CommandQueue final : public OperationsEndpoint {
   /// Returns the newest commands first, without `document` and `reply`. Omits final commands before any other.
   [[nodiscard]] std::vector<CommandRecord> list_commands(const std::optional<std::string>& node_name,
                                                          std::size_t max_count) const;
-  /// Records the satellites in the log, so that a replaced ground node can command one that is cut off.
+  /// Records the satellites in the log, so that a replaced ground node can command one that is cut off. Also checks
+  /// the wall clock against the reported ones.
   void update_targets(const FleetSnapshot& snapshot);
   /// Returns the satellites that have ever reported to a ground node, and are not revoked.
   [[nodiscard]] std::vector<operations::CommandTarget> list_targets() const;
@@ -98,7 +99,7 @@ class CommandQueue final : public OperationsEndpoint {
   bool serve_destination(const std::string& node_name, TimePoint now);
 
   OperationsEnvironment environment_;
-  const WallClock& wall_clock_;
+  CheckedClock clock_;
   std::map<std::string, Destination> destinations_;
   std::set<std::pair<TimePoint, std::string>> wake_times_;
   std::size_t chunk_read_count_ = 0;

@@ -153,9 +153,20 @@ Result<> CommandTable::run_exchange(Exchange& exchange) const {
   return {};
 }
 
-Result<> CommandTable::check_restore(const LogUpdate& update, TimePoint now) {
+bool CommandTable::has_lost_command(const std::vector<CommandRecord>& records) const {
+  std::map<std::uint64_t, bool> is_final_by_id;
+  for (const CommandRecord& record : records) is_final_by_id[record.command.id] |= is_final(record.state);
+  return std::ranges::any_of(records_, [&](const auto& entry) {
+    const auto& [id, record] = entry;
+    if (!record.logged_rank || record.command.body.has_fetch_logs()) return false;
+    const auto logged = is_final_by_id.find(id);
+    return logged == is_final_by_id.end() || (record.state == CommandState::Withdrawn && !logged->second);
+  });
+}
+
+Result<> CommandTable::check_restore(const Exchange& exchange, TimePoint now) {
   loss_time_ = loss_time_.value_or(now);
-  if (update.has_lost_entries && now < *loss_time_ + kRestoreTimeout) {
+  if (exchange.update.has_lost_entries && now < *loss_time_ + kRestoreTimeout && has_lost_command(exchange.records)) {
     return make_error(ErrorCode::Unavailable,
                       "it has lost entries, and the node waits {} min for their restore; restart the ground nodes to "
                       "continue without them",
@@ -230,7 +241,7 @@ void CommandTable::poll(TimePoint now, WallTime wall_time) {
   const auto exchange = std::make_shared<Exchange>(Exchange{log_, make_entry(), local_records_});
   environment_.executor.submit_work([this, exchange] { return run_exchange(*exchange); },
                                     [this, exchange](Result<> result, TimePoint completion_time) {
-                                      if (result) result = check_restore(exchange->update, completion_time);
+                                      if (result) result = check_restore(*exchange, completion_time);
                                       is_exchanging_ = is_overdue_ = false;
                                       exchange_time_ = completion_time + kExchangeInterval;
                                       if (result) apply_exchange(*exchange);

@@ -41,7 +41,8 @@ bool may_delete_source(const CommandRecord& record, const CommandRecord& copy) {
   if (!deletion.has_change_product()) return source == get_content_key(deletion);
   // The ground node that has ended `copy` may have a slow clock.
   const bool was_pending = std::ranges::count(record.acceptance.pending_copy_ids(), copy.command.id) > 0;
-  return source.tenant == deletion.change_product().tenant() && (was_pending || is_recent(copy, record.get_issue_time()));
+  return source.tenant == deletion.change_product().tenant() &&
+         (was_pending || is_recent(copy, record.get_issue_time()));
 }
 
 }  // namespace
@@ -54,7 +55,8 @@ bool may_block_deletion(const CommandRecord& record, WallTime issue_time) {
 bool is_refusal_of(const CommandRecord& record, const commands::Command& deletion) {
   const commands::Command& body = record.command.body;
   return is_deletion(body) && record.state == CommandState::Failed &&
-         get_content_key(body) == get_content_key(deletion) && body.has_change_product() == deletion.has_change_product();
+         get_content_key(body) == get_content_key(deletion) &&
+         body.has_change_product() == deletion.has_change_product();
 }
 
 Result<bool> check_deletion(const CommandRecord& deletion, std::span<const CommandRecord* const> history) {

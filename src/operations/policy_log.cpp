@@ -28,6 +28,15 @@ Result<> check_settings_kept(const PolicyReplica& previous, const PolicyReplica&
   return {};
 }
 
+/// The voided settings follow their revocations, so no reader applies them.
+Bytes encode_snapshot(const PolicyReplica& changed, std::span<const Bytes> logged_documents) {
+  std::vector<Bytes> documents;
+  for (const auto& [sequence_number, document] : changed.get_documents()) documents.push_back(document.bytes);
+  for (VoidedSetting& voided : changed.find_voided_settings(logged_documents))
+    documents.push_back(std::move(voided.document));
+  return encode_document_list(documents);
+}
+
 }  // namespace
 
 Result<std::vector<Bytes>> PolicyLog::read_documents(StoreBackend& backend) {
@@ -47,7 +56,7 @@ Result<PolicyLog::Decision> PolicyLog::append_documents(StoreBackend& backend, P
     operations::LogEntry entry;
     entry.set_nonce(nonce);
     entry.set_is_snapshot(true);
-    entry.set_policy_documents(to_field(changed.encode_documents()));
+    entry.set_policy_documents(to_field(encode_snapshot(changed, logged_documents)));
     ASSIGN_OR_RETURN(const LogUpdate update, reader.log_.exchange_entries(backend, entry));
     ASSIGN_OR_RETURN(logged_documents, decode_latest_snapshot(update));
     if (update.has_appended) return Decision{{}, std::move(logged_documents)};

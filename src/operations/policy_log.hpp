@@ -17,7 +17,8 @@ class PolicyLog {
     std::vector<Bytes> documents;  ///< Those that the log has afterwards.
   };
   /// Appends `documents`, unless PolicyReplica::publish_documents() refuses them after `replica` has merged the log, or
-  /// a revocation among them would remove a setting that is in effect.
+  /// a revocation among them would remove a setting that is in effect. A setting that a revocation has voided without
+  /// the log stays in it until its field is changed.
   static Result<Decision> append_documents(StoreBackend& backend, PolicyReplica replica,
                                            std::span<const Bytes> documents, std::uint64_t nonce);
 

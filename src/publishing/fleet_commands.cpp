@@ -38,7 +38,7 @@ Result<std::vector<Bytes>> fetch_policy_documents(HttpClient& client) {
 Result<PolicyReplica> fetch_replica(HttpClient& client, const SignatureVerifier& verifier) {
   ASSIGN_OR_RETURN(const std::vector<Bytes> documents, fetch_policy_documents(client));
   PolicyReplica replica(verifier);
-  for (const Bytes& document : documents) RETURN_IF_ERROR(replica.merge_document(document));
+  replica.merge_documents(documents);  // Skips the settings of operators whose revocation the node lacks.
   return replica;
 }
 
@@ -281,9 +281,7 @@ Result<> publish_plan(const FleetOptions& options, const std::function<Result<Fl
   }
   const std::string summary = fmt::format("{} links of {} nodes", plan.links.size(), plan.node_names.size());
   const Json& newest_plan = report.at("newest_plan");
-  ASSIGN_OR_RETURN(const std::vector<Bytes> documents, fetch_policy_documents(client));
-  PolicyReplica replica(*signer);
-  replica.merge_documents(documents);  // Skips the settings of operators whose revocation the node lacks.
+  ASSIGN_OR_RETURN(const PolicyReplica replica, fetch_replica(client, *signer));
   const std::uint64_t latest_version = std::max(
       replica.get_min_plan_version(), newest_plan.is_null() ? 0 : newest_plan.at("version").get<std::uint64_t>());
   const WallTime now = WallTime::clock::now();

@@ -76,6 +76,7 @@ telemetry::Summary make_summary(const NodeReport& report, const TelemetryInput& 
   summary.set_domain(input.domain.substr(0, kMaxTextBytes));
   summary.set_journal_id(input.journal_id);
   summary.set_command_sequence(input.command_sequence);
+  summary.set_wall_time_s(static_cast<std::uint32_t>(input.wall_time.time_since_epoch() / 1s));
   summary.set_uptime_s(report.process.uptime / 1s);
   if (node.hop_distance) summary.set_hop_distance(*node.hop_distance);
   summary.set_spool_capacity_bytes(node.spool.capacity_bytes);

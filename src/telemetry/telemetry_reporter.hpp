@@ -25,6 +25,7 @@ struct TelemetryInput {
   std::vector<TransferReport> open_transfers;  ///< Each list is cut at its end if it does not fit.
   std::vector<TransferReport> finished_transfers;
   std::vector<std::string> errors;
+  WallTime wall_time;  ///< The epoch on a satellite, whose clock nobody relies on.
 };
 
 class TelemetryReporter {

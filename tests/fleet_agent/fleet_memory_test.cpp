@@ -51,6 +51,32 @@ TEST(StoreCheckpointReplicaTest, SurvivesPowerLossAndReplacesDamagedFileFromNeig
   EXPECT_TRUE(fleet.run_until_all(1s, has_head(5)));
 }
 
+TEST(IdentityFaultTest, EndsWithTheRevocationOfTheClonedKey) {
+  TestFleet fleet(1);
+  TestFleetNode& node = fleet.nodes[0];
+  node.role = Role::Ground;
+  fleet.restart_node(0);
+  fleet.run_for(300s);
+  for (const std::uint32_t instance : {1, 2, 1}) {
+    fleet::NodeAnnouncement announcement;
+    announcement.set_id(7);
+    announcement.set_name("satellite");
+    announcement.set_instance(instance);
+    announcement.set_uptime_ms(fleet.now.time_since_epoch() / 1ms);
+    ASSERT_TRUE(node.agent->get_registry().handle_announcement(0, announcement));
+    node.has_input = true;
+    fleet.run_for(20s);
+  }
+  const auto count_faults = [&] {
+    std::vector<ComponentFault> faults;
+    node.agent->add_faults(faults);
+    return std::ranges::count(faults, "identity", &ComponentFault::component);
+  };
+  ASSERT_EQ(count_faults(), 1);
+  node.credentials->add_revoked(7);
+  EXPECT_EQ(count_faults(), 0);
+}
+
 class NodeRegistryTest : public testing::Test {
  protected:
   /// Returns whether the registry then reports a duplicate.

@@ -109,6 +109,42 @@ TEST_F(OperationsTest, FastClockOfTheSignerDoesNotShortenTheAgeOfACommand) {
   EXPECT_LE(attempts.at(0).issue_time, WallTime() - 60s);  // The satellite's clock always reads WallTime().
 }
 
+TEST_F(OperationsTest, RestoreThatLacksOnlyResultsAndLogRequestsBlocksNoCommand) {
+  set_downlink(0);
+  const std::uint64_t id = submit_ordered_command(make_command(0)).value();
+  run_for(3s);
+  const SimulatedDisk backup = store_disk.take_snapshot();
+  set_downlink(1000);
+  commands::Command logs = make_command(0);
+  logs.mutable_fetch_logs();
+  ASSERT_EQ(wait_for_command(submit_ordered_command(logs).value(), 10s), Succeeded);
+  ASSERT_EQ(wait_for_command(id, 10s), Succeeded);
+  run_for(3s);
+  get_ground().store.reset();
+  get_ground().store_file_system.reset();
+  store_disk = backup;
+  run_for(3s);
+  EXPECT_TRUE(submit_ordered_command(make_command(0)));
+}
+
+TEST_F(OperationsTest, UploadWhoseReplyWasLostDoesNotRunAgainAfterARestore) {
+  const SimulatedDisk backup = mesh.nodes[0].disk.take_snapshot();
+  const std::uint64_t id = submit_ordered_command(make_upload(0, make_contents(100'000))).value();
+  ASSERT_TRUE(run_until([&] { return mesh.nodes[0].file_system->has_path("state/uploads/file") == true; }, 5s));
+  restart_node(0, [&](SimulatedDisk& disk) { disk = backup; });
+  EXPECT_EQ(wait_for_command(id, 20s), Failed);
+  EXPECT_TRUE(list_uploads().empty());
+}
+
+/// This history leaves the same state as the next test's.
+TEST_F(OperationsTest, CommandWhoseRequestWasLostRunsAfterARestart) {
+  const std::uint64_t id = submit_ordered_command(make_command(0)).value();
+  ASSERT_TRUE(attempts.empty());
+  restart_node(0);
+  EXPECT_EQ(wait_for_command(id, 10s), Succeeded);
+  EXPECT_EQ(attempts.size(), 1);
+}
+
 // The following tests are expected to fail. README.md describes these known issues.
 
 TEST_F(OperationsTest, CommandWhoseReplyWasLostDoesNotRunAgainAfterARestore) {
@@ -128,14 +164,6 @@ TEST_F(OperationsTest, CommandWithoutASequenceNumberCannotBeReplayedAfterARestor
   run_for(1s);
   deliver_document(document);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(attempts.size(), 1), "attempts");
-}
-
-TEST(CommandExpiryTest, OneFastClockExpiresNoCommand) {
-  OperatedFleet fleet(1, 1, 2);
-  const std::uint64_t id = fleet.submit_command(fleet.make_command(0)).value();
-  fleet.processes[fleet.ground_id + 1]->wall_clock.offset += 24h;
-  fleet.run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fleet.get_state(id), Waiting), "Waiting");
 }
 
 }  // namespace

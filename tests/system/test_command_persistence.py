@@ -8,7 +8,8 @@ import pytest
 
 from clock_offset import make_clock_environment
 from fleet_operator import configure_commanded_fleet, start_commanded_fleet
-from local_fleet import PREVIOUS_BINARY, TENANT, LocalFleet, Node, run_crossflow, wait_until
+from local_fleet import PREVIOUS_BINARY, TENANT, LocalFleet, Node, link_nodes, run_crossflow, wait_until
+from test_queued_recovery import hide_store
 
 
 def publish_change(fleet: LocalFleet, node: Node, *arguments: str, **options: Any) -> None:
@@ -47,6 +48,39 @@ def test_revocation_keeps_the_settings_that_only_the_store_has_shared(fleet: Loc
     publish_change(fleet, first, "policy", "set", "radar", "--weight", "3")
     publish_change(fleet, second, "keys", "revoke", "operator")
     assert get_weights(second).get("radar") == 3
+
+
+def test_store_keeps_and_reports_a_setting_that_a_revocation_has_voided(fleet: LocalFleet) -> None:
+    fleet.issue_keys("operator", "former")
+    ground, station = fleet.add_node("ground", "ground"), fleet.add_node("station", "station")
+    link_nodes(station, ground, 100)
+    fleet.start_nodes()
+    publish_change(fleet, ground, "policy", "set", TENANT, "--weight", "2", "--operator", "former")
+    wait_until(lambda: get_weights(station).get(TENANT) == 2)
+    station.stop()
+    for tenant in TENANT, "radar":
+        publish_change(fleet, ground, "policy", "set", tenant, "--weight", "3", "--operator", "former")
+    ground.stop()
+    station.start()
+    publish_change(fleet, station, "keys", "revoke", "former")
+    ground.start()
+    wait_until(lambda: f"weight = 3 of tenant {TENANT} (1 of 2" in ground.get_faults().get("policy", ""))
+    publish_change(fleet, ground, "policy", "set", TENANT, "--weight", "4")
+    ground.stop()
+    ground.start()
+    wait_until(lambda: "weight = 3 of tenant radar (1 of 1" in ground.get_faults().get("policy", ""))
+    publish_change(fleet, ground, "policy", "unset", "radar", "--weight")
+    assert not ground.get_faults()
+
+
+def test_revocation_passes_a_node_that_lacks_an_earlier_one(fleet: LocalFleet) -> None:
+    fleet.issue_keys("operator", "former", "other")
+    first, second = fleet.add_node("first", "station"), fleet.add_node("second", "station")
+    fleet.start_nodes()
+    publish_change(fleet, second, "policy", "set", TENANT, "--weight", "2", "--operator", "former", "--unordered")
+    publish_change(fleet, first, "keys", "revoke", "former")
+    publish_change(fleet, second, "policy", "set", "radar", "--weight", "3", "--unordered")
+    publish_change(fleet, second, "keys", "revoke", "other")
 
 
 def test_revocation_from_a_slow_workstation_keeps_earlier_releases_valid(fleet: LocalFleet) -> None:
@@ -95,3 +129,30 @@ def test_store_that_has_lost_a_command_or_withdrawal_is_refused(fleet: LocalFlee
     fleet.start_nodes()
     wait_until(lambda: "store" in operator.ground.get_faults() or operator.get_command(command_id).get("finished_time"))
     assert operator.get_command(command_id).get("state") != "succeeded"
+
+
+def test_store_that_has_lost_a_command_of_an_outage_is_refused(fleet: LocalFleet) -> None:
+    operator = start_commanded_fleet(fleet)
+    fleet.nodes["source"].stop()
+    hidden_path = hide_store(fleet)
+    backup_directory = shutil.copytree(hidden_path, fleet.directory / "backup")
+    operator.run_command("list-watched", "source", "--no-wait", exit_code=4)
+    hidden_path.rename(fleet.store_directory)
+    wait_until(lambda: any(fleet.store_directory.glob(".crossflow/*/crossflow-history-events/*")))
+    wait_until(lambda: not operator.ground.get_faults())
+    operator.run_command("logs", "relay-0")  # The other nodes learn how far the store has advanced.
+    operator.ground.stop()
+    shutil.rmtree(fleet.store_directory)
+    backup_directory.rename(fleet.store_directory)
+    fleet.start_nodes()
+    wait_until(lambda: "store" in operator.ground.get_faults())
+
+
+def test_wait_for_a_lost_command_log_is_a_fault(fleet: LocalFleet) -> None:
+    operator = start_commanded_fleet(fleet)
+    operator.run_command("list-watched", "source")
+    log_directory = fleet.store_directory / ".crossflow/commands/log.1"
+    hidden_path = log_directory.rename(fleet.directory / "hidden-log")
+    wait_until(lambda: "command_log" in operator.ground.get_faults())
+    hidden_path.rename(log_directory)
+    wait_until(lambda: not operator.ground.get_faults())

@@ -86,6 +86,8 @@ struct GroundOperations::State {
   const StoreAccess access_store = std::bind_front(access_present_store, std::ref(stores.get_store()));
   PolicyPublisher policy_publisher{agent, access_store, store_caller, tasks, environment.executor};
   CommandQueue queue{environment, access_store, std::bind_front(cancel_in_ledger, std::ref(stores)), wall_clock};
+  std::set<std::uint64_t> unrecorded_ids;  // The submitted commands that may lack a history event.
+  bool is_recording_event = false;
 
   /// Catches up with the other ground nodes.
   Result<> synchronize_log() {
@@ -93,11 +95,30 @@ struct GroundOperations::State {
         [&](auto finish, TimePoint /*now*/) { queue.get_table().synchronize_log(finish); });
   }
 
-  /// Makes the ground nodes refuse a restored store whose command log lacks the event.
-  Result<> record_history_event(std::string_view event, std::uint64_t command_id) {
-    return store_caller.run_call([&store = stores.get_store(), name = fmt::format("{}/{:016x}", event, command_id)] {
+  /// The call makes the ground nodes refuse a restored store whose command log lacks the event.
+  std::function<Result<>()> make_history_call(std::string_view event, std::uint64_t command_id) {
+    return [&store = stores.get_store(), name = fmt::format("{}/{:016x}", event, command_id)] {
       return advance_history(store, /*store_index=*/0, name);
-    });
+    };
+  }
+
+  /// Records the event of a command that was confirmed after its submission had ended. Runs on the node's thread.
+  void record_late_confirmation() {
+    CommandTable& commands = queue.get_table();
+    if (is_recording_event || !commands.get_log_status()) return;
+    std::erase_if(unrecorded_ids, [&](std::uint64_t id) { return commands.find_record(id) == nullptr; });
+    std::vector<std::uint64_t> ids;
+    std::ranges::copy_if(unrecorded_ids, std::back_inserter(ids),
+                         [&](std::uint64_t id) { return commands.find_record(id)->logged_rank.has_value(); });
+    if (ids.empty()) return;
+    is_recording_event = true;
+    // One new event covers every entry that the log has.
+    environment.executor.submit_work(make_history_call("confirmation", draw_secure_seed()),
+                                     [this, ids](const Result<>& result, TimePoint /*now*/) {
+                                       is_recording_event = false;
+                                       if (!result) return;
+                                       for (const std::uint64_t id : ids) unrecorded_ids.erase(id);
+                                     });
   }
 
   Result<FleetSnapshot> get_snapshot() {
@@ -228,8 +249,11 @@ struct GroundOperations::State {
       queue.submit_commands(records, finish, now);
     }));
     // The commands will run even if this fails, so a failure must not be reported as a refusal.
-    if (!accepted.empty() && accepted.back().is_confirmed() && !accepted.back().command.body.has_fetch_logs())
-      std::ignore = record_history_event("command", accepted.back().command.id);
+    if (!accepted.empty() && !accepted.back().command.body.has_fetch_logs()) {
+      const std::uint64_t id = accepted.back().command.id;
+      if (!accepted.back().is_confirmed() || !store_caller.run_call(make_history_call("command", id)))
+        tasks.post_task([this, id](TimePoint /*now*/) { unrecorded_ids.insert(id); });
+    }
     return make_json_response(encode_commands(accepted));
   }
 
@@ -260,7 +284,7 @@ struct GroundOperations::State {
     std::ignore = synchronize_log();
     RETURN_IF_ERROR(
         tasks.await_callback<void>([&](auto finish, TimePoint now) { queue.withdraw_command(id, finish, now); }));
-    if (const Result<> recorded = record_history_event("withdrawal", id); !recorded)
+    if (const Result<> recorded = store_caller.run_call(make_history_call("withdrawal", id)); !recorded)
       return make_error(ErrorCode::Unavailable, "the withdrawal is not confirmed: {}", recorded.error().message);
     return get_record(id).map(encode_command).map(make_json_response);
   }
@@ -276,6 +300,7 @@ GroundOperations::GroundOperations(Node& node, StoreSupervisor& stores, const Ro
     : state_(new State{make_operations_environment(node, environment.node), environment.tasks, stores,
                        node.get_fleet_agent(), environment.configuration.store.locations}) {
   state_->table.set_rotation_check(std::bind_front(&CommandQueue::has_rotated_key, &state_->queue));
+  state_->queue.update_targets(state_->table.get_snapshot(TimePoint::clock::now()));  // Before any command expires.
 }
 
 GroundOperations::~GroundOperations() = default;
@@ -309,10 +334,17 @@ std::map<std::string, double> GroundOperations::sample_entitlements(TimePoint no
   return state_->table.sample_entitlements(now);
 }
 
+void GroundOperations::add_faults(std::vector<ComponentFault>& faults) const {
+  state_->policy_publisher.add_faults(faults);
+  if (const CommandTable& table = state_->queue.get_table(); table.is_waiting_for_restore() && !table.get_log_status())
+    faults.push_back({"command_log", table.get_log_status().error().message});
+}
+
 void GroundOperations::refresh_state() {
   state_->wall_clock = read_wall_clock();
   const FleetSnapshot snapshot = state_->table.get_snapshot(TimePoint::clock::now());
   state_->queue.update_targets(snapshot);
+  state_->record_late_confirmation();
   state_->policy_publisher.poll(snapshot.time);
   state_->maintenance.poll(snapshot);
 }

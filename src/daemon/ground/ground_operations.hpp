@@ -19,6 +19,7 @@ class GroundOperations {
   void add_metrics_routes(HttpRouter& router);
   /// Follows a step of the wall clock, and passes new satellites to the command log. Call it every few seconds.
   void refresh_state();
+  void add_faults(std::vector<ComponentFault>& faults) const;
   /// As FleetTable::sample_entitlements().
   std::map<std::string, double> sample_entitlements(TimePoint now);
 

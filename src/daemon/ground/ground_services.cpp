@@ -7,6 +7,7 @@
 #include "node/ground/ground_node.hpp"
 #include "node/ground/station_node.hpp"
 #include "releases/entitlements.hpp"
+#include "telemetry/telemetry_reporter.hpp"
 
 namespace crossflow {
 namespace {
@@ -23,7 +24,11 @@ struct GroundService final : RoleService {
   void add_metrics_routes(HttpRouter& router) override {
     if (operations) operations->add_metrics_routes(router);
   }
-  void prepare_telemetry(TelemetryInput& /*input*/, TimePoint now) override {
+  void add_faults(std::vector<ComponentFault>& faults) const override {
+    if (operations) operations->add_faults(faults);
+  }
+  void prepare_telemetry(TelemetryInput& input, TimePoint now) override {
+    input.wall_time = WallTime::clock::now();
     if (!operations || !entitlements) return;
     operations->refresh_state();
     entitlements->add_sample(operations->sample_entitlements(now), WallTime::clock::now(), now);

@@ -32,9 +32,28 @@ Result<> PolicyPublisher::publish_documents(const std::vector<Bytes>& documents)
   };
   ASSIGN_OR_RETURN(const PolicyLog::Decision decision, store_caller_.run_call(append_documents));
   return tasks_.await_result<void>([&](TimePoint /*now*/) {
-    agent_.merge_policy_documents(decision.documents);
+    merge_logged_documents(decision.documents);
     return decision.acceptance;
   });
+}
+
+void PolicyPublisher::merge_logged_documents(std::vector<Bytes> documents) {
+  agent_.merge_policy_documents(documents);
+  if (!documents.empty()) logged_documents_ = std::move(documents);
+  const PolicyReplica& replica = agent_.get_policy_replica();
+  voided_settings_.clear();
+  if (!replica.get_revocations().empty()) voided_settings_ = replica.find_voided_settings(logged_documents_);
+}
+
+void PolicyPublisher::add_faults(std::vector<ComponentFault>& faults) const {
+  if (voided_settings_.empty()) return;
+  const auto& [key, value] = voided_settings_.front().setting;
+  faults.push_back(
+      {"policy", fmt::format("revoking {} has voided {} = {} of tenant {}{} (1 of {} such settings); review it, and "
+                             "run 'crossflow policy set' or 'unset' for that field",
+                             voided_settings_.front().signer_name, to_string(key.field),
+                             value ? fmt::format("{}", *value) : "unset", key.tenant,
+                             key.domain.empty() ? "" : " in domain " + key.domain, voided_settings_.size())});
 }
 
 void PolicyPublisher::poll(TimePoint now) {
@@ -52,7 +71,7 @@ void PolicyPublisher::poll(TimePoint now) {
     return documents;
   };
   executor_.submit_work(read_documents, [this](const std::vector<Bytes>& documents, TimePoint completion_time) {
-    agent_.merge_policy_documents(documents);
+    merge_logged_documents(documents);
     read_time_ = completion_time + kReadInterval;
   });
 }

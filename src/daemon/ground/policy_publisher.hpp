@@ -1,6 +1,7 @@
 // Makes the delivery store's policy log and a ground node's policy agree.
 #pragma once
 
+#include "base/component_fault.hpp"
 #include "daemon/ground/store_caller.hpp"
 #include "operations/policy_log.hpp"
 
@@ -19,14 +20,20 @@ class PolicyPublisher {
   Result<> publish_documents(const std::vector<Bytes>& documents);
   /// Call it periodically, on the node's thread.
   void poll(TimePoint now);
+  /// Reports the settings of the log that a revocation has voided. Call it on the node's thread.
+  void add_faults(std::vector<ComponentFault>& faults) const;
 
  private:
+  void merge_logged_documents(std::vector<Bytes> documents);
+
   FleetAgent& agent_;
   const StoreAccess access_store_;
   StoreCaller& store_caller_;
   TaskQueue& tasks_;
   Executor& executor_;
   PolicyLog log_;
+  std::vector<Bytes> logged_documents_;
+  std::vector<VoidedSetting> voided_settings_;
   OptionalTime read_time_ = TimePoint::min();  // nullopt during a read.
 };
 

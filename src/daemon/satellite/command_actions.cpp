@@ -16,6 +16,8 @@
 namespace crossflow {
 namespace {
 
+constexpr const char* kAdoptionFileName = "/adoption-command";
+
 std::string list_watched_entries(const CommandResources& resources) {
   resources.watched_files->erase_absent_files();
   std::string text;
@@ -60,6 +62,29 @@ Result<std::string> send_watched_files(const CommandResources& resources, const 
   return text;
 }
 
+/// An adoption that was signed without a journal has no entry in one, so the adopted state directory records its ID.
+Result<> adopt_volumes(const NodeConfiguration& configuration, const CommandAttempt& attempt) {
+  const std::string record_path = configuration.state_directory + kAdoptionFileName;
+  const std::string id = format_short_hash(attempt.command.id);
+  const bool needs_record = attempt.command.body.journal_id() == 0;
+  if (needs_record && attempt.is_resumed) {
+    if (as_string_view(read_whole_file(get_posix_file_system(), record_path).value_or(Bytes())) == id) return {};
+    return make_error(ErrorCode::Conflict,
+                      "the satellite has a state directory again since the command was signed; issue the command again "
+                      "if it is still needed");
+  }
+  for (const std::string& mount_point : list_state_mount_points(configuration)) {
+    if (has_mounted_volume(mount_point)) continue;
+    return make_error(ErrorCode::Conflict,
+                      "no adoption can replace the volume at {}, which /etc/fstab or state_mount_point requires",
+                      mount_point);
+  }
+  RETURN_IF_ERROR(request_spool_adoption(configuration.state_directory));
+  // The adoption takes effect even if this fails.
+  if (needs_record) std::ignore = replace_file(get_posix_file_system(), record_path, as_byte_view(id));
+  return {};
+}
+
 Result<std::string> recover_spool(const CommandResources& resources, const CommandAttempt& attempt) {
   const VerifiedCommand& command = attempt.command;
   const commands::RecoverSpool& request = command.body.recover_spool();
@@ -85,14 +110,9 @@ Result<std::string> recover_spool(const CommandResources& resources, const Comma
   }
   if (request.step() != "adopt-spool")
     return make_error(ErrorCode::UnsupportedFormat, "this version has no recovery step \"{}\"", request.step());
-  for (const std::string& mount_point : list_state_mount_points(resources.configuration)) {
-    if (has_mounted_volume(mount_point)) continue;
-    return make_error(ErrorCode::Conflict,
-                      "no adoption can replace the volume at {}, which /etc/fstab or state_mount_point requires",
-                      mount_point);
-  }
-  RETURN_IF_ERROR(request_spool_adoption(resources.configuration.state_directory));
-  return "the satellite adopts the volumes that it has now";
+  return adopt_volumes(resources.configuration, attempt).map([] {
+    return std::string("the satellite adopts the volumes that it has now");
+  });
 }
 
 Result<std::string> fetch_logs(const commands::FetchLogs& request) {

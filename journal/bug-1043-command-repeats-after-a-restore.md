@@ -1,0 +1,21 @@
+# A command runs again after a satellite's restore
+
+**Found by** a model, in the project's own records. A command runs, its reply is lost, the state directory is restored, and the ground sends the command again.
+
+**Cause.** The journal was the only record that the command had started.
+
+**Fix, for uploads.** An upload has its effect outside the state directory, so a restore does not undo it. A satellite asks for chunks only once its journal has the upload.
+A ground node that has seen such a request marks each later copy of the command, and a satellite that lacks the record answers with a conflict.
+
+**Cost.** An upload that a restore interrupts must be issued again. The ground node keeps the mark in memory, so its restart loses it.
+
+**No complete fix exists.** In any protocol, take a snapshot of the satellite just before the last message that causes the effect. In one history that message is lost, and the
+satellite loses power. In the other it arrives, all replies are lost, and the snapshot is restored. All nodes end in the same state, but the first history must run the command and
+the second must not. A further round trip for every command would only move that instant, and failing the command in both would let any restart fail a command.
+`CommandWhoseRequestWasLostRunsAfterARestart` is the first history, and the expected failure `CommandWhoseReplyWasLostDoesNotRunAgainAfterARestore` the second.
+
+**Commands of 0.2.0.** That version signs nothing that depends on the satellite's start. A restored satellite thus gets the same bytes from a 0.2.0 ground node that sends a command
+for the first time as from a relay that replays it. Refusing both would end commands during an upgrade. Refusing them once the journal has a newer command does not protect a backup
+from before the upgrade, which is the one at risk.
+
+**Test.** `UploadWhoseReplyWasLostDoesNotRunAgainAfterARestore`.
