@@ -1,7 +1,9 @@
 """No request can exhaust a node's memory, block its API, or have a part of a file released."""
 
+import base64
 import contextlib
 import fcntl
+import hashlib
 import os
 import signal
 import socket
@@ -79,6 +81,8 @@ def test_refused_connection_with_an_attached_socket_does_not_block_others(source
 
 
 @pytest.mark.parametrize("field", ["Content-Range: bytes 6-9/10", "Content-Encoding: gzip",
+                                   "Content-Encoding: identity\r\nContent-Encoding: gzip",
+                                   "Content-MD5: 1B2M2Y8AsgTpgAmY7PhCfg==",
                                    "Transfer-Encoding: gzip, chunked", "Content-Type: multipart/form-data; boundary=x"])
 def test_partial_or_encoded_body_is_refused(source: Node, field: str) -> None:
     body = "\r\n4\r\ntail\r\n0\r\n\r\n" if "chunked" in field else "Content-Length: 4\r\n\r\ntail"
@@ -86,6 +90,15 @@ def test_partial_or_encoded_body_is_refused(source: Node, field: str) -> None:
         connection.sendall(f"POST /v1/transfers?tenant={TENANT} HTTP/1.1\r\n{field}\r\n{body}".encode())
         assert connection.recv(4096).startswith(b"HTTP/1.1 400")
     assert list_transfers(source) == []
+
+
+@pytest.mark.parametrize("size", [0, 3_000_000])
+def test_body_with_its_content_md5_is_accepted(source: Node, size: int) -> None:
+    body = os.urandom(size)
+    fields = f"Content-MD5: {base64.b64encode(hashlib.md5(body).digest()).decode()}\r\nContent-Length: {size}\r\n"
+    with source.connect() as connection:
+        connection.sendall(f"POST /v1/transfers?tenant={TENANT} HTTP/1.1\r\n{fields}\r\n".encode() + body)
+        assert connection.recv(4096).startswith(b"HTTP/1.1 201")
 
 
 def test_user_has_a_limit_of_unread_listings(source: Node) -> None:

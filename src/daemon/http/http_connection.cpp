@@ -10,6 +10,7 @@
 #include <boost/beast/http/status.hpp>
 
 #include "api/socket_stream.hpp"
+#include "crypto/md5.hpp"
 
 namespace crossflow {
 namespace {
@@ -85,6 +86,8 @@ class RequestReader final : public ContentReader {
   beast::error_code read_header() {
     const beast::error_code error = parse_header();
     awaits_continue_ = !error && beast::iequals(parser_.get()[http::field::expect], "100-continue");
+    expected_md5_ = get_header("Content-MD5");
+    if (!expected_md5_.empty()) md5_.emplace();
     return error;
   }
 
@@ -92,7 +95,7 @@ class RequestReader final : public ContentReader {
     HttpRequest request{std::string(parser_.get().method_string()), std::string(parser_.get().target()), {}, *this};
     if (const auto length = parser_.content_length()) request.body_bytes = *length;
     request.is_chunked = parser_.chunked();
-    request.get_header = [this](const char* name) { return std::string(parser_.get()[name]); };
+    request.get_header = [this](const char* name) { return get_header(name); };
     return request;
   }
 
@@ -112,7 +115,9 @@ class RequestReader final : public ContentReader {
       }
       return make_error(ErrorCode::InvalidArgument, "the request body is malformed: {}", error.message());
     }
-    return destination.size() - body.size;
+    const std::size_t count = destination.size() - body.size;
+    RETURN_IF_ERROR(verify_bytes(destination.first(count)));
+    return count;
   }
 
   /// Returns true if the connection can carry another request.
@@ -130,6 +135,27 @@ class RequestReader final : public ContentReader {
   [[nodiscard]] bool has_input() const { return parser_.got_some(); }
 
  private:
+  /// A repeated field is one list, so no value escapes a check.
+  [[nodiscard]] std::string get_header(const char* name) const {
+    std::string values;
+    for (auto [field, end] = parser_.get().equal_range(name); field != end; ++field)
+      values += (values.empty() ? "" : ", ") + std::string(field->value());
+    return values;
+  }
+
+  /// Withholds the last bytes of a body that does not match its Content-MD5.
+  Result<> verify_bytes(ByteView bytes) {
+    if (!md5_) return verification_;
+    md5_->update(bytes);
+    if (!parser_.is_done()) return {};
+    if (const std::string actual = md5_->finish_as_base64(); actual != expected_md5_) {
+      verification_ = make_error(ErrorCode::InvalidArgument, "Content-MD5 is {:?}, but that of the body is {}",
+                                 expected_md5_, actual.empty() ? "unavailable on this node" : actual);
+    }
+    md5_.reset();
+    return verification_;
+  }
+
   /// The parser's own limit does not count the fields that it has already consumed.
   beast::error_code parse_header() {
     for (std::size_t header_bytes = 0;;) {
@@ -148,6 +174,9 @@ class RequestReader final : public ContentReader {
   SocketStream& stream_;
   beast::flat_buffer& buffer_;
   http::request_parser<http::buffer_body> parser_;
+  std::string expected_md5_;
+  std::optional<Md5> md5_;
+  Result<> verification_;
   bool awaits_continue_ = false;
   bool has_failed_ = false;
 };
