@@ -4,6 +4,10 @@
 
 **Cause.** The fix of bug 210 recognizes the assignment, whatever its value.
 
-**Open.** An S3 server accepts almost any string as a secret, so a filter on the value would leak some. The refusal is explicit,
-its message now names S3 secrets, and `--exec -- cat FILE` sends the file. The leak was worse, so its fix stays.
-`test_source_code_that_names_a_secret_is_sent` is expected to fail.
+**Fix.** An S3 server accepts almost any string as a secret, so every value still counts, except one that is, as a whole, a
+reference or a placeholder: a subscript in an argument list, `getenv("NAME")`, `${NAME}`, `secret_key,` or `REDACTED`. A reference with a
+default value is refused.
+
+**Cost.** Other expressions are still refused, and `--exec -- cat FILE` sends them.
+
+**Test.** `test_source_code_that_names_a_secret_is_sent`, and the near misses in `test_s3_credentials_are_refused`.

@@ -4,6 +4,9 @@
 
 **Cause.** Since the fix of bug 201, a plain `send` holds a lease, and the kernel does not wait for it under `O_NONBLOCK`.
 
-**Open.** Always reading twice would remove the lease, but also reflinks, and would miss a producer that opens the file and pauses.
-A torn release is worse than an error that a repetition cures, so the lease stays.
-`test_waiting_send_lets_another_program_truncate_its_file` is expected to fail.
+**Fix.** A plain `send` ends its lease while it waits, and takes a new one for each attempt. Always reading twice would remove the
+lease, but also reflinks, so a file that fits only as a reflink would wait for ever.
+
+**Cost.** None. During an attempt the lease still fails such an open, as the manual says; `send` fails then too.
+
+**Test.** `test_waiting_send_lets_another_program_truncate_its_file`.

@@ -59,8 +59,7 @@ removed after its files, so a crash in between leaves them covered.
 A list of paths misses other nodes on the host, copies of keys, hard links and bind mounts. Directories are therefore recognized
 by what they contain, among the ancestors of the opened file and of each alias that `/proc/self/mountinfo` gives. Keys and
 configurations are recognized by their contents. A file with several links is compared with the linked files of the state directory.
-A hard link to a file in a store or in another node's spool is not found. Whoever made it could read the file, and removing the
-link removes no data.
+A store [marks its inodes](bug-214-hard-link-to-store-file.md). A hard link to a file in another node's spool is not found.
 
 ## Repeated IDs
 

@@ -1,6 +1,7 @@
 #include "api/guarded_file.hpp"
 
 #include <fcntl.h>
+#include <poll.h>
 
 #include <cstdio>
 
@@ -42,12 +43,20 @@ GuardedFile::GuardedFile(FileReader& reader, std::function<WriterState()> detect
     : reader_(reader),
       detect_writer_(std::move(detect_writer)),
       lease_result_(acquire_read_lease(reader.get_descriptor())) {
-  if (lease_result_ == WriterState::Unknown) change_time_ = to_duration(reader.read_status().st_ctim);
+  if (lease_result_ != WriterState::Unknown) return;
+  change_time_ = to_duration(reader.read_status().st_ctim);
+  if (detect_writer_ && has_untimed_mappings(reader.get_descriptor()))
+    writer_events_ = watch_leaving_writers(reader.get_descriptor());
 }
 
 WriterState GuardedFile::get_writer_state() const {
-  if (lease_result_ == WriterState::Unknown) return detect_writer_();
-  return has_read_lease(reader_.get_descriptor()) ? WriterState::Absent : WriterState::Present;
+  if (lease_result_ != WriterState::Unknown)
+    return has_read_lease(reader_.get_descriptor()) ? WriterState::Absent : WriterState::Present;
+  const WriterState state = detect_writer_ ? detect_writer_() : WriterState::Unknown;
+  if (state != WriterState::Absent || !writer_events_) return state;
+  if (!*writer_events_) return WriterState::Unknown;
+  pollfd entry{writer_events_->get(), POLLIN, 0};
+  return TEMP_FAILURE_RETRY(poll(&entry, 1, 0)) == 0 ? WriterState::Absent : WriterState::Present;
 }
 
 Result<> GuardedFile::check_finished() const {

@@ -17,8 +17,9 @@ std::optional<std::string> find_path_before_removal(std::string_view path);
 
 class GuardedFile final : public ContentReader {
  public:
-  /// `reader` must have a regular file. `detect_writer` is asked at each check if the kernel grants no lease.
-  GuardedFile(FileReader& reader, std::function<WriterState()> detect_writer);
+  /// `reader` must have a regular file. `detect_writer` is asked at each check if the kernel grants no lease. Without
+  /// it, the state is then Unknown.
+  explicit GuardedFile(FileReader& reader, std::function<WriterState()> detect_writer = nullptr);
 
   /// With a lease, the result stays Present after a writer has closed the file again.
   [[nodiscard]] WriterState get_writer_state() const;
@@ -53,6 +54,8 @@ class GuardedFile final : public ContentReader {
   WriterState lease_result_;
   /// Without a lease, only this reveals a writer that has restored the modification time and left.
   std::optional<Duration> change_time_;
+  /// Set without a lease if a writer can come and leave between two checks, and change no timestamp.
+  std::optional<FileDescriptor> writer_events_;
 };
 
 }  // namespace crossflow

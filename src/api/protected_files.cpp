@@ -4,8 +4,10 @@
 
 #include <cctype>
 #include <fstream>
+#include <regex>
 #include <sstream>
 
+#include "storage/file_system/path_attributes.hpp"
 #include "storage/spool/spool_identity.hpp"
 
 namespace crossflow {
@@ -28,13 +30,33 @@ std::string read_small_text(const FileReader& file) {
   return text;
 }
 
+/// Matches a whole value, in lower case and without spaces, that only refers to a secret or stands in for one.
+bool is_secret_reference(const std::string& value) {
+  constexpr std::size_t kMaxReferenceBytes = 200;  // std::regex needs stack space for each character.
+  static const std::regex pattern(R"((\w[\w.]*\[(\w+|"\w+"|'\w+')\][,)])"             // keys["name"],
+                                  R"(|os\.environ\[["']\w+["']\])"                    // os.environ["NAME"]
+                                  R"(|(\w[\w.]*\.get|(os\.)?getenv)\(["']\w+["']\))"  // getenv("NAME")
+                                  R"(|[\w.]*secret_?(access_?)?key[,)])"              // secret_key,
+                                  R"(|"?\$\{(\w+|\{[\w.]+\})\}"?|"\$\w+")"            // ${NAME}
+                                  R"(|""|''|"?<?(redacted|\*+)>?"?)[,);]*)");
+  return value.size() <= kMaxReferenceBytes && std::regex_match(value, pattern);
+}
+
 /// Recognizes an environment file, a shell script, a shared credentials file and the JSON of a credential process.
 bool has_s3_secret(std::string line) {
   std::erase_if(line, [](unsigned char character) { return std::isspace(character) != 0; });
   std::ranges::transform(line, line.begin(), [](unsigned char character) { return std::tolower(character); });
-  const std::size_t name_offset = line.starts_with("export") ? std::string_view("export").size() : 0;
-  return line.substr(name_offset).starts_with("aws_secret_access_key=") || line.starts_with("aws_secret_access_key:") ||
-         line.find(R"("secretaccesskey":")") != std::string::npos;
+  if (line.starts_with("exportaws_secret_access_key=")) line.erase(0, std::string_view("export").size());
+  for (const std::string_view name : {"aws_secret_access_key=", "aws_secret_access_key:"}) {
+    if (line.starts_with(name) && !is_secret_reference(line.substr(name.size()))) return true;
+  }
+  constexpr std::string_view kMember = R"("secretaccesskey":")";
+  for (std::size_t offset = line.find(kMember); offset != std::string::npos; offset = line.find(kMember, offset + 1)) {
+    const std::size_t quote_offset = offset + kMember.size() - 1;
+    if (!is_secret_reference(line.substr(quote_offset, line.find('"', quote_offset + 1) - quote_offset + 1)))
+      return true;
+  }
+  return false;
 }
 
 bool has_secret(const std::string& text) {
@@ -98,6 +120,8 @@ Result<> ProtectedFiles::check_sendable(const FileReader& file) {
   }
   if (status.st_nlink > 1 && has_link_in_state_directory(status))
     return make_error(ErrorCode::InvalidArgument, "it is a hard link to a file of the node's state directory");
+  if (status.st_nlink > 1 && has_store_mark(file.get_descriptor()))
+    return make_error(ErrorCode::InvalidArgument, "it is a hard link to a file of a delivery store");
   return {};
 }
 

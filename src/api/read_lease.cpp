@@ -2,12 +2,15 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/inotify.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <csignal>
 #include <mutex>
+
+#include "api/file_reader.hpp"
 
 namespace crossflow {
 namespace {
@@ -24,7 +27,7 @@ constexpr std::uint32_t kLocalFileSystems[] = {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC
 /// The writer's open(2) blocks until the lease ends, so the handler ends it even while the reading thread waits.
 void release_lease(int /*signal_number*/, siginfo_t* details, void* /*context*/) {
   const int saved_errno = errno;
-  fcntl(details->si_fd, F_SETLEASE, F_UNLCK);
+  release_read_lease(details->si_fd);
   errno = saved_errno;
 }
 
@@ -52,10 +55,26 @@ WriterState acquire_read_lease(int descriptor) {
 
 WriterState detect_writer(int descriptor) {
   const WriterState state = acquire_read_lease(descriptor);
-  if (state == WriterState::Absent) fcntl(descriptor, F_SETLEASE, F_UNLCK);
+  if (state == WriterState::Absent) release_read_lease(descriptor);
   return state;
 }
 
+void release_read_lease(int descriptor) { fcntl(descriptor, F_SETLEASE, F_UNLCK); }
+
 bool has_read_lease(int descriptor) { return fcntl(descriptor, F_GETLEASE) == F_RDLCK; }
+
+bool has_untimed_mappings(int descriptor) {
+  struct statfs volume{};
+  if (fstatfs(descriptor, &volume) != 0) return false;
+  const auto type = static_cast<std::uint32_t>(volume.f_type);
+  return type == TMPFS_MAGIC || type == RAMFS_MAGIC;
+}
+
+FileDescriptor watch_leaving_writers(int descriptor) {
+  FileDescriptor events(inotify_init1(IN_CLOEXEC));
+  if (!events || inotify_add_watch(events.get(), get_descriptor_path(descriptor).c_str(), IN_CLOSE_WRITE) < 0)
+    return {};
+  return events;
+}
 
 }  // namespace crossflow

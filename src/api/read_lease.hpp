@@ -3,6 +3,8 @@
 
 #include <cstdint>
 
+#include "base/posix.hpp"
+
 namespace crossflow {
 
 /// A writer is any descriptor or shared mapping that can write to the file, through any of its links.
@@ -14,7 +16,14 @@ enum class WriterState : std::uint8_t { Absent, Present, Unknown };
 WriterState acquire_read_lease(int descriptor);
 /// As acquire_read_lease(), but keeps no lease.
 WriterState detect_writer(int descriptor);
+void release_read_lease(int descriptor);
 /// Returns true if no writer has appeared since acquire_read_lease().
 bool has_read_lease(int descriptor);
+
+/// Returns true if a write through a shared mapping can leave all of the file's timestamps unchanged.
+bool has_untimed_mappings(int descriptor);
+/// Returns a descriptor that becomes and stays readable once a writer has left the file, or none after a failure. It is
+/// readable before detect_writer() stops seeing that writer.
+FileDescriptor watch_leaving_writers(int descriptor);
 
 }  // namespace crossflow

@@ -262,9 +262,7 @@ class SendCommand {
   void enable_change_detection(OpenedFile& file, const std::string& path) {
     // A lease on standard input would outlive this process.
     const WriterState state =
-        path == kStandardInputPath
-            ? WriterState::Unknown
-            : file.guard.emplace(file.reader, [] { return WriterState::Unknown; }).get_writer_state();
+        path == kStandardInputPath ? WriterState::Unknown : file.guard.emplace(file.reader).get_writer_state();
     if (state == WriterState::Absent) return;
     if (state == WriterState::Present)
       print_notice(fmt::format("warning: {} is open for writing; its present contents are sent", path));
@@ -296,7 +294,8 @@ class SendCommand {
     Result<SubmitResponse> response = submit_contents(client, request, file);
     bool replaces_copy = !response && has_found_damaged_copy(client, key, response.error());
     while (!response && file.reader.rewind_contents() &&
-           (std::exchange(replaces_copy, false) || (is_persistent() && wait_before_retry(response.error())))) {
+           (std::exchange(replaces_copy, false) ||
+            (is_persistent() && wait_without_lease(input, file, response.error())))) {
       if (file.guard && file.is_moved) file.guard->restore_name();
       RETURN_IF_ERROR(file.check_unchanged());  // An empty file is never read, so no read would notice its change.
       response = submit_contents(client, request, file);
@@ -309,6 +308,15 @@ class SendCommand {
     ASSIGN_OR_RETURN(TransferReport report,
                      retry_request(/*may_retry=*/true, [&] { return client.get_transfer(key); }));
     return SubmitResponse{std::move(report.status)};
+  }
+
+  /// As wait_before_retry(). A lease fails other programs' nonblocking opens, and only a move needs it between reads.
+  bool wait_without_lease(const SendInput& input, OpenedFile& file, const Error& error) {
+    const bool has_lease = file.guard && !file.is_moved;
+    if (has_lease) release_read_lease(file.reader.get_descriptor());
+    if (!wait_before_retry(error)) return false;
+    if (has_lease) enable_change_detection(file, input.path);
+    return true;
   }
 
   /// A repetition that finds the spooled copy damaged marks the transfer as failed, and the next one replaces the copy.

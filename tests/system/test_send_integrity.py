@@ -5,9 +5,11 @@ import hashlib
 import mmap
 import os
 import select
+import shutil
 import socket
 import subprocess
 import sys
+import tempfile
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -15,10 +17,11 @@ from typing import Any
 
 import pytest
 
-from local_fleet import BINARY, REPOSITORY, TENANT, TIMEOUT_S, LocalFleet, Node, wait_until
+from local_fleet import BINARY, PREVIOUS_BINARY, REPOSITORY, TENANT, TIMEOUT_S, LocalFleet, Node, wait_until
 from test_intake import list_spooled_inodes, send_descriptor, write_input
+from test_store_restore import needs_previous_release
 from unix_users import PRODUCER_ID, needs_other_users
-from watching import list_transfers
+from watching import list_transfers, pause_process
 
 FILE_BYTES = 8 << 20
 
@@ -137,6 +140,25 @@ def test_file_that_changes_during_the_upload_is_refused(fleet: LocalFleet, sourc
     assert exit_code == 6 and list_transfers(source) == []
 
 
+@needs_other_users
+def test_move_without_a_lease_notices_a_mapping_on_tmpfs(source: Node) -> None:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        path = Path(directory, "scene")
+        write_input(path, 900_000)
+        os.chown(path, PRODUCER_ID, PRODUCER_ID)
+        source.send_files("-", input="x" * 10_500_000)
+        prefix = ["setpriv", "--bounding-set", "-lease"]
+        with subprocess.Popen([*prefix, *make_send_command(source.socket_path, "--move", "--retry", path)]) as sender:
+            try:
+                wait_until(lambda: source.get_report()["intake"]["refused_files"])
+                with pause_process(sender), path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+                    mapping[0] ^= 1  # After a read, a write to the page changes no timestamp.
+                source.run_client("cancel", "--discard", list_transfers(source)[0]["file_id"])
+                assert sender.wait(TIMEOUT_S) == 6 and path.exists()
+            finally:
+                sender.kill()
+
+
 def test_standard_input_is_sent_from_its_offset(fleet: LocalFleet, source: Node) -> None:
     contents = write_input(fleet.directory / "scene")
     with (fleet.directory / "scene").open("rb", buffering=0) as file:
@@ -199,14 +221,30 @@ def test_empty_option_value_is_refused(fleet: LocalFleet, option: list[str]) -> 
 
 
 @pytest.mark.parametrize("text", ["[acme]\naws_secret_access_key = x\n", "  export AWS_SECRET_ACCESS_KEY=x\n",
-                                  '{"Version": 1, "SecretAccessKey": "x"}'])
+                                  '{"Version": 1, "SecretAccessKey": "x"}',
+                                  "aws_secret_access_key = pass[word]\n", "aws_secret_access_key = $ecret\n",
+                                  "AWS_SECRET_ACCESS_KEY=${KEY:-x}\n", 'aws_secret_access_key=os.getenv("KEY", "x"),\n',
+                                  '[{"SecretAccessKey": "REDACTED"}, {"SecretAccessKey": "x"}]'])
 def test_s3_credentials_are_refused(fleet: LocalFleet, source: Node, text: str) -> None:
     (fleet.directory / "credentials").write_text(text)
     source.send_files(fleet.directory / "credentials", exit_code=2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`send` cannot find the other names of a file")
 def test_hard_link_to_a_released_file_is_refused(fleet: LocalFleet, source: Node) -> None:
+    fleet.start_nodes()
+    [transfer] = source.send_files("--wait", "-", input="contents")
+    release_path = fleet.get_release_path(transfer)
+    record_path = fleet.store_directory / f".crossflow/ledger/{TENANT}/{transfer['file_id']}.json"
+    for index, path in enumerate([release_path, record_path]):
+        os.link(path, fleet.directory / f"link-{index}")
+        source.send_files(fleet.directory / f"link-{index}", exit_code=2)
+    source.send_files(shutil.copy2(release_path, fleet.directory / "copy"))
+
+
+@needs_previous_release
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier version does not mark its files")
+def test_hard_link_to_a_file_of_an_earlier_version_is_refused(fleet: LocalFleet, source: Node) -> None:
+    fleet.nodes["ground"].binary = PREVIOUS_BINARY
     fleet.start_nodes()
     [transfer] = source.send_files("--wait", "-", input="contents")
     os.link(fleet.get_release_path(transfer), fleet.directory / "link")

@@ -1,6 +1,10 @@
 """Sets up a watched directory, and reads its results."""
 
 import os
+import signal
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -22,6 +26,14 @@ def wait_for_watch(source: Node, directory: Path) -> None:
         change()
         wait_until(lambda: is_listed == (probe.name in str(source.get_report()["watches"][0]["entries"])))
     wait_until(lambda: source.get_report()["intake"]["watch_pending_files"] == 0)
+
+
+@contextmanager
+def pause_process(process: subprocess.Popen[bytes]) -> Iterator[None]:
+    process.send_signal(signal.SIGSTOP)
+    os.waitpid(process.pid, os.WUNTRACED)
+    yield
+    process.send_signal(signal.SIGCONT)
 
 
 def write_and_rename(path: Path, contents: bytes, modification_time_ns: int | None = None) -> None:

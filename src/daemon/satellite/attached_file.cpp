@@ -42,7 +42,7 @@ Result<SubmitResponse> submit_attached_file(TransferService& service, ProtectedF
   std::optional<FileReader> own_reader =
       mode == "move" && request.caller.has_node_privileges ? reopen_file(*reader, protected_files) : std::nullopt;
   std::optional<GuardedFile> guard;
-  if (own_reader) guard.emplace(*own_reader, [] { return WriterState::Unknown; });
+  if (own_reader) guard.emplace(*own_reader);
 
   const auto check_progress = [&](std::uint64_t offset) -> Result<> {
     if (request.is_abandoned() || service.is_closed())

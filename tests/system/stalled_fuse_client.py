@@ -1,0 +1,58 @@
+"""Submits the descriptor of a FUSE file whose reads get no answer. Run it in its own mount namespace.
+
+Usage: stalled_fuse_client.py MOUNT_POINT SOCKET. It prints a line at the first read, and then waits to be killed.
+"""
+
+import ctypes
+import errno
+import os
+import socket
+import stat
+import struct
+import sys
+import threading
+
+from local_fleet import TENANT
+
+FUSE_LOOKUP, FUSE_GETATTR, FUSE_OPEN, FUSE_READ, FUSE_INIT = 1, 3, 14, 15, 26
+FILE_BYTES = 2 << 20
+
+
+def pack_attributes(inode: int) -> bytes:
+    mode = stat.S_IFDIR | 0o700 if inode == 1 else stat.S_IFREG | 0o600
+    return struct.pack("6Q10I", inode, FILE_BYTES, FILE_BYTES // 512, 0, 0, 0, 0, 0, 0, mode, 1, 0, 0, 0, 4096, 0)
+
+
+def serve_requests(device: int) -> None:
+    while True:
+        _, opcode, unique, inode = struct.unpack_from("IIQQ", os.read(device, 1 << 20))
+        if opcode == FUSE_READ:
+            print("reading", flush=True)
+            continue
+        body = {
+            FUSE_INIT: struct.pack("4I2H2I", 7, 19, 0, 0, 0, 0, 4096, 0)[:24],
+            FUSE_LOOKUP: struct.pack("4Q2I", 2, 0, 3600, 3600, 0, 0) + pack_attributes(2),
+            FUSE_GETATTR: struct.pack("Q2I", 3600, 0, 0) + pack_attributes(inode),
+            FUSE_OPEN: struct.pack("Q2I", 0, 0, 0),
+        }.get(opcode, b"")
+        os.write(device, struct.pack("IiQ", 16 + len(body), 0 if body else -errno.ENOSYS, unique) + body)
+
+
+def main(mount_point: str, socket_path: str) -> None:
+    device = os.open("/dev/fuse", os.O_RDWR)
+    options = f"fd={device},rootmode=40000,user_id={os.geteuid()},group_id={os.getegid()}"
+    if ctypes.CDLL(None).mount(b"stalled", mount_point.encode(), b"fuse", 0, options.encode()) != 0:
+        sys.exit("cannot mount a FUSE file system")
+    threading.Thread(target=serve_requests, args=[device], daemon=True).start()
+    # After ENOSYS for this close, the kernel sends no further FUSE_FLUSH, whose wait not even SIGKILL would end.
+    os.close(os.open(f"{mount_point}/scene", os.O_RDONLY))
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.connect(socket_path)
+        header = f"POST /v1/transfers?tenant={TENANT}&descriptor=copy HTTP/1.1\r\nContent-Length: 1\r\n\r\n"
+        socket.send_fds(connection, [header.encode()], [os.open(f"{mount_point}/scene", os.O_RDONLY)])
+        connection.recv(1)
+        threading.Event().wait()
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])
