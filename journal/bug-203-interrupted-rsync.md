@@ -14,5 +14,22 @@
 give the same events. A rename from `.NAME.XXXXXX` therefore counts only if the modification time was set explicitly, and a plain
 `rsync` into a default watch needs `-t`. Test: `test_rename_of_rsync_counts_only_with_the_original_time`.
 
-**Open.** With `--temp-dir`, the rename comes from outside the tree, like any `mv`. And a suffix such as `.upload` is taken for rsync's.
-Exempting lower-case suffixes would pass one partial file in 200. `test_watch_temporary_names.py` has both as expected failures.
+**Third round.** Testers found that this rule stalled `.NAME.upload`, and `rsync -a` of a file whose original time lies within the
+copy, and that it missed `--temp-dir`. Reading rsync's names also showed that it missed a NAME with a leading dot, such as `.zarray`.
+Exempting lower-case suffixes would pass one partial file in 200. `temporary_files.cpp` uses evidence instead. strace shows that rsync 3.5.0
+calls `fchmod(0600)` before its first write, so a file is another program's if a write directly follows its creation, or if it grows
+while others can read it. A modification time before a write that the node has seen is explicit. It costs one `stat` for each write event
+of a suspected file. On a volume that may refuse `fchmod`, such as FAT, every such name is still suspected.
+Tests: `test_watch_temporary_names.py`.
+
+**Open: a temporary directory that the watch does not see.** No observer of the tree can decide it. These commands were recorded with
+every inotify event enabled:
+
+| Command | Events | Right answer |
+| --- | --- | --- |
+| `rsync --partial --temp-dir=$PWD/in scene.tif watched/`, interrupted at 512 KiB | `IN_MOVED_TO scene.tif` | Wait |
+| `head -c 524288 scene.tif > in/x; mv in/x watched/scene.tif` | `IN_MOVED_TO scene.tif` | Send |
+
+Both leave a new inode with the same bytes, mode and owner, and with the same times if the second producer is as slow. The only safe rule
+makes every `mv` into the tree wait for an operator, which breaks the documented and most common use of the default mode. rsync states here, by its
+rename, that a partial file is finished. `--times`, `--partial-dir` or `completion = "marker"` avoids that. The test's last case is expected to fail.

@@ -12,8 +12,9 @@ reported.
 
 **Test.** `test_delayed_files_are_listed_and_keep_their_renames_through_a_restart`.
 
-**Open.** A rename whose event the kernel has dropped leaves no evidence. `ctime > mtime` was considered again, but a `chmod` of
-an unfinished file looks the same, and a guess breaks promise 3. The file is reported.
+**Open, and not decidable.** A rename whose event the kernel has dropped leaves no evidence. While the node is paused and its queue is full,
+`write x.tmp; mv x.tmp x` and `write x; chmod x`, by a producer that will reopen `x`, leave the same name, bytes and timestamps, and no
+event. The first must be sent and the second must not, so the file is reported.
 `test_file_is_sent_although_the_event_of_its_rename_was_dropped` is expected to fail.
 
 **Second round.** A new tester showed that a rename on a full volume was never saved. Failed writes are now repeated

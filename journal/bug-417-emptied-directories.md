@@ -11,5 +11,10 @@ finished.
 
 **Test.** `test_moving_watch_removes_the_directories_of_a_marked_product`.
 
-**Open.** Directories without a marker stay. Removing them, at once or after a timeout, makes the next `open` of a producer fail,
-which loses its data. `test_moving_watch_removes_an_emptied_directory_without_a_marker` is expected to fail.
+**Second round.** A directory that arrives with files, by a rename from outside the tree or from an ignored name, is finished like a
+renamed file, unless its producer then adds a file. The node remembers that only until it stops.
+Tests: `test_moving_watch_removes_an_emptied_directory_without_a_marker`, `test_moving_watch_keeps_a_renamed_directory_that_its_producer_still_uses`.
+
+**Open.** A directory that is filled in place, without a marker, stays. A producer that is done with it, and one that writes its next
+file there tomorrow, have made the same system calls so far. Removing it, at once or after a timeout, fails the second one's `open`, which
+loses its data. `test_moving_watch_removes_a_directory_that_was_filled_in_place` is expected to fail.

@@ -10,5 +10,15 @@ only with the first log line.
 
 **Failed attempt.** The marker stayed in the directory until its files were acknowledged. A new tester showed that a producer which
 reuses the name between two contacts then overwrites it, and loses it silently. An unrelated paused transfer also blocked it. That is
-worse than the wrong order, so the change was undone. A fix needs a durable dependency between transfers in the spool.
-`test_marker_with_contents_is_released_after_its_file` is expected to fail.
+worse than the wrong order, so the change was undone.
+
+**Second fix.** The marker is spooled at once. Each watched file's record has its watch, and a marker's record has its target. From these
+records alone, the sender holds a marker back while the spool has an earlier file of that watch at or below the target
+(`marker_dependencies.cpp`). The replacement of a damaged copy keeps its first position. Metadata was rejected as the carrier, because it
+changes the manifest hash of a file that an earlier version has sent.
+
+**Cost.** A marker leaves one receipt later, so through a receive-only station only after the next uplink contact. A paused, failed or
+conflicting file holds its markers until an operator acts, and a cancellation ends the wait. A record grows by 10 to 28 bytes, which earlier
+versions ignore. A marker does not wait for the files that those have spooled.
+
+**Test.** `tests/system/test_watch_marker_order.py`.

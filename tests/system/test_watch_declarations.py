@@ -3,16 +3,16 @@
 import os
 import signal
 import time
-from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
 from clock_offset import make_clock_environment
-from local_fleet import TENANT, wait_until
+from local_fleet import wait_until
 from watching import (
     add_watching_source,
     list_transfers,
+    pause_process,
     wait_for_entries,
     wait_for_names,
     wait_for_watch,
@@ -30,14 +30,6 @@ def start_watch(fleet, completion="observed", **settings):
 def list_sizes(source, directory):
     wait_for_watch(source, directory)
     return sorted(transfer["size_bytes"] for transfer in list_transfers(source))
-
-
-@contextmanager
-def pause_node(node):
-    node.process.send_signal(signal.SIGSTOP)
-    os.waitpid(node.process.pid, os.WUNTRACED)
-    yield
-    node.process.send_signal(signal.SIGCONT)
 
 
 def overflow_event_queue(directory):
@@ -73,7 +65,7 @@ def test_new_marker_counts_after_its_rename_and_through_a_change_of_mode(fleet):
     for name in "first", "second":
         (directory / name).write_text(name)
     wait_for_entries(source, "waiting", ["first", "second"])
-    with pause_node(source):
+    with pause_process(source.process):
         (directory / "prepared.tmp").rename(directory / "first.done")
         marker, path = directory / "second.done", directory / "second"
         marker.touch()
@@ -100,7 +92,7 @@ def test_marker_that_was_ahead_of_the_clock_covers_nothing_later(fleet):
 
 def test_rename_does_not_cover_a_write_whose_event_was_dropped(fleet):
     source, directory = start_watch(fleet)
-    with pause_node(source):
+    with pause_process(source.process):
         write_and_rename(directory / "scene", bytes(10))
         overflow_event_queue(directory)
         (directory / "scene").write_bytes(bytes(3))
@@ -111,7 +103,7 @@ def test_rename_does_not_cover_a_write_whose_event_was_dropped(fleet):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the disk keeps no evidence of a rename")
 def test_file_is_sent_although_the_event_of_its_rename_was_dropped(fleet):
     source, directory = start_watch(fleet)
-    with pause_node(source):
+    with pause_process(source.process):
         overflow_event_queue(directory)
         write_and_rename(directory / "scene", bytes(10))
     assert list_sizes(source, directory) == [10]
@@ -119,7 +111,7 @@ def test_file_is_sent_although_the_event_of_its_rename_was_dropped(fleet):
 
 def test_rename_does_not_cover_a_later_file_of_that_name(fleet):
     source, directory = start_watch(fleet)
-    with pause_node(source):
+    with pause_process(source.process):
         write_and_rename(directory / "scene", bytes(10))
         (directory / "scene").unlink()
         (directory / "scene").touch()
@@ -152,7 +144,9 @@ def test_partial_file_of_rsync_waits(fleet):
 def test_rename_of_rsync_counts_only_with_the_original_time(fleet, keeps_times):
     source, directory = start_watch(fleet)
     temporary_path = directory / ".scene.tif.Ab3xYz"
-    temporary_path.write_bytes(bytes(3))
+    with temporary_path.open("wb") as file:
+        os.fchmod(file.fileno(), 0o600)  # As rsync does.
+        file.write(bytes(3))
     if keeps_times:
         os.utime(temporary_path, (1000, 1000))
     temporary_path.rename(directory / "scene.tif")
@@ -186,7 +180,7 @@ def test_marker_that_grows_with_each_file_does_not_stall_the_watch(fleet):
     source, directory = start_watch(fleet, "marker")
     (directory / "pass").mkdir()
     wait_for_watch(source, directory)
-    with pause_node(source):
+    with pause_process(source.process):
         for index in range(3000):
             (directory / "pass" / str(index)).write_text("pixels")
             with (directory / "pass.done").open("a") as marker:
@@ -194,20 +188,6 @@ def test_marker_that_grows_with_each_file_does_not_stall_the_watch(fleet):
     wait_until(lambda: source.get_report()["intake"]["watch_accepted_files"] == 3001)
     user_ticks, system_ticks = Path(f"/proc/{source.process.pid}/stat").read_text().split()[13:15]
     assert int(user_ticks) + int(system_ticks) < 15 * os.sysconf("SC_CLK_TCK")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the shortest file is sent first")
-def test_marker_with_contents_is_released_after_its_file(fleet):
-    source, directory = start_watch(fleet, "marker")
-    (directory / "scene").write_bytes(bytes(10))
-    (directory / "scene.done").write_text("checksum")
-    wait_for_names(source, 2)
-    [file_id] = [transfer["file_id"] for transfer in list_transfers(source) if transfer["name"] == "scene"]
-    source.run_client("pause", f"{TENANT}/{file_id}")
-    fleet.start_nodes()
-    for _ in range(2):
-        source.send_files("--wait", "-", input="x" * 1_000_000)
-    assert not list(fleet.store_directory.glob(f"{TENANT}/*/scene.done"))
 
 
 def test_delayed_files_are_listed_and_keep_their_renames_through_a_restart(fleet):
@@ -237,11 +217,32 @@ def test_moving_watch_removes_the_directories_of_a_marked_product(fleet):
     assert list(directory.rglob("*")) == [directory / "camera"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a producer may still need an unmarked directory")
 def test_moving_watch_removes_an_emptied_directory_without_a_marker(fleet):
     source, directory = start_watch(fleet, move=True)
     (fleet.directory / "scene").mkdir()
     (fleet.directory / "scene/band").write_text("pixels")
     (fleet.directory / "scene").rename(directory / "scene")
+    wait_for_watch(source, directory)
+    assert os.listdir(directory) == []
+
+
+def test_moving_watch_keeps_a_renamed_directory_that_its_producer_still_uses(fleet):
+    source, directory = start_watch(fleet, move=True)
+    (fleet.directory / "scene").mkdir()
+    (fleet.directory / "scene/first").write_text("pixels")
+    with (fleet.directory / "scene/first").open("a"):  # The writer keeps the file in its directory.
+        (fleet.directory / "scene").rename(directory / "scene")
+        wait_for_entries(source, "waiting", ["scene/first"])
+        write_and_rename(directory / "scene/second", bytes(3))
+    assert list_sizes(source, directory) == [3, 6]
+    assert list(directory.rglob("*")) == [directory / "scene"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its producer may still need the directory")
+def test_moving_watch_removes_a_directory_that_was_filled_in_place(fleet):
+    source, directory = start_watch(fleet, "rename", move=True)
+    (directory / "scene").mkdir()
+    write_and_rename(directory / "scene/band", bytes(3))
+    wait_for_names(source, 1)
     wait_for_watch(source, directory)
     assert os.listdir(directory) == []

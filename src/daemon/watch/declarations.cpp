@@ -1,39 +1,13 @@
 #include "daemon/watch/declarations.hpp"
 
-#include <fcntl.h>
-
-#include <filesystem>
-
 #include "daemon/watch/entry_rules.hpp"
 #include "daemon/watch/sent_files.hpp"
 
 namespace crossflow {
 namespace {
 
-/// The clock of a file server may be ahead by this much.
-constexpr Duration kMaxClockSkew = 1s;
-
 bool is_future_time(Duration time) {
   return time > std::chrono::system_clock::now().time_since_epoch() + kMaxClockSkew;
-}
-
-Duration convert_timestamp(const statx_timestamp& time) { return to_duration(timespec{time.tv_sec, time.tv_nsec}); }
-
-struct FileTimes {
-  std::optional<Duration> birth_time;
-  Duration modification_time;
-  Duration change_time;
-};
-
-std::optional<FileTimes> read_file_times(const WatchSettings& settings, const std::string& name) {
-  struct statx status{};
-  const std::string path = settings.directory + '/' + name;
-  if (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BASIC_STATS | STATX_BTIME, &status) != 0 ||
-      !S_ISREG(status.stx_mode))
-    return std::nullopt;
-  FileTimes times{std::nullopt, convert_timestamp(status.stx_mtime), convert_timestamp(status.stx_ctime)};
-  if ((status.stx_mask & STATX_BTIME) != 0) times.birth_time = convert_timestamp(status.stx_btime);
-  return times;
 }
 
 }  // namespace
@@ -43,18 +17,6 @@ std::optional<Duration> find_write_time(const WatchSettings& settings, const std
   if (!times) return std::nullopt;
   // A producer can set any modification time, and chmod advances the change time. Each write advances both.
   return std::min(std::max(times->birth_time.value_or(Duration()), times->modification_time), times->change_time);
-}
-
-bool may_be_partial_copy(const WatchSettings& settings, const std::string& name, std::string_view previous_name) {
-  // The temporary name is .NAME.XXXXXX, with a shortened NAME if that is too long.
-  const std::filesystem::path previous_path(previous_name);
-  const std::string stem = previous_path.stem();
-  if (previous_path.extension().native().size() != std::string_view(".XXXXXX").size() || !stem.starts_with('.') ||
-      !std::filesystem::path(name).filename().native().starts_with(stem.substr(1)))
-    return false;
-  const std::optional<FileTimes> times = read_file_times(settings, name);
-  return times && times->modification_time >= times->birth_time.value_or(times->change_time - kMaxClockSkew) &&
-         times->modification_time <= times->change_time;
 }
 
 void Declarations::add_fingerprint(const Digest& fingerprint) { log_index_error(index_.add_fingerprint(fingerprint)); }

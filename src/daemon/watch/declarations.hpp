@@ -17,10 +17,6 @@ enum class MarkerCoverage : std::uint8_t {
 /// Returns the earliest time at which the entry can have got its contents, or nullopt if it is no regular file.
 std::optional<Duration> find_write_time(const WatchSettings& settings, const std::string& name);
 
-/// Returns true if a rename from `previous_name` can be that of an interrupted `rsync --partial`. rsync renames a
-/// complete file in the same way, but with --times first gives it the original's modification time.
-bool may_be_partial_copy(const WatchSettings& settings, const std::string& name, std::string_view previous_name);
-
 /// A file whose record is lost waits for a new declaration, and is reported. Write errors are therefore only logged.
 class Declarations {
  public:

@@ -9,7 +9,7 @@
 namespace crossflow {
 namespace {
 
-std::string_view get_last_component(std::string_view name) { return name.substr(name.rfind('/') + 1); }
+Duration convert_timestamp(const statx_timestamp& time) { return to_duration(timespec{time.tv_sec, time.tv_nsec}); }
 
 Result<FileDescriptor> open_parent_directory(const WatchSettings& settings, std::string_view name) {
   return open_canonical_directory(fmt::format("{}/{}", settings.directory, get_parent_name(name)));
@@ -24,6 +24,17 @@ std::optional<struct stat> read_entry_status(const WatchSettings& settings, cons
                          AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH) != 0)
     return std::nullopt;
   return status;
+}
+
+std::optional<FileTimes> read_file_times(const WatchSettings& settings, const std::string& name) {
+  struct statx status{};
+  const std::string path = settings.directory + '/' + name;
+  if (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BASIC_STATS | STATX_BTIME, &status) != 0 ||
+      !S_ISREG(status.stx_mode))
+    return std::nullopt;
+  FileTimes times{std::nullopt, convert_timestamp(status.stx_mtime), convert_timestamp(status.stx_ctime)};
+  if ((status.stx_mask & STATX_BTIME) != 0) times.birth_time = convert_timestamp(status.stx_btime);
+  return times;
 }
 
 bool remove_empty_directory(const WatchSettings& settings, const std::string& name) {
@@ -51,6 +62,8 @@ std::optional<std::string> find_marker_target(const WatchSettings& settings, std
     return std::nullopt;
   return std::string(name);
 }
+
+std::string_view get_last_component(std::string_view name) { return name.substr(name.rfind('/') + 1); }
 
 std::string_view get_parent_name(std::string_view name) {
   const std::size_t separator = name.rfind('/');

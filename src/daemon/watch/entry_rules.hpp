@@ -7,8 +7,20 @@
 
 namespace crossflow {
 
+/// The clock of a file server may be ahead by this much.
+inline constexpr Duration kMaxClockSkew = 1s;
+
+struct FileTimes {
+  std::optional<Duration> birth_time;
+  Duration modification_time;
+  Duration change_time;
+};
+
 /// Follows no symbolic link, in any component.
 std::optional<struct stat> read_entry_status(const WatchSettings& settings, const std::string& name);
+
+/// Returns nullopt unless the entry is a regular file.
+std::optional<FileTimes> read_file_times(const WatchSettings& settings, const std::string& name);
 
 /// Returns true if it has removed the directory.
 bool remove_empty_directory(const WatchSettings& settings, const std::string& name);
@@ -19,6 +31,8 @@ bool is_ignored(const WatchSettings& settings, std::string_view name);
 /// Returns the file or directory that the marker `name` declares finished, or nullopt if `name` is no marker. With the
 /// marker ".done", both "a/b.done" and "a/b/.done" give "a/b".
 std::optional<std::string> find_marker_target(const WatchSettings& settings, std::string_view name);
+
+std::string_view get_last_component(std::string_view name);
 
 /// Returns "" for an entry of the watched directory itself.
 std::string_view get_parent_name(std::string_view name);

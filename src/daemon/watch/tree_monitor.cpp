@@ -145,6 +145,7 @@ void TreeMonitor::handle_event(const std::string& name, std::uint32_t mask, std:
   const TreeObserver::Change change = get_change(mask);
   if (is_directory && change != TreeObserver::Change::Removed) {
     scan_directory(name, observer, is_renamed ? &previous_name : nullptr);
+    if (is_renamed) observer.on_renamed_directory(name, previous_name);
   } else if (is_renamed) {
     observer.on_renamed_entry(name, previous_name, /*is_ancestor_renamed=*/false);
   } else {

@@ -30,6 +30,8 @@ class TreeObserver {
   /// its renamed ancestor, and is empty if that was outside the tree.
   virtual void on_renamed_entry(const std::string& name, const std::string& previous_name,
                                 bool is_ancestor_renamed) = 0;
+  /// Follows the reports of the entries of a directory that a rename has put at `name`.
+  virtual void on_renamed_directory(const std::string& name, const std::string& previous_name) = 0;
   /// Follows the reports of the directory's entries. The name of the root is empty.
   virtual void on_directory(const std::string& name, const Result<>& result, bool is_new_and_empty) = 0;
 };

@@ -4,12 +4,12 @@
 
 #include "api/guarded_file.hpp"
 #include "api/trusted_path.hpp"
-#include "crypto/sha256.hpp"
 #include "daemon/runtime/log.hpp"
 #include "daemon/runtime/worker_pool.hpp"
 #include "daemon/watch/declarations.hpp"
 #include "daemon/watch/entry_rules.hpp"
 #include "daemon/watch/sent_files.hpp"
+#include "daemon/watch/temporary_files.hpp"
 #include "daemon/watch/tree_monitor.hpp"
 
 namespace crossflow {
@@ -112,6 +112,8 @@ class WatchSession final : private TreeObserver {
       log_event(LogLevel::Warning, "watch_events_dropped", {{"directory", settings_.directory}});
       // Any file can have been written. A saved declaration remains, because it names a fingerprint.
       for (auto& [name, state] : pending_) state.is_renamed = state.is_declared = false;
+      temporary_files_.erase_all_files();
+      finished_directories_.clear();
     }
     for (const std::string& name : names) {
       if (has_observed_declaration(name) && !unsaved_names_.contains(name)) {
@@ -130,13 +132,17 @@ class WatchSession final : private TreeObserver {
       sent_files_.sweep_files();
       declarations_.sweep_fingerprints();
     }
+    temporary_files_.erase_absent_files();
     for (const std::string& name : status_.list_names()) {
       if (!read_entry_status(settings_, name)) status_.erase_entry(name);
     }
   }
 
   void on_entry(const std::string& name, Change change) override {
+    if (settings_.completion == CompletionMode::Observed) temporary_files_.record_change(name, change);
+    if (change == Change::Created) reopen_directories(name);
     if (change == Change::Removed) {
+      erase_finished_directories(name);
       status_.erase_entry(name);
       return status_.erase_entries(name + '/');
     }
@@ -170,6 +176,7 @@ class WatchSession final : private TreeObserver {
     // The renames of GuardedFile say nothing about the producer.
     if (find_path_before_removal(name)) return;
     if (find_path_before_removal(previous_name)) return on_entry(name, Change::Touched);
+    reopen_directories(name);
     status_.erase_entry(get_parent_name(name));
     const auto entry = add_entry(name);
     if (entry == pending_.end()) return;
@@ -179,7 +186,7 @@ class WatchSession final : private TreeObserver {
         .settle_time = get_settle_time(),
         .unclosed_write_time = previous == pending_.end() ? std::nullopt : previous->second.unclosed_write_time,
         .is_renamed = is_ancestor_renamed || settings_.completion != CompletionMode::Observed ||
-                      !may_be_partial_copy(settings_, name, previous_name)};
+                      !temporary_files_.record_rename(name, previous_name)};
     const TimePoint now = TimePoint::clock::now();
     if (previous != pending_.end() && previous->second.check_time && !read_entry_status(settings_, previous_name))
       schedule_check(previous, now);
@@ -190,6 +197,31 @@ class WatchSession final : private TreeObserver {
         !is_ancestor_renamed && !previous_name.empty() && !find_marker_target(settings_, previous_name);
     if (status && S_ISREG(status->st_mode))
       apply_new_marker(name, creates_marker ? to_duration(status->st_ctim) : find_write_time(settings_, name));
+  }
+
+  /// A directory that arrives with files, from where the watch sends nothing, is finished as a renamed file is.
+  void on_renamed_directory(const std::string& name, const std::string& previous_name) override {
+    reopen_directories(name);
+    erase_finished_directories(name);
+    const bool accepts_renames =
+        settings_.completion == CompletionMode::Observed || settings_.completion == CompletionMode::Rename;
+    if (settings_.removes_files && accepts_renames && (previous_name.empty() || is_ignored(settings_, previous_name)) &&
+        !pending_.contains(name) && has_entry_within(pending_, name, ""))
+      finished_directories_.insert(name + '/');
+  }
+
+  /// A producer that adds `name` still uses its directories.
+  void reopen_directories(std::string_view name) {
+    while (!finished_directories_.empty() && !(name = get_parent_name(name)).empty())
+      finished_directories_.erase(std::string(name) + '/');
+  }
+
+  /// Forgets `name` and the directories below it.
+  void erase_finished_directories(const std::string& name) {
+    const std::string prefix = name + '/';
+    auto entry = finished_directories_.lower_bound(prefix);
+    while (entry != finished_directories_.end() && entry->starts_with(prefix))
+      entry = finished_directories_.erase(entry);
   }
 
   /// If `name` is a marker, declares the files finished that were written up to `time`. From now on, events tell a
@@ -355,7 +387,6 @@ class WatchSession final : private TreeObserver {
     const auto file =
         std::make_shared<WatchedFile>(WatchedFile{.name = entry->first,
                                                   .status = status,
-                                                  .is_marker = find_marker_target(settings_, entry->first).has_value(),
                                                   .is_declared = is_declared_finished(entry->first, status),
                                                   .sent_version = sent_files_.find_version(entry->first, status),
                                                   .content_hash = state.content_hash});
@@ -388,7 +419,7 @@ class WatchSession final : private TreeObserver {
       damaged_names_.erase(name);
       status_.erase_entry(name);
       if (settings_.removes_files) {
-        remove_marked_directories(name);
+        remove_finished_directories(name);
       } else if (file->sent_version) {
         sent_files_.add_file(name, file->status, *file->sent_version);
       }
@@ -403,13 +434,13 @@ class WatchSession final : private TreeObserver {
     erase_entry(entry);
   }
 
-  /// Removes the directories that the removal of `name` has emptied, as far as a marker says that they are finished.
-  void remove_marked_directories(const std::string& name) {
+  /// Removes the directories that the removal of `name` has emptied, as far as a marker or a rename has finished them.
+  void remove_finished_directories(const std::string& name) {
     std::size_t marked_length = std::string::npos;
     for (std::string parent(get_parent_name(name)); !parent.empty(); parent.resize(get_parent_name(parent).size())) {
-      if (settings_.accepts_markers() &&
-          (pending_.contains(parent + settings_.marker) || pending_.contains(parent + '/' + settings_.marker)))
-        marked_length = parent.size();
+      const bool has_marker = settings_.accepts_markers() && (pending_.contains(parent + settings_.marker) ||
+                                                              pending_.contains(parent + '/' + settings_.marker));
+      if (has_marker || finished_directories_.contains(parent + '/')) marked_length = parent.size();
     }
     std::string parent(get_parent_name(name));
     while (parent.size() >= marked_length && remove_empty_directory(settings_, parent))
@@ -462,10 +493,12 @@ class WatchSession final : private TreeObserver {
   TreeMonitor monitor_;
   SentFiles sent_files_;
   Declarations declarations_;
+  TemporaryFiles temporary_files_{settings_};
   std::set<std::string> unsaved_names_;  // Their declarations are saved once the next events show no later write.
   std::optional<Duration> observed_marker_time_;  // Set during the scan of a new marker's target.
   std::set<std::string> applied_markers_;         // Since the last read of events.
   std::set<std::string> damaged_names_;           // Of the transfers whose spooled copy an original could replace.
+  std::set<std::string> finished_directories_;    // Each name ends with '/'.
   PendingEntries pending_;
   std::set<std::pair<TimePoint, std::string_view>> schedule_;  // The names are keys of pending_.
   std::size_t submission_count_ = 0;
@@ -486,7 +519,7 @@ Result<> run_watch_session(const WatchSettings& settings, const WatchEnvironment
   ASSIGN_OR_RETURN(resolved.directory, resolve_trusted_links(settings.directory));
   ASSIGN_OR_RETURN(TreeMonitor monitor,
                    TreeMonitor::open(resolved.directory, std::bind_front(is_ignored, std::cref(resolved))));
-  const std::string index_name = to_hex(compute_sha256(as_byte_view(resolved.tenant + '/' + resolved.directory)));
+  const std::string index_name = to_hex(compute_watch_digest(resolved));
   const std::string index_path = environment.index_directory + '/' + index_name;
   ASSIGN_OR_RETURN(SentFiles sent_files, SentFiles::open(index_path, environment.node_name));
   ASSIGN_OR_RETURN(FingerprintIndex declarations,

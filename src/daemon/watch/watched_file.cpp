@@ -2,11 +2,22 @@
 
 #include <fcntl.h>
 
+#include <cstring>
+
 #include "api/local_file.hpp"
 #include "crypto/sha256.hpp"
+#include "daemon/watch/entry_rules.hpp"
 
 namespace crossflow {
 namespace {
+
+WatchOrigin make_origin(const WatchSettings& settings, const std::string& name) {
+  WatchOrigin origin;
+  std::memcpy(&origin.watch_id, compute_watch_digest(settings).data(), sizeof(origin.watch_id));
+  if (const std::optional<std::string> target = find_marker_target(settings, name))
+    origin.target_length = static_cast<std::uint32_t>(target->size());
+  return origin;
+}
 
 class Submission {
  public:
@@ -19,7 +30,11 @@ class Submission {
         guard_(reader, [&file] { return file.presumed_writer; }),
         stop_token_(stop_token),
         version_(version),
-        request_{settings.tenant, std::nullopt, file.name, settings.priority, version.size} {}
+        request_{.tenant = settings.tenant,
+                 .name = file.name,
+                 .priority = settings.priority,
+                 .size = version.size,
+                 .origin = make_origin(settings, file.name)} {}
 
   Result<WatchOutcome> run() {
     if (const Result<> finished = guard_.check_finished(); !finished) {
@@ -61,7 +76,7 @@ class Submission {
     if (!selection.was_accepted && !file_.is_declared) return WatchOutcome::Undeclared;
     request_.file_id = selection.file_id;
     file_.sent_version = {selection.file_id, content_hash};
-    if (file_.is_marker && request_.size == 0) return WatchOutcome::Skipped;
+    if (request_.origin.target_length && request_.size == 0) return WatchOutcome::Skipped;
     if (!removes_file && selection.was_delivered) return WatchOutcome::Skipped;
     ASSIGN_OR_RETURN(const SubmitResponse response,
                      contents.submit_contents(std::bind_front(environment_.submit_file, request_)));
@@ -110,6 +125,10 @@ class Submission {
 };
 
 }  // namespace
+
+Digest compute_watch_digest(const WatchSettings& settings) {
+  return compute_sha256(as_byte_view(settings.tenant + '/' + settings.directory));
+}
 
 Result<std::set<std::string>> list_failed_names(const WatchEnvironment& environment, const std::string& tenant) {
   const SpoolQuery query{.tenant = tenant, .states = {SpoolState::Failed}, .limit = SIZE_MAX};

@@ -27,9 +27,8 @@ struct WatchEnvironment {
 };
 
 struct WatchedFile {
-  std::string name;        ///< Relative to the watched directory.
-  struct stat status;      ///< From when the file was found to be unchanged.
-  bool is_marker = false;  ///< An empty marker is not sent.
+  std::string name;    ///< Relative to the watched directory.
+  struct stat status;  ///< From when the file was found to be unchanged.
   /// What the producer's actions show. It applies if the kernel does not say whether the file has a writer.
   WriterState presumed_writer = WriterState::Unknown;
   bool is_declared = false;  ///< If false, only contents that the spool has accepted before are submitted.
@@ -46,6 +45,9 @@ enum class WatchOutcome : std::uint8_t {
   Unfinished,  ///< The file has a writer, or has changed.
   Undeclared   ///< The file has new contents, and no declaration.
 };
+
+/// Identifies a watch across restarts. `settings.directory` must be a canonical path.
+Digest compute_watch_digest(const WatchSettings& settings);
 
 /// Returns the names of the transfers whose spooled copy is damaged.
 Result<std::set<std::string>> list_failed_names(const WatchEnvironment& environment, const std::string& tenant);

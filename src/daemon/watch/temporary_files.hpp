@@ -1,0 +1,40 @@
+// Distinguishes a producer's final rename from that of an interrupted `rsync --partial`.
+#pragma once
+
+#include <map>
+
+#include "daemon/watch/tree_monitor.hpp"
+#include "daemon/watch/watch_settings.hpp"
+
+namespace crossflow {
+
+/// rsync creates .NAME.XXXXXX, or NAME.XXXXXX with --temp-dir. Before its first write it calls fchmod(), which leaves
+/// access only to the owner. It renames a complete and a partial file alike, but with --times first gives a complete
+/// one the original's modification time.
+class TemporaryFiles {
+ public:
+  explicit TemporaryFiles(const WatchSettings& settings) : settings_(settings) {}
+
+  /// Ignores a name that rsync does not use.
+  void record_change(const std::string& name, TreeObserver::Change change);
+  /// Returns true if the renamed file can be a partial copy.
+  bool record_rename(const std::string& name, const std::string& previous_name);
+  void erase_absent_files();
+  /// Call it if events were dropped.
+  void erase_all_files() { files_.clear(); }
+
+ private:
+  struct Observations {
+    bool is_just_created = false;                ///< No event has followed its creation.
+    bool has_other_producer = false;             ///< It was written in a way that rsync never uses.
+    std::optional<std::uint64_t> shared_size;    ///< Its size when other users last had access to it.
+    std::optional<Duration> latest_write_time;
+  };
+
+  void inspect_file(const std::string& name, Observations& file) const;
+
+  const WatchSettings& settings_;
+  std::map<std::string, Observations> files_;
+};
+
+}  // namespace crossflow
