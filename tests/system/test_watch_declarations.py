@@ -73,6 +73,17 @@ def test_new_marker_counts_after_its_rename_and_through_a_change_of_mode(fleet):
     assert list_sizes(source, directory) == [5, 6]
 
 
+def test_hidden_name_of_an_unfinished_marker_is_ignored(fleet):
+    source, directory = start_watch(fleet, move=True)
+    (directory / "pass").write_bytes(bytes(10))
+    for line in "first\n", "second\n":
+        with (directory / ".pass.done").open("a") as marker:
+            marker.write(line)
+        assert list_sizes(source, directory) == []
+    (directory / ".pass.done").rename(directory / "pass.done")
+    assert list_sizes(source, directory) == [10, 13]
+
+
 def test_marker_that_was_ahead_of_the_clock_covers_nothing_later(fleet):
     source, directory = add_watching_source(fleet, completion="marker")
     (directory / "scene").write_text("half")

@@ -15,6 +15,17 @@ Result<FileDescriptor> open_parent_directory(const WatchSettings& settings, std:
   return open_canonical_directory(fmt::format("{}/{}", settings.directory, get_parent_name(name)));
 }
 
+bool matches_ignore_patterns(const WatchSettings& settings, std::string_view name) {
+  const std::string component(get_last_component(name));
+  bool is_match = false;
+  for (const std::string& pattern : settings.ignore_patterns) {
+    const bool is_exception = pattern.starts_with('!');
+    if (fnmatch(pattern.c_str() + (is_exception ? 1 : 0), component.c_str(), FNM_CASEFOLD) == 0)
+      is_match = !is_exception;
+  }
+  return is_match;
+}
+
 }  // namespace
 
 std::optional<struct stat> read_entry_status(const WatchSettings& settings, const std::string& name) {
@@ -43,20 +54,17 @@ bool remove_empty_directory(const WatchSettings& settings, const std::string& na
 }
 
 bool is_ignored(const WatchSettings& settings, std::string_view name) {
-  if (find_marker_target(settings, name) || find_path_before_removal(name)) return false;
-  const std::string component(get_last_component(name));
-  bool is_match = false;
-  for (const std::string& pattern : settings.ignore_patterns) {
-    const bool is_exception = pattern.starts_with('!');
-    if (fnmatch(pattern.c_str() + (is_exception ? 1 : 0), component.c_str(), FNM_CASEFOLD) == 0)
-      is_match = !is_exception;
-  }
-  return is_match;
+  return !find_marker_target(settings, name) && !find_path_before_removal(name) &&
+         matches_ignore_patterns(settings, name);
 }
 
 std::optional<std::string> find_marker_target(const WatchSettings& settings, std::string_view name) {
   if (!settings.accepts_markers() || !name.ends_with(settings.marker)) return std::nullopt;
+  const bool has_ignored_name = matches_ignore_patterns(settings, name);
   name.remove_suffix(settings.marker.size());
+  // ".pass.done" is a temporary name of "pass.done".
+  if (has_ignored_name && !get_last_component(name).empty() && matches_ignore_patterns(settings, name))
+    return std::nullopt;
   if (name.ends_with('/')) name.remove_suffix(1);
   if (const std::string_view component = get_last_component(name); component == "." || component == "..")
     return std::nullopt;

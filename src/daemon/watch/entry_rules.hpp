@@ -29,7 +29,8 @@ bool remove_empty_directory(const WatchSettings& settings, const std::string& na
 bool is_ignored(const WatchSettings& settings, std::string_view name);
 
 /// Returns the file or directory that the marker `name` declares finished, or nullopt if `name` is no marker. With the
-/// marker ".done", both "a/b.done" and "a/b/.done" give "a/b".
+/// marker ".done", both "a/b.done" and "a/b/.done" give "a/b". A name that is ignored with and without the suffix is no
+/// marker.
 std::optional<std::string> find_marker_target(const WatchSettings& settings, std::string_view name);
 
 std::string_view get_last_component(std::string_view name);

@@ -25,9 +25,9 @@ class TemporaryFiles {
 
  private:
   struct Observations {
-    bool is_just_created = false;                ///< No event has followed its creation.
-    bool has_other_producer = false;             ///< It was written in a way that rsync never uses.
-    std::optional<std::uint64_t> shared_size;    ///< Its size when other users last had access to it.
+    bool is_just_created = false;              ///< No event has followed its creation.
+    bool has_other_producer = false;           ///< It was written in a way that rsync never uses.
+    std::optional<std::uint64_t> shared_size;  ///< Its size when other users last had access to it.
     std::optional<Duration> latest_write_time;
   };
 
