@@ -19,7 +19,9 @@ copy, and that it missed `--temp-dir`. Reading rsync's names also showed that it
 Exempting lower-case suffixes would pass one partial file in 200. `temporary_files.cpp` uses evidence instead. strace shows that rsync 3.5.0
 calls `fchmod(0600)` before its first write, so a file is another program's if a write directly follows its creation, or if it grows
 while others can read it. A modification time before a write that the node has seen is explicit. It costs one `stat` for each write event
-of a suspected file. On a volume that may refuse `fchmod`, such as FAT, every such name is still suspected.
+of a suspected file. On a volume that may refuse `fchmod`, such as FAT, every such name is still suspected. An ignored
+directory, such as `--temp-dir=.tmp`, gets one inotify watch for the same purpose. Its subdirectories get none, because a tree such as `.git` would
+use up the watches that the sent files need.
 Tests: `test_watch_temporary_names.py`.
 
 **Open: a temporary directory that the watch does not see.** No observer of the tree can decide it. These commands were recorded with

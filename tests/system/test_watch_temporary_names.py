@@ -17,6 +17,7 @@ invisible_temporary_name = pytest.mark.xfail(
 @pytest.mark.skipif(not shutil.which("rsync"), reason="needs rsync")
 @pytest.mark.parametrize("name, temporary_name", [
     ("scene.tif", None), (".zarray", None), ("n" * 255, None), ("scene.tif", "outgoing/incoming"),
+    ("scene.tif", "outgoing/.incoming"),
     pytest.param("scene.tif", "incoming", marks=invisible_temporary_name)], ids=lambda value: str(value)[:20])
 def test_partial_file_of_rsync_without_times_waits(fleet, name, temporary_name):
     source, directory = start_watch(fleet)
@@ -44,6 +45,20 @@ def test_rename_from_a_hidden_name_finishes_the_file(fleet, suffix):
     temporary_path.write_bytes(bytes(3))
     temporary_path.rename(directory / "scene.tif")
     assert list_sizes(source, directory) == [3]
+
+
+def test_renames_from_an_ignored_directory_finish_its_files(fleet):
+    source, directory = start_watch(fleet, move=True)
+    (directory / ".staging/inner").mkdir(parents=True)
+    wait_for_watch(source, directory)
+    for size, name in enumerate(["scene.tif.Ab3xYz", "inner/band", "remaining"], 1):
+        (directory / ".staging" / name).write_bytes(bytes(size))
+    (directory / ".staging/scene.tif.Ab3xYz").rename(directory / "scene.tif")
+    (directory / ".staging/inner").rename(directory / "inner")
+    assert list_sizes(source, directory) == [1, 2]
+    (directory / ".staging").rename(directory / "product")
+    assert list_sizes(source, directory) == [1, 2, 3]
+    assert os.listdir(directory) == []
 
 
 def test_rename_finishes_a_file_that_grew_while_others_could_read_it(fleet):

@@ -50,6 +50,7 @@ bool may_ignore_modes(const std::string& path) {
 
 void TemporaryFiles::record_change(const std::string& name, TreeObserver::Change change) {
   using enum TreeObserver::Change;
+  if (settings_.completion != CompletionMode::Observed) return;
   // A rename starts as a removal.
   if (change == Removed || !find_stem(name) || (files_.size() >= kMaxObservedFiles && !files_.contains(name))) return;
   // A scan only continues the observation of a file that may still be written.

@@ -73,7 +73,7 @@ bool TreeMonitor::scan_directory(const std::string& name, TreeObserver& observer
   Result<> result;
   bool is_new_and_empty = false;
   if (const int watch = inotify_add_watch(descriptor_.get(), path.c_str(), kWatchMask); watch >= 0) {
-    is_new_and_empty = watched_prefixes_.insert_or_assign(watch, prefix).second;
+    is_new_and_empty = directories_.insert_or_assign(watch, WatchedDirectory{prefix}).second;
   } else if (errno == ENOSPC) {
     result = make_error(ErrorCode::NoSpace, "only scans find new files here; raise fs.inotify.max_user_watches");
   }
@@ -82,8 +82,11 @@ bool TreeMonitor::scan_directory(const std::string& name, TreeObserver& observer
   for (fs::directory_iterator entry(path, error), end; entry != end; entry.increment(error)) {
     is_new_and_empty = false;
     const std::string entry_name = prefix + entry->path().filename().string();
-    if (std::error_code type_error;
-        !entry->is_symlink(type_error) && entry->is_directory(type_error) && !is_ignored_(entry_name)) {
+    std::error_code type_error;
+    const bool is_directory = !entry->is_symlink(type_error) && entry->is_directory(type_error);
+    const bool is_ignored = is_directory && is_ignored_(entry_name);
+    if (is_ignored) watch_ignored_directory(entry_name);
+    if (is_directory && !is_ignored) {
       is_complete &= scan_directory(entry_name, observer, previous_name);
     } else if (previous_name != nullptr) {
       observer.on_renamed_entry(entry_name, *previous_name, /*is_ancestor_renamed=*/true);
@@ -95,6 +98,20 @@ bool TreeMonitor::scan_directory(const std::string& name, TreeObserver& observer
     result = make_error(ErrorCode::Io, "cannot read the directory: {}", error.message());
   observer.on_directory(name, result, is_new_and_empty);
   return is_complete && !error;
+}
+
+/// After a failure, a rename from this directory looks like one from outside the tree.
+void TreeMonitor::watch_ignored_directory(const std::string& name) {
+  const Result<FileDescriptor> directory = open_canonical_directory(root_ + '/' + name);
+  if (!directory) return;
+  const int watch = inotify_add_watch(descriptor_.get(), get_descriptor_path(directory->get()).c_str(), kWatchMask);
+  // A bind mount can show a directory of the tree under an ignored name too.
+  if (watch >= 0) directories_.try_emplace(watch, WatchedDirectory{name + '/', true});
+}
+
+void TreeMonitor::add_rename_source(std::uint32_t cookie, const std::string& name) {
+  if (rename_sources_.size() == kMaxRenameSources) rename_sources_.erase(rename_sources_.begin());
+  rename_sources_[cookie] = name;
 }
 
 bool TreeMonitor::read_changes(TreeObserver& observer) {
@@ -115,13 +132,20 @@ bool TreeMonitor::read_queued_events(TreeObserver& observer) {
     const auto* event = reinterpret_cast<const inotify_event*>(buffer.data() + offset);
     offset += static_cast<ssize_t>(sizeof(inotify_event) + event->len);
     if ((event->mask & (IN_Q_OVERFLOW | IN_UNMOUNT)) != 0) is_complete = false;
-    const auto prefix = watched_prefixes_.find(event->wd);
-    if (prefix == watched_prefixes_.end()) continue;
+    const auto directory = directories_.find(event->wd);
+    if (directory == directories_.end()) continue;
     if ((event->mask & IN_IGNORED) != 0) {
-      if (prefix->second.empty()) root_identity_.reset();
-      watched_prefixes_.erase(prefix);
-    } else if (event->len > 0) {
-      handle_event(prefix->second + event->name, event->mask, event->cookie, observer);
+      if (directory->second.prefix.empty()) root_identity_.reset();
+      directories_.erase(directory);
+      continue;
+    }
+    if (event->len == 0) continue;
+    const std::string name = directory->second.prefix + event->name;
+    if (!directory->second.is_ignored) {
+      handle_event(name, event->mask, event->cookie, observer);
+    } else if ((event->mask & IN_ISDIR) == 0) {
+      if ((event->mask & IN_MOVED_FROM) != 0) add_rename_source(event->cookie, name);
+      observer.on_ignored_file(name, get_change(event->mask));
     }
   }
   return is_complete;
@@ -130,19 +154,17 @@ bool TreeMonitor::read_queued_events(TreeObserver& observer) {
 void TreeMonitor::handle_event(const std::string& name, std::uint32_t mask, std::uint32_t cookie,
                                TreeObserver& observer) {
   const bool is_directory = (mask & IN_ISDIR) != 0 && !is_ignored_(name);
-  if ((mask & IN_MOVED_FROM) != 0) {
-    if (rename_sources_.size() == kMaxRenameSources) rename_sources_.erase(rename_sources_.begin());
-    rename_sources_[cookie] = name;
-  }
-  if ((mask & IN_MOVED_FROM) != 0 && is_directory) {
+  if ((mask & IN_MOVED_FROM) != 0) add_rename_source(cookie, name);
+  if ((mask & IN_MOVED_FROM) != 0 && (mask & IN_ISDIR) != 0) {
     const std::string moved_prefix = name + '/';
-    for (const auto& [watch, prefix] : watched_prefixes_) {
-      if (prefix.starts_with(moved_prefix)) inotify_rm_watch(descriptor_.get(), watch);
+    for (const auto& [watch, directory] : directories_) {
+      if (directory.prefix.starts_with(moved_prefix)) inotify_rm_watch(descriptor_.get(), watch);
     }
   }
   const bool is_renamed = (mask & IN_MOVED_TO) != 0;
   const std::string previous_name = is_renamed && rename_sources_.contains(cookie) ? rename_sources_[cookie] : "";
   const TreeObserver::Change change = get_change(mask);
+  if ((mask & IN_ISDIR) != 0 && !is_directory && change != TreeObserver::Change::Removed) watch_ignored_directory(name);
   if (is_directory && change != TreeObserver::Change::Removed) {
     scan_directory(name, observer, is_renamed ? &previous_name : nullptr);
     if (is_renamed) observer.on_renamed_directory(name, previous_name);

@@ -27,9 +27,12 @@ class TreeObserver {
   /// Reports anything but a directory. Also reports an ignored directory, and the removal of any.
   virtual void on_entry(const std::string& name, Change change) = 0;
   /// As on_entry(), for an entry that a rename has put at `name`. `previous_name` is the former name of the entry or of
-  /// its renamed ancestor, and is empty if that was outside the tree.
+  /// its renamed ancestor, and is empty if that was outside the tree. Within an ignored directory, only a file's name
+  /// is known, and only directly in it.
   virtual void on_renamed_entry(const std::string& name, const std::string& previous_name,
                                 bool is_ancestor_renamed) = 0;
+  /// Reports a change of a file that lies directly in an ignored directory. No scan reports such a file.
+  virtual void on_ignored_file(const std::string& name, Change change) = 0;
   /// Follows the reports of the entries of a directory that a rename has put at `name`.
   virtual void on_renamed_directory(const std::string& name, const std::string& previous_name) = 0;
   /// Follows the reports of the directory's entries. The name of the root is empty.
@@ -40,7 +43,7 @@ class TreeMonitor {
  public:
   using NameFilter = std::function<bool(std::string_view name)>;
 
-  /// Does not enter a directory for which `is_ignored` is true. Fails unless `root` is a readable directory.
+  /// Does not list a directory for which `is_ignored` is true. Fails unless `root` is a readable directory.
   static Result<TreeMonitor> open(std::string root, NameFilter is_ignored);
 
   /// Reports `name` and everything below it as Found, and watches every directory. An empty `name` selects the whole
@@ -55,9 +58,16 @@ class TreeMonitor {
   [[nodiscard]] bool has_root_at(const std::string& path) const;
 
  private:
+  struct WatchedDirectory {
+    std::string prefix;
+    bool is_ignored = false;
+  };
+
   TreeMonitor(std::string root, NameFilter is_ignored, FileDescriptor descriptor);
   /// With `previous_name`, the entries are reported as renamed.
   bool scan_directory(const std::string& name, TreeObserver& observer, const std::string* previous_name = nullptr);
+  void watch_ignored_directory(const std::string& name);
+  void add_rename_source(std::uint32_t cookie, const std::string& name);
   bool read_queued_events(TreeObserver& observer);
   void handle_event(const std::string& name, std::uint32_t mask, std::uint32_t cookie, TreeObserver& observer);
 
@@ -66,8 +76,8 @@ class TreeMonitor {
   FileDescriptor descriptor_;
   std::optional<FileIdentity>
       root_identity_;  // Reset when the root is deleted, because its inode number is then reused.
-  std::unordered_map<int, std::string> watched_prefixes_;
-  std::map<std::uint32_t, std::string> rename_sources_;  // The names of recent IN_MOVED_FROM events, by cookie.
+  std::unordered_map<int, WatchedDirectory> directories_;  // By watch descriptor.
+  std::map<std::uint32_t, std::string> rename_sources_;    // The names of recent IN_MOVED_FROM events, by cookie.
 };
 
 }  // namespace crossflow

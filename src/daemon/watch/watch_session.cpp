@@ -139,7 +139,7 @@ class WatchSession final : private TreeObserver {
   }
 
   void on_entry(const std::string& name, Change change) override {
-    if (settings_.completion == CompletionMode::Observed) temporary_files_.record_change(name, change);
+    temporary_files_.record_change(name, change);
     if (change == Change::Created) reopen_directories(name);
     if (change == Change::Removed) {
       erase_finished_directories(name);
@@ -170,6 +170,10 @@ class WatchSession final : private TreeObserver {
     }
     restart_if_changed(entry, read_entry_status(settings_, name), now);
     if (change == Change::Closed) apply_new_marker(name, find_write_time(settings_, name));
+  }
+
+  void on_ignored_file(const std::string& name, Change change) override {
+    temporary_files_.record_change(name, change);
   }
 
   void on_renamed_entry(const std::string& name, const std::string& previous_name, bool is_ancestor_renamed) override {
