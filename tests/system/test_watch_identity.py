@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from local_fleet import REPOSITORY, create_fleet, wait_until
+from local_fleet import REPOSITORY, create_fleet, run_crossflow, wait_until
 from watching import add_watching_source, list_transfers, wait_for_entries, wait_for_watch, write_and_rename
 
 MODIFICATION_TIME_NS = 1_000_500_000_000
@@ -43,6 +43,38 @@ def test_new_contents_get_a_new_id_without_the_history(fleet):
     write_and_rename(directory / "frame", b"frame 2", MODIFICATION_TIME_NS)
     source.start()
     assert len(first_ids | list_file_ids(source, directory)) == 2
+
+
+@pytest.mark.parametrize("loss", ["replacement", "restore"])
+def test_originals_are_sent_again_after_the_loss_of_the_spool(fleet, loss):
+    source, directory = add_watching_source(fleet, completion="observed")
+    spool_directory, backup_directory = fleet.directory / "source/spool", fleet.directory / "backup"
+    fleet.start_nodes()
+    wait_for_watch(source, directory)
+    source.stop()
+    shutil.copytree(spool_directory, backup_directory)
+    source.start()
+    wait_for_watch(source, directory)
+    write_and_rename(directory / "delivered", b"first")
+    wait_until(lambda: [transfer["state"] for transfer in list_transfers(source)] == ["acknowledged"])
+    delivered_ids = list_file_ids(source, directory)
+    fleet.nodes["station"].stop()
+    source.stop()
+    source.start()  # Its scan notices the receipt.
+    wait_for_watch(source, directory)
+    write_and_rename(directory / "waiting", b"second")
+    waiting_ids = list_file_ids(source, directory) - delivered_ids
+    source.stop()
+    shutil.rmtree(spool_directory)
+    if loss == "restore":
+        backup_directory.rename(spool_directory)
+    source.start()
+    if loss == "replacement":
+        wait_for_watch(source, directory)
+        run_crossflow("spool", "adopt", "--config", source.configuration_path)
+        wait_until(lambda: source.send_request("GET", "/v1/transfers").status == 200)
+    wait_until(lambda: list_transfers(source), timeout_s=30)
+    assert list_file_ids(source, directory) == waiting_ids and len(waiting_ids) == 1
 
 
 @pytest.mark.parametrize("has_records", [True, False])

@@ -41,7 +41,8 @@ class SatelliteService final : public RoleService {
                            protected_files_,
                            [this](const TransferKey& key) { return transfers_.wait_for_transfer(key, TimePoint()); },
                            std::bind_front(&TransferService::submit_file, &transfers_),
-                           std::bind_front(&Spool::list_records, &node_->get_spool())},
+                           std::bind_front(&Spool::list_records, &node_->get_spool()),
+                           std::bind_front(&Spool::find_record, &node_->get_spool())},
         operations_(*node_, transfers_, protected_files_, watchers_, environment) {
     for (const WatchSettings& settings : environment.configuration.watches)
       watchers_.emplace_back(settings, watch_environment_);

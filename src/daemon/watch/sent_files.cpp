@@ -47,11 +47,12 @@ void SentFiles::erase_file(const std::string& name, const struct stat& status) {
   log_index_error(versions_.add_fingerprint(compute_version_key(name, status), Bytes(kVersionBytes)));
 }
 
-void SentFiles::sweep_files() {
+bool SentFiles::sweep_files() {
   // An empty mount point does not show that the files are gone.
-  if (!std::exchange(has_used_record_, false)) return;
+  if (!std::exchange(has_used_record_, false)) return false;
   log_index_error(fingerprints_.sweep_fingerprints());
   log_index_error(versions_.sweep_fingerprints());
+  return true;
 }
 
 void log_index_error(const Result<>& result) {

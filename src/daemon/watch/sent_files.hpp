@@ -21,8 +21,9 @@ class SentFiles {
   void add_file(const std::string& name, const struct stat& status, const SentVersion& version);
   /// Records that the file no longer has the contents that were accepted.
   void erase_file(const std::string& name, const struct stat& status);
-  /// Call it after a complete scan. It can drop the records that the scan has not used.
-  void sweep_files();
+  /// Call it after a complete scan. It can drop the records that the scan has not used. Returns false if the
+  /// scan has used none, and so may have read an empty mount point.
+  bool sweep_files();
 
  private:
   SentFiles(FingerprintIndex fingerprints, FingerprintIndex versions, std::string node_name)

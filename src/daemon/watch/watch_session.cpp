@@ -8,6 +8,7 @@
 #include "daemon/runtime/worker_pool.hpp"
 #include "daemon/watch/declarations.hpp"
 #include "daemon/watch/entry_rules.hpp"
+#include "daemon/watch/pending_receipts.hpp"
 #include "daemon/watch/sent_files.hpp"
 #include "daemon/watch/temporary_files.hpp"
 #include "daemon/watch/tree_monitor.hpp"
@@ -42,12 +43,13 @@ class WatchSession final : private TreeObserver {
  public:
   /// `settings.directory` must be a canonical path.
   WatchSession(const WatchSettings& settings, const WatchEnvironment& environment, WatchStatus& status,
-               TreeMonitor monitor, SentFiles sent_files, FingerprintIndex declaration_index)
+               TreeMonitor monitor, SentFiles sent_files, PendingReceipts receipts, FingerprintIndex declaration_index)
       : settings_(settings),
         environment_(environment),
         status_(status),
         monitor_(std::move(monitor)),
         sent_files_(std::move(sent_files)),
+        receipts_(std::move(receipts)),
         declarations_(settings, std::move(declaration_index)) {}
 
   ~WatchSession() override {
@@ -68,7 +70,8 @@ class WatchSession final : private TreeObserver {
       // An entry is checked only after all events up to the end of its settle time have been read.
       const TimePoint read_time = TimePoint::clock::now();
       const bool can_add_skipped_files = has_skipped_files_ && pending_.size() < kMaxPendingFiles / 2;
-      if (!read_changes() || can_add_skipped_files || TimePoint::clock::now() >= scan_time) {
+      const bool has_spool_opened = awaits_spool_ && list_failed_names(environment_, settings_.tenant);
+      if (!read_changes() || can_add_skipped_files || has_spool_opened || TimePoint::clock::now() >= scan_time) {
         scan_tree();
         scan_time = TimePoint::clock::now() + settings_.rescan_interval;
       }
@@ -126,10 +129,13 @@ class WatchSession final : private TreeObserver {
 
   void scan_tree() {
     has_skipped_files_ = false;
-    if (!settings_.removes_files)
-      damaged_names_ = list_failed_names(environment_, settings_.tenant).value_or(damaged_names_);
+    if (!settings_.removes_files) {
+      const Result<std::set<std::string>> failed_names = list_failed_names(environment_, settings_.tenant);
+      damaged_names_ = failed_names.value_or(damaged_names_);
+      awaits_spool_ = !failed_names;
+    }
     if (monitor_.scan_entry("", *this)) {
-      sent_files_.sweep_files();
+      if (sent_files_.sweep_files()) receipts_.sweep_files();
       declarations_.sweep_fingerprints();
     }
     temporary_files_.erase_absent_files();
@@ -315,8 +321,9 @@ class WatchSession final : private TreeObserver {
     if (!status) return false;
     // Only the spool can show that a file is safe elsewhere, so the records never justify a removal.
     const auto entry = pending_.find(name);
+    const bool is_lost = detect_loss(name, *status);
     if (sent_files_.has_file(name, *status) && !settings_.removes_files)
-      return damaged_names_.contains(name) || (entry != pending_.end() && entry->second.is_rewritten);
+      return is_lost || damaged_names_.contains(name) || (entry != pending_.end() && entry->second.is_rewritten);
     if (is_ignored(settings_, name)) {
       status_.record_entry(name, EntryState::Ignored, "its name matches a pattern of the key ignore");
       return false;
@@ -333,6 +340,11 @@ class WatchSession final : private TreeObserver {
                            fmt::format("no marker {} has been created since its last write", settings_.marker));
     }
     return false;
+  }
+
+  bool detect_loss(const std::string& name, const struct stat& status) {
+    const std::optional<SentVersion> version = sent_files_.find_version(name, status);
+    return version && receipts_.detect_loss(version->file_id);
   }
 
   /// Also returns true for an entry that needs no declaration.
@@ -393,6 +405,7 @@ class WatchSession final : private TreeObserver {
                                                   .status = status,
                                                   .is_declared = is_declared_finished(entry->first, status),
                                                   .sent_version = sent_files_.find_version(entry->first, status),
+                                                  .is_lost = detect_loss(entry->first, status),
                                                   .content_hash = state.content_hash});
     // The declaration must outlast a change of attributes during a delay, and the renames of a failed move.
     if (file->is_declared && settings_.accepts_markers()) state.is_declared = true;
@@ -425,6 +438,7 @@ class WatchSession final : private TreeObserver {
       if (settings_.removes_files) {
         remove_finished_directories(name);
       } else if (file->sent_version) {
+        if (outcome != WatchOutcome::Skipped) receipts_.add_file(file->sent_version->file_id);
         sent_files_.add_file(name, file->status, *file->sent_version);
       }
     }
@@ -496,6 +510,7 @@ class WatchSession final : private TreeObserver {
   WatchStatus& status_;
   TreeMonitor monitor_;
   SentFiles sent_files_;
+  PendingReceipts receipts_;
   Declarations declarations_;
   TemporaryFiles temporary_files_{settings_};
   std::set<std::string> unsaved_names_;  // Their declarations are saved once the next events show no later write.
@@ -509,6 +524,7 @@ class WatchSession final : private TreeObserver {
   TimePoint resume_time_;
   bool has_skipped_files_ = false;
   bool is_delayed_ = false;
+  bool awaits_spool_ = false;  // The last scan could not look for damaged and lost copies.
 
   std::stop_source stop_source_;
   TaskQueue tasks_;
@@ -526,12 +542,15 @@ Result<> run_watch_session(const WatchSettings& settings, const WatchEnvironment
   const std::string index_name = to_hex(compute_watch_digest(resolved));
   const std::string index_path = environment.index_directory + '/' + index_name;
   ASSIGN_OR_RETURN(SentFiles sent_files, SentFiles::open(index_path, environment.node_name));
+  ASSIGN_OR_RETURN(PendingReceipts receipts,
+                   PendingReceipts::open(index_path + ".receipts", resolved.tenant, environment));
   ASSIGN_OR_RETURN(FingerprintIndex declarations,
                    FingerprintIndex::open(get_posix_file_system(), index_path + ".declared"));
   std::ignore = get_posix_file_system().remove_path(index_path + ".names");  // Earlier versions wrote it.
   std::optional<WatchSession> session;
   try {
-    session.emplace(resolved, environment, status, std::move(monitor), std::move(sent_files), std::move(declarations));
+    session.emplace(resolved, environment, status, std::move(monitor), std::move(sent_files), std::move(receipts),
+                    std::move(declarations));
   } catch (const std::system_error& error) {
     return make_error(ErrorCode::Unavailable, "cannot start a thread for {}: {}", settings.directory, error.what());
   }

@@ -110,7 +110,7 @@ class Submission {
     }
     // The history has dropped the transfer. Without a recorded hash, the ground compares the contents.
     if (sent && (sent->content_hash == content_hash || sent->content_hash == Digest{}))
-      return FileIdSelection{sent->file_id, true, sent->content_hash == content_hash};
+      return FileIdSelection{sent->file_id, true, sent->content_hash == content_hash && !file_.is_lost};
     return FileIdSelection{new_id};
   }
 

@@ -24,6 +24,7 @@ struct WatchEnvironment {
   std::function<Result<TransferReport>(const TransferKey&)> get_transfer;
   std::function<Result<SubmitResponse>(const SubmitRequest&, ContentReader&)> submit_file;
   std::function<Result<std::vector<SpoolRecord>>(const SpoolQuery&)> list_records;
+  std::function<Result<std::optional<SpoolRecord>>(const FileKey&)> find_record;
 };
 
 struct WatchedFile {
@@ -34,6 +35,7 @@ struct WatchedFile {
   bool is_declared = false;  ///< If false, only contents that the spool has accepted before are submitted.
   /// What was accepted with the file's version key. A submission sets it to what it has submitted.
   std::optional<SentVersion> sent_version;
+  bool is_lost = false;  ///< The spool may have lost sent_version before its receipt.
   /// A submission sets it, so that a retry after a refusal need not read the file.
   std::optional<Digest> content_hash;
 };
