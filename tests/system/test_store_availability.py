@@ -48,6 +48,26 @@ def test_full_store_has_a_fault_until_space_is_free(fleet: LocalFleet) -> None:
     assert "store" not in fleet.nodes["ground"].get_faults()
 
 
+def test_small_files_leave_inodes_for_the_records_of_their_removal(fleet: LocalFleet) -> None:
+    fleet.add_chain()
+    store_directory = start_ground_on_volume(fleet, "60m,nr_inodes=1200")
+    fleet.start_nodes()
+    send_file(fleet, "first", "--wait")
+    for index in range(os.statvfs(store_directory).f_favail - 620):
+        (store_directory / f"other-{index}").touch()
+    for index in range(50):
+        send_file(fleet, str(index))
+    ground = fleet.nodes["ground"]
+
+    def has_all_files() -> bool:
+        return len(list(store_directory.glob(f"{TENANT}/*"))) == 51
+
+    wait_until(lambda: has_all_files() or ground.get_report()["receiver"]["store_errors"])
+    wait_until(lambda: os.statvfs(store_directory).f_favail >= 520, 10)
+    subprocess.run(["rm", *store_directory.glob("other-*")], check=True)
+    wait_until(has_all_files)
+
+
 def test_ground_node_without_a_store_relays_the_files_of_a_station_that_reaches_no_other(fleet: LocalFleet) -> None:
     fleet.add_chain()
     ground = fleet.nodes["ground"]

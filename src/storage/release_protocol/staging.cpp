@@ -111,7 +111,8 @@ Result<Registration> Staging::register_attempt(const StagedFile& file) {
     if (!registration || registration->upload.attempt.id != attempt.id) {
       std::ignore = abandon_registration({.file = file, .upload = {.attempt = attempt}});
     }
-    if (!registration && result.error().code == ErrorCode::NoSpace) std::ignore = remove_empty_attempts(file.key.file);
+    if (!registration && result.error().code == ErrorCode::NoSpace)
+      std::ignore = remove_attempts_without_manifest(file.key.file);
     if (!registration) RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, result));
   }
   if (registration && registration->file == file) return *registration;
@@ -119,16 +120,13 @@ Result<Registration> Staging::register_attempt(const StagedFile& file) {
   return make_error(ErrorCode::Unavailable, "the registration {} has ended", get_registration_key(file.key));
 }
 
-Result<> Staging::remove_empty_attempts(const FileKey& file) {
+Result<> Staging::remove_attempts_without_manifest(const FileKey& file) {
   ASSIGN_OR_RETURN(const auto names, backend_.list_entries(fmt::format("{}/{}", kStagingArea, file.tenant)));
   for (const std::string& name : names) {
     const Attempt attempt{file, name.substr(name.rfind('.') + 1)};
     if (name != file.file_id + "." + attempt.id || !attempt.is_registered()) continue;
     ASSIGN_OR_RETURN(const auto progress_names, backend_.list_entries(attempt.get_key(kProgressArea)));
-    const auto shows_content = [](const std::string& entry) {
-      return entry != kDecisionName && !entry.starts_with("lease_");
-    };
-    if (std::ranges::any_of(progress_names, shows_content)) continue;
+    if (parse_progress(progress_names).has_manifest) continue;
     ASSIGN_OR_RETURN(const bool may_collect, propose_decision(attempt, AttemptDecision::Collect));
     if (may_collect) RETURN_IF_ERROR(retire_attempt(attempt));
   }

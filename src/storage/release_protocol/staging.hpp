@@ -63,9 +63,9 @@ class Staging {
   /// Completes a read-back if necessary.
   Result<std::optional<LedgerEntry>> finalize_entry(const FileKey& key);
   Result<> remove_attempt(const Attempt& attempt, const std::optional<LedgerEntry>& entry);
-  /// Removes the attempts of `file` without a manifest or a segment. A crash before its registration leaves such an
-  /// attempt, which holds all its blocks.
-  Result<> remove_empty_attempts(const FileKey& file);
+  /// Removes the attempts of `file` without a manifest. A crash before the registration, or of the source during an
+  /// upload, leaves such an attempt, which holds all its blocks.
+  Result<> remove_attempts_without_manifest(const FileKey& file);
   Result<> renew_lease(const Attempt& attempt, const AttemptProgress& progress, WallTime now);
   Result<> end_registration(const Registration& registration);
   Result<bool> collect_attempt(const Attempt& attempt, WallTime now);

@@ -67,6 +67,8 @@ Result<> check_before_commit(StoreSession& session, const FileKey& key) {
 Result<std::vector<Result<LedgerRecord>>> release_admitted_files(StoreSession& session,
                                                                  std::span<const WholeFile> files) {
   RETURN_IF_ERROR(session.check_continuity());
+  // The mark of a refused file is permanent, so it must not use the reserve.
+  RETURN_IF_ERROR(session.get_store().access_records(&StoreBackend::check_reserve));
   BatchResults checks(files.size());
   std::vector<FileKey> keys;
   checks.apply_step([&](std::size_t index) {

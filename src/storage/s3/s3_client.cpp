@@ -57,6 +57,7 @@ bool has_operation_result(const S3Request& request, const S3Response& response, 
   const bool has_upload_id = request.query.contains("uploadId");
   // A false success of AbortMultipartUpload leaves only unused parts, so an empty 200 is accepted for it.
   if (request.method == "DELETE") return response.status == 204 || (has_upload_id && response.body.empty());
+  if (request.method == "PUT" && !response.body.empty() && !response.has_request_id) return false;
   if (request.method == "PUT" || request.query.empty()) return request.key.empty() || !response.entity_tag.empty();
   if (request.method == "GET") return !root.child("IsTruncated").empty();
   if (request.query.contains("uploads")) return !root.child("UploadId").empty();
@@ -140,6 +141,11 @@ std::vector<Result<S3Response>> S3Client::send_requests(std::span<const S3Reques
       const bool was_repeated = try_count > 1 || (reply && reply->was_repeated);
       responses[index] = reply.and_then([&](CurlResponse& response) -> Result<S3Response> {
         response.was_repeated = was_repeated;
+        if (is_gateway_page(response)) {
+          return make_error(ErrorCode::Unavailable,
+                            "{} {}{}/{} got HTTP {} without x-amz-request-id, which is a gateway's page",
+                            requests[index].method, kS3Scheme, settings_.bucket, requests[index].key, response.status);
+        }
         if (requests[index].method == "HEAD" && response.status == 404)
           return tl::make_unexpected(fetch_absence_error(requests[index].key, *credentials));
         return check_response(requests[index], settings_.bucket, std::move(response));
@@ -161,6 +167,12 @@ std::vector<Result<S3Response>> S3Client::send_requests(std::span<const S3Reques
     if (!pending_indices.empty()) std::this_thread::sleep_for(delay);
   }
   return responses;
+}
+
+bool S3Client::is_gateway_page(const CurlResponse& response) {
+  if (response.status / 100 != 2) return false;
+  if (response.has_request_id) has_seen_request_id_ = true;
+  return !response.has_request_id && (has_seen_request_id_ || response.content_type.starts_with("text/html"));
 }
 
 Error S3Client::fetch_absence_error(const std::string& key, const AwsCredentials& credentials) {

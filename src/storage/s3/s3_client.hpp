@@ -1,6 +1,8 @@
 // Signed S3 requests over libcurl, with retries.
 #pragma once
 
+#include <atomic>
+
 #include "storage/s3/curl_pool.hpp"
 #include "storage/s3/s3_settings.hpp"
 
@@ -48,11 +50,14 @@ class S3Client {
   /// Explains the status 404 of a HEAD, whose reply has no body that distinguishes an absent key from a gateway's
   /// error.
   Error fetch_absence_error(const std::string& key, const AwsCredentials& credentials);
+  /// Returns whether a gateway has sent `response` in place of the server. Its static page has an ETag too.
+  bool is_gateway_page(const CurlResponse& response);
   [[nodiscard]] CurlRequest make_signed_request(const S3Request& request, const AwsCredentials& credentials) const;
   [[nodiscard]] std::string make_url(const S3Request& request) const;
 
   const S3Settings settings_;
   CurlPool pool_;
+  std::atomic<bool> has_seen_request_id_ = false;  ///< Some servers never send one.
   std::mutex mutex_;
   /// Until this time requests fail at once, so that a batch waits for an unreachable store only once.
   TimePoint outage_end_time_;

@@ -164,6 +164,7 @@ class DirectoryBackend final : public StoreBackend {
 
   [[nodiscard]] bool has_free_reads() const override { return true; }
   Result<std::string> read_copy_id() override { return publisher_.read_copy_id(); }
+  Result<> check_reserve() override { return space_.check_space(0); }
 
   /// An upload has all its blocks. A store that counted as full would stop it, and with it the only way to free space.
   Result<std::uint64_t> get_probe_size(std::uint64_t byte_count) override {

@@ -1,6 +1,8 @@
 #include "storage/store_backends/staging_space.hpp"
 
-#include <filesystem>
+#include <sys/statvfs.h>
+
+#include "base/posix.hpp"
 
 namespace crossflow {
 namespace {
@@ -8,18 +10,28 @@ namespace {
 constexpr std::uint64_t kMaxReserveBytes = 16 << 20;
 /// The reserve is at most this fraction of the volume.
 constexpr std::uint64_t kReserveDivisor = 16;
+/// A delivery writes up to three records for each of about a thousand files before it removes the first.
+constexpr std::uint64_t kMaxReserveInodeCount = 16384;
 
 }  // namespace
 
 Result<> StagingSpace::check_space(std::uint64_t size) const {
   if (!has_size_) return {};
-  std::error_code error;
-  const std::filesystem::space_info volume = std::filesystem::space(directory_, error);
-  if (error) return make_error(ErrorCode::Io, "cannot query the free space of {}: {}", directory_, error.message());
-  const std::uint64_t reserve_bytes = std::min<std::uint64_t>(kMaxReserveBytes, volume.capacity / kReserveDivisor);
-  if (volume.capacity == 0 || size + reserve_bytes <= volume.available) return {};  // FUSE may report no size.
+  struct statvfs volume{};
+  if (::statvfs(directory_.c_str(), &volume) != 0)
+    return make_errno_error(ErrorCode::Io, "cannot query the free space of {}", directory_);
+  // A volume without a limit reports 0 as its total, so that reserve is 0.
+  const std::uint64_t reserve_count = std::min<std::uint64_t>(kMaxReserveInodeCount, volume.f_files / 2);
+  if (volume.f_favail < reserve_count) {
+    return make_error(ErrorCode::NoSpace, "No space left in {}: {} inodes are free, and {} must stay free", directory_,
+                      volume.f_favail, reserve_count);
+  }
+  const std::uint64_t capacity_bytes = std::uint64_t{volume.f_blocks} * volume.f_frsize;
+  const std::uint64_t free_bytes = std::uint64_t{volume.f_bavail} * volume.f_frsize;
+  const std::uint64_t reserve_bytes = std::min(kMaxReserveBytes, capacity_bytes / kReserveDivisor);
+  if (capacity_bytes == 0 || size + reserve_bytes <= free_bytes) return {};  // FUSE may report no size.
   return make_error(ErrorCode::NoSpace, "No space left in {} for {} bytes: {} are free, and {} must stay free",
-                    directory_, size, volume.available, reserve_bytes);
+                    directory_, size, free_bytes, reserve_bytes);
 }
 
 Result<> StagingSpace::allocate_file(File& file, std::uint64_t size) {

@@ -1,5 +1,5 @@
 // Admits a file to a directory store only together with all its blocks, so that partial files cannot fill the volume.
-// A part of the volume stays free for the records that commit, cancel and remove files.
+// A part of the volume's blocks and inodes stays free for the records that commit, cancel and remove files.
 #pragma once
 
 #include <mutex>

@@ -218,6 +218,7 @@ struct MockS3Server::State {
                                                 std::move(response.body));
       if (!response.checksum.empty()) message.set("x-amz-checksum-sha256", response.checksum);
       if (!response.entity_tag.empty()) message.set(http::field::etag, response.entity_tag);
+      for (const auto& [name, value] : response.other_headers) message.set(name, value);
       message.prepare_payload();
       if (parser.get().method() == http::verb::head) message.body().clear();
       http::write(socket, message);

@@ -304,6 +304,26 @@ TEST_F(S3StoreTest, SmallFileIsReadBackFromAStoreWithoutChecksums) {
   expect_delivery();
 }
 
+TEST_F(S3StoreTest, StaticPageOfAGatewayIsNoRecord) {
+  Response page{.body = "maintenance", .entity_tag = "\"65a1b2c3-2f\""};
+  fail_requests("PutObject", 100, page);
+  EXPECT_THAT(describe_result(store->cancel_file({{"acme", "other"}})), StartsWith("unavailable"));
+  page.other_headers["Content-Type"] = "text/html; charset=utf-8";
+  fail_requests("GetObject", 100, page);
+  EXPECT_THAT(describe_result(store->read_record(file.key.file)), StartsWith("unavailable"));
+
+  // Once the server has sent a request ID, the type of a page does not matter.
+  server.set_interceptor([](Request& /*request*/, const auto& execute) {
+    Response response = execute();
+    response.other_headers = {{"x-amz-request-id", "1"}, {"Content-Type", "text/html"}};
+    return response;
+  });
+  require_value(file.deliver_file(*store));
+  page.other_headers.clear();
+  fail_requests("GetObject", 100, page);
+  EXPECT_THAT(describe_result(store->read_record(file.key.file)), StartsWith("unavailable"));
+}
+
 TEST_F(S3StoreTest, ReplyOfAGatewayIsNeitherAnAbsenceNorASuccess) {
   const LedgerRecord record = require_value(file.deliver_file(*store));
   fail_requests("GetObject", 100, {404, "no route"});

@@ -118,6 +118,23 @@ class StagedContentTest : public testing::Test {
     require_value(remove_tree(*file_system_, "store/acme/scene"));
   }
 
+  void limit_space_to_one_attempt() {
+    processes_.back()->set_operation_hook([&](std::string_view operation, const std::string& path) -> Result<> {
+      if (operation != "resize" || file_system_->list_directory(kStagingPath)->size() == 1) return {};
+      return make_error(ErrorCode::NoSpace, "cannot allocate {}", path);
+    });
+  }
+
+  /// Returns the outcome of file_ after a satellite's restart has interrupted the upload of `file_id`.
+  Result<LedgerRecord> deliver_after_interrupted_upload(const std::string& file_id) {
+    SampleFile upload = file_;
+    upload.layout.key = make_staging_key({{"acme", file_id}}, /*upload_id=*/1);
+    require_value(upload.write_segment(*store_, 1));
+    limit_space_to_one_attempt();
+    std::ignore = file_.deliver_file(*store_);
+    return file_.deliver_file(*store_);
+  }
+
   bool is_visible() { return require_value(file_system_->has_path("store/acme/scene")); }
 
   void write_file(const std::string& path, ByteView content) {
@@ -408,14 +425,19 @@ TEST_F(StagedContentTest, ReleasesMoreFilesThanOneDirectoryHolds) {
 
 TEST_F(StagedContentTest, AttemptWithoutARegistrationDoesNotKeepTheSpaceOfItsFile) {
   crash_during_delivery("link", "/elections/");
-  // The volume has space for one attempt.
-  processes_.back()->set_operation_hook([&](std::string_view operation, const std::string& path) -> Result<> {
-    if (operation != "resize" || file_system_->list_directory(kStagingPath)->size() == 1) return {};
-    return make_error(ErrorCode::NoSpace, "cannot allocate {}", path);
-  });
+  limit_space_to_one_attempt();
   require_value(store_->collect_staging(kStartTime));
   std::ignore = file_.write_segment(*store_, 0);
   EXPECT_TRUE(file_.deliver_file(*store_));
+}
+
+TEST_F(StagedContentTest, InterruptedUploadLeavesItsSpaceToItsRepetition) {
+  EXPECT_TRUE(deliver_after_interrupted_upload("scene"));
+}
+
+// Expected to fail: the store cannot tell an interrupted upload from one that waits for its next contact.
+TEST_F(StagedContentTest, InterruptedUploadLeavesItsSpaceToAnotherFileId) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(deliver_after_interrupted_upload("other")), "other");
 }
 
 TEST_P(CommittedContentTest, TombstoneIsSyncedBeforeTheDirectoryOfTheTenant) {
