@@ -19,6 +19,8 @@ class TemporaryFiles {
   void record_change(const std::string& name, TreeObserver::Change change);
   /// Returns true if the renamed file can be a partial copy.
   bool record_rename(const std::string& name, const std::string& previous_name);
+  /// Call it for a file that was sent, because a final name such as "scene.sha256" has the same form.
+  void erase_file(const std::string& name) { files_.erase(name); }
   void erase_absent_files();
   /// Call it if events were dropped.
   void erase_all_files() { files_.clear(); }

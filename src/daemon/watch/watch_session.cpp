@@ -434,6 +434,7 @@ class WatchSession final : private TreeObserver {
       is_delayed_ = false;
       if (outcome != WatchOutcome::Skipped) ++status_.accepted_count;
       damaged_names_.erase(name);
+      temporary_files_.erase_file(name);
       status_.erase_entry(name);
       if (settings_.removes_files) {
         remove_finished_directories(name);
