@@ -369,6 +369,16 @@ paths:
                 properties:
                   tenants: { type: array, items: { $ref: "#/components/schemas/FleetTenant" } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/fleet/latest-release:
+    get:
+      operationId: getLatestRelease
+      summary: On a ground node, get the latest time that a ground node has given a release. `keys revoke` dates no revocation before it.
+      parameters:
+        - { name: node_id, in: query, required: true, schema: { type: integer } }
+      responses:
+        "200":
+          description: "`time_ms` is Unix time, or 0 without a release."
+        default: { $ref: "#/components/responses/Error" }
   /v1/fleet/usage:
     get:
       operationId: getFleetUsage

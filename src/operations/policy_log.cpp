@@ -1,5 +1,8 @@
 #include "operations/policy_log.hpp"
 
+#include <set>
+
+#include "crypto/certificate_subject.hpp"
 #include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
@@ -28,12 +31,23 @@ Result<> check_settings_kept(const PolicyReplica& previous, const PolicyReplica&
   return {};
 }
 
-/// The voided settings follow their revocations, so no reader applies them.
-Bytes encode_snapshot(const PolicyReplica& changed, std::span<const Bytes> logged_documents) {
+/// The voided settings follow their revocations, so no reader applies them. An operator's change of the field ends one
+/// whatever its version, which a stolen key may have chosen.
+Bytes encode_snapshot(const PolicyReplica& previous, const PolicyReplica& changed,
+                      std::span<const Bytes> logged_documents) {
   std::vector<Bytes> documents;
   for (const auto& [sequence_number, document] : changed.get_documents()) documents.push_back(document.bytes);
-  for (VoidedSetting& voided : changed.find_voided_settings(logged_documents))
-    documents.push_back(std::move(voided.document));
+  std::set<std::pair<SettingKey, std::uint64_t>> previous_versions;
+  for (const PublishedSetting& published : previous.get_settings())
+    previous_versions.emplace(published.setting.key, published.version);
+  std::set<SettingKey> changed_keys;
+  for (const auto& [setting, version, signer, is_overridden] : changed.get_settings()) {
+    if (signer.id != kRevocationSignerId && !previous_versions.contains({setting.key, version}))
+      changed_keys.insert(setting.key);
+  }
+  for (VoidedSetting& voided : changed.find_voided_settings(logged_documents)) {
+    if (!changed_keys.contains(voided.setting.key)) documents.push_back(std::move(voided.document));
+  }
   return encode_document_list(documents);
 }
 
@@ -56,7 +70,7 @@ Result<PolicyLog::Decision> PolicyLog::append_documents(StoreBackend& backend, P
     operations::LogEntry entry;
     entry.set_nonce(nonce);
     entry.set_is_snapshot(true);
-    entry.set_policy_documents(to_field(encode_snapshot(changed, logged_documents)));
+    entry.set_policy_documents(to_field(encode_snapshot(replica, changed, logged_documents)));
     ASSIGN_OR_RETURN(const LogUpdate update, reader.log_.exchange_entries(backend, entry));
     ASSIGN_OR_RETURN(logged_documents, decode_latest_snapshot(update));
     if (update.has_appended) return Decision{{}, std::move(logged_documents)};

@@ -30,6 +30,15 @@ WallTime get_fleet_time(const Json& report) {
   return std::max<WallTime>(WallTime::clock::now(), WallTime(report.value("time_ms", std::int64_t{0}) * 1ms));
 }
 
+/// Returns the epoch if the node has released no file, or if the store cannot tell.
+WallTime fetch_latest_release_time(HttpClient& client, NodeId id) {
+  const Result<Json> response =
+      client.send_get(fmt::format("/v1/fleet/latest-release?node_id={}", id)).and_then(parse_json_object);
+  const std::uint64_t time_ms = response ? response->value("time_ms", std::uint64_t{0}) : 0;
+  return std::chrono::ceil<std::chrono::seconds>(
+      WallTime(std::chrono::milliseconds(std::min(time_ms, kMaxPlanTimeMs))));
+}
+
 Result<std::vector<Bytes>> fetch_policy_documents(HttpClient& client) {
   ASSIGN_OR_RETURN(const std::string encoded, client.send_get(kPolicyDocumentsPath));
   return decode_document_list(as_byte_view(encoded));
@@ -105,8 +114,13 @@ Result<std::vector<PublishedSetting>> post_revocations(HttpClient& client, const
     return published.is_overridden || !revoked_names.contains(published.signer.id);
   });
   RETURN_IF_ERROR(replica.publish_documents(documents));  // The revoked keys' versions then count for nothing.
-  for (const PublishedSetting& published : affected)
-    documents.push_back(replica.sign_setting(signer, published.setting, report.at("node_id"), get_fleet_time(report)));
+  for (const PublishedSetting& published : affected) {
+    // It must still override what the revoked setting has replaced, which a node that is cut off can bring back. The
+    // limit keeps a stolen key from exhausting the versions.
+    const WallTime min_time(std::chrono::milliseconds(std::min(published.version, kMaxPlanTimeMs)));
+    documents.push_back(replica.sign_setting(signer, published.setting, report.at("node_id"),
+                                             std::max(get_fleet_time(report), min_time)));
+  }
   RETURN_IF_ERROR(post_policy_documents(client, documents, unordered));
   return affected;
 }
@@ -228,9 +242,11 @@ Result<> publish_revocations(const FleetOptions& options, std::span<const std::s
   ASSIGN_OR_RETURN(const KeyDirectory keys, KeyDirectory::open(options.key_directory));
   ASSIGN_OR_RETURN(const auto signer, keys.issue_revocation_signer());
   std::map<NodeId, std::string> revoked_names;
+  std::set<NodeId> ground_ids;
   for (const std::string& subject : subjects) {
     ASSIGN_OR_RETURN(const NodeIdentity identity, find_subject(issued, subject));
     revoked_names.emplace(identity.id, identity.name);
+    if (identity.role == Role::Ground) ground_ids.insert(identity.id);
   }
 
   HttpClient client(options.socket_path, kTimeout);
@@ -248,7 +264,9 @@ Result<> publish_revocations(const FleetOptions& options, std::span<const std::s
 
   const WallTime revocation_time = get_fleet_time(fetch_report(client).value_or(report));
   for (const auto& [id, name] : revoked_names) {
-    RETURN_IF_ERROR(keys.record_revocation({.id = id, .name = name}, revocation_time));
+    // A ground node whose clock was ahead has dated its releases in the future.
+    const WallTime release_time = ground_ids.contains(id) ? fetch_latest_release_time(client, id) : WallTime();
+    RETURN_IF_ERROR(keys.record_revocation({.id = id, .name = name}, std::max(revocation_time, release_time)));
     fmt::print("Revoked {} (ID {})\n", name, id);
   }
   fmt::print(

@@ -11,6 +11,8 @@ from fleet_operator import configure_commanded_fleet, start_commanded_fleet
 from local_fleet import PREVIOUS_BINARY, TENANT, LocalFleet, Node, link_nodes, run_crossflow, wait_until
 from test_queued_recovery import hide_store
 
+FAST_CLOCK = os.environ | make_clock_environment("+600")
+
 
 def publish_change(fleet: LocalFleet, node: Node, *arguments: str, **options: Any) -> None:
     run_crossflow(*arguments, "--keys", fleet.directory / "keys", "--socket", node.socket_path, **options)
@@ -59,7 +61,7 @@ def test_store_keeps_and_reports_a_setting_that_a_revocation_has_voided(fleet: L
     wait_until(lambda: get_weights(station).get(TENANT) == 2)
     station.stop()
     for tenant in TENANT, "radar":
-        publish_change(fleet, ground, "policy", "set", tenant, "--weight", "3", "--operator", "former")
+        publish_change(fleet, ground, "policy", "set", tenant, "--weight", "3", "--operator", "former", env=FAST_CLOCK)
     ground.stop()
     station.start()
     publish_change(fleet, station, "keys", "revoke", "former")
@@ -81,6 +83,33 @@ def test_revocation_passes_a_node_that_lacks_an_earlier_one(fleet: LocalFleet) -
     publish_change(fleet, first, "keys", "revoke", "former")
     publish_change(fleet, second, "policy", "set", "radar", "--weight", "3", "--unordered")
     publish_change(fleet, second, "keys", "revoke", "other")
+
+
+def test_kept_setting_overrides_the_one_that_it_had_replaced(fleet: LocalFleet) -> None:
+    fleet.issue_keys("operator", "former")
+    ground, station = fleet.add_node("ground", "ground"), fleet.add_node("station", "station")
+    link_nodes(station, ground, 100)
+    fleet.start_nodes()
+    publish_change(fleet, ground, "policy", "set", TENANT, "--weight", "2", env=FAST_CLOCK)
+    wait_until((fleet.directory / "station/fleet/policy.1").exists)
+    station.stop()
+    publish_change(fleet, ground, "policy", "set", TENANT, "--weight", "5", "--operator", "former")
+    publish_change(fleet, ground, "keys", "revoke", "former")
+    station.start()
+    nodes = ground, station
+    wait_until(lambda: len({node.send_request("GET", "/v1/fleet").json["policy_hash"] for node in nodes}) == 1)
+    assert get_weights(station)[TENANT] == 5
+
+
+def test_revocation_of_a_fast_ground_node_keeps_its_releases_valid(fleet: LocalFleet) -> None:
+    source, other = fleet.add_chain(), fleet.add_node("other", "ground")
+    fleet.nodes["ground"].environment = make_clock_environment("+600")
+    fleet.start_nodes()
+    source.send_files("--wait", "-", input="contents")
+    wait_until(lambda: run_crossflow("releases", "list", "--store", fleet.store_directory).stdout)
+    fleet.nodes["ground"].stop()
+    publish_change(fleet, other, "keys", "revoke", "ground")
+    run_crossflow("releases", "verify", "--store", fleet.store_directory, "--ca", fleet.directory / "keys/ca.crt")
 
 
 def test_revocation_from_a_slow_workstation_keeps_earlier_releases_valid(fleet: LocalFleet) -> None:

@@ -160,6 +160,17 @@ struct GroundOperations::State {
     return store_caller.run_call(query).map(make_json_response);
   }
 
+  Result<HttpResponse> get_latest_release(const HttpRequest& request) {
+    RETURN_IF_ERROR(get_required_parameter(request, "node_id"));
+    ASSIGN_OR_RETURN(const NodeId id,
+                     get_number_parameter(request, "node_id", NodeId{0}, std::numeric_limits<NodeId>::max()));
+    ASSIGN_OR_RETURN(const WallTime time, store_caller.run_call([&store = stores.get_store(), id] {
+      return find_latest_release_time(store, id);
+    }));
+    const auto time_ms = std::chrono::ceil<std::chrono::milliseconds>(time.time_since_epoch()).count();
+    return make_json_response(fmt::format("{{\"time_ms\":{}}}\n", time_ms));
+  }
+
   Result<HttpResponse> list_transfers(const HttpRequest& request) {
     FleetTransferFilter filter{.node = request.find_parameter("node"),
                                .tenant = request.find_parameter("tenant"),
@@ -314,6 +325,7 @@ void GroundOperations::add_routes(HttpRouter& router) {
   add_route("GET", "/v1/fleet/links", {}, &State::list_links);
   add_route("GET", "/v1/fleet/tenants", {}, &State::list_tenants);
   add_route("GET", "/v1/fleet/usage", {"since", "until"}, &State::get_usage);
+  add_route("GET", "/v1/fleet/latest-release", {"node_id"}, &State::get_latest_release);
   add_route("GET", "/v1/fleet/transfers", {"node", "tenant", "state", "contains", "limit"}, &State::list_transfers);
   add_route("GET", "/v1/fleet/transfers/{file_id}", {"tenant"}, &State::find_transfers);
   add_route("GET", "/v1/fleet/search", {"node", "tenant", "contains", "limit"}, &State::search_transfers);

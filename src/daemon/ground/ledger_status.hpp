@@ -13,5 +13,7 @@ Result<std::vector<LedgerRecord>> read_final_records(DeliveryStore& store, const
 /// Describes each decided file of `matches` as its satellite will once it has the receipt, and adds those that no
 /// satellite has reported. The report of a copy that the decision does not end stays unchanged.
 void merge_ledger_records(std::span<const LedgerRecord> records, FleetSnapshot& matches);
+/// Blocks. Returns the latest time of a release that the node `node_id` has logged, or the epoch.
+Result<WallTime> find_latest_release_time(DeliveryStore& store, NodeId node_id);
 
 }  // namespace crossflow
