@@ -4,9 +4,9 @@
 
 **Cause.** The fix of bug 202 compared a change time from before the step with a time from after it.
 
-**Fix.** `list-watched` and `send-watched` remember when they first saw each version, by the monotonic clock. We did not accept every future change time, because the
+**Fix.** The watch remembers when it first saw each version of a waiting file, by the monotonic clock. We did not accept every future change time, because the
 file may have changed between the signature and the step.
 
-**Cost.** If no command has seen the version since the node started, the first attempt still fails.
+**Cost.** One more `lstat` for each check of a waiting file. At first only the commands observed versions, so the first attempt still failed.
 
 **Test.** `test_declaration_covers_an_unchanged_file_after_a_clock_reset`.

@@ -66,10 +66,7 @@ def test_trusted_link_may_appear_after_the_start(fleet: LocalFleet) -> None:
     assert (volume / "uploads" / source.configuration_path.name).exists()
 
 
-unobserved_file = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only commands observe a file's version")
-
-
-@pytest.mark.parametrize("first_step", ["list-watched", "send-watched", pytest.param(None, marks=unobserved_file)])
+@pytest.mark.parametrize("first_step", ["list-watched", "send-watched", None])
 def test_declaration_covers_an_unchanged_file_after_a_clock_reset(fleet: LocalFleet, first_step: str | None) -> None:
     configure_commanded_fleet(fleet)
     source, path = fleet.nodes["source"], fleet.directory / "outgoing/scene"
@@ -82,7 +79,10 @@ def test_declaration_covers_an_unchanged_file_after_a_clock_reset(fleet: LocalFl
     if first_step:
         operator.run_command("list-watched", "source")
     if first_step == "send-watched":
+        fleet.nodes["relay-0"].stop()
+        command_id = operator.queue_command("send-watched", "source", path)
         path.write_text("second version")
-        operator.run_command("send-watched", "source", path, exit_code=6)
+        fleet.start_nodes()
+        operator.run_command("result", command_id, exit_code=6)
     time.sleep(1)  # Exceeds the error of the command's age, which includes estimated link delays.
     operator.run_command("send-watched", "source", path)

@@ -19,14 +19,13 @@ namespace {
 constexpr const char* kAdoptionFileName = "/adoption-command";
 
 std::string list_watched_entries(const CommandResources& resources) {
-  resources.watched_files->erase_absent_files();
   std::string text;
   for (DirectoryWatcher& watcher : resources.watchers) {
     const WatchReport report = watcher.get_status().get_report();
     text += fmt::format("{} has {} pending, {} blocked and {} ignored entries\n", report.directory,
                         report.pending_count, report.rejected_count, report.ignored_count);
     for (const auto& [name, state, reason] : report.entries) {
-      resources.watched_files->observe_file(report.directory + '/' + name);
+      watcher.get_status().observations.observe_file(report.directory + '/' + name);
       text += mask_control_characters(fmt::format("{} {}/{}: {}", state, report.directory, name, reason)) + '\n';
     }
   }
@@ -36,10 +35,9 @@ std::string list_watched_entries(const CommandResources& resources) {
 /// A command can wait hours for a contact. Its statement cannot cover what is written meanwhile.
 Result<std::string> send_watched_files(const CommandResources& resources, const CommandAttempt& attempt) {
   const std::string& path = attempt.command.body.recover_spool().name();
-  resources.watched_files->erase_absent_files();
   std::size_t changed_count = 0;
-  const auto is_selected = [&](const std::string& file_path) {
-    const std::optional<WallTime> change_time = resources.watched_files->observe_file(file_path);
+  const auto is_selected = [&](WatchStatus& status, const std::string& file_path) {
+    const std::optional<WallTime> change_time = status.observations.observe_file(file_path);
     if (!change_time) return false;
     const bool has_changed = std::chrono::floor<std::chrono::milliseconds>(*change_time) > attempt.issue_time;
     if (has_changed) ++changed_count;
@@ -47,7 +45,8 @@ Result<std::string> send_watched_files(const CommandResources& resources, const 
   };
   std::size_t file_count = 0;
   for (DirectoryWatcher& watcher : resources.watchers)
-    file_count += watcher.get_status().declare_finished(path, is_selected);
+    file_count +=
+        watcher.get_status().declare_finished(path, std::bind_front(is_selected, std::ref(watcher.get_status())));
   if (file_count + changed_count == 0) {
     return make_error(ErrorCode::NotFound,
                       "no watched file waits at {}; 'crossflow fleet list-watched' shows the paths", path);

@@ -5,7 +5,6 @@
 
 #include "commands/command_runner.hpp"
 #include "daemon/satellite/configured_directory.hpp"
-#include "daemon/satellite/file_observations.hpp"
 
 namespace crossflow {
 
@@ -26,7 +25,6 @@ struct CommandResources {
   std::list<DirectoryWatcher>& watchers;
   std::vector<std::shared_ptr<ConfiguredDirectory>> send_directories;
   Spool& spool;
-  std::shared_ptr<FileObservations> watched_files = std::make_shared<FileObservations>();
 };
 
 /// Blocks. Returns the argument for a CommandCallback. Repeating an interrupted action adds no second effect.

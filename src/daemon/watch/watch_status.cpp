@@ -18,17 +18,24 @@ std::size_t to_index(EntryState state) { return static_cast<std::size_t>(state);
 }  // namespace
 
 void WatchStatus::record_entry(const std::string& name, EntryState state, const std::string& reason) {
+  if (record_reason(name, state, reason) && state != EntryState::Rejected && state != EntryState::Ignored)
+    observations.observe_file(directory_ + '/' + name);
+}
+
+bool WatchStatus::record_reason(const std::string& name, EntryState state, const std::string& reason) {
   const std::scoped_lock lock(mutex_);
   Reasons& reasons = reasons_[to_index(state)];
-  if (const auto entry = reasons.find(name); entry != reasons.end() && entry->second == reason) return;
+  if (const auto entry = reasons.find(name); entry != reasons.end() && entry->second == reason) return true;
   for (Reasons& previous : reasons_) previous.erase(name);
   if (reasons.size() < kMaxRecordedEntries) reasons.emplace(name, reason);
   if (state == EntryState::Rejected) ++rejection_count;
   log_event(kStateLevels[to_index(state)], fmt::format("watch_entry_{}", kStateNames[to_index(state)]),
             {{"path", directory_ + '/' + name}, {"reason", reason}});
+  return reasons.contains(name);
 }
 
 void WatchStatus::erase_entry(std::string_view name) {
+  observations.erase_file(directory_ + '/' + std::string(name));
   const std::scoped_lock lock(mutex_);
   for (Reasons& reasons : reasons_) {
     if (const auto entry = reasons.find(name); entry != reasons.end()) reasons.erase(entry);
@@ -36,6 +43,7 @@ void WatchStatus::erase_entry(std::string_view name) {
 }
 
 void WatchStatus::erase_entries(const std::string& prefix) {
+  observations.erase_files(directory_ + '/' + prefix);
   const std::scoped_lock lock(mutex_);
   for (Reasons& reasons : reasons_) {
     for (auto entry = reasons.lower_bound(prefix); entry != reasons.end() && entry->first.starts_with(prefix);)

@@ -9,6 +9,7 @@
 
 #include "api/watch_report.hpp"
 #include "daemon/watch/file_ids.hpp"
+#include "daemon/watch/file_observations.hpp"
 
 namespace crossflow {
 
@@ -30,7 +31,7 @@ class WatchStatus {
   WatchStatus(std::string directory, std::string tenant)
       : directory_(std::move(directory)), tenant_(std::move(tenant)) {}
 
-  /// Logs the entry unless it already has this state and reason.
+  /// Logs the entry unless it already has this state and reason. Blocks while it observes a waiting file's version.
   void record_entry(const std::string& name, EntryState state, const std::string& reason);
   void erase_entry(std::string_view name);
   /// Erases each entry whose name starts with `prefix`.
@@ -45,12 +46,16 @@ class WatchStatus {
   /// Returns the name of each declared file, and its fingerprint from before the selection.
   [[nodiscard]] std::map<std::string, Digest> take_declared_files();
 
+  FileObservations observations;  ///< Of the recorded entries.
   std::atomic<std::uint64_t> accepted_count = 0;
   std::atomic<std::uint64_t> rejection_count = 0;
   std::atomic<std::uint64_t> pending_count = 0;
 
  private:
   using Reasons = std::map<std::string, std::string, std::less<>>;
+
+  /// Returns true if the entry is recorded afterwards.
+  bool record_reason(const std::string& name, EntryState state, const std::string& reason);
 
   const std::string directory_;
   const std::string tenant_;

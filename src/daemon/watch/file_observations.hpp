@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 #include <optional>
 #include <string>
 
@@ -9,13 +10,15 @@
 
 namespace crossflow {
 
-/// Blocking; calls must not overlap.
+/// Thread-safe.
 class FileObservations {
  public:
-  /// Returns a time, by the current wall clock, since which the file has not changed: its change time, or the first
-  /// call for this version if that is earlier. Returns nullopt if lstat() fails.
+  /// Blocks. Returns a time, by the current wall clock, since which the file has not changed: its change time, or the
+  /// first call for this version if that is earlier. Returns nullopt if lstat() fails.
   std::optional<WallTime> observe_file(const std::string& path);
-  void erase_absent_files();
+  void erase_file(const std::string& path);
+  /// Erases each file whose path starts with `prefix`.
+  void erase_files(const std::string& prefix);
 
  private:
   struct Observation {
@@ -23,6 +26,7 @@ class FileObservations {
     TimePoint first_time;
   };
 
+  std::mutex mutex_;
   std::map<std::string, Observation> observations_;
 };
 
