@@ -13,5 +13,5 @@ The verification reads into aligned memory, because each connection's thread oth
 
 **Cost.** Concurrent repetitions can get 507, and a small satellite has fewer files in flight.
 
-**Test.** `test_concurrent_repetitions_count_against_the_memory_limit` and
+**Test.** `test_concurrent_repetitions_count_against_the_memory_limit`, `PayloadHandlerTest.VerificationLeavesNoBufferInItsThread` and
 `SenderMemoryTest.MemoryLimitBoundsTheManifestsThatWaitForReceipts`.

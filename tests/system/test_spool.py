@@ -82,6 +82,22 @@ def test_running_node_reports_a_spool_that_fails_writes(fleet):
     wait_until(lambda: list_spool_faults(source), timeout_s=60)
 
 
+def test_moved_file_that_the_spool_cannot_confirm_has_a_status_at_once(fleet):
+    source = fleet.add_chain()
+    index_path = fleet.directory / "source/spool/index"
+    source.command_prefix = ["strace", "-D", "-f", "-o", "/dev/null", "-P", index_path]
+    source.command_prefix += ["-e", "trace=fdatasync", "-e", "inject=fdatasync:error=EIO"]
+    source.start()
+    # The spool's periodic check also finds such a file, but cannot run after each of these.
+    for file_id in "first", "second", "third":
+        path = fleet.directory / file_id
+        path.write_bytes(os.urandom(2 << 20))
+        command = [BINARY, "send", "--socket", source.socket_path, "--tenant", TENANT, "--move"]
+        subprocess.run([*command, "--file-id", file_id, path], capture_output=True, check=False)
+        assert not path.exists()
+        assert source.send_request("GET", f"/v1/transfers/{TENANT}/{file_id}").json.get("state") == "queued"
+
+
 def test_operator_adopts_a_new_spool_while_the_node_runs(fleet):
     source = fleet.add_chain()
     source.start()

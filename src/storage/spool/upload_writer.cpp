@@ -30,7 +30,7 @@ class UploadWriter final : public SpoolWriter {
     spool_.space.release_amount(tenant_, {.memory_bytes = memory_bytes_});
     if (is_committed_) return;
     // If this fails, the next start removes the file.
-    if (content_file_ != 0) std::ignore = spool_.file_system.remove_path(get_partial_path());
+    if (content_file_ != 0 && spool_.file_system.remove_path(get_partial_path())) spool_.volume.refill_reserve();
     spool_.space.release_amount(tenant_, {.bytes = reserved_bytes_, .file_count = 1});
   }
 
@@ -159,7 +159,9 @@ class UploadWriter final : public SpoolWriter {
   }
 
   Result<> flush_buffer(ByteView suffix = {}) {
-    while (!file_) RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, create_content_file()));
+    while (!file_)
+      RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, spool_.target.explain_error(spool_.volume.run_with_reserve(
+                                                                 [this] { return create_content_file(); }))));
     std::vector<ByteView> pieces{buffer_, suffix};
     std::erase_if(pieces, [](ByteView piece) { return piece.empty(); });
     if (!pieces.empty()) RETURN_IF_ERROR(spool_.target.explain_error(file_->write_vectored(written_bytes_, pieces)));
@@ -171,10 +173,8 @@ class UploadWriter final : public SpoolWriter {
 
   Result<> create_content_file() {
     const std::uint64_t content_file = spool_.packs.draw_number();
-    auto file =
-        spool_.file_system.open_file(spool_.packs.get_path(content_file, kPartialSuffix), OpenMode::CreateExclusive);
-    if (!file) return spool_.target.explain_error(tl::make_unexpected(file.error()));
-    file_ = std::move(*file);
+    ASSIGN_OR_RETURN(file_, spool_.file_system.open_file(spool_.packs.get_path(content_file, kPartialSuffix),
+                                                         OpenMode::CreateExclusive));
     content_file_ = content_file;
     return {};
   }

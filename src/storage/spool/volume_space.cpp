@@ -1,5 +1,7 @@
 #include "storage/spool/volume_space.hpp"
 
+#include <algorithm>
+#include <array>
 #include <tuple>
 
 #include "base/arithmetic.hpp"
@@ -7,6 +9,8 @@
 namespace crossflow {
 namespace {
 constexpr std::uint64_t kRefillStepBytes = 64 << 10;
+/// Empty files that hold the inodes for a content file and its pack.
+constexpr std::array<std::string_view, 2> kInodeReserveSuffixes{"-content", "-pack"};
 }  // namespace
 
 Result<> VolumeSpace::reserve_bytes(std::uint64_t byte_count, std::uint64_t margin_bytes) {
@@ -42,23 +46,31 @@ Result<> VolumeSpace::run_with_reserve(const std::function<Result<>()>& write) {
   Result<> result = write();
   if (result || result.error().code != ErrorCode::NoSpace || reserve_file_bytes_ == 0) return result;
   const std::lock_guard lock(reserve_mutex_);
-  const auto file = open_reserve(OpenMode::Write);
-  if (!file || !(*file)->set_size(0)) return result;
-  allocated_bytes_ = 0;
-  std::ignore = (*file)->sync_data();
+  has_inode_reserve_ = false;
+  for (const std::string_view suffix : kInodeReserveSuffixes)
+    std::ignore = file_system_.remove_path(get_reserve_path(suffix));
+  if (const auto file = file_system_.open_file(get_reserve_path(), OpenMode::Write); file && (*file)->set_size(0)) {
+    allocated_bytes_ = 0;
+    std::ignore = (*file)->sync_data();
+  }
   return write();
 }
 
 void VolumeSpace::refill_reserve() {
   const std::unique_lock lock(reserve_mutex_, std::try_to_lock);
-  if (!lock || allocated_bytes_ >= reserve_file_bytes_) return;
-  const auto file = open_reserve(OpenMode::Create);
+  if (!lock || reserve_file_bytes_ == 0) return;
+  has_inode_reserve_ =
+      has_inode_reserve_ || std::ranges::all_of(kInodeReserveSuffixes, [this](std::string_view suffix) {
+        return file_system_.open_file(get_reserve_path(suffix), OpenMode::Create).has_value();
+      });
+  if (allocated_bytes_ >= reserve_file_bytes_) return;
+  const auto file = file_system_.open_file(get_reserve_path(), OpenMode::Create);
   while (file && allocated_bytes_ < reserve_file_bytes_ && (*file)->allocate_range(allocated_bytes_, kRefillStepBytes))
     allocated_bytes_ += kRefillStepBytes;
 }
 
-Result<std::unique_ptr<File>> VolumeSpace::open_reserve(OpenMode mode) {
-  return file_system_.open_file(get_parent_path(directory_) + "/reserve", mode);
+std::string VolumeSpace::get_reserve_path(std::string_view suffix) const {
+  return fmt::format("{}/reserve{}", get_parent_path(directory_), suffix);
 }
 
 }  // namespace crossflow

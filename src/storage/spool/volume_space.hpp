@@ -24,23 +24,24 @@ class VolumeSpace {
   /// Call it when reserved bytes are written or abandoned.
   void release_bytes(std::uint64_t byte_count);
 
-  /// See Spool::run_with_reserve().
+  /// See Spool::run_with_reserve(). It also frees two inodes.
   Result<> run_with_reserve(const std::function<Result<>()>& write);
-  /// Allocates as much of the reserve file as the volume allows. Cheap if the file is complete.
+  /// Allocates as much of the reserve as the volume allows. Cheap if it is complete.
   void refill_reserve();
 
  private:
   /// Requires mutex_.
   Result<std::uint64_t> read_free_bytes();
-  Result<std::unique_ptr<File>> open_reserve(OpenMode mode);
+  [[nodiscard]] std::string get_reserve_path(std::string_view suffix = "") const;
 
   FileSystem& file_system_;
   const std::string directory_;
   const std::uint64_t reserve_file_bytes_;
   std::mutex mutex_;  // Guards unwritten_bytes_.
   std::uint64_t unwritten_bytes_ = 0;
-  std::mutex reserve_mutex_;  // Guards allocated_bytes_, and is held while a write uses the reserve.
+  std::mutex reserve_mutex_;  // Guards the members below, and is held while a write uses the reserve.
   std::uint64_t allocated_bytes_ = 0;
+  bool has_inode_reserve_ = false;
 };
 
 }  // namespace crossflow

@@ -100,6 +100,37 @@ TEST_F(SpoolVolumeTest, FullCopyOnWriteVolumeDrainsWithoutAReserve) {
               testing::Each(testing::Not(StartsWith("outcome"))));
 }
 
+TEST_F(SpoolVolumeTest, VolumeWithoutAFreeInodeAcceptsAFileFromTheReserve) {
+  settings.reserve_file_bytes = 128 << 10;
+  require_value(restart_process());
+  const auto observer = disk.mount_observer();
+  const auto count_inodes = [&] {
+    return require_value(observer->list_directory(settings.directory)).size() + list_content_directory().size();
+  };
+  const std::size_t max_inode_count = count_inodes();
+  process->set_operation_hook([&](std::string_view operation, const std::string& path) -> Result<> {
+    const bool is_creation = operation == "open" && !observer->has_path(path).value_or(true);
+    if (is_creation && count_inodes() >= max_inode_count) return make_error(ErrorCode::NoSpace, "injected");
+    return {};
+  });
+  for (const std::size_t size : {1000, 40'000, 1001, 40'001}) {
+    const Result<SpoolCommit> commit = spool_file(*spool, {"acme", std::to_string(size)}, generate_content(2, size));
+    ASSERT_EQ(describe_result(commit), "ok") << size;
+    require_value(set_spool_state(*spool, commit->record.key, SpoolState::Acknowledged));
+    EXPECT_EQ(count_inodes(), max_inode_count);  // The producer would take an inode that stays free.
+  }
+  process->set_operation_hook({});
+}
+
+// Expected to fail: the damaged copy stays until its replacement is durable.
+TEST_F(SpoolVolumeTest, FailedCopyIsReplacedOnAVolumeWithoutSpaceForBoth) {
+  require_value(set_spool_state(*spool, kKey, SpoolState::Failed));
+  disk.set_faults({.is_full = true, .allows_overwrites = true});
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(describe_result(spool->create_writer(kKey.tenant, content_.size(), nullptr, kKey.file_id)), "ok"),
+      "no_space");
+}
+
 // Expected to fail: the record of a receipt needs a data block or a name.
 TEST_F(SpoolVolumeTest, ReceiptNeedsNoMetadataSpaceOnACopyOnWriteVolume) {
   disk.set_faults({.is_full = true});
