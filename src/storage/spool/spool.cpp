@@ -248,6 +248,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     RETURN_IF_ERROR(check_identity());
     if (has_io_error_) RETURN_IF_ERROR(packs_.probe_volume());
     has_io_error_ = false;
+    repeat_removals();
     if (has_index_error_.exchange(false)) compact_index();  // The new file avoids a bad block.
     if (const auto records = markers_.get_unindexed_records(); records.empty() || commit_to_index(records))
       markers_.remove_markers();
@@ -394,12 +395,28 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
   /// Requires update_mutex_. After a failure, the longer index stays valid.
   void compact_index() {
     if (held_.find_any_file()) return;  // A start would take its record without an entry for a lost file.
+    repeat_removals();
     // The final records that disappear are the proof for removals, which therefore must be durable first.
     if (!file_system_.sync_directory(packs_.get_directory())) return;
     std::ignore = index_.replace_records(table_.get_totals().record_count, [this] { return table_.encode_index(); });
   }
 
-  /// The next start repeats a removal that fails here.
+  void remove_content_file(const std::string& path) {
+    if (ignore_error(ErrorCode::NotFound, file_system_.remove_path(path))) return;
+    const std::lock_guard lock(mutex_);
+    unremoved_paths_.push_back(path);
+    needs_check_ = true;
+  }
+
+  /// A start repeats them too, but only while the index still has the file's record.
+  void repeat_removals() {
+    std::unique_lock lock(mutex_);
+    const std::vector<std::string> paths = std::exchange(unremoved_paths_, {});
+    lock.unlock();
+    for (const std::string& path : paths) remove_content_file(path);
+  }
+
+  /// The next start repeats an erasure that fails here.
   void free_contents(const std::map<FileKey, FreedFile>& files) {
     std::vector<SpoolHandle> handles;
     for (const auto& [key, freed] : files) {
@@ -411,7 +428,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
       std::unique_ptr<File> file;
       if (freed.charge.bytes >= kMinDeferredReclaimBytes)
         file = file_system_.open_file(path, OpenMode::Read).value_or(nullptr);
-      std::ignore = file_system_.remove_path(path);
+      remove_content_file(path);
       const std::lock_guard lock(mutex_);
       if (file) unlinked_files_.push_back(std::move(file));
     }
@@ -551,6 +568,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
   std::mutex mutex_;          // Guards the members below.
   std::set<FileKey> unconfirmed_keys_;
   std::set<FileKey> unreported_keys_;
+  std::vector<std::string> unremoved_paths_;
   std::vector<std::unique_ptr<File>> unlinked_files_;
 };
 

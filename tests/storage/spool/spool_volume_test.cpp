@@ -86,6 +86,16 @@ TEST_F(SpoolVolumeTest, VolumeThatFailsWritesIsAFaultUntilItWorksAgain) {
   EXPECT_THAT(spool->list_faults(), IsEmpty());
 }
 
+TEST_F(SpoolVolumeTest, FailedRemovalOfContentIsRepeatedWithoutARestart) {
+  inject_errors({"remove"}, content_path_);
+  require_value(set_spool_state(*spool, kKey, SpoolState::Acknowledged));
+  require_value(spool->recover_state());
+  inject_errors({}, "");
+  EXPECT_TRUE(spool->needs_check());
+  require_value(spool->recover_state());
+  EXPECT_THAT(list_content_directory(), IsEmpty());
+}
+
 TEST_F(SpoolVolumeTest, FullCopyOnWriteVolumeDrainsWithoutAReserve) {
   process->set_operation_hook(refuse_data_blocks);
   ASSERT_EQ(describe_result(set_spool_state(*spool, kKey, SpoolState::Acknowledged)), "ok");
