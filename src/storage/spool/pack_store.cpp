@@ -174,7 +174,8 @@ Result<std::uint64_t> PackStore::write_entries(std::uint64_t pack, std::uint64_t
   Result<> result = pack_file->write_vectored(offset, std::vector<ByteView>(entries.begin(), entries.end()));
   if (result) result = rename_pack(pack, suffix);  // Recovery accepts either name.
   if (result) result = pack_file->sync_data();
-  if (result && offset == 0) result = file_system_.sync_directory(directory_);
+  // Also after an append: under its previous name, a restored backup could overwrite the pack.
+  if (result) result = file_system_.sync_directory(directory_);
   if (result && finish) result = finish();
   if (!result) {
     // If this fails too, the refused files can reappear at the next start, intact.

@@ -110,6 +110,25 @@ TEST_F(SpoolRecoveryTest, BackupFromAnyMomentCopiedOverTheSpoolLosesNoNewerFile)
   }
 }
 
+TEST(SpoolBackupTest, BackupCopiedOverTheSpoolAfterAPowerLossLosesNoNewerFile) {
+  const Bytes content = generate_content(1, 1000);
+  // The seed decides which unsynced renames the power loss undoes.
+  for (std::uint64_t seed = 1; seed <= 32; ++seed) {
+    SpoolFixture machine(seed);
+    require_value(machine.restart_process());
+    require_value(spool_file(*machine.spool, {"acme", "older"}, content));
+    const std::string pack_path = kContentPrefix + machine.list_content_directory().at(0);
+    const Bytes backup = machine.read_file(pack_path);
+    require_value(spool_file(*machine.spool, {"acme", "newer"}, content));
+    machine.disk.lose_power();
+    machine.write_file(pack_path, backup);
+    require_value(machine.restart_process());
+    const SpoolRecord record = require_value(machine.spool->find_record({"acme", "newer"})).value();
+    ASSERT_EQ(record.status.state, SpoolState::Active) << seed;
+    EXPECT_EQ(read_spooled_content(*machine.spool, record), content);
+  }
+}
+
 TEST_F(SpoolRecoveryTest, FlippedBitInAnyByteOfTheIndexChangesNoOpenFile) {
   const std::size_t end = as_string_view(read_file(kIndexPath)).find_last_not_of('\0') + 10;
   for (std::size_t offset = 0; offset < end; ++offset) {
