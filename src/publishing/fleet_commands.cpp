@@ -25,9 +25,12 @@ constexpr std::size_t kChunksPerRequest = 256;
 
 Result<Json> fetch_report(HttpClient& client) { return client.send_get("/v1/fleet").and_then(parse_json_object); }
 
+/// Returns the epoch if the node's release does not report its time.
+WallTime get_node_time(const Json& report) { return WallTime(report.value("time_ms", std::int64_t{0}) * 1ms); }
+
 /// Returns the later of the node's time and the workstation's, so that a slow workstation cannot backdate a revocation.
 WallTime get_fleet_time(const Json& report) {
-  return std::max<WallTime>(WallTime::clock::now(), WallTime(report.value("time_ms", std::int64_t{0}) * 1ms));
+  return std::max<WallTime>(WallTime::clock::now(), get_node_time(report));
 }
 
 /// Returns the epoch if the node has released no file, or if the store cannot tell.
@@ -303,8 +306,10 @@ Result<> publish_plan(const FleetOptions& options, const std::function<Result<Fl
   const std::uint64_t latest_version = std::max(
       replica.get_min_plan_version(), newest_plan.is_null() ? 0 : newest_plan.at("version").get<std::uint64_t>());
   const WallTime now = WallTime::clock::now();
+  // An amendment does not remove the links that have ended, which one fast clock must not decide.
+  const WallTime earliest_time = std::min(now, get_node_time(report));
   ASSIGN_OR_RETURN(const SignedPlan signed_plan, sign_plan_change(*signer, plan, get_next_version(latest_version, now),
-                                                                  fetch_plan_chunks(client), now));
+                                                                  fetch_plan_chunks(client), earliest_time));
 
   for (std::span<const Bytes> chunks = signed_plan.chunks; !chunks.empty();) {
     const std::size_t count = std::min(chunks.size(), kChunksPerRequest);

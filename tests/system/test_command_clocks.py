@@ -1,8 +1,13 @@
-"""Commands while a ground node's wall clock is wrong."""
+"""Commands while a wall clock is wrong."""
+
+import os
+import time
 
 from clock_offset import make_clock_environment
 from fleet_operator import Operator, configure_commanded_fleet, start_commanded_fleet
 from local_fleet import LocalFleet, link_nodes, wait_until
+from test_command_persistence import publish_change
+from test_fleet_policy import LINKS_HEADER
 
 
 def test_one_fast_clock_expires_no_command(fleet: LocalFleet) -> None:
@@ -21,3 +26,17 @@ def test_one_fast_clock_expires_no_command(fleet: LocalFleet) -> None:
     operator.ground.stop()
     source.start()
     fast_operator.run_command("result", command_id)
+
+
+def test_fast_workstation_removes_a_contact_that_has_not_ended(fleet: LocalFleet) -> None:
+    start_commanded_fleet(fleet)
+    source, ground, path = fleet.nodes["source"], fleet.nodes["ground"], fleet.directory / "links.csv"
+    epoch = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 1800))
+    rows = [f"{start},{start + 5},source,0,relay-0,0,100\n" for start in range(0, 30_000, 10)]
+    for offset, links in ("+0", rows), ("+1h", rows[1:]):
+        version = source.send_request("GET", "/v1/fleet").json["active_plan"]
+        path.write_text(LINKS_HEADER + "".join(links))
+        environment = os.environ | make_clock_environment(offset)
+        publish_change(fleet, ground, "plan", "publish", str(path), "--epoch", epoch, env=environment)
+        wait_until(lambda: source.send_request("GET", "/v1/fleet").json["active_plan"] != version)
+        assert source.send_request("GET", "/v1/fleet").json["contact_count"] == len(links)

@@ -22,6 +22,12 @@ bool is_written_by(const std::string& path, std::uint64_t command_id) {
   return read_text(path).value_or("").starts_with(format_command_line(command_id));
 }
 
+Result<> check_same_node(const NodeIdentity& current, const NodeIdentity& next) {
+  if (next.name == current.name && next.role == current.role) return {};
+  return make_error(ErrorCode::InvalidArgument, "the certificate is for {} {}, expected {} {}", to_string(next.role),
+                    next.name, to_string(current.role), current.name);
+}
+
 }  // namespace
 
 void ChangeSupervisor::prepare_start(const std::string& state_directory, TimePoint now) {
@@ -94,12 +100,6 @@ Result<> ChangeSupervisor::request_key_change(std::uint64_t command_id, const st
                                               Duration timeout) {
   const std::scoped_lock lock(mutex_);
   ASSIGN_OR_RETURN(RotatedKey key, prepare_rotated_key(configuration_, certificate_pem));
-  const NodeIdentity& current = credentials_->get_identity();
-  const NodeIdentity& next = key.credentials->get_identity();
-  if (next.name != current.name || next.role != current.role) {
-    return make_error(ErrorCode::InvalidArgument, "the certificate is for {} {}, expected {} {}", to_string(next.role),
-                      next.name, to_string(current.role), current.name);
-  }
   return request_change({.command_id = command_id,
                          .timeout = timeout,
                          .path = configuration_.operations.rotated_key_file,
@@ -117,6 +117,14 @@ Result<> ChangeSupervisor::request_change(PendingChange change) {
   }
   ASSIGN_OR_RETURN(change.configuration,
                    load_node_configuration(configuration_.path, driver_, format_overrides(change.overrides)));
+  // The restart applies the whole file, so it must also apply the certificates that the file names.
+  const auto is_certificate_key = [](const std::string& key) { return key.starts_with("keys."); };
+  if (!change.credentials &&
+      std::ranges::any_of(list_restart_keys(configuration_, change.configuration), is_certificate_key)) {
+    ASSIGN_OR_RETURN(change.credentials, load_node_credentials(change.configuration));
+  }
+  if (change.credentials)
+    RETURN_IF_ERROR(check_same_node(credentials_->get_identity(), change.credentials->get_identity()));
   change.contents.insert(0, format_command_line(change.command_id));
   change_ = std::move(change);
   change_error_.clear();
