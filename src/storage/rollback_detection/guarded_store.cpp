@@ -249,23 +249,17 @@ auto GuardedStore::acquire_session() -> Result<SessionPointer> {
 
 Result<> GuardedStore::check_store() {
   std::unique_lock open_lock(open_mutex_);
-  // The audits of one session must not overlap, so the session of one that hangs is abandoned.
-  if (const std::lock_guard lock(mutex_); session_ && session_ == audited_session_) end_session();
   const Result<SessionPointer> session = refresh_session();
   if (!session) {
     const std::lock_guard lock(mutex_);
     fault_ = session.error();
     return tl::make_unexpected(session.error());
   }
-  std::unique_lock lock(mutex_);
-  audited_session_ = *session;
-  lock.unlock();
   open_lock.unlock();
   Result<> result = (*session)->audit_store().map_error(std::bind_front(&GuardedStore::record_failure, this, *session));
   // A session caches the ends of its log chains, which a copy may lack.
   const bool is_replaced = result && (*session)->is_replaced_by_copy();
-  lock.lock();
-  if (audited_session_ == *session) audited_session_.reset();
+  const std::lock_guard lock(mutex_);
   if (session_ == *session) fault_ = result ? std::nullopt : std::optional(result.error());
   if (session_ == *session && is_replaced) end_session();
   return result;

@@ -52,8 +52,7 @@ class GuardedStore final : public DeliveryStore {
   [[nodiscard]] bool is_remote(std::size_t /*store_index*/) const override { return location_.is_remote; }
   [[nodiscard]] const std::string& get_name() const { return location_.name; }
 
-  /// Opens the store if necessary, and audits a part of it. Call it every few seconds. A call during the
-  /// audit of another one opens the store again.
+  /// Opens the store if necessary, and audits a part of it. Call it every few seconds.
   Result<> check_store();
   /// Gives a store with a Conflict fault a new identity, which replaces the fleet's. A location without a store needs
   /// `may_create`. Returns false if the store has no fault.
@@ -118,7 +117,6 @@ class GuardedStore final : public DeliveryStore {
   std::uint64_t urgent_count_ = 1;
   std::uint64_t compared_urgent_count_ = 0;
   SessionPointer session_;
-  SessionPointer audited_session_;  // Set while the latest audit runs.
   std::optional<Error> fault_;
   /// Checked again before a store with this identity is used.
   std::optional<std::pair<StoreIdentity, StoreSession::Loss>> loss_;

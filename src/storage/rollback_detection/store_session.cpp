@@ -308,7 +308,14 @@ Result<> StoreSession::audit_store() {
   if (!has_format) return record_loss({fmt::format("{}/format has disappeared", kStoreStateDirectory)});
   RETURN_IF_ERROR(check_identity());
   RETURN_IF_ERROR(check_continuity());
+  // An earlier audit may hang, or may still list a large ledger.
+  if (is_auditing_.exchange(true)) return {};
+  Result<> result = advance_audit();
+  is_auditing_ = false;
+  return result;
+}
 
+Result<> StoreSession::advance_audit() {
   std::unique_lock lock(mutex_);
   const std::optional<FileKey> newest_key = newest_key_;
   if (audit_count_ % kAuditCountPerPass == 0 && unaudited_ranges_.empty()) {

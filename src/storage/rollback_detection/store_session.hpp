@@ -11,7 +11,7 @@
 
 namespace crossflow {
 
-/// Blocking and thread-safe, except that open_history(), check_heads() and audit_store() must not overlap themselves.
+/// Blocking and thread-safe, except that open_history() and check_heads() must not overlap themselves.
 class StoreSession {
  public:
   /// Proof that the store is not the one that signed the fleet's receipts, or is no longer complete.
@@ -38,7 +38,8 @@ class StoreSession {
   Result<> append_records(std::span<const LedgerRecord* const> records);
   /// As DeliveryStore::collect_staging().
   Result<std::size_t> collect_staging(WallTime now);
-  /// Checks the store's own records, and compares a bounded part of the history with the ledger.
+  /// Checks the store's own records, and compares a bounded part of the history with the ledger, unless another
+  /// call is doing that.
   Result<> audit_store();
   /// Returns whether the location now holds another copy of the store than at open_history().
   bool is_replaced_by_copy() { return backend_.read_copy_id().value_or(copy_id_) != copy_id_; }
@@ -73,6 +74,7 @@ class StoreSession {
   Result<> import_ledger();
   /// Adds the entries up to seen_heads_ to the index, as far as it has room.
   Result<> load_entries();
+  Result<> advance_audit();
   Result<> audit_ledger(int read_count);
 
   StoreBackend& backend_;
@@ -84,6 +86,7 @@ class StoreSession {
   HistoryWriter writer_;
   HistoryIndex index_;
   std::atomic<std::uint64_t> own_head_ = 0;
+  std::atomic<bool> is_auditing_ = false;
 
   std::mutex mutex_;  // Guards this group.
   std::optional<Loss> loss_;
@@ -92,7 +95,7 @@ class StoreSession {
   HistoryHeads newest_heads_;   // The last entry that this session wrote, and the heads that it has seen since.
   std::optional<FileKey> newest_key_;
 
-  // For open_history() and audit_store().
+  // For open_history() and advance_audit().
   std::string copy_id_;
   HistoryHeads loaded_heads_;
   std::deque<EntryRange> unaudited_ranges_;

@@ -150,18 +150,20 @@ TEST_F(GuardedStoreTest, ResumesAfterARestoreThatLosesOnlyUnacknowledgedRecords)
   EXPECT_TRUE(node_.release_file("first"));
 }
 
-TEST_F(GuardedStoreTest, CheckDuringAnAuditUsesAnotherSession) {
+TEST_F(GuardedStoreTest, CheckDuringAnAuditKeepsTheSessionAndDetectsALoss) {
   ASSERT_TRUE(node_.release_file("first"));
-  bool has_repeated_check = false;
+  bool is_blocked = false;
   node_.file_system->set_operation_hook([&](std::string_view, const std::string& path) {
-    if (path.ends_with("first.json") && !std::exchange(has_repeated_check, true)) {
-      EXPECT_EQ(node_.check_store(), "");
-    }
-    return Result<>();
+    if (!path.ends_with("first.json")) return Result<>();
+    EXPECT_FALSE(std::exchange(is_blocked, true));
+    EXPECT_EQ(node_.check_store(), "");
+    EXPECT_EQ(node_.store.get_closure_count(0), 0U);
+    remove_path("store/.crossflow/history");
+    EXPECT_THAT(node_.check_store(), HasSubstr("older than the fleet's receipts"));
+    return Result<>(make_error(ErrorCode::Unavailable, "the read has timed out"));
   });
-  for (int count = 0; count < 2; ++count) EXPECT_EQ(node_.check_store(), "");
-  EXPECT_EQ(node_.store.get_closure_count(0), 1U);
-  EXPECT_TRUE(node_.release_file("second"));
+  EXPECT_NE(node_.check_store(), "");
+  EXPECT_TRUE(is_blocked);
 }
 
 TEST_F(GuardedStoreTest, DetectsSwapWhileOpenAndResumesAfterRepair) {

@@ -1,0 +1,15 @@
+# A file ID is released again after the loss of its record and its mark
+
+**Found by.** The project's own journal. The bug is open.
+
+**Cause.** A new mark proves that a file ID is new. If an operator deletes both the mark and the ledger record, only the history lists the ID, and
+a node's index holds just the last million IDs that it has read there.
+
+**Failed attempt.** The node searched the whole history for every ID with a new mark. The test then passed, but on the simulated disk a release took 0.2 ms
+after 30 releases, 0.6 ms after 300 and 4.5 ms after 3,000. At that 1.4 µs for each earlier ID, every batch would take 1.4 s after a million releases,
+and exceed the call timeout after 210 million. A store at the documented million releases a day would stop, so the change was undone.
+
+**Rejected.** A complete index in memory needs 40 bytes for each ID, and the whole history at each start. A third record for each ID can be deleted
+like the other two.
+
+**Test.** `NeverRepeatsReleaseThatLacksItsMarkAndItsIndexEntry` is expected to fail.
