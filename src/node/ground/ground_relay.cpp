@@ -43,9 +43,10 @@ void GroundRelay::set_ground_nodes(PortIndex port, std::set<NodeId> nodes) {
 std::optional<NodeId> GroundRelay::find_missed_owner(PortIndex arrival_port, GroundAddress address) const {
   const std::set<NodeId>& reached_nodes = stations_[arrival_port].ground_nodes;
   if (reached_nodes.size() == station_counts_.size()) return std::nullopt;
-  const bool is_avoided = std::ranges::any_of(stations_, [&](const Station& station) {
-    return !station.ground_nodes.empty() && !station.ground_nodes.contains(id_);
-  });
+  // Stations also avoid slow paths, and two nodes that both yielded for that would relay to each other without end.
+  const bool is_avoided = has_store_fault_ && std::ranges::any_of(stations_, [&](const Station& station) {
+                            return !station.ground_nodes.empty() && !station.ground_nodes.contains(id_);
+                          });
   const auto get_score = [&](const auto& entry) {
     return std::pair(entry.first != id_ || !is_avoided, score_ground_node(entry.first, address));
   };

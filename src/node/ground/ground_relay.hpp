@@ -26,6 +26,7 @@ class GroundRelay {
   bool handle_message(PortIndex port, ByteView message);
   /// Call it when a session starts or ends. Calls no link.
   void remove_station(PortIndex port);
+  void set_store_fault(bool has_fault) { has_store_fault_ = has_fault; }
 
   /// Returns the owner of `address`, if that is another node and the station at `arrival_port` does not reach it.
   [[nodiscard]] std::optional<NodeId> find_missed_owner(PortIndex arrival_port, GroundAddress address) const;
@@ -53,6 +54,7 @@ class GroundRelay {
 
   NodeId id_;
   PortSet& ports_;
+  bool has_store_fault_ = false;
   std::vector<Station> stations_;                 ///< By port.
   std::map<NodeId, std::size_t> station_counts_;  ///< For each ground node that any station reaches.
   std::map<NodeId, RelayQueue> queues_;           ///< By owner.

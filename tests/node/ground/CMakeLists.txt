@@ -1,1 +1,1 @@
-crossflow_add_tests(node_ground crossflow_node_ground crossflow_simulated_disk)
+crossflow_add_tests(node_ground crossflow_node_ground crossflow_simulated_credentials crossflow_simulated_disk)

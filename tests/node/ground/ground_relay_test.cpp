@@ -1,0 +1,54 @@
+#include "node/ground/ground_relay.hpp"
+
+#include <gtest/gtest.h>
+
+#include "node/common/port_set.hpp"
+#include "node/ground/backhaul.pb.h"
+#include "testbed/simulated_credentials/simulated_credentials.hpp"
+#include "wire/protobuf_bytes.hpp"
+
+namespace crossflow {
+namespace {
+
+/// The relay of ground node `id`, whose first station selects only node 1, and whose second selects only node 2.
+class RelayOfTwoStations : private PortObserver {
+ public:
+  explicit RelayOfTwoStations(NodeId id)
+      : credentials_(make_simulated_credentials({.id = id, .role = Role::Ground})), relay(id, ports_) {
+    for (const PortIndex port : {0, 1}) {
+      backhaul::Message message;
+      message.mutable_station_report()->add_ground_nodes(port + 1);
+      EXPECT_TRUE(relay.handle_message(port, encode_protobuf(message)));
+    }
+  }
+
+ private:
+  void on_batch(RelayedBatch /*entry*/, TimePoint /*now*/) override {}
+  void on_message(PortIndex /*port*/, MessageChannel /*channel*/, ByteView /*message*/, TimePoint /*now*/) override {}
+
+  const Rate rate_ = Rate::from_bytes_per_second(1e6);
+  const NodeSettings settings_{.ports = {{rate_, rate_}, {rate_, rate_}}};
+  std::unique_ptr<Credentials> credentials_;
+  PortSet ports_{settings_, *credentials_, *this, nullptr, /*seed=*/1, TimePoint()};
+
+ public:
+  GroundRelay relay;
+};
+
+TEST(GroundRelayTest, NodesThatStationsAvoidForTheirPathsAgreeOnTheOwner) {
+  RelayOfTwoStations first(1);
+  RelayOfTwoStations second(2);
+  for (std::uint32_t value = 0; value < 20; ++value) {
+    EXPECT_NE(first.relay.find_missed_owner(0, {value}).has_value(),
+              second.relay.find_missed_owner(1, {value}).has_value());
+  }
+}
+
+TEST(GroundRelayTest, NodeThatIsAvoidedForItsStoreOwnsNothing) {
+  RelayOfTwoStations first(1);
+  first.relay.set_store_fault(true);
+  for (std::uint32_t value = 0; value < 20; ++value) EXPECT_EQ(first.relay.find_missed_owner(0, {value}), 2);
+}
+
+}  // namespace
+}  // namespace crossflow
