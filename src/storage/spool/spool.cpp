@@ -369,7 +369,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     if (result) return {};
     unconfirmed_keys_.insert(stored.record.key);
     return make_error(ErrorCode::Unavailable,
-                      "the spool has file ID '{}', but cannot confirm it, so submit it again: {}",
+                      "the spool has file ID '{}', but cannot confirm it, so submit it again under that ID: {}",
                       stored.record.key.file_id, result.error().message);
   }
 
