@@ -10,8 +10,8 @@ file.
 **Fix.** The record `origin` holds its own inode number and birth time, so a copy of the store is recognized. Proofs and intents
 that are written in a copy name that copy. Any other proof needs the intact file, or an operator. The inode of each proof cannot
 serve, because compaction replaces it. An adoption renews `origin`, and a store without that record is a copy if its `format` was
-modified before its birth time. Open: a restore in place that needs no adoption, which leaves the same state as a tenant's removal,
-and an older backup that is restored without its modification times.
+modified before its birth time, or created over 10 s after the start of a history chain. The latter covers a restore without modification times; on a volume
+without birth times it uses the change time, so `chown` also counts as a copy there. Open: a restore in place that needs no adoption, which leaves the same state as a tenant's removal.
 A receipt that was signed before the restore and is still queued on a link also arrives, which the first reproduction
 relied on by accident.
 

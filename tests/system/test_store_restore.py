@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+import time
 
 import pytest
 from local_fleet import PREVIOUS_BINARY, TENANT, LocalFleet, create_fleet, link_nodes, run_crossflow, wait_until
@@ -123,8 +124,10 @@ def test_adopted_restore_in_place_gives_no_receipt_for_an_absent_file(fleet: Loc
 
 
 @needs_previous_release
-@pytest.mark.parametrize("is_restored", [False, True])
-def test_proof_of_an_earlier_version_counts_only_in_the_original_store(fleet: LocalFleet, is_restored: bool) -> None:
+@pytest.mark.parametrize("copy_option", [None, "-a", "-r"])
+def test_proof_of_an_earlier_version_counts_only_in_the_original_store(
+    fleet: LocalFleet, copy_option: str | None
+) -> None:
     fleet.add_chain()
     ground = fleet.nodes["ground"]
     ground.binary = PREVIOUS_BINARY
@@ -132,12 +135,14 @@ def test_proof_of_an_earlier_version_counts_only_in_the_original_store(fleet: Lo
     send_file(fleet, "scene", "--wait")
     ground.stop()
     shutil.rmtree(fleet.store_directory / TENANT / "scene")
-    if is_restored:
+    if copy_option == "-r":
+        time.sleep(10.1)  # Without its modification times, a younger copy is not recognized.
+    if copy_option:
         original_path = fleet.store_directory.rename(fleet.directory / "original")
-        subprocess.run(["cp", "-a", original_path, fleet.store_directory], check=True)
+        subprocess.run(["cp", copy_option, original_path, fleet.store_directory], check=True)
     ground.binary = None
     ground.start()
-    if is_restored:
+    if copy_option:
         assert_unresolved(fleet, "scene")
     else:
         send_file(fleet, "scene", "--wait")

@@ -71,6 +71,11 @@ Result<bool> has_copied_modification_time(const std::string& path) {
   return (status.stx_mask & STATX_BTIME) != 0 && to_nanoseconds(status.stx_mtime) < to_nanoseconds(status.stx_btime);
 }
 
+Result<std::uint64_t> read_creation_time_ms(const std::string& path) {
+  ASSIGN_OR_RETURN(const auto status, read_status(path));
+  return to_nanoseconds((status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime : status.stx_ctime) / std::micro::den;
+}
+
 Result<> check_writable_directory(FileSystem& file_system, const std::string& path) {
   if (is_posix(file_system)) {
     if (::access((path + "/.").c_str(), W_OK) != 0) return make_path_error("write to the directory", path);

@@ -13,6 +13,9 @@ Result<std::uint64_t> read_modification_time(FileSystem& file_system, const std:
 Result<std::string> read_inode_identity(const std::string& path);
 /// Returns whether a path of the operating system was modified before its birth time, as a copy by `tar` or `cp -a` is.
 Result<bool> has_copied_modification_time(const std::string& path);
+/// Returns the birth time of `path` in milliseconds since the epoch, or its change time on a volume without birth
+/// times.
+Result<std::uint64_t> read_creation_time_ms(const std::string& path);
 /// Fails unless the process may create entries in the directory `path`.
 Result<> check_writable_directory(FileSystem& file_system, const std::string& path);
 

@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "base/field_parser.hpp"
 #include "storage/file_system/path_attributes.hpp"
 
 namespace crossflow {
@@ -10,6 +11,24 @@ namespace {
 constexpr const char* kOriginKey = "origin";
 /// Matches no inode.
 constexpr const char* kCopyText = "copy\n";
+/// Bounds the time from the start of a store's first session until its creation of `format`.
+constexpr std::uint64_t kMaxFormatDelayMs = 10'000;
+
+/// Judges a store without the record `origin`, as that of an earlier version, by the times of its record `format`.
+Result<bool> has_copied_format(FileSystem& file_system, const std::string& state_path) {
+  const std::string path = state_path + "/format";
+  ASSIGN_OR_RETURN(const bool has_copied_time, has_copied_modification_time(path));
+  if (has_copied_time) return true;
+  ASSIGN_OR_RETURN(const std::uint64_t creation_time_ms, read_creation_time_ms(path));
+  // The name of a history chain begins with the start time of its session, which no restore changes.
+  ASSIGN_OR_RETURN(const auto names, file_system.list_directory(fmt::format("{}/{}", state_path, kHistoryArea)));
+  return std::ranges::any_of(names, [&](std::string_view name) {
+    std::uint64_t start_time_ms = 0;
+    // An earlier version could start a session before it had read the clock.
+    return take_number(name, '-', start_time_ms) && start_time_ms > kMaxFormatDelayMs &&
+           start_time_ms + kMaxFormatDelayMs < creation_time_ms;
+  });
+}
 
 }  // namespace
 
@@ -26,8 +45,7 @@ Result<std::string> StoreOrigin::read_copy_id() {
 }
 
 Result<> StoreOrigin::create_record(const std::string& path) {
-  // The backup of an earlier version's store has no record `origin`.
-  const Result<bool> is_copy = has_copied_modification_time(state_path_ + "/format");
+  const Result<bool> is_copy = has_copied_format(file_system_, state_path_);
   if (!is_copy && is_copy.error().code != ErrorCode::NotFound) return tl::make_unexpected(is_copy.error());
   const std::string temporary_path = fmt::format("{}/{}/origin_{}", state_path_, kTemporaryArea, names_.draw_name());
   RETURN_IF_ERROR(create_durable_directory(file_system_, get_parent_path(temporary_path)));
