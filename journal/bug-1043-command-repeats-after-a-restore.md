@@ -11,7 +11,8 @@ A ground node that has seen such a request marks each later copy of the command,
 
 **No complete fix exists.** In any protocol, take a snapshot of the satellite just before the last message that causes the effect. In one history that message is lost, and the
 satellite loses power. In the other it arrives, all replies are lost, and the snapshot is restored. All nodes end in the same state, but the first history must run the command and
-the second must not. A further round trip for every command would only move that instant, and failing the command in both would let any restart fail a command.
+the second must not. Failing the command in both would let any restart fail a command. A further round trip before every command would narrow the case to snapshots taken during
+that round trip. It was not built, because the other commands change only what a restore of the whole state also returns, or send a file under the same ID.
 `CommandWhoseRequestWasLostRunsAfterARestart` is the first history, and the expected failure `CommandWhoseReplyWasLostDoesNotRunAgainAfterARestore` the second.
 
 **Commands of 0.2.0.** That version signs nothing that depends on the satellite's start. A restored satellite thus gets the same bytes from a 0.2.0 ground node that sends a command

@@ -100,7 +100,7 @@ operations::Acceptance CommandQueue::make_acceptance(const commands::Command& co
     const auto earlier = table_.get_records().find(id);
     if (earlier == table_.get_records().end()) continue;
     if (is_refusal_of(earlier->second, command)) acceptance.add_refusal_ids(id);
-    if (!is_final(earlier->second.state)) acceptance.add_pending_copy_ids(id);
+    if (command.has_change_product() && !is_final(earlier->second.state)) acceptance.add_pending_copy_ids(id);
   }
   return acceptance;
 }
