@@ -13,4 +13,4 @@ another type still passes as the result of a GET.
 
 **Cost.** A proxy must pass on that header for all replies or for none.
 
-**Test.** `S3StoreTest.StaticPageOfAGatewayIsNoRecord`.
+**Test.** `S3StoreTest.StaticPageOfAGatewayIsNoRecord`. `PlainPageIsNoRecordOfAServerWithoutRequestIds` is expected to fail.

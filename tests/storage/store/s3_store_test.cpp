@@ -324,6 +324,13 @@ TEST_F(S3StoreTest, StaticPageOfAGatewayIsNoRecord) {
   EXPECT_THAT(describe_result(store->read_record(file.key.file)), StartsWith("unavailable"));
 }
 
+// Expected to fail: without a request ID, this page equals the server's reply for a damaged record.
+TEST_F(S3StoreTest, PlainPageIsNoRecordOfAServerWithoutRequestIds) {
+  fail_requests("GetObject", 100, {.body = "maintenance", .entity_tag = "page"});
+  const std::string outcome = describe_result(store->read_record(file.key.file));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcome, StartsWith("unavailable")), "outcome");
+}
+
 TEST_F(S3StoreTest, ReplyOfAGatewayIsNeitherAnAbsenceNorASuccess) {
   const LedgerRecord record = require_value(file.deliver_file(*store));
   fail_requests("GetObject", 100, {404, "no route"});
