@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
+#include "base/field_parser.hpp"
 #include "base/posix.hpp"
 #include "storage/release_protocol/release_log.hpp"
 #include "storage/store_backends/s3_backend.hpp"
@@ -50,10 +51,30 @@ bool set_group_entry(const std::string& path, acl_type_t type, gid_t group, cons
   return is_valid && acl_set_file(path.c_str(), type, acl) == 0;
 }
 
+bool remove_group_entries(const std::string& path, gid_t group, bool is_directory) {
+  return set_group_entry(path, ACL_TYPE_ACCESS, group, nullptr) &&
+         (!is_directory || set_group_entry(path, ACL_TYPE_DEFAULT, group, nullptr));
+}
+
+/// Returns the groups that an earlier grant has given the tenant's `staging_path`: those that may not enter it.
+std::vector<gid_t> list_granted_groups(const std::string& staging_path) {
+  const AclPointer acl(acl_get_file(staging_path.c_str(), ACL_TYPE_ACCESS));
+  const std::unique_ptr<char, AclDeleter> text(acl ? acl_to_any_text(acl.get(), nullptr, ',', TEXT_NUMERIC_IDS)
+                                                   : nullptr);
+  std::vector<gid_t> groups;
+  for (std::string_view entries = text ? text.get() : ""; !entries.empty();) {
+    std::string_view entry = take_field(entries, ',');
+    if (gid_t group = 0; take_field(entry, ':') == "group" && take_number(entry, ':', group) && entry == "---")
+      groups.push_back(group);
+  }
+  return groups;
+}
+
 class DirectoryGrant {
  public:
-  DirectoryGrant(std::string root, const struct stat& owner, gid_t group)
-      : root_(std::move(root)), owner_(owner), group_(group) {}
+  /// Each path that gets an entry for `group` loses those of `revoked_groups`.
+  DirectoryGrant(std::string root, const struct stat& owner, gid_t group, std::vector<gid_t> revoked_groups = {})
+      : root_(std::move(root)), owner_(owner), group_(group), revoked_groups_(std::move(revoked_groups)) {}
 
   /// Creates the directory for the store's owner if it is absent. `path` is relative to the store.
   Result<> grant_directory(const std::string& path, Permissions permissions) const {
@@ -72,7 +93,11 @@ class DirectoryGrant {
  private:
   Result<> set_permissions(const FileDescriptor& descriptor, const std::string& name, Permissions permissions) const {
     const std::string path = get_descriptor_path(descriptor);
-    if (set_group_entry(path, ACL_TYPE_ACCESS, group_, permissions.access) &&
+    std::error_code error;
+    const bool is_directory = !revoked_groups_.empty() && std::filesystem::is_directory(path, error);
+    if (std::ranges::all_of(revoked_groups_,
+                            [&](gid_t group) { return remove_group_entries(path, group, is_directory); }) &&
+        set_group_entry(path, ACL_TYPE_ACCESS, group_, permissions.access) &&
         (permissions.inherited == nullptr || set_group_entry(path, ACL_TYPE_DEFAULT, group_, permissions.inherited))) {
       return {};
     }
@@ -101,6 +126,7 @@ class DirectoryGrant {
   const std::string root_;
   const struct stat owner_;
   const gid_t group_;
+  const std::vector<gid_t> revoked_groups_;
 };
 
 void warn_about_ancestors(const std::string& location) {
@@ -126,8 +152,7 @@ Result<> revoke_foreign_access(const std::string& location, const std::string& t
       const std::string path = fmt::format("{}/{}", directory, name);
       std::error_code error;
       if (name == tenant || !validate_tenant_name(name) || !std::filesystem::is_directory(path, error)) continue;
-      if (!set_group_entry(path, ACL_TYPE_ACCESS, group, nullptr) ||
-          !set_group_entry(path, ACL_TYPE_DEFAULT, group, nullptr))
+      if (!remove_group_entries(path, group, /*is_directory=*/true))
         return make_errno_error(ErrorCode::Io, "cannot set the ACL of {}", path);
     }
   }
@@ -146,19 +171,25 @@ Result<> grant_directory_access(const std::string& location, const std::string& 
   const DirectoryGrant grant(location, owner, group);
   const std::string staging = fmt::format("{}/{}", state, kStagingArea);
   const std::string ledger = fmt::format("{}/ledger/{}", state, tenant);
+  // The tenant's group ID on the store's previous host can belong to any group here.
+  std::vector<gid_t> stale_groups = list_granted_groups(fmt::format("{}/{}/{}", location, staging, tenant));
+  std::erase(stale_groups, group);
+  const DirectoryGrant tenant_grant(location, owner, group, stale_groups);
   // A release inherits its ACL in staging. The tenant must not enter there, or it could redirect a node's writes.
   RETURN_IF_ERROR(grant.grant_directory(staging, {"---"}));
   RETURN_IF_ERROR(grant.grant_directory(staging + "/" + tenant, {"---", "rwx"}));
-  RETURN_IF_ERROR(grant.grant_contents(staging + "/" + tenant));
-  RETURN_IF_ERROR(grant.grant_directory(tenant, {"rwx"}));
-  RETURN_IF_ERROR(grant.grant_contents(tenant));
+  RETURN_IF_ERROR(tenant_grant.grant_contents(staging + "/" + tenant));
+  RETURN_IF_ERROR(tenant_grant.grant_directory(tenant, {"rwx"}));
+  RETURN_IF_ERROR(tenant_grant.grant_contents(tenant));
   for (const std::string& path : {std::string("."), state, state + "/ledger"})
     RETURN_IF_ERROR(grant.grant_directory(path, {"--x"}));
-  RETURN_IF_ERROR(grant.grant_directory(ledger, {"r-x"}));
+  RETURN_IF_ERROR(tenant_grant.grant_directory(ledger, {"r-x"}));
   for (const std::string_view area : {kLogArea, kLogChainArea}) {
     RETURN_IF_ERROR(grant.grant_directory(fmt::format("{}/{}", state, area), {"--x"}));
-    RETURN_IF_ERROR(grant.grant_directory(fmt::format("{}/{}/{}", state, area, tenant), {"r-x"}));
+    RETURN_IF_ERROR(tenant_grant.grant_directory(fmt::format("{}/{}/{}", state, area, tenant), {"r-x"}));
   }
+  // This step is last, so that the repetition of an interrupted grant finds stale_groups again.
+  RETURN_IF_ERROR(tenant_grant.grant_directory(staging + "/" + tenant, {"---", "rwx"}));
 
   // New records are readable by whoever can enter their directory, but those of format 1 are not.
   ASSIGN_OR_RETURN(auto paths, get_posix_file_system().list_directory(location + "/" + ledger));
