@@ -1,10 +1,35 @@
+#include <fmt/ranges.h>
+#include <unistd.h>
+
 #include <CLI/CLI.hpp>
 
 #include "cli/common/exit_code.hpp"
 #include "cli/ground/ground_commands.hpp"
+#include "releases/hang_monitor.hpp"
 #include "releases/release_commands.hpp"
 
 namespace crossflow {
+namespace {
+
+constexpr int kHangWarningSeconds = 10;
+constexpr int kHangTimeoutSeconds = 60;
+
+/// A command with --follow keeps waiting, as it does for any other outage.
+std::jthread monitor_volumes(const ReleaseOptions& options) {
+  return start_hang_monitor(1s, [&options, next_warning_time = TimePoint()](int seconds, bool is_sync) mutable {
+    if (seconds < kHangWarningSeconds) return;
+    const std::string message =
+        fmt::format("a file system call has not returned for {} s; check the volumes of {} and of the output", seconds,
+                    fmt::join(options.stores, ", "));
+    if (seconds >= kHangTimeoutSeconds && !is_sync && !options.should_follow)
+      ::_exit(report_error({ErrorCode::Unavailable, message}));
+    if (TimePoint::clock::now() < next_warning_time) return;
+    next_warning_time = TimePoint::clock::now() + 1min;
+    fmt::print(stderr, "crossflow: warning: {}\n", message);
+  });
+}
+
+}  // namespace
 
 void add_releases_commands(CLI::App& app, int& exit_code) {
   CLI::App* const releases =
@@ -18,7 +43,10 @@ void add_releases_commands(CLI::App& app, int& exit_code) {
         ->add_option("--store", options->stores, "Directory or s3://BUCKET[/PREFIX]; repeat it for several, in order")
         ->envname("CROSSFLOW_STORE")
         ->allow_extra_args(false);
-    return command->callback([options, run, &exit_code] { exit_code = report_result(run(*options)); });
+    return command->callback([options, run, &exit_code] {
+      const std::jthread monitor = monitor_volumes(*options);
+      exit_code = report_result(run(*options));
+    });
   };
   const auto add_store_command = [&](CLI::App& parent, const char* name, const char* description, Runner run) {
     CLI::App* const command = add_whole_store_command(parent, name, description, run);
