@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <sstream>
+#include <thread>
 
 #include "base/timestamp.hpp"
 #include "crypto/sha256.hpp"
@@ -19,8 +20,6 @@ constexpr int kMinSecretBytes = 24;
 constexpr int kMaxSecretBytes = 64;
 constexpr std::size_t kMinWrappedLineLength = 60;
 constexpr std::chrono::seconds kTimeout = 15s;
-/// An outage lasts this many times as long as the request that found it.
-constexpr int kOutageFactor = 4;
 constexpr std::chrono::seconds kMaxPause = 1h;
 
 Result<std::vector<Bytes>> read_secrets(const std::string& path) {
@@ -69,10 +68,23 @@ Result<std::unique_ptr<Webhook>> Webhook::open(const std::string& url, const std
   return std::make_unique<Webhook>(url, std::move(secrets));
 }
 
+Result<> Webhook::wait_for_admission(const std::string& id) {
+  std::unique_lock lock(mutex_);
+  for (TimePoint now = TimePoint::clock::now(); !throttle_.admit_event(id, now); now = TimePoint::clock::now()) {
+    if (!wait_end_time_) wait_end_time_ = now + max_wait_;
+    const TimePoint end_time = throttle_.get_pause_end_time();
+    if (end_time <= now || end_time > *wait_end_time_) return tl::make_unexpected(outage_error_);
+    lock.unlock();
+    std::this_thread::sleep_until(end_time);
+    lock.lock();
+  }
+  return {};
+}
+
 Result<> Webhook::send_event(std::string_view type, std::string_view subject, WallTime time, std::string_view data) {
-  const TimePoint start_time = TimePoint::clock::now();
-  if (const std::lock_guard lock(mutex_); start_time < outage_end_time_) return tl::make_unexpected(outage_error_);
   const std::string id = "msg_" + to_hex(compute_sha256(as_byte_view(fmt::format("{} {}", type, subject))));
+  RETURN_IF_ERROR(wait_for_admission(id));
+  const TimePoint start_time = TimePoint::clock::now();
   const std::time_t seconds = WallTime::clock::to_time_t(WallTime::clock::now());
   const std::string text =
       fmt::format(R"({{"type":"{}","timestamp":"{}","data":{}}})", type, format_timestamp(time), data);
@@ -90,12 +102,15 @@ Result<> Webhook::send_event(std::string_view type, std::string_view subject, Wa
       .needs_response_body = false,
       .is_path_secret = true};
   const Result<CurlResponse> response = pool_.perform_requests({&request, 1})[0];
-  if (response && response->status / 100 == 2) return {};
+  const bool is_accepted = response && response->status / 100 == 2;
   const TimePoint now = TimePoint::clock::now();
-  const Duration pause =
-      response ? get_requested_pause(*response) : kOutageFactor * std::min<Duration>(now - start_time, kTimeout);
   const std::lock_guard lock(mutex_);
-  outage_end_time_ = std::max(outage_end_time_, pause > 0s ? now + pause : TimePoint());
+  if (response) {
+    throttle_.record_response(id, is_accepted ? 0s : get_requested_pause(*response), now);
+  } else {
+    throttle_.record_missing_response(id, std::min<Duration>(now - start_time, kTimeout), now);
+  }
+  if (is_accepted) return {};
   outage_error_ = response
                       ? Error{ErrorCode::Unavailable, fmt::format("the webhook answered HTTP {}", response->status)}
                       : response.error();
