@@ -12,5 +12,6 @@
   one has staged, and asks for `--again`.
 - **Side effect:** a recursive scan can meet a staging directory that disappears, which `pathlib.rglob` of Python 3.11 does not tolerate.
   Linking the unnamed file directly to its path would avoid that, but a crash before the link would then need an operator.
+  [A later fix](bug-1083-staging-directories-break-scans.md) replaced these directories.
 - **Tests:** `test_incomplete_copy_is_not_visible`, and `DeliveryLoopTest.PausedProcessDoesNotRepeatADeliveryThatAnotherHasPurged` and
   `ProcessThatLosesTheCopyRecordDiscardsItsOwnCopy`.

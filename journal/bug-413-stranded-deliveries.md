@@ -5,9 +5,12 @@
 - **Cause:** the process died, or forgot a publication, before `.published` was written. `ENOTDIR` was an error instead of a refusal.
 - **Fix:** a signal waits for the running publications. An unrecorded publication stays in memory until its record is written. A taken
   directory name selects another path.
-- **Still open:** a crash or a lost reply inside a publication, if the tenant then takes the file. In a bucket, a taken object and a lost
-  upload leave the same state. An empty staging directory could mark a rename, but a power loss or root can empty it too, and it would then
-  permit a removal.
+- **Second fix:** the rename into a directory leaves a whiteout at the staged name, which proves the publication until the store has its
+  record. A lock on the copy keeps another process from renaming that whiteout. An empty staging directory was rejected as proof, because a
+  power loss or root can empty it too.
+- **Still open:** a crash or a lost reply inside a publication to a bucket, or to a volume without whiteouts, if the file is then absent. A taken
+  object and a lost upload leave the same state, and need opposite answers. `test_upload_that_is_lost_in_its_completion_needs_no_operator`
+  is expected to fail.
 - **Cost:** a stop can take a minute during an outage of the store.
 - **Tests:** `test_termination_waits_for_the_record_of_a_publication`, `test_publication_is_remembered_while_the_store_refuses_its_record`
-  and `test_copy_whose_directory_name_is_taken_arrives_by_id`.
+  `test_copy_whose_directory_name_is_taken_arrives_by_id` and `test_file_that_is_taken_after_a_crash_in_its_publication_needs_no_operator`.

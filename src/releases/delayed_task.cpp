@@ -52,7 +52,9 @@ Result<bool> DelayedTask::advance_log(WallTime wall_time, const LogHeads& delive
   const Duration tolerance = std::clamp(settings_.delay, kMinClockTolerance, kMaxClockTolerance);
   feed->set_limit(delivered_heads, {wall_time - settings_.delay, wall_time + tolerance});
   ASSIGN_OR_RETURN(const auto releases, feed->read_releases());
-  std::vector<std::string> deferred_ids;
+  const bool has_gap = feed->has_passed_gap();
+  ASSIGN_OR_RETURN(auto deferred_ids, has_gap ? cursor_.list_unlogged_files() : std::vector<std::string>());
+  if (!deferred_ids.empty()) request_pass();
   for (const LedgerRecord& record : releases) {
     const std::string& file_id = record.key.file.file_id;
     if (!check_outcome(file_id, try_action(record, wall_time))) deferred_ids.push_back(file_id);
@@ -60,7 +62,7 @@ Result<bool> DelayedTask::advance_log(WallTime wall_time, const LogHeads& delive
   RETURN_IF_ERROR(defer_files(deferred_ids));
   if (!releases.empty()) RETURN_IF_ERROR(context_.commit_records());
   RETURN_IF_ERROR(cursor_.save_position());
-  return !releases.empty();
+  return !releases.empty() || has_gap;
 }
 
 Result<bool> DelayedTask::try_action(const LedgerRecord& record, WallTime wall_time) const {

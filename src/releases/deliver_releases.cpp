@@ -16,6 +16,7 @@
 #include "releases/termination_guard.hpp"
 #include "releases/time_options.hpp"
 #include "releases/webhook.hpp"
+#include "storage/naming/names.hpp"
 #include "storage/s3/s3_settings.hpp"
 #include "storage/store_backends/open_store.hpp"
 
@@ -24,6 +25,8 @@ namespace {
 
 /// Below the 90 s after which systemd kills a service.
 constexpr Duration kStopTimeout = 1min;
+/// A run without --follow has no later pass for the events that a webhook's pause holds back.
+constexpr Duration kMaxWebhookWait = 30s;
 
 /// Lets concurrent callers share one check of the store, provided that it starts after their calls.
 struct SharedStoreCheck {
@@ -44,7 +47,7 @@ struct SharedStoreCheck {
 };
 
 Result<DeliveryLoopSettings> make_settings(const ReleaseOptions& options, std::size_t& failure_count) {
-  DeliveryLoopSettings settings{.repeats_retries = options.should_follow};
+  DeliveryLoopSettings settings{.repeats_retries = options.should_follow, .retry_offset = draw_secure_seed()};
   ASSIGN_OR_RETURN(settings.product_timeout, parse_age_option("--product-timeout", options.product_timeout));
   if (options.content_retention) {
     ASSIGN_OR_RETURN(settings.content_retention, parse_age_option("--remove-after", *options.content_retention));
@@ -132,7 +135,9 @@ Result<> deliver_releases(const ReleaseOptions& options) {
   RETURN_IF_ERROR(validate_tenant_name(*options.tenant));
   std::size_t failure_count = 0;
   ASSIGN_OR_RETURN(DeliveryLoopSettings settings, make_settings(options, failure_count));
-  ASSIGN_OR_RETURN(const auto store, open_selected_store(options));
+  ReleaseOptions store_options = options;
+  store_options.tolerates_failed_stores = options.file_ids.empty();
+  ASSIGN_OR_RETURN(const auto store, open_selected_store(store_options));
   ASSIGN_OR_RETURN(const auto records, open_store_backend(options.stores[0], {.seed = draw_secure_seed()}));
   SharedStoreCheck check;
   ASSIGN_OR_RETURN(check.check, StoreCheck::open(*records));
@@ -144,10 +149,13 @@ Result<> deliver_releases(const ReleaseOptions& options) {
     return refusal;
   };
   ASSIGN_OR_RETURN(const auto destination, make_destination(options, check_directory).map_error(record_refusal));
+  // The records and the events are JSON.
+  if (destination) RETURN_IF_ERROR(validate_utf8("--to", destination->get_location()).map_error(record_refusal));
   std::unique_ptr<Webhook> webhook;
   if (options.webhook_url) {
     ASSIGN_OR_RETURN(webhook,
                      Webhook::open(*options.webhook_url, options.webhook_secret_path).map_error(record_refusal));
+    if (!options.should_follow) webhook->allow_waiting(kMaxWebhookWait);
   }
   std::optional<std::string> start_time;
   if (options.file_ids.empty()) {
@@ -161,15 +169,15 @@ Result<> deliver_releases(const ReleaseOptions& options) {
   if (!error) std::ignore = check_directory(directory);
   if (webhook) context.send_event = std::bind_front(&Webhook::send_event, webhook.get());
   settings.open_feed = [&](std::string_view cursor, bool reads_whole_log) {
-    ReleaseOptions log_options = options;
+    ReleaseOptions log_options = store_options;
     log_options.start_time = reads_whole_log ? std::nullopt : start_time;
     return ReleaseFeed::open(log_options, cursor);
   };
   DeliveryLoop loop(context, settings);
   const TerminationGuard guard([&] { finish_publications(loop); });
   if (options.file_ids.empty()) {
-    ASSIGN_OR_RETURN(const auto tenants, store->list_tenants());
-    if (!std::ranges::binary_search(tenants, *options.tenant))
+    const auto tenants = store->list_tenants();
+    if (tenants && !std::ranges::binary_search(*tenants, *options.tenant))
       fmt::print(stderr, "crossflow: note: tenant {} has no release log yet; check its spelling\n", *options.tenant);
     RETURN_IF_ERROR(follow_log(loop, options.should_follow));
   } else {

@@ -1,5 +1,6 @@
 #include "releases/delivery_loop.hpp"
 
+#include <atomic>
 #include <set>
 #include <tuple>
 
@@ -10,6 +11,7 @@ namespace {
 
 constexpr const char* kProductTask = "product";
 constexpr const char* kRemovalTask = "removal";
+constexpr const char* kPurgeTask = "purge";
 /// An earlier version gave an entry of the retry queue a line with the cursor key of each delayed task that had skipped
 /// it, and this one once it was delivered.
 constexpr const char* kFinishedLine = "/finished/";
@@ -41,7 +43,8 @@ DeliveryLoop::DeliveryLoop(DeliveryContext context, DeliveryLoopSettings setting
     add_task({"expiry", settings_.record_retention}, &DeliveryLoop::expire_records);
   // Failures and clock steps can reorder the tasks, so the later one repeats the action of the earlier one.
   if (content_retention)
-    add_task({"purge", std::max(*content_retention, settings_.record_retention)}, &DeliveryLoop::purge_release);
+    add_task({kPurgeTask, std::max(*content_retention, settings_.record_retention)}, &DeliveryLoop::purge_release);
+  // An earlier version passed a release without delivering it if another store had the same attempt ID.
   if (context_.store.get_store_count() > 1) {
     const auto is_imported = [](const LedgerRecord& record) {
       return store_format_1::has_started_attempt(record.attempt_id);
@@ -62,7 +65,13 @@ Result<> DeliveryLoop::deliver_named_files(std::span<const std::string> file_ids
   for (std::size_t index = 0; index < file_ids.size(); ++index) {
     if (!results[index] && file_ids.size() > 1) settings_.report_failure(file_ids[index], results[index].error());
   }
-  RETURN_IF_ERROR(retry_files(std::vector(prepared_ids.begin(), prepared_ids.end()), BatchSource::Command));
+  const std::vector prepared_list(prepared_ids.begin(), prepared_ids.end());
+  RETURN_IF_ERROR(retry_files(prepared_list, BatchSource::Command));
+  // The cursors of the retention may have passed these files while they had no copy.
+  for (const DelayedTask& task : tasks_) {
+    if (task.get_name() == kRemovalTask || task.get_name() == kPurgeTask)
+      RETURN_IF_ERROR(task.defer_files(prepared_list));
+  }
   RETURN_IF_ERROR(remove_finished_entries());
   return results.get_first_failure();
 }
@@ -87,6 +96,7 @@ Result<bool> DeliveryLoop::run_step(TimePoint now, WallTime wall_time) {
     std::ranges::for_each(tasks_, &DelayedTask::request_pass);
   Result<bool> has_more = delivery;
   for (DelayedTask& task : tasks_) {
+    if (has_failed_store_) break;  // Its files would seem to be gone.
     // A full store fails every delivery until files are removed. A conflict means a wrong or incomplete store.
     if (!delivery && (task.get_name() != kRemovalTask || delivery.error().code == ErrorCode::Conflict)) continue;
     // The rest of the log may have a further file of the product.
@@ -102,12 +112,39 @@ Result<bool> DeliveryLoop::advance_deliveries(TimePoint now) {
   RETURN_IF_ERROR(cursor_.close_stale_feed());
   ASSIGN_OR_RETURN(ReleaseFeed* const feed, cursor_.open_feed());
   RETURN_IF_ERROR(advance_retries(now));
-  ASSIGN_OR_RETURN(const auto releases, feed->read_releases());
-  RETURN_IF_ERROR(deliver_batch(releases, BatchSource::Log));
+  auto releases = feed->read_releases();
+  has_failed_store_ = feed->has_failed_store();
+  if (!has_failed_store_) RETURN_IF_ERROR(releases);
+  const bool has_read = (releases && !releases->empty()) || feed->has_passed_gap();
+  RETURN_IF_ERROR(deliver_page(*feed, releases ? std::move(*releases) : std::vector<LedgerRecord>()));
   RETURN_IF_ERROR(cursor_.save_position());
   // Until the cursor has passed a release, an entry of an earlier version may be its only record.
   RETURN_IF_ERROR(remove_finished_entries());
-  return !releases.empty() || !retried_ids_.empty() || !cursor_.is_open();
+  if (retried_ids_.empty()) RETURN_IF_ERROR(releases);
+  // A backup of a running store can have a cursor that is newer than its retry queue.
+  ASSIGN_OR_RETURN(
+      const bool has_audited,
+      has_failed_store_ ? false : cursor_.save_marker(std::bind_front(&DeliveryLoop::enqueue_omitted_release, this)));
+  return has_read || has_audited || !retried_ids_.empty() || !cursor_.is_open();
+}
+
+Result<> DeliveryLoop::deliver_page(const ReleaseFeed& feed, std::vector<LedgerRecord> releases) {
+  // The log has no checksum, so the ledger decides wherever both differ.
+  std::atomic<bool> has_gap = feed.has_passed_gap();
+  const auto compare_release = [&](std::size_t index) -> Result<> {
+    LedgerRecord& record = releases[index];
+    ASSIGN_OR_RETURN(auto current_record, context_.store.read_record(record.key.file));
+    if (!current_record) has_gap = true;  // The entry may have a damaged file ID.
+    if (!current_record || !current_record->release || *current_record == record) return {};
+    ASSIGN_OR_RETURN(record, read_published_record(context_.store, record.key.file));
+    return {};
+  };
+  run_in_parallel(releases.size(), compare_release, settings_.thread_count);  // After an error, the log's record stays.
+  ASSIGN_OR_RETURN(const auto unlogged_ids, has_gap ? cursor_.list_unlogged_files() : std::vector<std::string>());
+  for (const std::string& file_id : unlogged_ids) RETURN_IF_ERROR(enqueue_omitted_file(file_id));
+  std::set<std::string> file_ids;
+  std::erase_if(releases, [&](const LedgerRecord& record) { return !file_ids.insert(record.key.file.file_id).second; });
+  return deliver_batch(releases, BatchSource::Log);
 }
 
 Result<> DeliveryLoop::advance_retries(TimePoint now) {
@@ -116,6 +153,8 @@ Result<> DeliveryLoop::advance_retries(TimePoint now) {
     RETURN_IF_ERROR(enqueue_late_releases());
     ASSIGN_OR_RETURN(retried_ids_, context_.records.list_entries(queue_directory_));
     if (retried_ids_.empty()) retry_backoff_.reset_delay();
+    const std::size_t offset = retried_ids_.empty() ? 0 : settings_.retry_offset % retried_ids_.size();
+    std::ranges::rotate(retried_ids_, retried_ids_.begin() + static_cast<std::ptrdiff_t>(offset));
     retry_time_ = settings_.repeats_retries ? now + retry_backoff_.take_delay() : TimePoint::max();
   }
   const std::size_t count = std::min<std::size_t>(retried_ids_.size(), 8 * settings_.thread_count);
@@ -212,13 +251,13 @@ Result<> DeliveryLoop::remove_finished_entries() {
   return context_.records.sync_records(queue_directory_);
 }
 
-/// An earlier version passed a release without delivering it if another store had the same attempt ID.
 Result<> DeliveryLoop::enqueue_omitted_release(const LedgerRecord& record) {
-  const std::string& file_id = record.key.file.file_id;
-  ASSIGN_OR_RETURN(const bool is_finished, context_.records.has_entry(context_.get_key(file_id, "finished")));
-  if (is_finished) return {};
-  if (const auto content = context_.store.open_release(record); !content && content.error().code == ErrorCode::NotFound)
-    return {};
+  return enqueue_omitted_file(record.key.file.file_id);
+}
+
+Result<> DeliveryLoop::enqueue_omitted_file(const std::string& file_id) {
+  ASSIGN_OR_RETURN(const bool is_waiting, context_.awaits_delivery(file_id));
+  if (!is_waiting) return {};
   retry_time_ = TimePoint::min();
   return context_.enqueue_files(queue_directory_, {&file_id, 1});
 }
@@ -236,7 +275,10 @@ Result<> DeliveryLoop::enqueue_late_releases() {
     return {};
   };
   for (std::size_t index = 0; index < context_.store.get_store_count(); ++index) {
-    if (!context_.store.is_remote(index)) RETURN_IF_ERROR(context_.store.get_store(index).access_records(move_entries));
+    if (context_.store.is_remote(index)) continue;
+    const Result<> result = context_.store.get_store(index).access_records(move_entries);
+    if (index == 0) RETURN_IF_ERROR(result);
+    if (!result) settings_.report_failure("*", result.error());
   }
   return {};
 }

@@ -12,7 +12,8 @@ inline constexpr const char* kDeliveryStartArea = "delivery-starts";
 /// Has an empty record for each tenant whose destination or secret was refused, so that the backlog shows the tenant.
 inline constexpr const char* kDeliveryRefusalArea = "delivery-refusals";
 inline CursorKeys get_delivery_cursor_keys(const std::string& tenant) {
-  return {"delivery-cursors/.exact/" + tenant, "delivery-cursors/" + tenant};
+  return {"delivery-cursors/.exact/" + tenant, "delivery-cursors/" + tenant,
+          fmt::format("{}/{}/delivery-marker", kLogChainArea, tenant)};
 }
 
 struct DeliveryLoopSettings {
@@ -23,7 +24,8 @@ struct DeliveryLoopSettings {
   std::function<void(const std::string& file_id, const Error& error)> report_failure;
   /// For a removal, an expiry or a product's timeout. May be empty.
   std::function<void(std::string_view task_name, const std::string& file_id, const Error& error)> report_task_failure;
-  bool repeats_retries = true;  ///< Otherwise the loop makes one pass over the retry queue.
+  bool repeats_retries = true;   ///< Otherwise the loop makes one pass over the retry queue.
+  std::size_t retry_offset = 0;  ///< Rotates each pass, so that successive processes start with different files.
   std::size_t thread_count = 32;
   // These count from a file's release.
   std::optional<Duration> content_retention;
@@ -49,12 +51,16 @@ class DeliveryLoop {
 
   Result<> prepare_named_file(const std::string& file_id, bool should_repeat);
   Result<bool> advance_deliveries(TimePoint now);
+  /// Delivers the releases that `feed` has just returned, and queues those of the gaps that it has passed.
+  Result<> deliver_page(const ReleaseFeed& feed, std::vector<LedgerRecord> releases);
   Result<> advance_retries(TimePoint now);
   Result<> retry_files(std::span<const std::string> file_ids, BatchSource source);
   /// On success, each release is delivered or is in the retry queue, or the cursor's feed is closed.
   Result<> deliver_batch(const std::vector<LedgerRecord>& releases, BatchSource source);
   Result<> update_queue(const std::vector<LedgerRecord>& releases, const BatchResults& results, BatchSource source);
   Result<> remove_finished_entries();
+  /// Queues the file unless it is delivered, or its content is gone.
+  Result<> enqueue_omitted_file(const std::string& file_id);
   Result<> enqueue_omitted_release(const LedgerRecord& record);
   Result<> enqueue_late_releases();
   Result<> check_product(const LedgerRecord& record);
@@ -73,6 +79,7 @@ class DeliveryLoop {
   std::vector<std::string> finished_ids_;    // Of the queue entries that this step has finished.
   TimePoint retry_time_ = TimePoint::min();  // Of the next pass.
   bool has_unblocked_tasks_ = false;         // This pass has finished an entry.
+  bool has_failed_store_ = false;            // In this step.
   Backoff retry_backoff_{1s, kMaxRetryDelay};
 };
 

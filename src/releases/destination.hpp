@@ -33,6 +33,8 @@ class Destination {
                                          const ReleaseInfo& release) = 0;
   /// A Published copy is durable.
   virtual Result<CopyOutcome> publish_copy(const std::string& path, const std::string& handle) = 0;
+  /// Removes what lets publish_copy() recognize an earlier publication. Call it once the store has a durable record.
+  virtual void remove_tombstone(const std::string& /*handle*/) {}
   /// Succeeds if the copy is not staged.
   virtual Result<> discard_copy(const std::string& path, const std::string& handle) = 0;
 };
@@ -47,7 +49,7 @@ inline Result<bool> matches_release(const Result<std::unique_ptr<File>>& file, c
 /// Runs before each use of a directory, with its canonical path.
 using DirectoryCheck = std::function<Result<>(const std::string& directory)>;
 
-/// Neither performs I/O on the destination. Staging directories get `staging_owner`, if the process may change owners.
+/// Neither writes to the destination. New files and directories get `staging_owner`, if the process may change owners.
 std::unique_ptr<Destination> make_directory_destination(const std::string& directory, DirectoryCheck check_directory,
                                                         std::optional<uid_t> staging_owner);
 Result<std::unique_ptr<Destination>> make_s3_destination(const std::string& url,

@@ -1,6 +1,8 @@
-// The tenant can write to this directory, so no symbolic link below it is followed. Each copy is staged in a
-// private directory of its own. A handle of an earlier version names a plain file instead.
+// The tenant can write to this directory, so no symbolic link below it is followed. Copies are staged in one
+// directory that the tenant can list but not change, and only their owner can read them there. A handle has the copy's
+// name, and a second line with its final mode. A handle of an earlier version names a plain file, or a directory.
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
@@ -8,6 +10,7 @@
 #include <filesystem>
 #include <tuple>
 
+#include "base/field_parser.hpp"
 #include "base/posix.hpp"
 #include "crypto/secure_random.hpp"
 #include "releases/destination.hpp"
@@ -23,52 +26,83 @@ constexpr std::string_view kStagedPrefix = ".partial-";
 constexpr const char* kLinkedSuffix = ".linked";
 /// A recursive scan that skips hidden file names skips this one too.
 constexpr const char* kStagedName = ".partial-content";
+constexpr const char* kSharedStagingName = ".partial-staging.d";
+/// Another process, or the tenant, can remove that directory while it is empty.
+constexpr int kMaxStagingTryCount = 5;
 
 std::string get_descriptor_path(const FileDescriptor& descriptor) {
   return fmt::format("/proc/self/fd/{}", descriptor.get());
 }
 
 std::string get_plain_staged_name(const std::string& handle) {
-  return fmt::format("{}{}", kStagedPrefix, handle.substr(0, handle.find('/')));
+  return fmt::format("{}{}", kStagedPrefix, handle.substr(0, handle.find_first_of("/\n")));
 }
 
 /// The suffix keeps an earlier version from publishing the directory itself.
 std::string get_staging_name(const std::string& handle) { return get_plain_staged_name(handle) + ".d"; }
+
+std::optional<mode_t> find_final_mode(std::string_view handle) {
+  take_field(handle, '\n');
+  mode_t mode = 0;
+  return take_number(handle, '\n', mode) ? std::optional(mode & 0666) : std::nullopt;
+}
 
 struct StagedCopy {
   FileDescriptor directory;  ///< Empty if the copy has no staging directory.
   std::string path;
 };
 
-Result<StagedCopy> locate_staged_copy(const FileDescriptor& root, const std::string& handle) {
-  const std::string name = get_staging_name(handle);
+Result<StagedCopy> locate_staged_copy(const FileDescriptor& root, const std::string& handle, bool is_shared) {
+  const std::string name = is_shared ? kSharedStagingName : get_staging_name(handle);
   FileDescriptor directory(::openat(root.get(), name.c_str(), kDirectoryFlags | O_NOFOLLOW));
   if (!directory && errno != ENOENT) return make_errno_error(ErrorCode::Io, "cannot open {} in the destination", name);
-  std::string path = directory ? get_descriptor_path(directory) + "/" + kStagedName
-                               : get_descriptor_path(root) + "/" + get_plain_staged_name(handle);
+  std::string path = fmt::format("{}/{}", get_descriptor_path(directory ? directory : root),
+                                 directory && !is_shared ? kStagedName : get_plain_staged_name(handle));
   return StagedCopy{std::move(directory), std::move(path)};
 }
 
-Result<> remove_staged_copy(const FileDescriptor& root, const std::string& handle) {
-  ASSIGN_OR_RETURN(const StagedCopy copy, locate_staged_copy(root, handle));
+Result<> remove_staged_copy(const FileDescriptor& root, const std::string& handle, bool is_shared) {
+  ASSIGN_OR_RETURN(const StagedCopy copy, locate_staged_copy(root, handle, is_shared));
   const std::string directory_path = get_descriptor_path(root) + "/" + get_staging_name(handle);
   for (const std::string& path : {copy.path, copy.path + kLinkedSuffix, directory_path})
     RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, get_posix_file_system().remove_path(path)));
   return {};
 }
 
+void try_change_owner(const FileDescriptor& descriptor, std::optional<uid_t> owner) {
+  if (owner) std::ignore = ::fchown(descriptor.get(), *owner, static_cast<gid_t>(-1));
+}
+
+/// Creates the directory for `owner` unless it exists, and makes it durable. Sets errno if the result is empty.
+FileDescriptor open_subdirectory(const FileDescriptor& parent, const char* name, mode_t mode,
+                                 std::optional<uid_t> owner) {
+  const bool is_new = ::mkdirat(parent.get(), name, mode) == 0;
+  if (!is_new && errno != EEXIST) return FileDescriptor(-1);
+  FileDescriptor directory(::openat(parent.get(), name, kDirectoryFlags | O_NOFOLLOW));
+  if (directory && is_new) try_change_owner(directory, owner);
+  return directory && ::fsync(parent.get()) == 0 ? std::move(directory) : FileDescriptor(-1);
+}
+
 /// Durably creates the directories above `path`, and opens the last. Fails with AlreadyExists if a file has its name.
-Result<FileDescriptor> open_parent_directory(const FileDescriptor& root, const std::string& path) {
+Result<FileDescriptor> open_parent_directory(const FileDescriptor& root, const std::string& path,
+                                             std::optional<uid_t> owner) {
   FileDescriptor directory(::openat(root.get(), ".", kDirectoryFlags));
   for (const fs::path& name : fs::path(path).parent_path()) {
-    if (!directory) break;
-    const bool exists =
-        (::mkdirat(directory.get(), name.c_str(), 0777) == 0 || errno == EEXIST) && ::fsync(directory.get()) == 0;
-    directory = FileDescriptor(exists ? ::openat(directory.get(), name.c_str(), kDirectoryFlags | O_NOFOLLOW) : -1);
+    if (directory) directory = open_subdirectory(directory, name.c_str(), 0777, owner);
   }
   if (directory) return directory;
   return make_errno_error(errno == ENOTDIR || errno == ELOOP ? ErrorCode::AlreadyExists : ErrorCode::Io,
                           "cannot create the directory of {} in the destination", path);
+}
+
+bool is_access_denied(const std::string& path, int mode) {
+  return ::access(path.c_str(), mode) != 0 && errno == EACCES;
+}
+
+/// A tombstone is a whiteout that the rename of a publication leaves in place of the staged copy.
+bool is_tombstone(const std::string& path) {
+  struct stat status{};
+  return ::lstat(path.c_str(), &status) == 0 && S_ISCHR(status.st_mode) && status.st_rdev == 0;
 }
 
 /// Fails with AlreadyExists if `path` exists.
@@ -91,6 +125,8 @@ class DirectoryDestination final : public Destination {
   DirectoryDestination(std::string root, DirectoryCheck check_directory, std::optional<uid_t> staging_owner)
       : root_(std::move(root)), check_directory_(std::move(check_directory)), staging_owner_(staging_owner) {}
 
+  ~DirectoryDestination() override { ::rmdir((root_ + "/" + kSharedStagingName).c_str()); }
+
   [[nodiscard]] std::string get_location() const override { return root_; }
 
   Result<bool> has_path(const std::string& path) override {
@@ -102,7 +138,9 @@ class DirectoryDestination final : public Destination {
       struct statx status{};
       current /= name;
       if (::statx(AT_FDCWD, current.c_str(), AT_SYMLINK_NOFOLLOW, STATX_TYPE, &status) != 0) {
-        if (errno == ENOENT || errno == ENAMETOOLONG) return errno == ENAMETOOLONG;
+        const bool is_nested = current.parent_path() != root_;
+        if (errno == ENOENT) return is_nested && is_access_denied(current.parent_path(), W_OK);
+        if (errno == ENAMETOOLONG || (errno == EACCES && is_nested)) return true;
         return make_errno_error(ErrorCode::Io, "cannot access {}", current.string());
       }
       // A staged copy cannot be renamed into another mount or subvolume.
@@ -115,11 +153,12 @@ class DirectoryDestination final : public Destination {
 
   Result<bool> has_content(const std::string& path, const ReleaseInfo& release) override {
     ASSIGN_OR_RETURN(const FileDescriptor root, open_root());
+    if (is_access_denied(get_descriptor_path(root) + "/" + path, R_OK)) return false;
     const auto file = get_posix_file_system().open_untrusted_file(get_descriptor_path(root), path);
     ASSIGN_OR_RETURN(const bool is_match, matches_release(file, release));
     if (!is_match) return false;
     RETURN_IF_ERROR((*file)->sync_data());
-    ASSIGN_OR_RETURN(const FileDescriptor directory, open_parent_directory(root, path));
+    ASSIGN_OR_RETURN(const FileDescriptor directory, open_parent_directory(root, path, staging_owner_));
     RETURN_IF_ERROR(sync_descriptor(directory));
     return true;
   }
@@ -131,15 +170,20 @@ class DirectoryDestination final : public Destination {
   Result<std::string> stage_copy(const std::string& /*path*/, const std::string& handle, File& content,
                                  const ReleaseInfo& release) override {
     ASSIGN_OR_RETURN(const FileDescriptor root, open_root());
-    if (::mkdirat(root.get(), get_staging_name(handle).c_str(), 0700) != 0) return make_write_error();
-    ASSIGN_OR_RETURN(const StagedCopy staged, locate_staged_copy(root, handle));
-    const int directory = staged.directory.get();
-    if (staging_owner_) std::ignore = ::fchown(directory, *staging_owner_, static_cast<gid_t>(-1));
+    const std::string name = get_plain_staged_name(handle);
     // Where the volume allows it, the copy has no name until it is complete, so not even root can take a part of it.
-    FileDescriptor copy(::openat(directory, ".", O_WRONLY | O_TMPFILE | O_CLOEXEC, 0666));
-    const bool needs_link = static_cast<bool>(copy);
-    if (!copy) copy = FileDescriptor(::openat(directory, kStagedName, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
-    if (!copy) return make_write_error();
+    FileDescriptor copy(::openat(root.get(), ".", O_WRONLY | O_TMPFILE | O_CLOEXEC, 0666));
+    FileDescriptor directory;
+    if (!copy) {
+      ASSIGN_OR_RETURN(
+          directory, create_staging_entry(root, [&](int parent) {
+            copy = FileDescriptor(::openat(parent, name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+            return static_cast<bool>(copy);
+          }));
+    }
+    struct stat status{};
+    if (::fstat(copy.get(), &status) != 0) return make_write_error();
+    std::ignore = ::fchmod(copy.get(), status.st_mode & S_IRWXU);  // Some volumes have no modes.
     RETURN_IF_ERROR(verify_content(content, release, [&](std::uint64_t /*offset*/, ByteView chunk) -> Result<> {
       while (!chunk.empty()) {
         const ssize_t count = TEMP_FAILURE_RETRY(::write(copy.get(), chunk.data(), chunk.size()));
@@ -148,41 +192,87 @@ class DirectoryDestination final : public Destination {
       }
       return {};
     }));
-    if (needs_link &&
-        ::linkat(AT_FDCWD, get_descriptor_path(copy).c_str(), directory, kStagedName, AT_SYMLINK_FOLLOW) != 0)
-      return make_write_error();
+    if (!directory) {
+      ASSIGN_OR_RETURN(directory, create_staging_entry(root, [&](int parent) {
+                         return ::linkat(AT_FDCWD, get_descriptor_path(copy).c_str(), parent, name.c_str(),
+                                         AT_SYMLINK_FOLLOW) == 0;
+                       }));
+    }
+    try_change_owner(copy, staging_owner_);
     RETURN_IF_ERROR(sync_descriptor(copy));
-    RETURN_IF_ERROR(sync_descriptor(staged.directory));
-    RETURN_IF_ERROR(sync_descriptor(root));
-    return handle;
+    RETURN_IF_ERROR(sync_descriptor(directory));
+    return fmt::format("{}\n{}\n", handle, status.st_mode & 0666);
   }
 
   Result<CopyOutcome> publish_copy(const std::string& path, const std::string& handle) override {
     ASSIGN_OR_RETURN(const FileDescriptor root, open_root());
-    ASSIGN_OR_RETURN(const StagedCopy staged, locate_staged_copy(root, handle));
-    ASSIGN_OR_RETURN(const bool is_staged, get_posix_file_system().has_path(staged.path));
+    const std::optional<mode_t> mode = find_final_mode(handle);
+    ASSIGN_OR_RETURN(const StagedCopy staged, locate_staged_copy(root, handle, mode.has_value()));
+    ASSIGN_OR_RETURN(const bool has_entry, get_posix_file_system().has_path(staged.path));
     struct stat status{};
-    if (!is_staged && (::lstat((staged.path + kLinkedSuffix).c_str(), &status) != 0 || status.st_nlink < 2))
+    if (!has_entry && (::lstat((staged.path + kLinkedSuffix).c_str(), &status) != 0 || status.st_nlink < 2))
       return CopyOutcome::Absent;
-    const Result<FileDescriptor> directory = open_parent_directory(root, path);
-    const Result<> result = directory.and_then([&](const FileDescriptor& parent) {
-      return is_staged ? move_staged_copy(staged.path, get_descriptor_path(parent) / fs::path(path).filename())
-                       : Result<>();
+    ASSIGN_OR_RETURN(const bool is_refused, has_entry ? has_path(path) : false);
+    const bool is_staged = has_entry && !is_tombstone(staged.path);
+    if (is_staged && is_refused) return CopyOutcome::Refused;
+    if (!is_staged) return sync_earlier_publication(root, staged, path);
+    const Result<> result = open_parent_directory(root, path, staging_owner_).and_then([&](const auto& parent) {
+      const std::string target_path = get_descriptor_path(parent) / fs::path(path).filename();
+      return (mode ? expose_staged_copy(staged.path, target_path, *mode) : move_staged_copy(staged.path, target_path))
+          .and_then([&] { return sync_descriptor(parent); });
     });
     RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, result));
-    if (!result) return CopyOutcome::Refused;
-    std::ignore = remove_staged_copy(root, handle);  // An error must not hide the publication from the caller.
-    RETURN_IF_ERROR(sync_descriptor(*directory));
-    return CopyOutcome::Published;
+    return result ? CopyOutcome::Published : CopyOutcome::Refused;
   }
+
+  void remove_tombstone(const std::string& handle) override { std::ignore = discard_copy({}, handle); }
 
   Result<> discard_copy(const std::string& /*path*/, const std::string& handle) override {
     const FileDescriptor root(::open(root_.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
     if (!root && errno != ENOENT) return make_write_error();
-    return root ? remove_staged_copy(root, handle) : Result<>();
+    // Until a copy is complete, its handle does not show which version has staged it.
+    if (root && !find_final_mode(handle)) RETURN_IF_ERROR(remove_staged_copy(root, handle, /*is_shared=*/false));
+    return root ? remove_staged_copy(root, handle, /*is_shared=*/true) : Result<>();
   }
 
  private:
+  /// Returns the staging directory. `create_entry` gets its descriptor, and sets errno if it returns false.
+  Result<FileDescriptor> create_staging_entry(const FileDescriptor& root,
+                                              const std::function<bool(int directory)>& create_entry) const {
+    for (int try_count = 1;; ++try_count) {
+      FileDescriptor directory = open_subdirectory(root, kSharedStagingName, 0755, staging_owner_);
+      if (directory && create_entry(directory.get())) return directory;
+      if (errno != ENOENT || try_count == kMaxStagingTryCount) return make_write_error();
+    }
+  }
+
+  /// Gives the copy `mode`, and moves it as move_staged_copy() does. Leaves a tombstone where the volume allows it.
+  Result<> expose_staged_copy(const std::string& staged_path, const std::string& path, mode_t mode) const {
+    const FileDescriptor copy(::open(staged_path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+    struct stat status{};
+    if (!copy || ::fstat(copy.get(), &status) != 0) return make_write_error();
+    // Without the lock, this process could rename the tombstone of another.
+    const bool is_locked = ::flock(copy.get(), LOCK_EX | LOCK_NB) == 0;
+    if ((!is_locked && errno == EWOULDBLOCK) || is_tombstone(staged_path) || !S_ISREG(status.st_mode))
+      return make_error(ErrorCode::Unavailable, "another process is publishing a staged copy in {}", root_);
+    if ((status.st_mode & 0666) != mode && ::fchmod(copy.get(), mode) != 0) return make_write_error();
+    if (!is_locked ||
+        ::renameat2(AT_FDCWD, staged_path.c_str(), AT_FDCWD, path.c_str(), RENAME_NOREPLACE | RENAME_WHITEOUT) != 0)
+      RETURN_IF_ERROR(move_staged_copy(staged_path, path));
+    return sync_descriptor(copy);
+  }
+
+  /// The tenant may have removed or replaced the directories of `path` since.
+  Result<CopyOutcome> sync_earlier_publication(const FileDescriptor& root, const StagedCopy& staged,
+                                               const std::string& path) const {
+    const fs::path parent_path = (get_descriptor_path(root) / fs::path(path)).parent_path();
+    const FileDescriptor parent(::open(parent_path.c_str(), kDirectoryFlags));
+    if (!parent && errno != ENOENT && errno != ENOTDIR) return make_write_error();
+    if (parent) RETURN_IF_ERROR(sync_descriptor(parent));
+    if (staged.directory) RETURN_IF_ERROR(sync_descriptor(staged.directory));
+    return CopyOutcome::Published;
+  }
+
   /// The descriptor stays on the checked volume, even if that is unmounted later.
   [[nodiscard]] Result<FileDescriptor> open_root() const {
     FileDescriptor root(::open(root_.c_str(), kDirectoryFlags));
@@ -212,8 +302,14 @@ class DirectoryDestination final : public Destination {
 
 std::unique_ptr<Destination> make_directory_destination(const std::string& directory, DirectoryCheck check_directory,
                                                         std::optional<uid_t> staging_owner) {
-  return std::make_unique<DirectoryDestination>((fs::current_path() / directory / "").lexically_normal().parent_path(),
-                                                std::move(check_directory), staging_owner);
+  fs::path root;
+  for (const fs::path& name : fs::current_path() / directory / "") {
+    std::error_code error;
+    // The parent of a symbolic link is that of its target.
+    if (name == ".." && fs::is_symlink(root, error)) root = fs::weakly_canonical(root, error);
+    root = (root / name / "").lexically_normal().parent_path();
+  }
+  return std::make_unique<DirectoryDestination>(root, std::move(check_directory), staging_owner);
 }
 
 }  // namespace crossflow

@@ -12,6 +12,9 @@ namespace {
 
 constexpr const char* kReplacedIdKey = "crossflow.replaces";
 
+/// Has a permanent, empty record for each complete product whose other records have expired.
+std::string get_expired_product_directory(const std::string& tenant) { return "delivery-products/" + tenant; }
+
 /// `replaced_ids` maps a file ID to the one that it replaces.
 std::size_t count_distinct_files(const std::vector<std::string>& file_ids,
                                  const std::map<std::string, std::string>& replaced_ids) {
@@ -55,8 +58,19 @@ Result<> ProductEvents::read_members(const Product& product, std::size_t min_fil
   }
   RETURN_IF_ERROR(context_.check_store());
   members.distinct_count = count_distinct_files(members.file_ids, replaced_ids);
+  members.has_only_replacements = replaced_ids.size() == members.file_ids.size();
   members_ = std::move(members);
   return {};
+}
+
+Result<bool> ProductEvents::has_member_outside(const std::string& directory) {
+  for (const std::string& file_id : members_.file_ids) {
+    ASSIGN_OR_RETURN(const auto text,
+                     context_.records.read_record(context_.get_key(members_.product.id, "members/" + file_id)));
+    // An earlier version recorded no location.
+    if (text && *text != "\n" && !text->starts_with(directory + "/")) return true;
+  }
+  return false;
 }
 
 Result<bool> ProductEvents::announce_members(const std::string& state) {
@@ -65,7 +79,11 @@ Result<bool> ProductEvents::announce_members(const std::string& state) {
                       {"product", id},
                       {"file_ids", members_.file_ids},
                       {"file_count", members_.product.file_count}};
-  if (context_.destination != nullptr) data["location"] = context_.destination->get_location() + "/" + id;
+  if (context_.destination != nullptr && context_.send_event) {
+    const std::string location = context_.destination->get_location() + "/" + id;
+    ASSIGN_OR_RETURN(const bool lacks_members, has_member_outside(location));
+    if (!lacks_members) data["location"] = location;
+  }
   if (context_.send_event) {
     RETURN_IF_ERROR(context_.send_event("product." + state, context_.tenant + "/" + id, members_.last_release_time,
                                         dump_json(data)));
@@ -86,7 +104,10 @@ Result<bool> ProductEvents::report_incomplete_product(const Product& product, Wa
   if (is_reported) return false;
   RETURN_IF_ERROR(read_members(product, /*min_file_count=*/1));
   if (members_.distinct_count >= members_.product.file_count || members_.last_release_time > time) return false;
-  return announce_members("incomplete");
+  const std::string expired_key = get_expired_product_directory(context_.tenant) + "/" + product.id;
+  ASSIGN_OR_RETURN(const bool was_complete,
+                   members_.has_only_replacements ? context_.records.has_entry(expired_key) : false);
+  return was_complete ? false : announce_members("incomplete");
 }
 
 Result<> ProductEvents::expire_records(const Product& product,
@@ -102,6 +123,7 @@ Result<> ProductEvents::expire_records(const Product& product,
     retried_file_id_ = file_id;
     return {};
   }
+  RETURN_IF_ERROR(context_.enqueue_files(get_expired_product_directory(context_.tenant), {&product.id, 1}));
   RETURN_IF_ERROR(context_.records.remove_directory(context_.get_key(product.id, "members")));
   RETURN_IF_ERROR(context_.records.remove_record(context_.get_key(product.id, "incomplete")));
   RETURN_IF_ERROR(context_.commit_records());

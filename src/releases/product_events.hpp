@@ -33,10 +33,13 @@ class ProductEvents {
     std::vector<std::string> file_ids;
     WallTime last_release_time;
     std::size_t distinct_count = 0;  // A file and its replacements count once.
+    bool has_only_replacements = false;
   };
 
   /// Updates members_, which has no file if the product is complete or has fewer than `min_file_count`.
   Result<> read_members(const Product& product, std::size_t min_file_count);
+  /// Returns whether a member has arrived outside `directory`, as under a fallback name.
+  Result<bool> has_member_outside(const std::string& directory);
   Result<bool> announce_members(const std::string& state);
 
   const DeliveryContext& context_;

@@ -7,6 +7,7 @@
 #include "base/field_parser.hpp"
 #include "releases/time_options.hpp"
 #include "storage/rollback_detection/file_id_marks.hpp"
+#include "storage/store/store_identity.hpp"
 
 namespace crossflow {
 
@@ -24,31 +25,49 @@ Result<ReleaseFeed> ReleaseFeed::open(std::vector<std::unique_ptr<StoreBackend>>
   if (options.tenant) RETURN_IF_ERROR(validate_tenant_name(*options.tenant));
   feed.tenant_ = options.tenant;
   ASSIGN_OR_RETURN(feed.start_time_, parse_time_option("--since", options.start_time));
-  ASSIGN_OR_RETURN(feed.stores_, open_checked_stores(std::move(backends)));
+  for (auto& backend : backends) feed.stores_.push_back({std::move(backend), nullptr});
   feed.has_cursor_ = cursor.has_value();
-  if (!cursor || cursor->empty()) {
-    if (feed.start_time_) feed.uninitialized_cursor_ = "";
-    return feed;
-  }
-  const auto json = nlohmann::json::parse(*cursor, nullptr, /*allow_exceptions=*/false);
+  feed.checks_positions_ = options.tolerates_failed_stores;
+  const bool is_new = !cursor || cursor->empty();
+  if (is_new && feed.start_time_) feed.uninitialized_cursor_ = "";
+  const auto json = nlohmann::json::parse(is_new ? "{}" : *cursor, nullptr, /*allow_exceptions=*/false);
   if (!json.is_object()) return make_error(ErrorCode::InvalidArgument, "the cursor is not a JSON object");
   for (const auto& [key, value] : json.items()) {
     std::string_view tenant = key;
     std::size_t store_index = 0;
     if (!take_number(tenant, '/', store_index) || store_index >= feed.stores_.size() || !validate_tenant_name(tenant))
       return make_error(ErrorCode::InvalidArgument, "entry {:?} of the cursor names no log of these stores", key);
-    const LogKey log_key(store_index, tenant);
-    ASSIGN_OR_RETURN(feed.cursors_[log_key],
-                     parse_log_cursor(value, *feed.stores_[store_index].backend, log_key.second));
+    feed.unparsed_cursors_[LogKey(store_index, tenant)] = value.dump();
     if (value.is_string()) feed.uninitialized_cursor_ = *cursor;
   }
+  for (std::size_t index = 0; index < feed.stores_.size(); ++index) {
+    if (index == 0 || !options.tolerates_failed_stores) RETURN_IF_ERROR(feed.open_store(index));
+  }
   return feed;
+}
+
+Result<> ReleaseFeed::open_store(std::size_t store_index) {
+  CheckedStore& store = stores_[store_index];
+  if (store.check) return {};
+  ASSIGN_OR_RETURN(auto check, StoreCheck::open(*store.backend));
+  if (checks_positions_ && store_index > 0)
+    RETURN_IF_ERROR(open_store_format(*store.backend, {store_index, stores_.size()}, /*is_read_only=*/true));
+  for (const auto& [key, text] : unparsed_cursors_) {
+    if (key.first != store_index) continue;
+    ASSIGN_OR_RETURN(LogCursor cursor, parse_log_cursor(nlohmann::json::parse(text), *store.backend, key.second));
+    cursors_[key] = std::move(cursor);
+  }
+  std::erase_if(unparsed_cursors_, [&](const auto& entry) { return entry.first.first == store_index; });
+  store.check = std::move(check);
+  return {};
 }
 
 std::string ReleaseFeed::encode_cursor() const {
   auto json = nlohmann::json::object();
   for (const auto& [key, cursor] : cursors_)
     json[fmt::format("{}/{}", key.first, key.second)] = encode_log_cursor(cursor);
+  for (const auto& [key, text] : unparsed_cursors_)
+    json[fmt::format("{}/{}", key.first, key.second)] = nlohmann::json::parse(text);
   return uninitialized_cursor_.value_or(json.dump() + "\n");
 }
 
@@ -81,6 +100,7 @@ void ReleaseFeed::advance_cursor(const LogKey& key) {
 Result<> ReleaseFeed::initialize_cursor() {
   readers_.clear();
   for (std::size_t index = 0; index < stores_.size(); ++index) {
+    RETURN_IF_ERROR(open_store(index));
     ASSIGN_OR_RETURN(const auto tenants, list_tenants(index));
     for (const std::string& tenant : tenants) {
       ReleaseLogReader& reader = get_reader({index, tenant});
@@ -95,6 +115,11 @@ Result<> ReleaseFeed::initialize_cursor() {
 }
 
 Result<> ReleaseFeed::read_store(std::size_t store_index, std::vector<LedgerRecord>& releases) {
+  const auto record_failure = [&](const Error& error) {
+    has_failed_store_ |= store_index > 0;
+    return error;
+  };
+  RETURN_IF_ERROR(open_store(store_index).map_error(record_failure));
   ASSIGN_OR_RETURN(const auto tenants, list_tenants(store_index));
   std::map<LogKey, ReleaseLogPage> pages;
   BatchResults results(tenants.size());
@@ -108,7 +133,7 @@ Result<> ReleaseFeed::read_store(std::size_t store_index, std::vector<LedgerReco
   // The check follows the reads, so that nothing of another store advances the cursor.
   if (Result<> check = stores_[store_index].check->check_store(); !check) {
     for (const auto& [key, page] : pages) readers_.erase(key);
-    return check;
+    return check.map_error(record_failure);
   }
   for (auto& [key, page] : pages) {
     advance_cursor(key);
@@ -119,6 +144,7 @@ Result<> ReleaseFeed::read_store(std::size_t store_index, std::vector<LedgerReco
       for (const std::string& loss : page.losses) fmt::print(stderr, "crossflow: LOST: {}\n", loss);
     }
     loss_count_ += page.losses.size();
+    has_passed_gap_ |= !page.losses.empty();
     has_more_pages_ |= !page.is_last;
   }
   return results.get_first_failure();
@@ -126,6 +152,7 @@ Result<> ReleaseFeed::read_store(std::size_t store_index, std::vector<LedgerReco
 
 Result<std::vector<LedgerRecord>> ReleaseFeed::read_releases() {
   std::vector<LedgerRecord> releases;
+  has_failed_store_ = has_passed_gap_ = false;
   if (has_cursor_ && uninitialized_cursor_ && uninitialized_cursor_->empty() && start_time_ > WallTime::clock::now())
     return releases;
   if (uninitialized_cursor_) RETURN_IF_ERROR(initialize_cursor());
@@ -146,7 +173,9 @@ Result<std::vector<LedgerRecord>> ReleaseFeed::read_releases() {
 }
 
 Result<> ReleaseFeed::check_completeness() const {
-  for (const CheckedStore& store : stores_) RETURN_IF_ERROR(store.check->check_log_import());
+  for (const CheckedStore& store : stores_) {
+    if (store.check) RETURN_IF_ERROR(store.check->check_log_import());
+  }
   if (loss_count_ == 0) return {};
   return make_error(ErrorCode::Corrupt, "the release log has {} gaps; a plain 'releases list' reads the ledger instead",
                     loss_count_);

@@ -32,6 +32,12 @@ class ReleaseFeed {
   [[nodiscard]] LogHeads get_heads() const;
   /// Returns whether the last read_releases() has reached the end of every log.
   [[nodiscard]] bool is_at_end() const { return is_at_end_; }
+  /// Returns whether the last read_releases() could not open or check a store other than the first.
+  [[nodiscard]] bool has_failed_store() const { return has_failed_store_; }
+  /// Returns whether the last read_releases() has passed a missing or damaged entry.
+  [[nodiscard]] bool has_passed_gap() const { return has_passed_gap_; }
+  [[nodiscard]] std::optional<WallTime> get_start_time() const { return start_time_; }
+  void suppress_loss_reports() { prints_losses_ = false; }
   /// As ReleaseLogReader::set_limit().
   void set_limit(LogHeads heads, HoldPeriod hold_period) {
     max_heads_ = std::move(heads);
@@ -41,6 +47,8 @@ class ReleaseFeed {
   [[nodiscard]] Result<> check_completeness() const;
 
  private:
+  /// Gives the store its check, and parses its part of the cursor, unless that is done.
+  Result<> open_store(std::size_t store_index);
   Result<std::vector<std::string>> list_tenants(std::size_t store_index);
   /// Applies start_time_ to a new cursor, and completes one of an earlier version.
   Result<> initialize_cursor();
@@ -56,11 +64,15 @@ class ReleaseFeed {
   bool has_cursor_ = false;
   std::optional<std::string> uninitialized_cursor_;
   std::map<LogKey, LogCursor> cursors_;
+  std::map<LogKey, std::string> unparsed_cursors_;  // The JSON of the stores that are not open.
   std::map<LogKey, ReleaseLogReader> readers_;
   std::optional<LogHeads> max_heads_;
   HoldPeriod hold_period_;
   bool has_more_pages_ = false;
   bool is_at_end_ = false;
+  bool checks_positions_ = false;
+  bool has_failed_store_ = false;
+  bool has_passed_gap_ = false;
   std::size_t loss_count_ = 0;
 };
 

@@ -6,15 +6,13 @@
 #include "base/json_text.hpp"
 #include "releases/line_sorter.hpp"
 #include "releases/store_audit.hpp"
+#include "storage/release_protocol/backend_store.hpp"
 #include "storage/release_protocol/ledger.hpp"
+#include "storage/store/store_identity.hpp"
 #include "storage/store_backends/open_store.hpp"
 
 namespace crossflow {
 namespace {
-
-/// A directory's listing can omit or repeat a record that a compaction replaces during it. Each compaction replaces a
-/// record once, so one of these listings has it even if a ground node and an operator both compact.
-constexpr int kListingCount = 3;
 
 /// As Ledger::visit_file_ids(), but visits each file ID exactly once.
 Result<> visit_distinct_file_ids(StoreBackend& backend, const std::string& tenant, const EntryVisitor& visit) {
@@ -39,7 +37,17 @@ Result<std::unique_ptr<DeliveryStore>> open_selected_store(const ReleaseOptions&
   if (options.stores.empty()) {
     return make_error(ErrorCode::InvalidArgument, "name the delivery store with --store or CROSSFLOW_STORE");
   }
-  return open_delivery_store(options.stores, {.is_read_only = true});
+  const DeliveryStoreSettings settings{.is_read_only = true};
+  if (!options.tolerates_failed_stores) return open_delivery_store(options.stores, settings);
+  ASSIGN_OR_RETURN(auto backends, open_read_only_backends(options.stores));
+  std::vector<std::unique_ptr<DeliveryStore>> stores;
+  for (std::unique_ptr<StoreBackend>& backend : backends) {
+    // A ReleaseFeed repeats this check before it reads a store.
+    const Result<> format = open_store_format(*backend, {stores.size(), backends.size()}, /*is_read_only=*/true);
+    if (stores.empty() || (!format && format.error().code == ErrorCode::InvalidArgument)) RETURN_IF_ERROR(format);
+    stores.push_back(make_backend_store(std::move(backend), settings));
+  }
+  return combine_stores(std::move(stores));
 }
 
 Result<ReleaseSelection> ReleaseSelection::open(const ReleaseOptions& options) {

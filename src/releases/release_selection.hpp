@@ -7,6 +7,10 @@
 
 namespace crossflow {
 
+/// A directory's listing can omit or repeat a record that a compaction replaces during it. Each compaction replaces a
+/// record once, so one of these listings has it even if a ground node and an operator both compact.
+inline constexpr int kListingCount = 3;
+
 Result<std::unique_ptr<DeliveryStore>> open_selected_store(const ReleaseOptions& options);
 /// Fails with NotFound if the file ID is unknown or not published yet, and with Conflict if it was cancelled.
 Result<LedgerRecord> read_published_record(DeliveryStore& store, const FileKey& key);

@@ -5,6 +5,7 @@
 #include "base/format_units.hpp"
 #include "base/json_text.hpp"
 #include "releases/delivery_loop.hpp"
+#include "releases/log_gaps.hpp"
 #include "releases/release_selection.hpp"
 #include "storage/store_backends/open_store.hpp"
 
@@ -40,18 +41,30 @@ Result<Backlog> read_backlog(const ReleaseOptions& options, DeliveryStore& store
   ASSIGN_OR_RETURN(const auto cursor, read_cursor_record(records, get_delivery_cursor_keys(*options.tenant)));
   ASSIGN_OR_RETURN(const auto failed_ids, records.list_entries(get_retry_queue_directory(*options.tenant)));
   backlog.failed_count = failed_ids.size();
-  for (const std::string& file_id : failed_ids) {
+  const auto add_file = [&](const std::string& file_id) {
     const auto record = read_published_record(store, {*options.tenant, file_id});
     add_release(record ? *record->release : ReleaseInfo{.release_time = WallTime::max()});
-  }
+  };
+  std::ranges::for_each(failed_ids, add_file);
   ASSIGN_OR_RETURN(ReleaseFeed feed, ReleaseFeed::open(options, cursor.value_or("")));
-  while (true) {
+  bool has_gap = false;
+  for (bool has_more = true; has_more;) {
     ASSIGN_OR_RETURN(const auto releases, feed.read_releases());
-    if (releases.empty()) return backlog;
+    has_more = !releases.empty();
+    has_gap |= feed.has_passed_gap();
     for (const LedgerRecord& record : releases) {
       if (!std::ranges::binary_search(failed_ids, record.key.file.file_id)) add_release(*record.release);
     }
   }
+  if (!has_gap) return backlog;
+  ASSIGN_OR_RETURN(ReleaseFeed new_feed, ReleaseFeed::open(options, ""));
+  ASSIGN_OR_RETURN(const auto unlogged_ids, list_unlogged_files(store, *options.tenant, std::move(new_feed)));
+  const DeliveryContext context{*options.tenant, store, records};
+  for (const std::string& file_id : unlogged_ids) {
+    ASSIGN_OR_RETURN(const bool is_waiting, context.awaits_delivery(file_id));
+    if (is_waiting && !std::ranges::binary_search(failed_ids, file_id)) add_file(file_id);
+  }
+  return backlog;
 }
 
 void print_metrics(const std::map<std::string, Backlog>& backlogs) {

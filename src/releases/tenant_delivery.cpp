@@ -5,6 +5,7 @@
 
 #include "base/field_parser.hpp"
 #include "base/json_text.hpp"
+#include "crypto/sha256.hpp"
 #include "releases/product_events.hpp"
 #include "releases/release_selection.hpp"
 
@@ -20,6 +21,14 @@ std::optional<std::string> find_copied_hash(const std::string& finished_text) {
   const std::size_t offset = finished_text.rfind(kCopiedHashPrefix);
   if (offset == std::string::npos) return std::nullopt;
   return finished_text.substr(offset + kCopiedHashPrefix.size());
+}
+
+/// A directory with the refusals of a file's copies, and with the copy records that succeed them.
+constexpr std::string_view kSuccessorsKind = "successors";
+constexpr const char* kRefusalSuffix = ".refused";
+
+std::string get_successor_kind(const std::string& copy_text) {
+  return fmt::format("{}/{}", kSuccessorsKind, to_hex(compute_sha256(as_byte_view(copy_text))));
 }
 
 bool is_same_copy(std::string_view handle, std::string_view other_handle) {
@@ -54,6 +63,15 @@ Result<CopyRecord> parse_copy_record(std::string_view text) {
   }
 }
 
+Result<bool> DeliveryContext::awaits_delivery(const std::string& file_id) const {
+  ASSIGN_OR_RETURN(const bool is_finished, records.has_entry(get_key(file_id, "finished")));
+  if (is_finished) return false;
+  const Result<LedgerRecord> record = read_published_record(store, {tenant, file_id});
+  if (!record) return true;
+  const auto content = store.open_release(*record);
+  return content || content.error().code != ErrorCode::NotFound;
+}
+
 Result<> DeliveryContext::enqueue_files(const std::string& directory, std::span<const std::string> file_ids) const {
   if (file_ids.empty()) return {};
   std::vector<StoreRecord> entries;
@@ -69,10 +87,21 @@ Result<std::optional<std::string>> TenantDelivery::deliver_release(const LedgerR
   return !location && location.error().code == ErrorCode::AlreadyExists ? try_delivery(record) : location;
 }
 
+Result<std::optional<std::string>> TenantDelivery::read_finished_record(const LedgerRecord& record) {
+  const std::string& file_id = record.key.file.file_id;
+  const std::string key = context_.get_key(file_id, "finished");
+  ASSIGN_OR_RETURN(auto text, records_.read_record(key));
+  if (!text || text->empty() || find_copied_hash(*text) ||
+      text->find(fmt::format("/{}/{}", context_.tenant, file_id)) != std::string::npos ||
+      std::ranges::any_of(list_candidate_paths(record), [&](const auto& path) { return text->ends_with("/" + path); }))
+    return text;
+  return make_error(ErrorCode::Corrupt, "the record {} names no location of this file; deliver it with --again", key);
+}
+
 Result<std::optional<std::string>> TenantDelivery::try_delivery(const LedgerRecord& record) {
   const std::string& file_id = record.key.file.file_id;
   const std::string sha256 = to_hex(record.release->sha256);
-  ASSIGN_OR_RETURN(const auto finished_text, records_.read_record(context_.get_key(file_id, "finished")));
+  ASSIGN_OR_RETURN(const auto finished_text, read_finished_record(record));
   if (finished_text)
     return find_copied_hash(*finished_text).value_or(sha256) == sha256 ? std::nullopt : reset_stale_records(record);
   // Releases of format 1 enter the log long after their tenant may have taken them.
@@ -90,7 +119,7 @@ Result<std::optional<std::string>> TenantDelivery::try_delivery(const LedgerReco
                                         record.release->release_time, encode_located_record(record, *location)));
   }
   if (const auto product = find_product(*record.release)) {
-    RETURN_IF_ERROR(records_.replace_record(context_.get_key(product->id, "members/" + file_id), "\n"));
+    RETURN_IF_ERROR(records_.replace_record(context_.get_key(product->id, "members/" + file_id), *location + "\n"));
     RETURN_IF_ERROR(records_.sync_records(get_parent_path(context_.get_key(product->id, "members"))));
   }
   const std::string text =
@@ -121,28 +150,52 @@ Result<bool> TenantDelivery::is_copied(const LedgerRecord& record) {
   return false;
 }
 
+Result<TenantDelivery::CopySelection> TenantDelivery::find_selected_copy(const std::string& file_id) {
+  for (CopySelection selection;;) {
+    ASSIGN_OR_RETURN(selection.text, records_.read_record(context_.get_key(file_id, selection.kind)));
+    if (!selection.text) return selection;
+    std::string kind = get_successor_kind(*selection.text);
+    ASSIGN_OR_RETURN(const auto refusal, records_.read_record(context_.get_key(file_id, kind + kRefusalSuffix)));
+    if (refusal != selection.text) return selection;
+    // The writer of the refusal may have crashed before its sync.
+    RETURN_IF_ERROR(records_.sync_records(context_.get_key(file_id, kSuccessorsKind)));
+    RETURN_IF_ERROR(context_.commit_records());
+    ASSIGN_OR_RETURN(const auto copies, read_copies(file_id, selection.kind));
+    for (const CopyRecord& copy : copies) RETURN_IF_ERROR(destination_->discard_copy(copy.path, copy.handle));
+    selection.kind = std::move(kind);
+  }
+}
+
 Result<std::optional<std::string>> TenantDelivery::copy_release(const LedgerRecord& record) {
   const std::string& file_id = record.key.file.file_id;
-  const std::string key = context_.get_key(file_id, "copy");
   ASSIGN_OR_RETURN(auto published_location, records_.read_record(context_.get_key(file_id, "published")));
-  ASSIGN_OR_RETURN(auto text, records_.read_record(key));
-  if (const auto copy = text ? parse_copy_record(*text) : CopyRecord();
-      copy && !copy->sha256.empty() && copy->sha256 != to_hex(record.release->sha256))
-    return reset_stale_records(record);
-  if (published_location) return published_location;
+  ASSIGN_OR_RETURN(CopySelection selection, find_selected_copy(file_id));
+  auto& [kind, text] = selection;
+  if (text) {
+    ASSIGN_OR_RETURN(const CopyRecord copy, parse_copy_record(*text));
+    if (!copy.sha256.empty() && copy.sha256 != to_hex(record.release->sha256)) return reset_stale_records(record);
+    if (published_location == copy.get_location()) {
+      RETURN_IF_ERROR(context_.commit_records());
+      if (copy.destination == destination_->get_location()) destination_->remove_tombstone(copy.handle);
+      return published_location;
+    }
+  }
   PathReservation path;
   if (!text) {
     ASSIGN_OR_RETURN(path, select_path(record));
-    ASSIGN_OR_RETURN(text, register_copy(record, *path));
+    ASSIGN_OR_RETURN(text, register_copy(record, *path, kind));
   }
+  if (kind != "copy") RETURN_IF_ERROR(records_.sync_records(context_.get_key(file_id, kSuccessorsKind)));
   // Another process may have finished the delivery, and removed its copy record, since the caller's check. It removes
   // the last record only after the content.
-  ASSIGN_OR_RETURN(const bool is_finished, records_.has_entry(context_.get_key(file_id, "finished")));
+  ASSIGN_OR_RETURN(const auto finished_text, read_finished_record(record));
+  const bool is_finished = finished_text.has_value();
   const Result<> content = path && !is_finished ? context_.store.open_release(record).map([](auto&&) {}) : Result<>();
   RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, content));
   RETURN_IF_ERROR(context_.commit_records());
   if (is_finished || !content) {
-    for (const char* kind : {"staging", "copy"}) RETURN_IF_ERROR(discard_copies(file_id, kind));
+    RETURN_IF_ERROR(discard_copies(file_id, "staging"));
+    RETURN_IF_ERROR(discard_copies(file_id, kind));
     RETURN_IF_ERROR(content);
     return std::nullopt;
   }
@@ -151,10 +204,9 @@ Result<std::optional<std::string>> TenantDelivery::copy_release(const LedgerReco
 
   ASSIGN_OR_RETURN(const bool is_published, publish_copy(record, copy));
   if (is_published) return copy.get_location();
-  RETURN_IF_ERROR(records_.replace_record(context_.get_key(file_id, "staging"), *text));
-  RETURN_IF_ERROR(records_.remove_record(key));
-  RETURN_IF_ERROR(context_.commit_records());
-  RETURN_IF_ERROR(discard_copies(file_id, "staging"));
+  const std::string refusal_key = context_.get_key(file_id, get_successor_kind(*text) + kRefusalSuffix);
+  RETURN_IF_ERROR(records_.replace_record(refusal_key, *text).and_then(context_.check_store));
+  RETURN_IF_ERROR(find_selected_copy(file_id));
   return make_error(ErrorCode::AlreadyExists, "another writer has interfered with {}", copy.get_location());
 }
 
@@ -179,6 +231,7 @@ Result<bool> TenantDelivery::publish_copy(const LedgerRecord& record, const Copy
     RETURN_IF_ERROR(destination_->discard_copy(copy.path, copy.handle));
   }
   RETURN_IF_ERROR(record_publication(file_id, copy));
+  destination_->remove_tombstone(copy.handle);
   return true;
 }
 
@@ -202,9 +255,10 @@ Result<> TenantDelivery::stop_publications() {
   return {};
 }
 
-Result<std::string> TenantDelivery::register_copy(const LedgerRecord& record, const std::string& path) {
+Result<std::string> TenantDelivery::register_copy(const LedgerRecord& record, const std::string& path,
+                                                  const std::string& kind) {
   ASSIGN_OR_RETURN(const CopyRecord copy, stage_copy(record, path));
-  const std::string key = context_.get_key(record.key.file.file_id, "copy");
+  const std::string key = context_.get_key(record.key.file.file_id, kind);
   ASSIGN_OR_RETURN(std::string text, records_.register_record(key, encode_copy_record(copy)));
   ASSIGN_OR_RETURN(const CopyRecord selected_copy, parse_copy_record(text));
   // Another process may have overwritten the staging record that lists this copy.
@@ -233,10 +287,9 @@ Result<CopyRecord> TenantDelivery::stage_copy(const LedgerRecord& record, const 
       destination_->can_resume() && (code == ErrorCode::Unavailable || code == ErrorCode::Unauthenticated);
   if (!destination_->can_resume()) std::ignore = destination_->discard_copy(path, copies.back().handle);
   // Another process may have selected one of the copies, and discarded this one.
-  for (const char* kind : {"copy", "finished"}) {
-    ASSIGN_OR_RETURN(const bool exists, records_.has_entry(context_.get_key(file_id, kind)));
-    if (exists) return make_error(ErrorCode::AlreadyExists, "another process has copied the file");
-  }
+  ASSIGN_OR_RETURN(const CopySelection selection, find_selected_copy(file_id));
+  ASSIGN_OR_RETURN(const bool is_finished, records_.has_entry(context_.get_key(file_id, "finished")));
+  if (selection.text || is_finished) return make_error(ErrorCode::AlreadyExists, "another process has copied the file");
   if (!is_resumable) std::ignore = discard_copies(file_id, "staging");
   return tl::make_unexpected(handle.error());
 }
@@ -255,9 +308,23 @@ Result<> TenantDelivery::discard_copies(const std::string& file_id, std::string_
                                         const std::string& kept_handle) {
   ASSIGN_OR_RETURN(const auto copies, read_copies(file_id, kind));
   for (const CopyRecord& copy : copies) {
-    if (!is_same_copy(kept_handle, copy.handle)) RETURN_IF_ERROR(destination_->discard_copy(copy.path, copy.handle));
+    if (is_same_copy(kept_handle, copy.handle)) continue;
+    if (!kept_handle.empty()) {
+      // If another process has refused the kept copy since, `copy` may be its successor.
+      ASSIGN_OR_RETURN(const CopySelection selection, find_selected_copy(file_id));
+      if (parse_copy_record(selection.text.value_or("")).value_or(CopyRecord()).handle != kept_handle) return {};
+    }
+    RETURN_IF_ERROR(destination_->discard_copy(copy.path, copy.handle));
   }
   return records_.remove_record(context_.get_key(file_id, kind));
+}
+
+Result<> TenantDelivery::remove_copy_records(const std::string& file_id) {
+  const Result<> result = find_selected_copy(file_id).and_then(
+      [&](const auto& selection) { return discard_copies(file_id, selection.kind); });
+  RETURN_IF_ERROR(ignore_error(ErrorCode::Corrupt, result));
+  RETURN_IF_ERROR(records_.remove_record(context_.get_key(file_id, "copy")));
+  return records_.remove_directory(context_.get_key(file_id, kSuccessorsKind));
 }
 
 TenantDelivery::PathReservation TenantDelivery::reserve_path(const std::string& path) {
@@ -289,7 +356,7 @@ Result<> TenantDelivery::prepare_repetition(const std::string& file_id) {
   RETURN_IF_ERROR(records_.replace_record(key, repetitions.value_or("") + "/again"));
   // Only the copy record tells which content was published, so it is removed later.
   RETURN_IF_ERROR(records_.remove_record(context_.get_key(file_id, "published")));
-  RETURN_IF_ERROR(discard_copies(file_id, "copy"));
+  RETURN_IF_ERROR(remove_copy_records(file_id));
   return records_.remove_record(context_.get_key(file_id, "finished"));
 }
 
@@ -303,12 +370,13 @@ Result<> TenantDelivery::remove_step_records(std::span<const std::string> file_i
 
 Result<> TenantDelivery::expire_records(const LedgerRecord& record) {
   RETURN_IF_ERROR(discard_copies(record.key.file.file_id, "staging"));
+  RETURN_IF_ERROR(remove_copy_records(record.key.file.file_id));
   std::vector<std::string> keys;
-  for (const char* kind : {"copy", "published", "repetitions", "finished"})
+  for (const char* kind : {"published", "repetitions", "finished"})
     keys.push_back(context_.get_key(record.key.file.file_id, kind));
   const auto content = context_.store.open_release(record);
   if (content || content.error().code == ErrorCode::Corrupt) {
-    keys.resize(2);
+    keys.resize(1);
   } else if (content.error().code != ErrorCode::NotFound) {
     return tl::make_unexpected(content.error());
   }

@@ -37,6 +37,8 @@ struct DeliveryContext {
   [[nodiscard]] Result<> commit_records() const {
     return ignore_error(ErrorCode::NotFound, records.sync_records("deliveries/" + tenant)).and_then(check_store);
   }
+  /// Returns false if the file is delivered, or if its content is gone.
+  [[nodiscard]] Result<bool> awaits_delivery(const std::string& file_id) const;
   /// Durably creates the entries that the queue `directory` lacks.
   [[nodiscard]] Result<> enqueue_files(const std::string& directory, std::span<const std::string> file_ids) const;
 
@@ -74,6 +76,16 @@ class TenantDelivery {
   /// Keeps concurrent files from a path, and from the paths above and below it.
   using PathReservation = std::shared_ptr<const std::string>;
 
+  /// The record that selects the copy to publish. `text` is absent until a process has registered a copy.
+  struct CopySelection {
+    std::string kind = "copy";
+    std::optional<std::string> text;
+  };
+
+  /// Returns the text of the .finished record. Fails with Corrupt if that names no location of `record`.
+  Result<std::optional<std::string>> read_finished_record(const LedgerRecord& record);
+  /// Discards each refused copy. Its record stays and gets a successor, because a late removal could hit a newer one.
+  Result<CopySelection> find_selected_copy(const std::string& file_id);
   /// As deliver_release(), but fails with AlreadyExists if another try should follow at once.
   Result<std::optional<std::string>> try_delivery(const LedgerRecord& record);
   /// Handles records that name other content than `record`, as after a restore of one of several stores.
@@ -81,7 +93,7 @@ class TenantDelivery {
   /// Returns the location of the copy, or nullopt if nothing remains to be done. Fails as try_delivery().
   Result<std::optional<std::string>> copy_release(const LedgerRecord& record);
   /// Stages a copy, and returns the text of the copy record that has won.
-  Result<std::string> register_copy(const LedgerRecord& record, const std::string& path);
+  Result<std::string> register_copy(const LedgerRecord& record, const std::string& path, const std::string& kind);
   Result<CopyRecord> stage_copy(const LedgerRecord& record, const std::string& path);
   /// Returns true once the publication is recorded, and false if the destination refuses the copy.
   Result<bool> publish_copy(const LedgerRecord& record, const CopyRecord& copy);
@@ -90,6 +102,8 @@ class TenantDelivery {
   Result<std::vector<CopyRecord>> read_copies(const std::string& file_id, std::string_view kind);
   /// Discards those copies but for `kept_handle`, and then the record.
   Result<> discard_copies(const std::string& file_id, std::string_view kind, const std::string& kept_handle = {});
+  /// Discards the selected copy, and then all copy records.
+  Result<> remove_copy_records(const std::string& file_id);
   Result<PathReservation> select_path(const LedgerRecord& record);
   /// Returns null if `path` conflicts with a reservation.
   PathReservation reserve_path(const std::string& path);

@@ -51,6 +51,21 @@ TEST(RecordMaintenanceTest, PacksNothingWhileALegacyNodeIsIdle) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_packed_after_legacy_release(kCompactionStartDelay + 24h)), "is_packed");
 }
 
+TEST(RecordMaintenanceTest, FailedCompactionStopsOnlyItsStore) {
+  const TemporaryDirectory directory;
+  const std::vector stores{directory.get_path() + "/first", directory.get_path() + "/second"};
+  for (std::size_t index = 0; index < stores.size(); ++index) {
+    std::filesystem::create_directory(stores[index]);
+    GuardedStore ground(make_directory_location(get_posix_file_system(), stores[index]), {index, stores.size()},
+                        {.seed = index + 1}, 1);
+    for (const char* file_id : {"a", "b"}) require_value(SampleFile({"imaging", file_id}, 1, 10).deliver_file(ground));
+  }
+  require_value(compact_due_records(stores, kStartTime));
+  require_value(replace_file(get_posix_file_system(), stores[0] + "/.crossflow/compaction/start", as_byte_view("?")));
+  EXPECT_FALSE(compact_due_records(stores, kStartTime + 100 * 24h));
+  EXPECT_GT(std::filesystem::hard_link_count(stores[1] + "/.crossflow/ledger/imaging/a.json"), 1);
+}
+
 TEST(RecordMaintenanceTest, WritesNothingIntoAnEmptyMountPoint) {
   const TemporaryDirectory directory;
   EXPECT_FALSE(update_usage_index({directory.get_path()}));

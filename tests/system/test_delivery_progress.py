@@ -103,7 +103,7 @@ def test_publication_is_remembered_while_the_store_refuses_its_record(site):
             wait_until(record_path.with_suffix(".finished").exists)
         finally:
             process.kill()
-    assert os.listdir(site.inbox) == []
+    assert [path.name for path in site.inbox.rglob("*")] == [".partial-staging.d"]
 
 
 def test_future_start_time_applies_to_every_run(site):
@@ -174,15 +174,28 @@ def test_fetch_has_the_records_that_one_listing_omits(site):
     assert read_tree(site.inbox) == {f"{TENANT}/scene/scene": "scene"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a taken copy and a lost one leave the same state")
 def test_file_that_is_taken_after_a_crash_in_its_publication_needs_no_operator(site):
+    if subprocess.run(["mknod", site.directory / "whiteout", "c", "0", "0"]).returncode != 0:
+        pytest.skip("the volume has no whiteouts")
     site.send_file("scene", "orbit/scene")
     trace_delivery(site, "-P", site.inbox / "orbit", "-e", "trace=fsync", "-e", "inject=fsync:signal=KILL")
     (site.inbox / "orbit/scene").unlink()
     assert site.run_releases("deliver", "--to", "inbox") == ["scene"] and read_tree(site.inbox) == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new process cannot tell that a restore is running")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a taken object and a lost upload leave the same state")
+def test_upload_that_is_lost_in_its_completion_needs_no_operator(site, proxy):
+    def lose_first_upload(request):
+        if request.command == "POST" and "uploadId" in request.path:
+            proxy.select_error = lambda request: None
+            proxy.minio.send_request(request.path.lstrip("/"), "--request", "DELETE")
+
+    site.send_file("scene")
+    proxy.select_error = lose_first_upload
+    subprocess.run([*DELIVER_COMMAND[:-1], f"s3://{BUCKET}"], cwd=site.directory)
+    site.run_releases("deliver", "--to", f"s3://{BUCKET}")
+
+
 def test_delivery_that_starts_during_a_restore_repeats_no_file(site):
     site.send_file("scene")
     site.run_releases("deliver", "--to", "inbox")
@@ -193,11 +206,21 @@ def test_delivery_that_starts_during_a_restore_repeats_no_file(site):
     assert read_tree(site.inbox) == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="system calls on a directory store have no deadline")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a record that is still to come may never have existed")
+def test_retry_that_starts_during_a_restore_repeats_no_file(site, webhook):
+    site.send_file("scene")
+    webhook.status = 500
+    site.run_releases("deliver", "--to", "inbox", *webhook.options, exit_code=1)
+    (site.inbox / "scene").unlink()
+    shutil.rmtree(site.directory / "store/.crossflow/deliveries")
+    subprocess.run(DELIVER_COMMAND, cwd=site.directory)
+    assert read_tree(site.inbox) == {}
+
+
 def test_hung_store_is_reported(site):
     site.send_file("scene")
     record_path = site.directory / "store/.crossflow/ledger" / TENANT / "scene.json"
-    command = ["strace", "-f", "-o", "/dev/null", "-P", record_path, "-e", "inject=openat:delay_enter=12s"]
+    command = ["strace", "-f", "-o", "/dev/null", "-P", record_path, "-e", "inject=openat:delay_enter=16s"]
     result = subprocess.run([*command, BINARY, "releases", "list", "--store", site.directory / "store"],
                             capture_output=True, text=True)
-    assert "crossflow:" in result.stderr
+    assert "has not returned for" in result.stderr

@@ -83,8 +83,7 @@ def test_nothing_is_copied_below_an_unmounted_mount_point(site, sandbox_command)
 def test_incomplete_copy_is_not_visible(site):
     site.send_file("scene")
     trace_delivery(site, "-e", "trace=write", "-e", "inject=write:signal=KILL")
-    [staging_directory] = site.inbox.iterdir()
-    assert staging_directory.is_dir() and staging_directory.stat().st_mode & 0o777 == 0o700
+    assert list(site.inbox.rglob("*")) == []
     site.run_releases("deliver", "--to", "inbox")
     assert os.listdir(site.inbox) == ["scene"]
 
@@ -120,5 +119,5 @@ def test_reply_that_ends_inside_its_header_is_repeated(site, proxy):
 def test_copy_that_root_stages_belongs_to_the_owner_of_the_store(site):
     site.send_file("scene")
     os.chown(site.directory / "store/.crossflow", 23003, -1)
-    trace_delivery(site, "-e", "trace=write", "-e", "inject=write:signal=KILL")
-    assert [path.stat().st_uid for path in site.inbox.iterdir()] == [23003]
+    trace_delivery(site, "-e", "trace=renameat2", "-e", "inject=renameat2:signal=KILL")
+    assert [path.stat().st_uid for path in site.inbox.rglob("*")] == [23003, 23003]

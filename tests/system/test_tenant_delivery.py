@@ -58,7 +58,8 @@ class WebhookHandler(BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers["Content-Length"]))
         message = f"{self.headers['webhook-id']}.{self.headers['webhook-timestamp']}.".encode() + body
         signature = "v1," + base64.b64encode(hmac.digest(SECRET, message, "sha256")).decode()
-        status = self.server.status if signature in self.headers["webhook-signature"].split() else 401
+        status = self.server.statuses.get(json.loads(body)["data"].get("file_id"), self.server.status)
+        status = status if signature in self.headers["webhook-signature"].split() else 401
         self.server.user_agent = self.headers["User-Agent"]
         self.server.events.append(json.loads(body) | {"id": self.headers["webhook-id"], "status": status})
         self.send_response_only(status)
@@ -74,6 +75,7 @@ def webhook(site):
     (site.directory / "secret").write_bytes(b"whsec_" + base64.b64encode(SECRET) + b"\r\n")
     with ThreadingHTTPServer(("127.0.0.1", 0), WebhookHandler) as server:
         server.status, server.events, server.streams_body = 204, [], False
+        server.statuses = {}  # By file ID.
         server.options = "--webhook", f"http://127.0.0.1:{server.server_port}", "--webhook-secret", "secret"
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
         yield server
@@ -108,6 +110,7 @@ def test_file_reaches_one_destination_once_and_replaces_nothing(site):
     assert read_tree(site.inbox) == expected
 
     shutil.rmtree(site.directory / "store/.crossflow/delivery-cursors")
+    (site.directory / f"store/.crossflow/log-chains/{TENANT}/delivery-marker").unlink()
     assert site.run_releases("deliver", "--to", "outside") == []
     assert site.run_releases("deliver", "--to", "outside", "--again", "second") == ["second"]
     assert read_tree(site.directory / "outside") == {"a/b.tif": "second"}

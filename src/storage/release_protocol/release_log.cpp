@@ -18,6 +18,20 @@ std::uint64_t count_entries(const HistoryHeads& heads) {
   return count;
 }
 
+/// Shows that an entry is damaged, and not a gateway's page. A reader must not pass such a page: it can stand for an
+/// intact entry, or for one that does not exist yet.
+Result<> confirm_damage(StoreBackend& backend, const std::string& key) {
+  if (backend.has_free_reads()) return {};
+  bool is_listed = false;
+  RETURN_IF_ERROR(backend.visit_entries(get_parent_path(key), [&](std::string_view name) {
+    is_listed |= name == std::string_view(key).substr(key.rfind('/') + 1);
+    return Result<>();
+  }));
+  ASSIGN_OR_RETURN(const auto text, backend.read_record(key));
+  if (is_listed && text && !parse_release_log_entry(*text)) return {};
+  return make_error(ErrorCode::Unavailable, "the store has answered a read of {} with other content", key);
+}
+
 }  // namespace
 
 std::string get_log_key(const std::string& tenant, const HistoryChain& chain, std::uint64_t number) {
@@ -188,6 +202,7 @@ Result<> ReleaseLogReader::read_chain(const HistoryChain& chain, std::optional<P
         break;
       }
       if (*entry && hold_entry(chain, **entry)) return {};
+      if (!*entry) RETURN_IF_ERROR(confirm_damage(backend_, key));
       ++number;
       if (!*entry) {
         page.losses.push_back(fmt::format("{}: {}", key, entry->error().message));
@@ -196,7 +211,11 @@ Result<> ReleaseLogReader::read_chain(const HistoryChain& chain, std::optional<P
       release_count += (*entry)->releases.size();
       for (LedgerRecord& record : (*entry)->releases) {
         const bool is_early = number <= filtered_heads_[chain] && record.release->release_time < start_time_;
-        if (record.key.file.tenant == tenant_ && !is_early) page.releases.push_back(std::move(record));
+        if (record.key.file.tenant != tenant_) {
+          page.losses.push_back(fmt::format("{}: a release has the tenant {:?}", key, record.key.file.tenant));
+        } else if (!is_early) {
+          page.releases.push_back(std::move(record));
+        }
       }
     }
     // Reads about a page at most, if the next entries are as large as these.

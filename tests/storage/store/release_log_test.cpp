@@ -123,6 +123,39 @@ TEST_F(ReleaseLogTest, ReportsEntriesThatWereRemovedAfterTheCursor) {
   }
 }
 
+TEST_F(ReleaseLogTest, UnreadableEntryStopsOnlyItsChain) {
+  write_chain(1, 3);
+  write_chain(2, 4);
+  file_system_->set_operation_hook([](std::string_view /*operation*/, const std::string& path) {
+    return path.ends_with("1-1-0-000000000001") ? make_error(ErrorCode::Io, "injected error") : Result<>();
+  });
+  ReleaseLogReader reader(*backend_, "acme", {}, /*thread_count=*/1);
+  ReleaseLogPage page;
+  EXPECT_FALSE(reader.extend_page(page));
+  EXPECT_EQ(page.releases.size(), 4U);
+  cursor_ = reader.get_cursor();
+  EXPECT_EQ(read_page().releases.size(), 3U);
+}
+
+TEST_F(ReleaseLogTest, GapEndsBeforeAnEntryThatTheListingOmits) {
+  write_chain(1, 5);
+  require_value(backend_->remove_record("log/acme/1-1-0-000000000001"));
+  const std::string entry_path = "store/.crossflow/log/acme/1-1-0-000000000002";
+  const auto observer = disk_.mount_observer();
+  bool was_omitted = false;
+  // The entry is absent during the listing alone, as if a compaction replaced it.
+  file_system_->set_operation_hook([&](std::string_view operation, const std::string& path) {
+    std::ignore = observer->rename_path("omitted", entry_path);
+    if (operation == "list_directory" && path.ends_with("log/acme"))
+      was_omitted |= !!observer->rename_path(entry_path, "omitted");
+    return Result<>();
+  });
+  ReleaseLogPage page;
+  require_value(ReleaseLogReader(*backend_, "acme", {}, /*thread_count=*/1).extend_page(page));
+  EXPECT_TRUE(was_omitted);
+  EXPECT_EQ(page.releases.size(), 4U);
+}
+
 TEST_F(ReleaseLogTest, ReceiptImpliesAnEntryAfterAPowerLossAtAnyOperation) {
   for (int operation_index = 0, remaining_count = -1; remaining_count < 0; ++operation_index) {
     SimulatedDisk disk(operation_index);

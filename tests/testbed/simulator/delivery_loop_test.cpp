@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "storage/naming/product_metadata.hpp"
 #include "storage/rollback_detection/guarded_store.hpp"
 #include "storage/store_backends/open_store.hpp"
@@ -46,10 +48,11 @@ class DeliveryLoopTest : public testing::Test {
   }
 
   void release_file(DeliveryStore& ground, const std::string& file_id, Duration time,
-                    const std::string& product_id = {}) {
+                    const std::string& product_id = {}, const std::string& replaced_id = {}) {
     SampleFile file({"imaging", file_id}, ++file_count_, 10);
     file.release.release_time = kStartTime + time;
     if (!product_id.empty()) file.release.metadata = {{kProductIdKey, product_id}, {kProductFileCountKey, "2"}};
+    if (!replaced_id.empty()) file.release.metadata["crossflow.replaces"] = replaced_id;
     require_value(file.deliver_file(ground));
   }
 
@@ -186,6 +189,62 @@ TEST_F(DeliveryLoopTest, ProcessThatLosesTheCopyRecordDiscardsItsOwnCopy) {
   run_loop(loop, 0min, 0h);
   tenant.finish_checks();
   EXPECT_TRUE(result_.violations.empty()) << result_.violations.front().message;
+}
+
+/// Refuses the first copy, and calls `interrupt` before the first refusal returns.
+class RefusingTenant : public Destination {
+ public:
+  RefusingTenant(Destination& tenant, std::function<void()> interrupt)
+      : tenant_(tenant), interrupt_(std::move(interrupt)) {}
+
+  [[nodiscard]] std::string get_location() const override { return tenant_.get_location(); }
+  Result<bool> has_path(const std::string& path) override { return tenant_.has_path(path); }
+  Result<bool> has_content(const std::string& /*path*/, const ReleaseInfo& /*release*/) override { return false; }
+  Result<std::string> start_copy(const std::string& path) override { return tenant_.start_copy(path); }
+  Result<std::string> stage_copy(const std::string& path, const std::string& handle, File& content,
+                                 const ReleaseInfo& release) override {
+    return tenant_.stage_copy(path, handle, content, release);
+  }
+  Result<> discard_copy(const std::string& path, const std::string& handle) override {
+    return tenant_.discard_copy(path, handle);
+  }
+  Result<CopyOutcome> publish_copy(const std::string& path, const std::string& handle) override {
+    if (!refused_handle_) {
+      refused_handle_ = handle;
+      interrupt_();
+    }
+    if (handle == refused_handle_) return CopyOutcome::Refused;
+    published_handles.insert(handle);
+    RETURN_IF_ERROR(tenant_.publish_copy(path, handle));
+    return make_error(ErrorCode::Unavailable, "the reply is lost");
+  }
+
+  std::set<std::string> published_handles;
+
+ private:
+  Destination& tenant_;
+  std::function<void()> interrupt_;
+  std::optional<std::string> refused_handle_;
+};
+
+TEST_F(DeliveryLoopTest, LateRefusalKeepsTheCopyRecordOfAnotherProcess) {
+  expects_failures_ = true;
+  RefusingTenant tenant(tenant_, [&] {
+    DeliveryLoop other_loop = make_loop(tenant);
+    run_loop(other_loop, 0min, 0h);
+  });
+  DeliveryLoop loop = make_loop(tenant);
+  run_loop(loop, 0min, 0h);
+  EXPECT_EQ(tenant.published_handles.size(), 1U);
+}
+
+TEST_F(DeliveryLoopTest, LateReplacementLeavesItsProductComplete) {
+  for (const char* file_id : {"first", "second"}) release_file(ground_, file_id, 0h, "product");
+  DeliveryLoop loop = make_loop(tenant_);
+  run_loop(loop, 0min, 200h);
+  release_file(ground_, "replacement", 200h, "product", "first");
+  run_loop(loop, 2min, 250h);
+  EXPECT_THAT(product_states_, ElementsAre("completed"));
 }
 
 TEST_F(DeliveryLoopTest, YoungReleasesOfOneGroundNodeDelayNoRemovalOfAnother) {

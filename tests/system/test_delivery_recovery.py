@@ -1,0 +1,164 @@
+"""Delivery omits no file despite a damaged log, a wrong record, a failed store, a restore or a rejected event."""
+
+import os
+import shutil
+import subprocess
+
+import pytest
+import test_tenant_delivery
+from local_fleet import TENANT, run_crossflow, wait_until
+from minio_server import BUCKET
+from test_delivery_progress import send_member
+from test_delivery_safety import DELIVER_COMMAND, get_record_path, list_stored_ids
+from test_tenant_delivery import ProxyHandler, TenantFixture, read_tree
+
+site, webhook, proxy = test_tenant_delivery.site, test_tenant_delivery.webhook, test_tenant_delivery.proxy
+GATEWAY_PAGE = "<html>Down for maintenance</html>\n"
+
+
+@pytest.fixture(autouse=True)
+def bypass_http_proxy(monkeypatch):
+    monkeypatch.setenv("no_proxy", "*")
+
+
+def damage_log_entry(site, file_id, old_text, new_text):
+    [path] = [path for path in site.directory.glob("store/.crossflow/log/*/*") if f'"{file_id}"' in path.read_text()]
+    assert old_text in path.read_text()
+    path.write_text(path.read_text().replace(old_text, new_text))
+
+
+@pytest.mark.parametrize("damage", [('"name":', '"name";'), (f'"tenant":"{TENANT}"', '"tenant":"other"')])
+def test_file_of_a_damaged_log_entry_is_delivered_and_removed(site, damage):
+    file_ids = ["first", "second", "third"]
+    for file_id in file_ids:
+        site.send_file(file_id)
+    damage_log_entry(site, "second", *damage)
+    assert site.read_json("releases", "backlog")[0]["file_count"] == 3
+    assert sorted(site.run_releases("deliver", "--to", "inbox", "--remove-after", "0s", exit_code=1)) == file_ids
+    assert site.run_releases("deliver", "--to", "inbox", "--remove-after", "0s") == []
+    assert list_stored_ids(site) == []
+
+
+def test_ledger_corrects_a_name_that_is_damaged_in_the_log(site):
+    site.send_file("scene")
+    damage_log_entry(site, "scene", '"name":"scene"', '"name":"scenu"')
+    site.run_releases("deliver", "--to", "inbox")
+    assert read_tree(site.inbox) == {"scene": "scene"}
+
+
+def test_cursor_passes_no_page_of_a_gateway(fleet, request, monkeypatch):
+    monkeypatch.setattr(fleet, "start_nodes", lambda: None)
+    site, proxy = map(request.getfixturevalue, ["site", "proxy"])
+    store = f"s3://{BUCKET}/store"
+    site.ground.settings["store"] = {"locations": [store]}
+    type(fleet).start_nodes(fleet)
+    page_counts = [0]
+
+    class PagingHandler(ProxyHandler):
+        def do_GET(self):
+            if "/.crossflow/log/" not in self.path or not page_counts[0]:
+                return super().do_GET()
+            page_counts[0] -= 1
+            self.send_response_only(200)
+            for name, value in [("Content-Length", len(GATEWAY_PAGE)), ("ETag", f'"{32 * "0"}"'),
+                                ("x-amz-request-id", "1")]:
+                self.send_header(name, value)
+            self.end_headers()
+            self.wfile.write(GATEWAY_PAGE.encode())
+
+    site.send_file("scene")
+    proxy.RequestHandlerClass, page_counts[0] = PagingHandler, 1
+    command = [DELIVER_COMMAND[0], "releases", "list", "--store", store, "--cursor", "cursor"]
+    outputs = [subprocess.run(command, cwd=site.directory, stdout=subprocess.PIPE, text=True).stdout for _ in range(2)]
+    assert page_counts == [0] and "scene" in "".join(outputs)
+
+
+@pytest.mark.parametrize("kind", ["published", "finished"])
+def test_arbitrary_text_is_no_record_of_a_delivery(site, kind):
+    site.send_file("scene")
+    record_path = get_record_path(site, f"scene.{kind}")
+    record_path.parent.mkdir(parents=True)
+    record_path.write_text(GATEWAY_PAGE)
+    subprocess.run([*DELIVER_COMMAND, "--remove-after", "0s"], cwd=site.directory)
+    record_path.unlink(missing_ok=True)
+    site.run_releases("deliver", "--to", "inbox")
+    assert read_tree(site.inbox) == {"scene": "scene"}
+
+
+def test_failed_store_delays_only_its_own_files(fleet, monkeypatch):
+    monkeypatch.setattr(fleet, "start_nodes", lambda: None)
+    site = TenantFixture(fleet)
+    stores = [fleet.directory / name for name in ("store", "store-2")]
+    stores[1].mkdir()
+    site.ground.settings["store"] = {"locations": stores}
+    type(fleet).start_nodes(fleet)
+
+    def deliver_files(exit_code):
+        run_crossflow("releases", "deliver", "--store", stores[0], "--store", stores[1], "--tenant", TENANT,
+                      "--to", site.inbox, "--remove-after", "0s", exit_code=exit_code)
+
+    for index in range(12):
+        site.send_file(str(index))
+        if index == 3:
+            deliver_files(exit_code=0)
+    site.ground.stop()
+    delayed_ids = set(os.listdir(stores[1] / TENANT))
+    assert delayed_ids and list_stored_ids(site)
+    stores[1].rename(fleet.directory / "unmounted")
+    deliver_files(exit_code=5)
+    assert set(os.listdir(site.inbox)) == set(map(str, range(12))) - delayed_ids
+    (fleet.directory / "unmounted").rename(stores[1])
+    deliver_files(exit_code=0)
+    assert len(read_tree(site.inbox)) == 12 and [os.listdir(store / TENANT) for store in stores] == [[], []]
+
+
+def test_adopted_store_delivers_the_files_that_its_retry_queue_lacks(site):
+    site.send_file("delivered")
+    site.run_releases("deliver", "--to", "inbox")
+    site.send_file("failed")
+    site.run_releases("deliver", "--to", "missing", exit_code=1)
+    site.ground.stop()
+    store = site.directory / "store"
+    shutil.copytree(store, site.directory / "backup", ignore=shutil.ignore_patterns("delivery-retries"))
+    site.ground.start()
+    site.send_file("lost")
+    site.send_file("also-lost")
+    site.ground.stop()
+    shutil.rmtree(store)
+    (site.directory / "backup").rename(store)
+    site.ground.start()
+    command = [DELIVER_COMMAND[0], "store", "adopt", "--socket", site.ground.socket_path]
+    wait_until(lambda: "Adopted" in subprocess.run(command, capture_output=True, text=True).stdout, interval_s=0.2)
+    assert site.run_releases("deliver", "--to", "inbox") == ["failed"]
+
+
+def test_named_file_is_removed_although_the_retention_has_passed_it(site, webhook):
+    arguments = "deliver", "--to", "inbox", "--remove-after", "0s"
+    site.send_file("scene")
+    site.run_releases("deliver", *webhook.options)
+    for options in [], ["--again", "scene"], []:
+        site.run_releases(*arguments, *options)
+    assert list_stored_ids(site) == [] and read_tree(site.inbox) == {"scene": "scene"}
+
+
+@pytest.mark.parametrize("options", [[], ["--follow"]])
+def test_rejected_file_event_starves_no_product_event(site, webhook, options):
+    site.send_file("rejected")
+    for file_id in "red", "blue":
+        send_member(site, file_id, "order")
+    webhook.statuses["rejected"] = 502
+    with subprocess.Popen([*DELIVER_COMMAND, *webhook.options, *options], cwd=site.directory) as process:
+        try:
+            wait_until(lambda: "product.completed" in [event["type"] for event in webhook.events], timeout_s=90)
+        finally:
+            process.kill()
+
+
+def test_product_has_a_location_only_if_its_files_are_there(site, webhook):
+    (site.inbox / "taken").write_text("other")
+    for product_id in "free", "taken":
+        for index in range(2):
+            send_member(site, f"{product_id}-{index}", product_id)
+    site.run_releases("deliver", "--to", "inbox", *webhook.options)
+    products = [event["data"] for event in webhook.events if "product" in event["data"]]
+    assert {data["product"]: data.get("location") for data in products} == {"free": f"{site.inbox}/free", "taken": None}
