@@ -242,7 +242,9 @@ class DirectoryDestination final : public Destination {
     for (int try_count = 1;; ++try_count) {
       FileDescriptor directory = open_subdirectory(root, kSharedStagingName, 0755, staging_owner_);
       if (directory && create_entry(directory.get())) return directory;
-      if (errno != ENOENT || try_count == kMaxStagingTryCount) return make_write_error();
+      if ((errno != ENOENT && errno != EACCES) || try_count == kMaxStagingTryCount) return make_write_error();
+      // A killed process of another user can leave an empty directory.
+      if (errno == EACCES) ::unlinkat(root.get(), kSharedStagingName, AT_REMOVEDIR);
     }
   }
 

@@ -35,7 +35,8 @@ def test_service_can_use_the_directories_that_root_has_created(site):
 @needs_other_users
 @pytest.mark.parametrize("mode", [0o755, 0o700])
 def test_name_below_a_foreign_directory_gets_a_fallback(site, mode):
-    (site.inbox / "orbit").mkdir(mode)
+    for name in "orbit", ".partial-staging.d":
+        (site.inbox / name).mkdir(mode)
     site.send_file("scene", "orbit/scene")
     deliver_as_service(site)
     assert read_tree(site.inbox) == {"by-id/scene/orbit/scene": "scene"}
