@@ -13,6 +13,7 @@ run_check() {
   local target=${check[0]} program=("build/release/${check[0]}")
   if [[ $target == *.py ]]; then
     program=("$PYTHON" "tests/system/$target")
+    [[ $target != test_* ]] || program=("$PYTHON" -m pytest "tests/system/$target")
     target=crossflow
   fi
   cmake --build --preset release --parallel "$(get_job_count)" --target "$target" >"$log_path" ||
