@@ -177,6 +177,10 @@ def test_delivered_bytes_and_latency_cover_every_file_of_a_period(fleet: LocalFl
         wait_until(lambda: browser.run_script("return [usage?.since, usage?.until]") == [since, until])
         return browser.read_table("usage")
 
+    def read_entitled_bytes(since: str, until: str) -> int:
+        show_period(since, until)
+        return int(browser.run_script("return usage.tenants[0].entitled_bytes ?? 0"))
+
     with open_page(fleet, browser):
         first_end = deliver_files(1, 10_000_000)
         deliver_files(300, 20_000)  # No telemetry report has room for these.
@@ -192,6 +196,10 @@ def test_delivered_bytes_and_latency_cover_every_file_of_a_period(fleet: LocalFl
             expected_s = latencies[index].total_seconds()
             assert float(total[label].removesuffix(" s")) == pytest.approx(expected_s, rel=0.016, abs=0.002)
         browser.check_other_displays(["Delivered against entitled bytes", "16 MB"])
+        # A record of entitlements can appear between two queries.
+        periods = ("", first_end), (first_end, ""), ("1h", "")
+        wait_until(lambda: min(sizes := [read_entitled_bytes(*period) for period in periods]) > 0
+                   and abs(sizes[0] + sizes[1] - sizes[2]) <= 1)
 
         assert show_period("yesterday", "") == [] and 'since is "yesterday"' in browser.get_text("period")
         fleet.store_directory.rename(fleet.directory / "unmounted")

@@ -103,7 +103,7 @@ struct PacketRecorder final : DecryptionTarget {
 };
 
 /// Port 1 sends to port 0. The parameter is the thread count. Any load justifies all threads.
-class PipelineTest : public testing::TestWithParam<std::size_t> {
+class PipelineTest : public testing::TestWithParam<UdpSettings> {
  protected:
   void SetUp() override {
     SocketAddress listen = *SocketAddress::parse("127.0.0.1:1");
@@ -137,8 +137,8 @@ class PipelineTest : public testing::TestWithParam<std::size_t> {
     return datagrams;
   }
 
-  const std::unique_ptr<UdpNetwork> network = make_udp_network(
-      std::array{PortEndpoints{"first"}, PortEndpoints{"second"}}, {.thread_count = GetParam(), .max_utilization = 0});
+  const std::unique_ptr<UdpNetwork> network =
+      make_udp_network(std::array{PortEndpoints{"first"}, PortEndpoints{"second"}}, GetParam());
   pollfd input{};
   std::size_t burst_handoffs = 0;  ///< A burst of this size fits in the socket's buffer.
   PacketSource source;
@@ -179,7 +179,10 @@ TEST_P(PipelineTest, AcceptsTheSamePacketsDespiteCorruptionReplaysAndKeyUpdates)
   EXPECT_GT(actual.decrypted_count, kTotalPackets / 2);
 }
 
-TEST_P(PipelineTest, StartsThreadsOnlyForALargeBurst) {
+/// With another `max_utilization`, the thread count depends on the machine's load.
+class EagerPipelineTest : public PipelineTest {};
+
+TEST_P(EagerPipelineTest, StartsThreadsOnlyForALargeBurst) {
   const std::ptrdiff_t initial_count = count_threads();
   for (int step = 0; step < 20; ++step) {
     source.send_burst(1, network->get_sink({}));
@@ -188,10 +191,20 @@ TEST_P(PipelineTest, StartsThreadsOnlyForALargeBurst) {
   }
   EXPECT_LE(count_threads(), initial_count);
   source.send_burst(4 * kMaxBurstHandoffs, network->get_sink({}));
-  EXPECT_EQ(count_threads() > initial_count, GetParam() > 1);
+  EXPECT_EQ(count_threads() > initial_count, GetParam().thread_count > 1U);
 }
 
-INSTANTIATE_TEST_SUITE_P(ThreadCounts, PipelineTest, testing::Values(1, 4));
+constexpr UdpSettings kEagerSettings[] = {{.thread_count = 1, .max_utilization = 0},
+                                          {.thread_count = 4, .max_utilization = 0}};
+
+std::string format_thread_count(const testing::TestParamInfo<UdpSettings>& test) {
+  return std::to_string(test.param.thread_count.value_or(0));
+}
+
+INSTANTIATE_TEST_SUITE_P(ThreadCounts, PipelineTest, testing::ValuesIn(kEagerSettings), format_thread_count);
+INSTANTIATE_TEST_SUITE_P(ThreadCounts, EagerPipelineTest, testing::ValuesIn(kEagerSettings), format_thread_count);
+INSTANTIATE_TEST_SUITE_P(DefaultUtilization, PipelineTest, testing::Values(UdpSettings{.thread_count = 4}),
+                         format_thread_count);
 
 /// A pool without jobs, whose owner requests threads once a millisecond of virtual time.
 struct LoadedPool {

@@ -215,7 +215,7 @@ std::vector<double> measure_innovative_bytes(Simulation& simulation, const Scena
 }
 
 // The decoded bytes of one second vary by 8% at a constant arrival rate, and exclude what a dead ground node has lost.
-// Each second is therefore judged by its innovative symbols, and the whole period by its decoded bytes.
+// Each second is therefore judged by its innovative symbols. Decoded bytes must reach 90% in any two seconds.
 TEST_P(RecoveryTest, GoodputReturnsTo90PercentOfWhatRemainsPossible) {
   constexpr std::size_t kFaultSecond = 10;
   TestScenario scenario = make_grid_scenario(100'000'000);
@@ -246,6 +246,11 @@ TEST_P(RecoveryTest, GoodputReturnsTo90PercentOfWhatRemainsPossible) {
     if (innovative_bytes.at(second) < 0.9 * sum.share) recovery_s = second + 1 - kFaultSecond;
     ratios += fmt::format(" {:.2f}", innovative_bytes[second] / sum.share);
     if (second < kFaultSecond + GetParam().max_recovery_s) continue;
+    EXPECT_GT(sum.decoded, 0.85 * sum.share) << "second " << second;
+    if (second + 1 < record.scores.seconds.size()) {
+      const TenantSecond next = sum_tenants(record, second + 1);
+      EXPECT_GT(sum.decoded + next.decoded, 0.9 * (sum.share + next.share)) << "two seconds from " << second;
+    }
     total.decoded += sum.decoded;
     total.share += sum.share;
   }
