@@ -134,7 +134,10 @@ Result<> DeliveryLoop::deliver_page(const ReleaseFeed& feed, std::vector<LedgerR
   const auto compare_release = [&](std::size_t index) -> Result<> {
     LedgerRecord& record = releases[index];
     ASSIGN_OR_RETURN(auto current_record, context_.store.read_record(record.key.file));
-    if (!current_record) has_gap = true;  // The entry may have a damaged file ID.
+    if (!current_record) {
+      has_gap = true;  // The entry may have a damaged file ID. Its path then has the right one.
+      if (record.path.find("/" + record.key.file.file_id) == std::string::npos) record.release.reset();
+    }
     if (!current_record || !current_record->release || *current_record == record) return {};
     ASSIGN_OR_RETURN(record, read_published_record(context_.store, record.key.file));
     return {};
@@ -143,7 +146,9 @@ Result<> DeliveryLoop::deliver_page(const ReleaseFeed& feed, std::vector<LedgerR
   ASSIGN_OR_RETURN(const auto unlogged_ids, has_gap ? cursor_.list_unlogged_files() : std::vector<std::string>());
   for (const std::string& file_id : unlogged_ids) RETURN_IF_ERROR(enqueue_omitted_file(file_id));
   std::set<std::string> file_ids;
-  std::erase_if(releases, [&](const LedgerRecord& record) { return !file_ids.insert(record.key.file.file_id).second; });
+  std::erase_if(releases, [&](const LedgerRecord& record) {
+    return !record.release || !file_ids.insert(record.key.file.file_id).second;
+  });
   return deliver_batch(releases, BatchSource::Log);
 }
 

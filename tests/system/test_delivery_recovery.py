@@ -39,10 +39,11 @@ def test_file_of_a_damaged_log_entry_is_delivered_and_removed(site, damage):
     assert list_stored_ids(site) == []
 
 
-def test_ledger_corrects_a_name_that_is_damaged_in_the_log(site):
+@pytest.mark.parametrize("field", ["name", "file_id"])
+def test_ledger_corrects_a_field_that_is_damaged_in_the_log(site, field):
     site.send_file("scene")
-    damage_log_entry(site, "scene", '"name":"scene"', '"name":"scenu"')
-    site.run_releases("deliver", "--to", "inbox")
+    damage_log_entry(site, "scene", f'"{field}":"scene"', f'"{field}":"scenu"')
+    assert site.run_releases("deliver", "--to", "inbox") == ["scene"]
     assert read_tree(site.inbox) == {"scene": "scene"}
 
 
