@@ -159,6 +159,15 @@ def test_move_without_a_lease_notices_a_mapping_on_tmpfs(source: Node) -> None:
                 sender.kill()
 
 
+def test_replacement_of_a_product_member_gets_its_own_id(fleet: LocalFleet, source: Node) -> None:
+    path = fleet.directory / "scene"
+    path.write_text("pixels")
+    [original] = source.send_files("--product", "pass", path)
+    for _ in range(2):
+        source.send_files("--product", "pass", "--replaces", original["file_id"], path)
+    assert len(list_transfers(source)) == 2
+
+
 def test_standard_input_is_sent_from_its_offset(fleet: LocalFleet, source: Node) -> None:
     contents = write_input(fleet.directory / "scene")
     with (fleet.directory / "scene").open("rb", buffering=0) as file:
