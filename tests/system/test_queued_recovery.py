@@ -103,6 +103,7 @@ def test_ground_node_of_an_earlier_release_cannot_start_a_guarded_deletion(fleet
 @pytest.mark.skipif(not UNGUARDED_BINARY.exists(), reason="run scripts/build-released.sh")
 def test_deletion_through_a_ground_node_of_an_earlier_release_keeps_the_only_copy(fleet: LocalFleet) -> None:
     operator = start_fleet_with_conflict(fleet, spool_bytes=10_000_000)
+    operator.run_command("logs", "source")  # The other ground node learns of the satellite from the command log.
     fleet.nodes["station"].stop()
     operator.ground.stop()
     old_ground = fleet.add_node("old-ground", "ground")
