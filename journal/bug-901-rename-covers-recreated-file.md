@@ -9,7 +9,8 @@ enough: a node that reads all three events late sees only the second inode. `fle
 
 **Cost.** None.
 
-**Test.** `test_rename_does_not_cover_a_later_file_of_that_name`. The race of `send-watched` was found by reading, and has no test.
+**Test.** `test_rename_does_not_cover_a_later_file_of_that_name`. The race of `send-watched` was found by reading, and has
+`DeclarationDoesNotCoverAWriteThatFollowsItsSelection`.
 
 The same tester saw that `touch -m` after the rename makes a file wait. inotify reports it as a write, and a touched file is a new
 file, so the node reports it and does not guess.
