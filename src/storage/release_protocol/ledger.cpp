@@ -34,7 +34,9 @@ Result<std::optional<LedgerRecord>> LedgerEntry::get_final_record(const Delivery
                       key.file.tenant, key.file.file_id);
   }
   if (publication.state == PublicationState::Lost && may_concern_file(key)) return std::nullopt;
-  return record;
+  LedgerRecord final_record = record;
+  final_record.lacks_publication = publication.state != PublicationState::Complete;
+  return final_record;
 }
 
 Result<std::optional<LedgerRecord>> Ledger::read_record(const FileKey& key) {

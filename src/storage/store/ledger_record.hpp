@@ -48,6 +48,8 @@ struct LedgerRecord {
   std::string attempt_id;                   ///< The attempt that was released.
   std::string path;                         ///< Of the released file or object, relative to the store.
   std::optional<LogPosition> log_position;  ///< nullopt in the records of earlier versions.
+  /// Not stored. The record answers for another manifest, and its own file is lost or unresolved.
+  bool lacks_publication = false;
 
   bool operator==(const LedgerRecord&) const = default;
 };

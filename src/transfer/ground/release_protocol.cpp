@@ -12,6 +12,7 @@ ReceiptEntry make_receipt_entry(const LedgerRecord& record, const DeliveryKey& k
   const Digest digest = compute_file_digest(key);
   if (!record.release) return {digest, DeliveryOutcome::Cancelled};
   if (record.key == key) return {digest, DeliveryOutcome::Released};
+  if (record.lacks_publication) return {digest, DeliveryOutcome::Conflict};
   // Only the source can tell whether its manifest differs in more than the segmentation.
   const ReleaseInfo& release = *record.release;
   Manifest manifest{.name = release.name,

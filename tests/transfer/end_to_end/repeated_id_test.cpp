@@ -117,6 +117,23 @@ TEST(RepeatedIdTest, OtherSegmentSizeIsNoConflictWithoutARecord) {
   }
 }
 
+TEST(RepeatedIdTest, OtherSegmentSizeGetsNoReceiptForAFileThatWasNeverPublished) {
+  TransferNetwork network({.source_count = 2});
+  const std::unique_ptr<FileSystem> file_system = network.store_disk.mount_observer();
+  network.run_for(1s);
+  ASSERT_TRUE(file_system->open_file("store/alpha", OpenMode::CreateExclusive));  // Makes the publication fail.
+  network.submit_file({.source_index = 1});
+  ASSERT_TRUE(network.run_until([&] { return *file_system->has_path("store/.crossflow/ledger/alpha/file.json"); }));
+  network.sources[1].sender->pause_transfer(TestFile{}.get_key(), [](const auto&) {}, network.now);
+  network.run_for(20s);
+  ASSERT_TRUE(remove_tree(*file_system, "store/.crossflow/staging"));
+  ASSERT_TRUE(file_system->remove_path("store/alpha"));
+  network.settings.intake.min_segment_bytes *= 2;
+  network.restart_source();
+  EXPECT_EQ(network.run_until_final(network.submit_file()), TransferState::Conflict);
+  EXPECT_EQ(network.release_counts["file"], 0);
+}
+
 TEST(RepeatedIdTest, OtherSegmentSizeHidesNoOtherDifference) {
   const std::tuple<TestFile, std::string, TransferState> cases[] = {
       {{}, "1", TransferState::Acknowledged},
