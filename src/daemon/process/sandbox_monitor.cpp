@@ -9,7 +9,7 @@
 
 #include "daemon/runtime/log.hpp"
 #include "storage/file_system/path_attributes.hpp"
-#include "storage/s3/s3_settings.hpp"
+#include "storage/naming/s3_scheme.hpp"
 
 namespace crossflow {
 namespace {

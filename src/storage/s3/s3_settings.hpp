@@ -1,12 +1,11 @@
 // Where an S3 store is, and how its objects are protected (docs/security.md).
 #pragma once
 
+#include "storage/naming/s3_scheme.hpp"
 #include "storage/s3/aws_credentials.hpp"
 #include "storage/s3/aws_profile.hpp"
 
 namespace crossflow {
-
-inline constexpr std::string_view kS3Scheme = "s3://";
 
 struct ObjectLock {
   std::string mode;  ///< GOVERNANCE or COMPLIANCE.
