@@ -4,6 +4,8 @@ import os
 import signal
 from pathlib import Path
 
+import pytest
+
 from browser import MARKUP, Browser, get_http_status
 from emulation import find_node_processes, read_summary, read_table, read_until, start_emulation
 from emulation import wait_for_exit, write_scenario
@@ -59,6 +61,10 @@ def test_page_shows_a_late_user_file_and_the_interruption(tmp_path: Path, browse
     assert "Data decoded\n4 MB" in browser.get_text("figures")
     [row] = browser.read_table("tenants")
     assert (row["Tenant"], row["Files released"], row["Backlog"]) == ("weather", "1 of 1", "0 B")
+    [file] = read_table(output, "user_files.csv")
+    expected_mbps = 32 / (float(file["finished_s"]) - float(file["start_s"]))
+    assert float(row["Your files"].removesuffix(" Mbit/s")) == pytest.approx(expected_mbps, rel=0.02)
+    assert not row["Goodput"].startswith("0")
 
 
 def test_page_shows_the_final_verdict_of_a_failed_run(tmp_path: Path, browser: Browser) -> None:

@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+import pytest
+
 from browser import Browser
 from operations_page import serve_ground_api, serve_page
 from synthetic_fleet import make_fleet_responses
@@ -41,3 +43,14 @@ def test_extrapolated_full_spool_is_marked_as_an_estimate(tmp_path: Path, browse
         browser.load_page(url)
         [row] = [row for row in browser.read_table("spools") if row["Satellite"].startswith("sat-0005")]
         assert row["Refuses files"] == "possibly now\nestimated"
+
+
+@pytest.mark.parametrize("components", [[], ["store"], ["store 0", "store 1"]])
+def test_store_fault_is_listed_once(tmp_path: Path, browser: Browser, components: list[str]) -> None:
+    responses = make_fleet_responses(plane_count=10, plane_size=10)
+    node = next(node for node in responses["/v1/fleet/nodes"]["nodes"] if node.get("is_store_down"))
+    node["faults"] = [{"component": component, "message": "Input/output error"} for component in components]
+    with serve_ground_api(tmp_path / "s", responses), serve_page(tmp_path / "s") as url:
+        browser.load_page(url)
+        problems = [row["Problem"] for row in browser.read_table("problems") if "store" in row["Problem"]]
+        assert problems == [f"Fault: {component}" for component in components or ["store"]]

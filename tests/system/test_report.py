@@ -162,6 +162,14 @@ def test_cause_of_delay_is_named(
     browser.check_other_displays([cause for _, cause in expected_delays])
 
 
+@pytest.mark.parametrize("size_bytes", [950_000, 2_000_000])
+def test_oversized_file_is_no_full_spool(tmp_path: Path, browser: Browser, size_bytes: int) -> None:
+    settings = "duration_s = 2\ndrain_s = 0\nmust_drain = false\nspool_bytes = 1000000"
+    load_report(browser, simulate(write_scenario(tmp_path, f"0,sat-0,imaging,{size_bytes},\n", settings=settings)))
+    [row] = browser.read_table("delays")
+    assert row["Cause"].startswith("File rejected\nIt refused 1 file: a file exceeds the spool's capacity")
+
+
 def test_file_for_a_dead_satellite_is_no_backlog(tmp_path: Path, browser: Browser) -> None:
     settings = "duration_s = 5\ndrain_s = 0\nmust_drain = false"
     load_report(browser, simulate(write_scenario(tmp_path, "2,sat-0,imaging,7000000,", "1,sat-0,kill,99", settings)))

@@ -6,6 +6,7 @@
 
 #include "storage/spool/spool.hpp"
 #include "storage/store/delivery_store.hpp"
+#include "testbed/emulator/spool_audit.hpp"
 #include "testbed/run_record/run_directory.hpp"
 #include "text/text_file.hpp"
 
@@ -40,11 +41,9 @@ Result<fs::path> export_spooled_file(Spool& spool, const SpoolRecord& record, co
 /// Succeeds only if the spool of `node` holds no data that would be lost with it.
 Result<> export_user_files(const Deployment& deployment, NodeIndex node) {
   const Scenario& scenario = deployment.scenario;
-  const std::string directory = get_spool_directory(deployment.get_node_directory(node) / kNodeStateName);
-  if (std::error_code error; !fs::exists(directory, error) && !error) return {};
-  ASSIGN_OR_RETURN(
-      const std::unique_ptr<Spool> spool,
-      Spool::open(get_posix_file_system(), {.directory = directory, .capacity_bytes = scenario.spool_bytes}));
+  const std::string state_directory = deployment.get_node_directory(node) / kNodeStateName;
+  if (std::error_code error; !fs::exists(get_spool_directory(state_directory), error) && !error) return {};
+  ASSIGN_OR_RETURN(const std::unique_ptr<Spool> spool, open_spool(scenario, state_directory));
   ASSIGN_OR_RETURN(const std::vector<SpoolRecord> records,
                    spool->list_records(
                        {.states = {SpoolState::Active, SpoolState::Failed, SpoolState::Conflict}, .limit = SIZE_MAX}));

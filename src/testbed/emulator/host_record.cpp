@@ -17,7 +17,7 @@ void append_elements(std::vector<Element>& target, std::vector<Element>& source)
 
 void append_observations(RunObservations& target, RunObservations& source) {
   auto& [submissions, decodes, releases, outcomes, violations, resources, traffic, staging, reports, user_progress,
-         crashes] = source;
+         crashes, user_files] = source;
   append_elements(target.submissions, submissions);
   append_elements(target.decodes, decodes);
   append_elements(target.releases, releases);
@@ -29,6 +29,7 @@ void append_observations(RunObservations& target, RunObservations& source) {
   append_elements(target.reports, reports);
   append_elements(target.user_progress, user_progress);
   append_elements(target.crashes, crashes);
+  append_elements(target.user_files, user_files);
 }
 
 /// Restores the order submission, release, acknowledgement where clock differences alone can have reversed it.

@@ -51,9 +51,13 @@ nlohmann::json encode_members(const auto&... members) {
   return output;
 }
 
+/// The array of an earlier version lacks the last members, which keep their values.
 void decode_members(const nlohmann::json& input, auto&... members) {
   std::size_t index = 0;
-  (input.at(index++).get_to(members), ...);
+  const auto decode_member = [&](auto& member) {
+    if (!input.is_array() || index < input.size()) input.at(index++).get_to(member);
+  };
+  (decode_member(members), ...);
 }
 
 }  // namespace
@@ -68,11 +72,12 @@ CROSSFLOW_DEFINE_JSON_ARRAY(ObservedDecode, row, second, offset, length)
 CROSSFLOW_DEFINE_JSON_ARRAY(ResourceSample, node, time_s, cpu_seconds, rss_bytes, open_descriptors, relay_buffer_bytes,
                             spool_bytes, wait_cause)
 CROSSFLOW_DEFINE_JSON_ARRAY(UserProgress, second, node, tenant, decoded_bytes, waiting_bytes)
+CROSSFLOW_DEFINE_JSON_ARRAY(ObservedUserFile, node, key, size_bytes, finished_s)
 CROSSFLOW_DEFINE_JSON_ARRAY(ObservedCrash, node, time_s, duration_s)
 CROSSFLOW_DEFINE_JSON_ARRAY(TrafficSample, sender, start_s, end_s, sent_bytes, estimated_capacity, planned_rate)
 CROSSFLOW_DEFINE_JSON_ARRAY(StagingSample, time_s, staging_bytes)
 CROSSFLOW_DEFINE_JSON_ARRAY(RunObservations, submissions, decodes, releases, outcomes, violations, resources, traffic,
-                            staging, reports, user_progress, crashes)
+                            staging, reports, user_progress, crashes, user_files)
 CROSSFLOW_DEFINE_JSON_ARRAY(ScenarioOverrides, scale, duration_s, drain_s, seed)
 CROSSFLOW_DEFINE_JSON_ARRAY(ProtocolOptions, routing, coding, generation_size, round_period, poll_interval, path_count)
 CROSSFLOW_DEFINE_JSON_ARRAY(HostRecord, scenario_fingerprint, overrides, protocol, start_time_s, host_count, host_index,
@@ -135,6 +140,7 @@ Result<> validate_host_record(const HostRecord& record, const Scenario& scenario
       std::ranges::all_of(observations.outcomes, has_valid_row) &&
       std::ranges::all_of(observations.resources, has_valid_node) &&
       std::ranges::all_of(observations.user_progress, has_valid_node) &&
+      std::ranges::all_of(observations.user_files, has_valid_node) &&
       std::ranges::all_of(observations.crashes, has_valid_node) &&
       std::ranges::all_of(observations.traffic, has_valid_node, &TrafficSample::sender)) {
     return {};

@@ -58,6 +58,7 @@ class Launcher {
     RETURN_IF_ERROR(stop_nodes());
     const bool is_finished = !loop_.is_interrupted();  // Otherwise audit_files() skips the spools.
     RETURN_IF_ERROR(audit_files());
+    user_files_.read_unlisted_spools();
     RETURN_IF_ERROR(user_files_.write_tables());
     return make_host_record(end_s, is_finished);
   }
@@ -130,7 +131,7 @@ class Launcher {
                                        .protocol = options_.run.protocol,
                                        .end_s = std::max(0.0, loop_.get_time_s() - kLiveReportLagSeconds),
                                        .is_finished = false,
-                                       .has_other_clients = has_other_clients(),
+                                       .has_other_clients = options_.keeps_running,
                                        .process_count = scenario_.nodes.size(),
                                        .warnings = processes_.get_unexpected_exits()};
       return write_run_record(evaluate_run(scenario_, description, get_settled_observations()), directory);
@@ -143,14 +144,8 @@ class Launcher {
   [[nodiscard]] RunObservations get_observations() const {
     RunObservations observations = recorder_.get_observations();
     observations.user_progress = user_files_.list_progress();
-    const std::set<FileKey> user_keys = user_files_.list_accepted_keys();
-    std::erase_if(observations.releases,
-                  [&](const ObservedRelease& release) { return user_keys.contains(release.key); });
+    observations.user_files = user_files_.list_accepted_files();
     return observations;
-  }
-
-  [[nodiscard]] bool has_other_clients() const {
-    return options_.keeps_running || !user_files_.list_accepted_keys().empty();
   }
 
   /// Omits each acknowledgement whose file is still being hashed, which would look like a violation.
@@ -212,7 +207,7 @@ class Launcher {
     HostRecord record = history_;
     record.end_s = end_s;
     record.is_finished = is_finished;
-    record.has_other_clients = has_other_clients();
+    record.has_other_clients = options_.keeps_running;
     record.process_count = context_.deployment.local_nodes.size();
     accumulate_host_record(record, {.cpu_seconds = processes_.get_cpu_seconds(),
                                     .setup_cpu_seconds = setup_cpu_seconds_,

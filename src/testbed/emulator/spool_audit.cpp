@@ -17,11 +17,14 @@ Result<bool> audit_file(const Scenario& scenario, Spool& spool, RowIndex row) {
 
 }  // namespace
 
+Result<std::unique_ptr<Spool>> open_spool(const Scenario& scenario, const std::string& state_directory) {
+  return Spool::open(get_posix_file_system(),
+                     {.directory = get_spool_directory(state_directory), .capacity_bytes = scenario.spool_bytes});
+}
+
 std::vector<ObservedOutcome> audit_spool(const Scenario& scenario, const std::string& state_directory,
                                          const std::set<RowIndex>& rows, double time_s) {
-  const Result<std::unique_ptr<Spool>> spool =
-      Spool::open(get_posix_file_system(),
-                  {.directory = get_spool_directory(state_directory), .capacity_bytes = scenario.spool_bytes});
+  const Result<std::unique_ptr<Spool>> spool = open_spool(scenario, state_directory);
   std::vector<ObservedOutcome> outcomes;
   for (const RowIndex row : rows) {
     const Result<bool> is_acknowledged =

@@ -3,9 +3,13 @@
 
 #include <set>
 
+#include "storage/spool/spool.hpp"
 #include "testbed/run_record/run_observations.hpp"
 
 namespace crossflow {
+
+/// The satellite of `state_directory` must be dead.
+Result<std::unique_ptr<Spool>> open_spool(const Scenario& scenario, const std::string& state_directory);
 
 /// Compares the spool in `state_directory` with the generated contents of `rows`. Returns an outcome at `time_s` for
 /// each file that is missing or differs, and for each that the spool records as acknowledged.

@@ -2,20 +2,24 @@
 
 #include <cmath>
 
+#include "testbed/emulator/spool_audit.hpp"
 #include "testbed/run_record/run_directory.hpp"
 #include "text/csv_writer.hpp"
+#include "transfer/source/record_status.hpp"
 
 namespace crossflow {
 
 void UserFileTracker::start_polling() {
-  if (!context_.options.keeps_running) return;
   const std::vector<NodeIndex> satellites = context_.scenario.list_nodes(Role::Satellite);
   const double interval_s = get_sample_interval_s(context_.scenario);
   for (std::size_t index = 0; index < satellites.size(); ++index) {
-    context_.loop.schedule_periodic_task(interval_s * index / satellites.size(), interval_s,
-                                         [this, node = satellites[index]] {
-                                           if (!is_stopped_ && !is_polling_[node]) poll_satellite(node);
-                                         });
+    const auto poll_if_needed = [this, node = satellites[index]] {
+      // A listing costs CPU time, which would distort the measurements of a run without users.
+      const bool has_users =
+          context_.options.keeps_running || user_sources_.contains(context_.scenario.nodes[node].name);
+      if (has_users && !is_stopped_ && !is_polling_[node]) poll_satellite(node);
+    };
+    context_.loop.schedule_periodic_task(interval_s * index / satellites.size(), interval_s, poll_if_needed);
   }
 }
 
@@ -28,23 +32,39 @@ void UserFileTracker::poll_satellite(NodeIndex node) {
   if (!context_.deployment.is_local(node)) return;
   is_polling_[node] = true;
   ++pending_count_;
-  const auto store_statuses = [this, node](const Result<std::vector<TransferReport>>& reports) {
+  const auto store_statuses = [this, node, is_last = is_stopped_](const Result<std::vector<TransferReport>>& reports) {
     is_polling_[node] = false;
     --pending_count_;
     if (!reports) return;  // The node is down, and the next poll repeats the request.
-    const std::lock_guard lock(mutex_);
-    for (const auto& [status, wait_reason] : *reports) {
-      if (context_.scenario.find_row(status.key.tenant, status.key.file_id)) continue;
-      UserFile& file = files_[{context_.scenario.nodes[node].name, status.key}];
-      file.status = status;
-      file.was_paused |= status.state == TransferState::Paused;
-    }
+    if (is_last) listed_nodes_.insert(node);
+    for (const TransferReport& report : *reports) record_status(node, report.status);
   };
   clients_.call_node(node, [](ApiClient& client) { return client.list_all_transfers({}); }, store_statuses);
 }
 
+void UserFileTracker::read_unlisted_spools() {
+  for (const NodeIndex node : context_.scenario.list_nodes(Role::Satellite)) {
+    if (!context_.deployment.is_local(node) || listed_nodes_.contains(node)) continue;
+    const auto records = open_spool(context_.scenario, context_.deployment.get_node_directory(node) / kNodeStateName)
+                             .and_then([](const auto& spool) { return spool->list_records({.limit = SIZE_MAX}); });
+    if (!records) continue;  // The cleanup reports such a spool, and keeps it.
+    for (const SpoolRecord& record : *records) record_status(node, to_transfer_status(record));
+  }
+}
+
+void UserFileTracker::record_status(NodeIndex node, const TransferStatus& status) {
+  if (context_.scenario.find_row(status.key.tenant, status.key.file_id)) return;
+  const std::lock_guard lock(mutex_);
+  UserFile& file = files_[{context_.scenario.nodes[node].name, status.key}];
+  if (!file.status || file.status->finished_time != status.finished_time) file.finished_s = context_.loop.get_time_s();
+  file.status = status;
+  file.node = node;
+  file.was_paused |= status.state == TransferState::Paused;
+}
+
 void UserFileTracker::record_decode(const DecodedRange& range, double time_s) {
   if (context_.scenario.find_row(range.tenant, range.file_id)) return;
+  user_sources_.emplace(range.source_name);
   const SourceKey key{range.source_name, FileKey{std::string(range.tenant), std::string(range.file_id)}};
   const auto interval = boost::icl::interval<std::uint64_t>::right_open(range.offset, range.offset + range.length);
   const std::lock_guard lock(mutex_);
@@ -54,13 +74,17 @@ void UserFileTracker::record_decode(const DecodedRange& range, double time_s) {
   file.decoded_ranges += interval;
 }
 
-std::set<FileKey> UserFileTracker::list_accepted_keys() const {
-  std::set<FileKey> keys;
+std::vector<ObservedUserFile> UserFileTracker::list_accepted_files() const {
+  std::vector<ObservedUserFile> files;
   const std::lock_guard lock(mutex_);
   for (const auto& [key, file] : files_) {
-    if (file.status) keys.insert(key.second);
+    if (!file.status) continue;
+    const TransferState state = file.status->state;
+    const bool is_finished = state == TransferState::Acknowledged || state == TransferState::Cancelled;
+    files.push_back(
+        {file.node, key.second, file.status->size, is_finished ? std::optional(file.finished_s) : std::nullopt});
   }
-  return keys;
+  return files;
 }
 
 std::vector<UserProgress> UserFileTracker::list_progress() const {

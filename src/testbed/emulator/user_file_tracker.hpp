@@ -22,12 +22,14 @@ class UserFileTracker {
   /// Lists each satellite's transfers a last time.
   void stop_polling();
   [[nodiscard]] bool is_idle() const { return pending_count_ == 0; }
+  /// Reads the spool of each satellite that has not answered that last request. Call it once the nodes are dead.
+  void read_unlisted_spools();
   /// Ignores the scenario's files.
   void record_decode(const DecodedRange& range, double time_s);
   /// Thread-safe.
   [[nodiscard]] std::vector<UserProgress> list_progress() const;
   /// Returns the files that a satellite has listed. Thread-safe.
-  [[nodiscard]] std::set<FileKey> list_accepted_keys() const;
+  [[nodiscard]] std::vector<ObservedUserFile> list_accepted_files() const;
   /// Writes the tables of docs/testbed.md if there is a file. Thread-safe.
   [[nodiscard]] Result<> write_tables() const;
 
@@ -37,16 +39,21 @@ class UserFileTracker {
 
   struct UserFile {
     std::optional<TransferStatus> status;  // nullopt until the satellite has listed the file.
+    NodeIndex node = 0;
+    double finished_s = 0;  // When `status->finished_time` was first seen. The satellite's clock may be skewed.
     boost::icl::interval_set<std::uint64_t> decoded_ranges;
     std::map<std::int32_t, std::uint64_t> decoded_bytes;  // By second.
     bool was_paused = false;
   };
 
   void poll_satellite(NodeIndex node);
+  void record_status(NodeIndex node, const TransferStatus& status);
 
   RunContext context_;
   NodeClients& clients_;
   std::vector<bool> is_polling_;
+  std::set<std::string, std::less<>> user_sources_;  // The satellites of which a user's file has been decoded.
+  std::set<NodeIndex> listed_nodes_;                 // Those that have answered the request of stop_polling().
   std::size_t pending_count_ = 0;
   bool is_stopped_ = false;
   mutable std::mutex mutex_;  // Guards `files_`, which only the loop's thread changes.

@@ -23,10 +23,11 @@ struct Delay {
 using Delays = std::map<std::pair<std::string, std::string>, Delay>;
 
 Result<> read_refusals(const Path& path, double end_s, Delays& delays) {
-  const CsvColumns columns{{"node", "start_s"}, {"accepted_s", "refusal_count", "refusal_reason"}};
+  const CsvColumns columns{{"node", "start_s"}, {"accepted_s", "refusal_count", "refusal_reason", "is_rejected"}};
   return read_csv_file(path, columns, [&](CsvRow& row) {
     if (get_number(row, "refusal_count") == 0) return;
-    Delay& delay = delays[{"full_spool", std::string(row.get_text("node"))}];
+    Delay& delay = delays[{get_number(row, "is_rejected") > 0 ? "rejected_file" : "full_spool",
+                           std::string(row.get_text("node"))}];
     delay.times += TimeInterval(std::max(0.0, get_number(row, "start_s")),
                                 row.get_text("accepted_s").empty() ? end_s : get_number(row, "accepted_s"));
     if (delay.refused_count++ == 0) delay.refusal_reason = row.get_text("refusal_reason");
@@ -70,7 +71,7 @@ Result<> add_outages(const Path& directory, double end_s, Delays& delays) {
   }));
   const TimeSet ground_times = ground_outages.value_or(TimeSet());
   for (auto& [key, delay] : delays) {
-    if (key.first != "full_spool") delay.times -= outages[key.second];
+    if (delay.refused_count == 0) delay.times -= outages[key.second];
     if (key.first == "no_path") delay.times -= ground_times;
   }
   std::map<std::string, TimeSet> waiting_times;

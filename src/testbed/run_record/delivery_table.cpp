@@ -19,6 +19,7 @@ std::vector<Delivery> tabulate_deliveries(const Scenario& scenario, const RunObs
     } else if (submission.outcome != SubmissionOutcome::Unanswered) {
       ++delivery.refusal_count;
       delivery.refusal_reason = submission.reason;
+      delivery.is_rejected |= submission.outcome == SubmissionOutcome::Rejected;
     }
   }
   for (const ObservedRelease& release : observations.releases) {

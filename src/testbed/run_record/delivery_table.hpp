@@ -14,6 +14,7 @@ struct Delivery {
   std::size_t refusal_count = 0;  ///< Includes a rejection.
   std::string refusal_reason;     ///< The node's message at the last refusal.
   std::string path;
+  bool is_rejected = false;
 };
 
 /// Returns one entry per row.

@@ -128,6 +128,11 @@ LoadHistories build_load_histories(const Scenario& scenario, const RunObservatio
     if (end_s) *end_s += kDeletionSeconds;
     add_file(histories, scenario.transfers[row], start_s, end_s);
   }
+  for (const auto& [node, key, size_bytes, finished_s] : observations.user_files) {
+    const std::optional<double> end_s = finished_s ? std::optional(*finished_s + kDeletionSeconds) : std::nullopt;
+    for (const std::string_view tenant : {std::string_view(key.tenant), std::string_view()})
+      histories[{node, tenant}].add_file(size_bytes, -INFINITY, end_s);
+  }
   for (auto& [key, history] : histories) history.accumulate_changes();
   return histories;
 }

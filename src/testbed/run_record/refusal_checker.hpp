@@ -13,7 +13,7 @@ inline bool is_submission_checked(const ObservedSubmission& submission, bool has
 
 /// Returns, for each row, one refusal or rejection that neither a disk_full fault nor the spool's admission rules
 /// explain. A spool is assumed to hold every file from the start of an attempt that was not refused until shortly after
-/// the file's acknowledgement.
+/// the file's acknowledgement, and a user's file from the start of the run.
 std::vector<const ObservedSubmission*> find_unjustified_refusals(const Scenario& scenario,
                                                                  const RunObservations& observations,
                                                                  std::span<const Delivery> deliveries,

@@ -75,6 +75,14 @@ struct UserProgress {
   std::uint64_t waiting_bytes = 0;  ///< Accepted before this second, never seen paused, and decoded after it.
 };
 
+/// A file beside the scenario's that a satellite has accepted. The start of its upload is unknown.
+struct ObservedUserFile {
+  NodeIndex node = 0;
+  FileKey key;
+  std::uint64_t size_bytes = 0;
+  std::optional<double> finished_s;  ///< When it was first seen as acknowledged or cancelled.
+};
+
 /// An exit of a node's process that no fault caused.
 struct ObservedCrash {
   NodeIndex node = 0;
@@ -124,6 +132,7 @@ struct RunObservations {
   std::vector<NodeReport> reports;  ///< The latest report of each process, terminated ones included.
   std::vector<UserProgress> user_progress;
   std::vector<ObservedCrash> crashes;
+  std::vector<ObservedUserFile> user_files;
 };
 
 }  // namespace crossflow

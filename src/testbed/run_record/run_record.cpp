@@ -1,6 +1,7 @@
 #include "testbed/run_record/run_record.hpp"
 
 #include <cmath>
+#include <set>
 
 #include "testbed/run_record/promise_checker.hpp"
 #include "testbed/run_record/run_directory.hpp"
@@ -17,9 +18,9 @@ constexpr std::string_view kSummaryFileName = "summary.json";
 constexpr std::string_view kPositionsFileName = "positions.csv";
 
 CsvWriter format_deliveries(const RunRecord& record) {
-  CsvWriter table{"row",        "file_id",        "size_bytes",    "sha256",   "accepted_s",
-                  "released_s", "acknowledged_s", "refusal_count", "path",     "node",
-                  "tenant",     "start_s",        "duplicate_of",  "priority", "refusal_reason"};
+  CsvWriter table{
+      "row",  "file_id", "size_bytes", "sha256",  "accepted_s",   "released_s", "acknowledged_s", "refusal_count",
+      "path", "node",    "tenant",     "start_s", "duplicate_of", "priority",   "refusal_reason", "is_rejected"};
   for (RowIndex row = 0; row < record.deliveries.size(); ++row) {
     const Delivery& delivery = record.deliveries[row];
     const ScenarioTransfer& transfer = record.scenario.transfers[row];
@@ -27,7 +28,7 @@ CsvWriter format_deliveries(const RunRecord& record) {
                   delivery.sha256 ? to_hex(*delivery.sha256) : "", delivery.accepted_s, delivery.released_s,
                   delivery.acknowledged_s, delivery.refusal_count, delivery.path,
                   record.scenario.nodes[transfer.node].name, transfer.tenant, transfer.start_s, transfer.duplicate_of,
-                  to_string(transfer.priority), delivery.refusal_reason);
+                  to_string(transfer.priority), delivery.refusal_reason, delivery.is_rejected ? 1 : 0);
   }
   return table;
 }
@@ -136,9 +137,16 @@ void sort_observations(RunObservations& observations) {
                     [](const TrafficSample& entry) { return std::tie(entry.end_s, entry.sender); });
 }
 
+void remove_user_releases(RunObservations& observations) {
+  std::set<FileKey> keys;
+  for (const ObservedUserFile& file : observations.user_files) keys.insert(file.key);
+  std::erase_if(observations.releases, [&](const ObservedRelease& release) { return keys.contains(release.key); });
+}
+
 }  // namespace
 
 RunRecord evaluate_run(const Scenario& scenario, RunDescription description, RunObservations observations) {
+  remove_user_releases(observations);
   sort_observations(observations);
   const double scored_s =
       description.is_finished ? scenario.duration_s : std::clamp(description.end_s, 0.0, scenario.duration_s);

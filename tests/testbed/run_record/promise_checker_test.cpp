@@ -106,6 +106,19 @@ TEST_F(PromiseCheckerTest, RefusalNeedsAFullSpoolOrDisk) {
   EXPECT_THAT(find_violations(), IsEmpty());
 }
 
+TEST_F(PromiseCheckerTest, UserFileExplainsRefusalsOnlyWhileItCanOccupyTheSpool) {
+  observations_.submissions.push_back({1, 15, 15.1, Refused});
+  observations_.releases.push_back({.key = {"a", "scene"}, .time_s = 12});
+  observations_.user_files = {{.node = 0, .key = {"a", "scene"}, .size_bytes = 600, .finished_s = 16}};
+  EXPECT_THAT(find_violations(), IsEmpty());
+  observations_.user_files[0].finished_s = 13;
+  EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
+  observations_.user_files[0].finished_s.reset();
+  EXPECT_THAT(find_violations(), IsEmpty());
+  observations_.user_files[0].size_bytes = 10;
+  EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
+}
+
 TEST_F(PromiseCheckerTest, OtherClientsLeaveOnlyRefusalsForSpaceUnchecked) {
   description_.has_other_clients = true;
   observations_.submissions.push_back({1, 15, 15.1, Refused});

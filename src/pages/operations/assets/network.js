@@ -9,7 +9,9 @@ let downlinkHistory = [];
 function describeFleet(nodes, linkRows) {
   const nodesById = new Map(nodes.map((node) => [node.id, node]));
   for (const node of nodes) {
-    if (node.is_store_down) node.faults.push({ component: 'store', message: 'A delivery store is down' });
+    const hasStoreFault = node.faults.some(({ component }) => /^store( \d+)?$/.test(component));
+    if (node.is_store_down && !hasStoreFault)
+      node.faults.push({ component: 'store', message: 'A delivery store is down' });
     Object.assign(node, {
       neighbors: [],
       fault: node.is_stale ? 'No telemetry' : node.faults[0] && `Fault: ${node.faults[0].component}`,

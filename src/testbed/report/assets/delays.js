@@ -1,6 +1,7 @@
 // The causes of delay other than the rate of the links (delay_causes.cpp).
 const DELAY_CAUSES = new Map([
   ['full_spool', { label: 'Full spool', noun: 'satellites', describe: describeRefusals }],
+  ['rejected_file', { label: 'File rejected', noun: 'satellites', describe: describeRefusals }],
   ['no_path', { label: 'No path', noun: 'satellites', describe: () => 'It held files without a path to a station' }],
   ['satellite_down', { label: 'Satellite down', noun: 'satellites', describe: () => 'Its node was not running' }],
   ['ground_down', { label: 'Ground down', noun: 'satellites', describe: () => 'No ground node was running' }],
@@ -8,9 +9,10 @@ const DELAY_CAUSES = new Map([
   ['store_down', { label: 'Store down', noun: 'ground nodes', describe: () => 'Its delivery store failed' }],
 ]);
 
-// The byte counts after the colon of a reason are those of one moment, and not at full scale.
+// The byte counts of a reason are not at full scale, and those after its colon are those of one moment.
 function describeRefusals({ refused_count: count, refusal_reason: reason }) {
-  return `It refused ${formatQuantity(count, 'files')}${reason && `: ${reason.split(':')[0]}`}`;
+  const summary = reason.split(':')[0].replace(/ of \d+ bytes| \d+ bytes of the/g, '');
+  return `It refused ${formatQuantity(count, 'files')}${summary && `: ${summary}`}`;
 }
 
 function drawDelays({ delays }) {

@@ -32,6 +32,17 @@ const getShare = (run, group) => convertUnits(run, computeRatio(sumValues(group.
 const getFinalBacklog = (run, group) => convertUnits(run, Math.max(0, group?.backlog_bytes.at(-1)));
 const listCrashes = (run) => run.faults.filter((fault) => fault.action === 'crash');
 
+// Returns the rate of a tenant's user files over the time in which one of them was unfinished.
+function getUserGoodput(run, group) {
+  const files = run.user_files.filter((file) => file.tenant === group.name).sort((a, b) => a.start_s - b.start_s);
+  let [busySeconds, endSeconds] = [0, 0];
+  for (const { start_s: start, latency_s: latency } of files) {
+    busySeconds += Math.max(0, start + latency - Math.max(start, endSeconds));
+    endSeconds = Math.max(endSeconds, start + latency);
+  }
+  return busySeconds > 0 ? convertUnits(run, sumValues(group.user_bytes) / busySeconds) : null;
+}
+
 // Returns the group's window with the lowest share ratio, or null if none was scored.
 function getWorstWindow(run, group) {
   const { min_share_ratio: ratio, min_share_tenant: tenant, min_share_start_s: start } = run.summary;

@@ -12,6 +12,9 @@ function drawTenantTable(run, selectedName) {
         return createAnnotated(format(getValue(run, group)), note);
       },
     );
+  // The scores omit user files in seconds without demand of the scenario.
+  const getScoredGoodput = (entry, group) =>
+    group.scored_decoded_bytes === 0 && sumValues(group.user_bytes) > 0 ? null : getGoodput(entry, group);
   drawTable('tenants', {
     columns: [
       makeTextColumn(
@@ -30,7 +33,8 @@ function drawTenantTable(run, selectedName) {
         (group) => getWorstWindow(run, group)?.start_s,
         (start, group) => (isAbsent(start) ? ABSENT : formatInterval(start, getWorstWindow(run, group).end_s)),
       ),
-      makeColumn('Goodput', getGoodput, formatRate),
+      makeColumn('Goodput', getScoredGoodput, formatRate),
+      ...(run.user_files.length > 0 ? [makeColumn('Your files', getUserGoodput, formatRate)] : []),
       makeColumn('Bargained share', getShare, formatRate),
       makeColumn('Backlog', getFinalBacklog, formatBytes),
       makeColumn(
