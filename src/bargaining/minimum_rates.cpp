@@ -1,6 +1,5 @@
 #include "bargaining/minimum_rates.hpp"
 
-#include <map>
 #include <numeric>
 
 #include "bargaining/min_cut.hpp"
@@ -12,46 +11,71 @@ namespace {
 constexpr double kLimitGrowth = 1.1;
 /// Scales the weight of a guarantee with remote flows that meet their part and have a backlog, and so can take over.
 constexpr double kYieldingWeightRatio = 1e-3;
+/// The remote usage is older than this problem, so it must not leave nothing.
+constexpr double kMinLocalFraction = 0.1;
+
+/// Returns what the remote flows that cannot take over carry of the minimum rate.
+BytesPerSecond get_remote_rate(const Guarantee& guarantee) {
+  return guarantee.remote_usage.limited_flow_count > 0 ? 0
+                                                       : guarantee.remote_usage.satisfied_fraction * guarantee.min_rate;
+}
 
 }  // namespace
 
-std::vector<Guarantee> list_guarantees(const BargainingProblem& problem, std::span<const double> local_fractions) {
-  std::map<std::pair<std::uint32_t, BytesPerSecond>, std::vector<std::size_t>, std::greater<>> flow_indices;
+std::pair<double, TenantUsage> divide_fractions(std::vector<double> required_fractions, const TenantUsage& remote) {
+  std::ranges::sort(required_fractions);
+  TenantUsage usage{static_cast<double>(required_fractions.size())};
+  const auto get_fraction = [&] {
+    return (std::max(1 - remote.satisfied_fraction, kMinLocalFraction) - usage.satisfied_fraction) /
+           (usage.limited_flow_count + remote.limited_flow_count);
+  };
+  for (const double required_fraction : required_fractions) {
+    if (required_fraction >= get_fraction()) break;
+    usage = {usage.limited_flow_count - 1, usage.satisfied_fraction + required_fraction};
+  }
+  return {usage.limited_flow_count + remote.limited_flow_count > 0 ? get_fraction() : 1, usage};
+}
+
+std::vector<Guarantee> list_guarantees(const BargainingProblem& problem) {
+  std::map<UsageMap::key_type, std::vector<std::size_t>> flow_indices;
   for (std::size_t index = 0; index < problem.flows.size(); ++index) {
     const BargainingProblem::Flow& flow = problem.flows[index];
     if (flow.min_rate > 0) flow_indices[{flow.tenant, flow.min_rate}].push_back(index);
   }
   std::vector<Guarantee> guarantees;
-  std::vector<BytesPerSecond> tenant_rates(local_fractions.size());
   for (auto& [key, indices] : flow_indices) {
     const auto [tenant, min_rate] = key;
-    BytesPerSecond demand = 0;
-    for (const std::size_t index : indices) demand += problem.flows[index].demand;
-    const BytesPerSecond owed_rate = std::min(demand, local_fractions[tenant] * min_rate - tenant_rates[tenant]);
-    if (owed_rate <= 0) continue;
-    tenant_rates[tenant] += owed_rate;
-    guarantees.push_back({tenant, min_rate, owed_rate, std::move(indices)});
+    const auto entry = problem.remote_min_rate_usage.find(key);
+    const TenantUsage remote_usage = entry == problem.remote_min_rate_usage.end() ? TenantUsage{} : entry->second;
+    std::vector<double> required_fractions;
+    for (const std::size_t index : indices) required_fractions.push_back(problem.flows[index].demand / min_rate);
+    const auto [fraction, usage] = divide_fractions(std::move(required_fractions), remote_usage);
+    const BytesPerSecond owed_rate = (usage.limited_flow_count * fraction + usage.satisfied_fraction) * min_rate;
+    guarantees.push_back({tenant, min_rate, owed_rate, usage, remote_usage, std::move(indices)});
   }
   return guarantees;
 }
 
-BargainingProblem make_guarantee_problem(const BargainingProblem& problem, std::span<const Guarantee> guarantees,
-                                         std::span<const double> local_fractions) {
-  BargainingProblem result{problem.downlink_capacities, problem.crosslinks};
+// Each guarantee is a flow at a vertex of its own, whose downlink stands for the remote flows.
+std::vector<BytesPerSecond> compute_feasible_totals(const BargainingProblem& problem,
+                                                    std::span<const Guarantee> guarantees) {
+  BargainingProblem totals_problem{problem.downlink_capacities, problem.crosslinks};
   for (const Guarantee& guarantee : guarantees) {
-    const auto vertex = static_cast<std::uint32_t>(result.downlink_capacities.size());
-    result.downlink_capacities.push_back(0);
+    const auto vertex = static_cast<std::uint32_t>(totals_problem.downlink_capacities.size());
+    totals_problem.downlink_capacities.push_back(get_remote_rate(guarantee));
     for (const std::size_t index : guarantee.flow_indices)
-      result.crosslinks.push_back({vertex, problem.flows[index].satellite, problem.flows[index].demand});
-    const double weight_ratio =
-        problem.remote_usage[guarantee.tenant].limited_flow_count > 0 ? kYieldingWeightRatio : 1;
-    result.flows.push_back({.satellite = vertex,
-                            .tenant = static_cast<std::uint32_t>(result.remote_usage.size()),
-                            .weight = weight_ratio * local_fractions[guarantee.tenant] * guarantee.min_rate,
-                            .demand = guarantee.owed_rate});
-    result.remote_usage.emplace_back();
+      totals_problem.crosslinks.push_back({vertex, problem.flows[index].satellite, problem.flows[index].demand});
+    const double weight_ratio = guarantee.remote_usage.limited_flow_count > 0 ? kYieldingWeightRatio : 1;
+    totals_problem.flows.push_back({.satellite = vertex,
+                                    .tenant = static_cast<std::uint32_t>(totals_problem.remote_usage.size()),
+                                    .weight = weight_ratio * guarantee.min_rate,
+                                    .demand = guarantee.owed_rate + get_remote_rate(guarantee)});
+    totals_problem.remote_usage.emplace_back();
   }
-  return result;
+  std::vector<BytesPerSecond> totals = solve_bargaining(totals_problem).flow_rates;
+  for (std::size_t index = 0; index < totals.size(); ++index)
+    totals[index] = std::max(0.0, totals[index] - get_remote_rate(guarantees[index]));
+  return totals;
 }
 
 std::vector<BytesPerSecond> divide_guarantees(const BargainingProblem& problem, std::span<const Guarantee> guarantees,

@@ -11,18 +11,22 @@ namespace crossflow {
 struct Guarantee {
   std::uint32_t tenant = 0;
   BytesPerSecond min_rate = 0;
-  /// What the flows are owed together: at most their demand, and net of the tenant's guarantees with a higher rate.
-  BytesPerSecond owed_rate = 0;
+  BytesPerSecond owed_rate = 0;  ///< The part of `min_rate` for these flows, which is at most their demand.
+  TenantUsage usage;             ///< If `owed_rate` is met.
+  TenantUsage remote_usage;
   std::vector<std::size_t> flow_indices;
 };
 
-/// `local_fractions` has the part of each tenant's minimum rate that its remote flows leave.
-std::vector<Guarantee> list_guarantees(const BargainingProblem& problem, std::span<const double> local_fractions);
+/// Divides what `remote` leaves between its limited flows and local ones that need the `required_fractions`. Returns
+/// the fraction of a limited flow, and the local usage.
+std::pair<double, TenantUsage> divide_fractions(std::vector<double> required_fractions, const TenantUsage& remote);
 
-/// Returns a problem without minimum rates whose flows are the `guarantees`. Its solution is their owed rates, reduced
-/// in proportion where no split meets them all.
-BargainingProblem make_guarantee_problem(const BargainingProblem& problem, std::span<const Guarantee> guarantees,
-                                         std::span<const double> local_fractions);
+std::vector<Guarantee> list_guarantees(const BargainingProblem& problem);
+
+/// Returns the owed rates of the `guarantees`. Where no split meets them all, each total with the remote flows is the
+/// same fraction of its minimum rate.
+std::vector<BytesPerSecond> compute_feasible_totals(const BargainingProblem& problem,
+                                                    std::span<const Guarantee> guarantees);
 
 /// Divides the feasible `totals` of the `guarantees` between their flows, as equally as the links allow. Returns a rate
 /// for each flow of `problem`.

@@ -50,22 +50,8 @@ class BargainingSolver {
     for (const Flow& flow : problem_.flows) {
       solution_.flow_rates.push_back(get_rate(flow));
       solution_.flow_terms.push_back(get_used_terms(flow));
-      if (get_rate(flow) < flow.demand) solution_.usage[flow.tenant].limited_min_rate += flow.min_rate;
     }
     return solution_;
-  }
-
-  /// Returns the part of each tenant's highest minimum rate that its remote flows leave.
-  [[nodiscard]] std::vector<double> list_local_fractions() const {
-    std::vector<BytesPerSecond> min_rates(fractions_.size(), 1);
-    for (const Flow& flow : problem_.flows) min_rates[flow.tenant] = std::max(min_rates[flow.tenant], flow.min_rate);
-    std::vector<double> local_fractions;
-    for (std::size_t tenant = 0; const TenantUsage& remote : problem_.remote_usage) {
-      // A flow in a domain with a lower minimum rate covers less than its fraction.
-      const double flow_count = std::min(remote.limited_flow_count, remote.limited_min_rate / min_rates[tenant]);
-      local_fractions.push_back(get_unsatisfied_fraction(remote) - flow_count * fractions_[tenant++]);
-    }
-    return local_fractions;
   }
 
  private:
@@ -75,11 +61,6 @@ class BargainingSolver {
   static constexpr std::uint32_t kOutsideGroup = UINT32_MAX;
 
   using Terms = BargainingSolution::FlowTerms;
-
-  /// The remote usage is older than this problem, so it must not leave nothing.
-  static double get_unsatisfied_fraction(const TenantUsage& remote) {
-    return std::max(1 - remote.satisfied_fraction, 0.1);
-  }
 
   static BytesPerSecond get_entitlement(const Terms& terms, double level) {
     return level < 0 ? terms.min_rate * (1 + level) : terms.min_rate + terms.weight * level;
@@ -117,19 +98,9 @@ class BargainingSolver {
     for (const Flow& flow : problem_.flows) required_fractions[flow.tenant].push_back(get_required_fraction(flow));
     double max_change = 0;
     for (std::size_t tenant = 0; tenant < fractions_.size(); ++tenant) {
-      std::vector<double>& required = required_fractions[tenant];
-      std::ranges::sort(required);
-      const TenantUsage& remote = problem_.remote_usage[tenant];
-      TenantUsage& usage = solution_.usage[tenant] = {static_cast<double>(required.size())};
-      const auto get_fraction = [&] {
-        return (get_unsatisfied_fraction(remote) - usage.satisfied_fraction) /
-               (usage.limited_flow_count + remote.limited_flow_count);
-      };
-      for (const double required_fraction : required) {
-        if (required_fraction >= get_fraction()) break;
-        usage = {usage.limited_flow_count - 1, usage.satisfied_fraction + required_fraction};
-      }
-      const double fraction = usage.limited_flow_count + remote.limited_flow_count > 0 ? get_fraction() : 1;
+      const auto [fraction, usage] =
+          divide_fractions(std::move(required_fractions[tenant]), problem_.remote_usage[tenant]);
+      solution_.usage[tenant] = usage;
       max_change = std::max(max_change, std::abs(1 - std::exchange(fractions_[tenant], fraction) / fraction));
     }
     return max_change;
@@ -231,10 +202,10 @@ bool is_short(BytesPerSecond rate, const Guarantee& guarantee) {
 }  // namespace
 
 BargainingSolution solve_bargaining(const BargainingProblem& problem) {
-  BargainingSolver solver(problem, /*has_divided_min_rates=*/false);
-  BargainingSolution equal_split = solver.solve_problem();
-  const std::vector<double> local_fractions = solver.list_local_fractions();
-  const std::vector<Guarantee> guarantees = list_guarantees(problem, local_fractions);
+  BargainingSolution equal_split = BargainingSolver(problem, /*has_divided_min_rates=*/false).solve_problem();
+  const std::vector<Guarantee> guarantees = list_guarantees(problem);
+  for (const Guarantee& guarantee : guarantees)
+    equal_split.min_rate_usage[{guarantee.tenant, guarantee.min_rate}] = guarantee.usage;
   const auto is_unmet = [&](const Guarantee& guarantee) {
     BytesPerSecond rate = 0;
     for (const std::size_t index : guarantee.flow_indices)
@@ -243,19 +214,18 @@ BargainingSolution solve_bargaining(const BargainingProblem& problem) {
   };
   if (std::ranges::none_of(guarantees, is_unmet)) return equal_split;
 
-  const std::vector<BytesPerSecond> totals =
-      solve_bargaining(make_guarantee_problem(problem, guarantees, local_fractions)).flow_rates;
+  const std::vector<BytesPerSecond> totals = compute_feasible_totals(problem, guarantees);
   const std::vector<BytesPerSecond> min_rates = divide_guarantees(problem, guarantees, totals);
   BargainingProblem divided = problem;
   for (std::size_t index = 0; BargainingProblem::Flow & flow : divided.flows) flow.min_rate = min_rates[index++];
   BargainingSolution solution = BargainingSolver(divided, /*has_divided_min_rates=*/true).solve_problem();
 
-  // Other groups read the usage as a fraction of both terms. They take over what these links cannot carry.
-  solution.usage = std::move(equal_split.usage);
+  solution.min_rate_usage = std::move(equal_split.min_rate_usage);
   for (std::size_t index = 0; index < guarantees.size(); ++index) {
     const Guarantee& guarantee = guarantees[index];
     if (!is_short(totals[index], guarantee)) continue;
-    solution.usage[guarantee.tenant] = {0, totals[index] / guarantee.min_rate};
+    // Other groups take over what these links cannot carry.
+    solution.min_rate_usage[{guarantee.tenant, guarantee.min_rate}] = {0, totals[index] / guarantee.min_rate};
     for (const std::size_t flow : guarantee.flow_indices) {
       solution.flow_terms[flow].min_rate +=
           (guarantee.owed_rate - totals[index]) / static_cast<double>(guarantee.flow_indices.size());

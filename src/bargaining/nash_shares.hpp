@@ -2,20 +2,23 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "base/units.hpp"
 
 namespace crossflow {
 
-/// How much of a tenant's bargaining power some of its flows use.
+/// How much of a tenant's weight, or of one of its minimum rates, some of its flows use.
 struct TenantUsage {
-  double limited_flow_count = 0;        ///< Flows that get less than their demand. They have equal fractions.
-  double satisfied_fraction = 0;        ///< The sum of the fractions that the other flows need.
-  BytesPerSecond limited_min_rate = 0;  ///< The sum of the undivided minimum rates of the limited flows.
+  double limited_flow_count = 0;  ///< Flows that could use a larger fraction. They have equal fractions.
+  double satisfied_fraction = 0;  ///< The sum of the fractions of the other flows.
 
   bool operator==(const TenantUsage&) const = default;
 };
+
+/// By tenant and minimum rate. The minimum rate 0 stands for the tenant's weight.
+using UsageMap = std::map<std::pair<std::uint32_t, BytesPerSecond>, TenantUsage>;
 
 /// Satellites and tenants are indices into `downlink_capacities` and `remote_usage`.
 struct BargainingProblem {
@@ -36,6 +39,7 @@ struct BargainingProblem {
   std::vector<Crosslink> crosslinks;
   std::vector<Flow> flows;
   std::vector<TenantUsage> remote_usage;  ///< By flows on satellites that are not part of this problem.
+  UsageMap remote_min_rate_usage;         ///< The same for the positive minimum rates.
 };
 
 struct BargainingSolution {
@@ -51,6 +55,7 @@ struct BargainingSolution {
   /// From -1 to 0, the minimum rates are met to the fraction 1 + level. A link to a higher level is saturated.
   std::vector<double> levels;
   std::vector<TenantUsage> usage;  ///< By tenant, without the remote usage.
+  UsageMap min_rate_usage;         ///< The same for the positive minimum rates.
 };
 
 /// Each flow gets min(demand, fraction x (min_rate + weight x level)), where the fractions that a tenant's flows use

@@ -18,8 +18,8 @@ void apply_changes(const control::Summary& changes, DomainState& state);
 
 control::Account encode_account(TenantKey tenant, const TenantAccount& account);
 TenantAccount decode_account(const control::Account& account);
-control::UsageTable encode_usage(const std::map<TenantKey, TenantUsage>& usage);
-std::map<TenantKey, TenantUsage> decode_usage(const control::UsageTable& table);
+control::UsageTable encode_usage(const UsageMap& usage);
+UsageMap decode_usage(const control::UsageTable& table);
 control::BackhaulClaim encode_claim(const BackhaulClaim& claim);
 BackhaulClaim decode_claim(const control::BackhaulClaim& claim);
 control::Allocation encode_allocation(const SatelliteAllocation& allocation);

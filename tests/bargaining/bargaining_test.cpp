@@ -50,6 +50,12 @@ TEST(BargainingTest, FlowsOfOtherDomainsDoNotDiluteADomainsMinimumRate) {
   EXPECT_THAT(solve_bargaining(problem).flow_rates, has_rates({3050, 50, 900}));
 }
 
+TEST(BargainingTest, EachDomainGetsItsOwnMinimumRate) {
+  const BargainingProblem problem = make_problem(
+      {8000, 0}, {{1, 0, 9000}}, {{0, 0, 1, 3000, kBacklog}, {1, 0, 1, 2000, kBacklog}, {0, 1, 9, 0, kBacklog}});
+  EXPECT_THAT(solve_bargaining(problem).flow_rates, has_rates({3150, 2150, 2700}));
+}
+
 TEST(BargainingTest, TenantsCompeteOnlyAtACommonBottleneck) {
   const BargainingSolution solution =
       solve_bargaining(make_problem({0, 1000}, {{0, 1, 300}}, {{0, 0, 3, 0, kBacklog}, {1, 1, 1, 0, kBacklog}}));

@@ -27,7 +27,7 @@ control::Message make_complete_message() {
   control::Summary summary;
   encode_changes({}, DomainState{{5, make_satellite(5)}}, summary);
   *summary.add_accounts() = encode_account(1, {1000, 1000, 1, true});
-  *summary.mutable_remote_usage() = encode_usage({{1, {1, 0.25}}});
+  *summary.mutable_remote_usage() = encode_usage({{{1, 0}, {1, 0.25}}, {{1, 1000}, {0, 0.5}}});
   control::Announcement& announcement = *message.add_announcements();
   announcement.set_validity_ms(10);
   announcement.set_summary(summary.SerializeAsString());

@@ -70,14 +70,11 @@ std::vector<RateGuarantee> list_rate_guarantees(std::span<const OracleFlow> flow
     if (flow.min_rate > 0 && flow.demand > 0) groups[{flow.tenant_index, flow.min_rate}].push_back(index);
   }
   std::vector<RateGuarantee> guarantees;
-  std::map<std::size_t, double> tenant_targets;
   for (const auto& [key, flow_indices] : groups) {
-    const auto [tenant_index, min_rate] = key;
+    const double min_rate = key.second;
     double demand = 0;
     for (const std::size_t index : flow_indices) demand += flows[index].demand;
-    const double target_rate = std::min(demand, min_rate - tenant_targets[tenant_index]);
-    if (target_rate <= 0) continue;
-    tenant_targets[tenant_index] += target_rate;
+    const double target_rate = std::min(demand, min_rate);
     guarantees.push_back({.min_rate = min_rate, .target_rate = target_rate, .flow_indices = flow_indices});
   }
   return guarantees;

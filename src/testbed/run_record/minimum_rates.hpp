@@ -8,8 +8,7 @@ namespace crossflow {
 /// The flows of one tenant that have one minimum rate. A tenant has several if the terms of its domains differ.
 struct RateGuarantee {
   BytesPerSecond min_rate = 0;
-  /// The lower of the flows' demand and what the tenant's guarantees with a higher `min_rate` leave of this one.
-  BytesPerSecond target_rate = 0;
+  BytesPerSecond target_rate = 0;    ///< The lower of `min_rate` and the flows' demand.
   BytesPerSecond max_flow_rate = 0;  ///< The largest part that one flow may carry. Set by assign_max_flow_rates().
   std::vector<std::size_t> flow_indices;
 };

@@ -76,6 +76,11 @@ TEST(ShareTest, MinimumRateOfOneDomainIsNotDividedWithOtherDomains) {
               match_shares(700'000, 300'000));
 }
 
+TEST(ShareTest, MinimumRatesOfTwoDomainsAdd) {
+  EXPECT_THAT(compute_shares({.tenants = "a,1,1.6\nb,3\na,1,3.2,outer"}, "0,far,a,1e9\n0,near,a,1e9\n0,near,b,1e9"),
+              match_shares(700'000, 300'000));
+}
+
 TEST(ShareTest, NothingIsDividedByWeightWhileAMinimumRateIsUnmet) {
   EXPECT_THAT(compute_shares({.tenants = "a,1,16\nb,3"}), ElementsAre(DoubleNear(1'000'000, 1), 0));
 }
