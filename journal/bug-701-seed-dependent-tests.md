@@ -6,9 +6,14 @@
 full rate, with and without repairs. On fleet 75, late announcements caused false elections.
 
 **Fix.** The test judges each second by its innovative symbols, and the period after the recovery by its decoded bytes, at 93%. A ground
-node's limit is 4 s instead of 10. After a late announcement, a member waits for the full validity for a minute; fleet 75 rose from 0.783 to
-0.814 in one run.
+node's limit is 4 s instead of 10.
 
-**Cost.** A coordinator that dies in that minute is replaced after four rounds, not two.
+**Undone.** After a late announcement, a member waited four rounds instead of two. That weakened a promise, and gained nothing measurable:
+16 seeds of fleet 75 gave 0.820 with it, 0.813 without, and 0.822 at eda05ab.
 
-**Test.** `RecoveryTest`, with three seeds for a ground node, and `FleetSampleTest` for seed 75.
+**Open.** On a lossy chain, retransmissions delay an announcement by more than a round, so no timeout of two rounds can tell it from a
+death. The late announcement deposes the candidate. `LaserLinksOfSeveralNodes...` keeps its overflow limit only on some seeds. Messages round weights, so
+scaled ones give another run, which can differ by more than the weights property allows.
+
+**Test.** `RecoveryTest`, with three seeds for a ground node, and `FleetSampleTest` for seed 75. `CoordinatorIsReplacedAfterTwoRoundsEvenAfterALateAnnouncement`.
+`RetransmissionsOnALossyChainCauseNoElection`, `LaserLinksLimitTheirOverflowWithAnySeed` and `ScalingAllWeightsChangesNoShare` are expected to fail.

@@ -35,8 +35,12 @@ class MemberTable {
     std::map<PortIndex, TimePoint> contact_ends;
     std::vector<PendingGrant> pending_grants;  ///< Those that the satellite had not received when it reported.
     TimePoint last_seen_time;
+    std::uint64_t last_round = 0;                      ///< That of the last report.
+    std::map<TenantKey, double> repeated_bytes;        ///< The grants of the last allocation that has arrived.
+    std::vector<std::map<TenantKey, double>> refunds;  ///< One for each missed round, oldest first.
 
     void subtract_grant(const PendingGrant& grant);
+    void record_missed_rounds(const control::Report& report);
   };
 
   const ControlChannels& channels_;
