@@ -6,10 +6,11 @@
 
 **Fix.** A link below its plan repeats a train of three packets. A station avoids, for five minutes, a ground node whose path has a queue
 and under half of an equal part. Comparing the advertised capacities failed, because the shared window makes them equal. A policer above the
-smallest window still slows all backhauls: the other three got 7% of their rate.
+smallest window slowed all backhauls through their shared window: the other three got 7% of their rate. A link with eight times another's
+gaps, in the same intervals of 100 ms, now gets its own window until its loss is like the others'. That was simulated only.
 
 **Cost.** Trains take at most a tenth of an idle link. An avoided node's incomplete segments are sent again. With the trains, seven
 processes behind a kernel shaper of 20 Mbit/s delivered 16.4 to 17.7 Mbit/s, and 16.5 to 17.8 before.
 
 **Test.** `LinkCapacityTest.IdleLinkFindsThatItsBottleneckHasGone` and `TenantRateTest.SlowPathToOneGroundNodeDoesNotLimitTheStation`. The
-two tests that 6e82011 deleted are restored, but pass without these fixes. `PolicedPathDoesNotSlowSeparateBackhauls` is expected to fail.
+two tests that 6e82011 deleted are restored, but pass without these fixes. `PolicedPathDoesNotSlowSeparateBackhauls` shows the policer.

@@ -59,6 +59,12 @@ void CongestionController::reset_loss_bound() {
   channel_sample_ = excess_sample_ = {};
 }
 
+void CongestionController::remove_window() {
+  window_.reset();
+  measurement_.reset();
+  channel_sample_ = excess_sample_ = {};
+}
+
 void CongestionController::end_provisional_bound(bool is_confirmed) {
   const std::optional<double> odds = std::exchange(fallback_odds_, std::nullopt);
   if (odds && !is_confirmed) max_channel_odds_ = std::min(max_channel_odds_, *odds);

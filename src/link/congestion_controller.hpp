@@ -6,6 +6,7 @@
 
 #include "link/loss_sample.hpp"
 #include "link/pacer.hpp"
+#include "link/path_loss.hpp"
 
 namespace crossflow {
 
@@ -34,6 +35,8 @@ class CongestionController {
 
   /// Makes the bound provisional again. Call after an outage, because a session can outlast its contact.
   void reset_loss_bound();
+  /// Call when a link has stopped sharing this controller, because its loss caused the window.
+  void remove_window();
   void add_report(const Report& report, TimePoint now);
   void record_send(ByteCount byte_count, TimePoint now) {
     if (window_) pacer_.record_send(byte_count, now);
@@ -46,6 +49,7 @@ class CongestionController {
   /// Returns the rate of the smallest window. Call it after a report.
   [[nodiscard]] Rate get_min_rate() const;
   [[nodiscard]] double get_max_channel_loss() const { return max_channel_odds_ / (1 + max_channel_odds_); }
+  PathLossComparator& get_path_losses() { return path_losses_; }
 
  private:
   struct Window {
@@ -90,6 +94,7 @@ class CongestionController {
   Duration queueing_delay_{};
   TimePoint report_time_;
   TimePoint overflow_time_ = TimePoint::min();
+  PathLossComparator path_losses_;
 };
 
 }  // namespace crossflow

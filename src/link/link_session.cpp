@@ -73,13 +73,13 @@ LinkSession::LinkSession(const LinkSettings& settings, Role role, SessionKeys ke
       handoff_sender_(std::in_place, settings, sealer_, counters),
       liveness_(/*can_fade=*/!is_backhaul_, now),
       capacity_(settings.symbol_format.get_datagram_bytes()),
-      congestion_(keys.peer.role == Role::Ground && settings.backhaul_controller
-                      ? settings.backhaul_controller
-                      : std::make_shared<CongestionController>(settings.symbol_format.get_datagram_bytes(),
-                                                               settings.poll_interval, is_backhaul_, now)),
+      path_loss_(keys.peer.role == Role::Ground && settings.backhaul_controller
+                     ? settings.backhaul_controller->get_path_losses().add_path()
+                     : nullptr),
       policer_(settings.symbol_format.get_datagram_bytes()),
       messages_(settings.port, observer, counters) {
   status_.peer = std::move(keys.peer);
+  select_congestion_controller(now);
   set_plan(plan, now);
 }
 
@@ -211,6 +211,8 @@ void LinkSession::update_estimates(const Feedback& feedback, TimePoint arrival, 
   const bool has_long_queue = is_backhaul_ && capacity_.has_standing_queue() &&
                               delay_.get_queueing_delay() > pacer_.get_queue_target() + kMaxBackhaulQueue;
   long_queue_start_ = has_long_queue ? get_earliest(long_queue_start_, arrival) : std::nullopt;
+  if (path_loss_) settings_.backhaul_controller->get_path_losses().add_sample(*path_loss_, sample, now);
+  select_congestion_controller(now);
   congestion_->add_report(
       {sample, previous_send_time, delay_.get_min_round_trip() + feedback_scheduler_.get_current_interval(),
        delay_.get_queueing_delay(), capacity_.has_standing_queue(), long_queue_start_, capacity_.get_link_rate()},
@@ -238,6 +240,17 @@ void LinkSession::update_estimates(const Feedback& feedback, TimePoint arrival, 
   status_.confirmed_send_time = packet.send_time;
 }
 
+void LinkSession::select_congestion_controller(TimePoint now) {
+  const std::shared_ptr<CongestionController>& shared = settings_.backhaul_controller;
+  if (path_loss_ && !path_loss_->is_separate) {
+    congestion_ = shared;
+  } else if (!congestion_ || congestion_ == shared) {
+    if (congestion_) congestion_->remove_window();
+    congestion_ = std::make_shared<CongestionController>(settings_.symbol_format.get_datagram_bytes(),
+                                                         settings_.poll_interval, is_backhaul_, now);
+  }
+}
+
 /// An uplink may be too narrow for padded probes, so there only its messages reveal a black hole.
 void LinkSession::update_black_hole_status() {
   const bool is_black_hole = path_mtu_.is_black_hole() || messages_.is_blocked();
@@ -262,8 +275,9 @@ void LinkSession::apply_estimates() {
   const std::optional<Rate> path_capacity = policed_capacity ? policed_capacity : congestion_->get_capacity();
   const double channel_loss = std::min(status_.loss, path_capacity ? congestion_->get_max_channel_loss() : 1);
   const Rate link_capacity = capacity_.get_link_rate() * (1 - channel_loss);
-  status_.unshared_rate = policed_capacity.value_or(link_capacity);
   is_congested_ = policed_capacity || (path_capacity && *path_capacity < link_capacity);
+  const bool is_own_limit = policed_capacity || (is_congested_ && path_loss_ && path_loss_->is_separate);
+  status_.unshared_rate = is_own_limit ? *path_capacity : link_capacity;
   status_.capacity = (is_congested_ ? *path_capacity : link_capacity) * static_cast<double>(format.get_symbol_bytes()) /
                      static_cast<double>(format.get_datagram_bytes());
   status_.round_trip = delay_.get_min_round_trip();

@@ -59,6 +59,7 @@ class LinkSession final : public Session {
   void handle_feedback(const Feedback& feedback, bool is_current_epoch, TimePoint arrival, TimePoint now);
   void update_estimates(const Feedback& feedback, TimePoint arrival, TimePoint now);
   void update_black_hole_status();
+  void select_congestion_controller(TimePoint now);
   void apply_estimates();
   void update_schedule(TimePoint now);
 
@@ -97,6 +98,7 @@ class LinkSession final : public Session {
   PlannedEnd planned_end_;
   DelayEstimator delay_;
   CapacityEstimator capacity_;
+  std::shared_ptr<PathLoss> path_loss_;  // Set if the link can share LinkSettings::backhaul_controller.
   std::shared_ptr<CongestionController> congestion_;
   PolicerLimit policer_;
   OptionalTime long_queue_start_;

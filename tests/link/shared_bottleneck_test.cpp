@@ -84,11 +84,12 @@ class SharedBottleneck {
 
   DropTailQueue queue;
   std::optional<RenoFlow> tcp;
+  std::uint64_t first_seed = 1;
 
   /// The queue accepts or drops up to `packed_count` packets of one step together.
   void add_link(LinkPairOptions options, int packed_count = 1) {
     options.settings.poll_interval = 1ms;
-    options.seed = pairs_.size() + 1;
+    options.seed = first_seed + pairs_.size();
     LinkPair& pair = *pairs_.emplace_back(std::make_unique<LinkPair>(options));
     pair.sender.backlog_symbols = std::numeric_limits<std::size_t>::max();
     pair.forward.next_hop = [this, packed_count, delay = options.conditions.delay, index = 0, step = TimePoint(),
@@ -99,6 +100,13 @@ class SharedBottleneck {
       dropped_count_ += is_dropped ? 1 : 0;
       return is_dropped ? std::nullopt : std::optional(now + delay + queue.add_packet(byte_count, now));
     };
+  }
+
+  void add_laser_links(int link_count, Rate rate) {
+    for (int index = 0; index < link_count; ++index) {
+      const Duration mean_fade = std::array{0ms, 2ms, 20ms}[index % 3];
+      add_link({.conditions = {rate, 4ms + index * 2ms, 0.1 - 0.01 * index, mean_fade}}, /*packed_count=*/39);
+    }
   }
 
   /// With a `slow_path`, the last link takes that hop instead.
@@ -187,8 +195,8 @@ TEST(SharedBottleneckTest, PolicedPathDoesNotSlowSeparateBackhauls) {
   network.add_backhaul_links(/*loss=*/0, make_policer(100_mbps, 20'000));
   network.run_for(1s);
   const Measurement measurement = network.run_for(1s);
-  // Expected to fail: only loss reveals a policer, and all backhauls share one congestion window.
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(measurement.goodput - measurement.min_link_goodput, 0.9 * 3000 / 3300), "actual");
+  EXPECT_GT(measurement.goodput - measurement.min_link_goodput, 0.9 * 3000 / 3300);
+  EXPECT_GT(measurement.min_link_goodput, 0.5 * 100 / 3300);
 }
 
 TEST(SharedBottleneckTest, BackhaulTellsOverflowFromRandomLoss) {
@@ -353,10 +361,7 @@ TEST(SharedBottleneckTest, HigherLossOfTheNextContactInOneSessionIsNotOverflow) 
 TEST(SharedBottleneckTest, LastingMildOverloadDoesNotKeepRaisingTheBounds) {
   constexpr int kLinkCount = 9;
   SharedBottleneck network({1000_mbps, 250'000});
-  for (int index = 0; index < kLinkCount; ++index) {
-    const Duration mean_fade = std::array{0ms, 2ms, 20ms}[index % 3];
-    network.add_link({.conditions = {100_mbps, 4ms + index * 2ms, 0.1 - 0.01 * index, mean_fade}}, /*packed_count=*/39);
-  }
+  network.add_laser_links(kLinkCount, 100_mbps);
   network.run_for(3s);
   network.queue.rate = 600_mbps;
   network.run_for(40s);
@@ -368,10 +373,7 @@ TEST(SharedBottleneckTest, LastingMildOverloadDoesNotKeepRaisingTheBounds) {
 TEST(SharedBottleneckTest, LaserLinksOfSeveralNodesShareAnUplinkThatDropsPackedDatagrams) {
   constexpr int kLinkCount = 9;
   SharedBottleneck network({1000_mbps, 250'000});
-  for (int index = 0; index < kLinkCount; ++index) {
-    const Duration mean_fade = std::array{0ms, 2ms, 20ms}[index % 3];
-    network.add_link({.conditions = {400_mbps, 4ms + index * 2ms, 0.1 - 0.01 * index, mean_fade}}, /*packed_count=*/39);
-  }
+  network.add_laser_links(kLinkCount, 400_mbps);
   network.run_for(5s);
   const Measurement result = network.run_for(20s);
   EXPECT_GT(result.goodput, 0.92);
@@ -384,6 +386,20 @@ TEST(SharedBottleneckTest, LaserLinksOfSeveralNodesShareAnUplinkThatDropsPackedD
   network.queue = {kLinkCount * 400_mbps, 4'000'000};
   network.run_for(12s);
   EXPECT_GT(network.run_for(2s).goodput, 0.87);
+}
+
+TEST(SharedBottleneckTest, LaserLinksLimitTheirOverflowWithAnySeed) {
+  double max_overflow = 0;
+  for (std::uint64_t seed = 10; seed <= 80 && max_overflow < 0.065; seed += 10) {
+    SharedBottleneck network({1000_mbps, 250'000});
+    network.first_seed = seed;
+    network.add_laser_links(/*link_count=*/9, 400_mbps);
+    network.run_for(5s);
+    max_overflow = std::max(max_overflow, network.run_for(20s).overflow);
+  }
+  RecordProperty("max_overflow", std::to_string(max_overflow));
+  // Expected to fail: the links take overflow below the 10% that a laser link may lose for their channels' loss.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_overflow, 0.065), "max_overflow");
 }
 
 }  // namespace
