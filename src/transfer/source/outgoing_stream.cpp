@@ -183,7 +183,7 @@ bool OutgoingStream::is_overdue(TimePoint deadline, bool is_loss_expected, TimeP
   if (!has_recent_progress_ && timeout.is_overtaken(tenant_, deadline)) return true;
   const bool may_be_draining = has_recent_progress_ && deadline >= revocation_time_;
   return timeout.get_lateness(deadline, query_time) >=
-         timeout.get_timeout(now) * (may_be_draining ? kTimeoutsDespiteProgress : 1) +
+         timeout.get_timeout(tenant_, now) * (may_be_draining ? kTimeoutsDespiteProgress : 1) +
              (is_loss_expected ? 0s : timeout.get_congestion_margin(tenant_, now));
 }
 
@@ -236,7 +236,7 @@ void OutgoingStream::set_rank(std::size_t index, std::size_t rank, NodeId ground
   // After a repair, it is unknown which copy has arrived (Karn's algorithm).
   if (rank > generation.rank && !generation.is_repaired && generation.first_pass_count > 0) {
     if (ground_node == reporter_ && report_time_ > generation.deadline) {
-      context_.repair_timeout.add_sample(context_.repair_timeout.get_lateness(generation.deadline, report_time_), now);
+      context_.repair_timeout.add_sample(generation.deadline, report_time_, now);
     }
     if (rank == size) context_.repair_timeout.record_arrival(generation.deadline);
     if (rank == size) context_.coding->record_first_pass(size, rank, generation.first_pass_count);
@@ -259,7 +259,7 @@ Duration OutgoingStream::get_query_interval(TimePoint now) const {
     return std::clamp((now - send_time_) / 4, is_express_ ? kUrgentExpressQueryInterval : kUrgentQueryInterval,
                       kMaxQueryInterval);
   const Duration lateness = now - last_deadline_;
-  const Duration half_timeout = context_.repair_timeout.get_timeout(now) / 2;
+  const Duration half_timeout = context_.repair_timeout.get_timeout(tenant_, now) / 2;
   return std::min(kMaxQueryInterval, lateness < 0s ? half_timeout - lateness : std::max(half_timeout, lateness / 4));
 }
 

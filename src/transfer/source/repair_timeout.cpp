@@ -24,8 +24,9 @@ constexpr Duration kEarlyRepairDuration = 1s;
 
 }  // namespace
 
-Duration RepairTimeout::get_timeout(TimePoint now) const {
-  const double peak_seconds = peak_lateness_seconds_.get_value(now);
+Duration RepairTimeout::get_timeout(const std::string& tenant, TimePoint now) const {
+  const double peak_seconds = std::max(peak_lateness_seconds_.get_value(now),
+                                       has_lasting_backlog(tenant) ? peak_overtaken_seconds_.get_value(now) : 0);
   return std::min(kMaxTimeout, kMinTimeout + from_seconds(peak_seconds + std::min(kMaxHeadroomSeconds,
                                                                                   kHeadroomRatio * peak_seconds)));
 }
@@ -45,11 +46,20 @@ bool RepairTimeout::allows_early_repair(const std::string& tenant, TimePoint now
          symbols.repaired.get_value(now) < kMaxEarlyRepairFraction * symbols.sent.get_value(now);
 }
 
-bool RepairTimeout::is_overtaken(const std::string& tenant, TimePoint deadline) const {
-  // The repair of one stream starts a backlog, which must not defer the repairs of the tenant's other streams.
+// The repair of one stream starts a backlog, which must not defer the repairs of the tenant's other streams.
+bool RepairTimeout::has_lasting_backlog(const std::string& tenant) const {
   const auto backlog = backlog_start_times_.find(tenant);
-  const bool has_backlog = backlog != backlog_start_times_.end() && backlog->second <= arrived_deadline_;
-  return !has_backlog && get_lateness(deadline, arrived_deadline_) > kMaxReordering;
+  return backlog != backlog_start_times_.end() && backlog->second <= arrived_deadline_;
+}
+
+bool RepairTimeout::is_overtaken(const std::string& tenant, TimePoint deadline) const {
+  return !has_lasting_backlog(tenant) && deadline < overtaken_deadline_;
+}
+
+void RepairTimeout::record_arrival(TimePoint deadline) {
+  arrived_deadline_ = std::max(arrived_deadline_, deadline);
+  if (deadline - kMaxReordering > restart_time_)
+    overtaken_deadline_ = std::max(overtaken_deadline_, deadline - kMaxReordering);
 }
 
 void RepairTimeout::record_sent(const std::string& tenant, std::size_t symbol_count, TimePoint now) {
@@ -65,8 +75,9 @@ void RepairTimeout::record_speculative_repair(const std::string& tenant, std::si
   flow.symbols.repaired.add_count(symbol_count, now);
 }
 
-void RepairTimeout::add_sample(Duration lateness, TimePoint now) {
-  peak_lateness_seconds_.set_value(std::max(peak_lateness_seconds_.get_value(now), to_seconds(lateness)), now);
+void RepairTimeout::add_sample(TimePoint deadline, TimePoint report_time, TimePoint now) {
+  DecayingValue& peak = deadline < overtaken_deadline_ ? peak_overtaken_seconds_ : peak_lateness_seconds_;
+  peak.set_value(std::max(peak.get_value(now), to_seconds(get_lateness(deadline, report_time))), now);
 }
 
 void RepairTimeout::set_backlog(const std::string& tenant, bool has_backlog, TimePoint now) {

@@ -12,7 +12,7 @@ namespace crossflow {
 /// for the queueing that its own flow causes; this class learns the rest, which a satellite's flows share.
 class RepairTimeout {
  public:
-  [[nodiscard]] Duration get_timeout(TimePoint now) const;
+  [[nodiscard]] Duration get_timeout(const std::string& tenant, TimePoint now) const;
   /// Returns how much longer to wait if the timeout is the only evidence of loss. Samples arrive only after a queue has
   /// drained, so the margin follows two earlier signs of congestion: the flow's backlog, and many recent repairs.
   [[nodiscard]] Duration get_congestion_margin(const std::string& tenant, TimePoint now) const;
@@ -26,9 +26,9 @@ class RepairTimeout {
   /// Always false if `tenant` has had a backlog since that deadline, because waiting costs it nothing of its share.
   [[nodiscard]] bool is_overtaken(const std::string& tenant, TimePoint deadline) const;
 
-  void record_arrival(TimePoint deadline) { arrived_deadline_ = std::max(arrived_deadline_, deadline); }
-  /// A symbol that was still missing `lateness` after its deadline has arrived without a repair.
-  void add_sample(Duration lateness, TimePoint now);
+  void record_arrival(TimePoint deadline);
+  /// A symbol that was still missing at `report_time` has arrived without a repair.
+  void add_sample(TimePoint deadline, TimePoint report_time, TimePoint now);
   void record_sent(const std::string& tenant, std::size_t symbol_count, TimePoint now);
   void record_speculative_repair(const std::string& tenant, std::size_t symbol_count, TimePoint now);
   /// `has_backlog` is true while the tenant's flow has unsent data.
@@ -46,12 +46,18 @@ class RepairTimeout {
     TimePoint early_repair_end;
   };
 
+  [[nodiscard]] bool has_lasting_backlog(const std::string& tenant) const;
+
   DecayingValue peak_lateness_seconds_{20s};
+  /// Overtaken symbols have waited in a relay without a path. Only a tenant with other data to send waits that long.
+  DecayingValue peak_overtaken_seconds_{20s};
   RecentSymbols symbols_;
   std::map<std::string, Flow> flows_;                     ///< By tenant.
   std::map<std::string, TimePoint> backlog_start_times_;  ///< By tenant.
   TimePoint restart_time_;
   TimePoint arrived_deadline_;
+  /// Earlier deadlines have been overtaken while a path existed. A later restart does not undo that.
+  TimePoint overtaken_deadline_ = TimePoint::min();
 };
 
 }  // namespace crossflow

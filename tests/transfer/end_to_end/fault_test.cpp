@@ -97,20 +97,32 @@ TEST(RepairTest, OnlyFreshOrUrgentSmallFilesRequestProtection) {
   EXPECT_EQ(get_last_protection(1'100'000, Priority::Urgent), Protection::None);
 }
 
-TEST(RepairTest, LossIsRepairedOnceMuchLaterDataHasArrived) {
-  TransferNetwork network;
+/// Delays `batch_count` batches of another tenant's backlog by 12 s, and then submits a file that loses its first
+/// batch.
+void lose_batch_after_delay(TransferNetwork& network, int batch_count) {
   network.submit_file({.file_id = "backlog", .size = 60'000'000, .tenant = "beta"});
   network.run_for(13s);
-  // One batch waits in a relay that is cut off, which lengthens the timeout of every flow.
-  network.batch_filter = [delay = 12s](SymbolBatch&) mutable { return std::optional(std::exchange(delay, 0s)); };
+  network.batch_filter = [batch_count](SymbolBatch&) mutable { return std::optional(batch_count-- > 0 ? 12s : 0s); };
   network.run_for(16s);
   network.batch_filter = [is_lost = true](SymbolBatch& batch) mutable {
     return batch.protection == Protection::Normal && std::exchange(is_lost, false) ? std::nullopt : std::optional(0s);
   };
   network.submit_file({.size = 50'000});
+}
+
+TEST(RepairTest, LossIsRepairedOnceMuchLaterDataHasArrived) {
+  TransferNetwork network;
+  lose_batch_after_delay(network, /*batch_count=*/1'000'000);  // A queue, which lengthens the timeout of every flow.
   network.run_for(4s);
   EXPECT_LT(network.decoded_bytes["file"], 50'000);
   network.run_for(6s);
+  EXPECT_EQ(network.decoded_bytes["file"], 50'000);
+}
+
+TEST(RepairTest, BatchFromACutOffRelayDelaysNoRepairOfALaterFile) {
+  TransferNetwork network;
+  lose_batch_after_delay(network, /*batch_count=*/1);
+  network.run_for(4s);
   EXPECT_EQ(network.decoded_bytes["file"], 50'000);
 }
 
