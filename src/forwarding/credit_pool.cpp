@@ -23,13 +23,16 @@ constexpr std::size_t kSendReserveDivisor = 16;
 constexpr std::size_t kDrainReserveDivisor = 128;
 /// What the reserves and the fluctuation of the traffic leave for its mean.
 constexpr double kUsableFraction = 0.75;
+/// A capacity that may grow is this multiple of the required one, which is measured on the traffic that it limits.
+constexpr double kHeadroomRatio = 2;
 
 }  // namespace
 
-CreditPool::CreditPool(std::size_t port_count, std::size_t capacity_symbols)
+CreditPool::CreditPool(std::size_t port_count, std::size_t capacity_symbols, std::size_t max_port_symbols)
     : accounts_(port_count),
       drain_reserve_symbols_(std::max<std::size_t>(1, capacity_symbols / kDrainReserveDivisor)),
-      capacity_symbols_(std::max(subtract_saturating(capacity_symbols, drain_reserve_symbols_), port_count + 1)) {
+      min_capacity_symbols_(std::max(subtract_saturating(capacity_symbols, drain_reserve_symbols_), port_count + 1)),
+      max_port_symbols_(max_port_symbols) {
   const std::size_t send_reserve = std::max<std::size_t>(1, capacity_symbols_ / kSendReserveDivisor);
   accounts_.push_back({.is_open = true, .limit = send_reserve, .reserve_symbols = send_reserve});
   divide_port_reserves();
@@ -37,14 +40,15 @@ CreditPool::CreditPool(std::size_t port_count, std::size_t capacity_symbols)
 
 void CreditPool::add_port() {
   accounts_.insert(accounts_.end() - 1, Account());
-  capacity_symbols_ = std::max(capacity_symbols_, accounts_.size());
+  min_capacity_symbols_ = std::max(min_capacity_symbols_, accounts_.size());
+  capacity_symbols_ = std::max(capacity_symbols_, min_capacity_symbols_);
   divide_port_reserves();
 }
 
 void CreditPool::divide_port_reserves() {
   const std::size_t port_count = accounts_.size() - 1;
   for (Account& account : std::span(accounts_).first(port_count))
-    account.reserve_symbols = std::max<std::size_t>(1, capacity_symbols_ / kPortReserveDivisor / port_count);
+    account.reserve_symbols = std::max<std::size_t>(1, min_capacity_symbols_ / kPortReserveDivisor / port_count);
 }
 
 void CreditPool::open_session(PortIndex port) {
@@ -122,8 +126,7 @@ void CreditPool::Account::add_symbols(std::size_t symbol_count, double hold_seco
 }
 
 std::size_t CreditPool::Account::get_committed_symbols() const {
-  const bool is_peer_sending = recent_symbols >= 1;
-  return std::max({limit, held_symbols, is_peer_sending ? std::max(peak_limit, previous_peak_limit) : 0});
+  return std::max({limit, held_symbols, peak_limit, previous_peak_limit});
 }
 
 void CreditPool::record_offered_limits(TimePoint now) {
@@ -135,6 +138,8 @@ void CreditPool::record_offered_limits(TimePoint now) {
       account.previous_peak_limit = std::exchange(account.peak_limit, 0);
     }
     account.peak_limit = std::max(account.peak_limit, account.limit);
+    // The withdrawn credit of an idle peer goes to other accounts, so the peer must not regain it when it resumes.
+    if (account.recent_symbols < 1) account.peak_limit = account.previous_peak_limit = 0;
   }
 }
 
@@ -161,8 +166,10 @@ bool CreditPool::rebalance_credit(TimePoint now) {
   // Little's law. A steady rate accumulates to its symbols of one interval, divided by the decay.
   const double mean_held_symbols = total_symbol_seconds * (1 - kTrafficRetention) / to_seconds(kRebalanceInterval);
   required_symbols_ += (mean_held_symbols / kUsableFraction - required_symbols_) * (1 - kTrafficRetention);
-  needs_rebalancing_ =
-      required_symbols_ > static_cast<double>(capacity_symbols_) / 2;  // It must decay without traffic.
+  const auto target_capacity = static_cast<std::size_t>(kHeadroomRatio * required_symbols_);
+  needs_rebalancing_ = target_capacity > min_capacity_symbols_;  // It must decay without traffic.
+  capacity_symbols_ =
+      std::max(min_capacity_symbols_, std::min(target_capacity, (accounts_.size() - 1) * max_port_symbols_));
 
   double total_weight = 0;
   std::size_t reserved_symbols = 0;

@@ -18,7 +18,8 @@ constexpr std::size_t get_express_credit(std::size_t queued_symbols) { return qu
 /// may already have used the credit.
 class CreditPool {
  public:
-  CreditPool(std::size_t port_count, std::size_t capacity_symbols);
+  /// While the traffic needs more than `capacity_symbols`, the capacity grows up to `max_port_symbols` for each port.
+  CreditPool(std::size_t port_count, std::size_t capacity_symbols, std::size_t max_port_symbols = 0);
 
   void add_port();
   /// Starts a session whose peer may send data.
@@ -87,7 +88,9 @@ class CreditPool {
 
   std::vector<Account> accounts_;  ///< One for each port, then one for sending.
   std::size_t drain_reserve_symbols_;
-  std::size_t capacity_symbols_;  ///< Without the drain reserve.
+  std::size_t min_capacity_symbols_;  ///< These two exclude the drain reserve.
+  std::size_t capacity_symbols_ = min_capacity_symbols_;
+  std::size_t max_port_symbols_;
   std::size_t blocked_symbols_ = 0;
   std::size_t sessionless_symbols_ = 0;  ///< Queued, and charged to no account: returned, or of an ended session.
   bool needs_rebalancing_ = false;

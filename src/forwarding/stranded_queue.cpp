@@ -3,9 +3,10 @@
 namespace crossflow {
 namespace {
 
-/// A batch is stranded once it has waited for kMinWaitTime in a queue that needs kMaxDrainTime more.
+/// A batch is stranded once it has waited for kMinWaitTime in a queue that needs kMaxDrainTime more. That exceeds the
+/// 8 s of granted data that return from a failed downlink.
 constexpr Duration kMinWaitTime = 3s;
-constexpr Duration kMaxDrainTime = 5s;
+constexpr Duration kMaxDrainTime = 10s;
 /// Stranded data returns at this part of the rate, and at once if it needs less than this time. Together they cost the
 /// grants of one minute 8%.
 constexpr double kReturnFraction = 0.05;

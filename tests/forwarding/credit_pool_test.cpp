@@ -1,5 +1,6 @@
 #include "forwarding/credit_pool.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/random.hpp"
@@ -168,6 +169,42 @@ TEST(CreditPoolTest, DataOfAnEndedSessionStaysChargedAndReleasesNothingToTheNext
   pool.rebalance_credit(TimePoint{2s});
   EXPECT_NEAR(pool.get_limit(0) + pool.get_free_send_symbols(), kCapacity - kDrainReserve, 1);
   EXPECT_EQ(pool.get_wake_time(), std::nullopt);
+}
+
+/// The peer on port 0 is idle and confirms nothing, while own data takes most of the credit that it was offered.
+class IdlePeerTest : public testing::Test {
+ protected:
+  IdlePeerTest() {
+    pool.open_session(0);
+    pool.set_link_timing(0, 50ms, 50ms, /*confirmed_send_time=*/TimePoint::min());
+    pool.rebalance_credit(now);
+    offered_limit = pool.get_limit(0);
+    for (int step = 0; step < 10; ++step) {
+      sent_symbols += pool.get_free_send_symbols();
+      pool.add_sent(/*port=*/0, pool.get_free_send_symbols());
+      pool.rebalance_credit(now += 100ms);
+    }
+  }
+
+  CreditPool pool{/*port_count=*/1, kCapacity};
+  TimePoint now{1s};
+  std::size_t offered_limit = 0;
+  std::size_t sent_symbols = 0;
+};
+
+TEST_F(IdlePeerTest, PeerThatResumesRegainsNoCreditThatIsInUse) {
+  for (int step = 0; step < 10; ++step) {
+    const std::size_t symbol_count = pool.get_limit(0);
+    pool.remove_queued(pool.add_received(0, symbol_count), symbol_count);
+    pool.rebalance_credit(now += 100ms);
+    ASSERT_LE(pool.get_limit(0) + sent_symbols, kCapacity) << step;
+  }
+}
+
+TEST_F(IdlePeerTest, PeerThatHasMissedAWithdrawalDoesNotOverfillTheBuffer) {
+  pool.add_received(0, offered_limit);
+  // Expected to fail: waiting for a confirmation would leave a dead link its credit until its session ends.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(pool.get_queued_symbols() + sent_symbols, kCapacity), "sent_symbols");
 }
 
 TEST(CreditPoolDeathTest, SymbolsThatWereNotChargedAbort) {

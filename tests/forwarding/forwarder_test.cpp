@@ -225,6 +225,23 @@ TEST_F(ForwarderTest, ReportsTheGrantsThatABlockedFlowCouldNotUse) {
   EXPECT_EQ(forwarder.sample_load(now).flows.at(0).unused_bytes, 0);
 }
 
+TEST_F(ForwarderTest, GrantsThatFillTheLinkDoNotStarveRelayedData) {
+  add_flow();
+  const SatelliteAllocation allocation{.ports = {{0, scale_capacity(1), {}, /*is_bottleneck=*/true}},
+                                       .grants = {make_grant(0, 1.5)}};
+  run_rounds(10, allocation);
+  forwarder.enqueue_batch(make_relayed(/*stream_id=*/7, 0s));
+  run_rounds(6, allocation);
+  EXPECT_EQ(stream_bytes[7], kSymbolBytes);
+}
+
+TEST_F(ForwarderTest, RoundsDrainTheEightSecondsOfDataThatAFailedDownlinkReturns) {
+  for (int index = 0; index < 8000; ++index) forwarder.enqueue_batch(make_relayed(/*stream_id=*/7, 0s));
+  now += 30s;
+  run_rounds(1, {.ports = {{0, scale_capacity(1), {}, /*is_bottleneck=*/true}}});
+  EXPECT_GT(forwarder.sample_load(now).queued_bytes, 7 * kCapacity);
+}
+
 TEST_F(ForwarderTest, RepeatsTheLastRoundAndThenTakesTheFewestHops) {
   links[1].is_closer = true;
   add_flow();

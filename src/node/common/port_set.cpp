@@ -17,11 +17,13 @@ constexpr Duration kStandbyDelayAfterMessage = 1s;
 /// A return path that has given a contact no session after this long is broken or too narrow.
 constexpr Duration kReturnPathTimeout = 4s;
 
-/// A ground node relays nothing, so its credit bounds only the data that arrives after its store has become slow.
+/// A ground node relays nothing, so its credit bounds only the data that arrives after its store has become slow. It
+/// is this many relay buffers, or up to one for each station while their data in flight needs that.
 constexpr std::uint64_t kGroundCreditMultiple = 4;
 
-ByteCount get_pool_bytes(Role role, ByteCount relay_buffer_bytes) {
-  return relay_buffer_bytes * (role == Role::Ground ? kGroundCreditMultiple : 1);
+CreditPool make_credit_pool(Role role, std::size_t port_count, std::size_t buffer_symbols) {
+  return role == Role::Ground ? CreditPool(port_count, kGroundCreditMultiple * buffer_symbols, buffer_symbols)
+                              : CreditPool(port_count, buffer_symbols);
 }
 
 bool accepts_data(Role receiver, Role sender) {
@@ -46,7 +48,7 @@ PortSet::PortSet(const NodeSettings& settings, Credentials& credentials, PortObs
       role_(credentials.get_identity().role),
       symbol_bytes_(settings.symbol_format.get_symbol_bytes()),
       relay_buffer_bytes_(settings.relay_buffer_bytes),
-      credit_pool_(settings.ports.size(), get_pool_bytes(role_, settings.relay_buffer_bytes) / symbol_bytes_),
+      credit_pool_(make_credit_pool(role_, settings.ports.size(), settings.relay_buffer_bytes / symbol_bytes_)),
       schedule_(make_schedule(settings.contacts)),
       station_certificates_(settings.station_certificates),
       key_offer_acceptor_(credentials, now),
@@ -254,7 +256,8 @@ ByteCount PortSet::get_buffered_bytes() const {
 }
 
 ByteCount PortSet::get_required_buffer_bytes() const {
-  return credit_pool_.get_required_symbols() * symbol_bytes_ / get_pool_bytes(role_, 1);
+  const std::uint64_t buffer_count = role_ == Role::Ground ? std::max<std::uint64_t>(kGroundCreditMultiple, size()) : 1;
+  return credit_pool_.get_required_symbols() * symbol_bytes_ / buffer_count;
 }
 
 std::vector<ComponentFault> PortSet::list_faults() const {

@@ -2,20 +2,48 @@
 #include <gtest/gtest-spi.h>
 
 #include "testbed/fleet_trials/fleet_trial.hpp"
+#include "testbed/simulator/simulation.hpp"
 
 namespace crossflow {
 namespace {
 
+/// Any change of the product shifts which packets are lost, so a miss is looked for in this many runs.
+constexpr int kMaxRunCount = 6;
+
+RunRecord simulate_scenario(const Scenario& scenario) {
+  return Simulation(scenario, make_simulation_setup(scenario, {}, /*has_payload=*/false)).finish_run();
+}
+
 void expect_missed_share(std::uint64_t seed) {
-  const double ratio = run_fleet_trial(make_random_fleet(seed)).value().min_share_ratio.value();
+  Scenario scenario = make_random_fleet(seed).scenario;
+  double ratio = 1;
+  for (int run = 0; run < kMaxRunCount && ratio >= 0.8; ++run, ++scenario.seed)
+    ratio = simulate_scenario(scenario).scores.worst_window.value().ratio;
+  testing::Test::RecordProperty("ratio", std::to_string(ratio));
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(ratio, 0.8), "ratio");
 }
 
 // Other tenants' minimum rates end the share after about a second, so no later round can repay the wait for a grant.
 TEST(KnownMissTest, ShareThatLastsOneSecondIsMet) { expect_missed_share(50028); }
 
-// The accounts charge a tenant for allocations that never reached its satellite.
-TEST(KnownMissTest, LostAllocationsCostNoShare) { expect_missed_share(50217); }
+// A downlink falls to a tenth of its rate, and the relays' queues then precede all grants for 5 s.
+TEST(KnownMissTest, QueuesBehindASlowerDownlinkCostNoShare) { expect_missed_share(70155); }
+
+// Contacts that end early count as fades, so the rounds plan queues of 0.5 s, which delay each rise of a share.
+TEST(KnownMissTest, ContactsOfTenSecondsCostNoShare) { expect_missed_share(50024); }
+
+// Messages round the weights, so scaled ones give another run, and this fleet's ratio varies widely between runs.
+TEST(KnownMissTest, ScalingAllWeightsChangesNoShare) {
+  RandomFleet fleet = make_random_fleet(70026);
+  std::optional<std::string> violation;
+  for (int run = 0; run < 5 * kMaxRunCount && !violation; ++run, ++fleet.scenario.seed) {
+    const PropertyCase test_case = make_property_case(fleet, FleetProperty::ScaledWeights);
+    violation =
+        find_property_violation(test_case, simulate_scenario(fleet.scenario), simulate_scenario(test_case.variant));
+  }
+  RecordProperty("violation", violation.value_or(""));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, std::nullopt), "violation");
+}
 
 }  // namespace
 }  // namespace crossflow

@@ -1,6 +1,7 @@
 // Fleets in which the mesh is known to miss a promise. Each test states the right result, and is expected to fail.
 #include <gtest/gtest-spi.h>
 
+#include "node/common/node.hpp"
 #include "tests/testbed/simulator/test_scenario.hpp"
 
 namespace crossflow {
@@ -17,6 +18,45 @@ TEST(ShareLimitsTest, SmallRelayBuffersLeaveEachTenantItsShare) {
   const double ratio = record.scores.worst_window.value().ratio;
   RecordProperty("ratio", fmt::format("{:.3f}", ratio));
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(ratio, 0.8), "ratio");
+}
+
+// A satellite learns that a file belongs to the failed store only after it has sent the file.
+TEST(ShareLimitsTest, OutageOfOneStoreCostsNoShare) {
+  TestScenario scenario = make_chain_scenario();
+  scenario.duration_s = 70;
+  scenario.drain_s = 0;
+  scenario.must_drain = false;
+  for (const char* tenant : {"alpha", "beta", "gamma"}) {
+    for (int index = 0; index < 200; ++index) scenario.add_file(0, 500'000, 0, tenant);
+  }
+  SimulationSetup setup = make_simulation_setup(scenario, {}, /*has_payload=*/false);
+  setup.store_count = 3;
+  Simulation simulation(scenario, std::move(setup));
+  const std::unique_ptr<FileSystem> disk = simulation.get_store_disk().mount_observer();
+  simulation.run_until(10);
+  ASSERT_TRUE(disk->rename_path(get_simulated_store_directory(1), "unmounted"));
+  simulation.run_until(50);
+  ASSERT_TRUE(disk->rename_path("unmounted", get_simulated_store_directory(1)));
+  const double ratio = simulation.finish_run().scores.worst_window.value().ratio;
+  RecordProperty("ratio", fmt::format("{:.3f}", ratio));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(ratio, 0.8), "ratio");
+}
+
+TEST(ShareLimitsTest, RetransmissionsOnALossyChainCauseNoElection) {
+  constexpr NodeIndex kSatelliteCount = 16;
+  TestScenario scenario(kSatelliteCount, 1, 1);
+  const LinkConditions conditions{.rate = 2_mbps, .delay = 1ms, .loss = 0.2};
+  for (NodeIndex node = 0; node < kSatelliteCount; ++node) scenario.add_link(node, node + 1, conditions);
+  scenario.add_file(0, 100'000'000);
+  Simulation simulation(scenario, make_simulation_setup(scenario, {}, /*has_payload=*/false));
+  const auto count_changes = [&](double time_s) {
+    simulation.run_until(time_s);
+    return simulation.get_hosts()[kSatelliteCount - 1].get_node()->get_statistics().control.coordinator_changes;
+  };
+  const std::uint64_t initial_count = count_changes(10);
+  const std::uint64_t change_count = count_changes(50) - initial_count;
+  RecordProperty("change_count", std::to_string(change_count));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(change_count, 0U), "change_count");
 }
 
 TEST(ShareLimitsTest, StationsWithoutACommonGroundNodeCauseNoRepair) {

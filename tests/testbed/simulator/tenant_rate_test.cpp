@@ -185,6 +185,32 @@ TEST_F(TenantRateTest, SlowPartitionsDoNotLowerAMinimumRate) {
   EXPECT_GT(measure_mbps("alpha"), 0.9 * 1);
 }
 
+TEST_F(TenantRateTest, InfeasibleMinimumRatesShrinkInProportionAcrossPartitions) {
+  TestScenario& scenario = create_partitions(/*ground_node_count=*/1);
+  scenario.links[0].conditions.rate = 4_mbps;
+  for (const char* tenant : {"alpha", "beta"}) scenario.policy[tenant].fleet_terms.min_rate = 10_mbps;
+  EXPECT_NEAR(measure_mbps("beta"), 0.956 * 3, 0.2);
+}
+
+TEST_F(TenantRateTest, BacklogInAnotherPartitionAndDomainTakesNothingFromADomainsMinimumRate) {
+  TestScenario& scenario = create_partitions(/*ground_node_count=*/1);
+  scenario.nodes[0].domain = "polar";
+  scenario.policy["alpha"].domain_terms["polar"].min_rate = 1_mbps;
+  scenario.policy["beta"].fleet_terms.min_rate = 1_mbps;
+  EXPECT_GT(measure_mbps("alpha", /*source=*/0), 0.9 * 0.5);
+}
+
+TEST_F(TenantRateTest, GroundNodeDoesNotLimitManyStationsWithSmallBuffers) {
+  constexpr NodeIndex kStationCount = 32;
+  TestScenario& scenario = create_scenario(kStationCount, kStationCount, 1);
+  scenario.relay_buffer_bytes = 64 << 10;
+  for (NodeIndex node = 0; node < kStationCount; ++node) {
+    scenario.add_link(node, scenario.get_station(node), make_lossless_link(1.5_mbps));
+    scenario.add_file(node, kBacklogBytes);
+  }
+  EXPECT_GT(measure_mbps("alpha"), 0.85 * kStationCount * 1.5);
+}
+
 TEST_F(TenantRateTest, SatelliteBeforeItsTransmitStartTakesNoCapacity) {
   TestScenario& scenario = create_star(3, 2_mbps, 10_mbps);
   scenario.add_file(1, kBacklogBytes, 0, "alpha");
