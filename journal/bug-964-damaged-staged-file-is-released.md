@@ -10,9 +10,12 @@ two `claim_` records and an election record. The file is released at 9.5 s with 
 The flip in between kept the change time, as decay on a disk does. The 30-minute limit on such a gap was also missing for a
 publication that is resumed, which passed no time. Both were in eda05ab.
 
-**Fix.** A verification is one pass without an error: every error restarts it. A segment still counts as lost only if three consecutive
+**Fix.** A verification is one pass without an I/O error, which restarts it. A segment still counts as lost only if three consecutive
 passes fail at it. A resumed publication passes the current time; that part has no test of its own.
 
-**Cost.** After a read error, the file is read again from its start. Counted, not timed.
+**Failed attempt.** At first every error restarted the pass. A tester showed that a large file then never finishes on an S3 server that
+answers SlowDown every few seconds (`ReadBackFinishesAlthoughTheStoreIsOftenUnavailable`).
+
+**Cost.** After an I/O error, the file is read again from its start. Counted, not timed.
 
 **Test.** `StagedContentTest.ReadBackStartsAgainAfterAReadError` failed before the fix. The seed passes.

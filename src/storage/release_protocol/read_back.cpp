@@ -58,8 +58,9 @@ Result<std::optional<ChangeTime>> ReadBack::verify_segments(const Attempt& attem
                                                             const FileHashCheck* check) {
   const Key key{attempt.id, segments.size()};
   Progress progress = get_progress(key, now);
+  const std::size_t first_index = progress.next_index;
   const Result<> result = advance_pass(progress, content, segments, check);
-  progress.time = now;
+  if (progress.next_index != first_index) progress.time = now;
   if (result) {
     const bool is_complete = progress.next_index >= segments.size();
     set_progress(key, is_complete ? std::nullopt : std::optional(progress));
@@ -69,10 +70,10 @@ Result<std::optional<ChangeTime>> ReadBack::verify_segments(const Attempt& attem
   if (progress.unreadable_index != progress.next_index) progress.read_error_count = 0;
   const bool is_unreadable = error.code == ErrorCode::Io && ++progress.read_error_count == kMaxReadErrorCount;
   if (error.code != ErrorCode::Corrupt && !is_unreadable) {
-    // The next call can come much later, and a failing store may damage what it has already returned.
-    set_progress(
-        key,
-        Progress{.unreadable_index = progress.next_index, .read_error_count = progress.read_error_count, .time = now});
+    // A failing medium may damage what it has already returned. A store that is only busy or unreachable does not.
+    if (error.code == ErrorCode::Io)
+      progress = {.unreadable_index = progress.next_index, .read_error_count = progress.read_error_count, .time = now};
+    set_progress(key, progress);
     return tl::make_unexpected(error);
   }
   set_progress(key, std::nullopt);

@@ -24,7 +24,7 @@ class ReadBack {
   static bool has_known_hash(std::span<const ContentRange> segments, const FileHashCheck& check);
   /// Verifies the next of `segments`. After the last one, it returns the change time that `content` had before the
   /// first, and the call after that starts again. So does a call that finds another change time, or that follows an
-  /// error or a long interval. Fails with Corrupt if a segment is damaged, or has been unreadable in several
+  /// I/O error or a long interval. Fails with Corrupt if a segment is damaged, or has been unreadable in several
   /// consecutive passes, or if the file fails `check`, which may be null.
   Result<std::optional<ChangeTime>> verify_segments(const Attempt& attempt, File& content,
                                                     std::span<const ContentRange> segments, WallTime now,

@@ -212,6 +212,17 @@ TEST_F(StagedContentTest, ReadBackStartsAgainAfterAReadError) {
   expect_one_release();
 }
 
+TEST_F(StagedContentTest, ReadBackFinishesAlthoughTheStoreIsOftenUnavailable) {
+  write_all_segments();
+  int read_count = 0;
+  processes_[0]->set_operation_hook([&](std::string_view operation, const std::string& path) -> Result<> {
+    if (operation != "read" || !path.starts_with(kStagingPath) || ++read_count == 1) return {};
+    return make_error(ErrorCode::Unavailable, "slow down");
+  });
+  for (int count = 0; count < 2; ++count, read_count = 0) EXPECT_FALSE(file_.commit_file(*store_));
+  EXPECT_TRUE(file_.commit_file(*store_));
+}
+
 TEST_F(StagedContentTest, OnlyARepeatedReadErrorDiscardsTheProgress) {
   write_all_segments();
   processes_[0]->set_operation_hook([](std::string_view operation, const std::string& path) -> Result<> {
