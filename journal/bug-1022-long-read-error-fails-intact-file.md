@@ -4,11 +4,11 @@
 
 **Cause.** 16 immediate failures on a working volume counted as a bad block, for good. They take milliseconds.
 
-**Fix.** The errors must last 10 s. No duration can tell a bad block from an error that will end, because both histories are
-equal until then. So the sender also reads such a failed copy again, after 10 s and then at doubling intervals of up to a day.
-If it matches its SHA-256, the transfer resumes.
+**Fix.** The errors must last 10 s, so a bad block fails its transfer 10 s later.
 
-**Cost.** A bad block fails its transfer 10 s later. A client that has seen `failed` can later see `acknowledged`.
-After a loss of the index, which holds the reason, the transfer stays `failed`.
+**Still open.** Longer errors fail an intact transfer. Nothing is lost, but an operator must resend it. No duration can tell a bad block
+from an error that will end, because both histories are equal until then.
 
-**Test.** `ReadErrorTest`.
+**Failed attempt.** The sender verified such a copy at growing intervals, and resumed it. That caused a loss (bug 1029), and was removed.
+
+**Test.** `ReadErrorTest`. Its `IntactCopyNeedsNoOperatorAfterLongReadErrors` is expected to fail.

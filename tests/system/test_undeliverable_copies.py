@@ -68,3 +68,23 @@ def test_resend_releases_a_file_of_a_cancelled_product(fleet):
     wait_for_state(source, transfer["file_id"], "conflict")
     operator.run_command("resend", f"{TENANT}/{transfer['file_id']}", "--node", "source", "--file-id", "copy")
     source.run_client("status", "--wait", "copy")
+
+
+def test_node_stops_during_the_export_of_bad_blocks(fleet):
+    source = fleet.add_chain()
+    source.start()
+    assert source.send_request("POST", SUBMISSION_TARGET, bytes(64 << 20)).status == 201
+    source.stop()
+    [content_path] = (path for path in (fleet.directory / "source/spool/content").iterdir() if not path.suffix)
+    trace_path = fleet.directory / "reads.trace"
+    source.command_prefix = ["strace", "-D", "-f", "-qq", "-o", trace_path, "-P", content_path]
+    source.command_prefix += ["-e", "trace=pread64", "-e", "inject=pread64:error=EIO"]
+    fleet.start_nodes()
+    wait_until(lambda: source.read_log_events("transfer_failed"), timeout_s=90)
+    operator = Operator(fleet)
+    operator.wait_for_nodes("source")
+    trace_bytes = trace_path.stat().st_size
+    operator.run_command("export", SCENE, "--node", "source", "--no-wait")
+    wait_until(lambda: trace_path.stat().st_size > trace_bytes + 100_000, timeout_s=60)
+    source.process.terminate()
+    wait_until(lambda: source.process.poll() is not None, timeout_s=30)

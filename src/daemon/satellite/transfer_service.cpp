@@ -28,14 +28,20 @@ tl::unexpected<Error> make_not_found_error(const TransferKey& key) {
   return make_error(ErrorCode::NotFound, R"(tenant "{}" has no transfer "{}" on this node)", key.tenant, key.file_id);
 }
 
+Result<> check_running(const TaskQueue& tasks) {
+  return tasks.is_closed() ? make_error(ErrorCode::Unavailable, "the node is shutting down") : Result<>();
+}
+
 /// Withholds the last bytes unless all have the record's SHA-256.
 class SpooledContentReader final : public ContentReader {
  public:
-  SpooledContentReader(Spool& spool, const SpoolRecord& record) : spool_(spool), record_(record) {}
+  SpooledContentReader(Spool& spool, const SpoolRecord& record, const TaskQueue& tasks)
+      : spool_(spool), record_(record), tasks_(tasks) {}
 
   Result<std::size_t> read_bytes(MutableByteView buffer) override {
     buffer = buffer.first(std::min<std::uint64_t>(buffer.size(), record_.size - offset_));
     if (buffer.empty()) return 0;
+    RETURN_IF_ERROR(check_running(tasks_));
     RETURN_IF_ERROR(spool_.read_content(record_.handle, offset_, {&buffer, 1}));
     hash_.update(buffer);
     offset_ += buffer.size();
@@ -47,6 +53,7 @@ class SpooledContentReader final : public ContentReader {
  private:
   Spool& spool_;
   const SpoolRecord& record_;
+  const TaskQueue& tasks_;
   std::uint64_t offset_ = 0;
   Sha256 hash_;
 };
@@ -192,7 +199,7 @@ Result<SubmitResponse> TransferService::resend_transfer(const TransferKey& key, 
     request.metadata.erase(kProductIdKey);
     request.metadata.erase(kProductFileCountKey);
   }
-  SpooledContentReader contents(node_.get_spool(), record);
+  SpooledContentReader contents(node_.get_spool(), record, tasks_);
   return submit_file(request, contents).map_error([](Error error) {
     if (error.code == ErrorCode::Corrupt) error.message += "; 'crossflow fleet export' sends the readable bytes";
     return error;
@@ -204,7 +211,7 @@ Result<SubmitResponse> TransferService::export_transfer(const TransferKey& key, 
   // Neither the name nor the metadata lets a tenant take these bytes for the original, or count them in a product.
   SubmitRequest request{key.tenant, new_file_id, key.file_id + ".partial", get_priority(record)};
   request.metadata = {{"crossflow.unverified_copy_of", key.file_id}};
-  ExportedContentReader contents(node_.get_spool(), record);
+  ExportedContentReader contents(node_.get_spool(), record, [this] { return check_running(tasks_); });
   return submit_file(request, contents);
 }
 

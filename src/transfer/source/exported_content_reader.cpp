@@ -2,10 +2,15 @@
 
 namespace crossflow {
 
-ExportedContentReader::ExportedContentReader(Spool& spool, const SpoolRecord& record)
-    : spool_(spool), record_(record), reader_(record.size, [this](std::uint64_t offset, MutableByteView buffer) {
-        return spool_.read_content(record_.handle, offset, {&buffer, 1});
-      }) {}
+ExportedContentReader::ExportedContentReader(Spool& spool, const SpoolRecord& record,
+                                             std::function<Result<>()> check_continuation)
+    : spool_(spool),
+      record_(record),
+      reader_(record.size,
+              [this, check = std::move(check_continuation)](std::uint64_t offset, MutableByteView buffer) -> Result<> {
+                RETURN_IF_ERROR(check());
+                return spool_.read_content(record_.handle, offset, {&buffer, 1});
+              }) {}
 
 Result<std::size_t> ExportedContentReader::read_bytes(MutableByteView buffer) {
   ASSIGN_OR_RETURN(const std::size_t byte_count, reader_.read_bytes(buffer));

@@ -9,7 +9,8 @@ namespace crossflow {
 /// As DamagedFileReader. Fails with Conflict at the end if the copy was deleted meanwhile.
 class ExportedContentReader final : public ContentReader {
  public:
-  ExportedContentReader(Spool& spool, const SpoolRecord& record);
+  /// `check_continuation` precedes each read of the spool, and its error ends the export. Bad blocks can take minutes.
+  ExportedContentReader(Spool& spool, const SpoolRecord& record, std::function<Result<>()> check_continuation);
 
   Result<std::size_t> read_bytes(MutableByteView buffer) override;
 

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "transfer/source/copy_rechecker.hpp"
 #include "transfer/source/deferral_queue.hpp"
 #include "transfer/source/marker_dependencies.hpp"
 #include "transfer/source/record_status.hpp"
@@ -78,7 +77,6 @@ class SpoolSender final : public Sender, private TransferListener {
         max_manifest_memory_bytes_(spool.get_history_limit().memory_bytes / 2),
         table_(spool.get_history_limit()),
         reader_(context_, spool, executor, *this),
-        rechecker_(context_, spool, executor, std::bind_front(&SpoolSender::resume_readable_transfer, this)),
         updater_(context_, spool, executor, table_, *this, now),
         exchange_(context_, credentials, *this) {}
 
@@ -103,7 +101,6 @@ class SpoolSender final : public Sender, private TransferListener {
     if (state == SpoolState::Failed) {
       // With an index that is older than the content, a delivered file looks like a lost one.
       transfer->needs_ledger_query = true;
-      rechecker_.add_record(transfer->record, now);
       set_phase(*transfer, AwaitingQuery);
       on_changed(*transfer, now);
     }
@@ -266,7 +263,6 @@ class SpoolSender final : public Sender, private TransferListener {
       changed_flow_indices_.erase(flow_index);
     }
     reader_.poll(now);
-    rechecker_.poll(now);
     updater_.poll(now);
     return exchange_.poll_request(now);
   }
@@ -274,9 +270,8 @@ class SpoolSender final : public Sender, private TransferListener {
   [[nodiscard]] OptionalTime get_wake_time() const override {
     const Transfer* deferred = deferrals_.find_next_transfer();
     const OptionalTime deferral_end_time = deferred == nullptr ? OptionalTime() : deferred->deferral_end_time;
-    return get_earliest(
-        get_earliest(exchange_.get_wake_time(), deferral_end_time),
-        get_earliest(get_earliest(reader_.get_wake_time(), rechecker_.get_wake_time()), updater_.get_wake_time()));
+    return get_earliest(get_earliest(exchange_.get_wake_time(), deferral_end_time),
+                        get_earliest(reader_.get_wake_time(), updater_.get_wake_time()));
   }
 
   [[nodiscard]] GroundCondition get_ground_condition() const override {
@@ -407,14 +402,8 @@ class SpoolSender final : public Sender, private TransferListener {
     const SpoolState state = transfer.record.status.state;
     // Only a cancellation can overrule a pending outcome.
     if (state == SpoolState::Cancelling && transfer.phase == Committing) set_phase(transfer, Sending);
-    if (state == SpoolState::Active && previous_state == SpoolState::Failed && transfer.phase != Committing) {
-      transfer.needs_ledger_query = false;
-      if (transfer.phase != Idle) set_phase(transfer, Idle);  // Closes a ledger query, which has no manifest.
-      set_phase(transfer, AwaitingQuery);
-    }
     on_changed(transfer, now);
     if (state == previous_state) return;
-    rechecker_.add_record(transfer.record, now);
     const bool is_replaced = transfer.record.status.failure_reason == kReplacedReason;
     if (is_in_progress(previous_state)) --context_.counters.open_transfers;
     if (!is_replaced) count_state_change(transfer.record);
@@ -424,21 +413,6 @@ class SpoolSender final : public Sender, private TransferListener {
 
   void on_replaced(SpoolRecord record, TimePoint now) override {
     if (add_record(std::move(record), /*may_be_sent=*/true, now)) ++context_.counters.accepted_files;
-  }
-
-  void resume_readable_transfer(const SpoolRecord& record, TimePoint now) {
-    const auto edit = [this, key = record.key, sequence = record.handle.sequence](SpoolStatus& status) {
-      const Transfer& transfer = *table_.find_transfer(key);
-      // A pending outcome may be in the same transaction, and then nothing would end the phase Committing.
-      if (transfer.record.handle.sequence == sequence && !transfer.is_committing() &&
-          has_failed_by_read_errors(status)) {
-        status.state = SpoolState::Active;
-        status.failure_reason.clear();
-      }
-      return Result<>();
-    };
-    // With a callback, a change that fails is not repeated, and so cannot block the outcomes of other files.
-    add_client_change(record.key, [](const Result<TransferStatus>& /*status*/) {}, now, edit);
   }
 
   /// The spool has replaced a damaged copy, or an acknowledged one whose commit it has not reported yet.
@@ -557,7 +531,6 @@ class SpoolSender final : public Sender, private TransferListener {
   const std::uint64_t max_manifest_memory_bytes_;
   TransferTable table_;
   SpoolReader reader_;
-  CopyRechecker rechecker_;
   SpoolUpdater updater_;
   StatusExchange exchange_;
   StateListener state_listener_;

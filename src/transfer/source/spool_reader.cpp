@@ -143,7 +143,8 @@ void SpoolReader::verify_segment(Transfer& transfer, std::uint32_t segment_index
 }
 
 void SpoolReader::compare_with_release(Transfer& transfer, const ReceiptEntry& conflict) {
-  if (transfer.read_error) return;  // The next query brings the receipt again.
+  // The next query brings the receipt again. In any other state, no read would clear read_error.
+  if (transfer.read_error && transfer.record.status.state == SpoolState::Active) return;
   auto entry = std::make_shared<ReceiptEntry>(ReceiptEntry{conflict.file_digest, DeliveryOutcome::Conflict});
   const auto run = [this, entry, record = transfer.record, digest = conflict.released_digest]() -> Result<> {
     Result<Manifest> manifest = load_spooled_manifest(spool_, record);

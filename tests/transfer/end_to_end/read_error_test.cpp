@@ -1,4 +1,6 @@
 // Reads of a spooled copy that fail for a while, although the volume works.
+#include <gtest/gtest-spi.h>
+
 #include "tests/transfer/transfer_network.hpp"
 
 namespace crossflow {
@@ -16,7 +18,6 @@ class ReadErrorTest : public testing::Test {
     network_.sources[0].file_system->set_operation_hook(
         [this, has_errors](std::string_view operation, const std::string& path) -> Result<> {
           if (operation != "read" || path != content_path_) return {};
-          ++read_count_;
           return has_errors ? make_error(ErrorCode::Io, "injected") : Result<>();
         });
   }
@@ -26,7 +27,6 @@ class ReadErrorTest : public testing::Test {
   TransferNetwork network_;
   const TestFile file_;
   std::string content_path_;
-  int read_count_ = 0;
 };
 
 TEST_F(ReadErrorTest, ErrorsOfAFewSecondsFailNoTransfer) {
@@ -36,45 +36,40 @@ TEST_F(ReadErrorTest, ErrorsOfAFewSecondsFailNoTransfer) {
   EXPECT_EQ(network_.finished_file_ids.size(), 1);
 }
 
-TEST_F(ReadErrorTest, FailedTransferResumesOnceItsCopyIsReadable) {
+// An operator's queued `resend` and the guard of its `cancel` both rely on the state.
+TEST_F(ReadErrorTest, FailedTransferStaysFailedUntilItIsSubmittedAgain) {
   ASSERT_EQ(network_.run_until_final(file_), TransferState::Failed);
-  network_.run_for(100s);
-  ASSERT_EQ(get_state(), TransferState::Failed);
   set_read_errors(false);
-  network_.run_for(100s);
-  EXPECT_TRUE(network_.deliver_file(file_));
-  EXPECT_EQ(network_.get_sender().get_counters().open_transfers, 0);
-  EXPECT_EQ(network_.get_sender().get_counters().undeliverable_transfers, 0);
-}
-
-TEST_F(ReadErrorTest, FailedTransferResumesAfterARestartWithoutAContact) {
-  ASSERT_EQ(network_.run_until_final(file_), TransferState::Failed);
-  network_.restart_source();
-  network_.get_sender().set_path_available(false, network_.now);
-  network_.run_for(20s);
-  EXPECT_EQ(get_state(), TransferState::Queued);
-  network_.get_sender().set_path_available(true, network_.now);
-  EXPECT_TRUE(network_.deliver_file(file_));
-}
-
-TEST_F(ReadErrorTest, CopyThatIsReadableAgainButDamagedStaysFailed) {
-  ASSERT_EQ(network_.run_until_final(file_), TransferState::Failed);
-  ASSERT_TRUE(network_.sources[0].disk.flip_bit(content_path_));
-  set_read_errors(false);
-  network_.run_for(20s);
-  read_count_ = 0;
   network_.run_for(100s);
   EXPECT_EQ(get_state(), TransferState::Failed);
-  EXPECT_EQ(read_count_, 0);
+  network_.restart_source();
+  network_.run_for(100s);
+  EXPECT_EQ(get_state(), TransferState::Failed);
+  EXPECT_TRUE(network_.deliver_file(network_.submit_file(file_)));
 }
 
-TEST_F(ReadErrorTest, CancelledTransferDoesNotResume) {
-  ASSERT_EQ(network_.run_until_final(file_), TransferState::Failed);
-  network_.get_sender().set_path_available(false, network_.now);
-  ASSERT_TRUE(network_.cancel_file(file_));
-  set_read_errors(false);
+// Expected to fail: read errors that last 10 s count as a bad block.
+TEST_F(ReadErrorTest, IntactCopyNeedsNoOperatorAfterLongReadErrors) {
   network_.run_for(100s);
-  EXPECT_EQ(get_state(), TransferState::Cancelling);
+  set_read_errors(false);
+  network_.run_for(300s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_state(), TransferState::Acknowledged), "get_state()");
+}
+
+TEST(ReadErrorConflictTest, CancellationEndsAlthoughTheCopyCannotBeOpened) {
+  TransferNetwork network({.source_count = 2});
+  ASSERT_TRUE(network.deliver_file(network.submit_file({.seed = 2, .source_index = 1})));
+  const TestFile file;
+  const std::uint64_t content_file = network.try_submit_file(file).value().record.handle.content_file;
+  network.sources[0].file_system->set_operation_hook(
+      [content_file](std::string_view operation, const std::string& path) -> Result<> {
+        if (operation != "open" || path != fmt::format("spool/content/{:016x}", content_file)) return {};
+        return make_error(ErrorCode::Io, "injected");
+      });
+  network.run_for(5s);
+  network.get_sender().discard_transfer(file.get_key(), [](const auto&) {}, network.now);
+  network.run_for(60s);
+  EXPECT_EQ(network.get_status(file).state, TransferState::Cancelled);
 }
 
 }  // namespace

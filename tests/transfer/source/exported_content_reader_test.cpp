@@ -60,7 +60,7 @@ TEST(ExportedContentReaderTest, FailsIfTheCopyIsDiscardedDuringTheExport) {
     require_value(machine.restart_process());
     const SpoolRecord record =
         require_value(spool_file(*machine.spool, {"acme", "scene"}, generate_content(1, size))).record;
-    ExportedContentReader reader(*machine.spool, record);
+    ExportedContentReader reader(*machine.spool, record, [] { return Result<>(); });
     Bytes buffer(1000);
     require_value(reader.read_bytes(buffer));
     const SpoolUpdate discard{record.key, {.state = SpoolState::Cancelling, .is_discarded = true}};
