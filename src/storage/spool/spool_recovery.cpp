@@ -348,7 +348,8 @@ class Recovery {
       if (candidate.has_final_state() &&
           (candidate.has_entry || (handle.content_file != 0 && has_content_file(handle.pack))))
         final_records.push_back(candidate.stored);
-      if (candidate.has_entry && (candidate.has_final_state() || candidate.is_redundant)) {
+      // The index still names a replaced record whose entry is erased, and its range would keep the pack.
+      if (candidate.is_redundant || (candidate.has_entry && candidate.has_final_state())) {
         erased_handles_.push_back(handle);
       } else if (candidate.has_entry && candidate.is_displaced) {
         keep_range(handle.pack, handle.entry_offset, get_entry_end(handle));

@@ -7,6 +7,8 @@
 
 namespace crossflow {
 
+class CopyRepair;
+
 class UploadTarget {
  public:
   virtual ~UploadTarget() = default;
@@ -31,10 +33,11 @@ struct UploadEnvironment {
   UploadTarget& target;
 };
 
-/// See Spool::create_writer() and SpoolSpace::reserve_amount().
+/// See Spool::create_writer() and SpoolSpace::reserve_amount(). If `repair` is set, it receives the content.
 Result<std::unique_ptr<SpoolWriter>> create_upload_writer(const UploadEnvironment& environment,
                                                           const std::string& tenant,
                                                           std::optional<std::uint64_t> declared_size,
-                                                          ImportableFile* file, std::uint64_t replaced_bytes);
+                                                          ImportableFile* file, std::uint64_t replaced_bytes,
+                                                          std::unique_ptr<CopyRepair> repair);
 
 }  // namespace crossflow
