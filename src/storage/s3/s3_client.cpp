@@ -172,7 +172,10 @@ std::vector<Result<S3Response>> S3Client::send_requests(std::span<const S3Reques
 bool S3Client::is_gateway_page(const CurlResponse& response) {
   if (response.status / 100 != 2) return false;
   if (response.has_request_id) has_seen_request_id_ = true;
-  return !response.has_request_id && (has_seen_request_id_ || response.content_type.starts_with("text/html"));
+  // Many HTTP frameworks give an empty reply the type text/html. The reply to a HEAD has only a length.
+  const bool is_html =
+      response.content_type.starts_with("text/html") && (!response.body.empty() || response.content_length > 0);
+  return !response.has_request_id && (has_seen_request_id_ || is_html);
 }
 
 Error S3Client::fetch_absence_error(const std::string& key, const AwsCredentials& credentials) {

@@ -324,6 +324,15 @@ TEST_F(S3StoreTest, StaticPageOfAGatewayIsNoRecord) {
   EXPECT_THAT(describe_result(store->read_record(file.key.file)), StartsWith("unavailable"));
 }
 
+TEST_F(S3StoreTest, EmptyReplyOfTypeHtmlIsNoPageOfAGateway) {
+  server.set_interceptor([](Request& /*request*/, const auto& execute) {
+    Response response = execute();
+    if (response.body.empty()) response.other_headers = {{"Content-Type", "text/html"}};
+    return response;
+  });
+  expect_delivery();
+}
+
 // Expected to fail: without a request ID, this page equals the server's reply for a damaged record.
 TEST_F(S3StoreTest, PlainPageIsNoRecordOfAServerWithoutRequestIds) {
   fail_requests("GetObject", 100, {.body = "maintenance", .entity_tag = "page"});
