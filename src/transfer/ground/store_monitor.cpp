@@ -189,6 +189,10 @@ StoreState StoreMonitor::get_node_state(TimePoint now) const {
     if (state.is_closed || now - state.get_silence_start_time().value_or(now) >= kStallTimeout) return true;
     if (state.health == StoreHealth::Working) return false;
     if (has_failed_probe(state.health)) return now >= state.failure_time + kStallTimeout;
+    // A file that does not fit a store that passes its probes would not fit for another node either.
+    if (state.refusal && state.refusal->error.code == ErrorCode::NoSpace &&
+        now < state.refusal->end_time + kSilenceTimeout)
+      return false;
     return (now - std::max(state.failure_time, segment_time_)) % (kStallTimeout + kMaxStallDuration) >= kStallTimeout;
   };
   if (std::ranges::all_of(states_, &State::is_closed)) return StoreState::Closed;

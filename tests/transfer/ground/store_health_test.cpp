@@ -199,7 +199,10 @@ TEST(StoreHealthTest, FileThatCannotBeAllocatedIsSentOnce) {
   const TestFile files[] = {network.submit_file(), network.submit_file({"second", 1'000'000})};
   network.run_for(5s);
   const std::uint64_t sent_symbols = network.sent_symbols;
-  network.run_for(1h);
+  // A stall would make the stations send the files to the next ground node.
+  const StoreMonitor& monitor = network.grounds[0].receiver->get_store_monitor();
+  EXPECT_FALSE(network.run_until([&] { return monitor.get_node_state(network.now) != StoreState::Working; }, 1h));
+  EXPECT_TRUE(monitor.find_fault(0, network.now));
   EXPECT_EQ(network.sent_symbols, sent_symbols);
   EXPECT_TRUE(network.deliver_file(network.submit_file({"small", 1000}), 10s));
   network.grounds[0].store_file_system->set_operation_hook(nullptr);
