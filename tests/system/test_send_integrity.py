@@ -248,6 +248,9 @@ def test_hard_link_to_a_released_file_is_refused(fleet: LocalFleet, source: Node
         os.link(path, fleet.directory / f"link-{index}")
         source.send_files(fleet.directory / f"link-{index}", exit_code=2)
     source.send_files(shutil.copy2(release_path, fleet.directory / "copy"))
+    # The copy has the extended attributes of the release, and now a second name.
+    os.link(fleet.directory / "copy", fleet.directory / "snapshot")
+    source.send_files(fleet.directory / "snapshot")
 
 
 @needs_previous_release

@@ -7,14 +7,17 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <array>
+
 #include "base/posix.hpp"
+#include "base/random.hpp"
 
 namespace crossflow {
 namespace {
 
 constexpr const char* kAccessAclName = "system.posix_acl_access";
 constexpr const char* kDefaultAclName = "system.posix_acl_default";
-/// It has no value, so that it fits into an inode of ext4 beside an ACL.
+/// Its value has only 4 bytes, so that it fits into an inode of ext4 beside an ACL.
 constexpr const char* kStoreMarkName = "user.crossflow";
 
 bool is_posix(const FileSystem& file_system) { return &file_system == &get_posix_file_system(); }
@@ -32,6 +35,12 @@ Result<struct statx> read_status(const std::string& path) {
 
 std::uint64_t to_nanoseconds(const statx_timestamp& time) {
   return static_cast<std::uint64_t>(time.tv_sec) * std::nano::den + time.tv_nsec;
+}
+
+/// Includes the birth time, because a copy can get the inode number of its removed original.
+std::uint32_t compute_store_mark(const struct statx& status) {
+  const std::uint64_t birth_time = (status.stx_mask & STATX_BTIME) != 0 ? to_nanoseconds(status.stx_btime) : 0;
+  return static_cast<std::uint32_t>(mix_bits(mix_bits(status.stx_ino) ^ birth_time));
 }
 
 /// Returns an empty string if `path` has no ACL `name`.
@@ -142,9 +151,25 @@ Result<> inherit_directory_owner(FileSystem& file_system, const std::string& pat
 }
 
 void mark_store_file(FileSystem& file_system, const std::string& path) {
-  if (is_posix(file_system)) ::lsetxattr(path.c_str(), kStoreMarkName, "", 0, 0);
+  if (!is_posix(file_system)) return;
+  if (const auto mark = read_status(path).map(compute_store_mark))
+    ::lsetxattr(path.c_str(), kStoreMarkName, &*mark, sizeof(*mark), 0);
 }
 
-bool has_store_mark(int descriptor) { return ::fgetxattr(descriptor, kStoreMarkName, nullptr, 0) >= 0; }
+bool has_store_mark(int descriptor) {
+  std::uint32_t mark = 0;
+  struct statx status{};
+  return ::fgetxattr(descriptor, kStoreMarkName, &mark, sizeof(mark)) == sizeof(mark) &&
+         ::statx(descriptor, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status) == 0 &&
+         mark == compute_store_mark(status);
+}
+
+void backdate_coarse_timestamp(FileSystem& file_system, const std::string& path) {
+  if (!is_posix(file_system)) return;
+  const auto status = read_status(path);
+  if (!status || status->stx_mtime.tv_nsec != 0) return;
+  const std::array times{timespec{.tv_nsec = UTIME_OMIT}, timespec{.tv_sec = status->stx_mtime.tv_sec - 1}};
+  ::utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW);
+}
 
 }  // namespace crossflow

@@ -190,6 +190,7 @@ class DirectoryBackend final : public StoreBackend {
           const WholeFile& input = *files[index];
           ASSIGN_OR_RETURN(auto file, create_staged_file(attempts[index], input.release.name, input.release.size));
           RETURN_IF_ERROR(content_handler_.write_file(*file, input.content, input.release.size));
+          backdate_coarse_timestamp(file_system_, get_staging_path(attempts[index]) + "/" + input.release.name);
           return file;
         });
     DirectoryMemo synced;
