@@ -2,14 +2,19 @@
 
 **Found by.** The project's own journal.
 
-**Symptom.** By reading: a ground node of 0.2.0 that shares no station with the packing node takes packed history entries for a
-loss.
+**Symptom.** A ground node of 0.2.0 that shares no station with the packing node takes packed history entries for a loss.
 
-**Cause.** Only telemetry told which versions use the store.
+**Cause.** Only telemetry told which versions use the store. A first fix waited for a week after the last release without a log position,
+which missed an idle node.
 
-**Fix.** Packing also waits for a week after the last release without a log position. A node that releases nothing for a week, and
-shares no station, is still not seen.
+**Fix.** The signature of such a release names its node. Packing also waits until that node is revoked, sends telemetry as an upgraded node,
+or has signed a later release with a log position. Meanwhile, `compaction_failed` names it.
 
-**Cost.** Each hourly compaction reads the last entry of every history chain.
+**Cost.** Each hourly compaction reads and verifies the last releases of every history chain. A node that was retired without a revocation
+stops the automatic packing.
 
-**Tests.** `RecordMaintenanceTest.PacksNothingWhileALegacyNodeReleasesFiles`.
+**Open.** A node of 0.2.0 that has signed no release and shares no station leaves its name nowhere, so the packing node cannot tell it from
+a node that does not exist.
+
+**Tests.** `RecordMaintenanceTest.PacksNothingWhileALegacyNodeIsIdle` and `tests/system/test_legacy_packing.py`.
+`PacksNothingBesideALegacyNodeWithoutReleases` is expected to fail.

@@ -6,7 +6,6 @@
 #include "releases/release_selection.hpp"
 #include "releases/time_options.hpp"
 #include "releases/usage_report.hpp"
-#include "storage/rollback_detection/legacy_writers.hpp"
 #include "storage/s3/s3_settings.hpp"
 #include "storage/store_backends/open_store.hpp"
 
@@ -20,7 +19,8 @@ Result<> update_usage_index(const std::vector<std::string>& stores) {
   return report.completeness;
 }
 
-Result<> compact_due_records(const std::vector<std::string>& stores, WallTime now) {
+Result<> compact_due_records(const std::vector<std::string>& stores, WallTime now,
+                             const SignerLookup& find_unseen_signer) {
   const ReleaseOptions options{.stores = stores};
   ASSIGN_OR_RETURN(const Duration age, parse_age_option("--older-than", options.compaction_age));
   BatchResults results(stores.size());
@@ -33,8 +33,15 @@ Result<> compact_due_records(const std::vector<std::string>& stores, WallTime no
                      backend->register_record("compaction/start", format_timestamp(now)).and_then(parse_timestamp));
     const auto is_within_delay = make_recency_test(now, kCompactionStartDelay);
     if (is_within_delay(first_time)) return {};
-    ASSIGN_OR_RETURN(const bool has_legacy_writer, has_recent_legacy_writer(*backend, is_within_delay));
-    if (!has_legacy_writer) RETURN_IF_ERROR(compact_records(*backend, make_recency_test(now, age)));
+    ASSIGN_OR_RETURN(const LegacyWriters writers, find_legacy_writers(*backend, is_within_delay, find_unseen_signer));
+    if (writers.has_recent_release) return {};
+    if (!writers.names.empty()) {
+      return make_error(ErrorCode::Conflict,
+                        "{} is not packed, because ground node {} sends no telemetry and last used version 0.2.0. "
+                        "Upgrade the node and let it release a file, or revoke it",
+                        location, writers.names.front());
+    }
+    RETURN_IF_ERROR(compact_records(*backend, make_recency_test(now, age)));
     return {};
   });
   return results.get_first_failure();

@@ -3,6 +3,7 @@
 
 #include "base/time.hpp"
 #include "releases/release_commands.hpp"
+#include "storage/rollback_detection/legacy_writers.hpp"
 
 namespace crossflow {
 
@@ -12,7 +13,10 @@ inline constexpr Duration kCompactionStartDelay = 7 * 24h;
 /// Blocking. Fails as `crossflow usage` would.
 Result<> update_usage_index(const std::vector<std::string>& stores);
 /// Blocking. Acts as `releases compact`, from kCompactionStartDelay after the first call for a store. Call it only
-/// while every ground node can read packed records.
-Result<> compact_due_records(const std::vector<std::string>& stores, WallTime now);
+/// while every ground node with telemetry can read packed records. Fails with Conflict for a store in which the latest
+/// release of a node that `find_unseen_signer` names is by version 0.2.0.
+Result<> compact_due_records(
+    const std::vector<std::string>& stores, WallTime now,
+    const SignerLookup& find_unseen_signer = [](const LedgerRecord&) { return std::nullopt; });
 
 }  // namespace crossflow

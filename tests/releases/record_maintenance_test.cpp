@@ -25,7 +25,9 @@ TEST(RecordMaintenanceTest, PacksOldRecordsOnlyAfterTheStartDelay) {
 }
 
 /// Returns whether a compaction packs old records `idle_duration` after the last release of a node of version 0.2.0.
-bool is_packed_after_legacy_release(Duration idle_duration) {
+/// `unseen_signers` has node names by file ID. That node has released "legacy", and an upgraded one "later".
+bool is_packed_after_legacy_release(Duration idle_duration,
+                                    const std::map<std::string, std::string>& unseen_signers = {}) {
   const TemporaryDirectory directory;
   GuardedStore ground(make_directory_location(get_posix_file_system(), directory.get_path()), {}, {.seed = 1}, 1);
   for (const char* file_id : {"a", "b"}) require_value(SampleFile({"imaging", file_id}, 1, 10).deliver_file(ground));
@@ -36,8 +38,18 @@ bool is_packed_after_legacy_release(Duration idle_duration) {
   require_value(legacy_file.deliver_file(
       *require_value(open_directory_store(get_posix_file_system(), directory.get_path(), {.seed = 2}))));
   require_value(legacy_file.deliver_file(ground));
+  GuardedStore upgraded_ground(make_directory_location(get_posix_file_system(), directory.get_path()), {}, {.seed = 3},
+                               2);
+  SampleFile later_file({"imaging", "later"}, 1, 10);
+  later_file.release.release_time = release_time + 1s;
+  require_value(later_file.deliver_file(upgraded_ground));
+  const auto find_unseen_signer = [&](const LedgerRecord& record) -> std::optional<std::string> {
+    const auto position = unseen_signers.find(record.key.file.file_id);
+    return position == unseen_signers.end() ? std::nullopt : std::optional(position->second);
+  };
   const std::string record_path = directory.get_path() + "/.crossflow/ledger/imaging/a.json";
-  require_value(compact_due_records({directory.get_path()}, release_time + idle_duration));
+  const Result<> result = compact_due_records({directory.get_path()}, release_time + idle_duration, find_unseen_signer);
+  EXPECT_TRUE(result || result.error().code == ErrorCode::Conflict);
   return std::filesystem::hard_link_count(record_path) > 1;
 }
 
@@ -46,9 +58,23 @@ TEST(RecordMaintenanceTest, PacksNothingWhileALegacyNodeReleasesFiles) {
   EXPECT_TRUE(is_packed_after_legacy_release(kCompactionStartDelay));
 }
 
-// Expected to fail: an idle node of version 0.2.0 adds no history entry, so it looks like one that has been removed.
 TEST(RecordMaintenanceTest, PacksNothingWhileALegacyNodeIsIdle) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_packed_after_legacy_release(kCompactionStartDelay + 24h)), "is_packed");
+  const Duration idle_duration = kCompactionStartDelay + 24h;
+  EXPECT_FALSE(is_packed_after_legacy_release(idle_duration, {{"legacy", "north"}, {"later", "south"}}));
+  EXPECT_TRUE(is_packed_after_legacy_release(idle_duration, {{"legacy", "north"}, {"later", "north"}}));
+}
+
+// Expected to fail: a node of version 0.2.0 that has signed no release leaves no name in the store.
+TEST(RecordMaintenanceTest, PacksNothingBesideALegacyNodeWithoutReleases) {
+  const TemporaryDirectory directory;
+  GuardedStore ground(make_directory_location(get_posix_file_system(), directory.get_path()), {}, {.seed = 1}, 1);
+  for (const char* file_id : {"a", "b"}) require_value(SampleFile({"imaging", file_id}, 1, 10).deliver_file(ground));
+  const auto legacy_store =
+      require_value(open_directory_store(get_posix_file_system(), directory.get_path(), {.seed = 2}));
+  for (const WallTime now : {kStartTime, kStartTime + 100 * 24h})
+    require_value(compact_due_records({directory.get_path()}, now));
+  const std::string record_path = directory.get_path() + "/.crossflow/ledger/imaging/a.json";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(std::filesystem::hard_link_count(record_path), 1), "record_path");
 }
 
 TEST(RecordMaintenanceTest, FailedCompactionStopsOnlyItsStore) {

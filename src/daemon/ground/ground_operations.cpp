@@ -78,8 +78,7 @@ struct GroundOperations::State {
   StoreSupervisor& stores;
   FleetAgent& agent;
   const std::vector<std::string> store_locations;
-  MaintenanceScheduler maintenance{store_locations, environment.credentials.get_identity().name,
-                                   TimePoint::clock::now()};
+  MaintenanceScheduler maintenance{store_locations, environment.credentials, TimePoint::clock::now()};
   StoreCaller store_caller{tasks, environment.executor};
   WallClock wall_clock = read_wall_clock();
   FleetTable table{environment, wall_clock, TimePoint::clock::now()};

@@ -2,9 +2,12 @@
 
 #include <cstdio>
 #include <cstdlib>
+#include <mutex>
+#include <set>
 #include <thread>
 #include <tuple>
 
+#include "crypto/credentials.hpp"
 #include "daemon/runtime/log.hpp"
 #include "operations/fleet_table.hpp"
 #include "releases/record_maintenance.hpp"
@@ -20,9 +23,32 @@ constexpr Duration kRetryDelay = 10min;
 
 }  // namespace
 
-MaintenanceScheduler::MaintenanceScheduler(std::vector<std::string> stores, std::string node_name, TimePoint now)
+/// A job can outlive the scheduler and its credentials.
+struct MaintenanceScheduler::SharedVerifier {
+  explicit SharedVerifier(const SignatureVerifier& credentials) : verifier(&credentials) {}
+
+  /// A SignerLookup, in which the nodes `upgraded_names` count as upgraded.
+  std::optional<std::string> find_unseen_signer(const std::set<std::string>& upgraded_names,
+                                                const LedgerRecord& record) {
+    const std::lock_guard lock(mutex);
+    if (verifier == nullptr) return "unknown";
+    const ReleaseInfo& release = *record.release;
+    const Result<NodeIdentity> signer =
+        verifier->verify(SignaturePurpose::Release, encode_release_statement(record.key, release), release.signature,
+                         release.certificate);
+    if (!signer || upgraded_names.contains(signer->name)) return std::nullopt;
+    return signer->name;
+  }
+
+  std::mutex mutex;
+  const SignatureVerifier* verifier;
+};
+
+MaintenanceScheduler::MaintenanceScheduler(std::vector<std::string> stores, const Credentials& credentials,
+                                           TimePoint now)
     : stores_(std::move(stores)),
-      node_name_(std::move(node_name)),
+      node_name_(credentials.get_identity().name),
+      verifier_(std::make_shared<SharedVerifier>(credentials)),
       index_update_{"usage_index_failed", kIndexInterval, now + kStartDelay},
       compaction_{"compaction_failed", kCompactionInterval, now + kStartDelay} {}
 
@@ -36,21 +62,26 @@ MaintenanceScheduler::~MaintenanceScheduler() {
   };
   // Exit handlers and static destructors run in the reverse order of their registration.
   if (is_running(index_update_) || is_running(compaction_)) ::on_exit(exit_immediately, nullptr);
+  const std::lock_guard lock(verifier_->mutex);
+  verifier_->verifier = nullptr;
 }
 
 void MaintenanceScheduler::poll(const FleetSnapshot& fleet) {
   const NodeTelemetry* first_working_node = nullptr;
   bool may_compact = true;
+  std::set<std::string> ground_names;
   for (const NodeTelemetry& node : fleet.nodes) {
     if (node.summary->role() != static_cast<std::uint32_t>(Role::Ground)) continue;
+    ground_names.insert(node.name);
     may_compact &= node.summary->reads_packed_records();
     if (first_working_node == nullptr && fleet.time <= node.stale_time && !node.summary->is_store_down())
       first_working_node = &node;
   }
   if (first_working_node == nullptr || first_working_node->name != node_name_) return;
   poll_job(index_update_, std::bind_front(update_usage_index, stores_), fleet.time);
-  if (may_compact)
-    poll_job(compaction_, std::bind_front(compact_due_records, stores_, WallTime::clock::now()), fleet.time);
+  if (!may_compact) return;
+  const SignerLookup lookup = std::bind_front(&SharedVerifier::find_unseen_signer, verifier_, std::move(ground_names));
+  poll_job(compaction_, std::bind_front(compact_due_records, stores_, WallTime::clock::now(), lookup), fleet.time);
 }
 
 void MaintenanceScheduler::poll_job(PeriodicJob& job, std::function<Result<>()> run_job, TimePoint now) {

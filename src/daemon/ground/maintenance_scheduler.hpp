@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <future>
+#include <memory>
 #include <vector>
 
 #include "base/error.hpp"
@@ -10,13 +11,15 @@
 
 namespace crossflow {
 
+class Credentials;
 struct FleetSnapshot;
 
 /// Runs on the node's thread. It reads and writes on detached threads, so a store that hangs
 /// delays neither the node nor its exit.
 class MaintenanceScheduler {
  public:
-  MaintenanceScheduler(std::vector<std::string> stores, std::string node_name, TimePoint now);
+  /// `credentials` must outlive the scheduler.
+  MaintenanceScheduler(std::vector<std::string> stores, const Credentials& credentials, TimePoint now);
   /// If a job still runs, the process will exit without destroying the static objects that the job uses.
   ~MaintenanceScheduler();
 
@@ -24,6 +27,7 @@ class MaintenanceScheduler {
   void poll(const FleetSnapshot& fleet);
 
  private:
+  struct SharedVerifier;
   struct PeriodicJob {
     const char* failure_event;
     Duration interval;
@@ -35,6 +39,7 @@ class MaintenanceScheduler {
 
   const std::vector<std::string> stores_;
   const std::string node_name_;
+  const std::shared_ptr<SharedVerifier> verifier_;
   PeriodicJob index_update_;
   PeriodicJob compaction_;
 };

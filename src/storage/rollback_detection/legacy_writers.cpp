@@ -1,5 +1,7 @@
 #include "storage/rollback_detection/legacy_writers.hpp"
 
+#include <map>
+
 #include "storage/release_protocol/ledger.hpp"
 
 namespace crossflow {
@@ -24,15 +26,26 @@ Result<std::vector<LedgerRecord>> read_last_releases(StoreBackend& backend, cons
   return records;
 }
 
-Result<bool> has_recent_legacy_writer(StoreBackend& backend, const std::function<bool(WallTime)>& is_recent) {
+Result<LegacyWriters> find_legacy_writers(StoreBackend& backend, const std::function<bool(WallTime)>& is_recent,
+                                          const SignerLookup& find_unseen_signer) {
+  LegacyWriters writers;
+  std::map<std::string, LedgerRecord> latest_records;  // By signer.
   ASSIGN_OR_RETURN(const auto directories, list_history_directories(backend));
   for (const HistoryDirectory& directory : directories) {
     ASSIGN_OR_RETURN(const auto records, read_last_releases(backend, directory));
     for (const LedgerRecord& record : records) {
-      if (!record.log_position && is_recent(record.release->release_time)) return true;
+      const WallTime release_time = record.release->release_time;
+      if (!record.log_position && is_recent(release_time)) return LegacyWriters{.has_recent_release = true};
+      const std::optional<std::string> name = find_unseen_signer(record);
+      if (!name) continue;
+      LedgerRecord& latest_record = latest_records.try_emplace(*name, record).first->second;
+      if (latest_record.release->release_time < release_time) latest_record = record;
     }
   }
-  return false;
+  for (const auto& [name, record] : latest_records) {
+    if (!record.log_position) writers.names.push_back(name);
+  }
+  return writers;
 }
 
 }  // namespace crossflow

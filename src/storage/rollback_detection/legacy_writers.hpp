@@ -9,8 +9,16 @@ namespace crossflow {
 /// any. The search skips a bounded number of entries.
 Result<std::vector<LedgerRecord>> read_last_releases(StoreBackend& backend, const HistoryDirectory& directory);
 
-/// Returns whether a history chain ends with a release that `is_recent` and was committed by version 0.2.0. Such a node
-/// takes a packed history entry for a loss.
-Result<bool> has_recent_legacy_writer(StoreBackend& backend, const std::function<bool(WallTime)>& is_recent);
+/// Returns the name of the node that has signed a release, or nullopt if that node is known to be upgraded or revoked.
+using SignerLookup = std::function<std::optional<std::string>(const LedgerRecord&)>;
+
+/// Version 0.2.0 takes a packed history entry for a loss.
+struct LegacyWriters {
+  bool has_recent_release = false;  ///< A history chain ends with a recent release by that version.
+  std::vector<std::string> names;   ///< The nodes whose latest release was committed by that version.
+};
+
+Result<LegacyWriters> find_legacy_writers(StoreBackend& backend, const std::function<bool(WallTime)>& is_recent,
+                                          const SignerLookup& find_unseen_signer);
 
 }  // namespace crossflow

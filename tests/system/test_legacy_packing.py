@@ -1,0 +1,33 @@
+"""Packing beside a ground node of the previous release that sends no telemetry."""
+
+from clock_offset import make_clock_environment
+from local_fleet import PREVIOUS_BINARY, TENANT, LocalFleet, run_crossflow, wait_until
+from test_store_identity import send_file
+from test_store_restore import needs_previous_release
+
+
+@needs_previous_release
+def test_records_are_packed_only_after_an_idle_legacy_node_is_revoked(fleet: LocalFleet) -> None:
+    fleet.add_chain()
+    legacy_ground = fleet.nodes["ground"]
+    legacy_ground.binary = PREVIOUS_BINARY
+    legacy_ground.environment |= make_clock_environment("-10d")
+    fleet.start_nodes()
+    for file_id in ("a", "b"):
+        send_file(fleet, file_id, "--wait")
+    state_directory = fleet.store_directory / ".crossflow"
+    (state_directory / "compaction").mkdir()
+    (state_directory / "compaction/start").write_text("2020-01-01T00:00:00.000000Z")
+
+    def is_packed() -> bool:
+        return (state_directory / f"ledger/{TENANT}/a.json").stat().st_nlink > 1
+
+    ground = fleet.add_node("ground-2", "ground")
+    ground.start()
+    wait_until(lambda: is_packed() or ground.read_log_events("compaction_failed"))
+    assert not is_packed()
+    assert "ground node ground sends no telemetry" in ground.read_log_events("compaction_failed")[0]["error"]
+    run_crossflow("keys", "revoke", "ground", "--keys", fleet.directory / "keys", "--socket", ground.socket_path)
+    ground.stop()  # A restart precedes the retry of the compaction.
+    ground.start()
+    wait_until(is_packed)
