@@ -10,7 +10,11 @@
 
 **Cost.** Two concurrent uploads with one file ID can discard each other's progress in a nearly full store.
 
-**Open.** Under another file ID, the space stays allocated until the lease expires. The store cannot tell that upload from one that waits for a contact,
-so the satellite would have to record its uploads durably. That was not attempted.
+**Open.** Under another file ID, the space stays allocated until the lease expires. Nothing is lost.
+
+**Failed attempt.** A file that lacked space removed all of its tenant's attempts without a manifest. The expected failure passed, but the
+file also removed the segments of a live upload, and a waiting file retries every 10 s. An upload that waits for a contact leaves the same
+entries as an interrupted one, so no rule in the store can separate them. The satellite would have to record its uploads durably and abort
+them after a restart, which changes the spool's format and was not tried.
 
 **Tests.** `InterruptedUploadLeavesItsSpaceToItsRepetition`. `InterruptedUploadLeavesItsSpaceToAnotherFileId` is expected to fail.

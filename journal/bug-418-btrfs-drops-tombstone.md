@@ -11,6 +11,11 @@ unresolved publication, and no loss.
 
 **Cost.** One sync.
 
+**Failed attempt.** For the remaining case, which NFS and overlayfs share, a claimed workspace without its directory `release` counted as
+published. The expected failure passed, but a file that was removed from its workspace before the rename got a receipt, as did a file that
+changed during the rename (`WriteDuringTheRenameGivesNoReceipt`). Once the tenant has taken the file, both histories leave a claim, an
+intent and no tombstone, and they need opposite answers. So the node asks the operator.
+
 **Tests.** `CommittedContentTest.TombstoneIsSyncedBeforeTheDirectoryOfTheTenant` checks the order.
 No test in CI cuts the power of a Btrfs volume. The tester's script with a loop device passes.
 `CommittedContentTest.CrashBetweenTheRenameAndItsTombstoneNeedsNoOperator` shows the remaining case, and is expected to fail.
