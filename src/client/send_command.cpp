@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <future>
+#include <map>
 #include <set>
 #include <thread>
 
@@ -154,11 +155,8 @@ class SendCommand {
     const TransferFilter filter{.tenant = client_options_.tenant, .product_id = product_id};
     ASSIGN_OR_RETURN(const auto members,
                      retry_request(is_persistent(), [&] { return client.list_all_transfers(filter); }));
-    for (const TransferReport& member : members) {
-      if (!names.insert(member.status.name).second || !tracker_) continue;
-      tracker_->expect_transfer(member.status.key);
-      handle_accepted({member.status, /*is_duplicate=*/true});
-    }
+    if (tracker_) expect_earlier_members(members, names);
+    for (const TransferReport& member : members) names.insert(member.status.name);
     if (!members.empty()) file_count = members.back().status.product.file_count;
     if (file_count && names.size() > *file_count) {
       return make_error(ErrorCode::Conflict, "product {} was declared with {} files, and these would make it {}",
@@ -167,6 +165,27 @@ class SendCommand {
     common_request_.metadata[kProductIdKey] = product_id;
     common_request_.metadata[kProductFileCountKey] = std::to_string(file_count.value_or(files.size()));
     return {};
+  }
+
+  /// A replacement has the name of its original. The clock can step between them, so both count unless the original
+  /// is cancelled.
+  void expect_earlier_members(const std::vector<TransferReport>& members, const std::set<std::string>& own_names) {
+    const auto is_cancelled = [](const TransferStatus& status) {
+      return status.state == TransferState::Cancelling || status.state == TransferState::Cancelled;
+    };
+    std::multimap<std::string_view, WallTime> accepted_times;
+    for (const TransferReport& member : members) {
+      if (!is_cancelled(member.status)) accepted_times.emplace(member.status.name, member.status.accepted_time);
+    }
+    for (const TransferReport& member : members) {
+      const TransferStatus& status = member.status;
+      const auto [first, last] = accepted_times.equal_range(status.name);
+      const auto is_later = [&](const auto& entry) { return entry.second >= status.accepted_time; };
+      const bool is_replaced = is_cancelled(status) && std::any_of(first, last, is_later);
+      if (is_replaced || own_names.contains(status.name)) continue;
+      tracker_->expect_transfer(status.key);
+      handle_accepted({status, /*is_duplicate=*/true});
+    }
   }
 
   [[nodiscard]] std::string select_file_id(const std::string& name) const {
