@@ -12,5 +12,6 @@ that the same session has seen in the spool counts as delivered.
 
 **Cost.** Two unsynced writes of 40 bytes a file. If the history has dropped a file whose receipt followed the last scan before a stop, that
 file is spooled once more. Files that an earlier version has accepted are not listed.
+A cancellation that the ground had not confirmed is lost with the spool, so its original is sent too.
 
 **Test.** `test_originals_are_sent_again_after_the_loss_of_the_spool`.

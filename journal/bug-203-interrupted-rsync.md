@@ -24,6 +24,8 @@ directory, such as `--temp-dir=.tmp`, gets one inotify watch for the same purpos
 use up the watches that the sent files need.
 Tests: `test_watch_temporary_names.py`.
 
+**Fourth round.** That evidence caused four regressions, and [most of it was removed](bug-1007-regressions-of-the-rsync-rule.md).
+
 **Open: a temporary directory that the watch does not see.** No observer of the tree can decide it. These commands were recorded with
 every inotify event enabled:
 

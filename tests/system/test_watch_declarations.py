@@ -155,9 +155,7 @@ def test_partial_file_of_rsync_waits(fleet):
 def test_rename_of_rsync_counts_only_with_the_original_time(fleet, keeps_times):
     source, directory = start_watch(fleet)
     temporary_path = directory / ".scene.tif.Ab3xYz"
-    with temporary_path.open("wb") as file:
-        os.fchmod(file.fileno(), 0o600)  # As rsync does.
-        file.write(bytes(3))
+    temporary_path.write_bytes(bytes(3))
     if keeps_times:
         os.utime(temporary_path, (1000, 1000))
     temporary_path.rename(directory / "scene.tif")

@@ -43,7 +43,8 @@ std::optional<FileTimes> read_file_times(const WatchSettings& settings, const st
   if (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BASIC_STATS | STATX_BTIME, &status) != 0 ||
       !S_ISREG(status.stx_mode))
     return std::nullopt;
-  FileTimes times{std::nullopt, convert_timestamp(status.stx_mtime), convert_timestamp(status.stx_ctime)};
+  FileTimes times{std::nullopt, convert_timestamp(status.stx_mtime), convert_timestamp(status.stx_ctime),
+                  convert_timestamp(status.stx_atime)};
   if ((status.stx_mask & STATX_BTIME) != 0) times.birth_time = convert_timestamp(status.stx_btime);
   return times;
 }

@@ -14,6 +14,7 @@ struct FileTimes {
   std::optional<Duration> birth_time;
   Duration modification_time;
   Duration change_time;
+  Duration access_time;
 };
 
 /// Follows no symbolic link, in any component.

@@ -16,6 +16,9 @@ constexpr std::size_t kMaxObservedFiles = 100'000;
 constexpr std::size_t kSuffixLength = std::string_view(".XXXXXX").size();
 /// rsync shortens only a NAME that is longer than this.
 constexpr std::size_t kMaxUnshortenedLength = 240;
+/// rsync draws its suffix from 62^6 values, so it uses each of these words with a probability of 2e-11.
+constexpr auto kWordSuffixes = std::to_array<std::string_view>(
+    {".active", ".create", ".export", ".import", ".ingest", ".output", ".staged", ".update", ".upload"});
 
 std::string_view remove_leading_dot(std::string_view name) { return name.substr(name.starts_with('.') ? 1 : 0); }
 
@@ -26,6 +29,7 @@ std::optional<std::string_view> find_stem(std::string_view name) {
   const std::string_view suffix = name.substr(name.size() - kSuffixLength);
   const auto is_alphanumeric = [](unsigned char character) { return std::isalnum(character) != 0; };
   if (!suffix.starts_with('.') || !std::ranges::all_of(suffix.substr(1), is_alphanumeric)) return std::nullopt;
+  if (std::ranges::count(kWordSuffixes, suffix) != 0) return std::nullopt;
   return remove_leading_dot(name.substr(0, name.size() - kSuffixLength));
 }
 
@@ -60,8 +64,9 @@ void TemporaryFiles::record_change(const std::string& name, TreeObserver::Change
     file = {.is_just_created = true};
     return;
   }
+  // A hidden name is rsync's default, so no event clears it of the suspicion.
   if (change != Found && std::exchange(file.is_just_created, false) && change != Touched)
-    file.has_other_producer = true;
+    file.has_other_producer = !get_last_component(name).starts_with('.');
   if (!file.has_other_producer) inspect_file(name, file);
 }
 
@@ -74,23 +79,25 @@ bool TemporaryFiles::record_rename(const std::string& name, const std::string& p
   const Observations file = entry ? entry.mapped() : Observations();
   if (file.has_other_producer && !may_ignore_modes(settings_.directory + '/' + name)) return false;
   // Only an explicit modification time lies before a known write, or after the rename.
-  const Duration earliest_time =
-      std::max(times->birth_time, file.latest_write_time).value_or(times->change_time - kMaxClockSkew);
+  // The access time of a file that nobody has read is that of its creation.
+  const Duration earliest_time = std::max(times->birth_time, file.latest_write_time)
+                                     .value_or(std::min(times->access_time, times->change_time - kMaxClockSkew));
   const bool has_clock_step = earliest_time > times->change_time;
   return has_clock_step ||
          (times->modification_time >= earliest_time && times->modification_time <= times->change_time);
 }
 
 void TemporaryFiles::erase_absent_files() {
-  std::erase_if(files_, [this](const auto& entry) { return !read_entry_status(settings_, entry.first); });
+  for (auto entry = files_.begin(); entry != files_.end();) {
+    const bool is_absent = !read_entry_status(settings_, entry->first);
+    const bool was_absent = std::exchange(entry->second.is_absent, is_absent);
+    entry = was_absent && is_absent ? files_.erase(entry) : std::next(entry);
+  }
 }
 
 void TemporaryFiles::inspect_file(const std::string& name, Observations& file) const {
   const std::optional<struct stat> status = read_entry_status(settings_, name);
   if (!status) return;
-  const auto size = static_cast<std::uint64_t>(status->st_size);
-  if (file.shared_size && size > *file.shared_size) file.has_other_producer = true;
-  if ((status->st_mode & (S_IRWXG | S_IRWXO)) != 0) file.shared_size = size;
   file.latest_write_time = std::max(
       file.latest_write_time, std::optional(std::min(to_duration(status->st_mtim), to_duration(status->st_ctim))));
 }

@@ -8,9 +8,8 @@
 
 namespace crossflow {
 
-/// rsync creates .NAME.XXXXXX, or NAME.XXXXXX with --temp-dir. Before its first write it calls fchmod(), which leaves
-/// access only to the owner. It renames a complete and a partial file alike, but with --times first gives a complete
-/// one the original's modification time.
+/// rsync creates .NAME.XXXXXX, or NAME.XXXXXX with --temp-dir. Before its first write it calls fchmod(). It renames a
+/// complete and a partial file alike, but with --times first gives a complete one the original's modification time.
 class TemporaryFiles {
  public:
   explicit TemporaryFiles(const WatchSettings& settings) : settings_(settings) {}
@@ -21,15 +20,16 @@ class TemporaryFiles {
   bool record_rename(const std::string& name, const std::string& previous_name);
   /// Call it for a file that was sent, because a final name such as "scene.sha256" has the same form.
   void erase_file(const std::string& name) { files_.erase(name); }
+  /// Erases a file that the previous call also found absent. Until then, the event of its rename can be queued.
   void erase_absent_files();
   /// Call it if events were dropped.
   void erase_all_files() { files_.clear(); }
 
  private:
   struct Observations {
-    bool is_just_created = false;              ///< No event has followed its creation.
-    bool has_other_producer = false;           ///< It was written in a way that rsync never uses.
-    std::optional<std::uint64_t> shared_size;  ///< Its size when other users last had access to it.
+    bool is_just_created = false;     ///< No event has followed its creation.
+    bool has_other_producer = false;  ///< It was written in a way that rsync never uses.
+    bool is_absent = false;           ///< At the last call of erase_absent_files().
     std::optional<Duration> latest_write_time;
   };
 

@@ -14,6 +14,8 @@ namespace fs = std::filesystem;
 
 constexpr std::uint32_t kWatchMask =
     IN_CREATE | IN_MODIFY | IN_CLOSE_WRITE | IN_ATTRIB | IN_MOVE | IN_DELETE | IN_ONLYDIR | IN_EXCL_UNLINK;
+/// Writes in an ignored directory must not fill the queue. IN_MASK_ADD keeps the mask of a directory of the tree.
+constexpr std::uint32_t kIgnoredWatchMask = IN_MOVED_FROM | IN_ONLYDIR | IN_MASK_ADD;
 /// The two events of a rename can be interleaved with those of one concurrent rename for each core.
 constexpr std::size_t kMaxRenameSources = 256;
 
@@ -104,7 +106,8 @@ bool TreeMonitor::scan_directory(const std::string& name, TreeObserver& observer
 void TreeMonitor::watch_ignored_directory(const std::string& name) {
   const Result<FileDescriptor> directory = open_canonical_directory(root_ + '/' + name);
   if (!directory) return;
-  const int watch = inotify_add_watch(descriptor_.get(), get_descriptor_path(directory->get()).c_str(), kWatchMask);
+  const int watch =
+      inotify_add_watch(descriptor_.get(), get_descriptor_path(directory->get()).c_str(), kIgnoredWatchMask);
   // A bind mount can show a directory of the tree under an ignored name too.
   if (watch >= 0) directories_.try_emplace(watch, WatchedDirectory{name + '/', true});
 }
@@ -131,8 +134,9 @@ bool TreeMonitor::read_queued_events(TreeObserver& observer) {
   for (ssize_t offset = 0; offset < size;) {
     const auto* event = reinterpret_cast<const inotify_event*>(buffer.data() + offset);
     offset += static_cast<ssize_t>(sizeof(inotify_event) + event->len);
-    if ((event->mask & (IN_Q_OVERFLOW | IN_UNMOUNT)) != 0) is_complete = false;
     const auto directory = directories_.find(event->wd);
+    const bool is_ignored = directory != directories_.end() && directory->second.is_ignored;
+    if ((event->mask & (IN_Q_OVERFLOW | IN_UNMOUNT)) != 0 && !is_ignored) is_complete = false;
     if (directory == directories_.end()) continue;
     if ((event->mask & IN_IGNORED) != 0) {
       if (directory->second.prefix.empty()) root_identity_.reset();
@@ -141,11 +145,10 @@ bool TreeMonitor::read_queued_events(TreeObserver& observer) {
     }
     if (event->len == 0) continue;
     const std::string name = directory->second.prefix + event->name;
-    if (!directory->second.is_ignored) {
+    if (!is_ignored) {
       handle_event(name, event->mask, event->cookie, observer);
-    } else if ((event->mask & IN_ISDIR) == 0) {
-      if ((event->mask & IN_MOVED_FROM) != 0) add_rename_source(event->cookie, name);
-      observer.on_ignored_file(name, get_change(event->mask));
+    } else if ((event->mask & (IN_MOVED_FROM | IN_ISDIR)) == IN_MOVED_FROM) {
+      add_rename_source(event->cookie, name);
     }
   }
   return is_complete;

@@ -31,8 +31,6 @@ class TreeObserver {
   /// is known, and only directly in it.
   virtual void on_renamed_entry(const std::string& name, const std::string& previous_name,
                                 bool is_ancestor_renamed) = 0;
-  /// Reports a change of a file that lies directly in an ignored directory. No scan reports such a file.
-  virtual void on_ignored_file(const std::string& name, Change change) = 0;
   /// Follows the reports of the entries of a directory that a rename has put at `name`.
   virtual void on_renamed_directory(const std::string& name, const std::string& previous_name) = 0;
   /// Follows the reports of the directory's entries. The name of the root is empty.

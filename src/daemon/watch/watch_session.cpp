@@ -178,10 +178,6 @@ class WatchSession final : private TreeObserver {
     if (change == Change::Closed) apply_new_marker(name, find_write_time(settings_, name));
   }
 
-  void on_ignored_file(const std::string& name, Change change) override {
-    temporary_files_.record_change(name, change);
-  }
-
   void on_renamed_entry(const std::string& name, const std::string& previous_name, bool is_ancestor_renamed) override {
     // The renames of GuardedFile say nothing about the producer.
     if (find_path_before_removal(name)) return;
