@@ -4,10 +4,10 @@
 
 **Cause.** Linux cannot list the names of an inode, and `send` searches only its satellite's own directories for other links.
 
-**Fix.** A directory store gives each new file and record the empty extended attribute `user.crossflow`. A file that has it, and several
-links, is refused. A rule on the link count and the owner was rejected: it refuses every `cp -al` snapshot if producer and store share a user.
+**Fix.** A directory store gives each new file and record the extended attribute `user.crossflow`, a hash of its inode's identity. A file
+that has its own, and several links, is refused. A rule on the link count and the owner was rejected: it refuses every `cp -al` snapshot if producer and store share a user.
 
-**Cost.** One system call for each stored file and record; not measured. A `cp -a` copy keeps the attribute, and is refused if it is then linked.
+**Cost.** Two system calls for each stored file and record; not measured. A release that is renamed out of the store is refused if it is then linked.
 
 **Test.** `test_hard_link_to_a_released_file_is_refused` in `tests/system/test_send_integrity.py`.
 
