@@ -269,7 +269,9 @@ TEST_F(Format1ContentTest, VisibleReleaseIsItsOwnProof) {
 
 TEST_F(Format1ContentTest, MissingFileIsListedButNotAcknowledged) {
   EXPECT_TRUE(require_value(store_->is_published(record_)));
-  EXPECT_EQ(require_value(SampleFile(file_.key.file, 2, 10).deliver_file(*store_)), record_);
+  LedgerRecord expected_record = record_;
+  expected_record.lacks_publication = true;
+  EXPECT_EQ(require_value(SampleFile(file_.key.file, 2, 10).deliver_file(*store_)), expected_record);
   expect_unresolved_publication();
   EXPECT_FALSE(is_visible());
   resolve_publication(/*was_published=*/false);
@@ -446,6 +448,16 @@ TEST_F(StagedContentTest, InterruptedUploadLeavesItsSpaceToItsRepetition) {
   EXPECT_TRUE(deliver_after_interrupted_upload("scene"));
 }
 
+TEST_F(StagedContentTest, WaitingFileLeavesTheSegmentsOfAnotherUpload) {
+  SampleFile upload = file_;
+  upload.layout.key = make_staging_key({{"acme", "other"}}, /*upload_id=*/1);
+  require_value(upload.write_segment(*store_, 1));
+  const auto names = require_value(file_system_->list_directory(kStagingPath));
+  limit_space_to_one_attempt();
+  std::ignore = file_.write_segment(*store_, 0);
+  EXPECT_EQ(require_value(file_system_->list_directory(kStagingPath)), names);
+}
+
 // Expected to fail: the store cannot tell an interrupted upload from one that waits for its next contact.
 TEST_F(StagedContentTest, InterruptedUploadLeavesItsSpaceToAnotherFileId) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(deliver_after_interrupted_upload("other")), "other");
@@ -475,6 +487,14 @@ TEST_P(CommittedContentTest, CrashBetweenTheRenameAndItsTombstoneNeedsNoOperator
   require_value(file_system_->remove_path(workspace + "/release"));
   require_value(remove_tree(*file_system_, "store/acme/scene"));
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(file_.deliver_file(*store_)), "deliver_file");
+}
+
+TEST_P(CommittedContentTest, WorkspaceThatLosesItsContentBeforeTheRenameGivesNoReceipt) {
+  crash_during_delivery("rename", "store/acme/scene");
+  const std::string workspace = kPublicationPath + "/" + file_system_->list_directory(kPublicationPath)->at(0);
+  require_value(remove_tree(*file_system_, workspace + "/release"));
+  EXPECT_FALSE(file_.deliver_file(*store_));
+  expect_unresolved_publication();
 }
 
 TEST_P(CommittedContentTest, RepeatedWriteOfTheSameBytesOnlyRepeatsTheReadBack) {
