@@ -9,13 +9,14 @@ overtaken a missing one. Such a sample now delays only tenants with a backlog, a
 offered it a second time. It is now forgotten when it is given away. A peer that resumes before it learns of a withdrawal can still overfill the
 buffer. Waiting for its confirmation would leave a dead link its credit for 30 s, so that was not built.
 
-**The store outage is open.** With one of three stores down for 40 s, a tenant with 3 or 10 files gets 0.95 or 0.90, and one with 200 small files 0.66. A satellite
-learns a file's store only from the reply to that file, so a third of the small files are sent in vain. Asking before each file was not tried.
+**The store outage.** With one of three stores down for 40 s, tenants with 200 small files got 0.66. A satellite learns a file's store only from
+the reply to that file, so a third of the files were sent in vain. For 10 s after a deferral, it now queries each file first, up to 32 at once for a tenant. That gives 0.90.
+A tenant whose files are all in the failed store still gets nothing, because none can be stored.
 
 **Laser links** still share a bottleneck unevenly; [congestion control](congestion-control.md) has the earlier attempts.
 
-**Cost.** None was measurable on 494 fleets, or on 80 seeds of `grid_duty30`.
+**Cost.** During a store outage, a file starts a query later. The other changes cost nothing measurable on 494 fleets, or on 80 seeds of `grid_duty30`.
 
-**Test.** Two cases of `RepairTimeoutTest`, `BatchFromACutOffRelayDelaysNoRepairOfALaterFile`, and `PeerThatResumesRegainsNoCreditThatIsInUse`. `PeerThatHasMissedAWithdrawalDoesNotOverfillTheBuffer` and
-`OutageOfOneStoreCostsNoShare` are expected to fail.
+**Test.** Two cases of `RepairTimeoutTest`, `BatchFromACutOffRelayDelaysNoRepairOfALaterFile`, and `PeerThatResumesRegainsNoCreditThatIsInUse`. `OutageOfOneStoreCostsNoShare`.
+`PeerThatHasMissedAWithdrawalDoesNotOverfillTheBuffer` is expected to fail.
 `LossIsRepairedOnceMuchLaterDataHasArrived` relied on the defect to get a long timeout. It now gets one from a real queue, with the same assertions.

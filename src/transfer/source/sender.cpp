@@ -24,6 +24,8 @@ constexpr std::size_t kMaxQueryingFiles = 256;
 constexpr std::size_t kMinQueryingFilesPerFlow = 32;
 /// Asking about a smaller file after a restart would cost about as much as sending it again.
 constexpr std::uint64_t kMinResumedFileBytes = 4096;
+/// For this long after a deferral, a file is queried before it is sent, because its store may be the failed one.
+constexpr Duration kStoreOutageDuration = 10s;
 /// An upload has no sequence in the spool yet, and is newer than every file that has.
 constexpr std::int64_t kFirstUploadSequence = std::int64_t{1} << 62;
 constexpr const char* kReplacedReason = "an intact copy has replaced it";
@@ -318,6 +320,7 @@ class SpoolSender final : public Sender, private TransferListener {
     if (phase == Querying) {
       flow.querying_sequences.insert(sequence);
       ++querying_file_count_;
+      transfer.is_queried = true;
     } else if (!is_open(phase) || (previous == Querying && phase == Sending)) {
       querying_file_count_ -= flow.querying_sequences.erase(sequence);
     }
@@ -383,6 +386,7 @@ class SpoolSender final : public Sender, private TransferListener {
     if (transfer.is_upload()) return close_upload(transfer.record.upload_id, now);
     set_phase(transfer, Deferred);
     deferrals_.add_transfer(transfer, now, store_index);
+    store_outage_end_ = now + kStoreOutageDuration;
     on_changed(transfer, now);
   }
 
@@ -522,7 +526,15 @@ class SpoolSender final : public Sender, private TransferListener {
       update_backlog(flow_index, now);
     }
     for (const auto& [transfer, symbol_count] : targets) {
-      transfer->file ? reader_.read_ahead(*transfer, symbol_count) : open_file(*transfer, Sending, now);
+      if (transfer->file) {
+        reader_.read_ahead(*transfer, symbol_count);
+      } else if (now < store_outage_end_ && !transfer->is_queried && transfer->record.size >= kMinResumedFileBytes &&
+                 flow.querying_sequences.size() < kMinQueryingFilesPerFlow) {
+        set_phase(*transfer, AwaitingQuery);
+        open_file(*transfer, Querying, now);
+      } else {
+        open_file(*transfer, Sending, now);
+      }
     }
   }
 
@@ -543,6 +555,7 @@ class SpoolSender final : public Sender, private TransferListener {
   std::size_t querying_file_count_ = 0;
   std::uint64_t taken_symbol_count_ = 0;
   DeferralQueue deferrals_;
+  TimePoint store_outage_end_ = TimePoint::min();
   MarkerDependencies dependencies_;
   std::map<std::uint64_t, std::unique_ptr<Transfer>> uploads_;    ///< By upload ID.
   std::map<std::uint64_t, UnacceptedUpload> unaccepted_uploads_;  ///< By upload ID, including closed uploads.

@@ -26,6 +26,7 @@ struct Transfer {
   /// Set only while the transfer is open, so that a long queue costs little memory. Jobs hold weak pointers to it.
   std::shared_ptr<OutgoingFile> file;
   TimePoint load_time;
+  bool is_queried = false;                         ///< It has been in the phase Querying.
   TimePoint deferral_end_time = TimePoint::min();  ///< Of its latest deferral.
   TransferPhase phase = TransferPhase::Idle;       ///< Only the sender changes it.
   bool needs_ledger_query = false;                 ///< It was loaded as Failed, but the ground may have released it.

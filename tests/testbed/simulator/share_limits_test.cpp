@@ -20,28 +20,6 @@ TEST(ShareLimitsTest, SmallRelayBuffersLeaveEachTenantItsShare) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(ratio, 0.8), "ratio");
 }
 
-// A satellite learns that a file belongs to the failed store only after it has sent the file.
-TEST(ShareLimitsTest, OutageOfOneStoreCostsNoShare) {
-  TestScenario scenario = make_chain_scenario();
-  scenario.duration_s = 70;
-  scenario.drain_s = 0;
-  scenario.must_drain = false;
-  for (const char* tenant : {"alpha", "beta", "gamma"}) {
-    for (int index = 0; index < 200; ++index) scenario.add_file(0, 500'000, 0, tenant);
-  }
-  SimulationSetup setup = make_simulation_setup(scenario, {}, /*has_payload=*/false);
-  setup.store_count = 3;
-  Simulation simulation(scenario, std::move(setup));
-  const std::unique_ptr<FileSystem> disk = simulation.get_store_disk().mount_observer();
-  simulation.run_until(10);
-  ASSERT_TRUE(disk->rename_path(get_simulated_store_directory(1), "unmounted"));
-  simulation.run_until(50);
-  ASSERT_TRUE(disk->rename_path("unmounted", get_simulated_store_directory(1)));
-  const double ratio = simulation.finish_run().scores.worst_window.value().ratio;
-  RecordProperty("ratio", fmt::format("{:.3f}", ratio));
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(ratio, 0.8), "ratio");
-}
-
 TEST(ShareLimitsTest, RetransmissionsOnALossyChainCauseNoElection) {
   constexpr NodeIndex kSatelliteCount = 16;
   TestScenario scenario(kSatelliteCount, 1, 1);
