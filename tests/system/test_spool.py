@@ -110,6 +110,17 @@ def test_operator_adopts_a_new_spool_while_the_node_runs(fleet):
     assert list_spool_faults(source) == []
 
 
+def test_operator_adopts_a_spool_that_was_replaced_while_it_was_open(fleet):
+    source = fleet.add_chain()
+    fleet.start_nodes()
+    source.send_files("--wait", source.configuration_path)
+    (fleet.directory / "source/spool").rename(fleet.directory / "old-volume")
+    run_crossflow("spool", "adopt", "--config", source.configuration_path)
+    wait_until((fleet.directory / "source/spool/lock").exists)
+    source.send_files("--wait", "--retry", source.configuration_path)
+    assert list_spool_faults(source) == []
+
+
 def test_adoption_applies_only_to_the_volume_that_was_mounted(fleet):
     source = fleet.add_chain()
     source.start()

@@ -40,7 +40,12 @@ StateDirectory::StateDirectory(std::string path, std::vector<std::string> mount_
 
 bool StateDirectory::refresh_lock() {
   if (lock_ && find_file_identity(path_) == locked_identity_) {
-    handle_adoption_request();  // A refused spool opens again by itself, so the node keeps relaying.
+    // A refused spool opens again by itself, so the node keeps relaying. One that was open must be closed first.
+    if (handle_adoption_request() && spool_lock_identity_ &&
+        !find_file_identity(get_spool_lock_path(get_spool_directory(path_)))) {
+      spool_lock_identity_.reset();
+      return true;
+    }
     const std::optional<FileIdentity> previous_identity = spool_lock_identity_;
     refresh_binding();
     return previous_identity && previous_identity != spool_lock_identity_;
@@ -52,10 +57,11 @@ bool StateDirectory::refresh_lock() {
   return std::exchange(is_accessible_, is_accessible) != is_accessible || had_lock || lock_;
 }
 
-void StateDirectory::handle_adoption_request() {
-  if (!binding_ || !binding_->has_adoption_request()) return;
+bool StateDirectory::handle_adoption_request() {
+  if (!binding_ || !binding_->has_adoption_request()) return false;
   const Result<> result = binding_->adopt_spool();
   if (!result) log_event(LogLevel::Error, "spool_adoption_failed", {{"error", result.error().message}});
+  return result.has_value();
 }
 
 void StateDirectory::refresh_binding() {

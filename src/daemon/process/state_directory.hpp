@@ -32,7 +32,8 @@ class StateDirectory {
  private:
   Result<> check_volume() const;
   Result<> acquire_lock();
-  void handle_adoption_request();
+  /// Returns whether it has adopted the directory.
+  bool handle_adoption_request();
 
   std::string path_;
   std::vector<std::string> mount_points_;
