@@ -13,6 +13,7 @@
 #include "releases/delivery_loop.hpp"
 #include "releases/mount_check.hpp"
 #include "releases/release_selection.hpp"
+#include "releases/store_probes.hpp"
 #include "releases/termination_guard.hpp"
 #include "releases/time_options.hpp"
 #include "releases/webhook.hpp"
@@ -168,10 +169,14 @@ Result<> deliver_releases(const ReleaseOptions& options) {
   const std::string directory = std::filesystem::canonical(options.destination.value_or(""), error);
   if (!error) std::ignore = check_directory(directory);
   if (webhook) context.send_event = std::bind_front(&Webhook::send_event, webhook.get());
-  settings.open_feed = [&](std::string_view cursor, bool reads_whole_log) {
+  StoreProbes probes(options.stores);
+  settings.open_feed = [&](std::string_view cursor, bool reads_whole_log) -> Result<ReleaseFeed> {
     ReleaseOptions log_options = store_options;
     log_options.start_time = reads_whole_log ? std::nullopt : start_time;
-    return ReleaseFeed::open(log_options, cursor);
+    ASSIGN_OR_RETURN(ReleaseFeed feed, ReleaseFeed::open(log_options, cursor));
+    if (!reads_whole_log) feed.enable_log_end_checks();
+    if (options.should_follow) feed.set_store_probe(std::bind_front(&StoreProbes::probe_store, &probes));
+    return feed;
   };
   DeliveryLoop loop(context, settings);
   const TerminationGuard guard([&] { finish_publications(loop); });

@@ -68,10 +68,7 @@ Result<> DeliveryLoop::deliver_named_files(std::span<const std::string> file_ids
   const std::vector prepared_list(prepared_ids.begin(), prepared_ids.end());
   RETURN_IF_ERROR(retry_files(prepared_list, BatchSource::Command));
   // The cursors of the retention may have passed these files while they had no copy.
-  for (const DelayedTask& task : tasks_) {
-    if (task.get_name() == kRemovalTask || task.get_name() == kPurgeTask)
-      RETURN_IF_ERROR(task.defer_files(prepared_list));
-  }
+  RETURN_IF_ERROR(enqueue_removals(prepared_list));
   RETURN_IF_ERROR(remove_finished_entries());
   return results.get_first_failure();
 }
@@ -101,6 +98,8 @@ Result<bool> DeliveryLoop::run_step(TimePoint now, WallTime wall_time) {
     if (!delivery && (task.get_name() != kRemovalTask || delivery.error().code == ErrorCode::Conflict)) continue;
     // The rest of the log may have a further file of the product.
     if (task.get_name() == kProductTask && (!cursor_.is_at_end() || !retried_ids_.empty())) continue;
+    // The purge's queue can have a file that was delivered by name, whose .finished record the cursor still needs.
+    if (task.get_name() == kPurgeTask && !cursor_.is_at_end()) continue;
     const Result<bool> result = task.run_step(now, wall_time, cursor_.get_saved_heads());
     if (has_more && result != false) has_more = result;
   }
@@ -134,17 +133,19 @@ Result<> DeliveryLoop::deliver_page(const ReleaseFeed& feed, std::vector<LedgerR
   const auto compare_release = [&](std::size_t index) -> Result<> {
     LedgerRecord& record = releases[index];
     ASSIGN_OR_RETURN(auto current_record, context_.store.read_record(record.key.file));
-    if (!current_record) {
+    if (!current_record || current_record->key != record.key) {
       has_gap = true;  // The entry may have a damaged file ID. Its path then has the right one.
-      if (record.path.find("/" + record.key.file.file_id) == std::string::npos) record.release.reset();
+      if (record.path.find(context_.tenant + "/" + record.key.file.file_id) == std::string::npos)
+        record.release.reset();
     }
-    if (!current_record || !current_record->release || *current_record == record) return {};
+    if (!record.release || !current_record || !current_record->release || *current_record == record) return {};
     ASSIGN_OR_RETURN(record, read_published_record(context_.store, record.key.file));
     return {};
   };
   run_in_parallel(releases.size(), compare_release, settings_.thread_count);  // After an error, the log's record stays.
   ASSIGN_OR_RETURN(const auto unlogged_ids, has_gap ? cursor_.list_unlogged_files() : std::vector<std::string>());
   for (const std::string& file_id : unlogged_ids) RETURN_IF_ERROR(enqueue_omitted_file(file_id));
+  RETURN_IF_ERROR(enqueue_removals(unlogged_ids));
   std::set<std::string> file_ids;
   std::erase_if(releases, [&](const LedgerRecord& record) {
     return !record.release || !file_ids.insert(record.key.file.file_id).second;
@@ -257,11 +258,11 @@ Result<> DeliveryLoop::remove_finished_entries() {
 }
 
 Result<> DeliveryLoop::enqueue_omitted_release(const LedgerRecord& record) {
-  return enqueue_omitted_file(record.key.file.file_id);
+  return enqueue_omitted_file(record.key.file.file_id, &record);
 }
 
-Result<> DeliveryLoop::enqueue_omitted_file(const std::string& file_id) {
-  ASSIGN_OR_RETURN(const bool is_waiting, context_.awaits_delivery(file_id));
+Result<> DeliveryLoop::enqueue_omitted_file(const std::string& file_id, const LedgerRecord* logged_record) {
+  ASSIGN_OR_RETURN(const bool is_waiting, context_.awaits_delivery(file_id, logged_record));
   if (!is_waiting) return {};
   retry_time_ = TimePoint::min();
   return context_.enqueue_files(queue_directory_, {&file_id, 1});
@@ -270,6 +271,7 @@ Result<> DeliveryLoop::enqueue_omitted_file(const std::string& file_id) {
 Result<> DeliveryLoop::enqueue_late_releases() {
   const std::string directory = fmt::format("{}/{}", store_format_1::kLateReleaseArea, context_.tenant);
   const auto move_entries = [&](StoreBackend& backend) -> Result<> {
+    if (!backend.has_free_reads()) return {};  // Only a directory store has late releases.
     ASSIGN_OR_RETURN(const auto file_ids, backend.list_entries(directory));
     for (const std::string& file_id : file_ids) {
       const auto record = read_published_record(context_.store, {context_.tenant, file_id});
@@ -280,10 +282,16 @@ Result<> DeliveryLoop::enqueue_late_releases() {
     return {};
   };
   for (std::size_t index = 0; index < context_.store.get_store_count(); ++index) {
-    if (context_.store.is_remote(index)) continue;
     const Result<> result = context_.store.get_store(index).access_records(move_entries);
     if (index == 0) RETURN_IF_ERROR(result);
     if (!result) settings_.report_failure("*", result.error());
+  }
+  return {};
+}
+
+Result<> DeliveryLoop::enqueue_removals(std::span<const std::string> file_ids) {
+  for (const DelayedTask& task : tasks_) {
+    if (task.get_name() == kRemovalTask || task.get_name() == kPurgeTask) RETURN_IF_ERROR(task.defer_files(file_ids));
   }
   return {};
 }
@@ -298,11 +306,11 @@ Result<> DeliveryLoop::check_product(const LedgerRecord& record) {
 }
 
 Result<> DeliveryLoop::remove_content(const LedgerRecord& record) {
-  // After a restore, the log can list a release whose file ID now has other content.
   ASSIGN_OR_RETURN(const auto current_record, context_.store.read_record(record.key.file));
-  if (!current_record || !current_record->release ||
-      current_record->release->release_time != record.release->release_time)
-    return {};
+  if (!current_record || !current_record->release) return {};
+  // The log's time is damaged, or the file ID has been released again after a restore.
+  if (current_record->release->release_time != record.release->release_time)
+    return enqueue_removals({&record.key.file.file_id, 1});
   ASSIGN_OR_RETURN(const bool is_copied, delivery_.is_copied(*current_record));
   return is_copied ? context_.store.remove_release(*current_record) : Result<>();
 }

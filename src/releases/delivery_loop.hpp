@@ -60,9 +60,11 @@ class DeliveryLoop {
   Result<> update_queue(const std::vector<LedgerRecord>& releases, const BatchResults& results, BatchSource source);
   Result<> remove_finished_entries();
   /// Queues the file unless it is delivered, or its content is gone.
-  Result<> enqueue_omitted_file(const std::string& file_id);
+  Result<> enqueue_omitted_file(const std::string& file_id, const LedgerRecord* logged_record = nullptr);
   Result<> enqueue_omitted_release(const LedgerRecord& record);
   Result<> enqueue_late_releases();
+  /// Adds the files to the queues of the removal and the purge, which use the ledger instead of the log.
+  Result<> enqueue_removals(std::span<const std::string> file_ids);
   Result<> check_product(const LedgerRecord& record);
   Result<> remove_content(const LedgerRecord& record);
   Result<> expire_records(const LedgerRecord& record);

@@ -1,6 +1,7 @@
 // The tenant can write to this directory, so no symbolic link below it is followed. Copies are staged in one
 // directory that the tenant can list but not change, and only their owner can read them there. A handle has the copy's
-// name, and a second line with its final mode. A handle of an earlier version names a plain file, or a directory.
+// name, and a second line with its final mode. If another user has that directory, a copy gets one of its own, and its
+// handle a third line. A handle of an earlier version names a plain file, or a directory.
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
@@ -27,6 +28,7 @@ constexpr const char* kLinkedSuffix = ".linked";
 /// A recursive scan that skips hidden file names skips this one too.
 constexpr const char* kStagedName = ".partial-content";
 constexpr const char* kSharedStagingName = ".partial-staging.d";
+constexpr const char* kOwnDirectoryLine = "own directory\n";
 /// Another process, or the tenant, can remove that directory while it is empty.
 constexpr int kMaxStagingTryCount = 5;
 
@@ -41,11 +43,24 @@ std::string get_plain_staged_name(const std::string& handle) {
 /// The suffix keeps an earlier version from publishing the directory itself.
 std::string get_staging_name(const std::string& handle) { return get_plain_staged_name(handle) + ".d"; }
 
+std::string get_entry_name(const std::string& handle, bool is_shared) {
+  return is_shared ? get_plain_staged_name(handle) : kStagedName;
+}
+
 std::optional<mode_t> find_final_mode(std::string_view handle) {
   take_field(handle, '\n');
   mode_t mode = 0;
   return take_number(handle, '\n', mode) ? std::optional(mode & 0666) : std::nullopt;
 }
+
+bool uses_shared_directory(const std::string& handle) {
+  return find_final_mode(handle) && !handle.ends_with(kOwnDirectoryLine);
+}
+
+struct StagingDirectory {
+  FileDescriptor descriptor;
+  bool is_shared = true;
+};
 
 struct StagedCopy {
   FileDescriptor directory;  ///< Empty if the copy has no staging directory.
@@ -57,7 +72,7 @@ Result<StagedCopy> locate_staged_copy(const FileDescriptor& root, const std::str
   FileDescriptor directory(::openat(root.get(), name.c_str(), kDirectoryFlags | O_NOFOLLOW));
   if (!directory && errno != ENOENT) return make_errno_error(ErrorCode::Io, "cannot open {} in the destination", name);
   std::string path = fmt::format("{}/{}", get_descriptor_path(directory ? directory : root),
-                                 directory && !is_shared ? kStagedName : get_plain_staged_name(handle));
+                                 get_entry_name(handle, is_shared || !directory));
   return StagedCopy{std::move(directory), std::move(path)};
 }
 
@@ -170,44 +185,45 @@ class DirectoryDestination final : public Destination {
   Result<std::string> stage_copy(const std::string& /*path*/, const std::string& handle, File& content,
                                  const ReleaseInfo& release) override {
     ASSIGN_OR_RETURN(const FileDescriptor root, open_root());
-    const std::string name = get_plain_staged_name(handle);
     // Where the volume allows it, the copy has no name until it is complete, so not even root can take a part of it.
     FileDescriptor copy(::openat(root.get(), ".", O_WRONLY | O_TMPFILE | O_CLOEXEC, 0666));
-    FileDescriptor directory;
-    if (!copy) {
-      ASSIGN_OR_RETURN(
-          directory, create_staging_entry(root, [&](int parent) {
-            copy = FileDescriptor(::openat(parent, name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
-            return static_cast<bool>(copy);
-          }));
-    }
+    const bool is_unnamed = static_cast<bool>(copy);
+    const auto prepare_entry = [&](int parent, const char* name) {
+      if (is_unnamed) return ::faccessat(parent, ".", W_OK, 0) == 0;
+      copy = FileDescriptor(::openat(parent, name, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+      return static_cast<bool>(copy);
+    };
+    ASSIGN_OR_RETURN(StagingDirectory directory, create_staging_entry(root, handle, prepare_entry));
     struct stat status{};
     if (::fstat(copy.get(), &status) != 0) return make_write_error();
     std::ignore = ::fchmod(copy.get(), status.st_mode & S_IRWXU);  // Some volumes have no modes.
-    RETURN_IF_ERROR(verify_content(content, release, [&](std::uint64_t /*offset*/, ByteView chunk) -> Result<> {
+    RETURN_IF_ERROR(verify_content(content, release, [&](std::uint64_t offset, ByteView chunk) -> Result<> {
       while (!chunk.empty()) {
-        const ssize_t count = TEMP_FAILURE_RETRY(::write(copy.get(), chunk.data(), chunk.size()));
+        // The hang monitor ignores write().
+        const ssize_t count =
+            TEMP_FAILURE_RETRY(::pwrite(copy.get(), chunk.data(), chunk.size(), static_cast<off_t>(offset)));
         if (count < 0) return make_write_error();
         chunk = chunk.subspan(count);
+        offset += count;
       }
       return {};
     }));
-    if (!directory) {
-      ASSIGN_OR_RETURN(directory, create_staging_entry(root, [&](int parent) {
-                         return ::linkat(AT_FDCWD, get_descriptor_path(copy).c_str(), parent, name.c_str(),
-                                         AT_SYMLINK_FOLLOW) == 0;
-                       }));
+    const auto link_copy = [&](int parent, const char* name) {
+      return ::linkat(AT_FDCWD, get_descriptor_path(copy).c_str(), parent, name, AT_SYMLINK_FOLLOW) == 0;
+    };
+    if (is_unnamed && !link_copy(directory.descriptor.get(), get_entry_name(handle, directory.is_shared).c_str())) {
+      ASSIGN_OR_RETURN(directory, create_staging_entry(root, handle, link_copy));
     }
     try_change_owner(copy, staging_owner_);
     RETURN_IF_ERROR(sync_descriptor(copy));
-    RETURN_IF_ERROR(sync_descriptor(directory));
-    return fmt::format("{}\n{}\n", handle, status.st_mode & 0666);
+    RETURN_IF_ERROR(sync_descriptor(directory.descriptor));
+    return fmt::format("{}\n{}\n{}", handle, status.st_mode & 0666, directory.is_shared ? "" : kOwnDirectoryLine);
   }
 
   Result<CopyOutcome> publish_copy(const std::string& path, const std::string& handle) override {
     ASSIGN_OR_RETURN(const FileDescriptor root, open_root());
     const std::optional<mode_t> mode = find_final_mode(handle);
-    ASSIGN_OR_RETURN(const StagedCopy staged, locate_staged_copy(root, handle, mode.has_value()));
+    ASSIGN_OR_RETURN(const StagedCopy staged, locate_staged_copy(root, handle, uses_shared_directory(handle)));
     ASSIGN_OR_RETURN(const bool has_entry, get_posix_file_system().has_path(staged.path));
     struct stat status{};
     if (!has_entry && (::lstat((staged.path + kLinkedSuffix).c_str(), &status) != 0 || status.st_nlink < 2))
@@ -230,21 +246,28 @@ class DirectoryDestination final : public Destination {
   Result<> discard_copy(const std::string& /*path*/, const std::string& handle) override {
     const FileDescriptor root(::open(root_.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
     if (!root && errno != ENOENT) return make_write_error();
-    // Until a copy is complete, its handle does not show which version has staged it.
-    if (root && !find_final_mode(handle)) RETURN_IF_ERROR(remove_staged_copy(root, handle, /*is_shared=*/false));
-    return root ? remove_staged_copy(root, handle, /*is_shared=*/true) : Result<>();
+    if (!root) return {};
+    RETURN_IF_ERROR(remove_staged_copy(root, handle, uses_shared_directory(handle)));
+    // Until a copy is complete, its handle does not show its directory. Such a copy is never published, so it may stay.
+    if (find_final_mode(handle) || is_access_denied(get_descriptor_path(root) + "/" + kSharedStagingName, W_OK))
+      return {};
+    return remove_staged_copy(root, handle, /*is_shared=*/true);
   }
 
  private:
-  /// Returns the staging directory. `create_entry` gets its descriptor, and sets errno if it returns false.
-  Result<FileDescriptor> create_staging_entry(const FileDescriptor& root,
-                                              const std::function<bool(int directory)>& create_entry) const {
+  /// `create_entry` gets the directory's descriptor and the copy's name there, and sets errno if it returns false.
+  Result<StagingDirectory> create_staging_entry(const FileDescriptor& root, const std::string& handle,
+                                                const std::function<bool(int, const char*)>& create_entry) const {
+    bool is_shared = true;
     for (int try_count = 1;; ++try_count) {
-      FileDescriptor directory = open_subdirectory(root, kSharedStagingName, 0755, staging_owner_);
-      if (directory && create_entry(directory.get())) return directory;
-      if ((errno != ENOENT && errno != EACCES) || try_count == kMaxStagingTryCount) return make_write_error();
-      // A killed process of another user can leave an empty directory.
-      if (errno == EACCES) ::unlinkat(root.get(), kSharedStagingName, AT_REMOVEDIR);
+      const std::string name = is_shared ? kSharedStagingName : get_staging_name(handle);
+      FileDescriptor directory = open_subdirectory(root, name.c_str(), 0755, staging_owner_);
+      if (directory && create_entry(directory.get(), get_entry_name(handle, is_shared).c_str()))
+        return StagingDirectory{std::move(directory), is_shared};
+      const bool is_foreign = errno == EACCES || errno == ENOTDIR || errno == ELOOP;
+      if ((errno != ENOENT && !is_foreign) || try_count == kMaxStagingTryCount) return make_write_error();
+      // A killed process of another user can leave the directory, and a recursive chown can take it over.
+      if (is_foreign && ::unlinkat(root.get(), name.c_str(), AT_REMOVEDIR) != 0 && errno != ENOENT) is_shared = false;
     }
   }
 
@@ -252,7 +275,8 @@ class DirectoryDestination final : public Destination {
   Result<> expose_staged_copy(const std::string& staged_path, const std::string& path, mode_t mode) const {
     const FileDescriptor copy(::open(staged_path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
     struct stat status{};
-    if (!copy || ::fstat(copy.get(), &status) != 0) return make_write_error();
+    if (!copy || ::fstat(copy.get(), &status) != 0)
+      return make_errno_error(ErrorCode::Io, "cannot open the staged copy in {}/{}*", root_, kStagedPrefix);
     // Without the lock, this process could rename the tombstone of another.
     const bool is_locked = ::flock(copy.get(), LOCK_EX | LOCK_NB) == 0;
     if ((!is_locked && errno == EWOULDBLOCK) || is_tombstone(staged_path) || !S_ISREG(status.st_mode))

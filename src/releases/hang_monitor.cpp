@@ -17,7 +17,7 @@ constexpr long kSyncCalls[] = {SYS_fsync, SYS_fdatasync, SYS_syncfs};
 constexpr long kFileCalls[] = {
     SYS_openat,   SYS_newfstatat, SYS_fstat,   SYS_statx,     SYS_statfs,    SYS_getdents64, SYS_pread64,
     SYS_preadv,   SYS_pwrite64,   SYS_pwritev, SYS_faccessat, SYS_renameat2, SYS_mkdirat,    SYS_linkat,
-    SYS_unlinkat, SYS_readlinkat,
+    SYS_unlinkat, SYS_readlinkat, SYS_fchmod,  SYS_fchown,
 #ifdef __x86_64__
     SYS_access,   SYS_rename,     SYS_mkdir,   SYS_link,      SYS_unlink,    SYS_rmdir,      SYS_readlink,
 #endif

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/field_parser.hpp"
+#include "releases/log_end_check.hpp"
 #include "releases/time_options.hpp"
 #include "storage/rollback_detection/file_id_marks.hpp"
 #include "storage/store/store_identity.hpp"
@@ -48,6 +49,8 @@ Result<ReleaseFeed> ReleaseFeed::open(std::vector<std::unique_ptr<StoreBackend>>
 
 Result<> ReleaseFeed::open_store(std::size_t store_index) {
   CheckedStore& store = stores_[store_index];
+  // A feed with a limit follows another feed, which has just probed the store.
+  if (probe_store_ && store_index > 0 && (!store.check || !max_heads_)) RETURN_IF_ERROR(probe_store_(store_index));
   if (store.check) return {};
   ASSIGN_OR_RETURN(auto check, StoreCheck::open(*store.backend));
   if (checks_positions_ && store_index > 0)
@@ -114,6 +117,18 @@ Result<> ReleaseFeed::initialize_cursor() {
   return {};
 }
 
+Result<> ReleaseFeed::check_log_ends(std::map<LogKey, ReleaseLogPage>& pages) {
+  if (!checks_log_ends_) return {};
+  for (auto& [key, page] : pages) {
+    for (const HistoryChain& chain : page.closed_chains) {
+      ASSIGN_OR_RETURN(const bool has_loss, has_lost_last_entry(*stores_[key.first].backend, key.second, chain));
+      if (has_loss)
+        page.losses.push_back(fmt::format("the last entry of {}/{}/{}", kLogArea, key.second, get_chain_name(chain)));
+    }
+  }
+  return {};
+}
+
 Result<> ReleaseFeed::read_store(std::size_t store_index, std::vector<LedgerRecord>& releases) {
   const auto record_failure = [&](const Error& error) {
     has_failed_store_ |= store_index > 0;
@@ -131,7 +146,8 @@ Result<> ReleaseFeed::read_store(std::size_t store_index, std::vector<LedgerReco
   });
   if (max_heads_ && pages.empty()) return {};
   // The check follows the reads, so that nothing of another store advances the cursor.
-  if (Result<> check = stores_[store_index].check->check_store(); !check) {
+  if (Result<> check = check_log_ends(pages).and_then([&] { return stores_[store_index].check->check_store(); });
+      !check) {
     for (const auto& [key, page] : pages) readers_.erase(key);
     return check.map_error(record_failure);
   }

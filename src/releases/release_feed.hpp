@@ -37,7 +37,11 @@ class ReleaseFeed {
   /// Returns whether the last read_releases() has passed a missing or damaged entry.
   [[nodiscard]] bool has_passed_gap() const { return has_passed_gap_; }
   [[nodiscard]] std::optional<WallTime> get_start_time() const { return start_time_; }
-  void suppress_loss_reports() { prints_losses_ = false; }
+  void suppress_loss_reports() { prints_losses_ = checks_log_ends_ = false; }
+  /// Also counts a closed chain that has lost its last entry as a gap. Needs the operator's access.
+  void enable_log_end_checks() { checks_log_ends_ = true; }
+  /// `probe_store` gets the index of each store but the first before it is read. An error counts as that store's.
+  void set_store_probe(std::function<Result<>(std::size_t)> probe_store) { probe_store_ = std::move(probe_store); }
   /// As ReleaseLogReader::set_limit().
   void set_limit(LogHeads heads, HoldPeriod hold_period) {
     max_heads_ = std::move(heads);
@@ -47,13 +51,14 @@ class ReleaseFeed {
   [[nodiscard]] Result<> check_completeness() const;
 
  private:
-  /// Gives the store its check, and parses its part of the cursor, unless that is done.
+  /// Probes the store. Gives it its check, and parses its part of the cursor, unless that is done.
   Result<> open_store(std::size_t store_index);
   Result<std::vector<std::string>> list_tenants(std::size_t store_index);
   /// Applies start_time_ to a new cursor, and completes one of an earlier version.
   Result<> initialize_cursor();
   ReleaseLogReader& get_reader(const LogKey& key);
   void advance_cursor(const LogKey& key);
+  Result<> check_log_ends(std::map<LogKey, ReleaseLogPage>& pages);
   Result<> read_store(std::size_t store_index, std::vector<LedgerRecord>& releases);
 
   std::optional<std::string> tenant_;
@@ -68,9 +73,11 @@ class ReleaseFeed {
   std::map<LogKey, ReleaseLogReader> readers_;
   std::optional<LogHeads> max_heads_;
   HoldPeriod hold_period_;
+  std::function<Result<>(std::size_t)> probe_store_;
   bool has_more_pages_ = false;
   bool is_at_end_ = false;
   bool checks_positions_ = false;
+  bool checks_log_ends_ = false;
   bool has_failed_store_ = false;
   bool has_passed_gap_ = false;
   std::size_t loss_count_ = 0;

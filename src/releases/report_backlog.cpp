@@ -47,6 +47,7 @@ Result<Backlog> read_backlog(const ReleaseOptions& options, DeliveryStore& store
   };
   std::ranges::for_each(failed_ids, add_file);
   ASSIGN_OR_RETURN(ReleaseFeed feed, ReleaseFeed::open(options, cursor.value_or("")));
+  feed.enable_log_end_checks();
   bool has_gap = false;
   for (bool has_more = true; has_more;) {
     ASSIGN_OR_RETURN(const auto releases, feed.read_releases());

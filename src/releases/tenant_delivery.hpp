@@ -37,8 +37,10 @@ struct DeliveryContext {
   [[nodiscard]] Result<> commit_records() const {
     return ignore_error(ErrorCode::NotFound, records.sync_records("deliveries/" + tenant)).and_then(check_store);
   }
-  /// Returns false if the file is delivered, or if its content is gone.
-  [[nodiscard]] Result<bool> awaits_delivery(const std::string& file_id) const;
+  /// Returns false if the file is delivered, or if its content is gone. `logged_record` locates the content if the
+  /// ledger has lost the release.
+  [[nodiscard]] Result<bool> awaits_delivery(const std::string& file_id,
+                                             const LedgerRecord* logged_record = nullptr) const;
   /// Durably creates the entries that the queue `directory` lacks.
   [[nodiscard]] Result<> enqueue_files(const std::string& directory, std::span<const std::string> file_ids) const;
 

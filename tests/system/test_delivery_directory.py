@@ -7,7 +7,7 @@ import pytest
 import test_tenant_delivery
 from local_fleet import TENANT, LocalFleet
 from test_delivery_progress import start_traced_command
-from test_delivery_safety import DELIVER_COMMAND
+from test_delivery_safety import DELIVER_COMMAND, interrupt_copy
 from test_store_access import OTHER_TENANT, USER_ID, deliver_files, grant_access
 from test_tenant_delivery import read_tree
 from unix_users import SERVICE_ID, get_user_prefix, needs_mounts, needs_other_users
@@ -40,6 +40,31 @@ def test_name_below_a_foreign_directory_gets_a_fallback(site, mode):
     site.send_file("scene", "orbit/scene")
     deliver_as_service(site)
     assert read_tree(site.inbox) == {"by-id/scene/orbit/scene": "scene"}
+
+
+@needs_other_users
+@pytest.mark.parametrize("mode", [0o755, 0o700])
+def test_staged_copy_of_another_user_blocks_no_delivery(site, mode):
+    (site.inbox / ".partial-staging.d").mkdir(mode)
+    (site.inbox / ".partial-staging.d/.partial-0").write_text("other")
+    site.send_file("scene")
+    deliver_as_service(site)
+    assert sorted(os.listdir(site.inbox)) == [".partial-staging.d", "scene"]
+    assert read_tree(site.inbox) == {".partial-staging.d/.partial-0": "other", "scene": "scene"}
+
+
+@pytest.mark.parametrize("is_complete", [False, True])
+def test_interrupted_copy_in_its_own_directory_is_finished_or_removed(site, is_complete):
+    (site.inbox / ".partial-staging.d").symlink_to(".")
+    if is_complete:
+        site.send_file("scene")
+        start_traced_command(site, ["-e", "inject=flock:signal=KILL"], DELIVER_COMMAND).wait()
+    else:
+        interrupt_copy(site, "scene")
+    (site.inbox / ".partial-staging.d").unlink()
+    assert len(list(site.inbox.glob(".partial-*.d"))) == 1
+    site.run_releases("deliver", "--to", "inbox")
+    assert os.listdir(site.inbox) == ["scene"]
 
 
 @needs_other_users

@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+import threading
 
 import pytest
 import test_tenant_delivery
@@ -27,6 +28,12 @@ def damage_log_entry(site, file_id, old_text, new_text):
     path.write_text(path.read_text().replace(old_text, new_text))
 
 
+def adopt_store(site):
+    site.ground.start()
+    command = [DELIVER_COMMAND[0], "store", "adopt", "--socket", site.ground.socket_path]
+    wait_until(lambda: "Adopted" in subprocess.run(command, capture_output=True, text=True).stdout, interval_s=0.2)
+
+
 @pytest.mark.parametrize("damage", [('"name":', '"name";'), (f'"tenant":"{TENANT}"', '"tenant":"other"')])
 def test_file_of_a_damaged_log_entry_is_delivered_and_removed(site, damage):
     file_ids = ["first", "second", "third"]
@@ -45,6 +52,39 @@ def test_ledger_corrects_a_field_that_is_damaged_in_the_log(site, field):
     damage_log_entry(site, "scene", f'"{field}":"scene"', f'"{field}":"scenu"')
     assert site.run_releases("deliver", "--to", "inbox") == ["scene"]
     assert read_tree(site.inbox) == {"scene": "scene"}
+
+
+def test_file_whose_logged_id_is_that_of_another_is_delivered_and_removed(site):
+    file_ids = ["scene-1", "scene-3"]
+    for file_id in file_ids:
+        site.send_file(file_id)
+    damage_log_entry(site, "scene-1", '"file_id":"scene-1"', '"file_id":"scene-3"')
+    assert sorted(site.run_releases("deliver", "--to", "inbox", "--remove-after", "0s")) == file_ids
+    assert list_stored_ids(site) == []
+
+
+def test_file_of_a_lost_last_entry_is_delivered_after_a_restart(site):
+    for file_id in "first", "second":
+        site.send_file(file_id)
+    site.ground.stop()
+    last_path = max(site.directory.glob("store/.crossflow/log/*/*"))
+    last_path.unlink()
+    site.ground.start()
+    site.send_file("third")
+    wait_until(last_path.exists)  # The closing entry takes its number.
+    assert site.read_json("releases", "backlog")[0]["file_count"] == 3
+    arguments = "deliver", "--to", "inbox", "--remove-after", "0s"
+    assert sorted(site.run_releases(*arguments, exit_code=1)) == ["first", "second", "third"]
+    assert site.run_releases(*arguments) == [] and list_stored_ids(site) == []
+
+
+def test_file_whose_logged_time_is_damaged_is_removed(site):
+    site.send_file("scene")
+    year = site.read_json("releases", "list")[0]["release_time"][:4]
+    damage_log_entry(site, "scene", f'"release_time":"{year}', '"release_time":"2000')
+    for _ in range(2):
+        site.run_releases("deliver", "--to", "inbox", "--remove-after", "0s")
+    assert list_stored_ids(site) == [] and read_tree(site.inbox) == {"scene": "scene"}
 
 
 def test_cursor_passes_no_page_of_a_gateway(fleet, request, monkeypatch):
@@ -113,6 +153,53 @@ def test_failed_store_delays_only_its_own_files(fleet, monkeypatch):
     assert len(read_tree(site.inbox)) == 12 and [os.listdir(store / TENANT) for store in stores] == [[], []]
 
 
+def follow_unresponsive_store(fleet, request, monkeypatch, is_unresponsive_at_start):
+    """Waits for a file of the first store while the second store answers no request."""
+    monkeypatch.setattr(fleet, "start_nodes", lambda: None)
+    site, proxy = map(request.getfixturevalue, ["site", "proxy"])
+    stores = [str(site.directory / "store"), f"s3://{BUCKET}/store"]
+    site.ground.settings["store"] = {"locations": stores}
+    type(fleet).start_nodes(fleet)
+    command = [*DELIVER_COMMAND[:3], "--store", stores[0], "--store", stores[1], *DELIVER_COMMAND[5:]]
+    site.send_file("earlier")
+    subprocess.run(command, cwd=site.directory, check=True)
+    (site.inbox / "earlier").unlink()
+    for index in range(12):
+        site.send_file(str(index))
+    site.ground.stop()
+    chains_path = site.directory / "store/.crossflow/log-chains" / TENANT
+    hidden_path = chains_path.rename(site.directory / "hidden")
+    is_waiting, is_finished = threading.Event(), threading.Event()
+
+    def delay_request(request):
+        is_waiting.set()
+        is_finished.wait()
+
+    proxy.select_error = delay_request if is_unresponsive_at_start else lambda request: (403, "AccessDenied")
+    with subprocess.Popen([*command, "--follow"], cwd=site.directory, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            if not is_unresponsive_at_start:
+                assert any("retrying" in line for line in process.stderr)
+                proxy.select_error = delay_request
+            wait_until(is_waiting.is_set)
+            for path in hidden_path.iterdir():
+                chains_path.mkdir(exist_ok=True)
+                path.rename(chains_path / path.name)
+            wait_until(lambda: list(site.inbox.glob("[0-9]*")), timeout_s=10 if is_unresponsive_at_start else 60)
+        finally:
+            process.kill()
+            is_finished.set()
+
+
+def test_unresponsive_store_delays_no_file_of_another(fleet, request, monkeypatch):
+    follow_unresponsive_store(fleet, request, monkeypatch, is_unresponsive_at_start=False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the start waits for the timeouts of each store")
+def test_unresponsive_store_does_not_delay_the_start(fleet, request, monkeypatch):
+    follow_unresponsive_store(fleet, request, monkeypatch, is_unresponsive_at_start=True)
+
+
 def test_adopted_store_delivers_the_files_that_its_retry_queue_lacks(site):
     site.send_file("delivered")
     site.run_releases("deliver", "--to", "inbox")
@@ -127,10 +214,18 @@ def test_adopted_store_delivers_the_files_that_its_retry_queue_lacks(site):
     site.ground.stop()
     shutil.rmtree(store)
     (site.directory / "backup").rename(store)
-    site.ground.start()
-    command = [DELIVER_COMMAND[0], "store", "adopt", "--socket", site.ground.socket_path]
-    wait_until(lambda: "Adopted" in subprocess.run(command, capture_output=True, text=True).stdout, interval_s=0.2)
+    adopt_store(site)
     assert site.run_releases("deliver", "--to", "inbox") == ["failed"]
+
+
+def test_adoption_queues_no_removed_file_whose_ledger_record_is_lost(site):
+    site.send_file("scene")
+    site.run_releases("deliver", "--to", "inbox", "--remove-after", "0s")
+    site.ground.stop()
+    get_record_path(site, "scene.finished").unlink()  # As the purge does.
+    (site.directory / "store/.crossflow/ledger" / TENANT / "scene.json").unlink()
+    adopt_store(site)
+    assert site.run_releases("deliver", "--to", "inbox") == []
 
 
 def test_named_file_is_removed_although_the_retention_has_passed_it(site, webhook):

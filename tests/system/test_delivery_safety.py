@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import signal
 import subprocess
 
 import pytest
@@ -26,6 +27,14 @@ def get_record_path(site, name):
 def trace_delivery(site, *strace_options):
     command = ["strace", "-f", "-y", *strace_options, *DELIVER_COMMAND]
     return subprocess.run(command, cwd=site.directory, capture_output=True, text=True, timeout=TIMEOUT_S).stderr
+
+
+def interrupt_copy(site, file_id):
+    """Releases a file, and lets a signal end its delivery after half of the copy."""
+    site.send_file(file_id, content="x" * 200_000)
+    result = subprocess.run(["prlimit", "--fsize=100000", "--core=0", *DELIVER_COMMAND], cwd=site.directory,
+                            capture_output=True)
+    assert result.returncode == -signal.SIGXFSZ
 
 
 def test_announced_file_stays_if_the_store_gets_another_path(site, webhook, monkeypatch):
@@ -81,11 +90,16 @@ def test_nothing_is_copied_below_an_unmounted_mount_point(site, sandbox_command)
 
 
 def test_incomplete_copy_is_not_visible(site):
-    site.send_file("scene")
-    trace_delivery(site, "-e", "trace=write", "-e", "inject=write:signal=KILL")
-    assert list(site.inbox.rglob("*")) == []
+    interrupt_copy(site, "scene")
+    assert [path.name for path in site.inbox.rglob("*")] == [".partial-staging.d"]
     site.run_releases("deliver", "--to", "inbox")
     assert os.listdir(site.inbox) == ["scene"]
+
+
+def test_copy_is_written_with_a_call_that_the_hang_monitor_reports(site):
+    site.send_file("scene")
+    calls = [line for line in trace_delivery(site, "-e", "trace=/write").splitlines() if f"<{site.inbox}/" in line]
+    assert calls and all("pwrite64(" in line for line in calls)
 
 
 def test_copy_whose_directory_name_is_taken_arrives_by_id(site):

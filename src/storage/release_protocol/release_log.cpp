@@ -118,6 +118,7 @@ Result<> ReleaseLogReader::extend_page(ReleaseLogPage& page) {
   const HistoryHeads previous_cursor = cursor_;
   const std::size_t release_count = page.releases.size();
   const std::size_t loss_count = page.losses.size();
+  const std::size_t closed_count = page.closed_chains.size();
   Result<> result = read_chains(page);
   if (count_entries(cursor_) == count_entries(previous_cursor)) return result;
   // A power loss must not remove an entry that a cursor has passed.
@@ -127,6 +128,7 @@ Result<> ReleaseLogReader::extend_page(ReleaseLogPage& page) {
   unread_chains_.clear();
   page.releases.resize(release_count);
   page.losses.resize(loss_count);
+  page.closed_chains.resize(closed_count);
   return sync;
 }
 
@@ -208,6 +210,7 @@ Result<> ReleaseLogReader::read_chain(const HistoryChain& chain, std::optional<P
         page.losses.push_back(fmt::format("{}: {}", key, entry->error().message));
         continue;
       }
+      if ((*entry)->releases.empty()) page.closed_chains.push_back(chain);
       release_count += (*entry)->releases.size();
       for (LedgerRecord& record : (*entry)->releases) {
         const bool is_early = number <= filtered_heads_[chain] && record.release->release_time < start_time_;

@@ -59,7 +59,8 @@ Result<std::uint64_t> find_log_head(StoreBackend& backend, const std::string& te
 
 struct ReleaseLogPage {
   std::vector<LedgerRecord> releases;
-  std::vector<std::string> losses;  ///< Describes entries that are missing or damaged.
+  std::vector<std::string> losses;          ///< Describes entries that are missing or damaged.
+  std::vector<HistoryChain> closed_chains;  ///< Those whose closing entry was read.
   bool is_last = true;
 };
 

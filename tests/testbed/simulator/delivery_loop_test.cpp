@@ -279,6 +279,16 @@ TEST_F(DeliveryLoopTest, ProductIsNotIncompleteWhileTheLogHasItsLastFile) {
   EXPECT_THAT(product_states_, ElementsAre("completed"));
 }
 
+TEST_F(DeliveryLoopTest, NamedFileIsNotPurgedBeforeTheCursorPassesIt) {
+  for (int index = 0; index < 1400; ++index) release_file(ground_, std::to_string(index), 0h);
+  release_file(ground_, "named", 0h);
+  DeliveryLoop loop = make_loop(tenant_, /*content_retention=*/1h);
+  require_value(loop.deliver_named_files(std::vector<std::string>{"named"}, /*should_repeat=*/false));
+  run_loop(loop, 0min, 200h);
+  EXPECT_THAT(require_value(records_->list_entries("delivery-retries/imaging")), IsEmpty());
+  EXPECT_THAT(list_records(), IsEmpty());
+}
+
 TEST_F(DeliveryLoopTest, RetriedFileIsRemovedOnlyAtThePresentRetention) {
   expects_failures_ = is_tenant_down_ = true;
   DeliveryLoop first_loop = make_loop(tenant_, /*content_retention=*/0h);
