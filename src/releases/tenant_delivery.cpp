@@ -67,9 +67,7 @@ Result<bool> DeliveryContext::awaits_delivery(const std::string& file_id, const 
   ASSIGN_OR_RETURN(const bool is_finished, records.has_entry(get_key(file_id, "finished")));
   if (is_finished) return false;
   const Result<LedgerRecord> record = read_published_record(store, {tenant, file_id});
-  const bool is_lost =
-      !record && (record.error().code == ErrorCode::NotFound || record.error().code == ErrorCode::Conflict);
-  if (!record && (!is_lost || logged_record == nullptr)) return true;
+  if (!record && logged_record == nullptr) return true;
   const auto content = store.open_release(record ? *record : *logged_record);
   return content || content.error().code != ErrorCode::NotFound;
 }

@@ -38,7 +38,7 @@ struct DeliveryContext {
     return ignore_error(ErrorCode::NotFound, records.sync_records("deliveries/" + tenant)).and_then(check_store);
   }
   /// Returns false if the file is delivered, or if its content is gone. `logged_record` locates the content if the
-  /// ledger has lost the release.
+  /// ledger's record is lost or unreadable.
   [[nodiscard]] Result<bool> awaits_delivery(const std::string& file_id,
                                              const LedgerRecord* logged_record = nullptr) const;
   /// Durably creates the entries that the queue `directory` lacks.

@@ -126,13 +126,33 @@ def test_arbitrary_text_is_no_record_of_a_delivery(site, kind):
     assert read_tree(site.inbox) == {"scene": "scene"}
 
 
-def test_failed_store_delays_only_its_own_files(fleet, monkeypatch):
+def start_two_stores(fleet, monkeypatch):
     monkeypatch.setattr(fleet, "start_nodes", lambda: None)
     site = TenantFixture(fleet)
     stores = [fleet.directory / name for name in ("store", "store-2")]
     stores[1].mkdir()
     site.ground.settings["store"] = {"locations": stores}
     type(fleet).start_nodes(fleet)
+    return site, stores
+
+
+def test_replacement_in_a_failed_store_is_no_further_member(fleet, monkeypatch):
+    site, stores = start_two_stores(fleet, monkeypatch)
+    arguments = [*DELIVER_COMMAND[1:3], "--store", stores[0], "--store", stores[1], *DELIVER_COMMAND[5:-1], site.inbox]
+    metadata = "--metadata", "crossflow.product=order", "--metadata", "crossflow.product_file_count=3"
+    for file_id, *options in ["0"], ["1", "--replaces", "0"], ["2"]:
+        run_crossflow(*arguments)
+        site.source.send_files("--wait", "--file-id", file_id, "--name", file_id, *metadata, *options, "-", input="x")
+    site.ground.stop()
+    assert os.listdir(stores[1] / TENANT) == ["1"]
+    stores[1].rename(fleet.directory / "unmounted")
+    assert "completed" not in run_crossflow(*arguments, exit_code=5).stdout and (site.inbox / "order/2").exists()
+    (fleet.directory / "unmounted").rename(stores[1])
+    assert "completed" not in run_crossflow(*arguments).stdout
+
+
+def test_failed_store_delays_only_its_own_files(fleet, monkeypatch):
+    site, stores = start_two_stores(fleet, monkeypatch)
 
     def deliver_files(exit_code):
         run_crossflow("releases", "deliver", "--store", stores[0], "--store", stores[1], "--tenant", TENANT,
