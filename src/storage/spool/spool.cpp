@@ -3,7 +3,6 @@
 #include <tuple>
 
 #include "base/arithmetic.hpp"
-#include "storage/spool/copy_repair.hpp"
 #include "storage/spool/held_imports.hpp"
 #include "storage/spool/migration_target.hpp"
 #include "storage/spool/record_table.hpp"
@@ -86,10 +85,8 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     measure_volume();
     const std::optional<StoredRecord> known = table_.find_stored_record({tenant, file_id});
     const bool is_failed = known && known->record.status.state == SpoolState::Failed;
-    const UploadEnvironment environment{file_system_, packs_, space_, volume_, *this};
-    const bool may_repair = is_failed && size == known->record.size && file == nullptr;
-    return create_upload_writer(environment, tenant, size, file, is_failed ? get_charge(*known).bytes : 0,
-                                may_repair ? start_repair(environment, known->record) : nullptr);
+    return create_upload_writer({file_system_, packs_, space_, volume_, *this}, tenant, size, file,
+                                is_failed ? get_charge(*known).bytes : 0);
   }
 
   Result<std::shared_ptr<void>> reserve_memory(const std::string& tenant, std::uint64_t byte_count) override {
@@ -239,21 +236,6 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     claim_ = std::move(claim);
     is_open_ = true;
     return {};
-  }
-
-  /// Returns null if a second copy fits, which avoids the blocks of `failed`, or if it has no writable content file.
-  std::unique_ptr<CopyRepair> start_repair(const UploadEnvironment& environment, const SpoolRecord& failed) {
-    reclaim_space();
-    const std::uint64_t required_bytes = failed.size + get_margin_bytes(failed.key.tenant, failed.size);
-    if (failed.handle.content_file == 0 || volume_.get_free_bytes().value_or(UINT64_MAX) >= required_bytes)
-      return nullptr;
-    auto content = file_system_.open_file(packs_.get_path(failed.handle.content_file), OpenMode::Write);
-    return content ? std::make_unique<CopyRepair>(environment, failed, std::move(*content)) : nullptr;
-  }
-
-  /// `added_bytes` are not yet charged to `tenant`.
-  [[nodiscard]] std::uint64_t get_margin_bytes(const std::string& tenant, std::uint64_t added_bytes = 0) const {
-    return kVolumeMarginBytes + space_.get_volume_headroom_bytes(tenant, added_bytes);
   }
 
   Result<> check_identity() {
@@ -539,7 +521,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
   }
 
   Result<> reserve_volume_space(const std::string& tenant, std::uint64_t byte_count, bool keeps_margin) override {
-    const std::uint64_t margin_bytes = keeps_margin ? get_margin_bytes(tenant) : 0;
+    const std::uint64_t margin_bytes = keeps_margin ? kVolumeMarginBytes + space_.get_volume_headroom_bytes(tenant) : 0;
     const auto reserve_bytes = [&] { return explain_error(volume_.reserve_bytes(byte_count, margin_bytes)); };
     Result<> result = reserve_bytes();
     if (result || result.error().code != ErrorCode::NoSpace) return result;

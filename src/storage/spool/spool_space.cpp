@@ -134,11 +134,10 @@ void SpoolSpace::release_amount(const std::string& tenant, Amount amount) {
   erase_resolved_refusals();
 }
 
-std::uint64_t SpoolSpace::get_volume_headroom_bytes(const std::string& tenant, std::uint64_t added_bytes) const {
+std::uint64_t SpoolSpace::get_volume_headroom_bytes(const std::string& tenant) const {
   const std::lock_guard lock(mutex_);
   const auto entry = tenants_.find(tenant);
-  const std::uint64_t tenant_bytes = added_bytes + (entry == tenants_.end() ? 0 : entry->second.bytes);
-  return quotas_.contains(tenant) ? 0 : tenant_bytes / (kHeadroomDivisor - 1);
+  return entry == tenants_.end() || quotas_.contains(tenant) ? 0 : entry->second.bytes / (kHeadroomDivisor - 1);
 }
 
 void SpoolSpace::add_volume_refusal(const std::string& tenant, std::uint64_t required_bytes) {

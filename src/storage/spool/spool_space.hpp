@@ -30,8 +30,8 @@ class SpoolSpace {
   void restore_amount(const std::string& tenant, Amount amount);
   void release_amount(const std::string& tenant, Amount amount);
 
-  /// Returns the free bytes of the volume that the usage of `tenant`, plus `added_bytes`, must leave for other tenants.
-  [[nodiscard]] std::uint64_t get_volume_headroom_bytes(const std::string& tenant, std::uint64_t added_bytes = 0) const;
+  /// Returns the free bytes of the volume that the present usage of `tenant` must leave for other tenants.
+  [[nodiscard]] std::uint64_t get_volume_headroom_bytes(const std::string& tenant) const;
   /// Reports a refusal until the volume has `required_bytes` free.
   void add_volume_refusal(const std::string& tenant, std::uint64_t required_bytes);
   /// Limits the capacity that get_usage() reports. Returns whether the volume limits it, or still refuses a file.

@@ -3,7 +3,6 @@
 #include <tuple>
 
 #include "base/content_reader.hpp"
-#include "storage/spool/copy_repair.hpp"
 
 namespace crossflow {
 namespace {
@@ -18,14 +17,13 @@ std::uint64_t estimate_upload_memory_bytes(std::optional<std::uint64_t> size) {
 class UploadWriter final : public SpoolWriter {
  public:
   UploadWriter(const UploadEnvironment& environment, std::string tenant, std::optional<std::uint64_t> declared_size,
-               std::uint64_t replaced_bytes, std::unique_ptr<CopyRepair> repair)
+               std::uint64_t replaced_bytes)
       : spool_(environment),
         tenant_(std::move(tenant)),
         reserved_bytes_(declared_size.value_or(0)),
         replaced_bytes_(replaced_bytes),
         is_size_known_(declared_size.has_value()),
-        memory_bytes_(estimate_upload_memory_bytes(declared_size)),
-        repair_(std::move(repair)) {}
+        memory_bytes_(estimate_upload_memory_bytes(declared_size)) {}
   ~UploadWriter() override {
     if (content_file_ != 0) spool_.packs.set_upload_file(content_file_, nullptr);
     spool_.volume.release_bytes(unwritten_bytes_);
@@ -40,7 +38,6 @@ class UploadWriter final : public SpoolWriter {
 
   /// Selects a rename, a reflink or a copy, and reserves the blocks that this needs. `file` may be null.
   Result<> prepare_content(ImportableFile* file) {
-    if (repair_) return {};
     if (file == nullptr) return reserve_volume_space(reserved_bytes_);
     // The copy of a small file costs less than a further sync.
     if (reserved_bytes_ >= kWriteChunkBytes) {
@@ -88,10 +85,7 @@ class UploadWriter final : public SpoolWriter {
       return make_error(ErrorCode::InvalidArgument, "the content ended after {} of the declared {} bytes", record.size,
                         reserved_bytes_);
     }
-    if (repair_) {
-      RETURN_IF_ERROR(spool_.target.explain_error(
-          repair_->apply_patches(record).map([this](std::uint64_t content_file) { content_file_ = content_file; })));
-    } else if (file_ || !spool_.target.should_inline(record.size)) {
+    if (file_ || !spool_.target.should_inline(record.size)) {
       RETURN_IF_ERROR(flush_buffer());
       RETURN_IF_ERROR(spool_.target.explain_error(file_->sync_data()));
     }
@@ -151,9 +145,9 @@ class UploadWriter final : public SpoolWriter {
 
   /// Writes whole chunks, which are aligned and large enough to bypass the page cache, and keeps the rest.
   Result<> buffer_bytes(ByteView bytes) {
-    if (is_imported_ || repair_) {
+    if (is_imported_) {
       written_bytes_ += bytes.size();
-      return repair_ ? spool_.target.explain_error(repair_->append_bytes(bytes)) : Result<>();
+      return {};
     }
     if (const std::size_t pending_bytes = buffer_.size() + bytes.size(); pending_bytes >= kWriteChunkBytes) {
       const std::size_t remainder = pending_bytes % kWriteChunkBytes;
@@ -165,7 +159,6 @@ class UploadWriter final : public SpoolWriter {
   }
 
   Result<> flush_buffer(ByteView suffix = {}) {
-    if (repair_) return make_error(ErrorCode::NoSpace, "the volume has no space for a second copy of the file");
     while (!file_)
       RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, spool_.target.explain_error(spool_.volume.run_with_reserve(
                                                                  [this] { return create_content_file(); }))));
@@ -194,8 +187,7 @@ class UploadWriter final : public SpoolWriter {
   const std::uint64_t replaced_bytes_;
   const bool is_size_known_;
   const std::uint64_t memory_bytes_;
-  const std::unique_ptr<CopyRepair> repair_;  ///< If set, file_ and buffer_ are unused.
-  std::uint64_t unwritten_bytes_ = 0;         ///< Reserved on the volume.
+  std::uint64_t unwritten_bytes_ = 0;  ///< Reserved on the volume.
   bool is_committed_ = false;
   Result<> state_;
   std::shared_ptr<File> file_;
@@ -210,14 +202,13 @@ class UploadWriter final : public SpoolWriter {
 Result<std::unique_ptr<SpoolWriter>> create_upload_writer(const UploadEnvironment& environment,
                                                           const std::string& tenant,
                                                           std::optional<std::uint64_t> declared_size,
-                                                          ImportableFile* file, std::uint64_t replaced_bytes,
-                                                          std::unique_ptr<CopyRepair> repair) {
+                                                          ImportableFile* file, std::uint64_t replaced_bytes) {
   RETURN_IF_ERROR(environment.space.reserve_amount(tenant,
                                                    {.bytes = declared_size.value_or(0),
                                                     .file_count = 1,
                                                     .memory_bytes = estimate_upload_memory_bytes(declared_size)},
                                                    /*old_size=*/0, replaced_bytes));
-  auto writer = std::make_unique<UploadWriter>(environment, tenant, declared_size, replaced_bytes, std::move(repair));
+  auto writer = std::make_unique<UploadWriter>(environment, tenant, declared_size, replaced_bytes);
   RETURN_IF_ERROR(writer->prepare_content(file));
   return writer;
 }

@@ -7,8 +7,6 @@
 
 namespace crossflow {
 
-class CopyRepair;
-
 class UploadTarget {
  public:
   virtual ~UploadTarget() = default;
@@ -33,11 +31,10 @@ struct UploadEnvironment {
   UploadTarget& target;
 };
 
-/// See Spool::create_writer() and SpoolSpace::reserve_amount(). If `repair` is set, it receives the content.
+/// See Spool::create_writer() and SpoolSpace::reserve_amount().
 Result<std::unique_ptr<SpoolWriter>> create_upload_writer(const UploadEnvironment& environment,
                                                           const std::string& tenant,
                                                           std::optional<std::uint64_t> declared_size,
-                                                          ImportableFile* file, std::uint64_t replaced_bytes,
-                                                          std::unique_ptr<CopyRepair> repair);
+                                                          ImportableFile* file, std::uint64_t replaced_bytes);
 
 }  // namespace crossflow

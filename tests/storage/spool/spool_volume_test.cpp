@@ -132,6 +132,15 @@ TEST_F(SpoolVolumeTest, VolumeWithoutAFreeInodeAcceptsAFileFromTheReserve) {
   process->set_operation_hook({});
 }
 
+// Expected to fail: the damaged copy stays until its replacement is durable.
+TEST_F(SpoolVolumeTest, FailedCopyIsReplacedOnAVolumeWithoutSpaceForBoth) {
+  require_value(set_spool_state(*spool, kKey, SpoolState::Failed));
+  disk.set_faults({.is_full = true, .allows_overwrites = true});
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(describe_result(spool->create_writer(kKey.tenant, content_.size(), nullptr, kKey.file_id)), "ok"),
+      "no_space");
+}
+
 // Expected to fail: the record of a receipt needs a data block or a name.
 TEST_F(SpoolVolumeTest, ReceiptNeedsNoMetadataSpaceOnACopyOnWriteVolume) {
   disk.set_faults({.is_full = true});
