@@ -21,6 +21,7 @@ class StrandedQueue {
  private:
   std::size_t symbol_bytes_;
   RelayQueue batches_;
+  TimePoint scan_time_;
   TimePoint return_time_ = TimePoint::min();
 };
 

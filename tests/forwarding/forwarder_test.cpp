@@ -242,6 +242,14 @@ TEST_F(ForwarderTest, RoundsDrainTheEightSecondsOfDataThatAFailedDownlinkReturns
   EXPECT_GT(forwarder.sample_load(now).queued_bytes, 7 * kCapacity);
 }
 
+TEST_F(ForwarderTest, EightSecondsOfAnotherSatellitesDataYieldToTheGrants) {
+  for (int index = 0; index < 8000; ++index)
+    forwarder.enqueue_batch(make_relayed(/*stream_id=*/7, 0s, /*hop_count=*/2));
+  now += 30s;
+  run_rounds(1, {.ports = {{0, scale_capacity(1), {}, /*is_bottleneck=*/true}}});
+  EXPECT_LT(forwarder.sample_load(now).queued_bytes, kCapacity);
+}
+
 TEST_F(ForwarderTest, RepeatsTheLastRoundAndThenTakesTheFewestHops) {
   links[1].is_closer = true;
   add_flow();
