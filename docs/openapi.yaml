@@ -377,7 +377,7 @@ paths:
         - { name: node_id, in: query, required: true, schema: { type: integer } }
       responses:
         "200":
-          description: "`time_ms` is Unix time, or 0 without a release."
+          description: "`time_ms` is Unix time, or 0 without a release. It covers the readable stores, and `store_error` is present if there is another."
         default: { $ref: "#/components/responses/Error" }
   /v1/fleet/usage:
     get:

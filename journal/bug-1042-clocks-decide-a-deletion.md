@@ -8,7 +8,8 @@ after its `resend` had failed. By reading, a fast workstation also let an unseen
 **Fix.** The ground node that accepts a command stores what it knows with it: its own time, the refusals of the same deletion, and the copy commands that are pending.
 The guard uses those IDs instead of clocks. A command's age counts from the earlier of the signature and the acceptance.
 
-**Cost.** About 10 bytes for each waiting command, and 8 for each listed ID. A record that an older ground node has accepted or copied still uses the signer's clock.
+**Cost.** About 10 bytes for each waiting command, and 8 for each listed ID. A record that an older ground node has accepted or copied still used the signer's clock.
+[Bug 1052](bug-1052-slow-clock-disables-the-product-guard.md) removes that and the list of pending commands.
 
 **Test.** `ClockOfTheSignerDoesNotDecideWhetherARefusalWasSeen`, `ProductCancellationDependsOnAPendingCopyThatASlowClockEnds`
 and `FastClockOfTheSignerDoesNotShortenTheAgeOfACommand`.

@@ -9,6 +9,6 @@ unless two other clocks have reported. Reports are not signed, so they can delay
 
 Rejected: the monotonic time since the command's arrival. A clock is usually wrong after a restart, when that time is unknown.
 
-**Cost.** 7 bytes in a report of a station or ground node. A node that hears fewer than two upgraded nodes still relies on its own clock.
+**Cost.** 7 bytes in a report of a station or ground node. A node that hears fewer than two upgraded nodes still relied on its own clock, which [bug 1056](bug-1056-isolated-fast-clock-expires-commands.md) corrects.
 
 **Test.** `test_one_fast_clock_expires_no_command`. It replaces the expected failure `OneFastClockExpiresNoCommand`, whose simulated stations send no reports.

@@ -19,6 +19,8 @@ constexpr Duration kFaultLifetime = 2 * NodeRegistry::kMaxInterval;
 constexpr int kInverseClockDrift = 1000;
 constexpr std::size_t kMaxProcessCount = 8;
 constexpr std::uint64_t kMaxUptimeMs = std::uint64_t{1} << 41;  // 70 years.
+/// The hop count with which a ground node relays an announcement. It reaches the next ground nodes, and no further.
+constexpr std::uint32_t kRelayHopCount = OperationsRouter::kMaxHopCount - 2;
 
 }  // namespace
 
@@ -59,8 +61,13 @@ Result<> NodeRegistry::handle_announcement(PortIndex port, const fleet::NodeAnno
 void NodeRegistry::poll(TimePoint now) {
   poll_time_ = now;
   if (!start_time_) start_time_ = now;
-  for (const Announcement& announcement : std::exchange(received_, {}))
-    identity_.role == Role::Ground ? record_announcement(announcement, now) : send_announcement(announcement, now);
+  for (Announcement& announcement : std::exchange(received_, {})) {
+    if (identity_.role == Role::Ground) {
+      record_announcement(announcement, now);
+      if (std::exchange(announcement.hop_count, kRelayHopCount) >= kRelayHopCount) continue;
+    }
+    send_announcement(announcement, now);
+  }
   if (!router_.has_next_hop() || send_time_ > now) return;
   const Announcement announcement{make_own_entry(), router_.get_instance(), now - *start_time_};
   send_time_ = now + std::clamp(announcement.uptime, kMinInterval, kMaxInterval);

@@ -102,6 +102,15 @@ bool OperationsRouter::send_to_ground(OperationsTopic topic, std::string payload
 
 void OperationsRouter::forward_to_ground(const fleet::Message& message, std::optional<PortIndex> arrival_port,
                                          TimePoint now) {
+  if (identity_.role == Role::Ground && arrival_port) {
+    // Only the ground nodes that the arrival port's station does not serve lack the message.
+    std::set<NodeId> served_ids = get_ground_ids(*arrival_port);
+    for (const auto& [port, ids] : station_ground_ids_) {
+      if (!std::ranges::includes(served_ids, ids) && transport_.send_fleet_message(port, encode_protobuf(message), now))
+        served_ids.insert(ids.begin(), ids.end());
+    }
+    return;
+  }
   for (const PortIndex port : next_hops_) {
     if (port != arrival_port) transport_.send_fleet_message(port, encode_protobuf(message), now);
   }

@@ -155,8 +155,8 @@ Result<bool> PolicyReplica::merge_revocation(const fleet::DocumentBody& body, co
   return true;
 }
 
-Bytes PolicyReplica::sign_setting(const Credentials& signer, const TenantSetting& setting, NodeId origin,
-                                  WallTime now) const {
+Bytes PolicyReplica::sign_setting(const Credentials& signer, const TenantSetting& setting, NodeId origin, WallTime now,
+                                  std::uint64_t kept_version) const {
   VersionVector version_vector;
   std::uint64_t latest_version = 0;
   if (const auto entry = settings_.find(setting.key); entry != settings_.end()) {
@@ -167,6 +167,8 @@ Bytes PolicyReplica::sign_setting(const Credentials& signer, const TenantSetting
     }
   }
   version_vector[origin] = get_next_version(latest_version, now);
+  if (kept_version > 0)
+    version_vector[kRevocationSignerId] = std::max(version_vector[kRevocationSignerId], kept_version);
 
   fleet::DocumentBody body;
   fleet::Setting& message = *body.mutable_setting();
@@ -220,10 +222,12 @@ std::vector<VoidedSetting> PolicyReplica::find_voided_settings(std::span<const B
   std::vector<VoidedSetting> voided;
   for (auto& [key, candidate] : latest) {
     const auto entry = settings_.find(key);
-    const SettingChange current = entry == settings_.end() ? SettingChange() : entry->second.front();
+    SettingChange current = entry == settings_.end() ? SettingChange() : entry->second.front();
     // A revocation gives a new version to whichever value its node has, which can be an older one.
-    const bool is_replaced = current.version > candidate.first && current.origin.signer.id != kRevocationSignerId;
-    if (!is_replaced && current.value != candidate.second.setting.value) voided.push_back(std::move(candidate.second));
+    const std::uint64_t value_version =
+        current.origin.signer.id == kRevocationSignerId ? current.version_vector[kRevocationSignerId] : current.version;
+    if (value_version <= candidate.first && current.value != candidate.second.setting.value)
+      voided.push_back(std::move(candidate.second));
   }
   return voided;
 }

@@ -55,8 +55,10 @@ class PolicyReplica {
   Result<> publish_documents(std::span<const Bytes> documents);
 
   /// Returns a document that replaces this replica's values of the key, for publication through the node `origin`.
-  [[nodiscard]] Bytes sign_setting(const Credentials& signer, const TenantSetting& setting, NodeId origin,
-                                   WallTime now) const;
+  /// `kept_version` is that of the revoked key's setting whose value the document keeps. It becomes the version
+  /// vector's entry for kRevocationSignerId.
+  [[nodiscard]] Bytes sign_setting(const Credentials& signer, const TenantSetting& setting, NodeId origin, WallTime now,
+                                   std::uint64_t kept_version = 0) const;
 
   /// Keyed by a sequence number that increases with each merged document.
   [[nodiscard]] const std::map<std::uint64_t, Document>& get_documents() const { return documents_; }

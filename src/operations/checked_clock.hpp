@@ -5,8 +5,7 @@
 
 namespace crossflow {
 
-/// Runs on the node's thread. It follows the node's own clock, unless that is far ahead of the median of all clocks.
-/// The reports are not signed, so they never advance it.
+/// Runs on the node's thread.
 class CheckedClock {
  public:
   /// `own_clock` must outlive this object.
@@ -14,16 +13,18 @@ class CheckedClock {
 
   /// Ignores the reports that are not newer than the first call, because the own clock has dated the stored ones.
   void update_reports(const FleetSnapshot& snapshot);
+  /// Returns the own clock, unless that is far from the median of at least three clocks.
+  [[nodiscard]] WallClock get_median_clock() const;
+  /// Returns the earlier of the own and the median clock. The reports are not signed, so they must not cause an expiry.
   [[nodiscard]] WallClock get_clock() const;
-  /// Returns the time by which the nodes that are in contact have reported their clocks.
-  [[nodiscard]] TimePoint get_check_time() const;
+  /// Returns true if another node has reported a clock that is not far behind get_clock().
+  [[nodiscard]] bool is_confirmed() const;
 
  private:
   const WallClock& own_clock_;
   const NodeId own_id_;
   OptionalTime start_time_;
-  // The highest offset of the own clock that is still a median. nullopt with fewer than two other clocks.
-  std::optional<Duration> max_offset_;
+  std::vector<Duration> offsets_;  // Of the other nodes' clocks, in ascending order.
 };
 
 }  // namespace crossflow

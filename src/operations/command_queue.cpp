@@ -93,14 +93,13 @@ void CommandQueue::add_records(std::vector<CommandRecord> records, SubmitCallbac
 
 operations::Acceptance CommandQueue::make_acceptance(const commands::Command& command, TimePoint now) const {
   operations::Acceptance acceptance;
-  acceptance.set_time_ms(clock_.get_clock().to_wall_time(now).time_since_epoch() / 1ms);
+  acceptance.set_time_ms(clock_.get_median_clock().to_wall_time(now).time_since_epoch() / 1ms);
   const auto destination = destinations_.find(command.node_name());
   if (!is_deletion(command) || destination == destinations_.end()) return acceptance;
   for (const auto& [key, id] : destination->second.recovery_ids) {
     const auto earlier = table_.get_records().find(id);
     if (earlier == table_.get_records().end()) continue;
     if (is_refusal_of(earlier->second, command)) acceptance.add_refusal_ids(id);
-    if (command.has_change_product() && !is_final(earlier->second.state)) acceptance.add_pending_copy_ids(id);
   }
   return acceptance;
 }
@@ -245,13 +244,12 @@ bool CommandQueue::has_rotated_key(const std::string& node_name) const {
   return id && !environment_.credentials.is_revoked(*id);
 }
 
-bool CommandQueue::needs_deletion_guard(const std::string& node_name, TimePoint now) const {
+bool CommandQueue::needs_deletion_guard(const std::string& node_name) const {
   const auto destination = destinations_.find(node_name);
   if (destination == destinations_.end()) return false;
   return std::ranges::any_of(destination->second.recovery_ids, [&](const auto& entry) {
     const auto record = table_.get_records().find(entry.second);
-    return record != table_.get_records().end() &&
-           may_block_deletion(record->second, clock_.get_clock().to_wall_time(now));
+    return record != table_.get_records().end() && may_block_deletion(record->second);
   });
 }
 
@@ -407,16 +405,20 @@ void CommandQueue::set_wake_time(const std::string& node_name, OptionalTime time
 OptionalTime CommandQueue::expire_commands(const Destination& destination, TimePoint now) {
   OptionalTime next_expiry_time;
   for (const auto& [key, transmission] : std::map(destination.transmissions)) {
-    const CommandRecord& record = *table_.find_record(transmission.id);
-    const TimePoint expiry_time = clock_.get_clock().to_time_point(to_wall_time(record.command.body.expiry_time_ms()));
+    CommandRecord& record = *table_.find_record(transmission.id);
+    const WallTime signed_expiry_time = to_wall_time(record.command.body.expiry_time_ms());
+    const TimePoint expiry_time = clock_.get_clock().to_time_point(signed_expiry_time);
+    record.arrival_time = record.arrival_time.value_or(now);
+    const Duration lifetime = signed_expiry_time - to_wall_time(record.command.body.issue_time_ms());
     if (environment_.credentials.is_revoked(record.command.signer.id)) {
       fail_command(
           record,
           {ErrorCode::Unauthenticated, fmt::format("the key of {} has been revoked", record.command.signer.name)}, now);
-    } else if (now >= std::max(expiry_time, clock_.get_check_time())) {
+    } else if (now >= expiry_time && (clock_.is_confirmed() || now - *record.arrival_time >= lifetime)) {
+      // The expiry binds all ground nodes, so this node's wall clock alone must not cause it.
       finish_command(record, CommandState::Expired, now);
     } else {
-      next_expiry_time = get_earliest(next_expiry_time, std::max(expiry_time, clock_.get_check_time()));
+      next_expiry_time = get_earliest(next_expiry_time, now < expiry_time ? expiry_time : now + kInitialTimeout);
     }
   }
   return next_expiry_time;
@@ -483,7 +485,7 @@ bool CommandQueue::serve_destination(const std::string& node_name, TimePoint now
       if (!check_log(transmission, record)) continue;
       transmission.log_check = Transmission::LogCheck::Needed;
       std::string permit = sign_permit(environment_.credentials, transmission.id, destination.route.instance,
-                                       clock_.get_clock().to_wall_time(now) - record.get_issue_time());
+                                       clock_.get_median_clock().to_wall_time(now) - record.get_issue_time());
       if (is_deletion(body) && (body.has_needs_deletion_guard() || record.logged_rank))
         permit += sign_deletion_guard(environment_.credentials, transmission.id);
       if (record.has_requested_chunk) permit += encode_start_mark();

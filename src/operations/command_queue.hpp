@@ -35,7 +35,7 @@ class CommandQueue final : public OperationsEndpoint {
   /// Returns true if the latest key that a command has installed on the satellite is not revoked.
   [[nodiscard]] bool has_rotated_key(const std::string& node_name) const;
   /// Returns true if check_deletion() may hold or refuse a new deletion for the satellite.
-  [[nodiscard]] bool needs_deletion_guard(const std::string& node_name, TimePoint now) const;
+  [[nodiscard]] bool needs_deletion_guard(const std::string& node_name) const;
   [[nodiscard]] CommandTable& get_table() { return table_; }
 
   void handle_message(const OperationsMessage& message, TimePoint now) override;

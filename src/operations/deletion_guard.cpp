@@ -7,10 +7,6 @@
 namespace crossflow {
 namespace {
 
-/// The ground does not know a product's files, so its cancellation depends on all of the tenant's copy commands, except
-/// those that had ended this long before it was signed.
-constexpr Duration kProductDependencyPeriod = 10min;
-
 /// Unidentified content has no tenant.
 FileKey get_content_key(const commands::Command& command) {
   if (is_cancellation(command)) return get_changed_key(command);
@@ -18,14 +14,10 @@ FileKey get_content_key(const commands::Command& command) {
   return {recovery.step().ends_with("-unidentified") ? "" : recovery.tenant(), recovery.name()};
 }
 
-/// Returns true if the operator can have seen `refusal` before issuing `deletion`.
+/// Returns true if the operator can have seen `refusal` before issuing `deletion`. An earlier release
+/// records no acceptance, so its deletions follow no known refusal.
 bool is_known_refusal(const CommandRecord& refusal, const CommandRecord& deletion) {
-  if (deletion.acceptance.time_ms() == 0) return refusal.finished_time <= deletion.get_issue_time();
   return std::ranges::count(deletion.acceptance.refusal_ids(), refusal.command.id) > 0;
-}
-
-bool is_recent(const CommandRecord& copy, WallTime issue_time) {
-  return !is_final(copy.state) || copy.finished_time + kProductDependencyPeriod > issue_time;
 }
 
 bool is_resend(const CommandRecord& copy) { return copy.command.body.recover_spool().step() == "resend"; }
@@ -35,20 +27,17 @@ bool may_delete_copy(const commands::Command& deletion, const CommandRecord& cop
          may_be_in_product(copy.outcome, deletion.change_product().file_id());
 }
 
-bool may_delete_source(const CommandRecord& record, const CommandRecord& copy) {
-  const commands::Command& deletion = record.command.body;
+/// The ground does not know a product's files, so any file of the tenant can be one of them.
+bool may_delete_source(const commands::Command& deletion, const CommandRecord& copy) {
   const FileKey source = get_content_key(copy.command.body);
-  if (!deletion.has_change_product()) return source == get_content_key(deletion);
-  // The ground node that has ended `copy` may have a slow clock.
-  const bool was_pending = std::ranges::count(record.acceptance.pending_copy_ids(), copy.command.id) > 0;
-  return source.tenant == deletion.change_product().tenant() &&
-         (was_pending || is_recent(copy, record.get_issue_time()));
+  return deletion.has_change_product() ? source.tenant == deletion.change_product().tenant()
+                                       : source == get_content_key(deletion);
 }
 
 }  // namespace
 
-bool may_block_deletion(const CommandRecord& record, WallTime issue_time) {
-  if (record.state == CommandState::Succeeded) return is_resend(record) && is_recent(record, issue_time);
+bool may_block_deletion(const CommandRecord& record) {
+  if (record.state == CommandState::Succeeded) return is_resend(record);
   return is_recovery_copy(record.command.body);
 }
 
@@ -71,7 +60,7 @@ Result<bool> check_deletion(const CommandRecord& deletion, std::span<const Comma
         earlier_refusals += earlier->outcome.text();
       continue;
     }
-    if (!may_delete_source(deletion, *earlier)) continue;
+    if (!may_delete_source(command, *earlier)) continue;
     if (!is_final(earlier->state)) return false;
     const bool is_latest = settled_keys.insert(get_content_key(body)).second;
     const std::string subject = fmt::format("the earlier command {:016x}", earlier->command.id);
@@ -86,8 +75,9 @@ Result<bool> check_deletion(const CommandRecord& deletion, std::span<const Comma
   }
   if (reasons.empty()) return true;
   return make_error(ErrorCode::Conflict,
-                    "the content was kept, because {}; issue this command again to delete the content without a copy",
-                    fmt::join(reasons, ", and "));
+                    "the content was kept, because {}; issue this command again{} to delete the content without a copy",
+                    fmt::join(reasons, ", and "),
+                    deletion.acceptance.time_ms() == 0 ? " through an upgraded ground node" : "");
 }
 
 }  // namespace crossflow

@@ -32,7 +32,7 @@ Result<> check_settings_kept(const PolicyReplica& previous, const PolicyReplica&
 }
 
 /// The voided settings follow their revocations, so no reader applies them. An operator's change of the field ends one
-/// whatever its version, which a stolen key may have chosen.
+/// whatever its version, which a stolen key may have chosen. A revocation that passes check_settings_kept() voids none.
 Bytes encode_snapshot(const PolicyReplica& previous, const PolicyReplica& changed,
                       std::span<const Bytes> logged_documents) {
   std::vector<Bytes> documents;
@@ -45,7 +45,7 @@ Bytes encode_snapshot(const PolicyReplica& previous, const PolicyReplica& change
     if (signer.id != kRevocationSignerId && !previous_versions.contains({setting.key, version}))
       changed_keys.insert(setting.key);
   }
-  for (VoidedSetting& voided : changed.find_voided_settings(logged_documents)) {
+  for (VoidedSetting& voided : previous.find_voided_settings(logged_documents)) {
     if (!changed_keys.contains(voided.setting.key)) documents.push_back(std::move(voided.document));
   }
   return encode_document_list(documents);

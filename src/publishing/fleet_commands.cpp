@@ -33,10 +33,18 @@ WallTime get_fleet_time(const Json& report) {
   return std::max<WallTime>(WallTime::clock::now(), get_node_time(report));
 }
 
-/// Returns the epoch if the node has released no file, or if the store cannot tell.
+/// Returns the epoch if the ground node `id` has released no file into a readable store. Warns about any other store.
 WallTime fetch_latest_release_time(HttpClient& client, NodeId id) {
   const Result<Json> response =
       client.send_get(fmt::format("/v1/fleet/latest-release?node_id={}", id)).and_then(parse_json_object);
+  const std::string error = response ? response->value("store_error", "") : response.error().message;
+  if (!error.empty()) {
+    fmt::print(stderr,
+               "crossflow: warning: if the clock of ID {0} was ahead, its last releases can count as signed after the "
+               "revocation; if 'crossflow releases verify' shows that, correct the revocation's date in ca.crt. Their "
+               "dates were not read: {1}\n",
+               id, mask_control_characters(error));
+  }
   const std::uint64_t time_ms = response ? response->value("time_ms", std::uint64_t{0}) : 0;
   return std::chrono::ceil<std::chrono::seconds>(
       WallTime(std::chrono::milliseconds(std::min(time_ms, kMaxPlanTimeMs))));
@@ -120,9 +128,10 @@ Result<std::vector<PublishedSetting>> post_revocations(HttpClient& client, const
   for (const PublishedSetting& published : affected) {
     // It must still override what the revoked setting has replaced, which a node that is cut off can bring back. The
     // limit keeps a stolen key from exhausting the versions.
-    const WallTime min_time(std::chrono::milliseconds(std::min(published.version, kMaxPlanTimeMs)));
+    const std::uint64_t kept_version = std::min(published.version, kMaxPlanTimeMs);
+    const WallTime min_time{std::chrono::milliseconds(kept_version)};
     documents.push_back(replica.sign_setting(signer, published.setting, report.at("node_id"),
-                                             std::max(get_fleet_time(report), min_time)));
+                                             std::max(get_fleet_time(report), min_time), kept_version));
   }
   RETURN_IF_ERROR(post_policy_documents(client, documents, unordered));
   return affected;

@@ -18,7 +18,7 @@ TEST_F(OperationsTest, OrderedCommandThatTheLogCannotTakeNeverRuns) {
   EXPECT_EQ(attempts.size(), 2);
 }
 
-TEST_F(OperationsTest, ProductCancellationDependsOnlyOnRecentCopiesOfItsTenant) {
+TEST_F(OperationsTest, ProductCancellationDependsOnlyOnTheCopiesOfItsTenant) {
   commands::Command copy = make_command(0);
   copy.mutable_recover_spool()->set_step("export");
   copy.mutable_recover_spool()->set_tenant("acme");
@@ -35,7 +35,12 @@ TEST_F(OperationsTest, ProductCancellationDependsOnlyOnRecentCopiesOfItsTenant) 
   set_downlink(1000);
   EXPECT_EQ(wait_for_command(submit_ordered_command(make_cancellation("other")).value(), 10s), Succeeded);
   run_for(11min);
-  EXPECT_EQ(wait_for_command(cancel_product("second"), 10s), Succeeded);
+  for (const CommandState expected : {Failed, Succeeded})
+    EXPECT_EQ(wait_for_command(cancel_product("second"), 10s), expected);
+  commands::Command unrelated = make_cancellation("third");
+  unrelated.mutable_change_transfer()->set_tenant("other");
+  unrelated.set_allocated_change_product(unrelated.release_change_transfer());
+  EXPECT_EQ(wait_for_command(submit_ordered_command(unrelated).value(), 10s), Succeeded);
   restart_node(ground_id, [](SimulatedDisk& disk) { disk = SimulatedDisk(2); });
   for (const CommandState expected : {Failed, Succeeded})
     EXPECT_EQ(wait_for_command(submit_ordered_command(make_cancellation("scene")).value(), 10s), expected);
@@ -143,6 +148,14 @@ TEST_F(OperationsTest, CommandWhoseRequestWasLostRunsAfterARestart) {
   restart_node(0);
   EXPECT_EQ(wait_for_command(id, 10s), Succeeded);
   EXPECT_EQ(attempts.size(), 1);
+}
+
+TEST(CommandExpiryTest, FastClockThatNoOtherConfirmsExpiresNoCommand) {
+  OperatedFleet fleet(1, 1, 2);
+  const std::uint64_t id = fleet.submit_command(fleet.make_command(0)).value();
+  fleet.processes[fleet.ground_id + 1]->wall_clock.offset += 24h;
+  fleet.run_for(30s);
+  EXPECT_EQ(fleet.get_state(id), Waiting);
 }
 
 // The following tests are expected to fail. README.md describes these known issues.

@@ -80,6 +80,20 @@ TEST_F(DeletionGuardTest, ProductCancellationDependsOnAPendingCopyThatASlowClock
   EXPECT_EQ(wait_for_command(id, 5s), Failed);
 }
 
+TEST_F(DeletionGuardTest, ProductCancellationIsRefusedOnceForAFailedCopyOfAnyAge) {
+  set_downlink(0);
+  ASSERT_EQ(wait_for_command(submit_ordered_command(make_export("scene")).value(), 20s), Expired);
+  get_ground().wall_clock.offset += 24h;
+  set_downlink(1000);
+  for (const CommandState expected_state : {Failed, Succeeded}) {
+    commands::Command command = make_cancellation("orbit");
+    command.set_allocated_change_product(command.release_change_transfer());
+    command.set_issue_time_ms(get_ground().wall_clock.to_wall_time(mesh.now).time_since_epoch() / 1ms);
+    command.set_expiry_time_ms(command.issue_time_ms() + 60'000);
+    EXPECT_EQ(wait_for_command(submit_ordered_command(command).value(), 20s), expected_state);
+  }
+}
+
 TEST_F(DeletionGuardTest, UnorderedDeletionDependsOnACopyWithAHigherSequenceNumber) {
   set_downlink(0);
   commands::Command copy = make_export("scene");

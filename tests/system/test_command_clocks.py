@@ -5,7 +5,7 @@ import time
 
 from clock_offset import make_clock_environment
 from fleet_operator import Operator, configure_commanded_fleet, start_commanded_fleet
-from local_fleet import LocalFleet, link_nodes, wait_until
+from local_fleet import TENANT, LocalFleet, link_nodes, wait_until
 from test_command_persistence import publish_change
 from test_fleet_policy import LINKS_HEADER
 
@@ -26,6 +26,26 @@ def test_one_fast_clock_expires_no_command(fleet: LocalFleet) -> None:
     operator.ground.stop()
     source.start()
     fast_operator.run_command("result", command_id)
+
+
+def test_slow_accepting_ground_node_does_not_backdate_send_watched(fleet: LocalFleet) -> None:
+    configure_commanded_fleet(fleet)
+    source, slow_ground = fleet.nodes["source"], fleet.add_node("slow-ground", "ground")
+    link_nodes(fleet.nodes["station"], slow_ground, 100)
+    slow_ground.environment = make_clock_environment("-300")
+    watched_directory = fleet.directory / "outgoing"
+    watched_directory.mkdir()
+    source.settings["watch"] = [{"directory": watched_directory, "tenant": TENANT, "completion": "marker"}]
+    operator, slow_operator = start_commanded_fleet(fleet), Operator(fleet, "slow-ground")
+    (watched_directory / "scene").write_text("contents")
+    wait_until(lambda: "scene" in operator.run_command("list-watched", "source").stdout)
+    wait_until(lambda: all(name in slow_operator.run_command("status").stdout.split() for name in fleet.nodes))
+    wait_until(lambda: time.time() > (watched_directory / "scene").stat().st_ctime + 3)
+    fleet.nodes["relay-0"].stop()
+    command_id = slow_operator.queue_command("send-watched", "source", str(watched_directory))
+    slow_ground.stop()
+    fleet.nodes["relay-0"].start()
+    operator.run_command("result", command_id)
 
 
 def test_fast_workstation_removes_a_contact_that_has_not_ended(fleet: LocalFleet) -> None:

@@ -2,6 +2,8 @@
 
 import os
 import shutil
+import time
+from datetime import datetime
 from typing import Any
 
 import pytest
@@ -75,6 +77,22 @@ def test_store_keeps_and_reports_a_setting_that_a_revocation_has_voided(fleet: L
     assert not ground.get_faults()
 
 
+@pytest.mark.parametrize("revoking_name", ["ground", "station"])
+def test_revocation_reports_no_replaced_setting_as_voided(fleet: LocalFleet, revoking_name: str) -> None:
+    fleet.issue_keys("operator", "former")
+    ground, station = fleet.add_node("ground", "ground"), fleet.add_node("station", "station")
+    link_nodes(station, ground, 100)
+    fleet.start_nodes()
+    for node, weight, options in (ground, 2, []), (station, 5, ["--unordered"]):
+        publish_change(fleet, node, "policy", "set", TENANT, "--weight", str(weight), "--operator", "former", *options)
+        wait_until(lambda: get_weights(ground).get(TENANT) == get_weights(station).get(TENANT) == weight)
+    publish_change(fleet, fleet.nodes[revoking_name], "keys", "revoke", "former")
+    wait_until(lambda: ground.send_request("GET", "/v1/fleet").json["revoked"])
+    publish_change(fleet, ground, "policy", "set", "radar", "--weight", "3")  # The node reads the log.
+    assert get_weights(ground)[TENANT] == 5
+    assert not ground.get_faults()
+
+
 def test_revocation_passes_a_node_that_lacks_an_earlier_one(fleet: LocalFleet) -> None:
     fleet.issue_keys("operator", "former", "other")
     first, second = fleet.add_node("first", "station"), fleet.add_node("second", "station")
@@ -110,6 +128,29 @@ def test_revocation_of_a_fast_ground_node_keeps_its_releases_valid(fleet: LocalF
     fleet.nodes["ground"].stop()
     publish_change(fleet, other, "keys", "revoke", "ground")
     run_crossflow("releases", "verify", "--store", fleet.store_directory, "--ca", fleet.directory / "keys/ca.crt")
+
+
+def test_revocation_dates_the_releases_of_the_readable_store_and_warns_about_the_other(fleet: LocalFleet) -> None:
+    source, other = fleet.add_chain(), fleet.add_node("other", "ground")
+    second_store = fleet.directory / "store-2"
+    second_store.mkdir()
+    for node in fleet.nodes["ground"], other:
+        node.settings["store"]["locations"].append(second_store)
+    fleet.nodes["ground"].environment = make_clock_environment("+600")
+    min_release_time = time.time() + 599
+    fleet.start_nodes()
+    for index in range(8):
+        source.send_files("--wait", "--file-id", f"scene-{index}", "-", input="contents")
+    store_options = "--store", fleet.store_directory, "--store", second_store
+    wait_until(lambda: run_crossflow("releases", "list", *store_options).stdout.count("scene-") >= 8)
+    fleet.nodes["ground"].stop()
+    second_store.rename(fleet.directory / "unmounted")
+    second_store.mkdir()
+    keys = fleet.directory / "keys"
+    revocation = run_crossflow("keys", "revoke", "ground", "--keys", keys, "--socket", other.socket_path)
+    assert "correct the revocation's date" in revocation.stderr
+    revocation_time = (keys / "ca.crt").read_text().split()[-2]
+    assert datetime.fromisoformat(revocation_time).timestamp() > min_release_time
 
 
 def test_revocation_from_a_slow_workstation_keeps_earlier_releases_valid(fleet: LocalFleet) -> None:

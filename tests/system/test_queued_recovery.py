@@ -36,7 +36,7 @@ def hide_store(fleet: LocalFleet) -> Path:
     return hidden_path
 
 
-def check_cancellation_after_its_conflict(fleet: LocalFleet, cancellation_id: str) -> None:
+def check_cancellation_after_its_conflict(fleet: LocalFleet, cancellation_id: str, exit_code: int = 0) -> None:
     """Starts the source. An earlier command must wait for it, so that its blocked journal delays the cancellation."""
     source, operator = fleet.nodes["source"], Operator(fleet)
     fleet.nodes["relay-0"].stop()
@@ -45,8 +45,8 @@ def check_cancellation_after_its_conflict(fleet: LocalFleet, cancellation_id: st
     with inject_fault(source, fleet.directory / "source/commands.1", "fdatasync", "error=EIO"):
         fleet.start_nodes()
         wait_until(lambda: get_state(fleet) == "conflict")
-    operator.run_command("result", cancellation_id)
-    wait_until(lambda: get_state(fleet) == "cancelled")
+    operator.run_command("result", cancellation_id, exit_code=exit_code)
+    wait_until(lambda: get_state(fleet) == ("conflict" if exit_code else "cancelled"))
 
 
 @pytest.mark.parametrize("step, name", [("resend", "scene"), ("export", "order.partial")])
@@ -142,14 +142,19 @@ def test_product_cancellation_keeps_the_resent_copy(fleet: LocalFleet) -> None:
 
 
 @pytest.mark.skipif(not UNGUARDED_BINARY.exists(), reason="run scripts/build-released.sh")
-def test_cancellation_through_an_earlier_release_deletes_the_conflict_that_it_causes(fleet: LocalFleet) -> None:
+def test_cancellation_through_an_earlier_release_keeps_a_conflict_of_any_age(fleet: LocalFleet) -> None:
     configure_commanded_fleet(fleet)
     fleet.nodes["ground"].binary = UNGUARDED_BINARY
     operator = start_commanded_fleet(fleet)
     fleet.nodes["source"].send_files("--file-id", "order", "-", input="contents")
     fleet.nodes["source"].stop()
     operator.queue_command("list-watched", "source")
-    check_cancellation_after_its_conflict(fleet, operator.queue_command("cancel", ORDER, "--node", "source"))
+    check_cancellation_after_its_conflict(fleet, operator.queue_command("cancel", ORDER, "--node", "source"), 6)
+    operator.ground.stop()
+    operator.ground.binary = None
+    operator.ground.start()
+    operator.run_command("cancel", ORDER, "--node", "source")
+    wait_until(lambda: get_state(fleet) == "cancelled")
 
 
 def test_cancellation_of_a_store_outage_deletes_the_conflict_that_it_causes(fleet: LocalFleet) -> None:

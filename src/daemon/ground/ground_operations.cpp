@@ -163,11 +163,24 @@ struct GroundOperations::State {
     RETURN_IF_ERROR(get_required_parameter(request, "node_id"));
     ASSIGN_OR_RETURN(const NodeId id,
                      get_number_parameter(request, "node_id", NodeId{0}, std::numeric_limits<NodeId>::max()));
-    ASSIGN_OR_RETURN(const WallTime time, store_caller.run_call([&store = stores.get_store(), id] {
-      return find_latest_release_time(store, id);
-    }));
-    const auto time_ms = std::chrono::ceil<std::chrono::milliseconds>(time.time_since_epoch()).count();
-    return make_json_response(fmt::format("{{\"time_ms\":{}}}\n", time_ms));
+    nlohmann::json response;
+    WallTime latest_time;
+    for (std::size_t index = 0; index < stores.get_store().get_store_count(); ++index) {
+      const Result<WallTime> time = store_caller.run_call([&store = stores.get_store().get_store(index), id] {
+        Result<WallTime> found;
+        return access_present_store(store,
+                                    [&](StoreBackend& backend) -> Result<> {
+                                      found = find_latest_release_time(backend, id);
+                                      RETURN_IF_ERROR(found);
+                                      return {};
+                                    })
+            .and_then([&] { return found; });
+      });
+      if (!time) response["store_error"] = time.error().message;
+      latest_time = std::max(latest_time, time.value_or(WallTime()));
+    }
+    response["time_ms"] = std::chrono::ceil<std::chrono::milliseconds>(latest_time.time_since_epoch()).count();
+    return make_json_response(dump_json(response) + '\n');
   }
 
   Result<HttpResponse> list_transfers(const HttpRequest& request) {
@@ -243,7 +256,7 @@ struct GroundOperations::State {
         targets.push_back({{"name", target.name()},
                            {"journal_id", format_short_hash(target.journal_id())},
                            {"next_sequence", target.sequence() + 1},
-                           {"needs_deletion_guard", queue.needs_deletion_guard(target.name(), now)}});
+                           {"needs_deletion_guard", queue.needs_deletion_guard(target.name())}});
       }
       return targets;
     }));

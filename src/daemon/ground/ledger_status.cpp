@@ -69,25 +69,19 @@ void merge_ledger_records(std::span<const LedgerRecord> records, FleetSnapshot& 
   matches.nodes.insert(matches.nodes.begin(), decided.begin(), decided.end());
 }
 
-Result<WallTime> find_latest_release_time(DeliveryStore& store, NodeId node_id) {
+Result<WallTime> find_latest_release_time(StoreBackend& backend, NodeId node_id) {
   WallTime latest_time;
-  const auto read_logs = [&](StoreBackend& backend) -> Result<> {
-    ASSIGN_OR_RETURN(const std::vector<std::string> tenants, list_log_tenants(backend));
-    for (const std::string& tenant : tenants) {
-      ASSIGN_OR_RETURN(const std::vector<LogChain> chains, list_log_chains(backend, tenant));
-      for (const LogChain& log : chains) {
-        if (log.chain.node != node_id) continue;
-        ASSIGN_OR_RETURN(const std::uint64_t head,
-                         find_log_head(backend, tenant, log.chain, log.end_number.value_or(0)));
-        ASSIGN_OR_RETURN(const auto text, backend.read_record(get_log_key(tenant, log.chain, head)));
-        if (const auto entry = parse_release_log_entry(text.value_or("")))
-          latest_time = std::max(latest_time, entry->latest_release_time);
-      }
+  ASSIGN_OR_RETURN(const std::vector<std::string> tenants, list_log_tenants(backend));
+  for (const std::string& tenant : tenants) {
+    ASSIGN_OR_RETURN(const std::vector<LogChain> chains, list_log_chains(backend, tenant));
+    for (const LogChain& log : chains) {
+      if (log.chain.node != node_id) continue;
+      ASSIGN_OR_RETURN(const std::uint64_t head, find_log_head(backend, tenant, log.chain, log.end_number.value_or(0)));
+      ASSIGN_OR_RETURN(const auto text, backend.read_record(get_log_key(tenant, log.chain, head)));
+      if (const auto entry = parse_release_log_entry(text.value_or("")))
+        latest_time = std::max(latest_time, entry->latest_release_time);
     }
-    return {};
-  };
-  for (std::size_t index = 0; index < store.get_store_count(); ++index)
-    RETURN_IF_ERROR(store.get_store(index).access_records(read_logs));
+  }
   return latest_time;
 }
 

@@ -14,6 +14,6 @@ Result<std::vector<LedgerRecord>> read_final_records(DeliveryStore& store, const
 /// satellite has reported. The report of a copy that the decision does not end stays unchanged.
 void merge_ledger_records(std::span<const LedgerRecord> records, FleetSnapshot& matches);
 /// Blocks. Returns the latest time of a release that the node `node_id` has logged, or the epoch.
-Result<WallTime> find_latest_release_time(DeliveryStore& store, NodeId node_id);
+Result<WallTime> find_latest_release_time(StoreBackend& backend, NodeId node_id);
 
 }  // namespace crossflow

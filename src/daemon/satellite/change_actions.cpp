@@ -38,23 +38,15 @@ Result<> check_repetition(Spool& spool, const CommandAttempt& attempt, const com
       status.key.tenant, status.key.file_id);
 }
 
-/// The ledger can report a cancellation to its transfer before the command arrives. No earlier command can have been
-/// issued for a conflict that is newer than the cancellation.
-Result<bool> is_caused_by_cancellation(Spool& spool, const CommandAttempt& attempt, const TransferStatus& status) {
-  if (status.failure_reason != kGroundCancellationReason) return false;
-  if (attempt.is_guarded || attempt.command.body.is_unordered()) return attempt.is_guarded;
-  ASSIGN_OR_RETURN(const std::optional<SpoolRecord> record, spool.find_record(status.key));
-  return record && record->status.update_time >= attempt.issue_time;
-}
-
 Result<> check_change(Spool& spool, const CommandAttempt& attempt, const commands::ChangeTransfer& request,
                       const TransferStatus& status) {
   const auto& [tenant, file_id] = status.key;
   if (is_cancellation(attempt.command.body)) {
     // Only a transfer that cannot be delivered can be the source of a recovery.
     if (status.state != TransferState::Conflict && status.state != TransferState::Failed) return {};
-    ASSIGN_OR_RETURN(const bool is_caused, is_caused_by_cancellation(spool, attempt, status));
-    return is_caused ? Result<>() : check_ordered_deletion(attempt, fmt::format("{}/{}", tenant, file_id));
+    // The ledger can report a cancellation to its transfer before the command arrives.
+    if (attempt.is_guarded && status.failure_reason == kGroundCancellationReason) return {};
+    return check_ordered_deletion(attempt, fmt::format("{}/{}", tenant, file_id));
   }
   if (attempt.superseded_resources.contains(get_file_resource({tenant, file_id})) ||
       attempt.superseded_resources.contains(get_product_resource({tenant, status.product.id}))) {
