@@ -5,8 +5,11 @@
 **Cause.** A grant that was about to expire, or was for a small file, overtook the relay queue without a limit. Rounds kept that queue at its target, so they
 saw nothing wrong, and it drained only as fast as new relayed data arrived.
 
-**Fix.** Relayed data that has waited for four rounds precedes every later grant. The fleet gets 0.88.
+**Fix.** Relayed data that has waited for four rounds takes turns with the grants, byte for byte. The fleet gets 0.88.
+
+**A regression.** At first that data preceded every grant. The second tester of these fixes, a model, found that express data can keep the queue that old, and a
+tenant's grants then expired: 0.68 with real processes.
 
 **Cost.** Such a grant can expire, and is then repaid.
 
-**Test.** `ForwarderTest.GrantsThatFillTheLinkDoNotStarveRelayedData`.
+**Test.** `ForwarderTest.GrantsThatFillTheLinkDoNotStarveRelayedData` and `ALongRelayQueueDoesNotStarveTheGrants`.

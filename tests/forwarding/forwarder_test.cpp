@@ -235,6 +235,14 @@ TEST_F(ForwarderTest, GrantsThatFillTheLinkDoNotStarveRelayedData) {
   EXPECT_EQ(stream_bytes[7], kSymbolBytes);
 }
 
+TEST_F(ForwarderTest, ALongRelayQueueDoesNotStarveTheGrants) {
+  add_flow();
+  for (int index = 0; index < 4000; ++index) forwarder.enqueue_batch(make_relayed(/*stream_id=*/7, 0s));
+  now += 1s;
+  run_rounds(15, {.ports = {{0, scale_capacity(1), {}, /*is_bottleneck=*/true}}, .grants = {make_grant(0, 0.2)}});
+  EXPECT_GT(stream_bytes[0], 0.8 * 3 * 0.2 * kCapacity);
+}
+
 TEST_F(ForwarderTest, RoundsDrainTheEightSecondsOfDataThatAFailedDownlinkReturns) {
   for (int index = 0; index < 8000; ++index) forwarder.enqueue_batch(make_relayed(/*stream_id=*/7, 0s));
   now += 30s;

@@ -199,6 +199,25 @@ TEST(SharedBottleneckTest, PolicedPathDoesNotSlowSeparateBackhauls) {
   EXPECT_GT(measurement.min_link_goodput, 0.5 * 100 / 3300);
 }
 
+TEST(SharedBottleneckTest, PolicedPathIsFoundAmongBackhaulsThatSendInTurns) {
+  LinkPairOptions options{.conditions = {20_mbps, 30ms}, .receiver_role = Role::Ground};
+  options.settings.poll_interval = 1ms;
+  options.settings.backhaul_controller =
+      std::make_shared<CongestionController>(kPacketBytes, 1ms, /*is_backhaul=*/true, kStartTime);
+  LinkPair clean(options);
+  LinkPair policed(options);
+  policed.forward.next_hop = make_policer(2_mbps, 250'000);
+  for (int step = 0, file_count = 0; step < 25'000; ++step) {
+    if (clean.sender.backlog_symbols + policed.sender.backlog_symbols == 0)
+      (file_count++ % 2 == 0 ? clean : policed).sender.backlog_symbols = 3'000'000 / kSymbolBytes;
+    clean.run_step();
+    policed.run_step();
+  }
+  const double unshared_mbps = policed.sender.get_status().unshared_rate / 1_mbps;
+  // Expected to fail: the links' losses are compared only while both send.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(unshared_mbps, 5), "unshared_mbps");
+}
+
 TEST(SharedBottleneckTest, BackhaulTellsOverflowFromRandomLoss) {
   for (const double loss : {0.001, 0.01, 0.1}) {
     SCOPED_TRACE(loss);
