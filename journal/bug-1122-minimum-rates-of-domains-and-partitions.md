@@ -11,7 +11,8 @@
 **Fix.** One usage entry stood for a tenant's weight and all its minimum rates. Each minimum rate now has its own entry, and is owed in full. What remote flows
 carry is a downlink of that guarantee's vertex, so the totals shrink in proportion. Of the tester's 127 partitioned fleets, none is below 0.78, instead of 9.
 
-**Cost.** The solver version is 4. An older ground node drops the new entries, so each partition then takes a whole minimum rate. Domains with equal
+**Cost.** The solver version is 4. An older node lists no minimum rates, so its usage of the weight applies to all of them. Without that, each partition of a mixed fleet took a whole
+minimum, as the second tester of these fixes found (`FlowOfAnOlderGroupCarriesItsPartOfAMinimumRate`). Domains with equal
 minimum rates still share one total, because a domain's entry can inherit the fleet's rate.
 
 **Test.** `EachDomainGetsItsOwnMinimumRate`, `MinimumRatesOfTwoDomainsAdd`, `InfeasibleMinimumRatesShrinkInProportionAcrossPartitions` and
