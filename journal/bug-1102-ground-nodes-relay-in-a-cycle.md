@@ -5,8 +5,12 @@
 **Cause.** Two fixes met. With 412, a ground node that a station does not select gives up its files. With 509, a station also avoids a slow
 path. When each of two stations avoided another node, each node passed the data on to the other, for five minutes.
 
-**Fix.** A node gives up its files only while its own store has a fault. Otherwise all nodes compute the same owner.
+**Failed attempt.** At first a node gave up its files only while its own store had a fault. A tester brought the cycle back with one of two
+stores down, which is a fault on both nodes.
 
-**Cost.** None known.
+**Fix.** A station reports which nodes it avoids for their stores. Such a node yields only to that station's strictly healthier nodes.
+Otherwise all nodes compute the same owner.
+
+**Cost.** One more field in the station's report. The fix of 412 needs an upgraded station.
 
 **Test.** `GroundRelayTest.NodesThatStationsAvoidForTheirPathsAgreeOnTheOwner` failed before the fix.

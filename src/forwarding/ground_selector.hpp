@@ -35,6 +35,10 @@ class GroundSelector {
   [[nodiscard]] bool is_selectable(PortIndex port) const {
     return has_port(port) && select_port({nodes_.at(port).id, /*is_node_id=*/true}) == port;
   }
+  /// Returns whether `port` has a higher fault level than the selectable nodes.
+  [[nodiscard]] bool is_outranked(PortIndex port) const {
+    return has_port(port) && nodes_.at(port).fault_level > nodes_.at(select_port({}).value_or(port)).fault_level;
+  }
 
  private:
   struct Candidate {

@@ -103,7 +103,6 @@ void GroundNode::admit_early_inputs(TimePoint now) {
 
 void GroundNode::announce_store_state(TimePoint now) {
   const StoreState state = receiver_.get_store_monitor().get_node_state(now);
-  relay_.set_store_fault(state != StoreState::Working);
   for (PortIndex port = 0; port < announced_states_.size(); ++port) {
     if (announced_states_[port] != state &&
         get_ports().get_link(port).send_message(MessageChannel::Control, {static_cast<std::uint8_t>(state)}, now)) {

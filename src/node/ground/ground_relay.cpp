@@ -24,6 +24,7 @@ bool GroundRelay::handle_message(PortIndex port, ByteView message) {
   const backhaul::StationReport& report = parsed->station_report();
   set_ground_nodes(port, {report.ground_nodes().begin(), report.ground_nodes().end()});
   stations_[port].detected_terminals = {report.detected_terminals().begin(), report.detected_terminals().end()};
+  stations_[port].prefers_other_stores = std::ranges::count(report.outranked_ground_nodes(), id_) > 0;
   return true;
 }
 
@@ -43,12 +44,12 @@ void GroundRelay::set_ground_nodes(PortIndex port, std::set<NodeId> nodes) {
 std::optional<NodeId> GroundRelay::find_missed_owner(PortIndex arrival_port, GroundAddress address) const {
   const std::set<NodeId>& reached_nodes = stations_[arrival_port].ground_nodes;
   if (reached_nodes.size() == station_counts_.size()) return std::nullopt;
-  // Stations also avoid slow paths, and two nodes that both yielded for that would relay to each other without end.
-  const bool is_avoided = has_store_fault_ && std::ranges::any_of(stations_, [&](const Station& station) {
-                            return !station.ground_nodes.empty() && !station.ground_nodes.contains(id_);
-                          });
+  // Only a strictly healthier node takes this node's files, so two nodes never yield to each other.
   const auto get_score = [&](const auto& entry) {
-    return std::pair(entry.first != id_ || !is_avoided, score_ground_node(entry.first, address));
+    const bool is_healthier = std::ranges::any_of(stations_, [&](const Station& station) {
+      return station.prefers_other_stores && station.ground_nodes.contains(entry.first);
+    });
+    return std::pair(is_healthier, score_ground_node(entry.first, address));
   };
   const NodeId owner = std::ranges::max_element(station_counts_, {}, get_score)->first;
   return owner == id_ || reached_nodes.contains(owner) ? std::nullopt : std::optional(owner);

@@ -15,8 +15,8 @@ class PortSet;
 
 /// The owner of an address is its best ground node among all that any of this node's stations reach. Traffic for
 /// another owner leaves through a station that reaches it, and that station's own choice is then the same node. A
-/// station's choice is never overruled if it reaches the owner, so nothing circulates. A node is no owner while one of
-/// its stations avoids it for the state of its store.
+/// station's choice is never overruled if it reaches the owner, so nothing circulates. While a station avoids this node
+/// for the state of its stores, only that station's healthier nodes are owners.
 class GroundRelay {
  public:
   GroundRelay(NodeId id, PortSet& ports);
@@ -26,7 +26,6 @@ class GroundRelay {
   bool handle_message(PortIndex port, ByteView message);
   /// Call it when a session starts or ends. Calls no link.
   void remove_station(PortIndex port);
-  void set_store_fault(bool has_fault) { has_store_fault_ = has_fault; }
 
   /// Returns the owner of `address`, if that is another node and the station at `arrival_port` does not reach it.
   [[nodiscard]] std::optional<NodeId> find_missed_owner(PortIndex arrival_port, GroundAddress address) const;
@@ -46,6 +45,7 @@ class GroundRelay {
   struct Station {
     std::set<NodeId> ground_nodes;
     std::set<TerminalId> detected_terminals;
+    bool prefers_other_stores = false;  ///< Its ground_nodes have stores in a better state than this node.
     bool has_credit_request = false;
   };
 
@@ -54,7 +54,6 @@ class GroundRelay {
 
   NodeId id_;
   PortSet& ports_;
-  bool has_store_fault_ = false;
   std::vector<Station> stations_;                 ///< By port.
   std::map<NodeId, std::size_t> station_counts_;  ///< For each ground node that any station reaches.
   std::map<NodeId, RelayQueue> queues_;           ///< By owner.

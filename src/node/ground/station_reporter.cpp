@@ -25,6 +25,7 @@ void StationReporter::poll(TimePoint now) {
     if (const auto terminal = ports_.get_detected_terminal(port, now)) report.add_detected_terminals(*terminal);
     const LinkStatus& status = ports_.get_status(port);
     if (selector_.is_selectable(port) && !status.is_silent) report.add_ground_nodes(status.peer->id);
+    if (selector_.is_outranked(port)) report.add_outranked_ground_nodes(status.peer->id);
   }
   ground_node_count_ = static_cast<std::size_t>(std::max(1, report.ground_nodes_size()));
   const Bytes encoded = encode_protobuf(message);

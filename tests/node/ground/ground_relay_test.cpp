@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "forwarding/ground_selector.hpp"
 #include "node/common/port_set.hpp"
 #include "node/ground/backhaul.pb.h"
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
@@ -13,11 +14,12 @@ namespace {
 /// The relay of ground node `id`, whose first station selects only node 1, and whose second selects only node 2.
 class RelayOfTwoStations : private PortObserver {
  public:
-  explicit RelayOfTwoStations(NodeId id)
+  explicit RelayOfTwoStations(NodeId id, bool is_first_outranked = false)
       : credentials_(make_simulated_credentials({.id = id, .role = Role::Ground})), relay(id, ports_) {
     for (const PortIndex port : {0, 1}) {
       backhaul::Message message;
       message.mutable_station_report()->add_ground_nodes(port + 1);
+      if (is_first_outranked && port == 1) message.mutable_station_report()->add_outranked_ground_nodes(1);
       EXPECT_TRUE(relay.handle_message(port, encode_protobuf(message)));
     }
   }
@@ -45,9 +47,22 @@ TEST(GroundRelayTest, NodesThatStationsAvoidForTheirPathsAgreeOnTheOwner) {
 }
 
 TEST(GroundRelayTest, NodeThatIsAvoidedForItsStoreOwnsNothing) {
-  RelayOfTwoStations first(1);
-  first.relay.set_store_fault(true);
+  RelayOfTwoStations first(1, /*is_first_outranked=*/true);
   for (std::uint32_t value = 0; value < 20; ++value) EXPECT_EQ(first.relay.find_missed_owner(0, {value}), 2);
+}
+
+TEST(GroundRelayTest, SlowPathOutranksNoNodeWhileAllStoresHaveFaults) {
+  GroundSelector selector;
+  for (const PortIndex port : {0, 1}) {
+    selector.add_ground_node(port, port + 1);
+    selector.set_fault_level(port, 1);
+  }
+  selector.set_path_state(1, PathState::Slow);
+  EXPECT_FALSE(selector.is_selectable(1));
+  EXPECT_FALSE(selector.is_outranked(1));
+  selector.set_fault_level(0, 0);
+  EXPECT_TRUE(selector.is_outranked(1));
+  EXPECT_FALSE(selector.is_outranked(0));
 }
 
 }  // namespace
