@@ -7,6 +7,6 @@
 **Fix.** An expiry needs a second witness: another node's clock, or the monotonic time since this process learned of the command. Without one, the command is neither sent nor ended.
 
 **Cost.** After a restart, a ground node that hears no upgraded node with an agreeing clock lists an expired command as `waiting` for up to its lifetime.
-Later commands for that satellite wait too, unless the operator withdraws it.
+Later commands for that satellite wait too, unless the operator withdraws it, or [it is a cancellation](bug-1162-expired-cancellation-blocks-commands.md).
 
 **Test.** `FastClockThatNoOtherConfirmsExpiresNoCommand`.

@@ -1,5 +1,7 @@
 #include "fleet_documents/tenant_setting.hpp"
 
+#include <set>
+
 #include "storage/naming/names.hpp"
 
 namespace crossflow {
@@ -48,8 +50,11 @@ Result<> validate_setting(const TenantSetting& setting) {
 }
 
 FleetPolicy apply_settings(FleetPolicy policy, std::span<const TenantSetting> settings) {
+  std::set<std::string> domain_only_tenants;
   for (const auto& [key, value] : settings) {
     if (!value) continue;
+    if (!policy.contains(key.tenant)) domain_only_tenants.insert(key.tenant);
+    if (key.domain.empty()) domain_only_tenants.erase(key.tenant);
     TenantPolicy& tenant = policy[key.tenant];
     TenantTerms& terms = key.domain.empty()
                              ? tenant.fleet_terms
@@ -62,6 +67,8 @@ FleetPolicy apply_settings(FleetPolicy policy, std::span<const TenantSetting> se
       }
     }
   }
+  // A domain's setting must not admit a tenant to the other domains.
+  for (const std::string& name : domain_only_tenants) policy.at(name).fleet_terms.spool_quota_bytes = 0;
   return policy;
 }
 

@@ -29,6 +29,15 @@ bool uses_spool(const commands::Command& command) {
          command.has_recover_spool();
 }
 
+/// The acceptance is dated by the median clock. The signature is not, so a median that is ahead must not add to its
+/// age.
+Duration compute_age(const CommandRecord& record, const CheckedClock& clock, TimePoint now) {
+  const WallTime median_time = clock.get_median_clock().to_wall_time(now);
+  if (record.acceptance.time_ms() == 0) return median_time - record.get_issue_time();
+  return std::max(median_time - to_wall_time(record.acceptance.time_ms()),
+                  clock.get_clock().to_wall_time(now) - record.get_issue_time());
+}
+
 }  // namespace
 
 CommandQueue::CommandQueue(OperationsEnvironment environment, StoreAccess access_store,
@@ -461,6 +470,9 @@ bool CommandQueue::serve_destination(const std::string& node_name, TimePoint now
     if (held_ids.contains(transmission.id)) continue;
     const CommandRecord& record = *table_.find_record(transmission.id);
     const commands::Command& body = record.command.body;
+    const bool is_expired = to_wall_time(body.expiry_time_ms()) <= clock_.get_clock().to_wall_time(now);
+    // A cancellation cannot be withdrawn, so it must not block later commands until its expiry is confirmed.
+    if (is_expired && is_cancellation(body)) continue;
     const CommandResource resource = get_resource(body);
     // Logs may explain why an earlier command waits, and an adoption may end that wait. A discard must not wait for the
     // store.
@@ -475,8 +487,7 @@ bool CommandQueue::serve_destination(const std::string& node_name, TimePoint now
     has_stalled_cancellation |= is_stalled;
     has_waiting_command |= !is_independent && !is_stalled && record.state == CommandState::Waiting;
     // A command that has expired by an unchecked clock is neither sent nor ended.
-    if (to_wall_time(body.expiry_time_ms()) <= clock_.get_clock().to_wall_time(now) ||
-        (needs_log_check(record) && !table_.get_log_status())) {
+    if (is_expired || (needs_log_check(record) && !table_.get_log_status())) {
       wake_time = get_earliest(wake_time, now + kInitialTimeout);
       continue;
     }
@@ -485,7 +496,7 @@ bool CommandQueue::serve_destination(const std::string& node_name, TimePoint now
       if (!check_log(transmission, record)) continue;
       transmission.log_check = Transmission::LogCheck::Needed;
       std::string permit = sign_permit(environment_.credentials, transmission.id, destination.route.instance,
-                                       clock_.get_median_clock().to_wall_time(now) - record.get_issue_time());
+                                       compute_age(record, clock_, now));
       if (is_deletion(body) && (body.has_needs_deletion_guard() || record.logged_rank))
         permit += sign_deletion_guard(environment_.credentials, transmission.id);
       if (record.has_requested_chunk) permit += encode_start_mark();

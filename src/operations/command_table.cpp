@@ -92,6 +92,11 @@ void CommandTable::erase_record(std::uint64_t id) {
 }
 
 void CommandTable::retire_record(const CommandRecord& record) {
+  // check_deletion() would permit the deletion of content whose copy command it no longer finds.
+  if (is_recovery_copy(record.command.body)) {
+    ++retained_count_;
+    return;
+  }
   const std::size_t size = kRecordOverheadBytes + record.command.body.ByteSizeLong() + 2 * record.reply.size();
   finished_.emplace_back(record.command.id, size);
   for (finished_bytes_ += size; finished_bytes_ > kMaxFinishedBytes; finished_.pop_front()) {

@@ -35,7 +35,9 @@ class CommandTable {
   /// Only the members that are not stored may be changed, and Waiting to Running. Returns null for an unknown `id`.
   [[nodiscard]] CommandRecord* find_record(std::uint64_t id);
   [[nodiscard]] const std::map<std::uint64_t, CommandRecord>& get_records() const { return records_; }
-  [[nodiscard]] std::size_t count_pending_records() const { return records_.size() - finished_.size(); }
+  [[nodiscard]] std::size_t count_pending_records() const {
+    return records_.size() - finished_.size() - retained_count_;
+  }
 
   /// Raises the satellite's sequence number. Takes the other fields if `is_current`, or if they are unknown.
   void merge_target(const operations::CommandTarget& target, bool is_current);
@@ -83,6 +85,7 @@ class CommandTable {
   std::vector<std::string> local_paths_;      // The files that the import replaces. Constant after the construction.
   std::deque<std::pair<std::uint64_t, std::size_t>> finished_;  // IDs and sizes, oldest first.
   std::size_t finished_bytes_ = 0;
+  std::size_t retained_count_ = 0;  // Finished copy commands, which are not in `finished_` and are never evicted.
   std::uint64_t next_arrival_index_ = 0;
 
   CommandLog log_{"commands/log.1"};

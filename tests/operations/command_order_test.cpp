@@ -158,6 +158,19 @@ TEST(CommandExpiryTest, FastClockThatNoOtherConfirmsExpiresNoCommand) {
   EXPECT_EQ(fleet.get_state(id), Waiting);
 }
 
+TEST_F(OperationsTest, CancellationWithAnUnconfirmedExpiryBlocksNoLaterCommand) {
+  set_downlink(0);
+  commands::Command cancellation = make_cancellation("scene");
+  cancellation.set_expiry_time_ms(cancellation.issue_time_ms() + 10'000);
+  cancellation.set_issue_time_ms(cancellation.issue_time_ms() - 1h / 1ms);
+  const std::uint64_t id = submit_ordered_command(cancellation).value();
+  get_ground().wall_clock.offset += 10min;  // No other clock agrees with this one.
+  run_for(15s);
+  set_downlink(1000);
+  EXPECT_EQ(wait_for_command(submit_ordered_command(make_command(0)).value(), 20s), Succeeded);
+  EXPECT_EQ(get_state(id), Waiting);
+}
+
 // The following tests are expected to fail. README.md describes these known issues.
 
 TEST_F(OperationsTest, CommandWhoseReplyWasLostDoesNotRunAgainAfterARestore) {

@@ -94,6 +94,23 @@ TEST_F(DeletionGuardTest, ProductCancellationIsRefusedOnceForAFailedCopyOfAnyAge
   }
 }
 
+TEST_F(DeletionGuardTest, FailedCopyOutlastsOtherFinishedCommands) {
+  set_downlink(0);
+  ASSERT_EQ(wait_for_command(submit_ordered_command(make_export("scene")).value(), 20s), Expired);
+  set_downlink(1000);
+  const std::uint64_t other_id = submit_ordered_command(make_command(0)).value();
+  ASSERT_EQ(wait_for_command(other_id, 20s), Succeeded);
+  // One reply of this size evicts all finished commands, including its own.
+  CommandRecord large_record = get_ground().queue->get_command(other_id).value();
+  ++large_record.command.id;
+  large_record.reply.resize(9 << 20);
+  get_ground().queue->get_table().merge_record(large_record);
+  ASSERT_FALSE(get_ground().queue->get_command(other_id));
+  EXPECT_EQ(get_ground().queue->get_table().count_pending_records(), 0);
+  for (const CommandState expected_state : {Failed, Succeeded})
+    EXPECT_EQ(wait_for_command(submit_ordered_command(make_cancellation("scene")).value(), 20s), expected_state);
+}
+
 TEST_F(DeletionGuardTest, UnorderedDeletionDependsOnACopyWithAHigherSequenceNumber) {
   set_downlink(0);
   commands::Command copy = make_export("scene");

@@ -48,6 +48,25 @@ def test_slow_accepting_ground_node_does_not_backdate_send_watched(fleet: LocalF
     operator.run_command("result", command_id)
 
 
+def test_fast_stations_do_not_backdate_send_watched(fleet: LocalFleet) -> None:
+    configure_commanded_fleet(fleet)
+    second_station = fleet.add_node("second-station", "station")
+    link_nodes(second_station, fleet.nodes["ground"], 100)
+    for station in fleet.nodes["station"], second_station:
+        station.environment = make_clock_environment("+300")
+    watched_directory = fleet.directory / "outgoing"
+    watched_directory.mkdir()
+    fleet.nodes["source"].settings["watch"] = [
+        {"directory": watched_directory, "tenant": TENANT, "completion": "marker"}
+    ]
+    operator = start_commanded_fleet(fleet)
+    (watched_directory / "scene").write_text("contents")
+    wait_until(lambda: "scene" in operator.run_command("list-watched", "source").stdout)
+    wait_until(lambda: all(name in operator.run_command("status").stdout.split() for name in fleet.nodes))
+    wait_until(lambda: time.time() > (watched_directory / "scene").stat().st_ctime + 3)
+    operator.run_command("send-watched", "source", str(watched_directory))
+
+
 def test_fast_workstation_removes_a_contact_that_has_not_ended(fleet: LocalFleet) -> None:
     start_commanded_fleet(fleet)
     source, ground, path = fleet.nodes["source"], fleet.nodes["ground"], fleet.directory / "links.csv"

@@ -61,6 +61,36 @@ def test_new_tenant_and_quota_take_effect_on_the_satellite(fleet):
     source.run_client("send", "--tenant", "radar", "--wait", path)
 
 
+def test_domain_setting_admits_a_new_tenant_only_in_its_domain(fleet):
+    source, path = fleet.nodes["source"], fleet.directory / "image"
+    path.write_bytes(bytes(1000))
+
+    def change_weight(verb, *arguments):
+        publish_change(fleet, "policy", verb, "radar", "--weight", *arguments)
+        wait_for_policy(fleet)
+
+    def check_refusal():
+        assert "quota" in source.run_client("send", "--tenant", "radar", path, exit_code=3).stderr
+
+    change_weight("set", "3", "--domain", "polar")
+    check_refusal()
+    change_weight("set", "2")
+    source.run_client("send", "--tenant", "radar", "--wait", path)
+    change_weight("unset")
+    check_refusal()
+    change_weight("set", "3", "--domain", "default")
+    source.run_client("send", "--tenant", "radar", "--name", "second", "--wait", path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an empty file fits a spool quota of 0")
+def test_domain_setting_admits_no_empty_file_in_another_domain(fleet):
+    path = fleet.directory / "empty"
+    path.touch()
+    publish_change(fleet, "policy", "set", "radar", "--weight", "3", "--domain", "polar")
+    wait_for_policy(fleet)
+    fleet.nodes["source"].run_client("send", "--tenant", "radar", path, exit_code=3)
+
+
 def test_setting_reaches_a_node_that_was_down_and_survives_its_crash(fleet):
     fleet.nodes["source"].stop()
     publish_change(fleet, "policy", "set", TENANT, "--domain", "polar", "--min-rate-mbps", "12.5")
