@@ -120,6 +120,24 @@ def test_deletion_through_a_ground_node_of_an_earlier_release_keeps_the_only_cop
     assert get_state(fleet) == "conflict"
 
 
+@pytest.mark.skipif(not UNGUARDED_BINARY.exists(), reason="run scripts/build-released.sh")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the satellite ignores the unguarded deletion")
+def test_guarded_deletion_blocks_no_command_of_an_earlier_ground_node(fleet: LocalFleet) -> None:
+    operator = start_fleet_with_conflict(fleet)
+    operator.run_command("resend", ORDER, "--node", "source")
+    fleet.nodes["station"].stop()
+    operator.queue_command("cancel", f"{TENANT}/unrelated", "--node", "source")
+    operator.ground.stop()
+    old_ground = fleet.add_node("old-ground", "ground")
+    old_ground.binary = UNGUARDED_BINARY
+    link_nodes(fleet.nodes["station"], old_ground, 100)
+    old_ground.start()
+    fleet.nodes["station"].start()
+    old_operator = Operator(fleet, "old-ground")
+    old_operator.run_command("logs", "source")
+    old_operator.run_command("list-watched", "source", "--timeout", "10")
+
+
 def test_product_cancellation_keeps_the_resent_copy(fleet: LocalFleet) -> None:
     operator = start_fleet_with_conflict(fleet, "--product", "orbit")
     source = fleet.nodes["source"]
