@@ -17,3 +17,6 @@ scaled ones give another run, which can differ by more than the weights property
 
 **Test.** `RecoveryTest`, with three seeds for a ground node, and `FleetSampleTest` for seed 75. `CoordinatorIsReplacedAfterTwoRoundsEvenAfterALateAnnouncement`.
 `RetransmissionsOnALossyChainCauseNoElection`, `LaserLinksLimitTheirOverflowWithAnySeed` and `ScalingAllWeightsChangesNoShare` are expected to fail.
+
+**Second reading.** Two reviewers, both models, found the changed `RecoveryTest` looser than its predecessor. It again requires 90% of the
+decoded bytes in every second after the original limits, besides its new assertions.

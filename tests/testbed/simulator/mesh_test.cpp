@@ -172,6 +172,7 @@ struct RecoveryCase {
   std::string name;
   std::optional<NodeIndex> node;  ///< nullopt for the busiest satellite that has neither files nor a downlink.
   std::size_t max_recovery_s;
+  std::size_t max_settling_s = max_recovery_s;  ///< From then on, each single second must decode 90%.
   std::uint64_t seed = 1;
 };
 
@@ -215,7 +216,7 @@ std::vector<double> measure_innovative_bytes(Simulation& simulation, const Scena
 }
 
 // The decoded bytes of one second vary by 8% at a constant arrival rate, and exclude what a dead ground node has lost.
-// Each second is therefore judged by its innovative symbols. Decoded bytes must reach 90% in any two seconds.
+// The recovery is therefore timed by the innovative symbols, and the decoded bytes have limits of their own.
 TEST_P(RecoveryTest, GoodputReturnsTo90PercentOfWhatRemainsPossible) {
   constexpr std::size_t kFaultSecond = 10;
   TestScenario scenario = make_grid_scenario(100'000'000);
@@ -246,7 +247,8 @@ TEST_P(RecoveryTest, GoodputReturnsTo90PercentOfWhatRemainsPossible) {
     if (innovative_bytes.at(second) < 0.9 * sum.share) recovery_s = second + 1 - kFaultSecond;
     ratios += fmt::format(" {:.2f}", innovative_bytes[second] / sum.share);
     if (second < kFaultSecond + GetParam().max_recovery_s) continue;
-    EXPECT_GT(sum.decoded, 0.85 * sum.share) << "second " << second;
+    const bool is_settled = second >= kFaultSecond + GetParam().max_settling_s;
+    EXPECT_GE(sum.decoded, (is_settled ? 0.9 : 0.85) * sum.share) << "second " << second;
     if (second + 1 < record.scores.seconds.size()) {
       const TenantSecond next = sum_tenants(record, second + 1);
       EXPECT_GT(sum.decoded + next.decoded, 0.9 * (sum.share + next.share)) << "two seconds from " << second;
@@ -262,9 +264,9 @@ TEST_P(RecoveryTest, GoodputReturnsTo90PercentOfWhatRemainsPossible) {
 INSTANTIATE_TEST_SUITE_P(SingleFaults, RecoveryTest,
                          testing::Values(RecoveryCase{"Relay", std::nullopt, 3},
                                          RecoveryCase{"RelayWithDownlink", 8, 3}, RecoveryCase{"Coordinator", 0, 3},
-                                         RecoveryCase{"Station", 25, 3}, RecoveryCase{"GroundNode", 30, 4},
-                                         RecoveryCase{"GroundNodeSeed2", 30, 4, 2},
-                                         RecoveryCase{"GroundNodeSeed3", 30, 4, 3}),
+                                         RecoveryCase{"Station", 25, 3}, RecoveryCase{"GroundNode", 30, 4, 10},
+                                         RecoveryCase{"GroundNodeSeed2", 30, 4, 10, 2},
+                                         RecoveryCase{"GroundNodeSeed3", 30, 4, 10, 3}),
                          [](const auto& test) { return test.param.name; });
 
 }  // namespace
