@@ -10,4 +10,4 @@
 
 **Test.** `test_domain_setting_admits_a_new_tenant_only_in_its_domain`.
 
-**Open.** An empty file fits a quota of 0: `test_domain_setting_admits_no_empty_file_in_another_domain`.
+A quota of 0 now also refuses an empty file: `test_domain_setting_admits_no_empty_file_in_another_domain`.

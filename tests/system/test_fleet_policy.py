@@ -82,7 +82,6 @@ def test_domain_setting_admits_a_new_tenant_only_in_its_domain(fleet):
     source.run_client("send", "--tenant", "radar", "--name", "second", "--wait", path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an empty file fits a spool quota of 0")
 def test_domain_setting_admits_no_empty_file_in_another_domain(fleet):
     path = fleet.directory / "empty"
     path.touch()

@@ -17,7 +17,7 @@ std::uint64_t get_default_limit(std::uint64_t capacity, std::uint64_t usage_of_o
 
 /// An empty spool would refuse such a file too, so its refusal says nothing about the free space.
 bool exceeds_quota(const TenantQuotas& quotas, const std::string& tenant, std::uint64_t size) {
-  return quotas.contains(tenant) && size > quotas.at(tenant);
+  return quotas.contains(tenant) && std::max<std::uint64_t>(size, 1) > quotas.at(tenant);
 }
 
 }  // namespace
@@ -96,7 +96,8 @@ Result<> SpoolSpace::check_limits(const std::string& tenant, Amount amount, std:
   }
   const bool has_quota = quotas_.contains(tenant);
   const std::uint64_t max_bytes = get_quota_bytes(tenant, usage.bytes, capacity_.bytes);
-  if (needs_space && subtract_saturating(usage.bytes, replaced_bytes) + amount.bytes > max_bytes) {
+  const bool has_zero_quota = has_quota && max_bytes == 0;  // It also excludes an empty file.
+  if (needs_space && (has_zero_quota || subtract_saturating(usage.bytes, replaced_bytes) + amount.bytes > max_bytes)) {
     return make_error(ErrorCode::NoSpace,
                       R"(the {}spool quota of tenant "{}" is full: {} of {} bytes are in use, and the file needs {})",
                       has_quota ? "" : "default ", tenant, usage.bytes, max_bytes, amount.bytes);
