@@ -114,6 +114,12 @@ bool is_access_denied(const std::string& path, int mode) {
   return ::access(path.c_str(), mode) != 0 && errno == EACCES;
 }
 
+/// Returns whether `path` exists, but is no directory that this process can read and write.
+bool is_foreign_entry(const std::string& path) {
+  struct stat status{};
+  return ::lstat(path.c_str(), &status) == 0 && (!S_ISDIR(status.st_mode) || is_access_denied(path, R_OK | W_OK));
+}
+
 /// A tombstone is a whiteout that the rename of a publication leaves in place of the staged copy.
 bool is_tombstone(const std::string& path) {
   struct stat status{};
@@ -249,8 +255,7 @@ class DirectoryDestination final : public Destination {
     if (!root) return {};
     RETURN_IF_ERROR(remove_staged_copy(root, handle, uses_shared_directory(handle)));
     // Until a copy is complete, its handle does not show its directory. Such a copy is never published, so it may stay.
-    if (find_final_mode(handle) || is_access_denied(get_descriptor_path(root) + "/" + kSharedStagingName, W_OK))
-      return {};
+    if (find_final_mode(handle) || is_foreign_entry(get_descriptor_path(root) + "/" + kSharedStagingName)) return {};
     return remove_staged_copy(root, handle, /*is_shared=*/true);
   }
 

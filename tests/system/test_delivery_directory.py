@@ -7,7 +7,7 @@ import pytest
 import test_tenant_delivery
 from local_fleet import TENANT, LocalFleet
 from test_delivery_progress import start_traced_command
-from test_delivery_safety import DELIVER_COMMAND, interrupt_copy
+from test_delivery_safety import DELIVER_COMMAND, get_record_path, interrupt_copy
 from test_store_access import OTHER_TENANT, USER_ID, deliver_files, grant_access
 from test_tenant_delivery import read_tree
 from unix_users import SERVICE_ID, get_user_prefix, needs_mounts, needs_other_users
@@ -61,10 +61,10 @@ def test_interrupted_copy_in_its_own_directory_is_finished_or_removed(site, is_c
         start_traced_command(site, ["-e", "inject=flock:signal=KILL"], DELIVER_COMMAND).wait()
     else:
         interrupt_copy(site, "scene")
-    (site.inbox / ".partial-staging.d").unlink()
-    assert len(list(site.inbox.glob(".partial-*.d"))) == 1
+    assert len(list(site.inbox.glob(".partial-*.d"))) == 2
     site.run_releases("deliver", "--to", "inbox")
-    assert os.listdir(site.inbox) == ["scene"]
+    assert sorted(os.listdir(site.inbox)) == [".partial-staging.d", "scene"]
+    assert not get_record_path(site, "scene.staging").exists()  # The purge would have to discard its copies.
 
 
 @needs_other_users
