@@ -10,8 +10,10 @@ constexpr Duration kMaxClockTolerance = 1h;
 
 }  // namespace
 
-Result<bool> DelayedTask::run_step(TimePoint now, WallTime wall_time, const LogHeads& delivered_heads) {
+Result<bool> DelayedTask::run_step(TimePoint now, WallTime wall_time, const LogHeads& delivered_heads,
+                                   const std::set<std::size_t>& failed_stores) {
   if (now < retry_time_) return false;
+  failed_stores_ = failed_stores;
   Result<bool> has_more = advance_queue(now, wall_time).and_then([&](bool has_more_entries) {
     return advance_log(wall_time, delivered_heads).map([&](bool has_read) { return has_read || has_more_entries; });
   });
@@ -34,6 +36,7 @@ Result<bool> DelayedTask::advance_queue(TimePoint now, WallTime wall_time) {
   std::vector<std::string> finished_keys;
   for (std::size_t count = 0; count < kStepFileCount && !remaining_ids_.empty(); ++count, remaining_ids_.pop_back()) {
     const std::string& file_id = remaining_ids_.back();
+    if (is_in_failed_store(file_id)) continue;  // Its record would seem to be gone.
     const Result<bool> result =
         context_.store.read_record({context_.tenant, file_id}).and_then([&](const auto& record) {
           return record && record->release ? try_action(*record, wall_time) : true;  // A restored store may lack it.
@@ -50,6 +53,7 @@ Result<bool> DelayedTask::advance_queue(TimePoint now, WallTime wall_time) {
 Result<bool> DelayedTask::advance_log(WallTime wall_time, const LogHeads& delivered_heads) {
   ASSIGN_OR_RETURN(ReleaseFeed* const feed, cursor_.open_feed());
   const Duration tolerance = std::clamp(settings_.delay, kMinClockTolerance, kMaxClockTolerance);
+  feed->set_skipped_stores(failed_stores_);
   feed->set_limit(delivered_heads, {wall_time - settings_.delay, wall_time + tolerance});
   ASSIGN_OR_RETURN(const auto releases, feed->read_releases());
   const bool has_gap = feed->has_passed_gap();
@@ -65,8 +69,13 @@ Result<bool> DelayedTask::advance_log(WallTime wall_time, const LogHeads& delive
   return !releases.empty() || has_gap;
 }
 
+bool DelayedTask::is_in_failed_store(const std::string& file_id) const {
+  return failed_stores_.contains(context_.store.get_store_index({context_.tenant, file_id}));
+}
+
 Result<bool> DelayedTask::try_action(const LedgerRecord& record, WallTime wall_time) const {
   if (!settings_.is_selected(record)) return true;
+  if (is_in_failed_store(record.key.file.file_id)) return false;
   if (record.release->release_time > wall_time - settings_.delay) return false;
   const std::string retry_key = get_retry_queue_directory(context_.tenant) + "/" + record.key.file.file_id;
   ASSIGN_OR_RETURN(const bool awaits_retry,

@@ -22,7 +22,9 @@ class DelayedTask {
       : context_(context), settings_(std::move(settings)), cursor_(context, {get_cursor_key()}, std::move(open_feed)) {}
 
   /// Reads no further than `delivered_heads`, the delivery's saved position. Returns whether more work is due at once.
-  Result<bool> run_step(TimePoint now, WallTime wall_time, const LogHeads& delivered_heads);
+  /// The files of the stores whose indices are in `failed_stores` wait.
+  Result<bool> run_step(TimePoint now, WallTime wall_time, const LogHeads& delivered_heads,
+                        const std::set<std::size_t>& failed_stores);
   /// Durably adds the files to the task's queue.
   [[nodiscard]] Result<> defer_files(std::span<const std::string> file_ids) const {
     return context_.enqueue_files(queue_directory_, file_ids);
@@ -37,6 +39,7 @@ class DelayedTask {
  private:
   Result<bool> advance_queue(TimePoint now, WallTime wall_time);
   Result<bool> advance_log(WallTime wall_time, const LogHeads& delivered_heads);
+  [[nodiscard]] bool is_in_failed_store(const std::string& file_id) const;
   /// Returns false if the release has to wait.
   Result<bool> try_action(const LedgerRecord& record, WallTime wall_time) const;
   /// Reports an error of `result`, and returns whether the action is done.
@@ -47,6 +50,7 @@ class DelayedTask {
   StoredCursor cursor_;
   std::string queue_directory_ = fmt::format("delivery-{}-retries/{}", settings_.name, context_.tenant);
   std::vector<std::string> remaining_ids_;  // Of one pass over the queue.
+  std::set<std::size_t> failed_stores_;     // In this step.
   TimePoint pass_time_ = TimePoint::min();
   TimePoint retry_time_ = TimePoint::min();
 };

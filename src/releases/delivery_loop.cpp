@@ -93,14 +93,15 @@ Result<bool> DeliveryLoop::run_step(TimePoint now, WallTime wall_time) {
     std::ranges::for_each(tasks_, &DelayedTask::request_pass);
   Result<bool> has_more = delivery;
   for (DelayedTask& task : tasks_) {
-    if (has_failed_store_) break;  // Its files would seem to be gone.
+    // The files of a failed store would seem to be gone. Only a removal depends on no other file.
+    if (!failed_stores_.empty() && task.get_name() != kRemovalTask) continue;
     // A full store fails every delivery until files are removed. A conflict means a wrong or incomplete store.
     if (!delivery && (task.get_name() != kRemovalTask || delivery.error().code == ErrorCode::Conflict)) continue;
     // The rest of the log may have a further file of the product.
     if (task.get_name() == kProductTask && (!cursor_.is_at_end() || !retried_ids_.empty())) continue;
     // The purge's queue can have a file that was delivered by name, whose .finished record the cursor still needs.
     if (task.get_name() == kPurgeTask && !cursor_.is_at_end()) continue;
-    const Result<bool> result = task.run_step(now, wall_time, cursor_.get_saved_heads());
+    const Result<bool> result = task.run_step(now, wall_time, cursor_.get_saved_heads(), failed_stores_);
     if (has_more && result != false) has_more = result;
   }
   return has_more;
@@ -112,8 +113,8 @@ Result<bool> DeliveryLoop::advance_deliveries(TimePoint now) {
   ASSIGN_OR_RETURN(ReleaseFeed* const feed, cursor_.open_feed());
   RETURN_IF_ERROR(advance_retries(now));
   auto releases = feed->read_releases();
-  has_failed_store_ = feed->has_failed_store();
-  if (!has_failed_store_) RETURN_IF_ERROR(releases);
+  failed_stores_ = feed->get_failed_stores();
+  if (failed_stores_.empty()) RETURN_IF_ERROR(releases);
   const bool has_read = (releases && !releases->empty()) || feed->has_passed_gap();
   RETURN_IF_ERROR(deliver_page(*feed, releases ? std::move(*releases) : std::vector<LedgerRecord>()));
   RETURN_IF_ERROR(cursor_.save_position());
@@ -121,10 +122,14 @@ Result<bool> DeliveryLoop::advance_deliveries(TimePoint now) {
   RETURN_IF_ERROR(remove_finished_entries());
   if (retried_ids_.empty()) RETURN_IF_ERROR(releases);
   // A backup of a running store can have a cursor that is newer than its retry queue.
-  ASSIGN_OR_RETURN(
-      const bool has_audited,
-      has_failed_store_ ? false : cursor_.save_marker(std::bind_front(&DeliveryLoop::enqueue_omitted_release, this)));
-  return has_read || has_audited || !retried_ids_.empty() || !cursor_.is_open();
+  ASSIGN_OR_RETURN(const bool has_audited,
+                   !failed_stores_.empty()
+                       ? false
+                       : cursor_.save_marker(std::bind_front(&DeliveryLoop::enqueue_omitted_release, this)));
+  // The feed may have been closed since its read.
+  ASSIGN_OR_RETURN(const bool has_unlogged_files,
+                   !has_read && cursor_.is_at_end() ? enqueue_unlogged_last_files(*feed) : false);
+  return has_read || has_audited || has_unlogged_files || !retried_ids_.empty() || !cursor_.is_open();
 }
 
 Result<> DeliveryLoop::deliver_page(const ReleaseFeed& feed, std::vector<LedgerRecord> releases) {
@@ -266,6 +271,15 @@ Result<> DeliveryLoop::enqueue_omitted_file(const std::string& file_id, const Le
   if (!is_waiting) return {};
   retry_time_ = TimePoint::min();
   return context_.enqueue_files(queue_directory_, {&file_id, 1});
+}
+
+Result<bool> DeliveryLoop::enqueue_unlogged_last_files(ReleaseFeed& feed) {
+  if (has_checked_log_ends_) return false;
+  ASSIGN_OR_RETURN(const auto file_ids, feed.list_unlogged_last_files());
+  // Their entries may still be written, so no removal is queued: the cursor then needs their .finished records.
+  for (const std::string& file_id : file_ids) RETURN_IF_ERROR(enqueue_omitted_file(file_id));
+  has_checked_log_ends_ = true;
+  return !file_ids.empty();
 }
 
 Result<> DeliveryLoop::enqueue_late_releases() {

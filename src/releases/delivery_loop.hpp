@@ -63,6 +63,8 @@ class DeliveryLoop {
   Result<> enqueue_omitted_file(const std::string& file_id, const LedgerRecord* logged_record = nullptr);
   Result<> enqueue_omitted_release(const LedgerRecord& record);
   Result<> enqueue_late_releases();
+  /// Queues the last files that the open chains lack, once `feed` has first reached its end. Returns whether any exist.
+  Result<bool> enqueue_unlogged_last_files(ReleaseFeed& feed);
   /// Adds the files to the queues of the removal and the purge, which use the ledger instead of the log.
   Result<> enqueue_removals(std::span<const std::string> file_ids);
   Result<> check_product(const LedgerRecord& record);
@@ -81,7 +83,8 @@ class DeliveryLoop {
   std::vector<std::string> finished_ids_;    // Of the queue entries that this step has finished.
   TimePoint retry_time_ = TimePoint::min();  // Of the next pass.
   bool has_unblocked_tasks_ = false;         // This pass has finished an entry.
-  bool has_failed_store_ = false;            // In this step.
+  bool has_checked_log_ends_ = false;
+  std::set<std::size_t> failed_stores_;  // In this step.
   Backoff retry_backoff_{1s, kMaxRetryDelay};
 };
 

@@ -1,6 +1,6 @@
 #include "releases/log_end_check.hpp"
 
-#include <set>
+#include <map>
 
 #include "storage/release_protocol/ledger.hpp"
 #include "storage/rollback_detection/store_history.hpp"
@@ -39,9 +39,10 @@ Result<std::vector<HistoryFile>> list_last_files(StoreBackend& backend, const st
 
 }  // namespace
 
-Result<bool> has_lost_last_entry(StoreBackend& backend, const std::string& tenant, const HistoryChain& chain) {
+Result<std::map<std::string, WallTime>> find_unlogged_last_releases(StoreBackend& backend, const std::string& tenant,
+                                                                    const HistoryChain& chain) {
   ASSIGN_OR_RETURN(const auto files, ignore_permanent_error(list_last_files(backend, tenant, chain)));
-  std::set<std::string> unlogged_ids;
+  std::map<std::string, WallTime> unlogged_ids;
   std::uint64_t entry_count = UINT64_MAX;
   for (const HistoryFile& file : files) {
     ASSIGN_OR_RETURN(const auto record, ignore_permanent_error(Ledger(backend).read_record(file.key)));
@@ -51,20 +52,21 @@ Result<bool> has_lost_last_entry(StoreBackend& backend, const std::string& tenan
     ASSIGN_OR_RETURN(const bool is_published,
                      ignore_permanent_error(backend.is_published(get_released_attempt(*record))));
     if (!is_published) continue;
-    unlogged_ids.insert(file.key.file_id);
+    unlogged_ids[file.key.file_id] = record->release->release_time;
     entry_count = std::min(entry_count, record->log_position->entry_count);
   }
-  if (unlogged_ids.empty()) return false;
+  if (unlogged_ids.empty()) return unlogged_ids;
   ReleaseLogReader reader(backend, tenant, {{chain, entry_count}}, /*thread_count=*/1);
   reader.set_limit({{chain, UINT64_MAX}}, {});
   for (bool has_more = true; has_more;) {
     ReleaseLogPage page;
     ASSIGN_OR_RETURN(const bool is_read, ignore_permanent_error(reader.extend_page(page).map([] { return true; })));
-    if (!is_read || !page.losses.empty()) return false;  // Each reader of the chain reports that itself.
+    // Each reader of the chain reports that itself.
+    if (!is_read || !page.losses.empty()) return std::map<std::string, WallTime>();
     for (const LedgerRecord& record : page.releases) unlogged_ids.erase(record.key.file.file_id);
     has_more = !page.is_last;
   }
-  return !unlogged_ids.empty();
+  return unlogged_ids;
 }
 
 }  // namespace crossflow

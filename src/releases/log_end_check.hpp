@@ -5,8 +5,10 @@
 
 namespace crossflow {
 
-/// Returns whether the closed `chain` lacks one of the tenant's last releases that the history of its session lists.
+/// Returns the file IDs and release times of the tenant's last releases that the history of the session lists, but that
+/// `chain` lacks. If `chain` is open, their entry may still be written.
 /// Needs the operator's access. Fails only with Unavailable, and skips the records that have other errors.
-Result<bool> has_lost_last_entry(StoreBackend& backend, const std::string& tenant, const HistoryChain& chain);
+Result<std::map<std::string, WallTime>> find_unlogged_last_releases(StoreBackend& backend, const std::string& tenant,
+                                                                    const HistoryChain& chain);
 
 }  // namespace crossflow

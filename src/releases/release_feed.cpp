@@ -121,17 +121,36 @@ Result<> ReleaseFeed::check_log_ends(std::map<LogKey, ReleaseLogPage>& pages) {
   if (!checks_log_ends_) return {};
   for (auto& [key, page] : pages) {
     for (const HistoryChain& chain : page.closed_chains) {
-      ASSIGN_OR_RETURN(const bool has_loss, has_lost_last_entry(*stores_[key.first].backend, key.second, chain));
-      if (has_loss)
+      ASSIGN_OR_RETURN(const auto releases,
+                       find_unlogged_last_releases(*stores_[key.first].backend, key.second, chain));
+      if (!releases.empty())
         page.losses.push_back(fmt::format("the last entry of {}/{}/{}", kLogArea, key.second, get_chain_name(chain)));
     }
   }
   return {};
 }
 
+Result<std::vector<std::string>> ReleaseFeed::list_unlogged_last_files() {
+  std::vector<std::string> file_ids;
+  if (!checks_log_ends_) return file_ids;
+  for (const CheckedStore& store : stores_) {
+    ASSIGN_OR_RETURN(const auto chains, list_log_chains(*store.backend, *tenant_));
+    for (const auto& [chain, end_number] : chains) {
+      if (end_number) continue;
+      ASSIGN_OR_RETURN(const auto releases, find_unlogged_last_releases(*store.backend, *tenant_, chain));
+      for (const auto& [file_id, release_time] : releases) {
+        if (release_time >= start_time_) file_ids.push_back(file_id);
+      }
+    }
+  }
+  if (!file_ids.empty()) RETURN_IF_ERROR(check_stores(stores_));
+  return file_ids;
+}
+
 Result<> ReleaseFeed::read_store(std::size_t store_index, std::vector<LedgerRecord>& releases) {
+  if (skipped_stores_.contains(store_index)) return {};
   const auto record_failure = [&](const Error& error) {
-    has_failed_store_ |= store_index > 0;
+    if (store_index > 0) failed_stores_.insert(store_index);
     return error;
   };
   RETURN_IF_ERROR(open_store(store_index).map_error(record_failure));
@@ -168,7 +187,8 @@ Result<> ReleaseFeed::read_store(std::size_t store_index, std::vector<LedgerReco
 
 Result<std::vector<LedgerRecord>> ReleaseFeed::read_releases() {
   std::vector<LedgerRecord> releases;
-  has_failed_store_ = has_passed_gap_ = false;
+  failed_stores_.clear();
+  has_passed_gap_ = false;
   if (has_cursor_ && uninitialized_cursor_ && uninitialized_cursor_->empty() && start_time_ > WallTime::clock::now())
     return releases;
   if (uninitialized_cursor_) RETURN_IF_ERROR(initialize_cursor());

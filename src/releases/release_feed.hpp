@@ -1,6 +1,8 @@
 // The release logs of the selected tenants in all stores, behind one cursor.
 #pragma once
 
+#include <set>
+
 #include "releases/checked_stores.hpp"
 #include "releases/log_cursor.hpp"
 #include "releases/release_commands.hpp"
@@ -32,14 +34,19 @@ class ReleaseFeed {
   [[nodiscard]] LogHeads get_heads() const;
   /// Returns whether the last read_releases() has reached the end of every log.
   [[nodiscard]] bool is_at_end() const { return is_at_end_; }
-  /// Returns whether the last read_releases() could not open or check a store other than the first.
-  [[nodiscard]] bool has_failed_store() const { return has_failed_store_; }
+  /// Returns the indices of the stores other than the first that the last read_releases() could not open or check.
+  [[nodiscard]] const std::set<std::size_t>& get_failed_stores() const { return failed_stores_; }
+  /// read_releases() leaves the cursor of the stores with `store_indices` unchanged.
+  void set_skipped_stores(std::set<std::size_t> store_indices) { skipped_stores_ = std::move(store_indices); }
   /// Returns whether the last read_releases() has passed a missing or damaged entry.
   [[nodiscard]] bool has_passed_gap() const { return has_passed_gap_; }
   [[nodiscard]] std::optional<WallTime> get_start_time() const { return start_time_; }
   void suppress_loss_reports() { prints_losses_ = checks_log_ends_ = false; }
   /// Also counts a closed chain that has lost its last entry as a gap. Needs the operator's access.
   void enable_log_end_checks() { checks_log_ends_ = true; }
+  /// Returns the file IDs that find_unlogged_last_releases() finds for the open chains, from the start time on.
+  /// Requires a tenant and is_at_end(). The result is empty without enable_log_end_checks().
+  Result<std::vector<std::string>> list_unlogged_last_files();
   /// `probe_store` gets the index of each store but the first before it is read. An error counts as that store's.
   void set_store_probe(std::function<Result<>(std::size_t)> probe_store) { probe_store_ = std::move(probe_store); }
   /// As ReleaseLogReader::set_limit().
@@ -74,11 +81,12 @@ class ReleaseFeed {
   std::optional<LogHeads> max_heads_;
   HoldPeriod hold_period_;
   std::function<Result<>(std::size_t)> probe_store_;
+  std::set<std::size_t> failed_stores_;
+  std::set<std::size_t> skipped_stores_;
   bool has_more_pages_ = false;
   bool is_at_end_ = false;
   bool checks_positions_ = false;
   bool checks_log_ends_ = false;
-  bool has_failed_store_ = false;
   bool has_passed_gap_ = false;
   std::size_t loss_count_ = 0;
 };

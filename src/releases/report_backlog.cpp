@@ -57,9 +57,13 @@ Result<Backlog> read_backlog(const ReleaseOptions& options, DeliveryStore& store
       if (!std::ranges::binary_search(failed_ids, record.key.file.file_id)) add_release(*record.release);
     }
   }
-  if (!has_gap) return backlog;
-  ASSIGN_OR_RETURN(ReleaseFeed new_feed, ReleaseFeed::open(options, ""));
-  ASSIGN_OR_RETURN(const auto unlogged_ids, list_unlogged_files(store, *options.tenant, std::move(new_feed)));
+  std::vector<std::string> unlogged_ids;
+  if (has_gap) {
+    ASSIGN_OR_RETURN(ReleaseFeed new_feed, ReleaseFeed::open(options, ""));
+    ASSIGN_OR_RETURN(unlogged_ids, list_unlogged_files(store, *options.tenant, std::move(new_feed)));
+  } else if (feed.is_at_end()) {
+    ASSIGN_OR_RETURN(unlogged_ids, feed.list_unlogged_last_files());
+  }
   const DeliveryContext context{*options.tenant, store, records};
   for (const std::string& file_id : unlogged_ids) {
     ASSIGN_OR_RETURN(const bool is_waiting, context.awaits_delivery(file_id));

@@ -78,6 +78,18 @@ def test_file_of_a_lost_last_entry_is_delivered_after_a_restart(site):
     assert site.run_releases(*arguments) == [] and list_stored_ids(site) == []
 
 
+def test_file_of_a_lost_last_entry_is_delivered_without_its_ground_node(site):
+    for file_id in "first", "second":
+        site.send_file(file_id)
+    site.ground.stop()
+    max(site.directory.glob("store/.crossflow/log/*/*")).unlink()
+    assert site.read_json("releases", "backlog")[0]["file_count"] == 2
+    assert site.run_releases("deliver", "--to", "inbox") == ["first", "second"]
+    assert site.read_json("releases", "backlog")[0]["file_count"] == 0
+    (site.inbox / "second").unlink()
+    assert site.run_releases("deliver", "--to", "inbox") == []
+
+
 def test_file_whose_logged_time_is_damaged_is_removed(site):
     site.send_file("scene")
     year = site.read_json("releases", "list")[0]["release_time"][:4]
@@ -168,9 +180,27 @@ def test_failed_store_delays_only_its_own_files(fleet, monkeypatch):
     stores[1].rename(fleet.directory / "unmounted")
     deliver_files(exit_code=5)
     assert set(os.listdir(site.inbox)) == set(map(str, range(12))) - delayed_ids
+    assert list_stored_ids(site) == [] and set(os.listdir(fleet.directory / "unmounted" / TENANT)) == delayed_ids
     (fleet.directory / "unmounted").rename(stores[1])
     deliver_files(exit_code=0)
     assert len(read_tree(site.inbox)) == 12 and [os.listdir(store / TENANT) for store in stores] == [[], []]
+
+
+def test_queued_removal_waits_for_its_failed_store(fleet, monkeypatch):
+    site, stores = start_two_stores(fleet, monkeypatch)
+    arguments = [*DELIVER_COMMAND[1:3], "--store", stores[0], "--store", stores[1], *DELIVER_COMMAND[5:-1], site.inbox]
+    for file_id in "0", "1":
+        site.send_file(file_id)
+    site.ground.stop()
+    run_crossflow(*arguments)
+    run_crossflow(*arguments, "--remove-after", "0s", "0", "1")
+    stores[1].rename(fleet.directory / "unmounted")
+    run_crossflow(*arguments, "--remove-after", "0s", exit_code=5)
+    assert list_stored_ids(site) == []
+    assert os.listdir(stores[0] / ".crossflow/delivery-removal-retries" / TENANT) == ["1"]
+    (fleet.directory / "unmounted").rename(stores[1])
+    run_crossflow(*arguments, "--remove-after", "0s")
+    assert os.listdir(stores[1] / TENANT) == []
 
 
 def follow_unresponsive_store(fleet, request, monkeypatch, is_unresponsive_at_start):
