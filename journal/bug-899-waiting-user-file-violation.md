@@ -7,5 +7,5 @@
 - **Fix:** the launcher reads the spool of each satellite that does not answer its last listing. The files are now observations, so `merge` knows
   those of other hosts too (not tested). The refusal checker counts each from the start of the run, because the start of its upload is unknown, until it is seen finished.
 - **Cost:** a satellite is listed periodically once a user's file from it has been decoded.
-- **Limit:** the live page learns of a file only at its first decode, so until then it can misjudge a refusal. The final verdict does not.
+- **Limit:** the live page learns of a file only at its first decode, so until then it can misjudge a refusal. Unaccepted requests are [a further bug](bug-1143-unaccepted-uploads-cause-false-violations.md).
 - **Tests:** `test_user_file_is_no_violation`, of which three cases failed before, and `UserFileExplainsRefusalsOnlyWhileItCanOccupyTheSpool`.

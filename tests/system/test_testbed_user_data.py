@@ -12,8 +12,9 @@ from local_fleet import BINARY
 SATELLITE_ISOLATION = "0,sat-0,isolate,900"
 
 
-def run_simulation(scenario: Path, output: Path) -> int:
-    return subprocess.run([BINARY, "simulate", scenario, "--output", output], check=False, timeout=120).returncode
+def run_simulation(scenario: Path, output: Path, *arguments: str) -> int:
+    return subprocess.run([BINARY, "simulate", scenario, "--output", output, *arguments], check=False,
+                          timeout=120).returncode
 
 
 def move_user_file(output: Path, *arguments: str) -> bytes:

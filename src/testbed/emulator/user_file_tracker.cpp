@@ -59,6 +59,9 @@ void UserFileTracker::record_status(NodeIndex node, const TransferStatus& status
   if (!file.status || file.status->finished_time != status.finished_time) file.finished_s = context_.loop.get_time_s();
   file.status = status;
   file.node = node;
+  file.start_s = std::min(file.start_s, context_.loop.to_run_seconds(status.accepted_time));
+  if (status.state == TransferState::Acknowledged && !file.first_receipt_time)
+    file.first_receipt_time = status.finished_time;
   file.was_paused |= status.state == TransferState::Paused;
 }
 
@@ -72,6 +75,7 @@ void UserFileTracker::record_decode(const DecodedRange& range, double time_s) {
   file.decoded_bytes[static_cast<std::int32_t>(std::max(0.0, time_s))] +=
       range.length - boost::icl::length(file.decoded_ranges & interval);
   file.decoded_ranges += interval;
+  file.start_s = std::min(file.start_s, time_s);
 }
 
 std::vector<ObservedUserFile> UserFileTracker::list_accepted_files() const {
@@ -121,10 +125,12 @@ Result<> UserFileTracker::write_tables() const {
     if (!file.status) continue;
     const TransferStatus& status = *file.status;
     std::optional<double> finished_s;
-    if (status.finished_time) finished_s = context_.loop.to_run_seconds(*status.finished_time);
+    const std::optional<WallTime> finished_time =
+        status.state == TransferState::Acknowledged ? file.first_receipt_time : status.finished_time;
+    if (finished_time) finished_s = context_.loop.to_run_seconds(*finished_time);
     files.add_row(key.first, status.key.tenant, status.key.file_id, status.name, to_string(status.priority),
-                  to_string(status.state), status.size, boost::icl::length(file.decoded_ranges),
-                  context_.loop.to_run_seconds(status.accepted_time), finished_s);
+                  to_string(status.state), status.size, boost::icl::length(file.decoded_ranges), file.start_s,
+                  finished_s);
   }
   CsvWriter progress{"second", "node", "tenant", "decoded_bytes"};
   std::map<std::tuple<std::int32_t, std::string, std::string>, std::uint64_t> totals;

@@ -41,6 +41,9 @@ class UserFileTracker {
     std::optional<TransferStatus> status;  // nullopt until the satellite has listed the file.
     NodeIndex node = 0;
     double finished_s = 0;  // When `status->finished_time` was first seen. The satellite's clock may be skewed.
+    // A repeated submission replaces the times of `status`, but adds no decoded bytes.
+    double start_s = std::numeric_limits<double>::infinity();  // The first acceptance or decode.
+    std::optional<WallTime> first_receipt_time;
     boost::icl::interval_set<std::uint64_t> decoded_ranges;
     std::map<std::int32_t, std::uint64_t> decoded_bytes;  // By second.
     bool was_paused = false;

@@ -13,9 +13,9 @@ bool is_fairness_checked(const RunDescription& description) {
 bool is_drain_checked(const RunRecord& record) { return record.scenario.must_drain && record.description.is_finished; }
 
 std::size_t count_checked_submissions(const RunRecord& record) {
-  return std::ranges::count_if(record.observations.submissions, [&](const ObservedSubmission& submission) {
-    return is_submission_checked(submission, record.description.has_other_clients);
-  });
+  return record.observations.submissions.size() - count_unchecked_refusals(record.scenario, record.observations,
+                                                                           record.deliveries,
+                                                                           record.description.has_other_clients);
 }
 
 class PromiseChecker {

@@ -212,6 +212,56 @@ std::vector<Admission> list_admissions(const Scenario& scenario, const RunObserv
   return admissions;
 }
 
+std::vector<const ObservedSubmission*> list_unexplained_refusals(const Scenario& scenario,
+                                                                 const RunObservations& observations,
+                                                                 std::span<const Delivery> deliveries) {
+  std::vector<const ObservedSubmission*> refusals;
+  if (std::ranges::none_of(observations.submissions, is_refusal)) return refusals;
+  LoadHistories histories = build_load_histories(scenario, observations, deliveries);
+  std::set<std::pair<RowIndex, double>> acceptances;
+  for (const ObservedSubmission& submission : observations.submissions) {
+    if (submission.outcome == SubmissionOutcome::Accepted) acceptances.emplace(submission.row, submission.end_s);
+  }
+  WaitingFiles waiting_files;
+  for (const Priority priority : {Priority::Urgent, Priority::Normal, Priority::Bulk}) {
+    for (const ObservedSubmission& submission : observations.submissions) {
+      const ScenarioTransfer& transfer = scenario.transfers[submission.row];
+      if (transfer.priority != priority || !is_refusal(submission)) continue;
+      if (has_cause(scenario, submission, histories) ||
+          yields_to_waiting_file(scenario, submission, waiting_files, acceptances)) {
+        waiting_files[{transfer.node, transfer.tenant, priority}].emplace(submission.end_s, &submission);
+      } else {
+        refusals.push_back(&submission);
+      }
+    }
+  }
+  return refusals;
+}
+
+/// Returns the satellites that have accepted, sent or refused a file that is not the scenario's.
+std::set<NodeIndex> find_user_nodes(const Scenario& scenario, const RunObservations& observations) {
+  std::set<NodeIndex> nodes;
+  for (const ObservedUserFile& file : observations.user_files) nodes.insert(file.node);
+  for (const UserProgress& progress : observations.user_progress) nodes.insert(progress.node);
+  std::map<std::string_view, std::uint64_t> reported_refusal_counts;
+  for (const NodeReport& report : observations.reports)
+    reported_refusal_counts[report.identity.name] += report.intake.refused_files;
+  // A satellite may also have counted an attempt whose answer was lost.
+  std::vector<std::uint64_t> failed_attempt_counts(scenario.nodes.size());
+  for (const ObservedSubmission& attempt : observations.submissions)
+    failed_attempt_counts[scenario.transfers[attempt.row].node] += attempt.outcome != SubmissionOutcome::Accepted;
+  for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
+    if (reported_refusal_counts[scenario.nodes[node].name] > failed_attempt_counts[node]) nodes.insert(node);
+  }
+  return nodes;
+}
+
+bool is_unchecked(const Scenario& scenario, const ObservedSubmission& unexplained_refusal,
+                  const std::set<NodeIndex>& user_nodes, bool has_other_clients) {
+  return unexplained_refusal.outcome == SubmissionOutcome::Refused &&
+         (has_other_clients || user_nodes.contains(scenario.transfers[unexplained_refusal.row].node));
+}
+
 }  // namespace
 
 std::vector<const ObservedSubmission*> find_excessive_acceptances(const Scenario& scenario,
@@ -250,29 +300,26 @@ std::vector<const ObservedSubmission*> find_unjustified_refusals(const Scenario&
                                                                  const RunObservations& observations,
                                                                  std::span<const Delivery> deliveries,
                                                                  bool has_other_clients) {
+  const std::set<NodeIndex> user_nodes = find_user_nodes(scenario, observations);
   std::vector<const ObservedSubmission*> refusals;
-  if (std::ranges::none_of(observations.submissions, is_refusal)) return refusals;
-  LoadHistories histories = build_load_histories(scenario, observations, deliveries);
   std::set<RowIndex> reported_rows;
-  std::set<std::pair<RowIndex, double>> acceptances;
-  for (const ObservedSubmission& submission : observations.submissions) {
-    if (submission.outcome == SubmissionOutcome::Accepted) acceptances.emplace(submission.row, submission.end_s);
-  }
-  WaitingFiles waiting_files;
-  for (const Priority priority : {Priority::Urgent, Priority::Normal, Priority::Bulk}) {
-    for (const ObservedSubmission& submission : observations.submissions) {
-      const ScenarioTransfer& transfer = scenario.transfers[submission.row];
-      if (transfer.priority != priority || !is_refusal(submission)) continue;
-      if (!is_submission_checked(submission, has_other_clients)) continue;
-      if (has_cause(scenario, submission, histories) ||
-          yields_to_waiting_file(scenario, submission, waiting_files, acceptances)) {
-        waiting_files[{transfer.node, transfer.tenant, priority}].emplace(submission.end_s, &submission);
-      } else if (reported_rows.insert(submission.row).second) {
-        refusals.push_back(&submission);
-      }
-    }
+  for (const ObservedSubmission* refusal : list_unexplained_refusals(scenario, observations, deliveries)) {
+    if (is_unchecked(scenario, *refusal, user_nodes, has_other_clients)) continue;
+    if (reported_rows.insert(refusal->row).second) refusals.push_back(refusal);
   }
   return refusals;
+}
+
+std::size_t count_unchecked_refusals(const Scenario& scenario, const RunObservations& observations,
+                                     std::span<const Delivery> deliveries, bool has_other_clients) {
+  if (has_other_clients)
+    return std::ranges::count(observations.submissions, SubmissionOutcome::Refused, &ObservedSubmission::outcome);
+  const std::set<NodeIndex> user_nodes = find_user_nodes(scenario, observations);
+  if (user_nodes.empty()) return 0;
+  return std::ranges::count_if(list_unexplained_refusals(scenario, observations, deliveries),
+                               [&](const ObservedSubmission* refusal) {
+                                 return is_unchecked(scenario, *refusal, user_nodes, has_other_clients);
+                               });
 }
 
 }  // namespace crossflow

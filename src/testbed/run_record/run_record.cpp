@@ -4,6 +4,7 @@
 #include <set>
 
 #include "testbed/run_record/promise_checker.hpp"
+#include "testbed/run_record/refusal_checker.hpp"
 #include "testbed/run_record/run_directory.hpp"
 #include "testbed/run_record/summary_json.hpp"
 #include "testbed/run_record/traffic_tables.hpp"
@@ -155,11 +156,12 @@ RunRecord evaluate_run(const Scenario& scenario, RunDescription description, Run
   record.scores = compute_scores(scenario, record.deliveries, record.observations.decodes,
                                  static_cast<std::size_t>(scored_s), record.observations.user_progress);
   record.violations = check_promises(record);
-  if (record.description.has_other_clients &&
-      std::ranges::count(record.observations.submissions, SubmissionOutcome::Refused, &ObservedSubmission::outcome) >
-          0) {
-    record.description.warnings.emplace_back(
-        "refusals for lack of space are not checked, because your own files can share the spools.");
+  if (const std::size_t unchecked_count = count_unchecked_refusals(scenario, record.observations, record.deliveries,
+                                                                   record.description.has_other_clients);
+      unchecked_count > 0) {
+    record.description.warnings.push_back(fmt::format(
+        "refusals for lack of space are not checked, because your own files can share the spools ({} of {}).",
+        unchecked_count, sum_deliveries(scenario, record.deliveries).refusal_count));
   }
   return record;
 }

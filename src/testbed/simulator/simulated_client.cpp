@@ -42,7 +42,7 @@ void SimulatedClient::connect_node(SatelliteNode& node, VirtualExecutor& executo
 void SimulatedClient::disconnect_node() {
   for (const auto& [index, request] : running_requests_) {
     if (request.action == Action::Submit)
-      record_attempt(request, SubmissionOutcome::Unanswered, "the process terminated");
+      attempts_.push_back(make_attempt(request, SubmissionOutcome::Unanswered, "the process terminated"));
     due_requests_.emplace(now_, request);
   }
   running_requests_.clear();
@@ -76,6 +76,15 @@ std::set<RowIndex> SimulatedClient::list_uploading_rows() const {
     if (request.action == Action::Submit) rows.insert(scenario_.get_original_row(submissions_[index].row));
   }
   return rows;
+}
+
+std::vector<ObservedSubmission> SimulatedClient::list_running_attempts() const {
+  std::vector<ObservedSubmission> attempts;
+  for (const auto& [index, request] : running_requests_) {
+    if (request.action == Action::Submit)
+      attempts.push_back(make_attempt(request, SubmissionOutcome::Unanswered, "the run ended"));
+  }
+  return attempts;
 }
 
 OptionalTime SimulatedClient::get_wake_time() const {
@@ -132,7 +141,7 @@ Result<std::optional<AcceptedFile>> SimulatedClient::copy_segments(RunningUpload
 
 void SimulatedClient::finish_submission(std::size_t index, const Result<>& result) {
   const SubmissionOutcome outcome = result ? SubmissionOutcome::Accepted : classify_error(result.error().code);
-  record_attempt(running_requests_.at(index), outcome, result ? "" : result.error().message);
+  attempts_.push_back(make_attempt(running_requests_.at(index), outcome, result ? "" : result.error().message));
   finish_request(index, outcome == SubmissionOutcome::Refused || outcome == SubmissionOutcome::Unanswered);
   if (!result) return;
   const Submission& submission = submissions_[index];
@@ -155,12 +164,13 @@ void SimulatedClient::finish_request(std::size_t index, bool must_retry) {
   if (must_retry) due_requests_.emplace(now_ + kRetryInterval, request);
 }
 
-void SimulatedClient::record_attempt(const Request& request, SubmissionOutcome outcome, std::string reason) {
-  attempts_.push_back({.row = submissions_[request.index].row,
-                       .start_s = to_run_seconds(request.start),
-                       .end_s = to_run_seconds(now_),
-                       .outcome = outcome,
-                       .reason = std::move(reason)});
+ObservedSubmission SimulatedClient::make_attempt(const Request& request, SubmissionOutcome outcome,
+                                                 std::string reason) const {
+  return {.row = submissions_[request.index].row,
+          .start_s = to_run_seconds(request.start),
+          .end_s = to_run_seconds(now_),
+          .outcome = outcome,
+          .reason = std::move(reason)};
 }
 
 void SimulatedClient::query_status(const TransferKey& key) {

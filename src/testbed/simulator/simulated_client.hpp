@@ -43,6 +43,8 @@ class SimulatedClient {
   [[nodiscard]] OptionalTime get_wake_time() const;
   /// Returns the original rows of the submissions that have no answer yet.
   [[nodiscard]] std::set<RowIndex> list_uploading_rows() const;
+  /// Returns those submissions as unanswered attempts, for the record of a run that ends now.
+  [[nodiscard]] std::vector<ObservedSubmission> list_running_attempts() const;
   [[nodiscard]] bool has_requested_cancel(RowIndex row) const { return cancelled_rows_.contains(row); }
 
   /// The caller clears these lists.
@@ -67,7 +69,8 @@ class SimulatedClient {
   void finish_request(std::size_t index, bool must_retry);
   void query_status(const TransferKey& key);
   void close_transfer(const TransferKey& key, const std::optional<TransferStatus>& status);
-  void record_attempt(const Request& request, SubmissionOutcome outcome, std::string reason);
+  [[nodiscard]] ObservedSubmission make_attempt(const Request& request, SubmissionOutcome outcome,
+                                                std::string reason) const;
 
   const Scenario& scenario_;
   std::deque<Submission> submissions_;  // Jobs refer to its elements.

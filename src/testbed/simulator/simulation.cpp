@@ -81,7 +81,10 @@ RunRecord Simulation::finish_run() {
     sources_.audit_spool(node, audits_every_step_, now_);
   sources_.audit_cancellations(now_);
   description_.end_s = get_time_s();
-  return evaluate_run(scenario_, description_, recorder_.get_observations());
+  RunObservations observations = recorder_.get_observations();
+  for (SimulatedHost& host : get_hosts())
+    std::ranges::move(host.get_client().list_running_attempts(), std::back_inserter(observations.submissions));
+  return evaluate_run(scenario_, description_, std::move(observations));
 }
 
 void Simulation::run_step() {

@@ -109,13 +109,36 @@ TEST_F(PromiseCheckerTest, RefusalNeedsAFullSpoolOrDisk) {
 TEST_F(PromiseCheckerTest, UserFileExplainsRefusalsOnlyWhileItCanOccupyTheSpool) {
   observations_.submissions.push_back({1, 15, 15.1, Refused});
   observations_.releases.push_back({.key = {"a", "scene"}, .time_s = 12});
+  const auto count_unchecked = [this] {
+    const RunRecord record = evaluate_record();
+    EXPECT_THAT(record.violations, IsEmpty());
+    const std::size_t count = observations_.submissions.size() - get_verdict(record, ExplicitRefusal).checked_count;
+    EXPECT_EQ(record.description.warnings.size(), count);
+    return count;
+  };
   observations_.user_files = {{.node = 0, .key = {"a", "scene"}, .size_bytes = 600, .finished_s = 16}};
-  EXPECT_THAT(find_violations(), IsEmpty());
+  EXPECT_EQ(count_unchecked(), 0);
   observations_.user_files[0].finished_s = 13;
-  EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
+  EXPECT_EQ(count_unchecked(), 1);
   observations_.user_files[0].finished_s.reset();
-  EXPECT_THAT(find_violations(), IsEmpty());
+  EXPECT_EQ(count_unchecked(), 0);
   observations_.user_files[0].size_bytes = 10;
+  EXPECT_EQ(count_unchecked(), 1);
+  observations_.user_files[0].node = 1;
+  EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
+}
+
+TEST_F(PromiseCheckerTest, OnlyRefusalsBeyondTheRecordedAttemptsShowAUser) {
+  observations_.submissions.push_back({1, 15, 15.1, Refused});
+  NodeReport& report = observations_.reports.emplace_back();
+  report.identity.name = scenario_.nodes[0].name;
+  report.intake.refused_files = 1;
+  EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
+  report.intake.refused_files = 2;
+  EXPECT_THAT(find_violations(), IsEmpty());
+  EXPECT_THAT(evaluate_record().description.warnings, ElementsAre(HasSubstr("not checked")));
+  observations_.submissions.push_back({1, 16, 16.1, Rejected});
+  report.intake.refused_files = 3;
   EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
 }
 
