@@ -8,4 +8,5 @@
 - **Remaining limits:** the file stays in the store until the chain continues or is closed. A running follower notices the loss of an
   entry that it has not read only at its next start. As for closed chains, the comparison covers the last 32 releases.
 - **Cost:** about 150 reads for each open chain, at each start of `deliver` and in each `backlog` (counted, not timed).
-- **Test:** `test_file_of_a_lost_last_entry_is_delivered_without_its_ground_node`.
+- **Tests:** `test_file_of_a_lost_last_entry_is_delivered_without_its_ground_node`. The expected failure
+  `test_file_of_a_lost_last_entry_is_removed_without_its_ground_node` shows the first limit.

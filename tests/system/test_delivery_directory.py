@@ -1,11 +1,12 @@
 """Root, the service and the tenant use one destination directory as different users."""
 
 import os
+import signal
 import subprocess
 
 import pytest
 import test_tenant_delivery
-from local_fleet import TENANT, LocalFleet
+from local_fleet import TENANT, LocalFleet, wait_until
 from test_delivery_progress import start_traced_command
 from test_delivery_safety import DELIVER_COMMAND, get_record_path, interrupt_copy
 from test_store_access import OTHER_TENANT, USER_ID, deliver_files, grant_access
@@ -115,3 +116,22 @@ def test_grant_revokes_the_group_id_that_the_tenant_had_on_another_host(fleet: L
         arguments = "cat", fleet.store_directory / path
         commands = [[*get_user_prefix(USER_ID, gid), *arguments] for gid in (stale_id, group_id)]
         assert [subprocess.run(command).returncode for command in commands] == [1, 0], path
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one process overwrites the staging record of the other")
+def test_concurrent_process_that_is_killed_leaves_no_staged_copy(site):
+    site.send_file("scene")
+    record_path = get_record_path(site, "scene.staging").relative_to(site.directory)
+    trace_path = site.directory / "trace"
+    stop_options = ["-o", trace_path, "-P", record_path, "-e", "inject=openat:signal=STOP:when=1"]
+    with start_traced_command(site, stop_options, DELIVER_COMMAND) as process:
+        try:
+            wait_until(lambda: trace_path.exists() and "stopped by SIGSTOP" in trace_path.read_text())
+            kill_options = ["-P", site.inbox / ".partial-staging.d", "-e", "inject=fsync:signal=KILL"]
+            start_traced_command(site, kill_options, DELIVER_COMMAND).wait()
+            wait_until(lambda: process.send_signal(signal.SIGCONT) or process.poll() is not None)
+        finally:
+            process.kill()
+    site.run_releases("deliver", "--to", "inbox")
+    assert not get_record_path(site, "scene.staging").exists()
+    assert read_tree(site.inbox) == {"scene": "scene"}

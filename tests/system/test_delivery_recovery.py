@@ -78,16 +78,28 @@ def test_file_of_a_lost_last_entry_is_delivered_after_a_restart(site):
     assert site.run_releases(*arguments) == [] and list_stored_ids(site) == []
 
 
-def test_file_of_a_lost_last_entry_is_delivered_without_its_ground_node(site):
+def remove_last_log_entry(site):
     for file_id in "first", "second":
         site.send_file(file_id)
     site.ground.stop()
     max(site.directory.glob("store/.crossflow/log/*/*")).unlink()
+
+
+def test_file_of_a_lost_last_entry_is_delivered_without_its_ground_node(site):
+    remove_last_log_entry(site)
     assert site.read_json("releases", "backlog")[0]["file_count"] == 2
     assert site.run_releases("deliver", "--to", "inbox") == ["first", "second"]
     assert site.read_json("releases", "backlog")[0]["file_count"] == 0
     (site.inbox / "second").unlink()
     assert site.run_releases("deliver", "--to", "inbox") == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the entry of an open chain may still be written")
+def test_file_of_a_lost_last_entry_is_removed_without_its_ground_node(site):
+    remove_last_log_entry(site)
+    for _ in range(2):
+        site.run_releases("deliver", "--to", "inbox", "--remove-after", "0s")
+    assert list_stored_ids(site) == []
 
 
 def test_file_whose_logged_time_is_damaged_is_removed(site):
