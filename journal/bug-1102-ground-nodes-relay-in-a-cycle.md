@@ -8,9 +8,11 @@ path. When each of two stations avoided another node, each node passed the data 
 **Failed attempt.** At first a node gave up its files only while its own store had a fault. A tester brought the cycle back with one of two
 stores down, which is a fault on both nodes.
 
-**Fix.** A station reports which nodes it avoids for their stores. Such a node yields only to that station's strictly healthier nodes.
+A second attempt reported the nodes that are avoided for their stores, which undid 412 behind older stations.
+
+**Fix.** A station reports which nodes it avoids only for their paths. Any other node that it omits yields to that station's healthier nodes.
 Otherwise all nodes compute the same owner.
 
-**Cost.** One more field in the station's report. The fix of 412 needs an upgraded station.
+**Cost.** One more field in the station's report.
 
 **Test.** `GroundRelayTest.NodesThatStationsAvoidForTheirPathsAgreeOnTheOwner` failed before the fix.

@@ -102,7 +102,8 @@ Result<bool> DeliveryLoop::run_step(TimePoint now, WallTime wall_time) {
     // The purge's queue can have a file that was delivered by name, whose .finished record the cursor still needs.
     if (task.get_name() == kPurgeTask && !cursor_.is_at_end()) continue;
     const Result<bool> result = task.run_step(now, wall_time, cursor_.get_saved_heads(), failed_stores_);
-    if (has_more && result != false) has_more = result;
+    // A failed store fails the next step too, so its error can wait for the removals in the other stores.
+    if ((has_more && result != false) || (!failed_stores_.empty() && result == true)) has_more = result;
   }
   return has_more;
 }

@@ -24,7 +24,8 @@ bool GroundRelay::handle_message(PortIndex port, ByteView message) {
   const backhaul::StationReport& report = parsed->station_report();
   set_ground_nodes(port, {report.ground_nodes().begin(), report.ground_nodes().end()});
   stations_[port].detected_terminals = {report.detected_terminals().begin(), report.detected_terminals().end()};
-  stations_[port].prefers_other_stores = std::ranges::count(report.outranked_ground_nodes(), id_) > 0;
+  stations_[port].prefers_other_stores =
+      !stations_[port].ground_nodes.contains(id_) && std::ranges::count(report.bypassed_ground_nodes(), id_) == 0;
   return true;
 }
 

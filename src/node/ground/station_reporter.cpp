@@ -24,8 +24,11 @@ void StationReporter::poll(TimePoint now) {
   for (PortIndex port = 0; port < ports_.size(); ++port) {
     if (const auto terminal = ports_.get_detected_terminal(port, now)) report.add_detected_terminals(*terminal);
     const LinkStatus& status = ports_.get_status(port);
-    if (selector_.is_selectable(port) && !status.is_silent) report.add_ground_nodes(status.peer->id);
-    if (selector_.is_outranked(port)) report.add_outranked_ground_nodes(status.peer->id);
+    if (selector_.is_selectable(port) && !status.is_silent) {
+      report.add_ground_nodes(status.peer->id);
+    } else if (selector_.has_port(port) && !selector_.is_outranked(port)) {
+      report.add_bypassed_ground_nodes(status.peer->id);
+    }
   }
   ground_node_count_ = static_cast<std::size_t>(std::max(1, report.ground_nodes_size()));
   const Bytes encoded = encode_protobuf(message);

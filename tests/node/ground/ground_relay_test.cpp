@@ -19,7 +19,8 @@ class RelayOfTwoStations : private PortObserver {
     for (const PortIndex port : {0, 1}) {
       backhaul::Message message;
       message.mutable_station_report()->add_ground_nodes(port + 1);
-      if (is_first_outranked && port == 1) message.mutable_station_report()->add_outranked_ground_nodes(1);
+      // An outranked node is in neither list, also in the reports of earlier versions.
+      if (!is_first_outranked || port == 0) message.mutable_station_report()->add_bypassed_ground_nodes(2 - port);
       EXPECT_TRUE(relay.handle_message(port, encode_protobuf(message)));
     }
   }

@@ -1,0 +1,8 @@
+# Bug 1125: an older satellite in another partition voids a domain's minimum rate
+
+**Found.** By the tester of the last fixes, a model, on real processes. A tenant got 0.24 of its share, and 0.95 after the upgrade.
+
+**Cause.** The reports of version 0.2.0 do not say which minimum rate a flow belongs to. Its flows count toward every minimum rate of their
+tenant, so bug 1124 stays while such a satellite has a backlog. Counting them toward none left another tenant nothing.
+
+**Still open,** without a test. It ends with the upgrade, which promise 4 assumes.
