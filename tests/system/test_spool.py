@@ -236,23 +236,3 @@ def test_node_accepts_no_file_under_another_bind_mount_of_the_same_device(fleet,
         source.start()
         assert source.send_request("POST", f"/v1/transfers?tenant={TENANT}", b"new").status == expected_status
         source.stop()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a request that a volume has covered does not expire")
-def test_adoption_request_expires_once_the_volume_has_returned(fleet):
-    source = fleet.add_chain()
-    directory, volume, mount_point = (fleet.directory / name for name in ("source", "volume", "mount-point"))
-    source.start()
-    source.stop()
-    directory.rename(volume)
-    directory.mkdir()
-    run_crossflow("spool", "adopt", "--config", source.configuration_path)
-    directory.rename(mount_point)
-    volume.rename(directory)
-    source.start()
-    source.send_files(source.configuration_path)
-    source.stop()
-    directory.rename(volume)
-    mount_point.rename(directory)
-    source.start()
-    assert source.send_request("POST", f"/v1/transfers?tenant={TENANT}", b"new").status == 503

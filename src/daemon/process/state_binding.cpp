@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "api/protected_files.hpp"
+#include "daemon/process/boot_time.hpp"
 #include "daemon/process/state_directory.hpp"
 #include "daemon/runtime/log.hpp"
 #include "storage/spool/pack_store.hpp"
@@ -18,6 +19,8 @@ namespace {
 constexpr const char* kLegacyIdFileName = "/state.id";
 /// The last line of a record that names a spool. Without it, the record can name only the contents of that file.
 constexpr std::string_view kSpoolRecordMarker = "spool";
+/// Of the file beside the record that holds the time at which the node last locked a state directory.
+constexpr const char* kStartTimeSuffix = ".start";
 
 std::string get_adoption_request_path(const std::string& state_directory) {
   return get_spool_directory(state_directory) + "/adoption-request";
@@ -60,11 +63,25 @@ Result<> request_spool_adoption(const std::string& state_directory) {
       is_new && (stat(state_directory.c_str(), &owner) != 0 || chmod(directory.c_str(), S_IRWXU) != 0 ||
                  (geteuid() == 0 && lchown(directory.c_str(), owner.st_uid, owner.st_gid) != 0)))
     return make_errno_error(ErrorCode::Io, "cannot set the owner and mode of {}", directory);
-  return replace_file(get_posix_file_system(), get_adoption_request_path(state_directory), {});
+  const std::string path = get_adoption_request_path(state_directory);
+  RETURN_IF_ERROR(write_current_boot_time(path));
+  // A volume without modes, such as FAT, refuses this, and the node can read the request anyway.
+  std::ignore = fchmodat(AT_FDCWD, path.c_str(), S_IRUSR | S_IWUSR | S_IRGRP | S_IROTH, AT_SYMLINK_NOFOLLOW);
+  return {};
 }
 
 bool StateBinding::has_adoption_request() const {
-  return find_file_identity(get_adoption_request_path(state_directory_)).has_value();
+  const std::string request_path = get_adoption_request_path(state_directory_);
+  if (!find_file_identity(request_path)) return false;
+  const BootTime request = read_boot_time(request_path);
+  const BootTime start = read_boot_time(path_ + kStartTimeSuffix);
+  if (request.boot_id.empty() || start.boot_id.empty()) return true;
+  if (request.boot_id == start.boot_id) return request.uptime_ns > start.uptime_ns;
+  return request.boot_id == read_current_boot_time().boot_id;
+}
+
+Result<> StateBinding::expire_covered_requests() const {
+  return has_adoption_request() ? Result<>() : write_current_boot_time(path_ + kStartTimeSuffix);
 }
 
 Result<> StateBinding::adopt_spool() const {
@@ -82,7 +99,9 @@ Result<> StateBinding::check_volume() const {
   const std::optional<Record> record = read_record();
   if (!record || record->directory != state_directory_ || has_spool_of(*record)) return {};
   // A record of an earlier version or kernel omits a bind mount, which leaves an empty directory behind.
-  const bool is_empty_mount_point = has_entry("") && !has_entry(kStateLockName) && !has_entry("spool");
+  const bool has_expired_request = find_file_identity(get_adoption_request_path(state_directory_)).has_value();
+  const bool is_empty_mount_point =
+      has_entry("") && !has_entry(kStateLockName) && (!has_entry("spool") || has_expired_request);
   if (record->mount_point.empty() && find_separate_mount_point().empty() && !is_empty_mount_point) return {};
   return make_error(ErrorCode::Unavailable,
                     "{} no longer holds this node's state; mount its volume, or run `crossflow spool adopt` to "

@@ -25,7 +25,10 @@ class StateBinding {
   [[nodiscard]] Result<> check_volume() const;
   /// Records the spool of the locked directory. Fails, and keeps the old record, if the node has had another before.
   [[nodiscard]] Result<> bind_directory();
+  /// Ignores a request that may precede the last call of expire_covered_requests().
   [[nodiscard]] bool has_adoption_request() const;
+  /// Expires the requests on all other volumes, such as the one that this volume covers.
+  [[nodiscard]] Result<> expire_covered_requests() const;
   /// Handles and removes the request.
   [[nodiscard]] Result<> adopt_spool() const;
 

@@ -110,6 +110,8 @@ Result<> StateDirectory::acquire_lock() {
   locked_identity_ = find_file_identity(path_);
   std::ignore = lock_->write_bytes(0, as_byte_view(kStateLockSignature));  // A full volume must not stop the node.
   handle_adoption_request();
+  // refresh_binding() reports a binding directory that cannot be written.
+  if (binding_) std::ignore = binding_->expire_covered_requests();
   if (is_new) {
     log_event(LogLevel::Warning, "state_directory_created",
               {{"directory", path_}, {"fix", "if this node has run before, mount its volume before files are sent"}});

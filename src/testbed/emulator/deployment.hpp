@@ -9,6 +9,7 @@ namespace crossflow {
 // The entries of a node's directory, which is also its working directory.
 inline constexpr const char* kNodeConfigurationName = "node.toml";
 inline constexpr const char* kNodeBindingName = ".node.toml.binding";  ///< A satellite writes it.
+inline constexpr const char* kNodeStartTimeName = ".node.toml.binding.start";
 inline constexpr const char* kNodeLogName = "node.log";
 inline constexpr const char* kNodeSocketName = "api.sock";
 inline constexpr const char* kNodeStateName = "state";
