@@ -1,8 +1,14 @@
 # Prometheus alerting rules for Crossflow. Adjust each "for" to the length of your gaps between contacts.
 # They work on the nodes' own /metrics and on a ground node's /metrics/fleet (docs/operations.md).
+# Start the name of each scrape job with "crossflow".
 groups:
   - name: crossflow
     rules:
+      - alert: CrossflowScrapeFails
+        expr: up{job=~"crossflow.*"} == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} does not answer, so the alerts on its metrics cannot fire." }
       - alert: CrossflowComponentFault
         expr: crossflow_component_faults > 0
         for: 1m
@@ -14,8 +20,7 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} cannot write to the delivery store." }
       - alert: CrossflowFileUndeliverable
-        expr: >
-          increase(crossflow_sender_failed_files_total[1h]) + increase(crossflow_sender_conflicting_files_total[1h]) > 0
+        expr: crossflow_sender_undeliverable_transfers > 0
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} holds a damaged or conflicting file. See crossflow status." }
       - alert: CrossflowSpoolNearlyFull
