@@ -26,6 +26,11 @@ Tests: `test_watch_temporary_names.py`.
 
 **Fourth round.** That evidence caused four regressions, and [most of it was removed](bug-1007-regressions-of-the-rsync-rule.md).
 
+**Fifth round.** The subdirectories of ignored directories are now watched too, up to 1,024 for each watch. A new subdirectory needs `IN_CREATE`, which would
+bring back bug 1008, so `ignored_directories.cpp` has its own inotify instance. After its overflow, a rename without a known source waits.
+It costs that instance, those watches, and a listing of them at each scan. A `NAME.XXXXXX` from such a subdirectory now waits, whoever wrote it.
+Tests: `test_partial_copy_from_below_an_ignored_directory_waits` and the three after it.
+
 **Open: a temporary directory that the watch does not see.** No observer of the tree can decide it. These commands were recorded with
 every inotify event enabled:
 
@@ -37,3 +42,14 @@ every inotify event enabled:
 Both leave a new inode with the same bytes, mode and owner, and with the same times if the second producer is as slow. The only safe rule
 makes every `mv` into the tree wait for an operator, which breaks the documented and most common use of the default mode. rsync states here, by its
 rename, that a partial file is finished. `--times`, `--partial-dir` or `completion = "marker"` avoids that. The test's last case is expected to fail.
+
+**Second reading,** by another developer, a model: the argument holds. These properties of rsync 3.5.0's partial file were examined:
+
+| Property | Why it decides nothing |
+| --- | --- |
+| Its size | Four interrupted first copies, two with `-z`, had multiples of 32 KiB. So do raw images, whose `mv` would wait. Two delta transfers left 2,081,344 and 2,376,256 bytes |
+| Its mode | strace shows `fchmod(0644)` before the rename, as for a complete file. The rename overwrites that change time |
+| The renaming process | inotify does not name it. fanotify does so only with `CAP_SYS_ADMIN`, which also a mark on the whole volume needs |
+
+A directory beyond the limit, or one that the node has not yet watched, is as invisible. Making each rename without a source wait then would strand
+`mv` beside any large `.git` or concurrent `mkdir`. `test_partial_copy_from_an_unwatched_directory_waits` is expected to fail.

@@ -19,3 +19,7 @@ event. The first must be sent and the second must not, so the file is reported.
 
 **Second round.** A new tester showed that a rename on a full volume was never saved. Failed writes are now repeated
 (`FingerprintIndexRepeatsAFailedWrite`).
+
+**Second reading,** by another developer, a model: the argument holds. The directory's modification time dates only its last change, so any later
+entry erases it, and one within the same clock tick imitates it. A separate queue for renames would keep this event, but not that of a later write. A write
+and its rename usually share a clock tick, so `write; rename` and `rename; write` would again leave the same timestamps.

@@ -18,3 +18,7 @@ Tests: `test_moving_watch_removes_an_emptied_directory_without_a_marker`, `test_
 **Open.** A directory that is filled in place, without a marker, stays. A producer that is done with it, and one that writes its next
 file there tomorrow, have made the same system calls so far. Removing it, at once or after a timeout, fails the second one's `open`, which
 loses its data. `test_moving_watch_removes_a_directory_that_was_filled_in_place` is expected to fail.
+
+**Second reading,** by another developer, a model: the argument holds. Linux cannot create a removed directory again for the producer's `open`, and
+nothing tells the node whether a producer remembers its path. Keeping it loses nothing: once the inotify watches
+run out, new directories are reported and scanned.

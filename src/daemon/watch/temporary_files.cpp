@@ -1,5 +1,6 @@
 #include "daemon/watch/temporary_files.hpp"
 
+#include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/vfs.h>
 
@@ -50,7 +51,19 @@ bool may_ignore_modes(const std::string& path) {
                             static_cast<std::uint32_t>(volume.f_type)) == 0;
 }
 
+bool has_birth_time(const std::string& path) {
+  struct statx status{};
+  return statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) == 0 && (status.stx_mask & STATX_BTIME) != 0;
+}
+
 }  // namespace
+
+TemporaryFiles::TemporaryFiles(const WatchSettings& settings)
+    : settings_(settings), has_birth_times_(has_birth_time(settings.directory)) {}
+
+void TemporaryFiles::record_read_time() {
+  previous_read_time_ = std::exchange(read_time_, std::chrono::system_clock::now().time_since_epoch());
+}
 
 void TemporaryFiles::record_change(const std::string& name, TreeObserver::Change change) {
   using enum TreeObserver::Change;
@@ -61,13 +74,18 @@ void TemporaryFiles::record_change(const std::string& name, TreeObserver::Change
   if (change == Found && !is_ignored(settings_, name)) return;
   Observations& file = files_[name];
   if (change == Created) {
-    file = {.is_just_created = true};
+    file = {.is_just_created = true, .earliest_creation_time = previous_read_time_};
     return;
   }
   // A hidden name is rsync's default, so no event clears it of the suspicion.
   if (change != Found && std::exchange(file.is_just_created, false) && change != Touched)
     file.has_other_producer = !get_last_component(name).starts_with('.');
   if (!file.has_other_producer) inspect_file(name, file);
+}
+
+void TemporaryFiles::record_ignored_file(const std::string& name) {
+  // The event only stands in for the birth time, and must not use up kMaxObservedFiles otherwise.
+  if (!has_birth_times_) record_change(name, TreeObserver::Change::Created);
 }
 
 bool TemporaryFiles::record_rename(const std::string& name, const std::string& previous_name) {
@@ -79,9 +97,11 @@ bool TemporaryFiles::record_rename(const std::string& name, const std::string& p
   const Observations file = entry ? entry.mapped() : Observations();
   if (file.has_other_producer && !may_ignore_modes(settings_.directory + '/' + name)) return false;
   // Only an explicit modification time lies before a known write, or after the rename.
-  // The access time of a file that nobody has read is that of its creation.
-  const Duration earliest_time = std::max(times->birth_time, file.latest_write_time)
-                                     .value_or(std::min(times->access_time, times->change_time - kMaxClockSkew));
+  // Without a birth time, no timestamp proves that, because any reader advances the access time.
+  const Duration earliest_time =
+      std::max(times->birth_time, file.latest_write_time)
+          .value_or(
+              std::min(times->access_time, std::min(file.earliest_creation_time, times->change_time) - kMaxClockSkew));
   const bool has_clock_step = earliest_time > times->change_time;
   return has_clock_step ||
          (times->modification_time >= earliest_time && times->modification_time <= times->change_time);

@@ -12,10 +12,14 @@ namespace crossflow {
 /// complete and a partial file alike, but with --times first gives a complete one the original's modification time.
 class TemporaryFiles {
  public:
-  explicit TemporaryFiles(const WatchSettings& settings) : settings_(settings) {}
+  explicit TemporaryFiles(const WatchSettings& settings);
 
+  /// Call it before each read of events.
+  void record_read_time();
   /// Ignores a name that rsync does not use.
   void record_change(const std::string& name, TreeObserver::Change change);
+  /// Call it for a file that was created within an ignored directory.
+  void record_ignored_file(const std::string& name);
   /// Returns true if the renamed file can be a partial copy.
   bool record_rename(const std::string& name, const std::string& previous_name);
   /// Call it for a file that was sent, because a final name such as "scene.sha256" has the same form.
@@ -30,13 +34,17 @@ class TemporaryFiles {
     bool is_just_created = false;     ///< No event has followed its creation.
     bool has_other_producer = false;  ///< It was written in a way that rsync never uses.
     bool is_absent = false;           ///< At the last call of erase_absent_files().
+    Duration earliest_creation_time{};
     std::optional<Duration> latest_write_time;
   };
 
   void inspect_file(const std::string& name, Observations& file) const;
 
   const WatchSettings& settings_;
+  const bool has_birth_times_;
   std::map<std::string, Observations> files_;
+  Duration read_time_{};
+  Duration previous_read_time_{};  // Each event of the current read is later.
 };
 
 }  // namespace crossflow

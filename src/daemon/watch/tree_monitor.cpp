@@ -1,8 +1,5 @@
 #include "daemon/watch/tree_monitor.hpp"
 
-#include <sys/inotify.h>
-#include <sys/ioctl.h>
-
 #include "api/file_reader.hpp"
 #include "api/trusted_path.hpp"
 #include "storage/naming/names.hpp"
@@ -14,8 +11,6 @@ namespace fs = std::filesystem;
 
 constexpr std::uint32_t kWatchMask =
     IN_CREATE | IN_MODIFY | IN_CLOSE_WRITE | IN_ATTRIB | IN_MOVE | IN_DELETE | IN_ONLYDIR | IN_EXCL_UNLINK;
-/// Writes in an ignored directory must not fill the queue. IN_MASK_ADD keeps the mask of a directory of the tree.
-constexpr std::uint32_t kIgnoredWatchMask = IN_MOVED_FROM | IN_ONLYDIR | IN_MASK_ADD;
 /// The two events of a rename can be interleaved with those of one concurrent rename for each core.
 constexpr std::size_t kMaxRenameSources = 256;
 
@@ -75,7 +70,7 @@ bool TreeMonitor::scan_directory(const std::string& name, TreeObserver& observer
   Result<> result;
   bool is_new_and_empty = false;
   if (const int watch = inotify_add_watch(descriptor_.get(), path.c_str(), kWatchMask); watch >= 0) {
-    is_new_and_empty = directories_.insert_or_assign(watch, WatchedDirectory{prefix}).second;
+    is_new_and_empty = directories_.insert_or_assign(watch, prefix).second;
   } else if (errno == ENOSPC) {
     result = make_error(ErrorCode::NoSpace, "only scans find new files here; raise fs.inotify.max_user_watches");
   }
@@ -87,7 +82,7 @@ bool TreeMonitor::scan_directory(const std::string& name, TreeObserver& observer
     std::error_code type_error;
     const bool is_directory = !entry->is_symlink(type_error) && entry->is_directory(type_error);
     const bool is_ignored = is_directory && is_ignored_(entry_name);
-    if (is_ignored) watch_ignored_directory(entry_name);
+    if (is_ignored) ignored_directories_.add_tree(entry_name);
     if (is_directory && !is_ignored) {
       is_complete &= scan_directory(entry_name, observer, previous_name);
     } else if (previous_name != nullptr) {
@@ -102,75 +97,67 @@ bool TreeMonitor::scan_directory(const std::string& name, TreeObserver& observer
   return is_complete && !error;
 }
 
-/// After a failure, a rename from this directory looks like one from outside the tree.
-void TreeMonitor::watch_ignored_directory(const std::string& name) {
-  const Result<FileDescriptor> directory = open_canonical_directory(root_ + '/' + name);
-  if (!directory) return;
-  const int watch =
-      inotify_add_watch(descriptor_.get(), get_descriptor_path(directory->get()).c_str(), kIgnoredWatchMask);
-  // A bind mount can show a directory of the tree under an ignored name too.
-  if (watch >= 0) directories_.try_emplace(watch, WatchedDirectory{name + '/', true});
-}
-
-void TreeMonitor::add_rename_source(std::uint32_t cookie, const std::string& name) {
-  if (rename_sources_.size() == kMaxRenameSources) rename_sources_.erase(rename_sources_.begin());
-  rename_sources_[cookie] = name;
-}
-
 bool TreeMonitor::read_changes(TreeObserver& observer) {
-  if (read_queued_events(observer)) return true;
+  const bool is_complete = read_queued_events(observer);
+  if (is_complete && uncertain_read_count_ == 0) return true;
   // The kernel reports no further gap while its overflow event is queued, so the events behind it can have gaps too.
-  read_queued_events(observer);
-  return false;
+  // This read also ends the uncertainty about sources, before it can affect a later rename.
+  return read_queued_events(observer) && is_complete;
 }
 
 bool TreeMonitor::read_queued_events(TreeObserver& observer) {
-  int queued_bytes = 0;
-  if (ioctl(descriptor_.get(), FIONREAD, &queued_bytes) != 0) return false;
-  if (queued_bytes == 0) return true;
-  std::vector<char> buffer(static_cast<std::size_t>(queued_bytes));
-  const ssize_t size = read(descriptor_.get(), buffer.data(), buffer.size());
+  const std::optional<std::vector<InotifyEvent>> events = read_inotify_events(descriptor_.get());
+  if (!events) return false;
+  // The source of a rename is queued first, so this order finds that of each event.
+  const std::size_t new_source_count = read_ignored_directories(observer);
   bool is_complete = true;
-  for (ssize_t offset = 0; offset < size;) {
-    const auto* event = reinterpret_cast<const inotify_event*>(buffer.data() + offset);
-    offset += static_cast<ssize_t>(sizeof(inotify_event) + event->len);
-    const auto directory = directories_.find(event->wd);
-    const bool is_ignored = directory != directories_.end() && directory->second.is_ignored;
-    if ((event->mask & (IN_Q_OVERFLOW | IN_UNMOUNT)) != 0 && !is_ignored) is_complete = false;
+  for (const InotifyEvent& event : *events) {
+    if ((event.mask & (IN_Q_OVERFLOW | IN_UNMOUNT)) != 0) is_complete = false;
+    const auto directory = directories_.find(event.watch);
     if (directory == directories_.end()) continue;
-    if ((event->mask & IN_IGNORED) != 0) {
-      if (directory->second.prefix.empty()) root_identity_.reset();
+    if ((event.mask & IN_IGNORED) != 0) {
+      if (directory->second.empty()) root_identity_.reset();
       directories_.erase(directory);
-      continue;
-    }
-    if (event->len == 0) continue;
-    const std::string name = directory->second.prefix + event->name;
-    if (!is_ignored) {
-      handle_event(name, event->mask, event->cookie, observer);
-    } else if ((event->mask & (IN_MOVED_FROM | IN_ISDIR)) == IN_MOVED_FROM) {
-      add_rename_source(event->cookie, name);
+    } else if (!event.name.empty()) {
+      handle_event(directory->second + event.name, event.mask, event.cookie, observer);
     }
   }
+  // The next read can have the other event of each new source.
+  while (rename_sources_.size() > kMaxRenameSources + new_source_count) rename_sources_.erase(rename_sources_.begin());
   return is_complete;
+}
+
+std::size_t TreeMonitor::read_ignored_directories(TreeObserver& observer) {
+  const std::size_t previous_count = rename_sources_.size();
+  const bool is_complete = ignored_directories_.read_changes([&](const std::string& name, const InotifyEvent& event) {
+    if ((event.mask & IN_CREATE) != 0) return observer.on_ignored_file(name);
+    rename_sources_[event.cookie] = name;
+  });
+  uncertain_read_count_ = is_complete ? std::max(uncertain_read_count_ - 1, 0) : 2;
+  return rename_sources_.size() - previous_count;
 }
 
 void TreeMonitor::handle_event(const std::string& name, std::uint32_t mask, std::uint32_t cookie,
                                TreeObserver& observer) {
   const bool is_directory = (mask & IN_ISDIR) != 0 && !is_ignored_(name);
-  if ((mask & IN_MOVED_FROM) != 0) add_rename_source(cookie, name);
+  if ((mask & IN_MOVED_FROM) != 0) rename_sources_[cookie] = name;
   if ((mask & IN_MOVED_FROM) != 0 && (mask & IN_ISDIR) != 0) {
     const std::string moved_prefix = name + '/';
-    for (const auto& [watch, directory] : directories_) {
-      if (directory.prefix.starts_with(moved_prefix)) inotify_rm_watch(descriptor_.get(), watch);
+    for (const auto& [watch, prefix] : directories_) {
+      if (prefix.starts_with(moved_prefix)) inotify_rm_watch(descriptor_.get(), watch);
     }
+    ignored_directories_.remove_tree(name);
   }
   const bool is_renamed = (mask & IN_MOVED_TO) != 0;
   const std::string previous_name = is_renamed && rename_sources_.contains(cookie) ? rename_sources_[cookie] : "";
   const TreeObserver::Change change = get_change(mask);
-  if ((mask & IN_ISDIR) != 0 && !is_directory && change != TreeObserver::Change::Removed) watch_ignored_directory(name);
+  if ((mask & IN_ISDIR) != 0 && !is_directory && change != TreeObserver::Change::Removed)
+    ignored_directories_.add_tree(name);
   if (is_directory && change != TreeObserver::Change::Removed) {
     scan_directory(name, observer, is_renamed ? &previous_name : nullptr);
     if (is_renamed) observer.on_renamed_directory(name, previous_name);
+  } else if (is_renamed && previous_name.empty() && uncertain_read_count_ > 0) {
+    observer.on_entry(name, TreeObserver::Change::Created);  // Its former name can have been that of a partial copy.
   } else if (is_renamed) {
     observer.on_renamed_entry(name, previous_name, /*is_ancestor_renamed=*/false);
   } else {

@@ -1,13 +1,14 @@
 // Finds the entries of a directory tree and reports their changes, with inotify.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <string>
 #include <unordered_map>
 
 #include "api/file_identity.hpp"
-#include "base/posix.hpp"
+#include "daemon/watch/ignored_directories.hpp"
 
 namespace crossflow {
 
@@ -28,9 +29,11 @@ class TreeObserver {
   virtual void on_entry(const std::string& name, Change change) = 0;
   /// As on_entry(), for an entry that a rename has put at `name`. `previous_name` is the former name of the entry or of
   /// its renamed ancestor, and is empty if that was outside the tree. Within an ignored directory, only a file's name
-  /// is known, and only directly in it.
+  /// is known.
   virtual void on_renamed_entry(const std::string& name, const std::string& previous_name,
                                 bool is_ancestor_renamed) = 0;
+  /// Reports the creation of a file within an ignored directory.
+  virtual void on_ignored_file(const std::string& name) = 0;
   /// Follows the reports of the entries of a directory that a rename has put at `name`.
   virtual void on_renamed_directory(const std::string& name, const std::string& previous_name) = 0;
   /// Follows the reports of the directory's entries. The name of the root is empty.
@@ -50,22 +53,19 @@ class TreeMonitor {
   /// Reports all changes before the call, without blocking. Returns false if the kernel has dropped events, so that a
   /// scan is needed.
   bool read_changes(TreeObserver& observer);
-  /// Readable when read_changes() has work.
-  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+  /// One is readable when read_changes() has work. A negative one is unused.
+  [[nodiscard]] std::array<int, 2> get_descriptors() const {
+    return {descriptor_.get(), ignored_directories_.get_descriptor()};
+  }
   /// Returns false once `path` no longer leads to the directory that open() found.
   [[nodiscard]] bool has_root_at(const std::string& path) const;
 
  private:
-  struct WatchedDirectory {
-    std::string prefix;
-    bool is_ignored = false;
-  };
-
   TreeMonitor(std::string root, NameFilter is_ignored, FileDescriptor descriptor);
   /// With `previous_name`, the entries are reported as renamed.
   bool scan_directory(const std::string& name, TreeObserver& observer, const std::string* previous_name = nullptr);
-  void watch_ignored_directory(const std::string& name);
-  void add_rename_source(std::uint32_t cookie, const std::string& name);
+  /// Returns the number of rename sources that it has added.
+  std::size_t read_ignored_directories(TreeObserver& observer);
   bool read_queued_events(TreeObserver& observer);
   void handle_event(const std::string& name, std::uint32_t mask, std::uint32_t cookie, TreeObserver& observer);
 
@@ -74,8 +74,10 @@ class TreeMonitor {
   FileDescriptor descriptor_;
   std::optional<FileIdentity>
       root_identity_;  // Reset when the root is deleted, because its inode number is then reused.
-  std::unordered_map<int, WatchedDirectory> directories_;  // By watch descriptor.
-  std::map<std::uint32_t, std::string> rename_sources_;    // The names of recent IN_MOVED_FROM events, by cookie.
+  std::unordered_map<int, std::string> directories_;     // The prefix of each one's names, by watch descriptor.
+  std::map<std::uint32_t, std::string> rename_sources_;  // The names of recent IN_MOVED_FROM events, by cookie.
+  IgnoredDirectories ignored_directories_{root_};
+  int uncertain_read_count_ = 0;  // In this many reads, a rename without a source can come from an ignored directory.
 };
 
 }  // namespace crossflow

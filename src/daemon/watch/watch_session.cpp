@@ -60,7 +60,6 @@ class WatchSession final : private TreeObserver {
 
   void run(const std::string& configured_path, const std::stop_token& stop_token) {
     const std::stop_callback wake_loop(stop_token, [this] { tasks_.post_task([](TimePoint /*now*/) {}); });
-    const int descriptor = monitor_.get_descriptor();
     for (TimePoint scan_time; !stop_token.stop_requested() && monitor_.has_root_at(configured_path);) {
       tasks_.run_tasks(TimePoint::clock::now());
       for (const auto& [name, fingerprint] : status_.take_declared_files()) {
@@ -79,7 +78,7 @@ class WatchSession final : private TreeObserver {
       while (get_check_time().value_or(TimePoint::max()) <= read_time)
         check_entry(pending_.find(schedule_.begin()->second), now);
       status_.pending_count = pending_.size();
-      tasks_.wait_for_input({&descriptor, 1},
+      tasks_.wait_for_input(monitor_.get_descriptors(),
                             get_earliest(unsaved_names_.empty() ? now + kRootCheckInterval : now, get_check_time()));
     }
     // The first call finds the last declarations, and the second saves them for the next start.
@@ -110,6 +109,7 @@ class WatchSession final : private TreeObserver {
     std::set<std::string> names = std::exchange(unsaved_names_, {});
     applied_markers_.clear();
     declarations_.write_missing_entries();
+    temporary_files_.record_read_time();
     const bool is_complete = monitor_.read_changes(*this);
     if (!is_complete) {
       log_event(LogLevel::Warning, "watch_events_dropped", {{"directory", settings_.directory}});
@@ -204,6 +204,8 @@ class WatchSession final : private TreeObserver {
     if (status && S_ISREG(status->st_mode))
       apply_new_marker(name, creates_marker ? to_duration(status->st_ctim) : find_write_time(settings_, name));
   }
+
+  void on_ignored_file(const std::string& name) override { temporary_files_.record_ignored_file(name); }
 
   /// A directory that arrives with files, from where the watch sends nothing, is finished as a renamed file is.
   void on_renamed_directory(const std::string& name, const std::string& previous_name) override {
