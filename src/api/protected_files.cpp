@@ -20,6 +20,8 @@ constexpr std::size_t kMaxInspectedBytes = 64 << 10;
 constexpr Duration kCacheLifetime = 1s;
 /// File timestamps lag the clock by up to a scheduler tick.
 constexpr Duration kTimestampResolution = 20ms;
+/// The highest ID that `adduser --system` and `useradd --system` assign by default.
+constexpr uid_t kMaxSystemUserId = 999;
 
 /// Returns nothing for a large or binary file.
 std::string read_small_text(const FileReader& file) {
@@ -122,6 +124,12 @@ Result<> ProtectedFiles::check_sendable(const FileReader& file) {
     return make_error(ErrorCode::InvalidArgument, "it is a hard link to a file of the node's state directory");
   if (status.st_nlink > 1 && has_store_mark(file.get_descriptor()))
     return make_error(ErrorCode::InvalidArgument, "it is a hard link to a file of a delivery store");
+  if (status.st_nlink > 1 && is_service_account(status.st_uid)) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "it has several hard links and belongs to the node's user (ID {}), so it can be a file of a "
+                      "spool or store; send a copy",
+                      status.st_uid);
+  }
   return {};
 }
 
@@ -136,6 +144,15 @@ Result<> ProtectedFiles::check_ordinary_file(const FileReader& file) {
 bool ProtectedFiles::is_node_path(const std::optional<FileIdentity>& identity) const {
   return identity && std::ranges::any_of(node_paths_,
                                          [&](const std::string& path) { return find_file_identity(path) == identity; });
+}
+
+bool ProtectedFiles::is_service_account(uid_t user_id) const {
+  // Root and login users also own ordinary files, so their ownership proves nothing.
+  if (user_id == 0 || user_id > kMaxSystemUserId) return false;
+  return std::ranges::any_of(node_paths_, [&](const std::string& path) {
+    struct stat status{};
+    return stat(path.c_str(), &status) == 0 && S_ISDIR(status.st_mode) && status.st_uid == user_id;
+  });
 }
 
 Result<> ProtectedFiles::check_ancestors(const fs::path& path) {

@@ -31,6 +31,8 @@ class ProtectedFiles {
 
  private:
   [[nodiscard]] bool is_node_path(const std::optional<FileIdentity>& identity) const;
+  /// Returns true for the system account that owns the state directory, and so the host's spools and stores.
+  [[nodiscard]] bool is_service_account(uid_t user_id) const;
   // These two need mutex_.
   Result<> check_ancestors(const std::filesystem::path& path);
   bool has_link_in_state_directory(const struct stat& status);

@@ -20,8 +20,8 @@ import pytest
 from local_fleet import BINARY, PREVIOUS_BINARY, REPOSITORY, TENANT, TIMEOUT_S, LocalFleet, Node, wait_until
 from test_intake import list_spooled_inodes, send_descriptor, write_input
 from test_store_restore import needs_previous_release
-from unix_users import PRODUCER_ID, needs_other_users
-from watching import list_transfers, pause_process
+from unix_users import PRODUCER_ID, needs_other_users, use_service_account
+from watching import add_watching_source, list_transfers, pause_process, wait_for_entries, wait_for_names
 
 FILE_BYTES = 8 << 20
 
@@ -253,8 +253,30 @@ def test_hard_link_to_a_released_file_is_refused(fleet: LocalFleet, source: Node
     source.send_files(fleet.directory / "snapshot")
 
 
+@needs_other_users
+def test_hard_link_to_an_unmarked_file_of_the_service_account_is_refused(fleet: LocalFleet) -> None:
+    source, directory = add_watching_source(fleet, completion="rename")
+    use_service_account(fleet, user_id=987)
+    fleet.start_nodes()
+    [transfer] = source.send_files("--wait", "-", input="contents")
+    release_path = fleet.get_release_path(transfer)
+    record_path = fleet.store_directory / f".crossflow/ledger/{TENANT}/{transfer['file_id']}.json"
+    for path, name in (release_path, "release"), (record_path, "record"):
+        with contextlib.suppress(OSError):  # The volume may have no extended attributes.
+            os.removexattr(path, "user.crossflow")
+        os.link(path, directory / name)
+        source.send_files(directory / name, exit_code=2)
+    wait_for_entries(source, "rejected", ["record", "release"])
+    for name, user_id in ("snapshot", 986), ("single", 987):
+        path = fleet.directory / name
+        path.write_text(name)
+        os.chown(path, user_id, user_id)
+        (os.link if name == "snapshot" else os.rename)(path, directory / name)
+    assert {"single", "snapshot"} < set(wait_for_names(source, 3))
+
+
 @needs_previous_release
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier version does not mark its files")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file has no mark, and its owner also sends files")
 def test_hard_link_to_a_file_of_an_earlier_version_is_refused(fleet: LocalFleet, source: Node) -> None:
     fleet.nodes["ground"].binary = PREVIOUS_BINARY
     fleet.start_nodes()
