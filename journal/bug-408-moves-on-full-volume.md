@@ -12,7 +12,7 @@ file's owner may copy it into the last 16 MiB. The kernel renames nothing across
 **Test.** `tests/system/test_move_on_full_volume.py`.
 
 **Open.** Another user's file, and a file on another mount, need space for a copy. They are refused explicitly, and stay. Without that
-space, the spool must own the file's blocks before the original goes. These ways were examined, and none was built:
+space, the spool must own the file's blocks before the original goes. These ways were examined:
 
 | Way | Obstacle |
 | --- | --- |
@@ -21,3 +21,10 @@ space, the spool must own the file's blocks before the original goes. These ways
 | Copy a range, and punch it out of the original | It needs write access, and a crash leaves a damaged original that looks finished |
 | A reserve file | It bounds the size, and a producer fills the volume again as soon as the reserve is freed |
 | Send from the original, and remove it after the receipt | The spool has no durable copy, so the acceptance would be false |
+
+**A failed attempt.** A build renamed another user's file into the private spool if no copy fitted, and the watch's test passed. A write lease was to prove that
+nobody still had the file open, but the kernel grants one beside an `O_PATH` descriptor. After the acceptance, the owner reopened the file through such a descriptor and wrote 4 bytes.
+The transfer ended `failed`, and the original was gone. That trades a delay for a loss, so it was discarded.
+
+Only a watch could use the last way, because it confirms nothing to a client. The spool would need entries whose content lies in a directory that a tenant controls,
+which no earlier version can open. That was not built.
