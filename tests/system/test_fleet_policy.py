@@ -90,6 +90,20 @@ def test_domain_setting_admits_no_empty_file_in_another_domain(fleet):
     fleet.nodes["source"].run_client("send", "--tenant", "radar", path, exit_code=3)
 
 
+def test_configured_domain_entry_admits_its_tenant_only_in_its_domain(fleet):
+    source = fleet.nodes["source"]
+    source.stop()
+    source.settings["tenants"] += [
+        {"name": "radar", "domain": "polar", "spool_quota_bytes": 10},
+        {"name": "local", "domain": "default"},
+        {"name": "weather", "domain": "polar"},
+        {"name": "weather"},
+    ]
+    source.start()
+    for tenant, exit_code in ("radar", 3), ("local", 0), ("weather", 0):
+        source.run_client("send", "--tenant", tenant, "--assume-finished", "-", input="x" * 1000, exit_code=exit_code)
+
+
 def test_setting_reaches_a_node_that_was_down_and_survives_its_crash(fleet):
     fleet.nodes["source"].stop()
     publish_change(fleet, "policy", "set", TENANT, "--domain", "polar", "--min-rate-mbps", "12.5")

@@ -56,6 +56,10 @@ FleetPolicy read_tenants(ConfigurationTable& root) {
              .min_rate = Rate::from_megabits_per_second(table.get_number("min_rate_mbps", 0, 1e9).value_or(0)),
              .spool_quota_bytes = table.get_integer("spool_quota_bytes", 0)};
   });
+  // A domain's entry must not admit its tenant to the other domains.
+  for (auto& [name, tenant] : policy) {
+    if (!seen_entries.contains({name, std::nullopt})) tenant.fleet_terms.spool_quota_bytes = 0;
+  }
   return policy;
 }
 
