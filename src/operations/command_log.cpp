@@ -56,11 +56,11 @@ Result<LogUpdate> CommandLog::exchange_entries(StoreBackend& backend,
   // An entry that followed a lost one would hide the loss.
   ASSIGN_OR_RETURN(const bool may_append, entry&& last_index_ > 0 ? has_last_entry(backend) : true);
   if (entry && may_append) {
-    const std::string text = encode_entry(*entry);
-    const Result<> created = backend.create_record(get_key(last_index_ + 1), text);
-    RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, created));
     operations::LogEntry empty;
     empty.set_nonce(~entry->nonce());
+    const std::string text = encode_entry(last_index_ < lost_index_ ? empty : *entry);
+    const Result<> created = backend.create_record(get_key(last_index_ + 1), text);
+    RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, created));
     if (created && text.size() > kMaxLastEntryBytes)
       std::ignore = backend.create_record(get_key(last_index_ + 2), encode_entry(empty));
   }
@@ -105,6 +105,7 @@ Result<LogUpdate> CommandLog::read_all_entries(StoreBackend& backend) {
   const CommandLog previous = std::exchange(*this, CommandLog(directory_));
   LogUpdate update{.is_complete = true};
   for (const auto& [index, text] : texts) accept_entry(index, text, update);
+  lost_index_ = std::min(std::max(previous.lost_index_, previous.last_index_), last_index_ + kSnapshotInterval);
   if (previous.last_index_ == 0 && texts.empty()) return update;
   ASSIGN_OR_RETURN(const std::optional<StoreIdentity> identity, read_store_identity(backend));
   store_id_ = identity ? identity->id : 0;

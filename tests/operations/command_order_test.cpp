@@ -1,5 +1,7 @@
 #include <gtest/gtest-spi.h>
 
+#include <ranges>
+
 #include "operations_fixture.hpp"
 
 namespace crossflow {
@@ -132,6 +134,39 @@ TEST_F(OperationsTest, RestoreThatLacksOnlyResultsAndLogRequestsBlocksNoCommand)
   EXPECT_TRUE(submit_ordered_command(make_command(0)));
 }
 
+/// Restores the command log over itself, and confirms a command while the log still lacks its last entries.
+class LogRestoreTest : public OperationsTest {
+ protected:
+  /// Returns the final state of that command.
+  CommandState run_restore(bool restarts_ground_node) {
+    for (int count = 0; count < 3; ++count) {
+      commands::Command logs = make_command(0);
+      logs.mutable_fetch_logs();
+      EXPECT_EQ(wait_for_command(submit_ordered_command(logs).value(), 10s), Succeeded);
+    }
+    set_downlink(0);
+    run_for(3s);
+    const auto file_system = store_disk.mount_file_system();
+    std::map<std::string, Bytes> backup;
+    const std::string directory = "store/.crossflow/commands/log.1/";
+    const std::vector<std::string> names = file_system->list_directory(directory).value();
+    for (const std::string& name : names) backup[directory + name] = *read_whole_file(*file_system, directory + name);
+    for (const auto& [path, contents] : backup | std::views::drop(1)) EXPECT_TRUE(file_system->remove_path(path));
+    if (restarts_ground_node) restart_node(ground_id);
+    run_for(3s);
+    const std::uint64_t id = submit_ordered_command(make_command(0)).value();
+    EXPECT_TRUE(is_confirmed(id));
+    for (const auto& [path, contents] : backup) EXPECT_TRUE(replace_file(*file_system, path, contents));
+    run_for(3s);
+    set_downlink(1000);
+    return wait_for_command(id, 20s);
+  }
+};
+
+TEST_F(LogRestoreTest, RestoreInPlaceOverwritesNoNewCommand) {
+  EXPECT_EQ(run_restore(/*restarts_ground_node=*/false), Succeeded);
+}
+
 TEST_F(OperationsTest, UploadWhoseReplyWasLostDoesNotRunAgainAfterARestore) {
   const SimulatedDisk backup = mesh.nodes[0].disk.take_snapshot();
   const std::uint64_t id = submit_ordered_command(make_upload(0, make_contents(100'000))).value();
@@ -172,6 +207,11 @@ TEST_F(OperationsTest, CancellationWithAnUnconfirmedExpiryBlocksNoLaterCommand) 
 }
 
 // The following tests are expected to fail. README.md describes these known issues.
+
+TEST_F(LogRestoreTest, RestoreInPlaceOverwritesNoCommandOfANodeThatStartsMeanwhile) {
+  const CommandState state = run_restore(/*restarts_ground_node=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, Succeeded), "state");
+}
 
 TEST_F(OperationsTest, CommandWhoseReplyWasLostDoesNotRunAgainAfterARestore) {
   const SimulatedDisk backup = mesh.nodes[0].disk.take_snapshot();
