@@ -9,3 +9,7 @@
 **Cost.** A later release in an unreadable store still needs a correction of the date in `ca.crt`.
 
 **Test.** `test_revocation_dates_the_releases_of_the_readable_store_and_warns_about_the_other`.
+
+**What remains, and why.** A node can release a file with a clock that has stepped ahead since its last report, and only the unreadable store then has that date. Outside that store, this history equals
+one without the release. The first needs a date after the release, which has no bound, and in the second such a date would admit receipts from after the revocation.
+`test_revocation_without_the_store_keeps_the_releases_of_a_fast_ground_node_valid` is expected to fail.

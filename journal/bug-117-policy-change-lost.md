@@ -18,3 +18,8 @@ cut-off ground node logs it, or a thief signs the same bytes afterwards and that
 setting and the second forbids it, so only a person with a valid key can decide. A cutoff time in the revocation does not help, because the thief chooses the version.
 
 **Test.** The policy tests of `tests/system/test_command_persistence.py`. `RevocationWithoutTheStoreKeepsASettingThatItsNodeLacks` is expected to fail.
+
+**Second reading,** by another engineer, a model. The argument holds only without a bound on the clocks' error, which the product does not assume. With one, it has a hole: the logging ground node,
+which the thief does not control, could date its entry, and the revocation could keep what was logged earlier. That was not built, because it is neither small nor safe. Satellites would have to accept a revoked
+key's setting on a ground node's word, although a ground node's key may not set policy. A slow ground clock would admit the thief's settings, and older nodes would never agree on the policy.
+The reading also confirmed [bug 1263](bug-1263-older-ground-node-ends-the-policy-fault.md).

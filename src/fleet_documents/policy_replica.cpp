@@ -1,6 +1,7 @@
 #include "fleet_documents/policy_replica.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "crypto/certificate_subject.hpp"
 #include "fleet_channel/fleet_messages.hpp"
@@ -24,6 +25,11 @@ Result<TenantSetting> read_setting(const fleet::Setting& message) {
   if (message.has_value()) setting.value = message.value();
   RETURN_IF_ERROR(validate_setting(setting));
   return setting;
+}
+
+Result<fleet::DocumentBody> decode_unverified_body(ByteView document) {
+  ASSIGN_OR_RETURN(const auto envelope, fleet::decode_message<fleet::SignedDocument>(document));
+  return fleet::decode_message<fleet::DocumentBody>(as_byte_view(envelope.body()));
 }
 
 }  // namespace
@@ -210,8 +216,7 @@ std::vector<PublishedSetting> PolicyReplica::get_settings() const {
 std::vector<VoidedSetting> PolicyReplica::find_voided_settings(std::span<const Bytes> documents) const {
   std::map<SettingKey, std::pair<std::uint64_t, VoidedSetting>> latest;  // With its version.
   for (const Bytes& document : documents) {
-    const auto body = fleet::decode_message<fleet::SignedDocument>(document).and_then(
-        [](const auto& envelope) { return fleet::decode_message<fleet::DocumentBody>(as_byte_view(envelope.body())); });
+    const Result<fleet::DocumentBody> body = decode_unverified_body(document);
     if (!body || !body->has_setting() || !revocations_.contains(body->signer_id())) continue;
     const Result<TenantSetting> setting = read_setting(body->setting());
     for (const auto& entry : body->setting().version_vector()) {
@@ -230,6 +235,25 @@ std::vector<VoidedSetting> PolicyReplica::find_voided_settings(std::span<const B
       voided.push_back(std::move(candidate.second));
   }
   return voided;
+}
+
+bool PolicyReplica::restore_voided_settings(std::span<const Bytes> earlier_documents,
+                                            std::vector<Bytes>& documents) const {
+  if (revocations_.empty()) return false;
+  std::vector<VoidedSetting> voided = find_voided_settings(earlier_documents);
+  if (voided.empty()) return false;
+  const std::set<Bytes> earlier(earlier_documents.begin(), earlier_documents.end());
+  std::set<SettingKey> changed_keys;
+  for (const Bytes& document : documents) {
+    const Result<fleet::DocumentBody> body = decode_unverified_body(document);
+    if (!body || body->signer_id() == kRevocationSignerId || earlier.contains(document)) continue;
+    if (const Result<TenantSetting> setting = read_setting(body->setting())) changed_keys.insert(setting->key);
+  }
+  std::erase_if(voided, [&](const VoidedSetting& candidate) {
+    return changed_keys.contains(candidate.setting.key) || std::ranges::count(documents, candidate.document) > 0;
+  });
+  for (VoidedSetting& omitted : voided) documents.push_back(std::move(omitted.document));
+  return !voided.empty();
 }
 
 FleetPolicy PolicyReplica::get_effective_policy(const FleetPolicy& configured_policy) const {

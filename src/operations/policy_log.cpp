@@ -58,11 +58,13 @@ Result<std::vector<Bytes>> PolicyLog::read_documents(StoreBackend& backend) {
 }
 
 Result<PolicyLog::Decision> PolicyLog::append_documents(StoreBackend& backend, PolicyReplica replica,
-                                                        std::span<const Bytes> documents, std::uint64_t nonce) {
+                                                        std::span<const Bytes> documents, std::uint64_t nonce,
+                                                        std::span<const Bytes> earlier_documents) {
   PolicyLog reader;
   ASSIGN_OR_RETURN(std::vector<Bytes> logged_documents, reader.read_documents(backend));
   while (true) {
     replica.merge_documents(logged_documents);
+    replica.restore_voided_settings(earlier_documents, logged_documents);
     PolicyReplica changed = replica;
     Result<> acceptance =
         changed.publish_documents(documents).and_then([&] { return check_settings_kept(replica, changed); });
@@ -72,7 +74,8 @@ Result<PolicyLog::Decision> PolicyLog::append_documents(StoreBackend& backend, P
     entry.set_is_snapshot(true);
     entry.set_policy_documents(to_field(encode_snapshot(replica, changed, logged_documents)));
     ASSIGN_OR_RETURN(const LogUpdate update, reader.log_.exchange_entries(backend, entry));
-    ASSIGN_OR_RETURN(logged_documents, decode_latest_snapshot(update));
+    ASSIGN_OR_RETURN(std::vector<Bytes> latest_documents, decode_latest_snapshot(update));
+    if (!latest_documents.empty()) logged_documents = std::move(latest_documents);
     if (update.has_appended) return Decision{{}, std::move(logged_documents)};
   }
 }

@@ -11,7 +11,7 @@ import pytest
 from clock_offset import make_clock_environment
 from fleet_operator import configure_commanded_fleet, start_commanded_fleet
 from local_fleet import PREVIOUS_BINARY, TENANT, LocalFleet, Node, link_nodes, run_crossflow, wait_until
-from test_queued_recovery import hide_store
+from test_queued_recovery import UNGUARDED_BINARY, hide_store
 
 FAST_CLOCK = os.environ | make_clock_environment("+600")
 
@@ -77,6 +77,39 @@ def test_store_keeps_and_reports_a_setting_that_a_revocation_has_voided(fleet: L
     assert not ground.get_faults()
 
 
+@pytest.mark.skipif(not UNGUARDED_BINARY.exists(), reason="run scripts/build-released.sh")
+@pytest.mark.parametrize(
+    "is_running",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no copy remains"))],
+)
+def test_voided_setting_outlasts_a_change_through_an_earlier_release(fleet: LocalFleet, is_running: bool) -> None:
+    fleet.issue_keys("operator", "former")
+    ground, old_ground = fleet.add_node("ground", "ground"), fleet.add_node("old-ground", "ground")
+    old_ground.binary = UNGUARDED_BINARY
+    station = fleet.add_node("station", "station")
+    link_nodes(station, ground, 100)
+    link_nodes(station, old_ground, 100)
+    ground.start()
+    for tenant in TENANT, "radar":
+        publish_change(fleet, ground, "policy", "set", tenant, "--weight", "3", "--operator", "former", env=FAST_CLOCK)
+    ground.stop()
+    station.start()
+    publish_change(fleet, station, "keys", "revoke", "former")
+    fleet.start_nodes()
+    wait_until(lambda: "(1 of 2" in ground.get_faults().get("policy", ""))
+    wait_until(lambda: old_ground.send_request("GET", "/v1/fleet").json["revoked"])
+    if not is_running:
+        ground.stop()
+    publish_change(fleet, old_ground, "policy", "set", TENANT, "--weight", "4")
+    if is_running:
+        log_directory = fleet.store_directory / ".crossflow/commands/policy.1"
+        wait_until((log_directory / f"{4:020}").exists)  # The three changes precede this entry.
+        ground.stop()
+    ground.start()
+    publish_change(fleet, ground, "policy", "set", "weather", "--weight", "5")  # The node reads the log.
+    assert "weight = 3 of tenant radar (1 of 1" in ground.get_faults().get("policy", "")
+
+
 @pytest.mark.parametrize("revoking_name", ["ground", "station"])
 def test_revocation_reports_no_replaced_setting_as_voided(fleet: LocalFleet, revoking_name: str) -> None:
     fleet.issue_keys("operator", "former")
@@ -127,6 +160,19 @@ def test_revocation_of_a_fast_ground_node_keeps_its_releases_valid(fleet: LocalF
     wait_until(lambda: run_crossflow("releases", "list", "--store", fleet.store_directory).stdout)
     fleet.nodes["ground"].stop()
     publish_change(fleet, other, "keys", "revoke", "ground")
+    run_crossflow("releases", "verify", "--store", fleet.store_directory, "--ca", fleet.directory / "keys/ca.crt")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the unreadable store has the release's date")
+def test_revocation_without_the_store_keeps_the_releases_of_a_fast_ground_node_valid(fleet: LocalFleet) -> None:
+    source, other = fleet.add_chain(), fleet.add_node("other", "ground")
+    fleet.nodes["ground"].environment = make_clock_environment("+600")
+    fleet.start_nodes()
+    source.send_files("--wait", "-", input="contents")
+    fleet.nodes["ground"].stop()
+    hidden_path = fleet.store_directory.rename(fleet.directory / "unmounted")
+    publish_change(fleet, other, "keys", "revoke", "ground")
+    hidden_path.rename(fleet.store_directory)
     run_crossflow("releases", "verify", "--store", fleet.store_directory, "--ca", fleet.directory / "keys/ca.crt")
 
 

@@ -39,8 +39,11 @@ Result<> PolicyPublisher::publish_documents(const std::vector<Bytes>& documents)
 
 void PolicyPublisher::merge_logged_documents(std::vector<Bytes> documents) {
   agent_.merge_policy_documents(documents);
-  if (!documents.empty()) logged_documents_ = std::move(documents);
   const PolicyReplica& replica = agent_.get_policy_replica();
+  if (!documents.empty()) {
+    has_unlogged_settings_ = replica.restore_voided_settings(logged_documents_, documents);
+    logged_documents_ = std::move(documents);
+  }
   voided_settings_.clear();
   if (!replica.get_revocations().empty()) voided_settings_ = replica.find_voided_settings(logged_documents_);
 }
@@ -56,24 +59,43 @@ void PolicyPublisher::add_faults(std::vector<ComponentFault>& faults) const {
                              key.domain.empty() ? "" : " in domain " + key.domain, voided_settings_.size())});
 }
 
+std::vector<Bytes> PolicyPublisher::read_documents() {
+  PolicyLog log = log_;  // The position advances only if the store has also passed its check after the read.
+  std::vector<Bytes> documents;
+  const Result<> result = access_store_([&](StoreBackend& backend) -> Result<> {
+    ASSIGN_OR_RETURN(documents, log.read_documents(backend));
+    return {};
+  });
+  if (!result) return {};
+  log_ = std::move(log);
+  return documents;
+}
+
+std::vector<Bytes> PolicyPublisher::log_voided_settings(const PolicyReplica& replica,
+                                                        std::span<const Bytes> earlier_documents) const {
+  PolicyLog::Decision decision;
+  const Result<> result = access_store_([&](StoreBackend& backend) -> Result<> {
+    ASSIGN_OR_RETURN(decision,
+                     PolicyLog::append_documents(backend, replica, {}, draw_secure_seed(), earlier_documents));
+    return {};
+  });
+  return result ? std::move(decision.documents) : std::vector<Bytes>();
+}
+
 void PolicyPublisher::poll(TimePoint now) {
   if (!read_time_ || now < *read_time_) return;
   read_time_.reset();
-  const auto read_documents = [this] {
-    PolicyLog log = log_;  // The position advances only if the store has also passed its check after the read.
-    std::vector<Bytes> documents;
-    const Result<> result = access_store_([&](StoreBackend& backend) -> Result<> {
-      ASSIGN_OR_RETURN(documents, log.read_documents(backend));
-      return {};
-    });
-    if (!result) return std::vector<Bytes>();
-    log_ = std::move(log);
-    return documents;
-  };
-  executor_.submit_work(read_documents, [this](const std::vector<Bytes>& documents, TimePoint completion_time) {
+  const auto merge_documents = [this](const std::vector<Bytes>& documents, TimePoint completion_time) {
     merge_logged_documents(documents);
     read_time_ = completion_time + kReadInterval;
-  });
+  };
+  if (!has_unlogged_settings_) return executor_.submit_work([this] { return read_documents(); }, merge_documents);
+  executor_.submit_work(
+      [this, replica = agent_.get_policy_replica(), earlier_documents = logged_documents_] {
+        std::vector<Bytes> documents = log_voided_settings(replica, earlier_documents);
+        return documents.empty() ? read_documents() : documents;  // A full store can still be read.
+      },
+      merge_documents);
 }
 
 }  // namespace crossflow

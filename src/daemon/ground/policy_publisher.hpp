@@ -25,6 +25,10 @@ class PolicyPublisher {
 
  private:
   void merge_logged_documents(std::vector<Bytes> documents);
+  /// These two block, and return the log's documents, or none after a failure.
+  std::vector<Bytes> read_documents();
+  [[nodiscard]] std::vector<Bytes> log_voided_settings(const PolicyReplica& replica,
+                                                       std::span<const Bytes> earlier_documents) const;
 
   FleetAgent& agent_;
   const StoreAccess access_store_;
@@ -33,6 +37,8 @@ class PolicyPublisher {
   Executor& executor_;
   PolicyLog log_;
   std::vector<Bytes> logged_documents_;
+  // An earlier release has omitted voided settings from the log, and `logged_documents_` still has them.
+  bool has_unlogged_settings_ = false;
   std::vector<VoidedSetting> voided_settings_;
   OptionalTime read_time_ = TimePoint::min();  // nullopt during a read.
 };
