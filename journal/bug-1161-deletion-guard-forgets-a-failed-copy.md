@@ -9,3 +9,5 @@
 **Cost.** Each such command stays in every ground node's memory and in the log's snapshots. Ground nodes of an earlier release still evict them.
 
 **Test.** `FailedCopyOutlastsOtherFinishedCommands`.
+
+[Bug 1264](bug-1264-command-log-grows-beyond-a-readable-snapshot.md) has since limited their number.

@@ -78,6 +78,7 @@ void CommandQueue::add_records(std::vector<CommandRecord> records, SubmitCallbac
       record.acceptance = make_acceptance(record.command.body, now);
     }
   }
+  if (const Result<> fits = table_.check_capacity(records); !fits) return callback(tl::make_unexpected(fits.error()));
   std::set<std::uint64_t> ids;
   std::set<std::uint64_t> new_ids;
   for (const CommandRecord& record : records) {

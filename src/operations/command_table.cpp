@@ -15,6 +15,16 @@ constexpr Duration kCollectionInterval = 6h;
 constexpr Duration kRestoreTimeout = 1h;
 constexpr std::size_t kMaxFinishedBytes = 16 << 20;
 constexpr std::size_t kRecordOverheadBytes = 512;
+/// A snapshot has these bytes, kMaxFinishedBytes and the targets, and the S3 client reads at most 64 MiB.
+constexpr std::size_t kMaxRetainedBytes = 44 << 20;
+constexpr std::size_t kMaxCopyCount = 10'000;
+
+/// Returns an upper bound for the record's size in a log entry, apart from the refusal IDs of its acceptance.
+std::size_t estimate_stored_bytes(const CommandRecord& record) {
+  constexpr std::size_t kFramingBytes = 48;
+  return kFramingBytes + record.document.size() + record.command.body.ByteSizeLong() +
+         record.command.signer.name.size() + record.reply.size() + record.outcome.ByteSizeLong();
+}
 
 }  // namespace
 
@@ -91,13 +101,39 @@ void CommandTable::erase_record(std::uint64_t id) {
   unlogged_ids_.erase(id);
 }
 
+Result<> CommandTable::check_capacity(std::span<const CommandRecord> added) const {
+  std::size_t byte_count = 0;
+  std::size_t copy_count = 0;
+  const auto count_record = [&](const CommandRecord& record) {
+    const bool is_copy = is_recovery_copy(record.command.body);
+    if (is_copy) ++copy_count;
+    if (is_copy || !is_final(record.state)) byte_count += estimate_stored_bytes(record);
+  };
+  for (const CommandRecord& record : added) {
+    if (!records_.contains(record.command.id)) count_record(record);
+  }
+  if (byte_count == 0) return {};
+  const bool adds_copy = copy_count > 0;
+  for (const auto& [id, record] : records_) count_record(record);
+  if (adds_copy && copy_count > kMaxCopyCount) {
+    return make_error(ErrorCode::NoSpace,
+                      "the command log keeps every resend, export and send-unidentified, and has reached its limit of "
+                      "{}; docs/recovery.md shows how to start a new log",
+                      kMaxCopyCount);
+  }
+  if (byte_count <= kMaxRetainedBytes) return {};
+  return make_error(ErrorCode::NoSpace, "the waiting and copy commands would take {} bytes, expected at most {}",
+                    byte_count, kMaxRetainedBytes);
+}
+
 void CommandTable::retire_record(const CommandRecord& record) {
   // check_deletion() would permit the deletion of content whose copy command it no longer finds.
   if (is_recovery_copy(record.command.body)) {
     ++retained_count_;
     return;
   }
-  const std::size_t size = kRecordOverheadBytes + record.command.body.ByteSizeLong() + 2 * record.reply.size();
+  const std::size_t size = kRecordOverheadBytes + record.command.body.ByteSizeLong() + record.reply.size() +
+                           std::max(record.reply.size(), record.outcome.ByteSizeLong());
   finished_.emplace_back(record.command.id, size);
   for (finished_bytes_ += size; finished_bytes_ > kMaxFinishedBytes; finished_.pop_front()) {
     finished_bytes_ -= finished_.front().second;

@@ -38,6 +38,8 @@ class CommandTable {
   [[nodiscard]] std::size_t count_pending_records() const {
     return records_.size() - finished_.size() - retained_count_;
   }
+  /// Fails if the records that are never evicted would exceed their limits with those of `added` that are new.
+  [[nodiscard]] Result<> check_capacity(std::span<const CommandRecord> added) const;
 
   /// Raises the satellite's sequence number. Takes the other fields if `is_current`, or if they are unknown.
   void merge_target(const operations::CommandTarget& target, bool is_current);

@@ -111,6 +111,47 @@ TEST_F(DeletionGuardTest, FailedCopyOutlastsOtherFinishedCommands) {
     EXPECT_EQ(wait_for_command(submit_ordered_command(make_cancellation("scene")).value(), 20s), expected_state);
 }
 
+TEST_F(DeletionGuardTest, CopyCommandsAreLimitedUntilTheLogIsRemoved) {
+  const std::uint64_t id = submit_ordered_command(make_export("scene")).value();
+  ASSERT_EQ(wait_for_command(id, 20s), Succeeded);
+  CommandRecord copy = get_ground().queue->get_command(id).value();
+  copy.logged_rank.reset();
+  for (int count = 1; count < 9'999; ++count) {
+    ++copy.command.id;
+    get_ground().queue->get_table().merge_record(copy);
+  }
+  set_downlink(0);
+  ASSERT_TRUE(submit_ordered_command(make_export("last")));
+  set_downlink(1000);
+  const Result<std::uint64_t> refused = submit_ordered_command(make_export("further"));
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().code, ErrorCode::NoSpace);
+  EXPECT_EQ(wait_for_command(submit_ordered_command(make_cancellation("scene")).value(), 20s), Succeeded);
+
+  ASSERT_TRUE(store_disk.mount_file_system()->rename_path("store/.crossflow/commands/log.1", "removed"));
+  restart_node(ground_id);
+  run_for(5s);
+  EXPECT_EQ(wait_for_command(submit_ordered_command(make_export("further")).value(), 20s), Succeeded);
+}
+
+/// An S3 client reads no record of over 64 MiB.
+TEST_F(DeletionGuardTest, LargeCommandsAreRefusedBeforeASnapshotBecomesUnreadable) {
+  set_downlink(0);
+  commands::Command command = make_command(0);
+  command.mutable_change_settings()->add_assignments()->set_value(std::string(14'000, 'x'));
+  CommandRecord large_record = get_ground().queue->get_command(submit_ordered_command(command).value()).value();
+  large_record.logged_rank.reset();
+  for (int count = 0; count < 1'700; ++count) {  // 48 MB, beside up to 16 MiB of finished commands.
+    ++large_record.command.id;
+    large_record.command.body.set_node_name(fmt::format("other-{}", count / 200));
+    get_ground().queue->get_table().merge_record(large_record);
+  }
+  command.set_nonce(1);
+  const Result<std::uint64_t> refused = submit_command(command);
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().code, ErrorCode::NoSpace);
+}
+
 TEST_F(DeletionGuardTest, UnorderedDeletionDependsOnACopyWithAHigherSequenceNumber) {
   set_downlink(0);
   commands::Command copy = make_export("scene");
