@@ -15,6 +15,9 @@ constexpr TimePoint kImmediately = TimePoint::min();
 constexpr Duration kProbeInterval = 2s;
 /// After this many, which take 15 minutes of contact, a ground node that has a command has sent it again.
 constexpr unsigned kMaxProbeCount = 30;
+/// A deletion waits for its guard until it has arrived for this long and this often, so a lost contact does not count.
+constexpr Duration kGuardTimeout = 5s;
+constexpr unsigned kMinUnguardedMessageCount = 4;
 
 /// A release without sequence numbers did not record which entries are uploads.
 bool may_be_unrecorded_upload(const commands::Journal::Entry& entry) {
@@ -71,13 +74,23 @@ void CommandRunner::handle_message(const OperationsMessage& message, TimePoint n
   }
   const bool is_guarded = is_deletion(command->body) &&
                           verify_deletion_guard(environment_.credentials, as_byte_view(message.payload), command->id);
-  // A ground node of a release without the guard sends every deletion that it finds in the log.
-  if (command->body.needs_deletion_guard() && !is_guarded) return;
+  // A ground node of a release without the guard sends every deletion that it finds in the log, and nothing behind it
+  // until it has an answer. Without the guard, the action keeps whatever a copy command may concern.
+  if (command->body.needs_deletion_guard() && !is_guarded && wait_for_guard(command->id, now)) return;
   admit_attempt({.command = std::move(*command),
                  .has_start_mark = has_start_mark(as_byte_view(message.payload)),
                  .has_round_trip = message.route.instance == instance,
                  .is_guarded = is_guarded,
                  .issue_time = issue_time});
+}
+
+bool CommandRunner::wait_for_guard(std::uint64_t command_id, TimePoint now) {
+  if (!active_copy_ids_.empty()) {
+    guard_wait_ = {};
+    return true;
+  }
+  if (guard_wait_.command_id != command_id) guard_wait_ = {command_id, now};
+  return ++guard_wait_.message_count < kMinUnguardedMessageCount || now < guard_wait_.start_time + kGuardTimeout;
 }
 
 void CommandRunner::admit_attempt(CommandAttempt attempt) {
@@ -176,6 +189,7 @@ commands::Journal::Entry* CommandRunner::find_entry(std::uint64_t command_id) {
 
 void CommandRunner::start_attempt(const CommandAttempt& attempt) {
   active_ids_.insert(attempt.command.id);
+  if (is_recovery_copy(attempt.command.body)) active_copy_ids_.insert(attempt.command.id);
   if (is_long_running(attempt.command.body)) replies_.emplace_back().set_command_id(attempt.command.id);
   const CommandCallback finish = std::bind_front(&CommandRunner::finish_attempt, this, attempt.command.id);
   if (!attempt.command.body.has_upload_file()) return handler_(attempt, finish);
@@ -188,6 +202,7 @@ void CommandRunner::start_attempt(const CommandAttempt& attempt) {
 
 void CommandRunner::finish_attempt(std::uint64_t command_id, const std::optional<Result<std::string>>& result) {
   active_ids_.erase(command_id);
+  active_copy_ids_.erase(command_id);
   if (!result) {
     probe_count_ = 0;
     probe_time_ = kImmediately;

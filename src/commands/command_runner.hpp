@@ -51,6 +51,8 @@ class CommandRunner final : public OperationsEndpoint {
   [[nodiscard]] Result<> check_new_command(const CommandAttempt& attempt) const;
   /// Fills `attempt.superseded_resources`.
   [[nodiscard]] Result<> check_order(const commands::Journal::Entry& entry, CommandAttempt& attempt) const;
+  /// Counts a copy of a deletion that needs the guard and lacks it. Returns true while a guarded copy may still follow.
+  bool wait_for_guard(std::uint64_t command_id, TimePoint now);
   void admit_attempt(CommandAttempt attempt);
   void start_attempt(const CommandAttempt& attempt);
   void finish_attempt(std::uint64_t command_id, const std::optional<Result<std::string>>& result);
@@ -72,6 +74,12 @@ class CommandRunner final : public OperationsEndpoint {
   bool has_disk_job_ = false;
   bool has_disk_failed_ = false;
   std::set<std::uint64_t> active_ids_;
+  std::set<std::uint64_t> active_copy_ids_;  // Those of `active_ids_` that pass is_recovery_copy().
+  struct GuardWait {
+    std::uint64_t command_id = 0;
+    TimePoint start_time;
+    unsigned message_count = 0;
+  } guard_wait_;
   OptionalTime probe_time_ = TimePoint::min();
   unsigned probe_count_ = 0;  // Since an attempt was last interrupted.
   // These three wait until the journal is durable.

@@ -121,12 +121,20 @@ def test_deletion_through_a_ground_node_of_an_earlier_release_keeps_the_only_cop
 
 
 @pytest.mark.skipif(not UNGUARDED_BINARY.exists(), reason="run scripts/build-released.sh")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the satellite ignores the unguarded deletion")
-def test_guarded_deletion_blocks_no_command_of_an_earlier_ground_node(fleet: LocalFleet) -> None:
+@pytest.mark.parametrize(
+    "arguments, exit_code", [([f"{TENANT}/unrelated"], 0), ([ORDER], 6), (["--product", f"{TENANT}/other"], 6)]
+)
+def test_guarded_deletion_blocks_no_command_of_an_earlier_ground_node(
+    fleet: LocalFleet, arguments: list[str], exit_code: int
+) -> None:
     operator = start_fleet_with_conflict(fleet)
     operator.run_command("resend", ORDER, "--node", "source")
     fleet.nodes["station"].stop()
-    operator.queue_command("cancel", f"{TENANT}/unrelated", "--node", "source")
+    source = fleet.nodes["source"]
+    source.settings["transmit_start"] = 4e9  # Otherwise the ledger's cancellation makes the next file a conflict.
+    source.reload()
+    source.send_files("--file-id", "unrelated", "--product", "other", "-", input="contents")
+    deletion_id = operator.queue_command("discard", *arguments, "--node", "source")
     operator.ground.stop()
     old_ground = fleet.add_node("old-ground", "ground")
     old_ground.binary = UNGUARDED_BINARY
@@ -135,7 +143,10 @@ def test_guarded_deletion_blocks_no_command_of_an_earlier_ground_node(fleet: Loc
     fleet.nodes["station"].start()
     old_operator = Operator(fleet, "old-ground")
     old_operator.run_command("logs", "source")
+    result = old_operator.run_command("result", deletion_id, exit_code=exit_code)
+    assert exit_code == 0 or "upgraded ground node" in result.stderr
     old_operator.run_command("list-watched", "source", "--timeout", "10")
+    assert get_state(fleet) == "conflict"
 
 
 def test_product_cancellation_keeps_the_resent_copy(fleet: LocalFleet) -> None:

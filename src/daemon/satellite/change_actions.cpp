@@ -72,7 +72,7 @@ Result<> check_ordered_deletion(const CommandAttempt& attempt, const std::string
                       "command that copies it; issue this one again once the delivery store is available",
                       content_name);
   }
-  if (attempt.is_guarded || command.has_needs_deletion_guard()) return {};
+  if (attempt.is_guarded || (command.has_needs_deletion_guard() && !command.needs_deletion_guard())) return {};
   return make_error(ErrorCode::Conflict,
                     "{} was kept, because no ground node has checked whether an earlier command copies it; issue this "
                     "one again with an upgraded program, through an upgraded ground node that has its delivery store",
@@ -103,6 +103,9 @@ Result<std::string> run_product_change(const CommandResources& resources, const 
   const commands::ChangeTransfer& request = attempt.command.body.change_product();
   TransferService& transfers = resources.transfers;
   ASSIGN_OR_RETURN(const TransferService::Change change, parse_change(request));
+  // Any file of the product can be a resent copy.
+  if (attempt.command.body.needs_deletion_guard())
+    RETURN_IF_ERROR(check_ordered_deletion(attempt, fmt::format("product {}/{}", request.tenant(), request.file_id())));
   ASSIGN_OR_RETURN(const auto reports, list_product_transfers(transfers, get_changed_key(attempt.command.body)));
   std::map<std::string_view, std::size_t> state_counts;
   Result<> refusal;
