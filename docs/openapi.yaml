@@ -331,7 +331,11 @@ paths:
           description: The nodes. One whose key is revoked is omitted.
           content:
             application/json:
-              schema: { type: object, properties: { nodes: { type: array, items: { $ref: "#/components/schemas/FleetNode" } } } }
+              schema:
+                type: object
+                properties:
+                  nodes: { type: array, items: { $ref: "#/components/schemas/FleetNode" } }
+                  unreported_satellites: { type: array, items: { type: string }, description: Those that only the command log names. }
         default: { $ref: "#/components/responses/Error" }
   /v1/fleet/nodes/{name}:
     parameters:

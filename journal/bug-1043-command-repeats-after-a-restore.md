@@ -20,3 +20,7 @@ for the first time as from a relay that replays it. Refusing both would end comm
 from before the upgrade, which is the one at risk.
 
 **Test.** `UploadWhoseReplyWasLostDoesNotRunAgainAfterARestore`.
+
+**Second reading,** by another engineer, a model. Both arguments hold. The first needs a backup of the whole satellite, with every later message lost, and no clock separates the two histories, because both can take equally long.
+A counter in hardware would, but the product assumes none. Where the ground has seen more, only the reply "started" of a `send` or a copy is unused. Refusing those would be wrong, because the restore has also removed the file that they spooled.
+For 0.2.0, the signed expiry could limit a replay to the command's lifetime. It cannot exclude one, and a satellite with a fast clock would then refuse every command of a 0.2.0 ground node.

@@ -169,12 +169,10 @@ void OperationsRouter::route_envelope(Envelope envelope, TimePoint now) {
       return;
     }
     deliver_message(message, now);
-    // One of the station's ground nodes relays the message, once.
-    const std::set<NodeId> served_ids = get_ground_ids(port);
+    // A message is relayed only once.
+    const std::set<NodeId> served_ids = get_served_ids(port);
     const auto is_served = [&](const auto& station) { return std::ranges::includes(served_ids, station.second); };
-    if (!envelope.served_ground_ids.empty() || *served_ids.begin() != identity_.id ||
-        std::ranges::all_of(station_ground_ids_, is_served))
-      return;
+    if (!envelope.served_ground_ids.empty() || std::ranges::all_of(station_ground_ids_, is_served)) return;
     if (envelope.addressing == Addressing::Periodic) return enqueue_snapshot(std::move(envelope));
     relay_envelope(std::move(envelope), port, now);
     return;
@@ -263,9 +261,19 @@ std::set<NodeId> OperationsRouter::get_ground_ids(PortIndex port) const {
   return ids;
 }
 
+std::set<NodeId> OperationsRouter::get_served_ids(PortIndex arrival_port) const {
+  const std::set<NodeId> receiver_ids = get_ground_ids(arrival_port);
+  const auto is_preferred_relay = [&](NodeId id) { return id < identity_.id && receiver_ids.contains(id); };
+  std::set<NodeId> served_ids = receiver_ids;
+  for (const auto& [port, ids] : station_ground_ids_) {
+    if (std::ranges::any_of(ids, is_preferred_relay)) served_ids.insert(ids.begin(), ids.end());
+  }
+  return served_ids;
+}
+
 std::optional<Rate> OperationsRouter::relay_envelope(Envelope envelope, PortIndex served_port, TimePoint now) {
   std::optional<Rate> min_capacity;
-  envelope.served_ground_ids = get_ground_ids(served_port);
+  envelope.served_ground_ids = envelope.arrival_port ? get_served_ids(served_port) : get_ground_ids(served_port);
   for (const auto& [port, ids] : station_ground_ids_) {
     if (std::ranges::includes(envelope.served_ground_ids, ids) || send_envelope(envelope, {&port, 1}, now) == 0)
       continue;

@@ -134,6 +134,9 @@ class OperationsRouter {
   void announce_ground_peers(TimePoint now);
   /// For a ground node: returns the ground nodes of the station at `port`.
   [[nodiscard]] std::set<NodeId> get_ground_ids(PortIndex port) const;
+  /// For a ground node: returns those that need no copy of a message from `arrival_port`. Of the ground nodes that
+  /// receive it and share another station, the one with the lowest ID relays it through that station.
+  [[nodiscard]] std::set<NodeId> get_served_ids(PortIndex arrival_port) const;
   /// For a ground node: passes `envelope` to the ground nodes that the station at `served_port` lacks. Returns the
   /// lowest capacity of the links that it has used.
   std::optional<Rate> relay_envelope(Envelope envelope, PortIndex served_port, TimePoint now);

@@ -13,6 +13,8 @@ constexpr Duration kStoreInterval = 60s;
 /// Applies to a new node or journal ID, without which no command can be signed.
 constexpr Duration kUrgentStoreInterval = 1s;
 constexpr Duration kMinStaleTimeout = 15s;
+/// A report that follows sooner is a second copy, from another relaying ground node.
+constexpr Duration kMinReportInterval = 1s;
 /// An older list of transfers does not replace a search.
 constexpr Duration kMaxListAge = 5s;
 /// After the first answer, in case that another satellite has the same file ID.
@@ -87,8 +89,10 @@ void FleetTable::update_summary(const std::string& name, const std::string& payl
 
   // One long interval is an outage, and two in a row are the rate that the path allows.
   const Duration interval = is_new ? Duration() : creation_time - node.summary_time;
-  node.stale_time =
-      now + std::max(kMinStaleTimeout, 3 * std::min(interval, std::exchange(entry->last_interval, interval)));
+  if (is_new || interval >= kMinReportInterval) {
+    node.stale_time =
+        now + std::max(kMinStaleTimeout, 3 * std::min(interval, std::exchange(entry->last_interval, interval)));
+  }
   count_sent_bytes(*entry, *summary, is_new);
   node.summary = std::move(summary);
   node.summary_time = creation_time;

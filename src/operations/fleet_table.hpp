@@ -32,6 +32,8 @@ struct FleetSnapshot {
   std::vector<NodeTelemetry> nodes;  ///< Ordered by name.
   TimePoint time;
   std::map<std::string, TenantCounters> tenant_counters;
+  /// The satellites that only the command log names, as after the loss of the state directory. FleetTable adds none.
+  std::vector<std::string> unreported_satellites;
 };
 
 /// Runs on the node's thread. The table is stored from time to time, so that a satellite that is cut off stays visible,

@@ -19,6 +19,37 @@ TEST(PartialBackhaulTest, GroundNodeReachesASatelliteThroughAnotherGroundNode) {
   EXPECT_EQ(fleet.wait_for_command(id, 5s), CommandState::Succeeded);
 }
 
+/// Station 1 has the satellite, and lacks ground node 6. The parameter has the other links that are missing.
+class GroundRelayElectionTest : public testing::TestWithParam<std::vector<std::pair<NodeId, NodeId>>> {};
+
+TEST_P(GroundRelayElectionTest, OneGroundNodeRelaysEachMessage) {
+  struct ReplyCounter final : OperationsEndpoint {
+    void handle_message(const OperationsMessage& message, TimePoint /*now*/) override {
+      if (message.topic == OperationsTopic::CommandReply) ++count;
+    }
+    int count = 0;
+  } replies;
+  OperatedFleet fleet(1, 3, 3);
+  for (const NodeId station : {1, 2, 3}) {
+    for (const NodeId ground : {4, 5, 6}) fleet.processes[station]->router.set_ground_peer_id(ground, ground);
+  }
+  fleet.mesh.connect_nodes(0, 1, 100);
+  fleet.mesh.disconnect_nodes(1, 6);
+  for (const auto& [station, ground] : GetParam()) fleet.mesh.disconnect_nodes(station, ground);
+  fleet.update_routes();
+  fleet.selected_ground_id = 6;
+  fleet.get_ground().router.add_endpoint(replies);
+  fleet.run_for(30s);
+  EXPECT_LT(fleet.get_max_age(), 3s);
+  fleet.processes[0]->router.send_to_ground(OperationsTopic::CommandReply, "", fleet.mesh.now);
+  fleet.run_for(1s);
+  EXPECT_EQ(replies.count, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(MissingLinks, GroundRelayElectionTest,
+                         testing::ValuesIn(std::vector<GroundRelayElectionTest::ParamType>{
+                             {}, {{2, 4}}, {{2, 4}, {3, 4}}}));
+
 TEST(PartialBackhaulTest, StationAnnouncesItsGroundNodesToASessionWhoseFeaturesArriveLate) {
   struct Transport final : FleetTransport {
     bool send_fleet_message(PortIndex port, Bytes /*message*/, TimePoint /*now*/) override {
@@ -42,6 +73,20 @@ TEST(PartialBackhaulTest, StationAnnouncesItsGroundNodesToASessionWhoseFeaturesA
     router.poll(TimePoint());
   }
   EXPECT_EQ(transport.sent_ports, (std::vector<PortIndex>{0, 1}));
+}
+
+/// Two ground nodes that share no further station can both relay a report.
+TEST_F(OperationsTest, SecondCopyOfAReportDoesNotShortenItsInterval) {
+  set_downlink(0);
+  OperationsMessage message{OperationsTopic::Summary, get_snapshot().nodes[0].summary->SerializeAsString(), {"node-0"}};
+  for (int count = 0; count < 3; ++count) {
+    run_for(30s);
+    for (const Duration age : {10ms, 5ms}) {
+      message.creation_time = mesh.now - age;
+      get_ground().table->handle_message(message, mesh.now);
+    }
+  }
+  EXPECT_GT(get_snapshot().nodes[0].stale_time, mesh.now + 30s);
 }
 
 TEST_F(OperationsTest, TimeInTheSocketCountsTowardTheAgeOfAReport) {

@@ -2,9 +2,11 @@
 
 import json
 import re
+import shutil
 import socket
 import urllib.request
 
+import pytest
 import yaml
 
 from fleet_operator import Operator
@@ -91,3 +93,26 @@ def test_status_answers_from_the_ledger_without_the_satellite(fleet: LocalFleet)
     replacement.start()
     wait_until(lambda: replacement.send_request("GET", "/v1/fleet/transfers/order").status == 200)
     assert json.loads(replacement.run_client("status", "--json", "order").stdout)["state"] == "acknowledged"
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["source", pytest.param("station", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="unlogged"))],
+)
+def test_replaced_ground_node_reports_a_silent_node_as_stale(fleet: LocalFleet, name: str) -> None:
+    fleet.add_chain()
+    fleet.start_nodes()
+    operator = Operator(fleet)
+    wait_until(lambda: len(operator.run_json("status")["nodes"]) == 3)
+    operator.run_command("logs", "source")  # The command log now names the satellite.
+    assert "no report" not in operator.run_command("status").stdout
+    for node in fleet.nodes[name], operator.ground:
+        node.stop()
+    shutil.rmtree(fleet.directory / "ground")
+    operator.ground.start()
+    operator.run_command("commands")  # The node reads the log.
+    assert f"STALE {name}" in operator.run_command("status").stdout
+    metrics = operator.ground.send_request("GET", "/metrics/fleet").text
+    assert f'crossflow_telemetry_is_stale{{instance="{name}"}} 1' in metrics
+    run_crossflow("keys", "revoke", name, "--keys", fleet.directory / "keys", "-s", operator.ground.socket_path)
+    assert name not in operator.run_command("status").stdout

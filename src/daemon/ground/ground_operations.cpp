@@ -121,7 +121,14 @@ struct GroundOperations::State {
   }
 
   Result<FleetSnapshot> get_snapshot() {
-    return tasks.await_result<FleetSnapshot>([this](TimePoint now) { return table.get_snapshot(now); });
+    return tasks.await_result<FleetSnapshot>([this](TimePoint now) {
+      FleetSnapshot snapshot = table.get_snapshot(now);
+      for (const operations::CommandTarget& target : queue.list_targets()) {
+        if (!std::ranges::binary_search(snapshot.nodes, target.name(), {}, &NodeTelemetry::name))
+          snapshot.unreported_satellites.push_back(target.name());
+      }
+      return snapshot;
+    });
   }
   Result<CommandRecord> get_record(std::uint64_t id) {
     return tasks.await_result<CommandRecord>([&](TimePoint /*now*/) { return queue.get_command(id); });
