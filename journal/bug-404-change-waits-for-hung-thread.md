@@ -8,6 +8,9 @@
 script still failed. The satellite therefore also refuses a change while one of its threads stays in an uninterruptible wait for 10 s. Detaching the thread would let it write to the old spool.
 
 **Cost.** No `set` or `rotate-key` while a volume hangs. A wait that cannot be killed, and that begins after the check, still blocks the restart or the rollback.
-A second process was considered for that case and not built: the blocked system call can be a write or a rename in the spool, which would complete after the new process had taken it over.
+
+**Failed attempt.** After the 15 s, the process forked, killed itself, and let the child execute the program. The child exited with "another node is running": the blocked thread keeps the old process's
+descriptors, including the lock of the state directory. Releasing that lock first is unsafe, because the blocked system call can be a write or a rename in the spool, which would complete after the new process had taken it over.
+Pausing the watches during a trial was rejected without a build. It would cover neither `send` nor uploads, and the default watch would miss the renames of up to 24 hours.
 
 **Test.** The two `test_change_` tests of `tests/system/test_interrupted_commands.py`.
