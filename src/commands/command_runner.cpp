@@ -75,7 +75,7 @@ void CommandRunner::handle_message(const OperationsMessage& message, TimePoint n
   const bool is_guarded = is_deletion(command->body) &&
                           verify_deletion_guard(environment_.credentials, as_byte_view(message.payload), command->id);
   // A ground node of a release without the guard sends every deletion that it finds in the log, and nothing behind it
-  // until it has an answer. Without the guard, the action keeps whatever a copy command may concern.
+  // until it has an answer. Without the guard, the action then fails and deletes nothing.
   if (command->body.needs_deletion_guard() && !is_guarded && wait_for_guard(command->id, now)) return;
   admit_attempt({.command = std::move(*command),
                  .has_start_mark = has_start_mark(as_byte_view(message.payload)),

@@ -152,6 +152,49 @@ TEST_F(DeletionGuardTest, LargeCommandsAreRefusedBeforeASnapshotBecomesUnreadabl
   EXPECT_EQ(refused.error().code, ErrorCode::NoSpace);
 }
 
+TEST_F(DeletionGuardTest, UnguardedDeletionStartsOnlyAfterTheRunningCopyAndItsTimeout) {
+  TestFleetNode& node = mesh.nodes[kStation];  // It has no runner of its own.
+  std::vector<CommandCallback> callbacks;
+  CommandRunner runner({processes[kStation]->router, *node.credentials, *node.file_system, node, "state", 1,
+                        [](const Error& error) { ADD_FAILURE() << error.message; }},
+                       std::nullopt,
+                       [&](const CommandAttempt&, const CommandCallback& finish) { callbacks.push_back(finish); });
+  const auto send_copies = [&](commands::Command command, int count, Duration interval) {
+    command.set_node_name(node.credentials->get_identity().name);
+    command.set_journal_id(runner.get_journal_id());
+    const OperationsMessage message{OperationsTopic::Command, to_field(sign_command(*signer, command))};
+    for (int index = 0; index < count; ++index) {
+      runner.handle_message(message, mesh.now);
+      node.has_input = true;
+      run_for(interval);
+    }
+  };
+  commands::Command deletion = make_cancellation("scene");
+  deletion.set_needs_deletion_guard(true);
+  send_copies(make_export("scene"), 1, 1s);
+  send_copies(deletion, 10, 5s);
+  ASSERT_EQ(callbacks.size(), 1);
+  callbacks[0]("done");
+  send_copies(deletion, 3, 1min);
+  EXPECT_EQ(callbacks.size(), 1);
+  deletion.set_nonce(1);
+  send_copies(deletion, 5, 1s);
+  EXPECT_EQ(callbacks.size(), 1);
+  send_copies(deletion, 6, 1s);
+  EXPECT_EQ(callbacks.size(), 2);
+}
+
+TEST_F(DeletionGuardTest, OutcomeWithoutAReplyCountsTowardTheFinishedBytes) {
+  const std::uint64_t id = submit_ordered_command(make_command(0)).value();
+  ASSERT_EQ(wait_for_command(id, 20s), Succeeded);
+  CommandRecord large_record = get_ground().queue->get_command(id).value();
+  ++large_record.command.id;
+  large_record.reply.clear();
+  large_record.outcome.mutable_text()->resize(16 << 20);
+  get_ground().queue->get_table().merge_record(large_record);
+  EXPECT_FALSE(get_ground().queue->get_command(id));
+}
+
 TEST_F(DeletionGuardTest, UnorderedDeletionDependsOnACopyWithAHigherSequenceNumber) {
   set_downlink(0);
   commands::Command copy = make_export("scene");

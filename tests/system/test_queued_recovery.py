@@ -121,12 +121,8 @@ def test_deletion_through_a_ground_node_of_an_earlier_release_keeps_the_only_cop
 
 
 @pytest.mark.skipif(not UNGUARDED_BINARY.exists(), reason="run scripts/build-released.sh")
-@pytest.mark.parametrize(
-    "arguments, exit_code", [([f"{TENANT}/unrelated"], 0), ([ORDER], 6), (["--product", f"{TENANT}/other"], 6)]
-)
-def test_guarded_deletion_blocks_no_command_of_an_earlier_ground_node(
-    fleet: LocalFleet, arguments: list[str], exit_code: int
-) -> None:
+@pytest.mark.parametrize("arguments", [[f"{TENANT}/unrelated"], [ORDER], ["--product", f"{TENANT}/other"]])
+def test_guarded_deletion_blocks_no_command_of_an_earlier_ground_node(fleet: LocalFleet, arguments: list[str]) -> None:
     operator = start_fleet_with_conflict(fleet)
     operator.run_command("resend", ORDER, "--node", "source")
     fleet.nodes["station"].stop()
@@ -143,8 +139,7 @@ def test_guarded_deletion_blocks_no_command_of_an_earlier_ground_node(
     fleet.nodes["station"].start()
     old_operator = Operator(fleet, "old-ground")
     old_operator.run_command("logs", "source")
-    result = old_operator.run_command("result", deletion_id, exit_code=exit_code)
-    assert exit_code == 0 or "upgraded ground node" in result.stderr
+    assert "upgraded ground node" in old_operator.run_command("result", deletion_id, exit_code=6).stderr
     old_operator.run_command("list-watched", "source", "--timeout", "10")
     assert get_state(fleet) == "conflict"
 

@@ -42,6 +42,9 @@ Result<> check_change(Spool& spool, const CommandAttempt& attempt, const command
                       const TransferStatus& status) {
   const auto& [tenant, file_id] = status.key;
   if (is_cancellation(attempt.command.body)) {
+    // The guard might have refused this deletion for a file in any state, such as a resent copy in a product.
+    if (attempt.command.body.needs_deletion_guard() && !attempt.is_guarded)
+      return check_ordered_deletion(attempt, fmt::format("{}/{}", tenant, file_id));
     // Only a transfer that cannot be delivered can be the source of a recovery.
     if (status.state != TransferState::Conflict && status.state != TransferState::Failed) return {};
     // The ledger can report a cancellation to its transfer before the command arrives.
@@ -103,9 +106,6 @@ Result<std::string> run_product_change(const CommandResources& resources, const 
   const commands::ChangeTransfer& request = attempt.command.body.change_product();
   TransferService& transfers = resources.transfers;
   ASSIGN_OR_RETURN(const TransferService::Change change, parse_change(request));
-  // Any file of the product can be a resent copy.
-  if (attempt.command.body.needs_deletion_guard())
-    RETURN_IF_ERROR(check_ordered_deletion(attempt, fmt::format("product {}/{}", request.tenant(), request.file_id())));
   ASSIGN_OR_RETURN(const auto reports, list_product_transfers(transfers, get_changed_key(attempt.command.body)));
   std::map<std::string_view, std::size_t> state_counts;
   Result<> refusal;
