@@ -8,9 +8,11 @@ so the ground node confirmed a command. The restore then wrote an old entry over
 **Fix.** It first fills those numbers with empty entries. Skipping them would hide the new entry from a node that reads on from the shorter end.
 Logging the command again afterwards was rejected, because the restore may also have overwritten its withdrawal.
 
-**Cost.** Up to 128 small writes after the log has become shorter. That covers a backup whose last snapshot is back, and not always one whose log is still absent.
+**Cost.** Up to 128 small writes after the log has become shorter. That covers a backup whose last snapshot is back.
 
 **What remains.** A node that starts during the restore sees the same store as one whose log really ends there, and must accept commands in that case.
-It fails the overwritten command, or no longer knows it if it has stopped again. The documented restore, into an empty directory, has no such interval.
+It fails the overwritten command, or no longer knows it if it has stopped again. A log that is still absent, and had no command with an effect, can also return with a snapshot beyond those 128 numbers, which hides the new command.
+Filling without a bound would delay all commands for as long as the lost log was.
+The documented restore, into an empty directory, has no such interval.
 
-**Test.** `RestoreInPlaceOverwritesNoNewCommand`. `RestoreInPlaceOverwritesNoCommandOfANodeThatStartsMeanwhile` is expected to fail.
+**Test.** `RestoreInPlaceOverwritesNoNewCommand`. `RestoreInPlaceOverwritesNoCommandOfANodeThatStartsMeanwhile` and `RestoreInPlaceOfALongLogHidesNoNewCommand` are expected to fail.

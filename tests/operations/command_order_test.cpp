@@ -137,9 +137,10 @@ TEST_F(OperationsTest, RestoreThatLacksOnlyResultsAndLogRequestsBlocksNoCommand)
 /// Restores the command log over itself, and confirms a command while the log still lacks its last entries.
 class LogRestoreTest : public OperationsTest {
  protected:
-  /// Returns the final state of that command.
-  CommandState run_restore(bool restarts_ground_node) {
-    for (int count = 0; count < 3; ++count) {
+  /// Returns that command's state on a ground node that starts afterwards, or Failed if it lacks the command. The log
+  /// has `command_count` earlier commands, and `restored_count` of its entries are back at the confirmation.
+  CommandState run_restore(bool restarts_ground_node, int command_count = 3, int restored_count = 1) {
+    for (int count = 0; count < command_count; ++count) {
       commands::Command logs = make_command(0);
       logs.mutable_fetch_logs();
       EXPECT_EQ(wait_for_command(submit_ordered_command(logs).value(), 10s), Succeeded);
@@ -151,15 +152,18 @@ class LogRestoreTest : public OperationsTest {
     const std::string directory = "store/.crossflow/commands/log.1/";
     const std::vector<std::string> names = file_system->list_directory(directory).value();
     for (const std::string& name : names) backup[directory + name] = *read_whole_file(*file_system, directory + name);
-    for (const auto& [path, contents] : backup | std::views::drop(1)) EXPECT_TRUE(file_system->remove_path(path));
+    for (const auto& [path, contents] : backup | std::views::drop(restored_count))
+      EXPECT_TRUE(file_system->remove_path(path));
     if (restarts_ground_node) restart_node(ground_id);
     run_for(3s);
     const std::uint64_t id = submit_ordered_command(make_command(0)).value();
     EXPECT_TRUE(is_confirmed(id));
     for (const auto& [path, contents] : backup) EXPECT_TRUE(replace_file(*file_system, path, contents));
     run_for(3s);
+    restart_node(ground_id);
     set_downlink(1000);
-    return wait_for_command(id, 20s);
+    EXPECT_TRUE(synchronize_log());
+    return get_ground().queue->get_command(id) ? wait_for_command(id, 20s) : Failed;
   }
 };
 
@@ -210,6 +214,11 @@ TEST_F(OperationsTest, CancellationWithAnUnconfirmedExpiryBlocksNoLaterCommand) 
 
 TEST_F(LogRestoreTest, RestoreInPlaceOverwritesNoCommandOfANodeThatStartsMeanwhile) {
   const CommandState state = run_restore(/*restarts_ground_node=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, Succeeded), "state");
+}
+
+TEST_F(LogRestoreTest, RestoreInPlaceOfALongLogHidesNoNewCommand) {
+  const CommandState state = run_restore(/*restarts_ground_node=*/false, /*command_count=*/200, /*restored_count=*/0);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, Succeeded), "state");
 }
 
