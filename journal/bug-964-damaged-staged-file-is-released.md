@@ -11,7 +11,8 @@ The flip in between kept the change time, as decay on a disk does. The 30-minute
 publication that is resumed, which passed no time. Both were in eda05ab.
 
 **Fix.** A verification is one pass without an I/O error, which restarts it. A segment still counts as lost only if three consecutive
-passes fail at it. A resumed publication passes the current time; that part has no test of its own.
+passes fail at it. A resumed publication passes the current time
+(`ReadBackIntervalTest.ResumedPublicationStartsAgainAfterALongInterval`).
 
 **Failed attempt.** At first every error restarted the pass. A tester showed that a large file then never finishes on an S3 server that
 answers SlowDown every few seconds (`ReadBackFinishesAlthoughTheStoreIsOftenUnavailable`).
