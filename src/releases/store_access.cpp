@@ -7,16 +7,21 @@
 
 #include <filesystem>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "base/field_parser.hpp"
 #include "base/posix.hpp"
 #include "storage/release_protocol/release_log.hpp"
+#include "storage/store_backends/publication_area.hpp"
 #include "storage/store_backends/s3_backend.hpp"
 
 namespace crossflow {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+/// A workspace that is still unclaimed after this time belongs to a node that has crashed or is paused.
+constexpr Duration kClaimTimeout = 10s;
 
 /// As in an ACL entry. A null member leaves that ACL unchanged.
 struct Permissions {
@@ -90,7 +95,36 @@ class DirectoryGrant {
   /// Covers the files that a ground node has already written below `path`.
   Result<> grant_contents(const std::string& path) const { return grant_children(root_ + "/" + path, path, 0); }
 
+  /// Covers the files between staging and their tenant. Call it after the staged ones, and before the tenant's.
+  Result<> grant_workspaces(const std::string& tenant) const {
+    const std::string area = fmt::format("{}/{}/{}", kStoreStateDirectory, kPublicationArea, tenant);
+    FileSystem& file_system = get_posix_file_system();
+    const auto names = file_system.list_directory(root_ + "/" + area);
+    if (!names) return ignore_error(ErrorCode::NotFound, tl::make_unexpected(names.error()));
+    PublicationArea publications(file_system, root_, /*seed=*/0);
+    const TimePoint deadline = TimePoint::clock::now() + kClaimTimeout;
+    for (const std::string& name : *names) {
+      const std::string path = fmt::format("{}/{}", area, name);
+      const std::string workspace = fmt::format("{}/{}", root_, path);
+      // Until the claim, its node may still apply the permissions that the staged file had before.
+      while (publications.has_claim(workspace) == false && file_system.has_path(workspace) == true &&
+             TimePoint::clock::now() < deadline)
+        std::this_thread::sleep_for(10ms);
+      RETURN_IF_ERROR(grant_contents(path));
+    }
+    return {};
+  }
+
  private:
+  /// Returns whether the open file with `status` still has the path `name` among the store's state, where no tenant can
+  /// have linked it.
+  [[nodiscard]] bool is_unpublished(const std::string& name, const struct stat& status) const {
+    struct stat current{};
+    return name.starts_with(fmt::format("{}/", kStoreStateDirectory)) &&
+           ::lstat((root_ + "/" + name).c_str(), &current) == 0 && current.st_dev == status.st_dev &&
+           current.st_ino == status.st_ino;
+  }
+
   Result<> set_permissions(const FileDescriptor& descriptor, const std::string& name, Permissions permissions) const {
     const std::string path = get_descriptor_path(descriptor);
     std::error_code error;
@@ -104,7 +138,7 @@ class DirectoryGrant {
     return make_errno_error(ErrorCode::Io, "cannot set the ACL of {}", name);
   }
 
-  /// A tenant may write here, so this skips symbolic links, hard links and the files of other users.
+  /// A tenant may write here, so this skips symbolic links, published hard links and the files of other users.
   Result<> grant_children(const std::string& directory_path, const std::string& name, std::size_t depth) const {
     const auto children = get_posix_file_system().list_directory(directory_path);
     if (!children) return ignore_error(ErrorCode::NotFound, tl::make_unexpected(children.error()));
@@ -114,7 +148,7 @@ class DirectoryGrant {
       const FileDescriptor descriptor(::open(child_path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
       struct stat status{};
       if (::fstat(descriptor.get(), &status) != 0 || status.st_uid != owner_.st_uid) continue;
-      if (S_ISREG(status.st_mode) && status.st_nlink == 1)
+      if (S_ISREG(status.st_mode) && (status.st_nlink == 1 || is_unpublished(child_name, status)))
         RETURN_IF_ERROR(set_permissions(descriptor, child_name, {"rw-"}));
       if (!S_ISDIR(status.st_mode) || depth > kMaxFileNameDepth) continue;
       RETURN_IF_ERROR(set_permissions(descriptor, child_name, {"rwx", "rwx"}));
@@ -179,6 +213,7 @@ Result<> grant_directory_access(const std::string& location, const std::string& 
   RETURN_IF_ERROR(grant.grant_directory(staging, {"---"}));
   RETURN_IF_ERROR(grant.grant_directory(staging + "/" + tenant, {"---", "rwx"}));
   RETURN_IF_ERROR(tenant_grant.grant_contents(staging + "/" + tenant));
+  RETURN_IF_ERROR(tenant_grant.grant_workspaces(tenant));
   RETURN_IF_ERROR(tenant_grant.grant_directory(tenant, {"rwx"}));
   RETURN_IF_ERROR(tenant_grant.grant_contents(tenant));
   for (const std::string& path : {std::string("."), state, state + "/ledger"})
