@@ -6,4 +6,4 @@
 - **Fix:** a refused record stays. Its refusal and its successor are named by its hash. The expiry removes them, and now also discards the
   selected copy of a file that was given up.
 - **Cost:** two more operations in each file's expiry.
-- **Tests:** `DeliveryLoopTest.LateRefusalKeepsTheCopyRecordOfAnotherProcess`.
+- **Tests:** `DeliveryLoopTest.LateRefusalKeepsTheCopyRecordOfAnotherProcess` and `DeliveryLoopTest.ExpiryDiscardsTheCopyOfAFileThatIsGivenUp`.

@@ -8,5 +8,5 @@
 - **Cost:** none.
 - **Tests:** `test_failed_store_delays_only_its_own_files` and `test_queued_removal_waits_for_its_failed_store`.
 - **Follow-up:** a tester, a model, found that one run without `--follow` removed only about 2,000 of 12,000 files, because the failed
-  store's error ended it. The run now continues while removals remain. The tester's script with 24,000 files passes. This part has no
-  test in the repository: one with 10,000 files passed without the change too.
+  store's error ended it. The run now continues while removals remain. The tester's script with 24,000 files passes.
+  `DeliveryLoopTest.RemovalsFinishBeforeTheErrorOfAFailedStore` covers it.

@@ -1,9 +1,12 @@
-# The staged copy of a killed concurrent process stays (open)
+# The staged copy of a killed concurrent process stayed
 
 - **Found by:** the tester of the last fixes, a model, who killed two `deliver --follow` processes under load.
-- **Symptom:** a hidden copy stays in `.partial-staging.d`. No file is lost or repeated.
-- **Cause:** both processes read a file's `.staging` record and then replace it, so one handle is lost. Its process discards that copy
-  itself, unless it is killed first. The test forces this order; the tester's runs were not traced.
-- **Not fixed:** each copy needs a record of its own, which changes the format. A sweep of the directory has no proof that a copy is
-  abandoned, because another tenant's delivery can use the same directory. Neither was attempted.
-- **Test:** `test_concurrent_process_that_is_killed_leaves_no_staged_copy`, which is expected to fail.
+- **Symptom:** a hidden copy stayed in `.partial-staging.d`. No file was lost or repeated.
+- **Cause:** both processes read a file's `.staging` record and then replaced or removed it, so one handle was lost.
+- **Fix:** a copy's name starts with a hash of its release. Wherever the record's copies are discarded, so are those with that hash in the shared staging
+  directory. One that appears after the publication goes with the file's records, a week later. A bucket cannot be listed so; there the record is created
+  exclusively, and both processes continue one upload.
+- **Rejected option:** one process for each destination. A bucket has no lock, a paused holder would stop the delivery, and `--again` runs beside the service.
+- **Cost:** one listing of the staging directory for each copy, and one for each expiry.
+- **Tests:** `test_concurrent_process_that_is_killed_leaves_no_staged_copy`, `test_concurrent_process_that_is_killed_leaves_no_upload` and
+  `test_copy_that_is_staged_after_its_delivery_expires_with_the_records`.

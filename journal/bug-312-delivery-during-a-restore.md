@@ -6,9 +6,14 @@
 - **Fix:** a process waits for a cursor that it has seen, until the record is back or the store is adopted.
 - **Second fix:** a marker beside the names of the log's chains shows a new process that a cursor has existed. A restore that has reached
   the log therefore has the marker, except while it extracts that one directory.
-- **Still open:** the cursor and the retry queue can return before `deliveries/`, and an unfinished delivery then repeats. The partly extracted
-  store with a queue entry and no record equals the complete store after a copy that failed before its first record, which must be retried.
-  A marker cannot separate them, because each record of a file would need one that is restored no later than the queue's entry.
-- **Cost:** one more read for each step.
-- **Tests:** `DeliveryLoopTest.DeliveryWaitsWhileARestoreLacksItsRecords` and `test_delivery_that_starts_during_a_restore_repeats_no_file`.
-  `test_retry_that_starts_during_a_restore_repeats_no_file` is expected to fail.
+- **Third fix:** the retry queue can return before `deliveries/`. This was argued to be undecidable, because a marker would have to be restored no later than
+  the queue's entry. A second reader, a model, found the hole: the entry itself can be the marker. It now says that its file has a copy record, and the
+  retry waits while that record and its successors are absent.
+- **Still open:** a file that was published, but neither queued nor passed by the cursor when the backup was made. Without its records, the partly
+  extracted store equals a complete backup from just before that copy, which must be delivered. Only the cursor is known to be back, so it would have to be
+  rewritten before each publication. The same holds if a gap of the partly extracted log leads to a file.
+  `test_interrupted_delivery_that_resumes_during_a_restore_repeats_no_file` is expected to fail.
+- **Cost:** one more read for each step, two for each failed try, and one write for each failed file with a copy. If a backup has the entry but not the
+  record, the file needs `--again`.
+- **Tests:** `DeliveryLoopTest.DeliveryWaitsWhileARestoreLacksItsRecords`, `test_delivery_that_starts_during_a_restore_repeats_no_file`,
+  `test_retry_that_starts_during_a_restore_repeats_no_file` and `test_repetition_of_a_retried_file_outlasts_a_failed_copy`.

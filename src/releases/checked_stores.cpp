@@ -23,6 +23,7 @@ Result<std::vector<CheckedStore>> open_checked_stores(std::vector<std::unique_pt
 
 Result<> check_stores(std::span<const CheckedStore> stores) {
   for (const CheckedStore& store : stores) {
+    if (!store.check) continue;
     if (const Result<> result = store.check->check_store(); !result)
       return make_error(ErrorCode::Unavailable, "{}", result.error().message);
   }

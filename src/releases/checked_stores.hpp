@@ -7,7 +7,7 @@ namespace crossflow {
 
 struct CheckedStore {
   std::unique_ptr<StoreBackend> backend;
-  std::unique_ptr<StoreCheck> check;
+  std::unique_ptr<StoreCheck> check;  ///< Null until the store is opened.
 };
 
 Result<std::vector<std::unique_ptr<StoreBackend>>> open_read_only_backends(std::span<const std::string> locations);

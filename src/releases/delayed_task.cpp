@@ -57,7 +57,8 @@ Result<bool> DelayedTask::advance_log(WallTime wall_time, const LogHeads& delive
   feed->set_limit(delivered_heads, {wall_time - settings_.delay, wall_time + tolerance});
   ASSIGN_OR_RETURN(const auto releases, feed->read_releases());
   const bool has_gap = feed->has_passed_gap();
-  ASSIGN_OR_RETURN(auto deferred_ids, has_gap ? cursor_.list_unlogged_files() : std::vector<std::string>());
+  ASSIGN_OR_RETURN(auto deferred_ids,
+                   has_gap ? cursor_.list_unlogged_files(failed_stores_) : std::vector<std::string>());
   if (!deferred_ids.empty()) request_pass();
   for (const LedgerRecord& record : releases) {
     const std::string& file_id = record.key.file.file_id;

@@ -15,6 +15,10 @@ struct DelayedTaskSettings {
   std::function<void(const std::string& file_id, const Error& error)> report_failure;  ///< May be empty.
 };
 
+inline std::string get_task_queue_directory(std::string_view task_name, const std::string& tenant) {
+  return fmt::format("delivery-{}-retries/{}", task_name, tenant);
+}
+
 /// Blocking.
 class DelayedTask {
  public:
@@ -48,7 +52,7 @@ class DelayedTask {
   const DeliveryContext& context_;
   DelayedTaskSettings settings_;
   StoredCursor cursor_;
-  std::string queue_directory_ = fmt::format("delivery-{}-retries/{}", settings_.name, context_.tenant);
+  std::string queue_directory_ = get_task_queue_directory(settings_.name, context_.tenant);
   std::vector<std::string> remaining_ids_;  // Of one pass over the queue.
   std::set<std::size_t> failed_stores_;     // In this step.
   TimePoint pass_time_ = TimePoint::min();

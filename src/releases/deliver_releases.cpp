@@ -128,6 +128,16 @@ Result<std::string> select_start_time(const ReleaseOptions& options, StoreBacken
   return format_timestamp(std::min(option_time.value_or(WallTime::max()), first_start_time.value_or(start_time)));
 }
 
+/// Returns false after an error. `probe_store` may be empty.
+bool is_unknown_tenant(DeliveryStore& store, const std::string& tenant,
+                       const std::function<Result<>(std::size_t)>& probe_store) {
+  for (std::size_t index = 1; probe_store && index < store.get_store_count(); ++index) {
+    if (!probe_store(index)) return false;
+  }
+  const auto tenants = store.list_tenants();
+  return tenants && !std::ranges::binary_search(*tenants, tenant);
+}
+
 }  // namespace
 
 Result<> deliver_releases(const ReleaseOptions& options) {
@@ -138,7 +148,10 @@ Result<> deliver_releases(const ReleaseOptions& options) {
   ASSIGN_OR_RETURN(DeliveryLoopSettings settings, make_settings(options, failure_count));
   ReleaseOptions store_options = options;
   store_options.tolerates_failed_stores = options.file_ids.empty();
-  ASSIGN_OR_RETURN(const auto store, open_selected_store(store_options));
+  StoreProbes probes(options.stores);
+  std::function<Result<>(std::size_t)> probe_store;
+  if (options.should_follow) probe_store = std::bind_front(&StoreProbes::probe_store, &probes);
+  ASSIGN_OR_RETURN(const auto store, open_selected_store(store_options, probe_store));
   ASSIGN_OR_RETURN(const auto records, open_store_backend(options.stores[0], {.seed = draw_secure_seed()}));
   SharedStoreCheck check;
   ASSIGN_OR_RETURN(check.check, StoreCheck::open(*records));
@@ -169,20 +182,18 @@ Result<> deliver_releases(const ReleaseOptions& options) {
   const std::string directory = std::filesystem::canonical(options.destination.value_or(""), error);
   if (!error) std::ignore = check_directory(directory);
   if (webhook) context.send_event = std::bind_front(&Webhook::send_event, webhook.get());
-  StoreProbes probes(options.stores);
   settings.open_feed = [&](std::string_view cursor, bool reads_whole_log) -> Result<ReleaseFeed> {
     ReleaseOptions log_options = store_options;
     log_options.start_time = reads_whole_log ? std::nullopt : start_time;
     ASSIGN_OR_RETURN(ReleaseFeed feed, ReleaseFeed::open(log_options, cursor));
     if (!reads_whole_log) feed.enable_log_end_checks();
-    if (options.should_follow) feed.set_store_probe(std::bind_front(&StoreProbes::probe_store, &probes));
+    feed.set_store_probe(probe_store);
     return feed;
   };
   DeliveryLoop loop(context, settings);
   const TerminationGuard guard([&] { finish_publications(loop); });
   if (options.file_ids.empty()) {
-    const auto tenants = store->list_tenants();
-    if (tenants && !std::ranges::binary_search(*tenants, *options.tenant))
+    if (is_unknown_tenant(*store, *options.tenant, probe_store))
       fmt::print(stderr, "crossflow: note: tenant {} has no release log yet; check its spelling\n", *options.tenant);
     RETURN_IF_ERROR(follow_log(loop, options.should_follow));
   } else {

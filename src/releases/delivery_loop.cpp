@@ -4,6 +4,7 @@
 #include <set>
 #include <tuple>
 
+#include "releases/log_gaps.hpp"
 #include "releases/release_selection.hpp"
 
 namespace crossflow {
@@ -15,6 +16,10 @@ constexpr const char* kPurgeTask = "purge";
 /// An earlier version gave an entry of the retry queue a line with the cursor key of each delayed task that had skipped
 /// it, and this one once it was delivered.
 constexpr const char* kFinishedLine = "/finished/";
+/// The file was queued although its content could not be opened, so it may have been delivered and purged.
+constexpr const char* kUnconfirmedLine = "/unconfirmed/";
+/// The file has had a copy record. A restore can bring the queue back before the records.
+constexpr const char* kCopiedLine = "/copied/";
 
 bool has_line(const std::optional<std::string>& entry, const std::string& line) {
   return entry && entry->find(line + "\n") != std::string::npos;
@@ -129,7 +134,7 @@ Result<bool> DeliveryLoop::advance_deliveries(TimePoint now) {
                        : cursor_.save_marker(std::bind_front(&DeliveryLoop::enqueue_omitted_release, this)));
   // The feed may have been closed since its read.
   ASSIGN_OR_RETURN(const bool has_unlogged_files,
-                   !has_read && cursor_.is_at_end() ? enqueue_unlogged_last_files(*feed) : false);
+                   !has_read && cursor_.is_at_end() ? enqueue_unlogged_last_files(*feed, now) : false);
   return has_read || has_audited || has_unlogged_files || !retried_ids_.empty() || !cursor_.is_open();
 }
 
@@ -149,7 +154,8 @@ Result<> DeliveryLoop::deliver_page(const ReleaseFeed& feed, std::vector<LedgerR
     return {};
   };
   run_in_parallel(releases.size(), compare_release, settings_.thread_count);  // After an error, the log's record stays.
-  ASSIGN_OR_RETURN(const auto unlogged_ids, has_gap ? cursor_.list_unlogged_files() : std::vector<std::string>());
+  ASSIGN_OR_RETURN(const auto unlogged_ids,
+                   has_gap ? cursor_.list_unlogged_files(failed_stores_) : std::vector<std::string>());
   for (const std::string& file_id : unlogged_ids) RETURN_IF_ERROR(enqueue_omitted_file(file_id));
   RETURN_IF_ERROR(enqueue_removals(unlogged_ids));
   std::set<std::string> file_ids;
@@ -202,13 +208,20 @@ Result<> DeliveryLoop::deliver_batch(const std::vector<LedgerRecord>& releases, 
   if (releases.empty()) return {};
   std::vector<std::string> delivered_ids(releases.size());
   const auto deliver_file = [&](std::size_t index) -> Result<> {
-    const std::string key = queue_directory_ + "/" + releases[index].key.file.file_id;
-    ASSIGN_OR_RETURN(const auto entry, context_.records.read_record(key));
+    const std::string& file_id = releases[index].key.file.file_id;
+    ASSIGN_OR_RETURN(const auto entry, context_.records.read_record(queue_directory_ + "/" + file_id));
     if (has_line(entry, kFinishedLine)) return {};
+    RETURN_IF_ERROR(check_restored_records(file_id, entry));
+    if (has_line(entry, kUnconfirmedLine) && !has_line(entry, kCopiedLine)) {
+      const auto content = context_.store.open_release(releases[index]);
+      // The ledger record shows that the store is still mounted.
+      if (!content && content.error().code == ErrorCode::NotFound)
+        return read_published_record(context_.store, releases[index].key.file).map([](auto&&) {});
+    }
     ASSIGN_OR_RETURN(const auto location, delivery_.deliver_release(releases[index]));
     if (!location) return {};
     settings_.report_delivery(releases[index], *location);
-    delivered_ids[index] = releases[index].key.file.file_id;
+    delivered_ids[index] = file_id;
     return {};
   };
   BatchResults results = run_in_parallel(releases.size(), deliver_file, settings_.thread_count);
@@ -243,7 +256,34 @@ Result<> DeliveryLoop::update_queue(const std::vector<LedgerRecord>& releases, c
     settings_.report_failure(file_id, results[index].error());
     if (source != BatchSource::RetryQueue) failed_ids.push_back(file_id);
   }
-  return context_.enqueue_files(queue_directory_, failed_ids);
+  RETURN_IF_ERROR(context_.enqueue_files(queue_directory_, failed_ids));
+  // An error must not delay other files, and the next retry repeats this.
+  const auto mark_file = [&](std::size_t index) {
+    return results[index] ? Result<>() : mark_copied_file(releases[index].key.file.file_id);
+  };
+  run_in_parallel(releases.size(), mark_file, settings_.thread_count);
+  return {};
+}
+
+Result<> DeliveryLoop::mark_copied_file(const std::string& file_id) {
+  ASSIGN_OR_RETURN(const bool has_copy, context_.records.has_entry(context_.get_key(file_id, "copy")));
+  const std::string key = queue_directory_ + "/" + file_id;
+  ASSIGN_OR_RETURN(const auto entry, has_copy ? context_.records.read_record(key) : std::nullopt);
+  if (!entry || has_line(entry, kCopiedLine)) return {};
+  RETURN_IF_ERROR(context_.commit_records());
+  return context_.records.replace_record(key, *entry + kCopiedLine + "\n");
+}
+
+Result<> DeliveryLoop::check_restored_records(const std::string& file_id, const std::optional<std::string>& entry) {
+  if (!has_line(entry, kCopiedLine)) return {};
+  // One of the other two precedes the removal of a copy record.
+  for (const char* kind : {"copy", "finished", "repetitions"}) {
+    ASSIGN_OR_RETURN(const bool has_record, context_.records.has_entry(context_.get_key(file_id, kind)));
+    if (has_record) return {};
+  }
+  return make_error(ErrorCode::Conflict,
+                    "the store lacks its record {}; complete the restore, or copy the file again with --again",
+                    context_.get_key(file_id, "copy"));
 }
 
 Result<> DeliveryLoop::remove_finished_entries() {
@@ -271,15 +311,28 @@ Result<> DeliveryLoop::enqueue_omitted_file(const std::string& file_id, const Le
   ASSIGN_OR_RETURN(const bool is_waiting, context_.awaits_delivery(file_id, logged_record));
   if (!is_waiting) return {};
   retry_time_ = TimePoint::min();
-  return context_.enqueue_files(queue_directory_, {&file_id, 1});
+  const auto content =
+      read_published_record(context_.store, {context_.tenant, file_id}).and_then([&](const auto& record) {
+        return context_.store.open_release(record);
+      });
+  return context_.enqueue_files(queue_directory_, {&file_id, 1}, content ? "" : kUnconfirmedLine + std::string("\n"));
 }
 
-Result<bool> DeliveryLoop::enqueue_unlogged_last_files(ReleaseFeed& feed) {
-  if (has_checked_log_ends_) return false;
-  ASSIGN_OR_RETURN(const auto file_ids, feed.list_unlogged_last_files());
-  // Their entries may still be written, so no removal is queued: the cursor then needs their .finished records.
+Result<bool> DeliveryLoop::enqueue_unlogged_last_files(ReleaseFeed& feed, TimePoint now) {
+  if (!feed.checks_log_ends() || now < log_end_check_time_) return false;
+  if (checked_heads_.empty())
+    checked_heads_ = read_checked_heads(context_.records, context_.tenant, context_.store.get_store_count());
+  LogHeads checked_heads = checked_heads_;
+  ASSIGN_OR_RETURN(const auto file_ids, feed.list_unlogged_last_files(checked_heads));
   for (const std::string& file_id : file_ids) RETURN_IF_ERROR(enqueue_omitted_file(file_id));
-  has_checked_log_ends_ = true;
+  // A later run may be the first with a retention. No purge is queued: the files' entries may still be written, and the
+  // cursor then needs their .finished records.
+  RETURN_IF_ERROR(context_.enqueue_files(get_task_queue_directory(kRemovalTask, context_.tenant), file_ids));
+  has_unblocked_tasks_ |= !file_ids.empty();
+  RETURN_IF_ERROR(context_.check_store());
+  save_checked_heads(context_.records, checked_heads, checked_heads_);
+  checked_heads_ = std::move(checked_heads);
+  log_end_check_time_ = now + kMaxRetryDelay;
   return !file_ids.empty();
 }
 

@@ -58,13 +58,17 @@ class DeliveryLoop {
   /// On success, each release is delivered or is in the retry queue, or the cursor's feed is closed.
   Result<> deliver_batch(const std::vector<LedgerRecord>& releases, BatchSource source);
   Result<> update_queue(const std::vector<LedgerRecord>& releases, const BatchResults& results, BatchSource source);
+  /// Fails with Conflict if the queue entry of the file shows that its records have yet to be restored.
+  Result<> check_restored_records(const std::string& file_id, const std::optional<std::string>& entry);
+  /// Notes in the file's queue entry that it has a copy record, unless it has none.
+  Result<> mark_copied_file(const std::string& file_id);
   Result<> remove_finished_entries();
   /// Queues the file unless it is delivered, or its content is gone.
   Result<> enqueue_omitted_file(const std::string& file_id, const LedgerRecord* logged_record = nullptr);
   Result<> enqueue_omitted_release(const LedgerRecord& record);
   Result<> enqueue_late_releases();
-  /// Queues the last files that the open chains lack, once `feed` has first reached its end. Returns whether any exist.
-  Result<bool> enqueue_unlogged_last_files(ReleaseFeed& feed);
+  /// Queues the last files that the open chains lack, if that check is due. Returns whether any exist.
+  Result<bool> enqueue_unlogged_last_files(ReleaseFeed& feed, TimePoint now);
   /// Adds the files to the queues of the removal and the purge, which use the ledger instead of the log.
   Result<> enqueue_removals(std::span<const std::string> file_ids);
   Result<> check_product(const LedgerRecord& record);
@@ -83,7 +87,8 @@ class DeliveryLoop {
   std::vector<std::string> finished_ids_;    // Of the queue entries that this step has finished.
   TimePoint retry_time_ = TimePoint::min();  // Of the next pass.
   bool has_unblocked_tasks_ = false;         // This pass has finished an entry.
-  bool has_checked_log_ends_ = false;
+  TimePoint log_end_check_time_ = TimePoint::min();
+  LogHeads checked_heads_;               // As in ReleaseFeed::list_unlogged_last_files(). Empty before the first check.
   std::set<std::size_t> failed_stores_;  // In this step.
   Backoff retry_backoff_{1s, kMaxRetryDelay};
 };

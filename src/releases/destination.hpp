@@ -25,7 +25,11 @@ class Destination {
   /// Returns whether `path` is a file with the content of `release`, and makes such a file durable.
   virtual Result<bool> has_content(const std::string& path, const ReleaseInfo& release) = 0;
   /// Returns the handle of a new, empty copy. Any process can use a handle.
-  virtual Result<std::string> start_copy(const std::string& path) = 0;
+  virtual Result<std::string> start_copy(const std::string& path, const std::string& tag) = 0;
+  /// Returns handles for discard_copy(), with any path, of those staged copies with `tag` that it can find.
+  virtual std::vector<std::string> list_copies(const std::string& /*tag*/) { return {}; }
+  /// Frees what this process holds for the copies with `tag`. Call it once their delivery has ended.
+  virtual void close_copies(const std::string& /*tag*/) {}
   /// Returns whether stage_copy() can continue a copy that an earlier call has left incomplete.
   [[nodiscard]] virtual bool can_resume() const { return false; }
   /// Durably stores and verifies `content`. Returns the handle for publish_copy(), with the same first line.

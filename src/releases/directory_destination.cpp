@@ -9,12 +9,14 @@
 
 #include <cstdio>
 #include <filesystem>
+#include <set>
 #include <tuple>
 
 #include "base/field_parser.hpp"
 #include "base/posix.hpp"
 #include "crypto/secure_random.hpp"
 #include "releases/destination.hpp"
+#include "releases/staging_roots.hpp"
 
 namespace crossflow {
 namespace {
@@ -31,6 +33,14 @@ constexpr const char* kSharedStagingName = ".partial-staging.d";
 constexpr const char* kOwnDirectoryLine = "own directory\n";
 /// Another process, or the tenant, can remove that directory while it is empty.
 constexpr int kMaxStagingTryCount = 5;
+constexpr std::size_t kMaxRefusedPathCount = 4096;
+
+/// Returns the code for the errno of a call that has tried to create a name.
+ErrorCode get_creation_error_code() {
+  if (errno == EINVAL || errno == EILSEQ) return ErrorCode::InvalidArgument;
+  const bool is_occupied = errno == EEXIST || errno == EXDEV || errno == ENOTDIR || errno == ELOOP;
+  return is_occupied ? ErrorCode::AlreadyExists : ErrorCode::Io;
+}
 
 std::string get_descriptor_path(const FileDescriptor& descriptor) {
   return fmt::format("/proc/self/fd/{}", descriptor.get());
@@ -106,8 +116,7 @@ Result<FileDescriptor> open_parent_directory(const FileDescriptor& root, const s
     if (directory) directory = open_subdirectory(directory, name.c_str(), 0777, owner);
   }
   if (directory) return directory;
-  return make_errno_error(errno == ENOTDIR || errno == ELOOP ? ErrorCode::AlreadyExists : ErrorCode::Io,
-                          "cannot create the directory of {} in the destination", path);
+  return make_errno_error(get_creation_error_code(), "cannot create the directory of {} in the destination", path);
 }
 
 bool is_access_denied(const std::string& path, int mode) {
@@ -126,17 +135,18 @@ bool is_tombstone(const std::string& path) {
   return ::lstat(path.c_str(), &status) == 0 && S_ISCHR(status.st_mode) && status.st_rdev == 0;
 }
 
-/// Fails with AlreadyExists if `path` exists.
+/// Fails with AlreadyExists if `path` exists or is on another mount, and with InvalidArgument if its name is refused.
 Result<> move_staged_copy(const std::string& staged_path, const std::string& path) {
   if (::renameat2(AT_FDCWD, staged_path.c_str(), AT_FDCWD, path.c_str(), RENAME_NOREPLACE) == 0) return {};
   if (errno != EINVAL && errno != ENOSYS)
-    return make_errno_error(errno == EEXIST ? ErrorCode::AlreadyExists : ErrorCode::Io, "cannot rename {}",
-                            staged_path);
+    return make_errno_error(get_creation_error_code(), "cannot rename {}", staged_path);
   // NFS and FUSE lack RENAME_NOREPLACE. A link does not consume the copy, so a rename does that first.
   FileSystem& file_system = get_posix_file_system();
   const std::string linked_path = staged_path + kLinkedSuffix;
   RETURN_IF_ERROR(file_system.rename_path(staged_path, linked_path));
-  Result<> result = file_system.link_file(linked_path, path);
+  Result<> result;
+  if (::link(linked_path.c_str(), path.c_str()) != 0)
+    result = make_errno_error(get_creation_error_code(), "cannot link {} to {}", linked_path, path);
   RETURN_IF_ERROR(result ? file_system.remove_path(linked_path) : file_system.rename_path(linked_path, staged_path));
   return result;
 }
@@ -151,7 +161,7 @@ class DirectoryDestination final : public Destination {
   [[nodiscard]] std::string get_location() const override { return root_; }
 
   Result<bool> has_path(const std::string& path) override {
-    if (path.starts_with(kStagedPrefix)) return true;
+    if (path.starts_with(kStagedPrefix) || ends_with_refused_path(path)) return true;
     fs::path current = root_;
     struct stat root_status{};
     if (::stat(root_.c_str(), &root_status) != 0) return make_write_error();
@@ -184,13 +194,29 @@ class DirectoryDestination final : public Destination {
     return true;
   }
 
-  Result<std::string> start_copy(const std::string& /*path*/) override {
-    return fmt::format("{:016x}", draw_secure_seed());
+  Result<std::string> start_copy(const std::string& /*path*/, const std::string& tag) override {
+    return fmt::format("{}{:016x}", tag, draw_secure_seed());
   }
+
+  std::vector<std::string> list_copies(const std::string& tag) override {
+    const FileDescriptor directory(::open((root_ + "/" + kSharedStagingName).c_str(), kDirectoryFlags | O_NOFOLLOW));
+    std::vector<std::string> handles;
+    if (!directory) return handles;
+    const std::string prefix = get_plain_staged_name(tag);
+    for (const std::string& name :
+         get_posix_file_system().list_directory(get_descriptor_path(directory)).value_or(handles)) {
+      // A name with kLinkedSuffix belongs to the same handle.
+      if (name.starts_with(prefix))
+        handles.push_back(name.substr(kStagedPrefix.size(), name.find('.', 1) - kStagedPrefix.size()));
+    }
+    return handles;
+  }
+
+  void close_copies(const std::string& tag) override { staging_roots_.remove_roots(get_plain_staged_name(tag)); }
 
   Result<std::string> stage_copy(const std::string& /*path*/, const std::string& handle, File& content,
                                  const ReleaseInfo& release) override {
-    ASSIGN_OR_RETURN(const FileDescriptor root, open_root());
+    ASSIGN_OR_RETURN(FileDescriptor root, open_root());
     // Where the volume allows it, the copy has no name until it is complete, so not even root can take a part of it.
     FileDescriptor copy(::openat(root.get(), ".", O_WRONLY | O_TMPFILE | O_CLOEXEC, 0666));
     const bool is_unnamed = static_cast<bool>(copy);
@@ -223,13 +249,16 @@ class DirectoryDestination final : public Destination {
     try_change_owner(copy, staging_owner_);
     RETURN_IF_ERROR(sync_descriptor(copy));
     RETURN_IF_ERROR(sync_descriptor(directory.descriptor));
+    staging_roots_.add_root(get_plain_staged_name(handle), std::move(root));
     return fmt::format("{}\n{}\n{}", handle, status.st_mode & 0666, directory.is_shared ? "" : kOwnDirectoryLine);
   }
 
   Result<CopyOutcome> publish_copy(const std::string& path, const std::string& handle) override {
     ASSIGN_OR_RETURN(const FileDescriptor root, open_root());
     const std::optional<mode_t> mode = find_final_mode(handle);
-    ASSIGN_OR_RETURN(const StagedCopy staged, locate_staged_copy(root, handle, uses_shared_directory(handle)));
+    const StagingRoots::Root staging_root = staging_roots_.find_root(get_plain_staged_name(handle));
+    ASSIGN_OR_RETURN(const StagedCopy staged,
+                     locate_staged_copy(staging_root ? *staging_root : root, handle, uses_shared_directory(handle)));
     ASSIGN_OR_RETURN(const bool has_entry, get_posix_file_system().has_path(staged.path));
     struct stat status{};
     if (!has_entry && (::lstat((staged.path + kLinkedSuffix).c_str(), &status) != 0 || status.st_nlink < 2))
@@ -243,6 +272,12 @@ class DirectoryDestination final : public Destination {
       return (mode ? expose_staged_copy(staged.path, target_path, *mode) : move_staged_copy(staged.path, target_path))
           .and_then([&] { return sync_descriptor(parent); });
     });
+    if (!result && result.error().code == ErrorCode::InvalidArgument) {
+      const std::lock_guard lock(mutex_);
+      if (refused_paths_.size() == kMaxRefusedPathCount) refused_paths_.clear();
+      refused_paths_.insert(path);
+      return CopyOutcome::Refused;
+    }
     RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, result));
     return result ? CopyOutcome::Published : CopyOutcome::Refused;
   }
@@ -250,16 +285,28 @@ class DirectoryDestination final : public Destination {
   void remove_tombstone(const std::string& handle) override { std::ignore = discard_copy({}, handle); }
 
   Result<> discard_copy(const std::string& /*path*/, const std::string& handle) override {
-    const FileDescriptor root(::open(root_.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+    const StagingRoots::Root staging_root = staging_roots_.find_root(get_plain_staged_name(handle));
+    const FileDescriptor current_root(::open(root_.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+    const FileDescriptor& root = staging_root ? *staging_root : current_root;
     if (!root && errno != ENOENT) return make_write_error();
     if (!root) return {};
     RETURN_IF_ERROR(remove_staged_copy(root, handle, uses_shared_directory(handle)));
     // Until a copy is complete, its handle does not show its directory. Such a copy is never published, so it may stay.
-    if (find_final_mode(handle) || is_foreign_entry(get_descriptor_path(root) + "/" + kSharedStagingName)) return {};
-    return remove_staged_copy(root, handle, /*is_shared=*/true);
+    if (!find_final_mode(handle) && !is_foreign_entry(get_descriptor_path(root) + "/" + kSharedStagingName))
+      RETURN_IF_ERROR(remove_staged_copy(root, handle, /*is_shared=*/true));
+    staging_roots_.remove_roots(get_plain_staged_name(handle));
+    return {};
   }
 
  private:
+  bool ends_with_refused_path(std::string_view path) {
+    const std::lock_guard lock(mutex_);
+    for (; !path.empty(); take_field(path, '/')) {
+      if (refused_paths_.contains(path)) return true;
+    }
+    return false;
+  }
+
   /// `create_entry` gets the directory's descriptor and the copy's name there, and sets errno if it returns false.
   Result<StagingDirectory> create_staging_entry(const FileDescriptor& root, const std::string& handle,
                                                 const std::function<bool(int, const char*)>& create_entry) const {
@@ -327,6 +374,10 @@ class DirectoryDestination final : public Destination {
   const std::string root_;
   const DirectoryCheck check_directory_;
   const std::optional<uid_t> staging_owner_;
+  StagingRoots staging_roots_;
+  std::mutex mutex_;
+  /// A volume with the naming rules of Windows refuses these, but no lookup shows that.
+  std::set<std::string, std::less<>> refused_paths_;
 };
 
 }  // namespace

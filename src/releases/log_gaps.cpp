@@ -1,18 +1,29 @@
 #include "releases/log_gaps.hpp"
 
 #include <set>
+#include <tuple>
 
 #include "releases/release_selection.hpp"
 
 namespace crossflow {
+namespace {
 
-Result<std::vector<std::string>> list_unlogged_files(DeliveryStore& store, const std::string& tenant,
-                                                     ReleaseFeed feed) {
+std::string get_checked_heads_key(const LogKey& key) {
+  return fmt::format("delivery-log-checks/{}/{}", key.second, key.first);
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> list_unlogged_files(DeliveryStore& store, const std::string& tenant, ReleaseFeed feed,
+                                                     const std::set<std::size_t>& failed_stores) {
   std::set<std::string> file_ids;
-  for (int count = 0; count < kListingCount; ++count) {
-    ASSIGN_OR_RETURN(const auto listed_ids, store.list_file_ids(tenant));
-    file_ids.insert(listed_ids.begin(), listed_ids.end());
+  for (std::size_t index = 0; index < store.get_store_count(); ++index) {
+    for (int count = 0; count < kListingCount && !failed_stores.contains(index); ++count) {
+      ASSIGN_OR_RETURN(const auto listed_ids, store.get_store(index).list_file_ids(tenant));
+      file_ids.insert(listed_ids.begin(), listed_ids.end());
+    }
   }
+  feed.set_skipped_stores(failed_stores);
   feed.suppress_loss_reports();
   for (bool has_more = true; has_more;) {
     ASSIGN_OR_RETURN(const auto releases, feed.read_releases());
@@ -28,6 +39,20 @@ Result<std::vector<std::string>> list_unlogged_files(DeliveryStore& store, const
   }
   RETURN_IF_ERROR(feed.read_releases());  // It checks the stores, without which an absent record proves nothing.
   return unlogged_ids;
+}
+
+LogHeads read_checked_heads(StoreBackend& records, const std::string& tenant, std::size_t store_count) {
+  LogHeads heads;
+  for (LogKey key(0, tenant); key.first < store_count; ++key.first)
+    heads[key] = parse_chain_summary(records.read_record(get_checked_heads_key(key)).value_or("").value_or(""));
+  return heads;
+}
+
+void save_checked_heads(StoreBackend& records, const LogHeads& checked_heads, const LogHeads& saved_heads) {
+  for (const auto& [key, heads] : checked_heads) {
+    if (heads != saved_heads.at(key))
+      std::ignore = records.replace_record(get_checked_heads_key(key), encode_chain_summary(heads));
+  }
 }
 
 }  // namespace crossflow

@@ -5,9 +5,9 @@
 #include <utility>
 
 #include "base/field_parser.hpp"
-#include "releases/log_end_check.hpp"
 #include "releases/time_options.hpp"
 #include "storage/rollback_detection/file_id_marks.hpp"
+#include "storage/rollback_detection/log_end_check.hpp"
 #include "storage/store/store_identity.hpp"
 
 namespace crossflow {
@@ -28,7 +28,7 @@ Result<ReleaseFeed> ReleaseFeed::open(std::vector<std::unique_ptr<StoreBackend>>
   ASSIGN_OR_RETURN(feed.start_time_, parse_time_option("--since", options.start_time));
   for (auto& backend : backends) feed.stores_.push_back({std::move(backend), nullptr});
   feed.has_cursor_ = cursor.has_value();
-  feed.checks_positions_ = options.tolerates_failed_stores;
+  feed.tolerates_failed_stores_ = options.tolerates_failed_stores;
   const bool is_new = !cursor || cursor->empty();
   if (is_new && feed.start_time_) feed.uninitialized_cursor_ = "";
   const auto json = nlohmann::json::parse(is_new ? "{}" : *cursor, nullptr, /*allow_exceptions=*/false);
@@ -39,9 +39,13 @@ Result<ReleaseFeed> ReleaseFeed::open(std::vector<std::unique_ptr<StoreBackend>>
     if (!take_number(tenant, '/', store_index) || store_index >= feed.stores_.size() || !validate_tenant_name(tenant))
       return make_error(ErrorCode::InvalidArgument, "entry {:?} of the cursor names no log of these stores", key);
     feed.unparsed_cursors_[LogKey(store_index, tenant)] = value.dump();
-    if (value.is_string()) feed.uninitialized_cursor_ = *cursor;
+    if (value.is_string()) feed.legacy_stores_.insert(store_index);
   }
+  if (!feed.legacy_stores_.empty()) feed.uninitialized_cursor_ = *cursor;
+  const bool may_omit_stores = options.tolerates_failed_stores && options.tenant && feed.legacy_stores_.empty();
   for (std::size_t index = 0; index < feed.stores_.size(); ++index) {
+    if (feed.start_time_ && (is_new || (may_omit_stores && !feed.unparsed_cursors_.contains({index, *options.tenant}))))
+      feed.new_stores_.insert(index);
     if (index == 0 || !options.tolerates_failed_stores) RETURN_IF_ERROR(feed.open_store(index));
   }
   return feed;
@@ -53,7 +57,7 @@ Result<> ReleaseFeed::open_store(std::size_t store_index) {
   if (probe_store_ && store_index > 0 && (!store.check || !max_heads_)) RETURN_IF_ERROR(probe_store_(store_index));
   if (store.check) return {};
   ASSIGN_OR_RETURN(auto check, StoreCheck::open(*store.backend));
-  if (checks_positions_ && store_index > 0)
+  if (tolerates_failed_stores_ && store_index > 0)
     RETURN_IF_ERROR(open_store_format(*store.backend, {store_index, stores_.size()}, /*is_read_only=*/true));
   for (const auto& [key, text] : unparsed_cursors_) {
     if (key.first != store_index) continue;
@@ -67,8 +71,11 @@ Result<> ReleaseFeed::open_store(std::size_t store_index) {
 
 std::string ReleaseFeed::encode_cursor() const {
   auto json = nlohmann::json::object();
-  for (const auto& [key, cursor] : cursors_)
-    json[fmt::format("{}/{}", key.first, key.second)] = encode_log_cursor(cursor);
+  for (const auto& [key, cursor] : cursors_) {
+    if (new_stores_.contains(key.first)) continue;
+    json[fmt::format("{}/{}", key.first, key.second)] =
+        legacy_stores_.contains(key.first) ? nlohmann::json(encode_mark(cursor.heads)) : encode_log_cursor(cursor);
+  }
   for (const auto& [key, text] : unparsed_cursors_)
     json[fmt::format("{}/{}", key.first, key.second)] = nlohmann::json::parse(text);
   return uninitialized_cursor_.value_or(json.dump() + "\n");
@@ -101,19 +108,27 @@ void ReleaseFeed::advance_cursor(const LogKey& key) {
 }
 
 Result<> ReleaseFeed::initialize_cursor() {
-  readers_.clear();
-  for (std::size_t index = 0; index < stores_.size(); ++index) {
+  for (std::size_t index = 0; index < (tolerates_failed_stores_ ? 1 : stores_.size()); ++index) {
     RETURN_IF_ERROR(open_store(index));
-    ASSIGN_OR_RETURN(const auto tenants, list_tenants(index));
-    for (const std::string& tenant : tenants) {
-      ReleaseLogReader& reader = get_reader({index, tenant});
-      RETURN_IF_ERROR(uninitialized_cursor_->empty() ? reader.skip_early_releases(*start_time_)
-                                                     : reader.skip_superseded_chains());
-    }
+    RETURN_IF_ERROR(initialize_store(index));
   }
-  RETURN_IF_ERROR(check_stores(stores_));
-  for (const auto& [key, reader] : readers_) advance_cursor(key);
   uninitialized_cursor_.reset();
+  return {};
+}
+
+Result<> ReleaseFeed::initialize_store(std::size_t store_index) {
+  const bool is_new = new_stores_.contains(store_index);
+  if (!is_new && !legacy_stores_.contains(store_index)) return {};
+  std::erase_if(readers_, [&](const auto& entry) { return entry.first.first == store_index; });
+  ASSIGN_OR_RETURN(const auto tenants, list_tenants(store_index));
+  for (const std::string& tenant : tenants) {
+    ReleaseLogReader& reader = get_reader({store_index, tenant});
+    RETURN_IF_ERROR(is_new ? reader.skip_early_releases(*start_time_) : reader.skip_superseded_chains());
+  }
+  RETURN_IF_ERROR(check_stores({&stores_[store_index], 1}));
+  for (const std::string& tenant : tenants) advance_cursor({store_index, tenant});
+  new_stores_.erase(store_index);
+  legacy_stores_.erase(store_index);
   return {};
 }
 
@@ -121,29 +136,45 @@ Result<> ReleaseFeed::check_log_ends(std::map<LogKey, ReleaseLogPage>& pages) {
   if (!checks_log_ends_) return {};
   for (auto& [key, page] : pages) {
     for (const HistoryChain& chain : page.closed_chains) {
-      ASSIGN_OR_RETURN(const auto releases,
-                       find_unlogged_last_releases(*stores_[key.first].backend, key.second, chain));
-      if (!releases.empty())
+      ASSIGN_OR_RETURN(const UnloggedReleases unlogged,
+                       LogEndCheck(*stores_[key.first].backend).find_unlogged_releases(key.second, chain));
+      has_passed_gap_ |= !unlogged.releases.empty();
+      if (!unlogged.releases.empty() && !unlogged.has_gap)  // A gap has its own report.
         page.losses.push_back(fmt::format("the last entry of {}/{}/{}", kLogArea, key.second, get_chain_name(chain)));
     }
   }
   return {};
 }
 
-Result<std::vector<std::string>> ReleaseFeed::list_unlogged_last_files() {
+Result<std::vector<std::string>> ReleaseFeed::list_unlogged_last_files(LogHeads& checked_heads) {
   std::vector<std::string> file_ids;
-  if (!checks_log_ends_) return file_ids;
-  for (const CheckedStore& store : stores_) {
-    ASSIGN_OR_RETURN(const auto chains, list_log_chains(*store.backend, *tenant_));
+  for (std::size_t index = 0; index < stores_.size(); ++index) {
+    StoreBackend& backend = *stores_[index].backend;
+    const LogKey key(index, *tenant_);
+    HistoryHeads& heads = checked_heads[key];
+    LogEndCheck check(backend, heads);
+    ASSIGN_OR_RETURN(const auto chains, list_log_chains(backend, *tenant_));
+    const HistoryHeads& read_heads = get_reader(key).get_cursor();
     for (const auto& [chain, end_number] : chains) {
-      if (end_number) continue;
-      ASSIGN_OR_RETURN(const auto releases, find_unlogged_last_releases(*store.backend, *tenant_, chain));
-      for (const auto& [file_id, release_time] : releases) {
-        if (release_time >= start_time_) file_ids.push_back(file_id);
+      const std::uint64_t number = read_heads.contains(chain) ? read_heads.at(chain) : 0;
+      // A closing entry that has taken a lost number before the cursor is never read.
+      if (end_number && *end_number >= number) {
+        heads.erase(chain);
+        continue;
       }
+      ASSIGN_OR_RETURN(const std::uint64_t history_head, check.find_compared_head(chain));
+      if (history_head <= heads[chain]) continue;
+      // A log entry precedes its history entry, so this feed has read each that exists unless the chain continues.
+      ASSIGN_OR_RETURN(const bool has_next_entry, backend.has_entry(get_log_key(*tenant_, chain, number + 1)));
+      if (has_next_entry) continue;
+      ASSIGN_OR_RETURN(const UnloggedReleases unlogged, check.find_unlogged_releases(*tenant_, chain, number));
+      for (const LedgerRecord& record : unlogged.releases) {
+        if (record.release->release_time >= start_time_) file_ids.push_back(record.key.file.file_id);
+      }
+      if (unlogged.is_complete) heads[chain] = history_head;
     }
   }
-  if (!file_ids.empty()) RETURN_IF_ERROR(check_stores(stores_));
+  RETURN_IF_ERROR(check_stores(stores_));
   return file_ids;
 }
 
@@ -154,6 +185,7 @@ Result<> ReleaseFeed::read_store(std::size_t store_index, std::vector<LedgerReco
     return error;
   };
   RETURN_IF_ERROR(open_store(store_index).map_error(record_failure));
+  RETURN_IF_ERROR(initialize_store(store_index).map_error(record_failure));
   ASSIGN_OR_RETURN(const auto tenants, list_tenants(store_index));
   std::map<LogKey, ReleaseLogPage> pages;
   BatchResults results(tenants.size());

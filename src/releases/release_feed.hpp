@@ -44,9 +44,11 @@ class ReleaseFeed {
   void suppress_loss_reports() { prints_losses_ = checks_log_ends_ = false; }
   /// Also counts a closed chain that has lost its last entry as a gap. Needs the operator's access.
   void enable_log_end_checks() { checks_log_ends_ = true; }
-  /// Returns the file IDs that find_unlogged_last_releases() finds for the open chains, from the start time on.
-  /// Requires a tenant and is_at_end(). The result is empty without enable_log_end_checks().
-  Result<std::vector<std::string>> list_unlogged_last_files();
+  /// Returns the file IDs that a LogEndCheck finds for the open chains, from the start time on. `checked_heads` has the
+  /// history entries that need no comparison, and gains those that need none once the caller has queued the result.
+  /// Requires a tenant and is_at_end().
+  Result<std::vector<std::string>> list_unlogged_last_files(LogHeads& checked_heads);
+  [[nodiscard]] bool checks_log_ends() const { return checks_log_ends_; }
   /// `probe_store` gets the index of each store but the first before it is read. An error counts as that store's.
   void set_store_probe(std::function<Result<>(std::size_t)> probe_store) { probe_store_ = std::move(probe_store); }
   /// As ReleaseLogReader::set_limit().
@@ -61,8 +63,11 @@ class ReleaseFeed {
   /// Probes the store. Gives it its check, and parses its part of the cursor, unless that is done.
   Result<> open_store(std::size_t store_index);
   Result<std::vector<std::string>> list_tenants(std::size_t store_index);
-  /// Applies start_time_ to a new cursor, and completes one of an earlier version.
+  /// Initializes each store, or only the first if the others may fail.
   Result<> initialize_cursor();
+  /// Applies start_time_ to the store's part of a new cursor, or completes that of an earlier version, unless it is
+  /// done.
+  Result<> initialize_store(std::size_t store_index);
   ReleaseLogReader& get_reader(const LogKey& key);
   void advance_cursor(const LogKey& key);
   Result<> check_log_ends(std::map<LogKey, ReleaseLogPage>& pages);
@@ -75,6 +80,9 @@ class ReleaseFeed {
   std::size_t thread_count_ = 1;
   bool has_cursor_ = false;
   std::optional<std::string> uninitialized_cursor_;
+  // The stores that are not initialized. The encoded cursor omits the first kind, and keeps the form of the second.
+  std::set<std::size_t> new_stores_;
+  std::set<std::size_t> legacy_stores_;
   std::map<LogKey, LogCursor> cursors_;
   std::map<LogKey, std::string> unparsed_cursors_;  // The JSON of the stores that are not open.
   std::map<LogKey, ReleaseLogReader> readers_;
@@ -85,7 +93,7 @@ class ReleaseFeed {
   std::set<std::size_t> skipped_stores_;
   bool has_more_pages_ = false;
   bool is_at_end_ = false;
-  bool checks_positions_ = false;
+  bool tolerates_failed_stores_ = false;
   bool checks_log_ends_ = false;
   bool has_passed_gap_ = false;
   std::size_t loss_count_ = 0;

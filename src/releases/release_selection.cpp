@@ -33,7 +33,8 @@ Result<> visit_distinct_file_ids(StoreBackend& backend, const std::string& tenan
 
 }  // namespace
 
-Result<std::unique_ptr<DeliveryStore>> open_selected_store(const ReleaseOptions& options) {
+Result<std::unique_ptr<DeliveryStore>> open_selected_store(const ReleaseOptions& options,
+                                                           const std::function<Result<>(std::size_t)>& probe_store) {
   if (options.stores.empty()) {
     return make_error(ErrorCode::InvalidArgument, "name the delivery store with --store or CROSSFLOW_STORE");
   }
@@ -43,7 +44,9 @@ Result<std::unique_ptr<DeliveryStore>> open_selected_store(const ReleaseOptions&
   std::vector<std::unique_ptr<DeliveryStore>> stores;
   for (std::unique_ptr<StoreBackend>& backend : backends) {
     // A ReleaseFeed repeats this check before it reads a store.
-    const Result<> format = open_store_format(*backend, {stores.size(), backends.size()}, /*is_read_only=*/true);
+    const bool is_skipped = probe_store && !stores.empty() && !probe_store(stores.size());
+    const Result<> format =
+        is_skipped ? Result<>() : open_store_format(*backend, {stores.size(), backends.size()}, /*is_read_only=*/true);
     if (stores.empty() || (!format && format.error().code == ErrorCode::InvalidArgument)) RETURN_IF_ERROR(format);
     stores.push_back(make_backend_store(std::move(backend), settings));
   }

@@ -37,7 +37,8 @@ Result<Backlog> read_backlog(const ReleaseOptions& options, DeliveryStore& store
     backlog.size_bytes += release.size;
     backlog.age_s = std::max<std::uint64_t>(backlog.age_s, (now - std::min(now, release.release_time)) / 1s);
   };
-  // A release enters the queue before the cursor passes it, so this order misses none.
+  // A release enters the queue before the cursor or the checked heads pass it, so this order misses none.
+  LogHeads checked_heads = read_checked_heads(records, *options.tenant, store.get_store_count());
   ASSIGN_OR_RETURN(const auto cursor, read_cursor_record(records, get_delivery_cursor_keys(*options.tenant)));
   ASSIGN_OR_RETURN(const auto failed_ids, records.list_entries(get_retry_queue_directory(*options.tenant)));
   backlog.failed_count = failed_ids.size();
@@ -62,7 +63,7 @@ Result<Backlog> read_backlog(const ReleaseOptions& options, DeliveryStore& store
     ASSIGN_OR_RETURN(ReleaseFeed new_feed, ReleaseFeed::open(options, ""));
     ASSIGN_OR_RETURN(unlogged_ids, list_unlogged_files(store, *options.tenant, std::move(new_feed)));
   } else if (feed.is_at_end()) {
-    ASSIGN_OR_RETURN(unlogged_ids, feed.list_unlogged_last_files());
+    ASSIGN_OR_RETURN(unlogged_ids, feed.list_unlogged_last_files(checked_heads));
   }
   const DeliveryContext context{*options.tenant, store, records};
   for (const std::string& file_id : unlogged_ids) {
@@ -94,6 +95,7 @@ Result<> report_backlog(const ReleaseOptions& options) {
   std::map<std::string, Backlog> backlogs;
   for (ReleaseOptions tenant_options = options; const std::string& tenant : tenants) {
     tenant_options.tenant = tenant;
+    tenant_options.tolerates_failed_stores = true;  // The delivery's cursor omits a store that has always failed.
     ASSIGN_OR_RETURN(tenant_options.start_time, records->read_record(fmt::format("{}/{}", kDeliveryStartArea, tenant)));
     ASSIGN_OR_RETURN(backlogs[tenant], read_backlog(tenant_options, *store, *records));
   }

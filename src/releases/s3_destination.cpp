@@ -42,7 +42,7 @@ class S3Destination final : public Destination {
     return matches_release(client_.send_request({.method = "HEAD", .key = get_key(path)}).map(open_object), release);
   }
 
-  Result<std::string> start_copy(const std::string& path) override {
+  Result<std::string> start_copy(const std::string& path, const std::string& /*tag*/) override {
     ASSIGN_OR_RETURN(const auto upload, S3MultipartUpload::create(client_, get_key(path)));
     return upload.id + "\n";
   }

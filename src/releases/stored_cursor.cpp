@@ -87,9 +87,10 @@ Result<bool> StoredCursor::save_marker(const std::function<Result<>(const Ledger
   return needs_audit;
 }
 
-Result<std::vector<std::string>> StoredCursor::list_unlogged_files() {
+Result<std::vector<std::string>> StoredCursor::list_unlogged_files(const std::set<std::size_t>& failed_stores) {
   ASSIGN_OR_RETURN(ReleaseFeed feed, open_feed_(""));
-  ASSIGN_OR_RETURN(auto file_ids, crossflow::list_unlogged_files(context_.store, context_.tenant, std::move(feed)));
+  ASSIGN_OR_RETURN(auto file_ids,
+                   crossflow::list_unlogged_files(context_.store, context_.tenant, std::move(feed), failed_stores));
   RETURN_IF_ERROR(context_.check_store());
   return file_ids;
 }

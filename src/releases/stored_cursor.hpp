@@ -38,7 +38,7 @@ class StoredCursor {
   /// position to `audit_release`, and returns true. Call it after save_position().
   Result<bool> save_marker(const std::function<Result<>(const LedgerRecord&)>& audit_release);
   /// As the function of log_gaps.hpp, for the releases that this cursor covers.
-  Result<std::vector<std::string>> list_unlogged_files();
+  Result<std::vector<std::string>> list_unlogged_files(const std::set<std::size_t>& failed_stores);
   [[nodiscard]] const LogHeads& get_saved_heads() const { return saved_heads_; }
   [[nodiscard]] bool is_open() const { return feed_.has_value(); }
   [[nodiscard]] bool is_at_end() const { return feed_ && feed_->is_at_end(); }

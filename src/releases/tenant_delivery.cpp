@@ -35,6 +35,12 @@ bool is_same_copy(std::string_view handle, std::string_view other_handle) {
   return take_field(handle, '\n') == take_field(other_handle, '\n');
 }
 
+/// The attempt ID separates the releases of different stores in one destination.
+std::string get_copy_tag(const LedgerRecord& record) {
+  const std::string text = fmt::format("{}/{}/{}", record.key.file.tenant, record.key.file.file_id, record.attempt_id);
+  return to_hex(compute_sha256(as_byte_view(text))).substr(0, 16);
+}
+
 /// The last path is short, needs no directory, and belongs to no other release.
 std::array<std::string, 3> list_candidate_paths(const LedgerRecord& record) {
   const std::string& file_id = record.key.file.file_id;
@@ -72,10 +78,11 @@ Result<bool> DeliveryContext::awaits_delivery(const std::string& file_id, const 
   return content || content.error().code != ErrorCode::NotFound;
 }
 
-Result<> DeliveryContext::enqueue_files(const std::string& directory, std::span<const std::string> file_ids) const {
+Result<> DeliveryContext::enqueue_files(const std::string& directory, std::span<const std::string> file_ids,
+                                        const std::string& text) const {
   if (file_ids.empty()) return {};
   std::vector<StoreRecord> entries;
-  for (const std::string& file_id : file_ids) entries.push_back({fmt::format("{}/{}", directory, file_id), ""});
+  for (const std::string& file_id : file_ids) entries.push_back({fmt::format("{}/{}", directory, file_id), text});
   const BatchResults created = records.create_records(entries);
   for (std::size_t index = 0; index < entries.size(); ++index)
     RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, created[index]));
@@ -84,7 +91,9 @@ Result<> DeliveryContext::enqueue_files(const std::string& directory, std::span<
 
 Result<std::optional<std::string>> TenantDelivery::deliver_release(const LedgerRecord& record) {
   auto location = try_delivery(record);
-  return !location && location.error().code == ErrorCode::AlreadyExists ? try_delivery(record) : location;
+  if (!location && location.error().code == ErrorCode::AlreadyExists) location = try_delivery(record);
+  if (location && destination_ != nullptr) destination_->close_copies(get_copy_tag(record));
+  return location;
 }
 
 Result<std::optional<std::string>> TenantDelivery::read_finished_record(const LedgerRecord& record) {
@@ -194,13 +203,13 @@ Result<std::optional<std::string>> TenantDelivery::copy_release(const LedgerReco
   RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, content));
   RETURN_IF_ERROR(context_.commit_records());
   if (is_finished || !content) {
-    RETURN_IF_ERROR(discard_copies(file_id, "staging"));
+    RETURN_IF_ERROR(discard_staged_copies(record));
     RETURN_IF_ERROR(discard_copies(file_id, kind));
     RETURN_IF_ERROR(content);
     return std::nullopt;
   }
   ASSIGN_OR_RETURN(const CopyRecord copy, parse_copy_record(*text));
-  std::ignore = discard_copies(file_id, "staging", copy.handle);  // The expiry repeats it.
+  std::ignore = discard_staged_copies(record, copy.handle);  // The expiry repeats it.
 
   ASSIGN_OR_RETURN(const bool is_published, publish_copy(record, copy));
   if (is_published) return copy.get_location();
@@ -266,26 +275,42 @@ Result<std::string> TenantDelivery::register_copy(const LedgerRecord& record, co
   return text;
 }
 
+Result<std::string> TenantDelivery::open_staged_copy(const LedgerRecord& record, const std::string& path) {
+  const std::string& file_id = record.key.file.file_id;
+  const std::string key = context_.get_key(file_id, "staging");
+  ASSIGN_OR_RETURN(std::vector<CopyRecord> copies, read_copies(file_id, "staging"));
+  if (!copies.empty() && copies.back().path == path && destination_->can_resume()) return copies.back().handle;
+  ASSIGN_OR_RETURN(std::string handle, destination_->start_copy(path, get_copy_tag(record)));
+  const CopyRecord own_copy{destination_->get_location(), path, handle};
+  const auto list_copy = [&]() -> Result<std::string> {
+    // Such a destination cannot list its copies, so concurrent processes must not overwrite each other's.
+    if (copies.empty() && destination_->can_resume()) {
+      const Result<> creation = records_.create_record(key, encode_copy_record(own_copy));
+      if (creation || creation.error().code != ErrorCode::AlreadyExists) return creation.map([&] { return handle; });
+      ASSIGN_OR_RETURN(copies, read_copies(file_id, "staging"));
+      if (!copies.empty() && copies.back().path == path) return copies.back().handle;
+    }
+    copies.push_back(own_copy);
+    std::string text;
+    for (const CopyRecord& copy : copies) text += encode_copy_record(copy);
+    return records_.replace_record(key, text).map([&] { return handle; });
+  };
+  Result<std::string> listed_handle =
+      list_copy().and_then([&](const std::string& other) { return context_.check_store().map([&] { return other; }); });
+  if (listed_handle != handle) std::ignore = destination_->discard_copy(path, handle);
+  return listed_handle;
+}
+
 Result<CopyRecord> TenantDelivery::stage_copy(const LedgerRecord& record, const std::string& path) {
   const std::string& file_id = record.key.file.file_id;
   ASSIGN_OR_RETURN(const auto content, context_.store.open_release(record));
-  ASSIGN_OR_RETURN(std::vector<CopyRecord> copies, read_copies(file_id, "staging"));
-  if (copies.empty() || copies.back().path != path || !destination_->can_resume()) {
-    ASSIGN_OR_RETURN(const std::string handle, destination_->start_copy(path));
-    copies.push_back({destination_->get_location(), path, handle});
-    std::string text;
-    for (const CopyRecord& copy : copies) text += encode_copy_record(copy);
-    const Result<> result =
-        records_.replace_record(context_.get_key(file_id, "staging"), text).and_then(context_.check_store);
-    if (!result) std::ignore = destination_->discard_copy(path, handle);
-    RETURN_IF_ERROR(result);
-  }
-  const Result<std::string> handle = destination_->stage_copy(path, copies.back().handle, *content, *record.release);
+  ASSIGN_OR_RETURN(const std::string staged_handle, open_staged_copy(record, path));
+  const Result<std::string> handle = destination_->stage_copy(path, staged_handle, *content, *record.release);
   if (handle) return CopyRecord{destination_->get_location(), path, *handle, to_hex(record.release->sha256)};
   const ErrorCode code = handle.error().code;
   const bool is_resumable =
       destination_->can_resume() && (code == ErrorCode::Unavailable || code == ErrorCode::Unauthenticated);
-  if (!destination_->can_resume()) std::ignore = destination_->discard_copy(path, copies.back().handle);
+  if (!destination_->can_resume()) std::ignore = destination_->discard_copy(path, staged_handle);
   // Another process may have selected one of the copies, and discarded this one.
   ASSIGN_OR_RETURN(const CopySelection selection, find_selected_copy(file_id));
   ASSIGN_OR_RETURN(const bool is_finished, records_.has_entry(context_.get_key(file_id, "finished")));
@@ -305,8 +330,9 @@ Result<std::vector<CopyRecord>> TenantDelivery::read_copies(const std::string& f
 }
 
 Result<> TenantDelivery::discard_copies(const std::string& file_id, std::string_view kind,
-                                        const std::string& kept_handle) {
-  ASSIGN_OR_RETURN(const auto copies, read_copies(file_id, kind));
+                                        const std::string& kept_handle, const std::vector<CopyRecord>& other_copies) {
+  ASSIGN_OR_RETURN(auto copies, read_copies(file_id, kind));
+  copies.insert(copies.end(), other_copies.begin(), other_copies.end());
   for (const CopyRecord& copy : copies) {
     if (is_same_copy(kept_handle, copy.handle)) continue;
     if (!kept_handle.empty()) {
@@ -317,6 +343,15 @@ Result<> TenantDelivery::discard_copies(const std::string& file_id, std::string_
     RETURN_IF_ERROR(destination_->discard_copy(copy.path, copy.handle));
   }
   return records_.remove_record(context_.get_key(file_id, kind));
+}
+
+Result<> TenantDelivery::discard_staged_copies(const LedgerRecord& record, const std::string& kept_handle) {
+  std::vector<CopyRecord> copies;
+  if (destination_ != nullptr) {
+    for (std::string& handle : destination_->list_copies(get_copy_tag(record)))
+      copies.push_back({.handle = std::move(handle)});
+  }
+  return discard_copies(record.key.file.file_id, "staging", kept_handle, copies);
 }
 
 Result<> TenantDelivery::remove_copy_records(const std::string& file_id) {
@@ -369,7 +404,7 @@ Result<> TenantDelivery::remove_step_records(std::span<const std::string> file_i
 }
 
 Result<> TenantDelivery::expire_records(const LedgerRecord& record) {
-  RETURN_IF_ERROR(discard_copies(record.key.file.file_id, "staging"));
+  RETURN_IF_ERROR(discard_staged_copies(record));
   RETURN_IF_ERROR(remove_copy_records(record.key.file.file_id));
   std::vector<std::string> keys;
   for (const char* kind : {"published", "repetitions", "finished"})

@@ -41,8 +41,9 @@ struct DeliveryContext {
   /// ledger's record is lost or unreadable.
   [[nodiscard]] Result<bool> awaits_delivery(const std::string& file_id,
                                              const LedgerRecord* logged_record = nullptr) const;
-  /// Durably creates the entries that the queue `directory` lacks.
-  [[nodiscard]] Result<> enqueue_files(const std::string& directory, std::span<const std::string> file_ids) const;
+  /// Durably creates the entries that the queue `directory` lacks, with the content `text`.
+  [[nodiscard]] Result<> enqueue_files(const std::string& directory, std::span<const std::string> file_ids,
+                                       const std::string& text = {}) const;
 
   std::string tenant;
   DeliveryStore& store;
@@ -96,14 +97,19 @@ class TenantDelivery {
   Result<std::optional<std::string>> copy_release(const LedgerRecord& record);
   /// Stages a copy, and returns the text of the copy record that has won.
   Result<std::string> register_copy(const LedgerRecord& record, const std::string& path, const std::string& kind);
+  /// Returns the handle of a copy for `path` that the .staging record lists, and starts one unless one can be resumed.
+  Result<std::string> open_staged_copy(const LedgerRecord& record, const std::string& path);
   Result<CopyRecord> stage_copy(const LedgerRecord& record, const std::string& path);
   /// Returns true once the publication is recorded, and false if the destination refuses the copy.
   Result<bool> publish_copy(const LedgerRecord& record, const CopyRecord& copy);
   Result<> record_publication(const std::string& file_id, const CopyRecord& copy);
   /// Returns the copies in the destination that the record `kind` lists.
   Result<std::vector<CopyRecord>> read_copies(const std::string& file_id, std::string_view kind);
-  /// Discards those copies but for `kept_handle`, and then the record.
-  Result<> discard_copies(const std::string& file_id, std::string_view kind, const std::string& kept_handle = {});
+  /// Discards those copies and `other_copies` but for `kept_handle`, and then the record.
+  Result<> discard_copies(const std::string& file_id, std::string_view kind, const std::string& kept_handle = {},
+                          const std::vector<CopyRecord>& other_copies = {});
+  /// As discard_copies() for the .staging record. Includes the copies that concurrent processes have dropped from it.
+  Result<> discard_staged_copies(const LedgerRecord& record, const std::string& kept_handle = {});
   /// Discards the selected copy, and then all copy records.
   Result<> remove_copy_records(const std::string& file_id);
   Result<PathReservation> select_path(const LedgerRecord& record);

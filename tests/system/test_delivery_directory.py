@@ -3,17 +3,23 @@
 import os
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import pytest
 import test_tenant_delivery
+from clock_offset import make_clock_environment
 from local_fleet import TENANT, LocalFleet, wait_until
+from minio_server import BUCKET
 from test_delivery_progress import start_traced_command
-from test_delivery_safety import DELIVER_COMMAND, get_record_path, interrupt_copy
+from test_delivery_safety import DELIVER_COMMAND, get_record_path, interrupt_copy, trace_delivery
 from test_store_access import OTHER_TENANT, USER_ID, deliver_files, grant_access
 from test_tenant_delivery import read_tree
 from unix_users import SERVICE_ID, get_user_prefix, needs_mounts, needs_other_users
 
-site = test_tenant_delivery.site
+site, proxy = test_tenant_delivery.site, test_tenant_delivery.proxy
 
 
 def deliver_as_service(site):
@@ -97,9 +103,51 @@ def test_parent_of_a_symbolic_link_is_that_of_its_target(site):
     assert read_tree(site.inbox) == {"scene": "scene"}
 
 
+@pytest.mark.parametrize("name", ["12:00.tif", "12:00/scene.tif"])
+def test_name_that_the_volume_refuses_gets_a_fallback(site, name):
+    site.send_file("scene", name)
+    if "/" in name:
+        trace_delivery(site, "-P", site.inbox, "-e", "inject=mkdirat:error=EINVAL:when=2")
+    else:
+        options = [option for descriptor in range(64) for option in ("-P", f"/proc/self/fd/{descriptor}/{name}")]
+        trace_delivery(site, *options, "-e", "inject=renameat2,/^link:error=EINVAL")
+    assert [(path[:6], text) for path, text in read_tree(site.inbox).items()] == [("scene.", "scene")]
+
+
 def test_directory_whose_path_is_not_utf8_is_refused(site):
     site.send_file("scene")
     site.run_releases("deliver", "--to", os.fsdecode(b"inbox/\xff"), exit_code=2)
+
+
+@needs_mounts
+@pytest.mark.parametrize("state", ["claimed", "linked", "unclaimed"])
+def test_grant_covers_a_file_that_is_being_published(site, state):
+    site.directory.chmod(0o755)
+    site.send_file("earlier")
+    store = site.directory / "store"
+    obstacle_path = store / TENANT / "scene"
+    obstacle_path.touch()
+    site.source.send_files("--file-id", "scene", "--name", "pass/image", "-", input="pixels")
+    wait_until(lambda: list(store.glob(f".crossflow/publishing/{TENANT}/scene.*/claim")))
+    site.ground.stop()
+    [workspace] = [path.parent for path in store.glob(f".crossflow/publishing/{TENANT}/scene.*/claim")]
+    if state == "linked":
+        os.link(workspace / "release/pass/image", site.directory / "link")
+    if state == "unclaimed":
+        for name in "release", "claim":
+            (workspace / name).rename(site.directory / name)
+    with ThreadPoolExecutor() as executor:
+        grant = executor.submit(grant_access, site, store)
+        if state == "unclaimed":
+            wait_until(lambda: "system.posix_acl_default" in os.listxattr(store / ".crossflow/staging" / TENANT))
+            wait([grant], timeout=0.5)  # A grant that does not wait ends meanwhile.
+            for name in "release", "claim":
+                (site.directory / name).rename(workspace / name)
+    obstacle_path.unlink()
+    site.ground.start()
+    wait_until(obstacle_path.exists)
+    command = [*get_user_prefix(USER_ID, grant.result()[1]), "sh", "-c", "cat scene/pass/image && rm -r scene"]
+    assert subprocess.run(command, cwd=store / TENANT).returncode == 0
 
 
 @needs_mounts
@@ -118,20 +166,107 @@ def test_grant_revokes_the_group_id_that_the_tenant_had_on_another_host(fleet: L
         assert [subprocess.run(command).returncode for command in commands] == [1, 0], path
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one process overwrites the staging record of the other")
-def test_concurrent_process_that_is_killed_leaves_no_staged_copy(site):
-    site.send_file("scene")
-    record_path = get_record_path(site, "scene.staging").relative_to(site.directory)
+@contextmanager
+def pause_delivery(site, strace_options, command=DELIVER_COMMAND):
+    """Yields a process that `strace_options` have stopped."""
     trace_path = site.directory / "trace"
-    stop_options = ["-o", trace_path, "-P", record_path, "-e", "inject=openat:signal=STOP:when=1"]
-    with start_traced_command(site, stop_options, DELIVER_COMMAND) as process:
+    with start_traced_command(site, ["-o", trace_path, *strace_options], command) as process:
         try:
             wait_until(lambda: trace_path.exists() and "stopped by SIGSTOP" in trace_path.read_text())
-            kill_options = ["-P", site.inbox / ".partial-staging.d", "-e", "inject=fsync:signal=KILL"]
-            start_traced_command(site, kill_options, DELIVER_COMMAND).wait()
-            wait_until(lambda: process.send_signal(signal.SIGCONT) or process.poll() is not None)
+            yield process
         finally:
             process.kill()
+
+
+def pause_after_staging_read(site, command=DELIVER_COMMAND):
+    record_path = get_record_path(site, "scene.staging").relative_to(site.directory)
+    return pause_delivery(site, ["-P", record_path, "-e", "inject=openat:signal=STOP:when=1"], command)
+
+
+def finish_process(process):
+    wait_until(lambda: process.send_signal(signal.SIGCONT) or process.poll() is not None)
+
+
+def test_copy_that_is_staged_after_its_delivery_expires_with_the_records(site):
+    site.send_file("scene")
+    options = ["-P", site.inbox / ".partial-staging.d", "-e", "inject=/faccessat:signal=STOP:when=1",
+               "-e", "inject=fsync:signal=KILL"]
+    with pause_delivery(site, options) as process:
+        (site.inbox / ".partial-staging.d/other").write_text("other")
+        assert site.run_releases("deliver", "--to", "inbox") == ["scene"]
+        finish_process(process)
+    assert len(read_tree(site.inbox)) == 3
+    site.run_releases("deliver", "--to", "inbox", env=os.environ | make_clock_environment("+8d"))
+    assert read_tree(site.inbox) == {"scene": "scene", ".partial-staging.d/other": "other"}
+
+
+def test_concurrent_process_that_is_killed_leaves_no_upload(site, proxy):
+    def has_upload():
+        return "<Upload>" in proxy.minio.send_request(f"{BUCKET}?prefix=scene&uploads=")
+
+    def kill_other_process(request):
+        if "partNumber" in request.path and other_process.poll() is None:
+            other_process.kill()
+            return 503, "SlowDown"
+
+    site.send_file("scene")
+    command = [*DELIVER_COMMAND[:-1], f"s3://{BUCKET}"]
+    with pause_after_staging_read(site, command) as process:
+        proxy.select_error = kill_other_process
+        other_process = subprocess.Popen(command, cwd=site.directory)
+        assert other_process.wait() == -signal.SIGKILL
+        assert has_upload()
+        finish_process(process)
+    assert "<Key>scene</Key>" in proxy.minio.send_request(f"{BUCKET}?list-type=2")
+    assert not has_upload()
+
+
+@pytest.mark.parametrize("replacement", ["directory", "late directory", "other volume"])
+def test_destination_is_replaced_while_a_copy_is_staged(site, replacement):
+    site.send_file("scene")
+    options = ["-P", site.inbox / ".partial-staging.d", "-e", "inject=fsync:signal=STOP:when=1"]
+    retry_path = site.directory / "store/.crossflow/delivery-retries" / TENANT / "scene"
+    with pause_delivery(site, options, [*DELIVER_COMMAND, "--follow"]) as process, \
+            TemporaryDirectory(dir="/dev/shm") as other_directory:
+        batch_directory = site.inbox.rename(site.directory / "batch")
+        if replacement == "late directory":
+            wait_until(lambda: process.send_signal(signal.SIGCONT) or retry_path.exists())
+        if replacement == "other volume":
+            site.inbox.symlink_to(other_directory)
+        else:
+            site.inbox.mkdir()
+        finished_path = get_record_path(site, "scene.finished")
+        wait_until(lambda: process.send_signal(signal.SIGCONT) or finished_path.exists())
+        assert read_tree(site.inbox) == {"scene": "scene"} and list(batch_directory.glob("*/*")) == []
+        assert batch_directory not in [path.resolve() for path in Path(f"/proc/{process.pid}/fd").iterdir()]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new process cannot find the previous directory")
+def test_destination_is_replaced_after_an_interrupted_copy(site):
+    site.send_file("scene")
+    start_traced_command(site, ["-e", "inject=flock:signal=KILL"], DELIVER_COMMAND).wait()
+    site.inbox.rename(site.directory / "batch")
+    site.inbox.mkdir()
+    site.run_releases("deliver", "--to", "inbox")
+
+
+@needs_other_users
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the service can neither publish nor discard the copy")
+def test_copy_that_is_staged_during_a_change_of_owner_needs_no_root(site):
+    site.send_file("scene")
+    start_traced_command(site, ["-e", "inject=flock:signal=KILL"], DELIVER_COMMAND).wait()
+    subprocess.run(["chown", "-R", str(USER_ID), site.inbox], check=True)
+    with suppress(subprocess.CalledProcessError):
+        deliver_as_service(site)
+    assert (site.inbox / "scene").exists()
+
+
+def test_concurrent_process_that_is_killed_leaves_no_staged_copy(site):
+    site.send_file("scene")
+    with pause_after_staging_read(site) as process:
+        kill_options = ["-P", site.inbox / ".partial-staging.d", "-e", "inject=fsync:signal=KILL"]
+        start_traced_command(site, kill_options, DELIVER_COMMAND).wait()
+        finish_process(process)
     site.run_releases("deliver", "--to", "inbox")
     assert not get_record_path(site, "scene.staging").exists()
     assert read_tree(site.inbox) == {"scene": "scene"}

@@ -11,7 +11,7 @@ import pytest
 import test_tenant_delivery
 from local_fleet import BINARY, TENANT, TIMEOUT_S, run_crossflow, wait_until
 from minio_server import BUCKET
-from test_delivery_safety import DELIVER_COMMAND, trace_delivery
+from test_delivery_safety import DELIVER_COMMAND, get_record_path, trace_delivery
 from test_tenant_delivery import read_tree
 
 site, webhook, proxy = test_tenant_delivery.site, test_tenant_delivery.webhook, test_tenant_delivery.proxy
@@ -206,15 +206,45 @@ def test_delivery_that_starts_during_a_restore_repeats_no_file(site):
     assert read_tree(site.inbox) == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a record that is still to come may never have existed")
-def test_retry_that_starts_during_a_restore_repeats_no_file(site, webhook):
+def deliver_during_restore(site):
+    """Lets the tenant take its file, and runs a delivery while the records are absent."""
+    (site.inbox / "scene").unlink()
+    records_path = site.directory / "store/.crossflow/deliveries"
+    backup_path = records_path.rename(site.directory / "backup")
+    subprocess.run(DELIVER_COMMAND, cwd=site.directory)
+    assert read_tree(site.inbox) == {}
+    shutil.copytree(backup_path, records_path, dirs_exist_ok=True)
+
+
+@pytest.mark.parametrize("has_failed_copy", [False, True])
+def test_retry_that_starts_during_a_restore_repeats_no_file(site, webhook, has_failed_copy):
+    site.send_file("scene")
+    if has_failed_copy:
+        site.run_releases("deliver", "--to", "missing", exit_code=1)
+    webhook.status = 500
+    site.run_releases("deliver", "--to", "inbox", *webhook.options, exit_code=1)
+    deliver_during_restore(site)
+    assert site.run_releases("deliver", "--to", "inbox") == ["scene"] and read_tree(site.inbox) == {}
+
+
+def test_repetition_of_a_retried_file_outlasts_a_failed_copy(site, webhook):
     site.send_file("scene")
     webhook.status = 500
     site.run_releases("deliver", "--to", "inbox", *webhook.options, exit_code=1)
     (site.inbox / "scene").unlink()
-    shutil.rmtree(site.directory / "store/.crossflow/deliveries")
-    subprocess.run(DELIVER_COMMAND, cwd=site.directory)
-    assert read_tree(site.inbox) == {}
+    site.run_releases("deliver", "--to", "missing", "--again", "scene", exit_code=1)
+    assert site.run_releases("deliver", "--to", "inbox") == ["scene"] and read_tree(site.inbox) == {"scene": "scene"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a record that is still to come may never have existed")
+def test_interrupted_delivery_that_resumes_during_a_restore_repeats_no_file(site):
+    site.send_file("earlier")
+    site.run_releases("deliver", "--to", "inbox")
+    (site.inbox / "earlier").unlink()
+    site.send_file("scene")
+    trace_delivery(site, "-P", get_record_path(site, "scene.copy").relative_to(site.directory),
+                   "-e", "inject=/unlink:signal=KILL")
+    deliver_during_restore(site)
 
 
 def test_hung_store_is_reported(site):

@@ -1,16 +1,18 @@
 """Delivery omits no file despite a damaged log, a wrong record, a failed store, a restore or a rejected event."""
 
+import json
 import os
 import shutil
 import subprocess
 import threading
+from datetime import datetime, timezone
 
 import pytest
 import test_tenant_delivery
 from local_fleet import TENANT, run_crossflow, wait_until
 from minio_server import BUCKET
 from test_delivery_progress import send_member
-from test_delivery_safety import DELIVER_COMMAND, get_record_path, list_stored_ids
+from test_delivery_safety import DELIVER_COMMAND, get_record_path, list_stored_ids, trace_delivery
 from test_tenant_delivery import ProxyHandler, TenantFixture, read_tree
 
 site, webhook, proxy = test_tenant_delivery.site, test_tenant_delivery.webhook, test_tenant_delivery.proxy
@@ -94,12 +96,76 @@ def test_file_of_a_lost_last_entry_is_delivered_without_its_ground_node(site):
     assert site.run_releases("deliver", "--to", "inbox") == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the entry of an open chain may still be written")
-def test_file_of_a_lost_last_entry_is_removed_without_its_ground_node(site):
+@pytest.mark.parametrize("has_run_without_retention", [False, True])
+def test_file_of_a_lost_last_entry_is_removed_without_its_ground_node(site, has_run_without_retention):
     remove_last_log_entry(site)
+    if has_run_without_retention:
+        site.run_releases("deliver", "--to", "inbox")
     for _ in range(2):
         site.run_releases("deliver", "--to", "inbox", "--remove-after", "0s")
     assert list_stored_ids(site) == []
+
+
+def test_file_is_delivered_although_its_chain_is_closed_before_the_cursor(site):
+    for file_id in "first", "second", "third":
+        site.run_releases("deliver", "--to", "inbox")
+        site.send_file(file_id)
+    site.ground.stop()
+    paths = sorted(site.directory.glob("store/.crossflow/log/*/*"))
+    for path in paths[1:]:
+        path.unlink()
+    # An earlier version closes the chain like this.
+    paths[0].write_text(paths[0].read_text().split()[0] + " 0\n")
+    (site.directory / "store/.crossflow/log-chains" / TENANT / f"{paths[0].name.rpartition('-')[0]}-1").write_text("\n")
+    assert site.run_releases("deliver", "--to", "inbox") == ["third"]
+
+
+@pytest.mark.parametrize("listed_count, lost_count", [(0, 1), (0, 3), (2, 2)])
+def test_listing_reports_lost_last_entries_once_their_chain_is_closed(site, listed_count, lost_count):
+    for index in range(3):
+        if index == listed_count:
+            site.run_releases("list", "--cursor", "cursor")
+        site.send_file(str(index))
+    site.ground.stop()
+    for path in sorted(site.directory.glob("store/.crossflow/log/*/*"))[-lost_count:]:
+        path.unlink()
+    chains_path = site.directory / "store/.crossflow/log-chains" / TENANT
+    [chain_name] = os.listdir(chains_path)
+    site.ground.start()
+    wait_until(lambda: list(chains_path.glob(f"{chain_name}-*")))
+    assert "LOST" in site.run_command("releases", "list", "--cursor", "cursor", exit_code=1).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the entry of an open chain may still be written")
+def test_listing_reports_a_lost_last_entry_without_its_ground_node(site):
+    remove_last_log_entry(site)
+    site.run_releases("list", "--cursor", "cursor", exit_code=1)
+
+
+def test_checked_history_is_not_read_again_for_a_quiet_tenant(site):
+    site.send_file("scene")
+    site.run_releases("deliver", "--to", "inbox")
+    for arguments in DELIVER_COMMAND, [*DELIVER_COMMAND[:2], "backlog", *DELIVER_COMMAND[3:-2]]:
+        result = subprocess.run(["strace", "-f", "-y", "-e", "trace=/read", *arguments], cwd=site.directory,
+                                capture_output=True, text=True, check=True)
+        assert "/.crossflow/identity/" in result.stderr and "/.crossflow/history/" not in result.stderr
+
+
+@pytest.mark.parametrize("arguments", [("deliver", "--to", "inbox"), ("list", "--cursor", "cursor"), ("list",)])
+@pytest.mark.parametrize("damaged_part", ["release", "header", "closing entry"])
+def test_start_time_hides_no_file_whose_logged_time_is_damaged(site, arguments, damaged_part):
+    for file_id in "first", "second":
+        site.send_file(file_id)
+    if damaged_part == "closing entry":
+        site.ground.stop()
+        site.ground.start()
+        wait_until(lambda: list(site.directory.glob("store/.crossflow/log-chains/*/*-3")))
+    paths = sorted(site.directory.glob("store/.crossflow/log/*/*"))
+    path = paths[-1 if damaged_part == "closing entry" else 0]
+    text = path.read_text()
+    prefix = '"release_time":"' if damaged_part == "release" else ""
+    path.write_text(text.replace(prefix + text[:4], prefix + "2000", 1))
+    assert sorted(site.run_releases(*arguments, "--since", "1h")) == ["first", "second"]
 
 
 def test_file_whose_logged_time_is_damaged_is_removed(site):
@@ -215,7 +281,75 @@ def test_queued_removal_waits_for_its_failed_store(fleet, monkeypatch):
     assert os.listdir(stores[1] / TENANT) == []
 
 
-def follow_unresponsive_store(fleet, request, monkeypatch, is_unresponsive_at_start):
+def test_first_run_needs_no_second_store_and_keeps_its_start_time(fleet, monkeypatch):
+    site, stores = start_two_stores(fleet, monkeypatch)
+    options = "--store", stores[0], "--store", stores[1], "--tenant", TENANT
+    arguments = "releases", "deliver", *options, "--to", site.inbox
+    for index in range(4):
+        site.send_file(str(index))
+    start_time = datetime.now(timezone.utc).isoformat()
+    for index in range(4, 12):
+        site.send_file(str(index))
+    site.ground.stop()
+    file_ids = set(map(str, range(4, 12)))
+    delayed_ids = file_ids & set(os.listdir(stores[1] / TENANT))
+    assert delayed_ids and (stores[1] / TENANT / "1").exists()
+    stores[1].rename(fleet.directory / "unmounted")
+    run_crossflow(*arguments, "--since", start_time, exit_code=5)
+    assert set(os.listdir(site.inbox)) == file_ids - delayed_ids
+    (fleet.directory / "unmounted").rename(stores[1])
+    assert json.loads(run_crossflow("releases", "backlog", "--json", *options).stdout)["file_count"] == len(delayed_ids)
+    run_crossflow(*arguments)
+    assert set(os.listdir(site.inbox)) == file_ids
+
+
+def test_cursor_of_an_earlier_version_needs_no_second_store(fleet, monkeypatch):
+    site, stores = start_two_stores(fleet, monkeypatch)
+    arguments = [*DELIVER_COMMAND[1:3], "--store", stores[0], "--store", stores[1], *DELIVER_COMMAND[5:-1], site.inbox]
+    for index in range(12):
+        site.send_file(str(index))
+        if index == 3:
+            run_crossflow(*arguments)
+    site.ground.stop()
+    for name in "delivery-cursors/.exact", "deliveries":
+        shutil.rmtree(stores[0] / ".crossflow" / name)
+    stores[1].rename(fleet.directory / "unmounted")
+    run_crossflow(*arguments, exit_code=5)
+    assert set(os.listdir(site.inbox)) >= set(list_stored_ids(site))
+    (fleet.directory / "unmounted").rename(stores[1])
+    run_crossflow(*arguments)
+    assert set(read_tree(site.inbox)) == set(map(str, range(12)))
+
+
+def test_gap_delays_no_file_beside_a_failed_store(fleet, monkeypatch):
+    site, stores = start_two_stores(fleet, monkeypatch)
+    arguments = [*DELIVER_COMMAND[1:3], "--store", stores[0], "--store", stores[1], *DELIVER_COMMAND[5:-1], site.inbox]
+    site.send_file("earlier")
+    run_crossflow(*arguments, "--remove-after", "0s")
+    for index in range(8):
+        site.send_file(str(index))
+    site.ground.stop()
+    file_ids = list_stored_ids(site)
+    damage_log_entry(site, file_ids[1], '"name":', '"name";')
+    stores[1].rename(fleet.directory / "unmounted")
+    run_crossflow(*arguments, "--remove-after", "0s", exit_code=5)
+    assert sorted(os.listdir(site.inbox)) == [*file_ids, "earlier"] and list_stored_ids(site) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the search for a gap's files reads every chain")
+def test_gap_delays_no_file_beside_an_unreadable_entry(site):
+    site.send_file("unreadable")
+    site.ground.stop()
+    [path] = site.directory.glob("store/.crossflow/log/*/*")
+    site.ground.start()
+    for file_id in "damaged", "intact":
+        site.send_file(file_id)
+    damage_log_entry(site, "damaged", '"name":', '"name";')
+    trace_delivery(site, "-P", path.relative_to(site.directory), "-e", "inject=openat:error=EIO")
+    assert sorted(os.listdir(site.inbox)) == ["damaged", "intact"]
+
+
+def follow_unresponsive_store(fleet, request, monkeypatch, is_unresponsive_at_start, has_retry=False):
     """Waits for a file of the first store while the second store answers no request."""
     monkeypatch.setattr(fleet, "start_nodes", lambda: None)
     site, proxy = map(request.getfixturevalue, ["site", "proxy"])
@@ -229,6 +363,10 @@ def follow_unresponsive_store(fleet, request, monkeypatch, is_unresponsive_at_st
     for index in range(12):
         site.send_file(str(index))
     site.ground.stop()
+    if has_retry:
+        retry_directory = site.directory / "store/.crossflow/delivery-retries" / TENANT
+        retry_directory.mkdir(parents=True)
+        (retry_directory / min(set(map(str, range(12))) - set(list_stored_ids(site)))).touch()
     chains_path = site.directory / "store/.crossflow/log-chains" / TENANT
     hidden_path = chains_path.rename(site.directory / "hidden")
     is_waiting, is_finished = threading.Event(), threading.Event()
@@ -257,9 +395,13 @@ def test_unresponsive_store_delays_no_file_of_another(fleet, request, monkeypatc
     follow_unresponsive_store(fleet, request, monkeypatch, is_unresponsive_at_start=False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the start waits for the timeouts of each store")
 def test_unresponsive_store_does_not_delay_the_start(fleet, request, monkeypatch):
     follow_unresponsive_store(fleet, request, monkeypatch, is_unresponsive_at_start=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one thread handles the files of all stores")
+def test_retry_in_an_unresponsive_store_delays_no_file_of_another(fleet, request, monkeypatch):
+    follow_unresponsive_store(fleet, request, monkeypatch, is_unresponsive_at_start=True, has_retry=True)
 
 
 def test_adopted_store_delivers_the_files_that_its_retry_queue_lacks(site):
@@ -288,6 +430,20 @@ def test_adoption_queues_no_removed_file_whose_ledger_record_is_lost(site):
     (site.directory / "store/.crossflow/ledger" / TENANT / "scene.json").unlink()
     adopt_store(site)
     assert site.run_releases("deliver", "--to", "inbox") == []
+
+
+def test_read_error_during_an_adoption_leaves_no_removed_file_in_the_queue(site):
+    site.send_file("scene")
+    site.run_releases("deliver", "--to", "inbox", "--remove-after", "0s")
+    site.ground.stop()
+    get_record_path(site, "scene.finished").unlink()  # As the purge does.
+    shutil.rmtree(site.directory / "store/.crossflow/identity")
+    adopt_store(site)
+    trace = trace_delivery(site, "-P", f"store/{TENANT}", "-P", site.directory / "store" / TENANT,
+                           "-e", "inject=openat:error=EIO")
+    assert "INJECTED" in trace
+    assert site.run_releases("deliver", "--to", "inbox") == []
+    assert site.read_json("releases", "backlog")[0]["file_count"] == 0
 
 
 def test_named_file_is_removed_although_the_retention_has_passed_it(site, webhook):

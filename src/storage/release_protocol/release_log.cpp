@@ -3,6 +3,7 @@
 #include "base/field_parser.hpp"
 #include "base/parallel_loop.hpp"
 #include "base/timestamp.hpp"
+#include "storage/release_protocol/ledger.hpp"
 #include "storage/store/entry_chains.hpp"
 
 namespace crossflow {
@@ -30,6 +31,22 @@ Result<> confirm_damage(StoreBackend& backend, const std::string& key) {
   ASSIGN_OR_RETURN(const auto text, backend.read_record(key));
   if (is_listed && text && !parse_release_log_entry(*text)) return {};
   return make_error(ErrorCode::Unavailable, "the store has answered a read of {} with other content", key);
+}
+
+/// Returns whether the entry `number` and its predecessors have only releases before `start_time`. An entry has no
+/// checksum, so its header needs the confirmation of its releases, or of the last predecessor that has any.
+Result<bool> is_early_entry(StoreBackend& backend, const std::string& tenant, const HistoryChain& chain,
+                            WallTime start_time, std::uint64_t number) {
+  for (; number > 0; --number) {
+    ASSIGN_OR_RETURN(const auto text, backend.read_record(get_log_key(tenant, chain, number)));
+    if (!text || parse_timestamp(text->substr(0, text->find(' '))).value_or(WallTime::max()) >= start_time)
+      return false;
+    const Result<ReleaseLogEntry> entry = parse_release_log_entry(*text);
+    if (entry && entry->releases.empty()) continue;
+    const auto is_early = [&](const LedgerRecord& record) { return record.release->release_time < start_time; };
+    return !entry || std::ranges::all_of(entry->releases, is_early);
+  }
+  return true;
 }
 
 }  // namespace
@@ -60,14 +77,17 @@ std::string encode_chain_summary(const HistoryHeads& ends) {
   return text;
 }
 
-Result<HistoryHeads> read_chain_summary(StoreBackend& backend, const std::string& tenant, std::uint64_t number) {
-  ASSIGN_OR_RETURN(const auto text, backend.read_record(get_chain_summary_key(tenant, number)));
-  std::string_view fields = text ? *text : std::string_view();
+HistoryHeads parse_chain_summary(std::string_view text) {
   HistoryHeads ends;
   HistoryChain chain;
-  for (std::uint64_t end_number = 0; take_chain_name(fields, chain) && take_number(fields, '\n', end_number);)
+  for (std::uint64_t end_number = 0; take_chain_name(text, chain) && take_number(text, '\n', end_number);)
     ends[chain] = end_number;
   return ends;
+}
+
+Result<HistoryHeads> read_chain_summary(StoreBackend& backend, const std::string& tenant, std::uint64_t number) {
+  ASSIGN_OR_RETURN(const auto text, backend.read_record(get_chain_summary_key(tenant, number)));
+  return parse_chain_summary(text.value_or(""));
 }
 
 std::string encode_release_log_entry(WallTime latest_release_time, const std::string& lines) {
@@ -177,6 +197,18 @@ bool ReleaseLogReader::hold_entry(const HistoryChain& chain, const ReleaseLogEnt
   return held_times_.contains(chain);
 }
 
+Result<> ReleaseLogReader::correct_early_times(ReleaseLogEntry& entry) {
+  if (entry.latest_release_time < start_time_) return {};
+  for (LedgerRecord& record : entry.releases) {
+    if (record.release->release_time >= start_time_) continue;
+    const auto stored = Ledger(backend_).read_record(record.key.file);
+    if (!stored && stored.error().code != ErrorCode::Corrupt) return tl::make_unexpected(stored.error());
+    if (stored && *stored && (*stored)->release && (*stored)->log_position == record.log_position)
+      record.release->release_time = (*stored)->release->release_time;
+  }
+  return {};
+}
+
 Result<> ReleaseLogReader::read_chain(const HistoryChain& chain, std::optional<ParallelLoop>& threads,
                                       ReleaseLogPage& page) {
   std::uint64_t& number = cursor_[chain];
@@ -204,7 +236,7 @@ Result<> ReleaseLogReader::read_chain(const HistoryChain& chain, std::optional<P
         break;
       }
       if (*entry && hold_entry(chain, **entry)) return {};
-      if (!*entry) RETURN_IF_ERROR(confirm_damage(backend_, key));
+      RETURN_IF_ERROR(*entry ? correct_early_times(**entry) : confirm_damage(backend_, key));
       ++number;
       if (!*entry) {
         page.losses.push_back(fmt::format("{}: {}", key, entry->error().message));
@@ -234,9 +266,8 @@ Result<> ReleaseLogReader::skip_early_releases(WallTime start_time) {
   start_time_ = start_time;
   ASSIGN_OR_RETURN(const auto chains, list_log_chains(backend_, tenant_));
   for (const LogChain& entry : chains) {
-    const auto is_early = [&](std::uint64_t number) -> Result<bool> {
-      ASSIGN_OR_RETURN(const auto text, backend_.read_record(get_log_key(tenant_, entry.chain, number)));
-      return text && parse_timestamp(text->substr(0, text->find(' '))).value_or(WallTime::max()) < start_time;
+    const auto is_early = [&](std::uint64_t number) {
+      return is_early_entry(backend_, tenant_, entry.chain, start_time, number);
     };
     ASSIGN_OR_RETURN(const bool has_ended_early, entry.end_number ? is_early(*entry.end_number) : false);
     if (has_ended_early) {

@@ -35,6 +35,7 @@ std::string get_log_end_key(const std::string& tenant, const HistoryChain& chain
 inline constexpr std::size_t kChainSummaryInterval = 64;
 std::string get_chain_summary_key(const std::string& tenant, std::uint64_t number);
 std::string encode_chain_summary(const HistoryHeads& ends);
+HistoryHeads parse_chain_summary(std::string_view text);
 /// The result is empty if the record is absent.
 Result<HistoryHeads> read_chain_summary(StoreBackend& backend, const std::string& tenant, std::uint64_t number);
 
@@ -99,6 +100,8 @@ class ReleaseLogReader {
   [[nodiscard]] std::uint64_t count_allowed_entries(const HistoryChain& chain) const;
   /// Returns whether `entry`, the next of `chain`, has a release in hold_period_.
   bool hold_entry(const HistoryChain& chain, const ReleaseLogEntry& entry);
+  /// Gives each release that is dated before start_time_, unlike its entry, the time of its ledger record.
+  Result<> correct_early_times(ReleaseLogEntry& entry);
   Result<> read_chains(ReleaseLogPage& page);
   /// Starts `threads` at the first read of several entries.
   Result<> read_chain(const HistoryChain& chain, std::optional<ParallelLoop>& threads, ReleaseLogPage& page);

@@ -24,6 +24,7 @@ Result<> ReleaseLogImport::start_import(std::uint64_t store_id, const std::strin
   if (!is_store_imported || has_earlier_session || is_new_copy_) {
     ASSIGN_OR_RETURN(remaining_tenants_, store_.list_tenants());
   }
+  is_running_ = !remaining_tenants_.empty();
   return {};
 }
 
@@ -33,6 +34,7 @@ Result<> ReleaseLogImport::advance_import() {
     if (!is_complete) return {};
     reader_.reset();
   }
+  is_running_ = false;
   for (; !completion_keys_.empty(); completion_keys_.pop_back())
     RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, backend_.create_record(completion_keys_.back(), "\n")));
   return {};

@@ -18,6 +18,8 @@ class ReleaseLogImport {
   Result<> start_import(std::uint64_t store_id, const std::string& copy_id, NodeId node, bool has_earlier_session);
   /// Makes a bounded number of reads.
   Result<> advance_import();
+  /// Returns whether the log may lack releases that this import will add. Any thread may call it.
+  [[nodiscard]] bool is_running() const { return is_running_; }
 
  private:
   /// Returns whether the tenant is complete.
@@ -27,6 +29,7 @@ class ReleaseLogImport {
   DeliveryStore& store_;
   ReleaseLogWriter& log_;
   bool is_new_copy_ = false;
+  std::atomic<bool> is_running_ = false;
   std::vector<std::string> completion_keys_;
   std::vector<std::string> remaining_tenants_;  // The last one is in progress.
   std::optional<ReleaseLogReader> reader_;

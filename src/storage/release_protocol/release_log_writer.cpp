@@ -15,6 +15,8 @@ namespace {
 /// Exceeds the entries that concurrent jobs write between the commit of a release and its own entry.
 constexpr std::size_t kMaxCachedEntryCount = 128;
 constexpr std::size_t kMaxOtherWriterCount = 64;
+/// A longer loss keeps a gap between its first marker and this many last ones.
+constexpr std::uint64_t kLastLossMarkerCount = 128;
 
 struct LogItem {
   std::string line;  ///< The ledger record.
@@ -48,10 +50,18 @@ class ReleaseLogWriter::ChainWriter {
   }
 
   /// Must not overlap append_items().
-  Result<> close_chain() {
-    ASSIGN_OR_RETURN(const std::uint64_t head, find_log_head(backend_, tenant_, chain_));
+  Result<> close_chain(const LostLogEnd& lost_end) {
+    ASSIGN_OR_RETURN(std::uint64_t head, find_log_head(backend_, tenant_, chain_));
     ASSIGN_OR_RETURN(const bool has_gap, backend_.has_entry(get_log_key(tenant_, chain_, head + 2)));
-    if (head == 0 || has_gap) return {};  // An entry in a gap would hide the loss from readers.
+    if (has_gap) return {};  // An entry in a gap would hide the loss from readers.
+    const std::uint64_t last_number = std::max(lost_end.last_number, lost_end.follows_head ? head + 1 : head);
+    while (head < last_number) {
+      const Result<> creation = backend_.create_record(get_log_key(tenant_, chain_, ++head),
+                                                       format_timestamp(lost_end.latest_release_time) + " lost\n");
+      RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, creation));
+      if (last_number - head > kLastLossMarkerCount) head = last_number - kLastLossMarkerCount;
+    }
+    if (head == 0) return {};
     seek_entry(head);
     while (head_ < head || !is_closed_) RETURN_IF_ERROR(advance_head({}));
     return backend_.replace_record(get_log_end_key(tenant_, chain_, head_), "\n");
@@ -198,7 +208,7 @@ BatchResults ReleaseLogWriter::log_releases(std::span<const LedgerRecord* const>
   return results;
 }
 
-Result<> ReleaseLogWriter::close_earlier_chains() {
+Result<> ReleaseLogWriter::close_earlier_chains(const LostLogEndFinder& find_lost_end) {
   if (has_closed_earlier_chains_) return {};
   ASSIGN_OR_RETURN(const auto tenants, list_log_tenants(backend_));
   for (const std::string& tenant : tenants) {
@@ -208,7 +218,8 @@ Result<> ReleaseLogWriter::close_earlier_chains() {
       if (end_number) ends[chain] = *end_number;
       if (!end_number && chain.node == own_chain_.node && chain.start_time_ms < own_chain_.start_time_ms &&
           chain != get_import_chain()) {
-        RETURN_IF_ERROR(ChainWriter(backend_, tenant, chain, /*is_own=*/false).close_chain());
+        ASSIGN_OR_RETURN(const LostLogEnd lost_end, find_lost_end ? find_lost_end(tenant, chain) : LostLogEnd());
+        RETURN_IF_ERROR(ChainWriter(backend_, tenant, chain, /*is_own=*/false).close_chain(lost_end));
       }
     }
     RETURN_IF_ERROR(write_chain_summaries(backend_, tenant, ends));

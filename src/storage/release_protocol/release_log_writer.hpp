@@ -7,6 +7,14 @@
 
 namespace crossflow {
 
+/// The releases that a chain lacks although no reader can tell, because its last entries are lost.
+struct LostLogEnd {
+  std::uint64_t last_number = 0;  ///< The last entry that is known to have existed, from the releases' positions.
+  bool follows_head = false;      ///< The entry after the chain's last one has existed too.
+  WallTime latest_release_time;
+};
+using LostLogEndFinder = std::function<Result<LostLogEnd>(const std::string& tenant, const HistoryChain& chain)>;
+
 /// Blocking and thread-safe. A ledger record names one chain and a position in it. Any process may append the release
 /// to that chain, by an exclusive create of the next entry, once it has seen that no entry after the position lists it.
 class ReleaseLogWriter {
@@ -26,7 +34,8 @@ class ReleaseLogWriter {
   /// chain are known to list none of them.
   BatchResults log_releases(std::span<const LedgerRecord* const> releases, std::uint64_t import_entry_count = 0);
   /// Closes the chains of this node's other sessions, once. A session that still runs continues in a new chain.
-  Result<> close_earlier_chains();
+  /// An invalid entry takes the place of each that `find_lost_end` reports, so that every reader notices the loss.
+  Result<> close_earlier_chains(const LostLogEndFinder& find_lost_end = {});
 
  private:
   class ChainWriter;

@@ -5,6 +5,7 @@
 
 #include "storage/release_protocol/backend_store.hpp"
 #include "storage/rollback_detection/file_id_marks.hpp"
+#include "storage/rollback_detection/log_end_check.hpp"
 #include "storage/rollback_detection/store_check.hpp"
 #include "storage/store/store_identity.hpp"
 
@@ -238,7 +239,19 @@ Result<> StoreSession::append_records(std::span<const LedgerRecord* const> recor
 Result<std::size_t> StoreSession::collect_staging(WallTime now) {
   RETURN_IF_ERROR(check_continuity());
   ASSIGN_OR_RETURN(const std::size_t collected_count, store_->collect_staging(now));
-  RETURN_IF_ERROR(log_->close_earlier_chains());
+  LogEndCheck check(backend_);
+  const auto find_lost_end = [&](const std::string& tenant, const HistoryChain& chain) -> Result<LostLogEnd> {
+    if (log_import_.is_running()) return LostLogEnd();
+    ASSIGN_OR_RETURN(const UnloggedReleases unlogged, check.find_unlogged_releases(tenant, chain));
+    LostLogEnd lost_end;
+    for (const LedgerRecord& record : unlogged.releases) {
+      if (!log_->has_position(record)) continue;  // The import chain lists it.
+      lost_end = {std::max(lost_end.last_number, record.log_position->entry_count + 1), !unlogged.has_gap,
+                  std::max(lost_end.latest_release_time, record.release->release_time)};
+    }
+    return lost_end;
+  };
+  RETURN_IF_ERROR(log_->close_earlier_chains(find_lost_end));
   return collected_count;
 }
 

@@ -19,7 +19,7 @@ Result<bool> SimulatedTenant::has_content(const std::string& path, const Release
   return visible_contents_.contains(path) && compute_sha256(as_byte_view(visible_contents_[path])) == release.sha256;
 }
 
-Result<std::string> SimulatedTenant::start_copy(const std::string& /*path*/) {
+Result<std::string> SimulatedTenant::start_copy(const std::string& /*path*/, const std::string& /*tag*/) {
   return inject_fault_().map([&] { return fmt::format("{:08}", ++handle_count_); });
 }
 

@@ -18,7 +18,7 @@ class SimulatedTenant final : public Destination {
   [[nodiscard]] std::string get_location() const override { return "bucket"; }
   Result<bool> has_path(const std::string& path) override;
   Result<bool> has_content(const std::string& path, const ReleaseInfo& release) override;
-  Result<std::string> start_copy(const std::string& path) override;
+  Result<std::string> start_copy(const std::string& path, const std::string& tag) override;
   Result<std::string> stage_copy(const std::string& path, const std::string& handle, File& content,
                                  const ReleaseInfo& release) override;
   Result<CopyOutcome> publish_copy(const std::string& path, const std::string& handle) override;

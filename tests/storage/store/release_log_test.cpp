@@ -123,6 +123,16 @@ TEST_F(ReleaseLogTest, ReportsEntriesThatWereRemovedAfterTheCursor) {
   }
 }
 
+TEST_F(ReleaseLogTest, EveryCursorNoticesTheLossOfALongEnd) {
+  write_chain(1, 3);
+  const auto find_lost_end = [](const auto&, const auto&) { return LostLogEnd{.last_number = 1000}; };
+  require_value(ReleaseLogWriter(*backend_, 1, {.node = 1, .start_time_ms = 2}).close_earlier_chains(find_lost_end));
+  for (const std::uint64_t number : {3, 500, 999}) {
+    cursor_ = {{{.node = 1, .start_time_ms = 1}, number}};
+    EXPECT_FALSE(read_page().losses.empty()) << number;
+  }
+}
+
 TEST_F(ReleaseLogTest, UnreadableEntryStopsOnlyItsChain) {
   write_chain(1, 3);
   write_chain(2, 4);

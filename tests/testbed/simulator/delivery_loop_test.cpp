@@ -27,10 +27,14 @@ class DeliveryLoopTest : public testing::Test {
   }
 
   DeliveryLoop make_loop(Destination& destination, std::optional<Duration> content_retention = std::nullopt) {
-    const auto open_feed = [this](std::string_view cursor, bool /*reads_whole_log*/) {
+    const auto open_feed = [this](std::string_view cursor, bool reads_whole_log) {
       std::vector<std::unique_ptr<StoreBackend>> backends;
-      backends.push_back(require_value(open_directory_backend(*file_system_, "store", {.is_read_only = true})));
-      return ReleaseFeed::open(std::move(backends), {.tenant = "imaging"}, cursor);
+      for (const std::string& path : store_paths_)
+        backends.push_back(require_value(open_directory_backend(*file_system_, path, {.is_read_only = true})));
+      auto feed = ReleaseFeed::open(std::move(backends),
+                                    {.tenant = "imaging", .tolerates_failed_stores = store_paths_.size() > 1}, cursor);
+      if (feed && checks_log_ends_ && !reads_whole_log) feed->enable_log_end_checks();
+      return feed;
     };
     return {
         {"imaging", *store_, *records_, [this] { return check_result_; }, &destination},
@@ -67,6 +71,8 @@ class DeliveryLoopTest : public testing::Test {
   GuardedStore ground_{make_directory_location(*file_system_, "store"), {}, {.seed = 1}, /*node=*/0};
   std::unique_ptr<DeliveryStore> store_;
   std::vector<std::string> product_states_;
+  std::vector<std::string> store_paths_{"store"};
+  bool checks_log_ends_ = false;
   int file_count_ = 1;
   bool expects_failures_ = false;
   Result<> check_result_;
@@ -200,7 +206,9 @@ class RefusingTenant : public Destination {
   [[nodiscard]] std::string get_location() const override { return tenant_.get_location(); }
   Result<bool> has_path(const std::string& path) override { return tenant_.has_path(path); }
   Result<bool> has_content(const std::string& /*path*/, const ReleaseInfo& /*release*/) override { return false; }
-  Result<std::string> start_copy(const std::string& path) override { return tenant_.start_copy(path); }
+  Result<std::string> start_copy(const std::string& path, const std::string& tag) override {
+    return tenant_.start_copy(path, tag);
+  }
   Result<std::string> stage_copy(const std::string& path, const std::string& handle, File& content,
                                  const ReleaseInfo& release) override {
     return tenant_.stage_copy(path, handle, content, release);
@@ -338,6 +346,45 @@ TEST_F(DeliveryLoopTest, FullStoreDoesNotPreventARemoval) {
   DeliveryLoop second_loop = make_loop(tenant_, /*content_retention=*/1h);
   for (int step = 0; step < 3; ++step) EXPECT_FALSE(second_loop.run_step(TimePoint(), kStartTime + 2h));
   EXPECT_FALSE(is_stored("scene"));
+}
+
+TEST_F(DeliveryLoopTest, RunningLoopDeliversTheFileOfALostLastEntry) {
+  checks_log_ends_ = true;
+  DeliveryLoop loop = make_loop(tenant_);
+  run_loop(loop, 0min, 0h);
+  release_file(ground_, "later", 0h);
+  require_value(records_->remove_record("log/imaging/" + require_value(records_->list_entries("log/imaging")).back()));
+  run_loop(loop, 1min, 0h);
+  EXPECT_THAT(list_records(), ElementsAre("later.finished", "scene.finished"));
+}
+
+TEST_F(DeliveryLoopTest, RemovalsFinishBeforeTheErrorOfAFailedStore) {
+  for (int index = 0; index < 3000; ++index) release_file(ground_, std::to_string(index), 0h);
+  DeliveryLoop first_loop = make_loop(tenant_);
+  run_loop(first_loop, 0min, 0h);
+  store_paths_.emplace_back("unmounted");
+  DeliveryLoop loop = make_loop(tenant_, /*content_retention=*/1h);
+  Result<bool> has_more = true;
+  while (has_more == true) has_more = loop.run_step(TimePoint(), kStartTime + 2h);
+  EXPECT_FALSE(has_more.has_value());
+  EXPECT_EQ(require_value(file_system_->list_directory("store/imaging")).size(), 0U);
+}
+
+TEST_F(DeliveryLoopTest, ExpiryDiscardsTheCopyOfAFileThatIsGivenUp) {
+  expects_failures_ = true;
+  SimulatedTenant tenant(result_, [&] {
+    const bool fails = expects_failures_ && records_->has_entry("deliveries/imaging/scene.copy") == true;
+    return fails ? make_error(ErrorCode::Io, "injected error") : Result<>();
+  });
+  DeliveryLoop loop = make_loop(tenant);
+  run_loop(loop, 0min, 0h);
+  ASSERT_THAT(list_records(), ElementsAre("scene.copy"));
+  expects_failures_ = false;
+  require_value(records_->remove_record("delivery-retries/imaging/scene"));
+  run_loop(loop, 1min, 200h);
+  tenant.finish_checks();
+  EXPECT_TRUE(result_.violations.empty()) << result_.violations.front().message;
+  EXPECT_THAT(list_records(), IsEmpty());
 }
 
 TEST_F(DeliveryLoopTest, DeliveryWaitsWhileARestoreLacksItsRecords) {
