@@ -11,13 +11,14 @@ from unix_users import needs_mounts
 
 
 @needs_mounts
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the node waits for the handler that reads the file")
-def test_node_stops_while_an_attached_file_does_not_answer(fleet):
+@pytest.mark.parametrize("operation", ["read", pytest.param("close", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no signal ends the wait for a FUSE server's answer to a close"))])
+def test_node_stops_while_an_attached_file_does_not_answer(fleet, operation):
     source, mount_point = fleet.add_node("source", "satellite"), fleet.directory / "stalled"
     source.start()
     mount_point.mkdir()
     script = Path(__file__).with_name("stalled_fuse_client.py")
-    command = ["unshare", "--mount", sys.executable, script, mount_point, source.socket_path]
+    command = ["unshare", "--mount", sys.executable, script, mount_point, source.socket_path, operation]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as client:
         try:
             if not client.stdout.readline():

@@ -1,6 +1,8 @@
 #include "daemon/satellite/attached_file.hpp"
 
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 
 #include "api/file_identity.hpp"
 #include "api/local_file.hpp"
@@ -21,6 +23,12 @@ std::optional<FileReader> reopen_file(const FileReader& file, ProtectedFiles& pr
   return std::move(*reopened);
 }
 
+/// No signal ends a read that a FUSE server has received, so the node could neither stop nor be killed.
+bool may_be_fuse_file(int descriptor) {
+  struct statfs volume{};
+  return fstatfs(descriptor, &volume) == 0 ? volume.f_type == FUSE_SUPER_MAGIC : errno != EBADF;
+}
+
 }  // namespace
 
 Result<SubmitResponse> submit_attached_file(TransferService& service, ProtectedFiles& protected_files,
@@ -30,6 +38,8 @@ Result<SubmitResponse> submit_attached_file(TransferService& service, ProtectedF
     return make_error(ErrorCode::InvalidArgument,
                       "descriptor is \"{}\"; expected copy or move, with a body of one byte", mode);
   }
+  if (may_be_fuse_file(request.attached_descriptor))
+    return make_error(ErrorCode::InvalidArgument, "the attached file can be on a FUSE volume; send it as the body");
   Result<FileReader> reader = FileReader::from_descriptor(
       FileDescriptor(fcntl(request.attached_descriptor, F_DUPFD_CLOEXEC, 0)), "the attached file");
   submission.size = reader ? reader->get_version().value_or(FileVersion{}).size : 0;
