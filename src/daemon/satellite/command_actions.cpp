@@ -44,9 +44,12 @@ Result<std::string> send_watched_files(const CommandResources& resources, const 
     return !has_changed;
   };
   std::size_t file_count = 0;
-  for (DirectoryWatcher& watcher : resources.watchers)
-    file_count +=
-        watcher.get_status().declare_finished(path, std::bind_front(is_selected, std::ref(watcher.get_status())));
+  for (DirectoryWatcher& watcher : resources.watchers) {
+    WatchStatus& status = watcher.get_status();
+    ASSIGN_OR_RETURN(const std::size_t count,
+                     status.declare_finished(path, std::bind_front(is_selected, std::ref(status))));
+    file_count += count;
+  }
   if (file_count + changed_count == 0) {
     return make_error(ErrorCode::NotFound,
                       "no watched file waits at {}; 'crossflow fleet list-watched' shows the paths", path);

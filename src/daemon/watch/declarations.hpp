@@ -27,6 +27,7 @@ class Declarations {
   void erase_fingerprint(const Digest& fingerprint) { index_.erase_fingerprint(fingerprint); }
   /// Repeats the writes that have failed, as on a full volume.
   void write_missing_entries() { std::ignore = index_.write_missing_entries(); }
+  Result<> sync_entries() { return index_.sync_entries(); }
   /// Call it after a complete scan. It can drop the records that the scan has not used.
   void sweep_fingerprints();
 

@@ -30,6 +30,8 @@ void DirectoryWatcher::run_sessions(const std::stop_token& stop_token) {
     const Result<> result =
         run_watch_session(settings_, environment_, status_, stop_token, [this] { faults_.record_result("watch", {}); });
     faults_.record_result("watch", result);
+    if (std::optional<DeclarationRequest> request = result ? std::nullopt : status_.take_request())
+      request->file_count.set_value(make_error(ErrorCode::NotFound, "{}", result.error().message));
     if (result && !stop_token.stop_requested())
       log_event(LogLevel::Warning, "watch_directory_replaced", {{"directory", settings_.directory}});
   } while (sleep_unless_stopped(kRetryDelay, stop_token));

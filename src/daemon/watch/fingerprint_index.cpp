@@ -52,6 +52,13 @@ Result<> FingerprintIndex::write_missing_entries() {
   return {};
 }
 
+Result<> FingerprintIndex::sync_entries() {
+  RETURN_IF_ERROR(write_missing_entries());
+  ASSIGN_OR_RETURN(const std::unique_ptr<File> file, file_system_->open_file(path_, OpenMode::Create));
+  RETURN_IF_ERROR(file->sync_data());
+  return ignore_error(ErrorCode::Unavailable, file_system_->sync_directory(get_parent_path(path_)));
+}
+
 Result<> FingerprintIndex::sweep_fingerprints() {
   const auto is_marked = [](const auto& entry) { return entry.second.is_marked; };
   const auto marked_count = static_cast<std::size_t>(std::ranges::count_if(entries_, is_marked));

@@ -7,8 +7,8 @@
 
 namespace crossflow {
 
-/// A file of concatenated entries, each a digest and its value. The last entry of a digest applies. Additions are not
-/// synced.
+/// A file of concatenated entries, each a digest and its value. The last entry of a digest applies. Only sync_entries()
+/// syncs additions.
 class FingerprintIndex {
  public:
   static Result<FingerprintIndex> open(FileSystem& file_system, std::string path, std::size_t value_bytes = 0);
@@ -18,6 +18,7 @@ class FingerprintIndex {
   /// Adds or replaces a marked entry. After an error, the entry is in memory only, until a later write succeeds.
   Result<> add_fingerprint(const Digest& fingerprint, const Bytes& value = {});
   Result<> write_missing_entries();
+  Result<> sync_entries();
   /// The file keeps the entry until a sweep rewrites it.
   void erase_fingerprint(const Digest& fingerprint) { entries_.erase(fingerprint); }
   /// Clears all marks. If many entries of the file are not marked, first removes those.

@@ -62,16 +62,18 @@ class WatchSession final : private TreeObserver {
     const std::stop_callback wake_loop(stop_token, [this] { tasks_.post_task([](TimePoint /*now*/) {}); });
     for (TimePoint scan_time; !stop_token.stop_requested() && monitor_.has_root_at(configured_path);) {
       tasks_.run_tasks(TimePoint::clock::now());
-      for (const auto& [name, fingerprint] : status_.take_declared_files()) {
-        const std::optional<struct stat> status = read_entry_status(settings_, name);
-        if (status && compute_fingerprint(name, *status) == fingerprint) declare_finished(name);
-      }
       // An entry is checked only after all events up to the end of its settle time have been read.
       const TimePoint read_time = TimePoint::clock::now();
       const bool can_add_skipped_files = has_skipped_files_ && pending_.size() < kMaxPendingFiles / 2;
       const bool has_spool_opened = awaits_spool_ && list_failed_names(environment_, settings_.tenant);
-      if (!read_changes() || can_add_skipped_files || has_spool_opened || TimePoint::clock::now() >= scan_time) {
-        scan_tree();
+      std::optional<DeclarationRequest> request = status_.take_request();
+      if (!read_changes() || request || can_add_skipped_files || has_spool_opened ||
+          TimePoint::clock::now() >= scan_time) {
+        if (request) {
+          request->file_count.set_value(scan_and_declare_files(*request));
+        } else {
+          scan_tree();
+        }
         scan_time = TimePoint::clock::now() + settings_.rescan_interval;
       }
       const TimePoint now = TimePoint::clock::now();
@@ -142,6 +144,20 @@ class WatchSession final : private TreeObserver {
     for (const std::string& name : status_.list_names()) {
       if (!read_entry_status(settings_, name)) status_.erase_entry(name);
     }
+  }
+
+  Result<std::size_t> scan_and_declare_files(const DeclarationRequest& request) {
+    const std::map<std::string, Digest> files = status_.select_files(request, [this] { scan_tree(); });
+    for (const auto& [name, fingerprint] : files) {
+      declarations_.add_fingerprint(fingerprint);
+      const std::optional<struct stat> status = read_entry_status(settings_, name);
+      if (status && compute_fingerprint(name, *status) == fingerprint) declare_finished(name);
+    }
+    if (const Result<> result = files.empty() ? Result<>() : declarations_.sync_entries(); !result) {
+      return make_error(ErrorCode::Io, "the watch now treats {} files as finished, but only until a restart: {}",
+                        files.size(), result.error().message);
+    }
+    return files.size();
   }
 
   void on_entry(const std::string& name, Change change) override {

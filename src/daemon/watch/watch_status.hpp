@@ -4,8 +4,10 @@
 #include <array>
 #include <atomic>
 #include <functional>
+#include <future>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "api/watch_report.hpp"
 #include "daemon/watch/file_ids.hpp"
@@ -19,6 +21,14 @@ enum class EntryState : std::uint8_t {
   Undeclared,  ///< As Waiting, but it needs an operator if its producer neither renames nor marks it.
   Ambiguous,   ///< Its marker may be older than its contents, so it needs a new marker or an operator.
   Ignored      ///< It matches an ignore pattern, or is an empty directory.
+};
+
+/// An operator's statement that the waiting files at or below `path` are finished, if `is_selected` accepts their
+/// paths.
+struct DeclarationRequest {
+  std::string path;
+  std::function<bool(const std::string&)> is_selected;
+  std::promise<Result<std::size_t>> file_count;
 };
 
 /// Thread-safe.
@@ -40,11 +50,15 @@ class WatchStatus {
   [[nodiscard]] bool has_rejected_entry(const std::string& name, const std::string& excluded_name) const;
   [[nodiscard]] std::vector<std::string> list_names() const;
   [[nodiscard]] WatchReport get_report() const;
-  /// Records an operator's statement that the waiting files at or below `path` are finished, if `is_selected` accepts
-  /// their paths. Returns their number.
-  std::size_t declare_finished(const std::string& path, const std::function<bool(const std::string&)>& is_selected);
-  /// Returns the name of each declared file, and its fingerprint from before the selection.
-  [[nodiscard]] std::map<std::string, Digest> take_declared_files();
+  /// Passes a DeclarationRequest to the watch, and blocks until the declarations are durable. Returns their number.
+  /// Fails with Unavailable, and has no effect, if the watch is busy for long, as with its first scan.
+  /// Calls must not overlap.
+  Result<std::size_t> declare_finished(const std::string& path, std::function<bool(const std::string&)> is_selected);
+  /// The caller must set the request's file_count.
+  [[nodiscard]] std::optional<DeclarationRequest> take_request();
+  /// Returns the name of each selected file, and its fingerprint from before the selection. It includes the files
+  /// beyond kMaxRecordedEntries that `scan_tree` records.
+  std::map<std::string, Digest> select_files(const DeclarationRequest& request, const std::function<void()>& scan_tree);
 
   FileObservations observations;  ///< Of the recorded entries.
   std::atomic<std::uint64_t> accepted_count = 0;
@@ -61,7 +75,8 @@ class WatchStatus {
   const std::string tenant_;
   mutable std::mutex mutex_;
   std::array<Reasons, 5> reasons_;  // By state and name.
-  std::map<std::string, Digest> declared_files_;
+  std::optional<DeclarationRequest> request_;
+  std::optional<std::set<std::string>> omitted_names_;  // Of the waiting files; set during select_files().
 };
 
 }  // namespace crossflow

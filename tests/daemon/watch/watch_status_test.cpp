@@ -24,9 +24,9 @@ TEST_F(TemporaryFileTest, DeclarationDoesNotCoverAWriteThatFollowsItsSelection) 
     append_text(" half");
     return true;
   };
-  ASSERT_EQ(status.declare_finished(path, select_and_write), 1);
+  const auto files = status.select_files({path, select_and_write}, [] {});
   ASSERT_NE(read_fingerprint(), selected_fingerprint);
-  EXPECT_THAT(status.take_declared_files(), testing::ElementsAre(testing::Pair(name, selected_fingerprint)));
+  EXPECT_THAT(files, testing::ElementsAre(testing::Pair(name, selected_fingerprint)));
 }
 
 }  // namespace
