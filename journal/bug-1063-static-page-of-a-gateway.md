@@ -7,10 +7,11 @@ and a page in reply to the ledger's PUT gave a receipt.
 
 **Cause.** The fixes of bugs 303 and 891 required an ETag, which a static file has too.
 
-**Fix.** A 2xx reply without `x-amz-request-id` is refused if the server has sent that header before, if it is HTML, or if it is a PUT's and has a body.
-Always requiring the header would exclude the servers and proxies that never send it. With those, and before a client's first real reply, a page of
-another type still passes as the result of a GET.
+**Fix.** A 2xx reply about an object needs positive proof: `x-amz-request-id`, or else a list that has the object's key with the reply's ETag.
+Once a server has sent that header, every reply needs it. Always requiring it would exclude the servers and proxies that never send it.
 
-**Cost.** A proxy must pass on that header for all replies or for none.
+**Failed attempt.** Refusing only HTML let pages of other types pass, and an empty page as the result of a PUT.
 
-**Test.** `S3StoreTest.StaticPageOfAGatewayIsNoRecord`. `PlainPageIsNoRecordOfAServerWithoutRequestIds` is expected to fail.
+**Cost.** A proxy must pass on that header for all replies or for none. Without it, each GET, HEAD and PUT of an object takes a second request.
+
+**Test.** `S3StoreTest.StaticPageOfAGatewayIsNoRecord`.

@@ -6,6 +6,8 @@
 
 **Cause.** The fix of bug 1063 judged a reply by its type alone.
 
-**Fix.** A page also needs a body or a nonzero length.
+**Fix.** The type no longer matters, because a list confirms such a server's replies.
 
-**Test.** `S3StoreTest.EmptyReplyOfTypeHtmlIsNoPageOfAGateway`.
+**Cost.** None beyond that of [bug 1063](bug-1063-static-page-of-a-gateway.md).
+
+**Test.** `S3StoreTest.ServerWithoutRequestIdsIsUsableWithAnyContentType`.

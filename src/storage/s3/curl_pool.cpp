@@ -86,7 +86,6 @@ class CurlTransfer {
     response_.content_length = std::max<curl_off_t>(content_length, 0);
     response_.sha256_header = get_header("x-amz-checksum-sha256");
     response_.entity_tag = get_header("ETag");
-    response_.content_type = get_header("Content-Type");
     response_.has_request_id = !get_header("x-amz-request-id").empty();
     response_.was_repeated = try_count_ > 1;
     return std::move(response_);

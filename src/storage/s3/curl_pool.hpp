@@ -31,7 +31,6 @@ struct CurlResponse {
   std::uint64_t content_length = 0;
   std::string sha256_header;  ///< The value of x-amz-checksum-sha256, if any.
   std::string entity_tag;
-  std::string content_type;
   bool has_request_id = false;  ///< It has the header x-amz-request-id.
   std::chrono::seconds retry_after{};
   bool was_repeated = false;  ///< An earlier try may have taken effect too.

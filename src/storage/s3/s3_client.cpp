@@ -84,6 +84,23 @@ Result<S3Response> check_response(const S3Request& request, const std::string& b
                     response.status, error.child_value("Code"), error.child_value("Message"));
 }
 
+/// Servers differ in whether a list has the quotes of an ETag.
+std::string remove_quotes(std::string entity_tag) {
+  std::erase(entity_tag, '"');
+  return entity_tag;
+}
+
+/// Returns whether the first object of `list` has `key` and `entity_tag`.
+bool is_object_listed(const CurlResponse& list, const std::string& key, const std::string& entity_tag) {
+  pugi::xml_document document;
+  if (list.status != 200 || !document.load_buffer(list.body.data(), list.body.size())) return false;
+  const pugi::xml_node object = document.document_element().child("Contents");
+  std::string listed_key = object.child_value("Key");
+  if (std::string_view(document.document_element().child_value("EncodingType")) == "url")
+    listed_key = decode_listed_key(std::move(listed_key));
+  return listed_key == key && remove_quotes(object.child_value("ETag")) == remove_quotes(entity_tag);
+}
+
 }  // namespace
 
 std::string encode_s3_checksum(const Digest& digest) { return encode_digest(digest); }
@@ -131,6 +148,8 @@ std::vector<Result<S3Response>> S3Client::send_requests(std::span<const S3Reques
     for (const std::size_t index : pending_indices)
       signed_requests.push_back(make_signed_request(requests[index], *credentials));
     std::vector<Result<CurlResponse>> replies = pool_.perform_requests(signed_requests);
+    const std::set<std::size_t> unconfirmed_indices =
+        find_unconfirmed_replies(requests, pending_indices, replies, *credentials);
     for (std::size_t reply_index = 0; const std::size_t index : std::exchange(pending_indices, {})) {
       Result<CurlResponse>& reply = replies[reply_index++];
       if (!reply && try_count == settings_.max_try_count) {
@@ -141,9 +160,9 @@ std::vector<Result<S3Response>> S3Client::send_requests(std::span<const S3Reques
       const bool was_repeated = try_count > 1 || (reply && reply->was_repeated);
       responses[index] = reply.and_then([&](CurlResponse& response) -> Result<S3Response> {
         response.was_repeated = was_repeated;
-        if (is_gateway_page(response)) {
+        if (unconfirmed_indices.contains(index)) {
           return make_error(ErrorCode::Unavailable,
-                            "{} {}{}/{} got HTTP {} without x-amz-request-id, which is a gateway's page",
+                            "{} {}{}/{} got HTTP {} without x-amz-request-id, and no list confirms it, so it may be a gateway's page",
                             requests[index].method, kS3Scheme, settings_.bucket, requests[index].key, response.status);
         }
         if (requests[index].method == "HEAD" && response.status == 404)
@@ -169,13 +188,39 @@ std::vector<Result<S3Response>> S3Client::send_requests(std::span<const S3Reques
   return responses;
 }
 
-bool S3Client::is_gateway_page(const CurlResponse& response) {
-  if (response.status / 100 != 2) return false;
-  if (response.has_request_id) has_seen_request_id_ = true;
-  // Many HTTP frameworks give an empty reply the type text/html. The reply to a HEAD has only a length.
-  const bool is_html =
-      response.content_type.starts_with("text/html") && (!response.body.empty() || response.content_length > 0);
-  return !response.has_request_id && (has_seen_request_id_ || is_html);
+std::set<std::size_t> S3Client::find_unconfirmed_replies(std::span<const S3Request> requests,
+                                                         std::span<const std::size_t> request_indices,
+                                                         std::span<const Result<CurlResponse>> replies,
+                                                         const AwsCredentials& credentials) {
+  std::set<std::size_t> unconfirmed_indices;
+  std::vector<CurlRequest> list_requests;
+  std::vector<std::size_t> listed_reply_indices;
+  for (std::size_t reply_index = 0; reply_index < replies.size(); ++reply_index) {
+    const Result<CurlResponse>& reply = replies[reply_index];
+    const S3Request& request = requests[request_indices[reply_index]];
+    if (!reply || reply->status / 100 != 2) continue;
+    if (reply->has_request_id) {
+      has_seen_request_id_ = true;
+    } else if (has_seen_request_id_) {
+      unconfirmed_indices.insert(request_indices[reply_index]);
+    } else if (!request.key.empty() && request.query.empty() && request.method != "DELETE") {
+      // A key precedes all others that start with it.
+      list_requests.push_back(make_signed_request(
+          {.method = "GET",
+           .query = {{"list-type", "2"}, {"max-keys", "1"}, {"prefix", request.key}, {"encoding-type", "url"}}},
+          credentials));
+      listed_reply_indices.push_back(reply_index);
+    }
+  }
+  if (list_requests.empty()) return unconfirmed_indices;
+  const std::vector<Result<CurlResponse>> lists = pool_.perform_requests(list_requests);
+  for (std::size_t list_index = 0; const std::size_t reply_index : listed_reply_indices) {
+    const Result<CurlResponse>& list = lists[list_index++];
+    const std::size_t index = request_indices[reply_index];
+    if (!list || !is_object_listed(*list, requests[index].key, replies[reply_index]->entity_tag))
+      unconfirmed_indices.insert(index);
+  }
+  return unconfirmed_indices;
 }
 
 Error S3Client::fetch_absence_error(const std::string& key, const AwsCredentials& credentials) {

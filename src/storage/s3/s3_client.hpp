@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <set>
 
 #include "storage/s3/curl_pool.hpp"
 #include "storage/s3/s3_settings.hpp"
@@ -50,8 +51,12 @@ class S3Client {
   /// Explains the status 404 of a HEAD, whose reply has no body that distinguishes an absent key from a gateway's
   /// error.
   Error fetch_absence_error(const std::string& key, const AwsCredentials& credentials);
-  /// Returns whether a gateway has sent `response` in place of the server. Its static page has an ETag too.
-  bool is_gateway_page(const CurlResponse& response);
+  /// Returns those `request_indices` whose 2xx reply a gateway may have sent in place of the server. Its static page
+  /// has an ETag too, so without x-amz-request-id a list must confirm the key and the ETag of a reply about an object.
+  std::set<std::size_t> find_unconfirmed_replies(std::span<const S3Request> requests,
+                                                 std::span<const std::size_t> request_indices,
+                                                 std::span<const Result<CurlResponse>> replies,
+                                                 const AwsCredentials& credentials);
   [[nodiscard]] CurlRequest make_signed_request(const S3Request& request, const AwsCredentials& credentials) const;
   [[nodiscard]] std::string make_url(const S3Request& request) const;
 

@@ -19,7 +19,10 @@ using Request = MockS3Server::Request;
 using Response = MockS3Server::Response;
 
 constexpr std::size_t kPageSize = 3;
-constexpr const char* kObjectEntityTag = "object";
+
+std::string make_entity_tag(const std::string& content) {
+  return fmt::format(R"("{}")", std::hash<std::string>()(content));
+}
 
 std::string decode_component(std::string text) {
   for (std::size_t index = text.find('%'); index != std::string::npos; index = text.find('%', index + 1)) {
@@ -108,7 +111,7 @@ struct Bucket {
     }
     objects[request.key] = request.body;
     return {.checksum = request.checksum.empty() ? "" : encode_s3_checksum(compute_sha256(as_byte_view(request.body))),
-            .entity_tag = kObjectEntityTag};
+            .entity_tag = make_entity_tag(request.body)};
   }
 
   Response get_object(const Request& request) {
@@ -117,8 +120,8 @@ struct Bucket {
     std::size_t first = 0;
     std::size_t last = 0;
     if (std::sscanf(request.range.c_str(), "bytes=%zu-%zu", &first, &last) != 2)
-      return {200, object->second, checksums[request.key], kObjectEntityTag};
-    return {206, object->second.substr(first, last + 1 - first), "", kObjectEntityTag};
+      return {200, object->second, checksums[request.key], make_entity_tag(object->second)};
+    return {206, object->second.substr(first, last + 1 - first), "", make_entity_tag(object->second)};
   }
 
   Response list_objects(Request& request) {
@@ -126,9 +129,9 @@ struct Bucket {
     std::map<std::string, std::string> items;
     for (const auto& [key, content] : objects) {
       if (!key.starts_with(prefix)) continue;
-      const std::string name = key.substr(0, key.find('/', prefix.size()));
+      const std::string name = request.query.contains("delimiter") ? key.substr(0, key.find('/', prefix.size())) : key;
       items[name] = name == key
-                        ? fmt::format("<Contents>{}</Contents>", make_element("Key", key))
+                        ? fmt::format("<Contents>{}{}</Contents>", make_element("Key", key), make_element("ETag", make_entity_tag(content)))
                         : fmt::format("<CommonPrefixes>{}</CommonPrefixes>", make_element("Prefix", name + "/"));
     }
     return make_page(items, request.query["continuation-token"], "NextContinuationToken");
@@ -218,6 +221,7 @@ struct MockS3Server::State {
                                                 std::move(response.body));
       if (!response.checksum.empty()) message.set("x-amz-checksum-sha256", response.checksum);
       if (!response.entity_tag.empty()) message.set(http::field::etag, response.entity_tag);
+      if (response.has_request_id) message.set("x-amz-request-id", "1");
       for (const auto& [name, value] : response.other_headers) message.set(name, value);
       message.prepare_payload();
       if (parser.get().method() == http::verb::head) message.body().clear();

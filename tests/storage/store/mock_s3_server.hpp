@@ -27,6 +27,7 @@ class MockS3Server {
     std::string checksum;
     std::string entity_tag;
     std::map<std::string, std::string> other_headers;
+    bool has_request_id = true;
   };
   /// Runs on the connection's thread. It may change the request, and calls `execute` to apply it to the bucket.
   using Interceptor = std::function<Response(Request& request, const std::function<Response()>& execute)>;

@@ -305,39 +305,50 @@ TEST_F(S3StoreTest, SmallFileIsReadBackFromAStoreWithoutChecksums) {
 }
 
 TEST_F(S3StoreTest, StaticPageOfAGatewayIsNoRecord) {
-  Response page{.body = "maintenance", .entity_tag = "\"65a1b2c3-2f\""};
-  fail_requests("PutObject", 100, page);
-  EXPECT_THAT(describe_result(store->cancel_file({{"acme", "other"}})), StartsWith("unavailable"));
-  page.other_headers["Content-Type"] = "text/html; charset=utf-8";
-  fail_requests("GetObject", 100, page);
-  EXPECT_THAT(describe_result(store->read_record(file.key.file)), StartsWith("unavailable"));
-
-  // Once the server has sent a request ID, the type of a page does not matter.
-  server.set_interceptor([](Request& /*request*/, const auto& execute) {
-    Response response = execute();
-    response.other_headers = {{"x-amz-request-id", "1"}, {"Content-Type", "text/html"}};
-    return response;
-  });
-  require_value(file.deliver_file(*store));
-  page.other_headers.clear();
-  fail_requests("GetObject", 100, page);
-  EXPECT_THAT(describe_result(store->read_record(file.key.file)), StartsWith("unavailable"));
+  for (const bool has_request_ids : {true, false}) {
+    for (const char* type : {"text/html; charset=utf-8", "application/octet-stream"}) {
+      for (const char* body : {"maintenance", ""}) {
+        SCOPED_TRACE(fmt::format("has_request_ids={}, type={}, body={}", has_request_ids, type, body));
+        const Response page{.body = body,
+                            .entity_tag = R"("65a1b2c3-2f")",
+                            .other_headers = {{"Content-Type", type}},
+                            .has_request_id = false};
+        const auto intercept_requests = [&](const std::set<std::string>& failed_operations) {
+          server.set_interceptor([=](Request& request, const auto& execute) {
+            if (failed_operations.contains(request.operation)) return page;
+            Response response = execute();
+            response.has_request_id = has_request_ids;
+            return response;
+          });
+        };
+        intercept_requests({});
+        store = require_value(open_s3_store(server.get_settings(), 2));
+        const LedgerRecord record = require_value(file.deliver_file(*store));
+        intercept_requests({"PutObject"});
+        EXPECT_THAT(describe_result(store->cancel_file({{"acme", "other"}})), StartsWith("unavailable"));
+        for (const char* operation : {"GetObject", "ListObjects"}) {
+          intercept_requests({"GetObject", operation});
+          EXPECT_THAT(describe_result(store->read_record(file.key.file)), StartsWith("unavailable"));
+          EXPECT_THAT(describe_result(store->read_record({"acme", "other"})), StartsWith("unavailable"));
+          EXPECT_THAT(describe_result(store->open_release(record)), StartsWith("unavailable"));
+          // A new client does not know whether the server sends request IDs.
+          EXPECT_THAT(describe_result(S3Client(server.get_settings()).send_request({"GET", record.path})),
+                      StartsWith("unavailable"));
+        }
+      }
+    }
+  }
 }
 
-TEST_F(S3StoreTest, EmptyReplyOfTypeHtmlIsNoPageOfAGateway) {
+TEST_F(S3StoreTest, ServerWithoutRequestIdsIsUsableWithAnyContentType) {
   server.set_interceptor([](Request& /*request*/, const auto& execute) {
     Response response = execute();
-    if (response.body.empty()) response.other_headers = {{"Content-Type", "text/html"}};
+    response.other_headers = {{"Content-Type", "text/html"}};
+    response.has_request_id = false;
     return response;
   });
+  store = require_value(open_s3_store(server.get_settings(), 2));
   expect_delivery();
-}
-
-// Expected to fail: without a request ID, this page equals the server's reply for a damaged record.
-TEST_F(S3StoreTest, PlainPageIsNoRecordOfAServerWithoutRequestIds) {
-  fail_requests("GetObject", 100, {.body = "maintenance", .entity_tag = "page"});
-  const std::string outcome = describe_result(store->read_record(file.key.file));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcome, StartsWith("unavailable")), "outcome");
 }
 
 TEST_F(S3StoreTest, ReplyOfAGatewayIsNeitherAnAbsenceNorASuccess) {
