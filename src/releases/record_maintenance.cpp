@@ -6,6 +6,7 @@
 #include "releases/release_selection.hpp"
 #include "releases/time_options.hpp"
 #include "releases/usage_report.hpp"
+#include "storage/release_protocol/legacy_probe.hpp"
 #include "storage/s3/s3_settings.hpp"
 #include "storage/store_backends/open_store.hpp"
 
@@ -29,10 +30,13 @@ Result<> compact_due_records(const std::vector<std::string>& stores, WallTime no
     if (location.starts_with(kS3Scheme)) return {};
     RETURN_IF_ERROR(open_selected_store(options));
     ASSIGN_OR_RETURN(const auto backend, open_store_backend(location, {.seed = draw_secure_seed()}));
-    ASSIGN_OR_RETURN(const WallTime first_time,
-                     backend->register_record("compaction/start", format_timestamp(now)).and_then(parse_timestamp));
+    const auto register_time = [&](const std::string& key) {
+      return backend->register_record(key, format_timestamp(now)).and_then(parse_timestamp);
+    };
+    ASSIGN_OR_RETURN(const WallTime probe_time, register_time(fmt::format("{}/{}", kTemporaryArea, kLegacyProbeName)));
+    ASSIGN_OR_RETURN(const WallTime first_time, register_time("compaction/start"));
     const auto is_within_delay = make_recency_test(now, kCompactionStartDelay);
-    if (is_within_delay(first_time)) return {};
+    if (is_within_delay(first_time) || make_recency_test(now, kMinLegacyProbeAge)(probe_time)) return {};
     ASSIGN_OR_RETURN(const LegacyWriters writers, find_legacy_writers(*backend, is_within_delay, find_unseen_signer));
     if (writers.has_recent_release) return {};
     if (!writers.names.empty()) {

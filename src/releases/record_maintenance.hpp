@@ -9,6 +9,8 @@ namespace crossflow {
 
 /// Version 0.2.0 cannot read packed records, so a downgrade stays possible for this long after an upgrade.
 inline constexpr Duration kCompactionStartDelay = 7 * 24h;
+/// Packing waits until no collector of an earlier version has run for this long.
+inline constexpr Duration kMinLegacyProbeAge = 24h;
 
 /// Blocking. Fails as `crossflow usage` would.
 Result<> update_usage_index(const std::vector<std::string>& stores);

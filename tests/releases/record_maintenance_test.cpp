@@ -1,6 +1,5 @@
 #include "releases/record_maintenance.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "storage/rollback_detection/guarded_store.hpp"
@@ -64,17 +63,24 @@ TEST(RecordMaintenanceTest, PacksNothingWhileALegacyNodeIsIdle) {
   EXPECT_TRUE(is_packed_after_legacy_release(idle_duration, {{"legacy", "north"}, {"later", "north"}}));
 }
 
-// Expected to fail: a node of version 0.2.0 that has signed no release leaves no name in the store.
 TEST(RecordMaintenanceTest, PacksNothingBesideALegacyNodeWithoutReleases) {
   const TemporaryDirectory directory;
   GuardedStore ground(make_directory_location(get_posix_file_system(), directory.get_path()), {}, {.seed = 1}, 1);
   for (const char* file_id : {"a", "b"}) require_value(SampleFile({"imaging", file_id}, 1, 10).deliver_file(ground));
-  const auto legacy_store =
-      require_value(open_directory_store(get_posix_file_system(), directory.get_path(), {.seed = 2}));
-  for (const WallTime now : {kStartTime, kStartTime + 100 * 24h})
+  const auto count_links = [&](WallTime now) {
+    for (int count = 0; count < 2; ++count) require_value(ground.collect_staging(now));
     require_value(compact_due_records({directory.get_path()}, now));
-  const std::string record_path = directory.get_path() + "/.crossflow/ledger/imaging/a.json";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(std::filesystem::hard_link_count(record_path), 1), "record_path");
+    return std::filesystem::hard_link_count(directory.get_path() + "/.crossflow/ledger/imaging/a.json");
+  };
+  const WallTime stop_time = kStartTime + 100 * 24h;
+  for (const WallTime now : {kStartTime, stop_time}) {
+    // All that an idle node of version 0.2.0 changes in a store: its collector empties this directory.
+    for (const auto& entry : std::filesystem::directory_iterator(directory.get_path() + "/.crossflow/temporary"))
+      std::filesystem::remove(entry);
+    EXPECT_EQ(count_links(now), 1);
+  }
+  EXPECT_EQ(count_links(stop_time + kMinLegacyProbeAge - 1s), 1);
+  EXPECT_GT(count_links(stop_time + kMinLegacyProbeAge), 1);
 }
 
 TEST(RecordMaintenanceTest, FailedCompactionStopsOnlyItsStore) {

@@ -17,7 +17,8 @@ def test_records_are_packed_only_after_an_idle_legacy_node_is_revoked(fleet: Loc
         send_file(fleet, file_id, "--wait")
     state_directory = fleet.store_directory / ".crossflow"
     (state_directory / "compaction").mkdir()
-    (state_directory / "compaction/start").write_text("2020-01-01T00:00:00.000000Z")
+    for key in "compaction/start", "temporary/legacy-probe":
+        (state_directory / key).write_text("2020-01-01T00:00:00.000000Z")
 
     def is_packed() -> bool:
         return (state_directory / f"ledger/{TENANT}/a.json").stat().st_nlink > 1

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/field_parser.hpp"
+#include "storage/release_protocol/legacy_probe.hpp"
 
 namespace crossflow {
 namespace {
@@ -315,7 +316,8 @@ Result<> Staging::probe_write_access(std::uint64_t byte_count) {
 
 Result<> Staging::collect_temporary_records() {
   // A temporary record lives for milliseconds, so one that two collections have seen belongs to a dead process.
-  ASSIGN_OR_RETURN(const auto names, backend_.list_entries(std::string(kTemporaryArea)));
+  ASSIGN_OR_RETURN(auto names, backend_.list_entries(std::string(kTemporaryArea)));
+  std::erase(names, kLegacyProbeName);
   std::unique_lock lock(mutex_);
   const std::vector<std::string> previous_names = std::exchange(previous_temporary_names_, names);
   lock.unlock();
